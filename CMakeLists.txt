@@ -1,0 +1,22 @@
+cmake_minimum_required(VERSION 3.25)
+project(slotkv VERSION 0.1.0 LANGUAGES CXX)
+
+option(SLOTKV_BUILD_TESTS "Build the C++ tests" OFF)
+option(SLOTKV_BUILD_FUZZERS "Build the libFuzzer targets; requires Clang" OFF)
+option(SLOTKV_INSTRUMENTED "Compile in coverage probes and planted bugs; for tests only" OFF)
+
+include(cmake/targets.cmake)
+include(cmake/dependencies.cmake)
+
+# Each component links only to components that precede it.
+foreach(directory src/base src/io src/protocol src/storage/index src/storage src/replication
+                  src/control src/server/frontend src/server src/client tools/cli tools/bench tools/checker)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()
+
+if(SLOTKV_BUILD_TESTS OR SLOTKV_BUILD_FUZZERS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

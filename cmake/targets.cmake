@@ -1,0 +1,35 @@
+# Compiler settings and the functions that declare libraries, tests and fuzzers.
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)
+add_compile_definitions(SLOTKV_VERSION="${PROJECT_VERSION}")
+if(SLOTKV_INSTRUMENTED)
+  add_compile_definitions(SLOTKV_INSTRUMENTED)
+endif()
+include_directories(${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+
+# Sets `variable` to the sources of the current directory, except main.cc.
+function(slotkv_list_sources variable)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  set(${variable} ${sources} PARENT_SCOPE)
+endfunction()
+
+# slotkv_add_library(NAME DEPENDENCY...) builds the current directory as a static library.
+function(slotkv_add_library name)
+  slotkv_list_sources(sources)
+  add_library(${name} STATIC ${sources})
+  target_link_libraries(${name} PUBLIC ${ARGN})
+endfunction()
+
+# slotkv_add_test(NAME DEPENDENCY...) builds the current directory as one GoogleTest program.
+function(slotkv_add_test name)
+  slotkv_list_sources(sources)
+  add_executable(${name} ${sources})
+  target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()

@@ -1,0 +1,101 @@
+// The C++ client of a slotkv cluster.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace slotkv {
+
+// The result for one key. A write with any status but kOk and kUnknownOutcome never takes effect.
+enum class Status : uint8_t {
+  kOk,
+  kNotFound,
+  kBufferTooSmall,  // GetItem::value_size is the size that the buffer needs.
+  kTimeout,
+  kUnknownOutcome,  // The write took effect at most once, or may still do so.
+  kKeyTooLarge,
+  kValueTooLarge,
+  kBatchTooLarge,
+  kDiskFull,
+  kIndexFull,
+  kUnauthenticated,
+  kProtocolError,
+  kCancelled,  // The client was destroyed.
+};
+
+// Returns a sentence that describes `status` and names the limit, if any.
+std::string_view DescribeStatus(Status status);
+
+struct GetItem {
+  std::string_view key;
+  std::span<char> buffer;  // Receives the value.
+  Status status = Status::kOk;
+  uint32_t value_size = 0;
+
+  std::string_view GetValue() const { return {buffer.data(), value_size}; }  // Requires: kOk.
+};
+
+struct WriteItem {
+  std::string_view key;
+  std::optional<std::string_view> value;  // nullopt deletes the key, whether or not it exists.
+  Status status = Status::kOk;
+};
+
+struct ClientOptions {
+  std::vector<std::string> seeds;  // HOST:PORT of one or more nodes.
+  std::string password;
+  std::chrono::microseconds timeout = std::chrono::seconds(10);  // The default for each call.
+  // 0: there is no background thread, and completions run inside Poll() or a synchronous call.
+  size_t io_thread_count = 1;
+};
+
+class ClientError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Each key of a batch is linearizable; a batch is not atomic. If a batch writes a key several
+// times, the last item wins. Calls that overlap in time are not ordered.
+// Threads: every method is thread-safe.
+class Client {
+ public:
+  using Timeout = std::optional<std::chrono::microseconds>;
+  // Runs once every item has its status, possibly before the call returns. It must not block.
+  using Completion = std::function<void()>;
+
+  // Fetches the slot map. Throws ClientError, naming the cause, if no seed provides it in time.
+  explicit Client(const ClientOptions& options);
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  ~Client();  // Completes outstanding calls with kCancelled or kUnknownOutcome.
+
+  Status Get(std::string_view key, std::string& value, Timeout timeout = {});
+  Status Put(std::string_view key, std::string_view value, Timeout timeout = {});
+  Status Delete(std::string_view key, Timeout timeout = {});
+
+  void GetBatch(std::span<GetItem> items, Timeout timeout = {});
+  void WriteBatch(std::span<WriteItem> items, Timeout timeout = {});
+
+  // The items, and the memory that they refer to, must stay valid until `on_done`.
+  void GetBatchAsync(std::span<GetItem> items, Completion on_done, Timeout timeout = {});
+  void WriteBatchAsync(std::span<WriteItem> items, Completion on_done, Timeout timeout = {});
+
+  // Handles the replies and timeouts that are due, waiting at most `max_wait` for the first.
+  // Needed only if `io_thread_count` is 0.
+  void Poll(std::chrono::microseconds max_wait = {});
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace slotkv

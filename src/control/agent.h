@@ -1,0 +1,81 @@
+// The control plane of one node: registration, the slot map, heartbeats and leases, failure
+// detection, the controller role and administration.
+// Threads: the control loop only.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "control/metadata_store.h"
+#include "io/event_loop.h"
+#include "io/file_system.h"
+#include "io/peer_transport.h"
+#include "protocol/slot_map.h"
+#include "protocol/slot_report.h"
+#include "replication/lease_table.h"
+
+namespace slotkv::control {
+
+// The node around an agent.
+class AgentHost {
+ public:
+  virtual ~AgentHost() = default;
+
+  // This process is registered as `incarnation`. Precedes the first PublishMap().
+  virtual void OnRegistered(const std::string& cluster_id, Incarnation incarnation) = 0;
+  // Hands `map` to every core. Versions increase, may skip, and all name this incarnation.
+  virtual void PublishMap(std::shared_ptr<const protocol::SlotMap> map) = 0;
+  // Returns false while a core or the disk is stuck.
+  virtual bool IsHealthy() const = 0;
+  // The process must exit, for example because a newer incarnation has registered.
+  virtual void OnFatalError(const absl::Status& status) = 0;
+};
+
+struct AgentOptions {
+  NodeId node = kNoNode;
+  protocol::NodeInfo info;              // The addresses, the rack and the counts to register.
+  std::string cluster_name = "slotkv";  // The prefix of the cluster's keys in etcd.
+  // How long a node is down before its replicas are rebuilt on other nodes.
+  Duration repair_delay = std::chrono::minutes(5);
+};
+
+struct AgentContext {
+  io::EventLoop& loop;
+  io::FileSystem& file_system;
+  io::PeerTransport& transport;
+  MetadataStore& metadata_store;
+  replication::LeaseTable& leases;
+  AgentHost& host;
+};
+
+class Agent {
+ public:
+  static std::unique_ptr<Agent> Create(const AgentOptions& options, const AgentContext& context);
+  virtual ~Agent() = default;
+
+  // Registers a new incarnation, retrying until etcd answers and the cluster is initialized.
+  // Requires: storage has recovered.
+  virtual void Start() = 0;
+
+  // Every core has applied map `version`.
+  virtual void OnMapApplied(MapVersion version) = 0;
+  // A core has received a message that needs map `version`, which node `source` has.
+  virtual void RequestMap(MapVersion version, NodeId source) = 0;
+  // Sends heartbeats as soon as possible, for reads in ReadMode::kConfirm.
+  virtual void RequestConfirmation() = 0;
+
+  virtual void SubmitReports(std::vector<protocol::SlotReport> reports) = 0;
+
+  // Hands over this node's leaderships and the controller role. Calls `on_done` when the node can
+  // exit without failing a request, or after a timeout.
+  virtual void PrepareShutdown(Callback<void()> on_done) = 0;
+
+  // Executes an administration request. The request and the reply are JSON objects.
+  virtual void ExecuteAdminRequest(const std::string& request,
+                                   Callback<void(absl::StatusOr<std::string>)> on_done) = 0;
+};
+
+}  // namespace slotkv::control

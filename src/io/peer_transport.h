@@ -1,0 +1,95 @@
+// Authenticated, checksummed messages between the event loops of different nodes.
+//
+// Delivery is best effort: messages are lost when a connection fails, and can be reordered across
+// connections. One connection per pair of loops carries both directions. It is opened on first use,
+// reopened with backoff, and closed when the peer stops responding.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+#include "io/event_loop.h"
+
+namespace slotkv::io {
+
+inline constexpr size_t kMaxPeerMessageBytes = 3 * kMiB;
+
+struct PeerEndpoint {
+  NodeId node = kNoNode;
+  LoopIndex loop = 0;
+
+  auto operator<=>(const PeerEndpoint&) const = default;
+};
+
+// The process and loop that sent a message.
+struct PeerSender {
+  Member member;
+  LoopIndex loop = 0;
+};
+
+class PeerHandler {
+ public:
+  virtual ~PeerHandler() = default;
+
+  // Handles `message`, which is valid during the call. Returns false to pause the connection: the
+  // same message is delivered again after PeerTransport::ResumeInput().
+  virtual bool OnPeerMessage(const PeerSender& sender, std::string_view message) = 0;
+  // A connection to `endpoint` was established. Earlier messages may have been lost.
+  virtual void OnPeerConnected(PeerEndpoint endpoint) = 0;
+  virtual std::optional<std::string> FindPeerAddress(NodeId node) = 0;
+};
+
+// The sending side of the connections to one endpoint. Lives as long as its transport.
+class PeerLink {
+ public:
+  virtual ~PeerLink() = default;
+
+  // Sends the concatenation of `header` and `payload` as one message, to the newest incarnation
+  // that is connected. Drops it and returns false during reconnection backoff, or if the backlog
+  // exceeds PeerNetworkOptions::max_backlog_bytes. Messages of one loop iteration share a syscall.
+  virtual bool Send(std::string_view header, std::string_view payload) = 0;
+  virtual size_t GetBacklogBytes() const = 0;
+  // Returns whether a connection is established and the backlog is empty or shrank recently.
+  virtual bool IsResponsive() const = 0;
+};
+
+// The links of one event loop. Threads: that loop's.
+class PeerTransport {
+ public:
+  virtual ~PeerTransport() = default;
+
+  virtual void SetHandler(PeerHandler& handler) = 0;
+  virtual PeerLink& GetLink(PeerEndpoint endpoint) = 0;  // Requires: `endpoint` is another node.
+  virtual void ResumeInput() = 0;
+};
+
+struct PeerNetworkOptions {
+  NodeId node = kNoNode;
+  std::string listen_address;
+  std::string secret;  // Proven in both directions by HMAC challenges; never sent.
+  size_t max_backlog_bytes = 4 * kMiB;
+};
+
+// The transports of all loops of one node.
+class PeerNetwork {
+ public:
+  // `loops` are the serving cores in order. Listens on `control_loop`.
+  static absl::StatusOr<std::unique_ptr<PeerNetwork>> Create(const PeerNetworkOptions& options,
+                                                             EventLoop& control_loop,
+                                                             std::span<EventLoop* const> loops);
+  virtual ~PeerNetwork() = default;
+
+  virtual PeerTransport& GetTransport(LoopIndex loop) = 0;
+
+  // Enables connections, to nodes of the cluster `cluster_id` only. Call it once, on the control
+  // loop. Tasks that the control loop sends afterwards find every transport enabled.
+  virtual void Start(const std::string& cluster_id, Incarnation incarnation) = 0;
+};
+
+}  // namespace slotkv::io

@@ -1,0 +1,67 @@
+// A TCP connection on one event loop.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <memory>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/types.h"
+
+namespace slotkv::io {
+
+// A connection that no loop serves. It may be passed between loops; destroying it closes it.
+class DetachedSocket {
+ public:
+  virtual ~DetachedSocket() = default;
+};
+using Socket = std::unique_ptr<DetachedSocket>;
+
+// A handler may destroy its stream in any of these calls.
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+
+  // `input` is all received bytes that were not consumed yet, valid during the call. Returns how
+  // many are consumed; the rest is delivered again when more arrives, or after ResumeInput().
+  virtual size_t OnReceive(std::string_view input) = 0;
+  // The kernel has taken the last byte of the output.
+  virtual void OnOutputDrained() {}
+  // The peer will send nothing more (`status` is OK, and output is still sent), or the connection
+  // has failed. A failure can follow the end of input; nothing follows a failure.
+  virtual void OnClose(const absl::Status& status) = 0;
+};
+
+// Destroying a stream closes the connection and discards unsent output. An idle stream holds no
+// buffer. The stream does not limit its buffers: the handler does.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Returns space for `size` more bytes of output, valid until the next call of any method.
+  virtual char* ReserveOutput(size_t size) = 0;
+  // Queues the first `size` reserved bytes. Output is sent before the loop next polls for I/O.
+  virtual void CommitOutput(size_t size) = 0;
+  // Sends queued output now, while it is in the CPU cache, as far as the kernel takes it.
+  virtual void Flush() = 0;
+  // Returns the size of the output that the kernel has not taken yet.
+  virtual size_t GetOutputBytes() const = 0;
+  // Returns the capacity of the input and output buffers that this stream holds.
+  virtual size_t GetMemoryBytes() const = 0;
+
+  // Stops calls of OnReceive(), and reading from the socket, until ResumeInput().
+  virtual void PauseInput() = 0;
+  virtual void ResumeInput() = 0;
+
+  // Stops serving the connection and passes it, with its unconsumed input and unsent output, to
+  // `on_detached`. The handler gets no further call; the stream must live until `on_detached`.
+  virtual void Detach(Callback<void(Socket)> on_detached) = 0;
+
+  void Write(std::string_view bytes) {
+    StoreBytes(ReserveOutput(bytes.size()), bytes);
+    CommitOutput(bytes.size());
+  }
+};
+
+}  // namespace slotkv::io

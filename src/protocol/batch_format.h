@@ -1,0 +1,87 @@
+// The native batch protocol. Each direction carries frames: a FrameHeader and `body_size` bytes.
+// Replies may arrive in any order, and the results of one request may span several frames.
+#pragma once
+
+#include <cstdint>
+
+#include "base/types.h"
+#include "protocol/mutation.h"
+
+namespace slotkv::protocol {
+
+inline constexpr uint8_t kBatchMagic = 0xB5;  // Distinguishes the protocol from RESP.
+inline constexpr uint8_t kBatchVersion = 1;
+
+enum class FrameType : uint8_t {
+  kHello = 1,      // Body: the password. Required first only if the server has a password.
+  kGetRoutes = 2,  // Body: the MapVersion that the client has, or 0.
+  kGet = 3,        // Body: `item_count` times a uint16_t key size and the key.
+  kWrite = 4,      // Body: `item_count` times a WriteItemHeader and one mutation.
+
+  kHelloReply = 129,  // Body: HelloReply.
+  kRoutes = 130,      // Body: an encoded RoutingTable, or nothing if the server's is not newer.
+  kResults = 131,     // Body: `item_count` times a ResultHeader and its payload.
+  kError = 132,       // Body: an ErrorCode and a message. Nothing of the request took effect.
+};
+
+struct FrameHeader {
+  uint8_t magic = kBatchMagic;
+  uint8_t version = kBatchVersion;
+  FrameType type{};
+  uint8_t reserved = 0;
+  uint32_t body_size = 0;  // A whole frame has at most kMaxRequestBytes in either direction.
+  uint32_t tag = 0;        // Chosen by the client and echoed in every reply frame.
+  uint32_t item_count = 0;
+};
+static_assert(sizeof(FrameHeader) == 16);
+
+struct HelloReply {
+  uint64_t unix_time_ms;
+  MapVersion map_version;
+};
+
+enum class ErrorCode : uint8_t {
+  kMalformed = 1,
+  kUnsupportedVersion = 2,
+  kUnauthenticated = 3,
+  kLimitExceeded = 4,
+  kOverloaded = 5,  // Retryable.
+};
+
+struct WriteItemHeader {
+  RequestId request;
+  uint64_t flags;  // kRetryFlag or zero.
+};
+// An earlier attempt with the same RequestId may have taken effect.
+inline constexpr uint64_t kRetryFlag = 1;
+
+// The result for one key. After any status but kOk and kUnknownOutcome, this attempt of a write has
+// not been appended and never takes effect.
+enum class KeyStatus : uint8_t {
+  kOk = 0,  // Payload of a get: the value. A delete is kOk also if the key was absent.
+  kNotFound = 1,
+  kMoved = 2,        // Payload: MovedPayload.
+  kUnavailable = 3,  // Retryable: the slot did not become available within the hold timeout.
+  kUnknownOutcome = 4,
+  kRequestIdRejected = 5,  // The timestamp is outside the slot's deduplication window.
+                           // Payload: a uint64_t timestamp that the slot accepts.
+  kKeyTooLarge = 6,
+  kValueTooLarge = 7,
+  kDiskFull = 8,
+  kIndexFull = 9,
+};
+
+struct ResultHeader {
+  uint16_t item_index;
+  KeyStatus status;
+  uint8_t reserved;
+  uint32_t payload_size;
+};
+static_assert(sizeof(ResultHeader) == 8);
+
+struct MovedPayload {
+  MapVersion map_version;  // The server's.
+  uint64_t leader;         // A NodeId.
+};
+
+}  // namespace slotkv::protocol

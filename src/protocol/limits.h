@@ -1,0 +1,14 @@
+// The size limits of the client and peer protocols.
+#pragma once
+
+#include "base/types.h"
+
+namespace slotkv::protocol {
+
+inline constexpr size_t kMaxKeyBytes = kKiB;
+inline constexpr size_t kMaxValueBytes = kMiB;
+inline constexpr size_t kMaxBatchKeys = 65536;
+inline constexpr size_t kMaxRequestBytes = 4 * kMiB;  // One RESP command or one batch frame.
+inline constexpr size_t kMaxEntryBytes = 2 * kMiB;    // The mutations of one atomic write.
+
+}  // namespace slotkv::protocol

@@ -1,0 +1,84 @@
+// A mutation is one put or delete. Clients, peers and segments share its encoding, so a value is
+// never re-encoded on its way to disk: MutationHeader, the key, the value.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/types.h"
+#include "protocol/limits.h"
+
+namespace slotkv::protocol {
+
+enum class MutationType : uint8_t { kPut = 1, kDelete = 2 };
+
+struct MutationHeader {
+  MutationType type;
+  uint8_t flags;  // Zero. Bit 0 is reserved for an 8-byte expiry time that follows the header.
+  uint16_t key_size;
+  uint32_t value_size;
+};
+static_assert(sizeof(MutationHeader) == 8);
+
+struct Mutation {
+  MutationType type = MutationType::kPut;
+  std::string_view key;
+  std::string_view value;  // Empty for kDelete.
+
+  size_t GetEncodedSize() const { return sizeof(MutationHeader) + key.size() + value.size(); }
+
+  MutationHeader GetHeader() const {
+    return {type, 0, static_cast<uint16_t>(key.size()), static_cast<uint32_t>(value.size())};
+  }
+};
+
+// Returns the address that follows the encoded mutation.
+inline char* StoreMutation(char* destination, const Mutation& mutation) {
+  destination = StoreFixed(destination, mutation.GetHeader());
+  return StoreBytes(StoreBytes(destination, mutation.key), mutation.value);
+}
+
+inline void AppendMutation(std::string& output, const Mutation& mutation) {
+  AppendFixed(output, mutation.GetHeader());
+  output.append(mutation.key).append(mutation.value);
+}
+
+// Decodes one mutation, or fails `reader` if it is malformed. Does not check the size limits.
+inline Mutation ReadMutation(ByteReader& reader) {
+  const auto header = reader.ReadFixed<MutationHeader>();
+  const bool is_delete = header.type == MutationType::kDelete && header.value_size == 0;
+  if ((header.type != MutationType::kPut && !is_delete) || header.flags != 0) reader.Fail();
+  const std::string_view key = reader.ReadBytes(header.key_size);
+  return {header.type, key, reader.ReadBytes(header.value_size)};
+}
+
+// Returns whether `mutations` is a sequence of well-formed mutations within the size limits.
+inline bool AreMutationsValid(std::string_view mutations) {
+  ByteReader reader(mutations);
+  while (!reader.IsAtEnd()) {
+    const Mutation mutation = ReadMutation(reader);
+    if (mutation.key.size() > kMaxKeyBytes || mutation.value.size() > kMaxValueBytes) return false;
+  }
+  return reader.IsValid();
+}
+
+// Identifies one write of a native client across its retries. All zero for other writes.
+// A slot remembers every ID with a timestamp above its floor and refuses the others, so clock skew
+// can cause a refusal but never a duplicate.
+struct RequestId {
+  uint64_t nonce = 0;         // Unique per write, and not zero.
+  uint64_t timestamp_ms = 0;  // The client's estimate of the server's Unix time.
+
+  bool operator==(const RequestId&) const = default;
+};
+
+// One atomic step of a slot's log. The first entry of an epoch has no mutations.
+struct LogEntry {
+  LogPosition position;
+  RequestId request;
+  std::string_view mutations;  // Satisfies AreMutationsValid(); at most kMaxEntryBytes.
+};
+
+}  // namespace slotkv::protocol

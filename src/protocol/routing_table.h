@@ -1,0 +1,32 @@
+// The part of the slot map that clients need.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/slot_map.h"
+
+namespace slotkv::protocol {
+
+struct RoutingTable {
+  MapVersion version = 0;
+  std::map<NodeId, std::string> addresses;
+  std::vector<NodeId> leaders;  // Indexed by slot. kNoNode for a slot that is not in use.
+
+  bool operator==(const RoutingTable&) const = default;
+};
+
+// Returns the node to which clients should send requests: the leader of the latest configuration,
+// or the preferred leader if there is no configuration yet.
+NodeId GetRoutedLeader(const SlotAssignment& assignment);
+
+// Returns the encoded RoutingTable of `map`.
+std::string EncodeRoutingTable(const SlotMap& map);
+
+absl::StatusOr<RoutingTable> DecodeRoutingTable(std::string_view bytes);
+
+}  // namespace slotkv::protocol

@@ -1,0 +1,109 @@
+// The cluster's replicated metadata. A published version is immutable.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace slotkv::protocol {
+
+inline constexpr size_t kReplicaCount = 3;
+
+using NodeList = absl::InlinedVector<NodeId, kReplicaCount>;
+
+inline bool ContainsNode(const NodeList& nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
+
+struct Configuration {
+  Epoch epoch = 0;  // Zero, with no voters, before the slot's first activation.
+  absl::InlinedVector<Member, kReplicaCount> voters;  // Two or three; the leader is first.
+
+  Member GetLeader() const { return voters.empty() ? Member{} : voters.front(); }
+  bool HasVoter(Member member) const { return std::ranges::find(voters, member) != voters.end(); }
+  bool HasNode(NodeId node) const {
+    return std::ranges::find(voters, node, &Member::node) != voters.end();
+  }
+  bool operator==(const Configuration&) const = default;
+};
+
+struct SlotAssignment {
+  Configuration active;
+  std::optional<Configuration> pending;
+  // The nodes that should hold the slot, the preferred leader first. One whose current incarnation
+  // is not a voter is a learner. Empty for a slot that is not in use.
+  NodeList target;
+  // The epoch of the last forced recovery. A log that ends before it may have diverged.
+  Epoch recovery_epoch = 0;
+  // Not empty while a forced recovery is pending: the seal needs exactly these nodes' answers.
+  NodeList recovery_sources;
+
+  const Configuration& GetLatestConfiguration() const { return pending ? *pending : active; }
+
+  // Returns whether `node` must keep its replica of the slot.
+  bool NamesNode(NodeId node) const {
+    return active.HasNode(node) || (pending && pending->HasNode(node)) ||
+           ContainsNode(target, node) || ContainsNode(recovery_sources, node);
+  }
+  bool operator==(const SlotAssignment&) const = default;
+};
+
+// Consecutive slots with equal assignments.
+struct SlotRange {
+  SlotId first = 0;
+  SlotId last = 0;  // Inclusive.
+  SlotAssignment assignment;
+
+  bool operator==(const SlotRange&) const = default;
+};
+
+enum class NodeState : uint8_t {
+  kUp,
+  kDown,      // The controller judged this incarnation to have failed.
+  kStopping,  // This incarnation asked to be removed from all configurations before it exits.
+};
+
+struct NodeInfo {
+  Incarnation incarnation = 0;
+  NodeState state = NodeState::kUp;
+  bool is_draining = false;    // Placement assigns it no slots.
+  std::string client_address;  // HOST:PORT
+  std::string peer_address;    // HOST:PORT
+  std::string rack;
+  uint16_t core_count = 1;
+  uint16_t partition_count = 1;
+
+  bool operator==(const NodeInfo&) const = default;
+};
+
+struct SlotMap {
+  MapVersion version = 0;
+  std::string cluster_id;
+  Member controller;
+  std::map<NodeId, NodeInfo> nodes;
+  std::vector<SlotRange> ranges;  // Sorted; they cover every slot exactly once.
+
+  const SlotAssignment& GetAssignment(SlotId slot) const {
+    return std::ranges::lower_bound(ranges, slot, {}, &SlotRange::last)->assignment;
+  }
+
+  const NodeInfo* FindNode(NodeId node) const {
+    const auto entry = nodes.find(node);
+    return entry == nodes.end() ? nullptr : &entry->second;
+  }
+
+  // Returns whether `member` is the latest registered process of its node.
+  bool IsCurrent(Member member) const {
+    const NodeInfo* const info = FindNode(member.node);
+    return info != nullptr && info->incarnation == member.incarnation;
+  }
+  bool operator==(const SlotMap&) const = default;
+};
+
+}  // namespace slotkv::protocol

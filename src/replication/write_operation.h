@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/types.h"
+#include "protocol/batch_format.h"
+#include "protocol/mutation.h"
+
+namespace slotkv::replication {
+
+struct WriteOperation;
+
+class WriteObserver {
+ public:
+  virtual ~WriteObserver() = default;
+
+  // Called exactly once per operation, on the owner core, possibly before SubmitWrite() returns.
+  // It must not submit another write.
+  virtual void OnWriteDone(WriteOperation& operation) = 0;
+};
+
+// One atomic write to one slot. The submitter keeps it and its mutations alive until it is done.
+struct WriteOperation {
+  SlotId slot = 0;
+  bool is_retry = false;
+  protocol::RequestId request;
+  std::string_view mutations;  // Valid, not empty, and at most kMaxEntryBytes.
+  WriteObserver* observer = nullptr;
+
+  // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull or
+  // kIndexFull.
+  protocol::KeyStatus status = protocol::KeyStatus::kOk;
+  NodeId leader = kNoNode;             // For kMoved.
+  uint32_t deleted_key_count = 0;      // For kOk, unless the write was deduplicated.
+  uint64_t accepted_timestamp_ms = 0;  // For kRequestIdRejected.
+
+  // For the replicator's use.
+  WriteOperation* next = nullptr;
+  LogPosition position;
+  Instant deadline;
+};
+
+// Accepts the writes to the slots that one core owns. Threads: that core.
+class WriteSink {
+ public:
+  virtual ~WriteSink() = default;
+
+  // Writes to one slot are appended in the order of submission. A write is held while its slot is
+  // being reconfigured or the log is congested, for at most kHoldTimeout. `now` is a recent time.
+  virtual void SubmitWrite(WriteOperation& operation, Instant now) = 0;
+};
+
+}  // namespace slotkv::replication

@@ -1,0 +1,62 @@
+// The client port of a node: connections, RESP commands, native batches and cross-core routing.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "protocol/slot_map.h"
+#include "replication/read_gate.h"
+#include "replication/write_operation.h"
+#include "storage/store.h"
+
+namespace slotkv::server {
+
+// The node around a frontend. Threads: the control loop.
+class FrontendHost {
+ public:
+  virtual ~FrontendHost() = default;
+
+  // See control::Agent.
+  virtual void RequestConfirmation() = 0;
+  virtual void ExecuteAdminRequest(const std::string& request,
+                                   Callback<void(absl::StatusOr<std::string>)> on_done) = 0;
+};
+
+struct FrontendOptions {
+  NodeId node = kNoNode;
+  std::string listen_address;
+  std::string password;  // Empty: clients need not authenticate.
+  size_t partition_count = 1;
+  size_t max_connection_count = 10000;
+  size_t memory_bytes = 0;       // For all connections, requests and replies.
+  size_t node_memory_bytes = 0;  // The limit of the whole process, which INFO reports.
+};
+
+struct FrontendContext {
+  io::EventLoop& control_loop;
+  std::vector<io::EventLoop*> loops;                 // By core.
+  std::vector<replication::WriteSink*> write_sinks;  // By core.
+  storage::Store& store;
+  const replication::ReadGate& read_gate;
+  FrontendHost& host;
+};
+
+// Threads: the control loop, which accepts connections and hands them to the cores.
+class Frontend {
+ public:
+  // Listens at once. Until the first map, requests for slots are held.
+  static absl::StatusOr<std::unique_ptr<Frontend>> Create(const FrontendOptions& options,
+                                                          const FrontendContext& context);
+  virtual ~Frontend() = default;
+
+  // Call it before the map is handed to the replicators, so that each core knows the address of any
+  // leader that it redirects to.
+  virtual void PublishMap(std::shared_ptr<const protocol::SlotMap> map) = 0;
+};
+
+}  // namespace slotkv::server

@@ -1,0 +1,62 @@
+// One node, wired together over abstract I/O. The server and the simulator both run it.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "control/metadata_store.h"
+#include "io/event_loop.h"
+#include "io/file_system.h"
+#include "protocol/limits.h"
+#include "replication/read_gate.h"
+
+namespace slotkv::server {
+
+struct NodeOptions {
+  NodeId node = kNoNode;
+  std::string cluster_name = "slotkv";
+  std::string rack;
+  std::string client_listen_address;
+  std::string client_advertised_address;
+  std::string peer_listen_address;
+  std::string peer_advertised_address;
+  std::string password;
+  std::string peer_secret;
+  size_t partition_count = 0;  // Applies to a new data directory. Zero: one per core.
+  size_t memory_bytes = 0;     // The limit of the whole process.
+  uint64_t disk_bytes = 0;
+  size_t max_connection_count = 10000;
+  replication::ReadMode read_mode = replication::ReadMode::kLease;
+  Duration repair_delay = std::chrono::minutes(5);
+  Duration scrub_period = std::chrono::hours(24);
+
+  // Simulations lower these two to run tiny nodes.
+  size_t max_entry_bytes = protocol::kMaxEntryBytes;
+  size_t process_overhead_bytes = 20 * kMiB;  // Code, stacks, libraries and the slot map.
+};
+
+struct NodeEnvironment {
+  io::EventLoop& control_loop;
+  std::vector<io::EventLoop*> loops;  // By core.
+  io::FileSystem& file_system;
+  control::MetadataStore& metadata_store;  // Used on the control loop.
+  // Called at most once, on the control loop, when the process must exit.
+  Callback<void(const absl::Status&)> on_exit;
+};
+
+class Node {
+ public:
+  // Checks or initializes the data directory and listens. Once the loops run, the node recovers,
+  // registers and serves. Call it before the loops start; destroy the node after they have stopped.
+  static absl::StatusOr<std::unique_ptr<Node>> Create(const NodeOptions& options,
+                                                      NodeEnvironment environment);
+  virtual ~Node() = default;
+
+  // Hands over leadership, then calls `on_exit` with an OK status. Threads: the control loop.
+  virtual void Shutdown() = 0;
+};
+
+}  // namespace slotkv::server

@@ -1,0 +1,146 @@
+// The in-memory half of the store: maps keys to record locations and caches values. Performs no
+// I/O.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/counter.h"
+#include "base/epoch_domain.h"
+#include "base/types.h"
+#include "storage/index/lookup.h"
+
+namespace slotkv::storage {
+
+using DigestSecret = std::array<uint64_t, 2>;
+
+// The identity of a key in the index and in segment footers.
+struct IndexKey {
+  static constexpr uint8_t kDigestSizeCode = 17;
+
+  std::array<uint64_t, 2> words{};  // The zero-padded key, or its keyed 128-bit digest.
+  uint8_t size_code = 0;            // The size of the key, or kDigestSizeCode above 16 bytes.
+
+  bool operator==(const IndexKey&) const = default;
+};
+
+IndexKey MakeIndexKey(std::string_view key, const DigestSecret& secret);
+
+struct IndexEntry {
+  IndexKey key;
+  Location location;
+};
+
+// Each slot has the table that readers see, and a staging table while it receives a copy.
+enum class TableKind : uint8_t { kLive, kStaging };
+
+struct TableId {
+  SlotId slot = 0;
+  TableKind kind = TableKind::kLive;
+};
+
+// Hash ranges are stable, so a scan returns exactly once each key that exists throughout it.
+struct ScanCursor {
+  uint64_t next_hash = 0;
+  bool is_done = false;
+};
+
+enum class IndexFill : uint8_t {
+  kNormal,
+  kNearlyFull,  // Leaders must refuse new keys. The remaining reserve is for writes in flight.
+  kFull,        // Followers must refuse new keys too.
+};
+
+struct IndexStats {
+  Counter key_count;  // Of live tables.
+  Counter index_bytes;
+  Counter cache_bytes;
+  Counter cached_value_count;
+  Counter eviction_count;
+};
+
+// The tables and the cache of one partition. They share one memory budget: the cache uses whatever
+// the tables do not. No method takes more than a few microseconds, apart from copying a value.
+// Threads: the partition's owner core only, except for GetStats() and GetKeyCount().
+class PartitionIndex {
+ public:
+  virtual ~PartitionIndex() = default;
+
+  // Starts loading the memory that a later call for `key` needs.
+  virtual void Prefetch(TableId table, const IndexKey& key) const = 0;
+
+  virtual std::optional<Location> Find(TableId table, const IndexKey& key) const = 0;
+
+  // Maps `key` to `location` and returns its previous location. If `value` is given, it replaces a
+  // cached value or is cached while memory is free; otherwise any cached value is dropped.
+  // Requires: `key` exists, or CanInsert() covered it.
+  virtual std::optional<Location> Set(TableId table, const IndexKey& key, Location location,
+                                      std::optional<std::string_view> value) = 0;
+
+  // Removes `key` and returns its location.
+  virtual std::optional<Location> Erase(TableId table, const IndexKey& key) = 0;
+
+  // Moves `key` to `to` if it is at `from`, keeping its cached value. Returns whether it did.
+  virtual bool Relocate(TableId table, const IndexKey& key, Location from, Location to) = 0;
+
+  // Readers observe all changes of `slot` between these calls, or none.
+  virtual void BeginAtomicUpdate(SlotId slot) = 0;
+  virtual void EndAtomicUpdate(SlotId slot) = 0;
+
+  // Offers the cache a value that was read from flash. Ignored unless `key` is at `location`.
+  virtual void FillCache(SlotId slot, const IndexKey& key, Location location,
+                         std::string_view value) = 0;
+
+  // Appends the next few hundred entries at most to `entries` and advances `cursor`.
+  virtual void Scan(TableId table, ScanCursor& cursor, std::vector<IndexEntry>& entries) const = 0;
+
+  // Empties `table` in constant time. CollectGarbage() later reports its entries.
+  virtual void DropTable(TableId table) = 0;
+  // Drops the live table of `slot` and makes its staging table live, atomically for readers.
+  virtual void PromoteStagingTable(SlotId slot) = 0;
+
+  // Does a bounded amount of deferred work: frees dropped tables, appending their entries'
+  // locations to `dropped_locations`, and reclaims memory. Returns whether work remains.
+  virtual bool CollectGarbage(std::vector<Location>& dropped_locations) = 0;
+
+  // Returns whether `key_count` more keys can be inserted now, into any tables. A false result
+  // while GetFill() is not kFull is temporary: CollectGarbage() is waiting for readers.
+  virtual bool CanInsert(size_t key_count) = 0;
+  virtual IndexFill GetFill() const = 0;
+
+  virtual uint64_t GetKeyCount(SlotId slot) const = 0;
+  virtual const IndexStats& GetStats() const = 0;
+};
+
+struct IndexOptions {
+  size_t partition_count = 1;
+  size_t core_count = 1;
+  size_t memory_bytes = 0;  // For everything that the index allocates.
+  DigestSecret digest_secret{};
+};
+
+// The indexes of all partitions of a node.
+class Index {
+ public:
+  static std::unique_ptr<Index> Create(const IndexOptions& options);
+  virtual ~Index() = default;
+
+  virtual PartitionIndex& GetPartition(size_t partition_index) = 0;
+
+  // A core must be inside this domain from before a lookup until it has copied the cached values.
+  virtual EpochDomain& GetEpochDomain() = 0;
+
+  // Looks up each key in the live tables, as a staged, prefetched batch. Takes no lock.
+  // Threads: any core.
+  virtual void LookUp(std::span<Lookup> lookups) const = 0;
+
+  // Like LookUp(), for keys of one slot, which it reads at one instant. Returns false, with
+  // unspecified results, if the slot kept changing. Always succeeds on the owner core.
+  virtual bool LookUpAtomically(std::span<Lookup> lookups) const = 0;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,37 @@
+// The inputs and results of index lookups.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace slotkv::storage {
+
+inline constexpr uint64_t kRecordAlignment = 8;
+inline constexpr uint64_t kMaxPartitionBytes = uint64_t{1} << 42;
+
+// A record in a partition's file. Both fields are multiples of kRecordAlignment.
+struct Location {
+  uint64_t offset = 0;  // Below kMaxPartitionBytes.
+  uint32_t size = 0;    // Above zero and below 2 MiB.
+
+  bool operator==(const Location&) const = default;
+};
+
+struct Lookup {
+  enum class Result : uint8_t {
+    kAbsent,
+    kCached,     // `value` is set.
+    kOnFlash,    // `location` is set.
+    kContended,  // The version checks failed repeatedly. Never the result on the owner core.
+  };
+
+  std::string_view key;  // Input.
+  SlotId slot = 0;       // Input.
+  Result result = Result::kAbsent;
+  std::string_view value;
+  Location location;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,160 @@
+// The durable logs and the committed contents of the slots of one partition.
+//
+// Each slot has a log of entries with consecutive sequences. A committed prefix has been applied to
+// the index; the uncommitted suffix is held in memory. After a crash, a slot's log contains at
+// least every entry that was durable, and its contents are exactly those of a prefix of that log.
+//
+// Threads: the owner core only, except for GetStats(). No method calls the listener or a callback
+// before it returns.
+#pragma once
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/counter.h"
+#include "base/types.h"
+#include "protocol/mutation.h"
+#include "storage/index/index.h"
+
+namespace slotkv::storage {
+
+// All zero for a slot that the partition does not hold.
+struct SlotLogState {
+  LogPosition last;  // Durable or not.
+  LogPosition committed;
+  Sequence durable_sequence = 0;  // Between committed.sequence and last.sequence.
+};
+
+// Who asks to write. Leaders are refused first, so that a follower accepts what a leader admitted.
+enum class WriteOrigin : uint8_t { kLeader, kFollower };
+
+enum class Admission : uint8_t {
+  kAdmitted,
+  kBusy,       // Local I/O or cleaning will make room; OnWritable() follows.
+  kBacklog,    // Uncommitted entries exhaust their memory; only commits make room.
+  kDiskFull,   // Live data is at the limit. Not returned for deletes and empty entries.
+  kIndexFull,  // Returned only if a put has a key that is not in the index.
+};
+
+// The limits at which WriteOrigin::kLeader is refused.
+struct Pressure {
+  bool is_disk_full = false;
+  bool is_index_full = false;
+
+  bool operator==(const Pressure&) const = default;
+};
+
+class PartitionListener {
+ public:
+  virtual ~PartitionListener() = default;
+
+  // One group commit has advanced the `durable_sequence` of `slots`, which may repeat.
+  virtual void OnDurable(std::span<const SlotId> slots) = 0;
+  // A write that got kBusy may now be admitted.
+  virtual void OnWritable() = 0;
+  // A live record of `slot` is corrupt. It is kept, unreadable, until it is overwritten or the slot
+  // is replaced by a copy or dropped. Each later detection repeats the call.
+  virtual void OnDamage(SlotId slot) = 0;
+  // A write or sync has failed. Nothing becomes durable any more.
+  virtual void OnFailure(const absl::Status& status) = 0;
+};
+
+struct RecoveryReport {
+  struct Request {
+    SlotId slot;
+    protocol::RequestId id;
+  };
+
+  std::vector<SlotId> slots;  // Those that the partition holds.
+  // The request IDs of recently committed entries, in each slot's log order.
+  std::vector<Request> recent_requests;
+  // At least the timestamp of every other request that was ever committed or installed.
+  uint64_t forgotten_timestamp_ms = 0;
+  // Not OK if damage may have hidden a record. The file was then set aside, and the partition is
+  // empty.
+  absl::Status damage;
+};
+
+struct PartitionStats {
+  Counter live_bytes;
+  Counter used_bytes;  // In segments that are not free.
+  Counter capacity_bytes;
+  Counter appended_bytes;
+  Counter padding_bytes;
+  Counter cleaner_written_bytes;
+  Counter cleaned_segment_count;
+  Counter group_commit_count;
+  Counter tombstone_count;
+  Counter scrubbed_bytes;
+};
+
+class Partition {
+ public:
+  virtual ~Partition() = default;
+
+  // Rebuilds the partition from its file. Whatever it reports is durable. Call it once, and no
+  // other method until `on_done`.
+  virtual void Recover(PartitionListener& listener,
+                       Callback<void(absl::StatusOr<RecoveryReport>)> on_done) = 0;
+
+  virtual SlotLogState GetLogState(SlotId slot) const = 0;
+
+  // Returns whether Append() or AppendToCopy() may be called now with `mutations`.
+  virtual Admission CheckAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin) = 0;
+  virtual Pressure GetPressure() const = 0;
+  // Returns whether `mutations` put a key that the committed contents of `slot` lack.
+  virtual bool AddsKeys(SlotId slot, std::string_view mutations) const = 0;
+
+  // Copies `entry` to the log and schedules a group commit. If the log already has that sequence,
+  // the entry there, which has another epoch, and all later ones are discarded.
+  // Requires: admission; committed.sequence < entry's sequence <= last.sequence + 1.
+  virtual void Append(SlotId slot, const protocol::LogEntry& entry) = 0;
+
+  // Returns an uncommitted entry, whose mutations are valid until the next non-const call. Takes
+  // constant time. Requires: committed.sequence < `sequence` <= last.sequence.
+  virtual protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const = 0;
+
+  // Applies the first uncommitted entry to the index, atomically for readers, and returns how many
+  // existing keys it deleted. The commit becomes durable within about 100 ms.
+  // Requires: committed.sequence < durable_sequence.
+  virtual uint32_t CommitNextEntry(SlotId slot, bool should_cache) = 0;
+
+  // Reads consecutive committed entries from `first_sequence` on: at least one, and about
+  // `max_bytes` at most. They are valid during `on_done`. It gets none if the first is no longer
+  // retained, or if the slot was replaced or dropped meanwhile.
+  virtual void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
+                                   Callback<void(std::span<const protocol::LogEntry>)> on_done) = 0;
+
+  // Reads the next part of the committed contents of `slot`, as puts of at most kMaxEntryBytes in
+  // total and typically 64 KiB. Each value was current at some time during the call. `on_done` gets
+  // the puts, which may be none and are valid during the call, and the cursor to continue from.
+  // Fails if a record is corrupt, or if the slot was replaced or dropped meanwhile.
+  using ScanCallback =
+      Callback<void(const absl::Status& status, std::string_view puts, ScanCursor next_cursor)>;
+  virtual void ScanSlot(SlotId slot, ScanCursor cursor, ScanCallback on_done) = 0;
+
+  // A copy replaces a slot. Until it is installed it is invisible, also after a crash, and the
+  // slot's log and contents are unchanged. BeginCopy() discards an unfinished copy.
+  virtual void BeginCopy(SlotId slot) = 0;
+  // Applies `mutations` to the copy, in call order. Requires: admission as kFollower.
+  virtual void AppendToCopy(SlotId slot, std::string_view mutations) = 0;
+  virtual void AbortCopy(SlotId slot) = 0;
+  // Atomically and durably replaces the slot by the copy, with an empty log that is committed
+  // through `position`. The state changes just before `on_done`; until then the caller must not
+  // modify the slot. `max_timestamp_ms` bounds the request IDs that the copy reflects.
+  virtual void InstallCopy(SlotId slot, LogPosition position, uint64_t max_timestamp_ms,
+                           Callback<void()> on_done) = 0;
+
+  // Deletes the log, the contents and any copy of `slot`. The deletion is durable before any later
+  // write to the slot is; a crash before that restores the slot whole.
+  virtual void DropSlot(SlotId slot) = 0;
+
+  virtual const PartitionStats& GetStats() const = 0;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,13 @@
+include_directories(${PROJECT_SOURCE_DIR})
+
+if(SLOTKV_BUILD_TESTS)
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  file(GLOB lists CONFIGURE_DEPENDS unit/*/CMakeLists.txt simulation/*/CMakeLists.txt)
+else()
+  file(GLOB lists CONFIGURE_DEPENDS simulation/world/CMakeLists.txt fuzz/*/CMakeLists.txt)
+endif()
+foreach(list ${lists})
+  cmake_path(GET list PARENT_PATH directory)
+  add_subdirectory(${directory})
+endforeach()
