@@ -1,0 +1,34 @@
+// Administration requests. Any node executes them; clients send `SLOTKV ADMIN <json>`.
+//
+// {"command": "status"} replies with
+//   {"cluster_id": "...", "version": 12, "controller": 0 or null,
+//    "healthy": true,    Every slot has three live voters and no pending configuration.
+//    "settled": true,    Healthy, and every replica and leader is on its target node.
+//    "registered": true, The node that answers has registered.
+//    "metadata": "available", "unreachable", "uninitialized" or "stale",
+//    "awaited_nodes": [2],  Initial nodes that have not registered.
+//    "slots": {"total": 16384, "healthy": 16384, "degraded": 0, "unavailable": 0,
+//              "reconfiguring": 0, "migrating": 0, "awaiting_leader_transfer": 0},
+//    "nodes": [{"id": 0, "address": "HOST:PORT", "peer_address": "HOST:PORT", "rack": "",
+//               "state": "up", "down", "stopping" or "unreachable", "incarnation": 2,
+//               "draining": false, "replicas": 16384, "leaders": 5461,
+//               "target_replicas": 16384, "target_leaders": 5461}]}
+//
+// These requests reply as soon as the new targets are committed, with
+// {"version": 13, "replica_moves": 164, "leader_moves": 55}. The status shows their progress.
+//   {"command": "rebalance"}
+//   {"command": "cancel"}   Retargets every migrating slot to the nodes that hold it now.
+//   {"command": "move-slots", "first": 0, "last": 163, "to": 3, "from": 0}   "from" is optional.
+//   {"command": "drain", "node": 3}
+//   {"command": "remove-node", "node": 3}   Requires: no slot names the node.
+//
+// {"command": "force-recover", "confirm": false} changes nothing unless "confirm" is true. Replies
+//   {"version": 13, "confirmed": false, "slot_count": 20, "warning": "...",
+//    "ranges": [{"first": 0, "last": 19, "lost_voters": [1, 2], "sources": [0]}]}
+//
+// {"command": "restore-metadata", "force": false} replaces etcd's stale contents by the newest map
+// of the nodes. Unless "force" is true, every voter's node must have contributed its map. Replies
+//   {"version": 1048588, "witnesses": [0, 1, 2]}
+//
+// An error with code kUnavailable may be retried; every request is idempotent.
+#pragma once
