@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "base/counter.h"
+#include "io/event_loop.h"
+
+namespace slotkv::io {
+
+class UringLoop;
+
+struct RuntimeOptions {
+  size_t serving_loop_count = 1;
+  // Serving loop `i` is pinned to `cpus[i % cpus.size()]`. If this is empty, no loop is pinned.
+  std::vector<int> cpus;
+  // A serving loop that has traffic polls for this long after its last event before it sleeps.
+  Duration spin_duration = std::chrono::milliseconds(1);
+};
+
+// Written by the loop, readable on any thread.
+struct LoopStatistics {
+  Counter busy_ns;  // Time spent on events, which excludes idle polling.
+  Counter sleep_count;
+  Counter task_count;       // Tasks, timers and I/O completions.
+  Counter long_task_count;  // Those that took more than 50 us.
+  Counter longest_task_ns;
+};
+
+// The production event loops of one node: one thread and one io_uring each.
+// Order of use: Create(), construct the loops' users, Start(), Stop(), destroy the users, destroy.
+class Runtime {
+ public:
+  // An upper bound on the memory of one loop, without the buffers that its streams hold.
+  static constexpr size_t kLoopMemoryBytes = 1280 * kKiB;
+
+  // Fails, naming the remedy, if io_uring is unavailable or a CPU is not allowed for this process.
+  static absl::StatusOr<std::unique_ptr<Runtime>> Create(const RuntimeOptions& options);
+
+  Runtime(const Runtime&) = delete;
+  Runtime& operator=(const Runtime&) = delete;
+  ~Runtime();
+
+  EventLoop& GetControlLoop();
+  std::span<EventLoop* const> GetServingLoops() const { return serving_loops_; }
+  const LoopStatistics& GetStatistics(LoopIndex index) const;  // Accepts kControlLoop.
+
+  // Starts the threads, which inherit the caller's signal mask. Call it at most once.
+  void Start();
+  // Runs `function` on loop `target`. Any thread may call it. Takes a mutex.
+  void PostFromAnyThread(LoopIndex target, Callback<void()> function);
+  // Stops the loops, waits for their disk I/O, joins the threads and destroys the outstanding
+  // callbacks. May be called again. Requires: the caller is not one of the loops.
+  void Stop();
+
+ private:
+  explicit Runtime(RuntimeOptions options);
+
+  UringLoop& GetLoop(LoopIndex index) const;
+
+  RuntimeOptions options_;
+  std::vector<std::unique_ptr<UringLoop>> loops_;  // The control loop is the last.
+  std::vector<EventLoop*> serving_loops_;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace slotkv::io

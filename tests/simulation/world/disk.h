@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tests/simulation/world/scheduler.h"
+#include "tests/simulation/world/sparse_file.h"
+
+namespace slotkv::simulation {
+
+// A test may change these at any time.
+struct DiskConditions {
+  DurationRange latency{std::chrono::microseconds(50), std::chrono::microseconds(500)};
+  double read_error_probability = 0;
+  double write_error_probability = 0;  // A failed write may still change any of its sectors.
+  double sync_error_probability = 0;
+  // A write that would allocate more than this in total fails with kResourceExhausted.
+  uint64_t capacity_bytes = UINT64_MAX;
+};
+
+enum class CrashKind : uint8_t {
+  kProcess,    // Completed writes stay visible, but those that were not synced are not durable.
+  kPowerLoss,  // Each sector of each write that is not durable is either old or new.
+};
+
+// A copy of a disk, including which of its writes are not durable yet.
+struct DiskSnapshot {
+  std::map<std::string, SparseFile> files;
+  std::map<std::string, std::string> small_files;
+};
+
+// The data directory of one machine.
+class Disk {
+ public:
+  Disk(Scheduler& scheduler, uint32_t sector_bytes)
+      : scheduler_(scheduler), sector_bytes_(sector_bytes) {}
+
+  uint32_t GetSectorBytes() const { return sector_bytes_; }
+  DiskConditions& GetConditions() { return conditions_; }
+
+  // No operation that starts within `duration` completes before it has elapsed.
+  void Stall(Duration duration) { stall_end_ = scheduler_.GetTime() + duration; }
+
+  // Crashes the process that starts the `operation_count`-th operation from now, while that
+  // operation is in flight. Its current callback runs to the end, with no further effect. A count
+  // of 0 cancels the request.
+  void CrashAtOperation(uint64_t operation_count, CrashKind kind);
+  // Counts reads, writes, syncs, renames and writes of small files.
+  uint64_t GetOperationCount() const { return operation_count_; }
+  uint64_t GetAllocatedBytes() const;
+
+  // A snapshot can be restored on any machine. Requires for Restore() and Wipe(): no process that
+  // has opened a file is running.
+  DiskSnapshot TakeSnapshot() const;
+  void Restore(const DiskSnapshot& snapshot);
+  void Wipe() { Restore({}); }
+
+  // Durably inverts the byte at `offset`. Requires: the file `name` exists.
+  void CorruptByte(const std::string& name, uint64_t offset);
+  // Durably overwrites one random non-zero sector with zeros or random bytes, or inverts one of its
+  // bytes. Returns false if there is no such sector.
+  bool CorruptRandomSector();
+
+  std::map<std::string, std::shared_ptr<SparseFile>>& GetFiles() { return files_; }
+  std::map<std::string, std::string>& GetSmallFiles() { return small_files_; }
+
+  // The remaining methods are for the simulator.
+
+  // Counts an operation, and returns the crash that is due during it.
+  std::optional<CrashKind> CountOperation();
+  Duration DrawLatency();
+  // Returns an I/O error with `probability`.
+  absl::Status DrawError(double probability);
+  absl::Status CheckCapacity(const SparseFile& file, uint64_t offset, size_t size) const;
+  // Stores a random subset of the sectors of an interrupted write.
+  void WriteRandomSectors(SparseFile& file, uint64_t offset, std::string_view bytes);
+  void LoseUnsyncedWrites();
+
+ private:
+  double DrawSectorProbability();
+
+  Scheduler& scheduler_;
+  uint32_t sector_bytes_;
+  DiskConditions conditions_;
+  Instant stall_end_;
+  uint64_t operation_count_ = 0;
+  uint64_t crash_operation_count_ = 0;
+  CrashKind crash_kind_ = CrashKind::kProcess;
+  std::map<std::string, std::shared_ptr<SparseFile>> files_;
+  std::map<std::string, std::string> small_files_;
+};
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+
+#include "io/buffer_pool.h"
+#include "io/event_loop.h"
+#include "tests/simulation/world/process.h"
+#include "tests/simulation/world/simulated_stream.h"
+
+namespace slotkv::simulation {
+
+class SimulatedLoop final : public io::EventLoop {
+ public:
+  SimulatedLoop(Process& process, LoopIndex index);
+
+  LoopIndex GetIndex() const override { return index_; }
+  Instant GetTime() const override { return machine_.GetClock().GetTime(); }
+  uint64_t GetUnixTimeMs() const override { return machine_.GetClock().GetUnixTimeMs(); }
+  uint64_t GetRandom() override { return random_.DrawBits(); }
+  std::unique_ptr<io::Timer> CreateTimer(Callback<void()> on_expiry) override;
+  void Send(LoopIndex target, io::Task& task) override;
+  void Post(LoopIndex target, Callback<void()> function) override;
+  void Read(io::FileHandle file, uint64_t offset, std::span<char> buffer,
+            io::IoCallback on_done) override;
+  void Write(io::FileHandle file, uint64_t offset, std::span<const char> buffer, io::WriteMode mode,
+             io::IoCallback on_done) override;
+  void Sync(io::FileHandle file, io::IoCallback on_done) override;
+  absl::Status Listen(const std::string& address, Callback<void(io::Socket)> on_accept) override;
+  std::unique_ptr<io::Stream> Connect(const std::string& address,
+                                      io::StreamHandler& handler) override;
+  std::unique_ptr<io::Stream> Adopt(io::Socket socket, io::StreamHandler& handler) override;
+
+  EventGroup& GetEvents() { return events_; }
+  // Stops the events, and stores a part of each write in flight.
+  void Halt();
+  // Closes the sockets and destroys the outstanding callbacks. Requires: Halt() was called.
+  void ReleaseResources();
+
+ private:
+  // The tasks from one loop to this one.
+  struct Inbox {
+    explicit Inbox(SimulatedLoop& loop);
+
+    std::deque<Callback<void()>> tasks;
+    Event event;
+  };
+
+  struct WriteInFlight {
+    SparseFile& file;
+    uint64_t offset;
+    std::string bytes;
+  };
+
+  Duration DrawTaskLatency() { return random_.DrawDuration(process_.task_latency_); }
+  // Returns the file, after checking the requirements of direct I/O.
+  SparseFile& CheckTransfer(io::FileHandle handle, uint64_t offset, std::span<const char> buffer);
+  void StartDiskOperation(Callback<void()> complete);
+
+  Process& process_;
+  Machine& machine_;
+  Disk& disk_;
+  Random& random_;
+  LoopIndex index_;
+  io::BufferPool buffer_pool_;
+  SimulatedStream::Registry streams_;
+  EventGroup events_;
+  std::map<LoopIndex, Inbox> inboxes_;
+  std::list<WriteInFlight> writes_in_flight_;
+};
+
+}  // namespace slotkv::simulation

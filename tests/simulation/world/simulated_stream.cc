@@ -1,0 +1,57 @@
+#include "tests/simulation/world/simulated_stream.h"
+
+namespace slotkv::simulation {
+
+SimulatedStream::SimulatedStream(EventGroup& events, io::BufferPool& pool, Registry& registry,
+                                 SimulatedSocket& socket, io::StreamHandler& handler)
+    : BufferedStream(pool, handler),
+      events_(events),
+      registry_(registry),
+      registry_position_(registry.insert(registry.end(), this)),
+      service_event_(events, [this] { RunService(); }),
+      poll_event_(events, [this] { PollSocket(); }),
+      endpoint_(std::move(socket.endpoint)) {
+  if (endpoint_ != nullptr) endpoint_->SetObserver(&poll_event_);
+  RestoreState(socket);
+}
+
+size_t SimulatedStream::SendToSocket(std::span<iovec> pieces, size_t total_bytes) {
+  if (events_.IsStopped()) return 0;
+  const size_t capacity = endpoint_->GetSendCapacity();
+  size_t sent_bytes = 0;
+  for (const iovec& piece : pieces) {
+    const size_t size = std::min(piece.iov_len, capacity - sent_bytes);
+    endpoint_->Send({static_cast<const char*>(piece.iov_base), size});
+    sent_bytes += size;
+  }
+  is_send_blocked_ = sent_bytes < total_bytes;
+  return sent_bytes;
+}
+
+void SimulatedStream::UpdateReceiving() {
+  if (IsInputNeeded()) poll_event_.ScheduleIfIdle(Duration::zero());
+}
+
+std::unique_ptr<io::BufferedSocket> SimulatedStream::ReleaseSocket() {
+  if (endpoint_ != nullptr) endpoint_->SetObserver(nullptr);
+  return std::make_unique<SimulatedSocket>(std::move(endpoint_));
+}
+
+void SimulatedStream::PollSocket() {
+  if (endpoint_ == nullptr) return;
+  if (is_send_blocked_ && endpoint_->GetSendCapacity() > 0) {
+    is_send_blocked_ = false;
+    SetWritable();
+  }
+  const bool has_failed = !endpoint_->GetFailure().ok();
+  if (IsInputNeeded() && endpoint_->HasInput()) {
+    if (has_failed || endpoint_->HasInputEnded()) poll_event_.Schedule(Duration::zero());
+    DeliverInput(endpoint_->TakeInput());
+  } else if (has_failed) {
+    SetFailure(endpoint_->GetFailure());
+  } else if (IsInputNeeded() && endpoint_->HasInputEnded()) {
+    SetEndOfInput();
+  }
+}
+
+}  // namespace slotkv::simulation
