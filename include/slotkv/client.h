@@ -55,7 +55,11 @@ struct ClientOptions {
   std::string password;
   std::chrono::microseconds timeout = std::chrono::seconds(10);  // The default for each call.
   // 0: there is no background thread, and completions run inside Poll() or a synchronous call.
+  // Each thread has its own connection to every node that it uses.
   size_t io_thread_count = 1;
+  // How long a waiting thread busy-polls before it sleeps. Zero saves CPU time and adds a wake-up,
+  // tens of microseconds, to each call.
+  std::chrono::microseconds spin_duration{200};
 };
 
 class ClientError : public std::runtime_error {
@@ -69,7 +73,9 @@ class ClientError : public std::runtime_error {
 class Client {
  public:
   using Timeout = std::optional<std::chrono::microseconds>;
-  // Runs once every item has its status, possibly before the call returns. It must not block.
+  // Runs once every item has its status, possibly before the call returns, on the background thread
+  // or on any thread that is inside a method of this client. It may start calls. It must not
+  // block, throw or destroy the client.
   using Completion = std::function<void()>;
 
   // Fetches the slot map. Throws ClientError, naming the cause, if no seed provides it in time.

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <netdb.h>
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "client/tcp_network.h"
+
+namespace slotkv::client {
+
+// The socket addresses of one HOST:PORT. An IPv6 host is written in brackets.
+struct Resolution {
+  std::atomic<bool> is_done{false};  // The next two fields are valid once it is true.
+  std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> addresses{nullptr, freeaddrinfo};
+  std::string error;          // Set if there are no addresses.
+  FileDescriptor done_event;  // Becomes readable when a lookup in the background ends.
+};
+
+// Does not block: a numeric address is resolved at once, and a name on a thread of its own.
+std::shared_ptr<Resolution> ResolveAddress(const std::string& address);
+
+}  // namespace slotkv::client

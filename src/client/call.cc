@@ -1,0 +1,153 @@
+#include "client/call.h"
+
+#include <bit>
+
+#include "base/bytes.h"
+#include "base/checksum.h"
+#include "base/instrumentation.h"
+#include "protocol/slot_hash.h"
+
+namespace slotkv::client {
+namespace {
+
+protocol::Mutation MakeMutation(const WriteItem& item) {
+  if (!item.value) return {protocol::MutationType::kDelete, item.key, {}};
+  return {protocol::MutationType::kPut, item.key, *item.value};
+}
+
+size_t ComputeEncodedSize(const GetItem& item) { return sizeof(uint16_t) + item.key.size(); }
+
+size_t ComputeEncodedSize(const WriteItem& item) {
+  return sizeof(protocol::WriteItemHeader) + MakeMutation(item).GetEncodedSize();
+}
+
+// Each resets the result of `item` and returns whether it is within the size limits.
+bool ValidateItem(GetItem& item) {
+  item.value_size = 0;
+  item.status = item.key.size() > protocol::kMaxKeyBytes ? Status::kKeyTooLarge : Status::kOk;
+  return item.status == Status::kOk;
+}
+
+bool ValidateItem(WriteItem& item) {
+  item.status = Status::kOk;
+  if (item.value && item.value->size() > protocol::kMaxValueBytes) {
+    item.status = Status::kValueTooLarge;
+  }
+  if (item.key.size() > protocol::kMaxKeyBytes) item.status = Status::kKeyTooLarge;
+  return item.status == Status::kOk;
+}
+
+}  // namespace
+
+void Batch::SetAllStatuses(Status status) const {
+  for (GetItem& item : gets) {
+    item.status = status;
+    item.value_size = 0;
+  }
+  for (WriteItem& item : writes) item.status = status;
+}
+
+void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
+  batch_ = batch;
+  retry_count = 0;
+  write_states_.assign(batch.writes.size(), {});
+  if (IsWrite()) {
+    AddItems(batch.writes, hash_table);
+  } else {
+    AddItems(batch.gets, hash_table);
+  }
+  unrouted_items.clear();
+  for (ItemIndex index = 0; index < items_.size(); ++index) {
+    if (items_[index].is_unfinished) unrouted_items.push_back(index);
+  }
+  unfinished_count_ = unrouted_items.size();
+}
+
+template <typename UserItem>
+void Call::AddItems(std::span<UserItem> user_items, std::vector<ItemIndex>& hash_table) {
+  items_.assign(user_items.size(), {});
+  // A load factor below 1/8 keeps the probe loop's branch predictable.
+  hash_table.assign(std::bit_ceil(8 * user_items.size()), kNoItem);
+  const size_t mask = hash_table.size() - 1;
+  for (ItemIndex index = 0; index < user_items.size(); ++index) {
+    UserItem& user_item = user_items[index];
+    if (!ValidateItem(user_item)) continue;
+    size_t bucket = ComputeChecksum(user_item.key) & mask;
+    while (hash_table[bucket] != kNoItem && user_items[hash_table[bucket]].key != user_item.key) {
+      bucket = (bucket + 1) & mask;
+    }
+    const ItemIndex duplicate = std::exchange(hash_table[bucket], index);
+    if (duplicate != kNoItem) items_[duplicate].is_unfinished = false;
+    items_[index] = {.previous_duplicate = duplicate,
+                     .encoded_size = static_cast<uint32_t>(ComputeEncodedSize(user_item)),
+                     .slot = protocol::ComputeSlot(user_item.key),
+                     .is_unfinished = true};
+  }
+}
+
+char* Call::StoreGet(char* destination, ItemIndex index) const {
+  const std::string_view key = batch_.gets[index].key;
+  return StoreBytes(StoreFixed(destination, static_cast<uint16_t>(key.size())), key);
+}
+
+char* Call::StoreWrite(char* destination, ItemIndex index, uint64_t time_ms,
+                       uint64_t clock_offset_ms, RandomSource& random) {
+  WriteState& state = write_states_[index];
+  const bool is_retry =
+      state.open_attempt_count++ > 0 && !SLOTKV_PLANTED_BUG("retry_without_deduplication");
+  if (is_retry) {
+    SLOTKV_PROBE("client.write_retried_after_unknown_outcome");
+  } else {
+    state.request = {.nonce = random.DrawNonZero(),
+                     .timestamp_ms = time_ms + state.clock_offset_ms.value_or(clock_offset_ms)};
+  }
+  const protocol::WriteItemHeader header{state.request, is_retry ? protocol::kRetryFlag : 0};
+  return protocol::StoreMutation(StoreFixed(destination, header),
+                                 MakeMutation(batch_.writes[index]));
+}
+
+void Call::RecordRefusal(ItemIndex index) {
+  if (IsWrite()) --write_states_[index].open_attempt_count;
+}
+
+bool Call::CorrectClock(ItemIndex index, uint64_t clock_offset_ms) {
+  write_states_[index].clock_offset_ms = clock_offset_ms;
+  return write_states_[index].open_attempt_count == 0;
+}
+
+void Call::FinishWithValue(ItemIndex index, std::string_view value) {
+  items_[index].is_unfinished = false;
+  --unfinished_count_;
+  if (batch_.value_output != nullptr) {
+    batch_.value_output->assign(value);
+    return;
+  }
+  for (; index != kNoItem; index = items_[index].previous_duplicate) {
+    GetItem& item = batch_.gets[index];
+    item.value_size = static_cast<uint32_t>(value.size());
+    if (value.size() <= item.buffer.size()) {
+      StoreBytes(item.buffer.data(), value);
+    } else {
+      item.status = Status::kBufferTooSmall;
+    }
+  }
+}
+
+void Call::Finish(ItemIndex index, Status status) {
+  items_[index].is_unfinished = false;
+  --unfinished_count_;
+  if (IsWrite() && status != Status::kOk && write_states_[index].open_attempt_count > 0) {
+    status = Status::kUnknownOutcome;
+  }
+  for (; index != kNoItem; index = items_[index].previous_duplicate) {
+    (IsWrite() ? batch_.writes[index].status : batch_.gets[index].status) = status;
+  }
+}
+
+void Call::FinishRemainingItems(Status status) {
+  for (ItemIndex index = 0; index < items_.size(); ++index) {
+    if (items_[index].is_unfinished) Finish(index, status);
+  }
+}
+
+}  // namespace slotkv::client

@@ -1,0 +1,100 @@
+// One batch of gets or writes, from its submission until every item has a status.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "client/random_source.h"
+#include "protocol/batch_format.h"
+#include "slotkv/client.h"
+
+namespace slotkv::client {
+
+// What a caller submits. It has gets or writes, not both.
+struct Batch {
+  std::span<GetItem> gets;
+  std::span<WriteItem> writes;
+  std::string* value_output = nullptr;  // If set, it replaces the buffer of the only get.
+  Duration timeout{};
+
+  void SetAllStatuses(Status status) const;
+};
+
+class BatchObserver {
+ public:
+  virtual ~BatchObserver() = default;
+
+  // Every item has its status and is not accessed again. Must not call the core.
+  virtual void OnBatchDone() = 0;
+};
+
+using ItemIndex = uint32_t;
+
+// The progress of one batch. Calls are pooled, so that their vectors keep their capacity.
+// Of the items that share a key only the last is sent, and all get its result.
+class Call {
+ public:
+  // Checks the size limits, merges duplicate keys and lists the rest in `unrouted_items`.
+  // `hash_table` is scratch space. Requires: `batch` has at most kMaxBatchKeys items.
+  void Start(const Batch& batch, std::vector<ItemIndex>& hash_table);
+
+  bool IsWrite() const { return !batch_.writes.empty(); }
+  bool IsFinished() const { return unfinished_count_ == 0; }
+  SlotId GetSlot(ItemIndex index) const { return items_[index].slot; }
+  size_t GetEncodedSize(ItemIndex index) const { return items_[index].encoded_size; }
+
+  // Each encodes one attempt and returns the address that follows it.
+  char* StoreGet(char* destination, ItemIndex index) const;
+  // `time_ms` is the client's clock, and `time_ms` + `clock_offset_ms` the server's.
+  char* StoreWrite(char* destination, ItemIndex index, uint64_t time_ms, uint64_t clock_offset_ms,
+                   RandomSource& random);
+
+  // Records that the latest attempt of the item never takes effect.
+  void RecordRefusal(ItemIndex index);
+  // Makes the next RequestId of a write use `clock_offset_ms`. Returns false if it has to keep its
+  // present one, because an attempt may have taken effect.
+  bool CorrectClock(ItemIndex index, uint64_t clock_offset_ms);
+
+  void FinishWithValue(ItemIndex index, std::string_view value);
+  // A write that fails although an attempt may have taken effect gets kUnknownOutcome instead.
+  void Finish(ItemIndex index, Status status);
+  void FinishRemainingItems(Status status);
+
+  // For the core's use.
+  BatchObserver* observer = nullptr;
+  size_t pool_index = 0;
+  Instant start_time;
+  Instant deadline;
+  std::vector<ItemIndex> unrouted_items;  // Unfinished items that no link holds.
+  Instant retry_time;                     // When `unrouted_items` are routed again.
+  uint32_t retry_count = 0;
+
+ private:
+  static constexpr ItemIndex kNoItem = UINT32_MAX;
+
+  struct Item {
+    ItemIndex previous_duplicate = kNoItem;
+    uint32_t encoded_size = 0;
+    SlotId slot = 0;
+    bool is_unfinished = false;  // False also for an item that a later duplicate stands for.
+  };
+
+  struct WriteState {
+    protocol::RequestId request;
+    uint32_t open_attempt_count = 0;  // Attempts that were sent and not refused.
+    std::optional<uint64_t> clock_offset_ms;
+  };
+
+  template <typename UserItem>
+  void AddItems(std::span<UserItem> user_items, std::vector<ItemIndex>& hash_table);
+
+  Batch batch_;
+  std::vector<Item> items_;
+  std::vector<WriteState> write_states_;  // Empty for gets.
+  size_t unfinished_count_ = 0;
+};
+
+}  // namespace slotkv::client

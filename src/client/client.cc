@@ -1,0 +1,139 @@
+#include "slotkv/client.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "client/driver.h"
+#include "protocol/limits.h"
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kMaxIoThreadCount = 256;
+
+// Limits `timeout` to a range in which deadlines cannot overflow.
+std::chrono::microseconds ClampTimeout(std::chrono::microseconds timeout) {
+  return std::clamp<std::chrono::microseconds>(timeout, {}, std::chrono::years(10));
+}
+
+}  // namespace
+
+std::string_view DescribeStatus(Status status) {
+  static_assert(protocol::kMaxKeyBytes == 1024 && protocol::kMaxValueBytes == 1048576 &&
+                protocol::kMaxBatchKeys == 65536);
+  switch (status) {
+    case Status::kOk:
+      return "The operation succeeded.";
+    case Status::kNotFound:
+      return "The key does not exist.";
+    case Status::kBufferTooSmall:
+      return "The buffer is smaller than the value.";
+    case Status::kTimeout:
+      return "The timeout expired; the operation had no effect.";
+    case Status::kUnknownOutcome:
+      return "The outcome is unknown; the write takes effect at most once.";
+    case Status::kKeyTooLarge:
+      return "The key exceeds the limit of 1024 bytes.";
+    case Status::kValueTooLarge:
+      return "The value exceeds the limit of 1048576 bytes.";
+    case Status::kBatchTooLarge:
+      return "The batch exceeds the limit of 65536 keys, or the node's request size limit.";
+    case Status::kDiskFull:
+      return "The node's disk limit (--disk) is reached; gets and deletes still work.";
+    case Status::kIndexFull:
+      return "The node's index memory (--memory) is full; gets and deletes still work.";
+    case Status::kUnauthenticated:
+      return "The node refused the password.";
+    case Status::kProtocolError:
+      return "The node's reply does not follow slotkv's batch protocol.";
+    case Status::kCancelled:
+      return "The client was destroyed; the operation had no effect.";
+  }
+  return "The status is invalid.";
+}
+
+class Client::Implementation {
+ public:
+  explicit Implementation(ClientOptions options) : timeout_(ClampTimeout(options.timeout)) {
+    if (options.seeds.empty()) throw ClientError("seeds is empty; it needs at least one HOST:PORT");
+    if (options.io_thread_count > kMaxIoThreadCount) {
+      throw ClientError(fmt::format("io_thread_count is {}; the limit is {}",
+                                    options.io_thread_count, kMaxIoThreadCount));
+    }
+    options.timeout = timeout_;
+    options.spin_duration = ClampTimeout(options.spin_duration);
+    do {
+      drivers_.push_back(std::make_unique<client::Driver>(options));
+    } while (drivers_.size() < options.io_thread_count);
+  }
+
+  client::Driver& SelectDriver() {
+    if (drivers_.size() == 1) return *drivers_.front();
+    return *drivers_[call_count_.fetch_add(1, std::memory_order_relaxed) % drivers_.size()];
+  }
+
+  Duration GetTimeout(Timeout timeout) const { return timeout ? ClampTimeout(*timeout) : timeout_; }
+
+  void Stop() {
+    for (const auto& driver : drivers_) driver->Stop();
+  }
+
+ private:
+  const std::chrono::microseconds timeout_;
+  std::vector<std::unique_ptr<client::Driver>> drivers_;
+  std::atomic<size_t> call_count_{0};
+};
+
+Client::Client(const ClientOptions& options)
+    : implementation_(std::make_unique<Implementation>(options)) {}
+
+// The completions of cancelled calls may use the client, so they run while it is intact.
+Client::~Client() { implementation_->Stop(); }
+
+Status Client::Get(std::string_view key, std::string& value, Timeout timeout) {
+  GetItem item{.key = key};
+  implementation_->SelectDriver().Execute({.gets = {&item, 1},
+                                           .value_output = &value,
+                                           .timeout = implementation_->GetTimeout(timeout)});
+  return item.status;
+}
+
+Status Client::Put(std::string_view key, std::string_view value, Timeout timeout) {
+  WriteItem item{.key = key, .value = value};
+  WriteBatch({&item, 1}, timeout);
+  return item.status;
+}
+
+Status Client::Delete(std::string_view key, Timeout timeout) {
+  WriteItem item{.key = key};
+  WriteBatch({&item, 1}, timeout);
+  return item.status;
+}
+
+void Client::GetBatch(std::span<GetItem> items, Timeout timeout) {
+  implementation_->SelectDriver().Execute(
+      {.gets = items, .timeout = implementation_->GetTimeout(timeout)});
+}
+
+void Client::WriteBatch(std::span<WriteItem> items, Timeout timeout) {
+  implementation_->SelectDriver().Execute(
+      {.writes = items, .timeout = implementation_->GetTimeout(timeout)});
+}
+
+void Client::GetBatchAsync(std::span<GetItem> items, Completion on_done, Timeout timeout) {
+  implementation_->SelectDriver().Submit(
+      {.gets = items, .timeout = implementation_->GetTimeout(timeout)}, std::move(on_done));
+}
+
+void Client::WriteBatchAsync(std::span<WriteItem> items, Completion on_done, Timeout timeout) {
+  implementation_->SelectDriver().Submit(
+      {.writes = items, .timeout = implementation_->GetTimeout(timeout)}, std::move(on_done));
+}
+
+void Client::Poll(std::chrono::microseconds max_wait) {
+  implementation_->SelectDriver().Poll(ClampTimeout(max_wait));
+}
+
+}  // namespace slotkv

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <list>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "client/core.h"
+#include "client/tcp_network.h"
+#include "slotkv/client.h"
+
+namespace slotkv::client {
+
+// Runs one core over TCP for any number of threads.
+//
+// A submitting thread sends its own requests. One thread at a time is the poller, which receives
+// replies for all. A synchronous caller takes that role if it is free, so a lone caller involves no
+// other thread; the background thread takes it only while asynchronous batches are running.
+class Driver {
+ public:
+  // Fetches the routing table, or throws ClientError.
+  explicit Driver(const ClientOptions& options);
+  ~Driver() { Stop(); }
+
+  void Execute(const Batch& batch);
+  void Submit(const Batch& batch, Client::Completion on_done);
+  void Poll(Duration max_wait);
+
+  // Ends the background thread and cancels all present and future batches.
+  void Stop();
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  // A thread that waits for its batch or for the poller role.
+  struct Waiter final : BatchObserver {
+    void OnBatchDone() override;
+    void Signal();
+
+    bool is_batch_done = false;
+    std::atomic<bool> is_signalled{false};
+    std::condition_variable condition;
+  };
+
+  struct AsyncBatch final : BatchObserver {
+    explicit AsyncBatch(Driver& owner) : driver(owner) {}
+    void OnBatchDone() override;
+
+    Driver& driver;
+    std::list<AsyncBatch>::iterator position;
+    Client::Completion on_done;
+  };
+
+  bool SubmitLocked(const Batch& batch, BatchObserver& observer);
+  // Waits for events or timers until `end` at the latest, and handles them. Requires: no poller.
+  void PollOnce(Lock& lock, Instant end);
+  // Blocks until `waiter` is signalled, or until `end`.
+  void WaitForSignal(Lock& lock, Waiter& waiter, Instant end);
+  // Like WaitForSignal(), but the poller signals `waiter` also when it leaves.
+  void WaitForPoller(Lock& lock, Waiter& waiter, Instant end);
+  // Wakes a thread to take the poller role, if the role is free and needed.
+  void HandOverPolling();
+  void RunCompletions(Lock& lock);
+  void RunBackgroundThread();
+
+  const Duration spin_duration_;
+  std::mutex mutex_;  // Guards all fields below. Not held during waits or completions.
+  TcpNetwork network_;
+  Core core_;
+  bool has_poller_ = false;
+  Instant poll_end_;  // When the poller stops waiting if no event arrives.
+  std::vector<Waiter*> waiters_;
+  std::list<AsyncBatch> running_batches_;
+  std::list<AsyncBatch> finished_batches_;
+  std::list<AsyncBatch> free_batches_;
+  bool is_stopping_ = false;
+  Waiter background_waiter_;
+  std::thread background_thread_;
+};
+
+}  // namespace slotkv::client

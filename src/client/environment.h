@@ -1,0 +1,47 @@
+// What the client's core needs from the outside. TCP sockets implement it in production, and the
+// simulator in tests.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace slotkv::client {
+
+// A handler may destroy its connection in either call.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  // `input` is all received bytes that were not consumed yet. Returns how many are consumed.
+  virtual size_t OnReceive(std::string_view input) = 0;
+  // The connection could not be established or has ended. No call follows.
+  virtual void OnClose(std::string_view reason) = 0;
+};
+
+// A byte stream. No method blocks or calls the handler. Destroying a connection closes it.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Returns space for `size` more bytes of output, valid until the next call of any method.
+  virtual char* ReserveOutput(size_t size) = 0;
+  // Queues the first `size` reserved bytes.
+  virtual void CommitOutput(size_t size) = 0;
+  // Starts to send the queued output.
+  virtual void Flush() = 0;
+};
+
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual Instant GetTime() const = 0;  // Monotonic.
+  // Output is buffered until the connection is established. A failure is reported by OnClose().
+  virtual std::unique_ptr<Connection> Connect(const std::string& address,
+                                              ConnectionHandler& handler) = 0;
+};
+
+}  // namespace slotkv::client

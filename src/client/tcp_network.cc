@@ -1,0 +1,251 @@
+#include "client/tcp_network.h"
+
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <system_error>
+
+#include "client/address_resolver.h"
+#include "slotkv/client.h"
+
+namespace slotkv::client {
+namespace {
+
+std::string DescribeErrno() { return std::generic_category().message(errno); }
+
+bool IsErrnoTransient() { return errno == EAGAIN || errno == EINTR; }
+
+// A byte queue that keeps its capacity.
+class ByteQueue {
+ public:
+  std::string_view GetContents() const { return {bytes_.data() + begin_, end_ - begin_}; }
+
+  // Returns the free space, which has at least `size` bytes.
+  std::span<char> Reserve(size_t size) {
+    if (bytes_.size() - end_ < size) {
+      if (begin_ > 0) std::memmove(bytes_.data(), bytes_.data() + begin_, end_ - begin_);
+      end_ -= std::exchange(begin_, 0);
+      if (bytes_.size() < 2 * end_ + size) bytes_.resize(2 * end_ + size);
+    }
+    return std::span(bytes_).subspan(end_);
+  }
+
+  void Commit(size_t size) { end_ += size; }
+
+  void Consume(size_t size) {
+    begin_ += size;
+    if (begin_ == end_) begin_ = end_ = 0;
+  }
+
+ private:
+  std::vector<char> bytes_;
+  size_t begin_ = 0;
+  size_t end_ = 0;
+};
+
+}  // namespace
+
+FileDescriptor::~FileDescriptor() {
+  if (value_ >= 0) close(value_);
+}
+
+// Tolerates events that were meant for an earlier connection with the same file descriptor.
+class TcpNetwork::TcpConnection final : public Connection {
+ public:
+  TcpConnection(TcpNetwork& network, const std::string& address, ConnectionHandler& handler)
+      : network_(network), handler_(handler), resolution_(ResolveAddress(address)) {
+    if (resolution_->is_done) {
+      ConnectToResolvedAddresses();
+    } else {
+      Watch(resolution_->done_event.Get(), EPOLLIN);
+    }
+  }
+
+  ~TcpConnection() override {
+    StopWatching();
+    std::erase(network_.failed_connections_, this);
+    if (network_.dispatching_connection_ == this) network_.dispatching_connection_ = nullptr;
+  }
+
+  char* ReserveOutput(size_t size) override { return output_.Reserve(size).data(); }
+  void CommitOutput(size_t size) override { output_.Commit(size); }
+
+  void Flush() override {
+    if (watched_events_ == EPOLLIN && socket_.Get() >= 0) SendOutput();
+  }
+
+  void HandleEvents(uint32_t events) {
+    if (socket_.Get() < 0) {
+      if (resolution_->is_done) ConnectToResolvedAddresses();
+      return;
+    }
+    if ((events & ~EPOLLOUT) != 0) {
+      network_.dispatching_connection_ = this;
+      TcpNetwork& network = network_;
+      ReceiveInput();
+      if (network.dispatching_connection_ == nullptr) return;
+    }
+    if ((events & EPOLLOUT) != 0 && socket_.Get() >= 0) SendOutput();
+  }
+
+  void ReportFailure() { handler_.OnClose(std::exchange(failure_, {})); }
+
+ private:
+  static constexpr size_t kMinReceiveBytes = 16 * kKiB;
+
+  void ConnectToResolvedAddresses() {
+    next_address_ = resolution_->addresses.get();
+    HandleFailure(resolution_->error);
+  }
+
+  // Tries the host's next address, unless the present one has been reached.
+  void HandleFailure(std::string reason) {
+    StopWatching();
+    for (; next_address_ != nullptr; reason = DescribeErrno()) {
+      const addrinfo& address = *std::exchange(next_address_, next_address_->ai_next);
+      socket_ =
+          FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+      const int enabled = 1;
+      if (socket_.Get() >= 0 &&
+          setsockopt(socket_.Get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) == 0 &&
+          (connect(socket_.Get(), address.ai_addr, address.ai_addrlen) == 0 ||
+           errno == EINPROGRESS)) {
+        Watch(socket_.Get(), EPOLLIN | EPOLLOUT);
+        return;
+      }
+    }
+    Fail(std::move(reason));
+  }
+
+  void Fail(std::string reason) {
+    StopWatching();
+    socket_ = FileDescriptor();
+    failure_ = std::move(reason);
+    network_.failed_connections_.push_back(this);
+    network_.Interrupt();
+  }
+
+  void SendOutput() {
+    const std::string_view output = output_.GetContents();
+    if (!output.empty()) {
+      const ssize_t size = send(socket_.Get(), output.data(), output.size(), MSG_NOSIGNAL);
+      if (size >= 0) {
+        next_address_ = nullptr;
+        output_.Consume(size);
+      } else if (!IsErrnoTransient()) {
+        HandleFailure(DescribeErrno());
+        return;
+      }
+    }
+    Watch(socket_.Get(), output_.GetContents().empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
+  }
+
+  // The handler may destroy this connection.
+  void ReceiveInput() {
+    const std::span<char> space = input_.Reserve(kMinReceiveBytes);
+    const ssize_t size = recv(socket_.Get(), space.data(), space.size(), 0);
+    if (size > 0) {
+      input_.Commit(size);
+      const TcpNetwork& network = network_;
+      const size_t consumed_size = handler_.OnReceive(input_.GetContents());
+      if (network.dispatching_connection_ != nullptr) input_.Consume(consumed_size);
+    } else if (size == 0) {
+      HandleFailure("the other side closed the connection");
+    } else if (!IsErrnoTransient()) {
+      HandleFailure(DescribeErrno());
+    }
+  }
+
+  // Requires: no other descriptor is watched.
+  void Watch(int descriptor, uint32_t events) {
+    if (events == watched_events_) return;
+    epoll_event event{.events = events, .data = {.fd = descriptor}};
+    const int operation = watched_descriptor_ < 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+    if (epoll_ctl(network_.epoll_.Get(), operation, descriptor, &event) != 0) {
+      Fail(DescribeErrno());
+      return;
+    }
+    watched_descriptor_ = descriptor;
+    watched_events_ = events;
+    std::vector<TcpConnection*>& connections = network_.connections_;
+    connections.resize(std::max<size_t>(connections.size(), descriptor + 1));
+    connections[descriptor] = this;
+  }
+
+  void StopWatching() {
+    if (watched_descriptor_ < 0) return;
+    epoll_ctl(network_.epoll_.Get(), EPOLL_CTL_DEL, watched_descriptor_, nullptr);
+    network_.connections_[std::exchange(watched_descriptor_, -1)] = nullptr;
+    watched_events_ = 0;
+  }
+
+  TcpNetwork& network_;
+  ConnectionHandler& handler_;
+  const std::shared_ptr<Resolution> resolution_;
+  const addrinfo* next_address_ = nullptr;
+  FileDescriptor socket_;
+  int watched_descriptor_ = -1;
+  uint32_t watched_events_ = 0;
+  ByteQueue input_;
+  ByteQueue output_;
+  std::string failure_;
+};
+
+TcpNetwork::TcpNetwork()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      interrupt_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  epoll_event event{.events = EPOLLIN, .data = {.fd = interrupt_event_.Get()}};
+  if (epoll_.Get() < 0 || interrupt_event_.Get() < 0 ||
+      epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, interrupt_event_.Get(), &event) != 0) {
+    throw ClientError(fmt::format("cannot create an epoll instance: {}", DescribeErrno()));
+  }
+}
+
+std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address,
+                                                ConnectionHandler& handler) {
+  return std::make_unique<TcpConnection>(*this, address, handler);
+}
+
+void TcpNetwork::WaitForEvents(Instant spin_end, Instant end) {
+  while (true) {
+    const int count = epoll_wait(epoll_.Get(), events_.data(), static_cast<int>(events_.size()), 0);
+    event_count_ = std::max(count, 0);
+    if (count > 0) return;
+    const Instant now = GetTime();
+    if (now >= end) return;
+    if (now < spin_end) continue;
+    // The timeout of epoll_wait() is in milliseconds, and epoll_pwait2() needs Linux 5.11.
+    const auto seconds = std::chrono::duration_cast<std::chrono::seconds>(end - now);
+    const timespec timeout{seconds.count(), (end - now - seconds).count()};
+    pollfd descriptor{.fd = epoll_.Get(), .events = POLLIN};
+    ppoll(&descriptor, 1, &timeout, nullptr);
+  }
+}
+
+void TcpNetwork::DispatchEvents() {
+  for (const epoll_event& event : std::span(events_).first(std::exchange(event_count_, 0))) {
+    const int descriptor = event.data.fd;
+    if (descriptor == interrupt_event_.Get()) {
+      eventfd_t count = 0;
+      eventfd_read(descriptor, &count);
+    } else if (TcpConnection* const connection = connections_[descriptor]) {
+      connection->HandleEvents(event.events);
+    }
+  }
+  while (!failed_connections_.empty()) {
+    TcpConnection* const connection = failed_connections_.back();
+    failed_connections_.pop_back();
+    connection->ReportFailure();
+  }
+}
+
+void TcpNetwork::Interrupt() { eventfd_write(interrupt_event_.Get(), 1); }
+
+}  // namespace slotkv::client
