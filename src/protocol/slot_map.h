@@ -60,8 +60,35 @@ struct SlotRange {
   SlotId last = 0;  // Inclusive.
   SlotAssignment assignment;
 
+  size_t GetSlotCount() const { return size_t{1} + last - first; }
   bool operator==(const SlotRange&) const = default;
 };
+
+// Appends slots [first, last] to `ranges`, extending the last range if it is adjacent and equal.
+inline void AppendRange(std::vector<SlotRange>& ranges, size_t first, size_t last,
+                        const SlotAssignment& assignment) {
+  if (!ranges.empty() && ranges.back().last + size_t{1} == first &&
+      ranges.back().assignment == assignment) {
+    ranges.back().last = static_cast<SlotId>(last);
+  } else {
+    ranges.push_back({static_cast<SlotId>(first), static_cast<SlotId>(last), assignment});
+  }
+}
+
+// Calls `visit(first, last, left_range, right_range)` for each intersection of a range in `left`
+// with one in `right`, in slot order. Requires: each is sorted and covers every slot exactly once.
+template <typename LeftRanges, typename RightRanges, typename Visitor>
+void VisitIntersections(const LeftRanges& left, const RightRanges& right, Visitor visit) {
+  auto left_range = left.begin();
+  auto right_range = right.begin();
+  for (size_t first = 0; first < kSlotCount;) {
+    const size_t last = std::min<size_t>(left_range->last, right_range->last);
+    visit(first, last, *left_range, *right_range);
+    if (left_range->last == last) ++left_range;
+    if (right_range->last == last) ++right_range;
+    first = last + 1;
+  }
+}
 
 enum class NodeState : uint8_t {
   kUp,
@@ -78,6 +105,8 @@ struct NodeInfo {
   std::string rack;
   uint16_t core_count = 1;
   uint16_t partition_count = 1;
+  // Random. Tells a process whether a registration with an unknown outcome was its own.
+  uint64_t registration_token = 0;
 
   bool operator==(const NodeInfo&) const = default;
 };
@@ -88,6 +117,11 @@ struct SlotMap {
   Member controller;
   std::map<NodeId, NodeInfo> nodes;
   std::vector<SlotRange> ranges;  // Sorted; they cover every slot exactly once.
+  // Random. Distinguishes maps that have the same version because etcd was rolled back.
+  uint64_t commit_id = 0;
+  // Not empty until slots [0, initial_slot_count) have been placed on these nodes.
+  std::vector<NodeId> initial_nodes;
+  size_t initial_slot_count = 0;
 
   const SlotAssignment& GetAssignment(SlotId slot) const {
     return std::ranges::lower_bound(ranges, slot, {}, &SlotRange::last)->assignment;
@@ -103,6 +137,16 @@ struct SlotMap {
     const NodeInfo* const info = FindNode(member.node);
     return info != nullptr && info->incarnation == member.incarnation;
   }
+
+  bool IsUp(NodeId node) const {
+    const NodeInfo* const info = FindNode(node);
+    return info != nullptr && info->state == NodeState::kUp;
+  }
+  bool IsLive(Member member) const { return IsCurrent(member) && IsUp(member.node); }
+
+  // Requires: `node` is registered.
+  Member GetCurrentMember(NodeId node) const { return {node, nodes.at(node).incarnation}; }
+
   bool operator==(const SlotMap&) const = default;
 };
 
