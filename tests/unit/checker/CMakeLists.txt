@@ -1,0 +1,1 @@
+slotkv_add_test(checker_test slotkv_checker)
