@@ -10,7 +10,8 @@ include(cmake/dependencies.cmake)
 
 # Each component links only to components that precede it.
 foreach(directory src/base src/io src/protocol src/storage/index src/storage src/replication
-                  src/control src/server/frontend src/server src/client tools/cli tools/bench tools/checker)
+                  src/control src/server/frontend src/server src/client tools/common tools/server
+                  tools/cli tools/bench tools/checker)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

@@ -1,0 +1,46 @@
+// The cluster operations that both `slotkv cluster` and `slotkv local` perform.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "control/bootstrap.h"
+
+namespace slotkv::tools {
+
+using Deadline = std::chrono::steady_clock::time_point;
+
+Deadline GetDeadline(double timeout_seconds);
+
+// Returns what is still awaited, such as "20 slots are degraded", or "" once the wait is over.
+using WaitCondition = std::function<std::string()>;
+
+// Polls `condition` until it holds. A std::system_error from it means that it does not hold yet.
+// Throws an error with the last cause at `deadline`.
+void WaitUntil(Deadline deadline, const WaitCondition& condition);
+
+// Sends requests of control/admin.h to one node, each on a new connection.
+// Throws std::system_error if the node is unreachable, and ReplyError if it refuses.
+struct AdminClient {
+  std::string address;
+  std::string password;
+
+  nlohmann::json Execute(const nlohmann::json& request) const;
+  nlohmann::json GetStatus() const { return Execute({{"command", "status"}}); }
+};
+
+// Returns why the cluster that `status` describes is not healthy, or "" if it is.
+std::string DescribeHealthProblem(const nlohmann::json& status);
+
+// Returns a new random cluster ID.
+std::string GenerateClusterId();
+
+// Returns a condition that tries to write the cluster's first slot map. It throws unless the
+// failure is one of etcd's availability.
+WaitCondition CreateInitializeCondition(const std::vector<std::string>& etcd_endpoints,
+                                        const control::BootstrapOptions& options);
+
+}  // namespace slotkv::tools

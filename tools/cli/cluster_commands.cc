@@ -1,0 +1,104 @@
+#include <fmt/format.h>
+
+#include <memory>
+#include <numeric>
+
+#include "tools/cli/admin_client.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/connection_flags.h"
+
+namespace slotkv::tools {
+namespace {
+
+struct ClusterFlags {
+  ConnectionFlags connection;
+  bool is_json = false;
+  double timeout_seconds = 60;
+
+  AdminClient CreateClient() const { return {connection.seed, connection.ReadPassword()}; }
+};
+
+void PrintStatus(const nlohmann::json& status) {
+  const std::string problem = DescribeHealthProblem(status);
+  fmt::print("Cluster {}, map version {}: {}\n", status.at("cluster_id").get<std::string>(),
+             status.at("version").dump(), problem.empty() ? "healthy" : problem);
+  constexpr const char* kRowFormat = "{:>4}  {:<21}  {:<11}  {:>8}  {:>7}  {}\n";
+  fmt::print(kRowFormat, "NODE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "RACK");
+  for (const nlohmann::json& node : status.at("nodes")) {
+    fmt::print(kRowFormat, node.at("id").dump(), node.at("address").get<std::string>(),
+               node.at("state").get<std::string>(), node.at("replicas").dump(),
+               node.at("leaders").dump(), node.at("rack").get<std::string>());
+  }
+}
+
+void RunStatus(const ClusterFlags& flags) {
+  const nlohmann::json status = flags.CreateClient().GetStatus();
+  if (flags.is_json) {
+    fmt::print("{}\n", status.dump());
+  } else {
+    PrintStatus(status);
+  }
+}
+
+void RunWaitHealthy(const ClusterFlags& flags) {
+  const AdminClient client = flags.CreateClient();
+  nlohmann::json status;
+  WaitUntil(GetDeadline(flags.timeout_seconds), [&] {
+    status = client.GetStatus();
+    return DescribeHealthProblem(status);
+  });
+  fmt::print("{}\n", flags.is_json ? status.dump() : "The cluster is healthy.");
+}
+
+void AddInitCommand(CLI::App& cluster) {
+  struct InitFlags {
+    std::vector<std::string> etcd_endpoints;
+    size_t node_count = 0;
+    double timeout_seconds = 10;
+    control::BootstrapOptions options;
+  };
+  const auto flags = std::make_shared<InitFlags>();
+  CLI::App* const command = cluster.add_subcommand("init", "Create a cluster's metadata in etcd");
+  command->add_option("--etcd", flags->etcd_endpoints, "etcd endpoints: HOST:PORT,...")
+      ->delimiter(',')
+      ->required();
+  command->add_option("--nodes", flags->node_count, "Place the slots on nodes 0 to N-1")
+      ->check(CLI::Range(size_t{3}, kMaxNodeCount))
+      ->required();
+  command->add_option("--cluster-name", flags->options.cluster_name, "Prefix of the keys in etcd")
+      ->capture_default_str();
+  command->add_option("--timeout", flags->timeout_seconds, "Timeout in seconds")
+      ->capture_default_str();
+  command->callback([flags] {
+    control::BootstrapOptions& options = flags->options;
+    options.cluster_id = GenerateClusterId();
+    options.nodes.resize(flags->node_count);
+    std::iota(options.nodes.begin(), options.nodes.end(), 0);
+    WaitUntil(GetDeadline(flags->timeout_seconds),
+              CreateInitializeCondition(flags->etcd_endpoints, options));
+    fmt::print("Created cluster {}. It serves once nodes 0 to {} have started.\n",
+               options.cluster_id, options.nodes.back());
+  });
+}
+
+}  // namespace
+
+void AddClusterCommands(CLI::App& app) {
+  CLI::App* const cluster = app.add_subcommand("cluster", "Administer a cluster");
+  cluster->require_subcommand(1);
+  AddInitCommand(*cluster);
+
+  const auto flags = std::make_shared<ClusterFlags>();
+  const auto add_command = [&](const char* name, const char* description, auto run) {
+    CLI::App* const command = cluster->add_subcommand(name, description);
+    flags->connection.AddTo(*command);
+    command->add_flag("--json", flags->is_json, "Print JSON");
+    return command->callback([flags, run] { run(*flags); });
+  };
+  add_command("status", "Show the state of the nodes and slots", RunStatus);
+  add_command("wait-healthy", "Wait until every slot has three live voters", RunWaitHealthy)
+      ->add_option("--timeout", flags->timeout_seconds, "Timeout in seconds")
+      ->capture_default_str();
+}
+
+}  // namespace slotkv::tools

@@ -1,0 +1,22 @@
+// The command groups of the `slotkv` program. A command runs in its CLI11 callback and reports a
+// failure by throwing.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <stdexcept>
+
+namespace slotkv::tools {
+
+inline constexpr int kFailureExitCode = 1;
+inline constexpr int kNotFoundExitCode = 2;
+
+class KeyNotFoundError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+void AddLocalCommands(CLI::App& app);    // slotkv local ...
+void AddClusterCommands(CLI::App& app);  // slotkv cluster ...
+void AddKeyCommands(CLI::App& app);      // slotkv get|put|del
+
+}  // namespace slotkv::tools

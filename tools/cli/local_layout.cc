@@ -1,0 +1,134 @@
+#include "tools/cli/local_layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "tools/common/errors.h"
+#include "tools/common/files.h"
+#include "tools/common/option_values.h"
+
+namespace slotkv::tools {
+namespace {
+
+constexpr int kFormatVersion = 1;
+
+// Returns the next `core_count` processors of `settings.cpus`, which the nodes take in turn.
+std::vector<int> SelectCpus(const LocalSettings& settings, int node) {
+  std::vector<int> cpus = ParseCpuList(settings.cpus);
+  std::ranges::rotate(cpus, cpus.begin() + node * settings.core_count % std::ssize(cpus));
+  cpus.resize(std::min<size_t>(cpus.size(), settings.core_count));
+  return cpus;
+}
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalSettings, initial_node_count, base_port, etcd_member_count,
+                                   core_count, memory, disk, cpus, server_options, added_node_count,
+                                   cluster_id, is_initialized)
+
+// A cluster of up to 24 nodes stays within 100 ports.
+int LocalSettings::GetNodeCapacity() const { return std::max(40, initial_node_count + 16); }
+
+std::string ProcessLayout::GetAddress(size_t port_index) const {
+  return fmt::format("127.0.0.1:{}", ports.at(port_index));
+}
+
+void LocalLayout::LoadSettings() {
+  const std::string path = GetSettingsPath();
+  try {
+    const auto document = nlohmann::json::parse(ReadFile(path));
+    if (const int version = document.at("format_version"); version != kFormatVersion) {
+      ThrowError("{} has format_version {}; this program reads {}", path, version, kFormatVersion);
+    }
+    document.get_to(settings);
+  } catch (const nlohmann::json::exception& error) {
+    ThrowError("{} is malformed: {}", path, error.what());
+  }
+}
+
+void LocalLayout::SaveSettings() const {
+  nlohmann::json document = settings;
+  document["format_version"] = kFormatVersion;
+  WriteFile(GetSettingsPath(), document.dump(2) + "\n");
+}
+
+void LocalLayout::ValidateSettings() const {
+  constexpr int kMaxPort = 65535;
+  const int last_port = GetEtcdMember(settings.etcd_member_count - 1).ports.back();
+  if (last_port > kMaxPort) {
+    ThrowError("--base-port {} needs ports up to {}, but the highest port is {}",
+               settings.base_port, last_port, kMaxPort);
+  }
+  if (settings.GetNodeCount() > settings.GetNodeCapacity()) {
+    ThrowError("this cluster has ports for {} nodes; create a larger one with --nodes",
+               settings.GetNodeCapacity());
+  }
+}
+
+ProcessLayout LocalLayout::GetNode(int node) const {
+  const int port = settings.base_port + node;
+  return {fmt::format("node {}", node),
+          directory / fmt::format("node-{}", node),
+          {port, port + settings.GetNodeCapacity()}};
+}
+
+ProcessLayout LocalLayout::GetEtcdMember(int member_index) const {
+  const int port = settings.base_port + 2 * (settings.GetNodeCapacity() + member_index);
+  const std::string name = fmt::format("etcd-{}", member_index);
+  return {name, directory / name, {port, port + 1}};
+}
+
+std::vector<std::string> LocalLayout::GetEtcdEndpoints() const {
+  std::vector<std::string> endpoints;
+  endpoints.reserve(settings.etcd_member_count);
+  for (int index = 0; index < settings.etcd_member_count; ++index) {
+    endpoints.push_back(GetEtcdMember(index).GetAddress());
+  }
+  return endpoints;
+}
+
+std::vector<std::string> LocalLayout::BuildNodeCommand(int node) const {
+  const ProcessLayout process = GetNode(node);
+  std::vector<std::string> command = {
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("slotkv-server"),
+      fmt::format("--node={}", node),
+      "--data-directory=" + process.GetDataDirectory().string(),
+      "--listen=" + process.GetAddress(0),
+      "--peer-listen=" + process.GetAddress(1),
+      fmt::format("--etcd={}", fmt::join(GetEtcdEndpoints(), ",")),
+      fmt::format("--cores={}", settings.core_count),
+      "--memory=" + settings.memory,
+      "--disk=" + settings.disk};
+  if (!settings.cpus.empty()) {
+    command.push_back(fmt::format("--cpus={}", fmt::join(SelectCpus(settings, node), ",")));
+  }
+  for (const std::string& option : settings.server_options) command.push_back("--" + option);
+  return command;
+}
+
+std::vector<std::string> LocalLayout::BuildEtcdCommand(int member_index) const {
+  std::vector<std::string> members;
+  for (int index = 0; index < settings.etcd_member_count; ++index) {
+    const ProcessLayout member = GetEtcdMember(index);
+    members.push_back(fmt::format("{}=http://{}", member.name, member.GetAddress(1)));
+  }
+  const ProcessLayout process = GetEtcdMember(member_index);
+  return {"etcd",
+          "--name=" + process.name,
+          "--data-dir=" + process.GetDataDirectory().string(),
+          "--listen-client-urls=http://" + process.GetAddress(0),
+          "--advertise-client-urls=http://" + process.GetAddress(0),
+          "--listen-peer-urls=http://" + process.GetAddress(1),
+          "--initial-advertise-peer-urls=http://" + process.GetAddress(1),
+          fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+          "--initial-cluster-token=" + settings.cluster_id,
+          "--pre-vote",
+          "--heartbeat-interval=50",
+          "--election-timeout=500",
+          "--auto-compaction-mode=revision",
+          "--auto-compaction-retention=1000"};
+}
+
+}  // namespace slotkv::tools

@@ -1,0 +1,86 @@
+#include "tools/cli/resp_connection.h"
+
+#include <netdb.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <memory>
+
+#include "base/address.h"
+#include "protocol/resp_reply.h"
+#include "tools/common/errors.h"
+
+namespace slotkv::tools {
+
+RespConnection::RespConnection(std::string address, const std::string& password,
+                               std::chrono::seconds timeout)
+    : address_(std::move(address)) {
+  Connect(timeout);
+  if (!password.empty()) Execute({"AUTH", "default", password});
+}
+
+std::string RespConnection::Execute(std::initializer_list<std::string_view> arguments) {
+  using Result = protocol::RespReplyParser::Result;
+  std::string request;
+  protocol::AppendRespCommand(request, arguments);
+  Send(request);
+
+  protocol::RespReplyParser parser;
+  std::string input;
+  Result result = Result::kIncomplete;
+  while (result == Result::kIncomplete) {
+    Receive(input);
+    result = parser.Parse(input);
+  }
+  if (result == Result::kMalformed) ThrowError("{} is not the client port of a node", address_);
+  const protocol::RespValue& reply = parser.GetValues().front();
+  if (reply.type == protocol::RespValue::Type::kError) throw ReplyError(std::string(reply.text));
+  return std::string(reply.text);
+}
+
+void RespConnection::Connect(std::chrono::seconds timeout) {
+  const Address address = GetValueOrThrow(ParseAddress(address_));
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* first_entry = nullptr;
+  const int result =
+      getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &first_entry);
+  if (result != 0) ThrowError("cannot resolve {}: {}", address_, gai_strerror(result));
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> entries(first_entry, freeaddrinfo);
+
+  const timeval socket_timeout{.tv_sec = timeout.count()};
+  for (const addrinfo* entry = first_entry; entry != nullptr; entry = entry->ai_next) {
+    socket_ = client::FileDescriptor(socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
+      setsockopt(socket_.Get(), SOL_SOCKET, option, &socket_timeout, sizeof(socket_timeout));
+    }
+    if (connect(socket_.Get(), entry->ai_addr, entry->ai_addrlen) == 0) return;
+  }
+  ThrowSocketError("connect to");
+}
+
+void RespConnection::Send(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = send(socket_.Get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (size < 0) ThrowSocketError("send to");
+    bytes.remove_prefix(size);
+  }
+}
+
+void RespConnection::Receive(std::string& input) {
+  constexpr size_t kMaxReplyBytes = 256 * kMiB;
+  std::array<char, 16 * kKiB> buffer;
+  const ssize_t size = recv(socket_.Get(), buffer.data(), buffer.size(), 0);
+  if (size == 0) errno = ECONNRESET;
+  if (size <= 0) ThrowSocketError("receive from");
+  input.append(buffer.data(), size);
+  if (input.size() > kMaxReplyBytes) {
+    ThrowError("the reply of {} exceeds {} bytes", address_, kMaxReplyBytes);
+  }
+}
+
+void RespConnection::ThrowSocketError(std::string_view operation) const {
+  if (errno == EAGAIN || errno == EINPROGRESS) errno = ETIMEDOUT;
+  ThrowSystemError("cannot {} {}", operation, address_);
+}
+
+}  // namespace slotkv::tools

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <chrono>
+#include <initializer_list>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+#include "client/tcp_network.h"
+
+namespace slotkv::tools {
+
+// The server answered a command with a RESP error. what() begins with the error's code, as in
+// "ERR".
+class ReplyError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// A blocking connection to the client port of one node. A network failure or a timeout throws
+// std::system_error, after which the connection is unusable.
+class RespConnection {
+ public:
+  // Authenticates unless `password` is empty. `timeout` applies to each system call.
+  RespConnection(std::string address, const std::string& password, std::chrono::seconds timeout);
+
+  // Returns the reply, which must be a string. Throws ReplyError for an error reply.
+  std::string Execute(std::initializer_list<std::string_view> arguments);
+
+ private:
+  void Connect(std::chrono::seconds timeout);
+  void Send(std::string_view bytes);
+  void Receive(std::string& input);
+  [[noreturn]] void ThrowSocketError(std::string_view operation) const;
+
+  std::string address_;
+  client::FileDescriptor socket_;
+};
+
+}  // namespace slotkv::tools

@@ -1,0 +1,39 @@
+// The programs report a failure as an exception, whose message main() prints.
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <fmt/core.h>
+
+#include <cerrno>
+#include <stdexcept>
+#include <string>
+#include <system_error>
+#include <utility>
+
+namespace slotkv::tools {
+
+template <typename... Arguments>
+[[noreturn]] void ThrowError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// Throws the message followed by the description of errno.
+template <typename... Arguments>
+[[noreturn]] void ThrowSystemError(fmt::format_string<Arguments...> format,
+                                   Arguments&&... arguments) {
+  const int error_number = errno;
+  throw std::system_error(error_number, std::generic_category(),
+                          fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+inline void ThrowIfError(const absl::Status& status) {
+  if (!status.ok()) throw std::runtime_error(std::string(status.message()));
+}
+
+template <typename T>
+T GetValueOrThrow(absl::StatusOr<T> result) {
+  ThrowIfError(result.status());
+  return *std::move(result);
+}
+
+}  // namespace slotkv::tools

@@ -1,0 +1,30 @@
+// Parsers for the values of flags and configuration keys. Each throws an error that quotes `text`
+// and states the expected form.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace slotkv::tools {
+
+inline constexpr int kMaxCoreCount = 256;
+
+// Parses a decimal integer from `minimum` to `maximum`.
+uint64_t ParseInteger(const std::string& text, uint64_t minimum, uint64_t maximum);
+
+// Parses a positive number of bytes with an optional unit, such as "512MiB", "1.5 TB" or "4096".
+uint64_t ParseSize(const std::string& text);
+
+// Parses a duration with units, such as "250ms" or "1h30m", of at least `minimum`.
+Duration ParseDuration(const std::string& text, Duration minimum);
+
+// Parses a list such as "0-3,8". Each processor must be one of GetAvailableCpus(), and listed once.
+std::vector<int> ParseCpuList(const std::string& text);
+
+// Returns the processors on which this process may run, in ascending order.
+std::vector<int> GetAvailableCpus();
+
+}  // namespace slotkv::tools

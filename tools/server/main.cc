@@ -1,0 +1,128 @@
+#include <malloc.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <exception>
+#include <future>
+
+#include "control/etcd_store.h"
+#include "io/posix_file_system.h"
+#include "io/runtime.h"
+#include "server/node.h"
+#include "tools/common/errors.h"
+#include "tools/server/server_config.h"
+
+namespace slotkv::tools {
+namespace {
+
+// Wakes the main thread when the node has ended.
+constexpr int kExitSignal = SIGUSR1;
+
+// Makes freed memory return to the kernel. By default glibc raises both thresholds, up to 32 and
+// 64 MiB per arena, once a large block is freed, and the node's accounting cannot see that memory.
+void ConfigureAllocator() {
+  mallopt(M_MMAP_THRESHOLD, 256 * kKiB);
+  mallopt(M_TRIM_THRESHOLD, 512 * kKiB);
+}
+
+// Raises the descriptor limit to its maximum, and lowers the connection limit to fit within it, so
+// that clients cannot take the descriptors of peers and files.
+void ConfigureDescriptorLimit(ServerConfig& config) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) ThrowSystemError("cannot raise RLIMIT_NOFILE");
+  const size_t reserved_count =
+      std::min<size_t>(limit.rlim_cur / 2, 1024 + 128 * config.runtime.serving_loop_count);
+  if (const size_t count = limit.rlim_cur - reserved_count;
+      count < config.node.max_connection_count) {
+    spdlog::warn("max_connections is lowered from {} to {}, because `ulimit -Hn` is {}",
+                 config.node.max_connection_count, count, limit.rlim_cur);
+    config.node.max_connection_count = count;
+  }
+}
+
+// Blocks the signals that the main thread waits for. Threads that start later inherit the mask.
+sigset_t BlockSignals() {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, kExitSignal}) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+void RunNode(const ServerConfig& config) {
+  const sigset_t signals = BlockSignals();
+  std::promise<absl::Status> exit_promise;
+  std::future<absl::Status> exit_status = exit_promise.get_future();
+  const auto on_exit = [&exit_promise](const absl::Status& status) {
+    exit_promise.set_value(status);
+    kill(getpid(), kExitSignal);
+  };
+
+  const auto file_system = GetValueOrThrow(io::OpenPosixFileSystem(config.data_directory));
+  const auto runtime = GetValueOrThrow(io::Runtime::Create(config.runtime));
+  const auto store = control::CreateEtcdStore(runtime->GetControlLoop(), config.etcd_endpoints);
+  const auto loops = runtime->GetServingLoops();
+  const auto node = GetValueOrThrow(server::Node::Create(
+      config.node,
+      {runtime->GetControlLoop(), {loops.begin(), loops.end()}, *file_system, *store, on_exit}));
+  spdlog::info("slotkv {}: node {} listens on {} for clients and on {} for peers, with {} cores",
+               SLOTKV_VERSION, config.node.node, config.node.client_listen_address,
+               config.node.peer_listen_address, loops.size());
+  runtime->Start();
+
+  bool is_shutting_down = false;
+  while (exit_status.wait_for(Duration::zero()) != std::future_status::ready) {
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    if (signal_number == kExitSignal || std::exchange(is_shutting_down, true)) continue;
+    spdlog::info("Received SIG{}; handing over leadership", sigabbrev_np(signal_number));
+    runtime->PostFromAnyThread(kControlLoop, [&node] { node->Shutdown(); });
+  }
+  runtime->Stop();
+  ThrowIfError(exit_status.get());
+  spdlog::info("Stopped");
+}
+
+int RunProgram(int argc, char** argv) {
+  ConfigureAllocator();
+  umask(S_IRWXG | S_IRWXO);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(""));
+
+  CLI::App app("Runs one node of a slotkv cluster", "slotkv-server");
+  app.set_version_flag("--version", SLOTKV_VERSION);
+  ServerConfigLoader loader(app);
+  bool is_check_only = false;
+  app.add_flag("--check-config", is_check_only, "Validate the configuration and exit");
+  try {
+    app.parse(argc, argv);
+    ServerConfig config = loader.Load();
+    if (is_check_only) {
+      fmt::print("Node {}: {} cores, {} bytes of memory, {} bytes of disk, clients on {}\n",
+                 config.node.node, config.runtime.serving_loop_count, config.node.memory_bytes,
+                 config.node.disk_bytes, config.node.client_listen_address);
+      return EXIT_SUCCESS;
+    }
+    spdlog::set_level(config.log_level);
+    ConfigureDescriptorLimit(config);
+    RunNode(config);
+    return EXIT_SUCCESS;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "slotkv-server: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}
+
+}  // namespace
+}  // namespace slotkv::tools
+
+int main(int argc, char** argv) { return slotkv::tools::RunProgram(argc, argv); }

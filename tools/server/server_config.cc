@@ -1,0 +1,267 @@
+#include "tools/server/server_config.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/address.h"
+#include "tools/common/errors.h"
+#include "tools/common/files.h"
+#include "tools/common/option_values.h"
+
+namespace slotkv::tools {
+namespace {
+
+using Config = ServerConfig;
+using Text = const std::string&;
+
+struct Key {
+  const char* name;
+  const char* default_text;  // nullptr: required. "": Load() derives the value, or there is none.
+  const char* description;
+  void (*apply)(Config& config, Text text);
+};
+
+constexpr const char* kRequired = nullptr;
+
+std::string NormalizeAddress(Text text) {
+  return FormatAddress(GetValueOrThrow(ParseAddress(text)));
+}
+
+// Names appear in etcd's keys, in logs and in CLUSTER replies.
+std::string ParseName(Text text) {
+  constexpr size_t kMaxNameBytes = 64;
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("._-").find(character) != std::string_view::npos;
+  };
+  if (text.size() > kMaxNameBytes || !std::ranges::all_of(text, is_allowed)) {
+    ThrowError("{:?} is not a name of at most {} letters, digits, '.', '_' and '-'", text,
+               kMaxNameBytes);
+  }
+  return text;
+}
+
+std::vector<std::string> ParseEtcdEndpoints(Text text) {
+  std::vector<std::string> endpoints = absl::StrSplit(text, ',');
+  for (std::string& endpoint : endpoints) {
+    absl::StripAsciiWhitespace(&endpoint);
+    if (!endpoint.starts_with("http://") && !endpoint.starts_with("https://")) {
+      endpoint = NormalizeAddress(endpoint);
+    }
+  }
+  return endpoints;
+}
+
+template <typename T>
+T ParseChoice(Text text, const std::map<std::string, T>& choices) {
+  if (choices.contains(text)) return choices.at(text);
+  std::vector<std::string> names;
+  names.reserve(choices.size());
+  for (const auto& [name, value] : choices) names.push_back(name);
+  ThrowError("{:?} is not one of {}", text, fmt::join(names, ", "));
+}
+
+replication::ReadMode ParseReadMode(Text text) {
+  using enum replication::ReadMode;
+  return ParseChoice<replication::ReadMode>(text, {{"lease", kLease}, {"confirm", kConfirm}});
+}
+
+spdlog::level::level_enum ParseLogLevel(Text text) {
+  using enum spdlog::level::level_enum;
+  return ParseChoice<spdlog::level::level_enum>(
+      text, {{"debug", debug}, {"info", info}, {"warning", warn}, {"error", err}});
+}
+
+// Applied in this order.
+constexpr auto kKeys = std::to_array<Key>({
+    {"node", kRequired, "Node ID, unique in the cluster",
+     [](Config& config, Text text) {
+       config.node.node = ParseInteger(text, 0, kMaxNodeCount - 1);
+     }},
+    {"data_directory", kRequired, "Directory of the node's data; created if absent",
+     [](Config& config, Text text) { config.data_directory = text; }},
+    {"etcd", kRequired, "etcd endpoints, each HOST:PORT or a URL",
+     [](Config& config, Text text) { config.etcd_endpoints = ParseEtcdEndpoints(text); }},
+    {"memory", kRequired, "Memory limit of the whole process, such as 512MiB",
+     [](Config& config, Text text) { config.node.memory_bytes = ParseSize(text); }},
+    {"disk", kRequired, "Disk limit of the data directory, such as 4GiB",
+     [](Config& config, Text text) { config.node.disk_bytes = ParseSize(text); }},
+    {"cluster_name", "slotkv", "Prefix of the cluster's keys in etcd",
+     [](Config& config, Text text) { config.node.cluster_name = ParseName(text); }},
+    {"rack", "", "Failure domain; the replicas of a slot go to different racks",
+     [](Config& config, Text text) { config.node.rack = ParseName(text); }},
+    {"listen", "127.0.0.1:7000", "HOST:PORT for clients",
+     [](Config& config, Text text) {
+       config.node.client_listen_address = NormalizeAddress(text);
+       config.node.client_advertised_address = config.node.client_listen_address;
+     }},
+    {"advertise", "", "HOST:PORT that clients are sent to; default: listen",
+     [](Config& config, Text text) {
+       config.node.client_advertised_address = NormalizeAddress(text);
+     }},
+    {"peer_listen", "127.0.0.1:17000", "HOST:PORT for other nodes",
+     [](Config& config, Text text) {
+       config.node.peer_listen_address = NormalizeAddress(text);
+       config.node.peer_advertised_address = config.node.peer_listen_address;
+     }},
+    {"peer_advertise", "", "HOST:PORT that other nodes connect to; default: peer_listen",
+     [](Config& config, Text text) {
+       config.node.peer_advertised_address = NormalizeAddress(text);
+     }},
+    {"password_file", "", "File with the clients' password; default: $SLOTKV_PASSWORD",
+     [](Config& config, Text text) { config.password_file = text; }},
+    {"peer_secret_file", "", "File with the nodes' shared secret; default: $SLOTKV_PEER_SECRET",
+     [](Config& config, Text text) { config.peer_secret_file = text; }},
+    {"cpus", "", "Processors to pin to, such as 0-3,8; default: all, or none if cores is set",
+     [](Config& config, Text text) {
+       config.runtime.cpus = ParseCpuList(text);
+       config.runtime.serving_loop_count = config.runtime.cpus.size();
+     }},
+    {"cores", "", "Number of serving threads; default: one per processor of cpus",
+     [](Config& config, Text text) {
+       config.runtime.serving_loop_count = ParseInteger(text, 1, kMaxCoreCount);
+     }},
+    {"spin_duration", "1ms", "How long a serving thread polls after traffic before it sleeps",
+     [](Config& config, Text text) { config.runtime.spin_duration = ParseDuration(text, {}); }},
+    {"partitions", "", "Number of partitions of a new data directory; default: cores",
+     [](Config& config, Text text) {
+       config.node.partition_count = ParseInteger(text, 1, kMaxCoreCount);
+     }},
+    {"max_connections", "10000", "Limit of client connections",
+     [](Config& config, Text text) {
+       config.node.max_connection_count = ParseInteger(text, 1, 1'000'000);
+     }},
+    {"read_mode", "lease", "lease, or confirm if the clock can freeze while the machine is paused",
+     [](Config& config, Text text) { config.node.read_mode = ParseReadMode(text); }},
+    {"repair_delay", "5m", "How long a node is down before its replicas are rebuilt elsewhere",
+     [](Config& config, Text text) { config.node.repair_delay = ParseDuration(text, {}); }},
+    {"scrub_period", "24h", "Time in which every stored record is verified once",
+     [](Config& config, Text text) {
+       config.node.scrub_period = ParseDuration(text, std::chrono::seconds(1));
+     }},
+    {"log_level", "info", "debug, info, warning or error",
+     [](Config& config, Text text) { config.log_level = ParseLogLevel(text); }},
+});
+
+std::string GetFlagName(std::string key_name) {
+  std::ranges::replace(key_name, '_', '-');
+  return "--" + key_name;
+}
+
+// Returns the text that the flag would have. An array becomes a comma-separated list.
+std::string FormatTomlValue(const toml::node& node, Text origin) {
+  if (const auto* const text = node.as_string()) return text->get();
+  if (const auto* const integer = node.as_integer()) return std::to_string(integer->get());
+  if (!node.is_array())
+    ThrowError("{}: the value must be a string, an integer or an array", origin);
+  std::vector<std::string> elements;
+  for (const toml::node& element : *node.as_array()) {
+    elements.push_back(FormatTomlValue(element, origin));
+  }
+  return fmt::to_string(fmt::join(elements, ","));
+}
+
+void ValidateAddresses(const server::NodeOptions& node) {
+  for (const auto& [key, text] : {std::pair{"advertise", node.client_advertised_address},
+                                  {"peer_advertise", node.peer_advertised_address}}) {
+    const std::string host = GetValueOrThrow(ParseAddress(text)).host;
+    if (host == "0.0.0.0" || host == "::") {
+      ThrowError("{} must be an address that other machines can connect to, not {}", key, text);
+    }
+  }
+  if (node.client_listen_address == node.peer_listen_address) {
+    ThrowError("listen and peer_listen are both {}", node.peer_listen_address);
+  }
+}
+
+void ValidateSecrets(const server::NodeOptions& node) {
+  for (Text address : {node.client_listen_address, node.peer_listen_address}) {
+    if (IsLoopback(GetValueOrThrow(ParseAddress(address)))) continue;
+    if (node.password.empty() || node.peer_secret.empty()) {
+      ThrowError(
+          "{} is not a loopback address, so the node needs both a client password (password_file "
+          "or ${}) and a peer secret (peer_secret_file or ${})",
+          address, kPasswordVariable, kPeerSecretVariable);
+    }
+  }
+}
+
+}  // namespace
+
+ServerConfigLoader::ServerConfigLoader(CLI::App& app) {
+  app.add_option("--config", config_path_, "TOML file; the key of --peer-listen is peer_listen");
+  for (const Key& key : kKeys) {
+    const std::string flag = GetFlagName(key.name);
+    const auto set_value = [this, &key, flag](Text text) { flag_values_[key.name] = {text, flag}; };
+    app.add_option_function<std::string>(flag, set_value, key.description)
+        ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast)
+        ->type_name(key.default_text == kRequired ? "REQUIRED" : "TEXT")
+        ->default_str(key.default_text == kRequired ? "" : key.default_text);
+  }
+}
+
+ServerConfig ServerConfigLoader::Load() const {
+  Values values = flag_values_;
+  if (!config_path_.empty()) values.merge(ReadConfigFile());
+
+  ServerConfig config;
+  if (!values.contains("cores") && !values.contains("cpus")) {
+    config.runtime.cpus = GetAvailableCpus();
+    config.runtime.serving_loop_count = std::min<size_t>(config.runtime.cpus.size(), kMaxCoreCount);
+  }
+  for (const Key& key : kKeys) {
+    const auto entry = values.find(key.name);
+    if (entry == values.end()) {
+      if (key.default_text == kRequired) {
+        ThrowError("{} is required, in the --config file or as {}", key.name,
+                   GetFlagName(key.name));
+      }
+      if (*key.default_text != '\0') key.apply(config, key.default_text);
+      continue;
+    }
+    try {
+      if (entry->second.text.empty()) ThrowError("the value is empty");
+      key.apply(config, entry->second.text);
+    } catch (const std::runtime_error& error) {
+      ThrowError("{}: {}", entry->second.origin, error.what());
+    }
+  }
+  config.node.password = ReadSecret(config.password_file, kPasswordVariable);
+  config.node.peer_secret = ReadSecret(config.peer_secret_file, kPeerSecretVariable);
+  ValidateSecrets(config.node);
+  ValidateAddresses(config.node);
+  return config;
+}
+
+ServerConfigLoader::Values ServerConfigLoader::ReadConfigFile() const {
+  toml::table table;
+  try {
+    table = toml::parse(ReadFile(config_path_));
+  } catch (const toml::parse_error& error) {
+    ThrowError("{}:{}:{}: {}", config_path_, error.source().begin.line, error.source().begin.column,
+               error.description());
+  }
+  Values values;
+  for (const auto& [name, node] : table) {
+    const std::string location = fmt::format("{}:{}", config_path_, name.source().begin.line);
+    const std::string flag = GetFlagName(std::string(name.str()));
+    const auto key = std::ranges::find(
+        kKeys, flag, [](const Key& candidate) { return GetFlagName(candidate.name); });
+    if (key == kKeys.end()) {
+      ThrowError("{}: unknown key {:?}; `slotkv-server --help` lists the keys", location,
+                 name.str());
+    }
+    const std::string origin = fmt::format("{}: {}", location, key->name);
+    if (!values.emplace(key->name, Value{FormatTomlValue(node, origin), origin}).second) {
+      ThrowError("{}: the key is set twice", origin);
+    }
+  }
+  return values;
+}
+
+}  // namespace slotkv::tools

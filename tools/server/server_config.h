@@ -1,0 +1,48 @@
+// The configuration of slotkv-server, from flags, a TOML file and the environment.
+#pragma once
+
+#include <spdlog/common.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "io/runtime.h"
+#include "server/node.h"
+
+namespace slotkv::tools {
+
+struct ServerConfig {
+  server::NodeOptions node;
+  io::RuntimeOptions runtime;
+  std::string data_directory;
+  std::vector<std::string> etcd_endpoints;
+  std::string password_file;
+  std::string peer_secret_file;
+  spdlog::level::level_enum log_level = spdlog::level::info;
+};
+
+class ServerConfigLoader {
+ public:
+  // Adds `--config` and a flag for each key to `app`, which must not parse after this object ends.
+  explicit ServerConfigLoader(CLI::App& app);
+
+  // Returns the complete configuration, in which a flag overrides the file's key. Throws an error
+  // that names the key and where its value came from. Requires: `app` has parsed the arguments.
+  ServerConfig Load() const;
+
+ private:
+  struct Value {
+    std::string text;
+    std::string origin;  // Such as "--memory" or "node.toml:3: memory".
+  };
+  using Values = std::map<std::string, Value>;  // By key name.
+
+  Values ReadConfigFile() const;
+
+  std::string config_path_;
+  Values flag_values_;
+};
+
+}  // namespace slotkv::tools
