@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/counter.h"
 #include "base/epoch_domain.h"
 #include "base/types.h"
@@ -28,7 +29,20 @@ struct IndexKey {
   bool operator==(const IndexKey&) const = default;
 };
 
-IndexKey MakeIndexKey(std::string_view key, const DigestSecret& secret);
+// Returns the first 128 bits of SHA-256(secret, key).
+std::array<uint64_t, 2> ComputeKeyDigest(std::string_view key, const DigestSecret& secret);
+
+inline IndexKey MakeIndexKey(std::string_view key, const DigestSecret& secret) {
+  IndexKey result{.size_code = static_cast<uint8_t>(key.size())};
+  if (key.size() == sizeof(result.words)) {  // A copy of constant size is two loads.
+    result.words = LoadFixed<decltype(result.words)>(key.data());
+  } else if (key.size() < sizeof(result.words)) {
+    StoreBytes(reinterpret_cast<char*>(result.words.data()), key);
+  } else {
+    result = {ComputeKeyDigest(key, secret), IndexKey::kDigestSizeCode};
+  }
+  return result;
+}
 
 struct IndexEntry {
   IndexKey key;
@@ -65,6 +79,8 @@ struct IndexStats {
 
 // The tables and the cache of one partition. They share one memory budget: the cache uses whatever
 // the tables do not. No method takes more than a few microseconds, apart from copying a value.
+// Each partition has an equal share of the node's budget, so one with a huge slot (hash tags) fills
+// before the others. Memory that tables have used is reused by tables only.
 // Threads: the partition's owner core only, except for GetStats() and GetKeyCount().
 class PartitionIndex {
  public:
@@ -87,7 +103,8 @@ class PartitionIndex {
   // Moves `key` to `to` if it is at `from`, keeping its cached value. Returns whether it did.
   virtual bool Relocate(TableId table, const IndexKey& key, Location from, Location to) = 0;
 
-  // Readers observe all changes of `slot` between these calls, or none.
+  // Readers observe all changes of `slot` between these calls, or none. They retry meanwhile, so a
+  // single change, which is atomic anyway, is better made without. Updates must not be nested.
   virtual void BeginAtomicUpdate(SlotId slot) = 0;
   virtual void EndAtomicUpdate(SlotId slot) = 0;
 
@@ -108,7 +125,8 @@ class PartitionIndex {
   virtual bool CollectGarbage(std::vector<Location>& dropped_locations) = 0;
 
   // Returns whether `key_count` more keys can be inserted now, into any tables. A false result
-  // while GetFill() is not kFull is temporary: CollectGarbage() is waiting for readers.
+  // while GetFill() is not kFull is temporary: CollectGarbage() is waiting for readers. If
+  // `key_count` keys cannot fit at all, GetFill() is kFull until the next call of either method.
   virtual bool CanInsert(size_t key_count) = 0;
   virtual IndexFill GetFill() const = 0;
 
@@ -119,9 +137,13 @@ class PartitionIndex {
 struct IndexOptions {
   size_t partition_count = 1;
   size_t core_count = 1;
-  size_t memory_bytes = 0;  // For everything that the index allocates.
+  // For everything that the index allocates. A partition uses 64 GiB of it at most.
+  size_t memory_bytes = 0;
   DigestSecret digest_secret{};
 };
+
+// Returns the lowest valid IndexOptions::memory_bytes.
+size_t GetMinimumIndexBytes(size_t partition_count);
 
 // The indexes of all partitions of a node.
 class Index {

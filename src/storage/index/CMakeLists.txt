@@ -1,0 +1,1 @@
+slotkv_add_library(slotkv_index slotkv_protocol OpenSSL::Crypto)

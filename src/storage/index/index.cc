@@ -1,0 +1,226 @@
+#include "storage/index/index.h"
+
+#include <deque>
+
+#include "base/arena.h"
+#include "base/check.h"
+#include "base/instrumentation.h"
+#include "protocol/slot_hash.h"
+#include "storage/index/key_hasher.h"
+#include "storage/index/layout.h"
+#include "storage/index/partition_tables.h"
+
+namespace slotkv::storage {
+namespace {
+
+constexpr size_t kSlotHeadersBytes = kSlotCount * sizeof(SlotHeader);
+constexpr size_t kMinPartitionBytes = 32 * kKiB;
+
+constexpr size_t kGroupSize = 32;           // The lookups that pass through the stages together.
+constexpr size_t kMaxPrefetchBytes = kKiB;  // The hardware prefetcher continues from there.
+constexpr int kMaxAttemptCount = 32;
+
+// The state of one lookup between stages.
+struct Probe {
+  std::array<uint64_t, 2> key_words;
+  uint64_t hash;
+  uint64_t version;
+  uint64_t matches;
+  PartitionMemory memory;
+  ChildRef child;
+  uint8_t size_code;
+};
+
+void PrefetchBytes(const void* start, size_t size) {
+  const auto* const bytes = static_cast<const char*>(start);
+  for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
+    __builtin_prefetch(bytes + offset);
+  }
+  __builtin_prefetch(bytes + size - 1);
+}
+
+class NodeIndex final : public Index {
+ public:
+  explicit NodeIndex(const IndexOptions& options)
+      : secret_(options.digest_secret),
+        hasher_(secret_),
+        partition_count_(options.partition_count),
+        partition_bytes_(GetPartitionBytes(options)),
+        arena_(kSlotHeadersBytes + partition_count_ * partition_bytes_),
+        slots_(reinterpret_cast<SlotHeader*>(arena_.GetBytes().data())),
+        domain_(options.core_count) {
+    const size_t slot_count = RoundUp(kSlotCount, partition_count_) / partition_count_;
+    for (size_t index = 0; index < partition_count_; ++index) {
+      partitions_.emplace_back(std::span(GetPartitionBase(index), partition_bytes_),
+                               std::span(slots_, kSlotCount), slot_count, hasher_, domain_);
+    }
+  }
+
+  PartitionIndex& GetPartition(size_t partition_index) override {
+    return partitions_[partition_index];
+  }
+
+  EpochDomain& GetEpochDomain() override { return domain_; }
+
+  void LookUp(std::span<Lookup> lookups) const override {
+    if (LookUpOnce(lookups)) return;
+    for (Lookup& lookup : lookups) {
+      for (int attempt = 1;
+           attempt < kMaxAttemptCount && lookup.result == Lookup::Result::kContended; ++attempt) {
+        SLOTKV_PROBE("index.lookup_retried");
+        LookUpOnce({&lookup, 1});
+      }
+    }
+  }
+
+  bool LookUpAtomically(std::span<Lookup> lookups) const override {
+    if (lookups.empty()) return true;
+    const SlotId slot = lookups[0].slot;
+    // A long batch is not worth repeating often.
+    const size_t attempt_count = 2 + kMaxAttemptCount / lookups.size();
+    for (size_t attempt = 0; attempt < attempt_count; ++attempt) {
+      const uint64_t version = slots_[slot].version.Load();
+      if (LookUpOnce(lookups) && IsStable(slot, version)) return true;
+    }
+    return false;
+  }
+
+ private:
+  static size_t GetPartitionBytes(const IndexOptions& options) {
+    const size_t minimum = GetMinimumIndexBytes(options.partition_count);
+    SLOTKV_CHECK(options.memory_bytes >= minimum, "memory_bytes {} is below the minimum {}",
+                 options.memory_bytes, minimum);
+    const size_t share = (options.memory_bytes - kSlotHeadersBytes) / options.partition_count;
+    return std::min(share - sizeof(PartitionTables), kMaxPartitionMemoryBytes) / kCacheLineBytes *
+           kCacheLineBytes;
+  }
+
+  char* GetPartitionBase(size_t partition_index) const {
+    return arena_.GetBytes().data() + kSlotHeadersBytes + partition_index * partition_bytes_;
+  }
+
+  // Returns whether no update of `slot` has overlapped the loads since that of `version`.
+  bool IsStable(SlotId slot, uint64_t version) const {
+    return (slots_[slot].version.Load() == version && version % 2 == 0) ||
+           SLOTKV_PLANTED_BUG("skip_version_check");
+  }
+
+  // Returns false if any result is kContended.
+  bool LookUpOnce(std::span<Lookup> lookups) const {
+    bool is_complete = true;
+    for (size_t start = 0; start < lookups.size(); start += kGroupSize) {
+      const auto group = lookups.subspan(start, std::min(kGroupSize, lookups.size() - start));
+      std::array<Probe, kGroupSize> storage;
+      const std::span<Probe> probes(storage.data(), group.size());
+      HashKeys(group, probes);
+      FindLeaves(group, probes);
+      MatchTags(probes);
+      is_complete &= ReadEntries(group, probes);
+    }
+    for (const Lookup& lookup : lookups) {
+      if (lookup.result != Lookup::Result::kCached) continue;
+      // The header is not part of the immutable value.
+      (reinterpret_cast<Block*>(const_cast<char*>(lookup.value.data())) - 1)->RecordHit();
+    }
+    return is_complete;
+  }
+
+  // Each stage prefetches what the next one loads, so the cache misses of a group overlap.
+  void HashKeys(std::span<const Lookup> lookups, std::span<Probe> probes) const {
+    for (size_t index = 0; index < lookups.size(); ++index) {
+      const Lookup& lookup = lookups[index];
+      __builtin_prefetch(&slots_[lookup.slot]);
+      const IndexKey key = MakeIndexKey(lookup.key, secret_);
+      Probe& probe = probes[index];
+      probe.key_words = key.words;
+      probe.size_code = key.size_code;
+      probe.hash = hasher_.ComputeHash(key);
+      probe.memory = PartitionMemory(
+          GetPartitionBase(protocol::GetPartitionIndex(lookup.slot, partition_count_)));
+    }
+  }
+
+  void FindLeaves(std::span<const Lookup> lookups, std::span<Probe> probes) const {
+    ChildRef combined_children = 0;
+    for (size_t index = 0; index < lookups.size(); ++index) {
+      const SlotHeader& header = slots_[lookups[index].slot];
+      Probe& probe = probes[index];
+      probe.version = header.version.Load();
+      probe.child = header.table.root.Load();
+      __builtin_prefetch(probe.memory.GetLine(probe.child));
+      combined_children |= probe.child;
+    }
+    for (uint32_t level = 0; IsNode(combined_children); ++level) {
+      combined_children = 0;
+      for (Probe& probe : probes) {
+        if (!IsNode(probe.child)) continue;
+        // Stale references can form a cycle.
+        const Node& node = probe.memory.GetNode(probe.child);
+        probe.child = level < Node::kMaxLevelCount
+                          ? node.children[Node::GetChildIndex(probe.hash, level)].Load()
+                          : 0;
+        __builtin_prefetch(probe.memory.GetLine(probe.child));
+        combined_children |= probe.child;
+      }
+    }
+  }
+
+  static void MatchTags(std::span<Probe> probes) {
+    for (Probe& probe : probes) {
+      const Leaf& leaf = probe.memory.GetLeaf(probe.child);
+      probe.matches = leaf.MatchTag(probe.hash);
+      for (uint64_t matches = probe.matches; matches != 0; matches &= matches - 1) {
+        PrefetchBytes(&probe.memory.GetEntry(GetEntryRef(leaf, Leaf::GetMatchPosition(matches))),
+                      sizeof(Entry));
+      }
+    }
+  }
+
+  bool ReadEntries(std::span<Lookup> lookups, std::span<const Probe> probes) const {
+    bool is_complete = true;
+    for (size_t index = 0; index < lookups.size(); ++index) {
+      Lookup& lookup = lookups[index];
+      const Probe& probe = probes[index];
+      const std::optional<LeafMatch> match =
+          FindInLeaf(probe.memory, probe.memory.GetLeaf(probe.child), probe.matches,
+                     {probe.key_words, probe.size_code});
+      if (!IsStable(lookup.slot, probe.version)) {
+        lookup.result = Lookup::Result::kContended;
+        is_complete = false;
+      } else if (!match) {
+        lookup.result = Lookup::Result::kAbsent;
+      } else if (match->word.IsCached()) {
+        Block& block = probe.memory.GetBlock(match->word.GetBlock());
+        lookup.result = Lookup::Result::kCached;
+        lookup.value = {block.GetValue(), match->word.GetValueSize()};
+        const size_t prefetch_bytes = std::min(lookup.value.size(), kMaxPrefetchBytes);
+        PrefetchBytes(block.GetValue() - kGranuleBytes, kGranuleBytes + prefetch_bytes);
+      } else {
+        lookup.result = Lookup::Result::kOnFlash;
+        lookup.location = match->word.GetLocation();
+      }
+    }
+    return is_complete;
+  }
+
+  DigestSecret secret_;
+  KeyHasher hasher_;
+  size_t partition_count_;
+  size_t partition_bytes_;
+  Arena arena_;
+  SlotHeader* slots_;
+  EpochDomain domain_;
+  std::deque<PartitionTables> partitions_;
+};
+
+}  // namespace
+
+size_t GetMinimumIndexBytes(size_t partition_count) {
+  return kSlotHeadersBytes + partition_count * (sizeof(PartitionTables) + kMinPartitionBytes);
+}
+
+std::unique_ptr<Index> Index::Create(const IndexOptions& options) {
+  return std::make_unique<NodeIndex>(options);
+}
+
+}  // namespace slotkv::storage

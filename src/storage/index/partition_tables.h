@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "storage/index/index.h"
+#include "storage/index/table_editor.h"
+#include "storage/index/value_cache.h"
+
+namespace slotkv::storage {
+
+// Implements PartitionIndex: keeps the tables, the cache and the slots' versions consistent, and
+// divides the partition's memory between tables and cache.
+class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
+ public:
+  // `bytes` is zero-filled. `slots` has all slots of the node, of which `slot_count` are this
+  // partition's.
+  PartitionTables(std::span<char> bytes, std::span<SlotHeader> slots, size_t slot_count,
+                  const KeyHasher& hasher, EpochDomain& domain);
+
+  void Prefetch(TableId table, const IndexKey& key) const override;
+  std::optional<Location> Find(TableId table, const IndexKey& key) const override;
+  std::optional<Location> Set(TableId table, const IndexKey& key, Location location,
+                              std::optional<std::string_view> value) override;
+  std::optional<Location> Erase(TableId table, const IndexKey& key) override;
+  bool Relocate(TableId table, const IndexKey& key, Location from, Location to) override;
+  void BeginAtomicUpdate(SlotId slot) override;
+  void EndAtomicUpdate(SlotId slot) override;
+  void FillCache(SlotId slot, const IndexKey& key, Location location,
+                 std::string_view value) override;
+  void Scan(TableId table, ScanCursor& cursor, std::vector<IndexEntry>& entries) const override;
+  void DropTable(TableId table) override;
+  void PromoteStagingTable(SlotId slot) override;
+  bool CollectGarbage(std::vector<Location>& dropped_locations) override;
+  bool CanInsert(size_t key_count) override;
+  IndexFill GetFill() const override;
+  uint64_t GetKeyCount(SlotId slot) const override { return slots_[slot].table.key_count.Load(); }
+  const IndexStats& GetStats() const override { return stats_; }
+
+ private:
+  class Update;
+
+  const Table& GetTable(TableId table) const;
+  Table& GetOrCreateTable(TableId table);
+  // Takes a step toward the table limit that the expected inserts need. Returns whether it is
+  // short.
+  bool AdjustTableLimit();
+
+  PartitionMemory memory_;
+  std::span<SlotHeader> slots_;
+  const KeyHasher& hasher_;
+  IndexStats stats_;
+  TableAllocator allocator_;
+  TableEditor editor_;
+  ValueCache cache_;
+  absl::node_hash_map<SlotId, Table> staging_tables_;
+  const Table empty_table_{};
+  std::vector<ChildRef> dropped_subtrees_;
+  std::vector<EntryWord> dropped_words_;
+  size_t expected_insert_count_ = 0;  // What CanInsert() was asked for, less the inserts since.
+  bool is_request_too_large_ = false;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "storage/index/block_heap.h"
+#include "storage/index/eviction_policy.h"
+#include "storage/index/grace_periods.h"
+#include "storage/index/key_hasher.h"
+#include "storage/index/layout.h"
+
+namespace slotkv::storage {
+
+// The cached values of one partition. A value never moves. An overwritten or evicted one is
+// retired, and its block is freed after a grace period, so overwrites need no compaction. Eviction
+// keeps a small part of the heap free, from which new values are allocated without waiting for
+// readers. Threads: the owner core.
+class ValueCache {
+ public:
+  // Manages `bytes`, the zero-filled memory of the partition, from offset `table_limit` on.
+  ValueCache(std::span<char> bytes, size_t table_limit, const KeyHasher& hasher,
+             EpochDomain& domain, IndexStats& stats);
+
+  // Copies `value` and returns its block, or null if there is no room. Making room may evict any
+  // value. The caller queues the block and stores it in an entry before it calls anything else.
+  BlockRef Allocate(std::string_view value, Location location);
+  // Queues an allocated block, either as a new value or in the position of a cached one.
+  void Insert(BlockRef block, uint64_t hash);
+  void InsertReplacement(BlockRef block, BlockRef previous);
+  // Removes a value that no entry refers to any more.
+  void Remove(BlockRef block);
+
+  // Returns whether a value of `value_size` bytes can be added without causing an eviction.
+  bool HasRoom(size_t value_size) const;
+
+  // Does the bounded amount of eviction and reclamation that one change pays for.
+  void Maintain();
+  // Like Maintain(), but reclaims even a small batch. Returns whether work remains.
+  bool CollectGarbage();
+
+  // Returns the offset below which the memory belongs to the tables.
+  size_t GetTableLimit() const { return table_limit_; }
+  size_t GetMaxTableLimit() const { return heap_.GetEnd() * kGranuleBytes; }
+  // Takes a bounded step toward a table limit of at least `limit`. Memory that held values is
+  // handed over after a grace period. Requires: `limit` <= GetMaxTableLimit().
+  void RaiseTableLimit(size_t limit);
+  bool IsRaisingTableLimit() const { return table_limit_ != heap_.GetBegin() * kGranuleBytes; }
+  // Takes back the memory from `limit` on, which the tables must never have used.
+  // Requires: !IsRaisingTableLimit(), and room for a block between `limit` and GetTableLimit().
+  void LowerTableLimit(size_t limit);
+
+ private:
+  size_t GetReserveBytes() const;
+  bool IsOverfull() const;
+  void EvictByPolicy();
+  // Makes the value's entry refer to its record instead, and removes it from its queue.
+  void Evict(BlockRef block);
+  void Dequeue(BlockRef block);
+  void Retire(BlockRef block);
+  // Frees a bounded number of retired blocks. Examines the readers only if `should_poll`.
+  void Reclaim(bool should_poll);
+  // Takes `block` out of whatever use it has. Of a free block it takes `granule_count` at most.
+  void Seize(BlockRef block, uint32_t granule_count);
+  void StartSweep(uint32_t granule_count);
+  void ContinueSweep();
+
+  PartitionMemory memory_;
+  const KeyHasher& hasher_;
+  IndexStats& stats_;
+  BlockHeap heap_;
+  EvictionPolicy policy_;
+  GracePeriods grace_periods_;
+  BlockList retired_;  // In batch order.
+
+  // If no free block fits a value, a sweep creates one by growing a block over its successors.
+  BlockRef sweep_block_ = 0;
+  uint32_t sweep_granule_count_ = 0;
+
+  size_t table_limit_;
+  // The heap has given up the memory below this offset, which readers may use until the batch
+  // expires.
+  size_t pending_table_limit_;
+  uint64_t pending_table_limit_batch_ = 0;
+};
+
+}  // namespace slotkv::storage

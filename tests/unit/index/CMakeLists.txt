@@ -1,0 +1,1 @@
+slotkv_add_test(index_test slotkv_index)
