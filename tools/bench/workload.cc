@@ -64,7 +64,8 @@ class OptionAdder {
 
 void AddServerOptions(OptionAdder& adder, Workload& workload) {
   adder.Add("--seed", workload.seeds, "HOST:PORT of a node; may be repeated")
-      ->allow_extra_args(false);
+      ->allow_extra_args(false)
+      ->take_all();
   adder.AddChoice("--protocol", workload.protocol,
                   {{"native", Protocol::kNative},
                    {"resp", Protocol::kResp},
@@ -93,8 +94,8 @@ void AddDataOptions(OptionAdder& adder, Workload& workload) {
                   protocol::kMaxValueBytes, "Value sizes are uniform from this size");
   adder.AddNumber("--value-max-bytes", workload.value_max_bytes, kMinValueBytes,
                   protocol::kMaxValueBytes, "... to this size");
-  adder.Add("--allow-missing", workload.allow_missing,
-            "Without a state file, accept absent keys; implied by --delete-share");
+  adder.AddChoice("--allow-missing", workload.allow_missing, {{"true", true}, {"false", false}},
+                  "Without a state file, accept absent keys; implied by --delete-share");
 }
 
 void AddRequestOptions(OptionAdder& adder, Workload& workload) {
@@ -106,7 +107,8 @@ void AddRequestOptions(OptionAdder& adder, Workload& workload) {
                   "Updates per batch");
   adder.AddNumber("--zipf-exponent", workload.zipf_exponent, 0, 10,
                   "The skew of lookups and updates; 0 is uniform");
-  adder.Add("--scrambled", workload.scrambled, "Whether popular keys are spread over the key range");
+  adder.AddChoice("--scrambled", workload.scrambled, {{"true", true}, {"false", false}},
+                  "Whether popular keys are spread over the key range");
   adder.AddNumber("--shift-keys-per-second", workload.shift_keys_per_second, 0, kMaxCount,
                   "Moves the popular keys by this many ranks per second");
   adder.AddNumber("--hot-share", workload.hot_share, 0, 1,

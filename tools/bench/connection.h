@@ -1,0 +1,59 @@
+#pragma once
+
+#include <poll.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bench/workload.h"
+
+namespace slotkv::bench {
+
+// The server is unreachable, closed the connection or violated its protocol.
+class ConnectionError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Waits at most `max_wait` for one of the `events` of `descriptors`.
+void WaitForEvents(std::span<pollfd> descriptors, Clock::duration max_wait);
+
+// A buffered TCP connection. Methods throw ConnectionError, and block only where stated.
+class Connection {
+ public:
+  // Connects to HOST:PORT, blocking for at most one second.
+  explicit Connection(const std::string& address);
+  // Takes ownership of a connected socket.
+  explicit Connection(int descriptor);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  std::string& GetOutput() { return output_; }
+  // Sends as much of the output as the socket accepts.
+  void Flush();
+
+  // Returns whether bytes arrived. Invalidates the result of GetInput().
+  bool Receive();
+  std::string_view GetInput() const {
+    return {input_.data() + input_start_, input_end_ - input_start_};
+  }
+  void Consume(size_t byte_count) { input_start_ += byte_count; }
+
+  // Flushes and blocks until bytes arrive, or throws after `deadline`.
+  void AwaitInput(Clock::time_point deadline);
+
+  pollfd GetPollRequest() const;
+
+ private:
+  int descriptor_;
+  std::string output_;
+  size_t sent_size_ = 0;
+  std::vector<char> input_;
+  size_t input_start_ = 0;
+  size_t input_end_ = 0;
+};
+
+}  // namespace slotkv::bench

@@ -1,0 +1,34 @@
+#include "bench/driver.h"
+
+namespace slotkv::bench {
+namespace {
+
+class NativeDriver final : public Driver {
+ public:
+  explicit NativeDriver(const ClientOptions& options) : client_(options) {}
+
+  void StartLookups(std::span<GetItem> items, Client::Completion on_done) override {
+    client_.GetBatchAsync(items, std::move(on_done));
+  }
+  void StartUpdates(std::span<WriteItem> items, Client::Completion on_done) override {
+    client_.WriteBatchAsync(items, std::move(on_done));
+  }
+  void Poll(std::chrono::microseconds max_wait) override { client_.Poll(max_wait); }
+
+ private:
+  Client client_;
+};
+
+}  // namespace
+
+std::unique_ptr<Driver> CreateDriver(const Workload& workload) {
+  if (workload.protocol == Protocol::kMemcached) return CreateMemcachedDriver(workload);
+  if (workload.protocol != Protocol::kNative) return CreateRespDriver(workload);
+  return std::make_unique<NativeDriver>(ClientOptions{
+      .seeds = workload.seeds,
+      .password = workload.password,
+      .timeout = std::chrono::ceil<std::chrono::microseconds>(ToDuration(workload.timeout_seconds)),
+      .io_thread_count = 0});
+}
+
+}  // namespace slotkv::bench
