@@ -1,0 +1,101 @@
+#include "replication/copy_receiver.h"
+
+#include "base/instrumentation.h"
+#include "replication/local_log.h"
+
+namespace slotkv::replication {
+namespace {
+
+using Phase = IncomingCopy::Phase;
+
+constexpr uint8_t kMaxSilentTicks = 200;
+
+void SendCopyReply(Replica& replica, const CopyChunk& chunk) {
+  SendMessage(*replica.leader_peer, CopyReply{MakeHeader(MessageType::kCopyReply, replica),
+                                              chunk.copy_id, chunk.chunk_index});
+}
+
+void FinishInstallation(Context& context, const CopyChunk& end, RequestHistory requests) {
+  SLOTKV_PROBE("replication.copy_installed");
+  Replica& replica = *context.FindReplica(end.header.slot);
+  replica.incoming_copy.phase = Phase::kNone;
+  replica.requests = requests;
+  replica.commit_sequence = 0;
+  ResetMatch(replica);
+  replica.is_damaged = false;
+  // The copy may contain these writes, but it does not tell.
+  while (!replica.appended_writes.IsEmpty()) {
+    FinishWrite(replica.appended_writes.Pop(), protocol::KeyStatus::kUnknownOutcome);
+  }
+  if (replica.epoch != end.header.epoch || replica.leader_peer == nullptr) return;
+  replica.may_have_diverged = false;
+  SendCopyReply(replica, end);
+}
+
+void InstallCopy(Context& context, Replica& replica, const CopyChunk& end,
+                 std::string_view exported_requests) {
+  // The leader acted on an outdated reply. Installing would discard acknowledged entries.
+  if (!replica.NeedsCopy() && HoldsCommittedPosition(replica, end.committed)) {
+    SLOTKV_PROBE("replication.copy_unnecessary");
+    AbortIncomingCopy(replica);
+    LearnCommit(context, replica, end.committed);
+    SendCopyReply(replica, end);
+    return;
+  }
+  RequestHistory requests = context.request_table.Import(exported_requests);
+  if (SLOTKV_PLANTED_BUG("copy_omits_request_ids")) requests = {};
+  replica.incoming_copy.phase = Phase::kInstalling;
+  replica.partition.InstallCopy(
+      replica.slot, end.committed, requests.max_timestamp_ms,
+      [&context, end, requests] { FinishInstallation(context, end, requests); });
+}
+
+}  // namespace
+
+bool HandleCopyChunk(Context& context, Replica& replica, const CopyChunk& chunk,
+                     std::string_view payload) {
+  IncomingCopy& copy = replica.incoming_copy;
+  if (chunk.chunk_index == 0 && chunk.copy_id > copy.id) {
+    replica.partition.BeginCopy(replica.slot);
+    copy = {.phase = Phase::kReceiving, .id = chunk.copy_id};
+    context.ScheduleRetry(replica);
+  }
+  // After a lost chunk the sender times out and starts another copy.
+  if (copy.phase != Phase::kReceiving || chunk.copy_id != copy.id ||
+      chunk.chunk_index != copy.next_chunk_index) {
+    return true;
+  }
+  copy.silent_tick_count = 0;
+  if (chunk.header.type == MessageType::kCopyEnd) {
+    InstallCopy(context, replica, chunk, payload);
+    return true;
+  }
+  if (!payload.empty()) {
+    const AcceptResult result = AdmitReplicatedWrite(context, replica, payload);
+    if (result == AcceptResult::kPostponed) return false;
+    if (result == AcceptResult::kRefused) {
+      AbortIncomingCopy(replica);
+      return true;
+    }
+    replica.partition.AppendToCopy(replica.slot, payload);
+  }
+  ++copy.next_chunk_index;
+  if ((chunk.header.flags & kEndOfBatchFlag) != 0) SendCopyReply(replica, chunk);
+  return true;
+}
+
+void AbortIncomingCopy(Replica& replica) {
+  if (replica.incoming_copy.phase != Phase::kReceiving) return;
+  SLOTKV_PROBE("replication.incoming_copy_aborted");
+  replica.partition.AbortCopy(replica.slot);
+  replica.incoming_copy.phase = Phase::kNone;
+}
+
+bool TickIncomingCopy(Replica& replica) {
+  IncomingCopy& copy = replica.incoming_copy;
+  if (copy.phase != Phase::kReceiving) return false;
+  if (++copy.silent_tick_count > kMaxSilentTicks) AbortIncomingCopy(replica);
+  return true;
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,123 @@
+#include "replication/follower.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "replication/local_log.h"
+
+namespace slotkv::replication {
+namespace {
+
+Sequence GetAcknowledgeableSequence(const Replica& replica) {
+  if (SLOTKV_PLANTED_BUG("acknowledge_before_sync")) return replica.matched_sequence;
+  return std::min(replica.matched_sequence, replica.GetLogState().durable_sequence);
+}
+
+void SendAppendReply(Replica& replica, uint8_t flags) {
+  AppendReply reply{MakeHeader(MessageType::kAppendReply, replica, flags)};
+  if (replica.NeedsCopy()) {
+    reply.header.flags = kNeedsCopyFlag;
+  } else {
+    reply.matched_sequence = replica.matched_sequence;
+    reply.durable_sequence = replica.acknowledged_sequence = GetAcknowledgeableSequence(replica);
+  }
+  SendMessage(*replica.leader_peer, reply);
+}
+
+// Without entries, tells the pending leader that the requested one is not retained.
+void SendFetchReplies(Replica& replica, std::span<const protocol::LogEntry> entries) {
+  const LogPosition committed = replica.GetLogState().committed;
+  if (entries.empty()) {
+    SendMessage(*replica.leader_peer, AppendMessage{MakeHeader(MessageType::kFetchReply, replica)});
+  }
+  for (const protocol::LogEntry& entry : entries) {
+    const uint8_t flags = &entry == &entries.back() ? kEndOfBatchFlag : 0;
+    SendEntry(*replica.leader_peer, MakeHeader(MessageType::kFetchReply, replica, flags), committed,
+              entry);
+  }
+}
+
+}  // namespace
+
+bool HandleAppend(Context& context, Replica& replica, const AppendMessage& message,
+                  std::string_view mutations) {
+  if (replica.NeedsCopy()) {
+    SendAppendReply(replica, 0);
+    return true;
+  }
+  replica.silent_tick_count = 0;
+  context.ScheduleRetry(replica);
+  switch (AcceptEntry(context, replica, message, mutations)) {
+    case AcceptResult::kAppended:
+      AcknowledgeDurableEntries(replica);
+      break;
+    case AcceptResult::kAlreadyHeld:
+      SendAppendReply(replica, 0);
+      break;
+    case AcceptResult::kGap:
+      SendAppendReply(replica, kGapFlag);
+      break;
+    case AcceptResult::kRefused:
+      SendAppendReply(replica, kRefusedFlag);
+      break;
+    case AcceptResult::kPostponed:
+      return false;
+  }
+  return true;
+}
+
+void AcknowledgeDurableEntries(Replica& replica) {
+  if (GetAcknowledgeableSequence(replica) > replica.acknowledged_sequence) {
+    SendAppendReply(replica, 0);
+  }
+}
+
+SealReply MakeSealReply(const Context& context, const Replica& replica, NodeId old_leader) {
+  const storage::SlotLogState log = replica.GetLogState();
+  SealReply reply{MakeHeader(MessageType::kSealReply, replica), log.last, log.committed};
+  if (SLOTKV_PLANTED_BUG("seal_omits_uncommitted_entries")) reply.last = log.committed;
+  if (old_leader != kNoNode) {
+    const Duration remaining =
+        context.leases.GetGivenSupportExpiry(old_leader) - context.host.GetTime();
+    reply.remaining_support_ns = std::max(remaining, Duration::zero()).count();
+  }
+  return reply;
+}
+
+void HandleFetch(Context& context, Replica& replica, const FetchRequest& request) {
+  const storage::SlotLogState log = replica.GetLogState();
+  if (request.first_sequence == 0 || request.first_sequence > log.last.sequence) return;
+  if (request.first_sequence > log.committed.sequence) {
+    std::vector<protocol::LogEntry> entries;
+    size_t byte_count = 0;
+    for (Sequence sequence = request.first_sequence;
+         sequence <= log.last.sequence && byte_count < kCatchUpBatchBytes; ++sequence) {
+      entries.push_back(replica.partition.GetUncommittedEntry(replica.slot, sequence));
+      byte_count += sizeof(AppendMessage) + entries.back().mutations.size();
+    }
+    SendFetchReplies(replica, entries);
+    return;
+  }
+  if (std::exchange(replica.is_answering_fetch, true)) return;
+  SLOTKV_PROBE("replication.fetch_from_retained_log");
+  replica.partition.ReadRetainedEntries(
+      replica.slot, request.first_sequence, kCatchUpBatchBytes,
+      [&context, header = request.header](std::span<const protocol::LogEntry> entries) {
+        Replica* const replica = context.FindReplica(header.slot);
+        if (replica == nullptr) return;
+        replica->is_answering_fetch = false;
+        if (replica->epoch != header.epoch || replica->leader_peer == nullptr) return;
+        SendFetchReplies(*replica, entries);
+      });
+}
+
+bool TickFollower(Replica& replica) {
+  const bool awaits_leader = replica.NeedsCopy()
+                                 ? replica.incoming_copy.phase == IncomingCopy::Phase::kNone
+                                 : replica.commit_sequence < replica.matched_sequence;
+  if (!awaits_leader || replica.IsInstalling()) return false;
+  if (std::exchange(replica.silent_tick_count, 1) > 0) SendAppendReply(replica, kAwaitsCommitFlag);
+  return true;
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,39 @@
+// How a leader sends its log to its followers and decides what is committed.
+// Each function that takes a Replica requires that it has a Leadership.
+#pragma once
+
+#include "replication/context.h"
+
+namespace slotkv::replication {
+
+// Makes the followers those that `assignment` names, keeping the progress of known ones.
+void UpdateFollowers(Context& context, Replica& replica,
+                     const protocol::SlotAssignment& assignment);
+
+// Appends an entry of the current epoch and sends it to every follower that is up to date.
+LogPosition AppendAndSend(Context& context, Replica& replica, protocol::RequestId request,
+                          std::string_view mutations);
+
+// Acts on a follower's, or this node's, log having become durable: commits entries, or requests the
+// activation of a pending epoch.
+void AdvanceCommit(Context& context, Replica& replica);
+
+// Returns the progress of `member`, or null if it is not a follower.
+Progress* FindProgress(Leadership& leadership, Member member);
+
+void HandleAppendReply(Context& context, Replica& replica, Progress& progress,
+                       const AppendReply& reply);
+
+// Asks the follower where its log ends.
+void SendProbe(Replica& replica, Progress& progress);
+
+void SendCommitNotices(Replica& replica);
+
+// Continues a bounded number of queued catch-ups and copies. Returns whether it should be called
+// again without waiting.
+bool ServeQueuedFollowers(Context& context);
+
+// Repeats whatever followers have not answered. Returns whether another tick is needed.
+bool TickFollowers(Context& context, Replica& replica);
+
+}  // namespace slotkv::replication

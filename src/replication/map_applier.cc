@@ -1,0 +1,166 @@
+#include "replication/map_applier.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "protocol/routing_table.h"
+#include "replication/copy_receiver.h"
+#include "replication/local_log.h"
+#include "replication/log_sender.h"
+#include "replication/reconfiguration.h"
+#include "replication/write_admission.h"
+
+namespace slotkv::replication {
+namespace {
+
+using protocol::SlotAssignment;
+
+// A visit of an owned slot costs about as much as skipping this many slots or ranges.
+constexpr size_t kVisitCost = 16;
+constexpr size_t kMaxCostPerTask = 48 * kVisitCost;
+
+void BeginEpoch(Context& context, Replica& replica, const SlotAssignment& assignment) {
+  const protocol::Configuration& configuration = assignment.GetLatestConfiguration();
+  replica.leadership.reset();
+  AbortIncomingCopy(replica);
+  replica.incoming_copy.id = 0;
+  replica.epoch = configuration.epoch;
+  replica.leader = configuration.GetLeader();
+  ResetMatch(replica);
+  const LogPosition last = replica.GetLogState().last;
+  replica.may_have_diverged =
+      last.sequence > 0 && last.epoch < assignment.recovery_epoch &&
+      !protocol::ContainsNode(assignment.recovery_sources, context.self.node);
+  if (assignment.pending && replica.leader == context.self) {
+    BeginReconfiguration(context, replica, assignment);
+  }
+}
+
+void UpdateLeadership(Context& context, Replica& replica, const SlotAssignment& assignment) {
+  UpdateFollowers(context, replica, assignment);
+  if (replica.leadership->phase == Leadership::Phase::kAwaitingActivation && !assignment.pending) {
+    Activate(context, replica);
+  }
+}
+
+// Returns the voters whose heartbeat replies support this leader. The leader itself, which never
+// supports itself, stands in for a missing one.
+std::array<NodeId, 2> GetSupporters(const Context& context, const Leadership& leadership) {
+  std::array<NodeId, 2> nodes{context.self.node, context.self.node};
+  size_t count = 0;
+  for (const Progress& progress : leadership.followers) {
+    if (progress.is_voter || (count < 2 && SLOTKV_PLANTED_BUG("count_learner_support"))) {
+      nodes[count++] = progress.member.node;
+    }
+  }
+  return nodes;
+}
+
+void UpdateRoute(Context& context, SlotId slot, const SlotAssignment& assignment) {
+  const Replica* const replica = context.FindReplica(slot);
+  const NodeId leader = protocol::GetRoutedLeader(assignment);
+  if (replica != nullptr && replica->IsServing()) {
+    context.read_gate.SetRoute(slot, SlotRoute::Kind::kServe,
+                               GetSupporters(context, *replica->leadership));
+  } else if (context.map->FindNode(leader) == nullptr || leader == context.self.node ||
+             (replica != nullptr && assignment.pending)) {
+    // A pending leader may not have this map yet, and would send the client back.
+    context.read_gate.SetRoute(slot, SlotRoute::Kind::kHold, {});
+  } else {
+    context.read_gate.SetRoute(slot, SlotRoute::Kind::kRedirect, {leader, leader});
+  }
+}
+
+void DropReplicaIfIdle(Context& context, Replica& replica) {
+  if (replica.IsInstalling() || !replica.held_writes.IsEmpty() ||
+      !replica.appended_writes.IsEmpty()) {
+    context.ScheduleRetry(replica);
+    return;
+  }
+  SLOTKV_PROBE("replication.replica_dropped");
+  replica.partition.DropSlot(replica.slot);
+  context.replicas[replica.slot].reset();
+}
+
+}  // namespace
+
+void ApplyMapToSlot(Context& context, SlotId slot) {
+  const SlotAssignment& assignment = context.map->GetAssignment(slot);
+  const NodeId node = context.self.node;
+  const bool is_named = SLOTKV_PLANTED_BUG("drop_replica_early")
+                            ? protocol::ContainsNode(assignment.target, node) ||
+                                  assignment.GetLatestConfiguration().HasVoter(context.self)
+                            : assignment.NamesNode(node);
+  if (!is_named && context.FindReplica(slot) == nullptr) {
+    UpdateRoute(context, slot, assignment);
+    return;
+  }
+
+  Replica& replica = context.GetOrCreateReplica(slot);
+  const protocol::Configuration& configuration = assignment.GetLatestConfiguration();
+  replica.is_named = is_named;
+  replica.is_in_configuration = assignment.active.HasNode(node) || configuration.HasNode(node);
+  replica.leader_peer = context.FindPeer(configuration.GetLeader().node, slot);
+  if (configuration.epoch != replica.epoch) {
+    // Readers stop before this node answers, or sends itself, the seal.
+    if (replica.IsServing()) context.read_gate.SetRoute(slot, SlotRoute::Kind::kHold, {});
+    BeginEpoch(context, replica, assignment);
+  }
+  if (replica.leadership != nullptr) UpdateLeadership(context, replica, assignment);
+  UpdateRoute(context, slot, assignment);
+  ReleaseHeldWrites(context, replica);
+  if (!is_named) DropReplicaIfIdle(context, replica);
+}
+
+void MapApplier::Continue() {
+  if (!is_applying_) BeginNextMap();
+  const std::vector<protocol::SlotRange>& ranges = context_.map->ranges;
+  for (size_t cost = 0; cost < kMaxCostPerTask && range_index_ < ranges.size(); ++cost) {
+    const protocol::SlotRange& range = ranges[range_index_];
+    if (next_slot_ > range.last || (next_slot_ == range.first && IsUnaffected(range))) {
+      next_slot_ = range.last + 1;
+      ++range_index_;
+      cost += kVisitCost / 8;
+      continue;
+    }
+    const auto slot = static_cast<SlotId>(next_slot_++);
+    if (!context_.OwnsSlot(slot)) continue;
+    ApplyMapToSlot(context_, slot);
+    cost += kVisitCost;
+  }
+  if (range_index_ < ranges.size()) return;
+  is_applying_ = false;
+  previous_map_.reset();
+  context_.host.OnMapApplied(context_.map->version);
+}
+
+void MapApplier::BeginNextMap() {
+  previous_map_ = std::exchange(context_.map, std::move(next_map_));
+  is_applying_ = true;
+  range_index_ = 0;
+  next_slot_ = 0;
+  context_.self = {context_.options.node,
+                   context_.map->FindNode(context_.options.node)->incarnation};
+  context_.should_resume_input = true;
+
+  changed_nodes_.clear();
+  if (previous_map_ == nullptr) return;
+  for (const auto& [node, info] : context_.map->nodes) {
+    const protocol::NodeInfo* const previous_info = previous_map_->FindNode(node);
+    if (previous_info == nullptr || previous_info->incarnation != info.incarnation ||
+        previous_info->state != info.state) {
+      changed_nodes_.push_back(node);
+    }
+  }
+}
+
+bool MapApplier::IsUnaffected(const protocol::SlotRange& range) const {
+  if (previous_map_ == nullptr) return range.assignment == SlotAssignment{};
+  const auto previous_range =
+      std::ranges::lower_bound(previous_map_->ranges, range.first, {}, &protocol::SlotRange::last);
+  return previous_range->last >= range.last && previous_range->assignment == range.assignment &&
+         std::ranges::none_of(changed_nodes_,
+                              [&](NodeId node) { return range.assignment.NamesNode(node); });
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,39 @@
+#include "replication/pressure_exchange.h"
+
+namespace slotkv::replication {
+namespace {
+
+constexpr Duration kAnnouncementLifetime = 5 * kRetryTickInterval;
+
+}  // namespace
+
+void PressureExchange::Update() {
+  uint8_t flags = 0;
+  const auto& partitions = context_.options.partitions;
+  for (size_t index = context_.options.core; index < partitions.size();
+       index += context_.options.core_count) {
+    const storage::Pressure pressure = partitions[index]->GetPressure();
+    if (pressure.is_disk_full) flags |= kDiskFullFlag;
+    if (pressure.is_index_full) flags |= kIndexFullFlag;
+  }
+  if (flags == 0 && announced_flags_ == 0) return;
+  const Instant now = context_.host.GetTime();
+  if (flags == announced_flags_ && now < due_time_) return;
+
+  announced_flags_ = flags;
+  due_time_ = flags == 0 ? Instant::max() : now + kRetryTickInterval;
+  context_.RequestPoll(due_time_);
+  for (auto& [endpoint, peer] : context_.peers) {
+    SendMessage(peer, MessageHeader{.type = MessageType::kPressure, .flags = flags});
+  }
+}
+
+void PressureExchange::HandleAnnouncement(const io::PeerSender& sender,
+                                          const MessageHeader& header) {
+  Peer& peer = context_.GetPeer({sender.member.node, sender.loop});
+  peer.pressure = {.is_disk_full = (header.flags & kDiskFullFlag) != 0,
+                   .is_index_full = (header.flags & kIndexFullFlag) != 0};
+  peer.pressure_expiry = context_.host.GetTime() + kAnnouncementLifetime;
+}
+
+}  // namespace slotkv::replication

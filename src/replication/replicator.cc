@@ -1,0 +1,166 @@
+#include "replication/replicator.h"
+
+#include <algorithm>
+
+#include "replication/copy_receiver.h"
+#include "replication/follower.h"
+#include "replication/local_log.h"
+#include "replication/log_sender.h"
+#include "replication/message_dispatch.h"
+#include "replication/reconfiguration.h"
+#include "replication/write_admission.h"
+
+namespace slotkv::replication {
+namespace {
+
+constexpr size_t kMaxSlotsPerSweepTask = 128;
+// A sweep of held writes stops after this many slots that are still congested.
+constexpr size_t kMaxCongestedSlotsPerSweep = 16;
+// Slots tend to reach a step together, and each batch of reports costs a map version.
+constexpr Duration kMinReportInterval = std::chrono::milliseconds(2);
+constexpr Duration kQueuedFollowerPollInterval = std::chrono::milliseconds(1);
+
+}  // namespace
+
+Replicator::Replicator(ReplicatorOptions options, ReplicatorHost& host, const LeaseTable& leases,
+                       ReadGate& read_gate)
+    : context_(std::move(options), host, leases, read_gate),
+      map_applier_(context_),
+      pressure_exchange_(context_) {}
+
+void Replicator::AddRecoveredSlots(const storage::RecoveryReport& report) {
+  for (const SlotId slot : report.slots) {
+    context_.GetOrCreateReplica(slot).requests.max_timestamp_ms = report.forgotten_timestamp_ms;
+  }
+  for (const auto& [slot, request] : report.recent_requests) {
+    if (Replica* const replica = context_.FindReplica(slot)) {
+      context_.request_table.Record(replica->requests, request);
+    }
+  }
+}
+
+void Replicator::ApplyMap(std::shared_ptr<const protocol::SlotMap> map) {
+  map_applier_.Enqueue(std::move(map));
+  context_.RequestPoll(Instant::min());
+}
+
+bool Replicator::HandleMessage(const io::PeerSender& sender, std::string_view message) {
+  if (message.size() < sizeof(MessageHeader)) return true;
+  const auto header = LoadFixed<MessageHeader>(message.data());
+  if (header.type != MessageType::kPressure) {
+    return DispatchSlotMessage(context_, sender.member, header, message);
+  }
+  pressure_exchange_.HandleAnnouncement(sender, header);
+  return true;
+}
+
+void Replicator::Poll() {
+  context_.poll_time = Instant::max();
+  const Instant now = context_.host.GetTime();
+  if (map_applier_.HasWork()) map_applier_.Continue();
+  if (std::exchange(context_.should_resume_input, false)) context_.host.ResumePeerInput();
+
+  ReleaseCongestedWrites(now);
+  ContinueSweep(context_.commit_notice_sweep, now, [](Replica& replica) {
+    if (replica.IsServing()) SendCommitNotices(replica);
+  });
+  ContinueSweep(context_.reconfiguration_sweep, now, [this](Replica& replica) {
+    if (replica.leadership != nullptr) AdvanceAdoption(context_, replica);
+  });
+  ContinueSweep(context_.retry_sweep, now, [this, now](Replica& replica) { Tick(replica, now); });
+  if (context_.has_queued_followers) {
+    const bool has_more = ServeQueuedFollowers(context_);
+    context_.RequestPoll(has_more ? now : now + kQueuedFollowerPollInterval);
+  }
+  if (context_.map != nullptr) pressure_exchange_.Update();
+  SubmitReports(now);
+
+  context_.RequestPoll(std::min(
+      {map_applier_.HasWork() ? now : Instant::max(), context_.congestion_sweep.GetDueTime(),
+       context_.commit_notice_sweep.GetDueTime(), context_.reconfiguration_sweep.GetDueTime(),
+       context_.retry_sweep.GetDueTime(), pressure_exchange_.GetDueTime()}));
+}
+
+void Replicator::SubmitWrite(WriteOperation& operation, Instant now) {
+  AdmitWrite(context_, operation, now);
+}
+
+void Replicator::OnDurable(std::span<const SlotId> slots) {
+  if (context_.map == nullptr) return;
+  for (const SlotId slot : slots) {
+    Replica* const replica = context_.FindReplica(slot);
+    if (replica == nullptr || replica->IsInstalling()) continue;
+    if (replica->leadership != nullptr) {
+      AdvanceCommit(context_, *replica);
+    } else if (replica->leader_peer != nullptr && !replica->NeedsCopy()) {
+      AcknowledgeDurableEntries(*replica);
+    }
+    if (!replica->IsServing()) ApplyCommittedEntries(context_, *replica);
+  }
+  pressure_exchange_.Update();
+}
+
+void Replicator::OnWritable() {
+  context_.host.ResumePeerInput();
+  context_.Expedite(context_.congestion_sweep);
+}
+
+void Replicator::OnDamage(SlotId slot) {
+  Replica* const replica = context_.FindReplica(slot);
+  if (replica == nullptr) return;
+  replica->is_damaged = true;
+  context_.ScheduleRetry(*replica);
+}
+
+void Replicator::OnFailure(const absl::Status& status) { context_.host.OnStorageFailure(status); }
+
+template <typename Visitor>
+void Replicator::ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit) {
+  for (size_t count = 0; count < kMaxSlotsPerSweepTask; ++count) {
+    const std::optional<SlotId> slot = sweep.PopDue(now);
+    if (!slot) return;
+    if (Replica* const replica = context_.FindReplica(*slot)) visit(*replica);
+  }
+}
+
+void Replicator::ReleaseCongestedWrites(Instant now) {
+  size_t congested_count = 0;
+  ContinueSweep(context_.congestion_sweep, now, [&](Replica& replica) {
+    if (ReleaseHeldWrites(context_, replica) || !replica.IsServing()) return;
+    if (++congested_count == kMaxCongestedSlotsPerSweep) context_.congestion_sweep.Interrupt();
+  });
+}
+
+void Replicator::Tick(Replica& replica, Instant now) {
+  bool needs_tick = ExpireWrites(replica, now);
+  needs_tick |= TickIncomingCopy(replica);
+  if (replica.leadership != nullptr) {
+    if (!replica.IsServing()) {
+      TickReconfiguration(context_, replica);
+      needs_tick = true;
+    }
+    if (replica.leadership->IsReplicating()) needs_tick |= TickFollowers(context_, replica);
+  } else if (replica.leader_peer != nullptr) {
+    needs_tick |= TickFollower(replica);
+  }
+  if (replica.is_damaged) {
+    if (replica.is_in_configuration) {
+      context_.Report(protocol::SlotReport::Type::kDamaged, replica, context_.self);
+    }
+    needs_tick = true;
+  }
+  if (needs_tick) context_.ScheduleRetry(replica);
+  if (!replica.is_named && context_.map != nullptr) ApplyMapToSlot(context_, replica.slot);
+}
+
+void Replicator::SubmitReports(Instant now) {
+  if (context_.reports.empty()) return;
+  if (now < next_report_time_) {
+    context_.RequestPoll(next_report_time_);
+    return;
+  }
+  next_report_time_ = now + kMinReportInterval;
+  context_.host.SubmitReports(std::exchange(context_.reports, {}));
+}
+
+}  // namespace slotkv::replication

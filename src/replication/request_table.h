@@ -1,0 +1,52 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/mutation.h"
+
+namespace slotkv::replication {
+
+// Refers to the committed requests of one slot, as the head of a list in a RequestTable.
+struct RequestHistory {
+  uint64_t newest_index = 0;  // Zero if no request is remembered.
+  // The highest timestamp of all these requests, including those that were forgotten.
+  uint64_t max_timestamp_ms = 0;
+};
+
+// Remembers the most recently committed request IDs of one core's slots, in a ring that overwrites
+// its oldest entry. Recording is a sequential store. A search walks one slot's list backwards until
+// all remaining requests are older than the one sought, so only retries pay for it.
+class RequestTable {
+ public:
+  enum class SearchResult : uint8_t { kAbsent, kFound, kPossiblyForgotten };
+
+  explicit RequestTable(size_t memory_bytes);
+
+  // Adds `request` to `history`, unless its nonce is zero.
+  void Record(RequestHistory& history, protocol::RequestId request);
+
+  SearchResult Search(RequestHistory history, protocol::RequestId request) const;
+
+  // Encodes the newest requests of `history` for another replica: the highest timestamp of the
+  // omitted ones, then RequestIds from oldest to newest.
+  std::string Export(RequestHistory history) const;
+
+  static bool IsValidExport(std::string_view bytes);
+  RequestHistory Import(std::string_view bytes);  // Requires: IsValidExport(bytes).
+
+ private:
+  struct Entry {
+    uint64_t nonce = 0;
+    RequestHistory previous;
+  };
+
+  // Returns the newest entry of `history`, or null if it has none or the ring overwrote it.
+  const Entry* FindNewestEntry(RequestHistory history) const;
+
+  std::vector<Entry> entries_;
+  uint64_t next_index_ = 1;
+};
+
+}  // namespace slotkv::replication

@@ -1,0 +1,186 @@
+#include "replication/write_admission.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "replication/log_sender.h"
+
+namespace slotkv::replication {
+namespace {
+
+using protocol::KeyStatus;
+
+// Bounds how far one client's clock can raise the timestamp that a slot demands of the others.
+constexpr uint64_t kMaxTimestampLeadMs = uint64_t{3600} * 1000;
+
+bool HasPut(std::string_view mutations) {
+  for (ByteReader reader(mutations); !reader.IsAtEnd();) {
+    if (protocol::ReadMutation(reader).type == protocol::MutationType::kPut) return true;
+  }
+  return false;
+}
+
+bool IsRequestUncommitted(const Replica& replica, protocol::RequestId request) {
+  const storage::SlotLogState log = replica.GetLogState();
+  for (Sequence sequence = log.last.sequence; sequence > log.committed.sequence; --sequence) {
+    if (replica.partition.GetUncommittedEntry(replica.slot, sequence).request == request) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns the reason for which a voter would have to refuse `mutations`. A write that only the
+// leader can append would never commit, and would block the deletes behind it.
+storage::Admission CheckVoters(Context& context, const Replica& replica,
+                               std::string_view mutations) {
+  for (const Progress& progress : replica.leadership->followers) {
+    if (!progress.is_voter) continue;
+    const Peer& peer = *progress.peer;
+    if (peer.pressure != storage::Pressure{} && context.host.GetTime() < peer.pressure_expiry) {
+      if (peer.pressure.is_disk_full && HasPut(mutations)) return storage::Admission::kDiskFull;
+      if (peer.pressure.is_index_full && replica.partition.AddsKeys(replica.slot, mutations)) {
+        return storage::Admission::kIndexFull;
+      }
+    }
+    if (peer.link.GetBacklogBytes() > context.options.link_window_bytes &&
+        peer.link.IsResponsive()) {
+      return storage::Admission::kBusy;
+    }
+  }
+  return storage::Admission::kAdmitted;
+}
+
+// What to do with a write now.
+struct Decision {
+  enum class Action : uint8_t { kHold, kFinish, kAppend, kAwaitLastEntry };
+
+  Action action;
+  KeyStatus status = KeyStatus::kOk;  // For kFinish.
+};
+using Action = Decision::Action;
+
+Decision RejectRequestId(Context& context, const Replica& replica, WriteOperation& operation) {
+  SLOTKV_PROBE("replication.request_id_rejected");
+  operation.accepted_timestamp_ms =
+      std::max(context.host.GetUnixTimeMs(), replica.requests.max_timestamp_ms + 1);
+  return {Action::kFinish, KeyStatus::kRequestIdRejected};
+}
+
+// Returns kAppend unless another attempt of the write is, or may be, in the log.
+Decision Deduplicate(Context& context, const Replica& replica, WriteOperation& operation) {
+  const protocol::RequestId request = operation.request;
+  if (request.nonce == 0) return {Action::kAppend};
+  // A first attempt can be delayed in the network until after its own retry.
+  if (operation.is_retry || request.timestamp_ms <= replica.leadership->max_retry_timestamp_ms) {
+    if (IsRequestUncommitted(replica, request)) {
+      SLOTKV_PROBE("replication.duplicate_of_uncommitted");
+      return {Action::kAwaitLastEntry};
+    }
+    switch (context.request_table.Search(replica.requests, request)) {
+      case RequestTable::SearchResult::kFound:
+        SLOTKV_PROBE("replication.duplicate_of_committed");
+        return {Action::kFinish, KeyStatus::kOk};
+      case RequestTable::SearchResult::kPossiblyForgotten:
+        return RejectRequestId(context, replica, operation);
+      case RequestTable::SearchResult::kAbsent:
+        break;
+    }
+  }
+  if (request.timestamp_ms > replica.requests.max_timestamp_ms + kMaxTimestampLeadMs &&
+      request.timestamp_ms > context.host.GetUnixTimeMs() + kMaxTimestampLeadMs) {
+    return RejectRequestId(context, replica, operation);
+  }
+  return {Action::kAppend};
+}
+
+// `replica` is null if this node has no state for the slot.
+Decision Decide(Context& context, Replica* replica, WriteOperation& operation) {
+  const SlotRoute route = context.read_gate.GetRoute(operation.slot);
+  if (route.kind == SlotRoute::Kind::kRedirect) {
+    operation.leader = route.nodes[0];
+    return {Action::kFinish, KeyStatus::kMoved};
+  }
+  if (route.kind == SlotRoute::Kind::kHold) return {Action::kHold};
+
+  const Decision decision = Deduplicate(context, *replica, operation);
+  if (decision.action != Action::kAppend) return decision;
+  storage::Admission admission = CheckVoters(context, *replica, operation.mutations);
+  if (admission == storage::Admission::kAdmitted) {
+    admission = replica->partition.CheckAdmission(replica->slot, operation.mutations,
+                                                  storage::WriteOrigin::kLeader);
+  }
+  switch (admission) {
+    case storage::Admission::kAdmitted:
+      return decision;
+    case storage::Admission::kDiskFull:
+      return {Action::kFinish, KeyStatus::kDiskFull};
+    case storage::Admission::kIndexFull:
+      return {Action::kFinish, KeyStatus::kIndexFull};
+    case storage::Admission::kBusy:
+    case storage::Admission::kBacklog:
+      break;
+  }
+  SLOTKV_PROBE("replication.write_held_for_congestion");
+  context.Schedule(context.congestion_sweep, replica->slot, kCongestionPollInterval);
+  return {Action::kHold};
+}
+
+// Requires: `decision` is not kHold.
+void Execute(Context& context, Replica* replica, WriteOperation& operation, Decision decision) {
+  if (decision.action == Action::kFinish) {
+    FinishWrite(operation, decision.status);
+    return;
+  }
+  if (operation.is_retry) {
+    uint64_t& max_timestamp_ms = replica->leadership->max_retry_timestamp_ms;
+    max_timestamp_ms = std::max(max_timestamp_ms, operation.request.timestamp_ms);
+  }
+  operation.position =
+      decision.action == Action::kAppend
+          ? AppendAndSend(context, *replica, operation.request, operation.mutations)
+          : replica->GetLogState().last;
+  replica->appended_writes.Push(operation);
+  context.ScheduleRetry(*replica);
+}
+
+}  // namespace
+
+void AdmitWrite(Context& context, WriteOperation& operation, Instant now) {
+  operation.deadline = now + kHoldTimeout;
+  operation.deleted_key_count = 0;
+  Replica* replica = context.FindReplica(operation.slot);
+  if (replica == nullptr || replica->held_writes.IsEmpty()) {
+    const Decision decision = Decide(context, replica, operation);
+    if (decision.action != Action::kHold) {
+      Execute(context, replica, operation, decision);
+      return;
+    }
+  }
+  replica = &context.GetOrCreateReplica(operation.slot);
+  replica->held_writes.Push(operation);
+  context.ScheduleRetry(*replica);
+}
+
+bool ReleaseHeldWrites(Context& context, Replica& replica) {
+  while (!replica.held_writes.IsEmpty()) {
+    const Decision decision = Decide(context, &replica, replica.held_writes.GetFront());
+    if (decision.action == Action::kHold) return false;
+    Execute(context, &replica, replica.held_writes.Pop(), decision);
+  }
+  return true;
+}
+
+bool ExpireWrites(Replica& replica, Instant now) {
+  const auto expire = [now](WriteQueue& writes, KeyStatus status) {
+    while (!writes.IsEmpty() && writes.GetFront().deadline <= now)
+      FinishWrite(writes.Pop(), status);
+  };
+  expire(replica.appended_writes, SLOTKV_PLANTED_BUG("refuse_appended_write")
+                                      ? KeyStatus::kUnavailable
+                                      : KeyStatus::kUnknownOutcome);
+  expire(replica.held_writes, KeyStatus::kUnavailable);
+  return !replica.held_writes.IsEmpty() || !replica.appended_writes.IsEmpty();
+}
+
+}  // namespace slotkv::replication
