@@ -1,0 +1,32 @@
+#include "server/memory_budget.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace slotkv::server {
+
+absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t core_count) {
+  // Each core adds an io_uring, receive buffers and a stack.
+  const size_t fixed_bytes = options.process_overhead_bytes * (10 + core_count) / 10;
+  if (options.memory_bytes <= 2 * fixed_bytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("memory is {} MiB, but a node with {} cores needs more than {} MiB",
+                    options.memory_bytes / kMiB, core_count, 2 * fixed_bytes / kMiB));
+  }
+  const size_t available_bytes = options.memory_bytes - fixed_bytes;
+
+  MemoryBudget budget;
+  budget.frontend_bytes = std::max(std::min(available_bytes / 6, 6 * kMiB),
+                                   std::min(available_bytes / 20, core_count * 64 * kMiB));
+  budget.request_table_bytes = std::min(available_bytes / 40 / core_count, 128 * kMiB);
+  const size_t link_bytes = std::min(available_bytes / 30, core_count * 64 * kMiB);
+  budget.link_window_bytes = std::min(link_bytes / core_count / 4, kMiB);
+  // Enough for a node that holds every slot.
+  const size_t replica_bytes = std::min(available_bytes / 10, 5 * kMiB);
+  budget.store_bytes = available_bytes - budget.frontend_bytes - link_bytes - replica_bytes -
+                       core_count * budget.request_table_bytes;
+  return budget;
+}
+
+}  // namespace slotkv::server

@@ -1,0 +1,229 @@
+#include "server/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "control/agent.h"
+#include "io/peer_transport.h"
+#include "server/frontend/frontend.h"
+#include "server/health_monitor.h"
+#include "server/memory_budget.h"
+#include "server/node_identity.h"
+#include "server/serving_core.h"
+#include "storage/store.h"
+
+namespace slotkv::server {
+namespace {
+
+// After the hand-over, clients with an old map still get redirects for this long.
+constexpr Duration kShutdownRedirectPeriod = std::chrono::milliseconds(200);
+
+// Moves the value of `result` to `destination`, or returns its error.
+template <typename T>
+absl::Status Assign(T& destination, absl::StatusOr<T> result) {
+  if (!result.ok()) return result.status();
+  destination = *std::move(result);
+  return absl::OkStatus();
+}
+
+class WiredNode final : public Node,
+                        private control::AgentHost,
+                        private FrontendHost,
+                        private CoreListener {
+ public:
+  WiredNode(NodeOptions options, NodeEnvironment environment)
+      : options_(std::move(options)),
+        environment_(std::move(environment)),
+        leases_(environment_.control_loop.GetTime()),
+        read_gate_(leases_, options_.read_mode),
+        applied_map_versions_(environment_.loops.size()),
+        exit_timer_(environment_.control_loop.CreateTimer([this] { Exit(absl::OkStatus()); })) {}
+
+  absl::Status Initialize() {
+    SLOTKV_RETURN_IF_ERROR(Assign(budget_, DivideMemory(options_, environment_.loops.size())));
+    SLOTKV_RETURN_IF_ERROR(OpenStore());
+    SLOTKV_RETURN_IF_ERROR(CreateCores());
+    SLOTKV_RETURN_IF_ERROR(CreateFrontend());
+    CreateAgent();
+    health_monitor_.emplace(environment_.control_loop, environment_.loops, *store_);
+    for (size_t index = 0; index < cores_.size(); ++index) {
+      environment_.control_loop.Post(index, [&core = *cores_[index]] { core.Recover(); });
+    }
+    return absl::OkStatus();
+  }
+
+  void Shutdown() override {
+    if (std::exchange(is_shutting_down_, true)) return;
+    if (recovered_partition_count_ < identity_.partition_count) {
+      Exit(absl::OkStatus());
+      return;
+    }
+    agent_->PrepareShutdown([this] { exit_timer_->Start(kShutdownRedirectPeriod); });
+  }
+
+ private:
+  absl::Status OpenStore() {
+    io::EventLoop& loop = environment_.control_loop;
+    const NodeIdentity new_identity{.node = options_.node,
+                                    .partition_count = options_.partition_count != 0
+                                                           ? options_.partition_count
+                                                           : environment_.loops.size(),
+                                    .digest_secret = {loop.GetRandom(), loop.GetRandom()}};
+    SLOTKV_RETURN_IF_ERROR(
+        Assign(identity_, LoadOrCreateIdentity(environment_.file_system, new_identity)));
+    const storage::StoreOptions store_options{.partition_count = identity_.partition_count,
+                                              .memory_bytes = budget_.store_bytes,
+                                              .disk_bytes = options_.disk_bytes,
+                                              .digest_secret = identity_.digest_secret,
+                                              .max_entry_bytes = options_.max_entry_bytes,
+                                              .scrub_period = options_.scrub_period};
+    return Assign(
+        store_, storage::Store::Open(store_options, environment_.file_system, environment_.loops));
+  }
+
+  absl::Status CreateCores() {
+    // A copy's batch may add a scan and four windows of recent entries to one window of backlog.
+    const io::PeerNetworkOptions network_options{
+        .node = options_.node,
+        .listen_address = options_.peer_listen_address,
+        .secret = options_.peer_secret,
+        .max_backlog_bytes = 6 * budget_.link_window_bytes + 2 * options_.max_entry_bytes};
+    SLOTKV_RETURN_IF_ERROR(Assign(
+        network_,
+        io::PeerNetwork::Create(network_options, environment_.control_loop, environment_.loops)));
+    const size_t core_count = environment_.loops.size();
+    for (io::EventLoop* const loop : environment_.loops) {
+      replication::ReplicatorOptions options{.node = options_.node,
+                                             .core = loop->GetIndex(),
+                                             .core_count = core_count,
+                                             .request_table_bytes = budget_.request_table_bytes,
+                                             .link_window_bytes = budget_.link_window_bytes};
+      options.partitions.resize(identity_.partition_count);
+      for (size_t index = options.core; index < identity_.partition_count; index += core_count) {
+        options.partitions[index] = &store_->GetPartition(index);
+      }
+      CoreListener& listener = *this;
+      cores_.push_back(std::make_unique<ServingCore>(
+          options, *loop, network_->GetTransport(options.core), leases_, read_gate_, listener));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status CreateFrontend() {
+    const FrontendOptions options{.node = options_.node,
+                                  .listen_address = options_.client_listen_address,
+                                  .password = options_.password,
+                                  .partition_count = identity_.partition_count,
+                                  .max_connection_count = options_.max_connection_count,
+                                  .memory_bytes = budget_.frontend_bytes,
+                                  .node_memory_bytes = options_.memory_bytes};
+    FrontendContext context{.control_loop = environment_.control_loop,
+                            .loops = environment_.loops,
+                            .store = *store_,
+                            .read_gate = read_gate_,
+                            .host = *this};
+    for (const auto& core : cores_) context.write_sinks.push_back(&core->GetWriteSink());
+    return Assign(frontend_, Frontend::Create(options, context));
+  }
+
+  void CreateAgent() {
+    const control::AgentOptions options{
+        .node = options_.node,
+        .info = {.client_address = options_.client_advertised_address,
+                 .peer_address = options_.peer_advertised_address,
+                 .rack = options_.rack,
+                 .core_count = static_cast<uint16_t>(cores_.size()),
+                 .partition_count = static_cast<uint16_t>(identity_.partition_count)},
+        .cluster_name = options_.cluster_name,
+        .repair_delay = options_.repair_delay};
+    agent_ = control::Agent::Create(options, {.loop = environment_.control_loop,
+                                              .file_system = environment_.file_system,
+                                              .transport = network_->GetTransport(kControlLoop),
+                                              .metadata_store = environment_.metadata_store,
+                                              .leases = leases_,
+                                              .host = *this});
+  }
+
+  void OnRegistered(const std::string& cluster_id, Incarnation incarnation) override {
+    network_->Start(cluster_id, incarnation);
+  }
+
+  void PublishMap(std::shared_ptr<const protocol::SlotMap> map) override {
+    frontend_->PublishMap(map);
+    for (size_t index = 0; index < cores_.size(); ++index) {
+      environment_.control_loop.Post(index, [&core = *cores_[index], map] { core.ApplyMap(map); });
+    }
+  }
+
+  bool IsHealthy() const override { return health_monitor_ && health_monitor_->IsHealthy(); }
+  void OnFatalError(const absl::Status& status) override { Exit(status); }
+
+  void RequestConfirmation() override { agent_->RequestConfirmation(); }
+
+  void ExecuteAdminRequest(const std::string& request,
+                           Callback<void(absl::StatusOr<std::string>)> on_done) override {
+    agent_->ExecuteAdminRequest(request, std::move(on_done));
+  }
+
+  void OnPartitionRecovered() override {
+    if (++recovered_partition_count_ < identity_.partition_count) return;
+    uint64_t key_count = 0;
+    for (size_t index = 0; index < identity_.partition_count; ++index) {
+      key_count += store_->GetIndex().GetPartition(index).GetStats().key_count.Get();
+    }
+    spdlog::info("node {} recovered {} keys in {} partitions", options_.node, key_count,
+                 identity_.partition_count);
+    agent_->Start();
+  }
+
+  void OnCoreAppliedMap(LoopIndex core, MapVersion version) override {
+    const MapVersion previous_minimum = std::ranges::min(applied_map_versions_);
+    applied_map_versions_[core] = version;
+    const MapVersion minimum = std::ranges::min(applied_map_versions_);
+    if (minimum > previous_minimum) agent_->OnMapApplied(minimum);
+  }
+
+  void RequestMap(MapVersion version, NodeId source) override {
+    agent_->RequestMap(version, source);
+  }
+
+  void SubmitReports(std::vector<protocol::SlotReport> reports) override {
+    agent_->SubmitReports(std::move(reports));
+  }
+
+  void Exit(const absl::Status& status) override {
+    if (!std::exchange(has_exited_, true)) environment_.on_exit(status);
+  }
+
+  const NodeOptions options_;
+  NodeEnvironment environment_;
+  MemoryBudget budget_;
+  NodeIdentity identity_;
+  replication::LeaseTable leases_;
+  replication::ReadGate read_gate_;
+  std::unique_ptr<storage::Store> store_;
+  std::unique_ptr<io::PeerNetwork> network_;
+  std::vector<std::unique_ptr<ServingCore>> cores_;
+  std::unique_ptr<Frontend> frontend_;
+  std::unique_ptr<control::Agent> agent_;
+  std::optional<HealthMonitor> health_monitor_;
+
+  size_t recovered_partition_count_ = 0;
+  std::vector<MapVersion> applied_map_versions_;  // By core.
+  std::unique_ptr<io::Timer> exit_timer_;
+  bool is_shutting_down_ = false;
+  bool has_exited_ = false;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Node>> Node::Create(const NodeOptions& options,
+                                                   NodeEnvironment environment) {
+  auto node = std::make_unique<WiredNode>(options, std::move(environment));
+  SLOTKV_RETURN_IF_ERROR(node->Initialize());
+  return node;
+}
+
+}  // namespace slotkv::server
