@@ -1,0 +1,1 @@
+slotkv_add_test(replication_test slotkv_replication)

@@ -1,0 +1,141 @@
+#include "tests/unit/replication/scenario_fixture.h"
+
+namespace slotkv::replication {
+namespace {
+
+class CatchUpTest : public ScenarioFixture {
+ protected:
+  // Fills the slot, and leaves the leader without a retained log.
+  void RequireCopies() {
+    for (char key = 'a'; key <= 'j'; ++key) ASSERT_EQ(Write(0, {key}, "v1"), KeyStatus::kOk);
+    GetPartition(0).ForgetRetainedEntries();
+  }
+
+  // Counts the copies that are completed from now on.
+  void CountCopies() {
+    SetDeliveryCount([this](const MessageHeader& header) {
+      copy_count_ += static_cast<int>(header.type == MessageType::kCopyEnd);
+      return 1;
+    });
+  }
+
+  int copy_count_ = 0;
+};
+
+TEST_F(CatchUpTest, RestartedNodeCatchesUpFromTheRetainedLog) {
+  Isolate(2);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  Restart(2);
+  Heal();
+  CountCopies();
+  RunFor(milliseconds(500));
+  EXPECT_TRUE(HasReport(ReportType::kLearnerReady, 2));
+  EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
+  EXPECT_EQ(copy_count_, 0);
+}
+
+TEST_F(CatchUpTest, DeleteThatAStoppedFollowerMissedStaysDeletedAfterCleaning) {
+  Isolate(2);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  ASSERT_EQ(Write(0, "k", nullptr), KeyStatus::kOk);
+  GetPartition(0).ForgetRetainedEntries();
+  Heal();
+  RunFor(milliseconds(500));
+  ASSERT_TRUE(HasReport(ReportType::kLearnerReady, 2));
+  ASSERT_TRUE(Reconfigure({2, 0, 1}));
+  EXPECT_EQ(Read(2, "k"), "absent");
+}
+
+TEST_F(CatchUpTest, CopyIncludesWritesCommittedAtEachOfItsSteps) {
+  RequireCopies();
+  SetTarget({0, 1, 3});
+  for (int step = 0; step < 40; ++step) {
+    const std::string key{static_cast<char>('a' + step * 7 % 10)};
+    Submit(0, key, step % 3 == 0 ? nullptr : std::to_string(step).c_str());
+    Submit(0, "new" + std::to_string(step), "v1");
+    RunFor(milliseconds(1));
+  }
+  RunFor(milliseconds(500));
+  EXPECT_TRUE(HasReport(ReportType::kLearnerReady, 3));
+  EXPECT_EQ(GetDisk(3).contents, GetDisk(0).contents);
+}
+
+TEST_F(CatchUpTest, CopySurvivesDuplicatedAndLostChunks) {
+  RequireCopies();
+  SetDeliveryCount([chunk_count = 0](const MessageHeader& header) mutable {
+    return header.type == MessageType::kCopyChunk && ++chunk_count == 7 ? 0 : 2;
+  });
+  SetTarget({0, 1, 3});
+  RunFor(milliseconds(50));
+  ASSERT_EQ(Write(0, "a", nullptr), KeyStatus::kOk);
+  EXPECT_TRUE(GetDisk(3).contents.empty());
+  RunFor(seconds(4));
+  EXPECT_EQ(GetDisk(3).contents, GetDisk(0).contents);
+}
+
+TEST_F(CatchUpTest, OldLogAnswersSealsUntilACopyIsInstalled) {
+  Disconnect(0, 2);
+  RequireCopies();
+  const storage::SlotLogState old_log = GetDisk(2).log;
+  Heal();
+  SetDeliveryCount([](const MessageHeader& header) {
+    return static_cast<int>(header.type != MessageType::kCopyEnd);
+  });
+  RunFor(seconds(1));
+  ASSERT_TRUE(HasReport(ReportType::kVoterLagging, 2));
+  EXPECT_EQ(GetDisk(2).log.last, old_log.last);
+
+  Heal();
+  Isolate(0);
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  EXPECT_EQ(Read(1, "j"), "v1");
+}
+
+TEST_F(CatchUpTest, LearnerThatIsWipedBeforeItsPromotionCatchesUpAgain) {
+  SetTarget({3, 0, 1});
+  RunFor(milliseconds(500));
+  ASSERT_TRUE(HasReport(ReportType::kLearnerReady, 3));
+  Restart(3, FakeDisk{});
+  ASSERT_TRUE(Reconfigure({3, 0, 1}));
+  EXPECT_EQ(Read(3, "k"), "v1");
+}
+
+TEST_F(CatchUpTest, ReplicaIsKeptWhileAnyConfigurationNamesItsNode) {
+  Restart(2);
+  SetTarget({0, 1, 3});
+  Propose({0, 1, 3});
+  RunFor(seconds(1));
+  EXPECT_FALSE(GetDisk(2).contents.empty());
+  ASSERT_TRUE(Activate());
+  EXPECT_TRUE(GetDisk(2).contents.empty());
+}
+
+TEST_F(CatchUpTest, DamagedVoterIsReplacedOnlyAfterItsRemoval) {
+  CountCopies();
+  GetReplicator(2).OnDamage(kTestSlot);
+  RunFor(seconds(1));
+  EXPECT_TRUE(HasReport(ReportType::kDamaged, 2));
+  EXPECT_EQ(copy_count_, 0);
+
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  RunFor(seconds(1));
+  EXPECT_EQ(copy_count_, 1);
+  ASSERT_TRUE(Reconfigure({0, 1, 2}));
+  RunFor(seconds(1));
+  EXPECT_FALSE(HasReport(ReportType::kDamaged, 2));
+}
+
+TEST_F(CatchUpTest, FollowerRecoversALostCommitNotice) {
+  SetDeliveryCount([](const MessageHeader& header) {
+    return static_cast<int>(header.type != MessageType::kCommitNotice);
+  });
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  EXPECT_EQ(GetDisk(1).contents.at("k"), "v1");
+  Heal();
+  RunFor(milliseconds(300));
+  EXPECT_EQ(GetDisk(1).contents.at("k"), "v2");
+}
+
+}  // namespace
+}  // namespace slotkv::replication

@@ -1,0 +1,130 @@
+#include "tests/unit/replication/fake_partition.h"
+
+#include "base/check.h"
+
+namespace slotkv::replication {
+namespace {
+
+uint32_t ApplyMutations(std::map<std::string, std::string>& contents, std::string_view mutations) {
+  uint32_t deleted_key_count = 0;
+  for (ByteReader reader(mutations); !reader.IsAtEnd();) {
+    const protocol::Mutation mutation = protocol::ReadMutation(reader);
+    if (mutation.type == protocol::MutationType::kPut) {
+      contents[std::string(mutation.key)] = mutation.value;
+    } else {
+      deleted_key_count += contents.erase(std::string(mutation.key));
+    }
+  }
+  return deleted_key_count;
+}
+
+}  // namespace
+
+FakePartition::FakePartition(SlotId slot, FakeDisk disk) : slot_(slot), disk_(std::move(disk)) {
+  storage::SlotLogState& log = disk_.log;
+  disk_.entries.erase(disk_.entries.upper_bound(log.durable_sequence), disk_.entries.end());
+  log.last = log.durable_sequence > log.committed.sequence ? GetEntry(log.durable_sequence).position
+                                                           : log.committed;
+}
+
+void FakePartition::Sync() {
+  if (disk_.log.durable_sequence == disk_.log.last.sequence) return;
+  disk_.log.durable_sequence = disk_.log.last.sequence;
+  listener_->OnDurable({&slot_, 1});
+}
+
+void FakePartition::RunCallbacks() {
+  for (auto& callback : std::exchange(callbacks_, {})) callback();
+}
+
+void FakePartition::ForgetRetainedEntries() {
+  disk_.entries.erase(disk_.entries.begin(),
+                      disk_.entries.upper_bound(disk_.log.committed.sequence));
+}
+
+void FakePartition::Recover(storage::PartitionListener& listener,
+                            Callback<void(absl::StatusOr<storage::RecoveryReport>)> on_done) {
+  listener_ = &listener;
+  storage::RecoveryReport report;
+  if (disk_.log.last.sequence > 0) report.slots.push_back(slot_);
+  on_done(report);
+}
+
+storage::SlotLogState FakePartition::GetLogState(SlotId slot) const {
+  SLOTKV_CHECK(slot == slot_);
+  return disk_.log;
+}
+
+storage::Admission FakePartition::CheckAdmission(SlotId /*slot*/, std::string_view /*mutations*/,
+                                                 storage::WriteOrigin /*origin*/) {
+  return storage::Admission::kAdmitted;
+}
+
+void FakePartition::Append(SlotId /*slot*/, const protocol::LogEntry& entry) {
+  storage::SlotLogState& log = disk_.log;
+  const Sequence sequence = entry.position.sequence;
+  SLOTKV_CHECK(sequence > log.committed.sequence && sequence <= log.last.sequence + 1);
+  disk_.entries.erase(disk_.entries.lower_bound(sequence), disk_.entries.end());
+  disk_.entries[sequence] = {entry.position.epoch, entry.request, std::string(entry.mutations)};
+  log.last = entry.position;
+  log.durable_sequence = std::min(log.durable_sequence, sequence - 1);
+}
+
+protocol::LogEntry FakePartition::GetUncommittedEntry(SlotId /*slot*/, Sequence sequence) const {
+  SLOTKV_CHECK(sequence > disk_.log.committed.sequence);
+  return GetEntry(sequence);
+}
+
+uint32_t FakePartition::CommitNextEntry(SlotId /*slot*/, bool /*should_cache*/) {
+  SLOTKV_CHECK(disk_.log.committed.sequence < disk_.log.durable_sequence);
+  const protocol::LogEntry entry = GetEntry(disk_.log.committed.sequence + 1);
+  disk_.log.committed = entry.position;
+  return ApplyMutations(disk_.contents, entry.mutations);
+}
+
+void FakePartition::ReadRetainedEntries(
+    SlotId /*slot*/, Sequence first_sequence, size_t /*max_bytes*/,
+    Callback<void(std::span<const protocol::LogEntry>)> on_done) {
+  callbacks_.emplace_back([this, first_sequence, on_done = std::move(on_done)]() mutable {
+    std::vector<protocol::LogEntry> entries;
+    if (disk_.entries.contains(first_sequence)) entries.push_back(GetEntry(first_sequence));
+    on_done(entries);
+  });
+}
+
+void FakePartition::ScanSlot(SlotId /*slot*/, storage::ScanCursor cursor, ScanCallback on_done) {
+  if (cursor.next_hash == 0) {
+    scan_keys_.clear();
+    for (const auto& [key, value] : disk_.contents) scan_keys_.push_back(key);
+  }
+  std::string puts;
+  if (cursor.next_hash < scan_keys_.size()) {
+    const auto entry = disk_.contents.find(scan_keys_[cursor.next_hash]);
+    if (entry != disk_.contents.end()) {
+      protocol::AppendMutation(puts, {.key = entry->first, .value = entry->second});
+    }
+  }
+  cursor.is_done = ++cursor.next_hash >= scan_keys_.size();
+  callbacks_.emplace_back([puts, cursor, on_done = std::move(on_done)]() mutable {
+    on_done(absl::OkStatus(), puts, cursor);
+  });
+}
+
+void FakePartition::AppendToCopy(SlotId /*slot*/, std::string_view mutations) {
+  ApplyMutations(copy_, mutations);
+}
+
+void FakePartition::InstallCopy(SlotId /*slot*/, LogPosition position,
+                                uint64_t /*max_timestamp_ms*/, Callback<void()> on_done) {
+  callbacks_.emplace_back([this, position, on_done = std::move(on_done)]() mutable {
+    disk_ = {.log = {position, position, position.sequence}, .contents = std::exchange(copy_, {})};
+    on_done();
+  });
+}
+
+protocol::LogEntry FakePartition::GetEntry(Sequence sequence) const {
+  const FakeDisk::Entry& entry = disk_.entries.at(sequence);
+  return {{entry.epoch, sequence}, entry.request, entry.mutations};
+}
+
+}  // namespace slotkv::replication

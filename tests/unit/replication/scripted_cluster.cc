@@ -1,0 +1,235 @@
+#include "tests/unit/replication/scripted_cluster.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace slotkv::replication {
+
+using std::chrono::milliseconds;
+
+class ScriptedCluster::Process final : public ReplicatorHost {
+ public:
+  class Link final : public io::PeerLink {
+   public:
+    Link(Process& sender, NodeId receiver) : sender_(sender), receiver_(receiver) {}
+
+    bool Send(std::string_view header, std::string_view payload) override {
+      ScriptedCluster& cluster = sender_.cluster;
+      if (!cluster.AreConnected(sender_.member.node, receiver_)) return true;
+      const int count = cluster.get_delivery_count_
+                            ? cluster.get_delivery_count_(LoadFixed<MessageHeader>(header.data()))
+                            : 1;
+      std::deque<Message>& inbox = cluster.processes_[receiver_]->inboxes[sender_.member.node];
+      inbox.insert(inbox.end(), count, {sender_.member, std::string(header).append(payload)});
+      return true;
+    }
+    size_t GetBacklogBytes() const override { return 0; }
+    bool IsResponsive() const override { return true; }
+
+   private:
+    Process& sender_;
+    NodeId receiver_;
+  };
+
+  Process(ScriptedCluster& cluster, Member member, FakeDisk disk)
+      : cluster(cluster),
+        member(member),
+        leases(cluster.now_),
+        read_gate(leases, ReadMode::kLease),
+        partition(kTestSlot, std::move(disk)),
+        replicator({.node = member.node, .partitions = {&partition}, .request_table_bytes = 8 * 24},
+                   *this, leases, read_gate) {
+    partition.Recover(replicator, [this](auto report) { replicator.AddRecoveredSlots(*report); });
+  }
+
+  Instant GetTime() const override { return cluster.now_; }
+  uint64_t GetUnixTimeMs() const override { return 1000; }
+  void SchedulePoll(Instant time) override { poll_time = time; }
+  io::PeerLink& GetLink(io::PeerEndpoint endpoint) override {
+    return links.try_emplace(endpoint.node, *this, endpoint.node).first->second;
+  }
+  void ResumePeerInput() override {}
+  void RequestMap(MapVersion /*version*/, NodeId /*source*/) override {}
+  void OnMapApplied(MapVersion version) override { applied_version = version; }
+  void SubmitReports(std::vector<protocol::SlotReport> reports) override {
+    cluster.reports_.insert(cluster.reports_.end(), reports.begin(), reports.end());
+  }
+  void OnStorageFailure(const absl::Status& status) override { SLOTKV_CHECK(status.ok()); }
+
+  ScriptedCluster& cluster;
+  Member member;
+  LeaseTable leases;
+  ReadGate read_gate;
+  FakePartition partition;
+  Replicator replicator;
+  std::map<NodeId, Link> links;
+  std::map<NodeId, std::deque<Message>> inboxes;  // By sender.
+  Instant poll_time = Instant::max();
+  MapVersion published_version = 0;
+  MapVersion applied_version = 0;
+};
+
+ScriptedCluster::ScriptedCluster() : processes_(kNodeCount) {
+  map_.ranges = {{kTestSlot, kTestSlot, {}}, {kTestSlot + 1, kSlotCount - 1, {}}};
+  for (NodeId node = 0; node < kNodeCount; ++node) Restart(node, FakeDisk{});
+  SetTarget({0, 1, 2});
+  SLOTKV_CHECK(Reconfigure({0, 1, 2}));
+  RunFor(kLeaseDuration);
+}
+
+ScriptedCluster::~ScriptedCluster() = default;
+
+void ScriptedCluster::RunFor(Duration duration) {
+  for (const Instant end = now_ + duration; now_ < end;) {
+    now_ += milliseconds(1);
+    for (const auto& process : processes_) Step(*process);
+  }
+}
+
+void ScriptedCluster::Propose(const protocol::NodeList& voters) {
+  protocol::Configuration& pending = BeginMapVersion().pending.emplace();
+  pending.epoch = map_.version;
+  for (const NodeId node : voters) pending.voters.push_back(processes_[node]->member);
+}
+
+void ScriptedCluster::SetTarget(const protocol::NodeList& target) {
+  BeginMapVersion().target = target;
+}
+
+void ScriptedCluster::ForceRecovery(const protocol::NodeList& voters,
+                                    const protocol::NodeList& sources) {
+  Propose(voters);
+  map_.ranges[0].assignment.recovery_epoch = map_.version;
+  map_.ranges[0].assignment.recovery_sources = sources;
+}
+
+bool ScriptedCluster::Activate() {
+  const std::optional<protocol::Configuration> pending = map_.ranges[0].assignment.pending;
+  if (!pending || !HasReport(protocol::SlotReport::Type::kActivate, pending->GetLeader().node)) {
+    return false;
+  }
+  protocol::SlotAssignment& assignment = BeginMapVersion();
+  assignment.active = *pending;
+  assignment.pending.reset();
+  assignment.recovery_sources.clear();
+  RunFor(milliseconds(10));
+  return true;
+}
+
+bool ScriptedCluster::Reconfigure(const protocol::NodeList& voters, Duration timeout) {
+  Propose(voters);
+  for (const Instant end = now_ + timeout; now_ < end; RunFor(milliseconds(1))) {
+    if (Activate()) return true;
+  }
+  return false;
+}
+
+void ScriptedCluster::Restart(NodeId node, std::optional<FakeDisk> disk) {
+  BeginMapVersion();
+  map_.nodes[node].incarnation = map_.version;
+  processes_[node] = std::make_unique<Process>(*this, Member{node, map_.version},
+                                               disk ? *disk : GetPartition(node).GetDisk());
+}
+
+void ScriptedCluster::Isolate(NodeId node) {
+  for (NodeId other = 0; other < kNodeCount; ++other) Disconnect(node, other);
+  WithholdMaps(node);
+}
+
+void ScriptedCluster::Disconnect(NodeId first, NodeId second) {
+  disconnected_pairs_.insert(std::minmax(first, second));
+}
+
+void ScriptedCluster::Heal() {
+  disconnected_pairs_.clear();
+  nodes_without_maps_.clear();
+  stalled_disks_.clear();
+  get_delivery_count_ = nullptr;
+}
+
+ScriptedWrite& ScriptedCluster::Submit(NodeId node, const std::string& key, const char* value,
+                                       protocol::RequestId request, bool is_retry) {
+  ScriptedWrite& write = writes_.emplace_back();
+  protocol::AppendMutation(write.mutations,
+                           value != nullptr
+                               ? protocol::Mutation{protocol::MutationType::kPut, key, value}
+                               : protocol::Mutation{protocol::MutationType::kDelete, key});
+  write.operation = {kTestSlot, is_retry, request, write.mutations, &write};
+  GetReplicator(node).SubmitWrite(write.operation, now_);
+  return write;
+}
+
+std::optional<protocol::KeyStatus> ScriptedCluster::Write(NodeId node, const std::string& key,
+                                                          const char* value,
+                                                          protocol::RequestId request,
+                                                          bool is_retry) {
+  const ScriptedWrite& write = Submit(node, key, value, request, is_retry);
+  RunFor(milliseconds(10));
+  return write.status;
+}
+
+std::string ScriptedCluster::Read(NodeId node, const std::string& key) {
+  const ReadGate& read_gate = processes_[node]->read_gate;
+  const SlotRoute route = read_gate.GetRoute(kTestSlot);
+  if (route.kind != SlotRoute::Kind::kServe || !read_gate.Validate(kTestSlot, route, now_)) {
+    return "unavailable";
+  }
+  const auto& contents = GetPartition(node).GetDisk().contents;
+  return contents.contains(key) ? contents.at(key) : "absent";
+}
+
+bool ScriptedCluster::HasReport(protocol::SlotReport::Type type, NodeId subject) const {
+  const Epoch epoch = map_.GetAssignment(kTestSlot).GetLatestConfiguration().epoch;
+  const protocol::SlotReport expected{type, kTestSlot, epoch, processes_[subject]->member};
+  return std::ranges::count(reports_, expected) > 0;
+}
+
+FakePartition& ScriptedCluster::GetPartition(NodeId node) { return processes_[node]->partition; }
+
+Replicator& ScriptedCluster::GetReplicator(NodeId node) { return processes_[node]->replicator; }
+
+protocol::SlotAssignment& ScriptedCluster::BeginMapVersion() {
+  ++map_.version;
+  return map_.ranges[0].assignment;
+}
+
+bool ScriptedCluster::AreConnected(NodeId first, NodeId second) const {
+  return !disconnected_pairs_.contains(std::minmax(first, second));
+}
+
+void ScriptedCluster::ExchangeHeartbeats(Process& sender) {
+  for (const auto& receiver : processes_) {
+    const NodeId node = receiver->member.node;
+    if (receiver.get() == &sender || !AreConnected(sender.member.node, node)) continue;
+    receiver->leases.RecordSupportGiven(sender.member.node, now_);
+    if (receiver->published_version <= sender.applied_version) {
+      sender.leases.RecordSupportReceived(node, now_);
+    }
+  }
+}
+
+void ScriptedCluster::Step(Process& process) {
+  const NodeId node = process.member.node;
+  if (process.published_version < map_.version && !nodes_without_maps_.contains(node)) {
+    process.published_version = map_.version;
+    process.replicator.ApplyMap(std::make_shared<protocol::SlotMap>(map_));
+  }
+  if (process.poll_time <= now_) {
+    process.poll_time = Instant::max();
+    process.replicator.Poll();
+  }
+  for (auto& [sender, inbox] : process.inboxes) {
+    while (!inbox.empty() &&
+           process.replicator.HandleMessage({inbox.front().sender}, inbox.front().bytes)) {
+      inbox.pop_front();
+    }
+  }
+  if (!stalled_disks_.contains(node)) {
+    process.partition.Sync();
+    process.partition.RunCallbacks();
+  }
+  ExchangeHeartbeats(process);
+}
+
+}  // namespace slotkv::replication

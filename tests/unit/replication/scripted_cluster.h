@@ -1,0 +1,101 @@
+// Replicators of one slot over fake disks and links. The test acts as the controller.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "replication/replicator.h"
+#include "tests/unit/replication/fake_partition.h"
+
+namespace slotkv::replication {
+
+inline constexpr SlotId kTestSlot = 0;
+
+struct ScriptedWrite final : WriteObserver {
+  void OnWriteDone(WriteOperation& done) override { status = done.status; }
+
+  std::string mutations;
+  WriteOperation operation;
+  std::optional<protocol::KeyStatus> status;  // nullopt until the write is done.
+};
+
+class ScriptedCluster {
+ public:
+  static constexpr NodeId kNodeCount = 5;
+
+  // Returns with nodes 0, 1 and 2 as the active voters, and node 0 serving.
+  ScriptedCluster();
+  ScriptedCluster(const ScriptedCluster&) = delete;
+  ScriptedCluster& operator=(const ScriptedCluster&) = delete;
+  ~ScriptedCluster();
+
+  // Advances time. Messages, heartbeats, maps and syncs flow unless the test has stopped them.
+  void RunFor(Duration duration);
+
+  // Each of these publishes a map version. The first of `voters` leads.
+  void Propose(const protocol::NodeList& voters);
+  void SetTarget(const protocol::NodeList& target);
+  void ForceRecovery(const protocol::NodeList& voters, const protocol::NodeList& sources);
+  // Activates the pending configuration, and returns true, if its leader has asked for that.
+  bool Activate();
+  // Proposes `voters`, and activates them if their leader asks within `timeout`.
+  bool Reconfigure(const protocol::NodeList& voters, Duration timeout = std::chrono::seconds(2));
+
+  // Starts a new incarnation, on the durable part of the node's disk or on `disk`.
+  void Restart(NodeId node, std::optional<FakeDisk> disk = {});
+  // Drops the messages and heartbeats between `node` and all others, and withholds maps from it.
+  void Isolate(NodeId node);
+  // Drops the messages and heartbeats between two nodes.
+  void Disconnect(NodeId first, NodeId second);
+  void WithholdMaps(NodeId node) { nodes_without_maps_.insert(node); }
+  void StallDisk(NodeId node) { stalled_disks_.insert(node); }
+  void Heal();
+  // Delivers each message `count` times. Zero drops it.
+  void SetDeliveryCount(std::function<int(const MessageHeader&)> count) {
+    get_delivery_count_ = std::move(count);
+  }
+
+  // A null `value` deletes the key.
+  ScriptedWrite& Submit(NodeId node, const std::string& key, const char* value,
+                        protocol::RequestId request = {}, bool is_retry = false);
+  // Submits a write and runs for long enough to commit it.
+  std::optional<protocol::KeyStatus> Write(NodeId node, const std::string& key, const char* value,
+                                           protocol::RequestId request = {}, bool is_retry = false);
+  // Returns the value, "absent", or "unavailable" if the node may not answer.
+  std::string Read(NodeId node, const std::string& key);
+
+  bool HasReport(protocol::SlotReport::Type type, NodeId subject) const;
+  FakePartition& GetPartition(NodeId node);
+  Replicator& GetReplicator(NodeId node);
+  Instant GetTime() const { return now_; }
+
+ private:
+  class Process;
+  struct Message {
+    Member sender;
+    std::string bytes;
+  };
+
+  protocol::SlotAssignment& BeginMapVersion();
+  bool AreConnected(NodeId first, NodeId second) const;
+  void ExchangeHeartbeats(Process& sender);
+  void Step(Process& process);
+
+  Instant now_ = Instant(std::chrono::hours(1));
+  protocol::SlotMap map_;
+  std::vector<std::unique_ptr<Process>> processes_;
+  std::vector<protocol::SlotReport> reports_;
+  std::list<ScriptedWrite> writes_;
+  std::set<std::pair<NodeId, NodeId>> disconnected_pairs_;
+  std::set<NodeId> nodes_without_maps_;
+  std::set<NodeId> stalled_disks_;
+  std::function<int(const MessageHeader&)> get_delivery_count_;
+};
+
+}  // namespace slotkv::replication

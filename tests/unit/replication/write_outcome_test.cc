@@ -1,0 +1,132 @@
+#include "tests/unit/replication/scenario_fixture.h"
+
+namespace slotkv::replication {
+namespace {
+
+using WriteOutcomeTest = ScenarioFixture;
+
+constexpr protocol::RequestId kRequest{.nonce = 77, .timestamp_ms = 1000};
+
+TEST_F(WriteOutcomeTest, AcknowledgementNeedsTwoDurableReplicas) {
+  StallDisk(1);
+  StallDisk(2);
+  const ScriptedWrite& write = Submit(0, "k", "v2");
+  RunFor(seconds(1));
+  EXPECT_EQ(write.status, std::nullopt);
+  EXPECT_EQ(Read(0, "k"), "v1");
+  GetPartition(2).Sync();
+  RunFor(milliseconds(2));
+  EXPECT_EQ(write.status, KeyStatus::kOk);
+}
+
+TEST_F(WriteOutcomeTest, DeleteCountsExistingKeys) {
+  const ScriptedWrite& first = Submit(0, "k", nullptr);
+  const ScriptedWrite& second = Submit(0, "k", nullptr);
+  RunFor(milliseconds(10));
+  EXPECT_EQ(first.operation.deleted_key_count, 1);
+  EXPECT_EQ(second.operation.deleted_key_count, 0);
+}
+
+TEST_F(WriteOutcomeTest, AppendedWriteIsNeverRefusedAsRetryable) {
+  Isolate(0);
+  const ScriptedWrite& write = Submit(0, "k", "v2");
+  RunFor(kHoldTimeout + milliseconds(200));
+  EXPECT_EQ(write.status, KeyStatus::kUnknownOutcome);
+  Heal();
+  RunFor(milliseconds(300));
+  EXPECT_EQ(Read(0, "k"), "v2");
+}
+
+TEST_F(WriteOutcomeTest, HeldWriteIsRefusedAfterTheHoldTimeoutAndNeverTakesEffect) {
+  Propose({0, 1});
+  RunFor(milliseconds(10));
+  const ScriptedWrite& write = Submit(0, "k", "v2");
+  RunFor(kHoldTimeout + milliseconds(200));
+  EXPECT_EQ(write.status, KeyStatus::kUnavailable);
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(Read(0, "k"), "v1");
+}
+
+TEST_F(WriteOutcomeTest, LeaderThatLosesItsReplicaStillLearnsItsOutcomes) {
+  SetTarget({3, 1, 2});
+  RunFor(milliseconds(500));
+  const ScriptedWrite& appended = Submit(0, "k", "v2");
+  Propose({3, 1, 2});
+  RunFor(milliseconds(2));
+  const ScriptedWrite& held = Submit(0, "k", "v3");
+  RunFor(milliseconds(20));
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(appended.status, KeyStatus::kOk);
+  EXPECT_EQ(held.status, KeyStatus::kMoved);
+  EXPECT_EQ(held.operation.leader, 3);
+  EXPECT_EQ(Read(3, "k"), "v2");
+}
+
+TEST_F(WriteOutcomeTest, RetryAfterFailoverDoesNotRestoreAnOlderValue) {
+  ASSERT_EQ(Write(0, "k", "v2", kRequest), KeyStatus::kOk);
+  ASSERT_EQ(Write(0, "k", "v3"), KeyStatus::kOk);
+  Isolate(0);
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  EXPECT_EQ(Write(1, "k", "v2", kRequest, /*is_retry=*/true), KeyStatus::kOk);
+  EXPECT_EQ(Read(1, "k"), "v3");
+}
+
+TEST_F(WriteOutcomeTest, RequestIdsTravelWithACopy) {
+  ASSERT_EQ(Write(0, "k", "v2", kRequest), KeyStatus::kOk);
+  ASSERT_EQ(Write(0, "k", "v3"), KeyStatus::kOk);
+  GetPartition(0).ForgetRetainedEntries();
+  SetTarget({3, 1, 2});
+  RunFor(milliseconds(500));
+  ASSERT_TRUE(Reconfigure({3, 1, 2}));
+  EXPECT_EQ(Write(3, "k", "v2", kRequest, /*is_retry=*/true), KeyStatus::kOk);
+  EXPECT_EQ(Read(3, "k"), "v3");
+}
+
+TEST_F(WriteOutcomeTest, FirstAttemptThatArrivesAfterItsRetryIsDeduplicated) {
+  ASSERT_EQ(Write(0, "k", "v2", kRequest, /*is_retry=*/true), KeyStatus::kOk);
+  ASSERT_EQ(Write(0, "k", "v3"), KeyStatus::kOk);
+  EXPECT_EQ(Write(0, "k", "v2", kRequest), KeyStatus::kOk);
+  EXPECT_EQ(Read(0, "k"), "v3");
+}
+
+TEST_F(WriteOutcomeTest, RetryOfAnUncommittedWriteWaitsForIt) {
+  StallDisk(0);
+  Submit(0, "k", "v2", kRequest);
+  Submit(0, "k", "v3");
+  const ScriptedWrite& retry = Submit(0, "k", "v2", kRequest, /*is_retry=*/true);
+  RunFor(milliseconds(10));
+  EXPECT_EQ(retry.status, std::nullopt);
+  Heal();
+  RunFor(milliseconds(10));
+  EXPECT_EQ(retry.status, KeyStatus::kOk);
+  EXPECT_EQ(Read(0, "k"), "v3");
+}
+
+TEST_F(WriteOutcomeTest, RetryBeyondTheWindowIsRejected) {
+  ASSERT_EQ(Write(0, "k", "v2", kRequest), KeyStatus::kOk);
+  for (uint64_t nonce = 1; nonce <= 10; ++nonce) {
+    ASSERT_EQ(Write(0, "k", "v3", {nonce, 1000 + nonce}), KeyStatus::kOk);
+  }
+  const ScriptedWrite& retry = Submit(0, "k", "v2", kRequest, /*is_retry=*/true);
+  EXPECT_EQ(retry.status, KeyStatus::kRequestIdRejected);
+  EXPECT_EQ(retry.operation.accepted_timestamp_ms, 1011);
+  EXPECT_EQ(Read(0, "k"), "v3");
+}
+
+TEST_F(WriteOutcomeTest, TimestampFarInTheFutureIsRejected) {
+  EXPECT_EQ(Write(0, "k", "v2", {1, UINT64_MAX}), KeyStatus::kRequestIdRejected);
+}
+
+TEST_F(WriteOutcomeTest, FullFollowerMakesTheLeaderRefusePutsButNotDeletes) {
+  GetPartition(2).SetDiskFull(true);
+  ASSERT_EQ(Write(0, "other", "v1"), KeyStatus::kOk);
+  RunFor(seconds(2));
+  EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kDiskFull);
+  EXPECT_EQ(Write(0, "other", nullptr), KeyStatus::kOk);
+  GetPartition(2).SetDiskFull(false);
+  RunFor(milliseconds(200));
+  EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+}
+
+}  // namespace
+}  // namespace slotkv::replication
