@@ -144,6 +144,10 @@ void RequestActivationIfDurable(Context& context, Replica& replica) {
     return;
   }
   leadership.phase = Phase::kAwaitingActivation;
+  if (SLOTKV_PLANTED_BUG("commit_in_pending_epoch") && leadership.adopted.sequence > 0) {
+    replica.commit_sequence = start_sequence;
+    ApplyCommittedEntries(context, replica);
+  }
   context.Report(ReportType::kActivate, replica, context.self);
 }
 
