@@ -1,0 +1,94 @@
+# Per-slot replication
+
+## Problem
+
+A node of a 3-node cluster holds 16,384 replicas, and a failure touches all of them at once. Per-slot
+timers, heartbeats or elections would cost more than the data path. The starting design is Vertical
+Paxos II with the configuration in etcd. This entry records the choices inside that design. They were
+made by counterexample, not by measurement; the scenarios are in `tests/unit/replication`.
+
+## The leader's own disk is always one of the two
+
+| Option | Cost |
+|---|---|
+| Commit on any two voters; serve a record from the write buffer until the leader's write lands | Readers on every core need a third kind of location, the write buffer needs reclamation, and a cached value cannot be evicted until it is on disk |
+| Commit on the leader and one follower (chosen) | A slow leader disk delays writes even when both followers are fast |
+
+The local write starts before the followers' does and skips a network round trip. A disk that stalls
+for 2 s suspends the node's heartbeats, and its slots fail over. In return the index only ever points
+at durable records.
+
+## No truncate operation
+
+A follower keeps `matched_sequence`, which restarts from its commit position in each epoch. An append
+is accepted only at or just above it. An entry with the same epoch is kept; another epoch replaces the
+suffix. So a suffix is only discarded by the append that supersedes it, and storage needs no separate
+durable truncation.
+
+Rejected: "on a new epoch, drop everything above the commit mark and resend". A follower's uncommitted
+entry may be the second copy of an acknowledged write. Between the drop and the resend it would exist
+on one disk.
+
+## Matching by positions instead of by previous-entry epochs
+
+Raft's check needs the epoch of an arbitrary earlier entry, which here may be cleaned. Every append
+carries the sender's commit position instead. Two logs with entries of one epoch agree up to the
+earlier of them, so the follower can raise `matched_sequence` without any resend.
+
+This also closes a hole in copies. A voter can hold acknowledged entries above the leader's commit
+mark. If an outdated reply made the leader start a copy, installing it would discard them. The receiver
+therefore refuses to install a position that its log already holds.
+
+## A copy does not depend on the retained log
+
+First plan: note the sequence, scan, then replay the retained log. A large slot can take longer to
+scan than a small node's log is retained, and the copy would then restart for ever.
+
+Second plan: forward each commit at once. Wrong: a scan that read v1 before the commit of v2 can
+deliver v1 after it.
+
+Chosen: commits are buffered per copy and sent after each scanned batch. Memory is bounded by the
+writes of one batch's duration, and a copy that exceeds four link windows restarts.
+
+## Adopt after the lease wait, not before
+
+The seal is complete once two followers answer, often before a live old leader does. Adopting then
+drops the old leader's writes in flight, which stock clients see as errors during an ordinary
+migration. The new leader adopts only when the old leader has answered or its support has expired.
+A dead leader's support has nearly expired by the time it is detected, so failover loses only the
+duration of the adoption.
+
+An old leader that leaves the replica set would never learn its writes' outcomes. The new leader sends
+it one commit notice, and it keeps the replica until its writes are finished.
+
+## The start-up wait is part of the seal reply
+
+A restarted voter must not let a new leader serve while the support of its previous process lasts.
+Instead of refusing seals for one lease duration, it treats its start time as the last support given
+to every node. The reply's remaining support then covers it, with no extra state.
+
+## Corruption at run time needs no new incarnation
+
+The index is in memory, so a corrupt record cannot hide a tombstone: exactly one key is unreadable,
+and the log position is still true. The replica reports the damage, keeps voting until the controller
+has removed it, and only then asks for a copy. Asking earlier was the first draft. It is unsafe for
+the reason above: the copy ends at the leader's commit mark, below entries this voter acknowledged.
+
+## A full follower
+
+If a leader appends a put that no follower has room for, the put never commits and every delete behind
+it waits too, so the space can never be freed. Followers therefore accept up to a hard limit and
+announce when they pass a lower one; leaders refuse puts on that announcement.
+
+## Flow control
+
+A follower that is waiting for its disk stops reading the connection. The leader sees the backlog and
+holds writes while the link is still draining. The aim is that the slower of two followers does not
+fall out of the retained log under saturation. A link that stops draining no longer holds writers, so
+a dead follower costs one responsiveness timeout.
+
+## Retries without timers
+
+A replica with anything outstanding is in one queue per core, swept every 100 ms in slices of 128. A
+follower that made no progress for a whole sweep gets a probe, not a resend, so congestion does not
+multiply traffic. An idle slot is in no queue.

@@ -1,0 +1,40 @@
+# Exactly-once retries
+
+## Problem
+
+A client that resends a put after a broken connection can restore an older value over a newer one.
+The server must recognize the retry after failover and migration, in bounded memory, and must know
+when it can no longer tell. The options were compared on paper; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Highest sequence per client and slot | 400 trainers x 16,384 slots is 6.5 M entries on a 3-node cluster. Concurrent batches of one client are also reordered by redirects. |
+| Hash table of all recent IDs | One more cache miss on every append, on all three replicas, for a case that occurs only around failures. It still cannot tell "never seen" from "evicted". |
+| Expire IDs by server time | A paused machine or a clock step turns "evicted" into "never seen": a duplicate. |
+| Linearize the retry just before a later write of the key | Needs a log position known to follow the first attempt, which the client does not have. |
+| **A ring with a running maximum timestamp** | Chosen. |
+
+## How it works
+
+An ID is a nonce and the client's timestamp. Each core appends committed IDs to a ring of 24-byte
+entries. An entry links to its slot's previous one and stores the highest timestamp up to that one.
+
+A search walks back while that maximum is at least the sought timestamp. If it stops, the request is
+absent. If it reaches an overwritten entry, the request may have been forgotten and is rejected. So
+eviction does no work, and the timestamps only have to be compared, never to be right: skew costs a
+longer walk or a rejection, not a duplicate.
+
+A first draft updated a per-slot floor on each eviction, a random write per append. Storing the
+predecessor's maximum in each entry removed it.
+
+## The late first attempt
+
+Checking only requests flagged as retries is wrong. The first attempt can sit in a socket buffer until
+after its retry has committed and been overwritten. The leader keeps the highest timestamp of any retry
+that it appended, starting from the slot's maximum at activation, and also searches for first attempts
+at or below it. In steady state no first attempt is searched.
+
+## Window
+
+The ring takes 2.5% of memory: about 0.5 M requests on a 512 MiB node, or 5 s at 100,000 appends per
+second. A copy carries a slot's newest 4,096 IDs. Beyond either, a retry ends as an unknown outcome.
