@@ -20,6 +20,7 @@ enum class IoClass : uint8_t {
 // The part of the device's budget that one core spends. The operations are those of io::EventLoop.
 // Those of the background classes are split into small pieces and paced by the lookup latency that
 // any core observes; a kDurable background write is synced once, after its last piece.
+// While the node has no lookups on flash, they are not paced. Commits are never delayed.
 // Threads: its core only.
 class IoScheduler {
  public:
@@ -38,10 +39,21 @@ class IoScheduler {
   virtual Duration GetOldestOperationAge() const = 0;
 };
 
+// The defaults suit a device that completes about 100,000 small reads per second.
+struct DeviceLimits {
+  // The lookups of all cores in the device. More would add latency but hardly any throughput.
+  uint32_t lookup_depth = 96;
+  // Replaces `lookup_depth` while a commit is in the device, which would otherwise starve it.
+  uint32_t lookup_depth_during_commit = 48;
+  // Background I/O slows down, to its floors, while over 1% of lookups spend longer in the device.
+  Duration lookup_latency = std::chrono::microseconds(500);
+};
+
 // The schedulers of all cores and the state that they share.
 class DeviceScheduler {
  public:
-  static std::unique_ptr<DeviceScheduler> Create(std::span<io::EventLoop* const> loops);
+  static std::unique_ptr<DeviceScheduler> Create(std::span<io::EventLoop* const> loops,
+                                                 const DeviceLimits& limits = {});
   virtual ~DeviceScheduler() = default;
 
   virtual IoScheduler& GetScheduler(LoopIndex core) = 0;

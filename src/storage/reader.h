@@ -60,7 +60,8 @@ class Reader {
   // Requires: the Scope of the lookup.
   virtual void ReadFromFlash(const Lookup& lookup, FlashReadHandler& handler, uint32_t tag) = 0;
 
-  // Returns whether so many flash reads are queued that callers should start no new requests.
+  // Returns whether so many flash reads are queued that callers should start no new requests. Each
+  // one beyond that takes about 200 bytes outside ReaderContext::memory_bytes.
   virtual bool IsCongested() const = 0;
 
   virtual const ReaderStats& GetStats() const = 0;
@@ -82,6 +83,10 @@ struct ReaderContext {
   uint32_t sector_bytes = 512;
   size_t memory_bytes = 0;  // For read buffers and values in transit to other cores' caches.
 };
+
+// Returns the lowest ReaderContext::memory_bytes with which a record of `max_record_bytes` can be
+// read.
+size_t GetMinimumReaderBytes(size_t max_record_bytes);
 
 std::unique_ptr<Reader> CreateReader(io::EventLoop& loop, ReaderContext context);
 
