@@ -69,6 +69,7 @@ void NodeLink::Send(Instant now) {
 }
 
 Instant NodeLink::HandleTimers(Instant now) {
+  if (std::exchange(has_new_input_, false)) progress_time_ = now;
   const auto get_timeout = [this] { return is_established_ ? kSilenceTimeout : kHandshakeTimeout; };
   if (IsAwaitingReply() && now >= progress_time_ + get_timeout()) {
     SLOTKV_PROBE("client.silent_connection_closed");
@@ -122,7 +123,7 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
 }
 
 size_t NodeLink::OnReceive(std::string_view input) {
-  progress_time_ = context_.environment.GetTime();
+  has_new_input_ = true;
   std::string_view rest = input;
   while (!rest.empty()) {
     if (static_cast<uint8_t>(rest.front()) != protocol::kBatchMagic) {
@@ -148,7 +149,7 @@ size_t NodeLink::OnReceive(std::string_view input) {
     if (connection_ == nullptr) return 0;
     rest.remove_prefix(frame_size);
   }
-  Send(progress_time_);
+  if (HasUnsentRequests()) Send(context_.environment.GetTime());
   return input.size() - rest.size();
 }
 
@@ -173,8 +174,7 @@ bool NodeLink::HandleHelloReply(std::string_view body) {
   if (is_established_ || body.size() < sizeof(protocol::HelloReply)) return false;
   is_established_ = true;
   is_rejected_ = false;
-  clock_offset_ms_ =
-      LoadFixed<protocol::HelloReply>(body.data()).unix_time_ms - ToMilliseconds(progress_time_);
+  SetNodeTime(LoadFixed<protocol::HelloReply>(body.data()).unix_time_ms);
   return true;
 }
 
@@ -242,7 +242,7 @@ bool NodeLink::HandleResult(Call& call, ItemIndex index, KeyStatus status,
       if (!call.IsWrite() || payload.size() < sizeof(uint64_t)) return false;
       SLOTKV_PROBE("client.request_id_rejected");
       call.RecordRefusal(index);
-      clock_offset_ms_ = LoadFixed<uint64_t>(payload.data()) - ToMilliseconds(progress_time_);
+      SetNodeTime(LoadFixed<uint64_t>(payload.data()));
       if (call.CorrectClock(index, clock_offset_ms_)) break;
       FinishItem(call, index, Status::kUnknownOutcome);
       return true;
@@ -285,6 +285,10 @@ bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
   }
   requests_.ReleaseSentRequest(*request);
   return true;
+}
+
+void NodeLink::SetNodeTime(uint64_t unix_time_ms) {
+  clock_offset_ms_ = unix_time_ms - ToMilliseconds(context_.environment.GetTime());
 }
 
 void NodeLink::FinishItem(Call& call, ItemIndex index, Status status) {

@@ -59,7 +59,9 @@ class NodeLink final : private ConnectionHandler {
   // Returns whether the last connection failed and no later one has served a request.
   bool HasFailed() const { return failure_count_ > 0; }
   // Returns whether the node has owed a reply, and sent nothing, since before `time`.
-  bool IsSilentSince(Instant time) const { return IsAwaitingReply() && progress_time_ < time; }
+  bool IsSilentSince(Instant time) const {
+    return IsAwaitingReply() && !has_new_input_ && progress_time_ < time;
+  }
   // Returns whether the last failure was one that retrying does not cure.
   bool IsRejected() const { return is_rejected_; }
   // Returns why the node has not provided a routing table.
@@ -87,6 +89,7 @@ class NodeLink final : private ConnectionHandler {
                     std::string_view payload);
   bool HandleError(uint32_t tag, std::string_view body);
 
+  void SetNodeTime(uint64_t unix_time_ms);
   void FinishItem(Call& call, ItemIndex index, Status status);
   // Closes the connection. The link keeps its items for the next one.
   void Fail(std::string problem);
@@ -101,7 +104,9 @@ class NodeLink final : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   bool is_established_ = false;
   bool is_awaiting_routes_ = false;
-  Instant progress_time_;         // When input last arrived, or the wait for a reply began.
+  // Since the last HandleTimers(). A flag saves a clock read per reply.
+  bool has_new_input_ = false;
+  Instant progress_time_;         // When input was last noticed, or the wait for a reply began.
   uint64_t clock_offset_ms_ = 0;  // The node's Unix time minus the client's clock, modulo 2^64.
 
   uint32_t failure_count_ = 0;

@@ -1,0 +1,3 @@
+add_executable(fuzz_client_reply main.cc)
+target_link_libraries(fuzz_client_reply PRIVATE slotkv_client)
+target_link_options(fuzz_client_reply PRIVATE -fsanitize=fuzzer)

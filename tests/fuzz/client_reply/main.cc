@@ -1,0 +1,109 @@
+// Feeds arbitrary replies, connection failures and delays to a client that has calls in flight.
+// Each call must complete exactly once, and its memory, which is freed then, must not be accessed.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include <array>
+#include <list>
+
+#include "tests/unit/client/fake_environment.h"
+
+namespace slotkv::client {
+namespace {
+
+using protocol::FrameType;
+
+constexpr Duration kCallTimeout = std::chrono::milliseconds(600);
+constexpr size_t kMaxStepCount = 100;
+
+class FuzzedCall final : public BatchObserver {
+ public:
+  FuzzedCall(Core& core, bool is_write) {
+    Batch batch{.timeout = kCallTimeout};
+    if (is_write) {
+      batch.writes = memory_->writes;
+    } else {
+      batch.gets = memory_->gets;
+    }
+    SLOTKV_CHECK(core.Submit(batch, *this));
+  }
+
+  void OnBatchDone() override {
+    SLOTKV_CHECK(!IsDone());
+    for (const GetItem& item : memory_->gets) {
+      SLOTKV_CHECK(item.status != Status::kOk || item.value_size <= item.buffer.size());
+    }
+    memory_.reset();
+  }
+
+  bool IsDone() const { return memory_ == nullptr; }
+
+ private:
+  struct Memory {
+    std::vector<char> buffer = std::vector<char>(8);
+    std::array<GetItem, 4> gets = {{{"a", buffer}, {"b", buffer}, {"c", buffer}, {"b", {}}}};
+    std::array<WriteItem, 3> writes = {{{"a", "value"}, {"b"}, {"c", ""}}};
+  };
+
+  std::unique_ptr<Memory> memory_ = std::make_unique<Memory>();
+};
+
+std::string DrawReply(FuzzedDataProvider& input, const std::vector<std::string>& addresses) {
+  const auto draw_number = [&](uint8_t maximum) {
+    return input.ConsumeIntegralInRange<uint8_t>(0, maximum);
+  };
+  const uint32_t tag = draw_number(4);
+  std::string bytes = input.ConsumeRandomLengthString(64);
+  switch (draw_number(4)) {
+    case 0:
+      return EncodeHelloReply(input.ConsumeIntegral<uint64_t>());
+    case 1: {
+      const std::vector<NodeId> leaders = {draw_number(2), draw_number(2)};
+      return EncodeRoutes(draw_number(255), addresses, leaders);
+    }
+    case 2: {
+      const size_t item_index = draw_number(3);
+      return EncodeResult(tag, item_index, static_cast<protocol::KeyStatus>(draw_number(10)),
+                          bytes);
+    }
+    case 3: {
+      const auto type = static_cast<FrameType>(128 + draw_number(5));
+      return EncodeFrame(type, bytes, tag, draw_number(4));
+    }
+    default:
+      return bytes;
+  }
+}
+
+void RunSession(FuzzedDataProvider& input) {
+  const std::vector<std::string> addresses = {"n0", "n1"};
+  FakeEnvironment environment;
+  Core core({.seeds = {"n0"}}, environment);
+  environment.AdvanceTime(core, {});
+  environment.Deliver("n0", EncodeHelloReply(1));
+  environment.Deliver("n0", EncodeRoutes(1, addresses, {0, 1}));
+  std::list<FuzzedCall> calls;
+  for (size_t count = 0; count < kMaxStepCount && input.remaining_bytes() > 0; ++count) {
+    const std::string& address = addresses[input.ConsumeBool() ? 1 : 0];
+    const auto action = input.ConsumeIntegralInRange(0, 7);
+    if (action < 2) {
+      calls.emplace_back(core, action == 0);
+    } else if (action == 2 || !environment.IsConnected(address)) {
+      environment.AdvanceTime(core, std::chrono::milliseconds(input.ConsumeIntegral<uint8_t>()));
+    } else if (action == 3) {
+      environment.Close(address);
+    } else {
+      environment.Deliver(address, DrawReply(input, addresses));
+    }
+  }
+  environment.AdvanceTime(core, kCallTimeout);
+  SLOTKV_CHECK(std::ranges::all_of(calls, &FuzzedCall::IsDone));
+}
+
+}  // namespace
+}  // namespace slotkv::client
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  slotkv::client::RunSession(input);
+  return 0;
+}

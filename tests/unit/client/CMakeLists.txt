@@ -1,0 +1,1 @@
+slotkv_add_test(client_test slotkv_client)

@@ -1,0 +1,211 @@
+// Tests of the public interface over loopback TCP.
+#include "slotkv/client.h"
+
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <future>
+#include <mutex>
+#include <thread>
+
+#include "client/tcp_network.h"
+#include "tests/unit/client/server_frames.h"
+
+namespace slotkv::client {
+namespace {
+
+using protocol::FrameType;
+using protocol::KeyStatus;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+// A one-node cluster with a thread per connection. It never answers for the key "silent", and
+// closes the connection at the first attempt to write the key "reset".
+class ScriptedServer {
+ public:
+  explicit ScriptedServer(bool is_listening = true) : listener_(socket(AF_INET, SOCK_STREAM, 0)) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
+    socklen_t size = sizeof(address);
+    SLOTKV_CHECK(bind(listener_.Get(), generic_address, size) == 0 &&
+                 (!is_listening || listen(listener_.Get(), SOMAXCONN) == 0) &&
+                 getsockname(listener_.Get(), generic_address, &size) == 0);
+    port_ = ntohs(address.sin_port);
+    accept_thread_ = std::jthread([this] { AcceptConnections(); });
+  }
+  // Requires: every client was destroyed.
+  ~ScriptedServer() { shutdown(listener_.Get(), SHUT_RDWR); }
+
+  ClientOptions MakeClientOptions(size_t io_thread_count = 1) const {
+    return {{GetAddress("127.0.0.1")}, "secret", seconds(60), io_thread_count};
+  }
+  std::string GetAddress(std::string_view host) const { return fmt::format("{}:{}", host, port_); }
+
+ private:
+  void AcceptConnections() {
+    std::vector<std::jthread> threads;
+    for (int socket = 0; (socket = accept(listener_.Get(), nullptr, nullptr)) >= 0;) {
+      threads.emplace_back([this, socket] { ServeConnection(FileDescriptor(socket)); });
+    }
+  }
+
+  void ServeConnection(FileDescriptor socket) {
+    std::string input;
+    std::vector<char> buffer(64 * kKiB);
+    for (ssize_t size = 0; (size = recv(socket.Get(), buffer.data(), buffer.size(), 0)) > 0;) {
+      input.append(buffer.data(), size);
+      std::string output;
+      while (const std::optional<RequestFrame> frame = TakeRequestFrame(input)) {
+        if (!AppendReplies(*frame, output)) return;
+      }
+      send(socket.Get(), output.data(), output.size(), MSG_NOSIGNAL);
+    }
+  }
+
+  // Returns false to close the connection.
+  bool AppendReplies(const RequestFrame& frame, std::string& output) {
+    const uint32_t tag = frame.header.tag;
+    if (frame.header.type == FrameType::kHello) {
+      output += frame.body == "secret"
+                    ? EncodeHelloReply(1)
+                    : EncodeError(tag, protocol::ErrorCode::kUnauthenticated, "wrong password");
+    } else if (frame.header.type == FrameType::kGetRoutes) {
+      output += EncodeRoutes(1, {GetAddress("127.0.0.1")}, {0});
+    }
+    const std::lock_guard lock(mutex_);
+    for (size_t index = 0; index < frame.items.size(); ++index) {
+      const RequestItem& item = frame.items[index];
+      if (item.key == "silent") continue;
+      std::optional<std::string>& value = values_[item.key];
+      if (frame.header.type == FrameType::kGet) {
+        output += EncodeResult(tag, index, value ? KeyStatus::kOk : KeyStatus::kNotFound,
+                               value.value_or(""));
+        continue;
+      }
+      if (item.key == "reset" && item.write_header.flags == 0) return false;
+      value = item.value;
+      output += EncodeResult(tag, index, KeyStatus::kOk);
+    }
+    return true;
+  }
+
+  FileDescriptor listener_;
+  uint16_t port_ = 0;
+  std::mutex mutex_;
+  std::map<std::string, std::optional<std::string>> values_;
+  std::jthread accept_thread_;
+};
+
+TEST(ClientTest, PutsGetsAndDeletesThroughHostName) {
+  ScriptedServer server;
+  ClientOptions options = server.MakeClientOptions();
+  options.seeds = {server.GetAddress("localhost")};
+  Client client(options);
+  const std::string large_value(protocol::kMaxValueBytes, 'v');
+  std::string value;
+  EXPECT_EQ(client.Put("key", large_value, std::chrono::microseconds::max()), Status::kOk);
+  EXPECT_EQ(client.Get("key", value), Status::kOk);
+  EXPECT_TRUE(value == large_value);
+  EXPECT_EQ(client.Delete("key"), Status::kOk);
+  EXPECT_EQ(client.Get("key", value), Status::kNotFound);
+  EXPECT_EQ(client.Put("reset", "retried"), Status::kOk);
+  EXPECT_EQ(client.Get("silent", value, milliseconds(1)), Status::kTimeout);
+}
+
+TEST(ClientTest, TransfersBatchLargerThanSocketBuffers) {
+  ScriptedServer server;
+  Client client(server.MakeClientOptions());
+  constexpr size_t kValueBytes = 300;
+  std::vector<std::string> keys;
+  keys.reserve(protocol::kMaxBatchKeys);
+  std::vector<WriteItem> writes;
+  std::vector<GetItem> gets;
+  std::string buffers(protocol::kMaxBatchKeys * kValueBytes, '-');
+  for (size_t index = 0; index < protocol::kMaxBatchKeys; ++index) {
+    const std::string& key = keys.emplace_back(fmt::format("{:{}}", index, kValueBytes));
+    writes.push_back({key, key});
+    gets.push_back({key, std::span(buffers).subspan(index * kValueBytes, kValueBytes)});
+  }
+  client.WriteBatch(writes);
+  client.GetBatch(gets);
+  for (const GetItem& item : gets) ASSERT_EQ(item.GetValue(), item.key);
+}
+
+TEST(ClientTest, NamesTheCauseOfBootstrapFailure) {
+  ScriptedServer server;
+  ClientOptions options = server.MakeClientOptions();
+  const auto create_client = [&] { const Client client(options); };
+  options.password = "other";
+  EXPECT_THAT(create_client, ThrowsMessage<ClientError>(HasSubstr("refused the password")));
+  const ScriptedServer closed_port(/*is_listening=*/false);
+  options = closed_port.MakeClientOptions();
+  options.timeout = milliseconds(300);
+  EXPECT_THAT(create_client, ThrowsMessage<ClientError>(HasSubstr("Connection refused")));
+  options.seeds = {"no-port"};
+  EXPECT_THAT(create_client, ThrowsMessage<ClientError>(HasSubstr("HOST:PORT")));
+  options.seeds = {};
+  EXPECT_THAT(create_client, ThrowsMessage<ClientError>(HasSubstr("seeds is empty")));
+}
+
+TEST(ClientTest, CancelsOutstandingCallsOnDestruction) {
+  ScriptedServer server;
+  WriteItem write{"silent", "value"};
+  GetItem get{"silent"};
+  Status follow_up_status = Status::kOk;
+  {
+    Client client(server.MakeClientOptions());
+    client.WriteBatchAsync({&write, 1}, {});
+    client.GetBatchAsync({&get, 1}, [&] { follow_up_status = client.Put("key", "value"); });
+  }
+  EXPECT_EQ(write.status, Status::kUnknownOutcome);
+  EXPECT_EQ(get.status, Status::kCancelled);
+  EXPECT_EQ(follow_up_status, Status::kCancelled);
+}
+
+TEST(ClientTest, ShortTimeoutInterruptsSleepingPoller) {
+  ScriptedServer server;
+  GetItem slow_item{"silent"};
+  Client client(server.MakeClientOptions());
+  client.GetBatchAsync({&slow_item, 1}, {});
+  for (int count = 0; count < 20; ++count) {
+    std::string value;
+    EXPECT_EQ(client.Get("silent", value, milliseconds(1)), Status::kTimeout);
+  }
+}
+
+class ClientThreadingTest : public testing::TestWithParam<size_t> {};
+
+TEST_P(ClientThreadingTest, ServesSynchronousAndAsynchronousCallersAtOnce) {
+  ScriptedServer server;
+  Client client(server.MakeClientOptions(GetParam()));
+  const auto run_caller = [&](const std::string& key) {
+    for (int round = 0; round < 300; ++round) {
+      const std::string expected_value = key + std::to_string(round);
+      WriteItem write{key, expected_value};
+      std::string buffer(32, '-');
+      GetItem get{key, buffer};
+      std::promise<void> done;
+      client.WriteBatchAsync({&write, 1}, [&] {
+        client.GetBatchAsync({&get, 1}, [&] { done.set_value(); });
+      });
+      const std::future<void> future = done.get_future();
+      while (GetParam() == 0 && future.wait_for(seconds(0)) != std::future_status::ready) {
+        client.Poll(milliseconds(1));
+      }
+      future.wait();
+      ASSERT_EQ(get.GetValue(), expected_value);
+      ASSERT_EQ(client.Get(key, buffer), Status::kOk);
+      ASSERT_EQ(buffer, expected_value);
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (const char* const key : {"a", "b", "c", "d"}) threads.emplace_back(run_caller, key);
+}
+
+INSTANTIATE_TEST_SUITE_P(IoThreadCounts, ClientThreadingTest, testing::Values(0, 1, 2));
+
+}  // namespace
+}  // namespace slotkv::client

@@ -1,0 +1,321 @@
+#include "client/core.h"
+
+#include <gmock/gmock.h>
+
+#include <array>
+#include <deque>
+
+#include "tests/unit/client/fake_environment.h"
+
+namespace slotkv::client {
+namespace {
+
+using protocol::ErrorCode;
+using protocol::FrameType;
+using protocol::KeyStatus;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+
+constexpr uint64_t kServerTimeMs = 1'800'000'000'000;
+
+// Node "n0" leads the keys "b" and "c", and node "n1" the keys "a" and "d".
+class CoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    AdvanceTime({});
+    AcceptConnection("n0");
+    ASSERT_EQ(environment_.TakeFrame("n0").value().header.type, FrameType::kGetRoutes);
+    Deliver("n0", EncodeRoutes(5, addresses_, {0, 1}));
+    ASSERT_TRUE(core_.HasRoutingTable());
+  }
+
+  void AdvanceTime(Duration duration) { environment_.AdvanceTime(core_, duration); }
+
+  void Deliver(const std::string& address, std::string_view bytes) {
+    environment_.Deliver(address, bytes);
+    AdvanceTime({});
+  }
+
+  void AcceptConnection(const std::string& address) {
+    const RequestFrame hello = environment_.TakeFrame(address).value();
+    EXPECT_EQ(hello.header.type, FrameType::kHello);
+    EXPECT_EQ(hello.body, "secret");
+    EXPECT_FALSE(environment_.TakeFrame(address));
+    Deliver(address, EncodeHelloReply(kServerTimeMs));
+  }
+
+  // Answers handshakes, and requests for routes with `routes_`. Returns the next get or write.
+  std::optional<RequestFrame> FindRequest(const std::string& address) {
+    while (std::optional<RequestFrame> frame = environment_.TakeFrame(address)) {
+      if (!frame->items.empty()) return frame;
+      const bool is_hello = frame->header.type == FrameType::kHello;
+      Deliver(address, is_hello ? EncodeHelloReply(kServerTimeMs) : routes_);
+    }
+    return std::nullopt;
+  }
+
+  // Serves only `address` until it receives a get or write. Throws after one second.
+  RequestFrame WaitForRequest(const std::string& address) {
+    for (int count = 0; count < 1000; ++count, AdvanceTime(milliseconds(1))) {
+      if (std::optional<RequestFrame> frame = FindRequest(address)) return *frame;
+    }
+    throw std::runtime_error("no request reached " + address);
+  }
+
+  void AnswerRequest(const std::string& address, KeyStatus status, std::string_view payload = {}) {
+    Deliver(address, EncodeResult(WaitForRequest(address).header.tag, 0, status, payload));
+  }
+
+  void SubmitGets(std::span<GetItem> items, Duration timeout = seconds(10)) {
+    EXPECT_TRUE(core_.Submit({.gets = items, .timeout = timeout}, completions_));
+  }
+
+  void SubmitWrites(std::span<WriteItem> items, Duration timeout = seconds(10)) {
+    EXPECT_TRUE(core_.Submit({.writes = items, .timeout = timeout}, completions_));
+  }
+
+  GetItem MakeGet(std::string_view key, size_t buffer_size = 8) {
+    return {key, buffers_.emplace_back(buffer_size, '-')};
+  }
+
+  const std::vector<std::string> addresses_ = {"n0", "n1", "n2"};
+  std::string routes_ = EncodeFrame(FrameType::kRoutes, {});
+  std::deque<std::string> buffers_;
+  CompletionCounter completions_;
+  FakeEnvironment environment_;
+  Core core_{{.seeds = {"n0"}, .password = "secret"}, environment_};
+};
+
+auto HasKey(std::string_view key) { return Field(&RequestItem::key, key); }
+
+TEST_F(CoreTest, SendsOneFramePerNodeAndDuplicateKeysOnce) {
+  EXPECT_FALSE(environment_.IsConnected("n1"));
+  std::array items = {MakeGet("b", 2), MakeGet("a"), MakeGet("c"), MakeGet("b")};
+  SubmitGets(items);
+  const RequestFrame first = FindRequest("n0").value();
+  const RequestFrame second = FindRequest("n1").value();
+  EXPECT_THAT(first.items, ElementsAre(HasKey("c"), HasKey("b")));
+  EXPECT_THAT(second.items, ElementsAre(HasKey("a")));
+  EXPECT_FALSE(environment_.IsConnected("n2"));
+
+  const std::string replies = EncodeResult(first.header.tag, 1, KeyStatus::kOk, "value") +
+                              EncodeResult(first.header.tag, 0, KeyStatus::kNotFound);
+  for (const char byte : replies) Deliver("n0", {&byte, 1});
+  EXPECT_EQ(completions_.count, 0);
+  Deliver("n1", EncodeResult(second.header.tag, 0, KeyStatus::kOk));
+  EXPECT_EQ(completions_.count, 1);
+  EXPECT_EQ(items[0].status, Status::kBufferTooSmall);
+  EXPECT_EQ(items[0].value_size, 5);
+  EXPECT_EQ(items[1].GetValue(), "");
+  EXPECT_EQ(items[2].status, Status::kNotFound);
+  EXPECT_EQ(items[3].GetValue(), "value");
+}
+
+TEST_F(CoreTest, SendsLastValidWriteOfKey) {
+  const std::string large_value(protocol::kMaxValueBytes + 1, 'v');
+  const std::string large_key(protocol::kMaxKeyBytes + 1, 'k');
+  std::array<WriteItem, 4> items = {{{"b", "old"}, {"b", "new"}, {"b", large_value}, {large_key}}};
+  SubmitWrites(items);
+  const RequestFrame frame = WaitForRequest("n0");
+  EXPECT_THAT(frame.items, ElementsAre(Field(&RequestItem::value, "new")));
+  Deliver("n0", EncodeResult(frame.header.tag, 0, KeyStatus::kDiskFull));
+  EXPECT_EQ(items[0].status, Status::kDiskFull);
+  EXPECT_EQ(items[1].status, Status::kDiskFull);
+  EXPECT_EQ(items[2].status, Status::kValueTooLarge);
+  EXPECT_EQ(items[3].status, Status::kKeyTooLarge);
+}
+
+TEST_F(CoreTest, FinishesEmptyAndOversizedBatchesLocally) {
+  EXPECT_FALSE(core_.Submit({}, completions_));
+  std::vector<GetItem> items(protocol::kMaxBatchKeys + 1);
+  EXPECT_FALSE(core_.Submit({.gets = items}, completions_));
+  EXPECT_EQ(items.back().status, Status::kBatchTooLarge);
+  EXPECT_FALSE(FindRequest("n0"));
+}
+
+TEST_F(CoreTest, SplitsAtFrameLimitAndBoundsBytesInFlight) {
+  const std::string value(protocol::kMaxValueBytes, 'v');
+  std::vector<WriteItem> items(9);
+  for (WriteItem& item : items) {
+    item = {buffers_.emplace_back("{b}" + std::to_string(buffers_.size())), value};
+  }
+  SubmitWrites(items);
+  const RequestFrame first = FindRequest("n0").value();
+  EXPECT_EQ(first.items.size(), 3);
+  EXPECT_EQ(FindRequest("n0").value().items.size(), 3);
+  EXPECT_FALSE(FindRequest("n0"));
+  for (size_t index = 0; index < 3; ++index) {
+    Deliver("n0", EncodeResult(first.header.tag, index, KeyStatus::kOk));
+  }
+  EXPECT_EQ(FindRequest("n0").value().items.size(), 3);
+}
+
+TEST_F(CoreTest, DiscardsReplyThatFollowsDeadline) {
+  std::array items = {MakeGet("b"), MakeGet("c")};
+  SubmitGets(items, milliseconds(5));
+  const uint32_t old_tag = WaitForRequest("n0").header.tag;
+  Deliver("n0", EncodeResult(old_tag, 0, KeyStatus::kOk, "in time"));
+  AdvanceTime(milliseconds(5));
+  EXPECT_EQ(completions_.count, 1);
+  EXPECT_EQ(items[0].GetValue(), "in time");
+  EXPECT_EQ(items[1].status, Status::kTimeout);
+
+  std::array later_items = {MakeGet("b"), MakeGet("c")};
+  SubmitGets(later_items);
+  EXPECT_NE(WaitForRequest("n0").header.tag, old_tag);
+  Deliver("n0", EncodeResult(old_tag, 1, KeyStatus::kOk, "late"));
+  EXPECT_EQ(buffers_[1], "--------");
+  EXPECT_EQ(buffers_[3], "--------");
+}
+
+TEST_F(CoreTest, ReportsUnknownOutcomeOnlyForSentWrites) {
+  for (const bool is_cancelled : {false, true}) {
+    std::array<WriteItem, 2> items = {{{"b", "sent"}, {"a", "awaits the handshake"}}};
+    SubmitWrites(items, milliseconds(5));
+    if (is_cancelled) core_.Cancel();
+    AdvanceTime(milliseconds(5));
+    EXPECT_EQ(items[0].status, Status::kUnknownOutcome);
+    EXPECT_EQ(items[1].status, is_cancelled ? Status::kCancelled : Status::kTimeout);
+  }
+  EXPECT_FALSE(FindRequest("n1"));
+}
+
+TEST_F(CoreTest, FollowsRedirectFromNewerMapOnly) {
+  std::array items = {MakeGet("b")};
+  SubmitGets(items);
+  AnswerRequest("n0", KeyStatus::kMoved, AsBytes(protocol::MovedPayload{4, 2}));
+  AnswerRequest("n0", KeyStatus::kMoved, AsBytes(protocol::MovedPayload{6, 2}));
+  AnswerRequest("n2", KeyStatus::kOk, "value");
+  EXPECT_EQ(items[0].GetValue(), "value");
+}
+
+TEST_F(CoreTest, ReroutesWriteFromSilentLeaderWithSameId) {
+  WriteItem item{"b", "value"};
+  SubmitWrites({&item, 1});
+  const RequestFrame first = WaitForRequest("n0");
+  EXPECT_EQ(first.items[0].write_header.flags, 0);
+  EXPECT_EQ(first.items[0].write_header.request.timestamp_ms, kServerTimeMs);
+
+  routes_ = EncodeRoutes(6, addresses_, {2, 1});
+  const RequestFrame retry = WaitForRequest("n2");
+  EXPECT_EQ(retry.items[0].write_header.request, first.items[0].write_header.request);
+  EXPECT_EQ(retry.items[0].write_header.flags, protocol::kRetryFlag);
+  Deliver("n0", EncodeResult(first.header.tag, 0, KeyStatus::kUnavailable));
+  EXPECT_EQ(completions_.count, 0);
+  Deliver("n2", EncodeResult(retry.header.tag, 0, KeyStatus::kOk));
+  EXPECT_EQ(completions_.count, 1);
+  EXPECT_EQ(item.status, Status::kOk);
+}
+
+TEST_F(CoreTest, RefreshesRoutesAfterShortTimeouts) {
+  routes_ = EncodeRoutes(6, addresses_, {2, 1});
+  std::optional<RequestFrame> request;
+  for (int count = 0; count < 200 && !request; ++count) {
+    std::array items = {MakeGet("b")};
+    SubmitGets(items, milliseconds(5));
+    request = FindRequest("n2");
+    AdvanceTime(milliseconds(5));
+  }
+  EXPECT_TRUE(request);
+}
+
+TEST_F(CoreTest, ReconnectsAfterSilence) {
+  std::array items = {MakeGet("b")};
+  SubmitGets(items);
+  WaitForRequest("n0");
+  AdvanceTime(NodeLink::kSilenceTimeout + Core::kStallTime);
+  AcceptConnection("n0");
+  AnswerRequest("n0", KeyStatus::kOk, "value");
+  EXPECT_EQ(items[0].GetValue(), "value");
+}
+
+TEST_F(CoreTest, ReportsAnyFailureAfterUnknownAttemptAsUnknownOutcome) {
+  for (const KeyStatus failure : {KeyStatus::kDiskFull, KeyStatus::kRequestIdRejected}) {
+    for (const bool is_connection_lost : {false, true}) {
+      WriteItem item{"b", "value"};
+      SubmitWrites({&item, 1});
+      if (is_connection_lost) {
+        environment_.Close("n0");
+      } else {
+        AnswerRequest("n0", KeyStatus::kUnknownOutcome);
+      }
+      AnswerRequest("n0", KeyStatus::kUnavailable);
+      AnswerRequest("n0", failure, AsBytes(kServerTimeMs));
+      EXPECT_EQ(item.status, Status::kUnknownOutcome);
+    }
+  }
+  EXPECT_EQ(completions_.count, 4);
+}
+
+TEST_F(CoreTest, ReplacesRejectedIdAndCorrectsClock) {
+  constexpr uint64_t kAcceptedTimeMs = kServerTimeMs - 3'600'000;
+  WriteItem item{"b"};
+  SubmitWrites({&item, 1});
+  const RequestFrame first = WaitForRequest("n0");
+  Deliver("n0", EncodeResult(first.header.tag, 0, KeyStatus::kRequestIdRejected,
+                             AsBytes(kAcceptedTimeMs)));
+  const RequestFrame second = WaitForRequest("n0");
+  EXPECT_NE(second.items[0].write_header.request.nonce, first.items[0].write_header.request.nonce);
+  EXPECT_EQ(second.items[0].write_header.request.timestamp_ms, kAcceptedTimeMs);
+  EXPECT_EQ(second.items[0].write_header.flags, 0);
+  Deliver("n0", EncodeResult(second.header.tag, 0, KeyStatus::kOk));
+
+  AdvanceTime(milliseconds(7));
+  SubmitWrites({&item, 1});
+  EXPECT_EQ(WaitForRequest("n0").items[0].write_header.request.timestamp_ms, kAcceptedTimeMs + 7);
+}
+
+TEST_F(CoreTest, RetriesOverloadButNotOtherErrors) {
+  WriteItem item{"b", "value"};
+  SubmitWrites({&item, 1});
+  Deliver("n0", EncodeError(WaitForRequest("n0").header.tag, ErrorCode::kOverloaded, "busy"));
+  Deliver("n0", EncodeError(WaitForRequest("n0").header.tag, ErrorCode::kLimitExceeded, "large"));
+  EXPECT_EQ(item.status, Status::kBatchTooLarge);
+}
+
+TEST_F(CoreTest, ClosesConnectionOnMalformedReply) {
+  constexpr uint32_t kTag = 1;
+  const std::pair<std::string_view, std::string> test_cases[] = {
+      {"unknown tag", EncodeResult(kTag + 9, 0, KeyStatus::kOk)},
+      {"item index too large", EncodeResult(kTag, 2, KeyStatus::kOk)},
+      {"repeated result",
+       EncodeResult(kTag, 1, KeyStatus::kOk) + EncodeResult(kTag, 1, KeyStatus::kOk)},
+      {"unknown status", EncodeResult(kTag, 0, static_cast<KeyStatus>(99))},
+      {"short redirect", EncodeResult(kTag, 0, KeyStatus::kMoved, "x")},
+      {"missing result", EncodeFrame(FrameType::kResults, {}, kTag, 1)},
+      {"oversized frame", std::string(AsBytes(protocol::FrameHeader{.body_size = UINT32_MAX}))},
+  };
+  for (const auto& [name, reply] : test_cases) {
+    SCOPED_TRACE(name);
+    std::array items = {MakeGet("b"), MakeGet("c")};
+    SubmitGets(items);
+    ASSERT_EQ(WaitForRequest("n0").header.tag, kTag);
+    Deliver("n0", reply);
+    EXPECT_EQ(items[0].status, Status::kProtocolError);
+    EXPECT_FALSE(environment_.IsConnected("n0"));
+  }
+}
+
+TEST(CoreBootstrapTest, ExplainsWhyEachSeedFailed) {
+  FakeEnvironment environment;
+  Core core({.seeds = {"http", "locked", "down"}, .password = "secret"}, environment);
+  environment.AdvanceTime(core, {});
+  environment.Deliver("http", "HTTP/1.1 400\r\n");
+  environment.Deliver("locked", EncodeError(0, ErrorCode::kUnauthenticated, "wrong password"));
+  environment.Close("down");
+  EXPECT_FALSE(core.AreAllSeedsRejected());
+  EXPECT_EQ(core.DescribeSeedProblems(),
+            R"(http: the port is not slotkv's client port; it sent "HTTP/1.1 400\r\n"; )"
+            R"(locked: the node refused the password: "wrong password"; down: reset)");
+
+  environment.AdvanceTime(core, Core::kRefreshInterval);
+  environment.Deliver("down", std::string(AsBytes(protocol::FrameHeader{.version = 7})));
+  EXPECT_TRUE(core.AreAllSeedsRejected());
+  EXPECT_THAT(core.DescribeSeedProblems(), HasSubstr("protocol version 7, not 1"));
+}
+
+}  // namespace
+}  // namespace slotkv::client

@@ -1,0 +1,92 @@
+// The server's side of the batch protocol, for scripted servers.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/check.h"
+#include "protocol/batch_format.h"
+#include "protocol/routing_table.h"
+
+namespace slotkv::client {
+
+struct RequestItem {
+  std::string key;
+  std::optional<std::string> value;  // Of a put.
+  protocol::WriteItemHeader write_header{};
+};
+
+struct RequestFrame {
+  protocol::FrameHeader header;
+  std::string body;
+  std::vector<RequestItem> items;
+};
+
+// Removes the first frame from `input`, if it is complete.
+inline std::optional<RequestFrame> TakeRequestFrame(std::string& input) {
+  ByteReader input_reader(input);
+  RequestFrame frame{.header = input_reader.ReadFixed<protocol::FrameHeader>()};
+  frame.body = input_reader.ReadBytes(frame.header.body_size);
+  if (!input_reader.IsValid()) return std::nullopt;
+  input.erase(0, sizeof(frame.header) + frame.body.size());
+  ByteReader reader(frame.body);
+  for (uint32_t index = 0; index < frame.header.item_count; ++index) {
+    RequestItem& item = frame.items.emplace_back();
+    if (frame.header.type == protocol::FrameType::kGet) {
+      item.key = reader.ReadBytes(reader.ReadFixed<uint16_t>());
+      continue;
+    }
+    item.write_header = reader.ReadFixed<protocol::WriteItemHeader>();
+    const protocol::Mutation mutation = protocol::ReadMutation(reader);
+    item.key = mutation.key;
+    if (mutation.type == protocol::MutationType::kPut) item.value = mutation.value;
+  }
+  SLOTKV_CHECK(frame.items.empty() || (reader.IsValid() && reader.IsAtEnd()));
+  return frame;
+}
+
+inline std::string EncodeFrame(protocol::FrameType type, std::string_view body, uint32_t tag = 0,
+                               size_t item_count = 0) {
+  const protocol::FrameHeader header{.type = type,
+                                     .body_size = static_cast<uint32_t>(body.size()),
+                                     .tag = tag,
+                                     .item_count = static_cast<uint32_t>(item_count)};
+  return std::string(AsBytes(header)).append(body);
+}
+
+inline std::string EncodeHelloReply(uint64_t unix_time_ms) {
+  return EncodeFrame(protocol::FrameType::kHelloReply,
+                     AsBytes(protocol::HelloReply{unix_time_ms, 1}));
+}
+
+inline std::string EncodeError(uint32_t tag, protocol::ErrorCode code, std::string_view message) {
+  return EncodeFrame(protocol::FrameType::kError, std::string(AsBytes(code)).append(message), tag);
+}
+
+// Node `i` has `addresses[i]`. `leaders` lead equal, consecutive ranges of slots.
+inline std::string EncodeRoutes(MapVersion version, const std::vector<std::string>& addresses,
+                                const std::vector<NodeId>& leaders) {
+  protocol::SlotMap map{.version = version};
+  for (size_t node = 0; node < addresses.size(); ++node) {
+    map.nodes[node].client_address = addresses[node];
+  }
+  for (size_t index = 0; index < leaders.size(); ++index) {
+    protocol::SlotRange& range = map.ranges.emplace_back();
+    range.first = static_cast<SlotId>(index * kSlotCount / leaders.size());
+    range.last = static_cast<SlotId>((index + 1) * kSlotCount / leaders.size() - 1);
+    range.assignment.target = {leaders[index]};
+  }
+  return EncodeFrame(protocol::FrameType::kRoutes, protocol::EncodeRoutingTable(map));
+}
+
+// Returns a frame with the result of one item.
+inline std::string EncodeResult(uint32_t tag, size_t item_index, protocol::KeyStatus status,
+                                std::string_view payload = {}) {
+  const protocol::ResultHeader header{static_cast<uint16_t>(item_index), status, 0,
+                                      static_cast<uint32_t>(payload.size())};
+  return EncodeFrame(protocol::FrameType::kResults, std::string(AsBytes(header)).append(payload),
+                     tag, 1);
+}
+
+}  // namespace slotkv::client
