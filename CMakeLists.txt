@@ -8,16 +8,22 @@ option(SLOTKV_INSTRUMENTED "Compile in coverage probes and planted bugs; for tes
 include(cmake/targets.cmake)
 include(cmake/dependencies.cmake)
 
+if(SLOTKV_BUILD_FUZZERS)
+  set(exclusion EXCLUDE_FROM_ALL)  # Only the libraries that a fuzzer links are built.
+endif()
+
 # Each component links only to components that precede it.
 foreach(directory src/base src/io src/protocol src/storage/index src/storage src/replication
                   src/control src/server/frontend src/server src/client tools/common tools/server
                   tools/cli tools/bench tools/checker)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
+    add_subdirectory(${directory} ${exclusion})
   endif()
 endforeach()
 
 if(SLOTKV_BUILD_TESTS OR SLOTKV_BUILD_FUZZERS)
   enable_testing()
   add_subdirectory(tests)
+else()
+  include(cmake/package.cmake)
 endif()

@@ -27,9 +27,13 @@ function(slotkv_add_library name)
 endfunction()
 
 # slotkv_add_test(NAME DEPENDENCY...) builds the current directory as one GoogleTest program.
+# Its tests have the CTest label "unit" or "simulation", after the parent directory.
 function(slotkv_add_test name)
   slotkv_list_sources(sources)
   add_executable(${name} ${sources})
   target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH parent)
+  cmake_path(GET parent FILENAME label)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES LABELS ${label})
 endfunction()

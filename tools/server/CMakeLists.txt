@@ -4,5 +4,4 @@ slotkv_add_library(slotkv_server_config slotkv_tools_common slotkv_io slotkv_pro
 if(TARGET slotkv_server)
   add_executable(slotkv-server main.cc)
   target_link_libraries(slotkv-server PRIVATE slotkv_server_config slotkv_server slotkv_control)
-  install(TARGETS slotkv-server)
 endif()

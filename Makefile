@@ -1,0 +1,54 @@
+# Shortcuts over the CMake presets. Each target first installs the Debian packages that it lacks.
+JOBS := $(shell scripts/count_jobs.sh)
+FUZZ_SECONDS := 10
+
+INSTALL := scripts/install_packages.sh
+# Each integration test runs a cluster, which keeps several processors busy.
+PYTEST = /usr/bin/python3 -m pytest --numprocesses=$(shell echo $$((($(JOBS) + 7) / 8))) \
+	--bin-directory=build/$(1)/bin --basetemp=build/$(1)/integration $(PYTEST_FLAGS)
+BUILD = cmake --preset $(1) --log-level=WARNING && cmake --build build/$(1) --parallel $(JOBS)
+CTEST = ctest --test-dir build/$(1) --parallel $(JOBS) --output-on-failure --no-tests=error \
+	--timeout 900
+
+.PHONY: build demo test test-asan test-tsan fuzz lint format package clean
+.NOTPARALLEL:
+
+build:
+	@$(INSTALL) build
+	$(call BUILD,release)
+
+demo: build
+	@scripts/demo.sh
+
+test:
+	@$(INSTALL) build test
+	$(call BUILD,test)
+	$(call CTEST,test)
+	$(call PYTEST,test)
+
+test-asan test-tsan: test-%:
+	@$(INSTALL) build test clang
+	$(call BUILD,$*)
+	$(call CTEST,$*) --label-regex unit
+	$(call PYTEST,$*) -m smoke
+
+fuzz:
+	@$(INSTALL) build clang
+	$(call BUILD,fuzz)
+	scripts/run_fuzzers.sh $(FUZZ_SECONDS) $(JOBS)
+
+lint:
+	@$(INSTALL) build test clang lint
+	cmake --preset asan --log-level=WARNING
+	scripts/lint.sh check $(JOBS)
+
+format:
+	@$(INSTALL) lint
+	scripts/lint.sh format
+
+package: build
+	@$(INSTALL) package
+	cpack --config build/release/CPackConfig.cmake -B build/packages
+
+clean:
+	rm -rf build
