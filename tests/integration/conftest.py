@@ -1,0 +1,90 @@
+import contextlib
+import pathlib
+import shutil
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness.cluster import Cluster  # noqa: E402
+from harness.ports import reserve_port_block  # noqa: E402
+from harness.programs import REPOSITORY, Programs  # noqa: E402
+
+LOG_TAIL_LINE_COUNT = 40
+
+
+def pytest_addoption(parser):
+    parser.addoption("--bin-directory", default=REPOSITORY / "build/test/bin",
+                     help="directory of slotkv, slotkv-server and slotkv-bench")
+    parser.addoption("--port-range", default="27000-29999",
+                     help="loopback ports among which free ones are chosen")
+    parser.addoption("--main-job-seconds", type=float, default=10,
+                     help="duration of the larger-than-memory main job; 300 for the full run")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Adds the end of each node's log to the report of a failed test."""
+    report = (yield).get_result()
+    if not report.failed:
+        return
+    for cluster in getattr(item, "funcargs", {}).values():
+        if isinstance(cluster, Cluster):
+            for path, log in cluster.read_node_logs().items():
+                tail = "\n".join(log.splitlines()[-LOG_TAIL_LINE_COUNT:])
+                report.sections.append((str(path), tail))
+
+
+@contextlib.contextmanager
+def open_programs(config):
+    programs = Programs(pathlib.Path(config.getoption("--bin-directory")).resolve())
+    try:
+        yield programs
+    finally:
+        programs.kill_remaining_processes()
+
+
+@contextlib.contextmanager
+def open_cluster(config, tmp_path_factory):
+    """Yields a cluster that is not created yet. Afterwards, stops it and deletes its data."""
+    first_port, last_port = map(int, config.getoption("--port-range").split("-"))
+    directory = tmp_path_factory.mktemp("cluster") / "path with spaces"
+    with reserve_port_block(first_port, last_port) as port, open_programs(config) as programs:
+        cluster = Cluster(programs, directory, port)
+        try:
+            yield cluster
+        finally:
+            try:
+                cluster.stop_and_check_logs()
+            finally:
+                for data_directory in directory.glob("*/data"):
+                    shutil.rmtree(data_directory)
+
+
+@pytest.fixture
+def programs(pytestconfig):
+    with open_programs(pytestconfig) as programs:
+        yield programs
+
+
+@pytest.fixture
+def cluster(pytestconfig, tmp_path_factory):
+    """A cluster for one test, which calls create() with the settings that it needs."""
+    with open_cluster(pytestconfig, tmp_path_factory) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def other_cluster(pytestconfig, tmp_path_factory):
+    with open_cluster(pytestconfig, tmp_path_factory) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(pytestconfig, tmp_path_factory):
+    """A running cluster for the tests of one module, which must not stop or fill it."""
+    with open_cluster(pytestconfig, tmp_path_factory) as cluster:
+        cluster.create()
+        cluster.wait_until_settled()
+        yield cluster
+        assert all(cluster.get_pids()), "a process has exited"

@@ -1,0 +1,1 @@
+"""Drivers for real slotkv processes, shared by the integration tests."""

@@ -1,0 +1,130 @@
+"""A cluster that `slotkv local` runs."""
+
+import itertools
+import json
+import pathlib
+import re
+import signal
+import socket
+
+import psutil
+import redis
+import redis.crc
+
+from harness.programs import KIB, MIB, TIMEOUT_SECONDS, format_flags, wait_until
+
+DEFAULT_SETTINGS = {"cores": 2, "memory": 128 * MIB, "disk": 512 * MIB}
+CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|[Cc]heck .*failed|terminate called")
+
+
+def has_exited(process):
+    """Returns whether every thread of the psutil `process` has ended."""
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+    except psutil.NoSuchProcess:
+        return True
+
+
+class Cluster:
+    def __init__(self, programs, directory, base_port):
+        self.programs = programs
+        self.directory = directory
+        self.base_port = base_port
+        self.seed = self.get_address(0)
+
+    def run_local(self, command, *arguments, **options):
+        """Runs `slotkv local COMMAND` on this cluster."""
+        return self.programs.run_command(
+            "slotkv", "local", command, "--directory", self.directory, *arguments, **options
+        )
+
+    def create(self, expected_status=0, **settings):
+        flags = format_flags(base_port=self.base_port, **(DEFAULT_SETTINGS | settings))
+        return self.run_local("start", *flags, expected_status=expected_status)
+
+    def run_cli(self, *arguments, **options):
+        """Runs a `slotkv` command that takes --seed."""
+        return self.programs.run_command("slotkv", *arguments, "--seed", self.seed, **options)
+
+    def get_local_status(self):
+        return json.loads(self.run_local("status", "--json").stdout)
+
+    def get_cluster_status(self):
+        return json.loads(self.run_cli("cluster", "status", "--json").stdout)
+
+    def get_pids(self):
+        """Returns the PID of each node, then of each etcd member; None for a stopped process."""
+        status = self.get_local_status()
+        return [process["pid"] for process in status["nodes"] + status["etcd"]]
+
+    def get_address(self, node):
+        return f"127.0.0.1:{self.base_port + node}"
+
+    def get_data_directory(self, node):
+        return pathlib.Path(self.get_local_status()["nodes"][node]["data_directory"])
+
+    def get_processes(self, *indexes):
+        """Returns the psutil processes at `indexes` of get_pids()."""
+        pids = self.get_pids()
+        assert all(pids[index] for index in indexes), f"one of {indexes} is not running: {pids}"
+        return [psutil.Process(pids[index]) for index in indexes]
+
+    def kill_processes(self, *indexes):
+        """Sends SIGKILL to the processes at `indexes` of get_pids(), and waits for their end."""
+        processes = self.get_processes(*indexes)
+        for process in processes:
+            process.send_signal(signal.SIGKILL)
+        wait_until(lambda: all(map(has_exited, processes)))
+
+    def wait_until_settled(self):
+        """Waits until every slot is on its target nodes, after which leaders do not change."""
+        wait_until(lambda: self.get_cluster_status()["settled"])
+
+    def get_peak_resident_bytes(self, node):
+        status = pathlib.Path(f"/proc/{self.get_pids()[node]}/status").read_text()
+        return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * KIB
+
+    def get_disk_bytes(self, node):
+        return sum(path.stat().st_blocks * 512 for path in self.get_data_directory(node).iterdir())
+
+    def open_socket(self, node=0):
+        return socket.create_connection(("127.0.0.1", self.base_port + node), TIMEOUT_SECONDS)
+
+    def connect_to_node(self, node=0, **options):
+        return redis.Redis(
+            "127.0.0.1", self.base_port + node, socket_timeout=TIMEOUT_SECONDS, **options
+        )
+
+    def connect_to_cluster(self, **options):
+        return redis.RedisCluster(
+            "127.0.0.1", self.base_port, socket_timeout=TIMEOUT_SECONDS, **options
+        )
+
+    def list_keys_of_leader(self, node, key_count, prefix="key"):
+        """Returns `key_count` keys whose slots `node` leads now."""
+        slot_ranges = [
+            range(first_slot, last_slot + 1)
+            for first_slot, last_slot, leader, *_ in self.connect_to_node(node).execute_command(
+                "CLUSTER", "SLOTS"
+            )
+            if leader[1] == self.base_port + node
+        ]
+        assert slot_ranges, f"node {node} leads no slot"
+        slots = set(itertools.chain(*slot_ranges))
+        keys = (f"{prefix}-{index}".encode() for index in itertools.count())
+        matching_keys = (key for key in keys if redis.crc.key_slot(key) in slots)
+        return list(itertools.islice(matching_keys, key_count))
+
+    def read_node_logs(self):
+        return {
+            path: path.read_text(errors="replace")
+            for path in sorted(self.directory.glob("node-*/log"))
+        }
+
+    def stop_and_check_logs(self):
+        """Stops the cluster, and fails if a node crashed, hung or had a sanitizer report."""
+        if (self.directory / "cluster.json").exists():
+            assert self.run_local("stop").stderr == ""
+        for path, log in self.read_node_logs().items():
+            crash = CRASH_PATTERN.search(log)
+            assert not crash, f"{path}:\n{log[max(0, crash.start() - 1000):][:10000]}"

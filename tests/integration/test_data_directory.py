@@ -1,0 +1,51 @@
+"""A data directory serves one process, of one node, of one cluster."""
+
+import shutil
+
+from harness.programs import format_flags
+
+
+def swap_directories(first_directory, second_directory):
+    temporary_directory = first_directory.rename(first_directory.with_name("swapped"))
+    second_directory.rename(first_directory)
+    temporary_directory.rename(second_directory)
+
+
+def test_locked_directory_is_refused(cluster):
+    cluster.create()
+    cluster.run_cli("put", "key", "value")
+    pids = cluster.get_pids()
+    other_ports = format_flags(listen=cluster.get_address(97), peer_listen=cluster.get_address(98))
+    error = cluster.programs.get_error(*cluster.get_processes(0)[0].cmdline(), *other_ports)
+    assert str(cluster.get_data_directory(0)) in error and "lock" in error
+    assert cluster.get_pids() == pids
+    assert cluster.run_cli("get", "key").stdout == b"value"
+
+
+def test_directory_of_another_node_is_refused(cluster):
+    cluster.create()
+    cluster.run_cli("put", "key", "value")
+    cluster.run_local("stop")
+    directories = (cluster.get_data_directory(0), cluster.get_data_directory(1))
+    swap_directories(*directories)
+    error = cluster.run_local("start-node", "--node", 0, expected_status=1).stderr
+    assert "node 1" in error
+
+    swap_directories(*directories)
+    cluster.run_local("start")
+    assert cluster.run_cli("get", "key").stdout == b"value"
+
+
+def test_directory_of_another_cluster_is_refused(cluster, other_cluster):
+    for each_cluster, value in ((cluster, "own"), (other_cluster, "foreign")):
+        each_cluster.create()
+        each_cluster.run_cli("put", "key", value)
+    foreign_cluster_id = other_cluster.get_cluster_status()["cluster_id"]
+    other_cluster.run_local("stop")
+    cluster.kill_processes(2)
+    shutil.rmtree(cluster.get_data_directory(2))
+    other_cluster.get_data_directory(2).rename(cluster.get_data_directory(2))
+
+    error = cluster.run_local("start-node", "--node", 2, expected_status=1).stderr
+    assert foreign_cluster_id in error
+    assert cluster.run_cli("get", "key", "--timeout", 120).stdout == b"own"

@@ -1,0 +1,72 @@
+"""Clients that never read, or that exceed the connection limit, cost bounded memory."""
+
+import pytest
+import redis
+
+from harness.programs import MAX_VALUE_BYTES, MIB, wait_until
+from harness.wire import KeyStatus, encode_command, encode_get_frame, read_results
+
+MEMORY_BYTES = 128 * MIB
+LARGE_VALUE = bytes(range(256)) * (MAX_VALUE_BYTES // 256)
+
+
+@pytest.fixture
+def key(cluster):
+    """A key of node 0 that holds LARGE_VALUE."""
+    cluster.create(memory=MEMORY_BYTES)
+    cluster.wait_until_settled()
+    key = cluster.list_keys_of_leader(0, 1)[0]
+    assert cluster.connect_to_node().set(key, LARGE_VALUE)
+    return key
+
+
+def send_until_blocked(connection, request):
+    """Repeats `request` until the server stops reading or closes the connection."""
+    connection.settimeout(0.2)
+    requests = request * (MIB // len(request))
+    with pytest.raises((TimeoutError, ConnectionError)):
+        for _ in range(2 * MEMORY_BYTES // MIB):
+            connection.sendall(requests)
+
+
+@pytest.mark.parametrize("protocol", ["resp", "batch"])
+def test_clients_that_never_read_do_not_block_others_or_grow_memory(cluster, key, protocol):
+    request = encode_command(b"GET", key) if protocol == "resp" else encode_get_frame([key] * 1000)
+    connections = [cluster.open_socket() for _ in range(40)]
+    for connection in connections:
+        send_until_blocked(connection, request)
+
+    client = cluster.connect_to_node()
+    for other_key in cluster.list_keys_of_leader(0, 10, "other"):
+        assert client.set(other_key, LARGE_VALUE)
+        assert client.get(other_key) == LARGE_VALUE
+    assert cluster.get_peak_resident_bytes(0) <= MEMORY_BYTES
+
+
+def test_replies_larger_than_memory_arrive_intact(cluster, key):
+    reply_count = 2 * MEMORY_BYTES // len(LARGE_VALUE)
+    with cluster.open_socket() as connection, connection.makefile("rb") as reader:
+        connection.sendall(encode_command(b"GET", key) * reply_count)
+        expected_reply = b"$%d\r\n%s\r\n" % (len(LARGE_VALUE), LARGE_VALUE)
+        assert all(reader.read(len(expected_reply)) == expected_reply for _ in range(reply_count))
+    with cluster.open_socket() as connection, connection.makefile("rb") as reader:
+        connection.sendall(encode_get_frame([key] * reply_count))
+        assert set(read_results(reader, reply_count)) == {(KeyStatus.OK, LARGE_VALUE)}
+    assert cluster.get_peak_resident_bytes(0) <= MEMORY_BYTES
+
+
+def test_connections_above_the_limit_are_refused_until_one_closes(cluster):
+    def try_connect():
+        try:
+            client = cluster.connect_to_node(single_connection_client=True)
+            return client if client.ping() else None
+        except redis.ConnectionError:
+            return None
+
+    cluster.create(server_option="max-connections=8")
+    clients = [wait_until(try_connect) for _ in range(8)]
+    with cluster.open_socket() as connection:
+        assert b"max number of clients" in connection.makefile("rb").readline()
+    assert all(client.ping() for client in clients)
+    clients.pop().connection.disconnect()
+    wait_until(try_connect)

@@ -1,0 +1,101 @@
+"""Unmodified Redis clients work against a cluster."""
+
+import csv
+import random
+
+import pytest
+import redis
+
+from harness.bench import Bench
+from harness.programs import MAX_KEY_BYTES, MAX_VALUE_BYTES
+
+pytestmark = pytest.mark.smoke
+
+
+def run_redis_tool(cluster, tool, *arguments):
+    result = cluster.programs.run_command(
+        tool, "-h", "127.0.0.1", "-p", cluster.base_port, *arguments
+    )
+    return result.stdout.decode()
+
+
+def test_redis_cli_follows_redirects(shared_cluster):
+    def execute(*command):
+        return run_redis_tool(shared_cluster, "redis-cli", "-c", *command).rstrip("\n")
+
+    for node in range(3):
+        key = shared_cluster.list_keys_of_leader(node, 1, "cli")[0].decode()
+        assert execute("SET", key, "a value") == "OK"
+        assert execute("GET", key) == "a value"
+        assert execute("EXISTS", key) == "1"
+        assert execute("DEL", key) == "1"
+        assert execute("GET", key) == ""
+
+
+def test_redis_cli_cluster_check_finds_every_slot_covered(shared_cluster):
+    output = run_redis_tool(shared_cluster, "redis-cli", "--cluster", "check", shared_cluster.seed)
+    assert "All 16384 slots covered" in output
+
+
+@pytest.mark.parametrize("pipeline_depth", [1, 16])
+def test_redis_benchmark_runs_in_cluster_mode(shared_cluster, pipeline_depth):
+    output = run_redis_tool(
+        shared_cluster, "redis-benchmark", "--cluster", "-t", "set,get,mset", "-n", 3000,
+        "-r", 1000, "-P", pipeline_depth, "--csv"
+    )
+    rows = csv.reader(line for line in output.splitlines() if line.startswith('"'))
+    assert [row[0] for row in rows] == ["test", "SET", "GET", "MSET (10 keys)"]
+
+
+def test_redis_py_round_trips_binary_keys_and_values(shared_cluster):
+    generator = random.Random(1)
+    rows = {
+        b"": b"empty key",
+        b"empty value": b"",
+        b"\r\n\0\xff": b"$-1\r\n",
+        generator.randbytes(MAX_KEY_BYTES): generator.randbytes(MAX_VALUE_BYTES),
+    } | {generator.randbytes(size): generator.randbytes(size * 40) for size in range(8, 100)}
+    client = shared_cluster.connect_to_cluster()
+    for key, value in rows.items():
+        assert client.set(key, value)
+    assert client.mget_nonatomic(list(rows)) == list(rows.values())
+    assert client.delete(*rows) == len(rows)
+    assert client.exists(*rows) == 0
+
+
+def test_pipelined_commands_take_effect_in_order(shared_cluster):
+    pipeline = shared_cluster.connect_to_cluster().pipeline()
+    expected_replies = []
+    for index in range(200):
+        key = f"pipeline-{index % 7}"
+        pipeline.set(key, index).get(key).delete(key).get(key)
+        expected_replies += [True, b"%d" % index, 1, None]
+    assert pipeline.execute() == expected_replies
+
+
+def test_multi_key_commands_need_one_slot(shared_cluster):
+    first_key, second_key = shared_cluster.list_keys_of_leader(0, 2, "multi")
+    client = shared_cluster.connect_to_node(0)
+    tagged_keys = [b"{%s}%d" % (first_key, index) for index in range(3)]
+    assert client.mset({tagged_keys[0]: "a", tagged_keys[1]: "b"})
+    assert client.mget(tagged_keys) == [b"a", b"b", None]
+    assert client.delete(*tagged_keys) == 2
+
+    with pytest.raises(redis.ResponseError, match="CROSSSLOT"):
+        client.mset({first_key: "a", second_key: "b"})
+    assert (client.get(first_key), client.get(second_key)) == (None, None)
+
+
+def test_other_nodes_redirect_to_the_leader(shared_cluster):
+    key = shared_cluster.list_keys_of_leader(1, 1)[0]
+    expected_error = f"MOVED {redis.crc.key_slot(key)} {shared_cluster.get_address(1)}"
+    with pytest.raises(redis.ResponseError, match=expected_error):
+        shared_cluster.connect_to_node(0).get(key)
+
+
+@pytest.mark.parametrize("protocol", ["native", "resp", "resp-multi"])
+def test_contended_workload_gets_right_answers(shared_cluster, protocol):
+    bench = Bench(shared_cluster, "contended", protocol=protocol, key_count=2000)
+    bench.run_command("load")
+    assert bench.run_command("run", duration_seconds=2)["updates"]["count"] > 0
+    bench.run_command("verify")
