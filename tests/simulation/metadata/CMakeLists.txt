@@ -1,0 +1,1 @@
+slotkv_add_library(slotkv_simulation_metadata slotkv_simulation_world)
