@@ -13,6 +13,8 @@
 //               "state": "up", "down", "stopping" or "unreachable", "incarnation": 2,
 //               "draining": false, "replicas": 16384, "leaders": 5461,
 //               "target_replicas": 16384, "target_leaders": 5461}]}
+// Each slot counts as one of healthy, degraded, unavailable and reconfiguring. A migrating slot has
+// a target node that is not a voter. An unreachable node is up, but does not answer this node.
 //
 // These requests reply as soon as the new targets are committed, with
 // {"version": 13, "replica_moves": 164, "leader_moves": 55}. The status shows their progress.
@@ -32,3 +34,41 @@
 //
 // An error with code kUnavailable may be retried; every request is idempotent.
 #pragma once
+
+#include <absl/status/statusor.h>
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "control/metadata_client.h"
+#include "control/peer_monitor.h"
+
+namespace slotkv::control {
+
+class AdminService {
+ public:
+  using ReplyCallback = Callback<void(absl::StatusOr<std::string>)>;
+
+  // `monitor` is empty until the node has registered.
+  AdminService(io::EventLoop& loop, const MapReplica& replica, MetadataClient& metadata,
+               const std::optional<PeerMonitor>& monitor)
+      : loop_(loop), replica_(replica), metadata_(metadata), monitor_(monitor) {}
+
+  // Calls `on_done` later.
+  void ExecuteRequest(const std::string& request, ReplyCallback on_done);
+
+ private:
+  using JsonCallback = Callback<void(absl::StatusOr<nlohmann::json>)>;
+
+  void ExecuteCommand(const nlohmann::json& request, JsonCallback on_done);
+  void RestoreMetadata(bool is_forced, JsonCallback on_done);
+  nlohmann::json BuildStatus() const;
+
+  io::EventLoop& loop_;
+  const MapReplica& replica_;
+  MetadataClient& metadata_;
+  const std::optional<PeerMonitor>& monitor_;
+  size_t request_count_ = 0;  // In progress.
+};
+
+}  // namespace slotkv::control

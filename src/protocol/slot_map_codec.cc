@@ -39,7 +39,11 @@ Configuration ReadConfiguration(ByteReader& reader, MapVersion version) {
 
 void AppendAssignment(std::string& output, const SlotAssignment& assignment) {
   AppendConfiguration(output, assignment.active);
-  AppendConfiguration(output, assignment.pending.value_or(Configuration{}));
+  if (assignment.pending) {
+    AppendConfiguration(output, *assignment.pending);
+  } else {
+    AppendConfiguration(output, {});
+  }
   AppendNodeIds(output, assignment.target);
   AppendVarint(output, assignment.recovery_epoch);
   AppendNodeIds(output, assignment.recovery_sources);

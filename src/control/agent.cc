@@ -1,0 +1,367 @@
+#include "control/agent.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include "base/instrumentation.h"
+#include "control/admin.h"
+#include "control/controller.h"
+#include "control/map_replica.h"
+#include "control/metadata_client.h"
+#include "control/peer_monitor.h"
+#include "control/slot_rules.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::NodeState;
+using protocol::SlotMap;
+using replication::kHeartbeatInterval;
+using namespace std::chrono_literals;
+
+constexpr Duration kRegistrationRetryDelay = 200ms;
+// Between requests for a map that no request is known to wait for.
+constexpr Duration kGossipInterval = 50ms;
+constexpr Duration kMapRequestRetryDelay = 10ms;
+constexpr Duration kShutdownTimeout = 5s;
+constexpr int kMaxStopAttemptCount = 6;
+// After the handover, clients have this long to be redirected before the process exits.
+constexpr Duration kShutdownRedirectPeriod = 100ms;
+// How long a node that is marked down must hear all of its peers before it asks to rejoin. The
+// delay doubles if the node is marked down again within kFlapPeriod.
+constexpr Duration kMinRejoinDelay = 200ms;
+constexpr Duration kMaxRejoinDelay = 3200ms;
+constexpr Duration kFlapPeriod = 30s;
+
+// Returns whether `self` is a voter of a slot that has enough other nodes to replace it.
+bool HasReplaceableVote(const SlotMap& map, Member self) {
+  return std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
+    const protocol::SlotAssignment& assignment = range.assignment;
+    return (assignment.active.HasVoter(self) ||
+            assignment.GetLatestConfiguration().HasVoter(self)) &&
+           ListLiveHolders(map, assignment).size() >= 2;
+  });
+}
+
+class AgentImpl final : public Agent, private io::PeerHandler {
+ public:
+  AgentImpl(const AgentOptions& options, const AgentContext& context)
+      : options_(options),
+        context_(context),
+        loop_(context.loop),
+        self_{.node = options.node},
+        replica_(context.file_system, [this] { OnMapChanged(); }),
+        metadata_(
+            options, context, replica_, [this] { AnnounceMap(); },
+            [this](absl::Status status) { Fail(status); }),
+        admin_(loop_, replica_, metadata_, monitor_),
+        registration_timer_(loop_.CreateTimer([this] { Register(); })),
+        publication_timer_(loop_.CreateTimer([this] { PublishMap(); })),
+        heartbeat_timer_(loop_.CreateTimer([this] { RunHeartbeatRound(); })),
+        shutdown_timer_(loop_.CreateTimer([this] { std::exchange(on_shutdown_, nullptr)(); })) {
+    options_.info.registration_token = loop_.GetRandom();
+    context.transport.SetHandler(*this);
+    // Loaded before Start(), so that an early status request cannot adopt another cluster's map.
+    load_status_ = replica_.LoadFile();
+  }
+
+  void Start() override { registration_timer_->Start(0s); }
+
+  void OnMapApplied(MapVersion version) override {
+    if (IsRunning()) monitor_->OnMapApplied(version);
+  }
+
+  void RequestMap(MapVersion version, NodeId source) override {
+    PullMap(version, source, kMapRequestRetryDelay);
+  }
+
+  void RequestConfirmation() override {
+    if (IsRunning()) monitor_->RequestConfirmation();
+  }
+
+  void SubmitReports(std::vector<protocol::SlotReport> reports) override {
+    if (IsRunning() && !reports.empty()) SendToController(SlotReportBatch{std::move(reports)});
+  }
+
+  void PrepareShutdown(Callback<void()> on_done) override {
+    on_shutdown_ = std::move(on_done);
+    shutdown_timer_->Start(IsRunning() ? kShutdownTimeout : 0s);
+    if (IsRunning()) MarkStopping();
+  }
+
+  void ExecuteAdminRequest(const std::string& request,
+                           Callback<void(absl::StatusOr<std::string>)> on_done) override {
+    admin_.ExecuteRequest(request, std::move(on_done));
+  }
+
+ private:
+  bool IsRunning() const { return monitor_.has_value() && !has_failed_; }
+  const SlotMap& GetMap() const { return *replica_.GetMap(); }
+
+  void Fail(const absl::Status& status) {
+    if (std::exchange(has_failed_, true)) return;
+    if (monitor_) monitor_->SetHealthy(false);
+    if (controller_) controller_->Stop();
+    context_.host.OnFatalError(status);
+  }
+
+  // Registration
+
+  // The token shows whether a transaction with an unknown outcome registered this process.
+  bool IsRegisteredIn(const SlotMap& map) const {
+    const protocol::NodeInfo* const info = map.FindNode(self_.node);
+    return info != nullptr && info->registration_token == options_.info.registration_token &&
+           (self_.incarnation == 0 || info->incarnation == self_.incarnation);
+  }
+
+  void Register() {
+    if (!load_status_.ok()) Fail(load_status_);
+    if (has_failed_ || self_.incarnation != 0) return;
+    metadata_.UpdateMap(
+        [this](SlotMap& map) {
+          if (self_.incarnation != 0) return absl::OkStatus();
+          protocol::NodeInfo& info = map.nodes[self_.node];
+          const bool is_draining = info.is_draining;
+          info = options_.info;
+          info.incarnation = map.version;
+          info.state = NodeState::kUp;
+          info.is_draining = is_draining;
+          if (!map.IsCurrent(map.controller)) map.controller = {self_.node, map.version};
+          return absl::OkStatus();
+        },
+        [this](auto) { registration_timer_->Start(kRegistrationRetryDelay); });
+  }
+
+  // The map
+
+  void OnMapChanged() {
+    if (has_failed_) return;
+    if (IsRegisteredIn(GetMap())) {
+      self_ = GetMap().GetCurrentMember(self_.node);
+      // Deferred, so that the controller pushes a map before it stores it, and updates are batched.
+      publication_timer_->StartIfInactive(0s);
+      if (controller_) controller_->OnMapChanged();
+    } else if (self_.incarnation != 0) {
+      SLOTKV_PROBE("control.incarnation_superseded");
+      const protocol::NodeInfo* const info = GetMap().FindNode(self_.node);
+      Fail(absl::AbortedError(
+          info == nullptr
+              ? fmt::format("node {} was removed from the cluster", self_.node)
+              : fmt::format("another process registered as node {}: incarnation {} supersedes {}",
+                            self_.node, info->incarnation, self_.incarnation)));
+    }
+  }
+
+  void PublishMap() {
+    if (has_failed_) return;
+    const absl::Status status = replica_.SaveFile();
+    if (monitor_) monitor_->SetHealthy(status.ok());
+    if (std::exchange(can_save_map_, status.ok()) && !status.ok()) {
+      spdlog::error("node {}: cannot store the slot map: {}", self_.node, status.ToString());
+    }
+    if (!status.ok()) return publication_timer_->Start(kHeartbeatInterval);
+
+    const MapPointer map = replica_.GetMap();
+    const bool is_first = !monitor_;
+    if (is_first) {
+      context_.host.OnRegistered(map->cluster_id, self_.incarnation);
+      monitor_.emplace(self_, context_);
+    }
+    monitor_->SetMap(map);
+    if (is_first) {
+      controller_.emplace(self_, options_, context_, replica_, metadata_, *monitor_);
+      controller_->OnMapChanged();
+      metadata_.SchedulePoll();
+      heartbeat_timer_->Start(kHeartbeatInterval);
+    }
+    context_.host.PublishMap(map);
+    if (is_first) AnnounceMap();
+    CheckShutdown();
+  }
+
+  // Tells the controller at once about a change that this node has committed.
+  void AnnounceMap() {
+    if (!IsRunning()) return;
+    const NodeId controller = GetMap().controller.node;
+    if (controller != self_.node && controller != kNoNode) {
+      SendMessage(context_.transport, controller, MapUpdate{.version = GetMap().version});
+    }
+  }
+
+  // Asks `source` for its map, unless the previous request is less than `min_interval` old.
+  void PullMap(MapVersion version, NodeId source, Duration min_interval) {
+    if (!IsRunning() || version <= GetMap().version || source == self_.node) return;
+    const Instant now = loop_.GetTime();
+    const bool is_answered = requested_version_ <= GetMap().version;
+    if (now < last_pull_time_ + min_interval && (!is_answered || min_interval == kGossipInterval)) {
+      return;
+    }
+    last_pull_time_ = now;
+    requested_version_ = version;
+    SendMessage(context_.transport, source, MapRequest{protocol::GetStamp(GetMap())});
+  }
+
+  // Messages
+
+  bool OnPeerMessage(const io::PeerSender& sender, std::string_view bytes) override {
+    if (!IsRunning() || sender.member.node == self_.node) return true;
+    if (std::optional<Message> message = DecodeMessage(bytes)) {
+      std::visit([&](auto body) { HandleMessage(sender.member, std::move(body)); },
+                 *std::move(message));
+    }
+    return true;
+  }
+
+  void OnPeerConnected(io::PeerEndpoint endpoint) override {
+    if (IsRunning()) monitor_->ProbePeer(endpoint.node);
+  }
+
+  std::optional<std::string> FindPeerAddress(NodeId node) override {
+    const protocol::NodeInfo* const info = replica_.GetMap() ? GetMap().FindNode(node) : nullptr;
+    return info == nullptr ? std::nullopt : std::optional(info->peer_address);
+  }
+
+  void HandleMessage(Member sender, const Heartbeat& heartbeat) {
+    monitor_->HandleHeartbeat(sender, heartbeat);
+    const bool is_periodic = heartbeat.kind == HeartbeatKind::kPeriodic;
+    PullMap(heartbeat.map_version, sender.node,
+            is_periodic ? kGossipInterval : kMapRequestRetryDelay);
+  }
+
+  void HandleMessage(Member sender, const MapRequest& request) {
+    if (request.known_map.version >= GetMap().version) return;
+    SendMessage(context_.transport, sender.node, replica_.BuildUpdate(request.known_map));
+  }
+
+  void HandleMessage(Member sender, MapUpdate update) {
+    const MapVersion version = update.version;
+    if (!replica_.ApplyUpdate(std::move(update))) PullMap(version, sender.node, 0s);
+  }
+
+  // Handles a FailureReport or a SlotReportBatch.
+  template <typename Report>
+  void HandleMessage(Member /*sender*/, Report report) {
+    const NodeId controller = GetMap().controller.node;
+    if (std::exchange(report.needs_relay, false) && controller != kNoNode) {
+      SLOTKV_PROBE("control.report_relayed");
+      DeliverReport(controller, report);
+    } else {
+      controller_->RecordReport(report);
+    }
+  }
+
+  template <typename Report>
+  void DeliverReport(NodeId node, const Report& report) {
+    if (node == self_.node) {
+      controller_->RecordReport(report);
+    } else {
+      SendMessage(context_.transport, node, report);
+    }
+  }
+
+  template <typename Report>
+  void SendToController(Report report) {
+    monitor_->WatchController();
+    const NodeId relay = monitor_->FindControllerRelay();
+    const NodeId controller = GetMap().controller.node;
+    report.needs_relay = relay != kNoNode && controller != self_.node;
+    if (controller != kNoNode) DeliverReport(report.needs_relay ? relay : controller, report);
+  }
+
+  // Failure reports
+
+  void RunHeartbeatRound() {
+    if (has_failed_) return;
+    heartbeat_timer_->Start(kHeartbeatInterval);
+    monitor_->SendHeartbeats();
+    const FailureReport report{
+        .origin = self_, .suspects = monitor_->ListSuspects(), .requests_rejoin = ShouldRejoin()};
+    if (!report.suspects.empty() || report.requests_rejoin) {
+      SendToController(report);
+      for (const NodeId standby : ListStandbys(GetMap())) DeliverReport(standby, report);
+    }
+    controller_->CheckRole();
+  }
+
+  bool ShouldRejoin() {
+    const Instant now = loop_.GetTime();
+    const bool is_down = GetMap().nodes.at(self_.node).state == NodeState::kDown;
+    const bool was_down = std::exchange(is_marked_down_, is_down);
+    if (!is_down) return false;
+    if (!was_down) {
+      rejoin_delay_ = now < last_down_time_ + kFlapPeriod
+                          ? std::min(2 * rejoin_delay_, kMaxRejoinDelay)
+                          : kMinRejoinDelay;
+    }
+    last_down_time_ = now;
+    monitor_->WatchController();
+    if (!was_down || !monitor_->HearsAllPeers()) rejoin_time_ = now + rejoin_delay_;
+    return now >= rejoin_time_ && !on_shutdown_;
+  }
+
+  // Shutdown
+
+  void MarkStopping() {
+    metadata_.UpdateMap(
+        [this](SlotMap& map) {
+          if (map.IsLive(self_)) map.nodes.at(self_.node).state = NodeState::kStopping;
+          return absl::OkStatus();
+        },
+        [this](absl::Status status) {
+          if (status.ok()) return CheckShutdown();
+          // Without etcd, no handover is possible, and waiting would not help.
+          if (++failed_stop_count_ < kMaxStopAttemptCount) return MarkStopping();
+          if (on_shutdown_) shutdown_timer_->Start(0s);
+        });
+  }
+
+  void CheckShutdown() {
+    const SlotMap& map = GetMap();
+    if (!on_shutdown_ || has_handed_over_ || map.IsLive(self_) || HasReplaceableVote(map, self_) ||
+        (map.controller == self_ && !ListStandbys(map).empty())) {
+      return;
+    }
+    has_handed_over_ = true;
+    shutdown_timer_->Start(kShutdownRedirectPeriod);
+  }
+
+  AgentOptions options_;
+  AgentContext context_;
+  io::EventLoop& loop_;
+  Member self_;  // The incarnation is zero until the process has registered.
+  bool has_failed_ = false;
+
+  MapReplica replica_;
+  absl::Status load_status_;
+  bool can_save_map_ = true;
+  MetadataClient metadata_;
+  // These two exist from the first publication of a map.
+  std::optional<PeerMonitor> monitor_;
+  std::optional<Controller> controller_;
+  AdminService admin_;
+
+  Instant last_pull_time_ = Instant::min();
+  MapVersion requested_version_ = 0;
+
+  bool is_marked_down_ = false;
+  Instant last_down_time_ = Instant::min();
+  Duration rejoin_delay_ = kMinRejoinDelay;
+  Instant rejoin_time_;
+
+  Callback<void()> on_shutdown_;
+  int failed_stop_count_ = 0;
+  bool has_handed_over_ = false;
+
+  std::unique_ptr<io::Timer> registration_timer_;
+  std::unique_ptr<io::Timer> publication_timer_;
+  std::unique_ptr<io::Timer> heartbeat_timer_;
+  std::unique_ptr<io::Timer> shutdown_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Agent> Agent::Create(const AgentOptions& options, const AgentContext& context) {
+  return std::make_unique<AgentImpl>(options, context);
+}
+
+}  // namespace slotkv::control

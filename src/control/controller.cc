@@ -1,0 +1,154 @@
+#include "control/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/instrumentation.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::NodeState;
+using protocol::SlotMap;
+using protocol::SlotReport;
+using namespace std::chrono_literals;
+
+// Between the takeover attempts of consecutive standbys.
+constexpr Duration kTakeoverStagger = 200ms;
+constexpr int kNonStandbyRankCount = 4;
+// A controller that cannot reach etcd for this long invites a takeover.
+constexpr Duration kMaxMetadataOutage = 1s;
+constexpr Duration kMinStepInterval = 1ms;
+constexpr Duration kRetryDelay = 25ms;
+// No request waits for a promotion, and larger batches leave the map with fewer ranges.
+constexpr Duration kPromotionBatchDelay = 100ms;
+
+}  // namespace
+
+Controller::Controller(Member self, const AgentOptions& options, const AgentContext& context,
+                       MapReplica& replica, MetadataClient& metadata, PeerMonitor& monitor)
+    : self_(self),
+      loop_(context.loop),
+      transport_(context.transport),
+      replica_(replica),
+      metadata_(metadata),
+      monitor_(monitor),
+      reconciler_(options.repair_delay),
+      step_timer_(loop_.CreateTimer([this] { RunStep(); })) {}
+
+void Controller::CheckRole() {
+  monitor_.SetControlling(HoldsRole() && metadata_.GetOutageDuration() < kMaxMetadataOutage);
+  if (ShouldTakeRole()) ScheduleStep(loop_.GetTime());
+}
+
+void Controller::OnMapChanged() {
+  CheckRole();
+  if (HoldsRole()) ScheduleStep(loop_.GetTime());
+}
+
+bool Controller::ShouldTakeRole() const {
+  const Duration silence = monitor_.GetControllerSilence();
+  if (HoldsRole() || silence <= kSuspicionTimeout || !monitor_.IsConnected() ||
+      monitor_.FindControllerRelay() != kNoNode) {
+    return false;
+  }
+  const SlotMap& map = *replica_.GetMap();
+  const NodeState state = map.nodes.at(self_.node).state;
+  const bool hears_majority = monitor_.HearsMajority();
+  // Otherwise, the two sides of a partition would take the role from each other indefinitely.
+  if (state == NodeState::kStopping || (state == NodeState::kDown && !hears_majority)) return false;
+  const std::vector<NodeId> standbys = ListStandbys(map);
+  auto rank = std::ranges::find(standbys, self_.node) - standbys.begin();
+  if (rank == std::ssize(standbys)) rank += self_.node % kNonStandbyRankCount;
+  const Duration delay = state == NodeState::kUp && hears_majority ? 0s : kMinorityDelay;
+  return silence > kSuspicionTimeout + rank * kTakeoverStagger + delay;
+}
+
+void Controller::RecordReport(const FailureReport& report) {
+  detector_.RecordReport(report, loop_.GetTime());
+  if (HoldsRole()) ScheduleStep(loop_.GetTime());
+}
+
+void Controller::RecordReport(const SlotReportBatch& batch) {
+  if (!HoldsRole()) return;
+  const Instant now = loop_.GetTime();
+  reconciler_.RecordReports(*replica_.GetMap(), batch.reports, now);
+  const bool is_urgent = std::ranges::any_of(batch.reports, [](const SlotReport& report) {
+    return report.type != SlotReport::Type::kLearnerReady;
+  });
+  ScheduleStep(is_urgent ? now : now + kPromotionBatchDelay);
+}
+
+void Controller::ScheduleStep(Instant time) {
+  time = std::max(time, earliest_step_time_);
+  if (is_committing_ || time == Instant::max() || (step_timer_->IsActive() && step_time_ <= time)) {
+    return;
+  }
+  step_time_ = time;
+  step_timer_->Start(std::max<Duration>(time - loop_.GetTime(), 0s));
+}
+
+void Controller::RunStep() {
+  if (is_stopped_ || (!HoldsRole() && !ShouldTakeRole())) return;
+  const Instant now = loop_.GetTime();
+  // A process that hears no other node may be running on an etcd that was rolled back.
+  if (!monitor_.IsConnected() && !detector_.HasRejoinRequest(now)) {
+    return ScheduleStep(now + kRetryDelay);
+  }
+  SlotMap next = metadata_.CreateNextMap();
+  if (!HoldsRole()) {
+    SLOTKV_PROBE("control.controller_takeover");
+    next.controller = self_;
+    next.nodes.at(self_.node).state = NodeState::kUp;
+  }
+  detector_.UpdateNodeStates(next, now);
+  const Instant next_step_time = reconciler_.Reconcile(next, now);
+  if (const auto standbys = ListStandbys(next); !next.IsLive(self_) && !standbys.empty()) {
+    SLOTKV_PROBE("control.controller_handover");
+    next.controller = next.GetCurrentMember(standbys.front());
+  }
+  // Steps use at most half of the control loop, which also sends the heartbeats.
+  const Instant end_time = loop_.GetTime();
+  earliest_step_time_ = end_time + std::max(kMinStepInterval, end_time - now);
+  if (!metadata_.HasChanges(next)) return ScheduleStep(next_step_time);
+
+  is_committing_ = true;
+  metadata_.CommitMap(std::move(next), [this, base = replica_.GetMap()](absl::Status status) {
+    FinishCommit(base, status);
+  });
+}
+
+void Controller::FinishCommit(const MapPointer& base, const absl::Status& status) {
+  if (status.ok()) {
+    is_committing_ = false;
+    PushMap(*base);
+    return ScheduleStep(loop_.GetTime());
+  }
+  // The commit may have succeeded. Either way, the next step starts from what etcd holds.
+  metadata_.RefreshMap([this, base](absl::Status refresh_status) {
+    is_committing_ = false;
+    if (refresh_status.ok()) {
+      if (HoldsRole() && replica_.GetMap() != base) PushMap(*base);
+    } else {
+      const bool is_stale = metadata_.GetState() == MetadataState::kStale;
+      earliest_step_time_ = loop_.GetTime() + (is_stale ? kMaxMetadataOutage : kRetryDelay);
+    }
+    ScheduleStep(loop_.GetTime());
+  });
+}
+
+void Controller::PushMap(const SlotMap& base) {
+  const std::string message = EncodeMessage(replica_.BuildUpdate(protocol::GetStamp(base)));
+  for (const auto& [node, info] : replica_.GetMap()->nodes) {
+    const protocol::NodeInfo* const base_info = base.FindNode(node);
+    const bool has_changed_state = base_info != nullptr && base_info->state != info.state;
+    if (has_changed_state && info.state != NodeState::kStopping) {
+      spdlog::info("node {}: marked node {} {} in map version {}", self_.node, node,
+                   info.state == NodeState::kUp ? "up" : "down", replica_.GetMap()->version);
+    }
+    if (node != self_.node && (info.state != NodeState::kDown || has_changed_state)) {
+      SendEncodedMessage(transport_, node, message);
+    }
+  }
+}
+
+}  // namespace slotkv::control

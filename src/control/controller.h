@@ -1,0 +1,51 @@
+// The controller role, which every node can take: it collects reports, commits the next map and
+// pushes it to the other nodes. Two controllers at once are harmless, since each commit is a
+// compare-and-swap on the map version.
+#pragma once
+
+#include "control/failure_detector.h"
+#include "control/metadata_client.h"
+#include "control/peer_monitor.h"
+#include "control/reconciler.h"
+
+namespace slotkv::control {
+
+class Controller {
+ public:
+  Controller(Member self, const AgentOptions& options, const AgentContext& context,
+             MapReplica& replica, MetadataClient& metadata, PeerMonitor& monitor);
+
+  // Call it once in every heartbeat interval. Takes the role if its holder is silent.
+  void CheckRole();
+  void OnMapChanged();
+
+  void RecordReport(const FailureReport& report);
+  void RecordReport(const SlotReportBatch& batch);
+
+  // Commits nothing more.
+  void Stop() { is_stopped_ = true; }
+
+ private:
+  bool HoldsRole() const { return replica_.GetMap()->controller == self_; }
+  bool ShouldTakeRole() const;
+  void ScheduleStep(Instant time);
+  void RunStep();
+  void FinishCommit(const MapPointer& base, const absl::Status& status);
+  void PushMap(const protocol::SlotMap& base);
+
+  Member self_;
+  io::EventLoop& loop_;
+  io::PeerTransport& transport_;
+  MapReplica& replica_;
+  MetadataClient& metadata_;
+  PeerMonitor& monitor_;
+  FailureDetector detector_;
+  Reconciler reconciler_;
+  bool is_committing_ = false;
+  bool is_stopped_ = false;
+  Instant step_time_;  // When `step_timer_` expires, if it is active.
+  Instant earliest_step_time_ = Instant::min();
+  std::unique_ptr<io::Timer> step_timer_;
+};
+
+}  // namespace slotkv::control

@@ -1,0 +1,126 @@
+#include "control/messages.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::AppendMember;
+using protocol::ReadMember;
+using protocol::SlotReport;
+
+constexpr uint8_t kFormatVersion = 1;
+constexpr size_t kMaxDeltaCount = 1024;
+
+void AppendFlag(std::string& output, bool flag) { AppendVarint(output, flag ? 1 : 0); }
+bool ReadFlag(ByteReader& reader) { return reader.ReadVarint(1) != 0; }
+
+void AppendTime(std::string& output, Instant time) {
+  AppendFixed(output, time.time_since_epoch().count());
+}
+Instant ReadTime(ByteReader& reader) { return Instant(Duration(reader.ReadFixed<int64_t>())); }
+
+void AppendBody(std::string& output, const Heartbeat& heartbeat) {
+  AppendTime(output, heartbeat.send_time);
+  AppendVarint(output, heartbeat.map_version);
+  AppendVarint(output, heartbeat.echo_incarnation);
+  AppendTime(output, heartbeat.echo_time);
+  AppendVarint(output, static_cast<uint64_t>(heartbeat.kind));
+  AppendFlag(output, heartbeat.is_controlling);
+  AppendFlag(output, heartbeat.hears_controller);
+}
+
+Message ReadHeartbeat(ByteReader& reader) {
+  return Heartbeat{.send_time = ReadTime(reader),
+                   .map_version = reader.ReadVarint(),
+                   .echo_incarnation = reader.ReadVarint(),
+                   .echo_time = ReadTime(reader),
+                   .kind = static_cast<HeartbeatKind>(
+                       reader.ReadVarint(static_cast<uint64_t>(HeartbeatKind::kReply))),
+                   .is_controlling = ReadFlag(reader),
+                   .hears_controller = ReadFlag(reader)};
+}
+
+void AppendBody(std::string& output, const MapRequest& request) {
+  AppendFixed(output, request.known_map);
+}
+
+Message ReadMapRequest(ByteReader& reader) {
+  return MapRequest{reader.ReadFixed<protocol::MapStamp>()};
+}
+
+void AppendBody(std::string& output, const MapUpdate& update) {
+  AppendVarint(output, update.version);
+  AppendVarint(output, update.deltas.size());
+  for (const std::string& delta : update.deltas) AppendString(output, delta);
+}
+
+Message ReadMapUpdate(ByteReader& reader) {
+  MapUpdate update{.version = reader.ReadVarint()};
+  update.deltas.resize(reader.ReadVarint(kMaxDeltaCount));
+  for (std::string& delta : update.deltas) delta = reader.ReadString();
+  return update;
+}
+
+void AppendBody(std::string& output, const FailureReport& report) {
+  AppendMember(output, report.origin);
+  AppendFlag(output, report.requests_rejoin);
+  AppendFlag(output, report.needs_relay);
+  AppendVarint(output, report.suspects.size());
+  for (const Member suspect : report.suspects) AppendMember(output, suspect);
+}
+
+Message ReadFailureReport(ByteReader& reader) {
+  FailureReport report{.origin = ReadMember(reader),
+                       .requests_rejoin = ReadFlag(reader),
+                       .needs_relay = ReadFlag(reader)};
+  report.suspects.resize(reader.ReadVarint(kMaxNodeCount));
+  for (Member& suspect : report.suspects) suspect = ReadMember(reader);
+  return report;
+}
+
+void AppendBody(std::string& output, const SlotReportBatch& batch) {
+  AppendFlag(output, batch.needs_relay);
+  for (const SlotReport& report : batch.reports) {
+    AppendVarint(output, static_cast<uint64_t>(report.type));
+    AppendVarint(output, report.slot);
+    AppendVarint(output, report.epoch);
+    AppendMember(output, report.subject);
+  }
+}
+
+Message ReadSlotReportBatch(ByteReader& reader) {
+  SlotReportBatch batch{.needs_relay = ReadFlag(reader)};
+  while (!reader.IsAtEnd()) {
+    const uint64_t type = reader.ReadVarint(static_cast<uint64_t>(SlotReport::Type::kDamaged));
+    if (type == 0) reader.Fail();
+    batch.reports.push_back({.type = static_cast<SlotReport::Type>(type),
+                             .slot = static_cast<SlotId>(reader.ReadVarint(kSlotCount - 1)),
+                             .epoch = reader.ReadVarint(),
+                             .subject = ReadMember(reader)});
+  }
+  return batch;
+}
+
+// In the order of the alternatives of Message, whose index is the type on the wire.
+constexpr std::array kBodyReaders = {ReadHeartbeat, ReadMapRequest, ReadMapUpdate,
+                                     ReadFailureReport, ReadSlotReportBatch};
+static_assert(kBodyReaders.size() == std::variant_size_v<Message>);
+
+}  // namespace
+
+std::string EncodeMessage(const Message& message) {
+  std::string output;
+  AppendFixed(output, kFormatVersion);
+  AppendVarint(output, message.index());
+  std::visit([&](const auto& body) { AppendBody(output, body); }, message);
+  return output;
+}
+
+std::optional<Message> DecodeMessage(std::string_view bytes) {
+  ByteReader reader(bytes);
+  if (reader.ReadFixed<uint8_t>() != kFormatVersion) return std::nullopt;
+  Message message = kBodyReaders[reader.ReadVarint(kBodyReaders.size() - 1)](reader);
+  if (!reader.IsValid() || !reader.IsAtEnd()) return std::nullopt;
+  return message;
+}
+
+}  // namespace slotkv::control

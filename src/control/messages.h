@@ -1,0 +1,82 @@
+// The messages between the control loops of different nodes. See docs/formats/control.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "io/peer_transport.h"
+#include "protocol/slot_map_codec.h"
+#include "protocol/slot_report.h"
+
+namespace slotkv::control {
+
+enum class HeartbeatKind : uint8_t {
+  kPeriodic,  // A receiver that watches the sender answers with its own next heartbeat.
+  kProbe,     // The receiver answers at once.
+  kReply,     // An immediate answer. Only a receiver that watches the sender answers it.
+};
+
+// Both a heartbeat and the reply to the receiver's latest heartbeat.
+struct Heartbeat {
+  Instant send_time;  // By the sender's clock.
+  MapVersion map_version = 0;
+  // The heartbeat that this one answers. `echo_incarnation` is zero if there is none.
+  Incarnation echo_incarnation = 0;
+  Instant echo_time;
+  HeartbeatKind kind = HeartbeatKind::kPeriodic;
+  bool is_controlling = false;    // The sender is the controller and can reach etcd.
+  bool hears_controller = false;  // The sender has just had a reply from a working controller.
+
+  bool operator==(const Heartbeat&) const = default;
+};
+
+struct MapRequest {
+  protocol::MapStamp known_map;
+
+  bool operator==(const MapRequest&) const = default;
+};
+
+struct MapUpdate {
+  MapVersion version = 0;           // Of the result.
+  std::vector<std::string> deltas;  // Consecutive. The first one may be a snapshot.
+
+  bool operator==(const MapUpdate&) const = default;
+};
+
+// For the controller and its standbys. It is repeated at every heartbeat while it is not empty.
+struct FailureReport {
+  Member origin;
+  std::vector<Member> suspects;
+  bool requests_rejoin = false;  // `origin` is marked down, and reaches all of its peers.
+  bool needs_relay = false;      // `origin` cannot reach the controller; the receiver forwards it.
+
+  bool operator==(const FailureReport&) const = default;
+};
+
+struct SlotReportBatch {
+  std::vector<protocol::SlotReport> reports;
+  bool needs_relay = false;
+
+  bool operator==(const SlotReportBatch&) const = default;
+};
+
+using Message = std::variant<Heartbeat, MapRequest, MapUpdate, FailureReport, SlotReportBatch>;
+
+std::string EncodeMessage(const Message& message);
+
+// Returns nullopt if `bytes` is malformed or has another format version.
+std::optional<Message> DecodeMessage(std::string_view bytes);
+
+// Sends an encoded message to the control loop of `node`, which must be another node.
+inline void SendEncodedMessage(io::PeerTransport& transport, NodeId node, std::string_view bytes) {
+  transport.GetLink({node, kControlLoop}).Send(bytes, {});
+}
+
+inline void SendMessage(io::PeerTransport& transport, NodeId node, const Message& message) {
+  SendEncodedMessage(transport, node, EncodeMessage(message));
+}
+
+}  // namespace slotkv::control

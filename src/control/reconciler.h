@@ -1,0 +1,50 @@
+// The controller's step from a map, the replicas' reports and the time to the next map. No I/O.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <span>
+#include <tuple>
+
+#include "protocol/slot_map.h"
+#include "protocol/slot_report.h"
+
+namespace slotkv::control {
+
+// At most this many slots change their leader for balance in each interval.
+inline constexpr size_t kLeaderTransferBatchSize = 512;
+inline constexpr Duration kLeaderTransferInterval = std::chrono::milliseconds(100);
+
+class Reconciler {
+ public:
+  // A node that is not up for `repair_delay` has its replicas retargeted.
+  explicit Reconciler(Duration repair_delay) : repair_delay_(repair_delay) {}
+
+  // Remembers the reports that concern the latest configurations in `map`.
+  void RecordReports(const protocol::SlotMap& map, std::span<const protocol::SlotReport> reports,
+                     Instant now);
+
+  // Updates the targets and configurations of `map`, whose version is the one that will publish
+  // them. The caller may discard the result: no state here depends on its being committed.
+  // Returns when to reconcile again if no report arrives and the map does not change.
+  Instant Reconcile(protocol::SlotMap& map, Instant now);
+
+ private:
+  struct RecordedReport {
+    protocol::SlotReport report;
+    Epoch active_epoch = 0;  // When it was recorded.
+    Instant time;
+  };
+
+  void EraseObsoleteReports(const protocol::SlotMap& map, Instant now);
+  Instant RepairFailedNodes(protocol::SlotMap& map, Instant now);
+  Instant ReconcileRanges(protocol::SlotMap& map, Instant now);
+
+  Duration repair_delay_;
+  absl::btree_map<std::tuple<SlotId, protocol::SlotReport::Type, NodeId>, RecordedReport> reports_;
+  std::map<Member, Instant> failure_times_;
+  Instant next_transfer_time_ = Instant::min();
+};
+
+}  // namespace slotkv::control

@@ -1,0 +1,40 @@
+// The controller's rules for one slot, as pure functions.
+//
+// `map` is the map under construction: it has the node states to act on, and its version is the
+// epoch of any configuration that these functions create.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "protocol/slot_map.h"
+#include "protocol/slot_report.h"
+
+namespace slotkv::control {
+
+// Returns the next assignment, or nullopt if `assignment` stays. In order of precedence, it
+// activates the pending configuration, replaces failed voters, or promotes learners.
+// `reports` are all that the slot has had since its last activation and that still apply.
+std::optional<protocol::SlotAssignment> ReconcileSlot(
+    const protocol::SlotMap& map, const protocol::SlotAssignment& assignment,
+    std::span<const protocol::SlotReport> reports);
+
+// Returns the assignment that makes the preferred leader lead, or nullopt if it leads or cannot.
+// Requires: ReconcileSlot() returned nullopt.
+std::optional<protocol::SlotAssignment> TransferLeadership(
+    const protocol::SlotMap& map, const protocol::SlotAssignment& assignment,
+    std::span<const protocol::SlotReport> reports);
+
+// Returns whether too few of the active voters are live to seal the slot without a cold start.
+bool HasLostQuorum(const protocol::SlotMap& map, const protocol::SlotAssignment& assignment);
+
+// Returns the nodes that are up and may hold the slot.
+protocol::NodeList ListLiveHolders(const protocol::SlotMap& map,
+                                   const protocol::SlotAssignment& assignment);
+
+// Returns the assignment that recovers the slot from `sources`, or nullopt without two live nodes.
+std::optional<protocol::SlotAssignment> ForceRecovery(const protocol::SlotMap& map,
+                                                      protocol::SlotAssignment assignment,
+                                                      const protocol::NodeList& sources);
+
+}  // namespace slotkv::control
