@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <utility>
 
 #include "base/check.h"
@@ -14,6 +13,8 @@ namespace {
 constexpr size_t kOutputGrowthFactor = 4;
 constexpr size_t kMaxOutputGrowthBytes = 64 * kKiB;
 constexpr size_t kMaxPiecesPerSend = 16;
+// Keeps one call of SendToSocket() near 50 us.
+constexpr size_t kMaxBytesPerSend = 256 * kKiB;
 
 }  // namespace
 
@@ -44,35 +45,30 @@ void BufferedStream::CommitOutput(size_t size) {
 }
 
 void BufferedStream::Flush() {
-  while (output_bytes_ > 0 && is_writable_ && failure_.ok()) {
+  size_t sent_bytes = 0;
+  if (output_bytes_ > 0 && is_writable_ && failure_.ok()) {
     std::array<iovec, kMaxPiecesPerSend> pieces;
     size_t piece_count = 0;
     size_t total_bytes = 0;
     for (Buffer* buffer = first_output_; buffer != nullptr && piece_count < pieces.size();
          buffer = buffer->next) {
-      const size_t size = buffer->end - buffer->begin;
+      const size_t size = std::min(buffer->end - buffer->begin, kMaxBytesPerSend - total_bytes);
       if (size > 0) pieces[piece_count++] = {buffer->GetData() + buffer->begin, size};
       total_bytes += size;
     }
-    const size_t sent_bytes = SendToSocket({pieces.data(), piece_count}, total_bytes);
+    sent_bytes = SendToSocket({pieces.data(), piece_count}, total_bytes);
     is_writable_ = sent_bytes == total_bytes;
-    ConsumeOutput(sent_bytes);
-    // A service is already due: every path that makes output sendable requests one.
-    must_report_drain_ = output_bytes_ == 0;
+    // Outside RunService(), a service is due: whatever makes output sendable requests one.
+    must_report_drain_ = sent_bytes == output_bytes_;
+    if (is_writable_ && sent_bytes < output_bytes_) RequestService();
   }
-  ConsumeOutput(failure_.ok() ? 0 : output_bytes_);
-}
-
-void BufferedStream::PauseInput() {
-  is_paused_ = true;
-  UpdateReceiving();
+  ConsumeOutput(failure_.ok() ? sent_bytes : output_bytes_);
 }
 
 void BufferedStream::ResumeInput() {
   is_paused_ = false;
   must_offer_input_ = true;
   RequestService();
-  UpdateReceiving();
 }
 
 void BufferedStream::Detach(Callback<void(Socket)> on_detached) {
@@ -80,7 +76,6 @@ void BufferedStream::Detach(Callback<void(Socket)> on_detached) {
   is_detaching_ = true;
   on_detached_ = std::move(on_detached);
   RequestService();
-  UpdateReceiving();
 }
 
 template <typename Function>
@@ -99,7 +94,11 @@ void BufferedStream::RunService() {
     FinishDetaching();
     return;
   }
-  if (must_offer_input_ && !is_paused_ && !OfferBufferedInput()) return;
+  if (must_offer_input_ && !is_paused_) {
+    must_offer_input_ = false;
+    if (!OfferBufferedInput()) return;
+    ResumeReceiving();
+  }
   Flush();
   if (std::exchange(must_report_drain_, false) && output_bytes_ == 0 && failure_.ok() &&
       CanCallHandler() && !CallHandler([this] { handler_.OnOutputDrained(); })) {
@@ -124,7 +123,7 @@ void BufferedStream::RestoreState(const BufferedSocket& socket) {
 }
 
 bool BufferedStream::IsInputNeeded() const {
-  return !is_paused_ && !is_detaching_ && !has_input_ended_ && failure_.ok();
+  return !is_paused_ && !must_offer_input_ && !is_detaching_ && !has_input_ended_ && failure_.ok();
 }
 
 void BufferedStream::RequestService() {
@@ -132,15 +131,12 @@ void BufferedStream::RequestService() {
 }
 
 void BufferedStream::DeliverInput(std::string_view bytes) {
-  if (is_paused_ || !CanCallHandler()) {
-    AppendInput(bytes);
-  } else if (input_ != nullptr) {
+  if (input_ != nullptr) {
     AppendInput(bytes);
     OfferBufferedInput();
   } else {
     // Whole messages are handled in the caller's buffer, without a copy.
     size_t consumed_bytes = 0;
-    must_offer_input_ = false;
     if (CallHandler([&] { consumed_bytes = handler_.OnReceive(bytes); })) {
       AppendInput(bytes.substr(consumed_bytes));
     }
@@ -223,7 +219,6 @@ void BufferedStream::FinishDetaching() {
 }
 
 bool BufferedStream::OfferBufferedInput() {
-  must_offer_input_ = false;
   if (input_ == nullptr || !CanCallHandler()) return true;
   size_t consumed_bytes = 0;
   if (!CallHandler([&] { consumed_bytes = handler_.OnReceive(input_->GetContents()); })) {

@@ -30,7 +30,7 @@ class BufferedStream : public Stream {
   void Flush() final;
   size_t GetOutputBytes() const final { return output_bytes_; }
   size_t GetMemoryBytes() const final { return memory_bytes_; }
-  void PauseInput() final;
+  void PauseInput() final { is_paused_ = true; }
   void ResumeInput() final;
   void Detach(Callback<void(Socket)> on_detached) final;
 
@@ -45,8 +45,8 @@ class BufferedStream : public Stream {
   // Returns how many bytes of `pieces` the socket took. If they are fewer than `total_bytes`, the
   // subclass must call SetWritable() or SetFailure() later.
   virtual size_t SendToSocket(std::span<iovec> pieces, size_t total_bytes) = 0;
-  // Starts or stops reading from the socket, according to IsInputNeeded().
-  virtual void UpdateReceiving() = 0;
+  // Arranges to read the socket's pending input, if IsInputNeeded() holds then.
+  virtual void ResumeReceiving() = 0;
   // Gives up the socket. Returns null if it is still in use; the subclass then calls
   // RequestService() once it is not.
   virtual std::unique_ptr<BufferedSocket> ReleaseSocket() = 0;
@@ -56,7 +56,7 @@ class BufferedStream : public Stream {
   bool IsInputNeeded() const;
   void RequestService();
 
-  // Passes received bytes to the handler, or buffers them. May destroy the stream.
+  // Passes received bytes to the handler. May destroy the stream. Requires: IsInputNeeded().
   void DeliverInput(std::string_view bytes);
   // These report the socket's state and never call the handler. A new stream is not writable.
   void SetEndOfInput();

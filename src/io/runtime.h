@@ -12,14 +12,17 @@
 
 namespace slotkv::io {
 
+class Resolver;
+class TaskRouter;
 class UringLoop;
 
 struct RuntimeOptions {
   size_t serving_loop_count = 1;
   // Serving loop `i` is pinned to `cpus[i % cpus.size()]`. If this is empty, no loop is pinned.
   std::vector<int> cpus;
-  // A serving loop that has traffic polls for this long after its last event before it sleeps.
-  Duration spin_duration = std::chrono::milliseconds(1);
+  // A serving loop polls instead of sleeping while its events are on average less than this far
+  // apart. Zero disables polling.
+  Duration spin_interval = std::chrono::milliseconds(1);
 };
 
 // Written by the loop, readable on any thread.
@@ -36,7 +39,7 @@ struct LoopStatistics {
 class Runtime {
  public:
   // An upper bound on the memory of one loop, without the buffers that its streams hold.
-  static constexpr size_t kLoopMemoryBytes = 1280 * kKiB;
+  static constexpr size_t kLoopMemoryBytes = 1152 * kKiB;
 
   // Fails, naming the remedy, if io_uring is unavailable or a CPU is not allowed for this process.
   static absl::StatusOr<std::unique_ptr<Runtime>> Create(const RuntimeOptions& options);
@@ -58,11 +61,11 @@ class Runtime {
   void Stop();
 
  private:
-  explicit Runtime(RuntimeOptions options);
+  explicit Runtime(const RuntimeOptions& options);
 
-  UringLoop& GetLoop(LoopIndex index) const;
-
-  RuntimeOptions options_;
+  std::vector<int> cpus_;
+  std::unique_ptr<TaskRouter> router_;
+  std::unique_ptr<Resolver> resolver_;
   std::vector<std::unique_ptr<UringLoop>> loops_;  // The control loop is the last.
   std::vector<EventLoop*> serving_loops_;
   std::vector<std::thread> threads_;

@@ -41,9 +41,9 @@ class Stream {
 
   // Returns space for `size` more bytes of output, valid until the next call of any method.
   virtual char* ReserveOutput(size_t size) = 0;
-  // Queues the first `size` reserved bytes. Output is sent before the loop next polls for I/O.
+  // Queues the first `size` reserved bytes. They are sent after the events at hand.
   virtual void CommitOutput(size_t size) = 0;
-  // Sends queued output now, while it is in the CPU cache, as far as the kernel takes it.
+  // Sends up to 256 KiB of the queued output now, while it is in the CPU cache.
   virtual void Flush() = 0;
   // Returns the size of the output that the kernel has not taken yet.
   virtual size_t GetOutputBytes() const = 0;
@@ -52,6 +52,8 @@ class Stream {
 
   // Stops calls of OnReceive(), and reading from the socket, until ResumeInput().
   virtual void PauseInput() = 0;
+  // The socket is read again only after the unconsumed input has been delivered. So OnReceive() can
+  // split its work into short tasks by calling this and consuming only a part of its input.
   virtual void ResumeInput() = 0;
 
   // Stops serving the connection and passes it, with its unconsumed input and unsent output, to

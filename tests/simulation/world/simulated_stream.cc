@@ -28,7 +28,7 @@ size_t SimulatedStream::SendToSocket(std::span<iovec> pieces, size_t total_bytes
   return sent_bytes;
 }
 
-void SimulatedStream::UpdateReceiving() {
+void SimulatedStream::ResumeReceiving() {
   if (IsInputNeeded()) poll_event_.ScheduleIfIdle(Duration::zero());
 }
 

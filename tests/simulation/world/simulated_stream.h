@@ -22,7 +22,7 @@ class SimulatedStream final : public io::BufferedStream {
  private:
   void ScheduleService() override { service_event_.Schedule(Duration::zero()); }
   size_t SendToSocket(std::span<iovec> pieces, size_t total_bytes) override;
-  void UpdateReceiving() override;
+  void ResumeReceiving() override;
   std::unique_ptr<io::BufferedSocket> ReleaseSocket() override;
   void PollSocket();
 

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <list>
+
+#include "io/disk_queue.h"
+#include "io/runtime.h"
+#include "io/spin_policy.h"
+#include "io/task_router.h"
+#include "io/uring_listener.h"
+#include "io/uring_stream.h"
+
+namespace slotkv::io {
+
+// The production event loop. Each round handles a bounded number of I/O completions and tasks, then
+// the expired timers, and then sends the streams' output.
+class UringLoop final : public EventLoop, CompletionHandler {
+ public:
+  UringLoop(LoopIndex index, Duration spin_interval, TaskRouter& router, Resolver& resolver);
+
+  absl::Status Initialize();
+  // Runs on the calling thread until a task calls RequestStop(), then waits for its I/O to end.
+  void Run();
+  void RequestStop() { is_stop_requested_ = true; }
+  // Closes the listeners and destroys the outstanding callbacks. Requires: Run() is not executing.
+  void DiscardCallbacks();
+  const LoopStatistics& GetStatistics() const { return statistics_; }
+
+  LoopIndex GetIndex() const override { return index_; }
+  Instant GetTime() const override;
+  uint64_t GetUnixTimeMs() const override;
+  uint64_t GetRandom() override;
+  std::unique_ptr<Timer> CreateTimer(Callback<void()> on_expiry) override;
+  void Send(LoopIndex target, Task& task) override;
+  void Post(LoopIndex target, Callback<void()> function) override;
+  void Read(FileHandle file, uint64_t offset, std::span<char> buffer, IoCallback on_done) override;
+  void Write(FileHandle file, uint64_t offset, std::span<const char> buffer, WriteMode mode,
+             IoCallback on_done) override;
+  void Sync(FileHandle file, IoCallback on_done) override;
+  absl::Status Listen(const std::string& address, Callback<void(Socket)> on_accept) override;
+  std::unique_ptr<Stream> Connect(const std::string& address, StreamHandler& handler) override;
+  std::unique_ptr<Stream> Adopt(Socket socket, StreamHandler& handler) override;
+
+ private:
+  class LoopTimer;
+
+  void OnCompletion(int result, bool is_last) override;  // Of the poll for wake-ups.
+  void StartWakePoll();
+
+  // These return whether they found anything to do.
+  bool RunCompletions();
+  bool RunTasks();
+  // Runs the entries of `queue` that are due, but none that they insert.
+  template <typename EntryType>
+  bool RunDueEntries(DeadlineQueue& queue, void (EntryType::*run)());
+
+  // Advances `time_` and charges the elapsed time to the task that has just ended.
+  void RecordTask();
+  void SpinOrSleep();
+
+  LoopIndex index_;
+  size_t position_;
+  TaskRouter& router_;
+  Resolver& resolver_;
+  SpinPolicy spin_policy_;
+  Instant time_;             // When the current task began.
+  Instant idle_start_time_;  // Of the last traffic or the last sched_yield().
+  bool is_stop_requested_ = false;
+  size_t timer_count_ = 0;
+  DeadlineQueue timers_;
+  Ring ring_;
+  DiskQueue disk_queue_{ring_};
+  StreamContext stream_context_{*this, ring_};
+  std::list<UringListener> listeners_;
+  LoopStatistics statistics_;
+};
+
+}  // namespace slotkv::io

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "io/buffered_stream.h"
+#include "io/deadline_queue.h"
+#include "io/event_loop.h"
+#include "io/file_descriptor.h"
+#include "io/resolver.h"
+#include "io/ring.h"
+
+namespace slotkv::io {
+
+struct KernelSocket : BufferedSocket {
+  explicit KernelSocket(FileDescriptor socket) : descriptor(std::move(socket)) {}
+
+  FileDescriptor descriptor;
+};
+
+// Returns a non-blocking TCP socket with TCP_NODELAY, which the sockets that it accepts inherit.
+FileDescriptor CreateTcpSocket(const SocketAddress& address);
+
+// What the streams of one loop share.
+struct StreamContext {
+  static constexpr size_t kReceiveBufferBytes = 128 * kKiB;
+
+  EventLoop& loop;
+  Ring& ring;
+  BufferPool pool;
+  DeadlineQueue service_queue;  // The streams that need RunService(), in order.
+  std::unique_ptr<char[]> receive_buffer =
+      std::make_unique_for_overwrite<char[]>(kReceiveBufferBytes);
+};
+
+// The ring reports readiness, and the stream calls recv() and send() itself. So all streams receive
+// into one cache-warm buffer, and the kernel never holds a buffer of a stream.
+// journal/socket-io.md compares this with receiving and sending through the ring.
+class UringStream final : public BufferedStream, public DeadlineQueue::Entry, CompletionHandler {
+ public:
+  // Until it is given a socket, the stream only buffers output.
+  UringStream(StreamContext& context, StreamHandler& handler);
+  ~UringStream() override { CancelPoll(); }
+
+  void Adopt(KernelSocket& socket);
+  void Connect(const absl::StatusOr<SocketAddress>& address);
+  // Returns a reference for calling Connect() later. It expires when the stream is destroyed.
+  std::weak_ptr<UringStream*> GetWeakReference();
+
+ private:
+  void ScheduleService() override { context_.service_queue.Insert(*this, Instant()); }
+  size_t SendToSocket(std::span<iovec> pieces, size_t total_bytes) override;
+  void ResumeReceiving() override;
+  std::unique_ptr<BufferedSocket> ReleaseSocket() override;
+  void OnCompletion(int result, bool is_last) override;
+
+  void StartPoll();
+  void CancelPoll();
+  void Receive();  // May destroy the stream.
+  void FailWithError(int error);
+
+  StreamContext& context_;
+  FileDescriptor descriptor_;
+  std::optional<Ring::OperationId> poll_operation_;
+  std::unique_ptr<Timer> receive_timer_;
+  std::shared_ptr<UringStream*> self_;
+  bool is_send_blocked_ = false;
+  bool is_readable_ = false;
+  bool has_hung_up_ = false;  // A short read no longer means that recv() would block.
+  bool has_error_ = false;
+};
+
+}  // namespace slotkv::io
