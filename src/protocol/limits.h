@@ -8,7 +8,9 @@ namespace slotkv::protocol {
 inline constexpr size_t kMaxKeyBytes = kKiB;
 inline constexpr size_t kMaxValueBytes = kMiB;
 inline constexpr size_t kMaxBatchKeys = 65536;
-inline constexpr size_t kMaxRequestBytes = 4 * kMiB;  // One RESP command or one batch frame.
-inline constexpr size_t kMaxEntryBytes = 2 * kMiB;    // The mutations of one atomic write.
+inline constexpr size_t kMaxRequestBytes = 4 * kMiB;   // One RESP command or one batch frame.
+inline constexpr size_t kMaxEntryBytes = 2 * kMiB;     // The mutations of one atomic write.
+inline constexpr size_t kMaxMultiGetBytes = 4 * kMiB;  // The values of one MGET.
+inline constexpr size_t kMaxInlineCommandBytes = 64 * kKiB;
 
 }  // namespace slotkv::protocol

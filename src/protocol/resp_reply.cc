@@ -1,8 +1,8 @@
 #include "protocol/resp_reply.h"
 
-#include <fmt/format.h>
-
 #include <charconv>
+
+#include "protocol/resp_writer.h"
 
 namespace slotkv::protocol {
 namespace {
@@ -10,38 +10,32 @@ namespace {
 using Result = RespReplyParser::Result;
 using Type = RespValue::Type;
 
-constexpr std::string_view kLineEnd = "\r\n";
 constexpr size_t kMaxLineBytes = 65536;
 constexpr size_t kVerbatimPrefixBytes = 4;
 
-void AppendLength(std::string& output, char marker, size_t length) {
-  const fmt::format_int digits(length);
-  output.append(1, marker).append(digits.data(), digits.size()).append(kLineEnd);
-}
-
 // Parses the payload of a string of `length` bytes and removes it from `input`.
 Result ParsePayload(std::string_view& input, char marker, size_t length, RespValue& value) {
-  if (input.size() < length + kLineEnd.size()) return Result::kIncomplete;
+  if (input.size() < length + kRespLineEnd.size()) return Result::kIncomplete;
   const size_t prefix_size = marker == '=' ? kVerbatimPrefixBytes : 0;
-  if (length < prefix_size || !input.substr(length).starts_with(kLineEnd)) {
+  if (length < prefix_size || !input.substr(length).starts_with(kRespLineEnd)) {
     return Result::kMalformed;
   }
   value = {marker == '!' ? Type::kError : Type::kBulkString,
            input.substr(prefix_size, length - prefix_size)};
-  input.remove_prefix(length + kLineEnd.size());
+  input.remove_prefix(length + kRespLineEnd.size());
   return Result::kComplete;
 }
 
 // Parses one value. On success, removes it from `input`.
 Result ParseValue(std::string_view& input, RespValue& value) {
-  const size_t line_size = input.find(kLineEnd);
+  const size_t line_size = input.find(kRespLineEnd);
   if (line_size == std::string_view::npos) {
     return input.size() > kMaxLineBytes ? Result::kMalformed : Result::kIncomplete;
   }
   if (line_size == 0) return Result::kMalformed;
   const char marker = input.front();
   const std::string_view text = input.substr(1, line_size - 1);
-  input.remove_prefix(line_size + kLineEnd.size());
+  input.remove_prefix(line_size + kRespLineEnd.size());
   switch (marker) {
     case '+':
     case ',':
@@ -82,11 +76,9 @@ Result ParseValue(std::string_view& input, RespValue& value) {
 }  // namespace
 
 void AppendRespCommand(std::string& output, std::span<const std::string_view> arguments) {
-  AppendLength(output, '*', arguments.size());
-  for (const std::string_view argument : arguments) {
-    AppendLength(output, '$', argument.size());
-    output.append(argument).append(kLineEnd);
-  }
+  RespWriter writer(output, RespVersion::kResp2);
+  writer.BeginArray(arguments.size());
+  for (const std::string_view argument : arguments) writer.AddBulkString(argument);
 }
 
 Result RespReplyParser::Parse(std::string_view input) {

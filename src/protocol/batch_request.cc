@@ -1,0 +1,62 @@
+#include "protocol/batch_request.h"
+
+#include <fmt/core.h>
+
+namespace slotkv::protocol {
+
+std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
+  if (header.magic != kBatchMagic) {
+    return FrameError{
+        ErrorCode::kMalformed,
+        fmt::format("the magic byte is {:#04x}; expected {:#04x}", header.magic, kBatchMagic),
+        true};
+  }
+  if (header.version != kBatchVersion) {
+    return FrameError{ErrorCode::kUnsupportedVersion,
+                      fmt::format("protocol version {} is not supported; expected {}",
+                                  header.version, kBatchVersion),
+                      true};
+  }
+  if (header.type < FrameType::kHello || header.type > FrameType::kWrite) {
+    return FrameError{ErrorCode::kMalformed,
+                      fmt::format("frame type {} is not a request", static_cast<int>(header.type))};
+  }
+  if (header.reserved != 0) {
+    return FrameError{ErrorCode::kMalformed,
+                      fmt::format("the reserved byte is {}; expected 0", header.reserved)};
+  }
+  if (const size_t size = sizeof(FrameHeader) + header.body_size; size > kMaxRequestBytes) {
+    return FrameError{
+        ErrorCode::kLimitExceeded,
+        fmt::format("a frame of {} bytes exceeds the limit of {} bytes", size, kMaxRequestBytes)};
+  }
+  if (header.item_count > kMaxBatchKeys) {
+    return FrameError{ErrorCode::kLimitExceeded,
+                      fmt::format("a batch of {} keys exceeds the limit of {} keys",
+                                  header.item_count, kMaxBatchKeys)};
+  }
+  return std::nullopt;
+}
+
+std::optional<FrameError> CheckRequestBody(const FrameHeader& header, std::string_view body) {
+  ByteReader reader(body);
+  switch (header.type) {
+    case FrameType::kGet:
+      for (size_t index = 0; index < header.item_count; ++index) ReadGetItem(reader);
+      break;
+    case FrameType::kWrite:
+      for (size_t index = 0; index < header.item_count; ++index) ReadWriteItem(reader);
+      break;
+    case FrameType::kGetRoutes:
+      reader.ReadFixed<MapVersion>();
+      break;
+    default:
+      return std::nullopt;
+  }
+  if (reader.IsValid() && reader.IsAtEnd()) return std::nullopt;
+  return FrameError{ErrorCode::kMalformed,
+                    fmt::format("a body of {} bytes is not valid for frame type {} with {} items",
+                                body.size(), static_cast<int>(header.type), header.item_count)};
+}
+
+}  // namespace slotkv::protocol

@@ -1,0 +1,43 @@
+// The server side of the native batch protocol: validates and decodes request frames.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "protocol/batch_format.h"
+
+namespace slotkv::protocol {
+
+struct FrameError {
+  ErrorCode code = ErrorCode::kMalformed;
+  std::string message;
+  bool is_fatal = false;  // The start of the next frame is unknown.
+};
+
+// Checks all that the header of a request shows, including the limits on its size and item count.
+std::optional<FrameError> CheckRequestHeader(const FrameHeader& header);
+
+// Checks that `body` has the format that `header` announces. The sizes of keys and values are not
+// checked, since they have a status per item. Requires: `header` passed CheckRequestHeader().
+std::optional<FrameError> CheckRequestBody(const FrameHeader& header, std::string_view body);
+
+// Decodes one item of a kGet frame, or fails `reader`.
+inline std::string_view ReadGetItem(ByteReader& reader) {
+  return reader.ReadBytes(reader.ReadFixed<uint16_t>());
+}
+
+struct WriteItem {
+  WriteItemHeader header;
+  Mutation mutation;
+};
+
+// Decodes one item of a kWrite frame, or fails `reader`.
+inline WriteItem ReadWriteItem(ByteReader& reader) {
+  const auto header = reader.ReadFixed<WriteItemHeader>();
+  if ((header.flags & ~kRetryFlag) != 0) reader.Fail();
+  return {header, ReadMutation(reader)};
+}
+
+}  // namespace slotkv::protocol

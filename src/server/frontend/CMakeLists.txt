@@ -1,0 +1,1 @@
+slotkv_add_library(slotkv_frontend slotkv_replication OpenSSL::Crypto)

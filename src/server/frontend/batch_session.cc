@@ -1,0 +1,316 @@
+#include "server/frontend/batch_session.h"
+
+#include <fmt/core.h>
+
+#include "server/frontend/core.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using protocol::ErrorCode;
+using protocol::FrameHeader;
+using protocol::FrameType;
+using protocol::KeyStatus;
+using protocol::ResultHeader;
+
+// A frame of deferred results ends with the result that exceeds this size.
+constexpr size_t kMaxResultFrameBytes = 256 * kKiB;
+
+}  // namespace
+
+struct BatchSession::Result {
+  std::string_view GetPayload() const {
+    if (status == KeyStatus::kMoved) return AsBytes(moved);
+    return status == KeyStatus::kRequestIdRejected ? AsBytes(accepted_timestamp_ms) : value;
+  }
+  size_t GetEncodedSize() const { return sizeof(ResultHeader) + GetPayload().size(); }
+
+  KeyStatus status;
+  std::string_view value;
+  protocol::MovedPayload moved;
+  uint64_t accepted_timestamp_ms;
+};
+
+size_t BatchSession::ProcessInput(std::string_view input) {
+  size_t offset = 0;
+  while (offset < input.size() && connection_.IsRunning()) {
+    if (remaining_bytes_ == 0) {
+      const size_t size = BeginFrame(input.substr(offset));
+      if (size == 0 && remaining_bytes_ == 0) break;
+      offset += size;
+      continue;
+    }
+    const std::string_view items = input.substr(offset, remaining_bytes_);
+    const size_t size = is_discarding_                    ? items.size()
+                        : header_.type == FrameType::kGet ? ProcessGets(items)
+                                                          : ProcessWrites(items);
+    remaining_bytes_ -= size;
+    offset += size;
+  }
+  return offset;
+}
+
+void BatchSession::RefuseRequest(Refusal refusal) {
+  switch (refusal) {
+    case Refusal::kUnauthenticated:
+      return FailFrame({ErrorCode::kUnauthenticated, "authentication is required"});
+    case Refusal::kOverloaded:
+      return FailFrame({ErrorCode::kOverloaded,
+                        fmt::format("no memory is available for a frame of {} bytes; retry later",
+                                    GetRequestSizeBound())});
+    case Refusal::kTooManyConnections:
+      return FailFrame(
+          {ErrorCode::kOverloaded, fmt::format("the node has reached its limit of {} connections",
+                                               core_.GetNode().max_connection_count)});
+  }
+}
+
+void BatchSession::OnOperationDone(Operation& operation) {
+  results_.Push(operation);
+  const auto entry = operation_counts_.find(operation.tag);
+  if (--entry->second > 0) return core_.ScheduleFlush(connection_);
+  operation_counts_.erase(entry);
+  if (operation_counts_.empty()) operation_counts_.clear();  // Frees a large table.
+  FlushResults();
+}
+
+void BatchSession::FlushResults() {
+  while (!results_.IsEmpty()) {
+    const uint32_t tag = results_.GetFirst().tag;
+    size_t count = 0;
+    size_t body_size = 0;
+    for (const Operation* operation = &results_.GetFirst();
+         operation != nullptr && operation->tag == tag && body_size < kMaxResultFrameBytes;
+         operation = operation->next_reply) {
+      body_size += GetResult(*operation).GetEncodedSize();
+      ++count;
+    }
+    char* destination = BeginReply(FrameType::kResults, tag, count, body_size);
+    for (; count > 0; --count) {
+      Operation& operation = results_.Pop();
+      destination = StoreResult(destination, operation.item_index, GetResult(operation));
+      connection_.ReleaseOperation(operation);
+    }
+    CommitReply(body_size);
+  }
+}
+
+void BatchSession::DiscardResults() {
+  while (!results_.IsEmpty()) connection_.ReleaseOperation(results_.Pop());
+}
+
+size_t BatchSession::BeginFrame(std::string_view input) {
+  if (input.size() < sizeof(FrameHeader) || !connection_.AdmitStep(0)) return 0;
+  header_ = LoadFixed<FrameHeader>(input.data());
+  connection_.AddWork(Connection::kItemWork);
+  if (const auto error = protocol::CheckRequestHeader(header_)) {
+    FailFrame(*error);
+    return 0;
+  }
+  if (!connection_.GetClient().is_authenticated && header_.type != FrameType::kHello) {
+    RefuseRequest(Refusal::kUnauthenticated);
+    return 0;
+  }
+  const size_t frame_size = GetRequestSizeBound();
+  if (input.size() < frame_size) return 0;
+  const std::string_view body = input.substr(sizeof(FrameHeader), header_.body_size);
+  if (const auto error = protocol::CheckRequestBody(header_, body)) {
+    FailFrame(*error);
+    return 0;
+  }
+  if (header_.type == FrameType::kHello) {
+    ExecuteHello(body);
+    return frame_size;
+  }
+  if (header_.type == FrameType::kGetRoutes) {
+    return ExecuteGetRoutes(LoadFixed<MapVersion>(body.data())) ? frame_size : 0;
+  }
+  core_.GetStats().batch_count.Add();
+  if (header_.item_count == 0) WriteReply(FrameType::kResults, {});
+  remaining_bytes_ = body.size();
+  item_index_ = 0;
+  is_discarding_ = false;
+  return sizeof(FrameHeader);
+}
+
+size_t BatchSession::ProcessGets(std::string_view items) {
+  ReadPath& path = core_.GetReadPath();
+  ReadStage& stage = path.GetStage();
+  for (ByteReader reader(items); !reader.IsAtEnd() && !stage.IsFull();) {
+    const std::string_view key = protocol::ReadGetItem(reader);
+    stage.AddKey(key, items.size() - reader.GetRemainder().size());
+  }
+  const storage::Reader::Scope scope(path.GetReader());
+  const size_t count = DeferKeys(path.ResolveStage(connection_));
+  WriteStageResults(count);
+  core_.GetStats().read_key_count.Add(count);
+  item_index_ += count;
+  stage.size = 0;
+  return count == 0 ? 0 : stage.end_offsets[count - 1];
+}
+
+size_t BatchSession::ProcessWrites(std::string_view items) {
+  ByteReader reader(items);
+  const auto [item_header, mutation] = protocol::ReadWriteItem(reader);
+  const SlotId slot = protocol::ComputeSlot(mutation.key);
+  WritePath& path = core_.GetWritePath();
+  KeyStatus refusal = KeyStatus::kOk;
+  if (mutation.key.size() > protocol::kMaxKeyBytes) {
+    refusal = KeyStatus::kKeyTooLarge;
+  } else if (mutation.value.size() > protocol::kMaxValueBytes) {
+    refusal = KeyStatus::kValueTooLarge;
+  } else if (path.IsSlotHeld(slot) && !connection_.CanHoldOperation()) {
+    refusal = KeyStatus::kUnavailable;
+  }
+
+  if (refusal == KeyStatus::kOk) {
+    const bool is_put = mutation.type == protocol::MutationType::kPut;
+    PendingWrite* const write =
+        path.StartWrite(connection_, is_put ? OperationType::kPut : OperationType::kDelete, slot,
+                        mutation.GetEncodedSize());
+    if (write == nullptr) return 0;
+    protocol::AppendMutation(write->buffer, mutation);
+    write->request = item_header.request;
+    write->is_retry = item_header.flags == protocol::kRetryFlag;
+    AddOperation(*write, item_index_);
+  } else {
+    if (!connection_.AdmitStep(0)) return 0;
+    connection_.AddWork(Connection::kItemWork);
+    StoreResult(BeginReply(FrameType::kResults, header_.tag, 1, sizeof(ResultHeader)), item_index_,
+                {refusal});
+    CommitReply(sizeof(ResultHeader));
+  }
+  ++item_index_;
+  return items.size() - reader.GetRemainder().size();
+}
+
+size_t BatchSession::DeferKeys(size_t count) {
+  ReadPath& path = core_.GetReadPath();
+  for (size_t index = 0; index < count; ++index) {
+    ReadStatus& status = path.GetStage().statuses[index];
+    if (!IsDeferred(status)) continue;
+    if (status == ReadStatus::kOnFlash || connection_.CanHoldOperation()) {
+      AddOperation(path.DeferKey(connection_, index), item_index_ + index);
+    } else if (status == ReadStatus::kHeld) {
+      SLOTKV_PROBE("frontend.hold_limit_reached");
+      status = ReadStatus::kUnavailable;
+    } else {
+      // The confirmation that the held keys await will cover the remaining keys too.
+      connection_.SetStall(Stall::kOperation);
+      return index;
+    }
+  }
+  return count;
+}
+
+void BatchSession::WriteStageResults(size_t count) {
+  const ReadStage& stage = core_.GetReadPath().GetStage();
+  const auto get_result = [&](size_t index) {
+    return GetReadResult(stage.statuses[index], stage.lookups[index], stage.routes[index].nodes[0]);
+  };
+  size_t result_count = 0;
+  size_t body_size = 0;
+  for (size_t index = 0; index < count; ++index) {
+    if (IsDeferred(stage.statuses[index])) continue;
+    body_size += get_result(index).GetEncodedSize();
+    ++result_count;
+  }
+  if (result_count == 0) return;
+  char* destination = BeginReply(FrameType::kResults, header_.tag, result_count, body_size);
+  for (size_t index = 0; index < count; ++index) {
+    if (IsDeferred(stage.statuses[index])) continue;
+    destination = StoreResult(destination, item_index_ + index, get_result(index));
+  }
+  CommitReply(body_size);
+}
+
+void BatchSession::ExecuteHello(std::string_view password) {
+  if (!core_.GetNode().IsPasswordCorrect(password)) {
+    return WriteError({ErrorCode::kUnauthenticated, "the password is incorrect"});
+  }
+  connection_.GetClient().is_authenticated = true;
+  const protocol::HelloReply reply{core_.GetLoop().GetUnixTimeMs(), core_.GetMap().version};
+  WriteReply(FrameType::kHelloReply, AsBytes(reply));
+}
+
+bool BatchSession::ExecuteGetRoutes(MapVersion known_version) {
+  std::string_view body;
+  if (core_.GetMap().version > known_version) {
+    const std::string* const table = connection_.AdmitTopology(TopologyFormat::kRoutingTable);
+    if (table == nullptr) return false;
+    body = *table;
+  }
+  WriteReply(FrameType::kRoutes, body);
+  return true;
+}
+
+void BatchSession::AddOperation(Operation& operation, size_t item_index) {
+  operation.tag = header_.tag;
+  operation.item_index = item_index;
+  ++operation_counts_[header_.tag];
+}
+
+BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
+  if (operation.type == OperationType::kGet) {
+    const auto& read = static_cast<const PendingRead&>(operation);
+    return GetReadResult(read.state.status, read.lookups.front(), read.state.leader);
+  }
+  const auto& write = static_cast<const PendingWrite&>(operation);
+  if (write.status == KeyStatus::kMoved) return GetMovedResult(write.leader);
+  return {.status = write.status, .accepted_timestamp_ms = write.accepted_timestamp_ms};
+}
+
+inline BatchSession::Result BatchSession::GetReadResult(ReadStatus status,
+                                                        const storage::Lookup& lookup,
+                                                        NodeId leader) const {
+  if (status == ReadStatus::kReady) [[likely]] {
+    const bool is_absent = lookup.result == storage::Lookup::Result::kAbsent;
+    return {is_absent ? KeyStatus::kNotFound : KeyStatus::kOk, lookup.value};
+  }
+  if (status == ReadStatus::kMoved) return GetMovedResult(leader);
+  return {status == ReadStatus::kTooLarge ? KeyStatus::kKeyTooLarge : KeyStatus::kUnavailable};
+}
+
+BatchSession::Result BatchSession::GetMovedResult(NodeId leader) const {
+  return {.status = KeyStatus::kMoved, .moved = {core_.GetMap().version, leader}};
+}
+
+inline char* BatchSession::StoreResult(char* destination, size_t item_index, const Result& result) {
+  if (result.status == KeyStatus::kMoved) core_.GetStats().redirect_count.Add();
+  if (result.status == KeyStatus::kUnavailable) core_.GetStats().unavailable_count.Add();
+  const std::string_view payload = result.GetPayload();
+  const ResultHeader header{static_cast<uint16_t>(item_index), result.status, 0,
+                            static_cast<uint32_t>(payload.size())};
+  return StoreBytes(StoreFixed(destination, header), payload);
+}
+
+char* BatchSession::BeginReply(FrameType type, uint32_t tag, size_t item_count, size_t body_size) {
+  const FrameHeader header{.type = type,
+                           .body_size = static_cast<uint32_t>(body_size),
+                           .tag = tag,
+                           .item_count = static_cast<uint32_t>(item_count)};
+  return StoreFixed(connection_.GetStream().ReserveOutput(sizeof(header) + body_size), header);
+}
+
+void BatchSession::CommitReply(size_t body_size) {
+  connection_.GetStream().CommitOutput(sizeof(FrameHeader) + body_size);
+}
+
+void BatchSession::WriteReply(FrameType type, std::string_view body) {
+  StoreBytes(BeginReply(type, header_.tag, 0, body.size()), body);
+  CommitReply(body.size());
+}
+
+void BatchSession::WriteError(const protocol::FrameError& error) {
+  if (error.code != ErrorCode::kOverloaded) core_.GetStats().invalid_request_count.Add();
+  WriteReply(FrameType::kError, static_cast<char>(error.code) + error.message);
+}
+
+void BatchSession::FailFrame(const protocol::FrameError& error) {
+  WriteError(error);
+  remaining_bytes_ = GetRequestSizeBound();
+  is_discarding_ = true;
+  if (error.is_fatal) connection_.CloseAfterReplies();
+}
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/batch_request.h"
+#include "server/frontend/connection.h"
+
+namespace slotkv::frontend {
+
+// The native batch protocol. Each item completes independently of all others.
+class BatchSession final : public Session {
+ public:
+  explicit BatchSession(Connection& connection)
+      : connection_(connection), core_(connection.GetCore()) {}
+
+  size_t ProcessInput(std::string_view input) override;
+  bool IsBetweenRequests() const override { return remaining_bytes_ == 0; }
+  size_t GetRequestSizeBound() const override { return sizeof(header_) + header_.body_size; }
+  void RefuseRequest(Refusal refusal) override;
+  void OnOperationDone(Operation& operation) override;
+  void FlushResults() override;
+  void DiscardResults() override;
+
+ private:
+  struct Result;
+
+  // These return how many bytes of their argument are consumed.
+  size_t BeginFrame(std::string_view input);
+  size_t ProcessGets(std::string_view items);
+  size_t ProcessWrites(std::string_view items);
+
+  // Defers those of the first `count` keys of the stage that need it. Returns how many keys were
+  // handled, which is fewer if the connection has stalled.
+  size_t DeferKeys(size_t count);
+  // Answers the others in one frame.
+  void WriteStageResults(size_t count);
+  void ExecuteHello(std::string_view password);
+  bool ExecuteGetRoutes(MapVersion known_version);  // Returns false if the connection has stalled.
+
+  void AddOperation(Operation& operation, size_t item_index);
+  Result GetResult(const Operation& operation) const;
+  Result GetReadResult(ReadStatus status, const storage::Lookup& lookup, NodeId leader) const;
+  Result GetMovedResult(NodeId leader) const;
+  char* StoreResult(char* destination, size_t item_index, const Result& result);
+  // Reserves a frame, and returns the address of its body.
+  char* BeginReply(protocol::FrameType type, uint32_t tag, size_t item_count, size_t body_size);
+  void CommitReply(size_t body_size);
+  void WriteReply(protocol::FrameType type, std::string_view body);
+  void WriteError(const protocol::FrameError& error);
+  // Answers the frame of `header_` with `error`, and discards it.
+  void FailFrame(const protocol::FrameError& error);
+
+  Connection& connection_;
+  Core& core_;
+  protocol::FrameHeader header_;  // Of the frame at hand.
+  size_t remaining_bytes_ = 0;    // Of that frame, once it is being executed or discarded.
+  size_t item_index_ = 0;
+  bool is_discarding_ = false;
+  absl::flat_hash_map<uint32_t, uint32_t> operation_counts_;  // Not done yet, by tag.
+  ReplyQueue results_;                                        // Done, and waiting to share a frame.
+};
+
+}  // namespace slotkv::frontend

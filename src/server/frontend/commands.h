@@ -1,0 +1,47 @@
+// The handlers of the RESP commands. The command table has checked their arity.
+#pragma once
+
+#include "server/frontend/command_table.h"
+#include "server/frontend/resp_session.h"
+#include "server/frontend/topology.h"
+
+namespace slotkv::frontend {
+
+// data_commands.cc
+void ExecuteGet(CommandCall& call);
+void ExecuteMultiGet(CommandCall& call);
+void ExecuteExists(CommandCall& call);
+void ExecuteSet(CommandCall& call);
+void ExecuteMultiSet(CommandCall& call);
+void ExecuteDelete(CommandCall& call);
+
+// connection_commands.cc
+void ExecutePing(CommandCall& call);
+void ExecuteEcho(CommandCall& call);
+void ExecuteQuit(CommandCall& call);
+void ExecuteAuth(CommandCall& call);
+void ExecuteHello(CommandCall& call);
+void ExecuteSelect(CommandCall& call);
+void ExecuteReadOnly(CommandCall& call);
+void ExecuteReadWrite(CommandCall& call);
+void ExecuteClientSetName(CommandCall& call);
+void ExecuteClientGetName(CommandCall& call);
+void ExecuteClientSetInfo(CommandCall& call);
+void ExecuteClientId(CommandCall& call);
+void ExecuteClientInfo(CommandCall& call);
+
+// node_commands.cc
+void ExecuteInfo(CommandCall& call);
+void ExecuteDatabaseSize(CommandCall& call);
+void ExecuteConfigGet(CommandCall& call);
+void ExecuteClusterMyId(CommandCall& call);
+void ExecuteClusterKeySlot(CommandCall& call);
+void ExecuteAdmin(CommandCall& call);
+
+template <TopologyFormat kFormat>
+void ExecuteTopology(CommandCall& call) {
+  const std::string* const reply = call.session.GetConnection().AdmitTopology(kFormat);
+  if (reply != nullptr) call.session.WriteReply(*reply);
+}
+
+}  // namespace slotkv::frontend

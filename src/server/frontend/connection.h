@@ -1,0 +1,169 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/event_loop.h"
+#include "protocol/resp_writer.h"
+#include "server/frontend/session.h"
+#include "server/frontend/topology.h"
+
+namespace slotkv::frontend {
+
+class Core;
+
+// What a connection keeps when it moves to another core.
+struct ClientState {
+  uint64_t id = 0;
+  Instant connect_time;
+  bool is_rejected = false;  // It exceeds the connection limit, and only gets an error.
+  bool is_authenticated = false;
+  bool is_read_only = false;
+  protocol::RespVersion resp_version = protocol::RespVersion::kResp2;
+  std::string name;
+  std::string library_name;
+  std::string library_version;
+};
+
+// Why a connection has paused its input. The request at which it stalled stays in the stream and
+// is decoded again when the connection resumes.
+enum class Stall : uint8_t {
+  kNone,
+  kYield,          // It has used its time slice.
+  kBacklog,        // Its output and operations in flight are at their limit.
+  kOperation,      // The request must follow an operation in flight.
+  kWriteWindow,    // The core's writes in flight are at their limit.
+  kReplyMemory,    // The budget has no room for a reply or an operation.
+  kRequestMemory,  // The budget has no room for the rest of a large request.
+  kExhaustion,     // The budget has no room for any more input.
+  kFlashQueue,
+  kTopology,  // The control loop is building the reply.
+};
+
+// One client connection: its flow control, memory and lifetime. It outlives its stream until its
+// operations have completed, and only the core destroys it. Threads: its core.
+class Connection final : private io::StreamHandler {
+ public:
+  // Work is measured in bytes copied. A slice takes about 50 us.
+  static constexpr size_t kSliceWork = 256 * kKiB;
+  static constexpr size_t kItemWork = 512;
+
+  Connection(Core& core, io::Socket socket, ClientState client);
+
+  Core& GetCore() const { return core_; }
+  ClientState& GetClient() { return client_; }
+  io::Stream& GetStream() const { return *stream_; }
+  bool IsClosed() const { return state_ == State::kClosed; }
+  // Returns a time that was read after the request at hand was received.
+  Instant GetArrivalTime() const { return arrival_time_; }
+
+  // For sessions and the read and write paths. The methods named Admit...() stall the connection
+  // if they return false.
+
+  bool IsRunning() const { return stall_ == Stall::kNone && state_ == State::kOpen; }
+  void SetStall(Stall stall) { stall_ = stall; }
+  void AddWork(size_t work) { slice_work_ += work; }
+
+  // Admits a step that needs `bytes` for a reply or an operation.
+  bool AdmitStep(size_t bytes);
+  bool AdmitWrite(size_t bytes);
+  // Returns the encoded topology, or null if the connection has stalled.
+  const std::string* AdmitTopology(TopologyFormat format);
+  // Returns how many bytes a step may need without further admission.
+  size_t GetStepAllowance();
+  // Returns whether an operation that has started may take `bytes` more.
+  bool ReserveMemory(size_t bytes);
+  // Reports that ReserveMemory() has failed, which is a shortage unless the backlog is the cause.
+  void ReportMemoryWait();
+  // Returns whether one more operation may be held, without delaying other requests.
+  bool CanHoldOperation() const;
+
+  void AddOperation() { ++operation_count_; }
+  void ChargeOperation(Operation& operation, size_t bytes, bool is_held);
+  // Charges bytes that were added to an operation's `following_replies`, until its release.
+  void ChargeQueuedReplies(size_t bytes) { active_bytes_ += bytes; }
+  void CompleteOperation(Operation& operation);
+  void ReleaseOperation(Operation& operation);
+
+  // Discards further input, and closes the connection once its replies are sent.
+  void CloseAfterReplies();
+
+  // For the core.
+
+  // Sends output, resumes input or closes, as far as the state allows.
+  void Advance();
+  // Returns whether the connection still waits for a resource that the core must poll.
+  bool PollResource();
+  void Resume();
+  void PauseIfIdle();
+  Stall GetStall() const { return stall_; }
+  // Returns whether the connection holds memory that its client has long failed to free.
+  bool IsBlockedByClient() const;
+  bool HasOverdraft() const { return has_overdraft_; }
+  size_t GetChargedBytes() const { return charged_bytes_; }
+  bool HasOperations() const { return operation_count_ > 0; }
+  void Close();
+
+ private:
+  friend Core;
+
+  enum class State : uint8_t { kOpen, kClosing, kMoving, kDetached, kClosed };
+
+  size_t OnReceive(std::string_view input) override;
+  void OnOutputDrained() override;
+  void OnClose(const absl::Status& status) override;
+
+  size_t ProcessInput(std::string_view input);
+  // Finds memory for the incomplete request `input`, or refuses it. Returns the bytes consumed.
+  size_t AdmitPartialRequest(std::string_view input);
+  bool ReserveRequestMemory(size_t bytes);
+  bool HasWaitedTooLong() const;
+  void PauseInput();
+  void FinishReceiving(size_t consumed_bytes);
+  void MoveIfUnbalanced();
+  void StartTimer(Duration delay);
+  void OnTimer();
+
+  size_t GetBacklogBytes() const { return stream_->GetOutputBytes() + active_bytes_; }
+  size_t GetBacklogLimit() const;
+  size_t GetMemoryAllowance();
+  bool TakeOverdraft();
+  void UpdateCharge();
+
+  Core& core_;
+  ClientState client_;
+  std::unique_ptr<Session> session_;  // Null until the first byte shows the protocol.
+  std::unique_ptr<io::Stream> stream_;
+  std::unique_ptr<io::Timer> timer_;  // Limits authentication and closing.
+
+  State state_ = State::kOpen;
+  Stall stall_ = Stall::kNone;
+  bool is_receiving_ = false;
+  bool has_input_ended_ = false;
+  bool has_recent_input_ = false;  // While closing.
+  bool has_overdraft_ = false;
+  bool has_written_in_slice_ = false;
+
+  Instant arrival_time_;
+  size_t stalled_bytes_ = 0;  // The prefix of the unconsumed input that `arrival_time_` covers.
+  size_t input_bytes_ = 0;    // Unconsumed.
+  size_t reserved_request_bytes_ = 0;
+  size_t awaited_bytes_ = 0;  // For kReplyMemory and kRequestMemory.
+  size_t active_bytes_ = 0;   // Of the operations that are not held.
+  size_t held_bytes_ = 0;
+  size_t charged_bytes_ = 0;
+  size_t operation_count_ = 0;
+
+  size_t slice_work_ = 0;
+  uint64_t progress_tick_ = 0;
+  uint64_t load_tick_ = 0;
+  uint64_t load_ = 0;  // The work during `load_tick_`.
+
+  // The core's.
+  size_t index_ = 0;
+  bool is_scheduled_ = false;
+  bool is_polled_ = false;
+  bool is_flush_scheduled_ = false;
+};
+
+}  // namespace slotkv::frontend

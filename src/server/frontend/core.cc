@@ -1,0 +1,213 @@
+#include "server/frontend/core.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 250us;
+// The longest time for which a result waits for the other results of its request.
+constexpr Duration kFlushDelay = 2ms;
+constexpr size_t kMaxAdvancesPerTask = 8;  // Each may cost one send.
+// A core that works less than this per tick, about a tenth of its time, gives no connection away.
+constexpr uint64_t kMinLoadToMove = 1000 * Connection::kSliceWork;
+// A move shows in the load of both cores after this many ticks.
+constexpr uint64_t kMoveIntervalTicks = 4;
+
+uint64_t GetLoad(const std::unique_ptr<Core>& core) { return core->GetStats().load.Get(); }
+
+}  // namespace
+
+Core::Core(NodeState& node, io::EventLoop& loop)
+    : node_(node),
+      loop_(loop),
+      account_(node.budget, node.limits.credit_bytes),
+      map_(node.map),
+      read_path_(node, loop, stats_),
+      write_path_(node, loop, stats_),
+      advance_timer_(loop.CreateTimer([this] { AdvanceConnections(); })),
+      poll_timer_(loop.CreateTimer([this] { PollConnections(); })),
+      flush_timer_(loop.CreateTimer([this] { FlushConnections(); })),
+      tick_timer_(loop.CreateTimer([this] { RunTick(); })) {}
+
+void Core::SendConnection(io::EventLoop& sender, io::Socket socket, ClientState client) {
+  GetConnectionCounter(client).fetch_add(1);
+  sender.Post(loop_.GetIndex(),
+              [this, socket = std::move(socket), client = std::move(client)]() mutable {
+                AddConnection(std::move(socket), std::move(client));
+              });
+}
+
+void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
+  map_ = std::move(map);
+  topology_ = {};
+}
+
+const std::string* Core::FindTopology(TopologyFormat format, protocol::RespVersion version) {
+  const size_t index = GetTopologyIndex(format, version);
+  if (topology_[index] == nullptr && !std::exchange(is_topology_requested_, true)) {
+    loop_.Post(kControlLoop, [this, format, version, index] {
+      std::shared_ptr<const std::string>& reply = node_.topology[index];
+      if (reply == nullptr) {
+        reply = std::make_shared<const std::string>(
+            EncodeTopology(*node_.map, node_.options.node, format, version));
+      }
+      // This follows the post of the reply's map, and precedes that of any later map.
+      node_.context.control_loop.Post(loop_.GetIndex(), [this, index, reply] {
+        topology_[index] = reply;
+        is_topology_requested_ = false;
+        PollConnections();
+      });
+    });
+  }
+  return topology_[index].get();
+}
+
+ControlOperation& Core::AcquireControlOperation(Connection& connection) {
+  connection.AddOperation();
+  return control_operations_.Acquire(OperationType::kControl, connection);
+}
+
+void Core::RecycleOperation(Operation& operation) {
+  switch (operation.type) {
+    case OperationType::kControl:
+      return control_operations_.Release(static_cast<ControlOperation&>(operation));
+    case OperationType::kPut:
+    case OperationType::kDelete:
+      return write_path_.Recycle(static_cast<PendingWrite&>(operation));
+    default:
+      return read_path_.Recycle(static_cast<PendingRead&>(operation));
+  }
+}
+
+void Core::Schedule(Connection& connection) {
+  if (std::exchange(connection.is_scheduled_, true)) return;
+  scheduled_connections_.push_back(&connection);
+  advance_timer_->StartIfInactive(0ns);
+}
+
+void Core::PollForResource(Connection& connection) {
+  if (std::exchange(connection.is_polled_, true)) return;
+  polled_connections_.push_back(&connection);
+  poll_timer_->StartIfInactive(kPollInterval);
+}
+
+void Core::ScheduleFlush(Connection& connection) {
+  if (std::exchange(connection.is_flush_scheduled_, true)) return;
+  unflushed_connections_.push_back(&connection);
+  flush_timer_->StartIfInactive(kFlushDelay);
+}
+
+void Core::OnConnectionClosed(Connection& connection) {
+  GetConnectionCounter(connection.GetClient()).fetch_sub(1);
+  if (connection.is_polled_) std::erase(polled_connections_, &connection);
+  if (connection.is_flush_scheduled_) std::erase(unflushed_connections_, &connection);
+  write_path_.RemoveWaiter(connection);
+  Schedule(connection);
+}
+
+void Core::PauseIdleConnections(Connection& current) {
+  current.PauseIfIdle();
+  if (std::exchange(is_exhausted_, true)) return;
+  SLOTKV_PROBE("frontend.budget_exhausted");
+  for (const auto& connection : connections_) connection->PauseIfIdle();
+  poll_timer_->StartIfInactive(kPollInterval);
+}
+
+Core* Core::ClaimMove(uint64_t load) {
+  // A move narrows the gap by twice the connection's load. It must lower the higher load clearly.
+  if (load == 0 || load > load_gap_ * 3 / 4) return nullptr;
+  load_gap_ -= std::min(load_gap_, 2 * load);
+  next_move_tick_ = tick_ + kMoveIntervalTicks;
+  stats_.moved_connection_count.Add();
+  return move_target_;
+}
+
+void Core::AddConnection(io::Socket socket, ClientState client) {
+  connections_.push_back(std::make_unique<Connection>(*this, std::move(socket), std::move(client)));
+  connections_.back()->index_ = connections_.size() - 1;
+  if (is_exhausted_) connections_.back()->PauseIfIdle();
+  tick_timer_->StartIfInactive(kTickInterval);
+}
+
+void Core::AdvanceConnections() {
+  const size_t count = std::min(scheduled_connections_.size(), kMaxAdvancesPerTask);
+  for (size_t index = 0; index < count; ++index) {
+    Connection& connection = *scheduled_connections_[index];
+    connection.Advance();
+    connection.is_scheduled_ = false;
+    if (connection.IsClosed() && !connection.HasOperations()) {
+      connections_.back()->index_ = connection.index_;
+      std::swap(connections_[connection.index_], connections_.back());
+      connections_.pop_back();
+    }
+  }
+  scheduled_connections_.erase(scheduled_connections_.begin(),
+                               scheduled_connections_.begin() + count);
+  if (!scheduled_connections_.empty()) advance_timer_->Start(0ns);
+}
+
+void Core::PollConnections() {
+  if (HasAvailableBytes(GetLimits().budget_bytes / 16)) is_exhausted_ = false;
+  std::erase_if(polled_connections_, [](Connection* connection) {
+    connection->is_polled_ = connection->PollResource();
+    return !connection->is_polled_;
+  });
+  if (is_exhausted_) ReportShortage();
+  if (is_exhausted_ || !polled_connections_.empty()) poll_timer_->Start(kPollInterval);
+}
+
+void Core::FlushConnections() {
+  for (Connection* const connection : unflushed_connections_) {
+    connection->is_flush_scheduled_ = false;
+    connection->session_->FlushResults();
+    Schedule(*connection);
+  }
+  unflushed_connections_.clear();
+}
+
+void Core::RunTick() {
+  ++tick_;
+  stats_.load.Set(connections_.empty() ? 0 : load_);
+  load_ = 0;
+  PlanMoves();
+  if (std::exchange(has_shortage_, false)) node_.budget.shortage_count.fetch_add(1);
+  const uint64_t shortage_count = node_.budget.shortage_count.load();
+  if (std::exchange(seen_shortage_count_, shortage_count) != shortage_count) {
+    EvictBlockedConnections();
+  }
+  if (!connections_.empty()) tick_timer_->Start(kTickInterval);
+}
+
+void Core::EvictBlockedConnections() {
+  std::vector<Connection*> candidates;
+  for (const auto& connection : connections_) {
+    if (connection->IsBlockedByClient()) candidates.push_back(connection.get());
+  }
+  std::ranges::stable_sort(candidates, std::greater{}, &Connection::GetChargedBytes);
+  for (Connection* const connection : candidates) {
+    if (connection->HasOverdraft() || !HasAvailableBytes(GetLimits().budget_bytes / 2)) {
+      SLOTKV_PROBE("frontend.connection_evicted");
+      stats_.evicted_connection_count.Add();
+      connection->Close();
+    }
+  }
+}
+
+// Only the busiest core gives connections away, so that cores do not all pick the same target.
+void Core::PlanMoves() {
+  load_gap_ = 0;
+  const uint64_t load = stats_.load.Get();
+  if (load < kMinLoadToMove || tick_ < next_move_tick_) return;
+  const auto [idlest, busiest] = std::ranges::minmax_element(node_.cores, {}, GetLoad);
+  const uint64_t gap = load - std::min(load, GetLoad(*idlest));
+  if (busiest->get() != this || gap < load / 5) return;
+  load_gap_ = gap;
+  move_target_ = idlest->get();
+}
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,71 @@
+#include "server/frontend/frontend.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "server/frontend/core.h"
+
+namespace slotkv::frontend {
+namespace {
+
+constexpr size_t kMinMemoryBytes = 64 * kKiB;
+// Beyond this many, a connection above the limit is closed without an error.
+constexpr size_t kMaxRejectedConnectionCount = 128;
+
+class ClientPort final : public server::Frontend {
+ public:
+  ClientPort(const server::FrontendOptions& options, const server::FrontendContext& context)
+      : node_(options, context), loop_(context.control_loop) {}
+
+  absl::Status Listen() {
+    return loop_.Listen(node_.options.listen_address,
+                        [this](io::Socket socket) { AcceptConnection(std::move(socket)); });
+  }
+
+  void PublishMap(std::shared_ptr<const protocol::SlotMap> map) override {
+    node_.topology = {};
+    for (const auto& core : node_.cores) {
+      loop_.Post(core->GetLoop().GetIndex(), [&core = *core, map] { core.SetMap(map); });
+    }
+    node_.map = std::move(map);
+  }
+
+ private:
+  void AcceptConnection(io::Socket socket) {
+    const size_t rejected_count = node_.open_rejected_count.load();
+    const bool is_rejected = node_.CountConnections() >= node_.max_connection_count;
+    ++(is_rejected ? node_.rejected_connection_count : node_.accepted_connection_count);
+    if (is_rejected && rejected_count >= kMaxRejectedConnectionCount) return;
+    // The load of a new connection is unknown. The cores correct any imbalance later.
+    Core& core = **std::ranges::min_element(node_.cores, {}, [](const auto& candidate) {
+      return std::pair(candidate->GetConnectionCount(), candidate->GetStats().load.Get());
+    });
+    core.SendConnection(loop_, std::move(socket),
+                        {.id = node_.accepted_connection_count,
+                         .connect_time = loop_.GetTime(),
+                         .is_rejected = is_rejected,
+                         .is_authenticated = node_.options.password.empty()});
+  }
+
+  NodeState node_;
+  io::EventLoop& loop_;
+};
+
+}  // namespace
+}  // namespace slotkv::frontend
+
+namespace slotkv::server {
+
+absl::StatusOr<std::unique_ptr<Frontend>> Frontend::Create(const FrontendOptions& options,
+                                                           const FrontendContext& context) {
+  if (options.memory_bytes < frontend::kMinMemoryBytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("the frontend's memory_bytes is {}; the minimum is {}", options.memory_bytes,
+                    frontend::kMinMemoryBytes));
+  }
+  auto port = std::make_unique<frontend::ClientPort>(options, context);
+  SLOTKV_RETURN_IF_ERROR(port->Listen());
+  return port;
+}
+
+}  // namespace slotkv::server

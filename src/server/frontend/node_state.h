@@ -1,0 +1,84 @@
+// What the cores of one frontend and its control loop share.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "base/counter.h"
+#include "server/frontend/frontend.h"
+#include "server/frontend/memory_budget.h"
+#include "server/frontend/topology.h"
+
+namespace slotkv::frontend {
+
+class Core;
+
+// Written by one core.
+struct CoreStats {
+  Counter command_count;
+  Counter batch_count;
+  Counter read_key_count;
+  Counter write_count;
+  Counter held_read_count;
+  Counter redirect_count;
+  Counter unavailable_count;
+  Counter invalid_request_count;
+  Counter overload_refusal_count;
+  Counter write_stall_count;
+  Counter memory_stall_count;
+  Counter evicted_connection_count;
+  Counter moved_connection_count;
+  Counter write_bytes_in_flight;
+  Counter load;  // The work of the last tick, in the unit of Connection::AddWork().
+};
+
+// Asks the host for one confirmation on behalf of all reads that arrived before it.
+class ConfirmationRequest final : private io::Task {
+ public:
+  explicit ConfirmationRequest(server::FrontendHost& host) : host_(host) {}
+
+  // Threads: that of `loop`.
+  void Send(io::EventLoop& loop) {
+    if (!is_in_transit_.exchange(true)) loop.Send(kControlLoop, *this);
+  }
+
+ private:
+  void Run() override {
+    is_in_transit_.exchange(false);
+    host_.RequestConfirmation();
+  }
+
+  server::FrontendHost& host_;
+  std::atomic<bool> is_in_transit_{false};
+};
+
+struct NodeState {
+  NodeState(const server::FrontendOptions& options, const server::FrontendContext& context);
+  ~NodeState();
+
+  // Returns whether `password` is the node's, in a time that depends only on its length.
+  bool IsPasswordCorrect(std::string_view password) const;
+  size_t CountConnections() const;
+
+  // Constant once the loops run.
+  const server::FrontendOptions options;
+  const server::FrontendContext context;
+  const MemoryLimits limits;
+  const size_t max_connection_count;
+  const Instant start_time;
+  std::vector<std::unique_ptr<Core>> cores;
+
+  // Threads: all.
+  MemoryBudget budget;
+  std::atomic<size_t> open_rejected_count{0};  // These are not in any core's connection count.
+  alignas(kCacheLineBytes) ConfirmationRequest confirmation;
+
+  // Threads: the control loop.
+  std::shared_ptr<const protocol::SlotMap> map;
+  TopologyReplies topology;  // Of `map`; built on demand.
+  uint64_t accepted_connection_count = 0;
+  uint64_t rejected_connection_count = 0;
+};
+
+}  // namespace slotkv::frontend

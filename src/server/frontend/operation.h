@@ -1,0 +1,169 @@
+// Requests that do not complete during the call that starts them.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "replication/write_operation.h"
+#include "storage/reader.h"
+
+namespace slotkv::frontend {
+
+class Connection;
+class ReadPath;
+class WritePath;
+
+enum class OperationType : uint8_t { kGet, kMultiGet, kExists, kPut, kDelete, kControl };
+
+// Belongs to the core of its connection. Only that core uses these members, even while another
+// loop works on the derived object.
+struct Operation {
+  OperationType type = OperationType::kGet;
+  bool is_held = false;  // Its memory is charged as held, not as part of the backlog.
+  bool is_done = false;
+  uint16_t item_index = 0;  // Batch protocol.
+  uint32_t tag = 0;         // Batch protocol.
+  uint32_t charged_bytes = 0;
+  uint32_t pool_index = 0;
+  Connection* connection = nullptr;
+  Operation* next_reply = nullptr;
+  std::string following_replies;  // RESP: those between this operation's and the next one's.
+};
+
+enum class ReadStatus : uint8_t {
+  kReady,        // Each lookup is kAbsent or has its value.
+  kOnFlash,      // Valid, but flash reads are needed.
+  kHeld,         // To be repeated.
+  kUnconfirmed,  // To be repeated after a confirmation.
+  kMoved,
+  kUnavailable,
+  kTooLarge,  // A key, or the values of an MGET.
+};
+
+// A read of one or more keys of one slot, at one instant.
+struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
+  void Run() override;
+  void OnFlashRead(uint32_t lookup_index, std::optional<std::string_view> value) override;
+
+  size_t GetMemoryBytes() const {
+    return sizeof(*this) + following_replies.capacity() + keys.capacity() + values.capacity() +
+           lookups.capacity() * sizeof(storage::Lookup);
+  }
+  SlotId GetSlot() const { return lookups.front().slot; }
+
+  struct State {
+    ReadPath* origin = nullptr;
+    ReadPath* executor = nullptr;  // The origin, or the read path of the slot's owner core.
+    ReadStatus status = ReadStatus::kHeld;
+    bool has_met_corruption = false;
+    bool has_requested_confirmation = false;
+    NodeId leader = kNoNode;  // For kMoved.
+    uint32_t contention_count = 0;
+    uint32_t flash_read_count = 0;  // Outstanding.
+    size_t required_bytes = 0;      // For the values, as of the last attempt.
+    size_t admitted_bytes = 0;      // For the values.
+    Instant arrival_time;
+    std::optional<Instant> hold_time;
+  } state;
+  std::string keys;
+  std::vector<char> values;
+  absl::InlinedVector<storage::Lookup, 1> lookups;  // Refer to `keys` and `values`.
+};
+
+// The first write of a batch is the task that carries the batch to the owner core, or back.
+struct PendingWrite final : Operation, io::Task, replication::WriteOperation {
+  void Run() override;
+
+  size_t GetMemoryBytes() const {
+    return sizeof(*this) + following_replies.capacity() + buffer.capacity();
+  }
+
+  WritePath* origin = nullptr;
+  WritePath* owner = nullptr;  // Null on the way back.
+  PendingWrite* next_in_batch = nullptr;
+  size_t window_bytes = 0;
+  std::string buffer;  // Holds `mutations`.
+};
+
+// A RESP command that runs on the control loop.
+struct ControlOperation final : Operation {
+  size_t GetMemoryBytes() const { return sizeof(*this) + reply.capacity(); }
+
+  std::string reply;
+};
+
+// Owns all operations of one type of a core, and keeps unused ones with their buffers.
+template <typename T>
+class OperationPool {
+ public:
+  explicit OperationPool(size_t max_unused_bytes) : max_unused_bytes_(max_unused_bytes) {}
+
+  // Only the members of Operation are initialized.
+  T& Acquire(OperationType type, Connection& connection) {
+    if (unused_.empty()) {
+      operations_.push_back(std::make_unique<T>());
+      operations_.back()->pool_index = operations_.size() - 1;
+      AddUnused(*operations_.back());
+    }
+    T& operation = *unused_.back();
+    unused_.pop_back();
+    unused_bytes_ -= operation.GetMemoryBytes();
+    operation.type = type;
+    operation.is_held = operation.is_done = false;
+    operation.charged_bytes = 0;
+    operation.connection = &connection;
+    operation.next_reply = nullptr;
+    operation.following_replies.clear();
+    return operation;
+  }
+
+  void Release(T& operation) {
+    const size_t size = operation.GetMemoryBytes();
+    if (size <= kMaxReusedBytes && unused_bytes_ + size <= max_unused_bytes_) {
+      return AddUnused(operation);
+    }
+    const uint32_t index = operation.pool_index;
+    operations_.back()->pool_index = index;
+    std::swap(operations_[index], operations_.back());
+    operations_.pop_back();
+  }
+
+ private:
+  // A larger buffer would be wasted on the small operations that reuse it.
+  static constexpr size_t kMaxReusedBytes = 8 * kKiB;
+
+  void AddUnused(T& operation) {
+    unused_.push_back(&operation);
+    unused_bytes_ += operation.GetMemoryBytes();
+  }
+
+  size_t max_unused_bytes_;
+  size_t unused_bytes_ = 0;
+  std::vector<std::unique_ptr<T>> operations_;
+  std::vector<T*> unused_;
+};
+
+// A queue that is linked through Operation::next_reply.
+class ReplyQueue {
+ public:
+  bool IsEmpty() const { return first_ == nullptr; }
+  Operation& GetFirst() const { return *first_; }
+  Operation& GetLast() const { return *last_; }
+
+  void Push(Operation& operation) {
+    (IsEmpty() ? first_ : last_->next_reply) = &operation;
+    last_ = &operation;
+  }
+
+  Operation& Pop() { return *std::exchange(first_, first_->next_reply); }
+
+ private:
+  Operation* first_ = nullptr;
+  Operation* last_ = nullptr;
+};
+
+}  // namespace slotkv::frontend

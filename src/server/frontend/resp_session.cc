@@ -1,0 +1,360 @@
+#include "server/frontend/resp_session.h"
+
+#include <fmt/core.h>
+
+#include "protocol/routing_table.h"
+#include "server/frontend/core.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using protocol::KeyStatus;
+using protocol::RespWriter;
+using ParseResult = protocol::RespRequestParser::Result;
+
+constexpr std::string_view kAuthenticationError = "NOAUTH Authentication required.";
+// Scratch space above these sizes is freed after use.
+constexpr size_t kMaxRetainedReplyBytes = 16 * kKiB;
+constexpr size_t kMaxRetainedArgumentCount = 1024;
+
+// Returns the address that follows the encoded value or null.
+char* StoreValue(char* destination, const storage::Lookup& lookup, protocol::RespVersion version) {
+  return lookup.result == storage::Lookup::Result::kAbsent
+             ? StoreBytes(destination, protocol::GetRespNull(version))
+             : protocol::StoreBulkString(destination, lookup.value);
+}
+
+size_t GetEncodedSizeBound(std::span<const storage::Lookup> lookups) {
+  size_t bytes = lookups.size() * protocol::kMaxBulkOverheadBytes;
+  for (const storage::Lookup& lookup : lookups) bytes += lookup.value.size();
+  return bytes;
+}
+
+void SendLookups(io::Stream& stream, std::span<const storage::Lookup> lookups,
+                 protocol::RespVersion version) {
+  char* const begin = stream.ReserveOutput(GetEncodedSizeBound(lookups));
+  char* end = begin;
+  for (const storage::Lookup& lookup : lookups) end = StoreValue(end, lookup, version);
+  stream.CommitOutput(end - begin);
+}
+
+bool IsWrite(const Operation& operation) {
+  return operation.type == OperationType::kPut || operation.type == OperationType::kDelete;
+}
+
+}  // namespace
+
+size_t RespSession::ProcessInput(std::string_view input) {
+  protocol::RespCommand& command = core_.GetCommand();
+  const ReadStage& stage = core_.GetReadPath().GetStage();
+  size_t offset = 0;  // The staged commands begin here.
+  while (offset < input.size() && connection_.IsRunning()) {
+    if (barrier_ != nullptr) {
+      connection_.SetStall(Stall::kOperation);
+      break;
+    }
+    size_t stage_end = offset;
+    ParseResult result = ParseResult::kIncomplete;
+    bool is_staged = true;
+    while (is_staged && stage_end < input.size() && !stage.IsFull()) {
+      result = parser_.Parse(input.substr(stage_end), command);
+      is_staged =
+          result == ParseResult::kComplete && StageGet(command.arguments, stage_end + command.size);
+      if (is_staged) stage_end += command.size;
+    }
+    if (stage.size > 0) {
+      offset = ExecuteStage(offset);
+      if (is_staged || offset < stage_end || barrier_ != nullptr) {
+        parser_.Reset();
+        continue;
+      }
+    }
+    if (result == ParseResult::kIncomplete) break;
+    if (result == ParseResult::kComplete) {
+      if (!connection_.AdmitStep(0)) break;
+      if (!command.arguments.empty()) ExecuteCommand(command.arguments);
+      if (connection_.GetStall() != Stall::kNone) break;
+      connection_.AddWork(Connection::kItemWork);
+    }
+    if (result == ParseResult::kComplete || result == ParseResult::kDiscarded) {
+      offset += command.size;
+      continue;
+    }
+    if (result == ParseResult::kRefused && !connection_.AdmitStep(0)) {
+      parser_.Reset();
+      break;
+    }
+    core_.GetStats().invalid_request_count.Add();
+    WriteError(command.error);
+    if (result == ParseResult::kMalformed) connection_.CloseAfterReplies();
+  }
+  if (command.arguments.capacity() > kMaxRetainedArgumentCount) command = protocol::RespCommand();
+  return offset;
+}
+
+void RespSession::RefuseRequest(Refusal refusal) {
+  if (refusal == Refusal::kUnauthenticated) {
+    WriteError(kAuthenticationError);
+  } else if (refusal == Refusal::kOverloaded) {
+    WriteError("TRYAGAIN no memory is available for this request");
+  } else {
+    WriteError("ERR max number of clients reached");
+  }
+  parser_.Discard();
+}
+
+void RespSession::OnOperationDone(Operation& operation) {
+  if (barrier_ == &operation) barrier_ = nullptr;
+  if (IsWrite(operation)) {
+    const auto entry = write_counts_.find(static_cast<PendingWrite&>(operation).slot);
+    if (--entry->second == 0) write_counts_.erase(entry);
+    if (write_counts_.empty()) write_counts_.clear();  // Frees a large table.
+  } else if (operation.type != OperationType::kControl) {
+    PendingRead::State& state = static_cast<PendingRead&>(operation).state;
+    const bool has_successor =
+        operation.next_reply != nullptr || !operation.following_replies.empty();
+    if (state.status == ReadStatus::kUnavailable) {
+      timed_out_arrival_time_ = state.arrival_time;
+    } else if (state.status == ReadStatus::kReady && state.has_met_corruption && has_successor) {
+      // Its lookup was repeated after later commands had started, so it may be out of order.
+      SLOTKV_PROBE("frontend.repeated_read_refused");
+      state.status = ReadStatus::kUnavailable;
+    }
+  }
+  while (!operations_.IsEmpty() && operations_.GetFirst().is_done) {
+    Operation& first = operations_.Pop();
+    SendReply(first);
+    if (!first.following_replies.empty()) connection_.GetStream().Write(first.following_replies);
+    connection_.ReleaseOperation(first);
+  }
+}
+
+void RespSession::DiscardResults() {
+  while (!operations_.IsEmpty()) {
+    Operation& operation = operations_.Pop();
+    if (operation.is_done) connection_.ReleaseOperation(operation);
+  }
+}
+
+void RespSession::StartRead(OperationType type, SlotId slot, Arguments keys) {
+  ReadPath& path = core_.GetReadPath();
+  if (!AdmitRead(slot) || !connection_.AdmitStep(ReadPath::GetReadBytes(keys))) return;
+  if (path.IsFlashCongested() && connection_.HasOperations()) {
+    return connection_.SetStall(Stall::kFlashQueue);
+  }
+  core_.GetStats().read_key_count.Add(keys.size());
+  PendingRead& read = path.CreateRead(connection_, type, slot, keys);
+  operations_.Push(read);
+  if (path.StartRead(read, !HasTimedOut())) barrier_ = &read;
+}
+
+PendingWrite* RespSession::StartWrite(OperationType type, SlotId slot, size_t mutation_bytes) {
+  WritePath& path = core_.GetWritePath();
+  if (path.IsSlotHeld(slot) && !connection_.CanHoldOperation()) {
+    connection_.SetStall(Stall::kOperation);
+    return nullptr;
+  }
+  PendingWrite* const write = path.StartWrite(connection_, type, slot, mutation_bytes);
+  if (write != nullptr) {
+    operations_.Push(*write);
+    ++write_counts_[slot];
+  }
+  return write;
+}
+
+bool RespSession::AdmitSerialCommand() {
+  if (!operations_.IsEmpty()) connection_.SetStall(Stall::kOperation);
+  return operations_.IsEmpty();
+}
+
+void RespSession::StartControlOperation(ControlFunction function) {
+  if (!AdmitSerialCommand()) return;
+  ControlOperation& operation = core_.AcquireControlOperation(connection_);
+  operations_.Push(operation);
+  barrier_ = &operation;
+  core_.GetLoop().Post(kControlLoop, [&core = core_, &operation, function = std::move(function),
+                                      version = connection_.GetClient().resp_version]() mutable {
+    function(RespWriter(operation.reply, version), [&core, &operation] {
+      core.GetNode().context.control_loop.Post(core.GetLoop().GetIndex(), [&operation] {
+        operation.connection->CompleteOperation(operation);
+      });
+    });
+  });
+}
+
+void RespSession::WriteReply(std::string_view reply) {
+  if (operations_.IsEmpty()) return connection_.GetStream().Write(reply);
+  operations_.GetLast().following_replies.append(reply);
+  connection_.ChargeQueuedReplies(reply.size());
+}
+
+inline bool RespSession::StageGet(Arguments arguments, size_t end_offset) {
+  if (arguments.size() != 2 || !MatchesKeyword(arguments.front(), "get") ||
+      !connection_.GetClient().is_authenticated) {
+    return false;
+  }
+  ReadStage& stage = core_.GetReadPath().GetStage();
+  stage.AddKey(arguments[1], end_offset);
+  if (write_counts_.empty() || !write_counts_.contains(stage.lookups[stage.size - 1].slot)) {
+    return true;
+  }
+  --stage.size;
+  return false;
+}
+
+size_t RespSession::ExecuteStage(size_t begin_offset) {
+  ReadPath& path = core_.GetReadPath();
+  ReadStage& stage = path.GetStage();
+  const storage::Reader::Scope scope(path.GetReader());
+  const size_t count = path.ResolveStage(connection_);
+  size_t index = 0;
+  while (index < count && barrier_ == nullptr) {
+    const ReadStatus status = stage.statuses[index];
+    if (status == ReadStatus::kReady) {
+      index = WriteStagedValues(index, count);
+      continue;
+    }
+    if (IsDeferred(status) && (status == ReadStatus::kOnFlash || !HasTimedOut())) {
+      operations_.Push(path.DeferKey(connection_, index));
+      if (status != ReadStatus::kOnFlash) barrier_ = &operations_.GetLast();
+    } else {
+      WriteError(FormatReadError(status, stage.lookups[index].slot, stage.routes[index].nodes[0]));
+    }
+    ++index;
+  }
+  core_.GetStats().command_count.Add(index);
+  core_.GetStats().read_key_count.Add(index);
+  stage.size = 0;
+  return index == 0 ? begin_offset : stage.end_offsets[index - 1];
+}
+
+size_t RespSession::WriteStagedValues(size_t begin, size_t count) {
+  const ReadStage& stage = core_.GetReadPath().GetStage();
+  size_t end = begin;
+  while (end < count && stage.statuses[end] == ReadStatus::kReady) ++end;
+  const auto lookups = std::span(stage.lookups).subspan(begin, end - begin);
+  const protocol::RespVersion version = connection_.GetClient().resp_version;
+  if (operations_.IsEmpty()) {
+    SendLookups(connection_.GetStream(), lookups, version);
+    return end;
+  }
+  std::string& replies = operations_.GetLast().following_replies;
+  const size_t old_size = replies.size();
+  replies.resize(old_size + GetEncodedSizeBound(lookups));
+  char* destination = replies.data() + old_size;
+  for (const storage::Lookup& lookup : lookups) {
+    destination = StoreValue(destination, lookup, version);
+  }
+  replies.resize(destination - replies.data());
+  connection_.ChargeQueuedReplies(replies.size() - old_size);
+  return end;
+}
+
+void RespSession::ExecuteCommand(Arguments arguments) {
+  // A web page can make a browser send an HTTP request here, with commands in its body.
+  if (MatchesKeyword(arguments.front(), "post") || MatchesKeyword(arguments.front(), "host:")) {
+    return connection_.CloseAfterReplies();
+  }
+  CommandCall call{*this, arguments, BeginReply()};
+  const CommandSpec* const spec = ResolveCommand(arguments, call.reply);
+  if (spec == nullptr) {
+    core_.GetStats().invalid_request_count.Add();
+  } else if (!connection_.GetClient().is_authenticated &&
+             spec->access != CommandSpec::Access::kBeforeAuthentication) {
+    call.reply.AddError(kAuthenticationError);
+  } else if (spec->keys.first > 0 || connection_.AdmitStep(core_.GetCommand().size)) {
+    spec->handler(call);
+  }
+  if (connection_.GetStall() == Stall::kNone) core_.GetStats().command_count.Add();
+  FinishReply();
+}
+
+bool RespSession::AdmitRead(SlotId slot) {
+  if (!write_counts_.contains(slot)) return true;
+  connection_.SetStall(Stall::kOperation);
+  return false;
+}
+
+RespWriter RespSession::BeginReply() {
+  return {core_.GetReplyBuffer(), connection_.GetClient().resp_version};
+}
+
+void RespSession::FinishReply() {
+  std::string& reply = core_.GetReplyBuffer();
+  if (reply.empty()) return;
+  connection_.AddWork(reply.size());
+  WriteReply(reply);
+  reply.clear();
+  if (reply.capacity() > kMaxRetainedReplyBytes) reply.shrink_to_fit();
+}
+
+void RespSession::WriteError(std::string_view message) {
+  BeginReply().AddError(message);
+  FinishReply();
+}
+
+void RespSession::SendReply(const Operation& operation) {
+  io::Stream& stream = connection_.GetStream();
+  if (operation.type == OperationType::kControl) {
+    return stream.Write(static_cast<const ControlOperation&>(operation).reply);
+  }
+  std::string reply;  // Only an error is long enough to allocate.
+  const protocol::RespVersion version = connection_.GetClient().resp_version;
+  RespWriter writer(reply, version);
+  std::span<const storage::Lookup> lookups;
+  if (IsWrite(operation)) {
+    const auto& write = static_cast<const PendingWrite&>(operation);
+    if (write.status != KeyStatus::kOk) {
+      writer.AddError(FormatSlotError(write.status, write.slot, write.leader));
+    } else if (write.type == OperationType::kPut) {
+      writer.AddSimpleString("OK");
+    } else {
+      writer.AddInteger(write.deleted_key_count);
+    }
+  } else if (const auto& read = static_cast<const PendingRead&>(operation);
+             read.state.status != ReadStatus::kReady) {
+    writer.AddError(FormatReadError(read.state.status, read.GetSlot(), read.state.leader));
+  } else if (read.type == OperationType::kExists) {
+    writer.AddInteger(read.lookups.size() - std::ranges::count(read.lookups,
+                                                               storage::Lookup::Result::kAbsent,
+                                                               &storage::Lookup::result));
+  } else {
+    lookups = {read.lookups.data(), read.lookups.size()};
+    if (read.type == OperationType::kMultiGet) writer.BeginArray(lookups.size());
+  }
+  if (!reply.empty()) stream.Write(reply);
+  if (!lookups.empty()) SendLookups(stream, lookups, version);
+}
+
+std::string RespSession::FormatReadError(ReadStatus status, SlotId slot, NodeId leader) {
+  if (status == ReadStatus::kTooLarge) {
+    return fmt::format("ERR the values of this MGET exceed the limit of {} bytes",
+                       protocol::kMaxMultiGetBytes);
+  }
+  return FormatSlotError(status == ReadStatus::kMoved ? KeyStatus::kMoved : KeyStatus::kUnavailable,
+                         slot, leader);
+}
+
+std::string RespSession::FormatSlotError(KeyStatus status, SlotId slot, NodeId leader) {
+  const protocol::SlotMap& map = core_.GetMap();
+  if (status == KeyStatus::kMoved && map.FindNode(leader) != nullptr) {
+    core_.GetStats().redirect_count.Add();
+    const Address address = GetClientAddress(*map.FindNode(leader));
+    return fmt::format("MOVED {} {}:{}", slot, address.host, address.port);
+  }
+  switch (status) {
+    case KeyStatus::kUnknownOutcome:
+      return "UNKNOWNOUTCOME the write was interrupted and may or may not take effect";
+    case KeyStatus::kDiskFull:
+      return "DISKFULL the data has reached the node's disk limit; nothing was written";
+    case KeyStatus::kIndexFull:
+      return "OOM the index has reached the node's memory limit; nothing was written";
+    default:
+      core_.GetStats().unavailable_count.Add();
+      return protocol::GetRoutedLeader(map.GetAssignment(slot)) == kNoNode
+                 ? "CLUSTERDOWN Hash slot not served"
+                 : fmt::format("TRYAGAIN slot {} is temporarily unavailable", slot);
+  }
+}
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,142 @@
+#include "server/frontend/write_path.h"
+
+#include "protocol/slot_hash.h"
+#include "server/frontend/core.h"
+
+namespace slotkv::frontend {
+namespace {
+
+// Keeps the task that submits or completes a batch short.
+constexpr size_t kMaxBatchSize = 64;
+constexpr size_t kWriteWork = 2 * Connection::kItemWork;
+
+// The next write of a batch was last written by another core.
+void PrefetchWrite(const PendingWrite& write) {
+  for (size_t offset = 0; offset < sizeof(write); offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&write) + offset, 1);
+  }
+}
+
+}  // namespace
+
+void PendingWrite::Run() {
+  if (owner != nullptr) {
+    owner->SubmitBatch(this);
+  } else {
+    origin->CompleteBatch(this);
+  }
+}
+
+void WritePath::Outbox::Add(LoopIndex target, PendingWrite& write) {
+  Batch& batch = batches_[target];
+  if (batch.size == 0) targets_.push_back(target);
+  if (batch.size == kMaxBatchSize) loop_.Send(target, *std::exchange(batch, {}).first);
+  write.next_in_batch = nullptr;
+  (batch.size++ == 0 ? batch.first : batch.last->next_in_batch) = &write;
+  batch.last = &write;
+}
+
+void WritePath::Outbox::SendAll() {
+  for (const LoopIndex target : targets_) {
+    loop_.Send(target, *std::exchange(batches_[target], {}).first);
+  }
+  targets_.clear();
+}
+
+WritePath::WritePath(NodeState& node, io::EventLoop& loop, CoreStats& stats)
+    : node_(node),
+      loop_(loop),
+      stats_(stats),
+      pool_(node.limits.pool_bytes),
+      submissions_(loop, node.context.loops.size()),
+      results_(loop, node.context.loops.size()),
+      result_timer_(loop.CreateTimer([this] { results_.SendAll(); })) {}
+
+bool WritePath::IsWindowOpenFor(const Connection& connection) const {
+  return stats_.write_bytes_in_flight.Get() < node_.limits.write_window_bytes &&
+         (waiters_.empty() || waiters_.front() == &connection);
+}
+
+bool WritePath::IsSlotHeld(SlotId slot) const {
+  return node_.context.read_gate.GetRoute(slot).kind == replication::SlotRoute::Kind::kHold;
+}
+
+PendingWrite* WritePath::StartWrite(Connection& connection, OperationType type, SlotId slot,
+                                    size_t mutation_bytes) {
+  if (!connection.AdmitWrite(sizeof(PendingWrite) + mutation_bytes)) return nullptr;
+  PendingWrite& write = pool_.Acquire(type, connection);
+  write.buffer.clear();
+  write.buffer.reserve(mutation_bytes);
+  static_cast<replication::WriteOperation&>(write) = {.slot = slot};
+  connection.AddOperation();
+  connection.ChargeOperation(write, write.GetMemoryBytes(), IsSlotHeld(slot));
+  connection.AddWork(kWriteWork + mutation_bytes);
+  write.window_bytes = write.is_held ? 0 : sizeof(PendingWrite) + mutation_bytes;
+  stats_.write_bytes_in_flight.Add(write.window_bytes);
+  stats_.write_count.Add();
+
+  const LoopIndex owner =
+      protocol::GetOwnerCore(slot, node_.options.partition_count, node_.cores.size());
+  write.origin = this;
+  write.owner = &node_.cores[owner]->GetWritePath();
+  submissions_.Add(owner, write);
+  return &write;
+}
+
+void WritePath::FinishSlice(Connection& connection, bool has_written) {
+  submissions_.SendAll();
+  const bool is_waiting = connection.GetStall() == Stall::kWriteWindow;
+  if (!waiters_.empty() && waiters_.front() == &connection) {
+    if (is_waiting && !has_written) return;
+    waiters_.pop_front();
+  }
+  if (is_waiting) {
+    stats_.write_stall_count.Add();
+    waiters_.push_back(&connection);
+  }
+  ResumeFirstWaiter();
+}
+
+void WritePath::RemoveWaiter(Connection& connection) {
+  std::erase(waiters_, &connection);
+  ResumeFirstWaiter();
+}
+
+void WritePath::SubmitBatch(PendingWrite* first) {
+  replication::WriteSink& sink = *node_.context.write_sinks[loop_.GetIndex()];
+  const Instant now = loop_.GetTime();
+  while (first != nullptr) {
+    PendingWrite& write = *std::exchange(first, first->next_in_batch);
+    if (first != nullptr) PrefetchWrite(*first);
+    write.mutations = write.buffer;
+    write.observer = this;
+    sink.SubmitWrite(write, now);
+  }
+}
+
+void WritePath::OnWriteDone(replication::WriteOperation& operation) {
+  auto& write = static_cast<PendingWrite&>(operation);
+  write.owner = nullptr;
+  results_.Add(write.origin->loop_.GetIndex(), write);
+  result_timer_->StartIfInactive(Duration::zero());
+}
+
+void WritePath::CompleteBatch(PendingWrite* first) {
+  while (first != nullptr) {
+    PendingWrite& write = *std::exchange(first, first->next_in_batch);
+    if (first != nullptr) PrefetchWrite(*first);
+    stats_.write_bytes_in_flight.Subtract(write.window_bytes);
+    write.connection->CompleteOperation(write);
+  }
+  ResumeFirstWaiter();
+}
+
+void WritePath::ResumeFirstWaiter() {
+  if (waiters_.empty()) return;
+  Connection& connection = *waiters_.front();
+  if (connection.GetStall() == Stall::kWriteWindow && IsWindowOpenFor(connection)) {
+    connection.Resume();
+  }
+}
+
+}  // namespace slotkv::frontend
