@@ -17,9 +17,6 @@
 namespace slotkv::server {
 namespace {
 
-// After the hand-over, clients with an old map still get redirects for this long.
-constexpr Duration kShutdownRedirectPeriod = std::chrono::milliseconds(200);
-
 // Moves the value of `result` to `destination`, or returns its error.
 template <typename T>
 absl::Status Assign(T& destination, absl::StatusOr<T> result) {
@@ -38,8 +35,7 @@ class WiredNode final : public Node,
         environment_(std::move(environment)),
         leases_(environment_.control_loop.GetTime()),
         read_gate_(leases_, options_.read_mode),
-        applied_map_versions_(environment_.loops.size()),
-        exit_timer_(environment_.control_loop.CreateTimer([this] { Exit(absl::OkStatus()); })) {}
+        applied_map_versions_(environment_.loops.size()) {}
 
   absl::Status Initialize() {
     SLOTKV_RETURN_IF_ERROR(Assign(budget_, DivideMemory(options_, environment_.loops.size())));
@@ -56,11 +52,7 @@ class WiredNode final : public Node,
 
   void Shutdown() override {
     if (std::exchange(is_shutting_down_, true)) return;
-    if (recovered_partition_count_ < identity_.partition_count) {
-      Exit(absl::OkStatus());
-      return;
-    }
-    agent_->PrepareShutdown([this] { exit_timer_->Start(kShutdownRedirectPeriod); });
+    agent_->PrepareShutdown([this] { Exit(absl::OkStatus()); });
   }
 
  private:
@@ -212,7 +204,6 @@ class WiredNode final : public Node,
 
   size_t recovered_partition_count_ = 0;
   std::vector<MapVersion> applied_map_versions_;  // By core.
-  std::unique_ptr<io::Timer> exit_timer_;
   bool is_shutting_down_ = false;
   bool has_exited_ = false;
 };
