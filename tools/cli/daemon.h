@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "client/tcp_network.h"
+#include "io/file_descriptor.h"
 
 namespace slotkv::tools {
 
@@ -39,7 +39,7 @@ class Daemon {
   std::string name_;
   std::filesystem::path directory_;
   pid_t pid_ = 0;
-  client::FileDescriptor pidfd_;
+  io::FileDescriptor pidfd_;
   uintmax_t log_start_offset_ = 0;
 };
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "client/tcp_network.h"
+#include "io/file_descriptor.h"
 
 namespace slotkv::tools {
 
@@ -34,7 +34,7 @@ class RespConnection {
   [[noreturn]] void ThrowSocketError(std::string_view operation) const;
 
   std::string address_;
-  client::FileDescriptor socket_;
+  io::FileDescriptor socket_;
 };
 
 }  // namespace slotkv::tools

@@ -126,8 +126,8 @@ constexpr auto kKeys = std::to_array<Key>({
      [](Config& config, Text text) {
        config.runtime.serving_loop_count = ParseInteger(text, 1, kMaxCoreCount);
      }},
-    {"spin_duration", "1ms", "How long a serving thread polls after traffic before it sleeps",
-     [](Config& config, Text text) { config.runtime.spin_duration = ParseDuration(text, {}); }},
+    {"spin_interval", "1ms", "A serving thread polls while its events are closer than this",
+     [](Config& config, Text text) { config.runtime.spin_interval = ParseDuration(text, {}); }},
     {"partitions", "", "Number of partitions of a new data directory; default: cores",
      [](Config& config, Text text) {
        config.node.partition_count = ParseInteger(text, 1, kMaxCoreCount);
