@@ -67,7 +67,7 @@ Json SummarizeServers(const Workload& workload, const RunResult& result) {
     for (const auto& [name, first_value] : first->second) {
       if (last_fields[name] != first_value) changes[name] = last_fields[name] - first_value;
     }
-    if (changes.contains("process_id")) continue;  // The node restarted.
+    if (SumCpuSeconds(changes) < 0) continue;  // The node restarted.
     for (const auto& [name, change] : changes) total_changes[name] += change;
     nodes[address] = {
         {"cpu_seconds", SumCpuSeconds(changes)}, {"last", last_fields}, {"change", changes}};

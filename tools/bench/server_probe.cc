@@ -26,14 +26,23 @@ std::string FetchStatistics(const std::string& address, const Workload& workload
   return std::string(connection.GetInput());
 }
 
-// Parses lines of the forms "NAME:NUMBER" and "STAT NAME NUMBER".
+void AddField(const std::string& name, absl::string_view text, ServerFields& fields) {
+  if (double value = 0; absl::SimpleAtod(text, &value) && std::isfinite(value))
+    fields[name] = value;
+}
+
+// Parses lines of the forms "NAME:NUMBER", "NAME:KEY=NUMBER,..." and "STAT NAME NUMBER". The second
+// form yields fields named "NAME.KEY".
 ServerFields ParseFields(const std::string& text) {
+  using NameAndValue = std::pair<std::string, absl::string_view>;
   ServerFields fields;
   for (const absl::string_view line : absl::StrSplit(text, "\r\n")) {
-    const std::pair<std::string, absl::string_view> field =
+    const NameAndValue field =
         absl::StrSplit(absl::StripPrefix(line, "STAT "), absl::MaxSplits(absl::ByAnyChar(": "), 1));
-    if (double value = 0; absl::SimpleAtod(field.second, &value) && std::isfinite(value)) {
-      fields[field.first] = value;
+    AddField(field.first, field.second, fields);
+    for (const absl::string_view part : absl::StrSplit(field.second, ',')) {
+      const NameAndValue subfield = absl::StrSplit(part, '=');
+      AddField(field.first + "." + subfield.first, subfield.second, fields);
     }
   }
   return fields;

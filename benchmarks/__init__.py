@@ -1,0 +1,1 @@
+"""Runs slotkv and its peers side by side. See docs/benchmarking.md."""

@@ -1,0 +1,241 @@
+"""The benchmark cases. Each measures one deployed system."""
+
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+
+from benchmarks.deployment import Deployment, Shape
+from benchmarks.environment import MIB, BenchmarkError, format_list
+from benchmarks.generator import Report
+from benchmarks.machine import measure_bare_tcp
+from benchmarks.measurement import (P50, P99, PEAK_RATE, RATE_WITHIN_LIMIT, Measurement, divide,
+                                    get_operations, measure_peak, measure_run, sum_changes,
+                                    summarize_latency, summarize_peak, summarize_run)
+from benchmarks.servers import NODE_COUNT, SLOT_COUNT, format_flags
+
+FLEET_CONNECTION_COUNT = 3400
+CORES_PER_NODE = 2
+RESTART_RATE = "restart keys/s per core"
+
+
+@dataclass(frozen=True)
+class Case:
+    description: str
+    shape: Shape
+    systems: Sequence[str]
+    measure: Callable[[Deployment], Iterator[Measurement]]
+    # The `metric` command prints this figure of the measurement with this index.
+    metric: str
+    metric_index: int = 0
+
+
+def warm_cache(deployment: Deployment) -> None:
+    deployment.generator.execute(
+        "run", rate=0, duration_seconds=5 if deployment.environment.is_short else 30)
+
+
+def measure_cached_batch(deployment: Deployment) -> Iterator[Measurement]:
+    yield deployment.search_rate()
+    if deployment.system != "memcached":
+        yield deployment.search_rate(", pipelined GET", protocol="resp")
+
+
+def measure_ranking_memory(deployment: Deployment) -> Iterator[Measurement]:
+    yield deployment.search_rate()
+
+
+def measure_ranking_tiered(deployment: Deployment) -> Iterator[Measurement]:
+    warm_cache(deployment)
+    yield deployment.search_rate()
+    measurement = measure_run(f"{deployment.system} at 150 k/s", deployment.describe(),
+                              deployment.generator.execute("run"))
+    if deployment.system == "slotkv":
+        measurement.metrics["peak resident MiB"] = deployment.cluster.measure_resident_bytes() / MIB
+    yield measurement
+
+
+def measure_single_get(deployment: Deployment) -> Iterator[Measurement]:
+    generator = deployment.generator.override(threads=1, depth=1)
+    yield measure_run(deployment.system, deployment.describe(generator), generator.execute("run"))
+    if deployment.system == "slotkv":
+        report = measure_bare_tcp(deployment.environment, connection_count=1, reply_bytes=512)
+        yield Measurement("bare TCP", "a polling echo server",
+                          summarize_latency(report["tcp_round_trip"]["latency_us"]), [report])
+
+
+def measure_durable_write(deployment: Deployment) -> Iterator[Measurement]:
+    peak = deployment.generator.execute("run")
+    half_load = deployment.generator.execute("run", rate=peak["updates"]["per_second"] / 2)
+    yield Measurement(deployment.system, deployment.describe() + "; latency at half load",
+                      summarize_peak(peak) | summarize_run(half_load), [peak, half_load])
+
+
+def measure_cold_batch(deployment: Deployment) -> Iterator[Measurement]:
+    generator = deployment.generator.override(depth=2)
+    measurement = measure_peak(deployment.system, deployment.describe(), generator)
+    if deployment.system == "slotkv":
+        report = measurement.reports[0]
+        read_count = sum_changes(report, "flash_reads")
+        measurement.metrics["flash reads/s"] = read_count / report["seconds"]
+        measurement.metrics["flash reads per miss"] = divide(read_count,
+                                                             sum_changes(report, "cache_misses"))
+    yield measurement
+
+
+def measure_hot_partition(deployment: Deployment) -> Iterator[Measurement]:
+    slots = [slot for slot in deployment.cluster.list_led_slots() if slot % CORES_PER_NODE == 0]
+    partition_key_count = deployment.generator.options["key_count"] * len(slots) // SLOT_COUNT
+    hot_keys = {"hot_slots": format_list(slots), "hot_key_count": partition_key_count * 9 // 10}
+    yield deployment.search_rate(", unskewed", hot_share=0)
+    yield deployment.search_rate(", 15% on one key")
+    yield deployment.search_rate(", 15% on one partition", **hot_keys)
+    yield deployment.search_rate(", only lookups of one partition", hot_share=1,
+                                 lookups_per_update="inf", server_cores=CORES_PER_NODE, **hot_keys)
+
+
+def measure_cleaning(deployment: Deployment) -> Iterator[Measurement]:
+    def measure(variant: str) -> Measurement:
+        warm_cache(deployment)
+        report = deployment.generator.execute("run", duration_seconds=duration_seconds)
+        measurement = measure_run(variant, deployment.describe(), report)
+        appended_bytes = sum_changes(report, "appended_bytes")
+        measurement.metrics.update({
+            "cleaned segments": sum_changes(report, "cleaned_segment_count"),
+            "cleaner write amplification": divide(
+                appended_bytes + sum_changes(report, "cleaner_written_bytes"), appended_bytes),
+            "padding per appended byte": divide(sum_changes(report, "padding_bytes"),
+                                                appended_bytes)})
+        return measurement
+
+    duration_seconds = 5 if deployment.environment.is_short else 30
+    yield measure("slotkv, before cleaning")
+    # Uniform overwrites of a half-full disk leave about a quarter of a victim live.
+    remaining_count = 3 * deployment.generator.options["key_count"]
+    while remaining_count > 0:
+        report = deployment.generator.execute("run", rate=0, lookups_per_update=0, zipf_exponent=0)
+        if report["updates"]["errors"]:
+            raise BenchmarkError(f"overwrites failed: {report['updates']['errors']}")
+        remaining_count -= report["updates"]["count"]
+    yield measure("slotkv, steady state")
+
+
+def measure_fleet_fanout(deployment: Deployment) -> Iterator[Measurement]:
+    def count_messages(report: Report) -> float:
+        return float(get_operations(report)["batch_count"] / report["seconds"])
+
+    generator = deployment.generator.override(
+        connections=-(-FLEET_CONNECTION_COUNT // deployment.generator.options["threads"]), depth=32,
+        warmup_seconds=2)
+    peak = generator.execute("run", rate=0)
+    paced = generator.execute("run")
+    yield Measurement(deployment.system, deployment.describe() + "; latency at 50 k messages/s",
+                      {"peak messages/s": count_messages(peak), **summarize_peak(peak),
+                       **summarize_run(paced)}, [peak, paced])
+    if deployment.system == "slotkv":
+        report = measure_bare_tcp(deployment.environment, FLEET_CONNECTION_COUNT, 3 * 520)
+        yield Measurement("bare TCP", "a polling echo server", {
+            "peak messages/s": report["tcp_closed_loop"]["messages_per_second"],
+            **summarize_latency(report["tcp_open_loop"]["latency_us"])}, [report])
+
+
+def measure_disturbances(deployment: Deployment,
+                         actions: dict[str, Callable[[], object]]) -> Iterator[Measurement]:
+    """Measures the main job alone, and then during each action."""
+    thread_count = min(2, deployment.generator.options["threads"])
+    generator = deployment.generator.override(threads=thread_count)
+    settings = deployment.describe(generator)
+    yield measure_run("undisturbed", settings, generator.execute("run"))
+    for name, action in actions.items():
+        report = generator.run_during(action)
+        measurement = measure_run(f"during {name}", settings, report)
+        measurement.metrics["seconds"] = report["seconds"]
+        yield measurement
+
+
+def measure_bulk_load(deployment: Deployment) -> Iterator[Measurement]:
+    options = deployment.generator.options
+    # The last two CPUs; the main job has the first two.
+    bulk = deployment.generator.override(key_set=1, state=f"{options['state']}.bulk", threads=2,
+                                         cpus=",".join(options["cpus"].split(",")[-2:]))
+    yield from measure_disturbances(deployment, {"a bulk load": lambda: bulk.execute("load"),
+                                                 "a bulk delete": lambda: bulk.execute("delete")})
+    bulk.execute("verify")
+
+
+def measure_migration(deployment: Deployment) -> Iterator[Measurement]:
+    cluster = deployment.cluster
+    cluster.run_local_command("add-node")
+    yield from measure_disturbances(deployment, {
+        "a move of 1% of the slots": lambda: cluster.run_cluster_command(
+            "move-slots", *format_flags({"first": 0, "last": SLOT_COUNT // 100, "to": NODE_COUNT})),
+        "a rebalance onto a new node": lambda: cluster.run_cluster_command("rebalance")})
+    deployment.generator.execute("verify")
+
+
+def measure_footprint(deployment: Deployment) -> Iterator[Measurement]:
+    def measure(variant: str, key_count: int) -> Measurement:
+        deployment.cluster.run_local_command("stop")
+        start = time.monotonic()
+        deployment.cluster.run_local_command("start", "--timeout", "600")
+        restart_seconds = time.monotonic() - start
+        report = deployment.generator.execute("verify")
+        nodes = report["server"]["nodes"].values()
+        index_bytes = max(node["last"]["index_bytes"] for node in nodes)
+        return Measurement(variant, f"{deployment.server.settings}; {key_count:,} keys", {
+            RESTART_RATE: key_count / restart_seconds / CORES_PER_NODE,
+            "seconds from start to healthy": restart_seconds,
+            "index bytes per key": index_bytes / key_count}, [report])
+
+    key_count = deployment.generator.options["key_count"]
+    yield measure("slotkv", key_count)
+    deployment.generator.execute("load", key_set=1, key_count=9 * key_count, state="")
+    yield measure("slotkv, 10x keys", 10 * key_count)
+
+
+CASES = {
+    "cached_batch": Case(
+        "One server core; uniform lookups in batches of 100; rows in memory",
+        Shape("cached_batch", 3_000_000, cores_per_node=1, is_single_core=True),
+        ["slotkv", "valkey", "memcached"], measure_cached_batch, PEAK_RATE),
+    "ranking_memory": Case(
+        "The main job on 6 cores; rows in memory", Shape("ranking_memory", 3_000_000),
+        ["slotkv", "valkey"], measure_ranking_memory, RATE_WITHIN_LIMIT),
+    "ranking_tiered": Case(
+        "The main job on 6 cores; each node stores 8 times its memory",
+        Shape("ranking_tiered", 8_000_000, is_tiered=True),
+        ["slotkv", "kvrocks"], measure_ranking_tiered, RATE_WITHIN_LIMIT),
+    "single_get": Case(
+        "One client reads one key at a time",
+        Shape("single_get", 400_000, cores_per_node=1, is_single_core=True),
+        ["slotkv", "valkey", "memcached"], measure_single_get, P50),
+    "durable_write": Case(
+        "Batched puts with 3 replicas on 6 cores",
+        Shape("durable_write", 1_000_000, disk_to_data_ratio=8),
+        ["slotkv", "valkey-durable"], measure_durable_write, PEAK_RATE),
+    "cold_batch": Case(
+        "Uniform lookups from flash", Shape("cold_batch", 8_000_000, is_tiered=True),
+        ["slotkv", "kvrocks"], measure_cold_batch, PEAK_RATE),
+    "hot_partition": Case(
+        "Lookups and updates that concentrate on one partition", Shape("hot_partition", 2_000_000),
+        ["slotkv"], measure_hot_partition, RATE_WITHIN_LIMIT, metric_index=2),
+    "cleaning": Case(
+        "ranking_tiered at 150 k lookups/s, before cleaning starts and in steady state",
+        Shape("ranking_tiered", 8_000_000, is_tiered=True), ["slotkv"], measure_cleaning, P99,
+        metric_index=1),
+    "fleet_fanout": Case(
+        "One server core; 3,400 connections; 1 to 5 keys per message",
+        Shape("fleet_fanout", 1_000_000, cores_per_node=1, is_single_core=True),
+        ["slotkv", "valkey"], measure_fleet_fanout, PEAK_RATE),
+    "bulk_load": Case(
+        "The main job at 150 k lookups/s beside a bulk load and a bulk delete",
+        Shape("ranking_memory", 3_000_000, disk_to_data_ratio=4), ["slotkv"], measure_bulk_load,
+        P99, metric_index=1),
+    "footprint": Case(
+        "Index size and restart time at 5 M and 50 M keys per node",
+        Shape("footprint", 5_000_000, row_bytes=400, disk_to_data_ratio=4), ["slotkv"],
+        measure_footprint, RESTART_RATE, metric_index=1),
+    "migration": Case(
+        "The main job at 150 k lookups/s while slots move to a new node",
+        Shape("ranking_memory", 3_000_000, spare_node_count=1), ["slotkv"], measure_migration, P99,
+        metric_index=2),
+}

@@ -1,0 +1,113 @@
+"""A running system with loaded rows and a generator that is aimed at it."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+from benchmarks import servers
+from benchmarks.environment import GIB, MIB, CpuPlan, Environment, format_list
+from benchmarks.generator import Generator, Report
+from benchmarks.measurement import Measurement, measure_search
+from benchmarks.servers import NODE_COUNT, Server, SlotkvCluster
+
+ROW_BYTES = 576  # A key, a value of the mean size and a record header.
+
+
+@dataclass(frozen=True)
+class Shape:
+    """The size of a deployment. A peer gets the same cores and the same total memory."""
+
+    workload: str
+    key_count: int
+    cores_per_node: int = 2
+    is_tiered: bool = False  # Each node stores 8 times its memory limit.
+    is_single_core: bool = False  # Only the keys that one 1-core node leads are in use.
+    row_bytes: int = ROW_BYTES
+    disk_to_data_ratio: float = 2
+    spare_node_count: int = 0  # CPUs are reserved for this many nodes more.
+
+
+@dataclass(frozen=True)
+class Deployment:
+    system: str
+    server: Server
+    generator: Generator
+    load_report: Report
+    environment: Environment
+
+    @property
+    def cluster(self) -> SlotkvCluster:
+        assert isinstance(self.server, SlotkvCluster)
+        return self.server
+
+    def search_rate(self, suffix: str = "", **options: object) -> Measurement:
+        generator = self.generator.override(**options)
+        return measure_search(self.system + suffix, self.describe(generator), generator,
+                              step_count=5 if self.environment.is_short else 7)
+
+    def describe(self, generator: Generator | None = None) -> str:
+        options = (generator or self.generator).options
+        return (f"{self.server.settings}; protocol {options['protocol']}, "
+                f"{options['key_count']:,} keys, {options['threads']} generator threads")
+
+
+class Deployer:
+    """Deploys each system for one case."""
+
+    def __init__(self, environment: Environment, shape: Shape) -> None:
+        self._environment = environment
+        self._shape = shape
+        self._key_count = environment.scale(shape.key_count)
+        # In a single-core case, the slots of the last slotkv run. The peers get the same keys.
+        self._slots: Sequence[int] = []
+
+    @contextlib.contextmanager
+    def deploy(self, system: str) -> Iterator[Deployment]:
+        shape = self._shape
+        plan = self._environment.plan_cpus(
+            (NODE_COUNT + shape.spare_node_count) * shape.cores_per_node)
+        with self._start(system, plan) as server, self._environment.create_directory() as directory:
+            if shape.is_single_core and isinstance(server, SlotkvCluster):
+                self._slots = server.list_led_slots()
+            generator = self._create_generator(system, server, plan).override(
+                state=directory / "state")
+            load_report = generator.execute("load")
+            if system == "kvrocks":
+                servers.compact_kvrocks(server)
+            if not shape.is_tiered:
+                generator.execute("verify")  # Also fills the cache.
+            yield Deployment(system, server, generator, load_report, self._environment)
+
+    def _start(self, system: str, plan: CpuPlan) -> contextlib.AbstractContextManager[Server]:
+        environment, shape = self._environment, self._shape
+        data_bytes = self._key_count * shape.row_bytes
+        memory_bytes = data_bytes // 8 if shape.is_tiered else 2 * data_bytes + 512 * MIB
+        if system == "slotkv":
+            return servers.start_slotkv(environment, plan, shape.cores_per_node, memory_bytes,
+                                        max(GIB, int(data_bytes * shape.disk_to_data_ratio)))
+        if system == "kvrocks":
+            return servers.start_kvrocks(environment, plan, NODE_COUNT * memory_bytes)
+        if system == "memcached":
+            return servers.start_memcached(environment, plan, memory_bytes)
+        return servers.start_valkey(environment, plan, self._get_core_count(),
+                                    is_durable=system == "valkey-durable")
+
+    def _get_core_count(self) -> int:
+        return 1 if self._shape.is_single_core else NODE_COUNT * self._shape.cores_per_node
+
+    def _create_generator(self, system: str, server: Server, plan: CpuPlan) -> Generator:
+        is_short = self._environment.is_short
+        return Generator(self._environment.find_program("slotkv-bench"), self._shape.workload, {
+            "seed": server.address,
+            "protocol": server.protocol,
+            "key_count": self._key_count,
+            "slots": format_list(self._slots),
+            "server_cores": self._get_core_count(),
+            "cpus": format_list(plan.generator_cpus),
+            "threads": min(plan.thread_count, 4 * self._get_core_count()),
+            # Kvrocks serves each connection on one worker, which the kernel picks at random.
+            "connections": 4 if system == "kvrocks" else 1,
+            "depth": 4 if self._shape.is_single_core else 16,
+            "duration_seconds": 1.5 if is_short else 5,
+            "warmup_seconds": 0.3 if is_short else 1,
+        }, (*plan.spare_cpus, *plan.generator_cpus))

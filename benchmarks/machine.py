@@ -1,0 +1,70 @@
+"""Measures the limits of the machine itself."""
+
+import json
+import os
+import platform
+from pathlib import Path
+
+from benchmarks.environment import GIB, Environment, format_list, run_command
+from benchmarks.generator import Report
+from benchmarks.measurement import Measurement, Metrics
+from benchmarks.servers import format_flags
+
+FIO_JOBS = {
+    "4 KiB random read, depth 1": {"rw": "randread", "bs": "4k", "iodepth": 1},
+    "4 KiB random read, depth 32": {"rw": "randread", "bs": "4k", "iodepth": 32},
+    "4 KiB random read, depth 128": {"rw": "randread", "bs": "4k", "iodepth": 128},
+    "4 KiB durable write": {"rw": "write", "bs": "4k", "sync": "dsync", "ioengine": "psync"},
+    "1 MiB sequential write, depth 4": {"rw": "write", "bs": "1m", "iodepth": 4},
+}
+
+
+def describe_machine() -> str:
+    models = [line.split(":")[1].strip() for line in Path("/proc/cpuinfo").read_text().splitlines()
+              if line.startswith("model name")]
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return (f"{os.cpu_count()} CPUs ({models[0] if models else platform.machine()}), "
+            f"{memory_bytes / GIB:.0f} GiB, Linux {platform.release()}")
+
+
+def get_duration_seconds(environment: Environment) -> int:
+    return 1 if environment.is_short else 3
+
+
+def measure_bare_tcp(environment: Environment, connection_count: int, reply_bytes: int) -> Report:
+    """Returns the report of `slotkv-bench limits`."""
+    plan = environment.plan_cpus(1)
+    flags = format_flags({
+        "server-cpu": format_list(plan.server_cpus), "cpus": format_list(plan.generator_cpus),
+        "threads": plan.thread_count, "connections": -(-connection_count // plan.thread_count),
+        "reply-bytes": reply_bytes, "duration-seconds": get_duration_seconds(environment)})
+    report: Report = json.loads(
+        run_command([environment.find_program("slotkv-bench"), "limits", *flags]))
+    return report
+
+
+def measure_network_and_memory(environment: Environment) -> Measurement:
+    small = measure_bare_tcp(environment, connection_count=64, reply_bytes=512)
+    large = measure_bare_tcp(environment, connection_count=16, reply_bytes=52000)
+    return Measurement("one core", "a polling epoll server on loopback", {
+        "TCP round trip p50 us": small["tcp_round_trip"]["latency_us"]["p50"],
+        "TCP messages/s, 512 B replies": small["tcp_closed_loop"]["messages_per_second"],
+        "TCP messages/s, 52 KB replies": large["tcp_closed_loop"]["messages_per_second"],
+        "memory copy GB/s": small["memory_copy_gigabytes_per_second"],
+    }, [small, large])
+
+
+def measure_disk(environment: Environment) -> Measurement:
+    file_bytes = environment.scale(4 * GIB)
+    metrics: Metrics = {}
+    with environment.create_directory(file_bytes) as directory:
+        for name, job in FIO_JOBS.items():
+            options = {"name": "limit", "filename": directory / "file", "size": file_bytes,
+                       "direct": 1, "ioengine": "io_uring", "time_based": 1,
+                       "runtime": get_duration_seconds(environment), "output-format": "json", **job}
+            output = run_command([environment.find_program("fio"),
+                                  *(f"--{key}={value}" for key, value in options.items())])
+            result = json.loads(output)["jobs"][0]["read" if job["rw"] == "randread" else "write"]
+            metrics[f"{name}: per s"] = result["iops"]
+            metrics[f"{name}: p99 us"] = result["clat_ns"]["percentile"]["99.000000"] / 1000
+    return Measurement("disk", "fio with O_DIRECT on a written file", metrics)

@@ -1,0 +1,103 @@
+"""Turns the reports of slotkv-bench into the figures of a table."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from benchmarks.generator import Generator, Report
+
+Metrics = dict[str, float | None]
+
+RATE_WITHIN_LIMIT = "keys/s per core, p99 <= 1 ms"
+PEAK_RATE = "peak keys/s per core"
+P50 = "p50 us"
+P99 = "p99 us"
+
+
+@dataclass(frozen=True)
+class Measurement:
+    """One repetition of one variant of a case."""
+
+    variant: str
+    settings: str
+    metrics: Metrics
+    reports: list[Report] = field(default_factory=list)
+    curve: list[tuple[float, float]] = field(default_factory=list)  # (keys/s, p99 in us)
+
+
+def get_operations(report: Report) -> Report:
+    """Returns the figures of the lookups, or of the updates if there were no lookups."""
+    operations: Report = report["lookups" if report["lookups"]["batch_count"] else "updates"]
+    return operations
+
+
+def sum_changes(report: Report, name: str) -> float:
+    """Returns how much an INFO field grew during a run, over all nodes."""
+    return float(sum(node["change"].get(name, 0) for node in report["server"]["nodes"].values()))
+
+
+def divide(dividend: float, divisor: float) -> float | None:
+    return dividend / divisor if divisor else None
+
+
+def compute_core_imbalance(report: Report) -> float | None:
+    """Returns the keys read by the busiest slotkv core, relative to the mean of its node."""
+    counts_by_node = [[node["change"].get(f"core{core}.keys_read", 0)
+                       for core in range(int(node["last"].get("core_count", 0)))]
+                      for node in report["server"]["nodes"].values()]
+    counts = max(counts_by_node, key=sum, default=[])
+    return divide(max(counts) * len(counts), sum(counts)) if len(counts) > 1 else None
+
+
+def summarize_latency(latency_us: Mapping[str, float]) -> Metrics:
+    return {f"{name} us": value for name, value in latency_us.items()}
+
+
+def summarize_run(report: Report) -> Metrics:
+    operations = get_operations(report)
+    has_both_kinds = operations is not report["updates"]
+    return {
+        "keys/s": operations["per_second"],
+        **summarize_latency(operations["latency_us"]),
+        "update p99 us": report["updates"]["latency_us"]["p99"] if has_both_kinds else None,
+        "failed keys and dropped batches": sum(
+            sum(report[kind]["errors"].values()) + report[kind]["dropped_batch_count"]
+            for kind in ("lookups", "updates")),
+        "cache hit ratio": report["server"]["cache_hit_ratio"],
+        "server CPUs in use": divide(report["server"]["cpu_seconds"], report["seconds"]),
+        "generator p99 lag us": report["generator"]["lag_us"]["p99"],
+    }
+
+
+def summarize_peak(report: Report) -> Metrics:
+    operations = get_operations(report)
+    return {
+        PEAK_RATE: operations["per_second"] / report["server"]["core_count"],
+        "peak keys per server CPU s": divide(operations["count"], report["server"]["cpu_seconds"]),
+        "busiest core / mean of its node": compute_core_imbalance(report),
+        "distinct share of keys": operations["distinct_share"],
+        "generator busy share at peak": report["generator"]["max_busy_share"],
+    }
+
+
+def measure_run(variant: str, settings: str, report: Report) -> Measurement:
+    return Measurement(variant, settings, summarize_run(report), [report])
+
+
+def measure_peak(variant: str, settings: str, generator: Generator) -> Measurement:
+    report = generator.execute("run", rate=0)
+    return Measurement(variant, settings, summarize_peak(report) | summarize_run(report), [report])
+
+
+def measure_search(variant: str, settings: str, generator: Generator,
+                   step_count: int) -> Measurement:
+    """Measures the peak rate, and the highest rate with a p99 within 1 ms."""
+    search = generator.execute("search", steps=step_count)
+    metrics: Metrics = {RATE_WITHIN_LIMIT: 0, **summarize_peak(search["peak"])}
+    if best := search["best"]:
+        metrics[RATE_WITHIN_LIMIT] = (get_operations(best)["per_second"]
+                                      / best["server"]["core_count"])
+        metrics |= summarize_run(best)
+    trials = [get_operations(trial) for trial in search["trials"]]
+    curve = sorted((trial["per_second"], trial["latency_us"]["p99"])
+                   for trial in trials if trial["batch_count"])
+    return Measurement(variant, settings, metrics, [search["peak"], *search["trials"]], curve)

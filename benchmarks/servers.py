@@ -1,0 +1,227 @@
+"""Starts and stops slotkv and its peers."""
+
+import contextlib
+import json
+import os
+import socket
+import subprocess
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import redis
+
+from benchmarks.environment import (MIB, BenchmarkError, CpuPlan, Environment, format_list,
+                                    pin_command, run_command, wait_until)
+
+HOST = "127.0.0.1"
+SLOT_COUNT = 16384
+NODE_COUNT = 3
+CLUSTER_BUS_PORT_OFFSET = 50
+
+
+@dataclass(frozen=True)
+class Server:
+    port: int
+    protocol: str  # The best one, as slotkv-bench names it.
+    settings: str  # For the report.
+
+    @property
+    def address(self) -> str:
+        return f"{HOST}:{self.port}"
+
+
+@dataclass(frozen=True)
+class SlotkvCluster(Server):
+    program: str
+    directory: Path
+    plan: CpuPlan
+
+    def run_local_command(self, *arguments: str) -> str:
+        command = [self.program, "local", *arguments, "--directory", str(self.directory)]
+        return run_command(pin_command(command, [*self.plan.server_cpus, *self.plan.spare_cpus]))
+
+    def run_cluster_command(self, *arguments: str) -> None:
+        run_command([self.program, "cluster", *arguments, "--seed", self.address])
+
+    def list_led_slots(self) -> list[int]:
+        """Returns the slots that node 0 leads."""
+        return [slot for first, last, leader, *_ in execute_command(self.port, "CLUSTER", "SLOTS")
+                if leader[1] == self.port for slot in range(first, last + 1)]
+
+    def measure_resident_bytes(self) -> int:
+        """Returns the peak resident memory of the largest node."""
+        nodes = json.loads(self.run_local_command("status", "--json"))["nodes"]
+        return max(1024 * int(line.split()[1]) for node in nodes
+                   for line in Path(f"/proc/{node['pid']}/status").read_text().splitlines()
+                   if line.startswith("VmHWM:"))
+
+
+def execute_command(port: int, *arguments: str | int) -> Any:
+    """Returns the reply to a RESP command, without redis-py's conversions."""
+    with redis.Redis(HOST, port, decode_responses=True, socket_timeout=60) as client:
+        client.response_callbacks.clear()
+        return client.execute_command(*arguments)
+
+
+def wait_for_reply(port: int, command: str, expected_text: str) -> None:
+    wait_until(lambda: expected_text in execute_command(port, *command.split()),
+               f"{command} on port {port} contains {expected_text}", timeout_seconds=600)
+
+
+def is_listening(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex((HOST, port)) == 0
+
+
+@contextlib.contextmanager
+def start_process(command: Sequence[str], port: int, directory: Path) -> Iterator[None]:
+    """Runs a server until the context ends."""
+    try:
+        socket.create_server((HOST, port)).close()
+    except OSError as error:
+        raise BenchmarkError(f"port {port} is in use; choose another --base-port") from error
+    log_path = directory / f"{port}.log"
+    with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
+        try:
+            wait_until(lambda: process.poll() is not None or is_listening(port),
+                       f"port {port} is open")
+            if process.poll() is not None:
+                raise BenchmarkError(f"{' '.join(command)} exited:\n{log_path.read_text()}")
+            yield
+        finally:
+            process.kill()
+
+
+def format_flags(settings: Mapping[str, object]) -> list[str]:
+    return [text for name, value in settings.items() for text in (f"--{name}", str(value))]
+
+
+def describe_peer(program: str, topology: str, flags: Sequence[str]) -> str:
+    version = run_command([program, "--version"]).split(" sha=")[0].strip()
+    return f"{version}, {topology}: {' '.join(flags)}"
+
+
+@contextlib.contextmanager
+def start_slotkv(environment: Environment, plan: CpuPlan, cores_per_node: int, memory_bytes: int,
+                 disk_bytes: int) -> Iterator[SlotkvCluster]:
+    flags = format_flags({"nodes": NODE_COUNT, "cores": cores_per_node,
+                          "memory": f"{memory_bytes // MIB}MiB", "disk": f"{disk_bytes // MIB}MiB"})
+    flags += [f"--server-option={option}" for option in environment.server_options]
+    cpu_flags = ["--cpus", format_list(plan.server_cpus)] if plan.server_cpus else []
+    with environment.create_directory(NODE_COUNT * disk_bytes) as directory:
+        cluster = SlotkvCluster(environment.base_port, "native",
+                                f"3 replicas, durable: {' '.join(flags)}",
+                                environment.find_program("slotkv"), directory, plan)
+        try:
+            cluster.run_local_command("start", "--base-port", str(cluster.port), *flags, *cpu_flags)
+            yield cluster
+        finally:
+            if (directory / "cluster.json").exists():
+                cluster.run_local_command("stop")
+
+
+@contextlib.contextmanager
+def start_valkey(environment: Environment, plan: CpuPlan, process_count: int,
+                 is_durable: bool = False) -> Iterator[Server]:
+    """Starts one process per CPU: a standalone server, or else a cluster.
+
+    A durable cluster has two asynchronous replicas per primary, and syncs every write.
+    """
+    program = environment.find_program("valkey-server")
+    is_cluster = process_count > 1
+    flags = format_flags({"save": "", "disable-thp": "no", "latency-tracking": "no"})
+    if is_durable:
+        flags += format_flags({"appendonly": "yes", "appendfsync": "always",
+                               "auto-aof-rewrite-percentage": 0, "repl-diskless-sync-delay": 0})
+    ports = range(environment.base_port, environment.base_port + process_count)
+    with environment.create_directory() as directory, contextlib.ExitStack() as processes:
+        for index, port in enumerate(ports):
+            (directory / str(port)).mkdir()
+            command = [program, *flags, *format_flags({
+                "bind": HOST, "port": port, "dir": directory / str(port),
+                "cluster-enabled": "yes" if is_cluster else "no",
+                "cluster-port": port + CLUSTER_BUS_PORT_OFFSET})]
+            processes.enter_context(start_process(
+                pin_command(command, plan.server_cpus[index:index + 1]), port, directory))
+        primary_count = process_count // 3 if is_durable else process_count
+        if is_cluster:
+            form_valkey_cluster(ports, primary_count)
+        topology = f"{primary_count} primaries, {process_count - primary_count} replicas"
+        yield Server(ports[0], "resp" if is_cluster else "resp-multi",
+                     describe_peer(program, topology, [flag or '""' for flag in flags]))
+
+
+def form_valkey_cluster(ports: Sequence[int], primary_count: int) -> None:
+    for index, port in enumerate(ports):
+        if index < primary_count:
+            execute_command(port, "CLUSTER", "ADDSLOTSRANGE", SLOT_COUNT * index // primary_count,
+                            SLOT_COUNT * (index + 1) // primary_count - 1)
+        for other_port in ports[:index]:
+            execute_command(port, "CLUSTER", "MEET", HOST, other_port,
+                            other_port + CLUSTER_BUS_PORT_OFFSET)
+    for port in ports:
+        wait_for_reply(port, "CLUSTER INFO", "cluster_state:ok")
+    for index, port in enumerate(ports[primary_count:]):
+        primary_id = execute_command(ports[index % primary_count], "CLUSTER", "MYID")
+        execute_command(port, "CLUSTER", "REPLICATE", primary_id)
+    for port in ports[primary_count:]:
+        wait_for_reply(port, "INFO replication", "master_link_status:up")
+
+
+@contextlib.contextmanager
+def start_memcached(environment: Environment, plan: CpuPlan, memory_bytes: int) -> Iterator[Server]:
+    program = environment.find_program("memcached")
+    flags = ["--threads=1", f"--memory-limit={memory_bytes // MIB}", "--disable-evictions",
+             "--max-reqs-per-event=200", "--extended=hashpower=22"]
+    command = [program, *flags, f"--listen={HOST}", f"--port={environment.base_port}",
+               "--user=nobody"]
+    with environment.create_directory() as directory, start_process(
+            pin_command(command, plan.server_cpus[:1]), environment.base_port, directory):
+        yield Server(environment.base_port, "memcached", describe_peer(program, "1 process", flags))
+
+
+@contextlib.contextmanager
+def limit_memory(command: Sequence[str], parent: Path | None,
+                 memory_bytes: int) -> Iterator[Sequence[str]]:
+    """Yields a command that runs `command` in a new cgroup under `parent`, if there is one."""
+    if parent is None:
+        yield command
+        return
+    cgroup = parent / f"slotkv-benchmark-{os.getpid()}"
+    is_version_2 = (parent / "cgroup.controllers").exists()
+    cgroup.mkdir()
+    try:
+        limit_path = cgroup / ("memory.max" if is_version_2 else "memory.limit_in_bytes")
+        limit_path.write_text(str(memory_bytes))
+        yield ["sh", "-c", 'echo $$ > "$0" && exec "$@"', str(cgroup / "cgroup.procs"), *command]
+    finally:
+        cgroup.rmdir()
+
+
+@contextlib.contextmanager
+def start_kvrocks(environment: Environment, plan: CpuPlan, memory_bytes: int) -> Iterator[Server]:
+    """Starts one process, with one copy of the data, on every server CPU."""
+    program = environment.find_program("kvrocks")
+    flags = format_flags({
+        "workers": plan.core_count, "rocksdb.compression": "no", "rocksdb.block_size": 4096,
+        "rocksdb.block_cache_type": "hcc", "rocksdb.block_cache_size": memory_bytes // MIB // 3,
+        "rocksdb.write_buffer_size": memory_bytes // MIB // 24, "rocksdb.wal_ttl_seconds": 0,
+        "rocksdb.wal_size_limit_mb": 0, "rocksdb.write_options.sync": "no"})
+    topology = (f"1 process, {memory_bytes // MIB} MiB with the page cache"
+                if environment.cgroup_parent else "1 process, UNLIMITED page cache")
+    with environment.create_directory() as directory:
+        command = [program, *flags, *format_flags(
+            {"bind": HOST, "port": environment.base_port, "dir": directory})]
+        with limit_memory(pin_command(command, plan.server_cpus), environment.cgroup_parent,
+                          memory_bytes) as limited_command, start_process(
+                              limited_command, environment.base_port, directory):
+            yield Server(environment.base_port, "resp-multi",
+                         describe_peer(program, topology, flags))
+
+
+def compact_kvrocks(server: Server) -> None:
+    """Leaves every key in one level, so that reads do not pay for the load."""
+    execute_command(server.port, "COMPACT")
+    wait_for_reply(server.port, "INFO rocksdb", "is_compacting:no")
