@@ -2,7 +2,9 @@
 //
 // Delivery is best effort: messages are lost when a connection fails, and can be reordered across
 // connections. One connection per pair of loops carries both directions. It is opened on first use,
-// reopened with backoff, and closed when the peer stops responding.
+// and closed when the peer has not responded for 2 s. After a failure it is reopened with backoff,
+// for a few seconds after the last Send(). Once a loop has met an incarnation of a node, all loops
+// close and refuse the connections of older ones.
 #pragma once
 
 #include <absl/status/statusor.h>

@@ -1,0 +1,211 @@
+#include "io/loop_transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/instrumentation.h"
+
+namespace slotkv::io {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinBackoff = 4ms;
+constexpr Duration kMaxBackoff = 128ms;
+// A link that is down becomes idle after this many dials without a call of Send().
+constexpr int kMaxUnusedDialCount = 32;
+
+}  // namespace
+
+void LogPeerFailure(std::string_view subject, const absl::Status& status,
+                    absl::Status& last_status) {
+  if (std::exchange(last_status, status) == status) return;
+  // Failure detection reports unreachable nodes; the other causes need an operator.
+  const bool is_unreachable = absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+  spdlog::log(is_unreachable ? spdlog::level::debug : spdlog::level::warn, "{}: {}", subject,
+              std::string(status.message()));
+}
+
+// Has at most one dialed and one accepted connection, which coexist after simultaneous dials. It
+// receives on both, and sends on the one that was established first for as long as that one works.
+class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
+ public:
+  Link(LoopTransport& transport, PeerEndpoint endpoint)
+      : transport_(transport),
+        loop_(transport.loop_),
+        endpoint_(endpoint),
+        backoff_timer_(loop_.CreateTimer([this] { Dial(); })) {}
+
+  bool Send(std::string_view header, std::string_view payload) override {
+    const size_t message_bytes = header.size() + payload.size();
+    SLOTKV_CHECK(message_bytes <= kMaxPeerMessageBytes, "the message has {} bytes", message_bytes);
+    const size_t frame_bytes = sizeof(FrameHeader) + message_bytes;
+    remaining_dial_count_ = kMaxUnusedDialCount;
+    if (GetBacklogBytes() > transport_.max_backlog_bytes_) return false;
+    if (active_ != nullptr) [[likely]] {
+      StoreFrame(active_->ReserveFrames(frame_bytes), header, payload);
+      active_->CommitFrames(frame_bytes);
+      return true;
+    }
+    if (dialed_ == nullptr && !backoff_timer_->IsActive()) Dial();
+    if (dialed_ == nullptr) return false;
+    queued_frames_.resize(queued_frames_.size() + frame_bytes);
+    StoreFrame(&queued_frames_[queued_frames_.size() - frame_bytes], header, payload);
+    return true;
+  }
+
+  size_t GetBacklogBytes() const override {
+    return active_ != nullptr ? active_->GetBacklogBytes() : queued_frames_.size();
+  }
+
+  bool IsResponsive() const override { return active_ != nullptr && active_->IsResponsive(); }
+
+  void Accept(const PeerHandshake& handshake, Socket socket) {
+    // The peer dials again only after giving up its earlier connection.
+    if (active_ == accepted_.get()) active_ = nullptr;
+    accepted_ = std::make_unique<PeerConnection>(loop_, *transport_.identity_, GetOwner(),
+                                                 handshake, std::move(socket));
+    OnEstablished(*accepted_);
+  }
+
+  void CloseOlderConnections(Incarnation incarnation) {
+    for (PeerConnection* connection : {dialed_.get(), accepted_.get()}) {
+      if (connection != nullptr && connection->IsEstablished() &&
+          connection->GetPeer().member.incarnation < incarnation) {
+        SLOTKV_PROBE("peer.older_incarnation_closed");
+        OnFailure(*connection, absl::UnavailableError("a newer incarnation has connected"));
+      }
+    }
+  }
+
+  void ResumeInput() {
+    is_paused_ = false;
+    for (PeerConnection* connection : {dialed_.get(), accepted_.get()}) {
+      if (connection != nullptr) connection->ResumeInput();
+    }
+  }
+
+ private:
+  PeerConnection::Owner& GetOwner() { return *this; }
+
+  void Dial() {
+    if (!transport_.identity_.has_value() || transport_.handler_ == nullptr) return;
+    --remaining_dial_count_;
+    if (const auto address = transport_.handler_->FindPeerAddress(endpoint_.node)) {
+      dialed_ = std::make_unique<PeerConnection>(loop_, *transport_.identity_, GetOwner(),
+                                                 endpoint_, *address);
+    }
+  }
+
+  void OnEstablished(PeerConnection& connection) override {
+    if (active_ == nullptr) {
+      active_ = &connection;
+    } else {
+      SLOTKV_PROBE("peer.second_connection_established");
+    }
+    backoff_timer_->Cancel();
+    backoff_ = kMinBackoff;
+    last_failure_ = absl::OkStatus();
+    if (!queued_frames_.empty()) {
+      std::string frames;
+      frames.swap(queued_frames_);
+      StoreBytes(active_->ReserveFrames(frames.size()), frames);
+      active_->CommitFrames(frames.size());
+    }
+    transport_.handler_->OnPeerConnected(endpoint_);
+  }
+
+  absl::Status AdmitPeer(Member member) override { return transport_.AdmitMember(member); }
+
+  bool OnMessage(const PeerSender& sender, std::string_view message) override {
+    if (transport_.handler_->OnPeerMessage(sender, message)) return true;
+    if (!std::exchange(is_paused_, true)) transport_.paused_links_.push_back(this);
+    return false;
+  }
+
+  void OnFailure(PeerConnection& connection, const absl::Status& status) override {
+    LogPeerFailure(fmt::format("connection to node {}", endpoint_.node), status, last_failure_);
+    const bool is_dialed = &connection == dialed_.get();
+    PeerConnection* const other = (is_dialed ? accepted_ : dialed_).get();
+    if (active_ == &connection) active_ = nullptr;
+    (is_dialed ? dialed_ : accepted_).reset();
+    if (other == nullptr) {
+      StartBackoff();
+    } else if (active_ == nullptr && other->IsEstablished()) {
+      OnEstablished(*other);
+    }
+  }
+
+  void StartBackoff() {
+    std::string().swap(queued_frames_);
+    if (remaining_dial_count_ <= 0) return;
+    backoff_timer_->Start(backoff_ / 2 + Duration(loop_.GetRandom() % (backoff_ / 2).count()));
+    backoff_ = std::min(2 * backoff_, kMaxBackoff);
+  }
+
+  LoopTransport& transport_;
+  EventLoop& loop_;
+  PeerEndpoint endpoint_;
+  PeerConnection* active_ = nullptr;  // Null, or an established connection.
+  std::unique_ptr<PeerConnection> dialed_;
+  std::unique_ptr<PeerConnection> accepted_;
+  std::string queued_frames_;  // Sent while `dialed_` is connecting.
+  std::unique_ptr<Timer> backoff_timer_;
+  Duration backoff_ = kMinBackoff;
+  int remaining_dial_count_ = 0;
+  bool is_paused_ = false;
+  absl::Status last_failure_;
+};
+
+LoopTransport::LoopTransport(EventLoop& loop, size_t max_backlog_bytes,
+                             Callback<void(Member)> on_new_member)
+    : loop_(loop),
+      max_backlog_bytes_(max_backlog_bytes),
+      on_new_member_(std::move(on_new_member)) {}
+
+LoopTransport::~LoopTransport() = default;
+
+PeerLink& LoopTransport::GetLink(PeerEndpoint endpoint) { return FindOrCreateLink(endpoint); }
+
+void LoopTransport::ResumeInput() {
+  for (Link* link : paused_links_) link->ResumeInput();
+  paused_links_.clear();
+}
+
+void LoopTransport::Accept(const PeerHandshake& handshake, Socket socket) {
+  if (handler_ == nullptr) return;
+  const PeerHello& hello = handshake.dialer;
+  if (const absl::Status status = AdmitMember({hello.node, hello.incarnation}); !status.ok()) {
+    return LogPeerFailure("refused a peer", status, last_refusal_);
+  }
+  FindOrCreateLink({hello.node, hello.source_loop}).Accept(handshake, std::move(socket));
+}
+
+absl::Status LoopTransport::AdmitMember(Member member) {
+  Incarnation& newest_incarnation = newest_incarnations_[member.node];
+  if (member.incarnation < newest_incarnation) {
+    return absl::FailedPreconditionError(
+        fmt::format("incarnation {} of node {} is older than incarnation {}", member.incarnation,
+                    member.node, newest_incarnation));
+  }
+  if (std::exchange(newest_incarnation, member.incarnation) == member.incarnation) {
+    return absl::OkStatus();
+  }
+  for (auto position = links_.lower_bound({member.node, 0});
+       position != links_.end() && position->first.node == member.node; ++position) {
+    position->second->CloseOlderConnections(member.incarnation);
+  }
+  on_new_member_(member);
+  return absl::OkStatus();
+}
+
+LoopTransport::Link& LoopTransport::FindOrCreateLink(PeerEndpoint endpoint) {
+  std::unique_ptr<Link>& link = links_[endpoint];
+  if (link == nullptr) link = std::make_unique<Link>(*this, endpoint);
+  return *link;
+}
+
+}  // namespace slotkv::io

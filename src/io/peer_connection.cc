@@ -1,0 +1,161 @@
+#include "io/peer_connection.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/instrumentation.h"
+
+namespace slotkv::io {
+namespace {
+
+constexpr size_t kMaxFramesPerTask = 128;
+
+}  // namespace
+
+PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
+                               PeerSender peer)
+    : identity_(identity),
+      owner_(owner),
+      peer_(peer),
+      tick_timer_(loop.CreateTimer([this] { Tick(); })) {}
+
+PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
+                               PeerEndpoint target, const std::string& address)
+    : PeerConnection(loop, identity, owner, {.member = {target.node}, .loop = target.loop}) {
+  handshake_.dialer = MakeHello(identity, loop);
+  handshake_.dialer.source_loop = loop.GetIndex();
+  handshake_.dialer.target_loop = target.loop;
+  stream_ = loop.Connect(address, *this);
+  is_awaiting_answer_ = true;
+  StartTicking();
+}
+
+PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
+                               const PeerHandshake& handshake, Socket socket)
+    : PeerConnection(loop, identity, owner,
+                     {.member = {handshake.dialer.node, handshake.dialer.incarnation},
+                      .loop = handshake.dialer.source_loop}) {
+  state_ = State::kEstablished;
+  stream_ = loop.Adopt(std::move(socket), *this);
+  Write(AsBytes(ComputeProof(identity, handshake, PeerRole::kAcceptor)));
+}
+
+void PeerConnection::CommitFrames(size_t size) {
+  stream_->CommitOutput(size);
+  written_bytes_ += size;
+  must_answer_ = false;
+  is_awaiting_answer_ = true;
+  StartTicking();
+}
+
+void PeerConnection::ResumeInput() {
+  if (std::exchange(is_paused_, false)) stream_->ResumeInput();
+}
+
+size_t PeerConnection::OnReceive(std::string_view input) {
+  std::string_view remainder = input;
+  absl::Status status;
+  if (state_ == State::kAwaitingHello) status = ReceiveHello(remainder);
+  if (state_ == State::kAwaitingProof) status = ReceiveProof(remainder);
+  if (IsEstablished()) status = ReceiveFrames(remainder);
+  if (!status.ok()) owner_.OnFailure(*this, status);
+  return input.size() - remainder.size();
+}
+
+void PeerConnection::OnClose(const absl::Status& status) {
+  if (!status.ok()) {
+    owner_.OnFailure(*this, status);
+  } else if (state_ == State::kAwaitingProof) {
+    owner_.OnFailure(
+        *this, absl::UnauthenticatedError(
+                   "the peer ended the handshake; if this repeats, compare the peer secrets"));
+  } else {
+    owner_.OnFailure(*this, absl::UnavailableError("the peer closed the connection"));
+  }
+}
+
+absl::Status PeerConnection::ReceiveHello(std::string_view& input) {
+  if (input.size() < sizeof(PeerHello)) return absl::OkStatus();
+  handshake_.acceptor = LoadFixed<PeerHello>(input.data());
+  input.remove_prefix(sizeof(PeerHello));
+  SLOTKV_RETURN_IF_ERROR(CheckHello(identity_, handshake_.acceptor));
+  if (handshake_.acceptor.node != peer_.member.node) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} listens at the address", handshake_.acceptor.node));
+  }
+  peer_.member.incarnation = handshake_.acceptor.incarnation;
+  Write(AsBytes(handshake_.dialer));
+  Write(AsBytes(ComputeProof(identity_, handshake_, PeerRole::kDialer)));
+  state_ = State::kAwaitingProof;
+  return absl::OkStatus();
+}
+
+absl::Status PeerConnection::ReceiveProof(std::string_view& input) {
+  if (input.size() < sizeof(PeerProof)) return absl::OkStatus();
+  SLOTKV_RETURN_IF_ERROR(
+      CheckProof(identity_, handshake_, PeerRole::kAcceptor, LoadFixed<PeerProof>(input.data())));
+  input.remove_prefix(sizeof(PeerProof));
+  SLOTKV_RETURN_IF_ERROR(owner_.AdmitPeer(peer_.member));
+  state_ = State::kEstablished;
+  is_awaiting_answer_ = false;
+  silent_tick_count_ = 0;
+  owner_.OnEstablished(*this);
+  return absl::OkStatus();
+}
+
+absl::Status PeerConnection::ReceiveFrames(std::string_view& input) {
+  using enum DecodedFrame::Kind;
+  if (input.empty()) return absl::OkStatus();
+  is_awaiting_answer_ = false;
+  silent_tick_count_ = 0;
+  for (size_t frame_count = 0; input.size() >= sizeof(FrameHeader); ++frame_count) {
+    if (frame_count == kMaxFramesPerTask) {
+      stream_->ResumeInput();
+      break;
+    }
+    const DecodedFrame frame = DecodeFrame(input);
+    if (frame.kind == kCorrupt) return absl::DataLossError("a frame is corrupt");
+    if (frame.kind != kKeepalive) {
+      must_answer_ = true;
+      StartTicking();
+    }
+    if (frame.kind == kIncomplete) break;
+    if (frame.kind == kMessage && !owner_.OnMessage(peer_, frame.message)) {
+      is_paused_ = true;
+      stream_->PauseInput();
+      break;
+    }
+    input.remove_prefix(sizeof(FrameHeader) + frame.message.size());
+  }
+  return absl::OkStatus();
+}
+
+void PeerConnection::Write(std::string_view bytes) {
+  stream_->Write(bytes);
+  written_bytes_ += bytes.size();
+}
+
+void PeerConnection::StartTicking() {
+  if (!std::exchange(is_ticking_, true)) tick_timer_->Start(kTickInterval);
+}
+
+void PeerConnection::Tick() {
+  const bool has_backlog = GetBacklogBytes() > 0;
+  const bool is_waiting = is_awaiting_answer_ || has_backlog;
+  // A paused connection cannot hear the peer, and must show that it is alive without reading.
+  if (is_waiting && !is_paused_ && ++silent_tick_count_ >= kMaxSilentTickCount) {
+    SLOTKV_PROBE("peer.silent_connection_closed");
+    return owner_.OnFailure(*this, absl::DeadlineExceededError("the peer does not respond"));
+  }
+  const uint64_t taken_bytes = CountTakenBytes();
+  is_stalled_ = taken_bytes == taken_bytes_at_tick_ && taken_bytes < written_bytes_at_tick_;
+  taken_bytes_at_tick_ = taken_bytes;
+  written_bytes_at_tick_ = written_bytes_;
+  if ((std::exchange(must_answer_, false) || is_paused_) && !has_backlog) {
+    Write(AsBytes(FrameHeader{}));
+  }
+  is_ticking_ = false;
+  if (is_waiting || is_paused_) StartTicking();
+}
+
+}  // namespace slotkv::io

@@ -1,0 +1,81 @@
+#include <deque>
+
+#include "base/check.h"
+#include "io/loop_transport.h"
+#include "io/peer_acceptor.h"
+
+namespace slotkv::io {
+namespace {
+
+class PeerNetworkImpl final : public PeerNetwork {
+ public:
+  PeerNetworkImpl(const PeerNetworkOptions& options, EventLoop& control_loop,
+                  std::span<EventLoop* const> loops)
+      : options_(options),
+        control_loop_(control_loop),
+        control_transport_(control_loop, options.max_backlog_bytes, [this](Member member) {
+          for (LoopTransport& transport : serving_transports_) {
+            AnnounceMember(control_loop_, transport, member);
+          }
+        }) {
+    for (EventLoop* loop : loops) {
+      serving_transports_.emplace_back(
+          *loop, options.max_backlog_bytes,
+          [this, loop](Member member) { AnnounceMember(*loop, control_transport_, member); });
+    }
+  }
+
+  absl::Status Listen() {
+    return control_loop_.Listen(options_.listen_address, [this](Socket socket) {
+      if (acceptor_.has_value()) acceptor_->Accept(std::move(socket));
+    });
+  }
+
+  LoopTransport& GetTransport(LoopIndex loop) override {
+    return loop == kControlLoop ? control_transport_ : serving_transports_.at(loop);
+  }
+
+  void Start(const std::string& cluster_id, Incarnation incarnation) override {
+    const PeerIdentity identity{{options_.node, incarnation}, cluster_id, options_.secret};
+    control_transport_.Enable(identity);
+    for (LoopTransport& transport : serving_transports_) {
+      control_loop_.Post(transport.GetLoop().GetIndex(),
+                         [&transport, identity] { transport.Enable(identity); });
+    }
+    acceptor_.emplace(control_loop_, identity, serving_transports_.size(),
+                      [this](const PeerHandshake& handshake, Socket socket) {
+                        PassToTargetLoop(handshake, std::move(socket));
+                      });
+  }
+
+ private:
+  // Fails only if `target` knows a newer incarnation already, which it has announced itself.
+  static void AnnounceMember(EventLoop& source, LoopTransport& target, Member member) {
+    source.Post(target.GetLoop().GetIndex(),
+                [&target, member] { target.AdmitMember(member).IgnoreError(); });
+  }
+
+  void PassToTargetLoop(const PeerHandshake& handshake, Socket socket) {
+    const LoopIndex target = handshake.dialer.target_loop;
+    control_loop_.Post(target, [this, target, handshake, socket = std::move(socket)]() mutable {
+      GetTransport(target).Accept(handshake, std::move(socket));
+    });
+  }
+
+  PeerNetworkOptions options_;
+  EventLoop& control_loop_;
+  LoopTransport control_transport_;
+  std::deque<LoopTransport> serving_transports_;
+  std::optional<PeerAcceptor> acceptor_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<PeerNetwork>> PeerNetwork::Create(
+    const PeerNetworkOptions& options, EventLoop& control_loop, std::span<EventLoop* const> loops) {
+  auto network = std::make_unique<PeerNetworkImpl>(options, control_loop, loops);
+  SLOTKV_RETURN_IF_ERROR(network->Listen());
+  return network;
+}
+
+}  // namespace slotkv::io

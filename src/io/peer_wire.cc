@@ -1,0 +1,77 @@
+#include "io/peer_wire.h"
+
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+
+#include "base/check.h"
+#include "base/checksum.h"
+
+namespace slotkv::io {
+
+PeerHello MakeHello(const PeerIdentity& identity, EventLoop& loop) {
+  return {.node = identity.member.node,
+          .incarnation = identity.member.incarnation,
+          .cluster_checksum = ComputeChecksum(identity.cluster_id),
+          .nonce = {loop.GetRandom(), loop.GetRandom()}};
+}
+
+absl::Status CheckHello(const PeerIdentity& identity, const PeerHello& hello) {
+  if (hello.magic != PeerHello::kMagic) {
+    return absl::FailedPreconditionError("the other end does not speak the slotkv peer protocol");
+  }
+  if (hello.version != PeerHello::kVersion) {
+    return absl::FailedPreconditionError(fmt::format("the peer protocol version is {}, expected {}",
+                                                     hello.version, PeerHello::kVersion));
+  }
+  if (hello.cluster_checksum != ComputeChecksum(identity.cluster_id)) {
+    return absl::FailedPreconditionError("the peer belongs to another cluster");
+  }
+  if (hello.node >= kMaxNodeCount || hello.node == identity.member.node) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the peer's node ID {} is this node's own, or is not below {}", hello.node, kMaxNodeCount));
+  }
+  return absl::OkStatus();
+}
+
+PeerProof ComputeProof(const PeerIdentity& identity, const PeerHandshake& handshake,
+                       PeerRole role) {
+  std::string transcript;
+  AppendFixed(transcript, role);
+  AppendFixed(transcript, handshake);
+  transcript += identity.cluster_id;
+  PeerProof proof{};
+  SLOTKV_CHECK(HMAC(EVP_sha256(), identity.secret.data(), static_cast<int>(identity.secret.size()),
+                    reinterpret_cast<const unsigned char*>(transcript.data()), transcript.size(),
+                    proof.data(), nullptr) != nullptr);
+  return proof;
+}
+
+absl::Status CheckProof(const PeerIdentity& identity, const PeerHandshake& handshake, PeerRole role,
+                        const PeerProof& proof) {
+  const PeerProof expected_proof = ComputeProof(identity, handshake, role);
+  return CRYPTO_memcmp(proof.data(), expected_proof.data(), proof.size()) == 0
+             ? absl::OkStatus()
+             : absl::UnauthenticatedError("the peer secrets differ");
+}
+
+void StoreFrame(char* destination, std::string_view header, std::string_view payload) {
+  char* const message = destination + sizeof(FrameHeader);
+  const auto size = static_cast<uint32_t>(header.size() + payload.size());
+  StoreBytes(StoreBytes(message, header), payload);
+  StoreFixed(destination, FrameHeader{size, ~size, ComputeChecksum({message, size})});
+}
+
+DecodedFrame DecodeFrame(std::string_view input) {
+  using enum DecodedFrame::Kind;
+  if (input.size() < sizeof(FrameHeader)) return {kIncomplete};
+  const auto header = LoadFixed<FrameHeader>(input.data());
+  if (header.inverted_size != ~header.size) return {kCorrupt};
+  if (header.size == FrameHeader::kKeepaliveSize) return {kKeepalive};
+  if (header.size > kMaxPeerMessageBytes) return {kCorrupt};
+  const std::string_view message = input.substr(sizeof(FrameHeader), header.size);
+  if (message.size() < header.size) return {kIncomplete};
+  if (ComputeChecksum(message) != header.checksum) return {kCorrupt};
+  return {kMessage, message};
+}
+
+}  // namespace slotkv::io

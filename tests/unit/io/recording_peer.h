@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "io/peer_transport.h"
+
+namespace slotkv::io {
+
+using AddressBook = std::map<NodeId, std::string>;
+
+// Records what one transport delivers.
+struct RecordingPeer final : PeerHandler {
+  bool OnPeerMessage(const PeerSender& sender, std::string_view message) override {
+    if (is_refusing) return false;
+    last_sender = sender;
+    messages.emplace_back(message);
+    return true;
+  }
+  void OnPeerConnected(PeerEndpoint endpoint) override { connected_endpoints.push_back(endpoint); }
+  std::optional<std::string> FindPeerAddress(NodeId node) override {
+    if (!addresses->contains(node)) return std::nullopt;
+    return addresses->at(node);
+  }
+
+  const AddressBook* addresses = nullptr;
+  bool is_refusing = false;
+  PeerSender last_sender;
+  std::vector<std::string> messages;
+  std::vector<PeerEndpoint> connected_endpoints;
+};
+
+}  // namespace slotkv::io
