@@ -4,7 +4,8 @@ FUZZ_SECONDS := 10
 
 INSTALL := scripts/install_packages.sh
 # Each integration test runs a cluster, which keeps several processors busy.
-PYTEST = /usr/bin/python3 -m pytest --numprocesses=$(shell echo $$((($(JOBS) + 7) / 8))) \
+PYTEST = /usr/bin/python3 -m pytest tests/integration \
+	--numprocesses=$(shell echo $$((($(JOBS) + 7) / 8))) \
 	--bin-directory=build/$(1)/bin --basetemp=build/$(1)/integration $(PYTEST_FLAGS)
 BUILD = cmake --preset $(1) --log-level=WARNING && cmake --build build/$(1) --parallel $(JOBS)
 CTEST = ctest --test-dir build/$(1) --parallel $(JOBS) --output-on-failure --no-tests=error \

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/address.h"
+#include "base/types.h"
 #include "protocol/resp_reply.h"
 #include "tools/common/errors.h"
 
