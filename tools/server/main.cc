@@ -94,7 +94,8 @@ void RunNode(const ServerConfig& config) {
 int RunProgram(int argc, char** argv) {
   ConfigureAllocator();
   umask(S_IRWXG | S_IRWXO);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(""));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("slotkv-server"));
+  spdlog::set_pattern("%Y-%m-%dT%T.%fZ %l: %v", spdlog::pattern_time_type::utc);
 
   CLI::App app("Runs one node of a slotkv cluster", "slotkv-server");
   app.set_version_flag("--version", SLOTKV_VERSION);
