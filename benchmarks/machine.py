@@ -10,7 +10,7 @@ from benchmarks.generator import Report
 from benchmarks.measurement import Measurement, Metrics
 from benchmarks.servers import format_flags
 
-FIO_JOBS = {
+FIO_JOBS: dict[str, dict[str, object]] = {
     "4 KiB random read, depth 1": {"rw": "randread", "bs": "4k", "iodepth": 1},
     "4 KiB random read, depth 32": {"rw": "randread", "bs": "4k", "iodepth": 32},
     "4 KiB random read, depth 128": {"rw": "randread", "bs": "4k", "iodepth": 128},

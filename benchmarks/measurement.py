@@ -44,7 +44,7 @@ def compute_core_imbalance(report: Report) -> float | None:
     counts_by_node = [[node["change"].get(f"core{core}.keys_read", 0)
                        for core in range(int(node["last"].get("core_count", 0)))]
                       for node in report["server"]["nodes"].values()]
-    counts = max(counts_by_node, key=sum, default=[])
+    counts: list[float] = max(counts_by_node, key=sum, default=[])
     return divide(max(counts) * len(counts), sum(counts)) if len(counts) > 1 else None
 
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <random>
 #include <thread>
 
 namespace slotkv::bench {
@@ -32,6 +33,7 @@ Worker::Worker(const Dataset& dataset, Schedule& schedule, const DriverFactory& 
     : dataset_(dataset),
       workload_(dataset.workload),
       schedule_(schedule),
+      random_(std::seed_seq{std::random_device()(), std::random_device()()}),
       sampler_(workload_, dataset.keys),
       update_batch_share_(GetUpdateBatchShare(workload_, schedule.activity)) {
   const bool is_sweep = schedule.activity != Activity::kRunWorkload;
