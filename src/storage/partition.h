@@ -119,6 +119,10 @@ class Partition {
   // constant time. Requires: committed.sequence < `sequence` <= last.sequence.
   virtual protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const = 0;
 
+  // Optional. Starts loading the index memory that CommitNextEntry() needs for `slot`. Call it for
+  // all slots of a batch before committing the first.
+  virtual void PrefetchCommit(SlotId slot) const = 0;
+
   // Applies the first uncommitted entry to the index, atomically for readers, and returns how many
   // existing keys it deleted. The commit becomes durable within about 100 ms.
   // Requires: committed.sequence < durable_sequence.
@@ -126,7 +130,8 @@ class Partition {
 
   // Reads consecutive committed entries from `first_sequence` on: at least one, and about
   // `max_bytes` at most. They are valid during `on_done`. It gets none if the first is no longer
-  // retained, or if the slot was replaced or dropped meanwhile.
+  // retained, or if the slot was replaced or dropped meanwhile. An entry that exceeds one group
+  // commit (about 1 MiB on disk) is never retained.
   virtual void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                                    Callback<void(std::span<const protocol::LogEntry>)> on_done) = 0;
 

@@ -1,0 +1,1 @@
+slotkv_add_library(slotkv_storage slotkv_index)

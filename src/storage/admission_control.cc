@@ -1,0 +1,138 @@
+#include "storage/admission_control.h"
+
+#include "base/instrumentation.h"
+
+namespace slotkv::storage {
+namespace {
+
+// Most waits end with a poll for another reason. This one covers the rest.
+constexpr Duration kRetryDelay = std::chrono::milliseconds(2);
+
+}  // namespace
+
+AdmissionControl::AdmissionControl(PartitionContext& context, SlotTable& slots, Contents& contents,
+                                   const LogWriter& writer, const LogSealer& sealer,
+                                   const Cleaner& cleaner, SpaceBudget& space)
+    : context_(context),
+      slots_(slots),
+      contents_(contents),
+      writer_(writer),
+      sealer_(sealer),
+      cleaner_(cleaner),
+      space_(space),
+      retry_timer_(context.loop.CreateTimer([this] { context_.SchedulePoll(); })) {}
+
+Admission AdmissionControl::CheckAdmission(SlotId slot, std::string_view mutations,
+                                           WriteOrigin origin) {
+  const Admission admission = Decide(slot, mutations, origin);
+  if (admission == Admission::kBusy) {
+    has_waiting_writer_ = true;
+    retry_timer_->StartIfInactive(kRetryDelay);
+  }
+  return admission;
+}
+
+Pressure AdmissionControl::GetPressure() const {
+  const bool lacks_segments =
+      cleaner_.IsStarved() && space_.GetHeadroom() + space_.GetUncommittedReserve() < 0;
+  return {.is_disk_full = lacks_segments || space_.IsAtCapacity(WriteOrigin::kLeader),
+          .is_index_full = context_.index.GetFill() != IndexFill::kNormal};
+}
+
+void AdmissionControl::NotifyWriters() {
+  if (!std::exchange(has_waiting_writer_, false)) return;
+  retry_timer_->Cancel();
+  context_.listener->OnWritable();
+}
+
+Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, WriteOrigin origin) {
+  // A reconfiguration needs an empty entry before it can commit anything and so make room.
+  if (mutations.empty()) return Admission::kAdmitted;
+  const size_t memory_limit =
+      context_.budget.uncommitted_bytes * (origin == WriteOrigin::kLeader ? 1 : 2);
+  if (slots_.GetPool().GetMemoryBytes() >= memory_limit) return GetBacklogResult();
+  const MutationCounts counts = CountMutations(mutations);
+  if (counts.put_count > 0) {
+    if (space_.IsAtCapacity(origin)) {
+      return contents_.IsCollecting() ? Admission::kBusy : Admission::kDiskFull;
+    }
+    const Admission admission = CheckIndex(slot, mutations, counts.put_count, origin);
+    if (admission != Admission::kAdmitted) return admission;
+  }
+  return CheckHeadroom(counts, origin);
+}
+
+Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, size_t put_count,
+                                       WriteOrigin origin) {
+  // Every uncommitted put counts as a new key, so the usual case needs no lookup.
+  PartitionIndex& index = context_.index;
+  const size_t reserved_count = slots_.GetPool().GetPutCount();
+  const IndexFill limit =
+      origin == WriteOrigin::kLeader ? IndexFill::kNearlyFull : IndexFill::kFull;
+  if (index.CanInsert(reserved_count + put_count) && index.GetFill() < limit) {
+    return Admission::kAdmitted;
+  }
+  SLOTKV_PROBE("admission.index_lookup");
+  size_t absent_count = CountAbsentKeys({slot}, mutations);
+  if (const SlotState* const state = slots_.Find(slot); state && state->copy_generation != 0) {
+    absent_count = std::max(absent_count, CountAbsentKeys({slot, TableKind::kStaging}, mutations));
+  }
+  // The last call of CanInsert() decides GetFill(), so it must not count the reservations.
+  const bool fits_with_reservations = index.CanInsert(reserved_count + absent_count);
+  const bool is_limited_by_reservations = index.GetFill() == IndexFill::kFull;
+  index.CanInsert(absent_count);
+  if (absent_count == 0) return Admission::kAdmitted;
+  if (index.GetFill() >= limit) {
+    return contents_.IsCollecting() ? Admission::kBusy : Admission::kIndexFull;
+  }
+  if (fits_with_reservations) return Admission::kAdmitted;
+  if (is_limited_by_reservations) return GetBacklogResult();
+  contents_.ScheduleCollection();
+  return Admission::kBusy;
+}
+
+Admission AdmissionControl::CheckHeadroom(const MutationCounts& counts, WriteOrigin origin) {
+  const auto size = static_cast<int64_t>(counts.GetLogBytes());
+  const bool has_puts = counts.put_count > 0;
+  int64_t required_bytes = size;
+  if (!has_puts) {
+    required_bytes -= space_.GetDeleteReserve();
+  } else if (origin == WriteOrigin::kFollower) {
+    required_bytes -= space_.GetDeleteReserve() / 4;
+  }
+  const int64_t headroom = space_.GetHeadroom();
+  if (headroom >= required_bytes) {
+    if (!has_puts || !cleaner_.IsWorking() || space_.ConsumeCredit(size))
+      return Admission::kAdmitted;
+    SLOTKV_PROBE("admission.throttled");
+    return Admission::kBusy;
+  }
+  if (CanReclaimSpace()) {
+    space_.Demand(required_bytes);
+    return Admission::kBusy;
+  }
+  SLOTKV_PROBE("admission.no_segment");
+  if (!has_puts) return writer_.IsIdle() ? Admission::kAdmitted : Admission::kBusy;
+  if (headroom + space_.GetUncommittedReserve() >= required_bytes) return GetBacklogResult();
+  return Admission::kDiskFull;
+}
+
+Admission AdmissionControl::GetBacklogResult() const {
+  return writer_.IsIdle() ? Admission::kBacklog : Admission::kBusy;
+}
+
+bool AdmissionControl::CanReclaimSpace() const {
+  return !cleaner_.IsStarved() || sealer_.IsWorking() || contents_.IsCollecting() ||
+         context_.poll_timer->IsActive();
+}
+
+size_t AdmissionControl::CountAbsentKeys(TableId table, std::string_view mutations) const {
+  size_t count = 0;
+  VisitMutations(mutations, [&](const protocol::Mutation& mutation) {
+    count += mutation.type == protocol::MutationType::kPut &&
+             !context_.index.Find(table, MakeIndexKey(mutation.key, context_.digest_secret));
+  });
+  return count;
+}
+
+}  // namespace slotkv::storage

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/cleaner.h"
+#include "storage/log_sealer.h"
+
+namespace slotkv::storage {
+
+// Decides whether a write may be appended, so that nothing can fail once it has been. The public
+// methods other than NotifyWriters() are those of Partition.
+class AdmissionControl {
+ public:
+  AdmissionControl(PartitionContext& context, SlotTable& slots, Contents& contents,
+                   const LogWriter& writer, const LogSealer& sealer, const Cleaner& cleaner,
+                   SpaceBudget& space);
+
+  Admission CheckAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin);
+  Pressure GetPressure() const;
+  bool AddsKeys(SlotId slot, std::string_view mutations) const {
+    return CountAbsentKeys({slot}, mutations) > 0;
+  }
+
+  // Calls OnWritable() if a write has got kBusy since the last call.
+  void NotifyWriters();
+
+ private:
+  Admission Decide(SlotId slot, std::string_view mutations, WriteOrigin origin);
+  Admission CheckIndex(SlotId slot, std::string_view mutations, size_t put_count,
+                       WriteOrigin origin);
+  Admission CheckHeadroom(const MutationCounts& counts, WriteOrigin origin);
+  // Returns the result for a write that has to wait for uncommitted entries.
+  Admission GetBacklogResult() const;
+  bool CanReclaimSpace() const;
+  size_t CountAbsentKeys(TableId table, std::string_view mutations) const;
+
+  PartitionContext& context_;
+  SlotTable& slots_;
+  Contents& contents_;
+  const LogWriter& writer_;
+  const LogSealer& sealer_;
+  const Cleaner& cleaner_;
+  SpaceBudget& space_;
+  const std::unique_ptr<io::Timer> retry_timer_;
+  bool has_waiting_writer_ = false;
+};
+
+}  // namespace slotkv::storage

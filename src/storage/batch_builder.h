@@ -1,0 +1,54 @@
+#pragma once
+
+#include <span>
+
+#include "storage/direct_buffer.h"
+#include "storage/segment_table.h"
+
+namespace slotkv::storage {
+
+// Formats one batch at a time for the end of the log's current segment.
+class BatchBuilder {
+ public:
+  BatchBuilder(PartitionContext& context, SegmentTable& segments)
+      : context_(context), segments_(segments), buffer_(context.geometry.max_batch_bytes) {}
+
+  // Starts an empty batch. Requires: the log has a current segment.
+  void Begin();
+  bool IsEmpty() const { return size_ == sizeof(BatchHeader); }
+  size_t GetSize() const { return size_; }
+  size_t GetPaddingBytes() const { return RoundUp(size_, context_.geometry.block_bytes) - size_; }
+
+  SegmentIndex GetSegment() const { return segment_; }
+  // Returns the address of the next frame.
+  LogAddress GetAddress() const;
+
+  // Returns whether `size` bytes that contain `record_count` records can be added.
+  bool HasRoom(uint64_t size, uint32_t record_count) const;
+  // Returns whether they could be added to the first batch of a segment.
+  bool HasRoomWhenEmpty(uint64_t size, uint32_t record_count) const;
+
+  // The following require room.
+  void AddMark(const SlotMark& mark);
+  void BeginFrame();
+  Location AddRecord(const protocol::Mutation& mutation);
+  // Sets `header.records_bytes`, and returns the location of the whole frame.
+  Location EndFrame(FrameHeader header);
+
+  struct Write {
+    uint64_t offset;
+    std::span<const char> bytes;  // Valid until Begin().
+  };
+  Write Finish();
+
+ private:
+  PartitionContext& context_;
+  SegmentTable& segments_;
+  const DirectBuffer buffer_;
+  SegmentIndex segment_ = 0;
+  Salt salt_;
+  size_t size_ = sizeof(BatchHeader);
+  size_t frame_start_ = 0;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <cstring>
+#include <memory>
+#include <new>
+#include <span>
+#include <string_view>
+
+namespace slotkv::storage {
+
+// Owns uninitialized memory that is aligned for direct I/O. Moving it does not move the bytes.
+class DirectBuffer {
+ public:
+  DirectBuffer() = default;
+  explicit DirectBuffer(size_t size)
+      : data_(static_cast<char*>(::operator new(size, kAlignment))), size_(size) {}
+
+  static DirectBuffer CreateZeroed(size_t size) {
+    DirectBuffer buffer(size);
+    std::memset(buffer.data(), 0, size);
+    return buffer;
+  }
+
+  char* data() const { return data_.get(); }
+  size_t size() const { return data_ ? size_ : 0; }
+  std::span<char> GetSpan() const { return {data(), size()}; }
+  std::string_view GetView() const { return {data(), size()}; }
+
+ private:
+  static constexpr std::align_val_t kAlignment{4096};
+
+  struct Deleter {
+    void operator()(char* data) const { ::operator delete(data, kAlignment); }
+  };
+
+  std::unique_ptr<char, Deleter> data_;
+  size_t size_ = 0;
+};
+
+}  // namespace slotkv::storage

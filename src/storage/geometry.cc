@@ -1,0 +1,168 @@
+#include "storage/geometry.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "storage/footer.h"
+#include "storage/log_format.h"
+#include "storage/manifest.h"
+#include "storage/retained_log.h"
+#include "storage/segment_table.h"
+#include "storage/slot_table.h"
+
+namespace slotkv::storage {
+namespace {
+
+constexpr const char* kLayoutFileName = "storage.layout";
+constexpr std::string_view kLayoutMagic = "slotkvSL";
+constexpr uint64_t kFormatVersion = 1;
+
+constexpr uint64_t kMinSegmentCount = 2 * kReservedSegmentCount;
+constexpr uint64_t kPreferredSegmentCount = 512;
+constexpr uint64_t kMaxSegmentBytes = 64 * kMiB;
+constexpr uint64_t kAllocationBytes = 4 * kKiB;  // A file system allocates whole blocks.
+
+std::string EncodeLayout(const Geometry& geometry) {
+  std::string bytes(kLayoutMagic);
+  AppendFixed(bytes, kFormatVersion);
+  AppendFixed(bytes, geometry);
+  AppendFixed(bytes, ComputeChecksum(bytes));
+  return bytes;
+}
+
+// Returns nullopt if the file is absent or corrupt. That is safe, because the manifests' checksums
+// cover the geometry: a partition that is opened with another one is reported as damaged.
+absl::StatusOr<std::optional<Geometry>> ReadLayout(io::FileSystem& file_system) {
+  const auto contents = file_system.ReadSmallFile(kLayoutFileName);
+  SLOTKV_RETURN_IF_ERROR(contents.status());
+  if (!contents->has_value()) return std::nullopt;
+  ByteReader reader(**contents);
+  if (reader.ReadBytes(kLayoutMagic.size()) != kLayoutMagic) return std::nullopt;
+  const auto version = reader.ReadFixed<uint64_t>();
+  if (reader.IsValid() && version != kFormatVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has storage format version {}; this build reads version {}",
+                    kLayoutFileName, version, kFormatVersion));
+  }
+  const auto geometry = reader.ReadFixed<Geometry>();
+  if (EncodeLayout(geometry) != **contents) return std::nullopt;
+  return geometry;
+}
+
+uint32_t GetMaxRecordBytes(const StoreOptions& options) {
+  const size_t max_mutation_bytes =
+      sizeof(protocol::MutationHeader) + protocol::kMaxKeyBytes + protocol::kMaxValueBytes;
+  return RoundUp(sizeof(uint64_t) + std::min(options.max_entry_bytes, max_mutation_bytes),
+                 kRecordAlignment);
+}
+
+// Leaves `segment_count` zero.
+Geometry ChooseGeometry(const StoreOptions& options, uint32_t block_bytes) {
+  const uint64_t disk_bytes = options.disk_bytes / options.partition_count;
+  const uint64_t memory_bytes = options.memory_bytes / options.partition_count;
+  Geometry geometry{.partition_count = options.partition_count,
+                    .block_bytes = block_bytes,
+                    .max_record_bytes = GetMaxRecordBytes(options)};
+  const uint64_t min_batch_bytes =
+      RoundUp(sizeof(BatchHeader) + sizeof(FrameHeader) + geometry.max_record_bytes, block_bytes);
+  const uint64_t body_bytes = std::max(
+      {2 * min_batch_bytes, uint64_t{7} * block_bytes,
+       std::min({disk_bytes / kPreferredSegmentCount, memory_bytes / 8, kMaxSegmentBytes})});
+  geometry.page_bytes = body_bytes >= 256 * kKiB ? 4 * kKiB : block_bytes;
+  geometry.segment_bytes = RoundUp(body_bytes, geometry.page_bytes) + geometry.page_bytes;
+  geometry.max_batch_bytes =
+      std::max(min_batch_bytes, RoundUp(std::min(body_bytes / 2, kMiB), block_bytes));
+  // The region is sparse. Its size bounds how far the disk limit can be raised later.
+  const uint64_t segment_count = std::max(disk_bytes / geometry.segment_bytes, kMinSegmentCount);
+  geometry.manifest_region_bytes =
+      RoundUp(std::max(GetManifestSize(4 * segment_count), disk_bytes / 2048), geometry.page_bytes);
+  return geometry;
+}
+
+absl::Status SetSegmentCount(const StoreOptions& options, Geometry& geometry) {
+  const uint64_t min_count = std::max<uint64_t>(geometry.segment_count, kMinSegmentCount);
+  const uint64_t min_bytes =
+      RoundUp(geometry.GetSegmentOffset(min_count), kAllocationBytes) * options.partition_count;
+  if (options.disk_bytes < min_bytes) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the disk limit of {} bytes is below the minimum of {} bytes for {} partitions{}",
+        options.disk_bytes, min_bytes, options.partition_count,
+        geometry.segment_count == 0 ? "" : " in this data directory, which cannot shrink"));
+  }
+  const uint64_t first_offset = geometry.GetSegmentOffset(0);
+  const uint64_t max_count =
+      std::min((geometry.manifest_region_bytes - GetManifestSize(0)) / sizeof(ManifestEntry),
+               (kMaxPartitionBytes - first_offset) / geometry.segment_bytes);
+  const uint64_t file_bytes =
+      options.disk_bytes / options.partition_count / kAllocationBytes * kAllocationBytes;
+  const uint64_t count = (file_bytes - first_offset) / geometry.segment_bytes;
+  if (count > max_count) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the disk limit of {} bytes is above the maximum of {} bytes for {} partitions in this "
+        "data directory",
+        options.disk_bytes, geometry.GetSegmentOffset(max_count) * options.partition_count,
+        options.partition_count));
+  }
+  geometry.segment_count = count;
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<Geometry> LoadGeometry(const StoreOptions& options, io::FileSystem& file_system) {
+  const auto stored = ReadLayout(file_system);
+  SLOTKV_RETURN_IF_ERROR(stored.status());
+  const uint32_t sector_bytes = file_system.GetSectorBytes();
+  Geometry geometry = stored->value_or(ChooseGeometry(options, sector_bytes));
+  if (geometry.partition_count != options.partition_count) {
+    return absl::FailedPreconditionError(
+        fmt::format("the data directory has {} partitions; partition_count is {}",
+                    geometry.partition_count, options.partition_count));
+  }
+  if (geometry.block_bytes < sector_bytes) {
+    return absl::FailedPreconditionError(
+        fmt::format("the data directory was created for {}-byte sectors; its device has {}",
+                    geometry.block_bytes, sector_bytes));
+  }
+  if (geometry.max_record_bytes < GetMaxRecordBytes(options)) {
+    return absl::FailedPreconditionError(
+        fmt::format("the data directory was created for records of {} bytes; {} are required",
+                    geometry.max_record_bytes, GetMaxRecordBytes(options)));
+  }
+  SLOTKV_RETURN_IF_ERROR(SetSegmentCount(options, geometry));
+  return geometry;
+}
+
+absl::Status SaveGeometry(const Geometry& geometry, io::FileSystem& file_system) {
+  const auto stored = file_system.ReadSmallFile(kLayoutFileName);
+  SLOTKV_RETURN_IF_ERROR(stored.status());
+  // A restart must succeed on a full file system.
+  if (*stored == EncodeLayout(geometry)) return absl::OkStatus();
+  return file_system.WriteSmallFile(kLayoutFileName, EncodeLayout(geometry));
+}
+
+MemoryBudget ComputeMemoryBudget(const StoreOptions& options, const Geometry& geometry) {
+  const size_t memory_bytes = options.memory_bytes / options.partition_count;
+  MemoryBudget budget;
+  // Uncommitted entries keep segments unsealed, so they are also a small part of the disk.
+  budget.uncommitted_bytes =
+      std::min({std::max(memory_bytes / 64, 256 * kKiB), geometry.GetFileBytes() / 32, 16 * kMiB});
+  budget.retained_entry_count =
+      std::min(memory_bytes / 64 / RetainedLog::kBytesPerEntry, geometry.GetFileBytes() / 64);
+  budget.transfer_bytes = std::min<size_t>(geometry.segment_bytes / 4, 128 * kKiB);
+
+  const size_t uncommitted_bytes = 2 * budget.uncommitted_bytes + options.max_entry_bytes;
+  // Each of the two ends of a background transfer can exceed its limit by one record.
+  const size_t transfer_bytes = 6 * budget.transfer_bytes + 2 * geometry.max_record_bytes;
+  // Two unsealed log segments, the open survivor segment, the cleaner and the scrubber.
+  const size_t footer_bytes = 5 * GetPagesPerTransfer(geometry) * geometry.page_bytes;
+  budget.total_bytes = geometry.max_batch_bytes + uncommitted_bytes + transfer_bytes +
+                       footer_bytes + budget.retained_entry_count * RetainedLog::kBytesPerEntry +
+                       SlotTable::GetMemoryBytes(options.partition_count) +
+                       geometry.segment_count * (sizeof(Segment) + 2 * sizeof(ManifestEntry));
+  return budget;
+}
+
+}  // namespace slotkv::storage

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <vector>
+
+#include "storage/contents.h"
+#include "storage/index/key_hasher.h"
+#include "storage/slot_table.h"
+
+namespace slotkv::storage {
+
+// Replays footer entries into the index at recovery.
+//
+// A key may be replayed long before its tombstone, so replay can need more keys than the index
+// holds at the end. The loader then evicts half of the key space and leaves that to another round.
+class IndexLoader {
+ public:
+  enum class Result : uint8_t {
+    kDone,
+    kWaiting,   // The index is freeing memory. Call again later.
+    kOverflow,  // The keys do not fit in any order.
+  };
+
+  IndexLoader(PartitionContext& context, SlotTable& slots, Contents& contents)
+      : context_(context), slots_(slots), contents_(contents), hasher_(context.digest_secret) {}
+
+  // Swaps `entries`, which are in `segment`, into the loader. Requires: Load() has returned kDone.
+  void SetEntries(SegmentIndex segment, std::vector<FooterEntry>& entries);
+  Result Load();
+
+  bool IsFirstRound() const { return first_rank_ == 0; }
+  // Returns false if all keys have been loaded. Otherwise every entry must be replayed again.
+  bool StartNextRound();
+
+ private:
+  // A key's rank is its slot, followed by kHashBits bits of its hash.
+  static constexpr int kHashBits = 16;
+  static constexpr uint64_t kRankCount = kSlotCount << kHashBits;
+
+  uint64_t GetRank(SlotId slot, const IndexKey& key) const;
+  bool ShouldLoad(const FooterEntry& entry) const;
+  void EvictUpperHalf();
+
+  PartitionContext& context_;
+  SlotTable& slots_;
+  Contents& contents_;
+  const KeyHasher hasher_;
+
+  uint64_t first_rank_ = 0;
+  uint64_t end_rank_ = kRankCount;
+  uint64_t segment_offset_ = 0;
+  std::vector<FooterEntry> entries_;
+  size_t next_index_ = 0;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/admission_control.h"
+#include "storage/record_source.h"
+#include "storage/recovery.h"
+#include "storage/scrubber.h"
+#include "storage/slot_reader.h"
+
+namespace slotkv::storage {
+
+// Implements Partition by connecting the components that share its file.
+class LogPartition final : public Partition, public RecordSource {
+ public:
+  LogPartition(const PartitionEnvironment& environment, io::FileSystem& file_system,
+               Duration scrub_period);
+
+  void Recover(PartitionListener& listener,
+               Callback<void(absl::StatusOr<RecoveryReport>)> on_done) override;
+  SlotLogState GetLogState(SlotId slot) const override;
+
+  Admission CheckAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin) override {
+    return admission_.CheckAdmission(slot, mutations, origin);
+  }
+  Pressure GetPressure() const override { return admission_.GetPressure(); }
+  bool AddsKeys(SlotId slot, std::string_view mutations) const override {
+    return admission_.AddsKeys(slot, mutations);
+  }
+
+  void Append(SlotId slot, const protocol::LogEntry& entry) override;
+  protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
+  void PrefetchCommit(SlotId slot) const override;
+  uint32_t CommitNextEntry(SlotId slot, bool should_cache) override;
+
+  void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
+                           Callback<void(std::span<const protocol::LogEntry>)> on_done) override {
+    slot_reader_.ReadRetainedEntries(slot, first_sequence, max_bytes, std::move(on_done));
+  }
+  void ScanSlot(SlotId slot, ScanCursor cursor, ScanCallback on_done) override {
+    slot_reader_.ScanSlot(slot, cursor, std::move(on_done));
+  }
+
+  void BeginCopy(SlotId slot) override;
+  void AppendToCopy(SlotId slot, std::string_view mutations) override;
+  void AbortCopy(SlotId slot) override;
+  void InstallCopy(SlotId slot, LogPosition position, uint64_t max_timestamp_ms,
+                   Callback<void()> on_done) override;
+  void DropSlot(SlotId slot) override;
+
+  const PartitionStats& GetStats() const override { return context_.stats; }
+
+  io::FileHandle GetFile() const override { return context_.file; }
+  SegmentGeneration GetGeneration(uint64_t offset) const override {
+    return segments_.GetSalt(offset).generation;
+  }
+  void ReportDamage(SlotId slot, const IndexKey& key, Location location) override {
+    context_.ReportDamage({slot}, key, location);
+  }
+
+ private:
+  void Poll();
+  SlotState& GetStateWithCopy(SlotId slot);
+
+  PartitionContext context_;
+  io::FileSystem& file_system_;
+  SegmentTable segments_{context_};
+  SlotTable slots_{context_, segments_};
+  Contents contents_{context_, segments_};
+  RetainedLog retained_{context_.budget.retained_entry_count};
+  SegmentPreparer preparer_{context_, segments_};
+  SpaceBudget space_{context_, segments_, slots_, preparer_};
+  LogWriter writer_{context_, segments_, slots_, contents_};
+  LogSealer sealer_{context_, segments_, slots_, writer_};
+  ExtentReader reader_{context_, segments_};
+  SlotReader slot_reader_{context_, segments_, slots_, retained_, reader_};
+  Cleaner cleaner_{context_, segments_, slots_, contents_, writer_, reader_, space_};
+  AdmissionControl admission_{context_, slots_, contents_, writer_, sealer_, cleaner_, space_};
+  Scrubber scrubber_;
+  std::unique_ptr<Recovery> recovery_;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,331 @@
+#include "storage/log_writer.h"
+
+#include "base/check.h"
+#include "base/instrumentation.h"
+
+namespace slotkv::storage {
+namespace {
+
+constexpr Duration kMarkDelay = std::chrono::milliseconds(80);
+
+// One task formats at most about this much.
+constexpr size_t kMaxTaskBytes = 128 * kKiB;
+constexpr size_t kMaxTaskFrameCount = 512;
+
+}  // namespace
+
+LogWriter::LogWriter(PartitionContext& context, SegmentTable& segments, SlotTable& slots,
+                     Contents& contents)
+    : context_(context),
+      segments_(segments),
+      slots_(slots),
+      contents_(contents),
+      format_timer_(context.loop.CreateTimer([this] { FormatBatch(); })),
+      mark_timer_(context.loop.CreateTimer([this] {
+        if (segments_.spare_log.empty()) return mark_timer_->Start(kMarkDelay);
+        due_mark_count_ = queued_mark_count_;
+        Schedule();
+      })),
+      batch_(context, segments) {}
+
+void LogWriter::Poll() {
+  // The last free segment is the cleaner's.
+  if (segments_.spare_log.empty() && segments_.GetFreeCount() > 1) {
+    const SegmentIndex index = segments_.Allocate();
+    const SegmentOrdinal ordinal = segments_.GetOrdinal(index);
+    segments_[index].entry = {
+        .kind = SegmentKind::kUnsealedLog, .ordinal = ordinal, .birth = ordinal};
+    segments_.spare_log.push_back(index);
+    is_registering_spare_ = true;
+    segments_.Commit([this] {
+      is_registering_spare_ = false;
+      context_.SchedulePoll();
+    });
+  }
+  if (segments_.unsealed_log.empty()) SwitchSegment();
+  if (HasWork()) Schedule();
+}
+
+void LogWriter::QueueEntry(SlotState& state) {
+  const PendingEntry& entry = *state.entries.back();
+  queue_.Push({&state, EntryItem{entry.position.sequence, entry.id}});
+  Schedule();
+}
+
+void LogWriter::QueueCopy(SlotState& state, std::string_view mutations) {
+  queue_.Push({&state, CopyItem{state.copy_generation,
+                                slots_.GetPool().Acquire({.mutations = mutations})}});
+  Schedule();
+}
+
+void LogWriter::QueueInstall(SlotState& state, LogPosition position, uint64_t max_timestamp_ms,
+                             Callback<void()> on_done) {
+  queue_.Push(
+      {&state, std::make_unique<Install>(Install{position, max_timestamp_ms, std::move(on_done)})});
+  Schedule();
+}
+
+void LogWriter::QueueCarry(SlotState& state) {
+  ++carry_count_;
+  queue_.Push({&state, std::make_unique<Carry>()});
+  Schedule();
+}
+
+void LogWriter::QueueMark(SlotState& state) {
+  if (std::exchange(state.is_mark_queued, true)) return;
+  marks_.Push(&state);
+  ++queued_mark_count_;
+  mark_timer_->StartIfInactive(kMarkDelay);
+}
+
+void LogWriter::FlushMarks(Callback<void()> on_done) {
+  due_mark_count_ = queued_mark_count_;
+  flushes_.push_back({due_mark_count_, std::move(on_done)});
+  Schedule();
+}
+
+PendingEntry* LogWriter::FindEntry(const SlotState& state, const EntryItem& item) {
+  PendingEntry* const entry = state.FindUncommitted(item.sequence);
+  return entry != nullptr && entry->id == item.id ? entry : nullptr;
+}
+
+void LogWriter::Schedule() {
+  if (!is_writing_) format_timer_->StartIfInactive(Duration::zero());
+}
+
+bool LogWriter::HasWork() const {
+  if (HasDueMark()) return true;
+  if (queue_.empty() || segments_.unsealed_log.empty()) return false;
+  // Without a spare, the first half of the segment absorbs the padding that admission cannot
+  // foresee.
+  return !segments_.spare_log.empty() ||
+         segments_[segments_.unsealed_log.back()].entry.body_bytes + batch_.GetSize() <
+             context_.geometry.segment_bytes / 2;
+}
+
+void LogWriter::FormatBatch() {
+  CompleteFlushes();
+  if (is_writing_ || context_.has_failed || segments_.unsealed_log.empty()) return;
+  if (batch_.IsEmpty()) batch_.Begin();
+  const size_t max_size = batch_.GetSize() + kMaxTaskBytes;
+  for (size_t frame_count = 0; HasWork(); ++frame_count) {
+    if (batch_.GetSize() > max_size || frame_count == kMaxTaskFrameCount) return Schedule();
+    if (HasDueMark() ? FormatMark() : FormatItem()) continue;
+    if (!batch_.IsEmpty() || !SwitchSegment()) break;
+  }
+  if (!batch_.IsEmpty()) return SubmitBatch();
+  if (!batch_items_.empty()) CompleteBatch(0);  // They were all cancelled.
+}
+
+bool LogWriter::SwitchSegment() {
+  if (segments_.spare_log.empty() || is_registering_spare_) return false;
+  segments_.unsealed_log.push_back(segments_.spare_log.front());
+  segments_.spare_log.pop_front();
+  batch_.Begin();
+  context_.SchedulePoll();
+  return true;
+}
+
+void LogWriter::SubmitBatch() {
+  while (!marks_.empty() && batch_.GetPaddingBytes() >= sizeof(SlotMark)) FormatMark();
+  if (marks_.empty()) mark_timer_->Cancel();
+  const BatchBuilder::Write write = batch_.Finish();
+  is_writing_ = true;
+  context_.scheduler.Write(
+      IoClass::kCommit, context_.file, write.offset, write.bytes,
+      SLOTKV_PLANTED_BUG("skip_sync") ? io::WriteMode::kVolatile : io::WriteMode::kDurable,
+      [this, size = write.bytes.size()](const absl::Status& status) {
+        if (context_.CheckWriteStatus(status)) CompleteBatch(size);
+      });
+}
+
+void LogWriter::CompleteBatch(size_t size) {
+  if (size > 0) {
+    ManifestEntry& entry = segments_[batch_.GetSegment()].entry;
+    entry.body_bytes += size;
+    segments_.header.durable_end = MakeLogAddress(entry.ordinal, entry.body_bytes);
+    durable_mark_count_ = formatted_mark_count_;
+    batch_.Begin();
+    is_writing_ = false;
+  }
+  durable_slots_.clear();
+  for (Item& item : batch_items_) {
+    std::visit([&](auto& operation) { Complete(*item.state, operation); }, item.operation);
+  }
+  batch_items_.clear();
+  for (auto& callback : install_callbacks_) callback();
+  install_callbacks_.clear();
+  if (!durable_slots_.empty()) context_.listener->OnDurable(durable_slots_);
+  CompleteFlushes();
+  if (HasWork()) Schedule();
+  context_.SchedulePoll();
+}
+
+void LogWriter::CompleteFlushes() {
+  while (!flushes_.empty() && flushes_.front().mark_count <= durable_mark_count_) {
+    auto on_done = std::move(flushes_.front().on_done);
+    flushes_.pop_front();
+    on_done();
+  }
+}
+
+bool LogWriter::FormatMark() {
+  if (!batch_.HasRoom(sizeof(SlotMark), 0)) return false;
+  SlotState& state = *marks_.Pop();
+  state.is_mark_queued = false;
+  ++formatted_mark_count_;
+  if (state.is_installing) return true;  // The kInstall frame in this batch supersedes the mark.
+  batch_.AddMark({.slot = state.slot, .generation = state.generation, .position = state.committed});
+  state.mark_ordinal = segments_[batch_.GetSegment()].entry.ordinal;
+  return true;
+}
+
+bool LogWriter::FormatItem() {
+  Item& item = queue_.GetFirst();
+  if (!std::visit([&](auto& operation) { return Format(*item.state, operation); },
+                  item.operation)) {
+    return false;
+  }
+  formatted_bytes_ = 0;
+  batch_items_.push_back(queue_.Pop());
+  return true;
+}
+
+bool LogWriter::Format(SlotState& state, EntryItem& item) {
+  PendingEntry* const entry = FindEntry(state, item);
+  if (entry == nullptr) return true;
+  entry->is_formatted = FormatEntry(FrameType::kEntry, state, *entry, entry->placement);
+  return entry->is_formatted;
+}
+
+bool LogWriter::Format(SlotState& state, CopyItem& item) {
+  if (item.generation != state.copy_generation) return true;
+  const FrameHeader header{
+      .mark = {.type = FrameType::kCopy, .slot = state.slot, .generation = item.generation}};
+  // No reader sees the staging table before a later frame is durable.
+  FormatFragment(header, *item.data, [&](const protocol::Mutation& mutation, Location location) {
+    contents_.ApplyRecord({state.slot, TableKind::kStaging}, item.generation, mutation, location,
+                          /*should_cache=*/false);
+  });
+  return formatted_bytes_ == item.data->mutations.size();
+}
+
+bool LogWriter::Format(SlotState& state, std::unique_ptr<Install>& install) {
+  if (!FormatEmptyFrame(
+          {.mark = {FrameType::kInstall, 0, state.slot, state.copy_generation, install->position},
+           .request = {.timestamp_ms = install->max_timestamp_ms}})) {
+    return false;
+  }
+  state.is_installing = true;
+  state.mark_ordinal = segments_[batch_.GetSegment()].entry.ordinal;
+  return true;
+}
+
+bool LogWriter::Format(SlotState& state, std::unique_ptr<Carry>& carry) {
+  if (carry->start_address == 0) {
+    if (state.is_installing) return true;
+    carry->generation = state.generation;
+    carry->start_address = batch_.GetAddress();
+    for (const auto& entry : state.GetUncommitted()) {
+      if (entry->is_formatted)
+        carry->entries.emplace_back().item = {entry->position.sequence, entry->id};
+    }
+  }
+  if (carry->entries.empty() || carry->generation != state.generation) return true;
+  for (; carry->formatted_count < carry->entries.size(); ++carry->formatted_count) {
+    Carry::Entry& carried = carry->entries[carry->formatted_count];
+    const PendingEntry* const entry = FindEntry(state, carried.item);
+    if (entry != nullptr &&
+        !FormatEntry(FrameType::kCarriedEntry, state, *entry, carried.placement)) {
+      return false;
+    }
+    formatted_bytes_ = 0;
+  }
+  // An entry that commits before this frame is durable is applied from its original, and recovery
+  // applies it again from here. That is harmless, because all later entries follow it here too.
+  return FormatEmptyFrame({.mark = {FrameType::kCarryEnd,
+                                    0,
+                                    state.slot,
+                                    state.generation,
+                                    {.sequence = state.committed.sequence + 1}},
+                           .request = {.nonce = carry->start_address}});
+}
+
+bool LogWriter::FormatEntry(FrameType type, const SlotState& state, const PendingEntry& entry,
+                            Placement& placement) {
+  // Only an entry in one frame is retained, so it is split only if no batch can hold it.
+  const uint64_t frame_bytes = sizeof(FrameHeader) + entry.counts.records_bytes;
+  if (placement.empty() && !batch_.HasRoom(frame_bytes, entry.counts.record_count) &&
+      batch_.HasRoomWhenEmpty(frame_bytes, entry.counts.record_count)) {
+    return false;
+  }
+  const auto frame = FormatFragment(
+      {.mark = {type, 0, state.slot, state.generation, entry.position}, .request = entry.request},
+      entry, [](const protocol::Mutation&, Location) {});
+  if (frame) slots_.AddFragment(placement, *frame);
+  return formatted_bytes_ == entry.mutations.size();
+}
+
+// Adds one frame with as many of the remaining mutations as fit, unless none does.
+template <typename Visitor>
+std::optional<Location> LogWriter::FormatFragment(FrameHeader header, const PendingEntry& entry,
+                                                  Visitor visit_record) {
+  ByteReader reader(entry.GetMutations().substr(formatted_bytes_));
+  if (!reader.IsAtEnd()) {
+    ByteReader first_reader = reader;
+    const uint32_t first_size = GetRecordSize(protocol::ReadMutation(first_reader));
+    if (!batch_.HasRoom(sizeof(header) + first_size, 1)) return std::nullopt;
+  }
+  if (formatted_bytes_ == 0) header.mark.flags |= kFirstFragment;
+  batch_.BeginFrame();
+  while (!reader.IsAtEnd()) {
+    const protocol::Mutation mutation = protocol::ReadMutation(reader);
+    if (!batch_.HasRoom(GetRecordSize(mutation), 1)) {
+      SLOTKV_PROBE("storage.fragment");
+      return batch_.EndFrame(header);
+    }
+    visit_record(mutation, batch_.AddRecord(mutation));
+    formatted_bytes_ += mutation.GetEncodedSize();
+  }
+  header.mark.flags |= kLastFragment;
+  return batch_.EndFrame(header);
+}
+
+bool LogWriter::FormatEmptyFrame(const FrameHeader& header) {
+  if (!batch_.HasRoom(sizeof(header), 0)) return false;
+  batch_.BeginFrame();
+  batch_.EndFrame(header);
+  return true;
+}
+
+void LogWriter::Complete(SlotState& state, EntryItem& item) {
+  if (FindEntry(state, item) == nullptr) return;
+  state.durable_count = item.sequence - state.committed.sequence;
+  durable_slots_.push_back(state.slot);
+}
+
+void LogWriter::Complete(SlotState& /*state*/, CopyItem& item) {
+  slots_.GetPool().Release(std::move(item.data));
+}
+
+void LogWriter::Complete(SlotState& state, std::unique_ptr<Install>& install) {
+  slots_.ResetLog(state, std::exchange(state.copy_generation, 0), install->position);
+  state.is_installing = false;
+  contents_.PromoteStagingTable(state.slot);
+  install_callbacks_.push_back(std::move(install->on_done));
+}
+
+void LogWriter::Complete(SlotState& state, std::unique_ptr<Carry>& carry) {
+  for (Carry::Entry& carried : carry->entries) {
+    if (PendingEntry* const entry = FindEntry(state, carried.item)) {
+      SLOTKV_PROBE("storage.entry_carried");
+      entry->placement.swap(carried.placement);
+    } else if (!carried.placement.empty()) {
+      SLOTKV_PROBE("storage.carry_overtaken");
+    }
+    slots_.ClearPlacement(carried.placement);
+  }
+  --carry_count_;
+}
+
+}  // namespace slotkv::storage

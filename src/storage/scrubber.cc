@@ -1,0 +1,36 @@
+#include "storage/scrubber.h"
+
+namespace slotkv::storage {
+
+Scrubber::Scrubber(PartitionContext& context, SegmentTable& segments, SlotTable& slots,
+                   ExtentReader& reader, Duration period)
+    : context_(context),
+      segments_(segments),
+      period_(period),
+      timer_(context.loop.CreateTimer([this] { Step(); })),
+      walker_(context, segments, slots, reader, IoClass::kScrub) {}
+
+void Scrubber::Start() {
+  // A node that restarts more often than once per period still covers all segments over time.
+  cursor_ = context_.loop.GetRandom() % context_.geometry.segment_count;
+  Schedule(1);
+}
+
+void Scrubber::Step() {
+  if (walker_.IsDone() && segments_.GetCount() > 0) {
+    cursor_ = (cursor_ + 1) % segments_.GetCount();
+    if (segments_[cursor_].entry.HasFooter()) walker_.Start(cursor_);
+  }
+  if (walker_.IsDone()) return Schedule(1);
+  walker_.Step([this](std::span<const SegmentWalker::Item> items) {
+    for (const auto& item : items) context_.stats.scrubbed_bytes.Add(item.entry.record_bytes);
+    Schedule(walker_.IsFooterDamaged() ? 1 : walker_.GetStepFraction());
+  });
+}
+
+void Scrubber::Schedule(double segment_fraction) {
+  const auto segment_count = std::max(segments_.GetCount(), kReservedSegmentCount);
+  timer_->Start(std::chrono::duration_cast<Duration>(period_ * segment_fraction / segment_count));
+}
+
+}  // namespace slotkv::storage

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/segment_walker.h"
+
+namespace slotkv::storage {
+
+// Verifies every footer and every live record once per period, at an even rate, so that damage is
+// repaired while the other replicas are still intact.
+class Scrubber {
+ public:
+  Scrubber(PartitionContext& context, SegmentTable& segments, SlotTable& slots,
+           ExtentReader& reader, Duration period);
+
+  void Start();
+
+ private:
+  void Step();
+  // Schedules the next step after one that covered `segment_fraction` of a segment.
+  void Schedule(double segment_fraction);
+
+  PartitionContext& context_;
+  SegmentTable& segments_;
+  const Duration period_;
+  const std::unique_ptr<io::Timer> timer_;
+  SegmentWalker walker_;
+  uint64_t cursor_ = 0;  // The segment that is being verified.
+};
+
+}  // namespace slotkv::storage

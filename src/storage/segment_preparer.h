@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/segment_table.h"
+
+namespace slotkv::storage {
+
+// Fills the next few segments of the sparse file with zeros before they are needed. A later write
+// to them allocates nothing in the file system, so it is fast and cannot run out of space.
+class SegmentPreparer {
+ public:
+  SegmentPreparer(PartitionContext& context, SegmentTable& segments);
+
+  void Poll();
+
+  // Returns how many more segments can be expected: none while the file system is full.
+  uint32_t GetRemainingCount() const;
+  // Returns how close the log is to waiting for a segment, from 0 to 1.
+  double GetUrgency() const;
+
+ private:
+  static constexpr size_t kPreparedSegmentCount = 4;
+
+  void WriteNextPiece();
+  void HandleWrite(const absl::Status& status, size_t size);
+
+  PartitionContext& context_;
+  SegmentTable& segments_;
+  const std::unique_ptr<io::Timer> retry_timer_;
+  DirectBuffer zeros_;  // Allocated only while a segment is being written.
+  uint32_t written_bytes_ = 0;
+  bool is_out_of_space_ = false;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,92 @@
+#include "storage/slot_table.h"
+
+#include "base/check.h"
+
+namespace slotkv::storage {
+namespace {
+
+size_t GetMaxSlotCount(size_t partition_count) {
+  return (kSlotCount + partition_count - 1) / partition_count;
+}
+
+}  // namespace
+
+SlotTable::SlotTable(PartitionContext& context, SegmentTable& segments)
+    : context_(context),
+      segments_(segments),
+      pool_(2 * context.budget.uncommitted_bytes),
+      positions_(kSlotCount) {
+  states_.reserve(GetMaxSlotCount(context.geometry.partition_count));
+}
+
+size_t SlotTable::GetMemoryBytes(size_t partition_count) {
+  return kSlotCount * sizeof(uint16_t) + GetMaxSlotCount(partition_count) * sizeof(SlotState);
+}
+
+SlotState& SlotTable::GetOrCreate(SlotId slot) {
+  if (positions_[slot] == 0) {
+    SLOTKV_CHECK(context_.OwnsSlot(slot), "slot {} does not belong to partition {}", slot,
+                 context_.partition_index);
+    states_.push_back({.slot = slot});
+    positions_[slot] = states_.size();
+  }
+  return states_[positions_[slot] - 1];
+}
+
+std::optional<TableId> SlotTable::FindTable(const FooterEntry& entry) const {
+  const SlotState* const state = Find(entry.slot);
+  if (state == nullptr) return std::nullopt;
+  if (entry.generation == state->generation) return TableId{entry.slot, TableKind::kLive};
+  if (entry.generation == state->copy_generation) return TableId{entry.slot, TableKind::kStaging};
+  return std::nullopt;
+}
+
+void SlotTable::AddFragment(Placement& placement, Location frame) {
+  placement.push_back(frame);
+  ++segments_[context_.geometry.GetSegmentIndex(frame.offset)].uncommitted_fragment_count;
+}
+
+void SlotTable::ClearPlacement(Placement& placement) {
+  for (const Location& frame : placement) {
+    const SegmentIndex index = context_.geometry.GetSegmentIndex(frame.offset);
+    if (--segments_[index].uncommitted_fragment_count == 0 &&
+        index != segments_.unsealed_log.back()) {
+      context_.SchedulePoll();
+    }
+  }
+  placement.clear();
+}
+
+void SlotTable::RemoveFirstEntry(SlotState& state) {
+  auto& entry = state.entries[state.first_entry_index++];
+  state.committed = entry->position;
+  --state.durable_count;
+  ReleaseEntry(std::move(entry));
+  if (2 * size_t{state.first_entry_index} < state.entries.size()) return;
+  state.entries.erase(state.entries.begin(), state.entries.begin() + state.first_entry_index);
+  state.first_entry_index = 0;
+  // Memory for a long backlog must not stay with each slot that ever had one.
+  if (state.entries.empty() && state.entries.capacity() > 8) state.entries.clear();
+}
+
+void SlotTable::DiscardEntries(SlotState& state, Sequence first_sequence) {
+  while (state.GetLastSequence() >= first_sequence) {
+    ReleaseEntry(std::move(state.entries.back()));
+    state.entries.pop_back();
+  }
+  state.durable_count = std::min<size_t>(state.durable_count, state.GetUncommitted().size());
+}
+
+void SlotTable::ResetLog(SlotState& state, ReplicaGeneration generation, LogPosition committed) {
+  DiscardEntries(state, state.committed.sequence + 1);
+  state.generation = generation;
+  state.committed = committed;
+  state.retained = {};
+}
+
+void SlotTable::ReleaseEntry(std::unique_ptr<PendingEntry> entry) {
+  ClearPlacement(entry->placement);
+  pool_.Release(std::move(entry));
+}
+
+}  // namespace slotkv::storage

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "storage/pending_entry.h"
+#include "storage/retained_log.h"
+#include "storage/segment_table.h"
+
+namespace slotkv::storage {
+
+struct SlotState {
+  SlotId slot = 0;
+  bool is_mark_queued = false;
+  // The kInstall frame has been formatted and is not durable yet. No frame of the old generation
+  // may follow it.
+  bool is_installing = false;
+  ReplicaGeneration generation = 0;
+  ReplicaGeneration copy_generation = 0;
+  SegmentOrdinal mark_ordinal = 0;  // Of the segment with its newest mark.
+  LogPosition committed;
+  uint32_t durable_count = 0;  // Of uncommitted entries.
+  uint32_t first_entry_index = 0;
+  absl::InlinedVector<std::unique_ptr<PendingEntry>, 2> entries;  // From `first_entry_index` on.
+  RetainedLog::Chain retained;
+
+  std::span<const std::unique_ptr<PendingEntry>> GetUncommitted() const {
+    return std::span(entries).subspan(first_entry_index);
+  }
+
+  PendingEntry* FindUncommitted(Sequence sequence) const {
+    const Sequence index = sequence - committed.sequence - 1;
+    return index < GetUncommitted().size() ? GetUncommitted()[index].get() : nullptr;
+  }
+
+  Sequence GetLastSequence() const { return committed.sequence + GetUncommitted().size(); }
+
+  bool HasGenerationBelow(ReplicaGeneration limit) const {
+    return (generation != 0 && generation < limit) ||
+           (copy_generation != 0 && copy_generation < limit);
+  }
+};
+
+// The logs of a partition's slots. A slot gets a state when it is first used, at a fixed address.
+class SlotTable {
+ public:
+  SlotTable(PartitionContext& context, SegmentTable& segments);
+
+  static size_t GetMemoryBytes(size_t partition_count);
+
+  // Requires: `slot` belongs to the partition.
+  SlotState& GetOrCreate(SlotId slot);
+  const SlotState* Find(SlotId slot) const {
+    return positions_[slot] == 0 ? nullptr : &states_[positions_[slot] - 1];
+  }
+  ReplicaGeneration GetGeneration(SlotId slot) const {
+    const SlotState* const state = Find(slot);
+    return state == nullptr ? 0 : state->generation;
+  }
+  std::span<SlotState> GetStates() { return states_; }
+
+  // Returns the table that holds the keys of `entry`'s generation, or nullopt if it is gone.
+  std::optional<TableId> FindTable(const FooterEntry& entry) const;
+
+  PendingEntryPool& GetPool() { return pool_; }
+
+  // Adds `frame` to `placement`, which keeps its segment from being sealed.
+  void AddFragment(Placement& placement, Location frame);
+  void ClearPlacement(Placement& placement);
+
+  // Advances `committed` past the first uncommitted entry and removes that.
+  void RemoveFirstEntry(SlotState& state);
+  // Removes the uncommitted entries from `first_sequence` on.
+  void DiscardEntries(SlotState& state, Sequence first_sequence);
+  // Gives the slot an empty log.
+  void ResetLog(SlotState& state, ReplicaGeneration generation, LogPosition committed);
+
+ private:
+  void ReleaseEntry(std::unique_ptr<PendingEntry> entry);
+
+  PartitionContext& context_;
+  SegmentTable& segments_;
+  PendingEntryPool pool_;
+  std::vector<uint16_t> positions_;  // One more than each slot's index in `states_`, or zero.
+  std::vector<SlotState> states_;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,69 @@
+#include "storage/space_budget.h"
+
+#include <algorithm>
+
+namespace slotkv::storage {
+namespace {
+
+uint64_t ComputeFollowerCapacity(const Geometry& geometry) {
+  const uint64_t segment_count =
+      geometry.segment_count - kReservedSegmentCount - geometry.segment_count / 128;
+  // Some garbage must remain, or the cleaner would copy without end.
+  return segment_count * (geometry.segment_bytes - geometry.page_bytes) / 32 * 31;
+}
+
+}  // namespace
+
+SpaceBudget::SpaceBudget(PartitionContext& context, SegmentTable& segments, SlotTable& slots,
+                         const SegmentPreparer& preparer)
+    : context_(context),
+      segments_(segments),
+      slots_(slots),
+      preparer_(preparer),
+      target_headroom_(std::max<int64_t>(2, context.geometry.segment_count / 128) *
+                       context.geometry.segment_bytes),
+      follower_capacity_(ComputeFollowerCapacity(context.geometry)),
+      leader_capacity_(follower_capacity_ / 64 * 63) {
+  context.stats.capacity_bytes.Set(leader_capacity_);
+}
+
+bool SpaceBudget::IsAtCapacity(WriteOrigin origin) const {
+  return context_.stats.live_bytes.Get() + slots_.GetPool().GetLogBytes() >=
+         (origin == WriteOrigin::kLeader ? leader_capacity_ : follower_capacity_);
+}
+
+int64_t SpaceBudget::GetHeadroom() const {
+  const int64_t segment_bytes = context_.geometry.segment_bytes;
+  const auto empty_count = static_cast<int64_t>(
+      segments_.GetFreeCount() + preparer_.GetRemainingCount() + segments_.spare_log.size());
+  // One empty segment is the cleaner's, and one is for marks.
+  int64_t free_bytes = (empty_count - 2) * segment_bytes;
+  if (!segments_.unsealed_log.empty()) {
+    const Segment& current = segments_[segments_.unsealed_log.back()];
+    free_bytes += segment_bytes - current.entry.body_bytes -
+                  int64_t{current.record_count} * segments_.GetCharge(0);
+  }
+  return free_bytes - GetDeleteReserve() - GetUncommittedReserve();
+}
+
+double SpaceBudget::GetUrgency() {
+  const int64_t headroom = GetHeadroom();
+  if (headroom < demanded_bytes_) return 1;
+  ClearDemand();
+  return std::max(0.0, 1 - static_cast<double>(headroom) / target_headroom_);
+}
+
+void SpaceBudget::GrantCredit(double reclaimed_bytes) {
+  const double rate = 0.5 + 2 * (1 - GetUrgency());
+  credit_bytes_ =
+      std::min(credit_bytes_ + static_cast<int64_t>(rate * reclaimed_bytes), target_headroom_ / 2);
+}
+
+bool SpaceBudget::ConsumeCredit(int64_t size) {
+  if (GetUrgency() <= kThrottlingUrgency) return true;
+  if (credit_bytes_ < 0) return false;
+  credit_bytes_ -= size;
+  return true;
+}
+
+}  // namespace slotkv::storage

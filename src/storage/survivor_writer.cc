@@ -1,0 +1,159 @@
+#include "storage/survivor_writer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/instrumentation.h"
+
+namespace slotkv::storage {
+namespace {
+
+constexpr size_t kMaxTaskRelocationCount = 256;
+
+}  // namespace
+
+void SurvivorWriter::Resume() {
+  std::optional<SegmentIndex> newest;
+  for (SegmentIndex index = 0; index < segments_.GetCount(); ++index) {
+    if (segments_[index].entry.kind == SegmentKind::kSurvivor &&
+        (!newest || segments_.GetOrdinal(index) > segments_.GetOrdinal(*newest))) {
+      newest = index;
+    }
+  }
+  if (newest) Open(*newest);
+}
+
+bool SurvivorWriter::HasSpace(SegmentIndex victim, uint64_t kept_bytes) const {
+  if (kept_bytes == 0 || segments_.GetFreeCount() > 0) return true;
+  if (outputs_.empty() || IsOpen(victim)) return false;
+  const Output& output = outputs_.back();
+  return output.body_bytes + output.footer->GetBytesAfterAdd() + context_.geometry.block_bytes +
+             kept_bytes <=
+         context_.geometry.segment_bytes;
+}
+
+void SurvivorWriter::BeginPass(SegmentIndex victim) {
+  victim_ = victim;
+  // Every change after a record is judged live lies in a segment that is still unsealed now.
+  stamp_ = segments_.GetOrdinal(segments_.unsealed_log.front());
+  if (IsOpen(victim)) outputs_.clear();
+}
+
+void SurvivorWriter::Open(SegmentIndex index) {
+  const ManifestEntry& entry = segments_[index].entry;
+  outputs_.push_back(
+      {index, entry.body_bytes,
+       std::make_unique<FooterWriter>(context_, IoClass::kCleaning, index,
+                                      segments_.GetGeneration(index), entry.page_count)});
+}
+
+void SurvivorWriter::Add(const SegmentWalker::Item& item) {
+  const Geometry& geometry = context_.geometry;
+  const uint32_t size = item.entry.record_bytes;
+  // Bodies and footers end at block boundaries, so the padding of Flush() needs no allowance.
+  if (outputs_.empty() ||
+      outputs_.back().body_bytes + size + outputs_.back().footer->GetBytesAfterAdd() >
+          geometry.segment_bytes) {
+    SLOTKV_CHECK(segments_.GetFreeCount() > 0, "no free segment for the survivors of {}", victim_);
+    Flush();
+    Open(segments_.Allocate());
+  }
+  Output& output = outputs_.back();
+  FooterEntry entry = item.entry;
+  if (!entry.IsTombstone()) {
+    entry.offset_or_origin = output.body_bytes;
+    const uint64_t offset = geometry.GetSegmentOffset(output.index) + output.body_bytes;
+    char* const destination = ExtendBody(size);
+    if (item.mutation) {
+      StoreRecord(destination, *item.mutation, segments_.GetGeneration(output.index), offset);
+    } else {
+      std::memset(destination, 0, size);
+    }
+    relocations_.push_back({item.entry, offset});
+  }
+  output.footer->Add(entry, stamp_);
+  segments_.CountFooterEntry(output.index, entry);
+  context_.stats.cleaner_written_bytes.Add(segments_.GetCharge(size));
+}
+
+char* SurvivorWriter::ExtendBody(uint32_t size) {
+  if (buffered_bytes_ + size > buffer_.size()) {
+    const uint32_t block_bytes = context_.geometry.block_bytes;
+    WriteBlocks(
+        RoundUp(std::max<size_t>(context_.budget.transfer_bytes, size) + block_bytes, block_bytes));
+  }
+  outputs_.back().body_bytes += size;
+  return buffer_.data() + std::exchange(buffered_bytes_, buffered_bytes_ + size);
+}
+
+void SurvivorWriter::WriteBlocks(size_t new_size) {
+  const Output& output = outputs_.back();
+  const uint64_t offset =
+      context_.geometry.GetSegmentOffset(output.index) + output.body_bytes - buffered_bytes_;
+  const size_t remaining_bytes = buffered_bytes_ % context_.geometry.block_bytes;
+  const size_t size = buffered_bytes_ - remaining_bytes;
+  DirectBuffer buffer =
+      std::exchange(buffer_, new_size > 0 ? DirectBuffer(new_size) : DirectBuffer());
+  StoreBytes(buffer_.data(), buffer.GetView().substr(size, remaining_bytes));
+  buffered_bytes_ = remaining_bytes;
+  if (size == 0) return;
+
+  for (; written_relocation_count_ < relocations_.size(); ++written_relocation_count_) {
+    const Relocation& relocation = relocations_[written_relocation_count_];
+    if (relocation.new_offset + relocation.entry.record_bytes > offset + size) break;
+  }
+  ++write_count_;
+  const auto blocks = buffer.GetSpan().first(size);
+  context_.scheduler.Write(IoClass::kCleaning, context_.file, offset, blocks,
+                           io::WriteMode::kDurable,
+                           [this, buffer = std::move(buffer)](const absl::Status& status) {
+                             if (!context_.CheckWriteStatus(status)) return;
+                             --write_count_;
+                             context_.SchedulePoll();
+                           });
+}
+
+void SurvivorWriter::Flush() {
+  if (outputs_.empty()) return;
+  const size_t padding_bytes =
+      RoundUp(buffered_bytes_, context_.geometry.block_bytes) - buffered_bytes_;
+  std::fill_n(ExtendBody(padding_bytes), padding_bytes, 0);
+  WriteBlocks(0);
+  outputs_.back().footer->Flush();
+}
+
+bool SurvivorWriter::IsWriting() const {
+  return write_count_ > 0 || std::ranges::any_of(outputs_, [](const Output& output) {
+           return output.footer->IsWriting();
+         });
+}
+
+bool SurvivorWriter::RelocateKeys() {
+  const uint64_t victim_offset = context_.geometry.GetSegmentOffset(victim_);
+  const size_t count = std::min(written_relocation_count_, kMaxTaskRelocationCount);
+  for (size_t i = 0; i < count; ++i) {
+    const auto& [entry, new_offset] = relocations_.front();
+    if (const auto table = slots_.FindTable(entry)) {
+      if (table->kind == TableKind::kStaging) SLOTKV_PROBE("cleaner.copy_record_relocated");
+      contents_.Relocate(*table, entry.GetKey(), entry.GetLocation(victim_offset),
+                         {new_offset, entry.record_bytes});
+    }
+    relocations_.pop_front();
+  }
+  written_relocation_count_ -= count;
+  return written_relocation_count_ > 0;
+}
+
+void SurvivorWriter::Publish() {
+  for (const Output& output : outputs_) {
+    ManifestEntry& entry = segments_[output.index].entry;
+    entry = {.kind = SegmentKind::kSurvivor,
+             .ordinal = segments_.GetOrdinal(output.index),
+             .birth = entry.kind == SegmentKind::kSurvivor ? entry.birth : stamp_,
+             .body_bytes = output.body_bytes,
+             .page_count = output.footer->GetPageCount()};
+  }
+  if (outputs_.size() > 1) outputs_.erase(outputs_.begin(), outputs_.end() - 1);
+}
+
+}  // namespace slotkv::storage

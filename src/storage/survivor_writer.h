@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "storage/contents.h"
+#include "storage/segment_walker.h"
+
+namespace slotkv::storage {
+
+// Appends what the cleaner keeps to survivor segments, and repoints the index at it. One pass adds
+// the survivors of one victim. They fit in the open segment and at most one new segment.
+class SurvivorWriter {
+ public:
+  SurvivorWriter(PartitionContext& context, SegmentTable& segments, SlotTable& slots,
+                 Contents& contents)
+      : context_(context), segments_(segments), slots_(slots), contents_(contents) {}
+
+  // Continues the newest survivor segment of a recovered partition.
+  void Resume();
+  bool IsOpen(SegmentIndex index) const {
+    return !outputs_.empty() && outputs_.back().index == index;
+  }
+  // Returns whether a pass over `victim` that keeps `kept_bytes` of charges has space.
+  bool HasSpace(SegmentIndex victim, uint64_t kept_bytes) const;
+
+  void BeginPass(SegmentIndex victim);
+  // A corrupt record is copied as zeros, so that its key stays unreadable instead of vanishing.
+  void Add(const SegmentWalker::Item& item);
+  // Starts writing everything that has been added. Sectors written here are never written again.
+  void Flush();
+  bool IsWriting() const;
+  // Repoints some of the keys whose records have been written. Returns whether more remain.
+  // Requires: !IsWriting().
+  bool RelocateKeys();
+  // Enters the pass in the manifest entries. Requires: it is flushed and its keys are relocated.
+  void Publish();
+
+ private:
+  struct Output {
+    SegmentIndex index;
+    uint32_t body_bytes;
+    std::unique_ptr<FooterWriter> footer;
+  };
+
+  struct Relocation {
+    FooterEntry entry;  // In the victim.
+    uint64_t new_offset;
+  };
+
+  void Open(SegmentIndex index);
+  // Returns space for a record of `size` bytes at the end of the body.
+  char* ExtendBody(uint32_t size);
+  // Writes the whole blocks of `buffer_`, and moves the rest to a new one of `new_size` bytes.
+  void WriteBlocks(size_t new_size);
+
+  PartitionContext& context_;
+  SegmentTable& segments_;
+  SlotTable& slots_;
+  Contents& contents_;
+
+  SegmentIndex victim_ = 0;
+  SegmentOrdinal stamp_ = 0;
+  std::vector<Output> outputs_;  // The last is open.
+  DirectBuffer buffer_;          // The end of its body.
+  size_t buffered_bytes_ = 0;
+  size_t write_count_ = 0;
+  std::deque<Relocation> relocations_;
+  size_t written_relocation_count_ = 0;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,82 @@
+#include "storage/victim_selector.h"
+
+namespace slotkv::storage {
+
+bool IsOutsideReplayWindow(const SegmentTable& segments, SegmentIndex index) {
+  const ManifestEntry& entry = segments[index].entry;
+  return entry.kind == SegmentKind::kSurvivor ||
+         (entry.kind == SegmentKind::kSealedLog && entry.ordinal < segments.header.replay_ordinal);
+}
+
+VictimSelector::VictimSelector(const PartitionContext& context, const SegmentTable& segments,
+                               const SurvivorWriter& survivors)
+    : geometry_(context.geometry), segments_(segments), survivors_(survivors) {
+  for (SegmentIndex index = 0; index < segments.GetCount(); ++index) {
+    const ManifestEntry& entry = segments[index].entry;
+    if (entry.kind == SegmentKind::kFree) continue;
+    if (entry.birth < lowest_births_[0]) {
+      lowest_births_ = {entry.birth, lowest_births_[0]};
+      oldest_ = index;
+    } else {
+      lowest_births_[1] = std::min(lowest_births_[1], entry.birth);
+    }
+  }
+}
+
+std::optional<SegmentIndex> VictimSelector::FindBest(uint64_t min_bytes) const {
+  std::optional<SegmentIndex> best;
+  double best_score = 0;
+  for (SegmentIndex index = 0; index < segments_.GetCount(); ++index) {
+    if (!CanClean(index)) continue;
+    const uint64_t reclaimable_bytes = GetReclaimableBytes(index);
+    if (reclaimable_bytes < min_bytes) continue;
+    // Old data is likely to stay live, so the space around it stays free for longer.
+    const double age = segments_.header.last_ordinal - segments_.GetOrdinal(index) + 1;
+    const uint64_t cost_bytes = GetKeptBytes(index) + geometry_.segment_bytes / 64;
+    const double score = age * reclaimable_bytes / cost_bytes;
+    if (score > best_score) {
+      best = index;
+      best_score = score;
+    }
+  }
+  return best;
+}
+
+std::optional<SegmentIndex> VictimSelector::FindOldest(uint64_t min_bytes) const {
+  uint64_t tombstone_count = 0;
+  for (SegmentIndex index = 0; index < segments_.GetCount(); ++index) {
+    if (CanClean(index)) tombstone_count += segments_[index].tombstone_count;
+  }
+  if (tombstone_count * segments_.GetCharge(0) < min_bytes || !CanClean(*oldest_)) {
+    return std::nullopt;
+  }
+  return oldest_;
+}
+
+uint64_t VictimSelector::GetKeptBytes(SegmentIndex index) const {
+  const Segment& segment = segments_[index];
+  if (segment.max_tombstone_origin < GetTombstoneHorizon(index)) return segment.live_bytes;
+  return segment.live_bytes + uint64_t{segment.tombstone_count} * segments_.GetCharge(0);
+}
+
+uint64_t VictimSelector::GetReclaimableBytes(SegmentIndex index) const {
+  const Segment& segment = segments_[index];
+  uint64_t size = geometry_.segment_bytes;
+  if (segment.entry.kind == SegmentKind::kSurvivor) {
+    // Cleaning recreates the unused middle and the padding of two passes. If they counted, it could
+    // go on forever without freeing anything.
+    const uint64_t used_bytes =
+        segment.entry.body_bytes + uint64_t{segment.entry.page_count} * geometry_.page_bytes;
+    const uint64_t padding_bytes = 2 * (geometry_.block_bytes + geometry_.page_bytes);
+    size =
+        std::max<uint64_t>(segment.written_bytes, used_bytes - std::min(used_bytes, padding_bytes));
+  }
+  return size - std::min(size, GetKeptBytes(index));
+}
+
+bool VictimSelector::CanClean(SegmentIndex index) const {
+  return IsOutsideReplayWindow(segments_, index) && segments_[index].damage_generation == 0 &&
+         survivors_.HasSpace(index, GetKeptBytes(index));
+}
+
+}  // namespace slotkv::storage

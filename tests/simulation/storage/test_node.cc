@@ -1,0 +1,199 @@
+#include "tests/simulation/storage/test_node.h"
+
+#include <fmt/core.h>
+
+#include "base/instrumentation.h"
+#include "storage/pending_entry.h"
+
+namespace slotkv::storage {
+namespace {
+
+constexpr SlotId kCleaningSlot = 9999;
+
+struct FlashRead final : FlashReadHandler {
+  void OnFlashRead(uint32_t /*tag*/, std::optional<std::string_view> value) override {
+    result = absl::DataLossError("the record is unreadable");
+    if (value) result = std::optional(std::string(*value));
+    is_done = true;
+  }
+
+  absl::StatusOr<std::optional<std::string>> result = absl::AbortedError("the process crashed");
+  bool is_done = false;
+};
+
+}  // namespace
+
+void Require(bool condition, std::string_view description) {
+  if (!condition) throw Violation(fmt::format("expected: {}", description));
+}
+
+std::string EncodePut(std::string_view key, std::string_view value) {
+  std::string bytes;
+  protocol::AppendMutation(bytes, {protocol::MutationType::kPut, key, value});
+  return bytes;
+}
+
+std::string EncodeDelete(std::string_view key) {
+  std::string bytes;
+  protocol::AppendMutation(bytes, {protocol::MutationType::kDelete, key});
+  return bytes;
+}
+
+uint32_t ApplyMutations(std::string_view mutations, KeyValueMap& contents) {
+  uint32_t deleted_count = 0;
+  VisitMutations(mutations, [&](const protocol::Mutation& mutation) {
+    if (mutation.type == protocol::MutationType::kPut) {
+      contents[std::string(mutation.key)] = mutation.value;
+    } else {
+      deleted_count += contents.erase(std::string(mutation.key));
+    }
+  });
+  return deleted_count;
+}
+
+uint64_t GetProbeCount(std::string_view name) { return instrumentation::GetProbeCounter(name); }
+
+TestNode::TestNode(uint64_t seed, uint32_t sector_bytes)
+    : world(seed), machine_(world.AddMachine("node", sector_bytes)) {}
+
+absl::StatusOr<RecoveryReport> TestNode::TryStart() {
+  Stop();
+  process_ = machine_.StartProcess();
+  auto store = Store::Open(options, process_->GetFileSystem(), process_->GetServingLoops());
+  std::optional<absl::StatusOr<RecoveryReport>> report;
+  if (store.ok()) {
+    store_ = *std::move(store);
+    GetPartition().Recover(*this, [&](auto result) { report = std::move(result); });
+    WaitUntil([&] { return report.has_value(); }, "recovery ends");
+  }
+  if (IsCrashed()) return absl::AbortedError("the process crashed");
+  return report.value_or(store.status());
+}
+
+RecoveryReport TestNode::Restart(simulation::CrashKind kind) {
+  Stop(kind);
+  auto report = TryStart();
+  while (absl::IsAborted(report.status())) report = TryStart();
+  Require(report.ok(), "recovery succeeds; got " + report.status().ToString());
+  Require(report->damage.ok(), "no damage; got " + report->damage.ToString());
+  return *report;
+}
+
+void TestNode::Stop(simulation::CrashKind kind) {
+  if (process_) process_->Crash();
+  if (kind == simulation::CrashKind::kPowerLoss) machine_.LosePower();
+  store_.reset();
+  process_.reset();
+  durable_sequences.clear();
+  damaged_slots.clear();
+  failure = absl::OkStatus();
+}
+
+void TestNode::WaitUntil(absl::FunctionRef<bool()> predicate, std::string_view description) {
+  Require(world.RunUntil([&] { return IsCrashed() || predicate(); }, kTimeout), description);
+}
+
+Admission TestNode::WaitForAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin) {
+  const Instant deadline = world.GetTime() + kTimeout;
+  while (!IsCrashed()) {
+    const Admission admission = GetPartition().CheckAdmission(slot, mutations, origin);
+    if (admission != Admission::kBusy) return admission;
+    Require(world.GetTime() < deadline, "kBusy ends");
+    is_writable_ = false;
+    WaitUntil([&] { return is_writable_; }, "OnWritable() follows kBusy");
+  }
+  return Admission::kBusy;
+}
+
+Admission TestNode::Append(SlotId slot, std::string_view mutations, Epoch epoch) {
+  const Admission admission = WaitForAdmission(slot, mutations);
+  if (admission != Admission::kAdmitted) return admission;
+  const Sequence sequence = GetPartition().GetLogState(slot).last.sequence + 1;
+  GetPartition().Append(slot, {.position = {epoch, sequence}, .mutations = mutations});
+  durable_sequences.erase(slot);
+  WaitUntil([&] { return durable_sequences[slot] == sequence; }, "an entry becomes durable");
+  return admission;
+}
+
+Admission TestNode::TryWrite(SlotId slot, std::string_view mutations) {
+  const Admission admission = Append(slot, mutations);
+  CommitDurableEntries(slot);
+  return admission;
+}
+
+void TestNode::Write(SlotId slot, std::string_view mutations) {
+  Require(TryWrite(slot, mutations) == Admission::kAdmitted || IsCrashed(), "a write is admitted");
+}
+
+void TestNode::CommitDurableEntries(SlotId slot) {
+  const SlotLogState state = GetPartition().GetLogState(slot);
+  for (Sequence sequence = state.committed.sequence; sequence < state.durable_sequence;
+       ++sequence) {
+    GetPartition().CommitNextEntry(slot, /*should_cache=*/false);
+  }
+}
+
+void TestNode::AppendToCopy(SlotId slot, std::string_view mutations) {
+  Require(WaitForAdmission(slot, mutations, WriteOrigin::kFollower) == Admission::kAdmitted,
+          "a part of a copy is admitted");
+  GetPartition().AppendToCopy(slot, mutations);
+}
+
+void TestNode::InstallCopy(SlotId slot, LogPosition position) {
+  bool is_installed = false;
+  GetPartition().InstallCopy(slot, position, 0, [&] { is_installed = true; });
+  WaitUntil([&] { return is_installed; }, "a copy is installed");
+}
+
+void TestNode::CleanSegments(uint64_t segment_count) {
+  const Counter& cleaned_count = GetPartition().GetStats().cleaned_segment_count;
+  const uint64_t target_count = cleaned_count.Get() + segment_count;
+  for (int i = 0; cleaned_count.Get() < target_count && !IsCrashed(); ++i) {
+    Write(kCleaningSlot, EncodePut(std::to_string(i % 5), std::string(1400, 'f')));
+  }
+}
+
+absl::StatusOr<KeyValueMap> TestNode::TryScan(SlotId slot) {
+  KeyValueMap contents;
+  for (ScanCursor cursor; !cursor.is_done;) {
+    std::optional<absl::Status> result;
+    GetPartition().ScanSlot(
+        slot, cursor, [&](const absl::Status& status, std::string_view puts, ScanCursor next) {
+          ApplyMutations(puts, contents);
+          cursor = next;
+          result = status;
+        });
+    WaitUntil([&] { return result.has_value(); }, "a scan ends");
+    if (!result || !result->ok()) return result.value_or(absl::AbortedError("the process crashed"));
+  }
+  return contents;
+}
+
+KeyValueMap TestNode::Scan(SlotId slot) {
+  auto contents = TryScan(slot);
+  Require(contents.ok(), "a scan succeeds; got " + contents.status().ToString());
+  return *std::move(contents);
+}
+
+absl::StatusOr<std::optional<std::string>> TestNode::Get(SlotId slot, std::string_view key) {
+  FlashRead read;
+  {
+    Reader& reader = store_->GetReader(0);
+    const Reader::Scope scope(reader);
+    Lookup lookup{.key = key, .slot = slot};
+    reader.LookUp({&lookup, 1});
+    if (lookup.result == Lookup::Result::kAbsent) return std::nullopt;
+    if (lookup.result == Lookup::Result::kCached) return std::string(lookup.value);
+    reader.ReadFromFlash(lookup, read, 0);
+  }
+  WaitUntil([&] { return read.is_done; }, "a flash read ends");
+  return read.result;
+}
+
+void TestNode::OnDurable(std::span<const SlotId> slots) {
+  for (const SlotId slot : slots) {
+    durable_sequences[slot] = GetPartition().GetLogState(slot).durable_sequence;
+  }
+}
+
+}  // namespace slotkv::storage
