@@ -4,30 +4,28 @@
 #include <numeric>
 
 #include "tools/cli/admin_client.h"
+#include "tools/cli/cluster_changes.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/connection_flags.h"
 
 namespace slotkv::tools {
 namespace {
-
-struct ClusterFlags {
-  ConnectionFlags connection;
-  bool is_json = false;
-  double timeout_seconds = 60;
-
-  AdminClient CreateClient() const { return {connection.seed, connection.ReadPassword()}; }
-};
 
 void PrintStatus(const nlohmann::json& status) {
   const std::string problem = DescribeHealthProblem(status);
   fmt::print("Cluster {}, map version {}: {}\n", status.at("cluster_id").get<std::string>(),
              status.at("version").dump(), problem.empty() ? "healthy" : problem);
-  constexpr const char* kRowFormat = "{:>4}  {:<21}  {:<11}  {:>8}  {:>7}  {}\n";
+  if (status.at("metadata") != "available") {
+    fmt::print("The metadata in etcd is {}, so no slot can fail over.\n",
+               status.at("metadata").get<std::string>());
+  }
+  if (!status.at("settled") && problem.empty()) fmt::print("{}\n", DescribeMoves(status));
+  constexpr const char* kRowFormat = "{:>4}  {:<21}  {:<14}  {:>8}  {:>7}  {}\n";
   fmt::print(kRowFormat, "NODE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "RACK");
   for (const nlohmann::json& node : status.at("nodes")) {
     fmt::print(kRowFormat, node.at("id").dump(), node.at("address").get<std::string>(),
-               node.at("state").get<std::string>(), node.at("replicas").dump(),
-               node.at("leaders").dump(), node.at("rack").get<std::string>());
+               node.at("state").get<std::string>() + (node.at("draining") ? ", draining" : ""),
+               node.at("replicas").dump(), node.at("leaders").dump(),
+               node.at("rack").get<std::string>());
   }
 }
 
@@ -88,17 +86,12 @@ void AddClusterCommands(CLI::App& app) {
   cluster->require_subcommand(1);
   AddInitCommand(*cluster);
 
-  const auto flags = std::make_shared<ClusterFlags>();
-  const auto add_command = [&](const char* name, const char* description, auto run) {
-    CLI::App* const command = cluster->add_subcommand(name, description);
-    flags->connection.AddTo(*command);
-    command->add_flag("--json", flags->is_json, "Print JSON");
-    return command->callback([flags, run] { run(*flags); });
-  };
-  add_command("status", "Show the state of the nodes and slots", RunStatus);
-  add_command("wait-healthy", "Wait until every slot has three live voters", RunWaitHealthy)
-      ->add_option("--timeout", flags->timeout_seconds, "Timeout in seconds")
-      ->capture_default_str();
+  AddClusterCommand<ClusterFlags>(*cluster, "status", "Show the state of the nodes and slots",
+                                  RunStatus);
+  auto [command, flags] = AddClusterCommand<ClusterFlags>(
+      *cluster, "wait-healthy", "Wait until every slot has three live voters", RunWaitHealthy);
+  flags.AddTimeoutTo(command, /*default_seconds=*/60);
+  AddClusterChangeCommands(*cluster);
 }
 
 }  // namespace slotkv::tools
