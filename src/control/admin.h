@@ -14,7 +14,8 @@
 //               "draining": false, "replicas": 16384, "leaders": 5461,
 //               "target_replicas": 16384, "target_leaders": 5461}]}
 // Each slot counts as one of healthy, degraded, unavailable and reconfiguring. A migrating slot has
-// a target node that is not a voter. An unreachable node is up, but does not answer this node.
+// a live learner, or a voter outside its target. An unreachable node is up in the map, but does not
+// answer this node.
 //
 // These requests reply as soon as the new targets are committed, with
 // {"version": 13, "replica_moves": 164, "leader_moves": 55}. The status shows their progress.

@@ -25,8 +25,6 @@ constexpr Duration kGossipInterval = 50ms;
 constexpr Duration kMapRequestRetryDelay = 10ms;
 constexpr Duration kShutdownTimeout = 5s;
 constexpr int kMaxStopAttemptCount = 6;
-// After the handover, clients have this long to be redirected before the process exits.
-constexpr Duration kShutdownRedirectPeriod = 100ms;
 // How long a node that is marked down must hear all of its peers before it asks to rejoin. The
 // delay doubles if the node is marked down again within kFlapPeriod.
 constexpr Duration kMinRejoinDelay = 200ms;
@@ -317,12 +315,11 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   void CheckShutdown() {
     const SlotMap& map = GetMap();
-    if (!on_shutdown_ || has_handed_over_ || map.IsLive(self_) || HasReplaceableVote(map, self_) ||
+    if (!on_shutdown_ || map.IsLive(self_) || HasReplaceableVote(map, self_) ||
         (map.controller == self_ && !ListStandbys(map).empty())) {
       return;
     }
-    has_handed_over_ = true;
-    shutdown_timer_->Start(kShutdownRedirectPeriod);
+    shutdown_timer_->Start(0s);
   }
 
   AgentOptions options_;
@@ -350,7 +347,6 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   Callback<void()> on_shutdown_;
   int failed_stop_count_ = 0;
-  bool has_handed_over_ = false;
 
   std::unique_ptr<io::Timer> registration_timer_;
   std::unique_ptr<io::Timer> publication_timer_;

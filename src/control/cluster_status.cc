@@ -54,6 +54,17 @@ json DescribeNodes(const SlotMap& map, const std::set<NodeId>& unreachable_nodes
   return nodes;
 }
 
+bool IsMigrating(const SlotMap& map, const protocol::SlotAssignment& assignment) {
+  const auto is_learner = [&](NodeId node) {
+    return map.IsUp(node) && !assignment.active.HasNode(node);
+  };
+  const auto is_leaving = [&](Member voter) {
+    return !protocol::ContainsNode(assignment.target, voter.node);
+  };
+  return std::ranges::any_of(assignment.target, is_learner) ||
+         std::ranges::any_of(assignment.active.voters, is_leaving);
+}
+
 // Each slot is exactly one of healthy, degraded, unavailable and reconfiguring.
 std::map<std::string, size_t> CountSlotsByState(const SlotMap& map,
                                                 const std::set<NodeId>& unreachable_nodes) {
@@ -74,10 +85,10 @@ std::map<std::string, size_t> CountSlotsByState(const SlotMap& map,
     if (assignment.pending && live_count + 1 >= std::ssize(active.voters)) state = "reconfiguring";
     counts[state] += range.GetSlotCount();
     counts["total"] += range.GetSlotCount();
-    if (!std::ranges::all_of(assignment.target,
-                             [&](NodeId node) { return active.HasNode(node); })) {
+    if (IsMigrating(map, assignment)) {
       counts["migrating"] += range.GetSlotCount();
-    } else if (active.GetLeader().node != assignment.target.front()) {
+    } else if (const NodeId leader = assignment.target.front();
+               map.IsUp(leader) && active.GetLeader().node != leader) {
       counts["awaiting_leader_transfer"] += range.GetSlotCount();
     }
   }

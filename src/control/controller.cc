@@ -90,8 +90,9 @@ void Controller::ScheduleStep(Instant time) {
 void Controller::RunStep() {
   if (is_stopped_ || (!HoldsRole() && !ShouldTakeRole())) return;
   const Instant now = loop_.GetTime();
-  // A process that hears no other node may be running on an etcd that was rolled back.
-  if (!monitor_.IsConnected() && !detector_.HasRejoinRequest(now)) {
+  // A map that no peer confirms as the newest could match an etcd that was rolled back.
+  if ((!monitor_.IsConnected() && !detector_.HasRejoinRequest(now)) ||
+      monitor_.HearsNewerMap(replica_.GetMap()->version)) {
     return ScheduleStep(now + kRetryDelay);
   }
   SlotMap next = metadata_.CreateNextMap();

@@ -225,6 +225,12 @@ bool PeerMonitor::HearsMajority() const {
   return margin > 0;
 }
 
+bool PeerMonitor::HearsNewerMap(MapVersion version) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    return HasJustAnswered(entry.second) && entry.second.support_version > version;
+  });
+}
+
 bool PeerMonitor::HearsAllPeers() const {
   return IsConnected() && std::ranges::all_of(peers_, [&](const auto& entry) {
            const auto& [node, peer] = entry;

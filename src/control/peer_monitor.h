@@ -44,6 +44,8 @@ class PeerMonitor {
   // Returns whether any peer has just answered.
   bool IsConnected() const;
   bool HearsMajority() const;
+  // Returns whether a peer has just answered with a map version above `version`.
+  bool HearsNewerMap(MapVersion version) const;
   // Returns whether every peer that is not marked down has just answered.
   bool HearsAllPeers() const;
   // Empty unless IsConnected(): a node that hears nobody is itself the likely fault.

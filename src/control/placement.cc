@@ -20,8 +20,10 @@ constexpr NodeId kVacancy = kMaxNodeCount;  // In a target: a replica that has n
 constexpr size_t kInitialRangesPerLeader = 4;
 // In a larger cluster, exact balance would move a few slots between every pair of nodes. There, a
 // node may differ from its share by kTolerance, which is also the smallest amount worth moving.
-constexpr size_t kMaxExactlyBalancedNodeCount = 33;
+constexpr size_t kMaxSmallClusterNodeCount = 33;
 constexpr double kTolerance = 0.07;
+// A small cluster compares deficits in whole blocks, after subtracting this fraction of one.
+constexpr double kSimilarDeficit = 0.1;
 
 // The replicas, or the leaders, of one node.
 struct Load {
@@ -110,6 +112,8 @@ class Planner {
   }
 
  private:
+  bool IsSmallCluster() const { return eligible_nodes_.size() <= kMaxSmallClusterNodeCount; }
+
   void BalanceLoad(Load NodeLoad::*kind, bool (Planner::*move_to)(NodeId)) {
     for (const NodeId node : eligible_nodes_) {
       Load& load = nodes_[node].*kind;
@@ -164,7 +168,7 @@ class Planner {
       replica_count += load.replicas.count;
       leader_count += load.leaders.count;
     }
-    const double tolerance = eligible_nodes_.size() > kMaxExactlyBalancedNodeCount ? kTolerance : 0;
+    const double tolerance = IsSmallCluster() ? 0 : kTolerance;
     const double leader_quota = leader_count / static_cast<double>(eligible_nodes_.size());
     size_t remaining_node_count = eligible_nodes_.size();
     for (const std::vector<NodeId>& rack : racks) {
@@ -215,15 +219,33 @@ class Planner {
     RetargetBlock(index, slot_count, target);
   }
 
-  // Returns the node with the largest deficit that may take the replica, or kNoNode. A hash breaks
-  // ties, so that the ranges of one leader have different followers.
+  // Returns how many slots `node` shares with the other replicas of `block`.
+  double CountSharedSlots(const Block& block, NodeId node) const {
+    size_t slot_count = 0;
+    for (const size_t index : nodes_[node].block_indexes) {
+      for (const NodeId holder : block.target) {
+        if (nodes_[holder].is_eligible && protocol::ContainsNode(blocks_[index].target, holder)) {
+          slot_count += blocks_[index].GetSlotCount();
+        }
+      }
+    }
+    return static_cast<double>(slot_count);
+  }
+
+  // Returns the node with the largest deficit that may take the replica, or kNoNode. Ties go to a
+  // node that shares few slots with the other replicas, so that a failed node's load spreads
+  // evenly. In a large cluster, a random node almost always does.
   NodeId ChooseReceiver(const Block& block, size_t position) {
     NodeId receiver = kNoNode;
-    std::pair<double, uint64_t> best_rank(-HUGE_VAL, 0);
+    std::pair best_rank(-HUGE_VAL, 0.0);
     for (const NodeId node : eligible_nodes_) {
-      const double deficit = nodes_[node].replicas.GetDeficit();
+      double deficit = nodes_[node].replicas.GetDeficit();
+      if (IsSmallCluster()) deficit = std::ceil(deficit / block.GetSlotCount() - kSimilarDeficit);
       if (deficit < best_rank.first || !CanHold(block.target, position, node)) continue;
-      const std::pair rank(deficit, ComputeChecksum(AsBytes(node), block.first));
+      const std::pair<double, double> rank(
+          deficit, IsSmallCluster()
+                       ? -CountSharedSlots(block, node)
+                       : static_cast<double>(ComputeChecksum(AsBytes(node), block.first)));
       if (rank > best_rank) std::tie(receiver, best_rank) = std::pair(node, rank);
     }
     return receiver;
@@ -271,9 +293,19 @@ class Planner {
     return best_size > 0;
   }
 
-  // Finds the shortest path from `receiver` to a node with too many leaders, in which each node
-  // follows the next one in some block, and shifts leaderships along it.
+  // Tries long blocks first, since each move splits the blocks on its path.
   bool MoveLeadersTo(NodeId receiver) {
+    const double deficit = std::ceil(nodes_[receiver].leaders.GetDeficit());
+    for (auto min_size = static_cast<size_t>(deficit); min_size > 0; min_size /= 2) {
+      if (ShiftLeaders(receiver, min_size)) return true;
+    }
+    return false;
+  }
+
+  // Finds the shortest path from `receiver` to a node that can give `min_size` leaders, in which
+  // each node follows the next one in a block of at least `min_size` slots. Shifts leaders along
+  // it.
+  bool ShiftLeaders(NodeId receiver, size_t min_size) {
     struct Edge {
       NodeId follower = kNoNode;
       size_t block_index = 0;
@@ -283,7 +315,7 @@ class Planner {
     for (std::deque<NodeId> queue = {receiver}; !queue.empty(); queue.pop_front()) {
       NodeId node = queue.front();
       const size_t size = GetTransferSize(nodes_[node].leaders, nodes_[receiver].leaders);
-      if (size > 0) {
+      if (size >= min_size) {
         const size_t path_size = std::min(size, edges[node].max_size);
         for (; node != receiver; node = edges[node].follower) {
           NodeList target = blocks_[edges[node].block_index].target;
@@ -292,10 +324,8 @@ class Planner {
         }
         return true;
       }
-      std::vector<size_t> indexes = nodes_[node].block_indexes;
-      std::ranges::stable_sort(indexes, std::greater{},
-                               [&](size_t index) { return blocks_[index].GetSlotCount(); });
-      for (const size_t index : indexes) {
+      for (const size_t index : nodes_[node].block_indexes) {
+        if (blocks_[index].GetSlotCount() < min_size) continue;
         const NodeId leader = blocks_[index].target.front();
         const Edge edge{node, index, std::min(edges[node].max_size, blocks_[index].GetSlotCount())};
         if (nodes_[leader].is_eligible && edges.emplace(leader, edge).second)

@@ -1,0 +1,3 @@
+add_executable(fuzz_control_message main.cc)
+target_link_libraries(fuzz_control_message PRIVATE slotkv_control)
+target_link_options(fuzz_control_message PRIVATE -fsanitize=fuzzer)

@@ -1,0 +1,1 @@
+slotkv_add_test(control_test slotkv_control slotkv_simulation_metadata)

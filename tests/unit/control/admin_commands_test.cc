@@ -1,0 +1,77 @@
+#include "control/admin_commands.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/unit/control/test_maps.h"
+
+namespace slotkv::control {
+namespace {
+
+using nlohmann::json;
+using protocol::NodeList;
+using protocol::NodeState;
+using testing::HasSubstr;
+
+class AdminCommandsTest : public testing::Test {
+ protected:
+  absl::StatusOr<json> Execute(const char* command, const char* request = "{}") {
+    protocol::SlotMap next = map_;
+    absl::StatusOr<json> reply = FindMapCommand(command)(json::parse(request), next);
+    if (reply.ok()) map_ = std::move(next);
+    return reply;
+  }
+
+  protocol::SlotMap map_ = CreateActiveMap(5);
+};
+
+TEST_F(AdminCommandsTest, MoveSlotsRetargetsTheRangeAndCancelRestoresIt) {
+  const protocol::SlotMap before = map_;
+  constexpr char kRequest[] = R"({"first": 10, "last": 19, "to": 3, "from": 1})";
+  EXPECT_EQ(Execute("move-slots", kRequest)->at("replica_moves"), 10);
+  EXPECT_EQ(map_.GetAssignment(19).target, NodeList({3, 0, 2}));
+  EXPECT_EQ(map_.GetAssignment(20).target, NodeList({0, 1, 2}));
+  EXPECT_EQ(Execute("move-slots", kRequest)->at("replica_moves"), 0);
+  EXPECT_TRUE(Execute("cancel").ok());
+  EXPECT_TRUE(map_ == before);
+}
+
+TEST_F(AdminCommandsTest, ErrorsNameTheValueAndTheLimit) {
+  map_.nodes[3].state = map_.nodes[4].state = NodeState::kDown;
+  const std::array<const char*, 3> test_cases[] = {
+      {"move-slots", R"({"first": 0, "last": 16384, "to": 1})", "from 0 to 16383, not 16384"},
+      {"move-slots", R"({"first": 6, "last": 5, "to": 1})", "from 0 to 5, not 6"},
+      {"move-slots", R"({"first": 0, "last": 5, "to": 3})", "node 3 is not up"},
+      {"drain", R"({"node": "1"})", "from 0 to 4095, not \"1\""},
+      {"drain", R"({"node": 9})", "node 9 is not registered"},
+      {"drain", R"({"node": 1})", "no other node can take 16384 replicas of node 1"},
+      {"remove-node", R"({"node": 1})", "drain it first"}};
+  for (const auto& [command, request, message] : test_cases) {
+    EXPECT_THAT(Execute(command, request).status().ToString(), HasSubstr(message));
+  }
+}
+
+TEST_F(AdminCommandsTest, ForceRecoverNeedsConfirmation) {
+  EXPECT_EQ(Execute("force-recover", R"({"confirm": true})")->at("slot_count"), 0);
+  map_.nodes[0].state = map_.nodes[1].state = NodeState::kDown;
+  const protocol::SlotMap before = map_;
+  const json plan = Execute("force-recover").value();
+  EXPECT_EQ(plan["slot_count"], kSlotCount);
+  EXPECT_EQ(plan["ranges"][0]["lost_voters"], json({0, 1}));
+  EXPECT_TRUE(map_ == before);
+
+  ASSERT_TRUE(Execute("force-recover", R"({"confirm": true})").ok());
+  for (const protocol::SlotRange& range : map_.ranges) {
+    EXPECT_EQ(range.assignment.recovery_sources, NodeList{2});
+    EXPECT_EQ(range.assignment.recovery_epoch, map_.version);
+    EXPECT_EQ(range.assignment.pending->epoch, map_.version);
+    EXPECT_EQ(range.assignment.pending->GetLeader().node, 2);
+  }
+}
+
+TEST_F(AdminCommandsTest, ForceRecoverNeedsTwoLiveNodes) {
+  for (const NodeId node : {0, 1, 3, 4}) map_.nodes[node].state = NodeState::kDown;
+  EXPECT_THAT(Execute("force-recover").status().ToString(), HasSubstr("needs 2 nodes"));
+}
+
+}  // namespace
+}  // namespace slotkv::control

@@ -1,0 +1,146 @@
+#include "tests/unit/control/agent_cluster.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "control/bootstrap.h"
+#include "control/cluster_status.h"
+#include "control/map_merge.h"
+
+namespace slotkv::control {
+
+using protocol::SlotMap;
+using protocol::SlotReport;
+using namespace std::chrono_literals;
+
+AgentProcess::AgentProcess(simulation::Machine& machine, simulation::SimulatedEtcd& etcd,
+                           NodeId node, Duration repair_delay)
+    : process(machine.StartProcess()),
+      leases(GetTime()),
+      store(etcd.CreateClient(*process)),
+      self{.node = node},
+      apply_timer_(process->GetControlLoop().CreateTimer([this] { ApplyMap(); })) {
+  const std::string address = machine.GetName() + ":7001";
+  network = io::PeerNetwork::Create({.node = node, .listen_address = address},
+                                    process->GetControlLoop(), process->GetServingLoops())
+                .value();
+  agent =
+      Agent::Create({.node = node, .info = {.peer_address = address}, .repair_delay = repair_delay},
+                    {process->GetControlLoop(), process->GetFileSystem(),
+                     network->GetTransport(kControlLoop), *store, leases, *this});
+  agent->Start();
+}
+
+void AgentProcess::OnRegistered(const std::string& cluster_id, Incarnation incarnation) {
+  self.incarnation = incarnation;
+  network->Start(cluster_id, incarnation);
+}
+
+void AgentProcess::PublishMap(MapPointer published_map) {
+  EXPECT_TRUE(published_map->IsCurrent(self));
+  EXPECT_TRUE(!map || (published_map->version > map->version && CoversMap(*published_map, *map)));
+  const auto& files = process->GetMachine().GetDisk().GetSmallFiles();
+  EXPECT_TRUE(files.contains("slot_map"));
+  map = std::move(published_map);
+  apply_timer_->Start(1ms);
+}
+
+void AgentProcess::ApplyMap() {
+  if (applies_maps) agent->OnMapApplied(map->version);
+  std::vector<SlotReport> reports;
+  for (const auto& [first, last, assignment] : map->ranges) {
+    const protocol::Configuration& latest = assignment.GetLatestConfiguration();
+    if (latest.GetLeader() != self) continue;
+    for (SlotId slot = first; slot <= last; ++slot) {
+      if (assignment.pending) {
+        reports.push_back({SlotReport::Type::kActivate, slot, latest.epoch, self});
+        continue;
+      }
+      for (const NodeId node : assignment.target) {
+        if (!map->IsUp(node) || latest.HasNode(node)) continue;
+        reports.push_back(
+            {SlotReport::Type::kLearnerReady, slot, latest.epoch, map->GetCurrentMember(node)});
+      }
+    }
+  }
+  if (!reports.empty() || !applies_maps) apply_timer_->Start(200ms);
+  agent->SubmitReports(std::move(reports));
+}
+
+AgentCluster::AgentCluster(size_t node_count, uint64_t seed, size_t slot_count) : world(seed) {
+  spdlog::set_level(spdlog::level::off);
+  BootstrapOptions options{.cluster_id = "first", .used_slot_count = slot_count};
+  for (NodeId node = 0; node < node_count; ++node) {
+    options.nodes.push_back(node);
+    StartNode(node);
+  }
+  InitializeCluster(etcd.GetDirectClient(), options,
+                    [](absl::Status status) { EXPECT_TRUE(status.ok()) << status; });
+}
+
+void AgentCluster::StartNode(NodeId node) {
+  if (node == machines_.size()) {
+    machines_.push_back(&world.AddMachine(fmt::format("node{}", node)));
+    processes_.emplace_back();
+  }
+  KillNode(node);
+  processes_[node] = std::make_unique<AgentProcess>(*machines_[node], etcd, node, repair_delay);
+}
+
+const SlotMap& AgentCluster::ReadMap() {
+  map_store_.Read(stored_map_,
+                  [this](absl::StatusOr<StoredMap> stored) { stored_map_ = stored.value().map; });
+  return *stored_map_;
+}
+
+absl::StatusOr<nlohmann::json> AgentCluster::ExecuteAdmin(NodeId node,
+                                                          const nlohmann::json& request) {
+  std::optional<absl::StatusOr<std::string>> reply;
+  GetProcess(node).agent->ExecuteAdminRequest(
+      request.dump(), [&](absl::StatusOr<std::string> result) { reply = std::move(result); });
+  SLOTKV_CHECK(world.RunUntil([&] { return reply.has_value(); }, 60s));
+  SLOTKV_RETURN_IF_ERROR(reply->status());
+  return nlohmann::json::parse(**reply);
+}
+
+bool AgentCluster::WaitForMap(absl::FunctionRef<bool(const SlotMap&)> predicate, Duration timeout) {
+  const Instant deadline = world.GetTime() + timeout;
+  while (!predicate(ReadMap())) {
+    if (world.GetTime() >= deadline) return false;
+    world.RunFor(10ms);
+  }
+  return true;
+}
+
+bool AgentCluster::WaitUntilSettled(Duration timeout) {
+  return WaitForMap(
+      [&](const SlotMap& map) {
+        return std::ranges::all_of(processes_,
+                                   [&](const auto& process) {
+                                     return !process || (map.IsLive(process->self) &&
+                                                         process->map->version == map.version);
+                                   }) &&
+               DescribeCluster(map, [&](NodeId node) { return !IsRunning(node); })["settled"];
+      },
+      timeout);
+}
+
+bool AgentCluster::WaitForFailover(NodeId node, Duration timeout) {
+  return WaitForMap(
+      [&](const SlotMap& map) {
+        return !map.IsUp(node) && std::ranges::none_of(map.ranges, [&](const auto& range) {
+          return range.assignment.pending || range.assignment.active.HasNode(node);
+        });
+      },
+      timeout);
+}
+
+std::vector<NodeId> AgentCluster::ListDownNodes() {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, info] : ReadMap().nodes) {
+    if (info.state != protocol::NodeState::kUp) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+}  // namespace slotkv::control

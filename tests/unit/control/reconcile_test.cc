@@ -1,0 +1,235 @@
+#include <gtest/gtest.h>
+
+#include "base/instrumentation.h"
+#include "control/reconciler.h"
+#include "control/slot_rules.h"
+#include "tests/unit/control/test_maps.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::NodeList;
+using protocol::NodeState;
+using protocol::SlotAssignment;
+using protocol::SlotMap;
+using protocol::SlotReport;
+using enum SlotReport::Type;
+using namespace std::chrono_literals;
+
+struct RuleCase {
+  const char* name;
+  NodeList active = {0, 1, 2};  // Epoch 10.
+  NodeList pending;             // Epoch 20.
+  NodeList target = {0, 1, 2};
+  NodeList recovery_sources;
+  NodeList down;
+  NodeList stopping;
+  NodeList restarted;
+  std::vector<std::pair<SlotReport::Type, NodeId>> reports;
+  NodeList expected;  // The new pending voters, in their current incarnations. Empty: no change.
+};
+
+const RuleCase kRuleCases[] = {
+    {.name = "healthy slot stays"},
+    {.name = "first configuration is the target", .active = {}, .expected = {0, 1, 2}},
+    {.name = "first configuration omits a down node",
+     .active = {},
+     .down = {0},
+     .expected = {1, 2}},
+    {.name = "dead follower is dropped", .down = {1}, .expected = {0, 2}},
+    {.name = "dead leader is succeeded", .down = {0}, .expected = {1, 2}},
+    {.name = "stopping leader is succeeded", .stopping = {0}, .expected = {1, 2}},
+    {.name = "restarted voter is dropped", .restarted = {0}, .expected = {1, 2}},
+    {.name = "one live node cannot form a configuration", .down = {1, 2}},
+    {.name = "sole survivor leads a restarted voter", .restarted = {0, 1}, .expected = {2, 0}},
+    {.name = "sole survivor leads a learner", .active = {0, 1}, .down = {0}, .expected = {1, 2}},
+    {.name = "cold restart uses all three", .restarted = {0, 1, 2}, .expected = {0, 1, 2}},
+    {.name = "valid pending configuration stays", .pending = {1, 2}},
+    {.name = "pending configuration is not withdrawn", .pending = {1, 2}, .down = {0, 1}},
+    {.name = "failed pending voter is replaced",
+     .pending = {0, 1, 3},
+     .target = {0, 1, 3},
+     .down = {3},
+     .expected = {0, 1, 2}},
+    {.name = "restarted pending leader is replaced",
+     .pending = {1, 2},
+     .restarted = {1},
+     .expected = {0, 2}},
+    {.name = "learner that is not ready waits", .active = {0, 1}},
+    {.name = "ready learner is added",
+     .active = {1, 2},
+     .reports = {{kLearnerReady, 0}},
+     .expected = {1, 2, 0}},
+    {.name = "ready learner outside the target is ignored",
+     .active = {0, 1},
+     .reports = {{kLearnerReady, 3}}},
+    {.name = "ready learner replaces a follower",
+     .target = {0, 3, 2},
+     .reports = {{kLearnerReady, 3}},
+     .expected = {0, 2, 3}},
+    {.name = "active voter succeeds a leader that migrates",
+     .target = {3, 1, 2},
+     .reports = {{kLearnerReady, 3}},
+     .expected = {1, 2, 3}},
+    {.name = "one active voter stays when all three migrate",
+     .target = {3, 4, 5},
+     .reports = {{kLearnerReady, 3}, {kLearnerReady, 4}, {kLearnerReady, 5}},
+     .expected = {0, 3, 4}},
+    {.name = "lagging voter is dropped", .reports = {{kVoterLagging, 2}}, .expected = {0, 1}},
+    {.name = "lagging voter of two stays", .active = {0, 1}, .reports = {{kVoterLagging, 1}}},
+    {.name = "lagging pending voter is exchanged",
+     .pending = {0, 1},
+     .restarted = {2},
+     .reports = {{kVoterLagging, 1}},
+     .expected = {0, 2}},
+    {.name = "lagging pending voter stays if the alternative lags too",
+     .pending = {0, 2},
+     .reports = {{kVoterLagging, 1}, {kVoterLagging, 2}}},
+    {.name = "node with the highest log leads",
+     .pending = {0, 1},
+     .restarted = {2},
+     .reports = {{kLeaderLagging, 2}},
+     .expected = {2, 0, 1}},
+    {.name = "damaged leader is dropped", .reports = {{kDamaged, 0}}, .expected = {1, 2}},
+    {.name = "damaged leader of two follows",
+     .active = {0, 1},
+     .reports = {{kDamaged, 0}},
+     .expected = {1, 0}},
+    {.name = "replacement of a forced recovery is led by a source",
+     .pending = {3, 4},
+     .target = {3, 4, 5},
+     .recovery_sources = {3, 2},
+     .down = {0, 1, 3},
+     .expected = {2, 4}},
+    {.name = "forced recovery without a live source stays",
+     .pending = {3, 4},
+     .target = {3, 4, 5},
+     .recovery_sources = {3},
+     .down = {3}},
+};
+
+TEST(SlotRulesTest, SelectsVotersAndThenKeepsThem) {
+  for (const RuleCase& test_case : kRuleCases) {
+    SCOPED_TRACE(test_case.name);
+    SlotMap map = CreateActiveMap(6);
+    for (const NodeId node : test_case.down) map.nodes[node].state = NodeState::kDown;
+    for (const NodeId node : test_case.stopping) map.nodes[node].state = NodeState::kStopping;
+    for (const NodeId node : test_case.restarted) map.nodes[node].incarnation = 50;
+    SlotAssignment assignment{
+        .active = CreateConfiguration(test_case.active.empty() ? 0 : 10, test_case.active),
+        .target = test_case.target,
+        .recovery_sources = test_case.recovery_sources};
+    if (!test_case.pending.empty()) assignment.pending = CreateConfiguration(20, test_case.pending);
+    std::vector<SlotReport> reports;
+    for (const auto& [type, node] : test_case.reports) {
+      reports.push_back(
+          {type, 0, assignment.GetLatestConfiguration().epoch, map.GetCurrentMember(node)});
+    }
+
+    const std::optional<SlotAssignment> next = ReconcileSlot(map, assignment, reports);
+    EXPECT_EQ(next.has_value(), !test_case.expected.empty());
+    if (!next) continue;
+    assignment.pending = protocol::Configuration{.epoch = map.version};
+    for (const NodeId node : test_case.expected) {
+      assignment.pending->voters.push_back(map.GetCurrentMember(node));
+    }
+    EXPECT_TRUE(*next == assignment);
+    ++map.version;
+    EXPECT_FALSE(ReconcileSlot(map, *next, reports).has_value());
+  }
+}
+
+class ReconcilerTest : public testing::Test {
+ protected:
+  void Report(SlotReport::Type type, SlotId slot, Epoch epoch, NodeId subject) {
+    const SlotReport report{type, slot, epoch, map_.GetCurrentMember(subject)};
+    reconciler_.RecordReports(map_, {&report, 1}, now_);
+  }
+
+  Instant Reconcile() {
+    ++map_.version;
+    return reconciler_.Reconcile(map_, now_);
+  }
+
+  SlotAssignment& GetFirstAssignment() { return map_.ranges[0].assignment; }
+
+  SlotMap map_ = CreateActiveMap(4);
+  Reconciler reconciler_{/*repair_delay=*/60s};
+  Instant now_;
+};
+
+TEST_F(ReconcilerTest, ActivatesOnlyTheReportedSlotAndEndsItsRecovery) {
+  GetFirstAssignment().pending = CreateConfiguration(20, {0, 1});
+  GetFirstAssignment().recovery_epoch = 20;
+  GetFirstAssignment().recovery_sources = {0};
+  Report(kActivate, 7, 20, 0);
+  Report(kActivate, 8, 20, 1);  // Not the pending leader.
+  Reconcile();
+  const SlotAssignment expected{
+      .active = CreateConfiguration(20, {0, 1}), .target = {0, 1, 2}, .recovery_epoch = 20};
+  EXPECT_TRUE(map_.GetAssignment(7) == expected);
+  EXPECT_TRUE(map_.GetAssignment(6).pending && map_.GetAssignment(8).pending);
+}
+
+TEST_F(ReconcilerTest, IgnoresActivationOfAReplacedEpoch) {
+  GetFirstAssignment().pending = CreateConfiguration(20, {0, 1});
+  Report(kActivate, 0, 20, 0);
+  GetFirstAssignment().pending = CreateConfiguration(30, {0, 2});
+  Report(kActivate, 1, 20, 0);
+  Reconcile();
+  EXPECT_EQ(map_.GetAssignment(0).active.epoch, 10);
+  EXPECT_EQ(map_.GetAssignment(1).active.epoch, 10);
+
+  const instrumentation::ScopedPlantedBug bug("activate_stale_epoch");
+  Report(kActivate, 1, 20, 0);
+  Reconcile();
+  EXPECT_EQ(map_.GetAssignment(1).active.epoch, 30);
+}
+
+TEST_F(ReconcilerTest, RemembersLaggingVotersAcrossPendingConfigurations) {
+  GetFirstAssignment().pending = CreateConfiguration(20, {0, 1});
+  Report(kVoterLagging, 0, 20, 1);
+  Reconcile();
+  const protocol::Configuration second = *GetFirstAssignment().pending;
+  EXPECT_TRUE(second.HasNode(2));
+  now_ += 10s;
+  Report(kVoterLagging, 0, second.epoch, 2);
+  Reconcile();
+  EXPECT_TRUE(GetFirstAssignment().pending == second);
+}
+
+TEST_F(ReconcilerTest, DoesNotPromoteALearnerThatRestartedAfterItsReport) {
+  GetFirstAssignment().active = CreateConfiguration(10, {0, 1});
+  Report(kLearnerReady, 0, 10, 2);
+  map_.nodes[2].incarnation = 50;
+  Reconcile();
+  EXPECT_FALSE(GetFirstAssignment().pending);
+}
+
+TEST_F(ReconcilerTest, PacesLeaderTransfers) {
+  GetFirstAssignment().target = {2, 0, 1};
+  Reconcile();
+  EXPECT_EQ(Reconcile(), now_ + kLeaderTransferInterval);
+  EXPECT_EQ(map_.ranges[0].GetSlotCount(), kLeaderTransferBatchSize);
+  EXPECT_EQ(GetFirstAssignment().pending->GetLeader().node, 2);
+  EXPECT_FALSE(map_.GetAssignment(kLeaderTransferBatchSize).pending);
+  now_ += kLeaderTransferInterval;
+  Reconcile();
+  EXPECT_TRUE(map_.GetAssignment(kLeaderTransferBatchSize).pending);
+}
+
+TEST_F(ReconcilerTest, RetargetsADownNodeAfterTheRepairDelay) {
+  map_.nodes[1].state = NodeState::kDown;
+  EXPECT_EQ(Reconcile(), now_ + 60s);
+  now_ += 59s;
+  Reconcile();
+  EXPECT_EQ(GetFirstAssignment().target, NodeList({0, 1, 2}));
+  now_ += 1s;
+  Reconcile();
+  for (const protocol::SlotRange& range : map_.ranges) {
+    EXPECT_TRUE(std::ranges::is_permutation(range.assignment.target, NodeList{0, 2, 3}));
+  }
+}
+
+}  // namespace
+}  // namespace slotkv::control
