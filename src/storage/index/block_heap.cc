@@ -78,6 +78,7 @@ void BlockHeap::ExtendTo(BlockRef begin) {
 void BlockHeap::SetSize(BlockRef block_ref, uint32_t granule_count) {
   memory_.GetBlock(block_ref).granule_count = granule_count;
   const BlockRef successor = block_ref + granule_count;
+  if (cursor_ > block_ref && cursor_ < successor) cursor_ = block_ref;
   if (successor != end_) memory_.GetBlock(successor).preceding_granule_count = granule_count;
 }
 

@@ -30,6 +30,10 @@ class BlockHeap {
   // Moves the lower boundary down by at least kMinGranuleCount.
   void ExtendTo(BlockRef begin);
 
+  // The cursor is a block, or GetEnd(). It stays valid when blocks coalesce or are removed.
+  BlockRef GetCursor() const { return std::max(cursor_, begin_); }
+  void SetCursor(BlockRef block_ref) { cursor_ = block_ref; }
+
   BlockRef GetBegin() const { return begin_; }
   BlockRef GetEnd() const { return end_; }
   size_t GetBytes() const { return (end_ - begin_) * kGranuleBytes; }
@@ -45,6 +49,7 @@ class BlockHeap {
   PartitionMemory memory_;
   BlockRef begin_;
   BlockRef end_;
+  BlockRef cursor_ = 0;
   std::array<uint64_t, kBinCount / 64> nonempty_bins_{};
   std::array<BlockList, kBinCount> bins_;
 };

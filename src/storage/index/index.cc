@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kSlotHeadersBytes = kSlotCount * sizeof(SlotHeader);
 constexpr size_t kMinPartitionBytes = 32 * kKiB;
 
-constexpr size_t kGroupSize = 32;           // The lookups that pass through the stages together.
+constexpr size_t kGroupSize = 128;          // The lookups that pass through the stages together.
 constexpr size_t kMaxPrefetchBytes = kKiB;  // The hardware prefetcher continues from there.
 constexpr int kMaxAttemptCount = 32;
 
@@ -132,7 +132,8 @@ class NodeIndex final : public Index {
       __builtin_prefetch(&slots_[lookup.slot]);
       const IndexKey key = MakeIndexKey(lookup.key, secret_);
       Probe& probe = probes[index];
-      probe.key_words = key.words;
+      probe.key_words[0] = key.words[0];
+      probe.key_words[1] = key.words[1];
       probe.size_code = key.size_code;
       probe.hash = hasher_.ComputeHash(key);
       probe.memory = PartitionMemory(

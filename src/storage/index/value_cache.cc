@@ -8,7 +8,12 @@
 namespace slotkv::storage {
 namespace {
 
-constexpr size_t kReserveDivisor = 48;     // The part of the heap that eviction keeps free.
+// The part of the heap that eviction keeps free, apart from fragmentation, and at most.
+constexpr size_t kMinReserveDivisor = 128;
+constexpr size_t kMaxReserveDivisor = 8;
+// The reserve settles where one allocation in this many needs a sweep.
+constexpr size_t kAllocationsPerSweep = 512;
+constexpr size_t kFragmentationStepBytes = 2 * kKiB;
 constexpr size_t kMaxValueDivisor = 4;     // The part of the heap that one value may take.
 constexpr size_t kBatchBytes = 64 * kKiB;  // Of retired blocks, per examination of the readers.
 constexpr int kMaxStepCount = 16;          // Blocks per call. Each costs a few cache misses.
@@ -41,8 +46,8 @@ BlockRef ValueCache::Allocate(std::string_view value, Location location) {
     block_ref = heap_.Allocate(granule_count);
   }
   if (block_ref == 0) {
-    // If a stalled reader holds back the reserve, evicting more would not help.
-    if (retired_.GetBytes() <= GetReserveBytes() / 2) StartSweep(granule_count);
+    // The cause is fragmentation unless eviction lags or a stalled reader holds back the reserve.
+    if (!IsOverfull() && retired_.GetBytes() <= GetReserveBytes() / 2) StartSweep(granule_count);
     Reclaim(/*should_poll=*/true);
     block_ref = heap_.Allocate(granule_count);
   }
@@ -50,6 +55,8 @@ BlockRef ValueCache::Allocate(std::string_view value, Location location) {
     SLOTKV_PROBE("cache.allocation_failed");
     return 0;
   }
+  fragmentation_bytes_ -=
+      std::min(fragmentation_bytes_, kFragmentationStepBytes / kAllocationsPerSweep);
   Block& block = memory_.GetBlock(block_ref);
   block.packed_location = PackLocation(location);
   StoreBytes(block.GetValue(), value);
@@ -70,13 +77,13 @@ void ValueCache::Remove(BlockRef block) {
 }
 
 bool ValueCache::HasRoom(size_t value_size) const {
-  return policy_.GetBytes() + value_size + 2 * GetReserveBytes() < heap_.GetBytes();
+  return policy_.GetBytes() + value_size + GetReserveBytes() * 3 / 2 < heap_.GetBytes();
 }
 
 void ValueCache::Maintain() {
   EvictByPolicy();
   ContinueSweep();
-  Reclaim(retired_.GetBytes() >= std::min(kBatchBytes, GetReserveBytes() / 8));
+  Reclaim(retired_.GetBytes() >= std::min(kBatchBytes, heap_.GetBytes() / kMinReserveDivisor / 4));
 }
 
 bool ValueCache::CollectGarbage() {
@@ -112,7 +119,10 @@ void ValueCache::LowerTableLimit(size_t limit) {
   pending_table_limit_ = table_limit_ = limit;
 }
 
-size_t ValueCache::GetReserveBytes() const { return heap_.GetBytes() / kReserveDivisor; }
+size_t ValueCache::GetReserveBytes() const {
+  return std::min(heap_.GetBytes() / kMinReserveDivisor + fragmentation_bytes_,
+                  heap_.GetBytes() / kMaxReserveDivisor);
+}
 
 bool ValueCache::IsOverfull() const {
   return policy_.GetBytes() + GetReserveBytes() > heap_.GetBytes();
@@ -187,6 +197,14 @@ void ValueCache::StartSweep(uint32_t granule_count) {
     SLOTKV_PROBE("cache.sweep_started");
     BlockRef first = policy_.GetCandidate();
     if (first == 0) return;
+    fragmentation_bytes_ = std::min(fragmentation_bytes_ + kFragmentationStepBytes,
+                                    heap_.GetBytes() / kMaxReserveDivisor);
+    if (memory_.GetBlock(first).granule_count >= granule_count) {
+      Evict(first);
+      Retire(first);
+      return;
+    }
+    first = heap_.GetCursor();
     if (size_t{first} + granule_count > heap_.GetEnd()) first = heap_.GetBegin();
     Seize(first, granule_count);
     memory_.GetBlock(first).state = BlockState::kSweeping;
@@ -201,6 +219,7 @@ void ValueCache::ContinueSweep() {
     const uint32_t granule_count = memory_.GetBlock(sweep_block_).granule_count;
     const BlockRef successor = sweep_block_ + granule_count;
     if (granule_count >= sweep_granule_count_ || successor == heap_.GetEnd()) {
+      heap_.SetCursor(successor);
       Retire(std::exchange(sweep_block_, 0));
     } else {
       Seize(successor, sweep_granule_count_ - granule_count);

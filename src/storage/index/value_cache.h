@@ -70,9 +70,11 @@ class ValueCache {
   BlockHeap heap_;
   EvictionPolicy policy_;
   GracePeriods grace_periods_;
-  BlockList retired_;  // In batch order.
+  size_t fragmentation_bytes_ = 0;  // An estimate of the free memory in blocks that are too small.
+  BlockList retired_;               // In batch order.
 
-  // If no free block fits a value, a sweep creates one by growing a block over its successors.
+  // If no free block fits a value, a sweep creates one by growing a block over its successors. Each
+  // sweep starts where the last one ended, so that large values end up adjacent.
   BlockRef sweep_block_ = 0;
   uint32_t sweep_granule_count_ = 0;
 

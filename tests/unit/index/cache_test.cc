@@ -1,0 +1,89 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "tests/unit/index/test_index.h"
+
+namespace slotkv::storage {
+namespace {
+
+constexpr size_t kMemoryBytes = 16 * kMiB;
+
+class CacheTest : public testing::Test {
+ protected:
+  void PutKeys(uint64_t first_id, uint64_t count) {
+    for (uint64_t id = first_id; id < first_id + count; ++id) index_.Put(0, id);
+  }
+
+  // Reads each key once, in order, and returns the hit ratio.
+  double ReadKeys(uint64_t first_id, uint64_t count, size_t value_size) {
+    const std::string value(value_size, 'v');
+    double hit_count = 0;
+    for (uint64_t id = first_id; id < first_id + count; ++id) {
+      if (index_.Read(0, id, value)) ++hit_count;
+    }
+    return hit_count / static_cast<double>(count);
+  }
+
+  TestIndex index_{kMemoryBytes};
+};
+
+TEST_F(CacheTest, RowsThatFitStayCachedUnderOverwritesOfVaryingSize) {
+  constexpr uint64_t kKeyCount = 24'000;  // 85% of the memory.
+  const std::string value(1000, 'v');
+  std::mt19937_64 random(1);
+  for (uint64_t step = 0; step < 20 * kKeyCount; ++step) {
+    const uint64_t id = step < kKeyCount ? step : random() % (1 + random() % kKeyCount);
+    index_.Put(0, id, std::string_view(value).substr(0, 24 + random() % 976));
+  }
+  EXPECT_EQ(index_.GetStats().cached_value_count.Get(), kKeyCount);
+}
+
+TEST_F(CacheTest, ScanDoesNotEvictValuesThatWereHit) {
+  PutKeys(0, 110'000);
+  for (int pass = 0; pass < 3; ++pass) ReadKeys(0, 10'000, 512);
+  ReadKeys(10'000, 100'000, 512);
+  EXPECT_GT(ReadKeys(0, 10'000, 512), 0.99);
+}
+
+TEST_F(CacheTest, WritesOfUnreadKeysEvictNothingThatFits) {
+  PutKeys(0, 60'000);
+  ReadKeys(0, 10'000, 512);
+  const std::string value(512, 'v');
+  for (uint64_t id = 10'000; id < 60'000; ++id) index_.Put(0, id, value);
+  EXPECT_EQ(index_.GetStats().eviction_count.Get(), 0);
+}
+
+TEST_F(CacheTest, AdaptsToOtherKeysOfOtherSizes) {
+  uint64_t first_id = 0;
+  for (const size_t value_size : {size_t{200}, 20 * kKiB, kMiB, size_t{300}, kMiB}) {
+    SCOPED_TRACE(value_size);
+    // The previous phase leaves the cache full of values that were hit, in scattered order.
+    const uint64_t count = kMemoryBytes * 55 / 100 / (value_size + 32);
+    PutKeys(first_id, count);
+    double hit_ratio = 0;
+    for (int pass = 0; pass < 30 && hit_ratio < 0.9; ++pass) {
+      hit_ratio = ReadKeys(first_id, count, value_size);
+      index_.CollectAllGarbage();
+    }
+    EXPECT_GE(hit_ratio, 0.9);
+    first_id += count;
+  }
+}
+
+TEST_F(CacheTest, ValueStaysIntactWhileItsReaderIsInTheEpochDomain) {
+  index_.Put(0, 1, "original");
+  index_.GetIndex().GetEpochDomain().Enter(1);
+  const Lookup lookup = index_.LookUp(0, 1);
+  for (int step = 0; step < 500'000; ++step) index_.Put(0, 1, "replaced");
+  EXPECT_EQ(lookup.value, "original");
+  // The retired values have used up the memory.
+  EXPECT_EQ(index_.LookUp(0, 1).result, Lookup::Result::kOnFlash);
+
+  index_.GetIndex().GetEpochDomain().Leave(1);
+  index_.Put(0, 1, "last");
+  EXPECT_EQ(index_.LookUp(0, 1).value, "last");
+}
+
+}  // namespace
+}  // namespace slotkv::storage
