@@ -3,6 +3,7 @@ project(slotkv VERSION 0.1.0 LANGUAGES CXX)
 
 option(SLOTKV_BUILD_TESTS "Build the C++ tests" OFF)
 option(SLOTKV_BUILD_FUZZERS "Build the libFuzzer targets; requires Clang" OFF)
+option(SLOTKV_BUILD_MICROBENCHMARKS "Build slotkv-microbench; requires Google Benchmark" OFF)
 option(SLOTKV_INSTRUMENTED "Compile in coverage probes and planted bugs; for tests only" OFF)
 
 include(cmake/targets.cmake)
@@ -20,6 +21,10 @@ foreach(directory src/base src/io src/protocol src/storage/index src/storage src
     add_subdirectory(${directory} ${exclusion})
   endif()
 endforeach()
+
+if(SLOTKV_BUILD_MICROBENCHMARKS)
+  add_subdirectory(tools/microbench)
+endif()
 
 if(SLOTKV_BUILD_TESTS OR SLOTKV_BUILD_FUZZERS)
   enable_testing()
