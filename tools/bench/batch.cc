@@ -72,7 +72,7 @@ std::span<WriteItem> Batch::PrepareUpdates(std::span<const BatchKey> keys, doubl
 void Batch::Finish(std::vector<WrongAnswer>& wrong_answers) {
   for (size_t index = 0; index < lookups_.size(); ++index) VerifyLookup(index, wrong_answers);
   for (size_t index = 0; index < updates_.size(); ++index) {
-    dataset_.history.EndWrite(keys_[index].index, stamps_[index], !updates_[index].value,
+    dataset_.history.EndWrite(keys_[index].index, stamps_[index],
                               GetOutcome(updates_[index].status));
   }
 }

@@ -51,21 +51,25 @@ ValueStamp KeyHistory::BeginWrite(uint32_t key_index, uint64_t key_id, bool is_d
   const uint32_t version = LoadAtomic(bounds.last_version) + 1;
   SLOTKV_CHECK(version != 0, "key index {} has used all 2^32 versions", key_index);
   StoreAtomic(bounds.last_version, version);
-  if (is_delete) StoreAtomic(bounds.last_delete_version, version);
-  auto& versions = shard.in_flight_versions[key_index];
-  versions.push_back(version);
-  return {version, versions.front(), history_id_, key_id};
+  auto& writes = shard.pending_writes[key_index];
+  writes.push_back({version, is_delete});
+  return {version, writes.front().version, history_id_, key_id};
 }
 
-void KeyHistory::EndWrite(uint32_t key_index, const ValueStamp& stamp, bool is_delete,
-                          WriteOutcome outcome) {
+void KeyHistory::EndWrite(uint32_t key_index, const ValueStamp& stamp, WriteOutcome outcome) {
   Shard& shard = GetShard(key_index);
   const std::scoped_lock lock(shard.mutex);
-  const auto entry = shard.in_flight_versions.find(key_index);
-  entry->second.erase(std::ranges::find(entry->second, stamp.version));
-  if (entry->second.empty()) shard.in_flight_versions.erase(entry);
+  const auto entry = shard.pending_writes.find(key_index);
+  const auto* const write = std::ranges::find(entry->second, stamp.version, &PendingWrite::version);
+  const bool is_delete = write->is_delete;
+  entry->second.erase(write);
+  if (entry->second.empty()) shard.pending_writes.erase(entry);
 
   if (outcome == WriteOutcome::kAcknowledged) {
+    uint32_t& last_delete_version = bounds_[key_index].last_delete_version;
+    if (is_delete && stamp.version > LoadAtomic(last_delete_version)) {
+      StoreAtomic(last_delete_version, stamp.version);
+    }
     RaiseFloor(key_index, stamp.floor);
   } else if (outcome == WriteOutcome::kRefused) {
     StoreAtomic(bounds_[key_index].last_refused_version, stamp.version);
@@ -105,10 +109,17 @@ Verdict KeyHistory::EndRead(uint32_t key_index, uint64_t key_id, uint32_t floor,
 }
 
 Verdict KeyHistory::CheckAbsence(uint32_t key_index, uint32_t floor) {
+  if (floor == 0 && may_start_absent_) return Verdict::kCorrect;
+  // The lock makes a delete that ends meanwhile count either as pending or as ended.
+  Shard& shard = GetShard(key_index);
+  const std::scoped_lock lock(shard.mutex);
+  const auto pending = shard.pending_writes.find(key_index);
+  const auto unknown = shard.unknown_writes.find(key_index);
   const bool is_explained =
-      (floor == 0 && may_start_absent_) ||
       LoadAtomic(bounds_[key_index].last_delete_version) >= std::max(floor, 1U) ||
-      GetUnknownWrites(key_index).has_delete != 0;
+      (pending != shard.pending_writes.end() &&
+       std::ranges::any_of(pending->second, &PendingWrite::is_delete)) ||
+      (unknown != shard.unknown_writes.end() && unknown->second.has_delete != 0);
   return is_explained ? Verdict::kCorrect : Verdict::kLost;
 }
 

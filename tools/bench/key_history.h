@@ -51,7 +51,7 @@ class KeyHistory {
 
   // Call it before the write is sent. Returns the stamp for its value and for EndWrite().
   ValueStamp BeginWrite(uint32_t key_index, uint64_t key_id, bool is_delete);
-  void EndWrite(uint32_t key_index, const ValueStamp& stamp, bool is_delete, WriteOutcome outcome);
+  void EndWrite(uint32_t key_index, const ValueStamp& stamp, WriteOutcome outcome);
 
   // Call it before the read is sent. Returns the `floor` for EndRead().
   uint32_t BeginRead(uint32_t key_index) const;
@@ -73,8 +73,13 @@ class KeyHistory {
   struct Bounds {
     uint32_t floor;
     uint32_t last_version;
-    uint32_t last_delete_version;
+    uint32_t last_delete_version;  // Among acknowledged deletes.
     uint32_t last_refused_version;
+  };
+
+  struct PendingWrite {
+    uint32_t version;
+    bool is_delete;
   };
 
   struct UnknownWrites {
@@ -85,7 +90,7 @@ class KeyHistory {
 
   struct alignas(kCacheLineBytes) Shard {
     std::mutex mutex;
-    absl::flat_hash_map<uint32_t, absl::InlinedVector<uint32_t, 4>> in_flight_versions;  // Sorted.
+    absl::flat_hash_map<uint32_t, absl::InlinedVector<PendingWrite, 2>> pending_writes;  // Sorted.
     absl::flat_hash_map<uint32_t, UnknownWrites> unknown_writes;
   };
 

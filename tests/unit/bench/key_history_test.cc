@@ -22,15 +22,15 @@ class KeyHistoryTest : public testing::Test {
  protected:
   ValueStamp BeginPut() { return history_.BeginWrite(kKeyIndex, kKeyId, false); }
   void Acknowledge(const ValueStamp& stamp) {
-    history_.EndWrite(kKeyIndex, stamp, false, WriteOutcome::kAcknowledged);
+    history_.EndWrite(kKeyIndex, stamp, WriteOutcome::kAcknowledged);
   }
   std::string Put(WriteOutcome outcome = WriteOutcome::kAcknowledged) {
     const ValueStamp stamp = BeginPut();
-    history_.EndWrite(kKeyIndex, stamp, false, outcome);
+    history_.EndWrite(kKeyIndex, stamp, outcome);
     return Encode(stamp);
   }
   void Delete(WriteOutcome outcome = WriteOutcome::kAcknowledged) {
-    history_.EndWrite(kKeyIndex, history_.BeginWrite(kKeyIndex, kKeyId, true), true, outcome);
+    history_.EndWrite(kKeyIndex, history_.BeginWrite(kKeyIndex, kKeyId, true), outcome);
   }
   static Verdict Read(KeyHistory& history, std::optional<std::string_view> value) {
     return history.EndRead(kKeyIndex, kKeyId, history.BeginRead(kKeyIndex), value);
@@ -105,6 +105,14 @@ TEST_F(KeyHistoryTest, AbsenceWithoutADeleteIsLost) {
   Delete();
   EXPECT_EQ(Read(std::nullopt), Verdict::kCorrect);
   Put();
+  EXPECT_EQ(Read(std::nullopt), Verdict::kLost);
+}
+
+TEST_F(KeyHistoryTest, DeleteExplainsAbsenceOnlyUntilItIsRefused) {
+  Put();
+  const ValueStamp stamp = history_.BeginWrite(kKeyIndex, kKeyId, true);
+  EXPECT_EQ(Read(std::nullopt), Verdict::kCorrect);
+  history_.EndWrite(kKeyIndex, stamp, WriteOutcome::kRefused);
   EXPECT_EQ(Read(std::nullopt), Verdict::kLost);
 }
 
@@ -203,7 +211,7 @@ TEST(KeyHistorySoundnessTest, LinearizableHistoriesRaiseNoAlarm) {
         if (operation->is_read) operation->value = stored_value;
         if (operation->outcome != WriteOutcome::kRefused) stored_value = operation->value;
       } else if (!std::exchange(operation->is_ended, true) && !operation->is_read) {
-        history.EndWrite(0, operation->stamp, operation->is_delete, operation->outcome);
+        history.EndWrite(0, operation->stamp, operation->outcome);
       } else if (operation->is_read) {
         ASSERT_EQ(history.EndRead(0, kKeyId, operation->floor, operation->value), Verdict::kCorrect)
             << "seed " << seed << ", step " << step;
