@@ -25,6 +25,7 @@ class Endpoint {
   bool HasInput() const { return !input_.empty(); }
   bool HasInputEnded() const { return has_input_ended_; }
   const absl::Status& GetFailure() const { return failure_; }
+  void ShutDownOutput() { Transmit(SegmentKind::kFinish); }  // Like shutdown(SHUT_WR).
   void Close();
 
  private:
