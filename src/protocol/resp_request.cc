@@ -88,7 +88,6 @@ bool TakeWord(std::string_view& line, std::string& output) {
 
 bool SplitWords(std::string_view line, RespCommand& command) {
   std::string& storage = command.inline_storage;
-  storage.clear();
   storage.reserve(line.size());  // The arguments refer to it, so it must not be reallocated.
   while (!line.empty()) {
     if (absl::ascii_isspace(line.front())) {
@@ -96,8 +95,12 @@ bool SplitWords(std::string_view line, RespCommand& command) {
       continue;
     }
     const size_t word_offset = storage.size();
+    const std::string_view source = line;
     if (!TakeWord(line, storage)) return false;
-    command.arguments.push_back(std::string_view(storage).substr(word_offset));
+    const std::string_view word = std::string_view(storage).substr(word_offset);
+    const bool is_quoted = word.size() != source.size() - line.size();
+    command.arguments.push_back(is_quoted ? word : source.substr(0, word.size()));
+    if (!is_quoted) storage.resize(word_offset);
   }
   return true;
 }
@@ -117,6 +120,7 @@ size_t KeyLayout::CountKeys(size_t argument_count) const {
 
 Result RespRequestParser::Parse(std::string_view input, RespCommand& command) {
   command.arguments.clear();
+  command.inline_storage.clear();
   switch (state_) {
     case State::kDiscardingArray:
       return DiscardArray(input, command);

@@ -24,7 +24,7 @@ struct RespCommand {
   std::vector<std::string_view> arguments;
   size_t size = 0;  // The number of input bytes to consume.
   std::string error;
-  std::string inline_storage;
+  std::string inline_storage;  // The quoted words of an inline command, until the next Parse().
 };
 
 // Parses arrays of bulk strings and inline commands, in linear time however they are fragmented.

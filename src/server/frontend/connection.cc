@@ -148,7 +148,7 @@ bool Connection::PollResource() {
       is_available = ReserveMemory(awaited_bytes_);
       break;
     case Stall::kRequestMemory:
-      is_available = ReserveRequestMemory(awaited_bytes_) || HasWaitedTooLong();
+      is_available = ReserveRequestMemory(awaited_bytes_) || ShouldRefuseRequest();
       break;
     case Stall::kExhaustion:
       is_available = core_.HasAvailableBytes(limits.budget_bytes / 16);
@@ -283,13 +283,12 @@ size_t Connection::AdmitPartialRequest(std::string_view input) {
   // All of the request is reserved at once, so a request that has memory never waits for more.
   awaited_bytes_ = session_->GetRequestSizeBound();
   if (ReserveRequestMemory(awaited_bytes_)) return 0;
-  if (!HasWaitedTooLong() && core_.HasAvailableBytes(core_.GetLimits().budget_bytes / 8)) {
+  if (!ShouldRefuseRequest()) {
     stall_ = Stall::kRequestMemory;
     return 0;
   }
   SLOTKV_PROBE("frontend.request_refused_for_memory");
-  core_.GetStats().overload_refusal_count.Add();
-  core_.ReportShortage();
+  core_.RecordRefusal();
   session_->RefuseRequest(Session::Refusal::kOverloaded);
   progress_tick_ = core_.GetTick();
   return session_->ProcessInput(input);
@@ -307,6 +306,13 @@ bool Connection::ReserveRequestMemory(size_t bytes) {
   progress_tick_ = core_.GetTick();
   UpdateCharge();
   return true;
+}
+
+// The first bytes of waiting requests can exhaust the budget and so pause all other clients. That
+// is tolerated for one burst, but not while the requests that have memory fail to finish.
+bool Connection::ShouldRefuseRequest() const {
+  if (core_.HasAvailableBytes(core_.GetLimits().budget_bytes / 8)) return HasWaitedTooLong();
+  return core_.HasRecentRefusal() || core_.GetTick() > progress_tick_ + 1;
 }
 
 bool Connection::HasWaitedTooLong() const {

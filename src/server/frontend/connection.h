@@ -117,6 +117,7 @@ class Connection final : private io::StreamHandler {
   // Finds memory for the incomplete request `input`, or refuses it. Returns the bytes consumed.
   size_t AdmitPartialRequest(std::string_view input);
   bool ReserveRequestMemory(size_t bytes);
+  bool ShouldRefuseRequest() const;
   bool HasWaitedTooLong() const;
   void PauseInput();
   void FinishReceiving(size_t consumed_bytes);

@@ -13,6 +13,7 @@ constexpr Duration kPollInterval = 250us;
 // The longest time for which a result waits for the other results of its request.
 constexpr Duration kFlushDelay = 2ms;
 constexpr size_t kMaxAdvancesPerTask = 8;  // Each may cost one send.
+constexpr uint64_t kRecentRefusalTicks = 4;
 // A core that works less than this per tick, about a tenth of its time, gives no connection away.
 constexpr uint64_t kMinLoadToMove = 1000 * Connection::kSliceWork;
 // A move shows in the load of both cores after this many ticks.
@@ -108,6 +109,12 @@ void Core::OnConnectionClosed(Connection& connection) {
   if (connection.is_flush_scheduled_) std::erase(unflushed_connections_, &connection);
   write_path_.RemoveWaiter(connection);
   Schedule(connection);
+}
+
+void Core::RecordRefusal() {
+  stats_.overload_refusal_count.Add();
+  refusal_expiry_tick_ = tick_ + kRecentRefusalTicks;
+  ReportShortage();
 }
 
 void Core::PauseIdleConnections(Connection& current) {

@@ -58,6 +58,9 @@ class alignas(kCacheLineBytes) Core {
     return account_.GetAvailableBytes() >= static_cast<int64_t>(bytes);
   }
   void ReportShortage() { has_shortage_ = true; }
+  // Records that a request was refused for lack of memory.
+  void RecordRefusal();
+  bool HasRecentRefusal() const { return tick_ < refusal_expiry_tick_; }
   // Stops new input while the budget is exhausted. `current` has just received some.
   void PauseIdleConnections(Connection& current);
 
@@ -104,6 +107,7 @@ class alignas(kCacheLineBytes) Core {
   std::unique_ptr<io::Timer> tick_timer_;
 
   uint64_t tick_ = 0;
+  uint64_t refusal_expiry_tick_ = 0;
   uint64_t seen_shortage_count_ = 0;
   uint64_t load_ = 0;      // Since the last tick.
   uint64_t load_gap_ = 0;  // By which this core should still come closer to `move_target_`.

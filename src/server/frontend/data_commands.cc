@@ -52,7 +52,7 @@ void StartWrite(CommandCall& call, OperationType type) {
 
 }  // namespace
 
-// The session stages every GET that may start, so this one waits for a write to its slot.
+// Only for a GET that the session could not stage.
 void ExecuteGet(CommandCall& call) { StartRead(call, OperationType::kGet); }
 
 void ExecuteMultiGet(CommandCall& call) { StartRead(call, OperationType::kMultiGet); }

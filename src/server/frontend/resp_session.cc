@@ -58,8 +58,7 @@ size_t RespSession::ProcessInput(std::string_view input) {
     bool is_staged = true;
     while (is_staged && stage_end < input.size() && !stage.IsFull()) {
       result = parser_.Parse(input.substr(stage_end), command);
-      is_staged =
-          result == ParseResult::kComplete && StageGet(command.arguments, stage_end + command.size);
+      is_staged = result == ParseResult::kComplete && StageGet(command, stage_end + command.size);
       if (is_staged) stage_end += command.size;
     }
     if (stage.size > 0) {
@@ -188,9 +187,11 @@ void RespSession::WriteReply(std::string_view reply) {
   connection_.ChargeQueuedReplies(reply.size());
 }
 
-inline bool RespSession::StageGet(Arguments arguments, size_t end_offset) {
+inline bool RespSession::StageGet(const protocol::RespCommand& command, size_t end_offset) {
+  const Arguments arguments = command.arguments;
+  // A staged key must lie in the input, which outlives the parsing of later commands.
   if (arguments.size() != 2 || !MatchesKeyword(arguments.front(), "get") ||
-      !connection_.GetClient().is_authenticated) {
+      !command.inline_storage.empty() || !connection_.GetClient().is_authenticated) {
     return false;
   }
   ReadStage& stage = core_.GetReadPath().GetStage();
