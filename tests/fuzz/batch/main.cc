@@ -1,0 +1,38 @@
+// Checks that the items of every accepted request frame encode back to its body.
+#include "base/check.h"
+#include "protocol/batch_request.h"
+
+namespace slotkv::protocol {
+namespace {
+
+void CheckFrame(std::string_view input) {
+  ByteReader reader(input);
+  const auto header = reader.ReadFixed<FrameHeader>();
+  const std::string_view body = reader.GetRemainder();
+  if (CheckRequestHeader(header).has_value() || CheckRequestBody(header, body).has_value() ||
+      (header.type != FrameType::kGet && header.type != FrameType::kWrite)) {
+    return;
+  }
+  std::string encoded_body;
+  for (size_t index = 0; index < header.item_count; ++index) {
+    if (header.type == FrameType::kGet) {
+      const std::string_view key = ReadGetItem(reader);
+      AppendFixed(encoded_body, static_cast<uint16_t>(key.size()));
+      encoded_body.append(key);
+    } else {
+      const WriteItem item = ReadWriteItem(reader);
+      AppendFixed(encoded_body, item.header);
+      AppendMutation(encoded_body, item.mutation);
+    }
+  }
+  SLOTKV_CHECK(reader.IsValid() && encoded_body == body);
+}
+
+}  // namespace
+}  // namespace slotkv::protocol
+
+// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer requires this name.
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  slotkv::protocol::CheckFrame({reinterpret_cast<const char*>(data), size});
+  return 0;
+}

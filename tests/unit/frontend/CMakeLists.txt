@@ -1,0 +1,1 @@
+slotkv_add_test(frontend_test slotkv_frontend slotkv_storage slotkv_simulation_world)

@@ -1,0 +1,70 @@
+// Everything around a frontend: a store in a std::map, write sinks that apply to it, and a host.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/frontend/frontend.h"
+
+namespace slotkv::frontend {
+
+inline constexpr NodeId kSelf = 0;
+inline constexpr NodeId kPeer = 1;
+
+class FakeNode final : private storage::Store, private server::FrontendHost {
+ public:
+  struct Entry {
+    std::string value;
+    bool is_on_flash = false;
+    int corrupt_read_count = 0;  // This many flash reads fail.
+  };
+
+  // Serves all slots. There is one partition per loop. `statistics_store` provides the partitions
+  // and the index.
+  FakeNode(io::EventLoop& control_loop, std::span<io::EventLoop* const> loops,
+           server::FrontendOptions options, replication::ReadMode read_mode,
+           storage::Store* statistics_store);
+  ~FakeNode() override;
+
+  void SetRoute(std::string_view key, replication::SlotRoute::Kind kind);
+  // Publishes a map in which this node leads the slots below `peer_first_slot`.
+  void PublishMap(MapVersion version, SlotId peer_first_slot);
+
+  std::map<std::string, Entry, std::less<>> entries;
+  replication::LeaseTable leases;
+
+  Duration flash_delay = std::chrono::microseconds(100);  // Each read takes up to twice as long.
+  Duration write_delay = std::chrono::microseconds(300);
+  bool is_flash_congested = false;
+  bool is_contended = false;  // Lookups succeed only on the owner core.
+  bool are_writes_paused = false;
+  protocol::KeyStatus write_status = protocol::KeyStatus::kOk;
+
+  size_t lookup_call_count = 0;
+  size_t confirmation_count = 0;
+  size_t queued_write_bytes = 0;
+  std::vector<replication::WriteOperation> submitted_writes;  // Without their mutations.
+
+ private:
+  class FakeCore;
+
+  storage::Partition& GetPartition(size_t index) override { return store_->GetPartition(index); }
+  storage::Reader& GetReader(LoopIndex core) override;
+  storage::Index& GetIndex() override { return store_->GetIndex(); }
+  storage::IoScheduler& GetScheduler(LoopIndex core) override { return store_->GetScheduler(core); }
+  void RequestConfirmation() override;
+  void ExecuteAdminRequest(const std::string& request,
+                           Callback<void(absl::StatusOr<std::string>)> on_done) override;
+
+  io::EventLoop& control_loop_;
+  storage::Store* store_;
+  replication::ReadGate gate_;
+  std::vector<std::unique_ptr<FakeCore>> cores_;
+  std::vector<std::unique_ptr<io::Timer>> timers_;
+  std::unique_ptr<server::Frontend> frontend_;
+};
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,273 @@
+// Size limits, the memory budget, and the lifetime and placement of connections.
+#include <fmt/core.h>
+
+#include "tests/simulation/world/connection.h"
+#include "tests/unit/frontend/fixture.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::KeyStatus;
+using protocol::MutationType;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class LimitsTest : public FrontendTest {
+ protected:
+  // The memory that the cores keep as credit, and that a few idle connections take.
+  static constexpr int64_t kIdleBytes = 256 * kKiB;
+
+  const std::string max_value_ = std::string(protocol::kMaxValueBytes, 'v');
+};
+
+TEST_F(LimitsTest, RefusesAnOversizedCommandAtItsHeader) {
+  struct TestCase {
+    std::vector<std::string> command;
+    size_t header_size;
+    std::string expected_text;
+  };
+  std::vector<std::string> many_keys(protocol::kMaxBatchKeys + 2, "k");
+  many_keys[0] = "DEL";
+  const TestCase test_cases[] = {
+      {{"SET", std::string(1025, 'k'), "v"}, 30, "key of 1025 bytes exceeds the limit of 1024"},
+      {{"SET", "k", max_value_ + "v"}, 40, "value of 1048577 bytes exceeds the limit of 1048576"},
+      {many_keys, 30, "65537 keys exceeds the limit of 65536"},
+      {{"MSET", "k", max_value_, "k", max_value_, "k", max_value_, "k", max_value_},
+       3 * kMiB + 200,
+       "limit of 4194304"},
+  };
+  TestClient& client = Connect();
+  for (const auto& [command, header_size, expected_text] : test_cases) {
+    const std::string bytes = EncodeCommand(command);
+    client.Send(bytes.substr(0, header_size));
+    EXPECT_THAT(client.ReadReply(), AllOf(StartsWith("-ERR"), HasSubstr(expected_text)));
+    client.Send(bytes.substr(header_size));
+    EXPECT_EQ(client.Execute({"PING"}), "+PONG\r\n");
+  }
+  EXPECT_THAT(client.Execute({"MSET", "k", max_value_, "k", max_value_}), HasSubstr("2097152"));
+  EXPECT_TRUE(GetNode().submitted_writes.empty());
+}
+
+TEST_F(LimitsTest, ServesMaximalRequestsInMinimalMemory) {
+  const std::string key(protocol::kMaxKeyBytes, 'k');
+  TestClient& client = Connect();
+  EXPECT_EQ(client.Execute({"SET", key, max_value_}), "+OK\r\n");
+  for (const bool is_on_flash : {false, true}) {
+    GetNode().entries[key].is_on_flash = is_on_flash;
+    EXPECT_TRUE(client.Execute({"MGET", key, key, key, key}) ==
+                "*4\r\n" + RepeatString(EncodeBulk(max_value_), 4));
+    EXPECT_THAT(client.Execute({"MGET", key, key, key, key, key}), HasSubstr("limit of 4194304"));
+  }
+  const std::string value(32, 'v');
+  TestClient& batch_client = Connect();
+  batch_client.Send(
+      EncodeWrites(1, {protocol::kMaxBatchKeys - 1, {MutationType::kPut, "", value}}));
+  batch_client.ReadResults(1, protocol::kMaxBatchKeys - 1);
+  EXPECT_EQ(GetNode().submitted_writes.size(), protocol::kMaxBatchKeys);
+}
+
+TEST_F(LimitsTest, MalformedCommandClosesAfterItsError) {
+  TestClient& client = Connect();
+  client.Send("SET a 1\r\n*1\r\n$x\r\n" + max_value_);
+  EXPECT_EQ(client.ReadReply(), "+OK\r\n");
+  EXPECT_EQ(client.ReadReply(), "-ERR Protocol error: invalid bulk length\r\n");
+  EXPECT_TRUE(client.WaitUntilClosed());
+}
+
+TEST_F(LimitsTest, ClientThatDoesNotReadIsPausedButNotClosed) {
+  options_.memory_bytes = 32 * kMiB;
+  GetNode().entries = {{"cached", {max_value_}}, {"flash", {max_value_, true}}};
+  TestClient& batch_client = Connect();
+  TestClient& resp_client = Connect();
+  batch_client.GetStream().PauseInput();
+  resp_client.GetStream().PauseInput();
+  batch_client.Send(EncodeGets(1, {protocol::kMaxBatchKeys, "cached"}));
+  resp_client.Send(RepeatString("GET flash\r\nGET cached\r\n", 20));
+  world_.RunFor(20s);
+  EXPECT_LT(GetStatistic("mem_clients_normal"), 8 * kMiB);
+
+  resp_client.GetStream().ResumeInput();
+  for (int index = 0; index < 40; ++index) {
+    const std::string reply = resp_client.ReadReply();
+    ASSERT_TRUE(reply == EncodeBulk(max_value_)) << index << ": " << reply.substr(0, 100);
+  }
+  batch_client.GetStream().ResumeInput();
+  EXPECT_TRUE(batch_client.ReadResults(1, 20).at(19).payload == max_value_);
+  EXPECT_EQ(GetStatistic("evicted_clients"), 0);
+}
+
+TEST_F(LimitsTest, EvictsClientsThatDoNotReadWhenOthersNeedTheMemory) {
+  GetNode().entries = {{"large", {max_value_}}, {"small", {"1"}}};
+  for (int index = 0; index < 6; ++index) {
+    TestClient& client = Connect();
+    client.GetStream().PauseInput();
+    client.Send(RepeatString("GET large\r\n", 100));
+  }
+  world_.RunFor(100ms);
+  TestClient& client = Connect();
+  EXPECT_EQ(client.Execute({"GET", "small"}), EncodeBulk("1"));
+  EXPECT_LE(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit"));
+  EXPECT_EQ(GetStatistic("evicted_clients"), 0);
+  EXPECT_TRUE(client.Execute({"GET", "large"}) == EncodeBulk(max_value_));
+  EXPECT_GT(GetStatistic("evicted_clients"), 0);
+}
+
+TEST_F(LimitsTest, ConcurrentLargeRequestsAllComplete) {
+  std::vector<TestClient*> clients;
+  for (int index = 0; index < 8; ++index) {
+    clients.push_back(&Connect());
+    clients.back()->Send(
+        RepeatString(EncodeCommand({"SET", std::to_string(index), max_value_}), 3));
+  }
+  for (TestClient* const client : clients) {
+    for (int index = 0; index < 3; ++index) EXPECT_EQ(client->ReadReply(), "+OK\r\n");
+  }
+}
+
+TEST_F(LimitsTest, AbandonedPartialRequestsDoNotDeadlockTheBudget) {
+  const std::string partial = EncodeCommand({"SET", "a", max_value_}).substr(0, 200 * kKiB);
+  for (int index = 0; index < 200; ++index) Connect().Send(partial);
+  world_.RunFor(100ms);
+  TestClient& client = Connect();
+  EXPECT_EQ(client.Execute({"SET", "small", "1"}), "+OK\r\n");
+  EXPECT_LT(world_.GetTime().time_since_epoch(), 2s);
+  EXPECT_LE(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit"));
+  world_.RunFor(6s);
+  EXPECT_EQ(client.Execute({"SET", "large", max_value_}), "+OK\r\n");
+  EXPECT_FALSE(GetNode().entries.contains("a"));
+}
+
+TEST_F(LimitsTest, SlowWritesPauseWritersAndNotReaders) {
+  FakeNode& node = GetNode();
+  node.are_writes_paused = true;
+  const std::string value(512, 'v');
+  constexpr size_t kWriteCount = 5000;
+  std::vector<TestClient*> writers;
+  for (int index = 0; index < 6; ++index) {
+    writers.push_back(&Connect());
+    writers.back()->Send(
+        RepeatString(EncodeCommand({"SET", std::to_string(index), value}), kWriteCount));
+  }
+  world_.RunFor(10s);
+  EXPECT_LT(node.queued_write_bytes, 600 * kKiB);
+  EXPECT_EQ(Connect().Execute({"GET", "0"}), "$-1\r\n");
+
+  // The writers take turns, so none finishes while another has not begun.
+  node.are_writes_paused = false;
+  for (size_t index = 0; index < kWriteCount; ++index) writers[0]->ReadReply();
+  EXPECT_EQ(node.entries.size(), writers.size());
+  for (TestClient* const writer : std::span(writers).subspan(1)) {
+    for (size_t index = 0; index < kWriteCount; ++index) ASSERT_EQ(writer->ReadReply(), "+OK\r\n");
+  }
+}
+
+TEST_F(LimitsTest, MoreInputThanTheBudgetIsServedWithoutErrors) {
+  const std::string pipeline =
+      RepeatString(EncodeCommand({"SET", "a", std::string(512, 'v')}), 200);
+  std::vector<TestClient*> clients;
+  for (int index = 0; index < 300; ++index) clients.push_back(&Connect());
+  GetNode().write_delay = 5ms;
+  for (TestClient* const client : clients) client->Send(pipeline);
+  for (TestClient* const client : clients) {
+    for (int index = 0; index < 200; ++index) ASSERT_EQ(client->ReadReply(), "+OK\r\n");
+  }
+  EXPECT_GT(GetStatistic("memory_stalls"), 0);
+}
+
+TEST_F(LimitsTest, ClosingWithOperationsInFlightFreesTheirMemory) {
+  FakeNode& node = GetNode();
+  node.entries["flash"] = {std::string(50 * kKiB, 'v'), true};
+  node.SetRoute("held", RouteKind::kHold);
+  node.flash_delay = node.write_delay = 50ms;
+  TestClient& resp_client = Connect();
+  TestClient& batch_client = Connect();
+  TestClient& admin_client = Connect();
+  resp_client.Send("PING\r\nSET a 1\r\nGET flash\r\nPING\r\nGET held\r\n");
+  batch_client.Send(EncodeGets(1, {"flash", "flash", "held", "absent"}));
+  batch_client.Send(EncodeWrites(2, {{MutationType::kPut, "b", "2"}}));
+  admin_client.Send("SLOTKV ADMIN {}\r\n");
+  world_.RunFor(5ms);
+  world_.GetNetwork().ResetConnections(server_process_->GetMachine());
+  world_.RunFor(1s);
+  EXPECT_EQ(node.entries.size(), 3);
+  EXPECT_EQ(GetStatistic("connected_clients"), 1);
+  EXPECT_LT(GetStatistic("mem_clients_normal"), kIdleBytes);
+}
+
+TEST_F(LimitsTest, DeliversRepliesAfterAHalfClose) {
+  GetNode().write_delay = 1s;
+  GetNode().entries["large"] = {max_value_, true};
+  const simulation::EndpointHandle socket = simulation::Connection::Open(
+      world_.GetNetwork(), client_process_->GetMachine(), server_process_->GetMachine(), 7000);
+  ASSERT_TRUE(world_.RunUntil([&] { return socket->GetSendCapacity() > 0; }, 1s));
+  socket->Send("SET a 1\r\nGET a\r\nGET large\r\nSET b 2\r\nGET incompl");
+  socket->ShutDownOutput();
+  std::string replies;
+  ASSERT_TRUE(world_.RunUntil(
+      [&] {
+        if (socket->HasInput()) replies += socket->TakeInput();
+        return socket->HasInputEnded();
+      },
+      10s));
+  EXPECT_TRUE(replies == "+OK\r\n" + EncodeBulk("1") + EncodeBulk(max_value_) + "+OK\r\n");
+}
+
+TEST_F(LimitsTest, RefusesConnectionsAboveTheLimit) {
+  options_.max_connection_count = 2;
+  TestClient& first_client = Connect();
+  EXPECT_EQ(first_client.Execute({"PING"}), Connect().Execute({"PING"}));
+  const std::string refusal = "-ERR max number of clients reached\r\n";
+  EXPECT_EQ(Connect().Execute({"PING"}), refusal);
+  TestClient& silent_client = Connect();
+  EXPECT_EQ(silent_client.ReadReply(), refusal);
+  EXPECT_TRUE(silent_client.WaitUntilClosed());
+  TestClient& batch_client = Connect();
+  batch_client.Send(EncodeGets(1, {"a"}));
+  EXPECT_THAT(batch_client.ReadFrame().body, HasSubstr("limit of 2 connections"));
+
+  first_client.Disconnect();
+  world_.RunFor(10ms);
+  EXPECT_EQ(GetStatistic("rejected_connections"), 3);
+}
+
+TEST_F(LimitsTest, UnauthenticatedClientHasLittleTimeAndMemory) {
+  options_.password = "secret";
+  TestClient& idle_client = Connect();
+  TestClient& client = Connect();
+  client.Send(EncodeCommand({"SET", "a", max_value_}));
+  EXPECT_THAT(client.ReadReply(), StartsWith("-NOAUTH"));
+  EXPECT_TRUE(client.WaitUntilClosed());
+  EXPECT_FALSE(idle_client.IsClosed());
+  world_.RunFor(6s);
+  EXPECT_TRUE(idle_client.IsClosed());
+}
+
+TEST_F(LimitsTest, MovesABusyConnectionToAnIdleCore) {
+  const std::string value(200 * kKiB, 'v');
+  GetNode().entries["a"].value = value;
+  world_.GetNetwork().GetConditions() = {.latency = {10us, 20us}, .socket_buffer_bytes = kMiB};
+  const auto get_core = [](TestClient& client) {
+    const std::string info = client.Execute({"CLIENT", "INFO"});
+    return info[info.find("core=") + 5];
+  };
+  TestClient& first = Connect();
+  EXPECT_THAT(first.Execute({"HELLO", "3", "SETNAME", "first"}), StartsWith("%"));
+  Connect().Execute({"PING"});
+  TestClient& second = Connect();
+  ASSERT_EQ(get_core(first), get_core(second));
+  for (int round = 0; round < 2400; ++round) {
+    for (TestClient* const client : {&first, &second}) {
+      ASSERT_TRUE(client->Execute({"GET", "a"}) == EncodeBulk(value));
+    }
+    world_.RunFor(400us);
+  }
+  EXPECT_NE(get_core(first), get_core(second));
+  EXPECT_EQ(GetStatistic("moved_clients"), 1);
+  EXPECT_EQ(first.Execute({"GET", "absent"}), "_\r\n");
+  EXPECT_EQ(first.Execute({"CLIENT", "GETNAME"}), EncodeBulk("first"));
+}
+
+}  // namespace
+}  // namespace slotkv::frontend

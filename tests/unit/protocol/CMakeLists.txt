@@ -1,0 +1,1 @@
+slotkv_add_test(protocol_test slotkv_protocol)

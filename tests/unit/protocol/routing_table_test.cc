@@ -1,0 +1,44 @@
+#include "protocol/routing_table.h"
+
+#include <gtest/gtest.h>
+
+namespace slotkv::protocol {
+namespace {
+
+SlotMap MakeMap() {
+  SlotMap map;
+  map.version = 300;
+  for (const NodeId node : {0, 1, 2}) map.nodes[node].client_address = std::to_string(node) + ":1";
+  map.ranges.resize(4);
+  for (size_t index = 0; index < map.ranges.size(); ++index) {
+    map.ranges[index].first = index * kSlotCount / 4;
+    map.ranges[index].last = (index + 1) * kSlotCount / 4 - 1;
+  }
+  map.ranges[0].assignment.active = {1, {{0, 1}, {1, 1}}};
+  map.ranges[1].assignment.active = {1, {{0, 1}, {1, 1}}};
+  map.ranges[1].assignment.pending = {2, {{1, 1}, {2, 1}}};
+  map.ranges[2].assignment.target = {2, 0, 1};
+  return map;
+}
+
+TEST(RoutingTableTest, RoutesToTheLatestOrPreferredLeader) {
+  const absl::StatusOr<RoutingTable> table = DecodeRoutingTable(EncodeRoutingTable(MakeMap()));
+  ASSERT_TRUE(table.ok());
+  EXPECT_EQ(table->version, 300);
+  EXPECT_EQ(table->addresses.at(2), "2:1");
+  EXPECT_EQ(table->leaders[4095], 0);
+  EXPECT_EQ(table->leaders[4096], 1);
+  EXPECT_EQ(table->leaders[8192], 2);
+  EXPECT_EQ(table->leaders[16383], kNoNode);
+}
+
+TEST(RoutingTableTest, RejectsTruncatedAndExtendedInput) {
+  const std::string bytes = EncodeRoutingTable(MakeMap());
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_FALSE(DecodeRoutingTable(bytes.substr(0, size)).ok()) << size;
+  }
+  EXPECT_FALSE(DecodeRoutingTable(bytes + "\x01\x01").ok());
+}
+
+}  // namespace
+}  // namespace slotkv::protocol
