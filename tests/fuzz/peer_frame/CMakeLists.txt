@@ -1,0 +1,3 @@
+add_executable(fuzz_peer_frame main.cc)
+target_link_libraries(fuzz_peer_frame PRIVATE slotkv_io slotkv_simulation_world)
+target_link_options(fuzz_peer_frame PRIVATE -fsanitize=fuzzer)

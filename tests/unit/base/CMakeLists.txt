@@ -1,0 +1,1 @@
+slotkv_add_test(base_test slotkv_base)
