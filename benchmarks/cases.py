@@ -11,7 +11,7 @@ from benchmarks.machine import measure_bare_tcp
 from benchmarks.measurement import (P50, P99, PEAK_RATE, RATE_WITHIN_LIMIT, Measurement, divide,
                                     get_operations, measure_peak, measure_run, sum_changes,
                                     summarize_latency, summarize_peak, summarize_run)
-from benchmarks.servers import NODE_COUNT, SLOT_COUNT, format_flags
+from benchmarks.servers import NODE_COUNT, SLOT_COUNT
 
 FLEET_CONNECTION_COUNT = 3400
 CORES_PER_NODE = 2
@@ -167,7 +167,7 @@ def measure_migration(deployment: Deployment) -> Iterator[Measurement]:
     cluster.run_local_command("add-node")
     yield from measure_disturbances(deployment, {
         "a move of 1% of the slots": lambda: cluster.run_cluster_command(
-            "move-slots", *format_flags({"first": 0, "last": SLOT_COUNT // 100, "to": NODE_COUNT})),
+            "move-slots", "--slots", f"0-{SLOT_COUNT // 100}", "--to", str(NODE_COUNT)),
         "a rebalance onto a new node": lambda: cluster.run_cluster_command("rebalance")})
     deployment.generator.execute("verify")
 

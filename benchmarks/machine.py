@@ -24,7 +24,8 @@ def describe_machine() -> str:
               if line.startswith("model name")]
     memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     return (f"{os.cpu_count()} CPUs ({models[0] if models else platform.machine()}), "
-            f"{memory_bytes / GIB:.0f} GiB, Linux {platform.release()}")
+            f"{memory_bytes / GIB:.0f} GiB, Linux {platform.release()}, "
+            f"load average {os.getloadavg()[0]:.1f} at the start")
 
 
 def get_duration_seconds(environment: Environment) -> int:

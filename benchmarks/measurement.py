@@ -100,4 +100,5 @@ def measure_search(variant: str, settings: str, generator: Generator,
     trials = [get_operations(trial) for trial in search["trials"]]
     curve = sorted((trial["per_second"], trial["latency_us"]["p99"])
                    for trial in trials if trial["batch_count"])
+    metrics["lowest p99 of any rate, us"] = min((p99 for _, p99 in curve), default=None)
     return Measurement(variant, settings, metrics, [search["peak"], *search["trials"]], curve)
