@@ -27,9 +27,9 @@ Cleaner::Cleaner(PartitionContext& context, SegmentTable& segments, SlotTable& s
 void Cleaner::Poll() {
   if (phase_ == Phase::kReleasing) ReleaseVictim();
   if (phase_ == Phase::kIdle) StartPassIfNeeded();
-  if ((phase_ != Phase::kCopying && phase_ != Phase::kFlushing) || survivors_.IsWriting()) return;
   if (survivors_.RelocateKeys()) return context_.SchedulePoll();
-  if (phase_ == Phase::kFlushing) return CommitPass();
+  if (phase_ == Phase::kFlushing && !survivors_.IsWriting()) return SyncSurvivors();
+  if (phase_ != Phase::kCopying || survivors_.IsCongested()) return;
   if (!walker_.IsDone()) return CopyNextItems();
   should_free_victim_ = !walker_.IsFooterDamaged();
   survivors_.Flush();
@@ -115,8 +115,15 @@ void Cleaner::CopyNextItems() {
   });
 }
 
-void Cleaner::CommitPass() {
+void Cleaner::SyncSurvivors() {
   phase_ = Phase::kWaitingForCallback;
+  if (SLOTKV_PLANTED_BUG("skip_survivor_sync")) return CommitPass();
+  context_.loop.Sync(context_.file, [this](const absl::Status& status) {
+    if (context_.CheckWriteStatus(status)) CommitPass();
+  });
+}
+
+void Cleaner::CommitPass() {
   // What made a record garbage is a commit or a drop, which must not be lost once the record is.
   writer_.FlushMarks([this] {
     survivors_.Publish();

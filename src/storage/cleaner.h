@@ -34,6 +34,7 @@ class Cleaner {
   void StartPassIfNeeded();
   bool StartDamagedSegmentPass();
   void CopyNextItems();
+  void SyncSurvivors();
   void CommitPass();
   void ReleaseVictim();
 

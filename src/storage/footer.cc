@@ -85,7 +85,8 @@ void FooterWriter::WritePages() {
   ++write_count_;
   context_.scheduler.Write(
       io_class_, context_.file, geometry.GetPageOffset(segment_, page_count_ - 1), pages,
-      io::WriteMode::kDurable, [this, buffer = std::move(buffer_)](const absl::Status& status) {
+      io_class_ == IoClass::kCommit ? io::WriteMode::kDurable : io::WriteMode::kVolatile,
+      [this, buffer = std::move(buffer_)](const absl::Status& status) {
         if (!context_.CheckWriteStatus(status)) return;
         --write_count_;
         context_.SchedulePoll();

@@ -62,7 +62,7 @@ void StoreFooterPageHeader(std::span<char> page, FooterPageHeader header, Salt s
 // Pages count only once the manifest says so. Must not be destroyed while IsWriting().
 class FooterWriter {
  public:
-  // Continues after `page_count` existing pages.
+  // Continues after `page_count` existing pages. Only writes of IoClass::kCommit are durable.
   FooterWriter(PartitionContext& context, IoClass io_class, SegmentIndex segment,
                SegmentGeneration generation, uint32_t page_count);
 

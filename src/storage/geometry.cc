@@ -155,7 +155,7 @@ MemoryBudget ComputeMemoryBudget(const StoreOptions& options, const Geometry& ge
 
   const size_t uncommitted_bytes = 2 * budget.uncommitted_bytes + options.max_entry_bytes;
   // Each of the two ends of a background transfer can exceed its limit by one record.
-  const size_t transfer_bytes = 6 * budget.transfer_bytes + 2 * geometry.max_record_bytes;
+  const size_t transfer_bytes = 8 * budget.transfer_bytes + 2 * geometry.max_record_bytes;
   // Two unsealed log segments, the open survivor segment, the cleaner and the scrubber.
   const size_t footer_bytes = 5 * GetPagesPerTransfer(geometry) * geometry.page_bytes;
   budget.total_bytes = geometry.max_batch_bytes + uncommitted_bytes + transfer_bytes +

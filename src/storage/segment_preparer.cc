@@ -12,7 +12,7 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 SegmentPreparer::SegmentPreparer(PartitionContext& context, SegmentTable& segments)
     : context_(context),
       segments_(segments),
-      retry_timer_(context.loop.CreateTimer([this] { WriteNextPiece(); })) {}
+      retry_timer_(context.loop.CreateTimer([this] { WriteSegment(); })) {}
 
 void SegmentPreparer::Poll() {
   if (zeros_.size() > 0 || segments_.GetFreeCount() >= kPreparedSegmentCount ||
@@ -21,9 +21,8 @@ void SegmentPreparer::Poll() {
   }
   // The cleaner's buffers are mostly idle while the file still grows.
   zeros_ = DirectBuffer::CreateZeroed(
-      RoundUp(4 * context_.budget.transfer_bytes, context_.geometry.block_bytes));
-  written_bytes_ = 0;
-  WriteNextPiece();
+      RoundUp(2 * context_.budget.transfer_bytes, context_.geometry.block_bytes));
+  WriteSegment();
 }
 
 uint32_t SegmentPreparer::GetRemainingCount() const {
@@ -38,29 +37,37 @@ double SegmentPreparer::GetUrgency() const {
   return std::clamp((missing_count - 1) / 2, 0.0, 1.0);
 }
 
-void SegmentPreparer::WriteNextPiece() {
+// The scheduler limits how many of the pieces are in the device.
+void SegmentPreparer::WriteSegment() {
   const Geometry& geometry = context_.geometry;
-  const size_t size = std::min<size_t>(zeros_.size(), geometry.segment_bytes - written_bytes_);
-  context_.scheduler.Write(IoClass::kCleaning, context_.file,
-                           geometry.GetSegmentOffset(segments_.GetCount()) + written_bytes_,
-                           zeros_.GetSpan().first(size), io::WriteMode::kDurable,
-                           [this, size](const absl::Status& status) { HandleWrite(status, size); });
+  const uint64_t segment_offset = geometry.GetSegmentOffset(segments_.GetCount());
+  status_ = absl::OkStatus();
+  for (size_t offset = 0; offset < geometry.segment_bytes; offset += zeros_.size()) {
+    ++write_count_;
+    context_.scheduler.Write(
+        IoClass::kCleaning, context_.file, segment_offset + offset,
+        zeros_.GetSpan().first(std::min(zeros_.size(), geometry.segment_bytes - offset)),
+        io::WriteMode::kVolatile, [this](const absl::Status& status) { HandleWrite(status); });
+  }
 }
 
-void SegmentPreparer::HandleWrite(const absl::Status& status, size_t size) {
-  if (absl::IsResourceExhausted(status)) {
+void SegmentPreparer::HandleWrite(const absl::Status& status) {
+  status_.Update(status);
+  if (--write_count_ > 0) return;
+  if (absl::IsResourceExhausted(status_)) {
     SLOTKV_PROBE("storage.out_of_space");
     is_out_of_space_ = true;
     retry_timer_->Start(kRetryDelay);
     return context_.SchedulePoll();
   }
-  if (!context_.CheckWriteStatus(status)) return;
-  written_bytes_ += size;
-  if (written_bytes_ < context_.geometry.segment_bytes) return WriteNextPiece();
-  is_out_of_space_ = false;
-  zeros_ = {};
-  segments_.AddSegment();
-  context_.SchedulePoll();
+  if (!context_.CheckWriteStatus(status_)) return;
+  context_.loop.Sync(context_.file, [this](const absl::Status& sync_status) {
+    if (!context_.CheckWriteStatus(sync_status)) return;
+    is_out_of_space_ = false;
+    zeros_ = {};
+    segments_.AddSegment();
+    context_.SchedulePoll();
+  });
 }
 
 }  // namespace slotkv::storage

@@ -22,14 +22,15 @@ class SegmentPreparer {
  private:
   static constexpr size_t kPreparedSegmentCount = 4;
 
-  void WriteNextPiece();
-  void HandleWrite(const absl::Status& status, size_t size);
+  void WriteSegment();
+  void HandleWrite(const absl::Status& status);
 
   PartitionContext& context_;
   SegmentTable& segments_;
   const std::unique_ptr<io::Timer> retry_timer_;
   DirectBuffer zeros_;  // Allocated only while a segment is being written.
-  uint32_t written_bytes_ = 0;
+  size_t write_count_ = 0;
+  absl::Status status_;
   bool is_out_of_space_ = false;
 };
 

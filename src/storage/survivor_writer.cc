@@ -70,6 +70,7 @@ void SurvivorWriter::Add(const SegmentWalker::Item& item) {
       std::memset(destination, 0, size);
     }
     relocations_.push_back({item.entry, offset});
+    ++buffered_relocation_count_;
   }
   output.footer->Add(entry, stamp_);
   segments_.CountFooterEntry(output.index, entry);
@@ -98,17 +99,22 @@ void SurvivorWriter::WriteBlocks(size_t new_size) {
   buffered_bytes_ = remaining_bytes;
   if (size == 0) return;
 
-  for (; written_relocation_count_ < relocations_.size(); ++written_relocation_count_) {
-    const Relocation& relocation = relocations_[written_relocation_count_];
-    if (relocation.new_offset + relocation.entry.record_bytes > offset + size) break;
+  // The records that end in the remaining bytes belong to the next write.
+  size_t remaining_count = 0;
+  for (auto it = relocations_.rbegin(); remaining_count < buffered_relocation_count_; ++it) {
+    if (it->new_offset + it->entry.record_bytes <= offset + size) break;
+    ++remaining_count;
   }
-  ++write_count_;
+  writes_.push_back({std::exchange(buffered_relocation_count_, remaining_count) - remaining_count});
+  writing_bytes_ += size;
   const auto blocks = buffer.GetSpan().first(size);
   context_.scheduler.Write(IoClass::kCleaning, context_.file, offset, blocks,
-                           io::WriteMode::kDurable,
-                           [this, buffer = std::move(buffer)](const absl::Status& status) {
+                           io::WriteMode::kVolatile,
+                           [this, write = &writes_.back(), size,
+                            buffer = std::move(buffer)](const absl::Status& status) {
                              if (!context_.CheckWriteStatus(status)) return;
-                             --write_count_;
+                             write->is_done = true;
+                             writing_bytes_ -= size;
                              context_.SchedulePoll();
                            });
 }
@@ -123,14 +129,16 @@ void SurvivorWriter::Flush() {
 }
 
 bool SurvivorWriter::IsWriting() const {
-  return write_count_ > 0 || std::ranges::any_of(outputs_, [](const Output& output) {
+  return writing_bytes_ > 0 || std::ranges::any_of(outputs_, [](const Output& output) {
            return output.footer->IsWriting();
          });
 }
 
 bool SurvivorWriter::RelocateKeys() {
   const uint64_t victim_offset = context_.geometry.GetSegmentOffset(victim_);
-  const size_t count = std::min(written_relocation_count_, kMaxTaskRelocationCount);
+  if (writes_.empty() || !writes_.front().is_done) return false;
+  size_t& remaining_count = writes_.front().relocation_count;
+  const size_t count = std::min(remaining_count, kMaxTaskRelocationCount);
   for (size_t i = 0; i < count; ++i) {
     const auto& [entry, new_offset] = relocations_.front();
     if (const auto table = slots_.FindTable(entry)) {
@@ -140,8 +148,9 @@ bool SurvivorWriter::RelocateKeys() {
     }
     relocations_.pop_front();
   }
-  written_relocation_count_ -= count;
-  return written_relocation_count_ > 0;
+  remaining_count -= count;
+  if (remaining_count == 0) writes_.pop_front();
+  return true;
 }
 
 void SurvivorWriter::Publish() {

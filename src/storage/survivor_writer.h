@@ -31,10 +31,12 @@ class SurvivorWriter {
   // Starts writing everything that has been added. Sectors written here are never written again.
   void Flush();
   bool IsWriting() const;
-  // Repoints some of the keys whose records have been written. Returns whether more remain.
-  // Requires: !IsWriting().
+  // Returns whether Add() should wait, so that the buffers in flight stay bounded.
+  bool IsCongested() const { return writing_bytes_ > 2 * context_.budget.transfer_bytes; }
+  // Repoints some of the keys whose records have been written. Returns false if there are none.
   bool RelocateKeys();
-  // Enters the pass in the manifest entries. Requires: it is flushed and its keys are relocated.
+  // Enters the pass in the manifest entries. Requires: its keys are relocated, and the file was
+  // synced after its last write.
   void Publish();
 
  private:
@@ -47,6 +49,11 @@ class SurvivorWriter {
   struct Relocation {
     FooterEntry entry;  // In the victim.
     uint64_t new_offset;
+  };
+
+  struct BodyWrite {
+    size_t relocation_count;  // Of the records that end in it.
+    bool is_done = false;
   };
 
   void Open(SegmentIndex index);
@@ -65,9 +72,10 @@ class SurvivorWriter {
   std::vector<Output> outputs_;  // The last is open.
   DirectBuffer buffer_;          // The end of its body.
   size_t buffered_bytes_ = 0;
-  size_t write_count_ = 0;
+  std::deque<BodyWrite> writes_;
+  size_t writing_bytes_ = 0;
   std::deque<Relocation> relocations_;
-  size_t written_relocation_count_ = 0;
+  size_t buffered_relocation_count_ = 0;
 };
 
 }  // namespace slotkv::storage

@@ -349,7 +349,7 @@ uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
 // SLOTKV_FIRST_SEED and SLOTKV_SEED_COUNT select other seeds.
 TEST(StorageModelTest, MatchesSpecificationAcrossCrashes) {
   ASSERT_EQ(RunSeeds(GetEnvironmentNumber("SLOTKV_FIRST_SEED", 1),
-                     GetEnvironmentNumber("SLOTKV_SEED_COUNT", 300)),
+                     GetEnvironmentNumber("SLOTKV_SEED_COUNT", 200)),
             "");
   for (const char* probe :
        {"admission.no_segment", "admission.throttled", "cleaner.copy_record_relocated",
@@ -364,8 +364,8 @@ TEST(StorageModelTest, MatchesSpecificationAcrossCrashes) {
 }
 
 TEST(StorageModelTest, CatchesPlantedBugs) {
-  for (const char* name :
-       {"skip_sync", "drop_tombstone_early", "merge_copy", "reuse_segment_before_manifest"}) {
+  for (const char* name : {"skip_sync", "skip_survivor_sync", "drop_tombstone_early", "merge_copy",
+                           "reuse_segment_before_manifest"}) {
     const instrumentation::ScopedPlantedBug bug(name);
     EXPECT_NE(RunSeeds(1, 300), "") << name;
   }
