@@ -107,7 +107,7 @@ class Deployer:
             "threads": min(plan.thread_count, 4 * self._get_core_count()),
             # Kvrocks serves each connection on one worker, which the kernel picks at random.
             "connections": 4 if system == "kvrocks" else 1,
-            "depth": 4 if self._shape.is_single_core else 16,
+            "depth": 4 if self._shape.is_single_core else 8,
             "duration_seconds": 1.5 if is_short else 5,
             "warmup_seconds": 0.3 if is_short else 1,
         }, (*plan.spare_cpus, *plan.generator_cpus))

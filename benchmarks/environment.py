@@ -12,7 +12,7 @@ from pathlib import Path
 
 MIB = 1 << 20
 GIB = 1 << 30
-MAX_GENERATOR_THREAD_COUNT = 10
+MAX_GENERATOR_THREAD_COUNT = 16
 
 
 class BenchmarkError(Exception):

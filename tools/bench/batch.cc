@@ -19,13 +19,19 @@ std::string_view Batch::GetKey(size_t item_index) const {
   return {&key_bytes_[item_index * size], size};
 }
 
+void Batch::PrefetchHistory() const {
+  for (const BatchKey& key : keys_) {
+    if (key.index != BatchKey::kAbsentIndex) dataset_.history.Prefetch(key.index);
+  }
+}
+
 void Batch::SetKeys(std::span<const BatchKey> keys) {
   const Workload& workload = dataset_.workload;
   keys_.assign(keys.begin(), keys.end());
+  PrefetchHistory();
   key_bytes_.resize(keys.size() * workload.key_bytes);
   value_bytes_.resize(std::max(value_bytes_.size(), keys.size() * workload.value_max_bytes));
   for (size_t index = 0; index < keys.size(); ++index) {
-    if (keys[index].index != BatchKey::kAbsentIndex) dataset_.history.Prefetch(keys[index].index);
     dataset_.keys.FormatKey(keys[index].id, &key_bytes_[index * workload.key_bytes]);
   }
 }
@@ -70,6 +76,7 @@ std::span<WriteItem> Batch::PrepareUpdates(std::span<const BatchKey> keys, doubl
 }
 
 void Batch::Finish(std::vector<WrongAnswer>& wrong_answers) {
+  PrefetchHistory();  // The replies have evicted it since SetKeys().
   for (size_t index = 0; index < lookups_.size(); ++index) VerifyLookup(index, wrong_answers);
   for (size_t index = 0; index < updates_.size(); ++index) {
     dataset_.history.EndWrite(keys_[index].index, stamps_[index],

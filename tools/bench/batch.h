@@ -53,6 +53,7 @@ class Batch {
   }
 
  private:
+  void PrefetchHistory() const;
   void SetKeys(std::span<const BatchKey> keys);
   void VerifyLookup(size_t item_index, std::vector<WrongAnswer>& wrong_answers);
 
