@@ -186,8 +186,9 @@ bool NodeLink::HandleRoutes(std::string_view body) {
     return true;
   }
   absl::StatusOr<protocol::RoutingTable> table = protocol::DecodeRoutingTable(body);
-  if (table.ok()) context_.observer.OnRoutingTable(*std::move(table));
-  return table.ok();
+  if (!table.ok()) return false;
+  context_.observer.OnRoutingTable(*std::move(table));
+  return true;
 }
 
 bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {

@@ -1,0 +1,25 @@
+#include "tests/simulation/cluster/cluster.h"
+
+#include "control/bootstrap.h"
+
+namespace slotkv::simulation {
+
+Cluster::Cluster(RunContext& context) : etcd(context.world), admin(context) {
+  const Scenario& scenario = context.scenario;
+  context.world.GetNetwork().GetConditions() = scenario.network;
+  control::BootstrapOptions options{.cluster_id = "simulation",
+                                    .used_slot_count = scenario.slot_count};
+  for (size_t node = 0; node < scenario.node_count; ++node) {
+    hosts.emplace_back(context, etcd, node, GetNodeName(node));
+    if (node < scenario.initial_node_count) options.nodes.push_back(node);
+  }
+  control::InitializeCluster(etcd.GetDirectClient(), options, [](const absl::Status& status) {
+    SLOTKV_CHECK(status.ok(), "{}", status.ToString());
+  });
+  while (client_machines.size() < scenario.native_client_count + scenario.resp_client_count) {
+    client_machines.push_back(
+        &context.world.AddMachine(fmt::format("client{}", client_machines.size())));
+  }
+}
+
+}  // namespace slotkv::simulation

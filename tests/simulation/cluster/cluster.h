@@ -1,0 +1,24 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "tests/simulation/cluster/admin_client.h"
+#include "tests/simulation/cluster/node_host.h"
+
+namespace slotkv::simulation {
+
+// The machines of one run.
+struct Cluster {
+  // Initializes the cluster in etcd. The nodes start once the world runs.
+  explicit Cluster(RunContext& context);
+
+  SimulatedEtcd etcd;
+  std::deque<NodeHost> hosts;  // By node.
+  // Machines for a second process with the ID of one of `hosts`.
+  std::deque<NodeHost> duplicate_hosts;
+  std::vector<Machine*> client_machines;
+  AdminClient admin;
+};
+
+}  // namespace slotkv::simulation

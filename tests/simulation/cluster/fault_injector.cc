@@ -1,0 +1,341 @@
+#include "tests/simulation/cluster/fault_injector.h"
+
+#include "base/instrumentation.h"
+
+namespace slotkv::simulation {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
+  using enum Category;
+  using Self = FaultInjector;
+  static constexpr FaultType kTypes[] = {
+      {"crash", kTolerable, &Self::CrashProcess},
+      {"power_loss", kTolerable, &Self::LosePower},
+      {"crash_during_disk_operation", kSevere, &Self::CrashDuringDiskOperation},
+      {"crash_of_all_nodes", kSevere, &Self::CrashAllNodes},
+      {"shutdown", kTolerable, &Self::ShutDownNode},
+      {"pause", kTolerable, &Self::PauseProcess},
+      {"pause_of_one_loop", kTolerable, &Self::PauseOneLoop},
+      {"isolation", kTolerable, &Self::IsolateNode},
+      {"one_way_partition", kSevere, &Self::PartitionOneWay},
+      {"network_split", kSevere, &Self::SplitNetwork},
+      {"connection_reset", kTolerable, &Self::ResetConnections},
+      {"black_hole", kSevere, &Self::BlackHoleConnections},
+      {"lossy_network", kSevere, &Self::DegradeNetwork},
+      {"clock_drift", kTolerable, &Self::ChangeClockRates},
+      {"wall_clock_jump", kTolerable, &Self::JumpWallClock},
+      {"etcd_outage", kTolerable, &Self::StopEtcd},
+      {"lossy_etcd", kSevere, &Self::DegradeEtcd},
+      {"stalled_disk", kSevere, &Self::StallDisk},
+      {"slow_disk", kSevere, &Self::SlowDisk},
+      {"full_file_system", kSevere, &Self::FillFileSystem},
+      {"disk_errors", kDataLoss, &Self::FailDiskOperations},
+      {"empty_disk", kDataLoss, &Self::WipeDisk},
+      {"old_disk", kDataLoss, &Self::RollBackDisk},
+      {"corrupt_disk", kDataLoss, &Self::CorruptDisk},
+      {"duplicate_node", kDataLoss, &Self::StartDuplicateNode},
+      {"move_slots", kTolerable, &Self::MoveSlots},
+      {"rebalance", kTolerable, &Self::RebalanceOrCancel},
+      {"drain", kTolerable, &Self::DrainAndRemoveNode},
+  };
+  return kTypes;
+}
+
+FaultInjector::FaultInjector(RunContext& context, Cluster& cluster)
+    : context_(context), random_(context.random), cluster_(cluster) {
+  const double probability = DrawOneOf(random_, {0.1, 0.25, 0.6});
+  while (enabled_types_.empty()) {
+    for (const FaultType& type : GetFaultTypes()) {
+      const bool is_allowed =
+          type.category == Category::kTolerable || !context.scenario.must_stay_available;
+      if (is_allowed && random_.DrawBool(probability)) enabled_types_.push_back(&type);
+    }
+  }
+}
+
+void FaultInjector::Start() {
+  const Duration gap = random_.DrawBool(0.2) ? milliseconds(20) : context_.scenario.max_fault_gap;
+  context_.world.Schedule(random_.DrawDuration({{}, gap}), [this] {
+    if (is_stopped_) return;
+    InjectNextFault();
+    Start();
+  });
+}
+
+Instant FaultInjector::Stop() {
+  is_stopped_ = true;
+  return end_time_;
+}
+
+void FaultInjector::InjectNextFault() {
+  if (context_.scenario.must_stay_available &&
+      !cluster_.admin.PollAllStatuses(AdminClient::Condition::kSettled, end_time_ + seconds(1))) {
+    return;
+  }
+  const FaultType& type = *enabled_types_[random_.DrawBelow(enabled_types_.size())];
+  auto node = static_cast<NodeId>(random_.DrawBelow(cluster_.hosts.size()));
+  const Duration duration = random_.DrawDuration(
+      {{}, DrawOneOf<Duration>(random_, {milliseconds(200), seconds(2), seconds(6)})});
+  const Instant end_time = context_.world.GetTime() + duration;
+  if (type.category == Category::kDataLoss) {
+    node = ClaimBadDisk(node);
+    bad_disk_time_ = std::max(bad_disk_time_, end_time);
+  }
+  end_time_ = std::max(end_time_, end_time);
+  spdlog::warn("FAULT {} of node {} for {} ms", type.name, node, duration / milliseconds(1));
+  ++instrumentation::GetProbeCounter(fmt::format("fault.{}", type.name));
+  NodeHost& host = cluster_.hosts[node];
+  (this->*type.inject)({node, host, host.GetMachine(), duration});
+}
+
+NodeId FaultInjector::ClaimBadDisk(NodeId candidate) {
+  // Each loss of data restarts the node, and only a process that has caught up becomes a voter.
+  if (!bad_disk_node_ || cluster_.admin.PollStatus(
+                             *bad_disk_node_, AdminClient::Condition::kHealthy, bad_disk_time_)) {
+    bad_disk_node_ = candidate;
+  }
+  return *bad_disk_node_;
+}
+
+void FaultInjector::ScheduleEnd(const Fault& fault, Callback<void()> action) {
+  context_.world.Schedule(fault.duration, std::move(action));
+}
+
+void FaultInjector::PartitionUntilEnd(const Fault& fault, Machine& source, Machine& destination,
+                                      bool is_one_way) {
+  if (&source == &destination) return;
+  spdlog::info("  {} {} {}", source.GetName(), is_one_way ? "-/->" : "<-/->",
+               destination.GetName());
+  Network& network = context_.world.GetNetwork();
+  network.PartitionOneWay(source, destination);
+  if (!is_one_way) network.PartitionOneWay(destination, source);
+  ScheduleEnd(fault, [&] { network.Heal(source, destination); });
+}
+
+void FaultInjector::PartitionFromEtcd(const Fault& fault, Machine& machine) {
+  spdlog::info("  {} <-/-> etcd", machine.GetName());
+  cluster_.etcd.Partition(machine);
+  ScheduleEnd(fault, [this, &machine] { cluster_.etcd.Heal(machine); });
+}
+
+Machine& FaultInjector::DrawMachine() {
+  const size_t node_count = cluster_.hosts.size();
+  const size_t index = random_.DrawBelow(node_count + cluster_.client_machines.size());
+  return index < node_count ? cluster_.hosts[index].GetMachine()
+                            : *cluster_.client_machines[index - node_count];
+}
+
+void FaultInjector::CrashProcess(const Fault& fault) {
+  fault.host.Crash(CrashKind::kProcess, fault.duration);
+}
+
+void FaultInjector::LosePower(const Fault& fault) {
+  fault.host.Crash(CrashKind::kPowerLoss, fault.duration);
+}
+
+void FaultInjector::CrashDuringDiskOperation(const Fault& fault) {
+  Disk& disk = fault.machine.GetDisk();
+  const CrashKind kind = DrawOneOf(random_, {CrashKind::kProcess, CrashKind::kPowerLoss});
+  disk.CrashAtOperation(random_.DrawBetween(1, 40), kind);
+  // The crash then interrupts the recovery.
+  if (random_.DrawBool(0.3)) fault.host.Crash(kind, {});
+  ScheduleEnd(fault, [&disk, kind] { disk.CrashAtOperation(0, kind); });
+}
+
+void FaultInjector::CrashAllNodes(const Fault& fault) {
+  const CrashKind kind = DrawOneOf(random_, {CrashKind::kProcess, CrashKind::kPowerLoss});
+  for (NodeHost& host : cluster_.hosts)
+    host.Crash(kind, random_.DrawDuration({{}, fault.duration}));
+}
+
+void FaultInjector::ShutDownNode(const Fault& fault) { fault.host.Shutdown(fault.duration); }
+
+void FaultInjector::PauseProcess(const Fault& fault) {
+  if (Process* const process = fault.host.FindProcess()) process->Pause();
+  ScheduleEnd(fault, [&host = fault.host] {
+    if (Process* const process = host.FindProcess()) process->Resume();
+  });
+}
+
+void FaultInjector::PauseOneLoop(const Fault& fault) {
+  if (Process* const process = fault.host.FindProcess()) {
+    const size_t index = random_.DrawBelow(process->GetServingLoops().size() + 1);
+    spdlog::info("  loop {}", index == 0 ? "control" : std::to_string(index - 1));
+    process->PauseLoop(index == 0 ? kControlLoop : index - 1);
+  }
+  ScheduleEnd(fault, [&host = fault.host] {
+    if (Process* const process = host.FindProcess()) process->Resume();
+  });
+}
+
+void FaultInjector::IsolateNode(const Fault& fault) {
+  for (NodeHost& host : cluster_.hosts) {
+    PartitionUntilEnd(fault, fault.machine, host.GetMachine(), /*is_one_way=*/false);
+  }
+  if (random_.DrawBool(0.7)) PartitionFromEtcd(fault, fault.machine);
+  for (Machine* const machine : cluster_.client_machines) {
+    if (random_.DrawBool(0.3))
+      PartitionUntilEnd(fault, fault.machine, *machine, /*is_one_way=*/false);
+  }
+}
+
+void FaultInjector::PartitionOneWay(const Fault& fault) {
+  const bool is_outgoing = random_.DrawBool(0.5);
+  for (size_t count = random_.DrawBetween(1, 6); count > 0; --count) {
+    Machine& other = DrawMachine();
+    PartitionUntilEnd(fault, is_outgoing ? fault.machine : other,
+                      is_outgoing ? other : fault.machine, /*is_one_way=*/true);
+  }
+}
+
+void FaultInjector::SplitNetwork(const Fault& fault) {
+  std::array<std::vector<Machine*>, 3> sides;  // The third reaches both others.
+  for (NodeHost& host : cluster_.hosts) {
+    sides[DrawOneOf<size_t>(random_, {0, 0, 1, 1, 2})].push_back(&host.GetMachine());
+  }
+  for (Machine* const machine : cluster_.client_machines) {
+    sides[random_.DrawBelow(sides.size())].push_back(machine);
+  }
+  const bool is_etcd_split = random_.DrawBool(0.5);
+  for (Machine* const first : sides[0]) {
+    if (is_etcd_split) PartitionFromEtcd(fault, *first);
+    for (Machine* const second : sides[1]) {
+      PartitionUntilEnd(fault, *first, *second, /*is_one_way=*/false);
+    }
+  }
+}
+
+// A series of resets is likely to interrupt a request.
+void FaultInjector::ResetConnections(const Fault& fault) {
+  Machine& machine = DrawMachine();
+  spdlog::info("  {}", machine.GetName());
+  for (size_t count = context_.scenario.must_stay_available ? 3 : 30; count > 0; --count) {
+    context_.world.Schedule(random_.DrawDuration({{}, fault.duration}), [this, &machine] {
+      context_.world.GetNetwork().ResetConnections(machine, 0.5);
+    });
+  }
+}
+
+void FaultInjector::BlackHoleConnections(const Fault& fault) {
+  context_.world.GetNetwork().BlackHoleConnections(fault.machine, DrawOneOf(random_, {0.2, 1.0}));
+}
+
+void FaultInjector::DegradeNetwork(const Fault& fault) {
+  NetworkConditions& conditions = context_.world.GetNetwork().GetConditions();
+  conditions.latency.maximum = DrawOneOf<Duration>(random_, {milliseconds(5), milliseconds(150)});
+  conditions.loss_probability = DrawOneOf(random_, {0.02, 0.3});
+  ScheduleEnd(fault, [this, &conditions] { conditions = context_.scenario.network; });
+}
+
+// Drift is within the assumptions, so it never ends.
+void FaultInjector::ChangeClockRates(const Fault& /*fault*/) {
+  for (size_t count = 0; count < 6; ++count) {
+    DrawMachine().GetClock().SetRate(DrawOneOf(random_, {0.95, 1.0, 1.05}));
+  }
+}
+
+void FaultInjector::JumpWallClock(const Fault& fault) {
+  const Duration offset =
+      random_.DrawDuration(
+          {{}, DrawOneOf<Duration>(random_, {seconds(2), std::chrono::hours(5)})}) *
+      DrawOneOf(random_, {-1, 1});
+  spdlog::info("  by {} ms", offset / milliseconds(1));
+  fault.machine.GetClock().JumpWallClock(offset);
+}
+
+void FaultInjector::StopEtcd(const Fault& fault) {
+  cluster_.etcd.GetConditions().is_available = false;
+  ScheduleEnd(fault, [this] { cluster_.etcd.GetConditions().is_available = true; });
+}
+
+void FaultInjector::DegradeEtcd(const Fault& fault) {
+  cluster_.etcd.GetConditions() = {.latency = {milliseconds(1), milliseconds(60)},
+                                   .request_loss_probability = 0.1,
+                                   .reply_loss_probability = 0.2,
+                                   .late_execution_probability = 0.2};
+  ScheduleEnd(fault, [this] { cluster_.etcd.GetConditions() = {}; });
+}
+
+void FaultInjector::StallDisk(const Fault& fault) { fault.machine.GetDisk().Stall(fault.duration); }
+
+void FaultInjector::SlowDisk(const Fault& fault) {
+  DurationRange& latency = fault.machine.GetDisk().GetConditions().latency;
+  latency.maximum = DrawOneOf<Duration>(random_, {milliseconds(30), milliseconds(400)});
+  ScheduleEnd(fault, [this, &latency] { latency = context_.scenario.disk_latency; });
+}
+
+void FaultInjector::FillFileSystem(const Fault& fault) {
+  Disk& disk = fault.machine.GetDisk();
+  fault.host.AllowStorageFailure();
+  disk.GetConditions().capacity_bytes = disk.GetAllocatedBytes();
+  ScheduleEnd(fault, [&disk] { disk.GetConditions().capacity_bytes = UINT64_MAX; });
+}
+
+void FaultInjector::FailDiskOperations(const Fault& fault) {
+  using Field = double DiskConditions::*;
+  const auto field = DrawOneOf<Field>(
+      random_, {&DiskConditions::read_error_probability, &DiskConditions::write_error_probability,
+                &DiskConditions::sync_error_probability});
+  double& probability = fault.machine.GetDisk().GetConditions().*field;
+  fault.host.AllowStorageFailure();
+  probability = DrawOneOf(random_, {0.05, 1.0});
+  bad_disk_time_ = Instant::max();
+  ScheduleEnd(fault, [&probability] { probability = 0; });
+}
+
+void FaultInjector::WipeDisk(const Fault& fault) {
+  LosePower(fault);
+  fault.machine.GetDisk().Wipe();
+}
+
+void FaultInjector::RollBackDisk(const Fault& fault) {
+  ScheduleEnd(fault, [&host = fault.host, snapshot = fault.machine.GetDisk().TakeSnapshot()] {
+    host.Crash(CrashKind::kProcess, {});
+    host.GetMachine().GetDisk().Restore(snapshot);
+  });
+}
+
+void FaultInjector::CorruptDisk(const Fault& fault) {
+  bad_disk_time_ = Instant::max();
+  for (size_t count = DrawOneOf<size_t>(random_, {1, 3, 20}); count > 0; --count) {
+    fault.machine.GetDisk().CorruptRandomSector();
+  }
+  if (random_.DrawBool(0.4)) CrashProcess(fault);
+}
+
+// The two processes supersede each other in turn, so each restarts on a disk that may be old.
+void FaultInjector::StartDuplicateNode(const Fault& fault) {
+  NodeHost& duplicate = cluster_.duplicate_hosts.emplace_back(
+      context_, cluster_.etcd, fault.node,
+      fmt::format("duplicate{}", cluster_.duplicate_hosts.size()));
+  if (random_.DrawBool(0.5)) PartitionFromEtcd(fault, fault.machine);
+  ScheduleEnd(fault, [&duplicate, &host = fault.host] {
+    duplicate.Crash(CrashKind::kProcess, std::chrono::hours(24));
+    host.Crash(CrashKind::kProcess, {});
+  });
+}
+
+void FaultInjector::MoveSlots(const Fault& fault) {
+  const uint64_t last = random_.DrawBelow(context_.scenario.slot_count);
+  cluster_.admin.SendRequest(
+      fmt::format(R"({{"command": "move-slots", "first": {}, "last": {}, "to": {}}})",
+                  random_.DrawBetween(0, last), last, fault.node));
+}
+
+void FaultInjector::RebalanceOrCancel(const Fault& /*fault*/) {
+  cluster_.admin.SendRequest(random_.DrawBool(0.7) ? R"({"command": "rebalance"})"
+                                                   : R"({"command": "cancel"})");
+}
+
+// A removed node exits, and its next process registers again.
+void FaultInjector::DrainAndRemoveNode(const Fault& fault) {
+  const auto send_request = [this, node = fault.node](std::string_view command) {
+    cluster_.admin.SendRequest(fmt::format(R"({{"command": "{}", "node": {}}})", command, node));
+  };
+  send_request("drain");
+  ScheduleEnd(fault, [send_request] { send_request("remove-node"); });
+}
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "tests/simulation/cluster/cluster.h"
+
+namespace slotkv::simulation {
+
+// Injects a random subset of the fault types at random times. Faults overlap, and each ends by
+// itself after a few seconds. Only the assumptions of the design restrict them: one node at a time
+// has a disk that lost data, and clock rates are within 5%.
+class FaultInjector {
+ public:
+  FaultInjector(RunContext& context, Cluster& cluster);
+
+  void Start();
+  // Starts no further fault. Returns when the last one ends.
+  Instant Stop();
+
+ private:
+  // A fault affects node `node`, unless it affects all or draws its own victims.
+  struct Fault {
+    NodeId node;
+    NodeHost& host;
+    Machine& machine;
+    Duration duration;
+  };
+
+  enum class Category : uint8_t {
+    kTolerable,  // By itself, it may delay a request only briefly.
+    kSevere,
+    kDataLoss,  // The node's disk may lose durable data.
+  };
+
+  struct FaultType {
+    std::string_view name;
+    Category category;
+    void (FaultInjector::*inject)(const Fault&);
+  };
+
+  static std::span<const FaultType> GetFaultTypes();
+
+  void InjectNextFault();
+  // Returns the node whose disk may lose data now: `candidate`, unless another awaits its repair.
+  NodeId ClaimBadDisk(NodeId candidate);
+  void ScheduleEnd(const Fault& fault, Callback<void()> action);
+  void PartitionUntilEnd(const Fault& fault, Machine& source, Machine& destination,
+                         bool is_one_way);
+  void PartitionFromEtcd(const Fault& fault, Machine& machine);
+  Machine& DrawMachine();
+
+  void CrashProcess(const Fault& fault);
+  void LosePower(const Fault& fault);
+  void CrashDuringDiskOperation(const Fault& fault);
+  void CrashAllNodes(const Fault& fault);
+  void ShutDownNode(const Fault& fault);
+  void PauseProcess(const Fault& fault);
+  void PauseOneLoop(const Fault& fault);
+  void IsolateNode(const Fault& fault);
+  void PartitionOneWay(const Fault& fault);
+  void SplitNetwork(const Fault& fault);
+  void ResetConnections(const Fault& fault);
+  void BlackHoleConnections(const Fault& fault);
+  void DegradeNetwork(const Fault& fault);
+  void ChangeClockRates(const Fault& fault);
+  void JumpWallClock(const Fault& fault);
+  void StopEtcd(const Fault& fault);
+  void DegradeEtcd(const Fault& fault);
+  void StallDisk(const Fault& fault);
+  void SlowDisk(const Fault& fault);
+  void FillFileSystem(const Fault& fault);
+  void FailDiskOperations(const Fault& fault);
+  void WipeDisk(const Fault& fault);
+  void RollBackDisk(const Fault& fault);
+  void CorruptDisk(const Fault& fault);
+  void StartDuplicateNode(const Fault& fault);
+  void MoveSlots(const Fault& fault);
+  void RebalanceOrCancel(const Fault& fault);
+  void DrainAndRemoveNode(const Fault& fault);
+
+  RunContext& context_;
+  Random& random_;
+  Cluster& cluster_;
+  std::vector<const FaultType*> enabled_types_;
+  bool is_stopped_ = false;
+  Instant end_time_;  // Of the last fault.
+
+  std::optional<NodeId> bad_disk_node_;
+  // A process of that node that is healthy after this time has been repaired. Corruption can stay
+  // undetected, so it sets the maximum.
+  Instant bad_disk_time_;
+};
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tests/simulation/cluster/run_context.h"
+#include "tools/checker/linearizability.h"
+
+namespace slotkv::simulation {
+
+// One key, or several keys of one slot that are only ever written together by MSET and DEL. If
+// those commands are atomic, a get of any of the keys is a get of one linearizable register.
+struct Register {
+  SlotId slot = 0;
+  std::vector<std::string> keys;
+  std::vector<checker::Operation> operations;
+};
+
+// Refers to one operation of a History.
+struct OperationHandle {
+  Register* target = nullptr;
+  size_t index = 0;
+
+  checker::Operation& GetOperation() const { return target->operations[index]; }
+};
+
+// The keys of a run, their self-verifying values, and everything that clients have observed.
+class History {
+ public:
+  explicit History(RunContext& context);
+
+  std::vector<Register>& GetRegisters() { return registers_; }
+
+  // These draw from the scenario's workload.
+  Register& DrawRegister();
+  checker::OperationType DrawWriteType();
+  Duration DrawThinkTime();
+
+  // Records an invocation, whose outcome is unknown until it ends. A put gets a new value ID.
+  OperationHandle BeginOperation(Register& target, checker::OperationType type, uint32_t client);
+  void EndOperation(OperationHandle handle, checker::Outcome outcome);
+  // Ends a get successfully. Fails the run unless `value` is whole and belongs to `key`.
+  void EndGet(OperationHandle handle, std::string_view key, std::optional<std::string_view> value);
+
+  // Returns the bytes of value `value_id` for `key`. The first eight are `value_id`.
+  std::string MakeValue(std::string_view key, uint64_t value_id) const;
+
+  // Fails the run unless every register is linearizable.
+  void CheckLinearizability();
+  size_t CountSuccessfulOperations() const { return successful_count_; }
+
+ private:
+  RunContext& context_;
+  std::vector<Register> registers_;
+  uint64_t next_value_id_ = 1;
+  size_t successful_count_ = 0;
+};
+
+}  // namespace slotkv::simulation

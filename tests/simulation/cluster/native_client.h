@@ -1,0 +1,60 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <span>
+
+#include "client/core.h"
+#include "tests/simulation/cluster/history.h"
+
+namespace slotkv::simulation {
+
+// The longest delay that a single failure or a migration may cause.
+inline constexpr Duration kAvailabilityTimeout = std::chrono::seconds(4);
+
+// The production client core on a machine of its own. It records its calls in a History.
+class NativeClient final : private client::Environment {
+ public:
+  // Receives the status of each key.
+  using BatchCallback = Callback<void(std::span<const Status>)>;
+
+  NativeClient(RunContext& context, History& history, Machine& machine, uint32_t id);
+  ~NativeClient() override;
+
+  // Issues random batches, a few at a time, until StopWorkload().
+  void StartWorkload();
+  void StopWorkload() { is_workload_running_ = false; }
+
+  // Each reads one key of each register, or writes each register. For writes, the registers must be
+  // distinct and have one key.
+  void GetRegisters(std::span<Register* const> registers, Duration timeout, BatchCallback on_done);
+  void WriteRegisters(std::span<Register* const> registers,
+                      absl::FunctionRef<checker::OperationType()> draw_type, Duration timeout,
+                      BatchCallback on_done);
+
+ private:
+  class StreamConnection;
+  struct RunningCall;
+
+  Instant GetTime() const override { return loop_.GetTime(); }
+  std::unique_ptr<client::Connection> Connect(const std::string& address,
+                                              client::ConnectionHandler& handler) override;
+
+  void UpdateTimer();
+  void SubmitCall(RunningCall& call, Duration timeout);
+  void FinishCall(RunningCall& call);
+  void IssueRandomBatch();
+
+  RunContext& context_;
+  History& history_;
+  const uint32_t id_;
+  std::unique_ptr<Process> process_;
+  io::EventLoop& loop_;
+  std::list<RunningCall> calls_;
+  client::Core core_;
+  std::unique_ptr<io::Timer> timer_;
+  Instant timer_time_ = Instant::max();
+  bool is_workload_running_ = false;
+};
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+
+#include "server/node.h"
+#include "tests/simulation/cluster/run_context.h"
+#include "tests/simulation/metadata/simulated_etcd.h"
+
+namespace slotkv::simulation {
+
+// A machine that runs a server::Node, with a supervisor that restarts it after it has exited.
+class NodeHost {
+ public:
+  // The node starts soon.
+  NodeHost(RunContext& context, SimulatedEtcd& etcd, NodeId node, std::string machine_name);
+  ~NodeHost() { DestroyProcess(); }
+
+  Machine& GetMachine() { return machine_; }
+  // Returns null unless the node is running.
+  Process* FindProcess() { return process_ && !process_->IsCrashed() ? process_.get() : nullptr; }
+
+  // Each ends the process. It is restarted once `downtime`, and any earlier one, has passed.
+  void Crash(CrashKind kind, Duration downtime);
+  void Shutdown(Duration downtime);
+
+  // From now on, an exit with a storage error does not fail the run.
+  void AllowStorageFailure() { may_fail_storage_ = true; }
+
+ private:
+  void Supervise();
+  void StartProcess();
+  void HandleExit(const absl::Status& status);
+  void DestroyProcess();
+
+  RunContext& context_;
+  SimulatedEtcd& etcd_;
+  Machine& machine_;
+  server::NodeOptions options_;
+  Instant restart_time_;
+  Duration exit_downtime_{};
+  bool is_shutting_down_ = false;
+  bool may_fail_storage_ = false;
+
+  std::unique_ptr<Process> process_;
+  std::unique_ptr<control::MetadataStore> metadata_store_;
+  std::unique_ptr<server::Node> node_;
+};
+
+}  // namespace slotkv::simulation

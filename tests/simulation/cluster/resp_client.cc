@@ -1,0 +1,114 @@
+#include "tests/simulation/cluster/resp_client.h"
+
+#include <deque>
+
+namespace slotkv::simulation {
+
+using checker::OperationType;
+using checker::Outcome;
+using ValueType = protocol::RespValue::Type;
+using std::chrono::milliseconds;
+
+RespClient::RespClient(RunContext& context, History& history, Machine& machine, uint32_t id)
+    : context_(context),
+      history_(history),
+      id_(id),
+      process_(machine.StartProcess()),
+      caller_(context, process_->GetLoop(0)),
+      addresses_(context.scenario.slot_count) {}
+
+void RespClient::StartWorkload() {
+  is_workload_running_ = true;
+  IssueRandomCommand();
+}
+
+void RespClient::IssueRandomCommand() {
+  if (!is_workload_running_) return;
+  Random& random = context_.random;
+  Register& target = history_.DrawRegister();
+  // Every other client only reads, so that no held write keeps it from reading at a stale leader.
+  const bool is_write = id_ % 2 == 0 && random.DrawBool(context_.scenario.write_probability);
+  const OperationType type = is_write ? history_.DrawWriteType() : OperationType::kGet;
+  const OperationHandle handle = history_.BeginOperation(target, type, id_);
+
+  const bool is_group = target.keys.size() > 1;
+  std::vector<std::string_view> arguments = {is_group ? "MGET" : "GET"};
+  if (type == OperationType::kPut) arguments = {is_group ? "MSET" : "SET"};
+  if (type == OperationType::kDelete) arguments = {"DEL"};
+  std::deque<std::string> values;
+  for (const std::string& key : target.keys) {
+    arguments.push_back(key);
+    if (const std::optional<uint64_t> value_id = handle.GetOperation().value) {
+      arguments.push_back(values.emplace_back(history_.MakeValue(key, *value_id)));
+    }
+  }
+  std::string& address = addresses_[target.slot];
+  if (address.empty()) {
+    address = GetClientAddress(GetNodeName(random.DrawBelow(context_.scenario.node_count)));
+  }
+  const auto timeout = DrawOneOf<Duration>(random, {milliseconds(400), milliseconds(5000)});
+  caller_.SendCommand(address, arguments, timeout, [this, handle](Reply reply) {
+    if (!HandleReply(handle, reply)) {
+      context_.Fail(
+          fmt::format("key {}: unexpected RESP reply ({} values, text \"{}\", integer {})",
+                      handle.target->keys.front(), reply.size(),
+                      reply[0].type == ValueType::kError ? reply[0].text : "", reply[0].integer));
+    }
+    context_.world.Schedule(history_.DrawThinkTime(), [this] { IssueRandomCommand(); });
+  });
+}
+
+bool RespClient::HandleReply(OperationHandle handle, Reply reply) {
+  if (reply.empty()) {
+    addresses_[handle.target->slot].clear();
+    history_.EndOperation(handle, Outcome::kUnknown);
+    return true;
+  }
+  if (reply[0].type == ValueType::kError) return HandleError(handle, reply[0].text);
+  const size_t key_count = handle.target->keys.size();
+  checker::Operation& operation = handle.GetOperation();
+  if (operation.type == OperationType::kGet) {
+    const Reply values = key_count == 1 ? reply : reply.subspan(1);
+    return values.size() == key_count && HandleValues(handle, values);
+  }
+  if (operation.type == OperationType::kDelete) operation.existed = reply[0].integer != 0;
+  history_.EndOperation(handle, Outcome::kOk);
+  if (operation.type == OperationType::kPut) return reply[0].text == "OK";
+  return reply[0].type == ValueType::kInteger &&
+         (reply[0].integer == 0 || reply[0].integer == static_cast<int64_t>(key_count));
+}
+
+bool RespClient::HandleError(OperationHandle handle, std::string_view error) {
+  const bool is_unknown = error.starts_with("UNKNOWNOUTCOME ");
+  history_.EndOperation(handle, is_unknown ? Outcome::kUnknown : Outcome::kFailed);
+  std::string& address = addresses_[handle.target->slot];
+  if (error.starts_with("MOVED ")) {
+    address = error.substr(error.rfind(' ') + 1);
+    return true;
+  }
+  address.clear();
+  return is_unknown || error.starts_with("TRYAGAIN ") || error.starts_with("CLUSTERDOWN ") ||
+         (context_.scenario.may_fill_disks &&
+          (error.starts_with("OOM ") || error.starts_with("DISKFULL ")));
+}
+
+bool RespClient::HandleValues(OperationHandle handle, Reply values) {
+  const std::vector<std::string>& keys = handle.target->keys;
+  std::optional<uint64_t> value_id;
+  if (values[0].type == ValueType::kBulkString) {
+    history_.EndGet(handle, keys[0], values[0].text);
+    value_id = handle.GetOperation().value;
+  } else {
+    history_.EndGet(handle, keys[0], std::nullopt);
+  }
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (value_id ? values[index].text != history_.MakeValue(keys[index], *value_id)
+                 : values[index].type != ValueType::kNull) {
+      context_.Fail(
+          fmt::format("MGET saw keys {} and {} in different states", keys[0], keys[index]));
+    }
+  }
+  return true;
+}
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <string>
+
+#include "tests/simulation/cluster/scenario.h"
+#include "tests/simulation/world/world.h"
+
+namespace slotkv::simulation {
+
+// What all parts of one run share.
+struct RunContext {
+  explicit RunContext(uint64_t seed)
+      : world(seed), random(world.GetRandom()), scenario(DrawScenario(random)) {}
+
+  // Fails the run. The first message is kept.
+  void Fail(std::string message) {
+    spdlog::error("{}", message);
+    if (!HasFailed()) failure = std::move(message);
+  }
+  bool HasFailed() const { return !failure.empty(); }
+
+  World world;
+  Random& random;
+  const Scenario scenario;
+  std::string failure;
+};
+
+inline std::string GetNodeName(NodeId node) { return fmt::format("node{}", node); }
+inline std::string GetClientAddress(const std::string& machine_name) {
+  return machine_name + ":7000";
+}
+
+}  // namespace slotkv::simulation

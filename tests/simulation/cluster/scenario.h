@@ -1,0 +1,58 @@
+#pragma once
+
+#include <string>
+
+#include "replication/read_gate.h"
+#include "tests/simulation/world/network.h"
+#include "tests/simulation/world/random.h"
+
+namespace slotkv::simulation {
+
+inline constexpr size_t kMaxUsedSlotCount = 12;
+inline constexpr size_t kMaxEntryBytes = 2 * kKiB;
+
+// The parameters of one run. Each seed draws its own, and enables its own subset of the faults, so
+// that different seeds stress different code.
+struct Scenario {
+  size_t node_count = 0;
+  size_t initial_node_count = 0;  // The other nodes hold no slots until they are moved there.
+  size_t slot_count = 0;
+  size_t rack_count = 0;
+  uint32_t sector_bytes = 0;
+  size_t memory_bytes = 0;
+  uint64_t partition_disk_bytes = 0;
+  replication::ReadMode read_mode{};
+  Duration repair_delay{};
+  Duration scrub_period{};
+  NetworkConditions network;
+  DurationRange disk_latency;
+
+  size_t register_count = 0;
+  size_t max_value_bytes = 0;
+  // The live data may exceed the disk limit, so puts and copies may be refused until keys are
+  // deleted.
+  bool may_fill_disks = false;
+  double hot_probability = 0;  // That an operation goes to one of the first three registers.
+  double write_probability = 0;
+  double delete_probability = 0;  // Of a write.
+  size_t native_client_count = 0;
+  size_t resp_client_count = 0;
+  Duration max_think_time{};
+
+  Duration fault_period{};
+  Duration max_fault_gap{};
+  // One node fails at a time, and only while the cluster is settled. Every native call must then
+  // succeed within a few seconds.
+  bool must_stay_available = false;
+};
+
+Scenario DrawScenario(Random& random);
+
+std::string DescribeScenario(const Scenario& scenario);
+
+template <typename T>
+T DrawOneOf(Random& random, std::initializer_list<T> values) {
+  return values.begin()[random.DrawBelow(values.size())];
+}
+
+}  // namespace slotkv::simulation
