@@ -19,7 +19,7 @@ constexpr int kNonStandbyRankCount = 4;
 constexpr Duration kMaxMetadataOutage = 1s;
 constexpr Duration kMinStepInterval = 1ms;
 constexpr Duration kRetryDelay = 25ms;
-// No request waits for a promotion, and larger batches leave the map with fewer ranges.
+// No request waits for a promotion, so those reports share a step.
 constexpr Duration kPromotionBatchDelay = 100ms;
 
 }  // namespace

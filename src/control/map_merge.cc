@@ -57,7 +57,10 @@ SlotMap MergeMaps(const SlotMap& left, const SlotMap& right) {
       info.state = protocol::NodeState::kDown;
     }
   }
-  if (older.initial_nodes.empty()) merged.initial_nodes.clear();
+  if (older.initial_nodes.empty()) {
+    merged.initial_nodes.clear();
+    merged.initial_slot_count = 0;
+  }
   merged.ranges.clear();
   protocol::VisitIntersections(
       newer.ranges, older.ranges,

@@ -1,5 +1,7 @@
 #include "control/reconciler.h"
 
+#include <utility>
+
 #include "base/instrumentation.h"
 #include "control/placement.h"
 #include "control/slot_rules.h"
@@ -26,8 +28,9 @@ void Reconciler::RecordReports(const SlotMap& map, std::span<const SlotReport> r
         !map.IsCurrent(report.subject) || !assignment.NamesNode(report.subject.node)) {
       continue;
     }
-    reports_[{report.slot, report.type, report.subject.node}] = {report, assignment.active.epoch,
-                                                                 now};
+    RecordedReport& recorded = reports_[{report.slot, report.type, report.subject.node}];
+    const Instant first_time = recorded.report == report ? recorded.first_time : now;
+    recorded = {report, assignment.active.epoch, first_time, now};
   }
 }
 
@@ -45,10 +48,10 @@ Instant Reconciler::Reconcile(SlotMap& map, Instant now) {
 // bring back a voter or a leader that was found to be lagging.
 void Reconciler::EraseObsoleteReports(const SlotMap& map, Instant now) {
   absl::erase_if(reports_, [&](const auto& entry) {
-    const auto& [report, active_epoch, time] = entry.second;
+    const auto& [report, active_epoch, first_time, last_time] = entry.second;
     const SlotAssignment& assignment = map.GetAssignment(report.slot);
     return active_epoch != assignment.active.epoch || !map.IsCurrent(report.subject) ||
-           (!assignment.pending && now - time > kReportLifetime);
+           (!assignment.pending && now - last_time > kReportLifetime);
   });
 }
 
@@ -75,9 +78,23 @@ Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now) {
   return next_repair_time;
 }
 
+Instant Reconciler::GetPromotionTime(const protocol::SlotRange& range) const {
+  size_t ready_slot_count = 0;
+  size_t last_ready_slot = kSlotCount;
+  Instant promotion_time = Instant::max();
+  for (auto entry = reports_.lower_bound({range.first, SlotReport::Type::kActivate, 0});
+       entry != reports_.end() && entry->second.report.slot <= range.last; ++entry) {
+    const SlotReport& report = entry->second.report;
+    if (report.type != SlotReport::Type::kLearnerReady) continue;
+    if (std::exchange(last_ready_slot, report.slot) != report.slot) ++ready_slot_count;
+    promotion_time = std::min(promotion_time, entry->second.first_time + kMaxPromotionDelay);
+  }
+  return ready_slot_count == range.GetSlotCount() ? Instant::min() : promotion_time;
+}
+
 Instant Reconciler::ReconcileRanges(SlotMap& map, Instant now) {
   size_t transfer_budget = now >= next_transfer_time_ ? kLeaderTransferBatchSize : 0;
-  bool has_deferred_transfer = false;
+  Instant next_step_time = Instant::max();
   std::vector<protocol::SlotRange> ranges;
   std::vector<SlotReport> slot_reports;
   auto entry = reports_.begin();
@@ -85,16 +102,22 @@ Instant Reconciler::ReconcileRanges(SlotMap& map, Instant now) {
     return entry == reports_.end() ? kSlotCount : entry->second.report.slot;
   };
   for (const protocol::SlotRange& range : map.ranges) {
+    const Instant promotion_time = GetPromotionTime(range);
+    if (promotion_time > now) next_step_time = std::min(next_step_time, promotion_time);
     // Each iteration handles either one slot with reports or consecutive slots without any.
     for (size_t first = range.first; first <= range.last; first = ranges.back().last + size_t{1}) {
       slot_reports.clear();
-      for (; get_reported_slot() == first; ++entry) slot_reports.push_back(entry->second.report);
+      for (; get_reported_slot() == first; ++entry) {
+        const SlotReport& report = entry->second.report;
+        if (report.type != SlotReport::Type::kLearnerReady || now >= promotion_time)
+          slot_reports.push_back(report);
+      }
       size_t end =
           slot_reports.empty() ? std::min(range.last + size_t{1}, get_reported_slot()) : first + 1;
       std::optional<SlotAssignment> next = ReconcileSlot(map, range.assignment, slot_reports);
       if (!next && (next = TransferLeadership(map, range.assignment, slot_reports))) {
         if (transfer_budget == 0) {
-          has_deferred_transfer = true;
+          next_step_time = std::min(next_step_time, next_transfer_time_);
           next.reset();
         } else {
           end = std::min(end, first + transfer_budget);
@@ -106,7 +129,7 @@ Instant Reconciler::ReconcileRanges(SlotMap& map, Instant now) {
     }
   }
   map.ranges = std::move(ranges);
-  return has_deferred_transfer ? next_transfer_time_ : Instant::max();
+  return next_step_time;
 }
 
 }  // namespace slotkv::control

@@ -16,6 +16,10 @@ namespace slotkv::control {
 inline constexpr size_t kLeaderTransferBatchSize = 512;
 inline constexpr Duration kLeaderTransferInterval = std::chrono::milliseconds(100);
 
+// Ready learners wait at most this long for those of the other slots of their range. Promoting them
+// together gives them one epoch, which keeps the range in one piece.
+inline constexpr Duration kMaxPromotionDelay = std::chrono::seconds(2);
+
 class Reconciler {
  public:
   // A node that is not up for `repair_delay` has its replicas retargeted.
@@ -34,11 +38,13 @@ class Reconciler {
   struct RecordedReport {
     protocol::SlotReport report;
     Epoch active_epoch = 0;  // When it was recorded.
-    Instant time;
+    Instant first_time;
+    Instant last_time;
   };
 
   void EraseObsoleteReports(const protocol::SlotMap& map, Instant now);
   Instant RepairFailedNodes(protocol::SlotMap& map, Instant now);
+  Instant GetPromotionTime(const protocol::SlotRange& range) const;
   Instant ReconcileRanges(protocol::SlotMap& map, Instant now);
 
   Duration repair_delay_;

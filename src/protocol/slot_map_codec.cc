@@ -148,7 +148,9 @@ absl::StatusOr<MapDelta> DecodeMapDelta(std::string_view bytes) {
   changes.cluster_id = reader.ReadString();
   if (reader.ReadVarint(1) != 0) changes.controller = ReadMember(reader);
   changes.initial_nodes = ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
-  changes.initial_slot_count = reader.ReadVarint(kSlotCount);
+  const bool awaits_placement = !changes.initial_nodes.empty();
+  if (awaits_placement && changes.initial_nodes.size() < kReplicaCount) reader.Fail();
+  changes.initial_slot_count = reader.ReadVarint(awaits_placement ? kSlotCount : 0);
   delta.removed_nodes = ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
   for (const NodeId node : ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount)) {
     changes.nodes[node] = ReadNodeInfo(reader, changes.version);

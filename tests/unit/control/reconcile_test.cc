@@ -198,9 +198,28 @@ TEST_F(ReconcilerTest, RemembersLaggingVotersAcrossPendingConfigurations) {
   EXPECT_TRUE(GetFirstAssignment().pending == second);
 }
 
-TEST_F(ReconcilerTest, DoesNotPromoteALearnerThatRestartedAfterItsReport) {
+TEST_F(ReconcilerTest, PromotesTheLearnersOfARangeTogether) {
+  GetFirstAssignment().active = CreateConfiguration(10, {0, 1});
+  for (SlotId slot = 0; slot < kSlotCount; slot += 2) Report(kLearnerReady, slot, 10, 2);
+  EXPECT_EQ(Reconcile(), now_ + kMaxPromotionDelay);
+  for (SlotId slot = 1; slot < kSlotCount; slot += 2) Report(kLearnerReady, slot, 10, 2);
+  Reconcile();
+  EXPECT_EQ(map_.ranges.size(), 1);
+  EXPECT_TRUE(GetFirstAssignment().GetLatestConfiguration().HasNode(2));
+}
+
+TEST_F(ReconcilerTest, PromotesPartOfARangeAfterTheDelay) {
   GetFirstAssignment().active = CreateConfiguration(10, {0, 1});
   Report(kLearnerReady, 0, 10, 2);
+  now_ += kMaxPromotionDelay;
+  Report(kLearnerReady, 0, 10, 2);
+  Reconcile();
+  EXPECT_TRUE(map_.GetAssignment(0).pending && !map_.GetAssignment(1).pending);
+}
+
+TEST_F(ReconcilerTest, DoesNotPromoteALearnerThatRestartedAfterItsReport) {
+  GetFirstAssignment().active = CreateConfiguration(10, {0, 1});
+  for (SlotId slot = 0; slot < kSlotCount; ++slot) Report(kLearnerReady, slot, 10, 2);
   map_.nodes[2].incarnation = 50;
   Reconcile();
   EXPECT_FALSE(GetFirstAssignment().pending);
