@@ -1,0 +1,1 @@
+slotkv_add_test(reader_test slotkv_storage slotkv_simulation_world)
