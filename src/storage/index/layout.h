@@ -169,7 +169,7 @@ enum class BlockState : uint8_t { kFree, kProbation, kMain, kRetired, kSweeping 
 // The header of a block of the heap. A cached value follows it and is immutable. Readers access
 // only `hit_count` and the value.
 struct Block {
-  static constexpr uint8_t kMaxHitCount = 15;
+  static constexpr uint8_t kMaxHitCount = 3;
 
   char* GetValue() { return reinterpret_cast<char*>(this + 1); }
   size_t GetBytes() const { return granule_count * kGranuleBytes; }
@@ -192,7 +192,6 @@ struct Block {
   uint8_t entry_index;
   BlockState state;
   SharedWord<uint8_t> hit_count;
-  uint8_t period;  // The last one for which `hit_count` was halved.
 };
 static_assert(sizeof(Block) == 2 * kGranuleBytes);
 

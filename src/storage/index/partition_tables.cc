@@ -84,7 +84,7 @@ std::optional<Location> PartitionTables::Set(TableId table_id, const IndexKey& k
     if (previous_word.IsCached()) {
       cache_.InsertReplacement(block, previous_word.GetBlock());
     } else {
-      cache_.Insert(block, /*hit_count=*/0);
+      cache_.Insert(block, hash);
     }
   }
 
@@ -146,12 +146,10 @@ void PartitionTables::EndAtomicUpdate(SlotId slot) {
 void PartitionTables::FillCache(SlotId slot, const IndexKey& key, Location location,
                                 std::string_view value) {
   const uint64_t hash = hasher_.ComputeHash(key);
-  cache_.PrefetchHistory(hash);
   const auto position = editor_.Find(slots_[slot].table, key, hash);
   if (!position || position->word.IsCached() || position->word.GetLocation() != location) return;
-  const uint8_t hit_count = cache_.RecordMiss(hash, value.size());
   if (const BlockRef block = cache_.Allocate(value, location); block != 0) {
-    cache_.Insert(block, hit_count);
+    cache_.Insert(block, hash);
     memory_.StoreWord(position->entry, EntryWord::MakeCached(key.size_code, block, value.size()));
   }
   cache_.Maintain();

@@ -65,7 +65,7 @@ BlockRef ValueCache::Allocate(std::string_view value, Location location) {
   return block_ref;
 }
 
-void ValueCache::Insert(BlockRef block, uint8_t hit_count) { policy_.Insert(block, hit_count); }
+void ValueCache::Insert(BlockRef block, uint64_t hash) { policy_.Insert(block, hash); }
 
 void ValueCache::InsertReplacement(BlockRef block, BlockRef previous) {
   policy_.InsertReplacement(block, previous);
@@ -130,9 +130,11 @@ bool ValueCache::IsOverfull() const {
 
 void ValueCache::EvictByPolicy() {
   for (int step = 0; step < kMaxStepCount && IsOverfull(); ++step) {
-    const BlockRef victim = policy_.SelectVictim();
-    Evict(victim);
-    Retire(victim);
+    const BlockRef candidate = policy_.GetCandidate();
+    if (policy_.ConfirmEviction(candidate)) {
+      Evict(candidate);
+      Retire(candidate);
+    }
   }
 }
 
@@ -193,8 +195,8 @@ void ValueCache::Seize(BlockRef block, uint32_t granule_count) {
 void ValueCache::StartSweep(uint32_t granule_count) {
   if (sweep_block_ == 0) {
     SLOTKV_PROBE("cache.sweep_started");
-    if (policy_.GetBytes() == 0) return;
-    BlockRef first = policy_.SelectVictim();
+    BlockRef first = policy_.GetCandidate();
+    if (first == 0) return;
     fragmentation_bytes_ = std::min(fragmentation_bytes_ + kFragmentationStepBytes,
                                     heap_.GetBytes() / kMaxReserveDivisor);
     if (memory_.GetBlock(first).granule_count >= granule_count) {

@@ -21,17 +21,11 @@ class ValueCache {
   ValueCache(std::span<char> bytes, size_t table_limit, const KeyHasher& hasher,
              EpochDomain& domain, IndexStats& stats);
 
-  // See EvictionPolicy.
-  void PrefetchHistory(uint64_t hash) const { policy_.Prefetch(hash); }
-  uint8_t RecordMiss(uint64_t hash, size_t value_size) {
-    return policy_.RecordMiss(hash, value_size);
-  }
-
   // Copies `value` and returns its block, or null if there is no room. Making room may evict any
   // value. The caller queues the block and stores it in an entry before it calls anything else.
   BlockRef Allocate(std::string_view value, Location location);
   // Queues an allocated block, either as a new value or in the position of a cached one.
-  void Insert(BlockRef block, uint8_t hit_count);
+  void Insert(BlockRef block, uint64_t hash);
   void InsertReplacement(BlockRef block, BlockRef previous);
   // Removes a value that no entry refers to any more.
   void Remove(BlockRef block);
