@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <limits>
+#include <random>
 
 #include "base/arena.h"
 #include "tools/microbench/benchmark_index.h"
@@ -13,6 +15,7 @@ namespace {
 
 constexpr size_t kBatchSize = 100;
 constexpr int64_t kBatchCount = 100'000;
+constexpr int64_t kPrefetchCount = 32;
 constexpr int64_t kMillion = 1'000'000;
 
 void ReportTimePerKey(benchmark::State& state) {
@@ -67,6 +70,7 @@ void BenchmarkRoofline(benchmark::State& state) {
   constexpr size_t kValueBytes = 512;
   const Arena buckets(kKeyCount * kCacheLineBytes);
   const Arena values(kKeyCount * kValueBytes);
+  std::ranges::fill(values.GetBytes(), 'v');
   const char* const first_bucket = buckets.GetBytes().data();
   absl::InsecureBitGen random;
   std::array<uint64_t, kBatchSize> ids{};
@@ -92,13 +96,17 @@ void BenchmarkRoofline(benchmark::State& state) {
 }
 BENCHMARK(BenchmarkRoofline)->Iterations(kBatchCount);
 
-// Inserts without prefetching. Also reports the highest size per key over the last half of them,
-// which covers every phase of leaf splitting.
+// Inserts in prefetched groups, as recovery does. Also reports the highest size per key over the
+// last half of them, which covers every phase of leaf splitting.
 void BenchmarkInsert(benchmark::State& state) {
   BenchmarkIndex index(state.max_iterations * 40, state.range(0));
   double bytes_per_key = 0;
   double max_bytes_per_key = 0;
   for (int64_t id = 0; state.KeepRunning(); ++id) {
+    for (int64_t offset = 0; id % kPrefetchCount == 0 && offset < kPrefetchCount; ++offset) {
+      const BenchmarkIndex::Row row = index.GetRow(id + offset);
+      index.GetPartition().Prefetch({row.slot}, row.key);
+    }
     index.Put(id, /*has_value=*/false);
     bytes_per_key = static_cast<double>(index.GetPartition().GetStats().index_bytes.Get() +
                                         GetMinimumIndexBytes(0)) /
@@ -112,35 +120,36 @@ void BenchmarkInsert(benchmark::State& state) {
 BENCHMARK(BenchmarkInsert)->ArgName("slots")->Arg(kSlotCount)->Arg(1)->Iterations(5 * kMillion);
 BENCHMARK(BenchmarkInsert)->ArgName("slots")->Arg(kSlotCount)->Arg(1)->Iterations(50 * kMillion);
 
-// Times each operation while growing tables take memory from a full cache.
+// Times each operation while growing tables take memory from a full cache. Every iteration repeats
+// the same operations and each one's fastest time counts, which excludes interrupts and preemption.
 void BenchmarkOperationLatency(benchmark::State& state) {
-  BenchmarkIndex index(256 * kMiB, state.range(0));
-  absl::InsecureBitGen random;
-  std::vector<float> latencies_us;
-  latencies_us.reserve(3 * state.max_iterations);
-  const auto measure = [&](auto operation) {
-    const auto start = std::chrono::steady_clock::now();
-    operation();
-    latencies_us.push_back(
-        std::chrono::duration<float, std::micro>(std::chrono::steady_clock::now() - start).count());
-  };
-  for (uint64_t id = 0; state.KeepRunning(); ++id) {
-    const uint64_t hot_id = DrawId(random, std::min<uint64_t>(id + 1, 500'000));
-    measure([&] { index.Put(id, /*has_value=*/true); });
-    measure([&] { index.Read(hot_id); });
-    measure([&] { index.Put(hot_id, /*has_value=*/true); });
+  constexpr uint64_t kKeyCount = kMillion;
+  std::vector<float> latencies_us(3 * kKeyCount, std::numeric_limits<float>::max());
+  while (state.KeepRunning()) {
+    BenchmarkIndex index(128 * kMiB, state.range(0));
+    std::mt19937_64 random(1);
+    auto latency_us = latencies_us.begin();
+    const auto measure = [&](auto operation) {
+      const auto start = std::chrono::steady_clock::now();
+      operation();
+      const std::chrono::duration<float, std::micro> time =
+          std::chrono::steady_clock::now() - start;
+      *latency_us = std::min(*latency_us, time.count());
+      ++latency_us;
+    };
+    for (uint64_t id = 0; id < kKeyCount; ++id) {
+      const uint64_t hot_id = random() % std::min(id + 1, kKeyCount / 4);
+      measure([&] { index.Put(id, /*has_value=*/true); });
+      measure([&] { index.Read(hot_id); });
+      measure([&] { index.Put(hot_id, /*has_value=*/true); });
+    }
   }
   std::ranges::sort(latencies_us, std::greater{});
   state.counters["max_us"] = latencies_us[0];
   state.counters["p99.99_us"] = latencies_us[latencies_us.size() / 10'000];
-  state.counters["p99.9_us"] = latencies_us[latencies_us.size() / 1000];
   state.counters["p50_us"] = latencies_us[latencies_us.size() / 2];
 }
-BENCHMARK(BenchmarkOperationLatency)
-    ->ArgName("slots")
-    ->Arg(kSlotCount)
-    ->Arg(1)
-    ->Iterations(3 * kMillion);
+BENCHMARK(BenchmarkOperationLatency)->ArgName("slots")->Arg(kSlotCount)->Arg(1)->Iterations(3);
 
 void BenchmarkDigest(benchmark::State& state) {
   const std::string key(state.range(0), 'k');

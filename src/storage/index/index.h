@@ -78,7 +78,7 @@ struct IndexStats {
 };
 
 // The tables and the cache of one partition. They share one memory budget: the cache uses whatever
-// the tables do not. No method takes more than a few microseconds, apart from copying a value.
+// the tables do not. Each method does a bounded amount of work, apart from copying a value.
 // Each partition has an equal share of the node's budget, so one with a huge slot (hash tags) fills
 // before the others. Memory that tables have used is reused by tables only.
 // Threads: the partition's owner core only, except for GetStats() and GetKeyCount().
@@ -124,7 +124,8 @@ class PartitionIndex {
   // locations to `dropped_locations`, and reclaims memory. Returns whether work remains.
   virtual bool CollectGarbage(std::vector<Location>& dropped_locations) = 0;
 
-  // Returns whether `key_count` more keys can be inserted now, into any tables. A false result
+  // Returns whether the next `key_count` calls of Set() may all insert keys, into any tables. Calls
+  // do not add up: pass the number of all outstanding puts, overwrites included. A false result
   // while GetFill() is not kFull is temporary: CollectGarbage() is waiting for readers. If
   // `key_count` keys cannot fit at all, GetFill() is kFull until the next call of either method.
   virtual bool CanInsert(size_t key_count) = 0;

@@ -12,6 +12,7 @@ constexpr size_t kFullPercent = 95;
 constexpr size_t kMaxHeadroomBytes = 256 * kKiB;
 constexpr size_t kHeadroomDivisor = 32;
 constexpr size_t kScanEntryCount = 128;
+constexpr int kLimitStepCount = 4;  // Per call of CollectGarbage().
 
 }  // namespace
 
@@ -96,10 +97,9 @@ std::optional<Location> PartitionTables::Set(TableId table_id, const IndexKey& k
 
   if (previous_word.IsCached()) cache_.Remove(previous_word.GetBlock());
   if (should_cache || previous_word.IsCached()) cache_.Maintain();
-  if (!position) {
-    if (expected_insert_count_ > 0) --expected_insert_count_;
-    AdjustTableLimit();
-  }
+  if (expected_insert_count_ > 0) --expected_insert_count_;
+  if (max_insert_count_ > 0) --max_insert_count_;
+  if (!position) AdjustTableLimit();
   return previous_location;
 }
 
@@ -193,13 +193,17 @@ bool PartitionTables::CollectGarbage(std::vector<Location>& dropped_locations) {
     if (word.IsCached()) cache_.Remove(word.GetBlock());
   }
   stats_.index_bytes.Set(allocator_.GetUsedBytes());
-  const bool is_table_limit_short = AdjustTableLimit();
+  bool is_table_limit_short = true;
+  for (int step = 0; step < kLimitStepCount && is_table_limit_short; ++step) {
+    is_table_limit_short = AdjustTableLimit();
+  }
   const bool has_cache_work = cache_.CollectGarbage();
   return is_table_limit_short || has_cache_work || !dropped_subtrees_.empty();
 }
 
 bool PartitionTables::CanInsert(size_t key_count) {
   const size_t required_limit = allocator_.GetRequiredLimit(key_count);
+  max_insert_count_ = std::max(max_insert_count_, key_count);
   is_request_too_large_ = key_count > 0 && required_limit > cache_.GetMaxTableLimit();
   if (is_request_too_large_) return false;
   expected_insert_count_ = std::max(expected_insert_count_, key_count);
@@ -233,7 +237,8 @@ bool PartitionTables::AdjustTableLimit() {
   const size_t target_limit = std::min(required_limit + headroom, max_limit);
   if (cache_.GetTableLimit() < low_limit || cache_.IsRaisingTableLimit()) {
     cache_.RaiseTableLimit(target_limit);
-  } else if (cache_.GetTableLimit() > target_limit + 4 * headroom) {
+  } else if (cache_.GetTableLimit() > target_limit + 4 * headroom &&
+             max_insert_count_ == expected_insert_count_) {
     cache_.LowerTableLimit(target_limit);
   }
   allocator_.SetLimit(cache_.GetTableLimit());

@@ -56,7 +56,10 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
   const Table empty_table_{};
   std::vector<ChildRef> dropped_subtrees_;
   std::vector<EntryWord> dropped_words_;
-  size_t expected_insert_count_ = 0;  // What CanInsert() was asked for, less the inserts since.
+  // What CanInsert() was asked for, less the calls of Set() since. The tables take memory for the
+  // requests that can fit, and give back none that any request may need.
+  size_t expected_insert_count_ = 0;
+  size_t max_insert_count_ = 0;
   bool is_request_too_large_ = false;
 };
 

@@ -114,8 +114,27 @@ TEST(IndexMemoryTest, RequestThatCannotFitIsReportedAsFull) {
 TEST(IndexMemoryTest, CacheGetsBackWhatAReservationDidNotUse) {
   TestIndex index(kMemoryBytes);
   ASSERT_TRUE(index.Reserve(15'000));
+  for (int step = 0; step < 15'000; ++step) index.Put(0, 0);
   FillCache(index, 0);
   EXPECT_GT(index.GetStats().cache_bytes.Get(), kMemoryBytes * 70 / 100);
+}
+
+TEST(IndexMemoryTest, OverwritesDoNotUseUpAnEarlierReservation) {
+  TestIndex index(kMemoryBytes);
+  for (uint64_t id = 0; id < 15'000; ++id) index.Put(0, id);
+  ASSERT_TRUE(index.Reserve(15'000));
+  // Overwrites need no memory, so a caller admits them even though this fails.
+  ASSERT_FALSE(index.GetPartition().CanInsert(15'000 + 500'000));
+  const std::string value(500, 'v');
+  for (uint64_t step = 0; step < 100'000; ++step) {
+    index.GetPartition().Set({0}, MakeTestKey(step % 15'000), MakeLocation(step), value);
+    index.GetPartition().CollectGarbage(index.GetDroppedLocations());
+  }
+  index.GetIndex().GetEpochDomain().Enter(1);
+  for (SlotId slot = 1; slot <= 15'000; ++slot) {
+    index.GetPartition().Set({slot}, MakeTestKey(0), MakeLocation(slot), std::nullopt);
+  }
+  EXPECT_EQ(index.GetStats().key_count.Get(), 30'000);
 }
 
 }  // namespace
