@@ -24,14 +24,14 @@ def put_until_refused(cluster, value):
 
 
 @pytest.mark.parametrize(
-    "error_name, flag, disk_bytes, key_count, value_bytes",
+    "error_name, limit_name, disk_bytes, key_count, value_bytes",
     [
-        pytest.param("disk_full", "--disk", 128 * MIB, 12_000, 16 * KIB, id="disk"),
-        pytest.param("index_full", "--memory", 1024 * MIB, 2_500_000, 24, id="index"),
+        pytest.param("disk_full", "disk limit", 128 * MIB, 12_000, 16 * KIB, id="disk"),
+        pytest.param("index_full", "memory limit", 1024 * MIB, 2_500_000, 24, id="index"),
     ],
 )
 def test_full_node_refuses_puts_until_keys_are_deleted(
-    cluster, error_name, flag, disk_bytes, key_count, value_bytes
+    cluster, error_name, limit_name, disk_bytes, key_count, value_bytes
 ):
     cluster.create(cores=1, memory=MEMORY_BYTES, disk=disk_bytes)
     sizes = {"value_min_bytes": value_bytes, "value_max_bytes": value_bytes}
@@ -41,7 +41,7 @@ def test_full_node_refuses_puts_until_keys_are_deleted(
     def check_full_cluster():
         cluster.wait_until_settled()
         refused_key, message = put_until_refused(cluster, b"v" * value_bytes)
-        assert flag in message
+        assert limit_name in message
         assert cluster.connect_to_node().get(refused_key) is None
         lookups = bench.run_command("verify")["lookups"]
         assert 0 < lookups["not_found_count"] < key_count

@@ -31,16 +31,11 @@ def check_rows(cluster, expected_rows):
     assert {key: client.get(key) for key in expected_rows} == expected_rows
 
 
-def wait_for_updates(cluster, bench_process):
-    """Waits until puts and deletes have changed the key count of node 0 many times."""
+def wait_for_writes(cluster, write_count):
+    """Waits until node 0 has received `write_count` more writes."""
     client = cluster.connect_to_node()
-    key_counts = set()
-
-    def has_enough_key_counts():
-        key_counts.add(client.dbsize())
-        return len(key_counts) >= 20 or bench_process.poll() is not None
-
-    wait_until(has_enough_key_counts)
+    final_count = client.info()["total_writes"] + write_count
+    wait_until(lambda: client.info()["total_writes"] >= final_count)
 
 
 @pytest.mark.parametrize(
@@ -53,10 +48,11 @@ def test_acknowledged_writes_survive_sigkill_of_all_nodes_under_load(cluster, ki
     bench = Bench(cluster, "contended")
     bench.run_command("load")
     for _ in range(3):
+        cluster.wait_until_settled()
         load = bench.start_command(
             "run", "--allow-errors", duration_seconds=3600, timeout_seconds=2, zipf_exponent=0.5
         )
-        wait_for_updates(cluster, load)
+        wait_for_writes(cluster, 5000)
         cluster.kill_processes(*killed_processes)
         # The load ends before the restart, so no later write can hide a lost one.
         load.send_signal(signal.SIGINT)
