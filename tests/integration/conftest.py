@@ -28,8 +28,8 @@ def pytest_runtest_makereport(item):
     report = (yield).get_result()
     if not report.failed:
         return
-    for cluster in getattr(item, "funcargs", {}).values():
-        if isinstance(cluster, Cluster):
+    for name, cluster in getattr(item, "funcargs", {}).items():
+        if name in ("cluster", "other_cluster", "shared_cluster"):
             for path, log in cluster.read_node_logs().items():
                 tail = "\n".join(log.splitlines()[-LOG_TAIL_LINE_COUNT:])
                 report.sections.append((str(path), tail))

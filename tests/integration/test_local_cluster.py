@@ -11,7 +11,7 @@ from harness.programs import finish_process, format_flags
 
 def list_pinned_cpus(process):
     affinities = [os.sched_getaffinity(thread.id) for thread in process.threads()]
-    return sorted(cpu for affinity in affinities if len(affinity) == 1 for cpu in affinity)
+    return sorted({cpu for affinity in affinities if len(affinity) == 1 for cpu in affinity})
 
 
 def test_start_restarts_only_stopped_processes(cluster):

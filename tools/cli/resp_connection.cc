@@ -10,6 +10,7 @@
 #include "base/types.h"
 #include "protocol/resp_reply.h"
 #include "tools/common/errors.h"
+#include "tools/common/files.h"
 
 namespace slotkv::tools {
 
@@ -35,8 +36,11 @@ std::string RespConnection::Execute(std::initializer_list<std::string_view> argu
   }
   if (result == Result::kMalformed) ThrowError("{} is not the client port of a node", address_);
   const protocol::RespValue& reply = parser.GetValues().front();
-  if (reply.type == protocol::RespValue::Type::kError) throw ReplyError(std::string(reply.text));
-  return std::string(reply.text);
+  if (reply.type != protocol::RespValue::Type::kError) return std::string(reply.text);
+  if (reply.text.starts_with("NOAUTH")) {
+    ThrowError("{} needs a password; use --password-file or ${}", address_, kPasswordVariable);
+  }
+  throw ReplyError(std::string(reply.text));
 }
 
 void RespConnection::Connect(std::chrono::seconds timeout) {
