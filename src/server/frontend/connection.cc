@@ -189,6 +189,11 @@ bool Connection::IsBlockedByClient() const {
          core_.GetTick() > progress_tick_ + kMaxBlockedTicks;
 }
 
+bool Connection::IsStarved() const {
+  return stall_ == Stall::kReplyMemory && input_bytes_ > core_.GetLimits().small_bytes &&
+         HasWaitedTooLong();
+}
+
 void Connection::Close() {
   if (IsClosed()) return;
   state_ = State::kClosed;

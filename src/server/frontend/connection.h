@@ -99,6 +99,8 @@ class Connection final : private io::StreamHandler {
   Stall GetStall() const { return stall_; }
   // Returns whether the connection holds memory that its client has long failed to free.
   bool IsBlockedByClient() const;
+  // Returns whether the connection holds pipelined input and has long waited for reply memory.
+  bool IsStarved() const;
   bool HasOverdraft() const { return has_overdraft_; }
   size_t GetChargedBytes() const { return charged_bytes_; }
   bool HasOperations() const { return operation_count_ > 0; }

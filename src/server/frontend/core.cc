@@ -193,11 +193,16 @@ void Core::RunTick() {
 void Core::EvictBlockedConnections() {
   std::vector<Connection*> candidates;
   for (const auto& connection : connections_) {
-    if (connection->IsBlockedByClient()) candidates.push_back(connection.get());
+    // A client that does not read is recognized only after it has had memory for a reply. If many
+    // waited for their turn without a limit, their input would keep every other connection paused.
+    if (connection->IsBlockedByClient() || connection->IsStarved()) {
+      candidates.push_back(connection.get());
+    }
   }
   std::ranges::stable_sort(candidates, std::greater{}, &Connection::GetChargedBytes);
   for (Connection* const connection : candidates) {
-    if (connection->HasOverdraft() || !HasAvailableBytes(GetLimits().budget_bytes / 2)) {
+    if (connection->HasOverdraft() || connection->IsStarved() ||
+        !HasAvailableBytes(GetLimits().budget_bytes / 2)) {
       SLOTKV_PROBE("frontend.connection_evicted");
       stats_.evicted_connection_count.Add();
       connection->Close();

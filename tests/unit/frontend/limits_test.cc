@@ -114,6 +114,20 @@ TEST_F(LimitsTest, EvictsClientsThatDoNotReadWhenOthersNeedTheMemory) {
   EXPECT_GT(GetStatistic("evicted_clients"), 0);
 }
 
+TEST_F(LimitsTest, ManyClientsThatDoNotReadAreEvictedTogether) {
+  GetNode().entries = {{"large", {max_value_}}};
+  constexpr int kClientCount = 60;
+  for (int index = 0; index < kClientCount; ++index) {
+    TestClient& client = Connect();
+    client.GetStream().PauseInput();
+    client.Send(RepeatString("GET large\r\n", 10000));
+  }
+  world_.RunFor(15s);
+  const auto start_time = world_.GetTime();
+  EXPECT_TRUE(Connect().Execute({"GET", "large"}) == EncodeBulk(max_value_));
+  EXPECT_LT(world_.GetTime() - start_time, 4s);
+}
+
 TEST_F(LimitsTest, ConcurrentLargeRequestsAllComplete) {
   std::vector<TestClient*> clients;
   for (int index = 0; index < 8; ++index) {
