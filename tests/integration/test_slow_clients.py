@@ -1,5 +1,8 @@
 """Clients that never read, or that exceed the connection limit, cost bounded memory."""
 
+import concurrent.futures
+import functools
+
 import pytest
 import redis
 
@@ -29,18 +32,39 @@ def send_until_blocked(connection, request):
             connection.sendall(requests)
 
 
-@pytest.mark.parametrize("protocol", ["resp", "batch"])
-def test_clients_that_never_read_do_not_block_others_or_grow_memory(cluster, key, protocol):
+def open_blocked_connections(cluster, key, protocol, connection_count):
+    """Returns connections that have requested the value of `key` endlessly and read nothing."""
     request = encode_command(b"GET", key) if protocol == "resp" else encode_get_frame([key] * 1000)
-    connections = [cluster.open_socket() for _ in range(40)]
-    for connection in connections:
-        send_until_blocked(connection, request)
+    connections = [cluster.open_socket() for _ in range(connection_count)]
+    with concurrent.futures.ThreadPoolExecutor(connection_count) as executor:
+        list(executor.map(send_until_blocked, connections, [request] * connection_count))
+    return connections
 
+
+@pytest.mark.parametrize("protocol", ["resp", "batch"])
+@pytest.mark.parametrize("connection_count", [1, 40])
+def test_clients_that_never_read_do_not_block_others_or_grow_memory(
+    cluster, key, protocol, connection_count
+):
+    def try_put_large_value(other_key):
+        try:
+            return client.set(other_key, LARGE_VALUE)
+        except redis.ResponseError as error:
+            # While many connections compete for memory, a large request may be refused as
+            # retryable (docs/commands.md). One connection must not be able to cause that.
+            assert connection_count > 1 and str(error).startswith("TRYAGAIN no memory")
+            return False
+
+    connections = open_blocked_connections(cluster, key, protocol, connection_count)
     client = cluster.connect_to_node()
     for other_key in cluster.list_keys_of_leader(0, 10, "other"):
-        assert client.set(other_key, LARGE_VALUE)
+        assert client.set(other_key, b"small")
+        assert client.get(other_key) == b"small"
+        wait_until(functools.partial(try_put_large_value, other_key))
         assert client.get(other_key) == LARGE_VALUE
     assert cluster.get_peak_resident_bytes(0) <= MEMORY_BYTES
+    for connection in connections:
+        connection.close()
 
 
 def test_replies_larger_than_memory_arrive_intact(cluster, key):
