@@ -269,6 +269,7 @@ void FaultInjector::SlowDisk(const Fault& fault) {
 void FaultInjector::FillFileSystem(const Fault& fault) {
   Disk& disk = fault.machine.GetDisk();
   fault.host.AllowStorageFailure();
+  context_.may_lack_space = true;
   disk.GetConditions().capacity_bytes = disk.GetAllocatedBytes();
   ScheduleEnd(fault, [&disk] { disk.GetConditions().capacity_bytes = UINT64_MAX; });
 }
@@ -299,6 +300,7 @@ void FaultInjector::RollBackDisk(const Fault& fault) {
 
 void FaultInjector::CorruptDisk(const Fault& fault) {
   bad_disk_time_ = Instant::max();
+  fault.host.AllowStorageFailure();  // A recovery may read a sector before and after.
   for (size_t count = DrawOneOf<size_t>(random_, {1, 3, 20}); count > 0; --count) {
     fault.machine.GetDisk().CorruptRandomSector();
   }

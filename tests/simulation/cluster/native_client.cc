@@ -19,10 +19,10 @@ client::CoreOptions MakeCoreOptions(RunContext& context) {
   return options;
 }
 
-bool IsExpectedFailure(const Scenario& scenario, Status status) {
-  if (scenario.must_stay_available) return false;
+bool IsExpectedFailure(const RunContext& context, Status status) {
+  if (context.scenario.must_stay_available) return false;
   return status == Status::kTimeout || status == Status::kUnknownOutcome ||
-         (scenario.may_fill_disks && (status == Status::kDiskFull || status == Status::kIndexFull));
+         (context.may_lack_space && status == Status::kDiskFull);
 }
 
 }  // namespace
@@ -151,7 +151,7 @@ void NativeClient::FinishCall(RunningCall& call) {
     const Outcome failure =
         status == Status::kUnknownOutcome ? Outcome::kUnknown : Outcome::kFailed;
     history_.EndOperation(handle, is_ok ? Outcome::kOk : failure);
-    if (!is_ok && !IsExpectedFailure(context_.scenario, status)) {
+    if (!is_ok && !IsExpectedFailure(context_, status)) {
       context_.Fail(fmt::format("slot {}: {}: {}", handle.target->slot,
                                 checker::DescribeOperation(handle.GetOperation()),
                                 DescribeStatus(status)));

@@ -88,8 +88,7 @@ bool RespClient::HandleError(OperationHandle handle, std::string_view error) {
   }
   address.clear();
   return is_unknown || error.starts_with("TRYAGAIN ") || error.starts_with("CLUSTERDOWN ") ||
-         (context_.scenario.may_fill_disks &&
-          (error.starts_with("OOM ") || error.starts_with("DISKFULL ")));
+         (context_.may_lack_space && error.starts_with("DISKFULL "));
 }
 
 bool RespClient::HandleValues(OperationHandle handle, Reply values) {

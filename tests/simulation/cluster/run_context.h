@@ -24,6 +24,7 @@ struct RunContext {
   World world;
   Random& random;
   const Scenario scenario;
+  bool may_lack_space = scenario.may_fill_disks;  // A put may be refused for that reason.
   std::string failure;
 };
 

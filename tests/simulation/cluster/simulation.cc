@@ -3,6 +3,7 @@
 #include <spdlog/pattern_formatter.h>
 
 #include "tests/simulation/cluster/fault_injector.h"
+#include "tests/simulation/cluster/map_logger.h"
 #include "tests/simulation/cluster/native_client.h"
 #include "tests/simulation/cluster/resp_client.h"
 
@@ -76,10 +77,14 @@ class Simulation {
  private:
   // Like every step below, it does nothing once the run has failed.
   bool WaitUntil(absl::FunctionRef<bool()> predicate, Duration timeout) {
+    const auto log_map_changes = [this] {
+      map_logger_.LogChanges();
+      return false;
+    };
     const Instant deadline = context_.world.GetTime() + timeout;
     while (!context_.HasFailed() && context_.world.GetTime() < deadline) {
       if (predicate()) return true;
-      context_.world.RunFor(kPollInterval);
+      static_cast<void>(context_.world.RunUntil(log_map_changes, kPollInterval));
     }
     return false;
   }
@@ -146,12 +151,13 @@ class Simulation {
     for (Register& target : history_.GetRegisters()) {
       if (type == OperationType::kGet || target.keys.size() == 1) remaining.push_back(&target);
     }
+    const bool is_refusal_final = type == OperationType::kPut && context_.scenario.may_fill_disks;
     bool is_waiting = false;
     Status last_failure = Status::kOk;
     const auto on_done = [&](std::span<const Status> statuses) {
       for (size_t index = statuses.size(); index-- > 0;) {
         const Status status = statuses[index];
-        if (status == Status::kOk || (type == OperationType::kPut && status == Status::kDiskFull)) {
+        if (status == Status::kOk || (is_refusal_final && status == Status::kDiskFull)) {
           remaining.erase(remaining.begin() + index);
         } else {
           last_failure = status;
@@ -183,6 +189,7 @@ class Simulation {
   SimulatedLogClock log_clock_;
   History history_;
   Cluster cluster_;
+  MapLogger map_logger_{cluster_.etcd};
   FaultInjector injector_;
   std::deque<NativeClient> native_clients_;
   std::deque<RespClient> resp_clients_;
