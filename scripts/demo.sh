@@ -33,9 +33,9 @@ run_bench() {
 }
 
 echo -e "\n== Loading 1,000,000 rows: 500 MiB on each node, 4 times its memory"
-run_bench load
+run_bench load --depth 32
 echo -e "\n== Main job: $rate lookups/s in batches of 100, Zipf 0.99, 15 lookups per update"
 run_bench run --rate "$rate" --warmup-seconds 5 --duration-seconds 10
 echo -e "\n== Reading every row back"
-run_bench verify
+run_bench verify --depth 16
 echo -e "\n== Every answer was verified. Removing the cluster."

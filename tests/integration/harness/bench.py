@@ -16,6 +16,7 @@ class Bench:
             "seed": cluster.seed,
             "state": cluster.directory / f"keys-{settings.get('key_set', 0)}.state",
             "rate": 0,
+            "depth": 32,
             "warmup_seconds": 0,
             "timeout_seconds": TIMEOUT_SECONDS,
         } | settings
