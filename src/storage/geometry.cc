@@ -67,13 +67,16 @@ Geometry ChooseGeometry(const StoreOptions& options, uint32_t block_bytes) {
                     .max_record_bytes = GetMaxRecordBytes(options)};
   const uint64_t min_batch_bytes =
       RoundUp(sizeof(BatchHeader) + sizeof(FrameHeader) + geometry.max_record_bytes, block_bytes);
-  const uint64_t body_bytes = std::max(
-      {2 * min_batch_bytes, uint64_t{7} * block_bytes,
-       std::min({disk_bytes / kPreferredSegmentCount, memory_bytes / 8, kMaxSegmentBytes})});
-  geometry.page_bytes = body_bytes >= 256 * kKiB ? 4 * kKiB : block_bytes;
-  geometry.segment_bytes = RoundUp(body_bytes, geometry.page_bytes) + geometry.page_bytes;
-  geometry.max_batch_bytes =
-      std::max(min_batch_bytes, RoundUp(std::min(body_bytes / 2, kMiB), block_bytes));
+  const uint64_t preferred_bytes =
+      std::min({disk_bytes / kPreferredSegmentCount, memory_bytes / 8, kMaxSegmentBytes});
+  geometry.page_bytes =
+      std::max(min_batch_bytes, preferred_bytes) >= 256 * kKiB ? 4 * kKiB : block_bytes;
+  // Two of the largest records must fit even if the cleaner adds each with a page of its own.
+  geometry.segment_bytes = RoundUp(std::max({2 * (min_batch_bytes + geometry.page_bytes),
+                                             uint64_t{8} * block_bytes, preferred_bytes}),
+                                   geometry.page_bytes);
+  geometry.max_batch_bytes = std::max(
+      min_batch_bytes, RoundUp(std::min<uint64_t>(geometry.segment_bytes / 2, kMiB), block_bytes));
   // The region is sparse. Its size bounds how far the disk limit can be raised later.
   const uint64_t segment_count = std::max(disk_bytes / geometry.segment_bytes, kMinSegmentCount);
   geometry.manifest_region_bytes =

@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 class ModelRun {
  public:
   explicit ModelRun(uint64_t seed) : random_(seed), node_(seed, sector_bytes_) {
-    node_.options.disk_bytes = random_.DrawBetween(150, 500) * sector_bytes_;
+    node_.options.disk_bytes = random_.DrawBetween(152, 500) * sector_bytes_;
     node_.options.scrub_period = random_.DrawBool(0.5) ? Duration(200ms) : Duration(24h);
     if (random_.DrawBool(0.3)) node_.GetDisk().GetConditions().latency.maximum = 5ms;
   }

@@ -89,6 +89,11 @@ void TestNode::Stop(simulation::CrashKind kind) {
   failure = absl::OkStatus();
 }
 
+Partition& TestNode::GetPartition() {
+  if (!store_) Restart();
+  return store_->GetPartition(0);
+}
+
 void TestNode::WaitUntil(absl::FunctionRef<bool()> predicate, std::string_view description) {
   Require(world.RunUntil([&] { return IsCrashed() || predicate(); }, kTimeout), description);
 }

@@ -28,7 +28,7 @@ uint32_t ApplyMutations(std::string_view mutations, KeyValueMap& contents);
 
 uint64_t GetProbeCount(std::string_view name);
 
-// A store with one partition on a simulated machine. Segments are about 5 KiB by default.
+// A store with one partition on a simulated machine. Segments are 6 KiB by default.
 class TestNode final : public PartitionListener {
  public:
   static constexpr const char* kFileName = "partition-0.data";
@@ -42,10 +42,11 @@ class TestNode final : public PartitionListener {
   // Crashes any running process and recovers, which must succeed without damage.
   RecoveryReport Restart(simulation::CrashKind kind = simulation::CrashKind::kPowerLoss);
   void Stop(simulation::CrashKind kind = simulation::CrashKind::kProcess);
-  bool IsCrashed() const { return process_->IsCrashed(); }
+  bool IsCrashed() const { return process_ && process_->IsCrashed(); }
 
   Store& GetStore() { return *store_; }
-  Partition& GetPartition() { return store_->GetPartition(0); }
+  // Starts the store on first use.
+  Partition& GetPartition();
   simulation::Disk& GetDisk() { return machine_.GetDisk(); }
 
   // The following run the world until their operation has finished or the process has crashed.

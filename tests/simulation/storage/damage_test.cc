@@ -1,0 +1,210 @@
+// Corruption of durable data is reported, and never turns into a wrong answer.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "storage/geometry.h"
+#include "tests/simulation/storage/test_node.h"
+
+namespace slotkv::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr SlotId kSlot = 1;
+constexpr SlotId kOtherSlot = 2;
+
+// Corrupts every occurrence of `bytes` in the partition's file.
+void Corrupt(TestNode& node, std::string_view bytes) {
+  std::string contents(node.options.disk_bytes, '\0');
+  node.GetDisk().GetFiles().at(TestNode::kFileName)->Read(0, contents);
+  Require(contents.find(bytes) != std::string::npos, "the bytes are in the file");
+  for (size_t at = contents.find(bytes); at != std::string::npos;
+       at = contents.find(bytes, at + 1)) {
+    node.GetDisk().CorruptByte(TestNode::kFileName, at);
+  }
+}
+
+// A footer pads short keys with zeros, and a record does not.
+std::string GetFooterKey(std::string key) {
+  key.resize(16);
+  return key;
+}
+
+void ReplaceByCopy(TestNode& node, SlotId slot, const KeyValueMap& contents) {
+  node.GetPartition().BeginCopy(slot);
+  for (const auto& [key, value] : contents) node.AppendToCopy(slot, EncodePut(key, value));
+  node.InstallCopy(slot, {1, 1000});
+}
+
+TEST(DamageTest, CorruptionBelowSyncedOffsetSetsFileAside) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "1"));
+  node.Write(kSlot, EncodeDelete("key") + EncodeDelete("the deleted key"));
+  node.Write(kSlot, EncodePut("later", "2"));
+  node.Stop();
+  Corrupt(node, "the deleted key");
+
+  const auto report = node.TryStart();
+  ASSERT_TRUE(report.ok());
+  EXPECT_TRUE(absl::IsDataLoss(report->damage));
+  EXPECT_TRUE(report->slots.empty());
+  EXPECT_EQ(node.GetPartition().GetLogState(kSlot).last, LogPosition{});
+  EXPECT_TRUE(node.GetDisk().GetFiles().contains("partition-0.data.damaged"));
+  node.Write(kSlot, EncodePut("new", "3"));
+  node.WaitForDurableCommits();
+  node.Restart();
+  EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"new", "3"}}));
+}
+
+TEST(DamageTest, NoCorruptSectorGivesWrongAnswer) {
+  constexpr int kKeyCount = 70;
+  TestNode node;
+  KeyValueMap expected;
+  for (int i = 0; i < 500; ++i) {
+    const std::string key = std::to_string(node.world.GetRandom().DrawBelow(kKeyCount));
+    const auto mutation =
+        i % 4 == 3 ? EncodeDelete(key) : EncodePut(key, std::string(400 + i, 'v'));
+    node.Write(kSlot, mutation);
+    ApplyMutations(mutation, expected);
+  }
+  node.WaitForDurableCommits();
+  node.Stop();
+  const simulation::DiskSnapshot snapshot = node.GetDisk().TakeSnapshot();
+
+  int damage_count = 0;
+  int unreadable_count = 0;
+  for (const uint64_t offset : snapshot.files.at(TestNode::kFileName).ListNonZeroSectors()) {
+    for (const char filler : {'\0', 'x'}) {
+      node.Stop();
+      node.GetDisk().Restore(snapshot);
+      node.GetDisk()
+          .GetFiles()
+          .at(TestNode::kFileName)
+          ->Write(offset, std::string(512, filler), true);
+      const auto report = node.TryStart();
+      ASSERT_TRUE(report.ok()) << offset;
+      if (!report->damage.ok()) {
+        ++damage_count;
+        ASSERT_EQ(node.GetPartition().GetStats().live_bytes.Get(), 0) << offset;
+        continue;
+      }
+      node.CommitDurableEntries(kSlot);
+      for (int i = 0; i < kKeyCount; ++i) {
+        const std::string key = std::to_string(i);
+        const auto value = node.Get(kSlot, key);
+        unreadable_count += !value.ok();
+        ASSERT_TRUE(value.ok() || expected.contains(key)) << offset;
+        if (!value.ok()) continue;
+        ASSERT_EQ(*value, expected.contains(key) ? std::optional(expected[key]) : std::nullopt)
+            << offset;
+      }
+    }
+  }
+  EXPECT_GT(damage_count, 0);
+  EXPECT_GT(unreadable_count, 0);
+}
+
+TEST(DamageTest, OneCorruptManifestCopyIsRepairedAndTwoAreDamage) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "1"));
+  node.WaitForDurableCommits();
+  const std::string& layout = node.GetDisk().GetSmallFiles().at("storage.layout");
+  const uint64_t second_offset = LoadFixed<Geometry>(layout.data() + 16).manifest_region_bytes;
+  for (const uint64_t offset : {uint64_t{0}, second_offset}) {
+    node.Stop();
+    node.GetDisk().CorruptByte(TestNode::kFileName, offset);
+    node.Restart();
+    EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));
+  }
+  node.Stop();
+  node.GetDisk().CorruptByte(TestNode::kFileName, 0);
+  node.GetDisk().CorruptByte(TestNode::kFileName, second_offset);
+  EXPECT_TRUE(absl::IsDataLoss(node.TryStart()->damage));
+}
+
+TEST(DamageTest, UnknownFormatVersionIsErrorAndChangesNothing) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "1"));
+  node.WaitForDurableCommits();
+  node.Stop();
+  char& version = node.GetDisk().GetSmallFiles().at("storage.layout")[8];
+  version = 2;
+  EXPECT_EQ(node.TryStart().status().message(),
+            "storage.layout has storage format version 2; this build reads version 1");
+  version = 1;
+  node.Restart();
+  EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));
+}
+
+TEST(DamageTest, TransientReadErrorsAreNotDamage) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "1"));
+  node.GetDisk().GetConditions().read_error_probability = 0.02;
+  for (int i = 0; i < 10; ++i) {
+    node.CleanSegments(10);
+    EXPECT_TRUE(node.damaged_slots.empty());
+    node.Restart();
+  }
+  EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));
+}
+
+class RecordDamageTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    node_.options.scrub_period = 1min;
+    node_.Write(kSlot, EncodePut("key", "the damaged value"));
+    node_.Write(kOtherSlot, EncodePut("key", "an intact value"));
+    for (int i = 0; i < 30; ++i)
+      node_.Write(kOtherSlot, EncodePut("filler", std::string(900, 'f')));
+    Corrupt(node_, "the damaged value");
+  }
+
+  void TearDown() override { EXPECT_EQ(node_.damaged_slots, std::set{kSlot}); }
+
+  TestNode node_;
+};
+
+TEST_F(RecordDamageTest, GetReportsIt) {
+  EXPECT_TRUE(absl::IsDataLoss(node_.Get(kSlot, "key").status()));
+  node_.WaitUntil([&] { return !node_.damaged_slots.empty(); }, "OnDamage()");
+}
+
+TEST_F(RecordDamageTest, ScanReportsIt) {
+  EXPECT_TRUE(absl::IsDataLoss(node_.TryScan(kSlot).status()));
+}
+
+TEST_F(RecordDamageTest, ScrubReportsItWithinOnePeriod) {
+  node_.world.RunFor(70s);
+  EXPECT_GT(node_.GetPartition().GetStats().scrubbed_bytes.Get(), 0);
+}
+
+TEST_F(RecordDamageTest, CleanerKeepsItUnreadableUntilOverwritten) {
+  node_.CleanSegments(60);
+  EXPECT_EQ(node_.damaged_slots, std::set{kSlot});
+  node_.Restart();
+  EXPECT_EQ(node_.Get(kOtherSlot, "key").value(), "an intact value");
+  EXPECT_TRUE(absl::IsDataLoss(node_.TryScan(kSlot).status()));
+  node_.Write(kSlot, EncodePut("key", "new"));
+  EXPECT_EQ(node_.Get(kSlot, "key").value(), "new");
+}
+
+TEST(DamageTest, CorruptFooterIsFreedOnceItsSlotsAreReplaced) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("footer key", "1"));
+  for (int i = 0; i < 30; ++i) node.Write(kOtherSlot, EncodePut("filler", std::string(900, 'f')));
+  Corrupt(node, GetFooterKey("footer key"));
+  node.CleanSegments(60);
+  EXPECT_TRUE(node.damaged_slots.contains(kSlot) && node.damaged_slots.contains(kOtherSlot));
+  EXPECT_EQ(node.Get(kSlot, "footer key").value(), "1");
+
+  const uint64_t freed_count = GetProbeCount("cleaner.damaged_segment_freed");
+  for (const SlotId slot : std::set(node.damaged_slots)) ReplaceByCopy(node, slot, node.Scan(slot));
+  node.world.RunFor(3s);
+  EXPECT_EQ(GetProbeCount("cleaner.damaged_segment_freed"), freed_count + 1);
+  node.Restart();
+  EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"footer key", "1"}}));
+}
+
+}  // namespace
+}  // namespace slotkv::storage

@@ -1,0 +1,257 @@
+// The costs and limits that a partition promises.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/simulation/storage/test_node.h"
+
+namespace slotkv::storage {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr SlotId kSlot = 1;
+
+// The smallest production node.
+constexpr StoreOptions kProductionOptions{.memory_bytes = 28 * kMiB, .disk_bytes = 128 * kMiB};
+
+std::vector<std::string> ReadRetainedMutations(TestNode& node, Sequence first_sequence) {
+  std::optional<std::vector<std::string>> result;
+  node.GetPartition().ReadRetainedEntries(kSlot, first_sequence, kMiB,
+                                          [&](std::span<const protocol::LogEntry> entries) {
+                                            result.emplace();
+                                            for (const auto& entry : entries)
+                                              result->emplace_back(entry.mutations);
+                                          });
+  node.WaitUntil([&] { return result.has_value(); }, "a read of the retained log ends");
+  return *result;
+}
+
+// Puts new keys of `slot`, 50 at a time, until that is refused. Returns how many were put.
+int FillIndex(TestNode& node, SlotId slot, std::string_view prefix) {
+  for (int count = 0;; count += 50) {
+    std::string mutations;
+    for (int i = count; i < count + 50; ++i)
+      mutations += EncodePut(fmt::format("{}{}", prefix, i), "");
+    const Admission admission = node.TryWrite(slot, mutations);
+    if (admission == Admission::kAdmitted) continue;
+    Require(admission == Admission::kIndexFull, "kIndexFull");
+    return count;
+  }
+}
+
+// Leaves the index about `index_bytes`.
+void LimitIndex(TestNode& node, size_t index_bytes) {
+  node.options.disk_bytes = 8 * kMiB;
+  node.options.memory_bytes = kMiB;
+  while (!node.TryStart().ok()) node.options.memory_bytes += 16 * kKiB;
+  node.options.memory_bytes += index_bytes;
+  node.Restart();
+}
+
+TEST(PartitionTest, LoneAppendTakesOneWriteAndIdlePartitionNone) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "1"));
+  node.WaitForDurableCommits();
+  node.GetDisk().GetConditions().latency = {100us, 100us};
+  const uint64_t operation_count = node.GetDisk().GetOperationCount();
+  const Instant start_time = node.world.GetTime();
+  node.Write(kSlot, EncodePut("key", "2"));
+  EXPECT_EQ(node.GetDisk().GetOperationCount(), operation_count + 1);
+  EXPECT_LT(node.world.GetTime() - start_time, 150us);
+
+  node.WaitForDurableCommits();
+  const uint64_t event_count = node.world.GetEventCount();
+  node.world.RunFor(1min);
+  EXPECT_EQ(node.GetDisk().GetOperationCount(), operation_count + 2);
+  EXPECT_EQ(node.world.GetEventCount(), event_count);
+  node.Restart();
+  EXPECT_EQ(node.GetPartition().GetLogState(kSlot).committed.sequence, 2);
+}
+
+TEST(PartitionTest, OperationsOnEverySlotShareSyncs) {
+  TestNode node;
+  node.options = kProductionOptions;
+  node.Write(0, "");
+  Partition& partition = node.GetPartition();
+  for (SlotId slot = 1; slot < kSlotCount; ++slot) {
+    ASSERT_EQ(partition.CheckAdmission(slot, "", WriteOrigin::kLeader), Admission::kAdmitted);
+    partition.Append(slot, {.position = {1, 1}});
+  }
+  node.WaitUntil([&] { return node.durable_sequences.size() == kSlotCount; }, "all are durable");
+  size_t installed_count = 0;
+  for (SlotId slot = 0; slot < kSlotCount; ++slot) {
+    partition.BeginCopy(slot);
+    partition.InstallCopy(slot, {2, slot}, 0, [&] { ++installed_count; });
+  }
+  node.WaitUntil([&] { return installed_count == kSlotCount; }, "all are installed");
+  for (SlotId slot = 0; slot < kSlotCount; slot += 2) partition.DropSlot(slot);
+  node.WaitForDurableCommits();
+  EXPECT_LT(partition.GetStats().group_commit_count.Get(), 10);
+
+  EXPECT_EQ(node.Restart().slots.size(), kSlotCount / 2);
+  EXPECT_EQ(node.GetPartition().GetLogState(16383).committed, (LogPosition{2, 16383}));
+}
+
+TEST(PartitionTest, SmallestNodeCleansLargestValues) {
+  TestNode node;
+  node.options = kProductionOptions;
+  KeyValueMap expected;
+  for (int i = 0; i < 250; ++i) {
+    std::string key = std::to_string(node.world.GetRandom().DrawBelow(80));
+    key.resize(protocol::kMaxKeyBytes);
+    expected[key] = std::string(protocol::kMaxValueBytes, static_cast<char>(i));
+    node.Write(kSlot, EncodePut(key, expected[key]));
+  }
+  EXPECT_GT(node.GetPartition().GetStats().cleaner_written_bytes.Get(), 0);
+  EXPECT_LE(node.GetDisk().GetAllocatedBytes(), node.options.disk_bytes);
+  node.WaitForDurableCommits();
+  node.Restart();
+  EXPECT_TRUE(node.Scan(kSlot) == expected);
+}
+
+TEST(PartitionTest, EntryLargerThanSegmentIsAtomic) {
+  TestNode node;
+  node.options = kProductionOptions;
+  std::string mutations;
+  size_t key_count = 0;
+  for (; mutations.size() + 16 < protocol::kMaxEntryBytes; ++key_count) {
+    mutations += EncodePut(std::to_string(key_count), "");
+  }
+  node.Append(kSlot, mutations);
+  node.Restart();
+  EXPECT_EQ(node.GetStore().GetIndex().GetPartition(0).GetKeyCount(kSlot), 0);
+  EXPECT_TRUE(node.GetPartition().GetUncommittedEntry(kSlot, 1).mutations == mutations);
+  node.CommitDurableEntries(kSlot);
+  node.WaitForDurableCommits();
+  node.Restart();
+  EXPECT_EQ(node.GetStore().GetIndex().GetPartition(0).GetKeyCount(kSlot), key_count);
+}
+
+TEST(PartitionTest, StalledSlotDoesNotBlockCleaning) {
+  TestNode node;
+  node.Append(kSlot, EncodePut("key", "1"));
+  node.Append(kSlot, EncodePut("key", "2"));
+  node.CleanSegments(100);
+  node.Restart();
+  EXPECT_EQ(node.Scan(kSlot), KeyValueMap{});
+  EXPECT_EQ(node.GetPartition().GetLogState(kSlot).last.sequence, 2);
+  node.CommitDurableEntries(kSlot);
+  EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "2"}}));
+}
+
+TEST(PartitionTest, BacklogRefusesLeadersFirstAndNeverEmptyEntries) {
+  TestNode node;
+  const std::string put = EncodePut("key", std::string(500, 'v'));
+  while (node.Append(kSlot, put) == Admission::kAdmitted) continue;
+  EXPECT_EQ(node.WaitForAdmission(kSlot, put), Admission::kBacklog);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kFollower), Admission::kAdmitted);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, ""), Admission::kAdmitted);
+  node.CommitDurableEntries(kSlot);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, put), Admission::kAdmitted);
+}
+
+TEST(PartitionTest, FullDiskRefusesLeadersFirstAndDeletesMakeRoom) {
+  TestNode node;
+  node.options.disk_bytes = 8 * kMiB;
+  const std::string value(1000, 'v');
+  const auto encode_put = [&](int number) { return EncodePut(std::to_string(number), value); };
+  int count = 0;
+  while (node.TryWrite(kSlot, encode_put(count)) == Admission::kAdmitted) ++count;
+  EXPECT_GT(node.GetPartition().GetStats().live_bytes.Get(), node.options.disk_bytes * 85 / 100);
+  EXPECT_EQ(node.GetPartition().GetPressure(), (Pressure{.is_disk_full = true}));
+  EXPECT_EQ(node.WaitForAdmission(kSlot, encode_put(count)), Admission::kDiskFull);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, encode_put(count), WriteOrigin::kFollower),
+            Admission::kAdmitted);
+
+  for (int i = 0; i < count; i += 2) node.Write(kSlot, EncodeDelete(std::to_string(i)));
+  EXPECT_EQ(node.GetPartition().GetPressure(), Pressure{});
+  for (int i = 0; i < count * 2 / 5; ++i) node.Write(kSlot, encode_put(count + i));
+}
+
+TEST(PartitionTest, FullIndexRefusesOnlyNewKeys) {
+  TestNode node;
+  LimitIndex(node, 256 * kKiB);
+  const int count = FillIndex(node, kSlot, "a");
+  EXPECT_EQ(node.GetPartition().GetPressure(), (Pressure{.is_index_full = true}));
+  EXPECT_TRUE(node.GetPartition().AddsKeys(kSlot, EncodePut("new", "")));
+  EXPECT_FALSE(node.GetPartition().AddsKeys(kSlot, EncodePut("a0", "") + EncodeDelete("new")));
+  EXPECT_EQ(node.WaitForAdmission(kSlot, EncodePut("new", ""), WriteOrigin::kFollower),
+            Admission::kAdmitted);
+  node.Write(kSlot, EncodePut("a0", "overwritten"));
+  node.Write(kSlot, EncodeDelete("a1"));
+  node.WaitForDurableCommits();
+  node.Restart();
+  EXPECT_EQ(node.Scan(kSlot).size(), count - 1);
+
+  node.options.memory_bytes -= 128 * kKiB;
+  EXPECT_THAT(node.TryStart().status().ToString(), HasSubstr("raise the memory limit"));
+}
+
+TEST(PartitionTest, RecoveryNeedsNoMoreIndexThanTheFinalKeys) {
+  for (const SlotId second_slot : {kSlot, SlotId{9000}}) {
+    TestNode node;
+    LimitIndex(node, 512 * kKiB);
+    node.Write(second_slot, EncodePut("kept", ""));
+    const int count = FillIndex(node, kSlot, "a");
+    for (int i = 0; i < count; ++i) {
+      if (i % 8 != 0) node.Write(kSlot, EncodeDelete(fmt::format("a{}", i)));
+    }
+    const KeyValueMap expected = node.Scan(kSlot);
+    node.WaitForDurableCommits();
+    node.options.memory_bytes -= 320 * kKiB;
+    const uint64_t overflow_count = GetProbeCount("recovery.index_overflow");
+    node.Restart();
+    EXPECT_GT(GetProbeCount("recovery.index_overflow"), overflow_count);
+    EXPECT_TRUE(node.Scan(kSlot) == expected);
+    EXPECT_EQ(node.Get(second_slot, "kept").value(), "");
+  }
+}
+
+TEST(PartitionTest, RecentEntriesAreRetainedAcrossRestartUntilCleaned) {
+  TestNode node;
+  std::vector<std::string> mutations;
+  for (int i = 0; i < 8; ++i) {
+    node.Write(kSlot, mutations.emplace_back(EncodePut("key", std::string(500 + i, 'v'))));
+  }
+  node.WaitForDurableCommits();
+  node.Restart();
+  for (size_t i = 0; i < mutations.size(); ++i) {
+    const auto retained = ReadRetainedMutations(node, i + 1);
+    ASSERT_FALSE(retained.empty());
+    EXPECT_EQ(retained.front(), mutations[i]);
+  }
+  EXPECT_TRUE(ReadRetainedMutations(node, mutations.size() + 1).empty());
+  node.CleanSegments(60);
+  EXPECT_TRUE(ReadRetainedMutations(node, 1).empty());
+}
+
+TEST(PartitionTest, DiskLimitCanGrowButNotShrink) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "1"));
+  node.CleanSegments(5);
+  const uint64_t capacity_bytes = node.GetPartition().GetStats().capacity_bytes.Get();
+  node.options.disk_bytes *= 2;
+  node.Restart();
+  EXPECT_GT(node.GetPartition().GetStats().capacity_bytes.Get(), 2 * capacity_bytes);
+  node.CleanSegments(5);
+  node.Restart();
+  EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));
+  node.options.disk_bytes /= 2;
+  EXPECT_THAT(node.TryStart().status().ToString(), HasSubstr("cannot shrink"));
+}
+
+TEST(PartitionTest, OpenNamesTheMinimumLimits) {
+  TestNode node;
+  node.options.disk_bytes = 1000;
+  EXPECT_THAT(node.TryStart().status().ToString(),
+              HasSubstr("disk limit of 1000 bytes is below the minimum of"));
+  node.options = {.memory_bytes = 1000, .disk_bytes = kGiB};
+  EXPECT_THAT(node.TryStart().status().ToString(),
+              HasSubstr("1000 bytes, is below the minimum of"));
+  EXPECT_TRUE(node.GetDisk().GetSmallFiles().empty());
+}
+
+}  // namespace
+}  // namespace slotkv::storage

@@ -1,0 +1,1 @@
+slotkv_add_test(storage_test slotkv_storage)
