@@ -73,9 +73,10 @@ Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, 
     return Admission::kAdmitted;
   }
   SLOTKV_PROBE("admission.index_lookup");
-  size_t absent_count = CountAbsentKeys({slot}, mutations);
+  size_t absent_count = contents_.CountAbsentKeys({slot}, mutations);
   if (const SlotState* const state = slots_.Find(slot); state && state->copy_generation != 0) {
-    absent_count = std::max(absent_count, CountAbsentKeys({slot, TableKind::kStaging}, mutations));
+    absent_count =
+        std::max(absent_count, contents_.CountAbsentKeys({slot, TableKind::kStaging}, mutations));
   }
   // The last call of CanInsert() decides GetFill(), so it must not count the reservations.
   const bool fits_with_reservations = index.CanInsert(reserved_count + absent_count);
@@ -124,15 +125,6 @@ Admission AdmissionControl::GetBacklogResult() const {
 bool AdmissionControl::CanReclaimSpace() const {
   return !cleaner_.IsStarved() || sealer_.IsWorking() || contents_.IsCollecting() ||
          context_.poll_timer->IsActive();
-}
-
-size_t AdmissionControl::CountAbsentKeys(TableId table, std::string_view mutations) const {
-  size_t count = 0;
-  VisitMutations(mutations, [&](const protocol::Mutation& mutation) {
-    count += mutation.type == protocol::MutationType::kPut &&
-             !context_.index.Find(table, MakeIndexKey(mutation.key, context_.digest_secret));
-  });
-  return count;
 }
 
 }  // namespace slotkv::storage

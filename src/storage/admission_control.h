@@ -18,7 +18,7 @@ class AdmissionControl {
   Admission CheckAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin);
   Pressure GetPressure() const;
   bool AddsKeys(SlotId slot, std::string_view mutations) const {
-    return CountAbsentKeys({slot}, mutations) > 0;
+    return contents_.CountAbsentKeys({slot}, mutations) > 0;
   }
 
   // Calls OnWritable() if a write has got kBusy since the last call.
@@ -32,7 +32,6 @@ class AdmissionControl {
   // Returns the result for a write that has to wait for uncommitted entries.
   Admission GetBacklogResult() const;
   bool CanReclaimSpace() const;
-  size_t CountAbsentKeys(TableId table, std::string_view mutations) const;
 
   PartitionContext& context_;
   SlotTable& slots_;

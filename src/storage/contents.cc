@@ -1,5 +1,7 @@
 #include "storage/contents.h"
 
+#include "storage/pending_entry.h"
+
 namespace slotkv::storage {
 namespace {
 
@@ -42,6 +44,15 @@ FooterEntry Contents::MakeFooterEntry(SlotId slot, ReplicaGeneration generation,
     entry.record_bytes = location.size;
   }
   return entry;
+}
+
+size_t Contents::CountAbsentKeys(TableId table, std::string_view mutations) const {
+  size_t count = 0;
+  VisitMutations(mutations, [&](const protocol::Mutation& mutation) {
+    count += mutation.type == protocol::MutationType::kPut &&
+             !context_.index.Find(table, MakeIndexKey(mutation.key, context_.digest_secret));
+  });
+  return count;
 }
 
 void Contents::Set(TableId table, const IndexKey& key, Location location,

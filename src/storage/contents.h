@@ -22,6 +22,9 @@ class Contents {
                               const protocol::Mutation& mutation, SegmentIndex segment,
                               Location location) const;
 
+  // Returns how many puts of `mutations` have a key that `table` lacks.
+  size_t CountAbsentKeys(TableId table, std::string_view mutations) const;
+
   void Set(TableId table, const IndexKey& key, Location location,
            std::optional<std::string_view> value);
   bool Erase(TableId table, const IndexKey& key);

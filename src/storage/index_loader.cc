@@ -24,10 +24,7 @@ IndexLoader::Result IndexLoader::Load() {
       const FooterEntry& entry = entries_[next_index_];
       if (!entry.IsTombstone() && ShouldLoad(entry) && !index.Find({entry.slot}, entry.GetKey()) &&
           !index.CanInsert(1)) {
-        if (contents_.IsCollecting() || index.GetFill() != IndexFill::kFull) {
-          contents_.ScheduleCollection();
-          return Result::kWaiting;
-        }
+        if (ShouldWait()) return Result::kWaiting;
         if (end_rank_ - first_rank_ == 1) return Result::kOverflow;
         EvictUpperHalf();
         continue;
@@ -51,6 +48,26 @@ IndexLoader::Result IndexLoader::Load() {
     }
   }
   return Result::kDone;
+}
+
+IndexLoader::Result IndexLoader::ReserveUncommittedKeys() {
+  size_t absent_count = 0;
+  for (const SlotState& state : slots_.GetStates()) {
+    for (const auto& entry : state.GetUncommitted()) {
+      absent_count += contents_.CountAbsentKeys({state.slot}, entry->GetMutations());
+    }
+  }
+  if (context_.index.CanInsert(slots_.GetPool().GetPutCount()) ||
+      context_.index.CanInsert(absent_count)) {
+    return Result::kDone;
+  }
+  return ShouldWait() ? Result::kWaiting : Result::kOverflow;
+}
+
+bool IndexLoader::ShouldWait() {
+  if (!contents_.IsCollecting() && context_.index.GetFill() == IndexFill::kFull) return false;
+  contents_.ScheduleCollection();
+  return true;
 }
 
 bool IndexLoader::StartNextRound() {

@@ -27,6 +27,9 @@ class IndexLoader {
   void SetEntries(SegmentIndex segment, std::vector<FooterEntry>& entries);
   Result Load();
 
+  // Reserves index memory for the uncommitted entries, as their admission did.
+  Result ReserveUncommittedKeys();
+
   bool IsFirstRound() const { return first_rank_ == 0; }
   // Returns false if all keys have been loaded. Otherwise every entry must be replayed again.
   bool StartNextRound();
@@ -38,6 +41,8 @@ class IndexLoader {
 
   uint64_t GetRank(SlotId slot, const IndexKey& key) const;
   bool ShouldLoad(const FooterEntry& entry) const;
+  // Returns whether more keys may fit later. Requires: CanInsert() has just returned false.
+  bool ShouldWait();
   void EvictUpperHalf();
 
   PartitionContext& context_;

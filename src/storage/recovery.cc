@@ -114,7 +114,7 @@ void Recovery::StartRound() {
 }
 
 void Recovery::ReplayFooters() {
-  while (RunLoader()) {
+  while (IsLoaderDone(loader_.Load())) {
     FooterStream::Page* const log_page = log_footers_->PeekPage();
     FooterStream::Page* const survivor_page = survivor_footers_->PeekPage();
     for (const FooterStream* stream : {&*log_footers_, &*survivor_footers_}) {
@@ -144,7 +144,7 @@ void Recovery::ReplayFooters() {
 }
 
 void Recovery::ReplayLog() {
-  while (RunLoader()) {
+  while (IsLoaderDone(loader_.Load())) {
     const auto batch = scanner_->ReadNextBatch();
     if (!batch) {
       if (!scanner_->IsDone()) return;
@@ -152,7 +152,7 @@ void Recovery::ReplayLog() {
       if (scanner_->GetEnd() != segments_.header.durable_end) {
         return Finish(absl::DataLossError("two reads of the log gave different results"));
       }
-      return loader_.StartNextRound() ? StartRound() : CutTornTail();
+      return loader_.StartNextRound() ? StartRound() : Enter(&Recovery::ReserveIndexMemory);
     }
     changes_.clear();
     if ((!segments_[batch->segment].entry.HasFooter() &&
@@ -167,8 +167,11 @@ void Recovery::ReplayLog() {
   }
 }
 
-bool Recovery::RunLoader() {
-  const IndexLoader::Result result = loader_.Load();
+void Recovery::ReserveIndexMemory() {
+  if (IsLoaderDone(loader_.ReserveUncommittedKeys())) CutTornTail();
+}
+
+bool Recovery::IsLoaderDone(IndexLoader::Result result) {
   if (result == IndexLoader::Result::kWaiting) Wait();
   if (result == IndexLoader::Result::kOverflow) {
     Finish(absl::ResourceExhaustedError(

@@ -41,8 +41,9 @@ class Recovery {
   void StartRound();
   void ReplayFooters();
   void ReplayLog();
-  // Returns whether the loader needs new entries.
-  bool RunLoader();
+  void ReserveIndexMemory();
+  // Waits or fails unless `result` is kDone.
+  bool IsLoaderDone(IndexLoader::Result result);
   void CutTornTail();
   void Commit();
 

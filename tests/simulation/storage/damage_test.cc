@@ -140,12 +140,16 @@ TEST(DamageTest, UnknownFormatVersionIsErrorAndChangesNothing) {
 TEST(DamageTest, TransientReadErrorsAreNotDamage) {
   TestNode node;
   node.Write(kSlot, EncodePut("key", "1"));
-  node.GetDisk().GetConditions().read_error_probability = 0.02;
+  double& error_probability = node.GetDisk().GetConditions().read_error_probability;
   for (int i = 0; i < 10; ++i) {
+    // Store::Open() returns an error in reading the layout file, so errors begin after it.
+    error_probability = 0;
+    node.world.Schedule(0s, [&] { error_probability = 0.02; });
+    node.Restart();
     node.CleanSegments(10);
     EXPECT_TRUE(node.damaged_slots.empty());
-    node.Restart();
   }
+  node.CommitDurableEntries(kSlot);
   EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));
 }
 
