@@ -115,11 +115,12 @@ Instant Reconciler::ReconcileRanges(SlotMap& map, Instant now) {
       size_t end =
           slot_reports.empty() ? std::min(range.last + size_t{1}, get_reported_slot()) : first + 1;
       std::optional<SlotAssignment> next = ReconcileSlot(map, range.assignment, slot_reports);
-      if (!next && (next = TransferLeadership(map, range.assignment, slot_reports))) {
+      if (auto transfer =
+              next ? std::nullopt : TransferLeadership(map, range.assignment, slot_reports)) {
         if (transfer_budget == 0) {
           next_step_time = std::min(next_step_time, next_transfer_time_);
-          next.reset();
         } else {
+          next = std::move(transfer);
           end = std::min(end, first + transfer_budget);
           transfer_budget -= end - first;
           next_transfer_time_ = now + kLeaderTransferInterval;

@@ -123,7 +123,11 @@ void RunForceRecover(const ChangeFlags& flags) {
   const json reply = ClusterSession(flags).Execute(
       {{"command", "force-recover"}, {"confirm", flags.is_confirmed}});
   const size_t slot_count = reply.at("slot_count");
-  if (slot_count == 0) return PrintResult(flags, reply, "No slot needs a forced recovery.");
+  if (slot_count == 0) {
+    return PrintResult(flags, reply,
+                       "No slot has two voters that are marked down or have restarted. Nodes are "
+                       "marked down only while at least two others run.");
+  }
   std::string text;
   for (const json& range : reply.at("ranges")) {
     text += fmt::format("Slots {}-{}: lost voters {}, sources {}\n", range.at("first").dump(),

@@ -70,7 +70,7 @@ void AgentProcess::ApplyMap() {
 AgentCluster::AgentCluster(size_t node_count, uint64_t seed, size_t slot_count) : world(seed) {
   spdlog::set_level(spdlog::level::off);
   BootstrapOptions options{.cluster_id = "first", .used_slot_count = slot_count};
-  for (NodeId node = 0; node < node_count; ++node) {
+  for (size_t node = 0; node < node_count; ++node) {
     options.nodes.push_back(node);
     StartNode(node);
   }

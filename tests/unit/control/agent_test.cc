@@ -133,10 +133,10 @@ TEST_F(AgentTest, SecondProcessOfANodeSupersedesTheFirst) {
 TEST_F(AgentTest, UnknownOutcomesNeverShareAnIncarnation) {
   cluster_.etcd.GetConditions() = {.reply_loss_probability = 0.4,
                                    .late_execution_probability = 0.3};
-  std::vector<std::unique_ptr<AgentProcess>> processes;
-  for (int index = 0; index < 20; ++index) {
-    processes.push_back(std::make_unique<AgentProcess>(
-        world_.AddMachine(fmt::format("duplicate{}", index)), cluster_.etcd, 3, 5min));
+  std::vector<std::unique_ptr<AgentProcess>> processes(20);
+  for (size_t index = 0; index < processes.size(); ++index) {
+    processes[index] = std::make_unique<AgentProcess>(
+        world_.AddMachine(fmt::format("duplicate{}", index)), cluster_.etcd, 3, 5min);
   }
   world_.RunFor(120s);
   std::set<Incarnation> incarnations;

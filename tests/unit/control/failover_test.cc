@@ -44,7 +44,7 @@ class FailoverTest : public testing::TestWithParam<std::tuple<size_t, int>> {
     EXPECT_TRUE(cluster_.WaitUntilSettled(0s));
   }
 
-  size_t node_count_ = std::get<0>(GetParam());
+  NodeId node_count_ = std::get<0>(GetParam());
   AgentCluster cluster_{node_count_, static_cast<uint64_t>(std::get<1>(GetParam()))};
   simulation::Network& network_ = cluster_.world.GetNetwork();
   NodeId controller_ = kNoNode;

@@ -121,6 +121,7 @@ TEST(SlotRulesTest, SelectsVotersAndThenKeepsThem) {
         .recovery_sources = test_case.recovery_sources};
     if (!test_case.pending.empty()) assignment.pending = CreateConfiguration(20, test_case.pending);
     std::vector<SlotReport> reports;
+    reports.reserve(test_case.reports.size());
     for (const auto& [type, node] : test_case.reports) {
       reports.push_back(
           {type, 0, assignment.GetLatestConfiguration().epoch, map.GetCurrentMember(node)});

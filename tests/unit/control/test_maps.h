@@ -21,7 +21,7 @@ inline protocol::SlotMap CreateMap(size_t node_count, size_t rack_count = 1) {
   map.version = 100;
   map.cluster_id = "test";
   map.initial_slot_count = kSlotCount;
-  for (NodeId node = 0; node < node_count; ++node) {
+  for (size_t node = 0; node < node_count; ++node) {
     AddNode(map, node, rack_count);
     map.initial_nodes.push_back(node);
   }
