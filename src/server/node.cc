@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "base/check.h"
 #include "control/agent.h"
 #include "io/peer_transport.h"
+#include "server/digest_service.h"
 #include "server/frontend/frontend.h"
 #include "server/health_monitor.h"
 #include "server/memory_budget.h"
@@ -43,6 +45,8 @@ class WiredNode final : public Node,
     SLOTKV_RETURN_IF_ERROR(CreateCores());
     SLOTKV_RETURN_IF_ERROR(CreateFrontend());
     CreateAgent();
+    digest_service_ = std::make_unique<DigestService>(environment_.control_loop, environment_.loops,
+                                                      *store_, identity_.partition_count);
     health_monitor_.emplace(environment_.control_loop, environment_.loops, *store_);
     for (size_t index = 0; index < cores_.size(); ++index) {
       environment_.control_loop.Post(index, [&core = *cores_[index]] { core.Recover(); });
@@ -143,6 +147,7 @@ class WiredNode final : public Node,
   }
 
   void PublishMap(std::shared_ptr<const protocol::SlotMap> map) override {
+    map_ = map;
     frontend_->PublishMap(map);
     for (size_t index = 0; index < cores_.size(); ++index) {
       environment_.control_loop.Post(index, [&core = *cores_[index], map] { core.ApplyMap(map); });
@@ -156,7 +161,13 @@ class WiredNode final : public Node,
 
   void ExecuteAdminRequest(const std::string& request,
                            Callback<void(absl::StatusOr<std::string>)> on_done) override {
-    agent_->ExecuteAdminRequest(request, std::move(on_done));
+    const auto document = nlohmann::json::parse(request, nullptr, /*allow_exceptions=*/false);
+    if (map_ != nullptr && document.contains("command") && document.at("command") == "digest") {
+      digest_service_->Execute(document, *map_, map_->GetCurrentMember(options_.node),
+                               std::move(on_done));
+    } else {
+      agent_->ExecuteAdminRequest(request, std::move(on_done));
+    }
   }
 
   void OnPartitionRecovered() override {
@@ -200,8 +211,10 @@ class WiredNode final : public Node,
   std::vector<std::unique_ptr<ServingCore>> cores_;
   std::unique_ptr<Frontend> frontend_;
   std::unique_ptr<control::Agent> agent_;
+  std::unique_ptr<DigestService> digest_service_;
   std::optional<HealthMonitor> health_monitor_;
 
+  std::shared_ptr<const protocol::SlotMap> map_;  // Null until the node has registered.
   size_t recovered_partition_count_ = 0;
   std::vector<MapVersion> applied_map_versions_;  // By core.
   bool is_shutting_down_ = false;

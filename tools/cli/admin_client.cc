@@ -32,8 +32,7 @@ void WaitUntil(Deadline deadline, const WaitCondition& condition) {
 }
 
 nlohmann::json AdminClient::Execute(const nlohmann::json& request) const {
-  constexpr auto kTimeout = std::chrono::seconds(10);
-  RespConnection connection(address, password, kTimeout);
+  RespConnection connection(address, password, timeout);
   return nlohmann::json::parse(connection.Execute({"SLOTKV", "ADMIN", request.dump()}));
 }
 

@@ -27,6 +27,7 @@ void WaitUntil(Deadline deadline, const WaitCondition& condition);
 struct AdminClient {
   std::string address;
   std::string password;
+  std::chrono::seconds timeout{10};
 
   nlohmann::json Execute(const nlohmann::json& request) const;
   nlohmann::json GetStatus() const { return Execute({{"command", "status"}}); }

@@ -92,6 +92,7 @@ void AddClusterCommands(CLI::App& app) {
       *cluster, "wait-healthy", "Wait until every slot has three live voters", RunWaitHealthy);
   flags.AddTimeoutTo(command, /*default_seconds=*/60);
   AddClusterChangeCommands(*cluster);
+  AddVerifyCommand(*cluster);
 }
 
 }  // namespace slotkv::tools
