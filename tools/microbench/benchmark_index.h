@@ -39,6 +39,11 @@ class BenchmarkIndex {
   // The result refers to `row`.
   static Lookup MakeLookup(const Row& row) { return {AsBytes(row.key.words), row.slot}; }
 
+  void Prefetch(uint64_t id) {
+    const Row row = GetRow(id);
+    GetPartition().Prefetch({row.slot}, row.key);
+  }
+
   // Each call gives the value another size.
   void Put(uint64_t id, bool has_value) {
     while (!GetPartition().CanInsert(1)) {

@@ -104,8 +104,7 @@ void BenchmarkInsert(benchmark::State& state) {
   double max_bytes_per_key = 0;
   for (int64_t id = 0; state.KeepRunning(); ++id) {
     for (int64_t offset = 0; id % kPrefetchCount == 0 && offset < kPrefetchCount; ++offset) {
-      const BenchmarkIndex::Row row = index.GetRow(id + offset);
-      index.GetPartition().Prefetch({row.slot}, row.key);
+      index.Prefetch(id + offset);
     }
     index.Put(id, /*has_value=*/false);
     bytes_per_key = static_cast<double>(index.GetPartition().GetStats().index_bytes.Get() +
@@ -119,6 +118,23 @@ void BenchmarkInsert(benchmark::State& state) {
 }
 BENCHMARK(BenchmarkInsert)->ArgName("slots")->Arg(kSlotCount)->Arg(1)->Iterations(5 * kMillion);
 BENCHMARK(BenchmarkInsert)->ArgName("slots")->Arg(kSlotCount)->Arg(1)->Iterations(50 * kMillion);
+
+// Overwrites uniformly chosen cached values, in prefetched groups, as a group commit does.
+void BenchmarkOverwrite(benchmark::State& state) {
+  constexpr uint64_t kKeyCount = kMillion;
+  BenchmarkIndex index(kKeyCount * 640, kSlotCount);
+  index.Load(kKeyCount, /*has_values=*/true);
+  absl::InsecureBitGen random;
+  std::array<uint64_t, kPrefetchCount> ids{};
+  while (state.KeepRunningBatch(kPrefetchCount)) {
+    for (uint64_t& id : ids) {
+      id = DrawId(random, kKeyCount);
+      index.Prefetch(id);
+    }
+    for (const uint64_t id : ids) index.Put(id, /*has_value=*/true);
+  }
+}
+BENCHMARK(BenchmarkOverwrite)->Iterations(3 * kMillion);
 
 // Times each operation while growing tables take memory from a full cache. Every iteration repeats
 // the same operations and each one's fastest time counts, which excludes interrupts and preemption.

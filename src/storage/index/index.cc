@@ -9,6 +9,7 @@
 #include "storage/index/key_hasher.h"
 #include "storage/index/layout.h"
 #include "storage/index/partition_tables.h"
+#include "storage/index/probe.h"
 
 namespace slotkv::storage {
 namespace {
@@ -19,25 +20,6 @@ constexpr size_t kMinPartitionBytes = 32 * kKiB;
 constexpr size_t kGroupSize = 128;          // The lookups that pass through the stages together.
 constexpr size_t kMaxPrefetchBytes = kKiB;  // The hardware prefetcher continues from there.
 constexpr int kMaxAttemptCount = 32;
-
-// The state of one lookup between stages.
-struct Probe {
-  std::array<uint64_t, 2> key_words;
-  uint64_t hash;
-  uint64_t version;
-  uint64_t matches;
-  PartitionMemory memory;
-  ChildRef child;
-  uint8_t size_code;
-};
-
-void PrefetchBytes(const void* start, size_t size) {
-  const auto* const bytes = static_cast<const char*>(start);
-  for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
-    __builtin_prefetch(bytes + offset);
-  }
-  __builtin_prefetch(bytes + size - 1);
-}
 
 class NodeIndex final : public Index {
  public:
@@ -111,11 +93,13 @@ class NodeIndex final : public Index {
     for (size_t start = 0; start < lookups.size(); start += kGroupSize) {
       const auto group = lookups.subspan(start, std::min(kGroupSize, lookups.size() - start));
       std::array<Probe, kGroupSize> storage;
+      std::array<uint64_t, kGroupSize> versions;
       const std::span<Probe> probes(storage.data(), group.size());
       HashKeys(group, probes);
-      FindLeaves(group, probes);
+      ReadSlotHeaders(group, probes, versions);
+      DescendToLeaves(probes);
       MatchTags(probes);
-      is_complete &= ReadEntries(group, probes);
+      is_complete &= ReadEntries(group, probes, versions);
     }
     for (const Lookup& lookup : lookups) {
       if (lookup.result != Lookup::Result::kCached) continue;
@@ -125,67 +109,36 @@ class NodeIndex final : public Index {
     return is_complete;
   }
 
-  // Each stage prefetches what the next one loads, so the cache misses of a group overlap.
   void HashKeys(std::span<const Lookup> lookups, std::span<Probe> probes) const {
     for (size_t index = 0; index < lookups.size(); ++index) {
       const Lookup& lookup = lookups[index];
       __builtin_prefetch(&slots_[lookup.slot]);
       const IndexKey key = MakeIndexKey(lookup.key, secret_);
       Probe& probe = probes[index];
-      probe.key_words[0] = key.words[0];
-      probe.key_words[1] = key.words[1];
-      probe.size_code = key.size_code;
+      probe.SetKey(key);
       probe.hash = hasher_.ComputeHash(key);
       probe.memory = PartitionMemory(
           GetPartitionBase(protocol::GetPartitionIndex(lookup.slot, partition_count_)));
     }
   }
 
-  void FindLeaves(std::span<const Lookup> lookups, std::span<Probe> probes) const {
-    ChildRef combined_children = 0;
+  void ReadSlotHeaders(std::span<const Lookup> lookups, std::span<Probe> probes,
+                       std::span<uint64_t> versions) const {
     for (size_t index = 0; index < lookups.size(); ++index) {
       const SlotHeader& header = slots_[lookups[index].slot];
-      Probe& probe = probes[index];
-      probe.version = header.version.Load();
-      probe.child = header.table.root.Load();
-      __builtin_prefetch(probe.memory.GetLine(probe.child));
-      combined_children |= probe.child;
-    }
-    for (uint32_t level = 0; IsNode(combined_children); ++level) {
-      combined_children = 0;
-      for (Probe& probe : probes) {
-        if (!IsNode(probe.child)) continue;
-        // Stale references can form a cycle.
-        const Node& node = probe.memory.GetNode(probe.child);
-        probe.child = level < Node::kMaxLevelCount
-                          ? node.children[Node::GetChildIndex(probe.hash, level)].Load()
-                          : 0;
-        __builtin_prefetch(probe.memory.GetLine(probe.child));
-        combined_children |= probe.child;
-      }
+      versions[index] = header.version.Load();
+      probes[index].SetChild(header.table.root.Load());
     }
   }
 
-  static void MatchTags(std::span<Probe> probes) {
-    for (Probe& probe : probes) {
-      const Leaf& leaf = probe.memory.GetLeaf(probe.child);
-      probe.matches = leaf.MatchTag(probe.hash);
-      for (uint64_t matches = probe.matches; matches != 0; matches &= matches - 1) {
-        PrefetchBytes(&probe.memory.GetEntry(GetEntryRef(leaf, Leaf::GetMatchPosition(matches))),
-                      sizeof(Entry));
-      }
-    }
-  }
-
-  bool ReadEntries(std::span<Lookup> lookups, std::span<const Probe> probes) const {
+  bool ReadEntries(std::span<Lookup> lookups, std::span<const Probe> probes,
+                   std::span<const uint64_t> versions) const {
     bool is_complete = true;
     for (size_t index = 0; index < lookups.size(); ++index) {
       Lookup& lookup = lookups[index];
       const Probe& probe = probes[index];
-      const std::optional<LeafMatch> match =
-          FindInLeaf(probe.memory, probe.memory.GetLeaf(probe.child), probe.matches,
-                     {probe.key_words, probe.size_code});
-      if (!IsStable(lookup.slot, probe.version)) {
+      const std::optional<LeafMatch> match = probe.FindEntry();
+      if (!IsStable(lookup.slot, versions[index])) {
         lookup.result = Lookup::Result::kContended;
         is_complete = false;
       } else if (!match) {

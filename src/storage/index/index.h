@@ -86,7 +86,7 @@ class PartitionIndex {
  public:
   virtual ~PartitionIndex() = default;
 
-  // Starts loading the memory that a later call for `key` needs.
+  // Announces a later call for `key`. The cache misses of up to 32 announced keys overlap.
   virtual void Prefetch(TableId table, const IndexKey& key) const = 0;
 
   virtual std::optional<Location> Find(TableId table, const IndexKey& key) const = 0;

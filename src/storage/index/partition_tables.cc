@@ -50,16 +50,17 @@ PartitionTables::PartitionTables(std::span<char> bytes, std::span<SlotHeader> sl
       hasher_(hasher),
       allocator_(memory_, 2 * slot_count),
       editor_(memory_, hasher, allocator_),
-      cache_(bytes, allocator_.GetLimit(), hasher, domain, stats_) {
+      cache_(bytes, allocator_.GetLimit(), hasher, domain, stats_),
+      prefetcher_(memory_) {
   AdjustTableLimit();
 }
 
 void PartitionTables::Prefetch(TableId table, const IndexKey& key) const {
-  __builtin_prefetch(memory_.GetLine(editor_.FindLeaf(GetTable(table), hasher_.ComputeHash(key))));
+  prefetcher_.Add(GetTable(table), key, hasher_.ComputeHash(key));
 }
 
 std::optional<Location> PartitionTables::Find(TableId table, const IndexKey& key) const {
-  const auto position = editor_.Find(GetTable(table), key, hasher_.ComputeHash(key));
+  const auto position = FindPosition(GetTable(table), key, hasher_.ComputeHash(key));
   if (!position) return std::nullopt;
   return memory_.GetLocation(position->word);
 }
@@ -69,7 +70,7 @@ std::optional<Location> PartitionTables::Set(TableId table_id, const IndexKey& k
                                              std::optional<std::string_view> value) {
   const uint64_t hash = hasher_.ComputeHash(key);
   Table& table = GetOrCreateTable(table_id);
-  const auto position = editor_.Find(table, key, hash);
+  const auto position = FindPosition(table, key, hash);
   std::optional<Location> previous_location;
   if (position) previous_location = memory_.GetLocation(position->word);
 
@@ -105,7 +106,7 @@ std::optional<Location> PartitionTables::Set(TableId table_id, const IndexKey& k
 
 std::optional<Location> PartitionTables::Erase(TableId table, const IndexKey& key) {
   const uint64_t hash = hasher_.ComputeHash(key);
-  const auto position = editor_.Find(GetTable(table), key, hash);
+  const auto position = FindPosition(GetTable(table), key, hash);
   if (!position) return std::nullopt;
   const Location location = memory_.GetLocation(position->word);
   {
@@ -120,7 +121,7 @@ std::optional<Location> PartitionTables::Erase(TableId table, const IndexKey& ke
 }
 
 bool PartitionTables::Relocate(TableId table, const IndexKey& key, Location from, Location to) {
-  const auto position = editor_.Find(GetTable(table), key, hasher_.ComputeHash(key));
+  const auto position = FindPosition(GetTable(table), key, hasher_.ComputeHash(key));
   if (!position || memory_.GetLocation(position->word) != from) return false;
   if (position->word.IsCached()) {
     memory_.GetBlock(position->word.GetBlock()).packed_location = PackLocation(to);
@@ -146,7 +147,7 @@ void PartitionTables::EndAtomicUpdate(SlotId slot) {
 void PartitionTables::FillCache(SlotId slot, const IndexKey& key, Location location,
                                 std::string_view value) {
   const uint64_t hash = hasher_.ComputeHash(key);
-  const auto position = editor_.Find(slots_[slot].table, key, hash);
+  const auto position = FindPosition(slots_[slot].table, key, hash);
   if (!position || position->word.IsCached() || position->word.GetLocation() != location) return;
   if (const BlockRef block = cache_.Allocate(value, location); block != 0) {
     cache_.Insert(block, hash);
@@ -169,7 +170,7 @@ void PartitionTables::DropTable(TableId table_id) {
   if (table.root.Load() != 0) dropped_subtrees_.push_back(table.root.Load());
   table.root.Store(0);
   table.key_count.Store(0);
-  if (table_id.kind == TableKind::kStaging) staging_tables_.erase(table_id.slot);
+  if (table_id.kind == TableKind::kStaging) EraseStagingTable(table_id.slot);
 }
 
 void PartitionTables::PromoteStagingTable(SlotId slot) {
@@ -179,7 +180,7 @@ void PartitionTables::PromoteStagingTable(SlotId slot) {
   if (live.root.Load() != 0) dropped_subtrees_.push_back(live.root.Load());
   live.root.Store(staging.root.Load());
   live.key_count.Store(staging.key_count.Load());
-  staging_tables_.erase(slot);
+  EraseStagingTable(slot);
 }
 
 bool PartitionTables::CollectGarbage(std::vector<Location>& dropped_locations) {
@@ -217,6 +218,18 @@ IndexFill PartitionTables::GetFill() const {
   const size_t percent = allocator_.GetUsedBytes() * 100 / cache_.GetMaxTableLimit();
   if (percent >= kFullPercent || is_request_too_large_) return IndexFill::kFull;
   return percent >= kNearlyFullPercent ? IndexFill::kNearlyFull : IndexFill::kNormal;
+}
+
+std::optional<TableEditor::Position> PartitionTables::FindPosition(const Table& table,
+                                                                   const IndexKey& key,
+                                                                   uint64_t hash) const {
+  prefetcher_.Prepare(hash);
+  return editor_.Find(table, key, hash);
+}
+
+void PartitionTables::EraseStagingTable(SlotId slot) {
+  prefetcher_.Clear();
+  staging_tables_.erase(slot);
 }
 
 const Table& PartitionTables::GetTable(TableId table) const {

@@ -5,6 +5,7 @@
 #include "storage/index/index.h"
 #include "storage/index/table_editor.h"
 #include "storage/index/value_cache.h"
+#include "storage/index/write_prefetcher.h"
 
 namespace slotkv::storage {
 
@@ -39,6 +40,9 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
  private:
   class Update;
 
+  std::optional<TableEditor::Position> FindPosition(const Table& table, const IndexKey& key,
+                                                    uint64_t hash) const;
+  void EraseStagingTable(SlotId slot);
   const Table& GetTable(TableId table) const;
   Table& GetOrCreateTable(TableId table);
   // Takes a step toward the table limit that the expected inserts need. Returns whether it is
@@ -52,6 +56,7 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
   TableAllocator allocator_;
   TableEditor editor_;
   ValueCache cache_;
+  mutable WritePrefetcher prefetcher_;
   absl::node_hash_map<SlotId, Table> staging_tables_;
   const Table empty_table_{};
   std::vector<ChildRef> dropped_subtrees_;

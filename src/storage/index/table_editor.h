@@ -23,8 +23,6 @@ class TableEditor {
   TableEditor(PartitionMemory memory, const KeyHasher& hasher, TableAllocator& allocator)
       : memory_(memory), hasher_(hasher), allocator_(allocator) {}
 
-  // Returns the leaf whose range contains `hash`, or null if `table` is empty.
-  LineRef FindLeaf(const Table& table, uint64_t hash) const;
   std::optional<Position> Find(const Table& table, const IndexKey& key, uint64_t hash) const;
 
   // Requires: `table` lacks `key`.
@@ -44,6 +42,8 @@ class TableEditor {
     EntryWord word;
   };
 
+  // Returns the leaf whose range contains `hash`, or null if `table` is empty.
+  LineRef FindLeaf(const Table& table, uint64_t hash) const;
   LineRef CreateLeaf(uint32_t depth);
   void StoreEntry(Leaf& leaf, uint32_t index, const DetachedEntry& entry, uint64_t tag);
   void AppendEntry(Leaf& leaf, const DetachedEntry& entry, uint64_t hash);
