@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <map>
+#include <set>
+
 #include "tools/cli/resp_connection.h"
 #include "tools/common/errors.h"
 
@@ -119,6 +122,22 @@ void RunRemoveNode(const ChangeFlags& flags) {
   PrintResult(flags, reply, fmt::format("Node {} is not part of the cluster now.", flags.node));
 }
 
+// Returns one line for each combination of lost voters and sources.
+std::string SummarizeRecovery(const json& ranges) {
+  using NodeSet = std::set<NodeId>;
+  std::map<std::pair<NodeSet, NodeSet>, size_t> slot_counts;
+  for (const json& range : ranges) {
+    slot_counts[{range.at("lost_voters").get<NodeSet>(), range.at("sources").get<NodeSet>()}] +=
+        range.at("last").get<size_t>() - range.at("first").get<size_t>() + 1;
+  }
+  std::string text;
+  for (const auto& [nodes, slot_count] : slot_counts) {
+    text += fmt::format("{} slots have lost the voters on nodes {}; their sources are nodes {}.\n",
+                        slot_count, fmt::join(nodes.first, ", "), fmt::join(nodes.second, ", "));
+  }
+  return text;
+}
+
 void RunForceRecover(const ChangeFlags& flags) {
   const json reply = ClusterSession(flags).Execute(
       {{"command", "force-recover"}, {"confirm", flags.is_confirmed}});
@@ -128,12 +147,7 @@ void RunForceRecover(const ChangeFlags& flags) {
                        "No slot has two voters that are marked down or have restarted. Nodes are "
                        "marked down only while at least two others run.");
   }
-  std::string text;
-  for (const json& range : reply.at("ranges")) {
-    text += fmt::format("Slots {}-{}: lost voters {}, sources {}\n", range.at("first").dump(),
-                        range.at("last").dump(), range.at("lost_voters").dump(),
-                        range.at("sources").dump());
-  }
+  std::string text = SummarizeRecovery(reply.at("ranges"));
   text += fmt::format("Warning: {}.", reply.at("warning").get<std::string>());
   if (flags.is_confirmed) text += fmt::format("\nRecovering {} slots.", slot_count);
   PrintResult(flags, reply, text);
@@ -208,7 +222,7 @@ void AddClusterChangeCommands(CLI::App& cluster) {
       cluster, "force-recover", "Recover slots that have lost two voters; may lose data",
       RunForceRecover);
   recover.add_flag("--accept-data-loss", recover_flags.is_confirmed,
-                   "Recover the slots; without it, only list them");
+                   "Recover the slots; without it, only report them");
 
   auto [restore, restore_flags] = AddClusterCommand<ChangeFlags>(
       cluster, "restore-metadata", "Rebuild etcd's lost or outdated contents from the nodes",
