@@ -179,8 +179,9 @@ void ExecuteClientInfo(CommandCall& call) {
   const ClientState& client = GetClient(call);
   const Connection& connection = call.session.GetConnection();
   call.reply.AddText(fmt::format(
-      "id={} name={} age={} idle=0 flags={} db=0 sub=0 psub=0 multi=-1 omem={} tot-mem={} "
-      "cmd=client|info user=default resp={} lib-name={} lib-ver={} core={}\n",
+      "id={} name={} age={} idle=0 flags={} db=0 sub=0 psub=0 multi=-1 qbuf=0 qbuf-free=0 "
+      "argv-mem=0 obl=0 oll=0 omem={} tot-mem={} cmd=client|info user=default resp={} lib-name={} "
+      "lib-ver={} core={}\n",
       client.id, client.name,
       (connection.GetArrivalTime() - client.connect_time) / std::chrono::seconds(1),
       client.is_read_only ? 'r' : 'N', connection.GetStream().GetOutputBytes(),
