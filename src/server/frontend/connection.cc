@@ -21,7 +21,7 @@ constexpr Duration kCloseInterval = 50ms;
 // The limit on the requests and on the backlog of a client that has not authenticated.
 constexpr size_t kUnauthenticatedBytes = 4 * kKiB;
 // The time without progress, in ticks of the core, after which memory is taken from a connection.
-constexpr uint64_t kMaxBlockedTicks = 2s / Core::kTickInterval;
+constexpr uint64_t kMaxBlockedTicks = 1s / Core::kTickInterval;
 constexpr uint64_t kMaxWaitingTicks = 5s / Core::kTickInterval;
 // The cost of one receive and one send.
 constexpr size_t kMessageWork = 48 * kKiB;
@@ -178,6 +178,7 @@ void Connection::Resume() {
 void Connection::PauseIfIdle() {
   // A partial request is not paused, because only more input can free its memory.
   if (!IsRunning() || input_bytes_ > 0) return;
+  if (core_.GetExhaustion() < (is_reader_ ? Exhaustion::kSevere : Exhaustion::kMild)) return;
   stall_ = Stall::kExhaustion;
   PauseInput();
 }
@@ -233,6 +234,7 @@ size_t Connection::OnReceive(std::string_view input) {
   is_receiving_ = false;
   const bool had_buffered_input = input_bytes_ > 0;
   input_bytes_ = input.size() - consumed_bytes;
+  is_reader_ = !has_written_in_slice_ && !had_buffered_input && input_bytes_ == 0;
   // The stream allocates or frees its input buffer after this call.
   if (had_buffered_input || input_bytes_ > 0) core_.Schedule(*this);
   FinishReceiving(consumed_bytes);

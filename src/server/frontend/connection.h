@@ -40,6 +40,13 @@ enum class Stall : uint8_t {
   kTopology,  // The control loop is building the reply.
 };
 
+// How far received input has exceeded the budget.
+enum class Exhaustion : uint8_t {
+  kNone,
+  kMild,    // Writers and new connections are paused before their next request.
+  kSevere,  // So are readers.
+};
+
 // One client connection: its flow control, memory and lifetime. It outlives its stream until its
 // operations have completed, and only the core destroys it. Threads: its core.
 class Connection final : private io::StreamHandler {
@@ -146,6 +153,7 @@ class Connection final : private io::StreamHandler {
   bool has_recent_input_ = false;  // While closing.
   bool has_overdraft_ = false;
   bool has_written_in_slice_ = false;
+  bool is_reader_ = false;  // Its last input had no write and needed no buffer.
 
   Instant arrival_time_;
   size_t stalled_bytes_ = 0;  // The prefix of the unconsumed input that `arrival_time_` covers.

@@ -118,8 +118,11 @@ void Core::RecordRefusal() {
 }
 
 void Core::PauseIdleConnections(Connection& current) {
-  current.PauseIfIdle();
-  if (std::exchange(is_exhausted_, true)) return;
+  const int64_t excess_bytes = -account_.GetAvailableBytes();
+  const bool is_severe = excess_bytes > static_cast<int64_t>(GetLimits().budget_bytes / 4);
+  const Exhaustion exhaustion = is_severe ? Exhaustion::kSevere : Exhaustion::kMild;
+  if (exhaustion <= exhaustion_) return current.PauseIfIdle();
+  exhaustion_ = exhaustion;
   SLOTKV_PROBE("frontend.budget_exhausted");
   for (const auto& connection : connections_) connection->PauseIfIdle();
   poll_timer_->StartIfInactive(kPollInterval);
@@ -137,7 +140,7 @@ Core* Core::ClaimMove(uint64_t load) {
 void Core::AddConnection(io::Socket socket, ClientState client) {
   connections_.push_back(std::make_unique<Connection>(*this, std::move(socket), std::move(client)));
   connections_.back()->index_ = connections_.size() - 1;
-  if (is_exhausted_) connections_.back()->PauseIfIdle();
+  connections_.back()->PauseIfIdle();
   tick_timer_->StartIfInactive(kTickInterval);
 }
 
@@ -159,13 +162,19 @@ void Core::AdvanceConnections() {
 }
 
 void Core::PollConnections() {
-  if (HasAvailableBytes(GetLimits().budget_bytes / 16)) is_exhausted_ = false;
+  if (HasAvailableBytes(GetLimits().budget_bytes / 16)) exhaustion_ = Exhaustion::kNone;
+  // The oldest and the newest waiter are polled first in turn. The former prevents starvation. The
+  // latter keeps a new request from waiting for the eviction of each earlier, blocked client.
+  is_poll_reversed_ = !is_poll_reversed_;
+  if (is_poll_reversed_) std::ranges::reverse(polled_connections_);
   std::erase_if(polled_connections_, [](Connection* connection) {
     connection->is_polled_ = connection->PollResource();
     return !connection->is_polled_;
   });
-  if (is_exhausted_) ReportShortage();
-  if (is_exhausted_ || !polled_connections_.empty()) poll_timer_->Start(kPollInterval);
+  if (is_poll_reversed_) std::ranges::reverse(polled_connections_);
+  const bool is_exhausted = exhaustion_ != Exhaustion::kNone;
+  if (is_exhausted) ReportShortage();
+  if (is_exhausted || !polled_connections_.empty()) poll_timer_->Start(kPollInterval);
 }
 
 void Core::FlushConnections() {

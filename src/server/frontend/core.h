@@ -61,6 +61,7 @@ class alignas(kCacheLineBytes) Core {
   // Records that a request was refused for lack of memory.
   void RecordRefusal();
   bool HasRecentRefusal() const { return tick_ < refusal_expiry_tick_; }
+  Exhaustion GetExhaustion() const { return exhaustion_; }
   // Stops new input while the budget is exhausted. `current` has just received some.
   void PauseIdleConnections(Connection& current);
 
@@ -89,7 +90,8 @@ class alignas(kCacheLineBytes) Core {
   TopologyReplies topology_;
   bool is_topology_requested_ = false;
   bool has_shortage_ = false;  // Since the last tick.
-  bool is_exhausted_ = false;
+  bool is_poll_reversed_ = false;
+  Exhaustion exhaustion_ = Exhaustion::kNone;
 
   ReadPath read_path_;
   WritePath write_path_;

@@ -182,8 +182,13 @@ TEST_F(LimitsTest, MoreInputThanTheBudgetIsServedWithoutErrors) {
       RepeatString(EncodeCommand({"SET", "a", std::string(512, 'v')}), 200);
   std::vector<TestClient*> clients;
   for (int index = 0; index < 300; ++index) clients.push_back(&Connect());
-  GetNode().write_delay = 5ms;
+  TestClient& reader = Connect();
+  EXPECT_EQ(reader.Execute({"GET", "b"}), "$-1\r\n");
+  GetNode().are_writes_paused = true;
   for (TestClient* const client : clients) client->Send(pipeline);
+  world_.RunFor(10ms);
+  for (int index = 0; index < 3; ++index) EXPECT_EQ(reader.Execute({"GET", "b"}), "$-1\r\n");
+  GetNode().are_writes_paused = false;
   for (TestClient* const client : clients) {
     for (int index = 0; index < 200; ++index) ASSERT_EQ(client->ReadReply(), "+OK\r\n");
   }
