@@ -12,6 +12,7 @@ namespace {
 // Successive output buffers grow by this factor, up to this size.
 constexpr size_t kOutputGrowthFactor = 4;
 constexpr size_t kMaxOutputGrowthBytes = 64 * kKiB;
+constexpr size_t kInputShrinkFactor = 8;
 constexpr size_t kMaxPiecesPerSend = 16;
 // Keeps one call of SendToSocket() near 50 us.
 constexpr size_t kMaxBytesPerSend = 256 * kKiB;
@@ -188,7 +189,14 @@ void BufferedStream::AppendInput(std::string_view bytes) {
 void BufferedStream::ConsumeInput(size_t size) {
   SLOTKV_CHECK(size <= input_->end - input_->begin);
   input_->begin += size;
-  if (input_->begin == input_->end) ReleaseBuffer(std::exchange(input_, nullptr));
+  // The start of the next message must not keep a large buffer allocated.
+  const std::string_view remainder = input_->GetContents();
+  if (remainder.empty() || (size > 0 && input_->capacity / kInputShrinkFactor >
+                                            remainder.size() + BufferPool::kMinBufferBytes)) {
+    Buffer* const old_buffer = std::exchange(input_, nullptr);
+    AppendInput(remainder);
+    ReleaseBuffer(old_buffer);
+  }
 }
 
 void BufferedStream::ConsumeOutput(size_t size) {
