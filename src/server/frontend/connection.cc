@@ -151,7 +151,11 @@ bool Connection::PollResource() {
       is_available = ReserveRequestMemory(awaited_bytes_) || ShouldRefuseRequest();
       break;
     case Stall::kExhaustion:
-      is_available = core_.HasAvailableBytes(limits.budget_bytes / 16);
+      // Paused partial requests may hold the whole budget, and only their input can free it.
+      is_available =
+          core_.HasAvailableBytes(limits.budget_bytes / 16) ||
+          (input_bytes_ > 0 && core_.GetTick() > progress_tick_ + 1 && core_.ClaimForcedResume());
+      if (is_available && input_bytes_ > 0) progress_tick_ = core_.GetTick();
       break;
     case Stall::kFlashQueue:
       is_available = !core_.GetReadPath().IsFlashCongested();
@@ -176,8 +180,12 @@ void Connection::Resume() {
 }
 
 void Connection::PauseIfIdle() {
-  // A partial request is not paused, because only more input can free its memory.
-  if (!IsRunning() || input_bytes_ > 0) return;
+  // Only more input frees the memory of a partial request. But a stream of requests nearly always
+  // ends in one, so a connection that has just completed a request is paused anyway.
+  const bool is_between_requests =
+      input_bytes_ == 0 ||
+      (has_consumed_input_ && stalled_bytes_ == 0 && input_bytes_ <= core_.GetLimits().small_bytes);
+  if (!IsRunning() || !is_between_requests) return;
   if (core_.GetExhaustion() < (is_reader_ ? Exhaustion::kSevere : Exhaustion::kMild)) return;
   stall_ = Stall::kExhaustion;
   PauseInput();
@@ -234,10 +242,12 @@ size_t Connection::OnReceive(std::string_view input) {
   is_receiving_ = false;
   const bool had_buffered_input = input_bytes_ > 0;
   input_bytes_ = input.size() - consumed_bytes;
-  is_reader_ = !has_written_in_slice_ && !had_buffered_input && input_bytes_ == 0;
+  has_consumed_input_ = consumed_bytes > 0;
+  is_reader_ = (is_reader_ || has_consumed_input_) && !has_written_in_slice_ && IsRunning() &&
+               input_bytes_ <= core_.GetLimits().small_bytes;
   // The stream allocates or frees its input buffer after this call.
   if (had_buffered_input || input_bytes_ > 0) core_.Schedule(*this);
-  FinishReceiving(consumed_bytes);
+  FinishReceiving();
   return consumed_bytes;
 }
 
@@ -345,13 +355,13 @@ void Connection::PauseInput() {
   }
 }
 
-void Connection::FinishReceiving(size_t consumed_bytes) {
+void Connection::FinishReceiving() {
   core_.GetWritePath().FinishSlice(*this, has_written_in_slice_);
   stream_->Flush();
   UpdateCharge();
   if (stall_ != Stall::kNone) PauseInput();
   if (!core_.HasAvailableBytes(0)) core_.PauseIdleConnections(*this);
-  if (load_tick_ != core_.GetTick() && consumed_bytes > 0) MoveIfUnbalanced();
+  if (load_tick_ != core_.GetTick() && has_consumed_input_) MoveIfUnbalanced();
   load_ += slice_work_ + kMessageWork;
   core_.AddLoad(slice_work_ + kMessageWork);
 }

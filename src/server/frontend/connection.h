@@ -129,7 +129,7 @@ class Connection final : private io::StreamHandler {
   bool ShouldRefuseRequest() const;
   bool HasWaitedTooLong() const;
   void PauseInput();
-  void FinishReceiving(size_t consumed_bytes);
+  void FinishReceiving();
   void MoveIfUnbalanced();
   void StartTimer(Duration delay);
   void OnTimer();
@@ -153,7 +153,8 @@ class Connection final : private io::StreamHandler {
   bool has_recent_input_ = false;  // While closing.
   bool has_overdraft_ = false;
   bool has_written_in_slice_ = false;
-  bool is_reader_ = false;  // Its last input had no write and needed no buffer.
+  bool has_consumed_input_ = false;  // In the last slice.
+  bool is_reader_ = false;           // Its last slice had no write and left little input.
 
   Instant arrival_time_;
   size_t stalled_bytes_ = 0;  // The prefix of the unconsumed input that `arrival_time_` covers.

@@ -124,7 +124,11 @@ void Core::PauseIdleConnections(Connection& current) {
   if (exhaustion <= exhaustion_) return current.PauseIfIdle();
   exhaustion_ = exhaustion;
   SLOTKV_PROBE("frontend.budget_exhausted");
-  for (const auto& connection : connections_) connection->PauseIfIdle();
+  // They resume in this order, and only the first few may get memory.
+  const size_t first_index = loop_.GetRandom() % connections_.size();
+  for (size_t offset = 0; offset < connections_.size(); ++offset) {
+    connections_[(first_index + offset) % connections_.size()]->PauseIfIdle();
+  }
   poll_timer_->StartIfInactive(kPollInterval);
 }
 
@@ -163,6 +167,7 @@ void Core::AdvanceConnections() {
 
 void Core::PollConnections() {
   if (HasAvailableBytes(GetLimits().budget_bytes / 16)) exhaustion_ = Exhaustion::kNone;
+  can_force_resume_ = stats_.write_bytes_in_flight.Get() == 0;
   // The oldest and the newest waiter are polled first in turn. The former prevents starvation. The
   // latter keeps a new request from waiting for the eviction of each earlier, blocked client.
   is_poll_reversed_ = !is_poll_reversed_;

@@ -62,6 +62,9 @@ class alignas(kCacheLineBytes) Core {
   void RecordRefusal();
   bool HasRecentRefusal() const { return tick_ < refusal_expiry_tick_; }
   Exhaustion GetExhaustion() const { return exhaustion_; }
+  // Returns whether one connection may resume despite exhaustion: once per poll, and only if no
+  // write in flight is about to free memory.
+  bool ClaimForcedResume() { return std::exchange(can_force_resume_, false); }
   // Stops new input while the budget is exhausted. `current` has just received some.
   void PauseIdleConnections(Connection& current);
 
@@ -90,6 +93,7 @@ class alignas(kCacheLineBytes) Core {
   TopologyReplies topology_;
   bool is_topology_requested_ = false;
   bool has_shortage_ = false;  // Since the last tick.
+  bool can_force_resume_ = false;
   bool is_poll_reversed_ = false;
   Exhaustion exhaustion_ = Exhaustion::kNone;
 

@@ -153,6 +153,14 @@ TEST_F(LimitsTest, AbandonedPartialRequestsDoNotDeadlockTheBudget) {
   EXPECT_FALSE(GetNode().entries.contains("a"));
 }
 
+TEST_F(LimitsTest, SmallPartialRequestsDoNotDeadlockTheBudget) {
+  const std::string partial = EncodeCommand({"SET", "a", max_value_}).substr(0, 15 * kKiB);
+  for (int index = 0; index < 400; ++index) Connect().Send("SET b 1\r\n" + partial);
+  world_.RunFor(100ms);
+  EXPECT_EQ(Connect().Execute({"SET", "small", "1"}), "+OK\r\n");
+  EXPECT_LT(world_.GetTime().time_since_epoch(), 10s);
+}
+
 TEST_F(LimitsTest, SlowWritesPauseWritersAndNotReaders) {
   FakeNode& node = GetNode();
   node.are_writes_paused = true;
@@ -193,6 +201,23 @@ TEST_F(LimitsTest, MoreInputThanTheBudgetIsServedWithoutErrors) {
     for (int index = 0; index < 200; ++index) ASSERT_EQ(client->ReadReply(), "+OK\r\n");
   }
   EXPECT_GT(GetStatistic("memory_stalls"), 0);
+}
+
+TEST_F(LimitsTest, StreamingWritersDoNotKeepTheBudgetFromOthers) {
+  world_.GetNetwork().GetConditions().socket_buffer_bytes = 128 * kKiB;
+  constexpr size_t kWriterCount = 40;
+  constexpr size_t kWriteCount = 4000;
+  const std::string value(500, 'v');
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    Connect().Send(RepeatString(EncodeCommand({"SET", std::to_string(index), value}), kWriteCount));
+  }
+  world_.RunFor(10ms);
+  EXPECT_EQ(Connect().Execute({"PING"}), "+PONG\r\n");
+  const FakeNode& node = GetNode();
+  ASSERT_TRUE(world_.RunUntil([&] { return node.entries.size() == kWriterCount; }, 10s));
+  EXPECT_LT(node.submitted_writes.size(), kWriterCount * kWriteCount / 3);
+  ASSERT_TRUE(world_.RunUntil(
+      [&] { return node.submitted_writes.size() == kWriterCount * kWriteCount; }, 10s));
 }
 
 TEST_F(LimitsTest, ClosingWithOperationsInFlightFreesTheirMemory) {
