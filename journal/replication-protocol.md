@@ -18,6 +18,11 @@ The local write starts before the followers' does and skips a network round trip
 for 2 s suspends the node's heartbeats, and its slots fail over. In return the index only ever points
 at durable records.
 
+A consequence was noticed only later, when two of three nodes were wiped and some slots recovered
+without an operator: the old leader's answer alone completes a seal, since it has stopped committing
+and holds every commit. That is now a rule. A leader that only changes its followers exchanges no seal
+messages, and a slot whose leader survives both followers recovers by itself.
+
 ## No truncate operation
 
 A follower keeps `matched_sequence`, which restarts from its commit position in each epoch. An append

@@ -32,12 +32,18 @@ Answer* FindAnswer(Adoption& adoption, NodeId node) {
   return answer == adoption.answers.end() ? nullptr : &*answer;
 }
 
+bool HasOldLeaderAnswered(const Adoption& adoption) {
+  return std::ranges::count(adoption.answers, adoption.active.GetLeader(), &Answer::member) > 0;
+}
+
 // Returns whether no further entry can commit in the active epoch, and some answer holds every
 // committed one.
 bool IsSealComplete(const Adoption& adoption) {
   if (!adoption.recovery_sources.empty()) {
     return adoption.answers.size() == adoption.recovery_sources.size();
   }
+  // Only the leader commits, and only what is durable in its own log.
+  if (HasOldLeaderAnswered(adoption)) return true;
   size_t named_count = 0;
   size_t up_to_date_count = 0;
   for (const Answer& answer : adoption.answers) {
@@ -52,11 +58,9 @@ bool IsSealComplete(const Adoption& adoption) {
   return true;
 }
 
-bool CanOldLeaderServe(Adoption& adoption, Instant now) {
-  const Member old_leader = adoption.active.GetLeader();
-  const Answer* const answer = FindAnswer(adoption, old_leader.node);
-  if (answer != nullptr && answer->member == old_leader) return false;
-  return now < adoption.support_expiry && !SLOTKV_PLANTED_BUG("skip_lease_wait");
+bool CanOldLeaderServe(const Adoption& adoption, Instant now) {
+  return !HasOldLeaderAnswered(adoption) && now < adoption.support_expiry &&
+         !SLOTKV_PLANTED_BUG("skip_lease_wait");
 }
 
 void RecordAnswer(Context& context, Adoption& adoption, Member member, const SealReply& reply) {
@@ -79,12 +83,13 @@ void RecordAnswer(Context& context, Adoption& adoption, Member member, const Sea
 void SendSeals(Context& context, Replica& replica) {
   Adoption& adoption = *replica.leadership->adoption;
   if (replica.IsInstalling()) return;
-  for (const NodeId node : GetSealedNodes(adoption)) {
-    if (FindAnswer(adoption, node) != nullptr) continue;
-    if (node == context.self.node) {
-      RecordAnswer(context, adoption, context.self,
-                   MakeSealReply(context, replica, adoption.active.GetLeader().node));
-    } else if (Peer* const peer = context.FindPeer(node, replica.slot)) {
+  RecordAnswer(context, adoption, context.self,
+               MakeSealReply(context, replica, adoption.active.GetLeader().node));
+  // A leader that succeeds itself needs no other answer.
+  if (!HasOldLeaderAnswered(adoption) || !IsSealComplete(adoption)) {
+    for (const NodeId node : GetSealedNodes(adoption)) {
+      Peer* const peer = context.FindPeer(node, replica.slot);
+      if (peer == nullptr || FindAnswer(adoption, node) != nullptr) continue;
       SendMessage(*peer, MakeHeader(MessageType::kSeal, replica));
     }
   }

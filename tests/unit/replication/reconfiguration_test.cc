@@ -201,6 +201,13 @@ TEST_F(ReconfigurationTest, SurvivorOfTwoVotersSealsAlone) {
   EXPECT_EQ(Read(1, "k"), "v2");
 }
 
+TEST_F(ReconfigurationTest, LeaderThatOutlivesBothFollowersSealsAlone) {
+  for (const NodeId node : {1, 2}) Isolate(node);
+  ASSERT_TRUE(Reconfigure({0, 3}));
+  EXPECT_EQ(Read(0, "k"), "v1");
+  EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+}
+
 TEST_F(ReconfigurationTest, ForcedRecoveryReplacesADivergedReplica) {
   Disconnect(0, 2);
   ASSERT_EQ(Write(0, "lost", "v1"), KeyStatus::kOk);
