@@ -33,8 +33,8 @@ Admission AdmissionControl::CheckAdmission(SlotId slot, std::string_view mutatio
 }
 
 Pressure AdmissionControl::GetPressure() const {
-  const bool lacks_segments =
-      cleaner_.IsStarved() && space_.GetHeadroom() + space_.GetUncommittedReserve() < 0;
+  const bool lacks_segments = !space_.CanGrow() && cleaner_.IsStarved() &&
+                              space_.GetHeadroom() + space_.GetUncommittedReserve() < 0;
   return {.is_disk_full = lacks_segments || space_.IsAtCapacity(WriteOrigin::kLeader),
           .is_index_full = context_.index.GetFill() != IndexFill::kNormal};
 }
@@ -108,12 +108,14 @@ Admission AdmissionControl::CheckHeadroom(const MutationCounts& counts, WriteOri
     SLOTKV_PROBE("admission.throttled");
     return Admission::kBusy;
   }
-  if (CanReclaimSpace()) {
+  if (IsSpaceExpected()) {
     space_.Demand(required_bytes);
     return Admission::kBusy;
   }
   SLOTKV_PROBE("admission.no_segment");
-  if (!has_puts) return writer_.IsIdle() ? Admission::kAdmitted : Admission::kBusy;
+  // Only a delete can create garbage now, so one at a time may exceed the reserve.
+  if (!has_puts)
+    return space_.GetUncommittedReserve() == 0 ? Admission::kAdmitted : GetBacklogResult();
   if (headroom + space_.GetUncommittedReserve() >= required_bytes) return GetBacklogResult();
   return Admission::kDiskFull;
 }
@@ -122,9 +124,9 @@ Admission AdmissionControl::GetBacklogResult() const {
   return writer_.IsIdle() ? Admission::kBacklog : Admission::kBusy;
 }
 
-bool AdmissionControl::CanReclaimSpace() const {
-  return !cleaner_.IsStarved() || sealer_.IsWorking() || contents_.IsCollecting() ||
-         context_.poll_timer->IsActive();
+bool AdmissionControl::IsSpaceExpected() const {
+  return space_.CanGrow() || !cleaner_.IsStarved() || sealer_.IsWorking() ||
+         contents_.IsCollecting() || context_.poll_timer->IsActive();
 }
 
 }  // namespace slotkv::storage

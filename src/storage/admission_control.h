@@ -31,7 +31,7 @@ class AdmissionControl {
   Admission CheckHeadroom(const MutationCounts& counts, WriteOrigin origin);
   // Returns the result for a write that has to wait for uncommitted entries.
   Admission GetBacklogResult() const;
-  bool CanReclaimSpace() const;
+  bool IsSpaceExpected() const;
 
   PartitionContext& context_;
   SlotTable& slots_;

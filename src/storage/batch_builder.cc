@@ -24,9 +24,17 @@ LogAddress BatchBuilder::GetAddress() const {
   return MakeLogAddress(entry.ordinal, entry.body_bytes + size_);
 }
 
+bool BatchBuilder::HasRoomForMark() const {
+  const Segment& segment = segments_[segment_];
+  return CanHold(context_.geometry, segment.entry.body_bytes, size_ + sizeof(SlotMark),
+                 segment.record_count);
+}
+
 bool BatchBuilder::HasRoom(uint64_t size, uint32_t record_count) const {
   const Segment& segment = segments_[segment_];
-  return CanHold(context_.geometry, segment.entry.body_bytes, size_ + size,
+  const uint32_t reserved_bytes =
+      segments_.spare_log.empty() ? context_.geometry.segment_bytes / 2 : 0;
+  return CanHold(context_.geometry, segment.entry.body_bytes + reserved_bytes, size_ + size,
                  segment.record_count + record_count);
 }
 

@@ -23,7 +23,9 @@ class BatchBuilder {
   // Returns the address of the next frame.
   LogAddress GetAddress() const;
 
-  // Returns whether `size` bytes that contain `record_count` records can be added.
+  bool HasRoomForMark() const;
+  // Returns whether `size` bytes that contain `record_count` records can be added. Unless the log
+  // has a spare segment, half of this one is reserved for marks.
   bool HasRoom(uint64_t size, uint32_t record_count) const;
   // Returns whether they could be added to the first batch of a segment.
   bool HasRoomWhenEmpty(uint64_t size, uint32_t record_count) const;

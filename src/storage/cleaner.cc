@@ -40,7 +40,7 @@ void Cleaner::Poll() {
 void Cleaner::StartPassIfNeeded() {
   starved_live_bytes_.reset();
   if (StartDamagedSegmentPass()) return;
-  const double urgency = space_.GetUrgency();
+  const double urgency = space_.GetCleaningUrgency();
   if (urgency == 0) return;
   const bool is_urgent = urgency > SpaceBudget::kThrottlingUrgency;
   const Geometry& geometry = context_.geometry;
@@ -53,7 +53,8 @@ void Cleaner::StartPassIfNeeded() {
   if (!victim && is_urgent) victim = selector.FindOldest(geometry.segment_bytes / 2);
   if (!victim) {
     if (is_urgent) starved_live_bytes_ = context_.stats.live_bytes.Get();
-    return space_.ClearDemand();
+    if (!space_.CanGrow()) space_.ClearDemand();
+    return;
   }
   if (was_oldest_cleaned_) SLOTKV_PROBE("cleaner.tombstone_budget_exceeded");
 

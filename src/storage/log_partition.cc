@@ -36,11 +36,12 @@ void LogPartition::Poll() {
   if (recovery_ || context_.has_failed) return;
   cleaner_.Poll();
   writer_.Poll();
-  preparer_.Poll();
+  const double growth_urgency = space_.GetGrowthUrgency();
+  if (growth_urgency > 0) preparer_.PrepareSegment();
   sealer_.Poll(cleaner_.IsStarved() || !segments_.damaged_segments.empty());
-  const double cleaning_urgency = cleaner_.IsWorking() ? space_.GetUrgency() : 0;
+  const double cleaning_urgency = cleaner_.IsWorking() ? space_.GetCleaningUrgency() : 0;
   context_.scheduler.SetCleaningUrgency(context_.partition_index,
-                                        std::max(cleaning_urgency, preparer_.GetUrgency()));
+                                        std::max(cleaning_urgency, growth_urgency));
   admission_.NotifyWriters();
 }
 

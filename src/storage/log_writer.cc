@@ -37,8 +37,10 @@ void LogWriter::Poll() {
         .kind = SegmentKind::kUnsealedLog, .ordinal = ordinal, .birth = ordinal};
     segments_.spare_log.push_back(index);
     is_registering_spare_ = true;
+    is_waiting_for_spare_ = false;
     segments_.Commit([this] {
       is_registering_spare_ = false;
+      is_waiting_for_spare_ = false;
       context_.SchedulePoll();
     });
   }
@@ -94,13 +96,7 @@ void LogWriter::Schedule() {
 }
 
 bool LogWriter::HasWork() const {
-  if (HasDueMark()) return true;
-  if (queue_.empty() || segments_.unsealed_log.empty()) return false;
-  // Without a spare, the first half of the segment absorbs the padding that admission cannot
-  // foresee.
-  return !segments_.spare_log.empty() ||
-         segments_[segments_.unsealed_log.back()].entry.body_bytes + batch_.GetSize() <
-             context_.geometry.segment_bytes / 2;
+  return HasDueMark() || (!queue_.empty() && !is_waiting_for_spare_);
 }
 
 void LogWriter::FormatBatch() {
@@ -118,7 +114,8 @@ void LogWriter::FormatBatch() {
 }
 
 bool LogWriter::SwitchSegment() {
-  if (segments_.spare_log.empty() || is_registering_spare_) return false;
+  is_waiting_for_spare_ = segments_.spare_log.empty() || is_registering_spare_;
+  if (is_waiting_for_spare_) return false;
   segments_.unsealed_log.push_back(segments_.spare_log.front());
   segments_.spare_log.pop_front();
   batch_.Begin();
@@ -170,7 +167,7 @@ void LogWriter::CompleteFlushes() {
 }
 
 bool LogWriter::FormatMark() {
-  if (!batch_.HasRoom(sizeof(SlotMark), 0)) return false;
+  if (!batch_.HasRoomForMark()) return false;
   SlotState& state = *marks_.Pop();
   state.is_mark_queued = false;
   ++formatted_mark_count_;

@@ -123,6 +123,7 @@ class LogWriter {
   bool is_registering_spare_ = false;  // No durable manifest lists the last spare segment yet.
 
   FifoQueue<Item> queue_;
+  bool is_waiting_for_spare_ = false;
   size_t formatted_bytes_ = 0;     // Of the mutations that are being split into fragments.
   std::vector<Item> batch_items_;  // Those whose last frame is in `batch_`.
   size_t carry_count_ = 0;

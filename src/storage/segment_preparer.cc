@@ -14,11 +14,8 @@ SegmentPreparer::SegmentPreparer(PartitionContext& context, SegmentTable& segmen
       segments_(segments),
       retry_timer_(context.loop.CreateTimer([this] { WriteSegment(); })) {}
 
-void SegmentPreparer::Poll() {
-  if (zeros_.size() > 0 || segments_.GetFreeCount() >= kPreparedSegmentCount ||
-      segments_.GetCount() == context_.geometry.segment_count) {
-    return;
-  }
+void SegmentPreparer::PrepareSegment() {
+  if (zeros_.size() > 0 || segments_.GetCount() == context_.geometry.segment_count) return;
   // The cleaner's buffers are mostly idle while the file still grows.
   zeros_ = DirectBuffer::CreateZeroed(
       RoundUp(2 * context_.budget.transfer_bytes, context_.geometry.block_bytes));
@@ -27,14 +24,6 @@ void SegmentPreparer::Poll() {
 
 uint32_t SegmentPreparer::GetRemainingCount() const {
   return is_out_of_space_ ? 0 : context_.geometry.segment_count - segments_.GetCount();
-}
-
-double SegmentPreparer::GetUrgency() const {
-  if (GetRemainingCount() == 0) return 0;
-  // One segment is missing whenever the log has just taken one.
-  const double missing_count =
-      static_cast<double>(kPreparedSegmentCount) - segments_.GetFreeCount();
-  return std::clamp((missing_count - 1) / 2, 0.0, 1.0);
 }
 
 // The scheduler limits how many of the pieces are in the device.

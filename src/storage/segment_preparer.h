@@ -12,16 +12,13 @@ class SegmentPreparer {
  public:
   SegmentPreparer(PartitionContext& context, SegmentTable& segments);
 
-  void Poll();
+  // Adds a segment, unless that is in progress or the file is complete.
+  void PrepareSegment();
 
   // Returns how many more segments can be expected: none while the file system is full.
   uint32_t GetRemainingCount() const;
-  // Returns how close the log is to waiting for a segment, from 0 to 1.
-  double GetUrgency() const;
 
  private:
-  static constexpr size_t kPreparedSegmentCount = 4;
-
   void WriteSegment();
   void HandleWrite(const absl::Status& status);
 

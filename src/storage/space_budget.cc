@@ -34,8 +34,8 @@ bool SpaceBudget::IsAtCapacity(WriteOrigin origin) const {
 
 int64_t SpaceBudget::GetHeadroom() const {
   const int64_t segment_bytes = context_.geometry.segment_bytes;
-  const auto empty_count = static_cast<int64_t>(
-      segments_.GetFreeCount() + preparer_.GetRemainingCount() + segments_.spare_log.size());
+  const auto empty_count =
+      static_cast<int64_t>(segments_.GetFreeCount() + segments_.spare_log.size());
   // One empty segment is the cleaner's, and one is for marks.
   int64_t free_bytes = (empty_count - 2) * segment_bytes;
   if (!segments_.unsealed_log.empty()) {
@@ -46,21 +46,30 @@ int64_t SpaceBudget::GetHeadroom() const {
   return free_bytes - GetDeleteReserve() - GetUncommittedReserve();
 }
 
-double SpaceBudget::GetUrgency() {
+double SpaceBudget::GetCleaningUrgency() {
+  return GetUrgency(int64_t{preparer_.GetRemainingCount()} * context_.geometry.segment_bytes,
+                    target_headroom_);
+}
+
+double SpaceBudget::GetGrowthUrgency() {
+  return CanGrow() ? GetUrgency(0, 2 * int64_t{context_.geometry.segment_bytes}) : 0;
+}
+
+double SpaceBudget::GetUrgency(int64_t expected_bytes, int64_t target_headroom) {
   const int64_t headroom = GetHeadroom();
-  if (headroom < demanded_bytes_) return 1;
-  ClearDemand();
-  return std::max(0.0, 1 - static_cast<double>(headroom) / target_headroom_);
+  if (headroom >= demanded_bytes_) ClearDemand();
+  if (headroom + expected_bytes < demanded_bytes_) return 1;
+  return std::max(0.0, 1 - static_cast<double>(headroom + expected_bytes) / target_headroom);
 }
 
 void SpaceBudget::GrantCredit(double reclaimed_bytes) {
-  const double rate = 0.5 + 2 * (1 - GetUrgency());
+  const double rate = 0.5 + 2 * (1 - GetCleaningUrgency());
   credit_bytes_ =
       std::min(credit_bytes_ + static_cast<int64_t>(rate * reclaimed_bytes), target_headroom_ / 2);
 }
 
 bool SpaceBudget::ConsumeCredit(int64_t size) {
-  if (GetUrgency() <= kThrottlingUrgency) return true;
+  if (GetCleaningUrgency() <= kThrottlingUrgency) return true;
   if (credit_bytes_ < 0) return false;
   credit_bytes_ -= size;
   return true;

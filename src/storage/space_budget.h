@@ -17,17 +17,20 @@ class SpaceBudget {
   bool IsAtCapacity(WriteOrigin origin) const;
 
   // Returns how much more the log can take before only deletes and empty entries may be written.
+  // Only pre-written segments count, since the file system may fill up at any time.
   int64_t GetHeadroom() const;
   // Returns the part of the log's space that is set aside for uncommitted entries: they may have to
   // be written and then carried.
   int64_t GetUncommittedReserve() const { return 2 * slots_.GetPool().GetLogBytes(); }
   int64_t GetDeleteReserve() const { return 2 * int64_t{context_.geometry.segment_bytes}; }
 
-  // Makes the cleaner work until the headroom has reached `size`, for a write that waits.
+  // Asks for space until the headroom has reached `size`, for a write that waits.
   void Demand(int64_t size) { demanded_bytes_ = std::max(demanded_bytes_, size); }
   void ClearDemand() { demanded_bytes_ = 0; }
-  // Returns 0 if no cleaning is needed, and up to 1 if writers have to wait for it.
-  double GetUrgency();
+  bool CanGrow() const { return preparer_.GetRemainingCount() > 0; }
+  // Each returns 0 if the work is not needed, and up to 1 if writers have to wait for it.
+  double GetCleaningUrgency();
+  double GetGrowthUrgency();
 
   // Above kThrottlingUrgency, puts advance in proportion to the cleaner, the slower the more urgent
   // it is. They then wait briefly for each of its steps, and not for a whole segment.
@@ -37,6 +40,8 @@ class SpaceBudget {
   bool ConsumeCredit(int64_t size);
 
  private:
+  double GetUrgency(int64_t expected_bytes, int64_t target_headroom);
+
   PartitionContext& context_;
   SegmentTable& segments_;
   SlotTable& slots_;

@@ -21,6 +21,10 @@ class ModelRun {
     node_.options.disk_bytes = random_.DrawBetween(152, 500) * sector_bytes_;
     node_.options.scrub_period = random_.DrawBool(0.5) ? Duration(200ms) : Duration(24h);
     if (random_.DrawBool(0.3)) node_.GetDisk().GetConditions().latency.maximum = 5ms;
+    if (random_.DrawBool(0.2)) {
+      node_.GetDisk().GetConditions().capacity_bytes =
+          node_.options.disk_bytes * random_.DrawBetween(50, 95) / 100;
+    }
   }
 
   void Run() {
@@ -251,7 +255,7 @@ class ModelRun {
   void CheckState() {
     Require(violation_.empty(), violation_);
     Require(node_.damaged_slots.empty() && node_.failure.ok(), "no damage and no failure");
-    for (SlotId slot = 0; slot < slots_.size(); ++slot) {
+    for (SlotId slot = 0; slot < slot_count_; ++slot) {
       Slot& model = slots_[slot];
       ReplicaModel& replica = model.replicas.end()[model.is_installing ? -2 : -1];
       const SlotLogState state = GetPartition().GetLogState(slot);
@@ -282,7 +286,7 @@ class ModelRun {
     }
     node_.GetDisk().CrashAtOperation(0, CrashKind::kProcess);
     const RecoveryReport report = node_.Restart(DrawCrashKind());
-    for (SlotId slot = 0; slot < slots_.size(); ++slot) {
+    for (SlotId slot = 0; slot < slot_count_; ++slot) {
       const KeyValueMap contents = node_.Scan(slot);
       auto& replicas = slots_[slot].replicas;
       const auto match = std::ranges::find_if(replicas, [&](ReplicaModel& replica) {
@@ -301,14 +305,16 @@ class ModelRun {
   // However full the disk is, deletes go on and make room again.
   void DeleteEverything() {
     node_.GetDisk().CrashAtOperation(0, CrashKind::kProcess);
-    for (SlotId slot = 0; slot < slots_.size(); ++slot) node_.CommitDurableEntries(slot);
-    for (SlotId slot = 0; slot < slots_.size(); ++slot) {
+    for (SlotId slot = 0; slot < slot_count_; ++slot) node_.CommitDurableEntries(slot);
+    for (SlotId slot = 0; slot < slot_count_; ++slot) {
       for (const auto& [key, value] : node_.Scan(slot)) node_.Write(slot, EncodeDelete(key));
     }
     Require(GetPartition().GetStats().live_bytes.Get() == 0, "no live bytes remain");
+    node_.GetDisk().GetConditions().capacity_bytes = UINT64_MAX;
+    node_.world.RunFor(1s);
     node_.CleanSegments(3);
     node_.Restart();
-    for (SlotId slot = 0; slot < slots_.size(); ++slot) {
+    for (SlotId slot = 0; slot < slot_count_; ++slot) {
       Require(node_.Scan(slot).empty(), "deleted keys stay deleted");
     }
   }
@@ -316,7 +322,8 @@ class ModelRun {
   simulation::Random random_;
   const uint32_t sector_bytes_ = random_.DrawBool(0.15) ? 4096 : 512;
   TestNode node_;
-  std::vector<Slot> slots_{random_.DrawBetween(1, 6)};
+  const SlotId slot_count_ = random_.DrawBetween(1, 6);
+  std::vector<Slot> slots_{slot_count_};
   const uint64_t key_count_ = 4 << random_.DrawBelow(8);
   const uint64_t max_value_bytes_ = 15 << random_.DrawBelow(8);
   const double delete_probability_ = 0.1 * random_.DrawBetween(1, 5);
@@ -357,7 +364,7 @@ TEST(StorageModelTest, MatchesSpecificationAcrossCrashes) {
         "cleaner.tombstone_kept", "cleaner.victim_not_read", "recovery.carry_void",
         "recovery.entry_superseded", "recovery.manifest_copy_invalid", "recovery.torn_tail",
         "recovery.uncommitted_entry", "storage.carry_overtaken", "storage.entry_carried",
-        "storage.fragment", "test.retained_entries_read"}) {
+        "storage.fragment", "storage.out_of_space", "test.retained_entries_read"}) {
     EXPECT_GT(GetProbeCount(probe), 0) << probe;
     RecordProperty(probe, std::to_string(GetProbeCount(probe)));
   }

@@ -61,13 +61,15 @@ absl::StatusOr<RecoveryReport> TestNode::TryStart() {
   process_ = machine_.StartProcess();
   auto store = Store::Open(options, process_->GetFileSystem(), process_->GetServingLoops());
   std::optional<absl::StatusOr<RecoveryReport>> report;
-  if (store.ok()) {
+  if (!store.ok()) {
+    report = store.status();
+  } else {
     store_ = *std::move(store);
     GetPartition().Recover(*this, [&](auto result) { report = std::move(result); });
     WaitUntil([&] { return report.has_value(); }, "recovery ends");
   }
   if (IsCrashed()) return absl::AbortedError("the process crashed");
-  return report.value_or(store.status());
+  return *report;
 }
 
 RecoveryReport TestNode::Restart(simulation::CrashKind kind) {

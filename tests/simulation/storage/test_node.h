@@ -76,7 +76,7 @@ class TestNode final : public PartitionListener {
   void OnFailure(const absl::Status& status) override { failure = status; }
 
   simulation::World world;
-  StoreOptions options{.memory_bytes = 4 * kMiB, .disk_bytes = 160 * kKiB, .max_entry_bytes = 2000};
+  StoreOptions options{.memory_bytes = 3 * kMiB, .disk_bytes = 160 * kKiB, .max_entry_bytes = 2000};
   std::map<SlotId, Sequence> durable_sequences;  // At each slot's latest OnDurable().
   std::set<SlotId> damaged_slots;
   absl::Status failure;
