@@ -188,8 +188,8 @@ TEST_F(LimitsTest, SlowWritesPauseWritersAndNotReaders) {
 TEST_F(LimitsTest, MoreInputThanTheBudgetIsServedWithoutErrors) {
   const std::string pipeline =
       RepeatString(EncodeCommand({"SET", "a", std::string(512, 'v')}), 200);
-  std::vector<TestClient*> clients;
-  for (int index = 0; index < 300; ++index) clients.push_back(&Connect());
+  std::vector<TestClient*> clients(300);
+  std::ranges::generate(clients, [&] { return &Connect(); });
   TestClient& reader = Connect();
   EXPECT_EQ(reader.Execute({"GET", "b"}), "$-1\r\n");
   GetNode().are_writes_paused = true;
