@@ -40,7 +40,7 @@ fuzz:
 
 lint:
 	@$(INSTALL) build test clang lint
-	cmake --preset asan --log-level=WARNING
+	cmake --preset asan --log-level=WARNING -DSLOTKV_BUILD_MICROBENCHMARKS=ON
 	scripts/lint.sh check $(JOBS)
 
 format:
