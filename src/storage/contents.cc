@@ -46,6 +46,17 @@ FooterEntry Contents::MakeFooterEntry(SlotId slot, ReplicaGeneration generation,
   return entry;
 }
 
+void Contents::PrefetchKeys(TableId table, std::string_view mutations) const {
+  ByteReader reader(mutations);
+  for (size_t i = 0; i < kPrefetchGroupSize && !reader.IsAtEnd(); ++i) {
+    const std::string_view key = protocol::ReadMutation(reader).key;
+    // The digest of a longer key costs more than the cache misses.
+    if (key.size() < IndexKey::kDigestSizeCode) {
+      context_.index.Prefetch(table, MakeIndexKey(key, context_.digest_secret));
+    }
+  }
+}
+
 size_t Contents::CountAbsentKeys(TableId table, std::string_view mutations) const {
   size_t count = 0;
   VisitMutations(mutations, [&](const protocol::Mutation& mutation) {

@@ -22,6 +22,8 @@ class Contents {
                               const protocol::Mutation& mutation, SegmentIndex segment,
                               Location location) const;
 
+  // Announces the first few keys of `mutations` to the index.
+  void PrefetchKeys(TableId table, std::string_view mutations) const;
   // Returns how many puts of `mutations` have a key that `table` lacks.
   size_t CountAbsentKeys(TableId table, std::string_view mutations) const;
 

@@ -3,11 +3,11 @@
 #include "base/instrumentation.h"
 
 namespace slotkv::storage {
-namespace {
 
-constexpr size_t kGroupSize = 32;
-
-}  // namespace
+void IndexLoader::Start() {
+  generations_.assign(kSlotCount, 0);
+  for (const SlotState& state : slots_.GetStates()) generations_[state.slot] = state.generation;
+}
 
 void IndexLoader::SetEntries(SegmentIndex segment, std::vector<FooterEntry>& entries) {
   segment_offset_ = context_.geometry.GetSegmentOffset(segment);
@@ -18,7 +18,7 @@ void IndexLoader::SetEntries(SegmentIndex segment, std::vector<FooterEntry>& ent
 IndexLoader::Result IndexLoader::Load() {
   PartitionIndex& index = context_.index;
   while (next_index_ < entries_.size()) {
-    size_t group_size = std::min(kGroupSize, entries_.size() - next_index_);
+    size_t group_size = std::min(kPrefetchGroupSize, entries_.size() - next_index_);
     if (!index.CanInsert(group_size)) {
       group_size = 1;
       const FooterEntry& entry = entries_[next_index_];
@@ -32,7 +32,7 @@ IndexLoader::Result IndexLoader::Load() {
     }
     const auto group = std::span(entries_).subspan(next_index_, group_size);
     next_index_ += group_size;
-    absl::InlinedVector<const FooterEntry*, kGroupSize> selected;
+    absl::InlinedVector<const FooterEntry*, kPrefetchGroupSize> selected;
     for (const FooterEntry& entry : group) {
       if (!ShouldLoad(entry)) continue;
       selected.push_back(&entry);
@@ -80,7 +80,7 @@ uint64_t IndexLoader::GetRank(SlotId slot, const IndexKey& key) const {
 }
 
 bool IndexLoader::ShouldLoad(const FooterEntry& entry) const {
-  const ReplicaGeneration generation = slots_.GetGeneration(entry.slot);
+  const ReplicaGeneration generation = generations_[entry.slot];
   if (generation == 0 || (entry.generation != generation && !SLOTKV_PLANTED_BUG("merge_copy"))) {
     return false;
   }

@@ -23,6 +23,8 @@ class IndexLoader {
   IndexLoader(PartitionContext& context, SlotTable& slots, Contents& contents)
       : context_(context), slots_(slots), contents_(contents), hasher_(context.digest_secret) {}
 
+  // Requires: every slot has its final generation.
+  void Start();
   // Swaps `entries`, which are in `segment`, into the loader. Requires: Load() has returned kDone.
   void SetEntries(SegmentIndex segment, std::vector<FooterEntry>& entries);
   Result Load();
@@ -50,6 +52,7 @@ class IndexLoader {
   Contents& contents_;
   const KeyHasher hasher_;
 
+  std::vector<ReplicaGeneration> generations_;  // By slot. Unlike the states, it stays in cache.
   uint64_t first_rank_ = 0;
   uint64_t end_rank_ = kRankCount;
   uint64_t segment_offset_ = 0;

@@ -81,12 +81,7 @@ protocol::LogEntry LogPartition::GetUncommittedEntry(SlotId slot, Sequence seque
 void LogPartition::PrefetchCommit(SlotId slot) const {
   const SlotState* const state = slots_.Find(slot);
   if (state == nullptr || state->GetUncommitted().empty()) return;
-  ByteReader reader(state->GetUncommitted().front()->GetMutations());
-  const std::string_view key = protocol::ReadMutation(reader).key;
-  // The digest of a longer key costs more than the cache miss.
-  if (reader.IsValid() && key.size() < IndexKey::kDigestSizeCode) {
-    context_.index.Prefetch({slot}, MakeIndexKey(key, context_.digest_secret));
-  }
+  contents_.PrefetchKeys({slot}, state->GetUncommitted().front()->GetMutations());
 }
 
 uint32_t LogPartition::CommitNextEntry(SlotId slot, bool should_cache) {

@@ -120,7 +120,7 @@ class Partition {
   virtual protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const = 0;
 
   // Optional. Starts loading the index memory that CommitNextEntry() needs for `slot`. Call it for
-  // all slots of a batch before committing the first.
+  // up to 32 slots before committing the first of them.
   virtual void PrefetchCommit(SlotId slot) const = 0;
 
   // Applies the first uncommitted entry to the index, atomically for readers, and returns how many

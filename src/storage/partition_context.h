@@ -13,6 +13,9 @@
 
 namespace slotkv::storage {
 
+// PartitionIndex::Prefetch() overlaps the cache misses of this many keys.
+inline constexpr size_t kPrefetchGroupSize = 32;
+
 // What the store provides to a partition.
 struct PartitionEnvironment {
   size_t partition_index;

@@ -102,6 +102,7 @@ void Recovery::AnalyzeLog() {
        unsealed.pop_back()) {
     segments_.spare_log.push_front(unsealed.back());
   }
+  loader_.Start();
   StartRound();
 }
 

@@ -8,7 +8,6 @@ namespace slotkv::storage {
 namespace {
 
 constexpr size_t kMaxStepEntryCount = 512;
-constexpr size_t kPrefetchDistance = 8;
 
 }  // namespace
 
@@ -91,10 +90,8 @@ std::vector<Location> SegmentWalker::SelectRecords() {
   std::vector<Location> locations;
   items_.clear();
   for (; next_entry_index_ < end_index; ++next_entry_index_) {
-    if (next_entry_index_ + kPrefetchDistance < entries_.size()) {
-      const FooterEntry& later = entries_[next_entry_index_ + kPrefetchDistance];
-      if (const auto table = slots_.FindTable(later))
-        context_.index.Prefetch(*table, later.GetKey());
+    if ((next_entry_index_ - first_index) % kPrefetchGroupSize == 0) {
+      slots_.PrefetchKeys(entries_, next_entry_index_);
     }
     const FooterEntry& entry = entries_[next_entry_index_];
     const auto table = slots_.FindTable(entry);

@@ -66,6 +66,16 @@ class SlotTable {
   // Returns the table that holds the keys of `entry`'s generation, or nullopt if it is gone.
   std::optional<TableId> FindTable(const FooterEntry& entry) const;
 
+  // Announces the keys of a group of `entries` to the index.
+  template <typename Range>
+  void PrefetchKeys(const Range& entries, size_t first_index) const {
+    const size_t end_index = std::min(entries.size(), first_index + kPrefetchGroupSize);
+    for (size_t i = first_index; i < end_index; ++i) {
+      const FooterEntry& entry = entries[i];
+      if (const auto table = FindTable(entry)) context_.index.Prefetch(*table, entry.GetKey());
+    }
+  }
+
   PendingEntryPool& GetPool() { return pool_; }
 
   // Adds `frame` to `placement`, which keeps its segment from being sealed.

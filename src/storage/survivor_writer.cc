@@ -102,7 +102,7 @@ void SurvivorWriter::WriteBlocks(size_t new_size) {
   // The records that end in the remaining bytes belong to the next write.
   size_t remaining_count = 0;
   for (auto it = relocations_.rbegin(); remaining_count < buffered_relocation_count_; ++it) {
-    if (it->new_offset + it->entry.record_bytes <= offset + size) break;
+    if (it->new_offset + it->record_bytes <= offset + size) break;
     ++remaining_count;
   }
   writes_.push_back({std::exchange(buffered_relocation_count_, remaining_count) - remaining_count});
@@ -140,11 +140,12 @@ bool SurvivorWriter::RelocateKeys() {
   size_t& remaining_count = writes_.front().relocation_count;
   const size_t count = std::min(remaining_count, kMaxTaskRelocationCount);
   for (size_t i = 0; i < count; ++i) {
-    const auto& [entry, new_offset] = relocations_.front();
+    if (i % kPrefetchGroupSize == 0) slots_.PrefetchKeys(relocations_, 0);
+    const Relocation& entry = relocations_.front();
     if (const auto table = slots_.FindTable(entry)) {
       if (table->kind == TableKind::kStaging) SLOTKV_PROBE("cleaner.copy_record_relocated");
       contents_.Relocate(*table, entry.GetKey(), entry.GetLocation(victim_offset),
-                         {new_offset, entry.record_bytes});
+                         {entry.new_offset, entry.record_bytes});
     }
     relocations_.pop_front();
   }

@@ -46,8 +46,8 @@ class SurvivorWriter {
     std::unique_ptr<FooterWriter> footer;
   };
 
-  struct Relocation {
-    FooterEntry entry;  // In the victim.
+  // An entry of the victim.
+  struct Relocation : FooterEntry {
     uint64_t new_offset;
   };
 

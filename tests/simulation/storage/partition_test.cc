@@ -242,6 +242,14 @@ TEST(PartitionTest, DiskLimitCanGrowButNotShrink) {
   EXPECT_THAT(node.TryStart().status().ToString(), HasSubstr("cannot shrink"));
 }
 
+TEST(PartitionTest, PartitionCountIsFixed) {
+  TestNode node;
+  node.Restart();
+  node.options.partition_count = 2;
+  EXPECT_EQ(node.TryStart().status().message(),
+            "the data directory has 1 partitions; partition_count is 2");
+}
+
 TEST(PartitionTest, OpenNamesTheMinimumLimits) {
   TestNode node;
   node.options.disk_bytes = 1000;

@@ -6,19 +6,10 @@
 #include "storage/footer.h"
 #include "storage/log_format.h"
 #include "storage/manifest.h"
+#include "tests/unit/storage/test_geometry.h"
 
 namespace slotkv::storage {
 namespace {
-
-constexpr Geometry kGeometry{.manifest_region_bytes = 512,
-                             .partition_count = 1,
-                             .block_bytes = 512,
-                             .page_bytes = 512,
-                             .segment_bytes = 8192,
-                             .segment_count = 12,
-                             .max_record_bytes = 2048,
-                             .max_batch_bytes = 4096};
-constexpr Salt kSalt{.generation = 5, .offset = 1024};
 
 using Parser = std::function<bool(std::string_view, Salt)>;
 
