@@ -12,7 +12,8 @@ struct SlotReport {
     kActivate = 1,
     // The learner `subject` has caught up with the active leader and can become a voter.
     kLearnerReady = 2,
-    // The voter `subject` needs a full copy. Remove it if two other voters remain.
+    // The voter `subject` needs a full copy, or has no room for the entries that an activation
+    // awaits. Remove it if two other voters remain.
     kVoterLagging = 3,
     // The pending leader cannot obtain the highest log from the retained entries of `subject`.
     // Publish a pending configuration that `subject` leads.

@@ -267,6 +267,11 @@ void HandleAppendReply(Context& context, Replica& replica, Progress& progress,
     const bool was_probing = progress.mode == Mode::kProbing;
     RestartFromProbe(progress);
     if (!was_probing && (flags & kGapFlag) != 0) SendProbe(replica, progress);
+    // The activation waits for every voter, and the slot serves no delete that could make room.
+    if ((flags & kRefusedFlag) != 0 && progress.is_voter && !replica.IsServing()) {
+      SLOTKV_PROBE("replication.full_voter_blocks_activation");
+      context.Report(ReportType::kVoterLagging, replica, progress.member);
+    }
     context.ScheduleRetry(replica);
   } else if (progress.mode == Mode::kProbing) {
     progress.next_sequence = reply.matched_sequence + 1;

@@ -47,6 +47,14 @@ TEST_F(CatchUpTest, DeleteThatAStoppedFollowerMissedStaysDeletedAfterCleaning) {
   EXPECT_EQ(Read(2, "k"), "absent");
 }
 
+TEST_F(CatchUpTest, FullVoterThatBlocksAnActivationIsReported) {
+  GetPartition(2).SetKeyLimit(1);
+  ASSERT_EQ(Write(0, "other", "v1"), KeyStatus::kOk);
+  EXPECT_FALSE(HasReport(ReportType::kVoterLagging, 2));
+  EXPECT_FALSE(Reconfigure({1, 0, 2}));
+  EXPECT_TRUE(HasReport(ReportType::kVoterLagging, 2));
+}
+
 TEST_F(CatchUpTest, CopyIncludesWritesCommittedAtEachOfItsSteps) {
   RequireCopies();
   SetTarget({0, 1, 3});

@@ -55,9 +55,10 @@ storage::SlotLogState FakePartition::GetLogState(SlotId slot) const {
   return disk_.log;
 }
 
-storage::Admission FakePartition::CheckAdmission(SlotId /*slot*/, std::string_view /*mutations*/,
+storage::Admission FakePartition::CheckAdmission(SlotId /*slot*/, std::string_view mutations,
                                                  storage::WriteOrigin /*origin*/) {
-  return storage::Admission::kAdmitted;
+  const bool is_full = !mutations.empty() && disk_.contents.size() + copy_.size() >= key_limit_;
+  return is_full ? storage::Admission::kDiskFull : storage::Admission::kAdmitted;
 }
 
 void FakePartition::Append(SlotId /*slot*/, const protocol::LogEntry& entry) {

@@ -32,6 +32,8 @@ class FakePartition final : public storage::Partition {
   void RunCallbacks();
   // Drops the committed entries from the retained log, as the cleaner would.
   void ForgetRetainedEntries();
+  // Refuses mutations while the contents and the copy together have `limit` keys.
+  void SetKeyLimit(size_t limit) { key_limit_ = limit; }
   void SetDiskFull(bool is_full) { pressure_.is_disk_full = is_full; }
 
   void Recover(storage::PartitionListener& listener,
@@ -67,6 +69,7 @@ class FakePartition final : public storage::Partition {
   std::vector<Callback<void()>> callbacks_;
   storage::PartitionListener* listener_ = nullptr;
   storage::Pressure pressure_;
+  size_t key_limit_ = SIZE_MAX;
   storage::PartitionStats stats_;
 };
 
