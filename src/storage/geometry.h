@@ -36,6 +36,8 @@ struct Geometry {
   uint64_t GetPageOffset(SegmentIndex index, uint32_t page_number) const {
     return GetSegmentOffset(index + 1) - uint64_t{page_number + 1} * page_bytes;
   }
+  // The padding of two cleaner passes. Cleaning a survivor segment does not reclaim this much.
+  uint32_t GetUnreclaimableBytes() const { return 2 * (block_bytes + page_bytes); }
   uint64_t GetFileBytes() const { return GetSegmentOffset(segment_count); }
 };
 

@@ -67,7 +67,7 @@ uint64_t VictimSelector::GetReclaimableBytes(SegmentIndex index) const {
     // go on forever without freeing anything.
     const uint64_t used_bytes =
         segment.entry.body_bytes + uint64_t{segment.entry.page_count} * geometry_.page_bytes;
-    const uint64_t padding_bytes = 2 * (geometry_.block_bytes + geometry_.page_bytes);
+    const uint64_t padding_bytes = geometry_.GetUnreclaimableBytes();
     size =
         std::max<uint64_t>(segment.written_bytes, used_bytes - std::min(used_bytes, padding_bytes));
   }
