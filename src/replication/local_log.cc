@@ -43,6 +43,22 @@ void KeepForOutgoingCopies(Leadership& leadership, std::string_view mutations) {
   }
 }
 
+storage::Admission CheckReplicatedWrite(const Context& context, Replica& replica,
+                                        std::string_view mutations) {
+  const storage::Admission admission =
+      replica.partition.CheckAdmission(replica.slot, mutations, storage::WriteOrigin::kFollower);
+  if (admission != storage::Admission::kDiskFull) return admission;
+  const auto& pending = context.map->GetAssignment(replica.slot).pending;
+  // With three voters, the controller can drop this one instead.
+  if (!pending || !pending->HasVoter(context.self) ||
+      (pending->voters.size() == protocol::kReplicaCount && replica.leadership == nullptr)) {
+    return admission;
+  }
+  SLOTKV_PROBE("replication.pending_voter_beyond_capacity");
+  return replica.partition.CheckAdmission(replica.slot, mutations,
+                                          storage::WriteOrigin::kPendingVoter);
+}
+
 }  // namespace
 
 bool HoldsCommittedPosition(const Replica& replica, LogPosition position) {
@@ -93,8 +109,7 @@ void ApplyCommittedEntries(Context& context, Replica& replica) {
 }
 
 AcceptResult AdmitReplicatedWrite(Context& context, Replica& replica, std::string_view mutations) {
-  switch (
-      replica.partition.CheckAdmission(replica.slot, mutations, storage::WriteOrigin::kFollower)) {
+  switch (CheckReplicatedWrite(context, replica, mutations)) {
     case storage::Admission::kAdmitted:
       context.backlog_start_time.reset();
       return AcceptResult::kAppended;

@@ -98,7 +98,7 @@ Admission AdmissionControl::CheckHeadroom(const MutationCounts& counts, WriteOri
   int64_t required_bytes = size;
   if (!has_puts) {
     required_bytes -= space_.GetDeleteReserve();
-  } else if (origin == WriteOrigin::kFollower) {
+  } else if (origin != WriteOrigin::kLeader) {
     required_bytes -= space_.GetDeleteReserve() / 4;
   }
   const int64_t headroom = space_.GetHeadroom();

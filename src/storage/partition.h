@@ -31,7 +31,13 @@ struct SlotLogState {
 };
 
 // Who asks to write. Leaders are refused first, so that a follower accepts what a leader admitted.
-enum class WriteOrigin : uint8_t { kLeader, kFollower };
+enum class WriteOrigin : uint8_t {
+  kLeader,
+  kFollower,
+  // A slot is unavailable until this write is accepted, so it may use the space beyond the capacity
+  // that keeps cleaning efficient.
+  kPendingVoter,
+};
 
 enum class Admission : uint8_t {
   kAdmitted,

@@ -28,6 +28,7 @@ SpaceBudget::SpaceBudget(PartitionContext& context, SegmentTable& segments, Slot
 }
 
 bool SpaceBudget::IsAtCapacity(WriteOrigin origin) const {
+  if (origin == WriteOrigin::kPendingVoter) return false;
   return context_.stats.live_bytes.Get() + slots_.GetPool().GetLogBytes() >=
          (origin == WriteOrigin::kLeader ? leader_capacity_ : follower_capacity_);
 }
