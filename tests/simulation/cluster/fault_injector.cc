@@ -237,9 +237,10 @@ void FaultInjector::ChangeClockRates(const Fault& /*fault*/) {
 }
 
 void FaultInjector::JumpWallClock(const Fault& fault) {
+  // A retry whose timestamp is hours ahead of a new leader's clock gets an unknown outcome.
+  const bool is_large = !context_.scenario.must_stay_available && random_.DrawBool(0.5);
   const Duration offset =
-      random_.DrawDuration(
-          {{}, DrawOneOf<Duration>(random_, {seconds(2), std::chrono::hours(5)})}) *
+      random_.DrawDuration({{}, is_large ? std::chrono::hours(5) : seconds(60)}) *
       DrawOneOf(random_, {-1, 1});
   spdlog::info("  by {} ms", offset / milliseconds(1));
   fault.machine.GetClock().JumpWallClock(offset);

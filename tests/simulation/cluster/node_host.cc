@@ -9,7 +9,7 @@ NodeHost::NodeHost(RunContext& context, SimulatedEtcd& etcd, NodeId node, std::s
       etcd_(etcd),
       machine_(context.world.AddMachine(std::move(machine_name), context.scenario.sector_bytes)) {
   const Scenario& scenario = context.scenario;
-  const size_t partition_count = context.random.DrawBetween(1, 2);
+  const size_t partition_count = scenario.may_fill_disks ? 1 : context.random.DrawBetween(1, 2);
   const std::string client_address = GetClientAddress(machine_.GetName());
   const std::string peer_address = machine_.GetName() + ":7001";
   options_ = {.node = node,

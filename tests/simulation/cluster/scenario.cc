@@ -32,6 +32,8 @@ Scenario DrawScenario(Random& random) {
                            DrawOneOf<Duration>(random, {microseconds(500), milliseconds(10)})};
 
   scenario.may_fill_disks = !scenario.must_stay_available && random.DrawBool(0.05);
+  // Placement ignores free space, so otherwise a node could be assigned more than it can ever hold.
+  if (scenario.may_fill_disks) scenario.node_count = scenario.initial_node_count = 3;
   scenario.register_count =
       scenario.may_fill_disks ? 600 : DrawOneOf<size_t>(random, {4, 16, 40, 80});
   scenario.max_value_bytes =

@@ -29,8 +29,8 @@ struct Scenario {
 
   size_t register_count = 0;
   size_t max_value_bytes = 0;
-  // The live data may exceed the disk limit, so puts and copies may be refused until keys are
-  // deleted.
+  // The workload exceeds the disk limit of three equal nodes, so puts and copies may be refused
+  // until keys are deleted.
   bool may_fill_disks = false;
   double hot_probability = 0;  // That an operation goes to one of the first three registers.
   double write_probability = 0;
