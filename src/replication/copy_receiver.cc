@@ -15,18 +15,32 @@ void SendCopyReply(Replica& replica, const CopyChunk& chunk) {
                                               chunk.copy_id, chunk.chunk_index});
 }
 
-void FinishInstallation(Context& context, const CopyChunk& end, RequestHistory requests) {
-  SLOTKV_PROBE("replication.copy_installed");
-  Replica& replica = *context.FindReplica(end.header.slot);
-  replica.incoming_copy.phase = Phase::kNone;
+// Call it after the partition has replaced or dropped the slot.
+void ResetReplica(Replica& replica, RequestHistory requests) {
   replica.requests = requests;
   replica.commit_sequence = 0;
   ResetMatch(replica);
   replica.is_damaged = false;
-  // The copy may contain these writes, but it does not tell.
+  // A copy may contain these writes, but it does not tell.
   while (!replica.appended_writes.IsEmpty()) {
     FinishWrite(replica.appended_writes.Pop(), protocol::KeyStatus::kUnknownOutcome);
   }
+}
+
+// A copy that does not fit beside the contents that it replaces would be refused for ever. No seal
+// needs those of a node that is in no configuration, except during a forced recovery.
+void DropReplacedContents(Context& context, Replica& replica) {
+  if (replica.is_in_configuration || context.map->GetAssignment(replica.slot).pending) return;
+  SLOTKV_PROBE("replication.learner_dropped_for_space");
+  replica.partition.DropSlot(replica.slot);
+  ResetReplica(replica, {});
+}
+
+void FinishInstallation(Context& context, const CopyChunk& end, RequestHistory requests) {
+  SLOTKV_PROBE("replication.copy_installed");
+  Replica& replica = *context.FindReplica(end.header.slot);
+  replica.incoming_copy.phase = Phase::kNone;
+  ResetReplica(replica, requests);
   if (replica.epoch != end.header.epoch || replica.leader_peer == nullptr) return;
   replica.may_have_diverged = false;
   SendCopyReply(replica, end);
@@ -75,6 +89,7 @@ bool HandleCopyChunk(Context& context, Replica& replica, const CopyChunk& chunk,
     if (result == AcceptResult::kPostponed) return false;
     if (result == AcceptResult::kRefused) {
       AbortIncomingCopy(replica);
+      DropReplacedContents(context, replica);
       return true;
     }
     replica.partition.AppendToCopy(replica.slot, payload);

@@ -55,6 +55,19 @@ TEST_F(CatchUpTest, FullVoterThatBlocksAnActivationIsReported) {
   EXPECT_TRUE(HasReport(ReportType::kVoterLagging, 2));
 }
 
+TEST_F(CatchUpTest, LearnerDropsOldContentsIfTheCopyDoesNotFitBesideThem) {
+  RequireCopies();
+  Isolate(2);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  GetPartition(0).ForgetRetainedEntries();
+  GetPartition(2).SetKeyLimit(GetDisk(0).contents.size() + 1);
+  Heal();
+  RunFor(seconds(5));
+  EXPECT_TRUE(HasReport(ReportType::kLearnerReady, 2));
+  EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
+}
+
 TEST_F(CatchUpTest, CopyIncludesWritesCommittedAtEachOfItsSteps) {
   RequireCopies();
   SetTarget({0, 1, 3});
