@@ -99,7 +99,8 @@ void ApplyMapToSlot(Context& context, SlotId slot) {
   Replica& replica = context.GetOrCreateReplica(slot);
   const protocol::Configuration& configuration = assignment.GetLatestConfiguration();
   replica.is_named = is_named;
-  replica.is_in_configuration = assignment.active.HasNode(node) || configuration.HasNode(node);
+  replica.is_latest_voter = configuration.HasNode(node);
+  replica.is_in_configuration = replica.is_latest_voter || assignment.active.HasNode(node);
   replica.leader_peer = context.FindPeer(configuration.GetLeader().node, slot);
   if (configuration.epoch != replica.epoch) {
     // Readers stop before this node answers, or sends itself, the seal.

@@ -166,6 +166,7 @@ struct Replica {
   SlotId slot;
   bool is_named = false;             // The map requires this node to keep the replica.
   bool is_in_configuration = false;  // The active or the pending one, in any incarnation.
+  bool is_latest_voter = false;      // In any incarnation.
   bool is_damaged = false;
   bool may_have_diverged = false;  // The log ends before a forced recovery.
   bool is_answering_fetch = false;
