@@ -32,8 +32,13 @@ Scenario DrawScenario(Random& random) {
                            DrawOneOf<Duration>(random, {microseconds(500), milliseconds(10)})};
 
   scenario.may_fill_disks = !scenario.must_stay_available && random.DrawBool(0.05);
-  // Placement ignores free space, so otherwise a node could be assigned more than it can ever hold.
-  if (scenario.may_fill_disks) scenario.node_count = scenario.initial_node_count = 3;
+  if (scenario.may_fill_disks) {
+    // Placement ignores free space, so a larger cluster could assign a node more than it can hold.
+    scenario.node_count = scenario.initial_node_count = 3;
+    // A voter keeps a slot's old contents beside its copy, so a slot must be a small part of a
+    // disk.
+    scenario.slot_count = kMaxUsedSlotCount;
+  }
   scenario.register_count =
       scenario.may_fill_disks ? 600 : DrawOneOf<size_t>(random, {4, 16, 40, 80});
   scenario.max_value_bytes =
