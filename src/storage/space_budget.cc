@@ -8,8 +8,9 @@ namespace {
 uint64_t ComputeFollowerCapacity(const Geometry& geometry) {
   const uint64_t segment_count =
       geometry.segment_count - kReservedSegmentCount - geometry.segment_count / 128;
+  const uint64_t mean_padding_bytes = geometry.GetUnreclaimableBytes() / 2;
   // Some garbage must remain, or the cleaner would copy without end.
-  return segment_count * (geometry.segment_bytes - geometry.GetUnreclaimableBytes()) / 32 * 31;
+  return segment_count * (geometry.segment_bytes - mean_padding_bytes) / 32 * 31;
 }
 
 }  // namespace
