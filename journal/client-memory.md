@@ -26,7 +26,13 @@ Single runs on a busy machine, with 64 MiB nodes, unless marked as simulated.
 | 8 clients, 3 puts of 1 MiB each (simulated) | 6 of 24 refused, because waiters were refused as soon as the budget was low | Refuse only after a waiter has waited a full tick; then refuse at once for 2 s | None refused |
 | 100 clients that never read; one large `GET` | 28.5 s: each took the overdraft in turn and had to be evicted | Poll the newest and the oldest waiter first in turn, and evict after 1 s instead of 2 s (measured together) | 1.0 and 1.4 s |
 | 500 abandoned requests of 15 KB; a new client's small `GET` | 4.4 s | The same eviction timeout | 1.1 and 1.4 s |
-| 40 streaming writers (simulated) | The last began after 83% of all writes: a stream always ends in a partial request, and those were never paused | Pause after any completed request, shrink the stream's input buffer, resume in a random rotation | Below 33%, the test's bound |
+| 40 streaming writers (simulated) | The last began after 83% of all writes: a stream always ends in a partial request, and those were never paused | Pause after any completed request, shrink the stream's input buffer, resume in FIFO order | Below 33%, the test's bound |
+
+Resuming all paused connections in a random rotation missed that bound for 11 of 24 seeds, at up to 63%. FIFO order
+alone missed it for 17 of 31: the running writers fitted the budget, so they were never paused again. Now they yield
+after each receive for as long as others are paused and half of the budget is in use. In 2 of 31 seeds
+one core then still took all freed memory, so a core without writes in flight resumes at a lower threshold. One seed of
+50 still misses the bound, at 47%: the order is FIFO within a core, but not across cores.
 
 Pausing partial requests first reintroduced unbounded growth: all of them resumed after a second and read another
 buffer each. Now one resumes per poll, and only while no write in flight is about to free memory.

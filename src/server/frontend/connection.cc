@@ -141,7 +141,6 @@ void Connection::Advance() {
 }
 
 bool Connection::PollResource() {
-  const MemoryLimits& limits = core_.GetLimits();
   bool is_available = false;
   switch (stall_) {
     case Stall::kReplyMemory:
@@ -153,7 +152,7 @@ bool Connection::PollResource() {
     case Stall::kExhaustion:
       // Paused partial requests may hold the whole budget, and only their input can free it.
       is_available =
-          core_.HasAvailableBytes(limits.budget_bytes / 16) ||
+          core_.ClaimResume() ||
           (input_bytes_ > 0 && core_.GetTick() > progress_tick_ + 1 && core_.ClaimForcedResume());
       if (is_available && input_bytes_ > 0) progress_tick_ = core_.GetTick();
       break;
@@ -360,7 +359,8 @@ void Connection::FinishReceiving() {
   stream_->Flush();
   UpdateCharge();
   if (stall_ != Stall::kNone) PauseInput();
-  if (!core_.HasAvailableBytes(0)) core_.PauseIdleConnections(*this);
+  if (!core_.HasAvailableBytes(0)) core_.PauseIdleConnections();
+  PauseIfIdle();
   if (load_tick_ != core_.GetTick() && has_consumed_input_) MoveIfUnbalanced();
   load_ += slice_work_ + kMessageWork;
   core_.AddLoad(slice_work_ + kMessageWork);

@@ -14,6 +14,7 @@ constexpr Duration kPollInterval = 250us;
 constexpr Duration kFlushDelay = 2ms;
 constexpr size_t kMaxAdvancesPerTask = 8;  // Each may cost one send.
 constexpr uint64_t kRecentRefusalTicks = 4;
+constexpr size_t kReceiveBytes = 128 * kKiB;  // The most that one receive delivers.
 // A core that works less than this per tick, about a tenth of its time, gives no connection away.
 constexpr uint64_t kMinLoadToMove = 1000 * Connection::kSliceWork;
 // A move shows in the load of both cores after this many ticks.
@@ -117,19 +118,21 @@ void Core::RecordRefusal() {
   ReportShortage();
 }
 
-void Core::PauseIdleConnections(Connection& current) {
+void Core::PauseIdleConnections() {
   const int64_t excess_bytes = -account_.GetAvailableBytes();
   const bool is_severe = excess_bytes > static_cast<int64_t>(GetLimits().budget_bytes / 4);
   const Exhaustion exhaustion = is_severe ? Exhaustion::kSevere : Exhaustion::kMild;
-  if (exhaustion <= exhaustion_) return current.PauseIfIdle();
+  if (exhaustion <= exhaustion_) return;
   exhaustion_ = exhaustion;
   SLOTKV_PROBE("frontend.budget_exhausted");
-  // They resume in this order, and only the first few may get memory.
-  const size_t first_index = loop_.GetRandom() % connections_.size();
-  for (size_t offset = 0; offset < connections_.size(); ++offset) {
-    connections_[(first_index + offset) % connections_.size()]->PauseIfIdle();
-  }
+  for (const auto& connection : connections_) connection->PauseIfIdle();
   poll_timer_->StartIfInactive(kPollInterval);
+}
+
+bool Core::ClaimResume() {
+  if (resume_count_ == 0) return false;
+  --resume_count_;
+  return true;
 }
 
 Core* Core::ClaimMove(uint64_t load) {
@@ -166,17 +169,30 @@ void Core::AdvanceConnections() {
 }
 
 void Core::PollConnections() {
-  if (HasAvailableBytes(GetLimits().budget_bytes / 16)) exhaustion_ = Exhaustion::kNone;
-  can_force_resume_ = stats_.write_bytes_in_flight.Get() == 0;
+  // A core without writes in flight resumes first, so that another cannot take all freed memory.
+  const bool is_writing = stats_.write_bytes_in_flight.Get() > 0;
+  const bool has_recovered = HasAvailableBytes(is_writing ? GetLimits().budget_bytes / 8 : 0);
+  can_force_resume_ = !is_writing;
   // The oldest and the newest waiter are polled first in turn. The former prevents starvation. The
   // latter keeps a new request from waiting for the eviction of each earlier, blocked client.
   is_poll_reversed_ = !is_poll_reversed_;
+  // Paused connections resume in FIFO order, as many as have memory for one receive each.
+  resume_count_ = has_recovered && !is_poll_reversed_
+                      ? 1 + std::max<int64_t>(account_.GetAvailableBytes(), 0) / kReceiveBytes
+                      : 0;
   if (is_poll_reversed_) std::ranges::reverse(polled_connections_);
   std::erase_if(polled_connections_, [](Connection* connection) {
     connection->is_polled_ = connection->PollResource();
     return !connection->is_polled_;
   });
   if (is_poll_reversed_) std::ranges::reverse(polled_connections_);
+  if (has_recovered && exhaustion_ != Exhaustion::kNone) {
+    // While memory is still scarce, writers keep yielding to the connections that remain paused.
+    const bool must_take_turns =
+        !HasAvailableBytes(GetLimits().budget_bytes / 2) &&
+        std::ranges::count(polled_connections_, Stall::kExhaustion, &Connection::GetStall) > 0;
+    exhaustion_ = must_take_turns ? Exhaustion::kMild : Exhaustion::kNone;
+  }
   const bool is_exhausted = exhaustion_ != Exhaustion::kNone;
   if (is_exhausted) ReportShortage();
   if (is_exhausted || !polled_connections_.empty()) poll_timer_->Start(kPollInterval);

@@ -62,11 +62,13 @@ class alignas(kCacheLineBytes) Core {
   void RecordRefusal();
   bool HasRecentRefusal() const { return tick_ < refusal_expiry_tick_; }
   Exhaustion GetExhaustion() const { return exhaustion_; }
+  // Returns whether this poll may resume one more connection that exhaustion has paused.
+  bool ClaimResume();
   // Returns whether one connection may resume despite exhaustion: once per poll, and only if no
   // write in flight is about to free memory.
   bool ClaimForcedResume() { return std::exchange(can_force_resume_, false); }
-  // Stops new input while the budget is exhausted. `current` has just received some.
-  void PauseIdleConnections(Connection& current);
+  // Stops new input while the budget is exhausted.
+  void PauseIdleConnections();
 
   void AddLoad(uint64_t work) { load_ += work; }
   // Returns the core to which a connection with `load` in the last tick should move, or null.
@@ -93,6 +95,7 @@ class alignas(kCacheLineBytes) Core {
   TopologyReplies topology_;
   bool is_topology_requested_ = false;
   bool has_shortage_ = false;  // Since the last tick.
+  size_t resume_count_ = 0;
   bool can_force_resume_ = false;
   bool is_poll_reversed_ = false;
   Exhaustion exhaustion_ = Exhaustion::kNone;
