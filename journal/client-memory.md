@@ -42,5 +42,7 @@ overload must slow writers first.
 
 ## What remains
 
-With 40 clients that put 1 MiB values on a 64 MiB node, 38 to 73 of 160 puts got `TRYAGAIN` in three runs: their first
-128 KiB alone exceed the budget. Peak resident memory over all these scenarios was 50 MiB.
+With 40 clients that put 1 MiB values on a 64 MiB node, 38 to 73 of 160 puts got `TRYAGAIN` in three runs before the
+FIFO order, and none in one run after it. That order has a cost: a new client queues behind the abandoned requests, so
+its small `GET` waited 4.9 s beside 500 of them. In the same run a large `GET` waited 10.7 s beside 100 clients that
+never read, so the 1.0 and 1.4 s above are not a bound. Peak resident memory over all these scenarios was 50 MiB.
