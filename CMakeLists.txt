@@ -16,7 +16,7 @@ endif()
 # Each component links only to components that precede it.
 foreach(directory src/base src/io src/protocol src/storage/index src/storage src/replication
                   src/control src/server/frontend src/server src/client tools/common tools/server
-                  tools/cli tools/bench tools/checker)
+                  tools/cli tools/bench tools/checker tools/recorder)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory} ${exclusion})
   endif()

@@ -1,0 +1,76 @@
+#include "recorder/history.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <array>
+#include <charconv>
+#include <chrono>
+#include <nlohmann/json.hpp>
+
+#include "protocol/slot_hash.h"
+
+namespace slotkv::recorder {
+namespace {
+
+constexpr std::array kTypeNames = {"get", "put", "delete"};
+constexpr std::array kOutcomeNames = {"ok", "failed", "unknown"};
+
+int64_t GetTime() {
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+// Every part of a value names its put, so a mix of two values equals no value.
+std::string BuildValue(std::string_view key, uint64_t value_id) {
+  constexpr uint64_t kMaxRepeatCount = 41;
+  const std::string part = fmt::format("{}:{};", value_id, key);
+  std::string value;
+  for (uint64_t index = 0; index <= value_id % kMaxRepeatCount; ++index) value += part;
+  return value;
+}
+
+nlohmann::json DescribeValue(const Operation& operation) {
+  if (!operation.value) return nullptr;
+  const std::string& value = *operation.value;
+  uint64_t value_id = 0;
+  std::from_chars(value.data(), value.data() + value.size(), value_id);
+  if (value == BuildValue(operation.key, value_id)) return value_id;
+  return absl::CHexEscape(value);
+}
+
+}  // namespace
+
+History::History(const std::string& path) : file_(path) {
+  if (!file_) throw std::runtime_error("cannot create the history file " + path);
+  file_.exceptions(std::ios::badbit);
+}
+
+Operation History::StartOperation(OperationType type, std::string key) {
+  Operation operation{.type = type, .key = std::move(key), .start_time = GetTime()};
+  if (type == OperationType::kPut) operation.value = BuildValue(operation.key, next_value_id_++);
+  return operation;
+}
+
+void History::FinishOperation(std::string_view client_name, const Operation& operation) {
+  const int64_t end_time = GetTime();
+  nlohmann::json object = {{"client", client_name},
+                           {"key", operation.key},
+                           {"slot", protocol::ComputeSlot(operation.key)},
+                           {"type", kTypeNames.at(static_cast<size_t>(operation.type))},
+                           {"value", DescribeValue(operation)},
+                           {"start", operation.start_time},
+                           {"end", end_time},
+                           {"outcome", kOutcomeNames.at(static_cast<size_t>(operation.outcome))}};
+  if (operation.existed) object["existed"] = *operation.existed;
+  if (!operation.error.empty()) object["error"] = operation.error;
+  const std::string line = object.dump();
+  const std::scoped_lock lock(mutex_);
+  file_ << line << '\n';
+}
+
+void History::Flush() {
+  const std::scoped_lock lock(mutex_);
+  file_.flush();
+}
+
+}  // namespace slotkv::recorder

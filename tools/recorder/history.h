@@ -1,0 +1,48 @@
+// The recorded operations, in the format of tools/checker/history_file.h. Times are nanoseconds of
+// CLOCK_MONOTONIC. Each line also has the fields `client`, `slot` and, after an error, `error`.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <fstream>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace slotkv::recorder {
+
+enum class OperationType : uint8_t { kGet, kPut, kDelete };
+enum class Outcome : uint8_t { kOk, kFailed, kUnknown };
+
+inline constexpr size_t kMaxValueBytes = 2048;
+
+struct Operation {
+  OperationType type = OperationType::kGet;
+  std::string key;
+  std::optional<std::string> value;  // What a put writes, or what a get returned.
+  std::optional<bool> existed;
+  int64_t start_time = 0;
+  Outcome outcome = Outcome::kUnknown;
+  std::string error;
+};
+
+// Threads: every method is thread-safe.
+class History {
+ public:
+  // Creates the file `path`, or throws.
+  explicit History(const std::string& path);
+
+  // Returns an operation that starts now. The value of a put is unique.
+  Operation StartOperation(OperationType type, std::string key);
+  // Records that `operation` ends now. A value is recorded as its ID if every byte of it is right.
+  void FinishOperation(std::string_view client_name, const Operation& operation);
+  void Flush();
+
+ private:
+  std::atomic<uint64_t> next_value_id_{0};
+  std::mutex mutex_;
+  std::ofstream file_;
+};
+
+}  // namespace slotkv::recorder

@@ -1,0 +1,85 @@
+#include "recorder/resp_recorder.h"
+
+#include <algorithm>
+
+#include "protocol/slot_hash.h"
+
+namespace slotkv::recorder {
+namespace {
+
+using protocol::RespValue;
+
+// Shorter than a failover, so that a paused leader finds requests that began after its successor's.
+constexpr double kReplyTimeoutSeconds = 0.5;
+constexpr int kMaxAttemptCount = 8;
+
+RespValue ExecuteCommand(bench::RespSession& session, const Operation& operation) {
+  if (operation.type == OperationType::kGet) return session.Execute({"GET", operation.key})[0];
+  if (!operation.value) return session.Execute({"DEL", operation.key})[0];
+  return session.Execute({"SET", operation.key, *operation.value})[0];
+}
+
+}  // namespace
+
+RespRecorder::RespRecorder(std::string name, bool is_map_frozen, const Workload& workload,
+                           History& history)
+    : name_(std::move(name)),
+      is_map_frozen_(is_map_frozen),
+      history_(history),
+      connection_options_{.seeds = workload.seeds, .timeout_seconds = kReplyTimeoutSeconds},
+      leader_addresses_(kSlotCount) {}
+
+void RespRecorder::ExecuteOperation(OperationType type, const std::string& key, Random& random) {
+  std::string address = leader_addresses_[protocol::ComputeSlot(key)];
+  if (address.empty()) return RefreshMap(random);
+  Operation operation = history_.StartOperation(type, key);
+  int attempt_count = 0;
+  while (!address.empty() && attempt_count++ < kMaxAttemptCount) {
+    address = SendCommand(address, operation, random);
+  }
+  history_.FinishOperation(name_, operation);
+  if (!is_map_frozen_ && (attempt_count > 1 || operation.outcome != Outcome::kOk)) {
+    RefreshMap(random);
+  }
+}
+
+void RespRecorder::RefreshMap(Random& random) {
+  std::ranges::shuffle(connection_options_.seeds, random);
+  try {
+    for (const bench::SlotRange& range : bench::DiscoverTopology(connection_options_).ranges) {
+      std::fill(leader_addresses_.begin() + range.first_slot,
+                leader_addresses_.begin() + range.last_slot + 1, range.addresses.front());
+    }
+  } catch (const bench::ConnectionError&) {
+    return;  // No node is up. The next operation fails and refreshes again.
+  }
+}
+
+std::string RespRecorder::SendCommand(const std::string& address, Operation& operation,
+                                      Random& random) {
+  RespValue reply;
+  try {
+    reply = ExecuteCommand(
+        sessions_.try_emplace(address, address, connection_options_).first->second, operation);
+  } catch (const bench::ConnectionError& error) {
+    const bool was_connected = sessions_.erase(address) > 0;
+    operation.outcome = was_connected ? Outcome::kUnknown : Outcome::kFailed;
+    operation.error = error.what();
+    const std::vector<std::string>& seeds = connection_options_.seeds;
+    return was_connected ? "" : seeds[random() % seeds.size()];
+  }
+  if (reply.type == RespValue::Type::kError) {
+    operation.outcome =
+        reply.text.starts_with("UNKNOWNOUTCOME") ? Outcome::kUnknown : Outcome::kFailed;
+    operation.error = reply.text;
+    return reply.text.starts_with("MOVED ") ? operation.error.substr(reply.text.rfind(' ') + 1)
+                                            : "";
+  }
+  operation.outcome = Outcome::kOk;
+  operation.error.clear();
+  if (reply.type == RespValue::Type::kBulkString) operation.value = reply.text;
+  if (reply.type == RespValue::Type::kInteger) operation.existed = reply.integer > 0;
+  return "";
+}
+
+}  // namespace slotkv::recorder
