@@ -1,0 +1,29 @@
+import pytest
+
+pytest.register_assert_rewrite("experiment", "faults", "record")
+
+from experiment import Experiment  # noqa: E402
+from network import find_missing_requirement, open_private_network  # noqa: E402
+
+
+def pytest_addoption(parser):
+    parser.addoption("--random-seed", type=int, default=1,
+                     help="selects the faults, their victims and the recorded operations")
+    parser.addoption("--duration-seconds", type=float, default=60,
+                     help="of long_run.py, and of each saturated load in failover_benchmark.py")
+    parser.addoption("--trial-count", type=int, default=20,
+                     help="of each fault in failover_benchmark.py")
+
+
+@pytest.fixture
+def experiment(pytestconfig, cluster):
+    return Experiment(cluster, pytestconfig.getoption("--random-seed"))
+
+
+@pytest.fixture
+def partitionable_experiment(experiment):
+    """An experiment whose processes all run in a new network namespace."""
+    if reason := find_missing_requirement():
+        pytest.skip(reason)
+    with open_private_network() as experiment.firewall:
+        yield experiment

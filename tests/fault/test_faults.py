@@ -1,0 +1,66 @@
+"""Each fault once, under load. No test here asserts anything about speed."""
+
+import pytest
+
+import faults
+
+
+def start_loaded_cluster(experiment, *server_options):
+    # Polling would starve a machine with fewer processors than serving threads.
+    experiment.start_small_cluster(4, "spin-interval=0", *server_options)
+    experiment.load_rows(key_count=20_000, rate=10_000, lookups_per_update=4, delete_share=0.1)
+    experiment.overwrite_rows_until_cleaning()
+    experiment.start_load()
+
+
+def check_fault_group(experiment, group, read_mode="lease"):
+    start_loaded_cluster(experiment, f"read-mode={read_mode}")
+    for fault, arguments in faults.FAULT_GROUPS[group]:
+        experiment.run_fault(fault, **arguments)
+    experiment.stop_load_and_check()
+
+
+@pytest.mark.parametrize("read_mode", ["lease", "confirm"])
+def test_process_faults(experiment, read_mode):
+    check_fault_group(experiment, "processes", read_mode)
+
+
+@pytest.mark.parametrize("read_mode", ["lease", "confirm"])
+def test_partitions(partitionable_experiment, read_mode):
+    check_fault_group(partitionable_experiment, "partitions", read_mode)
+
+
+def test_outages(experiment):
+    check_fault_group(experiment, "outages")
+
+
+def test_bad_disks(experiment):
+    check_fault_group(experiment, "disks")
+
+
+def test_death_of_each_party_of_a_migration(experiment):
+    check_fault_group(experiment, "migration")
+
+
+def test_etcd_faults(experiment):
+    check_fault_group(experiment, "etcd")
+
+
+def test_membership_changes(experiment):
+    start_loaded_cluster(experiment)
+    for fault, arguments in [(faults.add_node, {}), *faults.FAULT_GROUPS["membership"]]:
+        experiment.run_fault(fault, **arguments)
+    experiment.stop_load_and_check()
+
+
+def test_repair_of_a_node_that_never_returns(experiment):
+    start_loaded_cluster(experiment, "repair-delay=2s")
+    node = experiment.choose_victim()
+    experiment.start_phase("repair")
+    experiment.cluster.kill_processes(node)
+    experiment.nodes.remove(node)
+    experiment.hold_fault()
+    experiment.run_cluster_command("wait-healthy")
+    experiment.run_cluster_command("drain", "--node", node)
+    experiment.cluster.run_cli("cluster", "remove-node", "--node", node)
+    experiment.stop_load_and_check()
