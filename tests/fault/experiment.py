@@ -90,7 +90,7 @@ class Experiment:
         assert report["updates"]["count"] > 0
         assert report["lookups"]["errors"] == {}
         assert set(report["updates"]["errors"]) <= ({"unknown_outcome"} if has_outage else set())
-        self._bench.run_command("verify")
+        self._bench.run_command("verify", seed=self.cluster.seed)
         self.wait_until_settled()
         print(self.cluster.run_cli("cluster", "verify", "--json").stdout.decode())
 

@@ -299,6 +299,7 @@ def roll_back_etcd(experiment):
         experiment.wait_until_settled()
         kill_etcd(experiment)
     restore_metadata(experiment)
+    rebalance_slots(experiment)
 
 
 def list_faults(*functions):

@@ -100,6 +100,27 @@ TEST_F(AgentTest, SupportCountsOnlyOnceItsMapVersionIsApplied) {
   EXPECT_LT(GetSupportAge(0, 2), 300ms);
 }
 
+TEST_F(AgentTest, RepliesDeliveredAfterAPauseDoNotRenewTheLease) {
+  AgentProcess& process = cluster_.GetProcess(0);
+  const Instant previous_time = process.leases.GetReceivedSupportTime(1);
+  ASSERT_TRUE(world_.RunUntil(
+      [&] { return process.leases.GetReceivedSupportTime(1) > previous_time; }, 1s));
+  // Node 0 pauses after node 1 has answered its next heartbeat, and before the reply arrives.
+  AgentProcess& peer = cluster_.GetProcess(1);
+  const Instant previous_expiry = peer.leases.GetGivenSupportExpiry(0);
+  ASSERT_TRUE(
+      world_.RunUntil([&] { return peer.leases.GetGivenSupportExpiry(0) > previous_expiry; }, 1s));
+  const Instant support_time = process.leases.GetReceivedSupportTime(1);
+  const Instant pause_time = process.GetTime();
+  process.process->Pause();
+  world_.RunFor(2 * replication::kLeaseDuration);
+  peer.process->Pause();  // So that no newer heartbeat is answered.
+  process.process->Resume();
+  world_.RunFor(kHeartbeatInterval);
+  EXPECT_GT(process.leases.GetReceivedSupportTime(1), support_time);
+  EXPECT_LE(process.leases.GetReceivedSupportTime(1), pause_time);
+}
+
 TEST_F(AgentTest, ConfirmationUsesAHeartbeatSentAfterTheRequest) {
   AgentProcess& process = cluster_.GetProcess(0);
   for (int step = 0; step < 50; ++step) {
