@@ -57,6 +57,15 @@ sigset_t BlockSignals() {
   return signals;
 }
 
+void LogLoopStatistics(io::Runtime& runtime) {
+  for (const io::EventLoop* const loop : runtime.GetServingLoops()) {
+    const io::LoopStatistics& statistics = runtime.GetStatistics(loop->GetIndex());
+    spdlog::info("Core {} ran {} tasks; {} took over 50 us, and the longest took {} us",
+                 loop->GetIndex(), statistics.task_count.Get(), statistics.long_task_count.Get(),
+                 statistics.longest_task_ns.Get() / 1000);
+  }
+}
+
 void RunNode(const ServerConfig& config) {
   const sigset_t signals = BlockSignals();
   std::promise<absl::Status> exit_promise;
@@ -87,6 +96,7 @@ void RunNode(const ServerConfig& config) {
     runtime->PostFromAnyThread(kControlLoop, [&node] { node->Shutdown(); });
   }
   runtime->Stop();
+  LogLoopStatistics(*runtime);
   ThrowIfError(exit_status.get());
   spdlog::info("Stopped");
 }
