@@ -17,7 +17,10 @@ def pytest_addoption(parser):
 
 @pytest.fixture
 def experiment(pytestconfig, cluster):
-    return Experiment(cluster, pytestconfig.getoption("--random-seed"))
+    yield Experiment(cluster, pytestconfig.getoption("--random-seed"))
+    # Nodes that all stop gracefully at once spend seconds looking for successors.
+    if (cluster.directory / "cluster.json").exists():
+        cluster.kill_processes(*(index for index, pid in enumerate(cluster.get_pids()) if pid))
 
 
 @pytest.fixture

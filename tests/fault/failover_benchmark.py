@@ -4,6 +4,7 @@ A figure is the latency of the slowest operation of an open-loop native client, 
 client's discovery of the new leader, and any delay while the victim rejoins.
 """
 
+import re
 import time
 
 import pytest
@@ -14,6 +15,7 @@ from harness.programs import MIB
 MAX_FAILOVER_SECONDS = 1.5
 MAX_CONTROL_FAILOVER_SECONDS = 3
 MAX_HOLD_SECONDS = 0.05
+MAX_LONG_TASK_SHARE = 0.01
 LAST_MOVED_SLOT = 163  # 1% of the slots.
 PEAK_LOAD = {"rate": 0, "threads": 4, "depth": 8}
 
@@ -68,3 +70,18 @@ def test_hold_time_of_moving_one_percent_of_slots(experiment):
     assert experiment.get_status(node)["nodes"][node]["leaders"] == LAST_MOVED_SLOT + 1
     assert {outcome for _, outcome in experiment.recorder.outcome_counts} == {"ok"}
     assert experiment.recorder.get_longest_delay("move") <= MAX_HOLD_SECONDS
+
+
+def test_event_loop_stalls_during_cleaning(pytestconfig, experiment):
+    """The counts cover each process's whole life, and include preemptions by other processes."""
+    experiment.start_cluster(3, memory=128 * MIB, disk=512 * MIB)
+    experiment.load_rows(key_count=300_000, rate=150_000)
+    experiment.overwrite_rows_until_cleaning()
+    experiment.start_load()
+    time.sleep(pytestconfig.getoption("--duration-seconds"))
+    experiment.stop_load_and_check()
+    experiment.cluster.run_local("stop")
+    logs = "".join(experiment.cluster.read_node_logs().values())
+    matches = list(re.finditer(r"Core \d+ ran (\d+) tasks; (\d+) took over 50 us.*", logs))
+    print(*(match[0] for match in matches), sep="\n")
+    assert max(int(match[2]) / int(match[1]) for match in matches) <= MAX_LONG_TASK_SHARE

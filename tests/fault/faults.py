@@ -15,7 +15,8 @@ from network import CLIENTS
 
 CORRUPTION_COUNT = 32
 MIGRATION_PARTIES = ("source", "follower", "target", "controller", "etcd_leader", "command")
-PARTITION_SHAPES = ("from_peers", "from_everything", "inbound", "outbound", "one_link", "from_etcd")
+PARTITION_SHAPES = ("from_peers", "from_peers_and_etcd", "from_everything", "inbound", "outbound",
+                    "one_link", "from_etcd")
 
 
 def mark_as_outage(fault):
@@ -83,6 +84,7 @@ def partition_node(experiment, shape):
     endpoints, etcd = experiment.get_endpoints()
     node = endpoints.pop(victim)
     others = {
+        "from_peers_and_etcd": [*endpoints, etcd],  # It never learns of its successor.
         "from_everything": [*endpoints, etcd, CLIENTS],
         "one_link": [experiment.random.choice(endpoints)],
         "from_etcd": [etcd],
@@ -94,6 +96,14 @@ def partition_node(experiment, shape):
         if shape != "from_etcd":  # Shows that the firewall has an effect.
             wait_until(lambda: not experiment.cluster.get_cluster_status()["healthy"])
             experiment.recorder.wait_until_available()
+
+
+def lose_replies(experiment):
+    for node in experiment.nodes:
+        with experiment.firewall.drop_replies(experiment.cluster.base_port + node):
+            time.sleep(MIN_FAULT_SECONDS)
+        experiment.recorder.wait_until_available()
+        experiment.firewall.heal_partitions()
 
 
 @mark_as_outage
@@ -319,5 +329,5 @@ FAULT_GROUPS = {
     "etcd": list_faults(kill_etcd_member, freeze_etcd, lose_etcd_data, roll_back_etcd,
                         kill_controller_and_etcd_leader, pause_controller_and_etcd_leader),
     "partitions": [*((partition_node, {"shape": shape}) for shape in PARTITION_SHAPES),
-                   (split_cluster, {})],
+                   *list_faults(lose_replies, split_cluster)],
 }

@@ -78,5 +78,18 @@ class Firewall:
                               f"ct direction {match} {port} drop" for port in listener.ports]
         run_nft(rules)
 
+    @contextlib.contextmanager
+    def drop_replies(self, port):
+        """Affects the connections that the listening `port` has now, and resets them on exit."""
+        sockets = subprocess.check_output(
+            ["ss", "-Htn", "state", "established", "sport", f":{port}"], text=True
+        )
+        client_ports = ", ".join(line.rpartition(":")[2] for line in sockets.splitlines())
+        run_nft([f"add rule ip faults input tcp sport {port} tcp dport {{ {client_ports} }} "
+                 "tcp flags & rst == 0 drop"])
+        yield
+        run_nft([f"add rule ip faults input tcp dport {port} tcp sport {{ {client_ports} }} "
+                 "reject with tcp reset"])
+
     def heal_partitions(self):
         run_nft(["flush chain ip faults input"])
