@@ -31,7 +31,7 @@ changes were not measured apart.
 ## Deadlocks that the model test found
 
 The cleaner needs the log, because commit marks must be durable before a victim is freed. The log needs
-the cleaner for space. Marks therefore overtake queued entries and have space of their own. Three
+the cleaner for space. Marks therefore overtake queued entries and have space of their own. Several
 versions of that rule were wrong:
 
 1. Entries needed a spare segment, and so did carried ones. A stalled entry pinned the segments that
@@ -41,10 +41,15 @@ versions of that rule were wrong:
    filled the segment and left nothing for marks.
 3. Admission counted segments that had not been pre-written. When the file system filled up, admitted
    entries had no room. Only pre-written segments count now, so the first put waits for five of them.
+4. A carry waited until the unsealed segments were three times the uncommitted data. On a full disk,
+   marks and empty entries used up its space meanwhile (one seed in 20,000). Carrying at each new segment
+   alone was worse, with five failures: carries began that could not finish, and blocked the queue. A
+   carry now begins early and only if it fits. Otherwise writers get `kBacklog` until the slot commits.
+   After that, 20,000 seeds passed.
 
-The last two appeared within 1,300 seeds of each of seven starting points, once the model limited the
-file system's size. The space for marks is still finite: half a segment, which is 2,048 separate flushes
-at the smallest production size. No seed has exhausted it, even with 6 KiB segments.
+The second and third appeared within 1,300 seeds of each of seven starting points, once the model
+limited the file system's size. The space for marks is still finite: half a segment, which is 2,048
+separate flushes at the smallest production size. No seed has exhausted it, even with 6 KiB segments.
 
 ## Choosing victims
 

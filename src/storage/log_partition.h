@@ -71,7 +71,7 @@ class LogPartition final : public Partition, public RecordSource {
   SegmentPreparer preparer_{context_, segments_};
   SpaceBudget space_{context_, segments_, slots_, preparer_};
   LogWriter writer_{context_, segments_, slots_, contents_};
-  LogSealer sealer_{context_, segments_, slots_, writer_};
+  LogSealer sealer_{context_, segments_, slots_, writer_, space_};
   ExtentReader reader_{context_, segments_};
   SlotReader slot_reader_{context_, segments_, slots_, retained_, reader_};
   Cleaner cleaner_{context_, segments_, slots_, contents_, writer_, reader_, space_};

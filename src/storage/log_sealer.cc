@@ -33,12 +33,20 @@ size_t LogSealer::GetWindowSize(bool is_space_short) const {
 }
 
 void LogSealer::CarryStalledEntries(bool is_space_short) {
+  // A carry that cannot finish would block the empty entries that end the stall.
+  if (segments_.unsealed_log.size() < 2 || writer_.IsCarrying() || !space_.HasRoomForCarry())
+    return;
   // Entries in the newest segments are most likely about to commit.
   const ptrdiff_t recent_count = is_space_short ? 1 : 2;
-  // Carried entries fit in fewer segments than this, so carrying cannot go on by itself.
-  const size_t max_unsealed_count =
-      recent_count + 3 * slots_.GetPool().GetLogBytes() / context_.geometry.segment_bytes;
-  if (segments_.unsealed_log.size() <= max_unsealed_count || writer_.IsCarrying()) return;
+  // Carried entries fill less than three times their size, so carrying cannot go on by itself. When
+  // space is short, marks and empty entries would use up the space for the carry while it waits
+  // that long, so each new segment allows one.
+  const bool is_urgent = is_space_short && segments_.GetOrdinal(segments_.unsealed_log.back()) >
+                                               writer_.GetCarryEndOrdinal();
+  const uint64_t tolerated_bytes = (is_urgent ? 1 : 3) * slots_.GetPool().GetLogBytes();
+  if (segments_.unsealed_log.size() <=
+      recent_count + tolerated_bytes / context_.geometry.segment_bytes)
+    return;
   const SegmentOrdinal recent_ordinal =
       segments_.GetOrdinal(segments_.unsealed_log.end()[-recent_count]);
   for (SlotState& state : slots_.GetStates()) {

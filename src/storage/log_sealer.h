@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/log_writer.h"
+#include "storage/space_budget.h"
 
 namespace slotkv::storage {
 
@@ -10,8 +11,9 @@ namespace slotkv::storage {
 // all.
 class LogSealer {
  public:
-  LogSealer(PartitionContext& context, SegmentTable& segments, SlotTable& slots, LogWriter& writer)
-      : context_(context), segments_(segments), slots_(slots), writer_(writer) {}
+  LogSealer(PartitionContext& context, SegmentTable& segments, SlotTable& slots, LogWriter& writer,
+            const SpaceBudget& space)
+      : context_(context), segments_(segments), slots_(slots), writer_(writer), space_(space) {}
 
   // If `is_space_short`, gives up the replay window and carries entries sooner.
   void Poll(bool is_space_short);
@@ -29,6 +31,7 @@ class LogSealer {
   SegmentTable& segments_;
   SlotTable& slots_;
   LogWriter& writer_;
+  const SpaceBudget& space_;
   bool is_flushing_ = false;
 };
 

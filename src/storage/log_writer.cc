@@ -323,6 +323,7 @@ void LogWriter::Complete(SlotState& state, std::unique_ptr<Carry>& carry) {
     slots_.ClearPlacement(carried.placement);
   }
   --carry_count_;
+  carry_end_ordinal_ = segments_.GetOrdinal(segments_.unsealed_log.back());
 }
 
 }  // namespace slotkv::storage

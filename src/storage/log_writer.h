@@ -43,6 +43,8 @@ class LogWriter {
   // Returns whether every queued item is durable.
   bool IsIdle() const { return queue_.empty() && batch_items_.empty(); }
   bool IsCarrying() const { return carry_count_ > 0; }
+  // Returns the ordinal of the segment in which the latest carry ended.
+  SegmentOrdinal GetCarryEndOrdinal() const { return carry_end_ordinal_; }
 
  private:
   // The entry may be discarded and its sequence reused while this item waits.
@@ -127,6 +129,7 @@ class LogWriter {
   size_t formatted_bytes_ = 0;     // Of the mutations that are being split into fragments.
   std::vector<Item> batch_items_;  // Those whose last frame is in `batch_`.
   size_t carry_count_ = 0;
+  SegmentOrdinal carry_end_ordinal_ = 0;
   std::vector<SlotId> durable_slots_;
   std::vector<Callback<void()>> install_callbacks_;
 

@@ -24,6 +24,10 @@ class SpaceBudget {
   int64_t GetUncommittedReserve() const { return 2 * slots_.GetPool().GetLogBytes(); }
   int64_t GetDeleteReserve() const { return 2 * int64_t{context_.geometry.segment_bytes}; }
 
+  bool HasRoomForCarry() const {
+    return GetHeadroom() + GetDeleteReserve() + context_.geometry.segment_bytes / 4 >= 0;
+  }
+
   // Asks for space until the headroom has reached `size`, for a write that waits.
   void Demand(int64_t size) { demanded_bytes_ = std::max(demanded_bytes_, size); }
   void ClearDemand() { demanded_bytes_ = 0; }
