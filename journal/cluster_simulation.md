@@ -1,0 +1,63 @@
+# The whole-cluster simulator, and what it found
+
+## Design
+
+Each seed enables a random 10%, 25% or 60% of 28 fault types, and draws its own cluster and workload.
+With every fault in every run, the cluster would seldom be up long enough to clean, copy or migrate.
+A seed costs about 45 ms of CPU time for 14 simulated seconds and 3,200 successful operations (1,500
+seeds in 68 s of user time, on a shared machine).
+
+The harness must keep the assumption of one bad disk per slot without knowing the system's insides. It
+picks another victim only after the previous one's new process reports a healthy cluster, which
+requires it to have caught up. Corruption and I/O errors can stay undetected, so their victim remains
+the only one for the rest of the run.
+
+Three early failures were errors in the harness's expectations: a put refused while the file system
+was full, an exit when a sector was corrupted between two reads of one recovery, and an unknown outcome
+for a retry stamped 4 hours ahead of the new leader's clock. Each is now allowed only in runs with that
+fault.
+
+## Findings
+
+No run violated linearizability. Every real failure was a loss of liveness, and all appeared in the 5%
+of seeds whose workload exceeds the disks. The counts below are with that workload forced on.
+
+| Step | Failed seeds |
+|---|---|
+| Report a voter whose full disk blocks an activation | 27 of 1,000 |
+| Also subtract the cleaner's maximum padding from the capacity | 28 of 1,000 |
+| Also let one of two pending voters exceed the capacity; only three equal nodes | 10 of 1,000 |
+| Also drop a learner's old contents if its copy does not fit; keep a damaged voter from being promoted before its copy; always 12 slots | 0 of 2,000 |
+| The same without the padding change | 55 of 2,000 |
+| The same with the mean padding in place of the maximum (chosen) | 3 of 2,000 |
+
+I first took the padding for the whole cause, because followers refused entries at 176 to 184 KB of
+live data with a capacity of 190 KB. By itself the change gained nothing: the refusals moved to the new
+limit. It is needed together with the other changes. The maximum lowered an 8 MiB partition's usable
+space to 81%, below the 85% that the storage tests require, so the mean is used.
+
+Dropping a learner's contents departs from the design, which keeps a replica until its copy is
+installed. That rule protects seals, which ask only the nodes of a configuration, and a node that a
+configuration names still keeps its contents. The cost is one source fewer for a forced recovery.
+
+## What remains
+
+Two of the steps above narrowed the scenario, and so hide real limits:
+
+- Placement ignores free space. A node can be assigned more than it can hold, and if it is one of a
+  slot's last two voters, the slot is unavailable, also for gets and deletes.
+- A voter needs room for a slot's copy beside its old contents. With one or two slots per disk, it
+  never has that room.
+
+The second limit still occurs with 12 slots, when the only possible second voter has used all of its
+segments. It failed 2 of the first 20,000 seeds, which ran 64.8 million successful operations. Large
+records leave unusable space at the end of each segment, which the capacity does not count either; the
+simulator's values are too small to show that.
+
+## Planted bugs
+
+Of 24 planted bugs, 17 failed a seed within the first 600, and 15 of those are tests. The other two,
+`skip_survivor_sync` and `reuse_segment_before_manifest`, showed only as a loss of availability. Not
+caught in 600 seeds: `commit_in_pending_epoch`, `copy_omits_request_ids`, `count_learner_support`,
+`forget_support_on_restart`, `support_before_map_applied`, `fill_cache_from_reused_segment` and
+`skip_version_check`, which needs real threads. The first two also passed 4,000 further seeds.
