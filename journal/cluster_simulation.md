@@ -36,6 +36,10 @@ live data with a capacity of 190 KB. By itself the change gained nothing: the re
 limit. It is needed together with the other changes. The maximum lowered an 8 MiB partition's usable
 space to 81%, below the 85% that the storage tests require, so the mean is used.
 
+A later seed showed a controller bug: an activation erased the report that a voter was damaged, so
+leadership returned to that voter and left it again about every 70 ms. Each new epoch aborted the
+copies to the third node. Damage reports now outlast activations.
+
 Dropping a learner's contents departs from the design, which keeps a replica until its copy is
 installed. That rule protects seals, which ask only the nodes of a configuration, and a node that a
 configuration names still keeps its contents. The cost is one source fewer for a forced recovery.
@@ -60,4 +64,5 @@ Of 24 planted bugs, 17 failed a seed within the first 600, and 15 of those are t
 `skip_survivor_sync` and `reuse_segment_before_manifest`, showed only as a loss of availability. Not
 caught in 600 seeds: `commit_in_pending_epoch`, `copy_omits_request_ids`, `count_learner_support`,
 `forget_support_on_restart`, `support_before_map_applied`, `fill_cache_from_reused_segment` and
-`skip_version_check`, which needs real threads. The first two also passed 4,000 further seeds.
+`skip_version_check`, which needs real threads. Of the first five, 4,000 further seeds caught only
+`support_before_map_applied`.

@@ -50,7 +50,10 @@ void Reconciler::EraseObsoleteReports(const SlotMap& map, Instant now) {
   absl::erase_if(reports_, [&](const auto& entry) {
     const auto& [report, active_epoch, first_time, last_time] = entry.second;
     const SlotAssignment& assignment = map.GetAssignment(report.slot);
-    return active_epoch != assignment.active.epoch || !map.IsCurrent(report.subject) ||
+    // Damage outlasts an activation, or leadership would return to the damaged voter at once.
+    const bool is_superseded =
+        active_epoch != assignment.active.epoch && report.type != SlotReport::Type::kDamaged;
+    return is_superseded || !map.IsCurrent(report.subject) ||
            (!assignment.pending && now - last_time > kReportLifetime);
   });
 }
