@@ -54,7 +54,7 @@ Two of the steps above narrowed the scenario, and so hide real limits:
   never has that room.
 
 The second limit still occurs with 12 slots, when the only possible second voter has used all of its
-segments. It failed 2 of the first 20,000 seeds, which ran 64.8 million successful operations. Large
+segments. It fails 6 of the first 22,000 seeds, which run 70.9 million successful operations. Large
 records leave unusable space at the end of each segment, which the capacity does not count either; the
 simulator's values are too small to show that.
 
