@@ -36,3 +36,10 @@ My first guess for the last bug was to drop each node's replies for a second und
 it too. Probably a duplicate on a hot key is overwritten by the queued writes behind it before any read,
 and a cold key has no second write in between. The scripted test catches it. The random fault stays,
 since it exercises resends.
+
+## A wrong test
+
+The first `force-recover` test expected all 16,384 slots to stop after two of three disks were
+emptied. It passed by a race and failed under ASan: the 5,461 slots that the survivor led recover by
+themselves, safely, since a leader holds every committed entry. The test now expects exactly the other
+slots to stop, and checks a key of each leader.
