@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "client/tcp_network.h"
+#include "base/file_descriptor.h"
 
 namespace slotkv::client {
 

@@ -52,10 +52,6 @@ class ByteQueue {
 
 }  // namespace
 
-FileDescriptor::~FileDescriptor() {
-  if (value_ >= 0) close(value_);
-}
-
 // Tolerates events that were meant for an earlier connection with the same file descriptor.
 class TcpNetwork::TcpConnection final : public Connection {
  public:

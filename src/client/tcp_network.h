@@ -6,29 +6,12 @@
 #include <memory>
 #include <span>
 #include <string>
-#include <utility>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "client/environment.h"
 
 namespace slotkv::client {
-
-// Owns a file descriptor, or holds -1.
-class FileDescriptor {
- public:
-  explicit FileDescriptor(int value = -1) : value_(value) {}
-  FileDescriptor(FileDescriptor&& other) noexcept : value_(std::exchange(other.value_, -1)) {}
-  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
-    std::swap(value_, other.value_);
-    return *this;
-  }
-  ~FileDescriptor();
-
-  int Get() const { return value_; }
-
- private:
-  int value_;
-};
 
 // Non-blocking TCP connections over one epoll instance. It must outlive them.
 // Threads: one at a time, except that one thread may be in WaitForEvents() meanwhile.

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "io/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace slotkv::io {
 namespace {

@@ -5,9 +5,9 @@
 #include <mutex>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/spsc_queue.h"
 #include "io/event_loop.h"
-#include "io/file_descriptor.h"
 
 namespace slotkv::io {
 

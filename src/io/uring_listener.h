@@ -3,8 +3,8 @@
 #include <memory>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "io/event_loop.h"
-#include "io/file_descriptor.h"
 #include "io/ring.h"
 
 namespace slotkv::io {

@@ -3,10 +3,10 @@
 #include <memory>
 #include <optional>
 
+#include "base/file_descriptor.h"
 #include "io/buffered_stream.h"
 #include "io/deadline_queue.h"
 #include "io/event_loop.h"
-#include "io/file_descriptor.h"
 #include "io/resolver.h"
 #include "io/ring.h"
 

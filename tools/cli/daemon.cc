@@ -48,13 +48,13 @@ bool IsKillPending(pid_t pid) {
   return false;
 }
 
-io::FileDescriptor OpenPidfd(pid_t pid) {
+FileDescriptor OpenPidfd(pid_t pid) {
   const int pidfd = static_cast<int>(syscall(SYS_pidfd_open, pid, 0));
   // EINVAL and ENOENT: `pid` is now the ID of a thread.
   if (pidfd < 0 && errno != ESRCH && errno != EINVAL && errno != ENOENT) {
     ThrowSystemError("pidfd_open of process {}", pid);
   }
-  return io::FileDescriptor(pidfd);
+  return FileDescriptor(pidfd);
 }
 
 pid_t SpawnDetached(std::vector<std::string> command, const std::filesystem::path& log_path) {
@@ -91,7 +91,7 @@ Daemon::Daemon(std::string name, std::filesystem::path directory)
   if (identity.empty()) return;
   pid_ = std::atoi(identity.c_str());
   // The identity is checked after the pidfd is opened, so the pidfd refers to that process.
-  io::FileDescriptor pidfd = OpenPidfd(pid_);
+  FileDescriptor pidfd = OpenPidfd(pid_);
   if (GetProcessIdentity(pid_) != identity) return;
   pidfd_ = std::move(pidfd);
   if (IsKillPending(pid_)) WaitForExit(std::chrono::seconds(30));

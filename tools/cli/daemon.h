@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "io/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace slotkv::tools {
 
@@ -39,7 +39,7 @@ class Daemon {
   std::string name_;
   std::filesystem::path directory_;
   pid_t pid_ = 0;
-  io::FileDescriptor pidfd_;
+  FileDescriptor pidfd_;
   uintmax_t log_start_offset_ = 0;
 };
 

@@ -19,7 +19,7 @@ constexpr double kPortReleaseSeconds = 1;
 constexpr double kShutdownSeconds = 20;
 
 void CheckPortIsFree(int port, const std::string& process_name) {
-  const io::FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+  const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
   const int enabled = 1;
   setsockopt(socket.Get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};

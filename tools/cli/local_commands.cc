@@ -36,8 +36,8 @@ struct LocalFlags {
 };
 
 // Serializes the commands that start or stop the processes of one cluster.
-io::FileDescriptor LockDirectory(const std::string& directory) {
-  io::FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+FileDescriptor LockDirectory(const std::string& directory) {
+  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (descriptor.Get() < 0 || flock(descriptor.Get(), LOCK_EX) != 0) {
     ThrowSystemError("cannot open the local cluster {}", directory);
   }
@@ -53,7 +53,7 @@ void CheckUnchanged(const char* flag, int saved_value, int value) {
 
 void RunStart(const LocalFlags& flags) {
   std::filesystem::create_directories(flags.directory);
-  const io::FileDescriptor lock = LockDirectory(flags.directory);
+  const FileDescriptor lock = LockDirectory(flags.directory);
   LocalLayout layout = flags.GetEmptyLayout();
   LocalSettings& settings = layout.settings;
   const bool is_new = !std::filesystem::exists(layout.GetSettingsPath());
@@ -73,22 +73,22 @@ void RunStart(const LocalFlags& flags) {
 }
 
 void RunStop(const LocalFlags& flags) {
-  const io::FileDescriptor lock = LockDirectory(flags.directory);
+  const FileDescriptor lock = LockDirectory(flags.directory);
   LocalCluster(flags.LoadLayout()).Stop();
 }
 
 void RunStartNode(const LocalFlags& flags) {
-  const io::FileDescriptor lock = LockDirectory(flags.directory);
+  const FileDescriptor lock = LockDirectory(flags.directory);
   LocalCluster(flags.LoadLayout()).StartNode(flags.node, GetDeadline(flags.timeout_seconds));
 }
 
 void RunStopNode(const LocalFlags& flags) {
-  const io::FileDescriptor lock = LockDirectory(flags.directory);
+  const FileDescriptor lock = LockDirectory(flags.directory);
   LocalCluster(flags.LoadLayout()).StopNode(flags.node);
 }
 
 void RunAddNode(const LocalFlags& flags) {
-  const io::FileDescriptor lock = LockDirectory(flags.directory);
+  const FileDescriptor lock = LockDirectory(flags.directory);
   const LocalLayout layout = flags.LoadLayout();
   const int node = LocalCluster(layout).AddNode(GetDeadline(flags.timeout_seconds));
   fmt::print("Node {} listens on {}. It holds no slots until `slotkv cluster rebalance`.\n", node,

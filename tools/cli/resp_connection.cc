@@ -54,7 +54,7 @@ void RespConnection::Connect(std::chrono::seconds timeout) {
 
   const timeval socket_timeout{.tv_sec = timeout.count()};
   for (const addrinfo* entry = first_entry; entry != nullptr; entry = entry->ai_next) {
-    socket_ = io::FileDescriptor(socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    socket_ = FileDescriptor(socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
     for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
       setsockopt(socket_.Get(), SOL_SOCKET, option, &socket_timeout, sizeof(socket_timeout));
     }

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "io/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace slotkv::tools {
 
@@ -34,7 +34,7 @@ class RespConnection {
   [[noreturn]] void ThrowSocketError(std::string_view operation) const;
 
   std::string address_;
-  io::FileDescriptor socket_;
+  FileDescriptor socket_;
 };
 
 }  // namespace slotkv::tools

@@ -4,7 +4,7 @@
 #include <future>
 
 #include "base/check.h"
-#include "io/file_descriptor.h"
+#include "base/file_descriptor.h"
 #include "io/posix_file_system.h"
 #include "io/resolver.h"
 #include "io/runtime.h"

@@ -10,7 +10,7 @@
 #include <semaphore>
 
 #include "base/arena.h"
-#include "io/file_descriptor.h"
+#include "base/file_descriptor.h"
 #include "io/posix_file_system.h"
 #include "io/resolver.h"
 #include "io/spin_policy.h"

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-namespace slotkv::io {
+namespace slotkv {
 
 // Owns a file descriptor. A negative value means none.
 class FileDescriptor {
@@ -26,4 +26,4 @@ class FileDescriptor {
   int value_;
 };
 
-}  // namespace slotkv::io
+}  // namespace slotkv
