@@ -20,7 +20,7 @@ Epoch GetUncommittedEpoch(const Replica& replica, Sequence sequence) {
 // Finishes the writes whose outcome the commit of `position` decides.
 void FinishAppendedWrites(Replica& replica, LogPosition position, uint32_t deleted_key_count) {
   while (!replica.appended_writes.IsEmpty()) {
-    const LogPosition awaited = replica.appended_writes.GetFront().position;
+    const LogPosition awaited = replica.appended_writes.GetFirst().position;
     if (awaited.epoch >= position.epoch && awaited.sequence > position.sequence) return;
     WriteOperation& operation = replica.appended_writes.Pop();
     if (awaited == position) {

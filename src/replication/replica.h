@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fifo_queue.h"
 #include "base/types.h"
 #include "io/peer_transport.h"
 #include "protocol/slot_map.h"
@@ -31,24 +32,7 @@ struct Peer {
   SlotQueue copy_slots;         // Mode::kCopyQueued.
 };
 
-// An intrusive FIFO list.
-class WriteQueue {
- public:
-  bool IsEmpty() const { return head_ == nullptr; }
-  WriteOperation& GetFront() const { return *head_; }
-
-  void Push(WriteOperation& operation) {
-    operation.next = nullptr;
-    (head_ == nullptr ? head_ : tail_->next) = &operation;
-    tail_ = &operation;
-  }
-
-  WriteOperation& Pop() { return *std::exchange(head_, head_->next); }
-
- private:
-  WriteOperation* head_ = nullptr;
-  WriteOperation* tail_ = nullptr;
-};
+using WriteQueue = IntrusiveQueue<WriteOperation, &WriteOperation::next>;
 
 inline void FinishWrite(WriteOperation& operation, protocol::KeyStatus status) {
   operation.status = status;

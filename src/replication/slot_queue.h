@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <bitset>
 #include <optional>
-#include <vector>
 
+#include "base/fifo_queue.h"
 #include "base/types.h"
 
 namespace slotkv::replication {
@@ -13,34 +13,25 @@ namespace slotkv::replication {
 // A FIFO queue that holds each slot at most once. It allocates only to exceed its largest size.
 class SlotQueue {
  public:
-  size_t GetSize() const { return size_; }
-  bool IsEmpty() const { return size_ == 0; }
+  size_t GetSize() const { return slots_.GetSize(); }
+  bool IsEmpty() const { return slots_.IsEmpty(); }
 
   // Does nothing if `slot` is queued already.
   void Push(SlotId slot) {
     if (is_queued_[slot]) return;
-    if (size_ == ring_.size()) {
-      std::ranges::rotate(ring_, ring_.begin() + static_cast<ptrdiff_t>(head_));
-      head_ = 0;
-      ring_.resize(std::max<size_t>(2 * size_, 16));
-    }
     is_queued_[slot] = true;
-    ring_[(head_ + size_++) & (ring_.size() - 1)] = slot;
+    slots_.Push(slot);
   }
 
   // Requires: the queue is not empty.
   SlotId Pop() {
-    const SlotId slot = ring_[head_];
-    head_ = (head_ + 1) & (ring_.size() - 1);
-    --size_;
+    const SlotId slot = slots_.Pop();
     is_queued_[slot] = false;
     return slot;
   }
 
  private:
-  std::vector<SlotId> ring_;  // Its size is zero or a power of two.
-  size_t head_ = 0;
-  size_t size_ = 0;
+  FifoQueue<SlotId> slots_;
   std::bitset<kSlotCount> is_queued_;
 };
 

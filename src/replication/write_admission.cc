@@ -164,7 +164,7 @@ void AdmitWrite(Context& context, WriteOperation& operation, Instant now) {
 
 bool ReleaseHeldWrites(Context& context, Replica& replica) {
   while (!replica.held_writes.IsEmpty()) {
-    const Decision decision = Decide(context, &replica, replica.held_writes.GetFront());
+    const Decision decision = Decide(context, &replica, replica.held_writes.GetFirst());
     if (decision.action == Action::kHold) return false;
     Execute(context, &replica, replica.held_writes.Pop(), decision);
   }
@@ -173,7 +173,7 @@ bool ReleaseHeldWrites(Context& context, Replica& replica) {
 
 bool ExpireWrites(Replica& replica, Instant now) {
   const auto expire = [now](WriteQueue& writes, KeyStatus status) {
-    while (!writes.IsEmpty() && writes.GetFront().deadline <= now)
+    while (!writes.IsEmpty() && writes.GetFirst().deadline <= now)
       FinishWrite(writes.Pop(), status);
   };
   expire(replica.appended_writes, SLOTKV_PLANTED_BUG("refuse_appended_write")

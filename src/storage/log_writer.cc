@@ -96,7 +96,7 @@ void LogWriter::Schedule() {
 }
 
 bool LogWriter::HasWork() const {
-  return HasDueMark() || (!queue_.empty() && !is_waiting_for_spare_);
+  return HasDueMark() || (!queue_.IsEmpty() && !is_waiting_for_spare_);
 }
 
 void LogWriter::FormatBatch() {
@@ -124,8 +124,8 @@ bool LogWriter::SwitchSegment() {
 }
 
 void LogWriter::SubmitBatch() {
-  while (!marks_.empty() && batch_.GetPaddingBytes() >= sizeof(SlotMark)) FormatMark();
-  if (marks_.empty()) mark_timer_->Cancel();
+  while (!marks_.IsEmpty() && batch_.GetPaddingBytes() >= sizeof(SlotMark)) FormatMark();
+  if (marks_.IsEmpty()) mark_timer_->Cancel();
   const BatchBuilder::Write write = batch_.Finish();
   is_writing_ = true;
   context_.scheduler.Write(

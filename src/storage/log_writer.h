@@ -5,9 +5,9 @@
 #include <variant>
 #include <vector>
 
+#include "base/fifo_queue.h"
 #include "storage/batch_builder.h"
 #include "storage/contents.h"
-#include "storage/fifo_queue.h"
 #include "storage/slot_table.h"
 
 namespace slotkv::storage {
@@ -41,7 +41,7 @@ class LogWriter {
   void FlushMarks(Callback<void()> on_done);
 
   // Returns whether every queued item is durable.
-  bool IsIdle() const { return queue_.empty() && batch_items_.empty(); }
+  bool IsIdle() const { return queue_.IsEmpty() && batch_items_.empty(); }
   bool IsCarrying() const { return carry_count_ > 0; }
   // Returns the ordinal of the segment in which the latest carry ended.
   SegmentOrdinal GetCarryEndOrdinal() const { return carry_end_ordinal_; }

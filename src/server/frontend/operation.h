@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fifo_queue.h"
 #include "io/event_loop.h"
 #include "replication/write_operation.h"
 #include "storage/reader.h"
@@ -147,23 +148,6 @@ class OperationPool {
   std::vector<T*> unused_;
 };
 
-// A queue that is linked through Operation::next_reply.
-class ReplyQueue {
- public:
-  bool IsEmpty() const { return first_ == nullptr; }
-  Operation& GetFirst() const { return *first_; }
-  Operation& GetLast() const { return *last_; }
-
-  void Push(Operation& operation) {
-    (IsEmpty() ? first_ : last_->next_reply) = &operation;
-    last_ = &operation;
-  }
-
-  Operation& Pop() { return *std::exchange(first_, first_->next_reply); }
-
- private:
-  Operation* first_ = nullptr;
-  Operation* last_ = nullptr;
-};
+using ReplyQueue = IntrusiveQueue<Operation, &Operation::next_reply>;
 
 }  // namespace slotkv::frontend

@@ -1,0 +1,63 @@
+// First-in, first-out queues for one thread. GetFirst() and Pop() require a queue that is not
+// empty.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <utility>
+#include <vector>
+
+namespace slotkv {
+
+// A growing ring. Unlike std::deque, it allocates only to exceed its largest size.
+template <typename T>
+class FifoQueue {
+ public:
+  size_t GetSize() const { return size_; }
+  bool IsEmpty() const { return size_ == 0; }
+  T& GetFirst() { return ring_[first_index_]; }
+
+  void Push(T item) {
+    if (size_ == ring_.size()) {
+      std::ranges::rotate(ring_, ring_.begin() + static_cast<ptrdiff_t>(first_index_));
+      first_index_ = 0;
+      ring_.resize(std::max<size_t>(2 * size_, 16));
+    }
+    ring_[(first_index_ + size_++) & (ring_.size() - 1)] = std::move(item);
+  }
+
+  T Pop() {
+    T item = std::move(GetFirst());
+    first_index_ = (first_index_ + 1) & (ring_.size() - 1);
+    --size_;
+    return item;
+  }
+
+ private:
+  std::vector<T> ring_;  // Its size is zero or a power of two.
+  size_t first_index_ = 0;
+  size_t size_ = 0;
+};
+
+// Links its elements through their member `kNext`. It does not own them.
+template <typename T, T* T::*kNext>
+class IntrusiveQueue {
+ public:
+  bool IsEmpty() const { return first_ == nullptr; }
+  T& GetFirst() const { return *first_; }
+  T& GetLast() const { return *last_; }
+
+  void Push(T& element) {
+    element.*kNext = nullptr;
+    (IsEmpty() ? first_ : last_->*kNext) = &element;
+    last_ = &element;
+  }
+
+  T& Pop() { return *std::exchange(first_, first_->*kNext); }
+
+ private:
+  T* first_ = nullptr;
+  T* last_ = nullptr;
+};
+
+}  // namespace slotkv
