@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/split_mix.h"
 #include "base/types.h"
 
 namespace slotkv::client {
@@ -13,12 +14,8 @@ class RandomSource {
   explicit RandomSource(uint64_t seed) : state_(seed) {}
 
   uint64_t DrawNonZero() {
-    do {
-      state_ += 0x9E3779B97F4A7C15;
-    } while (state_ == 0);
-    uint64_t value = (state_ ^ (state_ >> 30)) * 0xBF58476D1CE4E5B9;
-    value = (value ^ (value >> 27)) * 0x94D049BB133111EB;
-    return value ^ (value >> 31);
+    const uint64_t value = DrawSplitMix(state_);
+    return value != 0 ? value : DrawSplitMix(state_);
   }
 
   // Returns a duration between half of `maximum` and `maximum`. Requires: `maximum` >= 2 ns.

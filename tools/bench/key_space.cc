@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/checksum.h"
+#include "base/split_mix.h"
 #include "bench/value_codec.h"
 #include "protocol/limits.h"
 #include "protocol/slot_hash.h"

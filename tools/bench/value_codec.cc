@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/checksum.h"
+#include "base/split_mix.h"
 
 namespace slotkv::bench {
 namespace {

@@ -22,13 +22,6 @@ inline constexpr size_t kMinValueBytes = 8;
 // A smaller value stores only its version. Its key and history are implied by its checksum.
 inline constexpr size_t kFullStampBytes = 24;
 
-// A bijection that scatters consecutive inputs (the finalizer of SplitMix64).
-constexpr uint64_t MixBits(uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xBF58476D1CE4E5B9;
-  value = (value ^ (value >> 27)) * 0x94D049BB133111EB;
-  return value ^ (value >> 31);
-}
-
 // Fills `value`. Requires: its size is at least kMinValueBytes.
 void EncodeValue(const ValueStamp& stamp, std::span<char> value);
 

@@ -5,6 +5,8 @@
 #include <random>
 #include <thread>
 
+#include "base/split_mix.h"
+
 namespace slotkv::bench {
 namespace {
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/split_mix.h"
 #include "base/types.h"
 
 namespace slotkv::simulation {
@@ -16,12 +17,7 @@ class Random {
  public:
   explicit Random(uint64_t seed) : state_(seed) {}
 
-  uint64_t DrawBits() {
-    uint64_t value = state_ += 0x9E3779B97F4A7C15;
-    value = (value ^ (value >> 30)) * 0xBF58476D1CE4E5B9;
-    value = (value ^ (value >> 27)) * 0x94D049BB133111EB;
-    return value ^ (value >> 31);
-  }
+  uint64_t DrawBits() { return DrawSplitMix(state_); }
 
   // Returns a value in [0, limit). Requires: `limit` > 0.
   uint64_t DrawBelow(uint64_t limit) { return DrawBits() % limit; }
