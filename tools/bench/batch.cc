@@ -1,4 +1,4 @@
-#include "bench/batch.h"
+#include "tools/bench/batch.h"
 
 #include <fmt/format.h>
 

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "bench/key_history.h"
-#include "bench/key_sampler.h"
-#include "bench/key_space.h"
 #include "slotkv/client.h"
+#include "tools/bench/key_history.h"
+#include "tools/bench/key_sampler.h"
+#include "tools/bench/key_space.h"
 
 namespace slotkv::bench {
 

@@ -1,11 +1,11 @@
-#include "bench/commands.h"
+#include "tools/bench/commands.h"
 
 #include <fmt/format.h>
 
 #include <filesystem>
 #include <fstream>
 
-#include "bench/report.h"
+#include "tools/bench/report.h"
 
 namespace slotkv::bench {
 namespace {

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <string>
 
-#include "bench/worker.h"
+#include "tools/bench/worker.h"
 
 namespace slotkv::bench {
 

@@ -1,4 +1,4 @@
-#include "bench/connection.h"
+#include "tools/bench/connection.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>

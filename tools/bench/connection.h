@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "bench/workload.h"
+#include "tools/bench/workload.h"
 
 namespace slotkv::bench {
 

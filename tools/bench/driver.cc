@@ -1,4 +1,4 @@
-#include "bench/driver.h"
+#include "tools/bench/driver.h"
 
 namespace slotkv::bench {
 namespace {

@@ -4,8 +4,8 @@
 #include <memory>
 #include <span>
 
-#include "bench/workload.h"
 #include "slotkv/client.h"
+#include "tools/bench/workload.h"
 
 namespace slotkv::bench {
 

@@ -1,4 +1,4 @@
-#include "bench/key_history.h"
+#include "tools/bench/key_history.h"
 
 #include <fmt/format.h>
 

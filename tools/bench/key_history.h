@@ -24,7 +24,7 @@
 
 #include "base/arena.h"
 #include "base/types.h"
-#include "bench/value_codec.h"
+#include "tools/bench/value_codec.h"
 
 namespace slotkv::bench {
 

@@ -1,4 +1,4 @@
-#include "bench/key_sampler.h"
+#include "tools/bench/key_sampler.h"
 
 #include <algorithm>
 #include <cmath>

@@ -6,8 +6,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "bench/key_space.h"
-#include "bench/workload.h"
+#include "tools/bench/key_space.h"
+#include "tools/bench/workload.h"
 
 namespace slotkv::bench {
 

@@ -1,4 +1,4 @@
-#include "bench/key_space.h"
+#include "tools/bench/key_space.h"
 
 #include <fmt/compile.h>
 #include <fmt/format.h>
@@ -10,9 +10,9 @@
 #include "base/bytes.h"
 #include "base/checksum.h"
 #include "base/split_mix.h"
-#include "bench/value_codec.h"
 #include "protocol/limits.h"
 #include "protocol/slot_hash.h"
+#include "tools/bench/value_codec.h"
 
 namespace slotkv::bench {
 namespace {

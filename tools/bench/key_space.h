@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "bench/workload.h"
+#include "tools/bench/workload.h"
 
 namespace slotkv::bench {
 

@@ -1,4 +1,4 @@
-#include "bench/machine_limits.h"
+#include "tools/bench/machine_limits.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <arpa/inet.h>
@@ -12,8 +12,8 @@
 #include <list>
 #include <system_error>
 
-#include "bench/pipelined_driver.h"
-#include "bench/threads.h"
+#include "tools/bench/pipelined_driver.h"
+#include "tools/bench/threads.h"
 
 namespace slotkv::bench {
 namespace {

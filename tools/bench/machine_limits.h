@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "bench/report.h"
+#include "tools/bench/report.h"
 
 namespace slotkv::bench {
 

@@ -5,8 +5,8 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
-#include "bench/commands.h"
-#include "bench/machine_limits.h"
+#include "tools/bench/commands.h"
+#include "tools/bench/machine_limits.h"
 
 namespace slotkv::bench {
 namespace {

@@ -5,7 +5,7 @@
 #include <charconv>
 #include <iterator>
 
-#include "bench/pipelined_driver.h"
+#include "tools/bench/pipelined_driver.h"
 
 namespace slotkv::bench {
 namespace {

@@ -1,4 +1,4 @@
-#include "bench/pipelined_driver.h"
+#include "tools/bench/pipelined_driver.h"
 
 #include <algorithm>
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "bench/connection.h"
-#include "bench/driver.h"
+#include "tools/bench/connection.h"
+#include "tools/bench/driver.h"
 
 namespace slotkv::bench {
 

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "bench/runner.h"
+#include "tools/bench/runner.h"
 
 namespace slotkv::bench {
 

@@ -1,9 +1,9 @@
 // The driver for RESP servers, standalone or clustered.
 #include <algorithm>
 
-#include "bench/pipelined_driver.h"
-#include "bench/resp_session.h"
 #include "protocol/slot_hash.h"
+#include "tools/bench/pipelined_driver.h"
+#include "tools/bench/resp_session.h"
 
 namespace slotkv::bench {
 namespace {

@@ -1,4 +1,4 @@
-#include "bench/resp_session.h"
+#include "tools/bench/resp_session.h"
 
 #include <fmt/format.h>
 

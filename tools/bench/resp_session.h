@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/types.h"
-#include "bench/connection.h"
 #include "protocol/resp_reply.h"
+#include "tools/bench/connection.h"
 
 namespace slotkv::bench {
 

@@ -1,9 +1,9 @@
-#include "bench/runner.h"
+#include "tools/bench/runner.h"
 
 #include <algorithm>
 #include <ctime>
 
-#include "bench/threads.h"
+#include "tools/bench/threads.h"
 
 namespace slotkv::bench {
 namespace {

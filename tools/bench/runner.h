@@ -4,8 +4,8 @@
 #include <functional>
 #include <memory>
 
-#include "bench/server_probe.h"
-#include "bench/worker.h"
+#include "tools/bench/server_probe.h"
+#include "tools/bench/worker.h"
 
 namespace slotkv::bench {
 

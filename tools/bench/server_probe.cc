@@ -1,4 +1,4 @@
-#include "bench/server_probe.h"
+#include "tools/bench/server_probe.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -7,7 +7,7 @@
 #include <cmath>
 #include <set>
 
-#include "bench/resp_session.h"
+#include "tools/bench/resp_session.h"
 
 namespace slotkv::bench {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "bench/workload.h"
+#include "tools/bench/workload.h"
 
 namespace slotkv::bench {
 

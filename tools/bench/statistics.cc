@@ -1,4 +1,4 @@
-#include "bench/statistics.h"
+#include "tools/bench/statistics.h"
 
 #include <algorithm>
 

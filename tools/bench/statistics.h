@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/histogram.h"
-#include "bench/batch.h"
+#include "tools/bench/batch.h"
 
 namespace slotkv::bench {
 

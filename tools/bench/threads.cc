@@ -1,4 +1,4 @@
-#include "bench/threads.h"
+#include "tools/bench/threads.h"
 
 #include <fmt/format.h>
 #include <sched.h>
@@ -6,7 +6,7 @@
 
 #include <stdexcept>
 
-#include "bench/workload.h"
+#include "tools/bench/workload.h"
 
 namespace slotkv::bench {
 namespace {

@@ -1,4 +1,4 @@
-#include "bench/value_codec.h"
+#include "tools/bench/value_codec.h"
 
 #include <cstring>
 

@@ -1,4 +1,4 @@
-#include "bench/worker.h"
+#include "tools/bench/worker.h"
 
 #include <algorithm>
 #include <bit>

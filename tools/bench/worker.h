@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "base/counter.h"
-#include "bench/batch.h"
-#include "bench/driver.h"
-#include "bench/statistics.h"
+#include "tools/bench/batch.h"
+#include "tools/bench/driver.h"
+#include "tools/bench/statistics.h"
 
 namespace slotkv::bench {
 

@@ -1,8 +1,7 @@
-#include "bench/workload.h"
+#include "tools/bench/workload.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -13,8 +12,9 @@
 #include <sstream>
 #include <stdexcept>
 
-#include "bench/value_codec.h"
 #include "protocol/limits.h"
+#include "tools/bench/value_codec.h"
+#include "tools/common/option_values.h"
 
 namespace slotkv::bench {
 namespace {
@@ -216,15 +216,13 @@ std::vector<uint32_t> ParseRangeList(std::string_view name, const std::string& t
                                      uint32_t limit) {
   std::vector<uint32_t> numbers;
   if (text.empty()) return numbers;
-  for (const absl::string_view range : absl::StrSplit(text, ',')) {
-    const std::vector<absl::string_view> bounds = absl::StrSplit(range, absl::MaxSplits('-', 1));
-    uint32_t first = 0;
-    uint32_t last = 0;
-    if (!absl::SimpleAtoi(bounds.front(), &first) || !absl::SimpleAtoi(bounds.back(), &last) ||
-        first > last || last >= limit) {
-      throw std::invalid_argument(fmt::format("{}: {:?} is not a number or range from 0 to {}",
-                                              name, std::string(range), limit - 1));
-    }
+  const auto ranges = tools::SplitRangeList(text);
+  const auto exceeds_limit = [limit](tools::NumberRange range) { return range.last >= limit; };
+  if (!ranges || std::ranges::any_of(*ranges, exceeds_limit)) {
+    throw std::invalid_argument(fmt::format(
+        "{}: {:?} is not a list of numbers and ranges from 0 to {}", name, text, limit - 1));
+  }
+  for (const auto [first, last] : *ranges) {
     for (uint32_t number = first; number <= last; ++number) numbers.push_back(number);
   }
   return numbers;

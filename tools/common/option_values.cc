@@ -53,24 +53,32 @@ Duration ParseDuration(const std::string& text, Duration minimum) {
   return absl::ToChronoNanoseconds(duration);
 }
 
+std::optional<std::vector<NumberRange>> SplitRangeList(const std::string& text) {
+  std::vector<NumberRange> ranges;
+  for (const absl::string_view part : absl::StrSplit(text, ',')) {
+    const std::vector<absl::string_view> bounds = absl::StrSplit(part, absl::MaxSplits('-', 1));
+    NumberRange& range = ranges.emplace_back();
+    if (!absl::SimpleAtoi(bounds.front(), &range.first) ||
+        !absl::SimpleAtoi(bounds.back(), &range.last) || range.first > range.last) {
+      return std::nullopt;
+    }
+  }
+  return ranges;
+}
+
 std::vector<int> ParseCpuList(const std::string& text) {
+  const std::optional<std::vector<NumberRange>> ranges = SplitRangeList(text);
+  if (!ranges) ThrowError("{:?} is not a list of processors such as 0-3,8", text);
   const std::vector<int> available_cpus = GetAvailableCpus();
   std::vector<int> cpus;
-  for (const absl::string_view range : absl::StrSplit(text, ',')) {
-    const std::vector<std::string> bounds = absl::StrSplit(range, absl::MaxSplits('-', 1));
-    int first = 0;
-    int last = 0;
-    if (!absl::SimpleAtoi(bounds.front(), &first) || !absl::SimpleAtoi(bounds.back(), &last) ||
-        first > last) {
-      ThrowError("{:?} is not a list of processors such as 0-3,8", text);
-    }
-    for (int cpu = first; cpu <= last; ++cpu) {
+  for (const NumberRange& range : *ranges) {
+    for (int64_t cpu = range.first; cpu <= range.last; ++cpu) {
       if (!std::ranges::binary_search(available_cpus, cpu)) {
         ThrowError("processor {} is not available; this process may use {}", cpu,
                    fmt::join(available_cpus, ","));
       }
       if (std::ranges::count(cpus, cpu) > 0) ThrowError("{:?} repeats processor {}", text, cpu);
-      cpus.push_back(cpu);
+      cpus.push_back(static_cast<int>(cpu));
     }
   }
   return cpus;

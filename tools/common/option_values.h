@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,14 @@ uint64_t ParseSize(const std::string& text);
 
 // Parses a duration with units, such as "250ms" or "1h30m", of at least `minimum`.
 Duration ParseDuration(const std::string& text, Duration minimum);
+
+struct NumberRange {
+  uint32_t first = 0;
+  uint32_t last = 0;
+};
+
+// Splits a list such as "0-3,8". Unlike the parsers, it returns nothing if `text` is malformed.
+std::optional<std::vector<NumberRange>> SplitRangeList(const std::string& text);
 
 // Parses a list such as "0-3,8". Each processor must be one of GetAvailableCpus(), and listed once.
 std::vector<int> ParseCpuList(const std::string& text);

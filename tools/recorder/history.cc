@@ -1,4 +1,4 @@
-#include "recorder/history.h"
+#include "tools/recorder/history.h"
 
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>

@@ -6,8 +6,8 @@
 #include <memory>
 #include <thread>
 
-#include "recorder/native_recorder.h"
-#include "recorder/resp_recorder.h"
+#include "tools/recorder/native_recorder.h"
+#include "tools/recorder/resp_recorder.h"
 
 namespace slotkv::recorder {
 namespace {

@@ -1,4 +1,4 @@
-#include "recorder/native_recorder.h"
+#include "tools/recorder/native_recorder.h"
 
 #include <array>
 #include <memory>

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "recorder/workload.h"
 #include "slotkv/client.h"
+#include "tools/recorder/workload.h"
 
 namespace slotkv::recorder {
 

@@ -1,4 +1,4 @@
-#include "recorder/resp_recorder.h"
+#include "tools/recorder/resp_recorder.h"
 
 #include <algorithm>
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "bench/resp_session.h"
-#include "recorder/workload.h"
+#include "tools/bench/resp_session.h"
+#include "tools/recorder/workload.h"
 
 namespace slotkv::recorder {
 

@@ -1,4 +1,4 @@
-#include "recorder/workload.h"
+#include "tools/recorder/workload.h"
 
 #include <fmt/core.h>
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "recorder/history.h"
+#include "tools/recorder/history.h"
 
 namespace slotkv::recorder {
 

@@ -1,4 +1,4 @@
-#include "bench/driver.h"
+#include "tools/bench/driver.h"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>

@@ -1,4 +1,4 @@
-#include "bench/key_space.h"
+#include "tools/bench/key_space.h"
 
 #include <gtest/gtest.h>
 
@@ -6,8 +6,8 @@
 #include <cmath>
 #include <set>
 
-#include "bench/key_sampler.h"
 #include "protocol/slot_hash.h"
+#include "tools/bench/key_sampler.h"
 
 namespace slotkv::bench {
 namespace {

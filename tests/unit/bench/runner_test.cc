@@ -1,4 +1,4 @@
-#include "bench/runner.h"
+#include "tools/bench/runner.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "bench/report.h"
+#include "tools/bench/report.h"
 
 namespace slotkv::bench {
 namespace {

@@ -1,4 +1,4 @@
-#include "bench/workload.h"
+#include "tools/bench/workload.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
