@@ -17,9 +17,7 @@ endif()
 foreach(directory src/base src/io src/protocol src/storage/index src/storage src/replication
                   src/control src/server/frontend src/server src/client tools/common tools/server
                   tools/cli tools/bench tools/checker tools/recorder)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory} ${exclusion})
-  endif()
+  add_subdirectory(${directory} ${exclusion})
 endforeach()
 
 if(SLOTKV_BUILD_MICROBENCHMARKS)

@@ -1,9 +1,5 @@
 # The Debian package: every program, and the documentation.
-foreach(program slotkv slotkv-server slotkv-bench slotkv-check)
-  if(TARGET ${program})
-    install(TARGETS ${program})
-  endif()
-endforeach()
+install(TARGETS slotkv slotkv-server slotkv-bench slotkv-check)
 install(DIRECTORY docs/ DESTINATION share/doc/slotkv)
 install(DIRECTORY benchmarks/workloads DESTINATION share/slotkv)
 

@@ -38,9 +38,6 @@ struct LoopStatistics {
 // Order of use: Create(), construct the loops' users, Start(), Stop(), destroy the users, destroy.
 class Runtime {
  public:
-  // An upper bound on the memory of one loop, without the buffers that its streams hold.
-  static constexpr size_t kLoopMemoryBytes = 1152 * kKiB;
-
   // Fails, naming the remedy, if io_uring is unavailable or a CPU is not allowed for this process.
   static absl::StatusOr<std::unique_ptr<Runtime>> Create(const RuntimeOptions& options);
 

@@ -1,7 +1,5 @@
 slotkv_add_library(slotkv_server_config slotkv_tools_common slotkv_io slotkv_protocol CLI11::CLI11
                    tomlplusplus::tomlplusplus)
 
-if(TARGET slotkv_server)
-  add_executable(slotkv-server main.cc)
-  target_link_libraries(slotkv-server PRIVATE slotkv_server_config slotkv_server slotkv_control)
-endif()
+add_executable(slotkv-server main.cc)
+target_link_libraries(slotkv-server PRIVATE slotkv_server_config slotkv_server slotkv_control)

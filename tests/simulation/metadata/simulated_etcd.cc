@@ -104,7 +104,6 @@ std::unique_ptr<control::MetadataStore> SimulatedEtcd::CreateClient(Process& pro
 }
 
 absl::StatusOr<TransactionResult> SimulatedEtcd::Execute(const Transaction& transaction) {
-  ++transaction_count_;
   size_t request_bytes = 0;
   for (const auto& [key, value] : transaction.puts) request_bytes += key.size() + value.size();
   if (request_bytes > kMaxRequestBytes) {

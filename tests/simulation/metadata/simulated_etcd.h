@@ -49,7 +49,6 @@ class SimulatedEtcd {
   const Contents& GetContents() const { return contents_; }
   void SetContents(Contents contents) { contents_ = std::move(contents); }
 
-  uint64_t GetTransactionCount() const { return transaction_count_; }
   uint64_t GetWriteCount() const { return write_count_; }  // Committed transactions with a put.
 
  private:
@@ -66,7 +65,6 @@ class SimulatedEtcd {
   std::set<const Machine*> partitioned_machines_;
   Contents contents_;
   std::unique_ptr<control::MetadataStore> direct_client_;
-  uint64_t transaction_count_ = 0;
   uint64_t write_count_ = 0;
 };
 

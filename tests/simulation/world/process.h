@@ -38,9 +38,6 @@ class Process {
   void PauseLoop(LoopIndex index);
   void ResumeLoop(LoopIndex index);
 
-  // Sets the time that a task takes from one loop to another.
-  void SetTaskLatency(DurationRange latency) { task_latency_ = latency; }
-
  private:
   friend Machine;
   friend SimulatedFileSystem;
@@ -54,7 +51,6 @@ class Process {
 
   Machine& machine_;
   bool is_crashed_ = false;
-  DurationRange task_latency_{std::chrono::microseconds(1), std::chrono::microseconds(30)};
   EventGroup kernel_events_;
   std::unique_ptr<SimulatedFileSystem> file_system_;
   std::vector<std::unique_ptr<SimulatedLoop>> loops_;  // The control loop is the last.

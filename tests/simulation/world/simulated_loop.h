@@ -53,7 +53,9 @@ class SimulatedLoop final : public io::EventLoop {
     std::string bytes;
   };
 
-  Duration DrawTaskLatency() { return random_.DrawDuration(process_.task_latency_); }
+  Duration DrawTaskLatency() {
+    return random_.DrawDuration({std::chrono::microseconds(1), std::chrono::microseconds(30)});
+  }
   // Returns the file, after checking the requirements of direct I/O.
   SparseFile& CheckTransfer(io::FileHandle handle, uint64_t offset, std::span<const char> buffer);
   void StartDiskOperation(Callback<void()> complete);
