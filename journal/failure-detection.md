@@ -37,7 +37,7 @@ The rules that remain:
 - A down node asks to rejoin once it reaches all of its peers, with a delay that doubles when it flaps.
 - No node takes over while a peer still hears the controller; that peer relays its reports instead.
 
-Departure from the starting design: there, only the standbys replace the controller. Here any node
+In the first plan, only the standbys replace the controller. Here any node
 that has something to report watches it, because consecutive node IDs often share a rack.
 
 ## Results

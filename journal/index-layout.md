@@ -21,7 +21,7 @@ Only the last was built; the others were rejected by calculation.
 | One-line buckets of tags and 4-byte references | Needs a 67% load at all times, which splitting does not give. |
 | A hash trie: 16-way nodes, 40-tag leaves, dense pages of 8 entries | Chosen. Three fixed sizes, growth in place, no tombstones, and scans in hash order. |
 
-This departs from "one bucket miss per hit": a hit reads the slot header, one or more nodes, a leaf and an
+This misses the goal of one cache miss per hit: a hit reads the slot header, one or more nodes, a leaf and an
 entry. Nodes, leaves and pages keep their type, so they are reused without a grace period, and memory that
 tables have used never returns to the cache.
 

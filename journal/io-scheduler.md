@@ -43,5 +43,5 @@ nothing protects its segment, and after a reuse the same key can be at the same 
 size. The owner therefore compares the segment's generation again. The planted bug
 `fill_cache_from_reused_segment` omits that.
 
-The design retries a flash read whose checksum fails. Segments are not reused during a read, so a
+The first plan was to retry a flash read whose checksum fails. Segments are not reused during a read, so a
 mismatch is damage, and the reader reports it instead.

@@ -12,7 +12,7 @@ These were compared on paper; only the last was built.
 
 | Option | Cost |
 |---|---|
-| Highest sequence wins (the initial design) | A sequence per key and every tombstone in memory during recovery |
+| Highest sequence wins (the first plan) | A sequence per key and every tombstone in memory during recovery |
 | A partition position on each footer entry | 8 more bytes per entry, and a merge of all overlapping segments |
 | A stamp on each footer page | A two-way merge |
 
@@ -49,7 +49,7 @@ off durable entries. The second was to let the copy count at once. But the origi
 the copy is being written, and replaying an early copy after a later original restores an old value.
 Copies therefore count only once a final frame covers all of them.
 
-## Departures from the initial design
+## Changes to the first plan
 
 - A record holds only a checksum and the mutation. The slot, generation, position and request ID are
   in the entry's frame, and the cleaner does not copy them.

@@ -12,7 +12,7 @@ Each node leads four ranges, whose followers are the nodes furthest below their 
 a node may deviate by 7%, and no smaller piece is moved if it can be avoided. Leaders are balanced
 afterwards along augmenting paths, which moves no data.
 
-Departure from the starting design: copysets come from this greedy fill, not from permutations, so
+Copysets come from this greedy fill, not from permutations as first planned, so
 that first placement, drain and repair are one procedure.
 
 | Nodes, racks | Most partners | Ranges | After adding 2 nodes |

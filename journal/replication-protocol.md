@@ -3,8 +3,8 @@
 ## Problem
 
 A node of a 3-node cluster holds 16,384 replicas, and a failure touches all of them at once. Per-slot
-timers, heartbeats or elections would cost more than the data path. The starting design is Vertical
-Paxos II with the configuration in etcd. This entry records the choices inside that design. They were
+timers, heartbeats or elections would cost more than the data path. The protocol is Vertical
+Paxos II with the configuration in etcd. This entry records the choices inside that protocol. They were
 made by counterexample, not by measurement; the scenarios are in `tests/unit/replication`.
 
 ## The leader's own disk is always one of the two

@@ -40,7 +40,7 @@ A later seed showed a controller bug: an activation erased the report that a vot
 leadership returned to that voter and left it again about every 70 ms. Each new epoch aborted the
 copies to the third node. Damage reports now outlast activations.
 
-Dropping a learner's contents departs from the design, which keeps a replica until its copy is
+Dropping a learner's contents departs from the first plan, which keeps a replica until its copy is
 installed. That rule protects seals, which ask only the nodes of a configuration, and a node that a
 configuration names still keeps its contents. The cost is one source fewer for a forced recovery.
 
