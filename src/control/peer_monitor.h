@@ -1,4 +1,4 @@
-// Heartbeats, the leases that they carry, and this node's opinion of its peers.
+// Heartbeats, the leases that they carry, and the peers that this node suspects.
 //
 // The peers of a node are the nodes with which it shares a slot, and its neighbours in the order of
 // node IDs. It also watches the controller while it has something to report.

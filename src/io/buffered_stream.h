@@ -47,7 +47,7 @@ class BufferedStream : public Stream {
   virtual size_t SendToSocket(std::span<iovec> pieces, size_t total_bytes) = 0;
   // Arranges to read the socket's pending input, if IsInputNeeded() holds then.
   virtual void ResumeReceiving() = 0;
-  // Gives up the socket. Returns null if it is still in use; the subclass then calls
+  // Releases the socket. Returns null if it is still in use; the subclass then calls
   // RequestService() once it is not.
   virtual std::unique_ptr<BufferedSocket> ReleaseSocket() = 0;
 

@@ -27,7 +27,7 @@ class Timer {
  public:
   virtual ~Timer() = default;
 
-  // Replaces any earlier expiry time. A zero `delay` defers the callback until the events at hand
+  // Replaces any earlier expiry time. A zero `delay` defers the callback until the current events
   // have been handled, which is how work is batched or split into short tasks. A timer that its own
   // callback restarts runs again only after the loop has polled for I/O. Does not allocate.
   virtual void Start(Duration delay) = 0;

@@ -41,7 +41,7 @@ class Stream {
 
   // Returns space for `size` more bytes of output, valid until the next call of any method.
   virtual char* ReserveOutput(size_t size) = 0;
-  // Queues the first `size` reserved bytes. They are sent after the events at hand.
+  // Queues the first `size` reserved bytes. They are sent after the current events.
   virtual void CommitOutput(size_t size) = 0;
   // Sends up to 256 KiB of the queued output now, while it is in the CPU cache.
   virtual void Flush() = 0;

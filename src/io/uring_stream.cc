@@ -107,7 +107,7 @@ void UringStream::Receive() {
     const ssize_t size = recv(descriptor_.Get(), buffer, StreamContext::kReceiveBufferBytes, 0);
     is_readable_ = size > 0 && (size == StreamContext::kReceiveBufferBytes || has_hung_up_);
     if (size > 0) {
-      ResumeReceiving();  // Any further read waits for the other events at hand.
+      ResumeReceiving();  // Any further read waits for the other current events.
       return DeliverInput({buffer, static_cast<size_t>(size)});
     }
     if (size == 0) {

@@ -15,7 +15,7 @@ class LogSealer {
             const SpaceBudget& space)
       : context_(context), segments_(segments), slots_(slots), writer_(writer), space_(space) {}
 
-  // If `is_space_short`, gives up the replay window and carries entries sooner.
+  // If `is_space_short`, releases the replay window and carries entries sooner.
   void Poll(bool is_space_short);
 
   // Returns whether the cleaner is about to get another segment.

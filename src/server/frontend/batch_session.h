@@ -52,7 +52,7 @@ class BatchSession final : public Session {
 
   Connection& connection_;
   Core& core_;
-  protocol::FrameHeader header_;  // Of the frame at hand.
+  protocol::FrameHeader header_;  // Of the current frame.
   size_t remaining_bytes_ = 0;    // Of that frame, once it is being executed or discarded.
   size_t item_index_ = 0;
   bool is_discarding_ = false;

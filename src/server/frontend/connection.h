@@ -61,7 +61,7 @@ class Connection final : private io::StreamHandler {
   ClientState& GetClient() { return client_; }
   io::Stream& GetStream() const { return *stream_; }
   bool IsClosed() const { return state_ == State::kClosed; }
-  // Returns a time that was read after the request at hand was received.
+  // Returns a time that was read after the current request was received.
   Instant GetArrivalTime() const { return arrival_time_; }
 
   // For sessions and the read and write paths. The methods named Admit...() stall the connection

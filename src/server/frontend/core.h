@@ -46,7 +46,7 @@ class alignas(kCacheLineBytes) Core {
   ControlOperation& AcquireControlOperation(Connection& connection);
   void RecycleOperation(Operation& operation);
 
-  // Calls Connection::Advance() after the events at hand.
+  // Calls Connection::Advance() after the current events.
   void Schedule(Connection& connection);
   // Calls Connection::PollResource() periodically until it returns false.
   void PollForResource(Connection& connection);

@@ -9,7 +9,7 @@
 namespace slotkv::simulation {
 
 // Injects a random subset of the fault types at random times. Faults overlap, and each ends by
-// itself after a few seconds. Only the assumptions of the design restrict them: one node at a time
+// itself after a few seconds. Only the documented assumptions restrict them: one node at a time
 // has a disk that lost data, and clock rates are within 5%.
 class FaultInjector {
  public:
