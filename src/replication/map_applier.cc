@@ -43,13 +43,31 @@ void UpdateLeadership(Context& context, Replica& replica, const SlotAssignment& 
   }
 }
 
+// Returns whether a leader that serves reads can go on doing so in the pending epoch. No other
+// process can have committed an entry, since this one leads the active configuration too.
+bool SucceedsItself(const Context& context, const SlotAssignment& assignment) {
+  return assignment.pending && assignment.pending->GetLeader() == context.self &&
+         (assignment.active.GetLeader() == context.self ||
+          SLOTKV_PLANTED_BUG("read_across_skipped_leader")) &&
+         assignment.recovery_sources.empty();
+}
+
 // Returns the voters whose heartbeat replies support this leader. The leader itself, which never
 // supports itself, stands in for a missing one.
-std::array<NodeId, 2> GetSupporters(const Context& context, const Leadership& leadership) {
+//
+// A successor awaits the support that the voters of the configuration that it seals have given.
+// That is the active one or, if it was activated without this leader's knowledge, the pending one.
+// A supporter must therefore be a voter of both.
+std::array<NodeId, 2> GetSupporters(const Context& context, const Leadership& leadership,
+                                    const SlotAssignment& assignment) {
   std::array<NodeId, 2> nodes{context.self.node, context.self.node};
   size_t count = 0;
   for (const Progress& progress : leadership.followers) {
-    if (progress.is_voter || (count < 2 && SLOTKV_PLANTED_BUG("count_learner_support"))) {
+    const bool is_active_voter =
+        assignment.active.HasVoter(progress.member) || SLOTKV_PLANTED_BUG("count_joining_voter");
+    const bool is_latest_voter = progress.is_voter || SLOTKV_PLANTED_BUG("count_leaving_voter");
+    if (count < nodes.size() &&
+        ((is_active_voter && is_latest_voter) || SLOTKV_PLANTED_BUG("count_learner_support"))) {
       nodes[count++] = progress.member.node;
     }
   }
@@ -59,9 +77,15 @@ std::array<NodeId, 2> GetSupporters(const Context& context, const Leadership& le
 void UpdateRoute(Context& context, SlotId slot, const SlotAssignment& assignment) {
   const Replica* const replica = context.FindReplica(slot);
   const NodeId leader = protocol::GetRoutedLeader(assignment);
-  if (replica != nullptr && replica->IsServing()) {
-    context.read_gate.SetRoute(slot, SlotRoute::Kind::kServe,
-                               GetSupporters(context, *replica->leadership));
+  if (replica != nullptr && replica->leadership != nullptr) {
+    const auto supporters = GetSupporters(context, *replica->leadership, assignment);
+    const bool keeps_reading = context.read_gate.GetRoute(slot).kind == SlotRoute::Kind::kServe &&
+                               supporters.front() != context.self.node;
+    if (replica->IsServing() || keeps_reading) {
+      context.read_gate.SetRoute(slot, SlotRoute::Kind::kServe, supporters, !replica->IsServing());
+    } else {
+      context.read_gate.SetRoute(slot, SlotRoute::Kind::kHold, {});
+    }
   } else if (context.map->FindNode(leader) == nullptr || leader == context.self.node ||
              (replica != nullptr && assignment.pending)) {
     // A pending leader may not have this map yet, and would send the client back.
@@ -103,8 +127,10 @@ void ApplyMapToSlot(Context& context, SlotId slot) {
   replica.is_in_configuration = replica.is_latest_voter || assignment.active.HasNode(node);
   replica.leader_peer = context.FindPeer(configuration.GetLeader().node, slot);
   if (configuration.epoch != replica.epoch) {
-    // Readers stop before this node answers, or sends itself, the seal.
-    if (replica.IsServing()) context.read_gate.SetRoute(slot, SlotRoute::Kind::kHold, {});
+    // Readers stop before this node answers another leader's seal.
+    if (replica.leadership != nullptr && !SucceedsItself(context, assignment)) {
+      context.read_gate.SetRoute(slot, SlotRoute::Kind::kHold, {});
+    }
     BeginEpoch(context, replica, assignment);
   }
   if (replica.leadership != nullptr) UpdateLeadership(context, replica, assignment);

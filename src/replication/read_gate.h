@@ -21,8 +21,10 @@ enum class ReadMode : uint8_t {
 struct alignas(8) SlotRoute {
   enum class Kind : uint8_t { kHold, kRedirect, kServe };
 
+  bool HoldsWrites() const { return kind == Kind::kHold || is_read_only; }
+
   Kind kind = Kind::kHold;
-  uint8_t reserved = 0;
+  bool is_read_only = false;  // kServe: the leader is changing its followers, and holds writes.
   uint16_t change_count = 0;
   // kRedirect: the leader, twice. kServe: the voters whose support counts, possibly repeated.
   std::array<NodeId, 2> nodes{};
@@ -53,10 +55,11 @@ class ReadGate {
     return is_supported && GetRoute(slot) == route;
   }
 
-  void SetRoute(SlotId slot, SlotRoute::Kind kind, std::array<NodeId, 2> nodes) {
+  void SetRoute(SlotId slot, SlotRoute::Kind kind, std::array<NodeId, 2> nodes,
+                bool is_read_only = false) {
     const SlotRoute route = GetRoute(slot);
-    if (route.kind == kind && route.nodes == nodes) return;
-    routes_[slot].store({kind, 0, static_cast<uint16_t>(route.change_count + 1), nodes},
+    if (route.kind == kind && route.nodes == nodes && route.is_read_only == is_read_only) return;
+    routes_[slot].store({kind, is_read_only, static_cast<uint16_t>(route.change_count + 1), nodes},
                         std::memory_order_release);
   }
 

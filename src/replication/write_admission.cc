@@ -101,7 +101,7 @@ Decision Decide(Context& context, Replica* replica, WriteOperation& operation) {
     operation.leader = route.nodes[0];
     return {Action::kFinish, KeyStatus::kMoved};
   }
-  if (route.kind == SlotRoute::Kind::kHold) return {Action::kHold};
+  if (route.HoldsWrites()) return {Action::kHold};
 
   const Decision decision = Deduplicate(context, *replica, operation);
   if (decision.action != Action::kAppend) return decision;

@@ -58,7 +58,7 @@ bool WritePath::IsWindowOpenFor(const Connection& connection) const {
 }
 
 bool WritePath::IsSlotHeld(SlotId slot) const {
-  return node_.context.read_gate.GetRoute(slot).kind == replication::SlotRoute::Kind::kHold;
+  return node_.context.read_gate.GetRoute(slot).HoldsWrites();
 }
 
 PendingWrite* WritePath::StartWrite(Connection& connection, OperationType type, SlotId slot,

@@ -144,7 +144,7 @@ TEST_F(ReconfigurationTest, ActivationNeedsTheEpochStartOnEveryNewVoter) {
   EXPECT_TRUE(Activate());
 }
 
-TEST_F(ReconfigurationTest, NothingIsCommittedOrServedInAPendingEpoch) {
+TEST_F(ReconfigurationTest, NothingIsCommittedInAPendingEpoch) {
   StallDisk(1);
   StallDisk(2);
   const ScriptedWrite& appended = Submit(0, "k", "v2");
@@ -156,12 +156,86 @@ TEST_F(ReconfigurationTest, NothingIsCommittedOrServedInAPendingEpoch) {
   RunFor(seconds(1));
   EXPECT_EQ(appended.status, std::nullopt);
   EXPECT_EQ(held.status, std::nullopt);
-  EXPECT_EQ(Read(0, "k"), "unavailable");
-  EXPECT_EQ(GetDisk(1).contents.at("k"), "v1");
+  EXPECT_EQ(Read(0, "k"), "v1");
+  EXPECT_EQ(Read(0, "other"), "absent");
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_EQ(GetDisk(node).contents.at("k"), "v1");
+    EXPECT_EQ(GetDisk(node).log.last.sequence, appended.operation.position.sequence + 1);
+  }
 
   ASSERT_TRUE(Activate());
   EXPECT_EQ(appended.status, KeyStatus::kOk);
   EXPECT_EQ(held.status, KeyStatus::kOk);
+}
+
+TEST_F(ReconfigurationTest, NoNodeServesWhileAnotherLeaderIsPending) {
+  Propose({1, 0, 2});
+  RunFor(seconds(1));
+  for (const NodeId node : {0, 1, 2}) EXPECT_EQ(Read(node, "k"), "unavailable");
+  EXPECT_EQ(Write(1, "k", "v2"), std::nullopt);
+}
+
+TEST_F(ReconfigurationTest, LeaderKeepsReadingWhileItsFollowersChange) {
+  // Each pending configuration replaces the previous one.
+  for (const protocol::NodeList& voters : {protocol::NodeList{0, 1}, {0, 2, 3}, {0, 1, 3}}) {
+    Propose(voters);
+    for (int step = 0; step < 1000; ++step) {
+      RunFor(milliseconds(1));
+      ASSERT_EQ(Read(0, "k"), "v1");
+    }
+  }
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+}
+
+TEST_F(ReconfigurationTest, LeaderWithoutACommonFollowerStopsReading) {
+  Propose({0, 3});
+  RunFor(milliseconds(10));
+  EXPECT_EQ(Read(0, "k"), "unavailable");
+}
+
+TEST_F(ReconfigurationTest, JoiningVoterDoesNotSupportTheLeader) {
+  Propose({0, 1, 3});
+  RunFor(milliseconds(10));
+  for (const NodeId node : {0, 3}) WithholdMaps(node);
+  for (const NodeId node : {1, 2}) Disconnect(0, node);
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  ASSERT_EQ(Write(1, "k", "v2"), KeyStatus::kOk);
+  EXPECT_EQ(Read(0, "k"), "unavailable");
+}
+
+TEST_F(ReconfigurationTest, LeavingVoterDoesNotSupportALeaderThatMissedItsActivation) {
+  Propose({0, 1, 3});
+  RunFor(milliseconds(300));
+  for (const NodeId node : {0, 2}) WithholdMaps(node);
+  for (const NodeId node : {1, 3}) Disconnect(0, node);
+  ASSERT_TRUE(Activate());
+  ASSERT_TRUE(Reconfigure({1, 3}));
+  ASSERT_EQ(Write(1, "k", "v2"), KeyStatus::kOk);
+  EXPECT_EQ(Read(0, "k"), "unavailable");
+}
+
+TEST_F(ReconfigurationTest, LeaderThatSkippedAnotherLeadersEpochDoesNotKeepReading) {
+  Isolate(0);
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  ASSERT_EQ(Write(1, "k", "v2"), KeyStatus::kOk);
+  Propose({0, 1, 2});
+  Heal();
+  RunFor(milliseconds(300));
+  EXPECT_EQ(Read(0, "k"), "unavailable");
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(Read(0, "k"), "v2");
+}
+
+TEST_F(ReconfigurationTest, LeaderThatSkippedItsOwnActivationKeepsReading) {
+  Propose({0, 1});
+  RunFor(milliseconds(10));
+  WithholdMaps(0);
+  ASSERT_TRUE(Activate());
+  Propose({0, 1, 2});
+  Heal();
+  RunFor(seconds(1));
+  EXPECT_EQ(Read(0, "k"), "v1");
 }
 
 TEST_F(ReconfigurationTest, AbandonedPendingEpochDoesNotOutrankALaterCommit) {
