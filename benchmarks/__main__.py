@@ -37,7 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     common.add_argument("--cpus", type=parse_cpus, default=sorted(os.sched_getaffinity(0)),
                         help="such as 0-15; the servers get the first ones")
     common.add_argument("--no-pinning", action="store_true",
-                        help="share the CPUs, on a machine with too few; per-core figures suffer")
+                        help="share the CPUs, on a machine with too few; lowers per-core figures")
     common.add_argument("--base-port", type=int, default=7000, help="the first of 100 ports")
     common.add_argument("--bin-directory", type=Path, default=BUILD_DIRECTORY / "release/bin")
     common.add_argument("--peer-directory", type=Path,

@@ -62,7 +62,7 @@ class NodeLink final : private ConnectionHandler {
   bool IsSilentSince(Instant time) const {
     return IsAwaitingReply() && !has_new_input_ && progress_time_ < time;
   }
-  // Returns whether the last failure was one that retrying does not cure.
+  // Returns whether the last failure was one that a retry does not resolve.
   bool IsRejected() const { return is_rejected_; }
   // Returns why the node has not provided a routing table.
   std::string DescribeProblem() const;

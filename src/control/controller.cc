@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 // Between the takeover attempts of consecutive standbys.
 constexpr Duration kTakeoverStagger = 200ms;
 constexpr int kNonStandbyRankCount = 4;
-// A controller that cannot reach etcd for this long invites a takeover.
+// A controller that cannot reach etcd for this long lets another node take over.
 constexpr Duration kMaxMetadataOutage = 1s;
 constexpr Duration kMinStepInterval = 1ms;
 constexpr Duration kRetryDelay = 25ms;

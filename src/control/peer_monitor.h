@@ -1,6 +1,6 @@
 // Heartbeats, the leases that they carry, and the peers that this node suspects.
 //
-// The peers of a node are the nodes with which it shares a slot, and its neighbours in the order of
+// The peers of a node are the nodes with which it shares a slot, and its neighbors in the order of
 // node IDs. It also watches the controller while it has something to report.
 #pragma once
 

@@ -53,7 +53,7 @@ void Context::Schedule(SlotSweep& sweep, SlotId slot, Duration delay) {
   RequestPoll(sweep.GetDueTime());
 }
 
-void Context::Expedite(SlotSweep& sweep) {
+void Context::StartSweepEarly(SlotSweep& sweep) {
   if (sweep.IsEmpty()) return;
   sweep.LimitStartTime(Instant::min());
   RequestPoll(Instant::min());

@@ -54,7 +54,7 @@ struct Context {
     Schedule(retry_sweep, replica.slot, kRetryTickInterval);
   }
   // Makes a sweep that has queued slots start at the next poll.
-  void Expedite(SlotSweep& sweep);
+  void StartSweepEarly(SlotSweep& sweep);
 
   void Report(protocol::SlotReport::Type type, const Replica& replica, Member subject);
 

@@ -217,7 +217,7 @@ LogPosition AppendAndSend(Context& context, Replica& replica, protocol::RequestI
     if (progress.mode == Mode::kStreaming) StreamEntries(context, replica, progress);
   }
   context.ScheduleRetry(replica);
-  context.Expedite(context.commit_notice_sweep);
+  context.StartSweepEarly(context.commit_notice_sweep);
   return position;
 }
 

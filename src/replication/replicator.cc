@@ -102,7 +102,7 @@ void Replicator::OnDurable(std::span<const SlotId> slots) {
 
 void Replicator::OnWritable() {
   context_.host.ResumePeerInput();
-  context_.Expedite(context_.congestion_sweep);
+  context_.StartSweepEarly(context_.congestion_sweep);
 }
 
 void Replicator::OnDamage(SlotId slot) {

@@ -17,7 +17,7 @@ struct RequestHistory {
 
 // Remembers the most recently committed request IDs of one core's slots, in a ring that overwrites
 // its oldest entry. Recording is a sequential store. A search walks one slot's list backwards until
-// all remaining requests are older than the one sought, so only retries pay for it.
+// all remaining requests are older than the requested one, so only retries pay for it.
 class RequestTable {
  public:
   enum class SearchResult : uint8_t { kAbsent, kFound, kPossiblyForgotten };

@@ -96,7 +96,7 @@ void ExtentReader::ReadExtent(ActiveJobIterator active, const Extent& extent, ch
         active->results[active->order[index]] = {destination + (location.offset - extent.offset),
                                                  location.size};
       } else if (extent.end_index - extent.first_index > 1) {
-        // One bad sector must not make its neighbours unreadable.
+        // One bad sector must not make its neighbors unreadable.
         const Extent part = GetExtent(*active, index);
         ReadExtent(active, part, destination + (part.offset - extent.offset));
       }

@@ -11,7 +11,7 @@
 
 namespace slotkv::storage {
 
-// Performs a partition's background reads within one memory budget. It merges neighbouring
+// Performs a partition's background reads within one memory budget. It merges neighboring
 // locations into one read, and keeps their segments from being reused meanwhile.
 class ExtentReader {
  public:

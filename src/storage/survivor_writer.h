@@ -26,7 +26,7 @@ class SurvivorWriter {
   bool HasSpace(SegmentIndex victim, uint64_t kept_bytes) const;
 
   void BeginPass(SegmentIndex victim);
-  // A corrupt record is copied as zeros, so that its key stays unreadable instead of vanishing.
+  // A corrupt record is copied as zeros, so that its key stays unreadable instead of absent.
   void Add(const SegmentWalker::Item& item);
   // Starts writing everything that has been added. Sectors written here are never written again.
   void Flush();

@@ -20,7 +20,7 @@ class VictimSelector {
   std::optional<SegmentIndex> FindOldest(uint64_t min_bytes) const;
 
   // A tombstone in `index` whose origin is below the result may be dropped: every other segment was
-  // born after the delete, so none holds an older version of its key.
+  // started after the delete, so none holds an older version of its key.
   SegmentOrdinal GetTombstoneHorizon(SegmentIndex index) const {
     return lowest_births_[index == oldest_ ? 1 : 0];
   }

@@ -1,4 +1,4 @@
-// The subcommands of slotkv-bench that talk to a store. Each prints its report to standard output,
+// The subcommands of slotkv-bench that access a store. Each prints its report to standard output,
 // and throws on invalid input or if no server answers at the start.
 #pragma once
 

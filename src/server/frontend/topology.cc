@@ -23,7 +23,7 @@ struct RoutedRange {
 
 using RangesByLeader = std::map<NodeId, std::vector<RoutedRange>>;
 
-// Returns the ranges that have a leader, with equal neighbours merged.
+// Returns the ranges that have a leader, with equal neighbors merged.
 std::vector<RoutedRange> ListRanges(const SlotMap& map, bool include_followers) {
   std::vector<RoutedRange> ranges;
   for (const auto& [first, last, assignment] : map.ranges) {

@@ -26,7 +26,7 @@ class EvictionPolicy {
 
   // Returns the value that is next in line for eviction, or null if there is none.
   BlockRef GetCandidate() const;
-  // Returns false if the candidate deserves to stay, after moving it to the back of a queue.
+  // Returns false if the candidate should be kept, after moving it to the back of a queue.
   bool ConfirmEviction(BlockRef candidate);
   // Call it before Remove() if the key remains in the index.
   void RecordEviction(BlockRef block_ref, uint64_t hash);

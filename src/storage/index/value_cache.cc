@@ -98,7 +98,7 @@ void ValueCache::RaiseTableLimit(size_t limit) {
     const BlockRef first = heap_.GetBegin();
     const bool is_available_now =
         memory_.GetBlock(first).state == BlockState::kFree && !IsRaisingTableLimit();
-    Seize(first, RoundUp(limit, kGranuleBytes) / kGranuleBytes - first);
+    ClaimBlock(first, RoundUp(limit, kGranuleBytes) / kGranuleBytes - first);
     heap_.RemoveFirstBlock();
     if (is_available_now) pending_table_limit_ = table_limit_ = heap_.GetBegin() * kGranuleBytes;
   }
@@ -174,7 +174,7 @@ void ValueCache::Reclaim(bool should_poll) {
   }
 }
 
-void ValueCache::Seize(BlockRef block, uint32_t granule_count) {
+void ValueCache::ClaimBlock(BlockRef block, uint32_t granule_count) {
   switch (memory_.GetBlock(block).state) {
     case BlockState::kFree:
       heap_.AllocateAt(block, granule_count);
@@ -206,7 +206,7 @@ void ValueCache::StartSweep(uint32_t granule_count) {
     }
     first = heap_.GetCursor();
     if (size_t{first} + granule_count > heap_.GetEnd()) first = heap_.GetBegin();
-    Seize(first, granule_count);
+    ClaimBlock(first, granule_count);
     memory_.GetBlock(first).state = BlockState::kSweeping;
     sweep_block_ = first;
     sweep_granule_count_ = granule_count;
@@ -222,7 +222,7 @@ void ValueCache::ContinueSweep() {
       heap_.SetCursor(successor);
       Retire(std::exchange(sweep_block_, 0));
     } else {
-      Seize(successor, sweep_granule_count_ - granule_count);
+      ClaimBlock(successor, sweep_granule_count_ - granule_count);
       heap_.AbsorbSuccessor(sweep_block_);
     }
   }

@@ -60,7 +60,7 @@ class ValueCache {
   // Frees a bounded number of retired blocks. Examines the readers only if `should_poll`.
   void Reclaim(bool should_poll);
   // Takes `block` out of whatever use it has. Of a free block it takes `granule_count` at most.
-  void Seize(BlockRef block, uint32_t granule_count);
+  void ClaimBlock(BlockRef block, uint32_t granule_count);
   void StartSweep(uint32_t granule_count);
   void ContinueSweep();
 
