@@ -28,6 +28,9 @@ void Reconciler::RecordReports(const SlotMap& map, std::span<const SlotReport> r
         !map.IsCurrent(report.subject) || !assignment.NamesNode(report.subject.node)) {
       continue;
     }
+    if (report.type == SlotReport::Type::kLearnerReady) {
+      reports_.erase({report.slot, SlotReport::Type::kVoterLagging, report.subject.node});
+    }
     RecordedReport& recorded = reports_[{report.slot, report.type, report.subject.node}];
     const Instant first_time = recorded.report == report ? recorded.first_time : now;
     recorded = {report, assignment.active.epoch, first_time, now};

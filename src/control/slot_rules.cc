@@ -146,7 +146,15 @@ class VoterSelection {
     for (const NodeId node : assignment_.target) {
       AddUsableNode(node, active.voters.empty() ? kReplicaCount : kMinVoterCount);
     }
-    // Only reported nodes remain. Keeping the present choice prevents oscillation.
+    // Only reported nodes remain. A node of the active configuration must keep its old contents
+    // anyway, whereas a learner can drop them to make room, and replaces it once it has caught up.
+    // Within each group, keeping the present choice prevents oscillation.
+    for (const Member voter : latest_.voters) {
+      if (active.HasNode(voter.node)) AddVoter(voter, kMinVoterCount);
+    }
+    for (const Member voter : active.voters) {
+      AddVoter(FindCurrentMember(voter.node), kMinVoterCount);
+    }
     for (const Member voter : latest_.voters) AddVoter(voter, kMinVoterCount);
     for (const NodeId node : ListLiveHolders(map_, assignment_)) {
       AddVoter(FindCurrentMember(node), kMinVoterCount);

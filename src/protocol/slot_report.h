@@ -10,7 +10,7 @@ struct SlotReport {
   enum class Type : uint8_t {
     // The pending leader `subject` has completed the reconfiguration: activate `epoch`.
     kActivate = 1,
-    // The learner `subject` has caught up with the active leader and can become a voter.
+    // The learner `subject` has caught up with the latest leader and can become a voter.
     kLearnerReady = 2,
     // The voter `subject` needs a full copy, or has no room for the entries that an activation
     // awaits. Remove it if two other voters remain.
@@ -18,8 +18,8 @@ struct SlotReport {
     // The pending leader cannot obtain the highest log from the retained entries of `subject`.
     // Publish a pending configuration that `subject` leads.
     kLeaderLagging = 4,
-    // The voter `subject` holds a corrupt record. Remove it if two other voters remain, and do not
-    // let it lead.
+    // The voter `subject` holds a corrupt record, or needs its space for an unavailable slot.
+    // Remove it if two other voters remain, and do not let it lead.
     kDamaged = 5,
   };
 

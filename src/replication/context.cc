@@ -19,6 +19,10 @@ bool Context::OwnsSlot(SlotId slot) const {
              nullptr;
 }
 
+size_t Context::GetPartitionIndex(const Replica& replica) const {
+  return protocol::GetPartitionIndex(replica.slot, options.partitions.size());
+}
+
 Replica& Context::GetOrCreateReplica(SlotId slot) {
   std::unique_ptr<Replica>& replica = replicas[slot];
   if (replica == nullptr) {

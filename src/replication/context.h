@@ -39,6 +39,7 @@ struct Context {
           ReadGate& read_gate);
 
   bool OwnsSlot(SlotId slot) const;
+  size_t GetPartitionIndex(const Replica& replica) const;
   Replica* FindReplica(SlotId slot) const { return replicas[slot].get(); }
   Replica& GetOrCreateReplica(SlotId slot);
 
@@ -74,6 +75,8 @@ struct Context {
   bool has_queued_followers = false;  // Some Peer's queues may not be empty.
   // When followers' appends began to find the memory for uncommitted entries exhausted.
   std::optional<Instant> backlog_start_time;
+  // By partition index. Until then, its free space is kept for the slots that await activation.
+  std::map<size_t, Instant> space_reservation_expiries;
   bool should_resume_input = false;  // At the next poll.
 
   std::vector<std::unique_ptr<Replica>> replicas;  // By slot.

@@ -1,6 +1,7 @@
 #include "replication/copy_receiver.h"
 
 #include "base/instrumentation.h"
+#include "replication/eviction.h"
 #include "replication/local_log.h"
 
 namespace slotkv::replication {
@@ -10,30 +11,17 @@ using Phase = IncomingCopy::Phase;
 
 constexpr uint8_t kMaxSilentTicks = 200;
 
-void SendCopyReply(Replica& replica, const CopyChunk& chunk) {
-  SendMessage(*replica.leader_peer, CopyReply{MakeHeader(MessageType::kCopyReply, replica),
+void SendCopyReply(Replica& replica, const CopyChunk& chunk, uint8_t flags = 0) {
+  SendMessage(*replica.leader_peer, CopyReply{MakeHeader(MessageType::kCopyReply, replica, flags),
                                               chunk.copy_id, chunk.chunk_index});
 }
 
-// Call it after the partition has replaced or dropped the slot.
-void ResetReplica(Replica& replica, RequestHistory requests) {
-  replica.requests = requests;
-  replica.commit_sequence = 0;
-  ResetMatch(replica);
-  replica.is_damaged = false;
-  // A copy may contain these writes, but it does not tell.
-  while (!replica.appended_writes.IsEmpty()) {
-    FinishWrite(replica.appended_writes.Pop(), protocol::KeyStatus::kUnknownOutcome);
-  }
-}
-
-// A copy that does not fit beside the contents that it replaces would be refused for ever. No seal
-// needs those of a node that is in no configuration, except during a forced recovery.
-void DropReplacedContents(Context& context, Replica& replica) {
-  if (replica.is_in_configuration || context.map->GetAssignment(replica.slot).pending) return;
-  SLOTKV_PROBE("replication.learner_dropped_for_space");
-  replica.partition.DropSlot(replica.slot);
-  ResetReplica(replica, {});
+void RefuseCopy(Context& context, Replica& replica, const CopyChunk& chunk) {
+  AbortIncomingCopy(replica);
+  // A copy that does not fit beside the contents that it replaces would be refused for ever.
+  DropIfUnconfigured(context, replica);
+  // Without a reply, the leader repeats the copy only after its timeout.
+  if (IsBlockingActivation(context, replica)) SendCopyReply(replica, chunk, kRefusedFlag);
 }
 
 void FinishInstallation(Context& context, const CopyChunk& end, RequestHistory requests) {
@@ -88,8 +76,7 @@ bool HandleCopyChunk(Context& context, Replica& replica, const CopyChunk& chunk,
     const AcceptResult result = AdmitReplicatedWrite(context, replica, payload);
     if (result == AcceptResult::kPostponed) return false;
     if (result == AcceptResult::kRefused) {
-      AbortIncomingCopy(replica);
-      DropReplacedContents(context, replica);
+      RefuseCopy(context, replica, chunk);
       return true;
     }
     replica.partition.AppendToCopy(replica.slot, payload);

@@ -107,8 +107,14 @@ bool StartQueuedCopy(Context& context, Peer& peer) {
 bool HandleCopyReply(Context& context, Replica& replica, Progress& progress,
                      const CopyReply& reply) {
   OutgoingCopy* const copy = progress.copy.get();
-  if (copy == nullptr || copy->id != reply.copy_id || copy->phase == Phase::kScanning ||
-      reply.chunk_index + 1 != copy->next_chunk_index) {
+  if (copy == nullptr || copy->id != reply.copy_id) return false;
+  if ((reply.header.flags & kRefusedFlag) != 0) {
+    // The probe of a later tick starts the next copy.
+    progress.silent_tick_count = 0;
+    EndCopy(context, progress);
+    return false;
+  }
+  if (copy->phase == Phase::kScanning || reply.chunk_index + 1 != copy->next_chunk_index) {
     return false;
   }
   if (copy->phase == Phase::kAwaitingReply) {

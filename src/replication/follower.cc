@@ -10,8 +10,8 @@ namespace {
 
 Sequence GetAcknowledgeableSequence(const Replica& replica) {
   if (SLOTKV_PLANTED_BUG("acknowledge_before_sync")) return replica.matched_sequence;
-  // Otherwise a voter that is being removed for damage would be promoted again before its copy.
-  if (replica.is_damaged && !replica.is_latest_voter) return 0;
+  // Otherwise a voter that has requested its removal would be promoted again before its copy.
+  if (replica.RequestsRemoval() && !replica.is_latest_voter) return 0;
   return std::min(replica.matched_sequence, replica.GetLogState().durable_sequence);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "replication/eviction.h"
 
 namespace slotkv::replication {
 namespace {
@@ -45,13 +46,10 @@ void KeepForOutgoingCopies(Leadership& leadership, std::string_view mutations) {
 
 storage::Admission CheckReplicatedWrite(const Context& context, Replica& replica,
                                         std::string_view mutations) {
+  if (!mutations.empty() && MustYieldSpace(context, replica)) return storage::Admission::kDiskFull;
   const storage::Admission admission =
       replica.partition.CheckAdmission(replica.slot, mutations, storage::WriteOrigin::kFollower);
-  if (admission != storage::Admission::kDiskFull) return admission;
-  const auto& pending = context.map->GetAssignment(replica.slot).pending;
-  // With three voters, the controller can drop this one instead.
-  if (!pending || !pending->HasVoter(context.self) ||
-      (pending->voters.size() == protocol::kReplicaCount && replica.leadership == nullptr)) {
+  if (admission != storage::Admission::kDiskFull || !IsBlockingActivation(context, replica)) {
     return admission;
   }
   SLOTKV_PROBE("replication.pending_voter_beyond_capacity");
@@ -75,6 +73,18 @@ void ResetMatch(Replica& replica) {
   replica.matched_sequence =
       log.last.epoch == replica.epoch ? log.last.sequence : replica.commit_sequence;
   replica.acknowledged_sequence = 0;
+}
+
+void ResetReplica(Replica& replica, RequestHistory requests) {
+  replica.requests = requests;
+  replica.commit_sequence = 0;
+  ResetMatch(replica);
+  replica.is_damaged = false;
+  replica.is_evicted = false;
+  // A copy may contain these writes, but it does not tell.
+  while (!replica.appended_writes.IsEmpty()) {
+    FinishWrite(replica.appended_writes.Pop(), KeyStatus::kUnknownOutcome);
+  }
 }
 
 void AdvanceMatch(Replica& replica, LogPosition position) {
@@ -126,6 +136,7 @@ AcceptResult AdmitReplicatedWrite(Context& context, Replica& replica, std::strin
     }
     case storage::Admission::kDiskFull:
     case storage::Admission::kIndexFull:
+      if (IsBlockingActivation(context, replica)) EvictAnotherReplica(context, replica);
       break;
   }
   SLOTKV_PROBE("replication.follower_refused");

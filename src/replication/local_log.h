@@ -13,6 +13,9 @@ bool HoldsCommittedPosition(const Replica& replica, LogPosition position);
 // Forgets what is known about the leader's log, as at the start of an epoch.
 void ResetMatch(Replica& replica);
 
+// Call it after the partition has replaced or dropped the slot.
+void ResetReplica(Replica& replica, RequestHistory requests);
+
 // Raises `matched_sequence` as far as follows from the other log's holding `position`.
 void AdvanceMatch(Replica& replica, LogPosition position);
 

@@ -121,7 +121,7 @@ bool ContinueQueuedCatchUp(Context& context, Peer& peer) {
 }
 
 bool IsLearnerReady(const Replica& replica, const Progress& progress) {
-  return !progress.is_voter && replica.IsServing() && progress.mode != Mode::kProbing &&
+  return !progress.is_voter && progress.mode != Mode::kProbing &&
          progress.durable_sequence >= std::max<Sequence>(progress.caught_up_sequence,
                                                          replica.leadership->adopted.sequence + 1);
 }

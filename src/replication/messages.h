@@ -25,7 +25,7 @@ enum class MessageType : uint8_t {
 
 // MessageHeader::flags of kAppendReply.
 inline constexpr uint8_t kGapFlag = 1;           // The append did not follow `matched_sequence`.
-inline constexpr uint8_t kRefusedFlag = 2;       // The follower has no room for the entry.
+inline constexpr uint8_t kRefusedFlag = 2;       // No room for the entry. Also of kCopyReply.
 inline constexpr uint8_t kNeedsCopyFlag = 4;     // The follower's contents must be replaced.
 inline constexpr uint8_t kAwaitsCommitFlag = 8;  // The follower holds uncommitted entries.
 // MessageHeader::flags of kFetchReply and kCopyChunk: the sender now waits for the receiver.

@@ -143,8 +143,11 @@ struct Replica {
   }
   // The log must not change, or be reported, while a copy is replacing it.
   bool IsInstalling() const { return incoming_copy.phase == IncomingCopy::Phase::kInstalling; }
-  // Corrupt contents are replaced only once no configuration relies on this node's log.
-  bool NeedsCopy() const { return may_have_diverged || (is_damaged && !is_in_configuration); }
+  bool RequestsRemoval() const { return is_damaged || is_evicted; }
+  // The contents are replaced only once no configuration relies on this node's log.
+  bool NeedsCopy() const {
+    return may_have_diverged || (RequestsRemoval() && !is_in_configuration);
+  }
 
   storage::Partition& partition;
   SlotId slot;
@@ -152,6 +155,7 @@ struct Replica {
   bool is_in_configuration = false;  // The active or the pending one, in any incarnation.
   bool is_latest_voter = false;      // In any incarnation.
   bool is_damaged = false;
+  bool is_evicted = false;         // Another slot needs its space.
   bool may_have_diverged = false;  // The log ends before a forced recovery.
   bool is_answering_fetch = false;
   uint8_t silent_tick_count = 0;  // Retry ticks since the leader's last append.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/copy_receiver.h"
+#include "replication/eviction.h"
 #include "replication/follower.h"
 #include "replication/local_log.h"
 #include "replication/log_sender.h"
@@ -143,7 +144,8 @@ void Replicator::Tick(Replica& replica, Instant now) {
   } else if (replica.leader_peer != nullptr) {
     needs_tick |= TickFollower(replica);
   }
-  if (replica.is_damaged) {
+  if (replica.is_evicted) TickEviction(context_, replica);
+  if (replica.RequestsRemoval()) {
     if (replica.is_in_configuration) {
       context_.Report(protocol::SlotReport::Type::kDamaged, replica, context_.self);
     }
