@@ -12,6 +12,8 @@ using protocol::KeyStatus;
 
 // Bounds how far one client's clock can raise the timestamp that a slot demands of the others.
 constexpr uint64_t kMaxTimestampLeadMs = uint64_t{3600} * 1000;
+// A search for a retry has to reach this much further back than the retry's age.
+constexpr uint64_t kMaxTimestampLagMs = 1000;
 
 bool HasPut(std::string_view mutations) {
   for (ByteReader reader(mutations); !reader.IsAtEnd();) {
@@ -71,8 +73,15 @@ Decision RejectRequestId(Context& context, const Replica& replica, WriteOperatio
 Decision Deduplicate(Context& context, const Replica& replica, WriteOperation& operation) {
   const protocol::RequestId request = operation.request;
   if (request.nonce == 0) return {Action::kAppend};
+  const uint64_t max_retry_timestamp_ms = replica.leadership->max_retry_timestamp_ms;
+  // This node's clock is behind an earlier leader's. The client must correct its timestamps now,
+  // since a retry of this attempt could not be told from a forgotten request.
+  if (!operation.is_retry && max_retry_timestamp_ms > kMaxTimestampLagMs &&
+      request.timestamp_ms < max_retry_timestamp_ms - kMaxTimestampLagMs) {
+    return RejectRequestId(context, replica, operation);
+  }
   // A first attempt can be delayed in the network until after its own retry.
-  if (operation.is_retry || request.timestamp_ms <= replica.leadership->max_retry_timestamp_ms) {
+  if (operation.is_retry || request.timestamp_ms <= max_retry_timestamp_ms) {
     if (IsRequestUncommitted(replica, request)) {
       SLOTKV_PROBE("replication.duplicate_of_uncommitted");
       return {Action::kAwaitLastEntry};

@@ -113,6 +113,15 @@ TEST_F(WriteOutcomeTest, RetryBeyondTheWindowIsRejected) {
   EXPECT_EQ(Read(0, "k"), "v3");
 }
 
+TEST_F(WriteOutcomeTest, FirstAttemptFarBehindAnEarlierLeadersClockIsRejected) {
+  ASSERT_EQ(Write(0, "k", "v2", {1, 60'000}), KeyStatus::kOk);
+  ASSERT_TRUE(Reconfigure({1, 0, 2}));
+  const ScriptedWrite& write = Submit(1, "k", "v3", {2, 10'000});
+  EXPECT_EQ(write.status, KeyStatus::kRequestIdRejected);
+  EXPECT_EQ(write.operation.accepted_timestamp_ms, 60'001);
+  EXPECT_EQ(Write(1, "k", "v3", {3, 59'500}), KeyStatus::kOk);
+}
+
 TEST_F(WriteOutcomeTest, TimestampFarInTheFutureIsRejected) {
   EXPECT_EQ(Write(0, "k", "v2", {1, UINT64_MAX}), KeyStatus::kRequestIdRejected);
 }
