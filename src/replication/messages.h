@@ -33,6 +33,7 @@ inline constexpr uint8_t kEndOfBatchFlag = 1;
 // MessageHeader::flags of kPressure.
 inline constexpr uint8_t kDiskFullFlag = 1;
 inline constexpr uint8_t kIndexFullFlag = 2;
+inline constexpr uint8_t kRepairingFlag = 4;
 
 struct MessageHeader {
   MessageType type{};

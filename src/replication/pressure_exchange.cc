@@ -15,6 +15,7 @@ void PressureExchange::Update() {
     const storage::Pressure pressure = partitions[index]->GetPressure();
     if (pressure.is_disk_full) flags |= kDiskFullFlag;
     if (pressure.is_index_full) flags |= kIndexFullFlag;
+    if (pressure.is_repairing) flags |= kRepairingFlag;
   }
   if (flags == 0 && announced_flags_ == 0) return;
   const Instant now = context_.host.GetTime();
@@ -32,7 +33,8 @@ void PressureExchange::HandleAnnouncement(const io::PeerSender& sender,
                                           const MessageHeader& header) {
   Peer& peer = context_.GetPeer({sender.member.node, sender.loop});
   peer.pressure = {.is_disk_full = (header.flags & kDiskFullFlag) != 0,
-                   .is_index_full = (header.flags & kIndexFullFlag) != 0};
+                   .is_index_full = (header.flags & kIndexFullFlag) != 0,
+                   .is_repairing = (header.flags & kRepairingFlag) != 0};
   peer.pressure_expiry = context_.host.GetTime() + kAnnouncementLifetime;
 }
 

@@ -40,7 +40,10 @@ storage::Admission CheckVoters(Context& context, const Replica& replica,
     if (!progress.is_voter) continue;
     const Peer& peer = *progress.peer;
     if (peer.pressure != storage::Pressure{} && context.host.GetTime() < peer.pressure_expiry) {
-      if (peer.pressure.is_disk_full && HasPut(mutations)) return storage::Admission::kDiskFull;
+      if (peer.pressure.is_disk_full && HasPut(mutations)) {
+        return peer.pressure.is_repairing ? storage::Admission::kBusy
+                                          : storage::Admission::kDiskFull;
+      }
       if (peer.pressure.is_index_full && replica.partition.AddsKeys(replica.slot, mutations)) {
         return storage::Admission::kIndexFull;
       }

@@ -35,8 +35,10 @@ Admission AdmissionControl::CheckAdmission(SlotId slot, std::string_view mutatio
 Pressure AdmissionControl::GetPressure() const {
   const bool lacks_segments = !space_.CanGrow() && cleaner_.IsStarved() &&
                               space_.GetHeadroom() + space_.GetUncommittedReserve() < 0;
-  return {.is_disk_full = lacks_segments || space_.IsAtCapacity(WriteOrigin::kLeader),
-          .is_index_full = context_.index.GetFill() != IndexFill::kNormal};
+  const bool is_at_capacity = space_.IsAtCapacity(WriteOrigin::kLeader);
+  return {.is_disk_full = lacks_segments || is_at_capacity,
+          .is_index_full = context_.index.GetFill() != IndexFill::kNormal,
+          .is_repairing = lacks_segments && !is_at_capacity && cleaner_.HasDamagedSegments()};
 }
 
 void AdmissionControl::NotifyWriters() {
@@ -117,6 +119,8 @@ Admission AdmissionControl::CheckHeadroom(const MutationCounts& counts, WriteOri
   if (!has_puts)
     return space_.GetUncommittedReserve() == 0 ? Admission::kAdmitted : GetBacklogResult();
   if (headroom + space_.GetUncommittedReserve() >= required_bytes) return GetBacklogResult();
+  // A follower must refuse, so that it drops the contents that keep those segments in use.
+  if (origin == WriteOrigin::kLeader && cleaner_.HasDamagedSegments()) return Admission::kBusy;
   return Admission::kDiskFull;
 }
 

@@ -22,6 +22,7 @@ class Cleaner {
   void Poll();
 
   bool IsWorking() const { return phase_ != Phase::kIdle; }
+  bool HasDamagedSegments() const { return !segments_.damaged_segments.empty(); }
   // Returns whether the latest Poll() urgently needed a victim and found none, and no data has
   // become garbage since.
   bool IsStarved() const {

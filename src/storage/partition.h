@@ -51,6 +51,8 @@ enum class Admission : uint8_t {
 struct Pressure {
   bool is_disk_full = false;
   bool is_index_full = false;
+  // The disk is full only until damaged segments have been freed, so puts should wait.
+  bool is_repairing = false;
 
   bool operator==(const Pressure&) const = default;
 };

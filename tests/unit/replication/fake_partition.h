@@ -34,6 +34,7 @@ class FakePartition final : public storage::Partition {
   void ForgetRetainedEntries();
   // Refuses mutations while the contents and the copy together have `limit` keys.
   void SetKeyLimit(size_t limit) { key_limit_ = limit; }
+  void SetRepairing(bool is_repairing) { pressure_.is_repairing = is_repairing; }
   void SetDiskFull(bool is_full) { pressure_.is_disk_full = is_full; }
 
   void Recover(storage::PartitionListener& listener,

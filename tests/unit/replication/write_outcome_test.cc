@@ -126,6 +126,18 @@ TEST_F(WriteOutcomeTest, TimestampFarInTheFutureIsRejected) {
   EXPECT_EQ(Write(0, "k", "v2", {1, UINT64_MAX}), KeyStatus::kRequestIdRejected);
 }
 
+TEST_F(WriteOutcomeTest, PutWaitsForAFollowerThatDamagedSegmentsHaveFilled) {
+  GetPartition(2).SetDiskFull(true);
+  GetPartition(2).SetRepairing(true);
+  ASSERT_EQ(Write(0, "other", "v1"), KeyStatus::kOk);
+  const ScriptedWrite& write = Submit(0, "k", "v2");
+  RunFor(milliseconds(200));
+  EXPECT_EQ(write.status, std::nullopt);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  RunFor(milliseconds(50));
+  EXPECT_EQ(write.status, KeyStatus::kOk);
+}
+
 TEST_F(WriteOutcomeTest, FullFollowerMakesTheLeaderRefusePutsButNotDeletes) {
   GetPartition(2).SetDiskFull(true);
   ASSERT_EQ(Write(0, "other", "v1"), KeyStatus::kOk);
