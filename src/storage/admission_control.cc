@@ -68,7 +68,10 @@ Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, 
                                        WriteOrigin origin) {
   // Every uncommitted put counts as a new key, so the usual case needs no lookup.
   PartitionIndex& index = context_.index;
-  const size_t reserved_count = slots_.GetPool().GetPutCount();
+  // A leader leaves most of the room to followers, or the nodes' own uncommitted puts could each
+  // keep the others' from committing.
+  const size_t reserved_count =
+      slots_.GetPool().GetPutCount() * (origin == WriteOrigin::kLeader ? 4 : 1);
   const IndexFill limit =
       origin == WriteOrigin::kLeader ? IndexFill::kNearlyFull : IndexFill::kFull;
   if (index.CanInsert(reserved_count + put_count) && index.GetFill() < limit) {
