@@ -69,12 +69,14 @@ class WiredNode final : public Node,
                                     .digest_secret = {loop.GetRandom(), loop.GetRandom()}};
     SLOTKV_RETURN_IF_ERROR(
         Assign(identity_, LoadOrCreateIdentity(environment_.file_system, new_identity)));
-    const storage::StoreOptions store_options{.partition_count = identity_.partition_count,
-                                              .memory_bytes = budget_.store_bytes,
-                                              .disk_bytes = options_.disk_bytes,
-                                              .digest_secret = identity_.digest_secret,
-                                              .max_entry_bytes = options_.max_entry_bytes,
-                                              .scrub_period = options_.scrub_period};
+    const storage::StoreOptions store_options{
+        .partition_count = identity_.partition_count,
+        .memory_bytes = budget_.store_bytes,
+        .disk_bytes = options_.disk_bytes,
+        .digest_secret = identity_.digest_secret,
+        .max_entry_bytes = options_.max_entry_bytes,
+        .max_extra_index_bytes = options_.max_extra_index_bytes,
+        .scrub_period = options_.scrub_period};
     return Assign(
         store_, storage::Store::Open(store_options, environment_.file_system, environment_.loops));
   }
@@ -86,9 +88,9 @@ class WiredNode final : public Node,
         .listen_address = options_.peer_listen_address,
         .secret = options_.peer_secret,
         .max_backlog_bytes = 6 * budget_.link_window_bytes + 2 * options_.max_entry_bytes};
-    SLOTKV_RETURN_IF_ERROR(Assign(
-        network_,
-        io::PeerNetwork::Create(network_options, environment_.control_loop, environment_.loops)));
+    SLOTKV_RETURN_IF_ERROR(
+        Assign(network_, environment_.create_peer_network(
+                             network_options, environment_.control_loop, environment_.loops)));
     const size_t core_count = environment_.loops.size();
     for (io::EventLoop* const loop : environment_.loops) {
       replication::ReplicatorOptions options{.node = options_.node,

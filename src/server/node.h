@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "control/metadata_store.h"
 #include "io/event_loop.h"
 #include "io/file_system.h"
+#include "io/peer_transport.h"
 #include "protocol/limits.h"
 #include "replication/read_gate.h"
 
@@ -33,7 +35,8 @@ struct NodeOptions {
   Duration repair_delay = std::chrono::minutes(5);
   Duration scrub_period = std::chrono::hours(24);
 
-  // Simulations lower these two to run tiny nodes.
+  // Simulations lower these to run tiny nodes.
+  size_t max_extra_index_bytes = SIZE_MAX;  // As in storage::StoreOptions.
   size_t max_entry_bytes = protocol::kMaxEntryBytes;
   size_t process_overhead_bytes = 20 * kMiB;  // Code, stacks, libraries and the slot map.
 };
@@ -45,6 +48,8 @@ struct NodeEnvironment {
   control::MetadataStore& metadata_store;  // Used on the control loop.
   // Called at most once, on the control loop, when the process must exit.
   Callback<void(const absl::Status&)> on_exit;
+  // Simulations wrap the network, to inject faults into single messages.
+  std::function<decltype(io::PeerNetwork::Create)> create_peer_network = io::PeerNetwork::Create;
 };
 
 class Node {

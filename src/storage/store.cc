@@ -30,6 +30,11 @@ MemoryPlan PlanMemory(const StoreOptions& options, const Geometry& geometry, siz
           GetMinimumIndexBytes(options.partition_count)};
 }
 
+size_t GetIndexBytes(const StoreOptions& options, const MemoryPlan& plan) {
+  const size_t spare_bytes = options.memory_bytes - plan.fixed_bytes - plan.min_index_bytes;
+  return plan.min_index_bytes + std::min(spare_bytes, options.max_extra_index_bytes);
+}
+
 // Returns a memory limit that suffices. Some of the fixed costs grow with the limit.
 size_t FindMinimumMemory(StoreOptions options, const Geometry& geometry, size_t core_count) {
   while (true) {
@@ -47,7 +52,7 @@ class LogStore final : public Store {
       : plan_(PlanMemory(options, geometry, loops.size())),
         index_(Index::Create({.partition_count = options.partition_count,
                               .core_count = loops.size(),
-                              .memory_bytes = options.memory_bytes - plan_.fixed_bytes,
+                              .memory_bytes = GetIndexBytes(options, plan_),
                               .digest_secret = options.digest_secret})),
         segment_domain_(loops.size()),
         device_(DeviceScheduler::Create(loops)) {

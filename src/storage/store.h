@@ -23,6 +23,8 @@ struct StoreOptions {
   DigestSecret digest_secret{};  // Fixed for a data directory.
   // Segments and buffers scale with this limit. Simulations lower it to use tiny segments.
   size_t max_entry_bytes = protocol::kMaxEntryBytes;
+  // Limits the index and the cache beyond their minimum size. Simulations lower it to fill them.
+  size_t max_extra_index_bytes = SIZE_MAX;
   // The time in which the scrubber verifies every live record once.
   Duration scrub_period = std::chrono::hours(24);
 };

@@ -37,6 +37,17 @@ void AdminClient::SendRequest(const std::string& request) {
                    });
 }
 
+void AdminClient::StartRestoringMetadata() {
+  if (!std::exchange(is_restoring_metadata_, true)) RepeatRestoreRequest();
+}
+
+void AdminClient::RepeatRestoreRequest() {
+  context_.world.Schedule(context_.random.DrawDuration({{}, kRequestTimeout}), [this] {
+    SendRequest(R"({"command": "restore-metadata"})");
+    RepeatRestoreRequest();
+  });
+}
+
 bool AdminClient::PollStatus(NodeId node, Condition condition, Instant time) {
   const NodeStatus& status = statuses_[node];
   const bool is_met = condition == Condition::kHealthy ? status.is_healthy : status.is_settled;
@@ -65,18 +76,22 @@ void AdminClient::RequestStatus(NodeId node) {
   NodeStatus& status = statuses_[node];
   const Instant now = context_.world.GetTime();
   status.next_request_time = now + kStatusInterval;
-  SendAdminCommand(status.caller, node, R"({"command": "status"})", [&status, now](Reply reply) {
-    auto json = nlohmann::json::object();
-    status.text = reply.empty() ? "no reply" : reply[0].text;
-    if (!reply.empty() && reply[0].type == protocol::RespValue::Type::kBulkString) {
-      json = nlohmann::json::parse(
-          status.text, [](int, auto, const nlohmann::json& value) { return value != "nodes"; });
-      status.text = json.dump();
-    }
-    status.request_time = now;
-    status.is_healthy = json.value("registered", false) && json.value("healthy", false);
-    status.is_settled = status.is_healthy && json.value("settled", false);
-  });
+  SendAdminCommand(
+      status.caller, node, R"({"command": "status"})", [this, &status, now](Reply reply) {
+        auto json = nlohmann::json::object();
+        status.text = reply.empty() ? "no reply" : reply[0].text;
+        if (!reply.empty() && reply[0].type == protocol::RespValue::Type::kBulkString) {
+          json = nlohmann::json::parse(
+              status.text, [](int, auto, const nlohmann::json& value) { return value != "nodes"; });
+          status.text = json.dump();
+        }
+        status.request_time = now;
+        status.is_healthy = json.value("registered", false) && json.value("healthy", false);
+        // While etcd is stale, a node's map may be outdated.
+        status.is_healthy &= json.value("metadata", "") != "stale";
+        status.is_settled = status.is_healthy && json.value("settled", false);
+        has_been_healthy_ |= status.is_healthy;
+      });
 }
 
 }  // namespace slotkv::simulation

@@ -21,6 +21,10 @@ class AdminClient {
   // Sends `request` to a random node, unless the previous one is outstanding. It may be refused.
   void SendRequest(const std::string& request);
 
+  // From now on, repeats restore-metadata, which changes nothing unless a node has fenced etcd.
+  void StartRestoringMetadata();
+
+  bool HasBeenHealthy() const { return has_been_healthy_; }
   // Returns whether `node` is registered and reported `condition` in its latest status, which was
   // requested after `time`. If not, requests another one.
   bool PollStatus(NodeId node, Condition condition, Instant time);
@@ -42,11 +46,14 @@ class AdminClient {
   };
 
   void RequestStatus(NodeId node);
+  void RepeatRestoreRequest();
 
   RunContext& context_;
   std::unique_ptr<Process> process_;
   RespCaller caller_;
   std::deque<NodeStatus> statuses_;  // By node.
+  bool has_been_healthy_ = false;
+  bool is_restoring_metadata_ = false;
 };
 
 }  // namespace slotkv::simulation

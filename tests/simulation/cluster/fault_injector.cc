@@ -24,10 +24,12 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
       {"connection_reset", kTolerable, &Self::ResetConnections},
       {"black_hole", kSevere, &Self::BlackHoleConnections},
       {"lossy_network", kSevere, &Self::DegradeNetwork},
+      {"message_faults", kSevere, &Self::DisturbMessages},
       {"clock_drift", kTolerable, &Self::ChangeClockRates},
       {"wall_clock_jump", kTolerable, &Self::JumpWallClock},
       {"etcd_outage", kTolerable, &Self::StopEtcd},
       {"lossy_etcd", kSevere, &Self::DegradeEtcd},
+      {"etcd_data_loss", kSevere, &Self::LoseEtcdData},
       {"stalled_disk", kSevere, &Self::StallDisk},
       {"slow_disk", kSevere, &Self::SlowDisk},
       {"full_file_system", kSevere, &Self::FillFileSystem},
@@ -229,6 +231,22 @@ void FaultInjector::DegradeNetwork(const Fault& fault) {
   ScheduleEnd(fault, [this, &conditions] { conditions = context_.scenario.network; });
 }
 
+void FaultInjector::DisturbMessages(const Fault& fault) {
+  const auto draw_probability = [this] { return DrawOneOf(random_, {0.0, 0.02, 0.3}); };
+  const MessageConditions conditions{
+      .loss_probability = draw_probability(),
+      .duplication_probability = draw_probability(),
+      .delay_probability = draw_probability(),
+      .delay = {{},
+                DrawOneOf<Duration>(random_, {milliseconds(5), milliseconds(200), seconds(3)})}};
+  const bool affects_all_nodes = random_.DrawBool(0.5);
+  for (NodeHost& host : cluster_.hosts) {
+    if (!affects_all_nodes && &host != &fault.host) continue;
+    host.GetMessageConditions() = conditions;
+    ScheduleEnd(fault, [&host] { host.GetMessageConditions() = {}; });
+  }
+}
+
 // Drift is within the assumptions, so it never ends.
 void FaultInjector::ChangeClockRates(const Fault& /*fault*/) {
   for (size_t count = 0; count < 6; ++count) {
@@ -257,6 +275,19 @@ void FaultInjector::DegradeEtcd(const Fault& fault) {
                                    .reply_loss_probability = 0.2,
                                    .late_execution_probability = 0.2};
   ScheduleEnd(fault, [this] { cluster_.etcd.GetConditions() = {}; });
+}
+
+// Empties etcd, or restores a backup from the start of the fault.
+void FaultInjector::LoseEtcdData(const Fault& fault) {
+  // Before that, there may be no node with a map to restore.
+  if (!cluster_.admin.HasBeenHealthy()) return;
+  const bool has_backup = random_.DrawBool(0.7);
+  ScheduleEnd(
+      fault, [this, backup = has_backup ? cluster_.etcd.GetContents() : SimulatedEtcd::Contents()] {
+        spdlog::warn("etcd restarts with {} keys", backup.size());
+        cluster_.etcd.SetContents(backup);
+        cluster_.admin.StartRestoringMetadata();
+      });
 }
 
 void FaultInjector::StallDisk(const Fault& fault) { fault.machine.GetDisk().Stall(fault.duration); }

@@ -64,10 +64,12 @@ class FaultInjector {
   void ResetConnections(const Fault& fault);
   void BlackHoleConnections(const Fault& fault);
   void DegradeNetwork(const Fault& fault);
+  void DisturbMessages(const Fault& fault);
   void ChangeClockRates(const Fault& fault);
   void JumpWallClock(const Fault& fault);
   void StopEtcd(const Fault& fault);
   void DegradeEtcd(const Fault& fault);
+  void LoseEtcdData(const Fault& fault);
   void StallDisk(const Fault& fault);
   void SlowDisk(const Fault& fault);
   void FillFileSystem(const Fault& fault);

@@ -22,7 +22,8 @@ client::CoreOptions MakeCoreOptions(RunContext& context) {
 bool IsExpectedFailure(const RunContext& context, Status status) {
   if (context.scenario.must_stay_available) return false;
   return status == Status::kTimeout || status == Status::kUnknownOutcome ||
-         (context.may_lack_space && status == Status::kDiskFull);
+         (context.may_lack_space && status == Status::kDiskFull) ||
+         (context.scenario.may_fill_index && status == Status::kIndexFull);
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ class NativeClient final : private client::Environment {
   ~NativeClient() override;
 
   // Issues random batches, a few at a time, until StopWorkload().
+  bool IsIdle() const { return calls_.empty(); }
   void StartWorkload();
   void StopWorkload() { is_workload_running_ = false; }
 

@@ -1,5 +1,9 @@
 #include "tests/simulation/cluster/node_host.h"
 
+#include <functional>
+
+#include "base/check.h"
+
 namespace slotkv::simulation {
 
 using std::chrono::milliseconds;
@@ -9,7 +13,7 @@ NodeHost::NodeHost(RunContext& context, SimulatedEtcd& etcd, NodeId node, std::s
       etcd_(etcd),
       machine_(context.world.AddMachine(std::move(machine_name), context.scenario.sector_bytes)) {
   const Scenario& scenario = context.scenario;
-  const size_t partition_count = scenario.may_fill_disks ? 1 : context.random.DrawBetween(1, 2);
+  const size_t partition_count = context.random.DrawBetween(1, 2);
   const std::string client_address = GetClientAddress(machine_.GetName());
   const std::string peer_address = machine_.GetName() + ":7001";
   options_ = {.node = node,
@@ -24,6 +28,7 @@ NodeHost::NodeHost(RunContext& context, SimulatedEtcd& etcd, NodeId node, std::s
               .read_mode = scenario.read_mode,
               .repair_delay = scenario.repair_delay,
               .scrub_period = scenario.scrub_period,
+              .max_extra_index_bytes = scenario.has_tiny_index ? 0 : SIZE_MAX,
               .max_entry_bytes = kMaxEntryBytes,
               .process_overhead_bytes = 0};
   machine_.GetDisk().GetConditions().latency = scenario.disk_latency;
@@ -68,12 +73,22 @@ void NodeHost::StartProcess() {
                  .loops = {loops.begin(), loops.end()},
                  .file_system = process_->GetFileSystem(),
                  .metadata_store = *metadata_store_,
-                 .on_exit = [this](const absl::Status& status) { HandleExit(status); }});
+                 .on_exit = [this](const absl::Status& status) { HandleExit(status); },
+                 .create_peer_network = std::bind_front(&NodeHost::CreatePeerNetwork, this)});
   if (node.ok()) {
     node_ = *std::move(node);
   } else if (!process_->IsCrashed()) {
     HandleExit(node.status());
   }
+}
+
+absl::StatusOr<std::unique_ptr<io::PeerNetwork>> NodeHost::CreatePeerNetwork(
+    const io::PeerNetworkOptions& options, io::EventLoop& control_loop,
+    std::span<io::EventLoop* const> loops) {
+  auto network = io::PeerNetwork::Create(options, control_loop, loops);
+  SLOTKV_RETURN_IF_ERROR(network.status());
+  return AddMessageFaults(*std::move(network), control_loop, loops, message_conditions_,
+                          context_.random);
 }
 
 void NodeHost::HandleExit(const absl::Status& status) {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "server/node.h"
+#include "tests/simulation/cluster/faulty_peer_network.h"
 #include "tests/simulation/cluster/run_context.h"
 #include "tests/simulation/metadata/simulated_etcd.h"
 
@@ -16,6 +17,7 @@ class NodeHost {
   ~NodeHost() { DestroyProcess(); }
 
   Machine& GetMachine() { return machine_; }
+  MessageConditions& GetMessageConditions() { return message_conditions_; }
   // Returns null unless the node is running.
   Process* FindProcess() { return process_ && !process_->IsCrashed() ? process_.get() : nullptr; }
 
@@ -29,6 +31,9 @@ class NodeHost {
  private:
   void Supervise();
   void StartProcess();
+  absl::StatusOr<std::unique_ptr<io::PeerNetwork>> CreatePeerNetwork(
+      const io::PeerNetworkOptions& options, io::EventLoop& control_loop,
+      std::span<io::EventLoop* const> loops);
   void HandleExit(const absl::Status& status);
   void DestroyProcess();
 
@@ -36,6 +41,7 @@ class NodeHost {
   SimulatedEtcd& etcd_;
   Machine& machine_;
   server::NodeOptions options_;
+  MessageConditions message_conditions_;
   Instant restart_time_;
   Duration exit_downtime_{};
   bool is_shutting_down_ = false;

@@ -88,7 +88,8 @@ bool RespClient::HandleError(OperationHandle handle, std::string_view error) {
   }
   address.clear();
   return is_unknown || error.starts_with("TRYAGAIN ") || error.starts_with("CLUSTERDOWN ") ||
-         (context_.may_lack_space && error.starts_with("DISKFULL "));
+         (context_.may_lack_space && error.starts_with("DISKFULL ")) ||
+         (context_.scenario.may_fill_index && error.starts_with("OOM "));
 }
 
 bool RespClient::HandleValues(OperationHandle handle, Reply values) {

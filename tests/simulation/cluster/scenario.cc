@@ -32,17 +32,20 @@ Scenario DrawScenario(Random& random) {
                            DrawOneOf<Duration>(random, {microseconds(500), milliseconds(10)})};
 
   scenario.may_fill_disks = !scenario.must_stay_available && random.DrawBool(0.05);
+  scenario.may_fill_index =
+      !scenario.must_stay_available && !scenario.may_fill_disks && random.DrawBool(0.04);
+  scenario.has_tiny_index = scenario.may_fill_index || random.DrawBool(0.2);
+  scenario.register_count = DrawOneOf<size_t>(random, {4, 16, 40, 80});
+  scenario.max_value_bytes = DrawOneOf<size_t>(random, {16, 300, 600});
   if (scenario.may_fill_disks) {
-    // Placement ignores free space, so a larger cluster could assign a node more than it can hold.
-    scenario.node_count = scenario.initial_node_count = 3;
-    // A voter keeps a slot's old contents beside its copy, so a slot must be a small part of a
-    // disk.
-    scenario.slot_count = kMaxUsedSlotCount;
+    scenario.has_tiny_index = false;
+    scenario.register_count = 600;
+    scenario.max_value_bytes = 600;
+  } else if (scenario.may_fill_index) {
+    scenario.partition_disk_bytes = kMiB * (scenario.sector_bytes / 512);
+    scenario.register_count = 1000;
+    scenario.max_value_bytes = 16;
   }
-  scenario.register_count =
-      scenario.may_fill_disks ? 600 : DrawOneOf<size_t>(random, {4, 16, 40, 80});
-  scenario.max_value_bytes =
-      scenario.may_fill_disks ? 600 : DrawOneOf<size_t>(random, {16, 300, 600});
   scenario.hot_probability = DrawOneOf(random, {0.1, 0.5, 0.9});
   scenario.write_probability = DrawOneOf(random, {0.2, 0.5, 0.8});
   scenario.delete_probability = DrawOneOf(random, {0.0, 0.1, 0.4});
@@ -58,13 +61,14 @@ Scenario DrawScenario(Random& random) {
 std::string DescribeScenario(const Scenario& scenario) {
   return fmt::format(
       "{} nodes ({} initial), {} slots, {} KiB per partition, {}-byte sectors, {} reads, repair "
-      "after {} ms, {} registers of up to {} bytes, {} native and {} RESP clients{}{}",
+      "after {} ms, {} registers of up to {} bytes, {} native and {} RESP clients{}{}{}{}",
       scenario.node_count, scenario.initial_node_count, scenario.slot_count,
       scenario.partition_disk_bytes / kKiB, scenario.sector_bytes,
       scenario.read_mode == replication::ReadMode::kLease ? "lease" : "confirmed",
       scenario.repair_delay / milliseconds(1), scenario.register_count, scenario.max_value_bytes,
       scenario.native_client_count, scenario.resp_client_count,
       scenario.may_fill_disks ? ", may fill disks" : "",
+      scenario.has_tiny_index ? ", tiny index" : "", scenario.may_fill_index ? ", may fill it" : "",
       scenario.must_stay_available ? ", must stay available" : "");
 }
 

@@ -14,12 +14,15 @@ inline constexpr size_t kMaxEntryBytes = 2 * kKiB;
 // The parameters of one run. Each seed draws its own, and enables its own subset of the faults, so
 // that different seeds stress different code.
 struct Scenario {
+  bool MayFillNodes() const { return may_fill_disks || may_fill_index; }
+
   size_t node_count = 0;
   size_t initial_node_count = 0;  // The other nodes hold no slots until they are moved there.
   size_t slot_count = 0;
   size_t rack_count = 0;
   uint32_t sector_bytes = 0;
   size_t memory_bytes = 0;
+  bool has_tiny_index = false;  // 32 KiB per partition, for the index and the cache.
   uint64_t partition_disk_bytes = 0;
   replication::ReadMode read_mode{};
   Duration repair_delay{};
@@ -29,9 +32,10 @@ struct Scenario {
 
   size_t register_count = 0;
   size_t max_value_bytes = 0;
-  // The workload exceeds the disk limit of three equal nodes, so puts and copies may be refused
-  // until keys are deleted.
+  // With either, the workload may exceed a node's limit, so puts and copies may be refused until
+  // keys are deleted.
   bool may_fill_disks = false;
+  bool may_fill_index = false;
   double hot_probability = 0;  // That an operation goes to one of the first three registers.
   double write_probability = 0;
   double delete_probability = 0;  // Of a write.

@@ -106,7 +106,7 @@ class Simulation {
   void RunWorkloadWithFaults() {
     // Otherwise faults also hit the first start.
     if (context_.scenario.must_stay_available || context_.random.DrawBool(0.8)) WaitUntilSettled();
-    if (context_.scenario.may_fill_disks) AccessAllRegisters(OperationType::kPut);
+    if (context_.scenario.MayFillNodes()) AccessAllRegisters(OperationType::kPut);
     for (NativeClient& client : native_clients_) client.StartWorkload();
     for (RespClient& client : resp_clients_) client.StartWorkload();
     injector_.Start();
@@ -115,18 +115,23 @@ class Simulation {
     spdlog::info("all faults have ended");
     for (NativeClient& client : native_clients_) client.StopWorkload();
     for (RespClient& client : resp_clients_) client.StopWorkload();
+    // The calls that must succeed through single faults end before a power loss of all nodes.
+    if (context_.scenario.must_stay_available) {
+      WaitUntil([&] { return std::ranges::all_of(native_clients_, &NativeClient::IsIdle); },
+                kLivenessTimeout);
+    }
   }
 
   void CheckLiveness() {
     AccessAllRegisters(OperationType::kGet);
-    if (!context_.scenario.may_fill_disks) {
+    if (!context_.scenario.MayFillNodes()) {
       WaitUntilSettled();
       CheckOtherReplicas();
     }
     AccessAllRegisters(OperationType::kDelete);
     WaitUntilSettled();
     if (context_.random.DrawBool(0.2)) CheckOtherReplicas();
-    if (!context_.scenario.may_fill_disks) AccessAllRegisters(OperationType::kPut);
+    if (!context_.scenario.MayFillNodes()) AccessAllRegisters(OperationType::kPut);
     AccessAllRegisters(OperationType::kGet);
   }
 
@@ -145,19 +150,20 @@ class Simulation {
   }
 
   // Repeats the operation until it has succeeded on each register that the native client can
-  // access. In a scenario that fills the disks, a put may be refused instead.
+  // access. In a scenario that fills the nodes, a put may be refused instead.
   void AccessAllRegisters(OperationType type) {
     std::vector<Register*> remaining;
     for (Register& target : history_.GetRegisters()) {
       if (type == OperationType::kGet || target.keys.size() == 1) remaining.push_back(&target);
     }
-    const bool is_refusal_final = type == OperationType::kPut && context_.scenario.may_fill_disks;
+    const bool is_refusal_final = type == OperationType::kPut && context_.scenario.MayFillNodes();
     bool is_waiting = false;
     Status last_failure = Status::kOk;
     const auto on_done = [&](std::span<const Status> statuses) {
       for (size_t index = statuses.size(); index-- > 0;) {
         const Status status = statuses[index];
-        if (status == Status::kOk || (is_refusal_final && status == Status::kDiskFull)) {
+        if (status == Status::kOk ||
+            (is_refusal_final && (status == Status::kDiskFull || status == Status::kIndexFull))) {
           remaining.erase(remaining.begin() + index);
         } else {
           last_failure = status;

@@ -1,0 +1,27 @@
+// Loses, duplicates and reorders single peer messages, which a simulated TCP connection cannot.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "io/peer_transport.h"
+#include "tests/simulation/world/random.h"
+
+namespace slotkv::simulation {
+
+// Applies to each message that a node sends. A test may change it at any time.
+struct MessageConditions {
+  double loss_probability = 0;
+  double duplication_probability = 0;  // The duplicate is delayed.
+  double delay_probability = 0;        // Later messages overtake a delayed one.
+  DurationRange delay;
+};
+
+// Wraps `network`, which serves the given loops. `conditions` and `random` must outlive the result.
+std::unique_ptr<io::PeerNetwork> AddMessageFaults(std::unique_ptr<io::PeerNetwork> network,
+                                                  io::EventLoop& control_loop,
+                                                  std::span<io::EventLoop* const> loops,
+                                                  const MessageConditions& conditions,
+                                                  Random& random);
+
+}  // namespace slotkv::simulation
