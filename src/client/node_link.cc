@@ -174,7 +174,11 @@ bool NodeLink::HandleHelloReply(std::string_view body) {
   if (is_established_ || body.size() < sizeof(protocol::HelloReply)) return false;
   is_established_ = true;
   is_rejected_ = false;
+  // If the node's clock was set back, its slots still remember the later timestamps, and could not
+  // tell a retry with an earlier one from a forgotten request.
+  const uint64_t previous_offset_ms = clock_offset_ms_;
   SetNodeTime(LoadFixed<protocol::HelloReply>(body.data()).unix_time_ms);
+  clock_offset_ms_ = std::max(clock_offset_ms_, previous_offset_ms);
   return true;
 }
 
