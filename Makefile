@@ -30,7 +30,7 @@ test:
 test-asan test-tsan: test-%:
 	@$(INSTALL) build test clang
 	$(call BUILD,$*)
-	$(call CTEST,$*) --label-regex unit
+	$(call CTEST,$*) --label-regex 'unit|seeds'
 	$(call PYTEST,$*) -m smoke
 
 fuzz:

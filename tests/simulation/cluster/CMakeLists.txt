@@ -3,7 +3,19 @@ slotkv_add_library(slotkv_simulation_cluster slotkv_simulation_metadata slotkv_s
 add_executable(slotkv-simulate main.cc)
 target_link_libraries(slotkv-simulate PRIVATE slotkv_simulation_cluster CLI11::CLI11)
 
-add_test(NAME ClusterSimulation.PassesSeeds COMMAND slotkv-simulate --seed-count 200)
+# Seeds 1 to 3,000, or 1 to 120 under sanitizers. CTest runs the ranges in parallel.
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  set(range_size 10)
+else()
+  set(range_size 250)
+endif()
+foreach(range_index RANGE 11)
+  math(EXPR first_seed "1 + ${range_index} * ${range_size}")
+  add_test(NAME ClusterSimulation.PassesSeeds/${first_seed}
+           COMMAND slotkv-simulate --first-seed ${first_seed} --seed-count ${range_size} --workers 1)
+endforeach()
+get_directory_property(range_tests TESTS)
+
 add_test(NAME ClusterSimulation.IsDeterministic
          COMMAND slotkv-simulate --first-seed 1000 --seed-count 20 --check-determinism)
 
@@ -19,3 +31,4 @@ endforeach()
 
 get_directory_property(tests TESTS)
 set_tests_properties(${tests} PROPERTIES LABELS simulation)
+set_property(TEST ${range_tests} APPEND PROPERTY LABELS seeds)

@@ -18,6 +18,16 @@ void SendAdminCommand(RespCaller& caller, NodeId node, std::string_view request,
                      std::move(on_reply));
 }
 
+AdminClient::Condition GetCondition(const nlohmann::json& status) {
+  using enum AdminClient::Condition;
+  // While etcd is stale, a node's map may be outdated.
+  if (!status.value("registered", false) || status.at("metadata") == "stale") return kNone;
+  if (status.at("settled")) return kSettled;
+  if (status.at("healthy")) return kHealthy;
+  const nlohmann::json& slots = status.at("slots");
+  return slots.at("unavailable") == 0 && slots.at("reconfiguring") == 0 ? kAvailable : kNone;
+}
+
 }  // namespace
 
 AdminClient::AdminClient(RunContext& context)
@@ -50,8 +60,7 @@ void AdminClient::RepeatRestoreRequest() {
 
 bool AdminClient::PollStatus(NodeId node, Condition condition, Instant time) {
   const NodeStatus& status = statuses_[node];
-  const bool is_met = condition == Condition::kHealthy ? status.is_healthy : status.is_settled;
-  if (is_met && status.request_time > time) return true;
+  if (status.condition >= condition && status.request_time > time) return true;
   const Instant now = context_.world.GetTime();
   if (status.caller.IsIdle() && now > time && now >= status.next_request_time) RequestStatus(node);
   return false;
@@ -86,11 +95,8 @@ void AdminClient::RequestStatus(NodeId node) {
           status.text = json.dump();
         }
         status.request_time = now;
-        status.is_healthy = json.value("registered", false) && json.value("healthy", false);
-        // While etcd is stale, a node's map may be outdated.
-        status.is_healthy &= json.value("metadata", "") != "stale";
-        status.is_settled = status.is_healthy && json.value("settled", false);
-        has_been_healthy_ |= status.is_healthy;
+        status.condition = GetCondition(json);
+        has_been_healthy_ |= status.condition >= Condition::kHealthy;
       });
 }
 

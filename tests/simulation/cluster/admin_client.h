@@ -13,7 +13,8 @@ namespace slotkv::simulation {
 // status of the nodes while a caller asks for it.
 class AdminClient {
  public:
-  enum class Condition : uint8_t { kHealthy, kSettled };
+  // Each implies the ones before it.
+  enum class Condition : uint8_t { kNone, kAvailable, kHealthy, kSettled };
 
   explicit AdminClient(RunContext& context);
   ~AdminClient() { process_->Crash(); }
@@ -41,8 +42,7 @@ class AdminClient {
     Instant next_request_time;
     Instant request_time;  // Of `text`.
     std::string text;
-    bool is_healthy = false;
-    bool is_settled = false;
+    Condition condition = Condition::kNone;
   };
 
   void RequestStatus(NodeId node);

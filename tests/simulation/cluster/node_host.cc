@@ -49,6 +49,12 @@ void NodeHost::Shutdown(Duration downtime) {
   process_->GetControlLoop().Post(kControlLoop, [this] { node_->Shutdown(); });
 }
 
+void NodeHost::RaiseLimits() {
+  options_.disk_bytes *= 3;
+  options_.max_extra_index_bytes = SIZE_MAX;
+  Crash(CrashKind::kProcess, {});
+}
+
 void NodeHost::Supervise() {
   if (process_ != nullptr && process_->IsCrashed()) {
     Crash(CrashKind::kProcess, exit_downtime_);

@@ -25,6 +25,9 @@ class NodeHost {
   void Crash(CrashKind kind, Duration downtime);
   void Shutdown(Duration downtime);
 
+  // Restarts the node with several times its disk and index limits.
+  void RaiseLimits();
+
   // From now on, an exit with a storage error does not fail the run.
   void AllowStorageFailure() { may_fail_storage_ = true; }
 

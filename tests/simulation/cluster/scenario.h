@@ -15,6 +15,8 @@ inline constexpr size_t kMaxEntryBytes = 2 * kKiB;
 // that different seeds stress different code.
 struct Scenario {
   bool MayFillNodes() const { return may_fill_disks || may_fill_index; }
+  // A node that a configuration names keeps a slot's old contents beside its copy.
+  bool MayHaveOversizedSlot() const { return MayFillNodes() && slot_count <= 3; }
 
   size_t node_count = 0;
   size_t initial_node_count = 0;  // The other nodes hold no slots until they are moved there.

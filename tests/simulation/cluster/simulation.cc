@@ -2,6 +2,7 @@
 
 #include <spdlog/pattern_formatter.h>
 
+#include "base/instrumentation.h"
 #include "tests/simulation/cluster/fault_injector.h"
 #include "tests/simulation/cluster/map_logger.h"
 #include "tests/simulation/cluster/native_client.h"
@@ -122,7 +123,19 @@ class Simulation {
     }
   }
 
+  // Follows the documented procedure if a slot stays unavailable because its copy does not fit.
+  void RaiseLimitsIfUnavailable() {
+    const Instant start_time = context_.world.GetTime();
+    const auto is_available = [&] {
+      return cluster_.admin.PollAllStatuses(AdminClient::Condition::kAvailable, start_time);
+    };
+    if (WaitUntil(is_available, kLivenessTimeout) || context_.HasFailed()) return;
+    SLOTKV_PROBE("operator.limits_raised");
+    for (NodeHost& host : cluster_.hosts) host.RaiseLimits();
+  }
+
   void CheckLiveness() {
+    if (context_.scenario.MayHaveOversizedSlot()) RaiseLimitsIfUnavailable();
     AccessAllRegisters(OperationType::kGet);
     if (!context_.scenario.MayFillNodes()) {
       WaitUntilSettled();

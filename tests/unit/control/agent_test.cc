@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/instrumentation.h"
 #include "control/bootstrap.h"
 #include "tests/unit/control/agent_cluster.h"
 
@@ -98,6 +99,14 @@ TEST_F(AgentTest, SupportCountsOnlyOnceItsMapVersionIsApplied) {
   world_.RunFor(300ms);
   EXPECT_LT(GetSupportAge(0, 1), 300ms);
   EXPECT_LT(GetSupportAge(0, 2), 300ms);
+}
+
+TEST_F(AgentTest, CatchesSupportBeforeItsMapVersionIsApplied) {
+  const instrumentation::ScopedPlantedBug bug("support_before_map_applied");
+  cluster_.GetProcess(0).applies_maps = false;
+  RestartNode(2);
+  world_.RunFor(1s);
+  EXPECT_LT(GetSupportAge(0, 1), 1s);
 }
 
 TEST_F(AgentTest, RepliesDeliveredAfterAPauseDoNotRenewTheLease) {

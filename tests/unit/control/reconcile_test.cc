@@ -85,6 +85,11 @@ const RuleCase kRuleCases[] = {
     {.name = "lagging pending voter stays if the alternative lags too",
      .pending = {0, 2},
      .reports = {{kVoterLagging, 1}, {kVoterLagging, 2}}},
+    {.name = "of two lagging nodes, the one that may drop its contents is the learner",
+     .active = {0, 1},
+     .pending = {0, 2},
+     .reports = {{kVoterLagging, 1}, {kVoterLagging, 2}},
+     .expected = {0, 1}},
     {.name = "node with the highest log leads",
      .pending = {0, 1},
      .restarted = {2},
@@ -197,6 +202,9 @@ TEST_F(ReconcilerTest, RemembersLaggingVotersAcrossPendingConfigurations) {
   Report(kVoterLagging, 0, second.epoch, 2);
   Reconcile();
   EXPECT_TRUE(GetFirstAssignment().pending == second);
+  Report(kLearnerReady, 0, second.epoch, 1);
+  Reconcile();
+  EXPECT_TRUE(GetFirstAssignment().pending->HasNode(1));
 }
 
 TEST_F(ReconcilerTest, PromotesTheLearnersOfARangeTogether) {

@@ -68,6 +68,66 @@ TEST_F(CatchUpTest, LearnerDropsOldContentsIfTheCopyDoesNotFitBesideThem) {
   EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
 }
 
+TEST_F(CatchUpTest, NodeThatAConfigurationNamesKeepsItsContentsIfTheCopyDoesNotFit) {
+  Isolate(2);
+  RequireCopies();
+  const FakeDisk old_disk = GetDisk(2);
+  GetPartition(2).SetKeyLimit(GetDisk(0).contents.size());
+  const auto expect_old_contents = [&](const char* role) {
+    Heal();
+    RunFor(seconds(5));
+    EXPECT_EQ(GetDisk(2).contents, old_disk.contents) << role;
+    EXPECT_EQ(GetDisk(2).log.last, old_disk.log.last) << role;
+  };
+  expect_old_contents("active voter");
+  Propose({0, 1});
+  expect_old_contents("active voter that the pending configuration omits");
+  Restart(2);
+  GetPartition(2).SetKeyLimit(GetDisk(0).contents.size());
+  expect_old_contents("active voter in an earlier incarnation");
+  Isolate(2);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  Propose({0, 2});
+  expect_old_contents("pending voter");
+}
+
+TEST_F(CatchUpTest, LearnerCatchesUpWithAPendingLeaderThatAFullVoterBlocks) {
+  Isolate(2);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  Isolate(1);
+  Submit(0, "other", "v1");
+  GetPartition(0).ForgetRetainedEntries();
+  GetPartition(1).SetKeyLimit(1);
+  Propose({0, 1});
+  Heal();
+  RunFor(seconds(1));
+  ASSERT_FALSE(Activate());
+  EXPECT_TRUE(HasReport(ReportType::kLearnerReady, 2));
+  ASSERT_TRUE(Reconfigure({0, 2}));
+  EXPECT_EQ(Read(0, "k"), "v1");
+}
+
+TEST_F(CatchUpTest, OnlyOneOfTwoPendingVotersExceedsItsCapacity) {
+  GetPartition(2).SetKeyLimit(3);
+  GetPartition(2).ReserveKeys(2);
+  ASSERT_EQ(Write(0, "other", "v1"), KeyStatus::kOk);
+  EXPECT_FALSE(Reconfigure({0, 1, 2}));
+  EXPECT_FALSE(GetDisk(2).contents.contains("other"));
+  ASSERT_TRUE(Reconfigure({0, 2}));
+  RunFor(milliseconds(50));
+  EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
+}
+
+TEST_F(CatchUpTest, DamagedVoterIsNoReadyLearnerBeforeItsCopy) {
+  GetReplicator(2).OnDamage(kTestSlot);
+  SetDeliveryCount([](const MessageHeader& header) {
+    return static_cast<int>(header.type != MessageType::kCopyEnd);
+  });
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  RunFor(seconds(1));
+  EXPECT_FALSE(HasReport(ReportType::kLearnerReady, 2));
+}
+
 TEST_F(CatchUpTest, CopyIncludesWritesCommittedAtEachOfItsSteps) {
   RequireCopies();
   SetTarget({0, 1, 3});

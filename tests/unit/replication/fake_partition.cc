@@ -56,8 +56,11 @@ storage::SlotLogState FakePartition::GetLogState(SlotId slot) const {
 }
 
 storage::Admission FakePartition::CheckAdmission(SlotId /*slot*/, std::string_view mutations,
-                                                 storage::WriteOrigin /*origin*/) {
-  const bool is_full = !mutations.empty() && disk_.contents.size() + copy_.size() >= key_limit_;
+                                                 storage::WriteOrigin origin) {
+  const size_t reserved_count =
+      origin == storage::WriteOrigin::kPendingVoter ? 0 : reserved_key_count_;
+  const bool is_full =
+      !mutations.empty() && disk_.contents.size() + copy_.size() + reserved_count >= key_limit_;
   return is_full ? storage::Admission::kDiskFull : storage::Admission::kAdmitted;
 }
 

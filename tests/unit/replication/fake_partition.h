@@ -34,6 +34,8 @@ class FakePartition final : public storage::Partition {
   void ForgetRetainedEntries();
   // Refuses mutations while the contents and the copy together have `limit` keys.
   void SetKeyLimit(size_t limit) { key_limit_ = limit; }
+  // Leaves `count` keys of that limit to WriteOrigin::kPendingVoter.
+  void ReserveKeys(size_t count) { reserved_key_count_ = count; }
   void SetRepairing(bool is_repairing) { pressure_.is_repairing = is_repairing; }
   void SetDiskFull(bool is_full) { pressure_.is_disk_full = is_full; }
 
@@ -71,6 +73,7 @@ class FakePartition final : public storage::Partition {
   storage::PartitionListener* listener_ = nullptr;
   storage::Pressure pressure_;
   size_t key_limit_ = SIZE_MAX;
+  size_t reserved_key_count_ = 0;
   storage::PartitionStats stats_;
 };
 
