@@ -10,6 +10,12 @@ PYTEST = /usr/bin/python3 -m pytest tests/integration tests/fault \
 BUILD = cmake --preset $(1) --log-level=WARNING && cmake --build build/$(1) --parallel $(JOBS)
 CTEST = ctest --test-dir build/$(1) --parallel $(JOBS) --output-on-failure --no-tests=error \
 	--timeout 900
+# The sanitizer builds omit what they do not run. ThreadSanitizer runs only tests that have threads.
+SMOKE_PROGRAMS := slotkv slotkv-server slotkv-bench
+TESTS_asan := $(patsubst tests/unit/%/,%_test,$(wildcard tests/unit/*/)) slotkv-simulate
+TESTS_tsan := base_test bench_test client_test index_test io_test
+LABELS_asan := unit|seeds
+LABELS_tsan := unit
 
 .PHONY: build demo test test-asan test-tsan fuzz lint format package clean
 .NOTPARALLEL:
@@ -29,8 +35,8 @@ test:
 
 test-asan test-tsan: test-%:
 	@$(INSTALL) build test clang
-	$(call BUILD,$*)
-	$(call CTEST,$*) --label-regex 'unit|seeds'
+	$(call BUILD,$*) --target $(SMOKE_PROGRAMS) $(TESTS_$*)
+	$(call CTEST,$*) --label-regex '$(LABELS_$*)'
 	$(call PYTEST,$*) -m smoke
 
 fuzz:
@@ -40,7 +46,7 @@ fuzz:
 
 lint:
 	@$(INSTALL) build test clang lint
-	cmake --preset asan --log-level=WARNING -DSLOTKV_BUILD_MICROBENCHMARKS=ON
+	cmake --preset asan -B build/lint --log-level=WARNING -DSLOTKV_BUILD_MICROBENCHMARKS=ON
 	scripts/lint.sh check $(JOBS)
 
 format:

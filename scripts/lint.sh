@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: lint.sh check JOB_COUNT   Runs every linter. Requires the configured asan preset.
+# Usage: lint.sh check JOB_COUNT   Runs every linter. Requires build/lint; see the Makefile.
 #        lint.sh format            Formats the C++ files in place.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -19,4 +19,4 @@ list_files -name '*.sh' -o -path ./.ci/run | xargs -0 shellcheck
 /usr/bin/python3 -m flake8
 list_files -name '*.py' -not -path '*/tests/*' | xargs -0 -r /usr/bin/python3 -m mypy
 list_files -name '*.cc' |
-  xargs -0 -n 1 -P "$2" clang-tidy-16 -p build/asan --quiet --extra-arg=-fno-caret-diagnostics
+  xargs -0 -n 1 -P "$2" clang-tidy-16 -p build/lint --quiet --extra-arg=-fno-caret-diagnostics
