@@ -120,6 +120,10 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
 
   absl::Status AdmitPeer(Member member) override { return transport_.AdmitMember(member); }
 
+  void PreviewMessages(std::span<const std::string_view> messages) override {
+    transport_.handler_->PreviewPeerMessages(messages);
+  }
+
   bool OnMessage(const PeerSender& sender, std::string_view message) override {
     if (transport_.handler_->OnPeerMessage(sender, message)) return true;
     if (!std::exchange(is_paused_, true)) transport_.paused_links_.push_back(this);

@@ -1,14 +1,16 @@
 #include "io/peer_connection.h"
 
+#include <array>
 #include <utility>
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "base/prefetch.h"
 
 namespace slotkv::io {
 namespace {
 
-constexpr size_t kMaxFramesPerTask = 128;
+constexpr size_t kMaxBatchesPerTask = 4;
 
 }  // namespace
 
@@ -108,25 +110,34 @@ absl::Status PeerConnection::ReceiveFrames(std::string_view& input) {
   if (input.empty()) return absl::OkStatus();
   is_awaiting_answer_ = false;
   silent_tick_count_ = 0;
-  for (size_t frame_count = 0; input.size() >= sizeof(FrameHeader); ++frame_count) {
-    if (frame_count == kMaxFramesPerTask) {
-      stream_->ResumeInput();
-      break;
+  std::array<std::string_view, kPrefetchBatchSize> messages;
+  for (size_t batch_count = 0; batch_count < kMaxBatchesPerTask; ++batch_count) {
+    size_t count = 0;
+    DecodedFrame frame;
+    for (std::string_view rest = input; count < messages.size(); ++count) {
+      frame = DecodeFrame(rest);
+      if (frame.kind != kMessage) break;
+      messages[count] = frame.message;
+      rest.remove_prefix(sizeof(FrameHeader) + frame.message.size());
     }
-    const DecodedFrame frame = DecodeFrame(input);
-    if (frame.kind == kCorrupt) return absl::DataLossError("a frame is corrupt");
-    if (frame.kind != kKeepalive) {
+    if (count > 0 || (frame.kind == kIncomplete && input.size() >= sizeof(FrameHeader))) {
       must_answer_ = true;
       StartTicking();
     }
-    if (frame.kind == kIncomplete) break;
-    if (frame.kind == kMessage && !owner_.OnMessage(peer_, frame.message)) {
-      is_paused_ = true;
-      stream_->PauseInput();
-      break;
+    if (count > 1) owner_.PreviewMessages(std::span(messages).first(count));
+    for (const std::string_view message : std::span(messages).first(count)) {
+      if (!owner_.OnMessage(peer_, message)) {
+        is_paused_ = true;
+        stream_->PauseInput();
+        return absl::OkStatus();
+      }
+      input.remove_prefix(sizeof(FrameHeader) + message.size());
     }
-    input.remove_prefix(sizeof(FrameHeader) + frame.message.size());
+    if (frame.kind == kCorrupt) return absl::DataLossError("a frame is corrupt");
+    if (frame.kind == kKeepalive) input.remove_prefix(sizeof(FrameHeader));
+    if (frame.kind == kIncomplete || input.empty()) return absl::OkStatus();
   }
+  stream_->ResumeInput();
   return absl::OkStatus();
 }
 

@@ -24,6 +24,7 @@ class PeerConnection final : StreamHandler {
     // The acceptor that this connection dialed is authenticated. An error closes the connection.
     virtual absl::Status AdmitPeer(Member member) = 0;
     virtual void OnEstablished(PeerConnection& connection) = 0;  // Follows AdmitPeer().
+    virtual void PreviewMessages(std::span<const std::string_view> messages) = 0;
     // Returns false to pause the connection.
     virtual bool OnMessage(const PeerSender& sender, std::string_view message) = 0;
     // Must destroy `connection`.

@@ -42,6 +42,9 @@ class PeerHandler {
   // Handles `message`, which is valid during the call. Returns false to pause the connection: the
   // same message is delivered again after PeerTransport::ResumeInput().
   virtual bool OnPeerMessage(const PeerSender& sender, std::string_view message) = 0;
+  // Shows the next messages before they are delivered, so that the handler can prefetch for them.
+  // There are at most kPrefetchBatchSize.
+  virtual void PreviewPeerMessages(std::span<const std::string_view> /*messages*/) {}
   // A connection to `endpoint` was established. Earlier messages may have been lost.
   virtual void OnPeerConnected(PeerEndpoint endpoint) = 0;
   virtual std::optional<std::string> FindPeerAddress(NodeId node) = 0;

@@ -1,7 +1,9 @@
 #include "replication/replicator.h"
 
 #include <algorithm>
+#include <array>
 
+#include "base/prefetch.h"
 #include "replication/copy_receiver.h"
 #include "replication/eviction.h"
 #include "replication/follower.h"
@@ -9,12 +11,13 @@
 #include "replication/log_sender.h"
 #include "replication/message_dispatch.h"
 #include "replication/reconfiguration.h"
+#include "replication/replica_prefetch.h"
 #include "replication/write_admission.h"
 
 namespace slotkv::replication {
 namespace {
 
-constexpr size_t kMaxSlotsPerSweepTask = 128;
+constexpr size_t kMaxBatchesPerSweepTask = 4;
 // A sweep of held writes stops after this many slots that are still congested.
 constexpr size_t kMaxCongestedSlotsPerSweep = 16;
 // Slots tend to reach a step together, and each batch of reports costs a map version.
@@ -43,6 +46,16 @@ void Replicator::AddRecoveredSlots(const storage::RecoveryReport& report) {
 void Replicator::ApplyMap(std::shared_ptr<const protocol::SlotMap> map) {
   map_applier_.Enqueue(std::move(map));
   context_.RequestPoll(Instant::min());
+}
+
+void Replicator::PreviewMessages(std::span<const std::string_view> messages) const {
+  std::array<SlotId, kPrefetchBatchSize> slots;
+  size_t count = 0;
+  for (const std::string_view message : messages) {
+    if (message.size() < sizeof(MessageHeader)) continue;
+    slots[count++] = LoadFixed<MessageHeader>(message.data()).slot % kSlotCount;
+  }
+  PrefetchReplicas(context_, std::span(slots).first(count), /*may_commit=*/true);
 }
 
 bool Replicator::HandleMessage(const io::PeerSender& sender, std::string_view message) {
@@ -82,23 +95,35 @@ void Replicator::Poll() {
        context_.retry_sweep.GetDueTime(), pressure_exchange_.GetDueTime()}));
 }
 
+void Replicator::PreviewWrites(std::span<const SlotId> slots) {
+  PrefetchReplicas(context_, slots, /*may_commit=*/false);
+}
+
 void Replicator::SubmitWrite(WriteOperation& operation, Instant now) {
   AdmitWrite(context_, operation, now);
 }
 
 void Replicator::OnDurable(std::span<const SlotId> slots) {
   if (context_.map == nullptr) return;
-  for (const SlotId slot : slots) {
-    Replica* const replica = context_.FindReplica(slot);
-    if (replica == nullptr || replica->IsInstalling()) continue;
-    if (replica->leadership != nullptr) {
-      AdvanceCommit(context_, *replica);
-    } else if (replica->leader_peer != nullptr && !replica->NeedsCopy()) {
-      AcknowledgeDurableEntries(*replica);
+  while (!slots.empty()) {
+    const auto batch = slots.first(std::min(slots.size(), kPrefetchBatchSize));
+    slots = slots.subspan(batch.size());
+    PrefetchReplicas(context_, batch, /*may_commit=*/false);
+    for (const SlotId slot : batch) {
+      if (Replica* const replica = context_.FindReplica(slot)) HandleDurableEntries(*replica);
     }
-    if (!replica->IsServing()) ApplyCommittedEntries(context_, *replica);
   }
   pressure_exchange_.Update();
+}
+
+void Replicator::HandleDurableEntries(Replica& replica) {
+  if (replica.IsInstalling()) return;
+  if (replica.leadership != nullptr) {
+    AdvanceCommit(context_, replica);
+  } else if (replica.leader_peer != nullptr && !replica.NeedsCopy()) {
+    AcknowledgeDurableEntries(replica);
+  }
+  if (!replica.IsServing()) ApplyCommittedEntries(context_, replica);
 }
 
 void Replicator::OnWritable() {
@@ -117,10 +142,18 @@ void Replicator::OnFailure(const absl::Status& status) { context_.host.OnStorage
 
 template <typename Visitor>
 void Replicator::ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit) {
-  for (size_t count = 0; count < kMaxSlotsPerSweepTask; ++count) {
-    const std::optional<SlotId> slot = sweep.PopDue(now);
-    if (!slot) return;
-    if (Replica* const replica = context_.FindReplica(*slot)) visit(*replica);
+  std::array<SlotId, kPrefetchBatchSize> slots;
+  size_t count = slots.size();
+  for (size_t batch = 0; batch < kMaxBatchesPerSweepTask && count == slots.size(); ++batch) {
+    for (count = 0; count < slots.size(); ++count) {
+      const std::optional<SlotId> slot = sweep.PopDue(now);
+      if (!slot) break;
+      slots[count] = *slot;
+    }
+    PrefetchReplicas(context_, std::span(slots).first(count), /*may_commit=*/false);
+    for (const SlotId slot : std::span(slots).first(count)) {
+      if (Replica* const replica = context_.FindReplica(slot)) visit(*replica);
+    }
   }
 }
 

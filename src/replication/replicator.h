@@ -25,12 +25,15 @@ class Replicator final : public WriteSink, public storage::PartitionListener {
   // Requires: versions increase, and each map names this process as its node's incarnation.
   void ApplyMap(std::shared_ptr<const protocol::SlotMap> map);
 
+  // Prefetches for up to kPrefetchBatchSize messages that are about to be handled.
+  void PreviewMessages(std::span<const std::string_view> messages) const;
   // Returns false to postpone the message, and those after it, until the host resumes the input.
   bool HandleMessage(const io::PeerSender& sender, std::string_view message);
 
   // Does a bounded amount of the work that is due.
   void Poll();
 
+  void PreviewWrites(std::span<const SlotId> slots) override;
   void SubmitWrite(WriteOperation& operation, Instant now) override;
 
   void OnDurable(std::span<const SlotId> slots) override;
@@ -42,6 +45,7 @@ class Replicator final : public WriteSink, public storage::PartitionListener {
   // Calls `visit` for the next few replicas that are due in `sweep`.
   template <typename Visitor>
   void ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit);
+  void HandleDurableEntries(Replica& replica);
   void ReleaseCongestedWrites(Instant now);
   void Tick(Replica& replica, Instant now);
   void SubmitReports(Instant now);

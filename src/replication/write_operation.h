@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string_view>
 
 #include "base/types.h"
@@ -44,6 +45,9 @@ struct WriteOperation {
 class WriteSink {
  public:
   virtual ~WriteSink() = default;
+
+  // Optional. Prefetches for up to kPrefetchBatchSize writes that are about to be submitted.
+  virtual void PreviewWrites(std::span<const SlotId> /*slots*/) {}
 
   // Writes to one slot are appended in the order of submission. A write is held while its slot is
   // being reconfigured or the log is congested, for at most kHoldTimeout. `now` is a recent time.

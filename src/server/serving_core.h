@@ -50,6 +50,9 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   bool OnPeerMessage(const io::PeerSender& sender, std::string_view message) override {
     return replicator_.HandleMessage(sender, message);
   }
+  void PreviewPeerMessages(std::span<const std::string_view> messages) override {
+    replicator_.PreviewMessages(messages);
+  }
   // The replicator's retry tick repeats whatever a broken connection has lost.
   void OnPeerConnected(io::PeerEndpoint /*endpoint*/) override {}
   std::optional<std::string> FindPeerAddress(NodeId node) override;

@@ -1,6 +1,7 @@
 #include "storage/log_partition.h"
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace slotkv::storage {
 
@@ -78,10 +79,18 @@ protocol::LogEntry LogPartition::GetUncommittedEntry(SlotId slot, Sequence seque
   return {entry->position, entry->request, entry->GetMutations()};
 }
 
-void LogPartition::PrefetchCommit(SlotId slot) const {
+void LogPartition::Prefetch(SlotId slot, PrefetchStage stage) const {
   const SlotState* const state = slots_.Find(slot);
+  if (stage == PrefetchStage::kLogState) return PrefetchObject(state);
   if (state == nullptr || state->GetUncommitted().empty()) return;
-  contents_.PrefetchKeys({slot}, state->GetUncommitted().front()->GetMutations());
+  const PendingEntry& first = *state->GetUncommitted().front();
+  if (stage == PrefetchStage::kEntries) {
+    PrefetchObject(&first);
+    return __builtin_prefetch(state->GetUncommitted().back().get());
+  }
+  if (state->durable_count == 0) return;
+  if (stage == PrefetchStage::kMutations) return __builtin_prefetch(first.mutations.data());
+  contents_.PrefetchKeys({slot}, first.GetMutations());
 }
 
 uint32_t LogPartition::CommitNextEntry(SlotId slot, bool should_cache) {

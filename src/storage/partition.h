@@ -57,6 +57,9 @@ struct Pressure {
   bool operator==(const Pressure&) const = default;
 };
 
+// GetLogState() and Append() need the first two stages, and CommitNextEntry() needs all.
+enum class PrefetchStage : uint8_t { kLogState, kEntries, kMutations, kIndex };
+
 class PartitionListener {
  public:
   virtual ~PartitionListener() = default;
@@ -127,9 +130,9 @@ class Partition {
   // constant time. Requires: committed.sequence < `sequence` <= last.sequence.
   virtual protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const = 0;
 
-  // Optional. Starts loading the index memory that CommitNextEntry() needs for `slot`. Call it for
-  // up to 32 slots before committing the first of them.
-  virtual void PrefetchCommit(SlotId slot) const = 0;
+  // Optional. Starts loading memory that calls for `slot` need. Each stage reads what the previous
+  // one loads, so call one stage for a batch of slots, then the next.
+  virtual void Prefetch(SlotId slot, PrefetchStage stage) const = 0;
 
   // Applies the first uncommitted entry to the index, atomically for readers, and returns how many
   // existing keys it deleted. The commit becomes durable within about 100 ms.

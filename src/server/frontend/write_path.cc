@@ -1,5 +1,8 @@
 #include "server/frontend/write_path.h"
 
+#include <array>
+
+#include "base/prefetch.h"
 #include "protocol/slot_hash.h"
 #include "server/frontend/core.h"
 
@@ -7,7 +10,7 @@ namespace slotkv::frontend {
 namespace {
 
 // Keeps the task that submits or completes a batch short.
-constexpr size_t kMaxBatchSize = 64;
+constexpr size_t kMaxBatchSize = kPrefetchBatchSize;
 constexpr size_t kWriteWork = 2 * Connection::kItemWork;
 
 // The next write of a batch was last written by another core.
@@ -105,9 +108,16 @@ void WritePath::RemoveWaiter(Connection& connection) {
 void WritePath::SubmitBatch(PendingWrite* first) {
   replication::WriteSink& sink = *node_.context.write_sinks[loop_.GetIndex()];
   const Instant now = loop_.GetTime();
+  std::array<SlotId, kMaxBatchSize> slots;
+  size_t count = 0;
+  for (const PendingWrite* write = first; write != nullptr; write = write->next_in_batch) {
+    if (write->next_in_batch != nullptr) PrefetchWrite(*write->next_in_batch);
+    PrefetchBytes(write->buffer.data(), std::min(write->buffer.size(), kKiB));
+    slots[count++] = write->slot;
+  }
+  sink.PreviewWrites(std::span(slots).first(count));
   while (first != nullptr) {
     PendingWrite& write = *std::exchange(first, first->next_in_batch);
-    if (first != nullptr) PrefetchWrite(*first);
     write.mutations = write.buffer;
     write.observer = this;
     sink.SubmitWrite(write, now);

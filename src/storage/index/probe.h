@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "base/prefetch.h"
 #include "storage/index/layout.h"
 
 namespace slotkv::storage {
@@ -37,14 +38,6 @@ struct Probe {
   ChildRef child;
   uint8_t size_code;
 };
-
-inline void PrefetchBytes(const void* start, size_t size) {
-  const auto* const bytes = static_cast<const char*>(start);
-  for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
-    __builtin_prefetch(bytes + offset);
-  }
-  __builtin_prefetch(bytes + size - 1);
-}
 
 // Advances each `child` from the root of a table to a leaf, one level of all probes at a time.
 inline void DescendToLeaves(std::span<Probe> probes) {

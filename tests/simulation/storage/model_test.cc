@@ -138,7 +138,7 @@ class ModelRun {
       Require(
           replica.GetEntry(sequence).Matches(GetPartition().GetUncommittedEntry(slot, sequence)),
           "an uncommitted entry is the one that was appended");
-      GetPartition().PrefetchCommit(slot);
+      GetPartition().Prefetch(slot, PrefetchStage::kIndex);
       Require(
           GetPartition().CommitNextEntry(slot, random_.DrawBool(0.2)) == replica.CommitNextEntry(),
           "a commit counts the deleted keys");

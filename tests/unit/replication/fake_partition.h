@@ -48,7 +48,7 @@ class FakePartition final : public storage::Partition {
   bool AddsKeys(SlotId /*slot*/, std::string_view /*mutations*/) const override { return true; }
   void Append(SlotId slot, const protocol::LogEntry& entry) override;
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
-  void PrefetchCommit(SlotId /*slot*/) const override {}
+  void Prefetch(SlotId /*slot*/, storage::PrefetchStage /*stage*/) const override {}
   uint32_t CommitNextEntry(SlotId slot, bool should_cache) override;
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                            Callback<void(std::span<const protocol::LogEntry>)> on_done) override;
