@@ -6,6 +6,9 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  add_compile_options(-mprfchw)  # A processor without PREFETCHW executes it as a no-op.
+endif()
 add_compile_definitions(SLOTKV_VERSION="${PROJECT_VERSION}")
 if(SLOTKV_INSTRUMENTED)
   add_compile_definitions(SLOTKV_INSTRUMENTED)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -16,6 +17,12 @@ class FifoQueue {
   size_t GetSize() const { return size_; }
   bool IsEmpty() const { return size_ == 0; }
   T& GetFirst() { return ring_[first_index_]; }
+
+  // Returns up to `max_count` of the first items: as many as are contiguous in memory.
+  std::span<const T> Peek(size_t max_count) const {
+    return std::span(ring_).subspan(first_index_,
+                                    std::min({max_count, size_, ring_.size() - first_index_}));
+  }
 
   void Push(T item) {
     if (size_ == ring_.size()) {

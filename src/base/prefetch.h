@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "base/types.h"
@@ -9,18 +10,31 @@ namespace slotkv {
 // The number of items whose cache misses a staged prefetch overlaps.
 inline constexpr size_t kPrefetchBatchSize = 32;
 
+// A write needs exclusive ownership of the line, which is slow if another core or a device has read
+// it since.
+enum class Access : uint8_t { kRead, kWrite };
+
 // Requires: `size` is positive.
-inline void PrefetchBytes(const void* start, size_t size) {
+template <Access kAccess = Access::kRead>
+void PrefetchBytes(const void* start, size_t size) {
   const auto* const bytes = static_cast<const char*>(start);
   for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
-    __builtin_prefetch(bytes + offset);
+    __builtin_prefetch(bytes + offset, kAccess == Access::kWrite);
   }
-  __builtin_prefetch(bytes + size - 1);
+  __builtin_prefetch(bytes + size - 1, kAccess == Access::kWrite);
+  // Otherwise GCC finds that a function which only prefetches has no effect, and drops its calls.
+  asm volatile("");
 }
 
-template <typename T>
+template <Access kAccess = Access::kRead, typename T>
 void PrefetchObject(const T* object) {
-  if (object != nullptr) PrefetchBytes(object, sizeof(T));
+  if (object != nullptr) PrefetchBytes<kAccess>(object, sizeof(T));
+}
+
+// Prefetches the start of a buffer. The hardware follows a longer sequential access by itself.
+template <Access kAccess = Access::kRead>
+void PrefetchBuffer(const void* start, size_t size) {
+  if (size > 0) PrefetchBytes<kAccess>(start, std::min(size, kKiB));
 }
 
 }  // namespace slotkv

@@ -6,9 +6,12 @@
 
 namespace slotkv::replication {
 
+// Which of the replicas are likely to commit their next entry.
+enum class Committers : uint8_t { kNone, kLeaders, kAll };
+
 // Loads the state of up to kPrefetchBatchSize slots into the CPU cache, one level of pointers at a
 // time. With thousands of slots per core, each visit of a slot otherwise waits for a chain of cache
-// misses. If `may_commit`, also loads what committing each slot's next entry needs.
-void PrefetchReplicas(const Context& context, std::span<const SlotId> slots, bool may_commit);
+// misses.
+void PrefetchReplicas(const Context& context, std::span<const SlotId> slots, Committers committers);
 
 }  // namespace slotkv::replication

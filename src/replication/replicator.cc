@@ -1,5 +1,7 @@
 #include "replication/replicator.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
 
@@ -55,7 +57,7 @@ void Replicator::PreviewMessages(std::span<const std::string_view> messages) con
     if (message.size() < sizeof(MessageHeader)) continue;
     slots[count++] = LoadFixed<MessageHeader>(message.data()).slot % kSlotCount;
   }
-  PrefetchReplicas(context_, std::span(slots).first(count), /*may_commit=*/true);
+  PrefetchReplicas(context_, std::span(slots).first(count), Committers::kAll);
 }
 
 bool Replicator::HandleMessage(const io::PeerSender& sender, std::string_view message) {
@@ -96,7 +98,7 @@ void Replicator::Poll() {
 }
 
 void Replicator::PreviewWrites(std::span<const SlotId> slots) {
-  PrefetchReplicas(context_, slots, /*may_commit=*/false);
+  PrefetchReplicas(context_, slots, Committers::kNone);
 }
 
 void Replicator::SubmitWrite(WriteOperation& operation, Instant now) {
@@ -108,7 +110,7 @@ void Replicator::OnDurable(std::span<const SlotId> slots) {
   while (!slots.empty()) {
     const auto batch = slots.first(std::min(slots.size(), kPrefetchBatchSize));
     slots = slots.subspan(batch.size());
-    PrefetchReplicas(context_, batch, /*may_commit=*/false);
+    PrefetchReplicas(context_, batch, Committers::kLeaders);
     for (const SlotId slot : batch) {
       if (Replica* const replica = context_.FindReplica(slot)) HandleDurableEntries(*replica);
     }
@@ -134,7 +136,10 @@ void Replicator::OnWritable() {
 void Replicator::OnDamage(SlotId slot) {
   Replica* const replica = context_.FindReplica(slot);
   if (replica == nullptr) return;
-  replica->is_damaged = true;
+  if (!std::exchange(replica->is_damaged, true)) {
+    spdlog::error("slot {} has a corrupt record on this node's disk; it will be copied from a peer",
+                  slot);
+  }
   context_.ScheduleRetry(*replica);
 }
 
@@ -150,7 +155,7 @@ void Replicator::ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit) {
       if (!slot) break;
       slots[count] = *slot;
     }
-    PrefetchReplicas(context_, std::span(slots).first(count), /*may_commit=*/false);
+    PrefetchReplicas(context_, std::span(slots).first(count), Committers::kNone);
     for (const SlotId slot : std::span(slots).first(count)) {
       if (Replica* const replica = context_.FindReplica(slot)) visit(*replica);
     }

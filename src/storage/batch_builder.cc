@@ -1,7 +1,11 @@
 #include "storage/batch_builder.h"
 
+#include "base/prefetch.h"
+
 namespace slotkv::storage {
 namespace {
+
+constexpr size_t kPrefetchDistanceBytes = 4 * kKiB;
 
 bool CanHold(const Geometry& geometry, uint64_t body_bytes, uint64_t batch_bytes,
              uint32_t record_count) {
@@ -54,6 +58,11 @@ void BatchBuilder::BeginFrame() {
 
 Location BatchBuilder::AddRecord(const protocol::Mutation& mutation) {
   const Location location{salt_.offset + size_, GetRecordSize(mutation)};
+  // The device has read the buffer since this core last wrote it.
+  if (size_ + kPrefetchDistanceBytes + kKiB <= buffer_.size()) {
+    PrefetchBuffer<Access::kWrite>(buffer_.data() + size_ + kPrefetchDistanceBytes,
+                                   sizeof(FrameHeader) + location.size);
+  }
   StoreRecord(buffer_.data() + size_, mutation, salt_.generation, location.offset);
   size_ += location.size;
   ++segments_[segment_].record_count;

@@ -89,7 +89,11 @@ void LogPartition::Prefetch(SlotId slot, PrefetchStage stage) const {
     return __builtin_prefetch(state->GetUncommitted().back().get());
   }
   if (state->durable_count == 0) return;
-  if (stage == PrefetchStage::kMutations) return __builtin_prefetch(first.mutations.data());
+  if (stage == PrefetchStage::kMutations)
+    return PrefetchBytes(first.mutations.data(), kCacheLineBytes / 2);
+  if (stage == PrefetchStage::kValues) {
+    return PrefetchBuffer(first.mutations.data(), first.mutations.size());
+  }
   contents_.PrefetchKeys({slot}, first.GetMutations());
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "base/prefetch.h"
 
 namespace slotkv::storage {
 namespace {
@@ -11,6 +12,7 @@ constexpr Duration kMarkDelay = std::chrono::milliseconds(80);
 // One task formats at most about this much.
 constexpr size_t kMaxTaskBytes = 128 * kKiB;
 constexpr size_t kMaxTaskFrameCount = 512;
+constexpr size_t kPrefetchedFrameCount = 16;
 
 }  // namespace
 
@@ -99,6 +101,27 @@ bool LogWriter::HasWork() const {
   return HasDueMark() || (!queue_.IsEmpty() && !is_waiting_for_spare_);
 }
 
+void LogWriter::PrefetchNextFrames() const {
+  if (!HasDueMark())
+    return PrefetchItems(queue_.Peek(kPrefetchedFrameCount), /*includes_mutations=*/true);
+  for (const SlotState* const state : marks_.Peek(kPrefetchedFrameCount)) PrefetchObject(state);
+}
+
+void LogWriter::PrefetchItems(std::span<const Item> items, bool includes_mutations) {
+  std::array<const PendingEntry*, kPrefetchedFrameCount> entries{};
+  for (const Item& item : items) PrefetchObject(item.state);
+  for (size_t index = 0; index < items.size(); ++index) {
+    if (const auto* const item = std::get_if<EntryItem>(&items[index].operation)) {
+      entries[index] = items[index].state->FindUncommitted(item->sequence);
+      PrefetchObject(entries[index]);
+    }
+  }
+  if (!includes_mutations) return;
+  for (const PendingEntry* const entry : entries) {
+    if (entry != nullptr) PrefetchBuffer(entry->mutations.data(), entry->mutations.size());
+  }
+}
+
 void LogWriter::FormatBatch() {
   CompleteFlushes();
   if (is_writing_ || context_.has_failed || segments_.unsealed_log.empty()) return;
@@ -106,6 +129,7 @@ void LogWriter::FormatBatch() {
   const size_t max_size = batch_.GetSize() + kMaxTaskBytes;
   for (size_t frame_count = 0; HasWork(); ++frame_count) {
     if (batch_.GetSize() > max_size || frame_count == kMaxTaskFrameCount) return Schedule();
+    if (frame_count % kPrefetchedFrameCount == 0) PrefetchNextFrames();
     if (HasDueMark() ? FormatMark() : FormatItem()) continue;
     if (!batch_.IsEmpty() || !SwitchSegment()) break;
   }
@@ -146,8 +170,13 @@ void LogWriter::CompleteBatch(size_t size) {
     is_writing_ = false;
   }
   durable_slots_.clear();
-  for (Item& item : batch_items_) {
-    std::visit([&](auto& operation) { Complete(*item.state, operation); }, item.operation);
+  for (std::span<Item> items = batch_items_; !items.empty();) {
+    const std::span<Item> group = items.first(std::min(items.size(), kPrefetchedFrameCount));
+    items = items.subspan(group.size());
+    PrefetchItems(group, /*includes_mutations=*/false);
+    for (Item& item : group) {
+      std::visit([&](auto& operation) { Complete(*item.state, operation); }, item.operation);
+    }
   }
   batch_items_.clear();
   for (auto& callback : install_callbacks_) callback();

@@ -84,6 +84,8 @@ class LogWriter {
   static PendingEntry* FindEntry(const SlotState& state, const EntryItem& item);
 
   void Schedule();
+  void PrefetchNextFrames() const;
+  static void PrefetchItems(std::span<const Item> items, bool includes_mutations);
   void FormatBatch();
   bool HasDueMark() const { return formatted_mark_count_ < due_mark_count_; }
   bool HasWork() const;

@@ -57,8 +57,9 @@ struct Pressure {
   bool operator==(const Pressure&) const = default;
 };
 
-// GetLogState() and Append() need the first two stages, and CommitNextEntry() needs all.
-enum class PrefetchStage : uint8_t { kLogState, kEntries, kMutations, kIndex };
+// GetLogState() and Append() need the first two stages, CommitNextEntry() the next two,
+// and caching the last.
+enum class PrefetchStage : uint8_t { kLogState, kEntries, kMutations, kIndex, kValues };
 
 class PartitionListener {
  public:

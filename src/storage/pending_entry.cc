@@ -1,5 +1,6 @@
 #include "storage/pending_entry.h"
 
+#include "base/prefetch.h"
 #include "storage/footer.h"
 
 namespace slotkv::storage {
@@ -66,6 +67,12 @@ std::unique_ptr<PendingEntry> PendingEntryPool::TakeUnusedEntry() {
   auto entry = std::move(unused_entries_.back());
   unused_entries_.pop_back();
   unused_bytes_ -= GetAllocatedBytes(*entry);
+  // An entry two calls ahead, and the buffer of the next one.
+  if (unused_entries_.size() >= 2) {
+    PrefetchObject(unused_entries_.end()[-2].get());
+    const std::vector<char>& buffer = unused_entries_.back()->mutations;
+    PrefetchBuffer(buffer.data(), buffer.capacity());
+  }
   return entry;
 }
 

@@ -122,6 +122,11 @@ class OperationPool {
     return operation;
   }
 
+  // Returns what Acquire() is likely to return after `call_count` other calls, or null.
+  const T* PeekUnused(size_t call_count) const {
+    return call_count < unused_.size() ? unused_[unused_.size() - 1 - call_count] : nullptr;
+  }
+
   void Release(T& operation) {
     const size_t size = operation.GetMemoryBytes();
     if (size <= kMaxReusedBytes && unused_bytes_ + size <= max_unused_bytes_) {

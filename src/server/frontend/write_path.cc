@@ -13,13 +13,6 @@ namespace {
 constexpr size_t kMaxBatchSize = kPrefetchBatchSize;
 constexpr size_t kWriteWork = 2 * Connection::kItemWork;
 
-// The next write of a batch was last written by another core.
-void PrefetchWrite(const PendingWrite& write) {
-  for (size_t offset = 0; offset < sizeof(write); offset += kCacheLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&write) + offset, 1);
-  }
-}
-
 }  // namespace
 
 void PendingWrite::Run() {
@@ -68,6 +61,11 @@ PendingWrite* WritePath::StartWrite(Connection& connection, OperationType type, 
                                     size_t mutation_bytes) {
   if (!connection.AdmitWrite(sizeof(PendingWrite) + mutation_bytes)) return nullptr;
   PendingWrite& write = pool_.Acquire(type, connection);
+  // The owner core of its previous write has read the buffer.
+  if (const PendingWrite* const next = pool_.PeekUnused(1)) {
+    PrefetchBuffer<Access::kWrite>(next->buffer.data(), next->buffer.capacity());
+  }
+  PrefetchObject<Access::kWrite>(pool_.PeekUnused(3));
   write.buffer.clear();
   write.buffer.reserve(mutation_bytes);
   static_cast<replication::WriteOperation&>(write) = {.slot = slot};
@@ -111,8 +109,8 @@ void WritePath::SubmitBatch(PendingWrite* first) {
   std::array<SlotId, kMaxBatchSize> slots;
   size_t count = 0;
   for (const PendingWrite* write = first; write != nullptr; write = write->next_in_batch) {
-    if (write->next_in_batch != nullptr) PrefetchWrite(*write->next_in_batch);
-    PrefetchBytes(write->buffer.data(), std::min(write->buffer.size(), kKiB));
+    PrefetchObject<Access::kWrite>(write->next_in_batch);
+    PrefetchBuffer(write->buffer.data(), write->buffer.size());
     slots[count++] = write->slot;
   }
   sink.PreviewWrites(std::span(slots).first(count));
@@ -134,7 +132,7 @@ void WritePath::OnWriteDone(replication::WriteOperation& operation) {
 void WritePath::CompleteBatch(PendingWrite* first) {
   while (first != nullptr) {
     PendingWrite& write = *std::exchange(first, first->next_in_batch);
-    if (first != nullptr) PrefetchWrite(*first);
+    PrefetchObject<Access::kWrite>(first);
     stats_.write_bytes_in_flight.Subtract(write.window_bytes);
     write.connection->CompleteOperation(write);
   }
