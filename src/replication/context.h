@@ -80,6 +80,7 @@ struct Context {
   bool should_resume_input = false;  // At the next poll.
 
   std::vector<std::unique_ptr<Replica>> replicas;  // By slot.
+  SlotSweep durable_sweep;                         // Replicas with newly durable entries.
   SlotSweep retry_sweep;                           // Replicas that await anything.
   SlotSweep commit_notice_sweep;                   // Leaders whose followers lack a commit.
   SlotSweep congestion_sweep;                      // Serving leaders that hold writes.

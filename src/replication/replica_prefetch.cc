@@ -2,10 +2,22 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "base/prefetch.h"
 
 namespace slotkv::replication {
+namespace {
+
+bool IsAwaitingDurability(const Replica* replica) {
+  const Sequence committed_sequence = replica->GetLogState().committed.sequence;
+  if (replica->leadership == nullptr) return replica->commit_sequence > committed_sequence;
+  return std::ranges::any_of(replica->leadership->followers, [&](const Progress& progress) {
+    return progress.durable_sequence > committed_sequence;
+  });
+}
+
+}  // namespace
 
 void PrefetchReplicas(const Context& context, std::span<const SlotId> slots,
                       Committers committers) {
@@ -27,9 +39,9 @@ void PrefetchReplicas(const Context& context, std::span<const SlotId> slots,
     replica->partition.Prefetch(replica->slot, Stage::kEntries);
   }
   if (committers == Committers::kNone) return;
-  if (committers == Committers::kLeaders) {
-    const auto is_follower = [](const Replica* replica) { return replica->leadership == nullptr; };
-    replicas = {replicas.begin(), std::ranges::remove_if(replicas, is_follower).begin()};
+  if (committers == Committers::kAwaitingDurability) {
+    const auto others = std::ranges::remove_if(replicas, std::not_fn(IsAwaitingDurability));
+    replicas = {replicas.begin(), others.begin()};
   }
   for (const Replica* const replica : replicas) {
     replica->partition.Prefetch(replica->slot, Stage::kMutations);

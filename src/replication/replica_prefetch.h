@@ -7,7 +7,11 @@
 namespace slotkv::replication {
 
 // Which of the replicas are likely to commit their next entry.
-enum class Committers : uint8_t { kNone, kLeaders, kAll };
+enum class Committers : uint8_t {
+  kNone,
+  kAwaitingDurability,  // Those whose entry is committed once it is durable here.
+  kAll,
+};
 
 // Loads the state of up to kPrefetchBatchSize slots into the CPU cache, one level of pointers at a
 // time. With thousands of slots per core, each visit of a slot otherwise waits for a chain of cache

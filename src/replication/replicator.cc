@@ -13,13 +13,12 @@
 #include "replication/log_sender.h"
 #include "replication/message_dispatch.h"
 #include "replication/reconfiguration.h"
-#include "replication/replica_prefetch.h"
 #include "replication/write_admission.h"
 
 namespace slotkv::replication {
 namespace {
 
-constexpr size_t kMaxBatchesPerSweepTask = 4;
+constexpr size_t kMaxBatchesPerSweepTask = 2;
 // A sweep of held writes stops after this many slots that are still congested.
 constexpr size_t kMaxCongestedSlotsPerSweep = 16;
 // Slots tend to reach a step together, and each batch of reports costs a map version.
@@ -76,6 +75,9 @@ void Replicator::Poll() {
   if (map_applier_.HasWork()) map_applier_.Continue();
   if (std::exchange(context_.should_resume_input, false)) context_.host.ResumePeerInput();
 
+  ContinueSweep(
+      context_.durable_sweep, now, [this](Replica& replica) { HandleDurableEntries(replica); },
+      Committers::kAwaitingDurability);
   ReleaseCongestedWrites(now);
   ContinueSweep(context_.commit_notice_sweep, now, [](Replica& replica) {
     if (replica.IsServing()) SendCommitNotices(replica);
@@ -91,10 +93,11 @@ void Replicator::Poll() {
   if (context_.map != nullptr) pressure_exchange_.Update();
   SubmitReports(now);
 
-  context_.RequestPoll(std::min(
-      {map_applier_.HasWork() ? now : Instant::max(), context_.congestion_sweep.GetDueTime(),
-       context_.commit_notice_sweep.GetDueTime(), context_.reconfiguration_sweep.GetDueTime(),
-       context_.retry_sweep.GetDueTime(), pressure_exchange_.GetDueTime()}));
+  context_.RequestPoll(
+      std::min({map_applier_.HasWork() ? now : Instant::max(), context_.durable_sweep.GetDueTime(),
+                context_.congestion_sweep.GetDueTime(), context_.commit_notice_sweep.GetDueTime(),
+                context_.reconfiguration_sweep.GetDueTime(), context_.retry_sweep.GetDueTime(),
+                pressure_exchange_.GetDueTime()}));
 }
 
 void Replicator::PreviewWrites(std::span<const SlotId> slots) {
@@ -107,15 +110,8 @@ void Replicator::SubmitWrite(WriteOperation& operation, Instant now) {
 
 void Replicator::OnDurable(std::span<const SlotId> slots) {
   if (context_.map == nullptr) return;
-  while (!slots.empty()) {
-    const auto batch = slots.first(std::min(slots.size(), kPrefetchBatchSize));
-    slots = slots.subspan(batch.size());
-    PrefetchReplicas(context_, batch, Committers::kLeaders);
-    for (const SlotId slot : batch) {
-      if (Replica* const replica = context_.FindReplica(slot)) HandleDurableEntries(*replica);
-    }
-  }
-  pressure_exchange_.Update();
+  for (const SlotId slot : slots) context_.durable_sweep.Push(slot);
+  context_.StartSweepEarly(context_.durable_sweep);
 }
 
 void Replicator::HandleDurableEntries(Replica& replica) {
@@ -146,7 +142,8 @@ void Replicator::OnDamage(SlotId slot) {
 void Replicator::OnFailure(const absl::Status& status) { context_.host.OnStorageFailure(status); }
 
 template <typename Visitor>
-void Replicator::ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit) {
+void Replicator::ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit,
+                               Committers committers) {
   std::array<SlotId, kPrefetchBatchSize> slots;
   size_t count = slots.size();
   for (size_t batch = 0; batch < kMaxBatchesPerSweepTask && count == slots.size(); ++batch) {
@@ -155,7 +152,7 @@ void Replicator::ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit) {
       if (!slot) break;
       slots[count] = *slot;
     }
-    PrefetchReplicas(context_, std::span(slots).first(count), Committers::kNone);
+    PrefetchReplicas(context_, std::span(slots).first(count), committers);
     for (const SlotId slot : std::span(slots).first(count)) {
       if (Replica* const replica = context_.FindReplica(slot)) visit(*replica);
     }

@@ -6,6 +6,7 @@
 #include "replication/context.h"
 #include "replication/map_applier.h"
 #include "replication/pressure_exchange.h"
+#include "replication/replica_prefetch.h"
 #include "replication/write_operation.h"
 #include "storage/partition.h"
 
@@ -44,7 +45,8 @@ class Replicator final : public WriteSink, public storage::PartitionListener {
  private:
   // Calls `visit` for the next few replicas that are due in `sweep`.
   template <typename Visitor>
-  void ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit);
+  void ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit,
+                     Committers committers = Committers::kNone);
   void HandleDurableEntries(Replica& replica);
   void ReleaseCongestedWrites(Instant now);
   void Tick(Replica& replica, Instant now);

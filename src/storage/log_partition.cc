@@ -86,7 +86,7 @@ void LogPartition::Prefetch(SlotId slot, PrefetchStage stage) const {
   const PendingEntry& first = *state->GetUncommitted().front();
   if (stage == PrefetchStage::kEntries) {
     PrefetchObject(&first);
-    return __builtin_prefetch(state->GetUncommitted().back().get());
+    return PrefetchObject(&state->GetUncommitted().back()->position);
   }
   if (state->durable_count == 0) return;
   if (stage == PrefetchStage::kMutations)

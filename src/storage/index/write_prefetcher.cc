@@ -5,7 +5,7 @@
 namespace slotkv::storage {
 
 void WritePrefetcher::Add(const Table& table, const IndexKey& key, uint64_t hash) {
-  __builtin_prefetch(&table);
+  PrefetchObject<Access::kWrite>(&table);
   tables_[count_] = &table;
   Probe& probe = probes_[count_];
   probe.SetKey(key);
@@ -31,13 +31,13 @@ void WritePrefetcher::LoadAll() {
       PrefetchBytes(&memory_.GetEntry(GetEntryRef(leaf, leaf.entry_count)), sizeof(Entry));
     } else if (match && match->word.IsCached()) {
       blocks[block_count] = &memory_.GetBlock(match->word.GetBlock());
-      PrefetchBytes(blocks[block_count++], sizeof(Block));
+      PrefetchObject<Access::kWrite>(blocks[block_count++]);
     }
   }
   // Replacing a cached value changes the links of its neighbors in the queue.
   for (const Block* const block : std::span(blocks).first(block_count)) {
-    __builtin_prefetch(&memory_.GetBlock(block->previous));
-    __builtin_prefetch(&memory_.GetBlock(block->next));
+    PrefetchObject<Access::kWrite>(&memory_.GetBlock(block->previous));
+    PrefetchObject<Access::kWrite>(&memory_.GetBlock(block->next));
   }
 }
 
