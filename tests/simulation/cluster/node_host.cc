@@ -51,6 +51,7 @@ void NodeHost::Shutdown(Duration downtime) {
 
 void NodeHost::RaiseLimits() {
   options_.disk_bytes *= 3;
+  options_.memory_bytes *= 3;
   options_.max_extra_index_bytes = SIZE_MAX;
   Crash(CrashKind::kProcess, {});
 }

@@ -25,7 +25,7 @@ class NodeHost {
   void Crash(CrashKind kind, Duration downtime);
   void Shutdown(Duration downtime);
 
-  // Restarts the node with several times its disk and index limits.
+  // Restarts the node with several times its disk and memory limits.
   void RaiseLimits();
 
   // From now on, an exit with a storage error does not fail the run.
