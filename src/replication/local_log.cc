@@ -119,7 +119,8 @@ void ApplyCommittedEntries(Context& context, Replica& replica) {
 }
 
 AcceptResult AdmitReplicatedWrite(Context& context, Replica& replica, std::string_view mutations) {
-  switch (CheckReplicatedWrite(context, replica, mutations)) {
+  const storage::Admission admission = CheckReplicatedWrite(context, replica, mutations);
+  switch (admission) {
     case storage::Admission::kAdmitted:
       context.backlog_start_time.reset();
       return AcceptResult::kAppended;
@@ -136,9 +137,12 @@ AcceptResult AdmitReplicatedWrite(Context& context, Replica& replica, std::strin
     }
     case storage::Admission::kDiskFull:
     case storage::Admission::kIndexFull:
-      if (IsBlockingActivation(context, replica)) EvictAnotherReplica(context, replica);
       break;
   }
+  // On a full partition, the backlog may be the slot's own entries, which await the activation.
+  const bool lacks_space = admission != storage::Admission::kBacklog ||
+                           replica.partition.GetPressure() != storage::Pressure{};
+  if (lacks_space && IsBlockingActivation(context, replica)) EvictAnotherReplica(context, replica);
   SLOTKV_PROBE("replication.follower_refused");
   return AcceptResult::kRefused;
 }
