@@ -268,6 +268,17 @@ TEST_F(CoreTest, ReplacesRejectedIdAndCorrectsClock) {
   EXPECT_EQ(WaitForRequest("n0").items[0].write_header.request.timestamp_ms, kAcceptedTimeMs + 7);
 }
 
+TEST_F(CoreTest, TimestampsDoNotGoBackWithTheNodesClock) {
+  WriteItem item{"b", "value"};
+  SubmitWrites({&item, 1});
+  AnswerRequest("n0", KeyStatus::kOk);
+  AdvanceTime(seconds(30));
+  environment_.Close("n0");
+  SubmitWrites({&item, 1});  // The next handshake reports kServerTimeMs again.
+  EXPECT_GE(WaitForRequest("n0").items[0].write_header.request.timestamp_ms,
+            kServerTimeMs + 30'000);
+}
+
 TEST_F(CoreTest, RetriesOverloadButNotOtherErrors) {
   WriteItem item{"b", "value"};
   SubmitWrites({&item, 1});
