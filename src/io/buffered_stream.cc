@@ -46,6 +46,7 @@ void BufferedStream::CommitOutput(size_t size) {
 }
 
 void BufferedStream::Flush() {
+  is_output_held_ = false;
   size_t sent_bytes = 0;
   if (output_bytes_ > 0 && is_writable_ && failure_.ok()) {
     std::array<iovec, kMaxPiecesPerSend> pieces;
@@ -100,7 +101,7 @@ void BufferedStream::RunService() {
     if (!OfferBufferedInput()) return;
     ResumeReceiving();
   }
-  Flush();
+  if (!is_output_held_) Flush();
   if (std::exchange(must_report_drain_, false) && output_bytes_ == 0 && failure_.ok() &&
       CanCallHandler() && !CallHandler([this] { handler_.OnOutputDrained(); })) {
     return;
