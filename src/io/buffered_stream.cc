@@ -46,7 +46,6 @@ void BufferedStream::CommitOutput(size_t size) {
 }
 
 void BufferedStream::Flush() {
-  is_output_held_ = false;
   size_t sent_bytes = 0;
   if (output_bytes_ > 0 && is_writable_ && failure_.ok()) {
     std::array<iovec, kMaxPiecesPerSend> pieces;
@@ -101,7 +100,7 @@ void BufferedStream::RunService() {
     if (!OfferBufferedInput()) return;
     ResumeReceiving();
   }
-  if (!is_output_held_) Flush();
+  Flush();
   if (std::exchange(must_report_drain_, false) && output_bytes_ == 0 && failure_.ok() &&
       CanCallHandler() && !CallHandler([this] { handler_.OnOutputDrained(); })) {
     return;

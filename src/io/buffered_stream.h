@@ -28,7 +28,6 @@ class BufferedStream : public Stream {
   char* ReserveOutput(size_t size) final;
   void CommitOutput(size_t size) final;
   void Flush() final;
-  void HoldOutput() final { is_output_held_ = true; }
   size_t GetOutputBytes() const final { return output_bytes_; }
   size_t GetMemoryBytes() const final { return memory_bytes_; }
   void PauseInput() final { is_paused_ = true; }
@@ -90,7 +89,6 @@ class BufferedStream : public Stream {
   Callback<void(Socket)> on_detached_;
   bool is_service_scheduled_ = false;
   bool is_writable_ = false;
-  bool is_output_held_ = false;
   bool is_paused_ = false;
   bool is_detaching_ = false;
   bool must_offer_input_ = false;

@@ -12,21 +12,13 @@ namespace {
 
 constexpr size_t kMaxBatchesPerTask = 4;
 
-// A send costs both nodes about 10 us whatever its size, so a busy connection sends at most this
-// often. A burst, such as the messages of a lone write, is not delayed (journal/write-path.md).
-constexpr Duration kMinSendInterval = std::chrono::microseconds(250);
-constexpr int kSendBurstCount = 8;
-constexpr size_t kMaxHeldBytes = 64 * kKiB;
-
 }  // namespace
 
 PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
                                PeerSender peer)
-    : loop_(loop),
-      identity_(identity),
+    : identity_(identity),
       owner_(owner),
       peer_(peer),
-      send_timer_(loop.CreateTimer([this] { stream_->Flush(); })),
       tick_timer_(loop.CreateTimer([this] { Tick(); })) {}
 
 PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
@@ -52,12 +44,6 @@ PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Ow
 
 void PeerConnection::CommitFrames(size_t size) {
   stream_->CommitOutput(size);
-  const size_t backlog_bytes = GetBacklogBytes();
-  if (backlog_bytes >= kMaxHeldBytes) {
-    if (send_timer_->IsActive()) send_timer_->Start(Duration::zero());
-  } else if (backlog_bytes == size) {
-    PaceOutput();
-  }
   written_bytes_ += size;
   must_answer_ = false;
   is_awaiting_answer_ = true;
@@ -158,15 +144,6 @@ absl::Status PeerConnection::ReceiveFrames(std::string_view& input) {
 void PeerConnection::Write(std::string_view bytes) {
   stream_->Write(bytes);
   written_bytes_ += bytes.size();
-}
-
-void PeerConnection::PaceOutput() {
-  const Instant now = loop_.GetTime();
-  const Instant send_time = std::max(next_send_time_, now - kSendBurstCount * kMinSendInterval);
-  next_send_time_ = send_time + kMinSendInterval;
-  if (send_time <= now) return;
-  stream_->HoldOutput();
-  send_timer_->Start(send_time - now);
 }
 
 void PeerConnection::StartTicking() {

@@ -62,13 +62,10 @@ class PeerConnection final : StreamHandler {
   absl::Status ReceiveFrames(std::string_view& input);
 
   void Write(std::string_view bytes);
-  // Delays the output that has just begun if this connection sends often.
-  void PaceOutput();
   void StartTicking();
   void Tick();
   uint64_t CountTakenBytes() const { return written_bytes_ - GetBacklogBytes(); }
 
-  EventLoop& loop_;
   const PeerIdentity& identity_;
   Owner& owner_;
   PeerSender peer_;
@@ -83,8 +80,6 @@ class PeerConnection final : StreamHandler {
   uint64_t written_bytes_ = 0;
   uint64_t written_bytes_at_tick_ = 0;
   uint64_t taken_bytes_at_tick_ = 0;
-  Instant next_send_time_ = Instant::min();
-  std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Stream> stream_;
 };

@@ -45,9 +45,6 @@ class Stream {
   virtual void CommitOutput(size_t size) = 0;
   // Sends up to 256 KiB of the queued output now, while it is in the CPU cache.
   virtual void Flush() = 0;
-  // Sends nothing until the next Flush(), so that more output can share its system call.
-  // OnOutputDrained() need not follow that Flush().
-  virtual void HoldOutput() = 0;
   // Returns the size of the output that the kernel has not taken yet.
   virtual size_t GetOutputBytes() const = 0;
   // Returns the capacity of the input and output buffers that this stream holds.
