@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "replication/eviction.h"
 #include "replication/local_log.h"
 
 namespace slotkv::replication {
@@ -24,6 +25,15 @@ void SendAppendReply(Replica& replica, uint8_t flags) {
     reply.durable_sequence = replica.acknowledged_sequence = GetAcknowledgeableSequence(replica);
   }
   SendMessage(*replica.leader_peer, reply);
+}
+
+void RefuseAppend(Context& context, Replica& replica, const AppendMessage& message) {
+  // A full learner would never reach the later deletes of the log, which a copy already reflects.
+  const bool needs_copy = !replica.is_in_configuration &&
+                          message.previous_sequence < message.committed.sequence &&
+                          replica.partition.GetPressure() != storage::Pressure{};
+  if (needs_copy) DropIfUnconfigured(context, replica);
+  SendAppendReply(replica, needs_copy ? kNeedsCopyFlag : kRefusedFlag);
 }
 
 // Without entries, tells the pending leader that the requested one is not retained.
@@ -60,7 +70,7 @@ bool HandleAppend(Context& context, Replica& replica, const AppendMessage& messa
       SendAppendReply(replica, kGapFlag);
       break;
     case AcceptResult::kRefused:
-      SendAppendReply(replica, kRefusedFlag);
+      RefuseAppend(context, replica, message);
       break;
     case AcceptResult::kPostponed:
       return false;

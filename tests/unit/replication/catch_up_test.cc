@@ -68,6 +68,18 @@ TEST_F(CatchUpTest, LearnerDropsOldContentsIfTheCopyDoesNotFitBesideThem) {
   EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
 }
 
+TEST_F(CatchUpTest, FullLearnerGetsACopyInsteadOfPutsThatWereDeletedSince) {
+  Isolate(2);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  for (char key = 'a'; key <= 'j'; ++key) ASSERT_EQ(Write(0, {key}, "v1"), KeyStatus::kOk);
+  for (char key = 'a'; key <= 'j'; ++key) ASSERT_EQ(Write(0, {key}, nullptr), KeyStatus::kOk);
+  GetPartition(2).SetKeyLimit(3);
+  GetPartition(2).SetDiskFull(true);
+  Heal();
+  RunFor(seconds(2));
+  EXPECT_EQ(GetDisk(2).log.committed, GetDisk(0).log.committed);
+}
+
 TEST_F(CatchUpTest, NodeThatAConfigurationNamesKeepsItsContentsIfTheCopyDoesNotFit) {
   Isolate(2);
   RequireCopies();
