@@ -44,19 +44,9 @@ Dropping a learner's contents departs from the first plan, which keeps a replica
 installed. That rule protects seals, which ask only the nodes of a configuration, and a node that a
 configuration names still keeps its contents. The cost is one source fewer for a forced recovery.
 
-## What remains
-
-Two of the steps above narrowed the scenario, and so hide real limits:
-
-- Placement ignores free space. A node can be assigned more than it can hold, and if it is one of a
-  slot's last two voters, the slot is unavailable, also for gets and deletes.
-- A voter needs room for a slot's copy beside its old contents. With one or two slots per disk, it
-  never has that room.
-
-The second limit still occurs with 12 slots, when the only possible second voter has used all of its
-segments. It fails 6 of the first 22,000 seeds, which run 70.9 million successful operations. Large
-records leave unusable space at the end of each segment, which the capacity does not count either; the
-simulator's values are too small to show that.
+Two of the steps above narrowed the scenario, and 6 of the first 22,000 seeds still failed.
+[full-nodes.md](full-nodes.md) describes the fixes that let the scenario be widened again, and
+[simulation-runs.md](simulation-runs.md) the later faults and the long runs.
 
 ## Planted bugs
 

@@ -38,3 +38,14 @@ at or below it. In steady state no first attempt is searched.
 
 The ring takes 2.5% of memory: about 0.5 M requests on a 512 MiB node, or 5 s at 100,000 appends per
 second. A copy carries a slot's newest 4,096 IDs. Beyond either, a retry ends as an unknown outcome.
+
+## Clocks that disagree
+
+Skew was supposed to cost only a rejection, but the rejection of a retry is an unknown outcome. Three of 210,000
+simulator seeds had one after a single crash, each with a node whose clock had been set back by 30 to 50 s. The
+slot remembered later timestamps than the client was using, so the search ran into overwritten entries.
+
+A leader now rejects a first attempt that is over a second behind the slot's maximum at activation, and the
+client corrects its clock while that is still harmless. Comparing with the current maximum was rejected: a client
+whose requests queue for over a second would never succeed. A client also keeps its clock from going back when it
+reconnects.

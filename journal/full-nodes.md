@@ -1,0 +1,50 @@
+# Keeping slots available on full nodes
+
+## Problem
+
+At commit fafcf60, 22 of 105,000 seeds left a slot unreadable. All overfilled three equal nodes. In the
+six that were examined, the second of two pending voters had no room for its copy. An activation needs
+that voter, and a delete needs the activation.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A pending voter drops its old contents | Rejected. If the active configuration names it, a seal may need its log. One rule for all named nodes is easier to trust. |
+| Serve gets and deletes from one replica | Rejected. It gives up two-replica durability, and leases need a second voter. |
+| Reserve a slot's size on every disk | A hash tag makes a slot's size unbounded. |
+| The blocking node gives up other replicas | Chosen. |
+| A learner that has caught up replaces the blocking voter | Chosen too. A learner may drop its own old contents. |
+
+Each refused entry or copy evicts one replica of the same partition: a learner if there is one, or else
+one of three voters. That voter takes the path of a damaged one, so the controller removes it before it
+drops anything. A slot with a pending configuration or a failed voter is left alone, since a forced
+recovery could need the replica. Learners are refused for a second after each eviction, or they would take
+the space back. The cost is that some slots have two replicas until there is room.
+
+Both changes went in together, so neither was measured alone. With them, no seed of the same 105,000
+left a slot unreadable.
+
+## What the wider scenario found
+
+Overfilled runs again use 3 to 6 unequal nodes and 1 to 12 slots, and other runs fill the index.
+
+| Finding | Failed seeds | Fix |
+|---|---|---|
+| Each node's own uncommitted puts reserved all free index memory, so each refused the others' puts. Nothing committed, and deletes waited behind them. | 25 of 22,500 | A leader counts the reservations four times. |
+| A full learner replayed puts from the retained log and never reached their deletes. | 3 of 210,000 | It drops its contents and asks for a copy. Asking without dropping passed the three seeds, but looped in a unit test that retains the whole log. |
+| A pending slot stayed unavailable on a full node that had replicas to spare. | 1 of 210,000 | A refusal for a backlog also evicts if the partition is full. The cause is inferred: the seed no longer reproduced once other commits had landed. |
+| Read errors marked most segments as damaged, and puts failed with `DISKFULL` far below the limit. | 2 of 105,000 | Those puts wait for the repair. |
+
+Seed 181 at e3a140e was a damaged learner whose copy did not fit beside its old contents. It passes there
+with only commit 42505d7 added.
+
+## What remains
+
+- A named node cannot replace a slot that takes more than about half of its partition. If no other node can
+  hold the slot, an operator must raise a limit. The simulator does so in runs of at most three slots: 3 times
+  in 300,000 seeds.
+- Placement ignores free space.
+- A third voter that is full falls behind, and is removed only once the retained log no longer reaches back.
+- Large records leave unusable space at the end of each segment, which the capacity does not count. The
+  simulator's values are too small to show that.
