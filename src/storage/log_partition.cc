@@ -90,7 +90,8 @@ void LogPartition::Prefetch(SlotId slot, PrefetchStage stage) const {
   }
   if (state->durable_count == 0) return;
   if (stage == PrefetchStage::kMutations)
-    return PrefetchBytes(first.mutations.data(), kCacheLineBytes / 2);
+    return PrefetchBuffer(first.mutations.data(),
+                          std::min(first.mutations.size(), kCacheLineBytes / 2));
   if (stage == PrefetchStage::kValues) {
     return PrefetchBuffer(first.mutations.data(), first.mutations.size());
   }
