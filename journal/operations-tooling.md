@@ -72,3 +72,8 @@ less than 4 s now. The stall of some seconds remains.
 The integration test was changed as well. With 40 such clients it now retries a 1 MiB put after the
 documented refusal, since whether that refusal occurs depends on timing. A new case with one such
 client accepts no refusal, and small requests are never refused in either.
+
+An independent check restored the strict assertion for 40 clients. It failed 5 of 8 runs with RESP
+clients and none of 8 with batch clients. So the replacement is weaker than the first version, which
+asked for more than the server promises: the wait for memory is bounded, and each client that never
+reads holds the overdraft for a second or more. `docs/commands.md` states that limit.
