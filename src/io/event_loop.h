@@ -16,6 +16,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/counter.h"
 #include "base/types.h"
 #include "io/file_system.h"
 #include "io/stream.h"
@@ -55,11 +56,21 @@ enum class WriteMode : uint8_t {
   kDurable,   // On success, this write is durable. Says nothing about other writes.
 };
 
+// Written by the loop, readable on any thread.
+struct LoopStatistics {
+  Counter busy_ns;  // Time spent on events, which excludes idle polling.
+  Counter sleep_count;
+  Counter task_count;       // Tasks, timers and I/O completions.
+  Counter long_task_count;  // Those that took more than 50 us.
+  Counter longest_task_ns;
+};
+
 class EventLoop {
  public:
   virtual ~EventLoop() = default;
 
   virtual LoopIndex GetIndex() const = 0;
+  virtual const LoopStatistics& GetStatistics() const = 0;  // Threads: any.
 
   // Reads CLOCK_BOOTTIME. The loops of one node share the clock.
   virtual Instant GetTime() const = 0;

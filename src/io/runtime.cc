@@ -54,10 +54,6 @@ Runtime::~Runtime() { Stop(); }
 
 EventLoop& Runtime::GetControlLoop() { return *loops_.back(); }
 
-const LoopStatistics& Runtime::GetStatistics(LoopIndex index) const {
-  return loops_[router_->GetPosition(index)]->GetStatistics();
-}
-
 void Runtime::Start() {
   resolver_->Start();
   for (const auto& loop : loops_) {

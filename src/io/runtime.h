@@ -7,7 +7,6 @@
 #include <thread>
 #include <vector>
 
-#include "base/counter.h"
 #include "io/event_loop.h"
 
 namespace slotkv::io {
@@ -25,15 +24,6 @@ struct RuntimeOptions {
   Duration spin_interval = std::chrono::milliseconds(1);
 };
 
-// Written by the loop, readable on any thread.
-struct LoopStatistics {
-  Counter busy_ns;  // Time spent on events, which excludes idle polling.
-  Counter sleep_count;
-  Counter task_count;       // Tasks, timers and I/O completions.
-  Counter long_task_count;  // Those that took more than 50 us.
-  Counter longest_task_ns;
-};
-
 // The production event loops of one node: one thread and one io_uring each.
 // Order of use: Create(), construct the loops' users, Start(), Stop(), destroy the users, destroy.
 class Runtime {
@@ -47,7 +37,6 @@ class Runtime {
 
   EventLoop& GetControlLoop();
   std::span<EventLoop* const> GetServingLoops() const { return serving_loops_; }
-  const LoopStatistics& GetStatistics(LoopIndex index) const;  // Accepts kControlLoop.
 
   // Starts the threads, which inherit the caller's signal mask. Call it at most once.
   void Start();

@@ -23,9 +23,9 @@ class UringLoop final : public EventLoop, CompletionHandler {
   void RequestStop() { is_stop_requested_ = true; }
   // Closes the listeners and destroys the outstanding callbacks. Requires: Run() is not executing.
   void DiscardCallbacks();
-  const LoopStatistics& GetStatistics() const { return statistics_; }
 
   LoopIndex GetIndex() const override { return index_; }
+  const LoopStatistics& GetStatistics() const override { return statistics_; }
   Instant GetTime() const override;
   uint64_t GetUnixTimeMs() const override;
   uint64_t GetRandom() override;

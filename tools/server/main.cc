@@ -59,7 +59,7 @@ sigset_t BlockSignals() {
 
 void LogLoopStatistics(io::Runtime& runtime) {
   for (const io::EventLoop* const loop : runtime.GetServingLoops()) {
-    const io::LoopStatistics& statistics = runtime.GetStatistics(loop->GetIndex());
+    const io::LoopStatistics& statistics = loop->GetStatistics();
     spdlog::info("Core {} ran {} tasks; {} took over 50 us, and the longest took {} us",
                  loop->GetIndex(), statistics.task_count.Get(), statistics.long_task_count.Get(),
                  statistics.longest_task_ns.Get() / 1000);

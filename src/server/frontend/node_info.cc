@@ -89,10 +89,14 @@ class InfoBuilder {
     AddField("connected_clients", node_.CountConnections());
     AddField("maxclients", node_.max_connection_count);
     for (const auto& core : node_.cores) {
-      AddField(
-          fmt::format("core{}", core->GetLoop().GetIndex()),
-          fmt::format("clients={},keys_read={},writes={}", core->GetConnectionCount(),
-                      core->GetStats().read_key_count.Get(), core->GetStats().write_count.Get()));
+      const io::LoopStatistics& loop = core->GetLoop().GetStatistics();
+      AddField(fmt::format("core{}", core->GetLoop().GetIndex()),
+               fmt::format("clients={},keys_read={},writes={},busy_us={},sleeps={},tasks={},"
+                           "long_tasks={},longest_task_us={}",
+                           core->GetConnectionCount(), core->GetStats().read_key_count.Get(),
+                           core->GetStats().write_count.Get(), loop.busy_ns.Get() / 1000,
+                           loop.sleep_count.Get(), loop.task_count.Get(),
+                           loop.long_task_count.Get(), loop.longest_task_ns.Get() / 1000));
     }
   }
 

@@ -16,6 +16,7 @@ class SimulatedLoop final : public io::EventLoop {
   SimulatedLoop(Process& process, LoopIndex index);
 
   LoopIndex GetIndex() const override { return index_; }
+  const io::LoopStatistics& GetStatistics() const override { return statistics_; }
   Instant GetTime() const override { return machine_.GetClock().GetTime(); }
   uint64_t GetUnixTimeMs() const override { return machine_.GetClock().GetUnixTimeMs(); }
   uint64_t GetRandom() override { return random_.DrawBits(); }
@@ -65,6 +66,7 @@ class SimulatedLoop final : public io::EventLoop {
   Disk& disk_;
   Random& random_;
   LoopIndex index_;
+  io::LoopStatistics statistics_;  // Zero, because simulated tasks take no time.
   io::BufferPool buffer_pool_;
   SimulatedStream::Registry streams_;
   EventGroup events_;

@@ -36,7 +36,7 @@ TEST(RuntimeTest, PinsServingLoopsAndRunsWorkQueuedBeforeTheStart) {
   const cpu_set_t cpus = affinity.get_future().get();
   runtime->Stop();
   EXPECT_TRUE(CPU_COUNT(&cpus) == 1 && CPU_ISSET(cpu, &cpus));
-  const LoopStatistics& statistics = runtime->GetStatistics(1);
+  const LoopStatistics& statistics = runtime->GetServingLoops()[1]->GetStatistics();
   EXPECT_GE(statistics.longest_task_ns.Get(), 1'000'000);
   EXPECT_GE(statistics.busy_ns.Get(), statistics.longest_task_ns.Get());
   EXPECT_GE(statistics.long_task_count.Get(), 1);
