@@ -32,7 +32,11 @@ Resuming all paused connections in a random rotation missed that bound for 11 of
 alone missed it for 17 of 31: the running writers fitted the budget, so they were never paused again. Now they yield
 after each receive for as long as others are paused and half of the budget is in use. In 2 of 31 seeds
 one core then still took all freed memory, so a core without writes in flight resumes at a lower threshold. One seed of
-50 still misses the bound, at 47%: the order is FIFO within a core, but not across cores.
+50 still missed the bound, at 47%: the order was FIFO within a core, but not across cores. Now each core publishes the
+pause time of its oldest paused connection. A connection resumes only once it has waited half as long as the node's
+oldest, and writers yield while any core has a paused connection. Over 200 seeds the last writer begins after 7 to 21%
+of the writes. Strict FIFO across cores was not built: each change of core would cost a poll interval, and a stuck core
+would pause all others.
 
 Pausing partial requests first reintroduced unbounded growth: all of them resumed after a second and read another
 buffer each. Now one resumes per poll, and only while no write in flight is about to free memory.

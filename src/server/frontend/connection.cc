@@ -152,7 +152,7 @@ bool Connection::PollResource() {
     case Stall::kExhaustion:
       // Paused partial requests may hold the whole budget, and only their input can free it.
       is_available =
-          core_.ClaimResume() ||
+          core_.ClaimResume(pause_time_) ||
           (input_bytes_ > 0 && core_.GetTick() > progress_tick_ + 1 && core_.ClaimForcedResume());
       if (is_available && input_bytes_ > 0) progress_tick_ = core_.GetTick();
       break;
@@ -187,6 +187,7 @@ void Connection::PauseIfIdle() {
   if (!IsRunning() || !is_between_requests) return;
   if (core_.GetExhaustion() < (is_reader_ ? Exhaustion::kSevere : Exhaustion::kMild)) return;
   stall_ = Stall::kExhaustion;
+  pause_time_ = core_.GetLoop().GetTime();
   PauseInput();
 }
 

@@ -157,6 +157,7 @@ class Connection final : private io::StreamHandler {
   bool is_reader_ = false;           // Its last slice had no write and left little input.
 
   Instant arrival_time_;
+  Instant pause_time_;        // For kExhaustion.
   size_t stalled_bytes_ = 0;  // The prefix of the unconsumed input that `arrival_time_` covers.
   size_t input_bytes_ = 0;    // Unconsumed.
   size_t reserved_request_bytes_ = 0;

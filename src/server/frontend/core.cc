@@ -129,8 +129,8 @@ void Core::PauseIdleConnections() {
   poll_timer_->StartIfInactive(kPollInterval);
 }
 
-bool Core::ClaimResume() {
-  if (resume_count_ == 0) return false;
+bool Core::ClaimResume(Instant pause_time) {
+  if (resume_count_ == 0 || pause_time > latest_resumable_pause_time_) return false;
   --resume_count_;
   return true;
 }
@@ -180,22 +180,40 @@ void Core::PollConnections() {
   resume_count_ = has_recovered && !is_poll_reversed_
                       ? 1 + std::max<int64_t>(account_.GetAvailableBytes(), 0) / kReceiveBytes
                       : 0;
+  // Across cores the order is approximate, so that no core waits for the polls of another: a
+  // connection resumes once it has waited half as long as the node's oldest paused connection.
+  const Instant now = loop_.GetTime();
+  latest_resumable_pause_time_ = now - (now - std::min(now, FindOldestPauseTime())) / 2;
   if (is_poll_reversed_) std::ranges::reverse(polled_connections_);
   std::erase_if(polled_connections_, [](Connection* connection) {
     connection->is_polled_ = connection->PollResource();
     return !connection->is_polled_;
   });
   if (is_poll_reversed_) std::ranges::reverse(polled_connections_);
+  PublishOldestPauseTime();
   if (has_recovered && exhaustion_ != Exhaustion::kNone) {
     // While memory is still scarce, writers keep yielding to the connections that remain paused.
     const bool must_take_turns =
-        !HasAvailableBytes(GetLimits().budget_bytes / 2) &&
-        std::ranges::count(polled_connections_, Stall::kExhaustion, &Connection::GetStall) > 0;
+        !HasAvailableBytes(GetLimits().budget_bytes / 2) && FindOldestPauseTime() != Instant::max();
     exhaustion_ = must_take_turns ? Exhaustion::kMild : Exhaustion::kNone;
   }
   const bool is_exhausted = exhaustion_ != Exhaustion::kNone;
   if (is_exhausted) ReportShortage();
   if (is_exhausted || !polled_connections_.empty()) poll_timer_->Start(kPollInterval);
+}
+
+Instant Core::FindOldestPauseTime() const {
+  Instant time = Instant::max();
+  for (const auto& core : node_.cores) time = std::min(time, core->oldest_pause_time_.load());
+  return time;
+}
+
+void Core::PublishOldestPauseTime() {
+  const auto oldest =
+      std::ranges::find(polled_connections_, Stall::kExhaustion, &Connection::GetStall);
+  const Instant time =
+      oldest == polled_connections_.end() ? Instant::max() : (*oldest)->pause_time_;
+  if (time != oldest_pause_time_.load()) oldest_pause_time_.store(time);
 }
 
 void Core::FlushConnections() {

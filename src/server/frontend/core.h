@@ -62,8 +62,8 @@ class alignas(kCacheLineBytes) Core {
   void RecordRefusal();
   bool HasRecentRefusal() const { return tick_ < refusal_expiry_tick_; }
   Exhaustion GetExhaustion() const { return exhaustion_; }
-  // Returns whether this poll may resume one more connection that exhaustion has paused.
-  bool ClaimResume();
+  // Returns whether this poll may resume a connection that exhaustion paused at `pause_time`.
+  bool ClaimResume(Instant pause_time);
   // Returns whether one connection may resume despite exhaustion: once per poll, and only if no
   // write in flight is about to free memory.
   bool ClaimForcedResume() { return std::exchange(can_force_resume_, false); }
@@ -81,6 +81,9 @@ class alignas(kCacheLineBytes) Core {
   void AddConnection(io::Socket socket, ClientState client);
   void AdvanceConnections();
   void PollConnections();
+  // Returns the earliest `oldest_pause_time_` of all cores.
+  Instant FindOldestPauseTime() const;
+  void PublishOldestPauseTime();
   void FlushConnections();
   void RunTick();
   void EvictBlockedConnections();
@@ -91,11 +94,14 @@ class alignas(kCacheLineBytes) Core {
   MemoryAccount account_;
   CoreStats stats_;
   std::atomic<size_t> connection_count_{0};  // Includes those in transit to this core.
+  // Of the connections that exhaustion has paused, as of the last poll. Threads: all.
+  std::atomic<Instant> oldest_pause_time_{Instant::max()};
   std::shared_ptr<const protocol::SlotMap> map_;
   TopologyReplies topology_;
   bool is_topology_requested_ = false;
   bool has_shortage_ = false;  // Since the last tick.
   size_t resume_count_ = 0;
+  Instant latest_resumable_pause_time_;
   bool can_force_resume_ = false;
   bool is_poll_reversed_ = false;
   Exhaustion exhaustion_ = Exhaustion::kNone;
