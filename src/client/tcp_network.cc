@@ -95,6 +95,7 @@ class TcpNetwork::TcpConnection final : public Connection {
 
  private:
   static constexpr size_t kMinReceiveBytes = 16 * kKiB;
+  static constexpr size_t kMaxReceiveBytes = 256 * kKiB;
 
   void ConnectToResolvedAddresses() {
     next_address_ = resolution_->addresses.get();
@@ -145,10 +146,14 @@ class TcpNetwork::TcpConnection final : public Connection {
 
   // The handler may destroy this connection.
   void ReceiveInput() {
-    const std::span<char> space = input_.Reserve(kMinReceiveBytes);
+    const std::span<char> space = input_.Reserve(receive_bytes_);
     const ssize_t size = recv(socket_.Get(), space.data(), space.size(), 0);
     if (size > 0) {
       input_.Commit(size);
+      // A poll reads each connection once, so the size of a read must follow the rate of replies.
+      if (static_cast<size_t>(size) == space.size()) {
+        receive_bytes_ = std::min(2 * receive_bytes_, kMaxReceiveBytes);
+      }
       const TcpNetwork& network = network_;
       const size_t consumed_size = handler_.OnReceive(input_.GetContents());
       if (network.dispatching_connection_ != nullptr) input_.Consume(consumed_size);
@@ -189,6 +194,7 @@ class TcpNetwork::TcpConnection final : public Connection {
   FileDescriptor socket_;
   int watched_descriptor_ = -1;
   uint32_t watched_events_ = 0;
+  size_t receive_bytes_ = kMinReceiveBytes;
   ByteQueue input_;
   ByteQueue output_;
   std::string failure_;
