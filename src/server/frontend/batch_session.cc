@@ -134,6 +134,7 @@ size_t BatchSession::BeginFrame(std::string_view input) {
 }
 
 size_t BatchSession::ProcessGets(std::string_view items) {
+  connection_.RecordUnorderedRead();
   ReadPath& path = core_.GetReadPath();
   ReadStage& stage = path.GetStage();
   for (ByteReader reader(items); !reader.IsAtEnd() && !stage.IsFull();) {

@@ -55,7 +55,13 @@ bool Connection::AdmitStep(size_t bytes) {
 }
 
 bool Connection::AdmitWrite(size_t bytes) {
-  if (!core_.GetWritePath().IsWindowOpenFor(*this)) {
+  // Waiting for the window would pause this connection's reads because of others' writes. So a
+  // reader with few writes in flight may use a second window.
+  const MemoryLimits& limits = core_.GetLimits();
+  const bool may_exceed_window =
+      has_unordered_reads_ && active_bytes_ + bytes <= 2 * limits.small_bytes &&
+      core_.GetStats().write_bytes_in_flight.Get() < 2 * limits.write_window_bytes;
+  if (!may_exceed_window && !core_.GetWritePath().IsWindowOpenFor(*this)) {
     stall_ = Stall::kWriteWindow;
     return false;
   }

@@ -69,6 +69,8 @@ class Connection final : private io::StreamHandler {
 
   bool IsRunning() const { return stall_ == Stall::kNone && state_ == State::kOpen; }
   void SetStall(Stall stall) { stall_ = stall; }
+  // Records that a stalled write would delay reads that may overtake it.
+  void RecordUnorderedRead() { has_unordered_reads_ = true; }
   void AddWork(size_t work) { slice_work_ += work; }
 
   // Admits a step that needs `bytes` for a reply or an operation.
@@ -152,6 +154,7 @@ class Connection final : private io::StreamHandler {
   bool has_input_ended_ = false;
   bool has_recent_input_ = false;  // While closing.
   bool has_overdraft_ = false;
+  bool has_unordered_reads_ = false;
   bool has_written_in_slice_ = false;
   bool has_consumed_input_ = false;  // In the last slice.
   bool is_reader_ = false;           // Its last slice had no write and left little input.

@@ -185,6 +185,43 @@ TEST_F(LimitsTest, SlowWritesPauseWritersAndNotReaders) {
   }
 }
 
+TEST_F(LimitsTest, FullWriteWindowDoesNotPauseReadsBehindAFewWrites) {
+  FakeNode& node = GetNode();
+  node.are_writes_paused = true;
+  const std::string value(512, 'v');
+  for (int index = 0; index < 6; ++index) {
+    Connect().Send(RepeatString(EncodeCommand({"SET", "bulk", value}), 5000));
+  }
+  world_.RunFor(1s);
+  ASSERT_GE(GetStatistic("write_stalls"), 2);
+
+  TestClient& client = Connect();
+  client.Send(EncodeGets(1, {"a"}) + EncodeWrites(2, {10, {MutationType::kPut, "b", value}}) +
+              EncodeGets(3, {"a"}));
+  EXPECT_EQ(client.ReadResults(3, 1).at(0).status, KeyStatus::kNotFound);
+
+  client.Send(EncodeWrites(4, {5000, {MutationType::kPut, "b", "1"}}));
+  world_.RunFor(1s);
+  EXPECT_LT(node.submitted_writes.size(), 2500) << "further writes must wait for the window";
+  node.are_writes_paused = false;
+  EXPECT_EQ(client.ReadResults(4, 5000).at(4999).status, KeyStatus::kOk);
+}
+
+TEST_F(LimitsTest, LargeCachedValuesKeepTheirPositionAmongSmallOnes) {
+  GetNode().entries = {{"{a}large", {max_value_}}, {"{a}small", {"1"}}};
+  const std::vector<std::string> keys = {"{a}small", "{a}large", "{a}absent", "{a}large"};
+  TestClient& batch_client = Connect();
+  batch_client.Send(EncodeGets(1, keys));
+  EXPECT_TRUE(batch_client.ReadResults(1, keys.size()) ==
+              KeyResults({{0, {KeyStatus::kOk, "1"}},
+                          {1, {KeyStatus::kOk, max_value_}},
+                          {2, {KeyStatus::kNotFound, ""}},
+                          {3, {KeyStatus::kOk, max_value_}}}));
+  EXPECT_TRUE(Connect().Execute({"MGET", keys[0], keys[1], keys[2], keys[3]}) ==
+              "*4\r\n" + EncodeBulk("1") + EncodeBulk(max_value_) + "$-1\r\n" +
+                  EncodeBulk(max_value_));
+}
+
 TEST_F(LimitsTest, MoreInputThanTheBudgetIsServedWithoutErrors) {
   const std::string pipeline =
       RepeatString(EncodeCommand({"SET", "a", std::string(512, 'v')}), 200);
