@@ -28,8 +28,10 @@ class BufferedStream : public Stream {
   char* ReserveOutput(size_t size) final;
   void CommitOutput(size_t size) final;
   void Flush() final;
+  void WriteDirectly(std::string_view bytes) final;
   size_t GetOutputBytes() const final { return output_bytes_; }
   size_t GetMemoryBytes() const final { return memory_bytes_; }
+  void SetUrgent(bool is_urgent) final { is_urgent_ = is_urgent; }
   void PauseInput() final { is_paused_ = true; }
   void ResumeInput() final;
   void Detach(Callback<void(Socket)> on_detached) final;
@@ -54,6 +56,7 @@ class BufferedStream : public Stream {
   // Takes over the state of a detached stream.
   void RestoreState(const BufferedSocket& socket);
   bool IsInputNeeded() const;
+  bool IsUrgent() const { return is_urgent_; }
   void RequestService();
 
   // Passes received bytes to the handler. May destroy the stream. Requires: IsInputNeeded().
@@ -89,6 +92,7 @@ class BufferedStream : public Stream {
   Callback<void(Socket)> on_detached_;
   bool is_service_scheduled_ = false;
   bool is_writable_ = false;
+  bool is_urgent_ = false;
   bool is_paused_ = false;
   bool is_detaching_ = false;
   bool must_offer_input_ = false;

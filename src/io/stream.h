@@ -50,6 +50,9 @@ class Stream {
   // Returns the capacity of the input and output buffers that this stream holds.
   virtual size_t GetMemoryBytes() const = 0;
 
+  // A hint that new input should be delivered ahead of the loop's tasks, timers and other streams.
+  virtual void SetUrgent(bool is_urgent) = 0;
+
   // Stops calls of OnReceive(), and reading from the socket, until ResumeInput().
   virtual void PauseInput() = 0;
   // The socket is read again only after the unconsumed input has been delivered. So OnReceive() can

@@ -15,8 +15,9 @@ namespace {
 using namespace std::chrono_literals;
 
 // Bound how long a round delays submissions, timers and output.
-constexpr size_t kMaxCompletionsPerRound = 32;
-constexpr size_t kMaxTasksPerRound = 128;
+constexpr Duration kMaxPhaseDuration = 100us;
+// Background work runs for this long between polls, which is also its share under overload.
+constexpr Duration kPollInterval = 10us;
 
 constexpr unsigned kSubmissionEntryCount = 128;
 constexpr unsigned kServingCompletionEntryCount = 2048;
@@ -71,16 +72,16 @@ void UringLoop::Run() {
   ring_.Enable();
   StartWakePoll();
   while (!is_stop_requested_) {
-    router_.Publish(position_);
-    ring_.Poll();
-    time_ = GetTime();
-    const bool had_completions = RunCompletions();
-    const bool had_tasks = RunTasks();
+    has_traffic_ = false;
+    RunCompletions();
+    const bool had_input = RunDueEntries(
+        stream_context_.receive_queue, &UringStream::QueuedReceive::Run, time_ + kMaxPhaseDuration);
+    RunTasks();
     const bool had_timers = RunDueEntries(timers_, &LoopTimer::Expire);
     router_.Publish(position_);
     const bool had_services =
         RunDueEntries<UringStream>(stream_context_.service_queue, &UringStream::RunService);
-    if (had_completions || had_tasks) {
+    if (has_traffic_ || had_input) {
       spin_policy_.RecordTraffic(time_);
       idle_start_time_ = time_;
     } else if (!had_timers && !had_services) {
@@ -177,37 +178,40 @@ void UringLoop::StartWakePoll() {
   ring_.StartPoll(router_.GetWakeDescriptor(position_).Get(), POLLIN, /*is_multishot=*/true, *this);
 }
 
-bool UringLoop::RunCompletions() {
-  size_t count = 0;
-  for (; count < kMaxCompletionsPerRound && ring_.DispatchCompletion(); ++count) {
+void UringLoop::RunCompletions() {
+  router_.Publish(position_);
+  ring_.Poll();
+  time_ = GetTime();
+  const Instant end = time_ + kMaxPhaseDuration;
+  while (time_ < end && ring_.DispatchCompletion()) {
     router_.Publish(position_);
     RecordTask();
+    has_traffic_ = true;
   }
-  return count > 0;
+  poll_time_ = time_;
 }
 
-bool UringLoop::RunTasks() {
-  size_t count = 0;
-  for (; count < kMaxTasksPerRound; ++count) {
+void UringLoop::RunTasks() {
+  for (const Instant end = time_ + kMaxPhaseDuration; time_ < end;) {
     Task* const task = router_.Receive(position_);
     if (task == nullptr) break;
     task->Run();
-    RecordTask();
+    FinishBackgroundTask();
+    has_traffic_ = true;
   }
-  return count > 0;
 }
 
 template <typename EntryType>
-bool UringLoop::RunDueEntries(DeadlineQueue& queue, void (EntryType::*run)()) {
+bool UringLoop::RunDueEntries(DeadlineQueue& queue, void (EntryType::*run)(), Instant end) {
   const Instant start = time_;
   const uint64_t insertion_count = queue.GetInsertionCount();
   bool has_run = false;
-  while (!queue.IsEmpty() && queue.GetFirst().deadline <= start &&
+  while (time_ < end && !queue.IsEmpty() && queue.GetFirst().deadline <= start &&
          queue.GetFirst().insertion_index < insertion_count) {
     auto& entry = static_cast<EntryType&>(*queue.GetFirst().entry);
     entry.Dequeue();
     (entry.*run)();
-    RecordTask();
+    FinishBackgroundTask();
     has_run = true;
   }
   return has_run;
@@ -220,6 +224,11 @@ void UringLoop::RecordTask() {
   statistics_.busy_ns.Add(duration_ns);
   if (time_ - start > kLongTaskDuration) statistics_.long_task_count.Add();
   if (duration_ns > statistics_.longest_task_ns.Get()) statistics_.longest_task_ns.Set(duration_ns);
+}
+
+void UringLoop::FinishBackgroundTask() {
+  RecordTask();
+  if (time_ - poll_time_ >= kPollInterval) RunCompletions();
 }
 
 void UringLoop::SpinOrSleep() {

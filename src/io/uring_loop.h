@@ -11,8 +11,10 @@
 
 namespace slotkv::io {
 
-// The production event loop. Each round handles a bounded number of I/O completions and tasks, then
-// the expired timers, and then sends the streams' output.
+// The production event loop. Each round handles I/O completions, which include the input of urgent
+// streams. Its background work follows: the input of other streams, tasks, the expired timers and
+// the streams' output. The first three phases have a time limit. New completions are also handled
+// between background tasks, so a read waits for about one of them (journal/read-latency.md).
 class UringLoop final : public EventLoop, CompletionHandler {
  public:
   UringLoop(LoopIndex index, Duration spin_interval, TaskRouter& router, Resolver& resolver);
@@ -46,15 +48,17 @@ class UringLoop final : public EventLoop, CompletionHandler {
   void OnCompletion(int result, bool is_last) override;  // Of the poll for wake-ups.
   void StartWakePoll();
 
-  // These return whether they found anything to do.
-  bool RunCompletions();
-  bool RunTasks();
-  // Runs the entries of `queue` that are due, but none that they insert.
+  // Polls the ring and handles its completions for a bounded time.
+  void RunCompletions();
+  void RunTasks();
+  // Runs the entries of `queue` that are due, but none that they insert, until `end` at most.
+  // Returns whether any ran.
   template <typename EntryType>
-  bool RunDueEntries(DeadlineQueue& queue, void (EntryType::*run)());
+  bool RunDueEntries(DeadlineQueue& queue, void (EntryType::*run)(), Instant end = Instant::max());
 
   // Advances `time_` and charges the elapsed time to the task that has just ended.
   void RecordTask();
+  void FinishBackgroundTask();
   void SpinOrSleep();
 
   LoopIndex index_;
@@ -62,8 +66,10 @@ class UringLoop final : public EventLoop, CompletionHandler {
   TaskRouter& router_;
   Resolver& resolver_;
   SpinPolicy spin_policy_;
-  Instant time_;             // When the current task began.
-  Instant idle_start_time_;  // Of the last traffic or the last sched_yield().
+  Instant time_;              // When the current task began.
+  Instant idle_start_time_;   // Of the last traffic or the last sched_yield().
+  Instant poll_time_;         // When RunCompletions() last ended.
+  bool has_traffic_ = false;  // Whether this round has handled a completion or a task.
   bool is_stop_requested_ = false;
   size_t timer_count_ = 0;
   DeadlineQueue timers_;

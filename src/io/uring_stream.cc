@@ -28,9 +28,7 @@ FileDescriptor CreateTcpSocket(const SocketAddress& address) {
 }
 
 UringStream::UringStream(StreamContext& context, StreamHandler& handler)
-    : BufferedStream(context.pool, handler),
-      context_(context),
-      receive_timer_(context.loop.CreateTimer([this] { Receive(); })) {}
+    : BufferedStream(context.pool, handler), context_(context) {}
 
 void UringStream::Adopt(KernelSocket& socket) {
   descriptor_ = std::move(socket.descriptor);
@@ -68,13 +66,13 @@ size_t UringStream::SendToSocket(std::span<iovec> pieces, size_t total_bytes) {
 }
 
 void UringStream::ResumeReceiving() {
-  if (is_readable_ && IsInputNeeded()) receive_timer_->StartIfInactive(Duration::zero());
+  if (is_readable_ && IsInputNeeded()) QueueReceive();
 }
 
 std::unique_ptr<BufferedSocket> UringStream::ReleaseSocket() {
   if (self_ != nullptr) return nullptr;  // Connect() is yet to be called, and requests a service.
   CancelPoll();
-  receive_timer_->Cancel();
+  queued_receive_.Dequeue();
   return std::make_unique<KernelSocket>(std::move(descriptor_));
 }
 
@@ -89,7 +87,9 @@ void UringStream::OnCompletion(int result, bool is_last) {
   has_error_ |= (result & POLLERR) != 0;
   has_hung_up_ |= (result & (POLLERR | POLLHUP | POLLRDHUP)) != 0;
   is_readable_ |= has_hung_up_ || (result & POLLIN) != 0;
-  if (is_readable_) Receive();
+  if (!is_readable_) return;
+  if (IsUrgent() && !queued_receive_.IsQueued()) return Receive();
+  QueueReceive();
 }
 
 void UringStream::StartPoll() {
@@ -99,6 +99,10 @@ void UringStream::StartPoll() {
 
 void UringStream::CancelPoll() {
   if (poll_operation_) context_.ring.Cancel(*std::exchange(poll_operation_, std::nullopt));
+}
+
+void UringStream::QueueReceive() {
+  if (!queued_receive_.IsQueued()) context_.receive_queue.Insert(queued_receive_, Instant());
 }
 
 void UringStream::Receive() {

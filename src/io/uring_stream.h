@@ -28,6 +28,7 @@ struct StreamContext {
   EventLoop& loop;
   Ring& ring;
   BufferPool pool;
+  DeadlineQueue receive_queue;  // The streams that need Receive(), in order.
   DeadlineQueue service_queue;  // The streams that need RunService(), in order.
   std::unique_ptr<char[]> receive_buffer =
       std::make_unique_for_overwrite<char[]>(kReceiveBufferBytes);
@@ -38,6 +39,14 @@ struct StreamContext {
 // journal/socket-io.md compares this with receiving and sending through the ring.
 class UringStream final : public BufferedStream, public DeadlineQueue::Entry, CompletionHandler {
  public:
+  // The stream's entry in StreamContext::receive_queue.
+  struct QueuedReceive : DeadlineQueue::Entry {
+    explicit QueuedReceive(UringStream& owner) : stream(owner) {}
+    void Run() { stream.Receive(); }
+
+    UringStream& stream;
+  };
+
   // Until it is given a socket, the stream only buffers output.
   UringStream(StreamContext& context, StreamHandler& handler);
   ~UringStream() override { CancelPoll(); }
@@ -56,13 +65,14 @@ class UringStream final : public BufferedStream, public DeadlineQueue::Entry, Co
 
   void StartPoll();
   void CancelPoll();
+  void QueueReceive();
   void Receive();  // May destroy the stream.
   void FailWithError(int error);
 
   StreamContext& context_;
   FileDescriptor descriptor_;
   std::optional<Ring::OperationId> poll_operation_;
-  std::unique_ptr<Timer> receive_timer_;
+  QueuedReceive queued_receive_{*this};
   std::shared_ptr<UringStream*> self_;
   bool is_send_blocked_ = false;
   bool is_readable_ = false;

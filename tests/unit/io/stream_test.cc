@@ -61,6 +61,50 @@ TEST_P(StreamTest, CarriesBothDirectionsAndHoldsNoMemoryWhenIdle) {
   }));
 }
 
+TEST_P(StreamTest, DirectWritesKeepTheirOrderAndBufferWhatTheSocketRefuses) {
+  Connect();
+  const std::string pattern = MakePattern(16 * kMiB);
+  Run([&] {
+    client_.stream->Write("a");
+    client_.stream->WriteDirectly("b");
+    EXPECT_EQ(client_.stream->GetMemoryBytes(), 0);
+  });
+  ASSERT_TRUE(WaitUntil([&] { return server_.received == "ab" && client_.drain_count == 1; }));
+  Run([&] {
+    client_.stream->WriteDirectly(std::string(pattern));
+    EXPECT_GT(client_.stream->GetOutputBytes(), 0);
+    client_.stream->WriteDirectly("c");
+  });
+  ASSERT_TRUE(WaitUntil([&] { return client_.drain_count == 2; }));
+  const std::string expected = "ab" + pattern + "c";
+  EXPECT_TRUE(WaitUntil([&] { return server_.received == expected; }));
+}
+
+TEST_P(StreamTest, UrgentInputOvertakesQueuedTasks) {
+  if (GetParam() == EnvironmentKind::kSimulated) GTEST_SKIP() << "Simulated tasks take no time";
+  Connect();
+  constexpr int kTaskCount = 100;
+  int finished_task_count = 0;
+  int task_count_at_input = kTaskCount;
+  Run([&] {
+    server_.stream->SetUrgent(true);
+    server_.on_receive = [&](std::string_view input) {
+      task_count_at_input = finished_task_count;
+      return input.size();
+    };
+    for (int index = 0; index < kTaskCount; ++index) {
+      GetLoop().Post(0, [&, index] {
+        if (index == 0) client_.stream->WriteDirectly("read");
+        if (server_.received.empty()) std::this_thread::sleep_for(10ms);
+        ++finished_task_count;
+      });
+    }
+  });
+  ASSERT_TRUE(
+      WaitUntil([&] { return server_.received == "read" && finished_task_count == kTaskCount; }));
+  EXPECT_LT(task_count_at_input, kTaskCount);
+}
+
 TEST_P(StreamTest, SendsOnlyCommittedBytes) {
   Connect();
   Run([&] {
