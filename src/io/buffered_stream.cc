@@ -66,6 +66,17 @@ void BufferedStream::Flush() {
   ConsumeOutput(failure_.ok() ? sent_bytes : output_bytes_);
 }
 
+void BufferedStream::WriteDirectly(std::string_view bytes) {
+  Flush();
+  if (output_bytes_ == 0 && is_writable_ && failure_.ok() && !bytes.empty()) {
+    iovec piece{const_cast<char*>(bytes.data()), bytes.size()};
+    bytes.remove_prefix(SendToSocket({&piece, 1}, bytes.size()));
+    is_writable_ = must_report_drain_ = bytes.empty();
+    RequestService();
+  }
+  if (!bytes.empty()) Write(bytes);
+}
+
 void BufferedStream::ResumeInput() {
   is_paused_ = false;
   must_offer_input_ = true;

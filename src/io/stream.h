@@ -37,6 +37,9 @@ class StreamHandler {
 // buffer. The stream does not limit its buffers: the handler does.
 class Stream {
  public:
+  // Below this size, a copy into a pooled buffer is faster (journal/read-throughput.md).
+  static constexpr size_t kMinDirectWriteBytes = 256 * kKiB;
+
   virtual ~Stream() = default;
 
   // Returns space for `size` more bytes of output, valid until the next call of any method.
@@ -45,6 +48,9 @@ class Stream {
   virtual void CommitOutput(size_t size) = 0;
   // Sends up to 256 KiB of the queued output now, while it is in the CPU cache.
   virtual void Flush() = 0;
+  // Like Write(), but first sends what the socket takes of the queued output and of `bytes`, so
+  // that only the remainder is copied. It pays from kMinDirectWriteBytes on.
+  virtual void WriteDirectly(std::string_view bytes) = 0;
   // Returns the size of the output that the kernel has not taken yet.
   virtual size_t GetOutputBytes() const = 0;
   // Returns the capacity of the input and output buffers that this stream holds.

@@ -20,12 +20,16 @@ constexpr std::string_view GetRespNull(RespVersion version) {
   return version == RespVersion::kResp2 ? "$-1\r\n" : "_\r\n";
 }
 
+// Returns the address at which the `size` bytes of the string belong.
+inline char* StoreBulkHeader(char* destination, size_t size) {
+  *destination = '$';
+  destination = std::to_chars(destination + 1, destination + kMaxBulkOverheadBytes, size).ptr;
+  return StoreBytes(destination, kRespLineEnd);
+}
+
 // Returns the address that follows the encoded string.
 inline char* StoreBulkString(char* destination, std::string_view bytes) {
-  *destination = '$';
-  destination =
-      std::to_chars(destination + 1, destination + kMaxBulkOverheadBytes, bytes.size()).ptr;
-  return StoreBytes(StoreBytes(StoreBytes(destination, kRespLineEnd), bytes), kRespLineEnd);
+  return StoreBytes(StoreBytes(StoreBulkHeader(destination, bytes.size()), bytes), kRespLineEnd);
 }
 
 // Appends values to a string. The elements of an aggregate follow the call that begins it.

@@ -143,7 +143,11 @@ size_t BatchSession::ProcessGets(std::string_view items) {
   }
   const storage::Reader::Scope scope(path.GetReader());
   const size_t count = DeferKeys(path.ResolveStage(connection_));
-  WriteStageResults(count);
+  // A large value ends its stage, so only the last one is checked.
+  const bool is_direct = count > 0 && stage.statuses[count - 1] == ReadStatus::kReady &&
+                         stage.lookups[count - 1].value.size() >= io::Stream::kMinDirectWriteBytes;
+  WriteStageResults(is_direct ? count - 1 : count);
+  if (is_direct) WriteLargeValue(item_index_ + count - 1, stage.lookups[count - 1].value);
   core_.GetStats().read_key_count.Add(count);
   item_index_ += count;
   stage.size = 0;
@@ -223,6 +227,17 @@ void BatchSession::WriteStageResults(size_t count) {
     destination = StoreResult(destination, item_index_ + index, get_result(index));
   }
   CommitReply(body_size);
+}
+
+void BatchSession::WriteLargeValue(size_t item_index, std::string_view value) {
+  const auto size = static_cast<uint32_t>(value.size());
+  io::Stream& stream = connection_.GetStream();
+  stream.Write(AsBytes(FrameHeader{.type = FrameType::kResults,
+                                   .body_size = static_cast<uint32_t>(sizeof(ResultHeader) + size),
+                                   .tag = header_.tag,
+                                   .item_count = 1}));
+  stream.Write(AsBytes(ResultHeader{static_cast<uint16_t>(item_index), KeyStatus::kOk, 0, size}));
+  stream.WriteDirectly(value);
 }
 
 void BatchSession::ExecuteHello(std::string_view password) {

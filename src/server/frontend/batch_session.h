@@ -34,6 +34,8 @@ class BatchSession final : public Session {
   size_t DeferKeys(size_t count);
   // Answers the others in one frame.
   void WriteStageResults(size_t count);
+  // Sends `value` from the cache, in a frame of its own.
+  void WriteLargeValue(size_t item_index, std::string_view value);
   void ExecuteHello(std::string_view password);
   bool ExecuteGetRoutes(MapVersion known_version);  // Returns false if the connection has stalled.
 

@@ -32,10 +32,17 @@ size_t GetEncodedSizeBound(std::span<const storage::Lookup> lookups) {
 
 void SendLookups(io::Stream& stream, std::span<const storage::Lookup> lookups,
                  protocol::RespVersion version) {
-  char* const begin = stream.ReserveOutput(GetEncodedSizeBound(lookups));
-  char* end = begin;
-  for (const storage::Lookup& lookup : lookups) end = StoreValue(end, lookup, version);
-  stream.CommitOutput(end - begin);
+  // A large value ends its stage, so only the last one is checked.
+  const std::string_view last_value = lookups.back().value;
+  const bool is_direct = last_value.size() >= io::Stream::kMinDirectWriteBytes;
+  if (is_direct) lookups = lookups.first(lookups.size() - 1);
+  char* const begin =
+      stream.ReserveOutput(GetEncodedSizeBound(lookups) + protocol::kMaxBulkOverheadBytes);
+  char* const end = StoreValues(begin, lookups, version);
+  if (!is_direct) return stream.CommitOutput(end - begin);
+  stream.CommitOutput(protocol::StoreBulkHeader(end, last_value.size()) - begin);
+  stream.WriteDirectly(last_value);
+  stream.Write(protocol::kRespLineEnd);
 }
 
 bool IsWrite(const Operation& operation) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <thread>
 
 #include "tests/unit/io/loop_environment.h"
 #include "tests/unit/io/recording_handler.h"
