@@ -21,7 +21,8 @@ per batch. A single held write would then pin its whole batch for 3 s and delay 
 held slots do not count against the write window, for the same reason.
 
 **A stage has 128 keys and is looked up in chunks of 32.** The reply's size is then known, so a 100-key batch costs one
-reservation and one frame, and values are copied once, from the cache to the output. Other sizes were not measured.
+reservation and one frame, and values are copied once, from the cache to the output. A stage has since
+become one chunk (read-throughput.md).
 
 **Topology replies, `INFO` and `DBSIZE` are built on the control loop.** They take time in proportion to the map or to
 the 16,384 slots, which is too long for a serving core.

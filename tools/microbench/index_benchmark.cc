@@ -44,8 +44,10 @@ void BenchmarkLookUp(benchmark::State& state) {
     }
     index.GetIndex().LookUp(lookups);
     char* output = reply.data();
-    for (const Lookup& lookup : lookups) {
+    for (size_t position = 0; position < kBatchSize; ++position) {
+      const Lookup& lookup = lookups[position];
       if (has_values) {
+        PrefetchValuesAhead(lookups, position);
         SLOTKV_CHECK(lookup.value.starts_with(lookup.key.substr(0, sizeof(uint64_t))));
         output = StoreBytes(output, lookup.value);
       } else {

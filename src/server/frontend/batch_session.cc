@@ -223,6 +223,7 @@ void BatchSession::WriteStageResults(size_t count) {
   if (result_count == 0) return;
   char* destination = BeginReply(FrameType::kResults, header_.tag, result_count, body_size);
   for (size_t index = 0; index < count; ++index) {
+    storage::PrefetchValuesAhead({stage.lookups.data(), count}, index);
     if (IsDeferred(stage.statuses[index])) continue;
     destination = StoreResult(destination, item_index_ + index, get_result(index));
   }

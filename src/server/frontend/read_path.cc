@@ -13,8 +13,6 @@ using namespace std::chrono_literals;
 using replication::SlotRoute;
 using storage::Lookup;
 
-// The keys whose memory accesses overlap.
-constexpr size_t kLookupChunkSize = 32;
 // Bounds what either protocol adds to a value.
 constexpr size_t kResultOverheadBytes = 32;
 // The retry interval grows with the time since a read was last held, between these limits.
@@ -179,9 +177,8 @@ void ReadPath::LookUpServedKeys() {
     stage_.routes[index] = gate_.GetRoute(lookups[index].slot);
   }
   for (size_t begin = 0; begin < lookups.size();) {
-    const size_t limit = std::min(lookups.size(), begin + kLookupChunkSize);
     size_t end = begin;
-    while (end < limit && stage_.routes[end].kind == SlotRoute::Kind::kServe) ++end;
+    while (end < lookups.size() && stage_.routes[end].kind == SlotRoute::Kind::kServe) ++end;
     if (end > begin) reader_.LookUp(lookups.subspan(begin, end - begin));
     begin = std::max(end, begin + 1);
   }
@@ -227,6 +224,7 @@ void ReadPath::FetchValues(PendingRead& read) {
   for (size_t index = 0; index < read.lookups.size(); ++index) {
     Lookup& lookup = read.lookups[index];
     const size_t capacity = GetValueCapacity(lookup);
+    storage::PrefetchValuesAhead(read.lookups, index);
     if (lookup.result == Lookup::Result::kCached) {
       StoreBytes(destination, lookup.value);
     } else if (lookup.result == Lookup::Result::kOnFlash) {

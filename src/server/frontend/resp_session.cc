@@ -17,11 +17,16 @@ constexpr std::string_view kAuthenticationError = "NOAUTH Authentication require
 constexpr size_t kMaxRetainedReplyBytes = 16 * kKiB;
 constexpr size_t kMaxRetainedArgumentCount = 1024;
 
-// Returns the address that follows the encoded value or null.
-char* StoreValue(char* destination, const storage::Lookup& lookup, protocol::RespVersion version) {
-  return lookup.result == storage::Lookup::Result::kAbsent
-             ? StoreBytes(destination, protocol::GetRespNull(version))
-             : protocol::StoreBulkString(destination, lookup.value);
+// Returns the address that follows the encoded values and nulls.
+char* StoreValues(char* destination, std::span<const storage::Lookup> lookups,
+                  protocol::RespVersion version) {
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    storage::PrefetchValuesAhead(lookups, index);
+    destination = lookups[index].result == storage::Lookup::Result::kAbsent
+                      ? StoreBytes(destination, protocol::GetRespNull(version))
+                      : protocol::StoreBulkString(destination, lookups[index].value);
+  }
+  return destination;
 }
 
 size_t GetEncodedSizeBound(std::span<const storage::Lookup> lookups) {
@@ -249,11 +254,7 @@ size_t RespSession::WriteStagedValues(size_t begin, size_t count) {
   std::string& replies = operations_.GetLast().following_replies;
   const size_t old_size = replies.size();
   replies.resize(old_size + GetEncodedSizeBound(lookups));
-  char* destination = replies.data() + old_size;
-  for (const storage::Lookup& lookup : lookups) {
-    destination = StoreValue(destination, lookup, version);
-  }
-  replies.resize(destination - replies.data());
+  replies.resize(StoreValues(replies.data() + old_size, lookups, version) - replies.data());
   connection_.ChargeQueuedReplies(replies.size() - old_size);
   return end;
 }

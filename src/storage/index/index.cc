@@ -17,8 +17,7 @@ namespace {
 constexpr size_t kSlotHeadersBytes = kSlotCount * sizeof(SlotHeader);
 constexpr size_t kMinPartitionBytes = 32 * kKiB;
 
-constexpr size_t kGroupSize = 128;          // The lookups that pass through the stages together.
-constexpr size_t kMaxPrefetchBytes = kKiB;  // The hardware prefetcher continues from there.
+constexpr size_t kGroupSize = 128;  // The lookups that pass through the stages together.
 constexpr int kMaxAttemptCount = 32;
 
 class NodeIndex final : public Index {
@@ -147,8 +146,9 @@ class NodeIndex final : public Index {
         Block& block = probe.memory.GetBlock(match->word.GetBlock());
         lookup.result = Lookup::Result::kCached;
         lookup.value = {block.GetValue(), match->word.GetValueSize()};
-        const size_t prefetch_bytes = std::min(lookup.value.size(), kMaxPrefetchBytes);
-        PrefetchBytes(block.GetValue() - kGranuleBytes, kGranuleBytes + prefetch_bytes);
+        // This starts the TLB misses. PrefetchValuesAhead() fetches the lines in between.
+        __builtin_prefetch(&block.hit_count);
+        __builtin_prefetch(block.GetValue() + lookup.value.size() - 1);
       } else {
         lookup.result = Lookup::Result::kOnFlash;
         lookup.location = match->word.GetLocation();

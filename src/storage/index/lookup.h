@@ -1,9 +1,12 @@
 // The inputs and results of index lookups.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "base/types.h"
 
 namespace slotkv::storage {
@@ -33,5 +36,16 @@ struct Lookup {
   std::string_view value;
   Location location;
 };
+
+// A loop that copies the values of `lookups` in order calls this before it copies value `index`.
+// The copies then overlap with the cache misses of later values (journal/read-throughput.md).
+inline void PrefetchValuesAhead(std::span<const Lookup> lookups, size_t index) {
+  constexpr size_t kDistance = 16;
+  const size_t end = std::min(lookups.size(), index + kDistance + 1);
+  for (size_t next = index == 0 ? 0 : index + kDistance; next < end; ++next) {
+    if (lookups[next].result != Lookup::Result::kCached) continue;
+    PrefetchBuffer(lookups[next].value.data(), lookups[next].value.size());
+  }
+}
 
 }  // namespace slotkv::storage

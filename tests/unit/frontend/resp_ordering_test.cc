@@ -11,13 +11,13 @@ using testing::StartsWith;
 
 using RespOrderingTest = FrontendTest;
 
-TEST_F(RespOrderingTest, GathersPipelinedGetsIntoChunks) {
+TEST_F(RespOrderingTest, GathersPipelinedGetsIntoOneLookup) {
   world_.GetNetwork().GetConditions().fragmentation_probability = 0;
   GetNode().entries["a"].value = "1";
   TestClient& client = Connect();
   client.Send(RepeatString(EncodeCommand({"GET", "a"}), 96));
   for (int index = 0; index < 96; ++index) EXPECT_EQ(client.ReadReply(), EncodeBulk("1"));
-  EXPECT_EQ(GetNode().lookup_call_count, 3);
+  EXPECT_EQ(GetNode().lookup_call_count, 1);
 }
 
 TEST_F(RespOrderingTest, PipelinedInlineGetsKeepTheirOwnKeys) {
