@@ -45,29 +45,6 @@ void BufferedStream::CommitOutput(size_t size) {
   if (is_writable_ || !failure_.ok()) RequestService();
 }
 
-void BufferedStream::CommitReferences(size_t size, std::span<const OutputReference> references) {
-  char* const begin = last_output_->GetData() + last_output_->end;
-  size_t sent_bytes = 0;
-  if (output_bytes_ == 0 && is_writable_ && failure_.ok() && !references.empty()) {
-    std::array<iovec, 257> pieces;
-    size_t count = 0;
-    char* position = begin;
-    for (const auto& [destination, bytes] : references) {
-      pieces[count++] = {position, static_cast<size_t>(destination - position)};
-      pieces[count++] = {const_cast<char*>(bytes.data()), bytes.size()};
-      position = destination + bytes.size();
-    }
-    pieces[count++] = {position, static_cast<size_t>(begin + size - position)};
-    sent_bytes = SendToSocket({pieces.data(), count}, size);
-    is_writable_ = must_report_drain_ = sent_bytes == size;
-  }
-  for (const auto& [destination, bytes] : references) {
-    if (destination + bytes.size() > begin + sent_bytes) StoreBytes(destination, bytes);
-  }
-  CommitOutput(size);
-  if (sent_bytes > 0) ConsumeOutput(sent_bytes);
-}
-
 void BufferedStream::Flush() {
   size_t sent_bytes = 0;
   if (output_bytes_ > 0 && is_writable_ && failure_.ok()) {

@@ -27,7 +27,6 @@ class BufferedStream : public Stream {
 
   char* ReserveOutput(size_t size) final;
   void CommitOutput(size_t size) final;
-  void CommitReferences(size_t size, std::span<const OutputReference> references) final;
   void Flush() final;
   void WriteDirectly(std::string_view bytes) final;
   size_t GetOutputBytes() const final { return output_bytes_; }

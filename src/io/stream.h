@@ -4,7 +4,6 @@
 #include <absl/status/status.h>
 
 #include <memory>
-#include <span>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -34,12 +33,6 @@ class StreamHandler {
   virtual void OnClose(const absl::Status& status) = 0;
 };
 
-// Reserved output that was not filled, and the bytes that belong there.
-struct OutputReference {
-  char* destination;
-  std::string_view bytes;
-};
-
 // Destroying a stream closes the connection and discards unsent output. An idle stream holds no
 // buffer. The stream does not limit its buffers: the handler does.
 class Stream {
@@ -53,8 +46,6 @@ class Stream {
   virtual char* ReserveOutput(size_t size) = 0;
   // Queues the first `size` reserved bytes. They are sent after the current events.
   virtual void CommitOutput(size_t size) = 0;
-  // Like CommitOutput(), but sends at once, and copies only the unsent `references` (at most 128).
-  virtual void CommitReferences(size_t size, std::span<const OutputReference> references) = 0;
   // Sends up to 256 KiB of the queued output now, while it is in the CPU cache.
   virtual void Flush() = 0;
   // Like Write(), but first sends what the socket takes of the queued output and of `bytes`, so

@@ -222,24 +222,12 @@ void BatchSession::WriteStageResults(size_t count) {
   }
   if (result_count == 0) return;
   char* destination = BeginReply(FrameType::kResults, header_.tag, result_count, body_size);
-  std::array<io::OutputReference, ReadStage::kCapacity> references;
-  size_t reference_count = 0;
   for (size_t index = 0; index < count; ++index) {
     storage::PrefetchValuesAhead({stage.lookups.data(), count}, index);
     if (IsDeferred(stage.statuses[index])) continue;
-    const Result result = get_result(index);
-    if (result.value.empty()) {
-      destination = StoreResult(destination, item_index_ + index, result);
-      continue;
-    }
-    destination = StoreFixed(
-        destination, ResultHeader{static_cast<uint16_t>(item_index_ + index), result.status, 0,
-                                  static_cast<uint32_t>(result.value.size())});
-    references[reference_count++] = {destination, result.value};
-    destination += result.value.size();
+    destination = StoreResult(destination, item_index_ + index, get_result(index));
   }
-  connection_.GetStream().CommitReferences(sizeof(FrameHeader) + body_size,
-                                           {references.data(), reference_count});
+  CommitReply(body_size);
 }
 
 void BatchSession::WriteLargeValue(size_t item_index, std::string_view value) {
