@@ -97,3 +97,18 @@ a dead follower costs one responsiveness timeout.
 A replica with anything outstanding is in one queue per core, swept every 100 ms in slices of 128. A
 follower that made no progress for a whole sweep gets a probe, not a resend, so congestion does not
 multiply traffic. An idle slot is in no queue.
+
+## Writes stalled when a node rejoined
+
+Cutting a node off at peak load (5 nodes, 10 trials) delayed some request by 1.5 s in the median trial and
+3.5 s in the worst. The first guess was TCP backoff on the healed connections. The history showed otherwise:
+the failover itself took 0.76 to 0.82 s, and only writes were slow, seconds after the node had returned.
+
+A learner counts as ready once a read of the retained log has reached the commit position. A busy slot had
+usually committed more by then, and went to the back of a queue of thousands. Its promotion needs the
+learner's log, so the slot held writes until its turn came. Catch-up could also fill the link to the
+backlog at which writers wait.
+
+Voters and ready learners now have their own queue, other catch-up keeps 16 reads in flight instead of 64,
+and it stops at a quarter of the link window. The three changes were measured together: in 5 trials before,
+rejoining delayed writes by 0.6 to 2.0 s in each; in 5 trials after, by under 0.4 s.

@@ -13,14 +13,19 @@ using Mode = Progress::Mode;
 using Phase = Leadership::Phase;
 using ReportType = protocol::SlotReport::Type;
 
-constexpr size_t kMaxConcurrentRetainedReads = 64;
+// Storage serves these reads in order, so the first limit bounds how long an urgent one waits.
+constexpr size_t kMaxConcurrentRetainedReads = 16;
+constexpr size_t kMaxConcurrentUrgentReads = 64;
 constexpr size_t kMaxQueuedFollowersPerPoll = 32;
 // A commit notice waits this long for other messages to share a system call with.
 constexpr Duration kCommitNoticeDelay = std::chrono::milliseconds(2);
 
 void QueueCatchUp(Context& context, const Replica& replica, Progress& progress) {
   progress.mode = Mode::kQueued;
-  progress.peer->catch_up_slots.Push(replica.slot);
+  // Writes wait for a voter that is behind, and a learner that has caught up is about to be one.
+  const bool is_urgent = progress.is_voter || progress.caught_up_sequence != Progress::kNotCaughtUp;
+  Peer& peer = *progress.peer;
+  (is_urgent ? peer.urgent_catch_up_slots : peer.catch_up_slots).Push(replica.slot);
   context.has_queued_followers = true;
   context.RequestPoll(Instant::min());
 }
@@ -98,10 +103,11 @@ void SendRetainedEntries(Context& context, const RetainedRead& read,
 
 // Continues one of the catch-ups queued for `peer`. Returns whether it took one off the queue.
 bool ContinueQueuedCatchUp(Context& context, Peer& peer) {
-  if (peer.catch_up_slots.IsEmpty() || context.retained_read_count >= kMaxConcurrentRetainedReads) {
-    return false;
-  }
-  Replica* const replica = context.FindReplica(peer.catch_up_slots.Pop());
+  const bool is_urgent = !peer.urgent_catch_up_slots.IsEmpty();
+  SlotQueue& slots = is_urgent ? peer.urgent_catch_up_slots : peer.catch_up_slots;
+  const size_t max_count = is_urgent ? kMaxConcurrentUrgentReads : kMaxConcurrentRetainedReads;
+  if (slots.IsEmpty() || context.retained_read_count >= max_count) return false;
+  Replica* const replica = context.FindReplica(slots.Pop());
   if (replica == nullptr || replica->leadership == nullptr) return true;
   for (Progress& progress : replica->leadership->followers) {
     if (progress.peer != &peer || progress.mode != Mode::kQueued) continue;
@@ -310,15 +316,14 @@ bool ServeQueuedFollowers(Context& context) {
     previous_count = served_count;
     context.has_queued_followers = false;
     for (auto& [endpoint, peer] : context.peers) {
-      // Above one window, the link has no room for more than the writes already admitted.
-      if (peer.link.GetBacklogBytes() <= context.options.link_window_bytes) {
+      // Background traffic must not fill the window, at which writers start to wait.
+      const size_t max_backlog_bytes =
+          context.options.link_window_bytes / (peer.urgent_catch_up_slots.IsEmpty() ? 4 : 1);
+      if (peer.link.GetBacklogBytes() <= max_backlog_bytes) {
         served_count += static_cast<size_t>(ContinueQueuedCatchUp(context, peer));
         served_count += static_cast<size_t>(StartQueuedCopy(context, peer));
       }
-      if (!peer.catch_up_slots.IsEmpty() || !peer.urgent_copy_slots.IsEmpty() ||
-          !peer.copy_slots.IsEmpty()) {
-        context.has_queued_followers = true;
-      }
+      context.has_queued_followers |= peer.HasQueuedSlots();
     }
   }
   return served_count >= kMaxQueuedFollowersPerPoll;

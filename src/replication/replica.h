@@ -23,13 +23,19 @@ namespace slotkv::replication {
 struct Peer {
   Peer(NodeId node, io::PeerLink& link) : node(node), link(link) {}
 
+  bool HasQueuedSlots() const {
+    return !urgent_catch_up_slots.IsEmpty() || !catch_up_slots.IsEmpty() ||
+           !urgent_copy_slots.IsEmpty() || !copy_slots.IsEmpty();
+  }
+
   NodeId node;
   io::PeerLink& link;
   storage::Pressure pressure;  // As last announced; void after `pressure_expiry`.
   Instant pressure_expiry;
-  SlotQueue catch_up_slots;     // Their progress is in Mode::kQueued.
-  SlotQueue urgent_copy_slots;  // Mode::kCopyQueued, and unavailable until the copy is done.
-  SlotQueue copy_slots;         // Mode::kCopyQueued.
+  SlotQueue urgent_catch_up_slots;  // Mode::kQueued, for voters and ready learners.
+  SlotQueue catch_up_slots;         // Mode::kQueued.
+  SlotQueue urgent_copy_slots;      // Mode::kCopyQueued, and unavailable until the copy is done.
+  SlotQueue copy_slots;             // Mode::kCopyQueued.
 };
 
 using WriteQueue = IntrusiveQueue<WriteOperation, &WriteOperation::next>;
