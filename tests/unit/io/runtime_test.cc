@@ -1,6 +1,7 @@
 // What only the production implementations do.
 #include "io/runtime.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
@@ -15,6 +16,7 @@
 #include "io/resolver.h"
 #include "io/spin_policy.h"
 #include "tests/unit/io/loop_environment.h"
+#include "tests/unit/io/recording_handler.h"
 
 namespace slotkv::io {
 namespace {
@@ -61,8 +63,7 @@ TEST(RuntimeTest, CanBeDestroyedAfterItsUsersWithoutHavingStarted) {
 TEST(RuntimeTest, AcceptsAgainAfterRunningOutOfDescriptors) {
   const Address address{"127.0.0.1", ReservePort()};
   const SocketAddress resolved = ResolveAddress(address, ResolveMode::kNumericOnly).value();
-  const std::array clients = {FileDescriptor(socket(AF_INET, SOCK_STREAM, 0)),
-                              FileDescriptor(socket(AF_INET, SOCK_STREAM, 0))};
+  const FileDescriptor client(socket(AF_INET, SOCK_STREAM, 0));
   std::counting_semaphore<> accepted(0);
   std::vector<Socket> sockets;
   const auto runtime = Runtime::Create({}).value();
@@ -71,20 +72,26 @@ TEST(RuntimeTest, AcceptsAgainAfterRunningOutOfDescriptors) {
     accepted.release();
   };
   ASSERT_TRUE(runtime->GetControlLoop().Listen(FormatAddress(address), on_accept).ok());
-  // UBSan needs a free descriptor the first time that it checks an object of each type.
+  // UBSan needs a free descriptor the first time that it checks an object of each type. The first
+  // connection uses a host name, so that a resolver thread has started once it is accepted.
   spdlog::info("expecting a warning: {}", std::system_category().message(EMFILE));
   runtime->GetControlLoop().CreateTimer([] {})->Start(0ms);
+  RecordingHandler first_client;
+  first_client.stream =
+      runtime->GetControlLoop().Connect(FormatAddress({"localhost", address.port}), first_client);
   runtime->Start();
-  ASSERT_EQ(connect(clients[0].Get(), resolved.Get(), resolved.size), 0);
+  const absl::Cleanup stop_runtime = [&] { runtime->Stop(); };
   ASSERT_TRUE(accepted.try_acquire_for(1min));
-  runtime->PostFromAnyThread(kControlLoop, [&] { accepted.release(); });
-  ASSERT_TRUE(accepted.try_acquire_for(1min));
+  for (const LoopIndex loop : {LoopIndex{0}, kControlLoop}) {
+    runtime->PostFromAnyThread(loop, [&] { accepted.release(); });
+    ASSERT_TRUE(accepted.try_acquire_for(1min));
+  }
 
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit zero_limit{0, limit.rlim_max};
   setrlimit(RLIMIT_NOFILE, &zero_limit);
-  const int connect_result = connect(clients[1].Get(), resolved.Get(), resolved.size);
+  const int connect_result = connect(client.Get(), resolved.Get(), resolved.size);
   const bool is_accepted_early = accepted.try_acquire_for(100ms);
   setrlimit(RLIMIT_NOFILE, &limit);
   ASSERT_EQ(connect_result, 0);
