@@ -1,8 +1,10 @@
 # Baseline
 
 Later versions are measured against commit `43b5446`. It is the first on which the 5-minute main job at
-8 times the memory limit was run together with the crash, quorum, stock-client, bad-input and
-full-disk tests of `tests/integration`, the storage model test and the torn-read test.
+8 times the memory limit was run together with the rest of `tests/integration`: crashes, quorums, stock
+clients, bad input and full nodes. 127 of those 128 tests passed. The other exposed a race in
+`slotkv local start`, which could kill etcd during its first start and leave it unusable; a later commit
+fixes that.
 
 ```sh
 make build && scripts/install_packages.sh bench
@@ -13,8 +15,8 @@ make build && scripts/install_packages.sh bench
 ## Figures
 
 32 vCPUs of an AMD EPYC, one virtio disk, loopback, nothing else running. Six runs of `--short`, three
-each of `a259864` and `6669cf6`. These precede the baseline by 13 minutes of fixes to full-disk handling
-and do not differ from it on these paths. Median and range, in thousands of lookups per second per
+each of `a259864` and `6669cf6`. They precede the baseline by a few fixes, mostly to the handling of full
+disks; [performance](../docs/performance.md) compares with the baseline itself. Median and range, in thousands of lookups per second per
 server core:
 
 | Case | slotkv | Valkey 9 | Ratio of medians |

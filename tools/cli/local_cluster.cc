@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 #include <numeric>
 #include <thread>
 
@@ -71,24 +72,33 @@ LocalCluster::LocalCluster(LocalLayout layout) : layout_(std::move(layout)) {
 
 void LocalCluster::Start(Deadline deadline) {
   LocalSettings& settings = layout_.settings;
+  // A member that is killed during its first start never elects a leader again. No node has run
+  // before the initialization, so nothing depends on the data.
+  const bool should_reset_etcd =
+      !settings.is_initialized && std::ranges::none_of(etcd_members_, &Daemon::IsRunning);
   for (int index = 0; index < settings.etcd_member_count; ++index) {
     if (etcd_members_[index].IsRunning()) continue;
+    if (should_reset_etcd) {
+      std::filesystem::remove_all(layout_.GetEtcdMember(index).GetDataDirectory());
+    }
     launches_.push_back({&etcd_members_[index], layout_.GetEtcdMember(index).ports,
                          layout_.BuildEtcdCommand(index)});
   }
-  std::vector<WaitCondition> conditions;
+  std::vector<WaitCondition> preconditions;
   // Initializing an etcd that has lost its data would create a second cluster over the same disks.
   if (!settings.is_initialized) {
     control::BootstrapOptions options{.cluster_id = settings.cluster_id};
     options.nodes.resize(settings.initial_node_count);
     std::iota(options.nodes.begin(), options.nodes.end(), 0);
-    conditions.push_back(CreateInitializeCondition(layout_.GetEtcdEndpoints(), options));
-    conditions.emplace_back([this] {
+    preconditions.push_back(CreateInitializeCondition(layout_.GetEtcdEndpoints(), options));
+    preconditions.emplace_back([this] {
       layout_.settings.is_initialized = true;
       layout_.SaveSettings();
       return "";
     });
   }
+  const size_t etcd_launch_count = launches_.size();
+  std::vector<WaitCondition> conditions;
   // Every node is asked, because only a restarted node is sure to know of its own restart.
   for (int node = 0; node < settings.GetNodeCount(); ++node) {
     PlanNodeLaunch(node);
@@ -96,6 +106,9 @@ void LocalCluster::Start(Deadline deadline) {
       const std::string problem = DescribeHealthProblem(client.GetStatus());
       return problem.empty() ? "" : fmt::format("node {} reports: {}", node, problem);
     });
+  }
+  if (launches_.size() > etcd_launch_count) {
+    launches_[etcd_launch_count].preconditions = std::move(preconditions);
   }
   RunLaunches(conditions, deadline);
 }
@@ -170,17 +183,21 @@ void LocalCluster::RunLaunches(const std::vector<WaitCondition>& conditions, Dea
   }
   layout_.SaveSettings();
   std::vector<const Daemon*> started_daemons;
-  try {
-    for (const Launch& launch : launches) {
-      started_daemons.push_back(launch.daemon);
-      launch.daemon->Start(launch.command);
-    }
-    for (const WaitCondition& condition : conditions) {
+  const auto wait_for = [&](const std::vector<WaitCondition>& awaited_conditions) {
+    for (const WaitCondition& condition : awaited_conditions) {
       WaitUntil(deadline, [&] {
         for (const Daemon* daemon : started_daemons) daemon->CheckRunning();
         return condition();
       });
     }
+  };
+  try {
+    for (const Launch& launch : launches) {
+      wait_for(launch.preconditions);
+      started_daemons.push_back(launch.daemon);
+      launch.daemon->Start(launch.command);
+    }
+    wait_for(conditions);
   } catch (const std::exception&) {
     StopDaemons(started_daemons, SIGKILL);
     throw;

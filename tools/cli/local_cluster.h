@@ -34,6 +34,7 @@ class LocalCluster {
     Daemon* daemon;
     std::vector<int> ports;
     std::vector<std::string> command;
+    std::vector<WaitCondition> preconditions;  // Awaited before the process starts.
   };
 
   Daemon& GetNodeDaemon(int node);
