@@ -49,3 +49,7 @@ A leader now rejects a first attempt that is over a second behind the slot's max
 client corrects its clock while that is still harmless. Comparing with the current maximum was rejected: a client
 whose requests queue for over a second would never succeed. A client also keeps its clock from going back when it
 reconnects.
+
+One of 600,000 later seeds still failed: a leader whose clock was 16 s ahead handed a slot over twice in 80 ms, and a
+write was rerouted before its first attempt had been rejected. So a client now stamps the requests to all nodes by the
+fastest clock that it has seen, unless that is over 30 minutes ahead of the node's own.

@@ -69,7 +69,7 @@ class Core final : private LinkObserver {
   void RefreshRoutingTable(Instant now);
 
   RandomSource random_;
-  const LinkContext context_;
+  LinkContext context_;
   std::map<std::string, NodeLink> links_;  // By address.
   std::vector<NodeLink*> seed_links_;
   std::vector<NodeLink*> links_by_node_;  // Null for an ID that the routing table lacks.

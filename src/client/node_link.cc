@@ -15,6 +15,8 @@ using protocol::FrameType;
 using protocol::KeyStatus;
 
 constexpr size_t kMaxQuotedBytes = 200;
+// Half of the lead over its own clock that a node accepts in a timestamp.
+constexpr uint64_t kMaxAdoptedClockLeadMs = uint64_t{1800} * 1000;
 
 uint64_t ToMilliseconds(Instant time) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(time.time_since_epoch()).count();
@@ -110,7 +112,7 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
   if (call.IsWrite()) {
     const uint64_t time_ms = ToMilliseconds(now);
     for (const ItemIndex index : request.items) {
-      end = call.StoreWrite(end, index, time_ms, clock_offset_ms_, context_.random);
+      end = call.StoreWrite(end, index, time_ms, GetClockOffset(), context_.random);
     }
   } else {
     for (const ItemIndex index : request.items) end = call.StoreGet(end, index);
@@ -248,7 +250,7 @@ bool NodeLink::HandleResult(Call& call, ItemIndex index, KeyStatus status,
       SLOTKV_PROBE("client.request_id_rejected");
       call.RecordRefusal(index);
       SetNodeTime(LoadFixed<uint64_t>(payload.data()));
-      if (call.CorrectClock(index, clock_offset_ms_)) break;
+      if (call.CorrectClock(index, GetClockOffset())) break;
       FinishItem(call, index, Status::kUnknownOutcome);
       return true;
     default: {
@@ -294,6 +296,13 @@ bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
 
 void NodeLink::SetNodeTime(uint64_t unix_time_ms) {
   clock_offset_ms_ = unix_time_ms - ToMilliseconds(context_.environment.GetTime());
+  context_.max_clock_offset_ms = std::max(context_.max_clock_offset_ms, clock_offset_ms_);
+}
+
+// A slot remembers the timestamps of its earlier leaders, so all links follow the fastest clock.
+uint64_t NodeLink::GetClockOffset() const {
+  const uint64_t lead_ms = context_.max_clock_offset_ms - clock_offset_ms_;
+  return lead_ms <= kMaxAdoptedClockLeadMs ? context_.max_clock_offset_ms : clock_offset_ms_;
 }
 
 void NodeLink::FinishItem(Call& call, ItemIndex index, Status status) {

@@ -30,6 +30,7 @@ struct LinkContext {
   LinkObserver& observer;
   RandomSource& random;
   std::string password;
+  uint64_t max_clock_offset_ms = 0;  // Of all links.
 };
 
 // The conversation with one address: connection, handshake, requests and replies. It connects when
@@ -42,7 +43,7 @@ class NodeLink final : private ConnectionHandler {
   static constexpr Duration kSilenceTimeout = std::chrono::seconds(5);
   static constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(200);
 
-  NodeLink(std::string address, const LinkContext& context)
+  NodeLink(std::string address, LinkContext& context)
       : address_(std::move(address)), context_(context) {}
 
   RequestTable& GetRequests() { return requests_; }
@@ -90,6 +91,8 @@ class NodeLink final : private ConnectionHandler {
   bool HandleError(uint32_t tag, std::string_view body);
 
   void SetNodeTime(uint64_t unix_time_ms);
+  // Returns the offset for the timestamps of new requests.
+  uint64_t GetClockOffset() const;
   void FinishItem(Call& call, ItemIndex index, Status status);
   // Closes the connection. The link keeps its items for the next one.
   void Fail(std::string problem);
@@ -97,7 +100,7 @@ class NodeLink final : private ConnectionHandler {
   void Reject(Status status, std::string problem);
 
   const std::string address_;
-  const LinkContext& context_;
+  LinkContext& context_;
   RequestTable requests_;
   std::optional<MapVersion> routes_request_;
 

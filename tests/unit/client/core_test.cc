@@ -279,6 +279,14 @@ TEST_F(CoreTest, TimestampsDoNotGoBackWithTheNodesClock) {
             kServerTimeMs + 30'000);
 }
 
+TEST_F(CoreTest, TimestampsFollowTheFastestNodesClock) {
+  AdvanceTime(seconds(30));
+  WriteItem item{"a", "value"};
+  SubmitWrites({&item, 1});  // The handshake of "n1" reports a time that is 30 s behind "n0".
+  EXPECT_GE(WaitForRequest("n1").items[0].write_header.request.timestamp_ms,
+            kServerTimeMs + 30'000);
+}
+
 TEST_F(CoreTest, RetriesOverloadButNotOtherErrors) {
   WriteItem item{"b", "value"};
   SubmitWrites({&item, 1});
