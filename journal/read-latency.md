@@ -32,6 +32,13 @@ The gain is clear at saturation and in the quieter runs; other processes decided
 paid by writes at saturation: in the closed loop their p50 rose from 20-23 ms to 32-34 ms, and the rate of the fixed
 mix, which they limit, fell from 2.45-2.87 M to 2.42-2.47 M lookups/s.
 
+## A reader with a backlog
+
+At first a reader that had used its slice lost its urgency, and other readers interrupted its remaining work. At 90%
+of one core's read-only peak, the p99 was then 5.4, 16.8 and 14.4 ms, against 1.1 and 2.6 ms for the old loop (whose
+third run was overloaded). Now it stays urgent, and the work of an urgent stream does not count towards the poll
+interval. At 2.4 M lookups/s the p99 is 1,073, 963 and 1,262 us, against 1,638, 1,253 and 2,834.
+
 ## Wrong guesses about overload
 
 Above 3 M lookups/s the writes were overloaded, and the read p99 was often 30 to 120 ms, more often with the new order.

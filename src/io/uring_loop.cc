@@ -43,6 +43,7 @@ class UringLoop::LoopTimer final : public Timer, public DeadlineQueue::Entry {
   void Cancel() override { Dequeue(); }
   bool IsActive() const override { return IsQueued(); }
 
+  static bool IsUrgent() { return false; }
   void Expire() { on_expiry_(); }
 
  private:
@@ -210,20 +211,27 @@ bool UringLoop::RunDueEntries(DeadlineQueue& queue, void (EntryType::*run)(), In
          queue.GetFirst().insertion_index < insertion_count) {
     auto& entry = static_cast<EntryType&>(*queue.GetFirst().entry);
     entry.Dequeue();
+    const bool is_urgent = entry.IsUrgent();
     (entry.*run)();
-    FinishBackgroundTask();
+    // If other urgent streams interrupted one with a backlog, it would never catch up.
+    if (is_urgent) {
+      poll_time_ += RecordTask();
+    } else {
+      FinishBackgroundTask();
+    }
     has_run = true;
   }
   return has_run;
 }
 
-void UringLoop::RecordTask() {
+Duration UringLoop::RecordTask() {
   const Instant start = std::exchange(time_, GetTime());
   const auto duration_ns = static_cast<uint64_t>((time_ - start).count());
   statistics_.task_count.Add();
   statistics_.busy_ns.Add(duration_ns);
   if (time_ - start > kLongTaskDuration) statistics_.long_task_count.Add();
   if (duration_ns > statistics_.longest_task_ns.Get()) statistics_.longest_task_ns.Set(duration_ns);
+  return time_ - start;
 }
 
 void UringLoop::FinishBackgroundTask() {

@@ -56,8 +56,8 @@ class UringLoop final : public EventLoop, CompletionHandler {
   template <typename EntryType>
   bool RunDueEntries(DeadlineQueue& queue, void (EntryType::*run)(), Instant end = Instant::max());
 
-  // Advances `time_` and charges the elapsed time to the task that has just ended.
-  void RecordTask();
+  // Advances `time_` and returns the elapsed time, which it charges to the task that has ended.
+  Duration RecordTask();
   void FinishBackgroundTask();
   void SpinOrSleep();
 
@@ -68,7 +68,7 @@ class UringLoop final : public EventLoop, CompletionHandler {
   SpinPolicy spin_policy_;
   Instant time_;              // When the current task began.
   Instant idle_start_time_;   // Of the last traffic or the last sched_yield().
-  Instant poll_time_;         // When RunCompletions() last ended.
+  Instant poll_time_;         // The end of RunCompletions(), plus the urgent work since.
   bool has_traffic_ = false;  // Whether this round has handled a completion or a task.
   bool is_stop_requested_ = false;
   size_t timer_count_ = 0;

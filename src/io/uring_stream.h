@@ -42,6 +42,7 @@ class UringStream final : public BufferedStream, public DeadlineQueue::Entry, Co
   // The stream's entry in StreamContext::receive_queue.
   struct QueuedReceive : DeadlineQueue::Entry {
     explicit QueuedReceive(UringStream& owner) : stream(owner) {}
+    bool IsUrgent() const { return stream.IsUrgent(); }
     void Run() { stream.Receive(); }
 
     UringStream& stream;
@@ -50,6 +51,8 @@ class UringStream final : public BufferedStream, public DeadlineQueue::Entry, Co
   // Until it is given a socket, the stream only buffers output.
   UringStream(StreamContext& context, StreamHandler& handler);
   ~UringStream() override { CancelPoll(); }
+
+  using BufferedStream::IsUrgent;
 
   void Adopt(KernelSocket& socket);
   void Connect(const absl::StatusOr<SocketAddress>& address);

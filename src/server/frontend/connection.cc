@@ -251,7 +251,7 @@ size_t Connection::OnReceive(std::string_view input) {
   has_consumed_input_ = consumed_bytes > 0;
   is_reader_ = (is_reader_ || has_consumed_input_) && !has_written_in_slice_ && IsRunning() &&
                input_bytes_ <= core_.GetLimits().small_bytes;
-  stream_->SetUrgent(is_reader_);
+  stream_->SetUrgent(is_reader_ || (stall_ == Stall::kYield && !has_written_in_slice_));
   // The stream allocates or frees its input buffer after this call.
   if (had_buffered_input || input_bytes_ > 0) core_.Schedule(*this);
   FinishReceiving();
