@@ -8,8 +8,7 @@ durable writers falling from 10 k/s to 1.2 k/s beside depth-128 reads; and a rea
 beside 1 MB writes against 198 us beside 64 KB writes. Waking another core costs 13-23 us, so no core
 may wait for another to hand it a token.
 
-The limits below are derived from those runs and checked only in simulated time. They have not been
-tuned against a real device.
+The limits below are derived from those runs. [device-limits.md](device-limits.md) checks them on a real device.
 
 ## Lookup depth
 

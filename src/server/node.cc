@@ -76,7 +76,8 @@ class WiredNode final : public Node,
         .digest_secret = identity_.digest_secret,
         .max_entry_bytes = options_.max_entry_bytes,
         .max_extra_index_bytes = options_.max_extra_index_bytes,
-        .scrub_period = options_.scrub_period};
+        .scrub_period = options_.scrub_period,
+        .should_pace_writes = options_.should_pace_writes};
     return Assign(
         store_, storage::Store::Open(store_options, environment_.file_system, environment_.loops));
   }

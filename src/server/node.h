@@ -34,6 +34,7 @@ struct NodeOptions {
   replication::ReadMode read_mode = replication::ReadMode::kLease;
   Duration repair_delay = std::chrono::minutes(5);
   Duration scrub_period = std::chrono::hours(24);
+  bool should_pace_writes = true;
 
   // Simulations lower these to run tiny nodes.
   size_t max_extra_index_bytes = SIZE_MAX;  // As in storage::StoreOptions.

@@ -127,7 +127,9 @@ void LogWriter::FormatBatch() {
   if (is_writing_ || context_.has_failed || segments_.unsealed_log.empty()) return;
   if (batch_.IsEmpty()) batch_.Begin();
   const size_t max_size = batch_.GetSize() + kMaxTaskBytes;
+  const size_t item_limit = ComputeItemLimit();
   for (size_t frame_count = 0; HasWork(); ++frame_count) {
+    if (batch_items_.size() >= item_limit && !batch_.IsEmpty()) break;
     if (batch_.GetSize() > max_size || frame_count == kMaxTaskFrameCount) return Schedule();
     if (frame_count % kPrefetchedFrameCount == 0) PrefetchNextFrames();
     if (HasDueMark() ? FormatMark() : FormatItem()) continue;
@@ -135,6 +137,13 @@ void LogWriter::FormatBatch() {
   }
   if (!batch_.IsEmpty()) return SubmitBatch();
   if (!batch_items_.empty()) CompleteBatch(0);  // They were all cancelled.
+}
+
+size_t LogWriter::ComputeItemLimit() {
+  if (!context_.should_pace_writes) return SIZE_MAX;
+  // Pacing must not make a follower fall behind its leader, or admission refuse a write.
+  if (slots_.GetPool().GetMemoryBytes() > context_.budget.uncommitted_bytes / 4) return SIZE_MAX;
+  return pacer_.ComputeEntryLimit(context_.loop.GetTime(), context_.get_lookup_count());
 }
 
 bool LogWriter::SwitchSegment() {
@@ -152,6 +161,7 @@ void LogWriter::SubmitBatch() {
   if (marks_.IsEmpty()) mark_timer_->Cancel();
   const BatchBuilder::Write write = batch_.Finish();
   is_writing_ = true;
+  pacer_.RecordCommit(context_.loop.GetTime());
   context_.scheduler.Write(
       IoClass::kCommit, context_.file, write.offset, write.bytes,
       SLOTKV_PLANTED_BUG("skip_sync") ? io::WriteMode::kVolatile : io::WriteMode::kDurable,

@@ -9,6 +9,7 @@
 #include "storage/batch_builder.h"
 #include "storage/contents.h"
 #include "storage/slot_table.h"
+#include "storage/write_pacer.h"
 
 namespace slotkv::storage {
 
@@ -87,6 +88,7 @@ class LogWriter {
   void PrefetchNextFrames() const;
   static void PrefetchItems(std::span<const Item> items, bool includes_mutations);
   void FormatBatch();
+  size_t ComputeItemLimit();
   bool HasDueMark() const { return formatted_mark_count_ < due_mark_count_; }
   bool HasWork() const;
   bool SwitchSegment();
@@ -123,6 +125,7 @@ class LogWriter {
   const std::unique_ptr<io::Timer> mark_timer_;
 
   BatchBuilder batch_;
+  WritePacer pacer_;
   bool is_writing_ = false;
   bool is_registering_spare_ = false;  // No durable manifest lists the last spare segment yet.
 

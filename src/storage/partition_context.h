@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -27,6 +28,8 @@ struct PartitionEnvironment {
   Geometry geometry;
   MemoryBudget budget;
   io::FileHandle file;
+  bool should_pace_writes;
+  std::function<uint64_t()> get_lookup_count;  // Returns the total of the owner core.
 };
 
 // What all components of one partition share. Threads: the owner core only.

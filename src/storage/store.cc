@@ -67,7 +67,8 @@ class LogStore final : public Store {
       partitions_.push_back(std::make_unique<LogPartition>(
           PartitionEnvironment{i, *loops[core], device_->GetScheduler(core),
                                index_->GetPartition(i), segment_domain_, options.digest_secret,
-                               geometry, plan_.partition, files[i]},
+                               geometry, plan_.partition, files[i], options.should_pace_writes,
+                               [this, core] { return GetLookupCount(core); }},
           file_system, options.scrub_period));
       reader_context.partitions.push_back(partitions_.back().get());
     }
@@ -83,6 +84,11 @@ class LogStore final : public Store {
   IoScheduler& GetScheduler(LoopIndex core) override { return device_->GetScheduler(core); }
 
  private:
+  uint64_t GetLookupCount(LoopIndex core) const {
+    const ReaderStats& stats = readers_[core]->GetStats();
+    return stats.cache_hit_count.Get() + stats.flash_lookup_count.Get() + stats.absent_count.Get();
+  }
+
   const MemoryPlan plan_;
   const std::unique_ptr<Index> index_;
   EpochDomain segment_domain_;

@@ -27,6 +27,9 @@ struct StoreOptions {
   size_t max_extra_index_bytes = SIZE_MAX;
   // The time in which the scrubber verifies every live record once.
   Duration scrub_period = std::chrono::hours(24);
+  // Protects lookup latency from bulk writers. Without it, a write-heavy mix has up to twice the
+  // closed-loop throughput (journal/write-pacing.md).
+  bool should_pace_writes = true;
 };
 
 class Store {

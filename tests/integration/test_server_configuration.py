@@ -84,6 +84,7 @@ def test_invalid_line_is_located(check_config, line, expected_error):
         ("--etcd", "localhost", "HOST:PORT"),
         ("--rack", "a b", "letters"),
         ("--read-mode", "fast", "confirm, lease"),
+        ("--write-pacing", "fast", "off, on"),
         ("--scrub-period", "0s", "from 1s"),
     ],
 )

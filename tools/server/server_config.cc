@@ -140,6 +140,10 @@ constexpr auto kKeys = std::to_array<Key>({
      [](Config& config, Text text) { config.node.read_mode = ParseReadMode(text); }},
     {"repair_delay", "5m", "How long a node is down before its replicas are rebuilt elsewhere",
      [](Config& config, Text text) { config.node.repair_delay = ParseDuration(text, {}); }},
+    {"write_pacing", "on", "on slows bulk writers down while there are lookups; off does not",
+     [](Config& config, Text text) {
+       config.node.should_pace_writes = ParseChoice<bool>(text, {{"on", true}, {"off", false}});
+     }},
     {"scrub_period", "24h", "Time in which every stored record is verified once",
      [](Config& config, Text text) {
        config.node.scrub_period = ParseDuration(text, std::chrono::seconds(1));
