@@ -19,7 +19,7 @@ constexpr int kNonStandbyRankCount = 4;
 constexpr Duration kMaxMetadataOutage = 1s;
 constexpr Duration kMinStepInterval = 1ms;
 constexpr Duration kRetryDelay = 25ms;
-// No request waits for a promotion, so those reports share a step.
+// No request waits for a promotion or a leader transfer to begin, so those reports share a step.
 constexpr Duration kPromotionBatchDelay = 100ms;
 
 }  // namespace
@@ -73,7 +73,8 @@ void Controller::RecordReport(const SlotReportBatch& batch) {
   const Instant now = loop_.GetTime();
   reconciler_.RecordReports(*replica_.GetMap(), batch.reports, now);
   const bool is_urgent = std::ranges::any_of(batch.reports, [](const SlotReport& report) {
-    return report.type != SlotReport::Type::kLearnerReady;
+    return report.type != SlotReport::Type::kLearnerReady &&
+           report.type != SlotReport::Type::kSuccessorReady;
   });
   ScheduleStep(is_urgent ? now : now + kPromotionBatchDelay);
 }

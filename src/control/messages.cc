@@ -90,7 +90,8 @@ void AppendBody(std::string& output, const SlotReportBatch& batch) {
 Message ReadSlotReportBatch(ByteReader& reader) {
   SlotReportBatch batch{.needs_relay = ReadFlag(reader)};
   while (!reader.IsAtEnd()) {
-    const uint64_t type = reader.ReadVarint(static_cast<uint64_t>(SlotReport::Type::kDamaged));
+    const uint64_t type =
+        reader.ReadVarint(static_cast<uint64_t>(SlotReport::Type::kSuccessorReady));
     if (type == 0) reader.Fail();
     batch.reports.push_back({.type = static_cast<SlotReport::Type>(type),
                              .slot = static_cast<SlotId>(reader.ReadVarint(kSlotCount - 1)),

@@ -84,18 +84,25 @@ Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now) {
   return next_repair_time;
 }
 
-Instant Reconciler::GetPromotionTime(const protocol::SlotRange& range) const {
-  size_t ready_slot_count = 0;
-  size_t last_ready_slot = kSlotCount;
-  Instant promotion_time = Instant::max();
+size_t Reconciler::FindDueEnd(const protocol::SlotRange& range, SlotReport::Type type, Instant now,
+                              Instant& next_step_time) const {
+  size_t prefix_end = range.first;
+  Instant prefix_time = Instant::max();
+  Instant scattered_time = Instant::max();
   for (auto entry = reports_.lower_bound({range.first, SlotReport::Type::kActivate, 0});
        entry != reports_.end() && entry->second.report.slot <= range.last; ++entry) {
-    const SlotReport& report = entry->second.report;
-    if (report.type != SlotReport::Type::kLearnerReady) continue;
-    if (std::exchange(last_ready_slot, report.slot) != report.slot) ++ready_slot_count;
-    promotion_time = std::min(promotion_time, entry->second.first_time + kMaxPromotionDelay);
+    const auto& [report, active_epoch, first_time, last_time] = entry->second;
+    if (report.type != type) continue;
+    if (report.slot == prefix_end) ++prefix_end;
+    if (report.slot == range.first) {
+      prefix_time = std::min(prefix_time, first_time + kMaxPromotionDelay);
+    }
+    scattered_time = std::min(scattered_time, first_time + kMaxScatteredPromotionDelay);
   }
-  return ready_slot_count == range.GetSlotCount() ? Instant::min() : promotion_time;
+  if (prefix_end > range.last || now >= scattered_time) return range.last + size_t{1};
+  if (now >= prefix_time) return prefix_end;
+  next_step_time = std::min({next_step_time, prefix_time, scattered_time});
+  return range.first;
 }
 
 Instant Reconciler::ReconcileRanges(SlotMap& map, Instant now) {
@@ -108,27 +115,30 @@ Instant Reconciler::ReconcileRanges(SlotMap& map, Instant now) {
     return entry == reports_.end() ? kSlotCount : entry->second.report.slot;
   };
   for (const protocol::SlotRange& range : map.ranges) {
-    const Instant promotion_time = GetPromotionTime(range);
-    if (promotion_time > now) next_step_time = std::min(next_step_time, promotion_time);
+    const size_t promotion_end =
+        FindDueEnd(range, SlotReport::Type::kLearnerReady, now, next_step_time);
+    const size_t transfer_end =
+        FindDueEnd(range, SlotReport::Type::kSuccessorReady, now, next_step_time);
     // Each iteration handles either one slot with reports or consecutive slots without any.
     for (size_t first = range.first; first <= range.last; first = ranges.back().last + size_t{1}) {
       slot_reports.clear();
       for (; get_reported_slot() == first; ++entry) {
         const SlotReport& report = entry->second.report;
-        if (report.type != SlotReport::Type::kLearnerReady || now >= promotion_time)
+        if (report.type != SlotReport::Type::kLearnerReady || first < promotion_end) {
           slot_reports.push_back(report);
+        }
       }
-      size_t end =
+      const size_t end =
           slot_reports.empty() ? std::min(range.last + size_t{1}, get_reported_slot()) : first + 1;
       std::optional<SlotAssignment> next = ReconcileSlot(map, range.assignment, slot_reports);
-      if (auto transfer =
-              next ? std::nullopt : TransferLeadership(map, range.assignment, slot_reports)) {
+      if (auto transfer = next || first >= transfer_end
+                              ? std::nullopt
+                              : TransferLeadership(map, range.assignment, slot_reports)) {
         if (transfer_budget == 0) {
           next_step_time = std::min(next_step_time, next_transfer_time_);
         } else {
           next = std::move(transfer);
-          end = std::min(end, first + transfer_budget);
-          transfer_budget -= end - first;
+          --transfer_budget;
           next_transfer_time_ = now + kLeaderTransferInterval;
         }
       }

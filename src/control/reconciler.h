@@ -12,13 +12,16 @@
 
 namespace slotkv::control {
 
-// At most this many slots change their leader for balance in each interval.
-inline constexpr size_t kLeaderTransferBatchSize = 512;
-inline constexpr Duration kLeaderTransferInterval = std::chrono::milliseconds(100);
+// At most this many slots change their leader for balance in each interval. Their reads are held
+// meanwhile, and most batches have a key in one of them, so the rounds are large and rare.
+inline constexpr size_t kLeaderTransferBatchSize = 2048;
+inline constexpr Duration kLeaderTransferInterval = std::chrono::seconds(1);
 
-// Ready learners wait at most this long for those of the other slots of their range. Promoting them
-// together gives them one epoch, which keeps the range in one piece.
+// Slots that change together get one epoch, which keeps their range in one piece. So the ready
+// slots at the start of a range wait this long for the rest of it.
 inline constexpr Duration kMaxPromotionDelay = std::chrono::seconds(2);
+// A ready slot that follows one that is not ready waits this long, since it splits its range twice.
+inline constexpr Duration kMaxScatteredPromotionDelay = std::chrono::seconds(8);
 
 class Reconciler {
  public:
@@ -44,7 +47,10 @@ class Reconciler {
 
   void EraseObsoleteReports(const protocol::SlotMap& map, Instant now);
   Instant RepairFailedNodes(protocol::SlotMap& map, Instant now);
-  Instant GetPromotionTime(const protocol::SlotRange& range) const;
+  // Returns the slot before which the reports of `type` in `range` take effect now. Lowers
+  // `next_step_time` to when more of them do.
+  size_t FindDueEnd(const protocol::SlotRange& range, protocol::SlotReport::Type type, Instant now,
+                    Instant& next_step_time) const;
   Instant ReconcileRanges(protocol::SlotMap& map, Instant now);
 
   Duration repair_delay_;

@@ -36,6 +36,16 @@ class VoterSelection {
     }
   }
 
+  Member FindCurrentMember(NodeId node) const {
+    return map_.IsUp(node) ? map_.GetCurrentMember(node) : Member{};
+  }
+
+  bool IsReported(ReportType type, Member subject) const {
+    return std::ranges::any_of(reports_, [&](const SlotReport& report) {
+      return report.type == type && report.subject == subject;
+    });
+  }
+
   bool IsUsable(Member member) const {
     return map_.IsLive(member) && !IsReported(ReportType::kDamaged, member) &&
            !IsReported(ReportType::kVoterLagging, member);
@@ -96,18 +106,8 @@ class VoterSelection {
   }
 
  private:
-  bool IsReported(ReportType type, Member subject) const {
-    return std::ranges::any_of(reports_, [&](const SlotReport& report) {
-      return report.type == type && report.subject == subject;
-    });
-  }
-
   bool IsRecoverySource(Member member) const {
     return ContainsNode(assignment_.recovery_sources, member.node);
-  }
-
-  Member FindCurrentMember(NodeId node) const {
-    return map_.IsUp(node) ? map_.GetCurrentMember(node) : Member{};
   }
 
   void AddVoter(Member member, size_t max_count) {
@@ -210,16 +210,24 @@ std::optional<SlotAssignment> TransferLeadership(const SlotMap& map,
                                                  const SlotAssignment& assignment,
                                                  std::span<const SlotReport> reports) {
   if (assignment.pending || assignment.target.empty()) return std::nullopt;
-  const auto& voters = assignment.active.voters;
-  const Member* const leader = std::ranges::find(voters, assignment.target.front(), &Member::node);
-  if (leader == voters.begin() || leader == voters.end()) return std::nullopt;
   const VoterSelection selection(map, assignment, reports);
-  if (!std::ranges::all_of(voters, [&](Member voter) { return selection.IsUsable(voter); })) {
+  const Member successor = selection.FindCurrentMember(assignment.target.front());
+  const auto is_usable = [&](Member member) { return selection.IsUsable(member); };
+  Configuration pending{map.version, assignment.active.voters};
+  if (!selection.IsReported(ReportType::kSuccessorReady, successor) || !is_usable(successor) ||
+      !std::ranges::all_of(pending.voters, is_usable)) {
+    return std::nullopt;
+  }
+  Member* const position = std::ranges::find(pending.voters, successor);
+  if (assignment.IsLeaderReplacedByLearner()) {
+    pending.voters.front() = successor;
+  } else if (position != pending.voters.begin() && position != pending.voters.end()) {
+    std::swap(pending.voters.front(), *position);
+  } else {
     return std::nullopt;
   }
   SlotAssignment next = assignment;
-  next.pending = Configuration{map.version, voters};
-  std::swap(next.pending->voters.front(), next.pending->voters[leader - voters.begin()]);
+  next.pending = std::move(pending);
   return next;
 }
 

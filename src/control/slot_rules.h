@@ -19,7 +19,8 @@ std::optional<protocol::SlotAssignment> ReconcileSlot(
     const protocol::SlotMap& map, const protocol::SlotAssignment& assignment,
     std::span<const protocol::SlotReport> reports);
 
-// Returns the assignment that makes the preferred leader lead, or nullopt if it leads or cannot.
+// Returns the assignment that makes the preferred leader lead, or nullopt if it leads, cannot
+// lead or has not been reported ready.
 // Requires: ReconcileSlot() returned nullopt.
 std::optional<protocol::SlotAssignment> TransferLeadership(
     const protocol::SlotMap& map, const protocol::SlotAssignment& assignment,

@@ -51,6 +51,13 @@ struct SlotAssignment {
     return active.HasNode(node) || (pending && pending->HasNode(node)) ||
            ContainsNode(target, node) || ContainsNode(recovery_sources, node);
   }
+
+  // Returns whether the preferred leader is a learner that can take the place of the active leader,
+  // which is leaving, in one reconfiguration.
+  bool IsLeaderReplacedByLearner() const {
+    return active.voters.size() == kReplicaCount && !target.empty() &&
+           !active.HasNode(target.front()) && !ContainsNode(target, active.GetLeader().node);
+  }
   bool operator==(const SlotAssignment&) const = default;
 };
 

@@ -21,6 +21,8 @@ struct SlotReport {
     // The voter `subject` holds a corrupt record, or needs its space for an unavailable slot.
     // Remove it if two other voters remain, and do not let it lead.
     kDamaged = 5,
+    // The preferred leader `subject` has caught up and has the active leader's cached values.
+    kSuccessorReady = 6,
   };
 
   Type type = Type::kActivate;

@@ -3,6 +3,14 @@
 #include "protocol/slot_hash.h"
 
 namespace slotkv::replication {
+namespace {
+
+constexpr size_t kCoreSendBytesPerSecond = 64 * kMiB;
+// The cores of a node share its disk.
+constexpr size_t kNodeReceiveBytesPerSecond = 64 * kMiB;
+constexpr size_t kMinCoreReceiveBytesPerSecond = 4 * kMiB;
+
+}  // namespace
 
 Context::Context(ReplicatorOptions options, ReplicatorHost& host, const LeaseTable& leases,
                  ReadGate& read_gate)
@@ -11,6 +19,9 @@ Context::Context(ReplicatorOptions options, ReplicatorHost& host, const LeaseTab
       leases(leases),
       read_gate(read_gate),
       request_table(this->options.request_table_bytes),
+      send_pacer(kCoreSendBytesPerSecond),
+      receive_pacer(std::max(kNodeReceiveBytesPerSecond / this->options.core_count,
+                             kMinCoreReceiveBytesPerSecond)),
       replicas(kSlotCount) {}
 
 bool Context::OwnsSlot(SlotId slot) const {

@@ -12,6 +12,7 @@
 #include "replication/read_gate.h"
 #include "replication/replica.h"
 #include "replication/replicator_host.h"
+#include "replication/transfer_pacer.h"
 
 namespace slotkv::replication {
 
@@ -73,6 +74,10 @@ struct Context {
   size_t outgoing_copy_count = 0;
   uint64_t next_copy_id = 1;
   bool has_queued_followers = false;  // Some Peer's queues may not be empty.
+  TransferPacer send_pacer;           // Bounds this core's CPU time for copies and warm-ups.
+  TransferPacer receive_pacer;        // Bounds the disk writes of the copies that it receives.
+  SlotQueue paced_copy_slots;         // They have a copy in OutgoingCopy::Phase::kAwaitingTurn.
+  SlotQueue warm_up_slots;            // Their successors await cached values.
   // When followers' appends began to find the memory for uncommitted entries exhausted.
   std::optional<Instant> backlog_start_time;
   // By partition index. Until then, its free space is kept for the slots that await activation.

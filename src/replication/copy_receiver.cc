@@ -11,9 +11,12 @@ using Phase = IncomingCopy::Phase;
 
 constexpr uint8_t kMaxSilentTicks = 200;
 
-void SendCopyReply(Replica& replica, const CopyChunk& chunk, uint8_t flags = 0) {
-  SendMessage(*replica.leader_peer, CopyReply{MakeHeader(MessageType::kCopyReply, replica, flags),
-                                              chunk.copy_id, chunk.chunk_index});
+void SendCopyReply(const Context& context, Replica& replica, const CopyChunk& chunk,
+                   uint8_t flags = 0) {
+  const Duration delay = context.receive_pacer.GetDelay(context.host.GetTime());
+  SendMessage(*replica.leader_peer,
+              CopyReply{MakeHeader(MessageType::kCopyReply, replica, flags), chunk.copy_id,
+                        chunk.chunk_index, static_cast<uint64_t>(delay.count())});
 }
 
 void RefuseCopy(Context& context, Replica& replica, const CopyChunk& chunk) {
@@ -21,7 +24,7 @@ void RefuseCopy(Context& context, Replica& replica, const CopyChunk& chunk) {
   // A copy that does not fit beside the contents that it replaces would be refused for ever.
   DropIfUnconfigured(context, replica);
   // Without a reply, the leader repeats the copy only after its timeout.
-  if (IsBlockingActivation(context, replica)) SendCopyReply(replica, chunk, kRefusedFlag);
+  if (IsBlockingActivation(context, replica)) SendCopyReply(context, replica, chunk, kRefusedFlag);
 }
 
 void FinishInstallation(Context& context, const CopyChunk& end, RequestHistory requests) {
@@ -31,7 +34,7 @@ void FinishInstallation(Context& context, const CopyChunk& end, RequestHistory r
   ResetReplica(replica, requests);
   if (replica.epoch != end.header.epoch || replica.leader_peer == nullptr) return;
   replica.may_have_diverged = false;
-  SendCopyReply(replica, end);
+  SendCopyReply(context, replica, end);
 }
 
 void InstallCopy(Context& context, Replica& replica, const CopyChunk& end,
@@ -41,7 +44,7 @@ void InstallCopy(Context& context, Replica& replica, const CopyChunk& end,
     SLOTKV_PROBE("replication.copy_unnecessary");
     AbortIncomingCopy(replica);
     LearnCommit(context, replica, end.committed);
-    SendCopyReply(replica, end);
+    SendCopyReply(context, replica, end);
     return;
   }
   RequestHistory requests = context.request_table.Import(exported_requests);
@@ -80,9 +83,10 @@ bool HandleCopyChunk(Context& context, Replica& replica, const CopyChunk& chunk,
       return true;
     }
     replica.partition.AppendToCopy(replica.slot, payload);
+    context.receive_pacer.Charge(context.host.GetTime(), payload.size());
   }
   ++copy.next_chunk_index;
-  if ((chunk.header.flags & kEndOfBatchFlag) != 0) SendCopyReply(replica, chunk);
+  if ((chunk.header.flags & kEndOfBatchFlag) != 0) SendCopyReply(context, replica, chunk);
   return true;
 }
 

@@ -10,7 +10,13 @@ namespace {
 using Phase = OutgoingCopy::Phase;
 
 constexpr size_t kMaxConcurrentCopies = 16;
+// A scan's size is known only once it has completed.
+constexpr size_t kExpectedBatchBytes = 16 * kKiB;
 constexpr uint8_t kMaxSilentTicks = 30;
+
+bool AwaitsReceiver(const OutgoingCopy& copy) {
+  return copy.phase == Phase::kAwaitingReply || copy.phase == Phase::kAwaitingInstall;
+}
 
 void EndCopy(Context& context, Progress& progress) {
   progress.copy.reset();
@@ -53,10 +59,13 @@ Progress* FindCopyProgress(Replica* replica, uint64_t copy_id) {
 
 void ScanNextBatch(Context& context, Replica& replica, OutgoingCopy& copy) {
   copy.phase = Phase::kScanning;
+  context.send_pacer.Charge(context.host.GetTime(), kExpectedBatchBytes);
   replica.partition.ScanSlot(
-      replica.slot, copy.cursor,
+      replica.slot, copy.cursor, storage::ScanSource::kCacheOrFlash,
       [&context, slot = replica.slot, copy_id = copy.id](
           const absl::Status& status, std::string_view puts, storage::ScanCursor next_cursor) {
+        context.send_pacer.CorrectCharge(kExpectedBatchBytes, puts.size());
+        context.RequestPoll(context.send_pacer.GetNextTime());
         Replica* const replica = context.FindReplica(slot);
         Progress* const progress = FindCopyProgress(replica, copy_id);
         if (progress == nullptr) return;
@@ -67,6 +76,21 @@ void ScanNextBatch(Context& context, Replica& replica, OutgoingCopy& copy) {
       });
 }
 
+// Returns whether the slot commits nothing until the copy is done.
+bool IsCopyUrgent(const Replica& replica, const Progress& progress) {
+  return progress.is_voter && replica.leadership->voter_count == 2;
+}
+
+void ScheduleNextBatch(Context& context, Replica& replica, Progress& progress) {
+  if (IsCopyUrgent(replica, progress)) {
+    ScanNextBatch(context, replica, *progress.copy);
+    return;
+  }
+  progress.copy->phase = Phase::kAwaitingTurn;
+  context.paced_copy_slots.Push(replica.slot);
+  context.RequestPoll(context.send_pacer.GetNextTime());
+}
+
 }  // namespace
 
 void RequestCopy(Context& context, Replica& replica, Progress& progress) {
@@ -75,8 +99,8 @@ void RequestCopy(Context& context, Replica& replica, Progress& progress) {
   progress.durable_sequence = 0;
   progress.caught_up_sequence = Progress::kNotCaughtUp;
   progress.is_reported_ready = false;
-  const bool is_urgent = progress.is_voter && replica.leadership->voter_count == 2;
-  (is_urgent ? progress.peer->urgent_copy_slots : progress.peer->copy_slots).Push(replica.slot);
+  Peer& peer = *progress.peer;
+  (IsCopyUrgent(replica, progress) ? peer.urgent_copy_slots : peer.copy_slots).Push(replica.slot);
   if (progress.is_voter) {
     context.Report(protocol::SlotReport::Type::kVoterLagging, replica, progress.member);
   }
@@ -99,9 +123,20 @@ bool StartQueuedCopy(Context& context, Peer& peer) {
     progress.mode = Progress::Mode::kCopying;
     progress.copy =
         std::make_unique<OutgoingCopy>(context.next_copy_id++, context.outgoing_copy_count);
-    ScanNextBatch(context, *replica, *progress.copy);
+    ScheduleNextBatch(context, *replica, progress);
   }
   return true;
+}
+
+void ContinuePacedCopy(Context& context, Instant now) {
+  if (context.paced_copy_slots.IsEmpty() || now < context.send_pacer.GetNextTime()) return;
+  Replica* const replica = context.FindReplica(context.paced_copy_slots.Pop());
+  if (replica == nullptr || replica->leadership == nullptr) return;
+  for (Progress& progress : replica->leadership->followers) {
+    if (progress.copy != nullptr && progress.copy->phase == Phase::kAwaitingTurn) {
+      ScanNextBatch(context, *replica, *progress.copy);
+    }
+  }
 }
 
 bool HandleCopyReply(Context& context, Replica& replica, Progress& progress,
@@ -114,11 +149,12 @@ bool HandleCopyReply(Context& context, Replica& replica, Progress& progress,
     EndCopy(context, progress);
     return false;
   }
-  if (copy->phase == Phase::kScanning || reply.chunk_index + 1 != copy->next_chunk_index) {
+  if (!AwaitsReceiver(*copy) || reply.chunk_index + 1 != copy->next_chunk_index) {
     return false;
   }
+  context.send_pacer.Postpone(context.host.GetTime(), Duration(reply.delay_ns));
   if (copy->phase == Phase::kAwaitingReply) {
-    ScanNextBatch(context, replica, *copy);
+    ScheduleNextBatch(context, replica, progress);
     return false;
   }
   EndCopy(context, progress);
@@ -126,14 +162,18 @@ bool HandleCopyReply(Context& context, Replica& replica, Progress& progress,
 }
 
 void TickOutgoingCopy(Context& context, Progress& progress) {
-  if (progress.copy->phase == Phase::kScanning) return;
+  if (!AwaitsReceiver(*progress.copy)) return;
   if (++progress.silent_tick_count <= kMaxSilentTicks) return;
   SLOTKV_PROBE("replication.copy_timed_out");
   EndCopy(context, progress);
 }
 
-void LimitOutgoingCopyMemory(Context& context, Progress& progress) {
-  if (progress.copy->recent_bytes <= 4 * context.options.link_window_bytes) return;
+void LimitOutgoingCopyMemory(Context& context, Replica& replica, Progress& progress) {
+  OutgoingCopy& copy = *progress.copy;
+  if (copy.phase == Phase::kAwaitingTurn && copy.recent_bytes > context.options.link_window_bytes) {
+    ScanNextBatch(context, replica, copy);
+  }
+  if (copy.recent_bytes <= 4 * context.options.link_window_bytes) return;
   SLOTKV_PROBE("replication.copy_outrun");
   EndCopy(context, progress);
 }

@@ -16,6 +16,9 @@ void RequestCopy(Context& context, Replica& replica, Progress& progress);
 // the queue.
 bool StartQueuedCopy(Context& context, Peer& peer);
 
+// Starts the next batch of the copy whose turn it is, if the core's transfer rate allows it.
+void ContinuePacedCopy(Context& context, Instant now);
+
 // Returns true once the follower has installed the copy.
 bool HandleCopyReply(Context& context, Replica& replica, Progress& progress,
                      const CopyReply& reply);
@@ -23,7 +26,8 @@ bool HandleCopyReply(Context& context, Replica& replica, Progress& progress,
 // Abandons a copy whose receiver has gone silent. Requires: `progress` has a copy.
 void TickOutgoingCopy(Context& context, Progress& progress);
 
-// Abandons a copy that writes have outrun. Requires: `progress` has a copy.
-void LimitOutgoingCopyMemory(Context& context, Progress& progress);
+// Suspends the pacing of a copy whose buffered commits pile up, and abandons one that writes have
+// outrun. Requires: `progress` has a copy.
+void LimitOutgoingCopyMemory(Context& context, Replica& replica, Progress& progress);
 
 }  // namespace slotkv::replication

@@ -113,7 +113,8 @@ void ApplyCommittedEntries(Context& context, Replica& replica) {
     const protocol::LogEntry entry = replica.partition.GetUncommittedEntry(replica.slot, sequence);
     context.request_table.Record(replica.requests, entry.request);
     if (is_leader) KeepForOutgoingCopies(*replica.leadership, entry.mutations);
-    const uint32_t deleted_key_count = replica.partition.CommitNextEntry(replica.slot, is_leader);
+    const uint32_t deleted_key_count =
+        replica.partition.CommitNextEntry(replica.slot, is_leader || replica.is_preferred_leader);
     FinishAppendedWrites(replica, entry.position, deleted_key_count);
   }
 }

@@ -126,10 +126,12 @@ bool ContinueQueuedCatchUp(Context& context, Peer& peer) {
   return true;
 }
 
+// A learner that replaces the leader is reported as its successor instead.
 bool IsLearnerReady(const Replica& replica, const Progress& progress) {
-  return !progress.is_voter && progress.mode != Mode::kProbing &&
-         progress.durable_sequence >= std::max<Sequence>(progress.caught_up_sequence,
-                                                         replica.leadership->adopted.sequence + 1);
+  const Succession& succession = replica.leadership->succession;
+  return !progress.is_voter && IsCaughtUp(replica, progress) &&
+         !(replica.IsServing() && succession.replaces_leader &&
+           succession.successor == progress.member);
 }
 
 void RestartFromProbe(Progress& progress) {
@@ -247,7 +249,7 @@ void AdvanceCommit(Context& context, Replica& replica) {
 
   ApplyCommittedEntries(context, replica);
   for (Progress& progress : leadership.followers) {
-    if (progress.copy != nullptr) LimitOutgoingCopyMemory(context, progress);
+    if (progress.copy != nullptr) LimitOutgoingCopyMemory(context, replica, progress);
   }
   context.Schedule(context.commit_notice_sweep, replica.slot, kCommitNoticeDelay);
 }
@@ -255,6 +257,12 @@ void AdvanceCommit(Context& context, Replica& replica) {
 Progress* FindProgress(Leadership& leadership, Member member) {
   const auto progress = std::ranges::find(leadership.followers, member, &Progress::member);
   return progress == leadership.followers.end() ? nullptr : &*progress;
+}
+
+bool IsCaughtUp(const Replica& replica, const Progress& progress) {
+  return progress.mode != Mode::kProbing &&
+         progress.durable_sequence >= std::max<Sequence>(progress.caught_up_sequence,
+                                                         replica.leadership->adopted.sequence + 1);
 }
 
 void HandleAppendReply(Context& context, Replica& replica, Progress& progress,

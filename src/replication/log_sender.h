@@ -21,6 +21,9 @@ void AdvanceCommit(Context& context, Replica& replica);
 // Returns the progress of `member`, or null if it is not a follower.
 Progress* FindProgress(Leadership& leadership, Member member);
 
+// Returns whether the follower's durable log has reached the leader's commits.
+bool IsCaughtUp(const Replica& replica, const Progress& progress);
+
 void HandleAppendReply(Context& context, Replica& replica, Progress& progress,
                        const AppendReply& reply);
 

@@ -8,6 +8,7 @@
 #include "replication/local_log.h"
 #include "replication/log_sender.h"
 #include "replication/reconfiguration.h"
+#include "replication/succession.h"
 #include "replication/write_admission.h"
 
 namespace slotkv::replication {
@@ -38,6 +39,7 @@ void BeginEpoch(Context& context, Replica& replica, const SlotAssignment& assign
 
 void UpdateLeadership(Context& context, Replica& replica, const SlotAssignment& assignment) {
   UpdateFollowers(context, replica, assignment);
+  UpdateSuccessor(context, replica, assignment);
   if (replica.leadership->phase == Leadership::Phase::kAwaitingActivation && !assignment.pending) {
     Activate(context, replica);
   }
@@ -123,6 +125,7 @@ void ApplyMapToSlot(Context& context, SlotId slot) {
   Replica& replica = context.GetOrCreateReplica(slot);
   const protocol::Configuration& configuration = assignment.GetLatestConfiguration();
   replica.is_named = is_named;
+  replica.is_preferred_leader = !assignment.target.empty() && assignment.target.front() == node;
   replica.is_latest_voter = configuration.HasNode(node);
   replica.is_in_configuration = replica.is_latest_voter || assignment.active.HasNode(node);
   replica.leader_peer = context.FindPeer(configuration.GetLeader().node, slot);

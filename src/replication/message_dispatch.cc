@@ -8,6 +8,7 @@
 #include "replication/log_sender.h"
 #include "replication/map_applier.h"
 #include "replication/reconfiguration.h"
+#include "replication/succession.h"
 
 namespace slotkv::replication {
 namespace {
@@ -51,6 +52,12 @@ bool DispatchToFollower(Context& context, Replica& replica, MessageType type, By
       const auto chunk = reader.ReadFixed<CopyChunk>();
       return !RequestTable::IsValidExport(reader.GetRemainder()) ||
              HandleCopyChunk(context, replica, chunk, reader.GetRemainder());
+    }
+    case MessageType::kCacheFill: {
+      const auto message = reader.ReadFixed<CommitNotice>();
+      if (const auto puts = ReadMutations(reader))
+        HandleCacheFill(context, replica, message, *puts);
+      return true;
     }
     default:
       return true;

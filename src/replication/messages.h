@@ -21,6 +21,7 @@ enum class MessageType : uint8_t {
   kCopyEnd = 9,       // CopyChunk, from the leader.
   kCopyReply = 10,    // CopyReply.
   kPressure = 11,     // MessageHeader alone. Concerns the sending core, not a slot.
+  kCacheFill = 12,    // CommitNotice, from the leader. The payload is puts of its cached values.
 };
 
 // MessageHeader::flags of kAppendReply.
@@ -88,6 +89,7 @@ struct CopyReply {
   MessageHeader header;
   uint64_t copy_id = 0;
   uint64_t chunk_index = 0;
+  uint64_t delay_ns = 0;  // Until the receiving core accepts more without exceeding its rate.
 };
 
 static_assert(sizeof(MessageHeader) == 16 && sizeof(AppendMessage) == 64);

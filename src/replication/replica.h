@@ -46,7 +46,7 @@ inline void FinishWrite(WriteOperation& operation, protocol::KeyStatus status) {
 }
 
 struct OutgoingCopy {
-  enum class Phase : uint8_t { kScanning, kAwaitingReply, kAwaitingInstall };
+  enum class Phase : uint8_t { kAwaitingTurn, kScanning, kAwaitingReply, kAwaitingInstall };
 
   // `active_count` counts the copies of a core for as long as they exist.
   OutgoingCopy(uint64_t id, size_t& active_count) : id(id), active_count(active_count) {
@@ -58,7 +58,7 @@ struct OutgoingCopy {
 
   uint64_t id;
   size_t& active_count;
-  Phase phase = Phase::kScanning;
+  Phase phase = Phase::kAwaitingTurn;
   storage::ScanCursor cursor;
   uint64_t next_chunk_index = 0;
   // The mutations committed since the last batch. They follow the next scanned values, which may be
@@ -110,6 +110,13 @@ struct Adoption {
   uint8_t silent_tick_count = 0;
 };
 
+// A leader's preparation of the preferred leader.
+struct Succession {
+  Member successor;  // Of no node if this node is preferred, or if the preferred one is not up.
+  bool replaces_leader = false;  // See SlotAssignment::IsLeaderReplacedByLearner().
+  storage::ScanCursor cursor;    // Over the cached values.
+};
+
 struct Leadership {
   enum class Phase : uint8_t {
     kSealing,
@@ -129,6 +136,7 @@ struct Leadership {
   uint64_t max_retry_timestamp_ms = 0;
   absl::InlinedVector<Progress, protocol::kReplicaCount - 1> followers;
   std::unique_ptr<Adoption> adoption;  // In kSealing and kFetching.
+  Succession succession;
 };
 
 struct IncomingCopy {
@@ -160,6 +168,7 @@ struct Replica {
   bool is_named = false;             // The map requires this node to keep the replica.
   bool is_in_configuration = false;  // The active or the pending one, in any incarnation.
   bool is_latest_voter = false;      // In any incarnation.
+  bool is_preferred_leader = false;
   bool is_damaged = false;
   bool is_evicted = false;         // Another slot needs its space.
   bool may_have_diverged = false;  // The log ends before a forced recovery.

@@ -7,12 +7,14 @@
 
 #include "base/prefetch.h"
 #include "replication/copy_receiver.h"
+#include "replication/copy_sender.h"
 #include "replication/eviction.h"
 #include "replication/follower.h"
 #include "replication/local_log.h"
 #include "replication/log_sender.h"
 #include "replication/message_dispatch.h"
 #include "replication/reconfiguration.h"
+#include "replication/succession.h"
 #include "replication/write_admission.h"
 
 namespace slotkv::replication {
@@ -89,6 +91,11 @@ void Replicator::Poll() {
   if (context_.has_queued_followers) {
     const bool has_more = ServeQueuedFollowers(context_);
     context_.RequestPoll(has_more ? now : now + kQueuedFollowerPollInterval);
+  }
+  ContinuePacedCopy(context_, now);
+  ContinueWarmUp(context_, now);
+  if (!context_.paced_copy_slots.IsEmpty() || !context_.warm_up_slots.IsEmpty()) {
+    context_.RequestPoll(context_.send_pacer.GetNextTime());
   }
   if (context_.map != nullptr) pressure_exchange_.Update();
   SubmitReports(now);
@@ -176,6 +183,7 @@ void Replicator::Tick(Replica& replica, Instant now) {
       needs_tick = true;
     }
     if (replica.leadership->IsReplicating()) needs_tick |= TickFollowers(context_, replica);
+    needs_tick |= TickSuccession(context_, replica);
   } else if (replica.leader_peer != nullptr) {
     needs_tick |= TickFollower(replica);
   }

@@ -23,7 +23,8 @@ class SlotQueue {
     slots_.Push(slot);
   }
 
-  // Requires: the queue is not empty.
+  // Both require that the queue is not empty.
+  SlotId GetFirst() { return slots_.GetFirst(); }
   SlotId Pop() {
     const SlotId slot = slots_.Pop();
     is_queued_[slot] = false;

@@ -84,7 +84,7 @@ void DigestService::SendReply() {
 
 void DigestService::Scan(SlotDigest& digest, storage::ScanCursor cursor) {
   GetPartition(digest.slot)
-      .ScanSlot(digest.slot, cursor,
+      .ScanSlot(digest.slot, cursor, storage::ScanSource::kFlash,
                 [this, &digest](const absl::Status& status, std::string_view puts,
                                 storage::ScanCursor next_cursor) {
                   for (ByteReader reader(puts); !reader.IsAtEnd(); ++digest.key_count) {

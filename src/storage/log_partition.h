@@ -37,8 +37,15 @@ class LogPartition final : public Partition, public RecordSource {
                            Callback<void(std::span<const protocol::LogEntry>)> on_done) override {
     slot_reader_.ReadRetainedEntries(slot, first_sequence, max_bytes, std::move(on_done));
   }
-  void ScanSlot(SlotId slot, ScanCursor cursor, ScanCallback on_done) override {
-    slot_reader_.ScanSlot(slot, cursor, std::move(on_done));
+  void ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source, ScanCallback on_done) override {
+    slot_reader_.ScanSlot(slot, cursor, source, std::move(on_done));
+  }
+  void ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,
+                          std::string& puts) const override {
+    context_.index.ExportCachedValues(slot, cursor, max_bytes, puts);
+  }
+  void ImportCachedValues(SlotId slot, std::string_view puts) override {
+    context_.index.ImportCachedValues(slot, puts);
   }
 
   void BeginCopy(SlotId slot) override;

@@ -61,6 +61,11 @@ struct Pressure {
 // and caching the last.
 enum class PrefetchStage : uint8_t { kLogState, kEntries, kMutations, kIndex, kValues };
 
+enum class ScanSource : uint8_t {
+  kFlash,
+  kCacheOrFlash,  // Reads no record whose key and value are both in memory.
+};
+
 class PartitionListener {
  public:
   virtual ~PartitionListener() = default;
@@ -148,12 +153,18 @@ class Partition {
                                    Callback<void(std::span<const protocol::LogEntry>)> on_done) = 0;
 
   // Reads the next part of the committed contents of `slot`, as puts of at most kMaxEntryBytes in
-  // total and typically 64 KiB. Each value was current at some time during the call. `on_done` gets
+  // total and typically 16 KiB. Each value was current at some time during the call. `on_done` gets
   // the puts, which may be none and are valid during the call, and the cursor to continue from.
   // Fails if a record is corrupt, or if the slot was replaced or dropped meanwhile.
   using ScanCallback =
       Callback<void(const absl::Status& status, std::string_view puts, ScanCursor next_cursor)>;
-  virtual void ScanSlot(SlotId slot, ScanCursor cursor, ScanCallback on_done) = 0;
+  virtual void ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source,
+                        ScanCallback on_done) = 0;
+
+  // See the methods of PartitionIndex with these names.
+  virtual void ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,
+                                  std::string& puts) const = 0;
+  virtual void ImportCachedValues(SlotId slot, std::string_view puts) = 0;
 
   // A copy replaces a slot. Until it is installed it is invisible, also after a crash, and the
   // slot's log and contents are unchanged. BeginCopy() discards an unfinished copy.

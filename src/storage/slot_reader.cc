@@ -10,6 +10,8 @@ namespace slotkv::storage {
 namespace {
 
 constexpr size_t kMaxRetainedReadCount = 256;
+// Bounds the tasks that check, send and append one batch of a scan.
+constexpr size_t kMaxScanBytes = 16 * kKiB;
 
 // Moves the encoding of `mutation` down to `destination`, and returns the address that follows it.
 // Results are assembled inside the read buffer, so that a large value is in memory only once.
@@ -37,8 +39,9 @@ void SlotReader::ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_
                       std::move(on_done)});
 }
 
-void SlotReader::ScanSlot(SlotId slot, ScanCursor cursor, Partition::ScanCallback on_done) {
-  Submit(Scan{slot, slots_.GetGeneration(slot), cursor, std::move(on_done)});
+void SlotReader::ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source,
+                          Partition::ScanCallback on_done) {
+  Submit(Scan{slot, slots_.GetGeneration(slot), cursor, source, std::move(on_done)});
 }
 
 std::vector<Location> SlotReader::Select(RetainedRead& read) const {
@@ -92,16 +95,24 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
   }
   std::ranges::sort(hashes);
   ExtentReader::Quota quota(context_);
+  const size_t max_bytes = std::min<size_t>(kMaxScanBytes, context_.geometry.max_record_bytes);
   size_t total_bytes = 0;
   for (const auto& [hash, index] : hashes) {
-    const uint32_t size = candidates[index].location.size;
-    total_bytes += size;
-    if (!quota.Consume(size) ||
-        (total_bytes > context_.geometry.max_record_bytes && !scan.entries.empty())) {
+    const IndexEntry& entry = candidates[index];
+    const bool is_first = total_bytes == 0;
+    total_bytes += entry.location.size;
+    if (!quota.Consume(entry.location.size) || (total_bytes > max_bytes && !is_first)) {
       scan.cursor = {.next_hash = hash};
       break;
     }
-    scan.entries.push_back(candidates[index]);
+    const auto put = scan.source == ScanSource::kCacheOrFlash
+                         ? context_.index.FindCachedPut(scan.slot, entry.key)
+                         : std::nullopt;
+    if (put) {
+      protocol::AppendMutation(scan.cached_puts, *put);
+    } else {
+      scan.entries.push_back(entry);
+    }
   }
   std::ranges::sort(scan.entries, {},
                     [](const IndexEntry& entry) { return entry.location.offset; });
@@ -134,7 +145,9 @@ void SlotReader::Finish(Scan& scan, std::span<const std::span<char>> records) co
     }
     end = MoveMutation(end, *mutation);
   }
-  scan.on_done(absl::OkStatus(), {begin, end}, scan.cursor);
+  std::string_view puts(begin, end);
+  if (!scan.cached_puts.empty()) puts = scan.cached_puts.append(puts);
+  scan.on_done(absl::OkStatus(), puts, scan.cursor);
 }
 
 }  // namespace slotkv::storage

@@ -21,7 +21,7 @@ class SlotReader {
 
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                            Callback<void(std::span<const protocol::LogEntry>)> on_done);
-  void ScanSlot(SlotId slot, ScanCursor cursor, Partition::ScanCallback on_done);
+  void ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source, Partition::ScanCallback on_done);
 
  private:
   struct RetainedRead {
@@ -37,8 +37,10 @@ class SlotReader {
     SlotId slot;
     ReplicaGeneration generation;
     ScanCursor cursor;
+    ScanSource source;
     Partition::ScanCallback on_done;
     std::vector<IndexEntry> entries;  // By offset.
+    std::string cached_puts;
   };
 
   std::vector<Location> Select(RetainedRead& read) const;

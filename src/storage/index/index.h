@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -13,6 +14,7 @@
 #include "base/counter.h"
 #include "base/epoch_domain.h"
 #include "base/types.h"
+#include "protocol/mutation.h"
 #include "storage/index/lookup.h"
 
 namespace slotkv::storage {
@@ -114,6 +116,17 @@ class PartitionIndex {
 
   // Appends the next few hundred entries at most to `entries` and advances `cursor`.
   virtual void Scan(TableId table, ScanCursor& cursor, std::vector<IndexEntry>& entries) const = 0;
+
+  // Returns the cached value of `key` as a put, which is valid until `key` or the index changes.
+  // There is none for a key above 16 bytes, of which only a digest is in memory.
+  virtual std::optional<protocol::Mutation> FindCachedPut(SlotId slot,
+                                                          const IndexKey& key) const = 0;
+  // Appends the next cached puts of `slot` to `puts` and advances `cursor`. It examines a few
+  // hundred entries at most, and exceeds `max_bytes` only with a single value.
+  virtual void ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,
+                                  std::string& puts) const = 0;
+  // Caches exported values as if each had been read twice. Requires: they are the current values.
+  virtual void ImportCachedValues(SlotId slot, std::string_view puts) = 0;
 
   // Empties `table` in constant time. CollectGarbage() later reports its entries.
   virtual void DropTable(TableId table) = 0;

@@ -1,5 +1,7 @@
 #include "storage/index/partition_tables.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/instrumentation.h"
 
@@ -161,6 +163,51 @@ void PartitionTables::Scan(TableId table, ScanCursor& cursor,
   const size_t end_size = entries.size() + kScanEntryCount;
   while (!cursor.is_done && entries.size() < end_size) {
     editor_.ScanLeaf(GetTable(table), cursor, entries);
+  }
+}
+
+std::optional<protocol::Mutation> PartitionTables::FindCachedPut(SlotId slot,
+                                                                 const IndexKey& key) const {
+  if (key.size_code == IndexKey::kDigestSizeCode) return std::nullopt;
+  const auto position = editor_.Find(slots_[slot].table, key, hasher_.ComputeHash(key));
+  if (!position || !position->word.IsCached()) return std::nullopt;
+  return protocol::Mutation{.key = AsBytes(key.words).substr(0, key.size_code),
+                            .value = {memory_.GetBlock(position->word.GetBlock()).GetValue(),
+                                      position->word.GetValueSize()}};
+}
+
+void PartitionTables::ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,
+                                         std::string& puts) const {
+  std::vector<IndexEntry> entries;
+  editor_.ScanLeaf(slots_[slot].table, cursor, entries);
+  std::vector<std::pair<uint64_t, const IndexKey*>> keys_by_hash;
+  keys_by_hash.reserve(entries.size());
+  for (const IndexEntry& entry : entries) {
+    keys_by_hash.emplace_back(hasher_.ComputeHash(entry.key), &entry.key);
+  }
+  std::ranges::sort(keys_by_hash);
+  for (const auto& [hash, key] : keys_by_hash) {
+    const std::optional<protocol::Mutation> put = FindCachedPut(slot, *key);
+    if (!put) continue;
+    if (!puts.empty() && puts.size() + put->GetEncodedSize() > max_bytes) {
+      cursor = {.next_hash = hash};
+      return;
+    }
+    protocol::AppendMutation(puts, *put);
+  }
+}
+
+void PartitionTables::ImportCachedValues(SlotId slot, std::string_view puts) {
+  for (ByteReader reader(puts); !reader.IsAtEnd();) {
+    const protocol::Mutation put = protocol::ReadMutation(reader);
+    if (put.key.size() >= IndexKey::kDigestSizeCode) continue;
+    const IndexKey key = MakeIndexKey(put.key, {});
+    const std::optional<Location> location = Find({slot}, key);
+    if (!location) continue;
+    FillCache(slot, key, *location, put.value);
+    // Without a hit, the next imports would push the value out of probation.
+    const EntryWord word = FindPosition(slots_[slot].table, key, hasher_.ComputeHash(key))->word;
+    if (word.IsCached()) memory_.GetBlock(word.GetBlock()).RecordHit();
   }
 }
 

@@ -29,6 +29,10 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
   void FillCache(SlotId slot, const IndexKey& key, Location location,
                  std::string_view value) override;
   void Scan(TableId table, ScanCursor& cursor, std::vector<IndexEntry>& entries) const override;
+  std::optional<protocol::Mutation> FindCachedPut(SlotId slot, const IndexKey& key) const override;
+  void ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,
+                          std::string& puts) const override;
+  void ImportCachedValues(SlotId slot, std::string_view puts) override;
   void DropTable(TableId table) override;
   void PromoteStagingTable(SlotId slot) override;
   bool CollectGarbage(std::vector<Location>& dropped_locations) override;

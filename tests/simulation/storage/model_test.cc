@@ -207,7 +207,7 @@ class ModelRun {
     model.scan->is_reading = true;
     model.scan->allowed = {contents.begin(), contents.end()};
     GetPartition().ScanSlot(
-        slot, model.scan->cursor,
+        slot, model.scan->cursor, ScanSource::kCacheOrFlash,
         [this, slot, &model](const absl::Status& status, std::string_view puts, ScanCursor cursor) {
           if (scan_replacement_counts_[slot] != model.replacement_count) return model.scan.reset();
           // A slot that is not held becomes another replica with its first entry.

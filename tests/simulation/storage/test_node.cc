@@ -165,7 +165,8 @@ absl::StatusOr<KeyValueMap> TestNode::TryScan(SlotId slot) {
   for (ScanCursor cursor; !cursor.is_done;) {
     std::optional<absl::Status> result;
     GetPartition().ScanSlot(
-        slot, cursor, [&](const absl::Status& status, std::string_view puts, ScanCursor next) {
+        slot, cursor, ScanSource::kFlash,
+        [&](const absl::Status& status, std::string_view puts, ScanCursor next) {
           ApplyMutations(puts, contents);
           cursor = next;
           result = status;

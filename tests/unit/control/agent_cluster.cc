@@ -57,9 +57,14 @@ void AgentProcess::ApplyMap() {
         continue;
       }
       for (const NodeId node : assignment.target) {
-        if (!map->IsUp(node) || latest.HasNode(node)) continue;
-        reports.push_back(
-            {SlotReport::Type::kLearnerReady, slot, latest.epoch, map->GetCurrentMember(node)});
+        if (!map->IsUp(node) || node == self.node) continue;
+        const Member member = map->GetCurrentMember(node);
+        if (node == assignment.target.front() &&
+            (latest.HasNode(node) || assignment.IsLeaderReplacedByLearner())) {
+          reports.push_back({SlotReport::Type::kSuccessorReady, slot, latest.epoch, member});
+        } else if (!latest.HasNode(node)) {
+          reports.push_back({SlotReport::Type::kLearnerReady, slot, latest.epoch, member});
+        }
       }
     }
   }

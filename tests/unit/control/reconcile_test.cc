@@ -226,6 +226,28 @@ TEST_F(ReconcilerTest, PromotesPartOfARangeAfterTheDelay) {
   EXPECT_TRUE(map_.GetAssignment(0).pending && !map_.GetAssignment(1).pending);
 }
 
+TEST_F(ReconcilerTest, PromotesScatteredSlotsOnlyAfterTheLongerDelay) {
+  GetFirstAssignment().active = CreateConfiguration(10, {0, 1});
+  const auto reconcile_after = [&](Duration delay) {
+    now_ += delay;
+    for (const SlotId slot : {0, 1, 3, 5}) Report(kLearnerReady, slot, 10, 2);
+    Reconcile();
+  };
+  reconcile_after(0s);
+  reconcile_after(kMaxPromotionDelay);
+  EXPECT_EQ(map_.ranges.size(), 2);
+  EXPECT_TRUE(map_.GetAssignment(1).pending);
+  reconcile_after(kMaxScatteredPromotionDelay - kMaxPromotionDelay);
+  EXPECT_TRUE(map_.GetAssignment(5).pending && !map_.GetAssignment(4).pending);
+}
+
+TEST_F(ReconcilerTest, ReadySuccessorReplacesALeavingLeaderInOneStep) {
+  GetFirstAssignment().target = {3, 1, 2};
+  for (SlotId slot = 0; slot < kSlotCount; ++slot) Report(kSuccessorReady, slot, 10, 3);
+  Reconcile();
+  EXPECT_TRUE(GetFirstAssignment().pending == CreateConfiguration(map_.version, {3, 1, 2}));
+}
+
 TEST_F(ReconcilerTest, DoesNotPromoteALearnerThatRestartedAfterItsReport) {
   GetFirstAssignment().active = CreateConfiguration(10, {0, 1});
   for (SlotId slot = 0; slot < kSlotCount; ++slot) Report(kLearnerReady, slot, 10, 2);
@@ -237,11 +259,15 @@ TEST_F(ReconcilerTest, DoesNotPromoteALearnerThatRestartedAfterItsReport) {
 TEST_F(ReconcilerTest, PacesLeaderTransfers) {
   GetFirstAssignment().target = {2, 0, 1};
   Reconcile();
+  EXPECT_FALSE(GetFirstAssignment().pending);
+  for (SlotId slot = 0; slot < kSlotCount; ++slot) Report(kSuccessorReady, slot, 10, 2);
+  Reconcile();
   EXPECT_EQ(Reconcile(), now_ + kLeaderTransferInterval);
   EXPECT_EQ(map_.ranges[0].GetSlotCount(), kLeaderTransferBatchSize);
   EXPECT_EQ(GetFirstAssignment().pending->GetLeader().node, 2);
   EXPECT_FALSE(map_.GetAssignment(kLeaderTransferBatchSize).pending);
   now_ += kLeaderTransferInterval;
+  for (SlotId slot = 0; slot < kSlotCount; ++slot) Report(kSuccessorReady, slot, 10, 2);
   Reconcile();
   EXPECT_TRUE(map_.GetAssignment(kLeaderTransferBatchSize).pending);
 }

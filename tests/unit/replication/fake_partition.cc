@@ -96,7 +96,8 @@ void FakePartition::ReadRetainedEntries(
   });
 }
 
-void FakePartition::ScanSlot(SlotId /*slot*/, storage::ScanCursor cursor, ScanCallback on_done) {
+void FakePartition::ScanSlot(SlotId /*slot*/, storage::ScanCursor cursor,
+                             storage::ScanSource /*source*/, ScanCallback on_done) {
   if (cursor.next_hash == 0) {
     scan_keys_.clear();
     for (const auto& [key, value] : disk_.contents) scan_keys_.push_back(key);
@@ -112,6 +113,19 @@ void FakePartition::ScanSlot(SlotId /*slot*/, storage::ScanCursor cursor, ScanCa
   callbacks_.emplace_back([puts, cursor, on_done = std::move(on_done)]() mutable {
     on_done(absl::OkStatus(), puts, cursor);
   });
+}
+
+void FakePartition::ExportCachedValues(SlotId /*slot*/, storage::ScanCursor& cursor,
+                                       size_t /*max_bytes*/, std::string& puts) const {
+  if (cursor.next_hash < disk_.contents.size()) {
+    const auto entry = std::next(disk_.contents.begin(), static_cast<ptrdiff_t>(cursor.next_hash));
+    protocol::AppendMutation(puts, {.key = entry->first, .value = entry->second});
+  }
+  cursor.is_done = ++cursor.next_hash >= disk_.contents.size();
+}
+
+void FakePartition::ImportCachedValues(SlotId /*slot*/, std::string_view puts) {
+  ApplyMutations(imported_values_, puts);
 }
 
 void FakePartition::AppendToCopy(SlotId /*slot*/, std::string_view mutations) {

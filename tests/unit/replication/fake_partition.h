@@ -28,6 +28,7 @@ class FakePartition final : public storage::Partition {
   FakePartition(SlotId slot, FakeDisk disk);
 
   const FakeDisk& GetDisk() const { return disk_; }
+  const std::map<std::string, std::string>& GetImportedValues() const { return imported_values_; }
   void Sync();
   void RunCallbacks();
   // Drops the committed entries from the retained log, as the cleaner would.
@@ -53,7 +54,12 @@ class FakePartition final : public storage::Partition {
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                            Callback<void(std::span<const protocol::LogEntry>)> on_done) override;
   // Returns one key per call, with its value as of the call.
-  void ScanSlot(SlotId slot, storage::ScanCursor cursor, ScanCallback on_done) override;
+  void ScanSlot(SlotId slot, storage::ScanCursor cursor, storage::ScanSource source,
+                ScanCallback on_done) override;
+  // Treats every key as cached, and exports one per call.
+  void ExportCachedValues(SlotId slot, storage::ScanCursor& cursor, size_t max_bytes,
+                          std::string& puts) const override;
+  void ImportCachedValues(SlotId slot, std::string_view puts) override;
   void BeginCopy(SlotId /*slot*/) override { copy_.clear(); }
   void AppendToCopy(SlotId slot, std::string_view mutations) override;
   void AbortCopy(SlotId /*slot*/) override { copy_.clear(); }
@@ -68,6 +74,7 @@ class FakePartition final : public storage::Partition {
   SlotId slot_;
   FakeDisk disk_;
   std::map<std::string, std::string> copy_;
+  std::map<std::string, std::string> imported_values_;
   std::vector<std::string> scan_keys_;  // As of the start of the latest scan.
   std::vector<Callback<void()>> callbacks_;
   storage::PartitionListener* listener_ = nullptr;

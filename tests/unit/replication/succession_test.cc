@@ -1,0 +1,54 @@
+#include "tests/unit/replication/scenario_fixture.h"
+
+namespace slotkv::replication {
+namespace {
+
+using SuccessionTest = ScenarioFixture;
+
+TEST_F(SuccessionTest, PreferredVoterIsReadyOnceItHasTheCachedValues) {
+  ASSERT_EQ(Write(0, "other", "v2"), KeyStatus::kOk);
+  SetTarget({1, 0, 2});
+  for (int step = 0; step < 500 && !HasReport(ReportType::kSuccessorReady, 1); ++step) {
+    RunFor(milliseconds(1));
+  }
+  ASSERT_TRUE(HasReport(ReportType::kSuccessorReady, 1));
+  EXPECT_EQ(GetPartition(1).GetImportedValues(), GetDisk(0).contents);
+  EXPECT_TRUE(GetPartition(2).GetImportedValues().empty());
+}
+
+TEST_F(SuccessionTest, LearnerThatReplacesTheLeaderIsReportedOnlyAsItsSuccessor) {
+  SetTarget({3, 1, 2});
+  RunFor(milliseconds(500));
+  EXPECT_TRUE(HasReport(ReportType::kSuccessorReady, 3));
+  EXPECT_FALSE(HasReport(ReportType::kLearnerReady, 3));
+  EXPECT_EQ(GetPartition(3).GetImportedValues(), GetDisk(0).contents);
+  ASSERT_TRUE(Reconfigure({3, 1, 2}, milliseconds(20)));
+  EXPECT_EQ(Read(3, "k"), "v1");
+}
+
+TEST_F(SuccessionTest, ThirdVoterIsPromotedBeforeItIsWarmedUp) {
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  SetTarget({2, 0, 1});
+  RunFor(milliseconds(500));
+  EXPECT_TRUE(HasReport(ReportType::kLearnerReady, 2));
+  EXPECT_FALSE(HasReport(ReportType::kSuccessorReady, 2));
+}
+
+TEST_F(SuccessionTest, LearnerThatHasNotCaughtUpIsNotReady) {
+  StallDisk(3);
+  SetTarget({3, 1, 2});
+  RunFor(seconds(1));
+  EXPECT_FALSE(HasReport(ReportType::kSuccessorReady, 3));
+}
+
+TEST_F(SuccessionTest, SuccessorIgnoresValuesOfAPositionThatItHasNotCommitted) {
+  StallDisk(1);
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  SetTarget({1, 0, 2});
+  RunFor(milliseconds(500));
+  ASSERT_TRUE(HasReport(ReportType::kSuccessorReady, 1));
+  EXPECT_TRUE(GetPartition(1).GetImportedValues().empty());
+}
+
+}  // namespace
+}  // namespace slotkv::replication
