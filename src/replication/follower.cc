@@ -88,9 +88,10 @@ SealReply MakeSealReply(const Context& context, const Replica& replica, NodeId o
   const storage::SlotLogState log = replica.GetLogState();
   SealReply reply{MakeHeader(MessageType::kSealReply, replica), log.last, log.committed};
   if (SLOTKV_PLANTED_BUG("seal_omits_uncommitted_entries")) reply.last = log.committed;
+  const Instant now = context.host.GetTime();
+  reply.earlier_lease_ns = (std::max(replica.earlier_lease_expiry, now) - now).count();
   if (old_leader != kNoNode) {
-    const Duration remaining =
-        context.leases.GetGivenSupportExpiry(old_leader) - context.host.GetTime();
+    const Duration remaining = context.leases.GetGivenSupportExpiry(old_leader) - now;
     reply.remaining_support_ns = std::max(remaining, Duration::zero()).count();
   }
   return reply;

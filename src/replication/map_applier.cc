@@ -5,6 +5,7 @@
 #include "base/instrumentation.h"
 #include "protocol/routing_table.h"
 #include "replication/copy_receiver.h"
+#include "replication/lease_handover.h"
 #include "replication/local_log.h"
 #include "replication/log_sender.h"
 #include "replication/reconfiguration.h"
@@ -54,6 +55,22 @@ bool SucceedsItself(const Context& context, const SlotAssignment& assignment) {
          assignment.recovery_sources.empty();
 }
 
+// Stops the readers of the replica's epoch, unless they may continue in the new one. That precedes
+// this node's answer to any seal.
+void LeaveEpoch(Context& context, Replica& replica, const SlotAssignment& assignment) {
+  FrozenLease& lease = replica.frozen_lease;
+  if (lease.state == FrozenLease::State::kPassed && assignment.pending) {
+    replica.earlier_lease_expiry = lease.expiry;
+  }
+  lease = FreezeLease(context, replica, assignment);
+  if (lease.state == FrozenLease::State::kReading) {
+    context.read_gate.SetExpiringRoute(replica.slot, context.self.node, lease.expiry);
+  } else if (context.read_gate.GetRoute(replica.slot).kind == SlotRoute::Kind::kServe &&
+             (replica.leadership == nullptr || !SucceedsItself(context, assignment))) {
+    context.read_gate.SetRoute(replica.slot, SlotRoute::Kind::kHold, {});
+  }
+}
+
 // Returns the voters whose heartbeat replies support this leader. The leader itself, which never
 // supports itself, stands in for a missing one.
 //
@@ -78,13 +95,16 @@ std::array<NodeId, 2> GetSupporters(const Context& context, const Leadership& le
 
 void UpdateRoute(Context& context, SlotId slot, const SlotAssignment& assignment) {
   const Replica* const replica = context.FindReplica(slot);
+  if (replica != nullptr && replica->frozen_lease.state != FrozenLease::State::kNone) return;
   const NodeId leader = protocol::GetRoutedLeader(assignment);
   if (replica != nullptr && replica->leadership != nullptr) {
     const auto supporters = GetSupporters(context, *replica->leadership, assignment);
     const bool keeps_reading = context.read_gate.GetRoute(slot).kind == SlotRoute::Kind::kServe &&
                                supporters.front() != context.self.node;
     if (replica->IsServing() || keeps_reading) {
-      context.read_gate.SetRoute(slot, SlotRoute::Kind::kServe, supporters, !replica->IsServing());
+      context.read_gate.SetRoute(
+          slot, SlotRoute::Kind::kServe, supporters,
+          replica->IsServing() ? SlotRoute::Access::kReadWrite : SlotRoute::Access::kReadOnly);
     } else {
       context.read_gate.SetRoute(slot, SlotRoute::Kind::kHold, {});
     }
@@ -130,12 +150,10 @@ void ApplyMapToSlot(Context& context, SlotId slot) {
   replica.is_in_configuration = replica.is_latest_voter || assignment.active.HasNode(node);
   replica.leader_peer = context.FindPeer(configuration.GetLeader().node, slot);
   if (configuration.epoch != replica.epoch) {
-    // Readers stop before this node answers another leader's seal.
-    if (replica.leadership != nullptr && !SucceedsItself(context, assignment)) {
-      context.read_gate.SetRoute(slot, SlotRoute::Kind::kHold, {});
-    }
+    LeaveEpoch(context, replica, assignment);
     BeginEpoch(context, replica, assignment);
   }
+  if (!assignment.pending) replica.frozen_lease = {};
   if (replica.leadership != nullptr) UpdateLeadership(context, replica, assignment);
   UpdateRoute(context, slot, assignment);
   ReleaseHeldWrites(context, replica);

@@ -4,11 +4,13 @@
 #include "replication/copy_receiver.h"
 #include "replication/copy_sender.h"
 #include "replication/follower.h"
+#include "replication/lease_handover.h"
 #include "replication/local_log.h"
 #include "replication/log_sender.h"
 #include "replication/map_applier.h"
 #include "replication/reconfiguration.h"
 #include "replication/succession.h"
+#include "replication/write_admission.h"
 
 namespace slotkv::replication {
 namespace {
@@ -34,8 +36,11 @@ bool DispatchToFollower(Context& context, Replica& replica, MessageType type, By
     case MessageType::kSeal: {
       const protocol::SlotAssignment& assignment = context.map->GetAssignment(replica.slot);
       if (!assignment.pending || assignment.pending->epoch != replica.epoch) return true;
-      SendMessage(*replica.leader_peer,
-                  MakeSealReply(context, replica, assignment.active.GetLeader().node));
+      SealReply reply = MakeSealReply(context, replica, assignment.active.GetLeader().node);
+      PassLease(context, replica, reply);
+      SendMessage(*replica.leader_peer, reply);
+      // A passed lease redirects the writes that were held.
+      ReleaseHeldWrites(context, replica);
       return true;
     }
     case MessageType::kFetch: {

@@ -69,6 +69,9 @@ struct SealReply {
   LogPosition last;
   LogPosition committed;
   uint64_t remaining_support_ns = 0;  // For the leader of the active configuration.
+  // See lease_handover.h. Only the leader of the active configuration sets these.
+  uint64_t passed_lease_ns = 0;   // For how long the receiver may serve reads at `committed`.
+  uint64_t earlier_lease_ns = 0;  // For how long an earlier pending leader may.
 };
 
 struct FetchRequest {

@@ -21,10 +21,17 @@ enum class ReadMode : uint8_t {
 struct alignas(8) SlotRoute {
   enum class Kind : uint8_t { kHold, kRedirect, kServe };
 
-  bool HoldsWrites() const { return kind == Kind::kHold || is_read_only; }
+  // For kServe.
+  enum class Access : uint8_t {
+    kReadWrite,
+    kReadOnly,         // The leader is changing its followers.
+    kReadUntilExpiry,  // The leader is changing. The slot's own expiry replaces any support.
+  };
+
+  bool HoldsWrites() const { return kind == Kind::kHold || access != Access::kReadWrite; }
 
   Kind kind = Kind::kHold;
-  bool is_read_only = false;  // kServe: the leader is changing its followers, and holds writes.
+  Access access = Access::kReadWrite;
   uint16_t change_count = 0;
   // kRedirect: the leader, twice. kServe: the voters whose support counts, possibly repeated.
   std::array<NodeId, 2> nodes{};
@@ -50,23 +57,33 @@ class ReadGate {
         mode_ == ReadMode::kLease ? arrival_time - kUsableLeaseDuration : arrival_time;
     const bool is_supported = leases_.GetReceivedSupportTime(route.nodes[0]) > required_time ||
                               leases_.GetReceivedSupportTime(route.nodes[1]) > required_time ||
+                              (route.access == SlotRoute::Access::kReadUntilExpiry &&
+                               arrival_time < expiries_[slot].load()) ||
                               SLOTKV_PLANTED_BUG("skip_lease_check");
     // Support is recorded after the route reflects its map version, so the route is read last.
     return is_supported && GetRoute(slot) == route;
   }
 
   void SetRoute(SlotId slot, SlotRoute::Kind kind, std::array<NodeId, 2> nodes,
-                bool is_read_only = false) {
+                SlotRoute::Access access = SlotRoute::Access::kReadWrite) {
     const SlotRoute route = GetRoute(slot);
-    if (route.kind == kind && route.nodes == nodes && route.is_read_only == is_read_only) return;
-    routes_[slot].store({kind, is_read_only, static_cast<uint16_t>(route.change_count + 1), nodes},
+    if (route.kind == kind && route.nodes == nodes && route.access == access) return;
+    routes_[slot].store({kind, access, static_cast<uint16_t>(route.change_count + 1), nodes},
                         std::memory_order_release);
+  }
+
+  // Serves the reads that arrive before `expiry`. `self` is this node, which never supports itself.
+  // Requires: ReadMode::kLease, and the route has been another one since the previous call.
+  void SetExpiringRoute(SlotId slot, NodeId self, Instant expiry) {
+    expiries_[slot].store(expiry);
+    SetRoute(slot, SlotRoute::Kind::kServe, {self, self}, SlotRoute::Access::kReadUntilExpiry);
   }
 
  private:
   const LeaseTable& leases_;
   ReadMode mode_;
   std::array<std::atomic<SlotRoute>, kSlotCount> routes_{};
+  std::array<std::atomic<Instant>, kSlotCount> expiries_{};
 };
 
 }  // namespace slotkv::replication

@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/follower.h"
+#include "replication/lease_handover.h"
 #include "replication/local_log.h"
 #include "replication/log_sender.h"
 
@@ -58,9 +59,13 @@ bool IsSealComplete(const Adoption& adoption) {
   return true;
 }
 
-bool CanOldLeaderServe(const Adoption& adoption, Instant now) {
-  return !HasOldLeaderAnswered(adoption) && now < adoption.support_expiry &&
-         !SLOTKV_PLANTED_BUG("skip_lease_wait");
+// Returns until when the old leader, or a node to which it has passed its lease, can serve reads.
+Instant GetOldLeaseExpiry(const Adoption& adoption) {
+  if (HasOldLeaderAnswered(adoption)) {
+    return SLOTKV_PLANTED_BUG("forget_passed_lease") ? Instant::min()
+                                                     : adoption.earlier_lease_expiry;
+  }
+  return SLOTKV_PLANTED_BUG("skip_lease_wait") ? Instant::min() : adoption.support_expiry;
 }
 
 void RecordAnswer(Context& context, Adoption& adoption, Member member, const SealReply& reply) {
@@ -74,10 +79,15 @@ void RecordAnswer(Context& context, Adoption& adoption, Member member, const Sea
   } else {
     adoption.answers.push_back(answer);
   }
-  const auto remaining_support =
-      Duration(std::min<uint64_t>(reply.remaining_support_ns, kLeaseDuration.count()));
+  const auto get_expiry = [&](uint64_t remaining_ns) {
+    return context.host.GetTime() +
+           Duration(std::min<uint64_t>(remaining_ns, kLeaseDuration.count()));
+  };
   adoption.support_expiry =
-      std::max(adoption.support_expiry, context.host.GetTime() + remaining_support);
+      std::max(adoption.support_expiry, get_expiry(reply.remaining_support_ns));
+  if (member == adoption.active.GetLeader()) {
+    adoption.earlier_lease_expiry = get_expiry(reply.earlier_lease_ns);
+  }
 }
 
 void SendSeals(Context& context, Replica& replica) {
@@ -165,6 +175,7 @@ void BeginReconfiguration(Context& context, Replica& replica,
   leadership.voter_count = static_cast<uint8_t>(assignment.pending->voters.size());
   leadership.previous_leader = assignment.active.GetLeader().node;
   leadership.adoption = std::make_unique<Adoption>();
+  leadership.adoption->start_time = context.host.GetTime();
   leadership.adoption->active = assignment.active;
   leadership.adoption->recovery_sources = assignment.recovery_sources;
   UpdateFollowers(context, replica, assignment);
@@ -174,7 +185,12 @@ void BeginReconfiguration(Context& context, Replica& replica,
 
 void HandleSealReply(Context& context, Replica& replica, Member sender, const SealReply& reply) {
   if (replica.leadership->phase != Phase::kSealing) return;
-  RecordAnswer(context, *replica.leadership->adoption, sender, reply);
+  Adoption& adoption = *replica.leadership->adoption;
+  if (sender == adoption.active.GetLeader() &&
+      replica.frozen_lease.state == FrozenLease::State::kNone) {
+    ReceiveLease(context, replica, reply);
+  }
+  RecordAnswer(context, adoption, sender, reply);
   AdvanceAdoption(context, replica);
 }
 
@@ -188,10 +204,10 @@ void AdvanceAdoption(Context& context, Replica& replica) {
   if (!IsSealComplete(adoption)) return;
   // Adopting only afterwards gives a live old leader time to answer, so that its writes in flight
   // commit instead of ending with an unknown outcome.
-  if (CanOldLeaderServe(adoption, context.host.GetTime())) {
+  if (const Instant expiry = GetOldLeaseExpiry(adoption); context.host.GetTime() < expiry) {
     SLOTKV_PROBE("replication.lease_wait");
     context.reconfiguration_sweep.Push(replica.slot);
-    context.reconfiguration_sweep.LimitStartTime(adoption.support_expiry + kSweepDelay);
+    context.reconfiguration_sweep.LimitStartTime(expiry + kSweepDelay);
     context.RequestPoll(context.reconfiguration_sweep.GetDueTime());
     return;
   }
@@ -215,6 +231,7 @@ bool HandleFetchReply(Context& context, Replica& replica, Member sender,
        replica.matched_sequence >= adoption.source.last.sequence)) {
     ContinueFetch(context, replica);
   }
+  ReadUnderReceivedLease(context, replica);
   return true;
 }
 

@@ -104,8 +104,10 @@ struct Adoption {
   protocol::Configuration active;
   protocol::NodeList recovery_sources;
   absl::InlinedVector<Answer, protocol::kReplicaCount> answers;  // At most one per node.
+  Instant start_time;
   Instant support_expiry = Instant::min();
-  Answer source;  // Whose log is being fetched.
+  Instant earlier_lease_expiry = Instant::min();  // See SealReply::earlier_lease_ns.
+  Answer source;                                  // Whose log is being fetched.
   bool is_source_too_far_ahead = false;
   uint8_t silent_tick_count = 0;
 };
@@ -137,6 +139,20 @@ struct Leadership {
   absl::InlinedVector<Progress, protocol::kReplicaCount - 1> followers;
   std::unique_ptr<Adoption> adoption;  // In kSealing and kFetching.
   Succession succession;
+};
+
+// See lease_handover.h. It lasts while the epoch in which it was frozen is pending.
+struct FrozenLease {
+  enum class State : uint8_t {
+    kNone,
+    kReading,
+    kPassed,    // To the successor.
+    kReceived,  // From the old leader, whose commits are not all applied here yet.
+  };
+
+  State state = State::kNone;
+  Instant expiry;
+  LogPosition committed;  // The old leader's, in kReceived.
 };
 
 struct IncomingCopy {
@@ -186,6 +202,9 @@ struct Replica {
   // Known to be committed. Entries are applied up to it as they become durable here.
   Sequence commit_sequence = 0;
   Sequence acknowledged_sequence = 0;  // The highest durable sequence sent to the leader.
+
+  FrozenLease frozen_lease;
+  Instant earlier_lease_expiry = Instant::min();  // Of one that was passed in an earlier epoch.
 
   RequestHistory requests;
   WriteQueue held_writes;      // Not appended.

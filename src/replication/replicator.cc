@@ -10,6 +10,7 @@
 #include "replication/copy_sender.h"
 #include "replication/eviction.h"
 #include "replication/follower.h"
+#include "replication/lease_handover.h"
 #include "replication/local_log.h"
 #include "replication/log_sender.h"
 #include "replication/message_dispatch.h"
@@ -128,7 +129,9 @@ void Replicator::HandleDurableEntries(Replica& replica) {
   } else if (replica.leader_peer != nullptr && !replica.NeedsCopy()) {
     AcknowledgeDurableEntries(replica);
   }
-  if (!replica.IsServing()) ApplyCommittedEntries(context_, replica);
+  if (replica.IsServing()) return;
+  ApplyCommittedEntries(context_, replica);
+  ReadUnderReceivedLease(context_, replica);
 }
 
 void Replicator::OnWritable() {

@@ -3,7 +3,9 @@ slotkv_add_test(replication_test slotkv_replication)
 foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending_epoch
             copy_misses_concurrent_writes copy_omits_request_ids count_joining_voter
             count_learner_support count_leaving_voter count_restarted_voter drop_replica_early
-            fill_cache_at_other_position forget_support_on_restart read_across_skipped_leader
+            fill_cache_at_other_position forget_passed_lease forget_support_on_restart
+            freeze_expired_lease read_before_old_commits read_without_own_support
+            read_across_skipped_leader
             refuse_appended_write seal_omits_uncommitted_entries skip_lease_check skip_lease_wait
             start_epoch_on_leader_only)
   add_test(NAME ReplicationScenariosCatch.${bug} COMMAND replication_test --gtest_brief=1)

@@ -168,7 +168,7 @@ TEST_F(ReconfigurationTest, NothingIsCommittedInAPendingEpoch) {
   EXPECT_EQ(held.status, KeyStatus::kOk);
 }
 
-TEST_F(ReconfigurationTest, NoNodeServesWhileAnotherLeaderIsPending) {
+TEST_F(ReconfigurationTest, NoNodeServesInAPendingEpochThatOutlastsTheOldLease) {
   Propose({1, 0, 2});
   RunFor(seconds(1));
   for (const NodeId node : {0, 1, 2}) EXPECT_EQ(Read(node, "k"), "unavailable");
