@@ -39,6 +39,38 @@ TEST_F(CacheTest, RowsThatFitStayCachedUnderOverwritesOfVaryingSize) {
   EXPECT_EQ(index_.GetStats().cached_value_count.Get(), kKeyCount);
 }
 
+TEST_F(CacheTest, ExportCoversEachCachedValueWithAnInlineKeyOnce) {
+  constexpr uint64_t kKeyCount = 2000;
+  constexpr size_t kMaxBytes = 1000;
+  const auto make_value = [](uint64_t id) { return std::string(id % 1200, 'a' + id % 26); };
+  TestIndex receiver(kMemoryBytes);
+  PutKeys(0, kKeyCount);
+  for (uint64_t id = 0; id < kKeyCount; ++id) {
+    receiver.Put(0, id);
+    if (id % 3 != 0) index_.Read(0, id, make_value(id));
+  }
+
+  size_t put_count = 0;
+  for (ScanCursor cursor; !cursor.is_done;) {
+    std::string puts;
+    index_.GetPartition().ExportCachedValues(0, cursor, kMaxBytes, puts);
+    size_t batch_put_count = 0;
+    for (ByteReader reader(puts); !reader.IsAtEnd(); ++batch_put_count)
+      protocol::ReadMutation(reader);
+    EXPECT_TRUE(puts.size() <= kMaxBytes || batch_put_count == 1);
+    put_count += batch_put_count;
+    receiver.GetPartition().ImportCachedValues(0, puts);
+  }
+
+  EXPECT_EQ(receiver.GetStats().cached_value_count.Get(), put_count);
+  for (uint64_t id = 0; id < kKeyCount; ++id) {
+    const Lookup lookup = receiver.LookUp(0, id);
+    const bool is_exported = id % 3 != 0 && MakeKey(id).size() <= 16;
+    ASSERT_EQ(lookup.result, is_exported ? Lookup::Result::kCached : Lookup::Result::kOnFlash);
+    EXPECT_EQ(lookup.value, is_exported ? make_value(id) : "");
+  }
+}
+
 TEST_F(CacheTest, ScanDoesNotEvictValuesThatWereHit) {
   PutKeys(0, 110'000);
   for (int pass = 0; pass < 3; ++pass) ReadKeys(0, 10'000, 512);

@@ -50,7 +50,8 @@ TEST_F(LeaseHandoverTest, FrozenLeaseIsNotRenewed) {
 TEST_F(LeaseHandoverTest, LeaderWithoutALeaseFreezesNone) {
   for (const NodeId node : {1, 2}) Disconnect(0, node);
   RunFor(kLeaseDuration);
-  ReconfigureAndWrite({1, 2});
+  Propose({1, 2});
+  RunFor(milliseconds(10));
   EXPECT_EQ(Read(0, "k"), "unavailable");
 }
 

@@ -221,8 +221,11 @@ TEST_F(ReconfigurationTest, LeaderThatSkippedAnotherLeadersEpochDoesNotKeepReadi
   ASSERT_EQ(Write(1, "k", "v2"), KeyStatus::kOk);
   Propose({0, 1, 2});
   Heal();
+  Disconnect(0, 1);  // Otherwise node 1 passes its lease on.
   RunFor(milliseconds(300));
   EXPECT_EQ(Read(0, "k"), "unavailable");
+  Heal();
+  RunFor(milliseconds(300));
   ASSERT_TRUE(Activate());
   EXPECT_EQ(Read(0, "k"), "v2");
 }
