@@ -74,8 +74,9 @@ struct Context {
   size_t outgoing_copy_count = 0;
   uint64_t next_copy_id = 1;
   bool has_queued_followers = false;  // Some Peer's queues may not be empty.
-  TransferPacer send_pacer;           // Bounds this core's CPU time for copies and warm-ups.
+  TransferPacer send_pacer;           // Bounds this core's work for learners and successors.
   TransferPacer receive_pacer;        // Bounds the disk writes of the copies that it receives.
+  SlotQueue paced_catch_up_slots;     // They have a learner in Progress::Mode::kQueued.
   SlotQueue paced_copy_slots;         // They have a copy in OutgoingCopy::Phase::kAwaitingTurn.
   SlotQueue warm_up_slots;            // Their successors await cached values.
   // When followers' appends began to find the memory for uncommitted entries exhausted.

@@ -16,6 +16,9 @@ using ReportType = protocol::SlotReport::Type;
 // Storage serves these reads in order, so the first limit bounds how long an urgent one waits.
 constexpr size_t kMaxConcurrentRetainedReads = 16;
 constexpr size_t kMaxConcurrentUrgentReads = 64;
+constexpr size_t kPacedCatchUpBatchBytes = 8 * kKiB;
+// Each retained entry is a random flash read, so it is paced as if it had at least this size.
+constexpr size_t kRetainedEntryCostBytes = 8 * kKiB;
 constexpr size_t kMaxQueuedFollowersPerPoll = 32;
 // A commit notice waits this long for other messages to share a system call with.
 constexpr Duration kCommitNoticeDelay = std::chrono::milliseconds(2);
@@ -101,6 +104,39 @@ void SendRetainedEntries(Context& context, const RetainedRead& read,
   StreamEntries(context, *replica, *progress);
 }
 
+size_t GetPacingCost(std::span<const protocol::LogEntry> entries) {
+  size_t bytes = 0;
+  for (const protocol::LogEntry& entry : entries) {
+    bytes += std::max(entry.mutations.size(), kRetainedEntryCostBytes);
+  }
+  return bytes;
+}
+
+void ContinueCatchUp(Context& context, Replica& replica, Progress& progress, bool is_paced) {
+  const RetainedRead read{replica.slot, replica.epoch, progress.member, progress.next_sequence,
+                          replica.GetLogState().committed.sequence};
+  if (read.first_sequence > read.commit_sequence) {
+    StreamEntries(context, replica, progress);
+    return;
+  }
+  // A copy reads no overwritten value, and no cached one from flash.
+  if (is_paced && read.first_sequence == 1) {
+    RequestCopy(context, replica, progress);
+    return;
+  }
+  progress.mode = Mode::kReading;
+  ++context.retained_read_count;
+  if (is_paced) context.send_pacer.Charge(context.host.GetTime(), kRetainedEntryCostBytes);
+  replica.partition.ReadRetainedEntries(
+      read.slot, read.first_sequence, is_paced ? kPacedCatchUpBatchBytes : kCatchUpBatchBytes,
+      [&context, read, is_paced](std::span<const protocol::LogEntry> entries) {
+        if (is_paced) {
+          context.send_pacer.CorrectCharge(kRetainedEntryCostBytes, GetPacingCost(entries));
+        }
+        SendRetainedEntries(context, read, entries);
+      });
+}
+
 // Continues one of the catch-ups queued for `peer`. Returns whether it took one off the queue.
 bool ContinueQueuedCatchUp(Context& context, Peer& peer) {
   const bool is_urgent = !peer.urgent_catch_up_slots.IsEmpty();
@@ -111,17 +147,11 @@ bool ContinueQueuedCatchUp(Context& context, Peer& peer) {
   if (replica == nullptr || replica->leadership == nullptr) return true;
   for (Progress& progress : replica->leadership->followers) {
     if (progress.peer != &peer || progress.mode != Mode::kQueued) continue;
-    const RetainedRead read{replica->slot, replica->epoch, progress.member, progress.next_sequence,
-                            replica->GetLogState().committed.sequence};
-    if (read.first_sequence > read.commit_sequence) {
-      StreamEntries(context, *replica, progress);
-      continue;
+    if (progress.is_voter || !replica->IsServing()) {
+      ContinueCatchUp(context, *replica, progress, /*is_paced=*/false);
+    } else {
+      context.paced_catch_up_slots.Push(replica->slot);
     }
-    progress.mode = Mode::kReading;
-    ++context.retained_read_count;
-    replica->partition.ReadRetainedEntries(
-        read.slot, read.first_sequence, kCatchUpBatchBytes,
-        [&context, read](auto entries) { SendRetainedEntries(context, read, entries); });
   }
   return true;
 }
@@ -335,6 +365,21 @@ bool ServeQueuedFollowers(Context& context) {
     }
   }
   return served_count >= kMaxQueuedFollowersPerPoll;
+}
+
+void ContinuePacedCatchUp(Context& context, Instant now) {
+  if (context.paced_catch_up_slots.IsEmpty() || now < context.send_pacer.GetNextTime()) return;
+  Replica* const replica = context.FindReplica(context.paced_catch_up_slots.Pop());
+  if (replica == nullptr || replica->leadership == nullptr) return;
+  for (Progress& progress : replica->leadership->followers) {
+    if (progress.is_voter || progress.mode != Mode::kQueued) continue;
+    if (progress.peer->link.GetBacklogBytes() > context.options.link_window_bytes ||
+        context.retained_read_count >= kMaxConcurrentRetainedReads) {
+      QueueCatchUp(context, *replica, progress);
+    } else {
+      ContinueCatchUp(context, *replica, progress, /*is_paced=*/true);
+    }
+  }
 }
 
 bool TickFollowers(Context& context, Replica& replica) {

@@ -36,6 +36,9 @@ void SendCommitNotices(Replica& replica);
 // again without waiting.
 bool ServeQueuedFollowers(Context& context);
 
+// Continues the catch-up of the learner whose turn it is, if the core's transfer rate allows it.
+void ContinuePacedCatchUp(Context& context, Instant now);
+
 // Repeats whatever followers have not answered. Returns whether another tick is needed.
 bool TickFollowers(Context& context, Replica& replica);
 

@@ -93,9 +93,11 @@ void Replicator::Poll() {
     const bool has_more = ServeQueuedFollowers(context_);
     context_.RequestPoll(has_more ? now : now + kQueuedFollowerPollInterval);
   }
+  ContinuePacedCatchUp(context_, now);
   ContinuePacedCopy(context_, now);
   ContinueWarmUp(context_, now);
-  if (!context_.paced_copy_slots.IsEmpty() || !context_.warm_up_slots.IsEmpty()) {
+  if (!context_.paced_catch_up_slots.IsEmpty() || !context_.paced_copy_slots.IsEmpty() ||
+      !context_.warm_up_slots.IsEmpty()) {
     context_.RequestPoll(context_.send_pacer.GetNextTime());
   }
   if (context_.map != nullptr) pressure_exchange_.Update();

@@ -6,7 +6,7 @@
 
 namespace slotkv::replication {
 
-// Spaces out the batches of copies and cache warm-ups. See journal/migration.md.
+// Spaces out the batches of catch-ups, copies and cache warm-ups. See journal/migration.md.
 class TransferPacer {
  public:
   // The longest that one batch, or one receiver, delays the next batch.
