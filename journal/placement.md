@@ -35,4 +35,5 @@ The first placement took 7 ms for 200 nodes and 96 ms for 1,000, on a busy machi
 - Epochs fragment the map too. Two cores report their slots interleaved, and promoting learners every
   100 ms left a 3-node map of 83 to 141 KB after 4 of 11 rejoins. Waiting up to 2 s for the whole range
   left at most 497 bytes in 11 rejoins. A copy that takes longer than that still fragments its range,
-  until the range is next reconfigured as a whole. The bound is 16,384 ranges.
+  until the range is next reconfigured as a whole. The bound is 16,384 ranges. See
+  [migration.md](migration.md) for the later rule.

@@ -112,3 +112,8 @@ backlog at which writers wait.
 Voters and ready learners now have their own queue, other catch-up keeps 16 reads in flight instead of 64,
 and it stops at a quarter of the link window. The three changes were measured together: in 5 trials before,
 rejoining delayed writes by 0.6 to 2.0 s in each; in 5 trials after, by under 0.4 s.
+
+## Reads in a pending epoch
+
+The starting design served nothing in a pending epoch. Reads now continue; see
+[migration.md](migration.md).

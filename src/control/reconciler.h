@@ -12,8 +12,8 @@
 
 namespace slotkv::control {
 
-// At most this many slots change their leader for balance in each interval. Their reads are held
-// meanwhile, and most batches have a key in one of them, so the rounds are large and rare.
+// At most this many slots change their leader for balance in each interval. Each round holds writes
+// and redirects every client, so the rounds are large and rare.
 inline constexpr size_t kLeaderTransferBatchSize = 2048;
 inline constexpr Duration kLeaderTransferInterval = std::chrono::seconds(1);
 

@@ -1,0 +1,107 @@
+# Moving slots without disturbing reads
+
+## Problem
+
+The target is a read p99 within 1.5x of the undisturbed one while 1% of the slots move, and while a
+rebalance fills a new node. A batch of 100 keys meets a held slot whenever 1% of the slots are held,
+so what counts is the total time during which any slot holds reads.
+
+All figures are from the main job at 150 k lookups/s on three 2-core nodes and a new fourth one, which
+share one disk with other work. There are 600,000 keys unless stated. The move's window is 1 s. Most
+variants ran once, so differences below 2x mean little.
+
+## Steps
+
+Each row includes the ones above it. Latencies are the p99 of a read batch, in ms.
+
+| Step | Undisturbed | Move | Rebalance | Its duration |
+|---|---|---|---|---|
+| Baseline | 0.32 | 3.8 | 3,607 | 11.4 s |
+| Reads during a change of followers; warm-up; one leader change; paced senders (1 M keys) | 0.34 | 0.81 | 91 | 19.6 s |
+| Copies from the cache, in batches of 16 KiB | 0.39 | 0.57 | 520 | 7.8 s |
+| Lease handover; paced receivers | 0.32 | 0.51 | 1,258 | 11.2 s |
+| Paced catch-up; an empty learner gets a copy; run 1 | 0.36 | 0.49 | 0.41 | 6.1 s |
+| Run 2 | 0.32 | 0.41 | 0.39 | 7.0 s |
+| Run 3 | 0.42 | 0.29 | 1.25 | 6.9 s |
+| The same without the warm-up | 0.31 | 0.84 | 1.03 | 6.8 s |
+
+The lease handover lowered the move's slowest read from 12.4 ms to 1.1 ms. In the last three runs the
+slowest read of a rebalance took 3.3 to 8.3 ms, and the slowest write 23 to 26 ms. The cause of run 3's
+p99 is unknown: it held 13 reads and missed the cache on none, and its undisturbed p99.9 was 1.4 ms.
+
+## The wrong guess
+
+I took the copies for the cause of the stalls, and paced their senders and then their receivers. The
+rebalance got no better. Sampling the device showed 256 requests in flight at only 130 MB/s, and a group
+commit every 30 ms or more. No copy was running: after a fresh load the retained log still reached back
+to the first entry, so the new node replayed it, with one random read per entry. The I/O scheduler
+paces background reads only while lookups go to flash, and here none did.
+
+A learner's catch-up is now paced at 8,000 entries per second and core, and a learner with an empty log
+gets a copy. Voters, and the copies that a slot waits for, are not paced. The rates are constants that
+were tried at one value only. What the pacing of copies gains by itself was not measured.
+
+## Where a transfer's time goes
+
+| Step, for 164 slots | Idle disk | Saturated disk |
+|---|---|---|
+| Each node syncs the pending map | 3 ms | 20-55 ms |
+| Seal, first entry of the epoch, report | 3 ms | 50 ms or more |
+| etcd commits the activation | 5 ms | 10-21 ms |
+| Each node syncs the active map | 2.5 ms | 20-55 ms |
+
+Reads were held from the end of the first step to the end of the last: 12 ms for 164 slots and 23 ms
+for 2,048. The syncs cannot go, because the nodes' maps are what restores a lost etcd. So the reads
+were taken out of the hold instead of shortening it.
+
+## Reads while the leader stays
+
+Only the leader commits, so its contents stay current until another leader is activated. That one
+seals either the active configuration or, if it was activated meanwhile, the pending one, and awaits
+the support of that configuration's voters. A supporter must be a voter of both. The leader must also
+lead the active configuration: one that skipped map versions may have missed another leader's epoch.
+
+## Reads while the leader changes
+
+| Option | Verdict |
+|---|---|
+| The old leader reads until it sees the activation | Every later leader would have to await a node that its sealed configuration may not name. |
+| The successor reads under the old leader's heartbeats | Needs both in both configurations, so three reconfigurations per migrated slot. |
+| The old leader freezes its lease and passes it on in the seal reply | Chosen. It is bounded in time, and needs no common voter. |
+
+`lease_handover.h` has the argument. The cost is that an abandoned transfer delays the next leader by up
+to 400 ms, and 128 KiB of expiry times per node. It needs clocks, so `read_mode = "confirm"` still holds.
+
+## Warm-up
+
+| Option | Verdict |
+|---|---|
+| Followers cache their writes | Costs CPU for each write on all replicas, and caches what is written, not what is read. |
+| The leader sends hot keys, and the successor reads its own flash | One random read per value. |
+| The leader sends its cached values | Chosen. No flash read on either side. |
+
+The successor accepts values only at the leader's exact commit position. Keys above 16 bytes are not
+warmed, since memory holds only a digest that differs between nodes.
+
+| 128 MiB per node, 345 MB of rows; one run each | Undisturbed | Move | Rebalance | Misses on the new node |
+|---|---|---|---|---|
+| With the warm-up | 1.8 | 1.9 | 2.4 | 17,338 |
+| Without | 1.1 | 2.6 | 62 | 28,578 |
+
+## Fewer leader changes, fewer ranges
+
+A leaving leader used to be replaced by a follower, which then handed over to the new node. A ready
+successor now replaces it in one step. Transfers go in rounds of up to 2,048 slots, one per second.
+
+When a range is not ready as a whole after 2 s, only its ready prefix changes. Other ready slots wait
+for 8 s. A move and a rebalance took under 40 map versions in run 2, against 330 in the baseline.
+
+## What remains
+
+A node was stopped gracefully under load and started again after 1 s, three times. Twice it was healthy
+2.5 to 2.7 s after the start, and led its share after 3.7 to 4.0 s. The third time these took 10.1 and
+11.1 s, of which 4.4 s passed before the process listened. Read p99 over the stop and the return was 2.0
+to 2.9 ms: the nodes that take over from a stopping or failed leader are not warmed up.
+
+Some tasks still take 0.6 to 3 ms of
+wall time; their causes were not profiled.
