@@ -76,3 +76,32 @@ One run of 4 to 7 intervals each, before and after the change of prefetching. Mo
 
 Long keys spend 24% of the time in SHA-256 and 8% in the slot hash. The digest is part of the footer format, and stays.
 With 3,400 connections and 3 keys per message, 79% of the time is in the kernel.
+
+## Results
+
+Three alternating runs of 0.4 to 0.7 s, one core, 1 M keys, in thousands of keys per second. "Before" is the build
+that preceded all speed work.
+
+| Case | Before | After | Reference |
+|---|---|---|---|
+| Batches of 100 | 2,881-3,134 | 3,006-3,196 | Valkey, pipelined `GET`: 554-613 |
+| Pipelined `GET` | 2,172-2,431 | 2,236-2,456 | The same |
+| Values of 1 MiB | 0.61-0.79 | 2.27-2.86 | |
+| One key at a time, p50 in us | 16-21 | 16-22 | Bare TCP: 11-17 |
+| 3,400 connections, 1 to 5 keys per message | 159-174 | 155-183 | Bare TCP: 62-84 k messages/s, or 186-253 k keys/s |
+
+Between whole builds, batches gained 2 to 4%, which is less than the 7% between switches of one process.
+
+- Ten times the keys, with values of 24 B: 7,002-7,370 at 300 k keys, and 5,097-6,441 at 3 M.
+- Overload, at 6 M lookups/s offered: 2,381-2,568 were served, and 2,008 in a fourth run, against a peak of 2,889-3,190.
+  The peak resident memory did not change, and the next run at 1.5 M/s had a p99 of 358 to 594 us (11.7 ms after the
+  fourth run).
+- Lookups of one partition of a 2-core node: 6,585-7,207 over connections on both cores, and 2,983-2,999 over one
+  connection. The latter stands in for reads on the owner only, which were not built.
+- The main job at 2 M lookups/s has a p99 of 676-827 us, and 844-885 us with 15% of lookups and updates on one key. No
+  lookup was contended or held on the node that was inspected.
+
+## Link-time optimization
+
+Not adopted. Batches gave 2,754-3,198 with it and 2,889-3,190 without; the main job's mix on one core 1,280-1,513 and
+1,281-1,470. It also adds a `-Wstringop-overflow` warning.
