@@ -23,10 +23,11 @@ Each row includes the ones above it. Latencies are the p99 of a read batch, in m
 | Paced catch-up; an empty learner gets a copy; run 1 | 0.36 | 0.49 | 0.41 | 6.1 s |
 | Run 2 | 0.32 | 0.41 | 0.39 | 7.0 s |
 | Run 3 | 0.42 | 0.29 | 1.25 | 6.9 s |
+| Run 4 | 0.34 | 0.42 | 0.42 | 6.2 s |
 | The same without the warm-up | 0.31 | 0.84 | 1.03 | 6.8 s |
 
-The lease handover lowered the move's slowest read from 12.4 ms to 1.1 ms. In the last three runs the
-slowest read of a rebalance took 3.3 to 8.3 ms, and the slowest write 23 to 26 ms. The cause of run 3's
+The lease handover lowered the move's slowest read from 12.4 ms to 1.1 ms. In runs 1 to 4 the
+slowest read of a rebalance took 3.3 to 8.3 ms, and the slowest write 23 to 30 ms. The cause of run 3's
 p99 is unknown: it held 13 reads and missed the cache on none, and its undisturbed p99.9 was 1.4 ms.
 
 ## The wrong guess
