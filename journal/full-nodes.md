@@ -2,7 +2,7 @@
 
 ## Problem
 
-At commit fafcf60, 22 of 105,000 seeds left a slot unreadable. All overfilled three equal nodes. In the
+At commit e1a302b, 22 of 105,000 seeds left a slot unreadable. All overfilled three equal nodes. In the
 six that were examined, the second of two pending voters had no room for its copy. An activation needs
 that voter, and a delete needs the activation.
 
