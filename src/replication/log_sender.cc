@@ -23,10 +23,14 @@ constexpr size_t kMaxQueuedFollowersPerPoll = 32;
 // A commit notice waits this long for other messages to share a system call with.
 constexpr Duration kCommitNoticeDelay = std::chrono::milliseconds(2);
 
+// Writes wait for a voter that is behind, and a learner that has caught up is about to be one.
+bool IsCatchUpUrgent(const Progress& progress) {
+  return progress.is_voter || progress.caught_up_sequence != Progress::kNotCaughtUp;
+}
+
 void QueueCatchUp(Context& context, const Replica& replica, Progress& progress) {
   progress.mode = Mode::kQueued;
-  // Writes wait for a voter that is behind, and a learner that has caught up is about to be one.
-  const bool is_urgent = progress.is_voter || progress.caught_up_sequence != Progress::kNotCaughtUp;
+  const bool is_urgent = IsCatchUpUrgent(progress);
   Peer& peer = *progress.peer;
   (is_urgent ? peer.urgent_catch_up_slots : peer.catch_up_slots).Push(replica.slot);
   context.has_queued_followers = true;
@@ -147,7 +151,7 @@ bool ContinueQueuedCatchUp(Context& context, Peer& peer) {
   if (replica == nullptr || replica->leadership == nullptr) return true;
   for (Progress& progress : replica->leadership->followers) {
     if (progress.peer != &peer || progress.mode != Mode::kQueued) continue;
-    if (progress.is_voter || !replica->IsServing()) {
+    if (IsCatchUpUrgent(progress) || !replica->IsServing()) {
       ContinueCatchUp(context, *replica, progress, /*is_paced=*/false);
     } else {
       context.paced_catch_up_slots.Push(replica->slot);
