@@ -117,3 +117,14 @@ rejoining delayed writes by 0.6 to 2.0 s in each; in 5 trials after, by under 0.
 
 The starting design served nothing in a pending epoch. Reads now continue; see
 [migration.md](migration.md).
+
+Pacing the catch-up of learners later put ready ones back into a paced queue. The next runs, with two clusters
+at peak load on one 32-vCPU machine and one disk, and compilers beside them, had these worst trials of 20: kill
+2.44 s, cut-off 2.92 s, pause 0.91 s, kill with the etcd leader 3.92 s. The medians stayed near 0.83 s. Ready
+learners were exempted from pacing, on the assumption that this was the cause.
+
+That assumption is not confirmed. A repeat with histories, by mistake still without the exemption, had worst trials
+of 1.10 s (cut-off) and 2.48 s (etcd leader). Both clusters were slow during the same 25 s, also between faults,
+which points to the shared disk. With one cluster per machine, 28 kills without the exemption took at most 0.87 s,
+and so did 20 with it. The exemption stays, because a ready learner that lags does hold writes at its promotion.
+The figures in `docs/guarantees.md` are those of one cluster per machine, at a lower peak load.
