@@ -43,3 +43,23 @@ The first `force-recover` test expected all 16,384 slots to stop after two of th
 emptied. It passed by a race and failed under ASan: the 5,461 slots that the survivor led recover by
 themselves, safely, since a leader holds every committed entry. The test now expects exactly the other
 slots to stop, and checks a key of each leader.
+
+## Long runs
+
+`long_run.py` with 5 nodes and 3 etcd members, each run on its own 8-vCPU machine, beside the main job at
+150 k lookups/s. No history had a violation or an undecided key, the main job had no error or wrong answer,
+and `verify` found the replicas equal each time.
+
+| Commit | Read mode | Seed | Minutes | Faults | Recorded operations | Slowest request during a single fault |
+|---|---|---|---|---|---|---|
+| db21771 | lease | 1 | 30 | 314 | 4,204,247 | 2.18 s, inbound partition |
+| db21771 | lease | 2 | 30 | 307 | 4,094,505 | 1.88 s, lost replies |
+| db21771 | confirm | 3 | 30 | 308 | 4,009,829 | 2.07 s, target of a migration killed |
+| b54b902 | lease | 4 | 18 | 191 | 2,526,491 | 1.85 s, cut off |
+| b54b902 | confirm | 5 | 18 | 186 | 2,474,968 | 2.22 s, empty disk |
+
+Outliers of 1.4 to 1.8 s also occurred with faults whose median is a few milliseconds, such as moving slots or
+killing one etcd member. Their cause was not investigated.
+
+At b54b902, `test_event_loop_stalls_during_cleaning` misses its limit of 1%: 0.8 to 2.1% of a core's tasks took
+over 50 us, and the longest 6.1 ms. That includes preemption, since the servers were not pinned.

@@ -26,6 +26,7 @@ No run violated linearizability. The failures are described in [full-nodes.md](f
 | ca7cbcd | 300,001 to 600,000 | 1 |
 | 12a2d06 | 1 to 300,000 | 0 |
 | 0ceb273 | 1 to 300,000 | 0 |
+| b54b902, on 3 machines | 1 to 102,000 | 0 |
 
 ## The run at 0ceb273
 
