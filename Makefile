@@ -4,7 +4,7 @@ FUZZ_SECONDS := 10
 
 INSTALL := scripts/install_packages.sh
 # Each integration test runs a cluster, which keeps several processors busy.
-PYTEST = /usr/bin/python3 -m pytest tests/integration tests/fault \
+PYTEST = /usr/bin/python3 -m pytest tests/integration tests/fault tests/compatibility \
 	--numprocesses=$(shell echo $$((($(JOBS) + 7) / 8))) \
 	--bin-directory=build/$(1)/bin --basetemp=build/$(1)/integration $(PYTEST_FLAGS)
 BUILD = cmake --preset $(1) --log-level=WARNING && cmake --build build/$(1) --parallel $(JOBS)
