@@ -29,7 +29,8 @@ enum class Status : uint8_t {
   kIndexFull,
   kUnauthenticated,
   kProtocolError,
-  kCancelled,  // The client was destroyed.
+  kCancelled,         // The client was destroyed.
+  kPermissionDenied,  // The password is the read-only one.
 };
 
 // Returns a sentence that describes `status` and names the limit, if any.
@@ -50,9 +51,19 @@ struct WriteItem {
   Status status = Status::kOk;
 };
 
+// All files are in PEM format. A new connection uses their present contents.
+struct TlsOptions {
+  std::string ca_file;  // The CAs that issue the nodes' certificates. Empty: the system's CAs.
+  // For nodes that require a client certificate. Empty `key_file`: the key is in the same file.
+  std::string certificate_file;
+  std::string key_file;
+  // The name that each node's certificate must have. Empty: the host of the node's address.
+  std::string server_name;
+};
+
 struct ClientOptions {
   std::vector<std::string> seeds;  // HOST:PORT of one or more nodes.
-  std::string password;
+  std::string password;            // It selects the role: read-only, read-write or admin.
   std::chrono::microseconds timeout = std::chrono::seconds(10);  // The default for each call.
   // 0: there is no background thread, and completions run inside Poll() or a synchronous call.
   // Each thread has its own connection to every node that it uses.
@@ -60,6 +71,9 @@ struct ClientOptions {
   // How long a waiting thread busy-polls before it sleeps. Zero saves CPU time and adds a wake-up,
   // tens of microseconds, to each call.
   std::chrono::microseconds spin_duration{200};
+  // Instead of `password`: a file that holds it. A new connection uses its present contents.
+  std::string password_file;
+  std::optional<TlsOptions> tls;  // nullopt: plaintext.
 };
 
 class ClientError : public std::runtime_error {

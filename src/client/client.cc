@@ -50,6 +50,8 @@ std::string_view DescribeStatus(Status status) {
       return "The node's reply does not follow slotkv's batch protocol.";
     case Status::kCancelled:
       return "The client was destroyed; the operation had no effect.";
+    case Status::kPermissionDenied:
+      return "The password is read-only; the write had no effect.";
   }
   return "The status is invalid.";
 }
@@ -61,6 +63,9 @@ class Client::Implementation {
     if (options.io_thread_count > kMaxIoThreadCount) {
       throw ClientError(fmt::format("io_thread_count is {}; the limit is {}",
                                     options.io_thread_count, kMaxIoThreadCount));
+    }
+    if (options.tls.has_value() || !options.password_file.empty()) {
+      throw ClientError("this build supports neither tls nor password_file");
     }
     options.timeout = timeout_;
     options.spin_duration = ClampTimeout(options.spin_duration);
