@@ -25,39 +25,46 @@ void ExecuteCommandDocs(CommandCall& call);
 void ExecuteCommandGetKeys(CommandCall& call);
 
 constexpr CommandSpec kClientCommands[] = {
-    {"client|setname", 3, ExecuteClientSetName, "connection", "Names the connection."},
-    {"client|getname", 2, ExecuteClientGetName, "connection", "Returns the connection's name."},
-    {"client|setinfo", 4, ExecuteClientSetInfo, "connection", "Records the client library."},
-    {"client|id", 2, ExecuteClientId, "connection", "Returns the connection's ID."},
-    {"client|info", 2, ExecuteClientInfo, "connection", "Describes the connection."},
+    {"client|setname", 3, ExecuteClientSetName, "connection", "Names the connection.", kAnyRole},
+    {"client|getname", 2, ExecuteClientGetName, "connection", "Returns the connection's name.",
+     kAnyRole},
+    {"client|setinfo", 4, ExecuteClientSetInfo, "connection", "Records the client library.",
+     kAnyRole},
+    {"client|id", 2, ExecuteClientId, "connection", "Returns the connection's ID.", kAnyRole},
+    {"client|info", 2, ExecuteClientInfo, "connection", "Describes the connection.", kAnyRole},
 };
 
 constexpr CommandSpec kClusterCommands[] = {
     {"cluster|slots", 2, ExecuteTopology<TopologyFormat::kSlots>, "cluster",
-     "Lists the leader and followers of each slot range."},
+     "Lists the leader and followers of each slot range.", kAnyRole},
     {"cluster|shards", 2, ExecuteTopology<TopologyFormat::kShards>, "cluster",
-     "Lists the slots that each node leads."},
+     "Lists the slots that each node leads.", kAnyRole},
     {"cluster|nodes", 2, ExecuteTopology<TopologyFormat::kNodes>, "cluster",
-     "Lists the nodes and their slots as text."},
+     "Lists the nodes and their slots as text.", kAnyRole},
     {"cluster|info", 2, ExecuteTopology<TopologyFormat::kInfo>, "cluster",
-     "Summarizes the slot map."},
-    {"cluster|myid", 2, ExecuteClusterMyId, "cluster", "Returns this node's name."},
-    {"cluster|keyslot", 3, ExecuteClusterKeySlot, "cluster", "Returns the slot of a key."},
+     "Summarizes the slot map.", kAnyRole},
+    {"cluster|myid", 2, ExecuteClusterMyId, "cluster", "Returns this node's name.", kAnyRole},
+    {"cluster|keyslot", 3, ExecuteClusterKeySlot, "cluster", "Returns the slot of a key.",
+     kAnyRole},
 };
 
 constexpr CommandSpec kCommandCommands[] = {
-    {"command|count", 2, ExecuteCommandCount, "server", "Counts the commands."},
-    {"command|info", -2, ExecuteCommandInfo, "server", "Returns the arity and keys of commands."},
-    {"command|docs", -2, ExecuteCommandDocs, "server", "Returns the summaries of commands."},
-    {"command|getkeys", -3, ExecuteCommandGetKeys, "server", "Returns the keys of a command."},
+    {"command|count", 2, ExecuteCommandCount, "server", "Counts the commands.", kAnyRole},
+    {"command|info", -2, ExecuteCommandInfo, "server", "Returns the arity and keys of commands.",
+     kAnyRole},
+    {"command|docs", -2, ExecuteCommandDocs, "server", "Returns the summaries of commands.",
+     kAnyRole},
+    {"command|getkeys", -3, ExecuteCommandGetKeys, "server", "Returns the keys of a command.",
+     kAnyRole},
 };
 
 constexpr CommandSpec kConfigCommands[] = {
-    {"config|get", -3, ExecuteConfigGet, "server", "Returns the parameters that match patterns."},
+    {"config|get", -3, ExecuteConfigGet, "server", "Returns the parameters that match patterns.",
+     kAnyRole},
 };
 
 constexpr CommandSpec kSlotkvCommands[] = {
-    {"slotkv|admin", 3, ExecuteAdmin, "cluster", "Executes a JSON administration request."},
+    {"slotkv|admin", 3, ExecuteAdmin, "cluster", "Executes a JSON administration request.", kAdmin},
 };
 
 // Searched in order, so the most frequent commands are first.
@@ -69,22 +76,35 @@ constexpr CommandSpec kCommands[] = {
     {"del", -2, ExecuteDelete, "generic", "Deletes keys of one slot.", kWrite, {1, -1, 1}},
     {"unlink", -2, ExecuteDelete, "generic", "Is equivalent to DEL.", kWrite, {1, -1, 1}},
     {"exists", -2, ExecuteExists, "generic", "Counts the keys that exist.", kRead, {1, -1, 1}},
-    {"ping", -1, ExecutePing, "connection", "Returns PONG or its argument."},
-    {"echo", 2, ExecuteEcho, "connection", "Returns its argument."},
+    {"ping", -1, ExecutePing, "connection", "Returns PONG or its argument.", kAnyRole},
+    {"echo", 2, ExecuteEcho, "connection", "Returns its argument.", kAnyRole},
     {"quit", -1, ExecuteQuit, "connection", "Closes the connection.", kBeforeAuthentication},
     {"auth", -2, ExecuteAuth, "connection", "Authenticates.", kBeforeAuthentication},
     {"hello", -1, ExecuteHello, "connection", "Selects RESP2 or RESP3.", kBeforeAuthentication},
-    {"select", 2, ExecuteSelect, "connection", "Accepts database 0."},
-    {"readonly", 1, ExecuteReadOnly, "cluster", "Permits replica reads; leaders still serve all."},
-    {"readwrite", 1, ExecuteReadWrite, "cluster", "Reverts READONLY."},
-    {"info", -1, ExecuteInfo, "server", "Returns this node's statistics."},
+    {"select", 2, ExecuteSelect, "connection", "Accepts database 0.", kAnyRole},
+    {"readonly", 1, ExecuteReadOnly, "cluster", "Permits replica reads; leaders still serve all.",
+     kAnyRole},
+    {"readwrite", 1, ExecuteReadWrite, "cluster", "Reverts READONLY.", kAnyRole},
+    {"info", -1, ExecuteInfo, "server", "Returns this node's statistics.", kAnyRole},
     {"dbsize", 1, ExecuteDatabaseSize, "server", "Counts the keys that this node leads.", kRead},
-    {"client", -2, nullptr, "connection", "Connection commands.", kNone, {}, kClientCommands},
-    {"cluster", -2, nullptr, "cluster", "Slot map commands.", kNone, {}, kClusterCommands},
-    {"command", -1, ExecuteCommandInfo, "server", "Lists commands.", kNone, {}, kCommandCommands},
-    {"config", -2, nullptr, "server", "Parameter commands.", kNone, {}, kConfigCommands},
-    {"slotkv", -2, nullptr, "cluster", "Administration commands.", kNone, {}, kSlotkvCommands},
+    {"client", -2, nullptr, "connection", "Connection commands.", kAnyRole, {}, kClientCommands},
+    {"cluster", -2, nullptr, "cluster", "Slot map commands.", kAnyRole, {}, kClusterCommands},
+    {"command",
+     -1,
+     ExecuteCommandInfo,
+     "server",
+     "Lists commands.",
+     kAnyRole,
+     {},
+     kCommandCommands},
+    {"config", -2, nullptr, "server", "Parameter commands.", kAnyRole, {}, kConfigCommands},
+    {"slotkv", -2, nullptr, "cluster", "Administration commands.", kAnyRole, {}, kSlotkvCommands},
 };
+
+constexpr bool StatesAccess(const CommandSpec& spec) {
+  return spec.access != kUnspecified && std::ranges::all_of(spec.subcommands, StatesAccess);
+}
+static_assert(std::ranges::all_of(kCommands, StatesAccess), "a command's row lacks its access");
 
 // `prefix_size` is the number of bytes of each name in `specs` that `name` omits.
 const CommandSpec* FindSpec(std::span<const CommandSpec> specs, size_t prefix_size,
@@ -139,8 +159,8 @@ void AddKeySpecification(RespWriter& reply, const CommandSpec& spec) {
 }
 
 void AddCommandRow(RespWriter& reply, const CommandSpec& spec) {
-  constexpr std::string_view kFlags[] = {"", "readonly", "write", "no_auth"};
-  constexpr std::string_view kCategories[] = {"", "@read", "@write", "@connection"};
+  constexpr std::string_view kFlags[] = {"", "no_auth", "", "readonly", "write", "admin"};
+  constexpr std::string_view kCategories[] = {"", "@connection", "", "@read", "@write", "@admin"};
   reply.BeginArray(10);
   reply.AddBulkString(spec.name);
   reply.AddInteger(spec.arity);

@@ -23,7 +23,15 @@ struct CommandCall {
 };
 
 struct CommandSpec {
-  enum class Access : uint8_t { kNone, kRead, kWrite, kBeforeAuthentication };
+  // The permission that a command needs. A table with a kUnspecified row does not compile.
+  enum class Access : uint8_t {
+    kUnspecified,
+    kBeforeAuthentication,
+    kAnyRole,
+    kRead,   // Every role has it.
+    kWrite,  // The read-write and admin roles.
+    kAdmin,
+  };
 
   bool AcceptsArgumentCount(size_t count) const {
     return arity >= 0 ? count == static_cast<size_t>(arity) : count >= static_cast<size_t>(-arity);
@@ -34,7 +42,7 @@ struct CommandSpec {
   void (*handler)(CommandCall&);
   std::string_view group;
   std::string_view summary;
-  Access access = Access::kNone;
+  Access access = Access::kUnspecified;
   protocol::KeyLayout keys;
   std::span<const CommandSpec> subcommands;
 };
