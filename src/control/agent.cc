@@ -81,6 +81,16 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     if (IsRunning() && !reports.empty()) SendToController(SlotReportBatch{std::move(reports)});
   }
 
+  void SubmitLoad(const protocol::LoadReport& report) override {
+    if (!IsRunning() || report.slots.empty()) return;
+    const NodeId controller = GetMap().controller.node;
+    if (controller == self_.node) {
+      HandleMessage(self_, report);
+    } else if (controller != kNoNode) {
+      SendMessage(context_.transport, controller, report);
+    }
+  }
+
   void PrepareShutdown(Callback<void()> on_done) override {
     on_shutdown_ = std::move(on_done);
     shutdown_timer_->Start(IsRunning() ? kShutdownTimeout : 0s);
@@ -234,6 +244,10 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   void HandleMessage(Member sender, MapUpdate update) {
     const MapVersion version = update.version;
     if (!replica_.ApplyUpdate(std::move(update))) PullMap(version, sender.node, 0s);
+  }
+
+  void HandleMessage(Member sender, protocol::LoadReport report) {
+    controller_->RecordLoad(sender.node, std::move(report));
   }
 
   // Handles a FailureReport or a SlotReportBatch.

@@ -13,6 +13,7 @@
 #include "io/event_loop.h"
 #include "io/file_system.h"
 #include "io/peer_transport.h"
+#include "protocol/load_report.h"
 #include "protocol/slot_map.h"
 #include "protocol/slot_report.h"
 #include "replication/lease_table.h"
@@ -68,6 +69,8 @@ class Agent {
   virtual void RequestConfirmation() = 0;
 
   virtual void SubmitReports(std::vector<protocol::SlotReport> reports) = 0;
+  // Sends `report` to the controller, unless the node is idle.
+  virtual void SubmitLoad(const protocol::LoadReport& report) = 0;
 
   // Hands over this node's leaderships and the controller role. Calls `on_done` when the node can
   // exit without failing a request, or after a timeout.

@@ -79,6 +79,10 @@ void Controller::RecordReport(const SlotReportBatch& batch) {
   ScheduleStep(is_urgent ? now : now + kPromotionBatchDelay);
 }
 
+void Controller::RecordLoad(NodeId node, protocol::LoadReport report) {
+  if (HoldsRole()) loads_.RecordReport(node, std::move(report), loop_.GetTime());
+}
+
 void Controller::ScheduleStep(Instant time) {
   time = std::max(time, earliest_step_time_);
   if (is_committing_ || time == Instant::max() || (step_timer_->IsActive() && step_time_ <= time)) {

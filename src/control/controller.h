@@ -4,6 +4,7 @@
 #pragma once
 
 #include "control/failure_detector.h"
+#include "control/load_table.h"
 #include "control/metadata_client.h"
 #include "control/peer_monitor.h"
 #include "control/reconciler.h"
@@ -21,6 +22,7 @@ class Controller {
 
   void RecordReport(const FailureReport& report);
   void RecordReport(const SlotReportBatch& batch);
+  void RecordLoad(NodeId node, protocol::LoadReport report);
 
   // Commits nothing more.
   void Stop() { is_stopped_ = true; }
@@ -40,6 +42,7 @@ class Controller {
   MetadataClient& metadata_;
   PeerMonitor& monitor_;
   FailureDetector detector_;
+  LoadTable loads_;
   Reconciler reconciler_;
   bool is_committing_ = false;
   bool is_stopped_ = false;

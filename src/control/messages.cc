@@ -101,9 +101,39 @@ Message ReadSlotReportBatch(ByteReader& reader) {
   return batch;
 }
 
+void AppendRates(std::string& output, protocol::RequestRates rates) {
+  AppendVarint(output, rates.read_rate);
+  AppendVarint(output, rates.write_rate);
+}
+
+protocol::RequestRates ReadRates(ByteReader& reader) {
+  return {.read_rate = static_cast<uint32_t>(reader.ReadVarint(UINT32_MAX)),
+          .write_rate = static_cast<uint32_t>(reader.ReadVarint(UINT32_MAX))};
+}
+
+void AppendBody(std::string& output, const protocol::LoadReport& report) {
+  AppendVarint(output, report.busy_percent);
+  AppendRates(output, report.rates);
+  AppendVarint(output, report.slots.size());
+  for (const protocol::SlotLoad& load : report.slots) {
+    AppendVarint(output, load.slot);
+    AppendRates(output, load.rates);
+  }
+}
+
+Message ReadLoadReport(ByteReader& reader) {
+  protocol::LoadReport report{.busy_percent = static_cast<uint32_t>(reader.ReadVarint(100)),
+                              .rates = ReadRates(reader)};
+  report.slots.resize(reader.ReadVarint(protocol::kMaxReportedSlotCount));
+  for (protocol::SlotLoad& load : report.slots) {
+    load = {static_cast<SlotId>(reader.ReadVarint(kSlotCount - 1)), ReadRates(reader)};
+  }
+  return report;
+}
+
 // In the order of the alternatives of Message, whose index is the type on the wire.
-constexpr std::array kBodyReaders = {ReadHeartbeat, ReadMapRequest, ReadMapUpdate,
-                                     ReadFailureReport, ReadSlotReportBatch};
+constexpr std::array kBodyReaders = {ReadHeartbeat,     ReadMapRequest,      ReadMapUpdate,
+                                     ReadFailureReport, ReadSlotReportBatch, ReadLoadReport};
 static_assert(kBodyReaders.size() == std::variant_size_v<Message>);
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/peer_transport.h"
+#include "protocol/load_report.h"
 #include "protocol/slot_map_codec.h"
 #include "protocol/slot_report.h"
 
@@ -63,7 +64,8 @@ struct SlotReportBatch {
   bool operator==(const SlotReportBatch&) const = default;
 };
 
-using Message = std::variant<Heartbeat, MapRequest, MapUpdate, FailureReport, SlotReportBatch>;
+using Message = std::variant<Heartbeat, MapRequest, MapUpdate, FailureReport, SlotReportBatch,
+                             protocol::LoadReport>;
 
 std::string EncodeMessage(const Message& message);
 

@@ -11,6 +11,7 @@
 #include "server/digest_service.h"
 #include "server/frontend/frontend.h"
 #include "server/health_monitor.h"
+#include "server/load_monitor.h"
 #include "server/memory_budget.h"
 #include "server/node_identity.h"
 #include "server/serving_core.h"
@@ -45,6 +46,7 @@ class WiredNode final : public Node,
     SLOTKV_RETURN_IF_ERROR(CreateCores());
     SLOTKV_RETURN_IF_ERROR(CreateFrontend());
     CreateAgent();
+    CreateLoadMonitor();
     digest_service_ = std::make_unique<DigestService>(environment_.control_loop, environment_.loops,
                                                       *store_, identity_.partition_count);
     health_monitor_.emplace(environment_.control_loop, environment_.loops, *store_);
@@ -145,6 +147,16 @@ class WiredNode final : public Node,
                                               .host = *this});
   }
 
+  void CreateLoadMonitor() {
+    std::vector<LoadMonitor::CoreSource> sources;
+    for (const io::EventLoop* const loop : environment_.loops) {
+      sources.push_back({&loop->GetStatistics(), &frontend_->GetSamplers(loop->GetIndex())});
+    }
+    load_monitor_.emplace(
+        environment_.control_loop, std::move(sources),
+        [this](const protocol::LoadReport& report) { agent_->SubmitLoad(report); });
+  }
+
   void OnRegistered(const std::string& cluster_id, Incarnation incarnation) override {
     network_->Start(cluster_id, incarnation);
   }
@@ -216,6 +228,7 @@ class WiredNode final : public Node,
   std::unique_ptr<control::Agent> agent_;
   std::unique_ptr<DigestService> digest_service_;
   std::optional<HealthMonitor> health_monitor_;
+  std::optional<LoadMonitor> load_monitor_;
 
   std::shared_ptr<const protocol::SlotMap> map_;  // Null until the node has registered.
   size_t recovered_partition_count_ = 0;

@@ -30,6 +30,10 @@ class ClientPort final : public server::Frontend {
     node_.map = std::move(map);
   }
 
+  const RequestSamplers& GetSamplers(LoopIndex core) const override {
+    return node_.cores[core]->GetStats().samplers;
+  }
+
  private:
   void AcceptConnection(io::Socket socket) {
     const size_t rejected_count = node_.open_rejected_count.load();

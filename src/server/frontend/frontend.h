@@ -12,6 +12,7 @@
 #include "protocol/slot_map.h"
 #include "replication/read_gate.h"
 #include "replication/write_operation.h"
+#include "server/frontend/slot_sampler.h"
 #include "storage/store.h"
 
 namespace slotkv::server {
@@ -57,6 +58,8 @@ class Frontend {
   // Call it before the map is handed to the replicators, so that each core knows the address of any
   // leader that it redirects to.
   virtual void PublishMap(std::shared_ptr<const protocol::SlotMap> map) = 0;
+
+  virtual const frontend::RequestSamplers& GetSamplers(LoopIndex core) const = 0;
 };
 
 }  // namespace slotkv::server

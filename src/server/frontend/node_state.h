@@ -8,6 +8,7 @@
 #include "base/counter.h"
 #include "server/frontend/frontend.h"
 #include "server/frontend/memory_budget.h"
+#include "server/frontend/slot_sampler.h"
 #include "server/frontend/topology.h"
 
 namespace slotkv::frontend {
@@ -31,6 +32,7 @@ struct CoreStats {
   Counter moved_connection_count;
   Counter write_bytes_in_flight;
   Counter load;  // The work of the last tick, in the unit of Connection::AddWork().
+  RequestSamplers samplers;
 };
 
 // Asks the host for one confirmation on behalf of all reads that arrived before it.

@@ -120,6 +120,9 @@ size_t ReadPath::ResolveStage(Connection& connection) {
     total_bytes += bytes;
   }
   connection.AddWork(total_bytes + count * Connection::kItemWork);
+  stats_.samplers.reads.RecordRequests(count, [this](size_t index) -> size_t {
+    return stage_.statuses[index] == ReadStatus::kMoved ? kSlotCount : stage_.lookups[index].slot;
+  });
   return count;
 }
 
@@ -165,6 +168,10 @@ bool ReadPath::StartRead(PendingRead& read, bool may_hold) {
   AttemptRead(read);
   read.connection->AddWork(read.state.required_bytes + read.lookups.size() * Connection::kItemWork);
   ReadStatus& status = read.state.status;
+  if (status != ReadStatus::kMoved) {
+    stats_.samplers.reads.RecordRequests(read.lookups.size(),
+                                         [&](size_t) { return read.GetSlot(); });
+  }
   const bool must_wait = status == ReadStatus::kHeld || status == ReadStatus::kUnconfirmed;
   if (must_wait && !may_hold) status = ReadStatus::kUnavailable;
   ContinueRead(read);

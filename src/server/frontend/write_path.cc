@@ -75,6 +75,10 @@ PendingWrite* WritePath::StartWrite(Connection& connection, OperationType type, 
   write.window_bytes = write.is_held ? 0 : sizeof(PendingWrite) + mutation_bytes;
   stats_.write_bytes_in_flight.Add(write.window_bytes);
   stats_.write_count.Add();
+  stats_.samplers.writes.RecordRequests(1, [&](size_t) -> size_t {
+    const replication::SlotRoute route = node_.context.read_gate.GetRoute(slot);
+    return route.kind == replication::SlotRoute::Kind::kRedirect ? kSlotCount : slot;
+  });
 
   const LoopIndex owner =
       protocol::GetOwnerCore(slot, node_.options.partition_count, node_.cores.size());

@@ -91,9 +91,11 @@ TEST(SlotMapCodecTest, LargestMapFitsOneEtcdRequest) {
 TEST(MessageCodecTest, DecodesWhatItEncodesAndRejectsTruncation) {
   const Message messages[] = {
       Heartbeat{Instant(Duration(-5)), 9, 4, Instant(Duration(7)), HeartbeatKind::kReply, true},
-      MapRequest{{12, 34}}, MapUpdate{12, {"first", "", "third"}},
+      MapRequest{{12, 34}},
+      MapUpdate{12, {"first", "", "third"}},
       FailureReport{{1, 2}, {{3, 4}, {4095, 6}}, true, false},
-      SlotReportBatch{{{SlotReport::Type::kDamaged, 16383, 8, {2, 300}}}, true}};
+      SlotReportBatch{{{SlotReport::Type::kDamaged, 16383, 8, {2, 300}}}, true},
+      protocol::LoadReport{97, {4'500'000, 900}, {{16383, {70000, 0}}, {5, {0, 32}}}}};
   for (const Message& message : messages) {
     const std::string bytes = EncodeMessage(message);
     EXPECT_TRUE(DecodeMessage(bytes) == message) << message.index();

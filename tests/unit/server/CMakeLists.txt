@@ -1,0 +1,1 @@
+slotkv_add_test(server_test slotkv_server slotkv_simulation_metadata)
