@@ -29,8 +29,10 @@ enum class Status : uint8_t {
   kIndexFull,
   kUnauthenticated,
   kProtocolError,
-  kCancelled,         // The client was destroyed.
+  kCancelled,         // The client was closed or destroyed, or the call was interrupted.
   kPermissionDenied,  // The password is the read-only one.
+  kTableDropped,      // The handle refers to a table that was dropped; see table.h.
+  kRowSizeMismatch,   // The value of a row's key does not have the table's row size.
 };
 
 // Returns a sentence that describes `status` and names the limit, if any.
@@ -41,6 +43,7 @@ struct GetItem {
   std::span<char> buffer;  // Receives the value.
   Status status = Status::kOk;
   uint32_t value_size = 0;
+  std::string* value_output = nullptr;  // If set, it receives a value of any size, not `buffer`.
 
   std::string_view GetValue() const { return {buffer.data(), value_size}; }  // Requires: kOk.
 };
@@ -74,6 +77,10 @@ struct ClientOptions {
   // Instead of `password`: a file that holds it. A new connection uses its present contents.
   std::string password_file;
   std::optional<TlsOptions> tls;  // nullopt: plaintext.
+  // If set, a thread that waits in the constructor or in a synchronous call calls it every 50 ms.
+  // True ends the wait, with kCancelled or kUnknownOutcome. It may use the client; it must not
+  // throw.
+  std::function<bool()> is_interrupted;
 };
 
 class ClientError : public std::runtime_error {
@@ -96,7 +103,11 @@ class Client {
   explicit Client(const ClientOptions& options);
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
-  ~Client();  // Completes outstanding calls with kCancelled or kUnknownOutcome.
+  ~Client();  // Calls Close().
+
+  // Completes outstanding and later calls with kCancelled or kUnknownOutcome, and ends the
+  // background threads. Must not be called by a completion.
+  void Close();
 
   Status Get(std::string_view key, std::string& value, Timeout timeout = {});
   Status Put(std::string_view key, std::string_view value, Timeout timeout = {});

@@ -118,14 +118,12 @@ bool Call::CorrectClock(ItemIndex index, uint64_t clock_offset_ms) {
 void Call::FinishWithValue(ItemIndex index, std::string_view value) {
   items_[index].is_unfinished = false;
   --unfinished_count_;
-  if (batch_.value_output != nullptr) {
-    batch_.value_output->assign(value);
-    return;
-  }
   for (; index != kNoItem; index = items_[index].previous_duplicate) {
     GetItem& item = batch_.gets[index];
     item.value_size = static_cast<uint32_t>(value.size());
-    if (value.size() <= item.buffer.size()) {
+    if (item.value_output != nullptr) {
+      item.value_output->assign(value);
+    } else if (value.size() <= item.buffer.size()) {
       StoreBytes(item.buffer.data(), value);
     } else {
       item.status = Status::kBufferTooSmall;

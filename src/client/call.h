@@ -17,7 +17,6 @@ namespace slotkv::client {
 struct Batch {
   std::span<GetItem> gets;
   std::span<WriteItem> writes;
-  std::string* value_output = nullptr;  // If set, it replaces the buffer of the only get.
   Duration timeout{};
 
   void SetAllStatuses(Status status) const;

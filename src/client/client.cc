@@ -49,9 +49,13 @@ std::string_view DescribeStatus(Status status) {
     case Status::kProtocolError:
       return "The node's reply does not follow slotkv's batch protocol.";
     case Status::kCancelled:
-      return "The client was destroyed; the operation had no effect.";
+      return "The client was closed or the call was interrupted; the operation had no effect.";
     case Status::kPermissionDenied:
       return "The password is read-only; the write had no effect.";
+    case Status::kTableDropped:
+      return "The table was dropped.";
+    case Status::kRowSizeMismatch:
+      return "The stored value does not have the table's row size.";
   }
   return "The status is invalid.";
 }
@@ -95,13 +99,13 @@ Client::Client(const ClientOptions& options)
     : implementation_(std::make_unique<Implementation>(options)) {}
 
 // The completions of cancelled calls may use the client, so they run while it is intact.
-Client::~Client() { implementation_->Stop(); }
+Client::~Client() { Close(); }
+
+void Client::Close() { implementation_->Stop(); }
 
 Status Client::Get(std::string_view key, std::string& value, Timeout timeout) {
-  GetItem item{.key = key};
-  implementation_->SelectDriver().Execute({.gets = {&item, 1},
-                                           .value_output = &value,
-                                           .timeout = implementation_->GetTimeout(timeout)});
+  GetItem item{.key = key, .value_output = &value};
+  GetBatch({&item, 1}, timeout);
   return item.status;
 }
 

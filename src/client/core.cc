@@ -75,6 +75,13 @@ void Core::Cancel() {
   ExpireCalls(Instant::max(), Status::kCancelled);
 }
 
+void Core::CancelBatch(const BatchObserver& observer) {
+  for (const auto& call : std::span(calls_).first(active_call_count_)) {
+    if (call->observer == &observer) call->deadline = Instant::min();
+  }
+  ExpireCalls(Instant::min(), Status::kCancelled);
+}
+
 bool Core::AreAllSeedsRejected() const {
   return std::ranges::all_of(seed_links_, &NodeLink::IsRejected);
 }

@@ -41,6 +41,8 @@ class Core final : private LinkObserver {
 
   // Finishes all present and future batches with kCancelled or kUnknownOutcome.
   void Cancel();
+  // The same for the one batch of `observer`, if it is unfinished.
+  void CancelBatch(const BatchObserver& observer);
 
   bool HasRoutingTable() const { return version_ > 0; }
   // Returns whether every seed has refused the password or is not a compatible node.

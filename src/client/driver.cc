@@ -7,6 +7,8 @@
 namespace slotkv::client {
 namespace {
 
+constexpr Duration kInterruptCheckInterval = std::chrono::milliseconds(50);
+
 uint64_t DrawRandomSeed() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
@@ -36,14 +38,17 @@ void Driver::AsyncBatch::OnBatchDone() {
 
 Driver::Driver(const ClientOptions& options)
     : spin_duration_(options.spin_duration),
+      is_interrupted_(options.is_interrupted),
       core_({options.seeds, options.password, DrawRandomSeed()}, network_) {
   const Instant deadline = network_.GetTime() + options.timeout;
+  Instant check_time = GetInterruptCheckTime();
   Lock lock(mutex_);
   while (!core_.HasRoutingTable()) {
-    if (core_.AreAllSeedsRejected() || network_.GetTime() >= deadline) {
+    if (core_.AreAllSeedsRejected() || network_.GetTime() >= deadline ||
+        CheckInterrupt(lock, check_time)) {
       throw ClientError(fmt::format("cannot fetch the slot map: {}", core_.DescribeSeedProblems()));
     }
-    PollOnce(lock, deadline);
+    PollOnce(lock, std::min(deadline, check_time));
   }
   if (options.io_thread_count > 0) {
     background_thread_ = std::thread(&Driver::RunBackgroundThread, this);
@@ -54,12 +59,14 @@ void Driver::Execute(const Batch& batch) {
   Waiter waiter;
   Lock lock(mutex_);
   if (!SubmitLocked(batch, waiter)) return;
+  Instant check_time = GetInterruptCheckTime();
   while (!waiter.is_batch_done) {
     if (has_poller_) {
-      WaitForPoller(lock, waiter, Instant::max());
+      WaitForPoller(lock, waiter, check_time);
     } else {
-      PollOnce(lock, Instant::max());
+      PollOnce(lock, check_time);
     }
+    if (!waiter.is_batch_done && CheckInterrupt(lock, check_time)) core_.CancelBatch(waiter);
   }
   HandOverPolling();
 }
@@ -100,8 +107,9 @@ void Driver::Stop() {
   network_.Interrupt();
   // Cancelling first releases a completion that made a synchronous call on the background thread.
   core_.Cancel();
+  std::thread thread = std::move(background_thread_);  // Several threads may be in this method.
   lock.unlock();
-  if (background_thread_.joinable()) background_thread_.join();
+  if (thread.joinable()) thread.join();
   lock.lock();
   RunCompletions(lock);
 }
@@ -153,6 +161,20 @@ void Driver::HandOverPolling() {
   } else if (!running_batches_.empty()) {
     background_waiter_.Signal();
   }
+}
+
+Instant Driver::GetInterruptCheckTime() const {
+  return is_interrupted_ ? network_.GetTime() + kInterruptCheckInterval : Instant::max();
+}
+
+bool Driver::CheckInterrupt(Lock& lock, Instant& check_time) {
+  if (!is_interrupted_ || network_.GetTime() < check_time) return false;
+  HandOverPolling();
+  lock.unlock();
+  const bool is_interrupted = is_interrupted_();
+  lock.lock();
+  check_time = GetInterruptCheckTime();
+  return is_interrupted;
 }
 
 void Driver::RunCompletions(Lock& lock) {

@@ -62,10 +62,15 @@ class Driver {
   void WaitForPoller(Lock& lock, Waiter& waiter, Instant end);
   // Wakes a thread to take the poller role, if the role is free and needed.
   void HandOverPolling();
+  // Returns the time at which a thread that starts to wait now first calls `is_interrupted_`.
+  Instant GetInterruptCheckTime() const;
+  // Returns the result of `is_interrupted_` and advances `check_time`, if that time has come.
+  bool CheckInterrupt(Lock& lock, Instant& check_time);
   void RunCompletions(Lock& lock);
   void RunBackgroundThread();
 
   const Duration spin_duration_;
+  const std::function<bool()> is_interrupted_;
   std::mutex mutex_;  // Guards all fields below. Not held during waits or completions.
   TcpNetwork network_;
   Core core_;

@@ -115,6 +115,27 @@ TEST(ClientTest, PutsGetsAndDeletesThroughHostName) {
   EXPECT_EQ(client.Get("silent", value, milliseconds(1)), Status::kTimeout);
 }
 
+TEST(ClientTest, InterruptEndsOnlyTheWaitingCall) {
+  ScriptedServer server;
+  ClientOptions options = server.MakeClientOptions();
+  bool is_interrupted = false;
+  options.is_interrupted = [&] { return is_interrupted; };
+  Client client(options);
+  GetItem other_item{.key = "silent"};
+  std::atomic<bool> is_other_done = false;
+  client.GetBatchAsync({&other_item, 1}, [&] { is_other_done = true; });
+  is_interrupted = true;
+  std::string value;
+  EXPECT_EQ(client.Get("silent", value), Status::kCancelled);
+  EXPECT_EQ(client.Put("silent", "value"), Status::kUnknownOutcome);
+  EXPECT_FALSE(is_other_done);
+
+  client.Close();
+  EXPECT_TRUE(is_other_done);
+  EXPECT_EQ(other_item.status, Status::kCancelled);
+  EXPECT_EQ(client.Put("key", "value"), Status::kCancelled);
+}
+
 TEST(ClientTest, TransfersBatchLargerThanSocketBuffers) {
   ScriptedServer server;
   Client client(server.MakeClientOptions());

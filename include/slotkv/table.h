@@ -1,0 +1,151 @@
+// Tables: fixed-size rows that are addressed by 64-bit IDs. See docs/formats/tables.md.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "slotkv/client.h"
+
+namespace slotkv {
+
+// The type of a row's elements. Elements are stored in little-endian byte order.
+enum class DataType : uint8_t {
+  kFloat16,
+  kFloat32,
+  kFloat64,
+  kInt8,
+  kInt16,
+  kInt32,
+  kInt64,
+  kUint8,
+  kUint16,
+  kUint32,
+  kUint64,
+};
+
+class TableError : public ClientError {
+ public:
+  enum class Code : uint8_t {
+    kInvalidArgument,
+    kNotFound,
+    kSchemaMismatch,
+    kInvalidCatalog,  // A catalog record is malformed, full, or of a later format version.
+    kRequestFailed,   // GetStatus() is the cause. The catalog function can be called again.
+  };
+
+  TableError(Code code, const std::string& message, Status status = Status::kOk)
+      : ClientError(message), code_(code), status_(status) {}
+
+  Code GetCode() const { return code_; }
+  Status GetStatus() const { return status_; }
+
+ private:
+  Code code_;
+  Status status_;
+};
+
+// The names are NumPy's, such as "float32". ParseDataType() throws TableError for any other.
+std::string_view GetDataTypeName(DataType dtype);
+DataType ParseDataType(std::string_view name);
+size_t GetElementBytes(DataType dtype);
+
+struct TableSchema {
+  std::string name;  // 1 to 128 ASCII letters, digits and "_-.:/".
+  DataType dtype = DataType::kFloat32;
+  size_t dimension = 0;  // Elements per row. A row has 1 byte to 1 MiB.
+
+  size_t GetRowBytes() const { return dimension * GetElementBytes(dtype); }
+  bool operator==(const TableSchema&) const = default;
+};
+
+using RowKey = std::array<char, 16>;
+
+// A catalog entry. A signed row ID is converted to uint64_t modulo 2^64.
+struct TableInfo {
+  TableSchema schema;
+  uint64_t table_id = 0;    // Never reused, so a re-created table has other keys.
+  bool is_dropped = false;  // If so, the entry remains only until the rows are deleted.
+
+  // The bytes that all row keys of this table start with. None is special in a glob pattern.
+  std::string GetKeyPrefix() const;
+  RowKey EncodeKey(uint64_t row_id) const;
+  // Returns nullopt if `key` is not a row key of this table.
+  std::optional<uint64_t> DecodeKey(std::string_view key) const;
+
+  bool operator==(const TableInfo&) const = default;
+};
+
+namespace client {
+class TableLease;
+}
+
+// A handle of one table. It is cheap to copy. The client must outlive every use of it.
+//
+// A call takes any number of rows and sends them in consecutive batches of at most 65,536 rows and
+// 32 MiB. `timeout` applies to each batch. Each row is linearizable; a call is not atomic.
+// `statuses` receives the result of each row. The returned status is kOk if each of them is kOk or
+// kNotFound, kUnknownOutcome if any is, and otherwise the first failure. After a failed batch the
+// remaining rows are not sent. Once DropTable() has returned, every call gets kTableDropped.
+//
+// Each call throws TableError unless `rows` has GetRowBytes() bytes for each ID and `statuses` one
+// element for each ID.
+// Threads: every method is thread-safe.
+class Table {
+ public:
+  // Has the requirements of Client::Completion.
+  using Completion = std::function<void(Status)>;
+
+  // Sends no request. Requires: `info` is from the catalog of the cluster of `client`.
+  Table(Client& client, TableInfo info);
+
+  const TableInfo& GetInfo() const;
+
+  // Fills each row whose status is not kOk with zeros.
+  Status GetRows(std::span<const uint64_t> ids, std::span<char> rows, std::span<Status> statuses,
+                 Client::Timeout timeout = {}) const;
+  // Of the rows that have the same ID, the last wins.
+  Status PutRows(std::span<const uint64_t> ids, std::span<const char> rows,
+                 std::span<Status> statuses, Client::Timeout timeout = {}) const;
+  Status DeleteRows(std::span<const uint64_t> ids, std::span<Status> statuses,
+                    Client::Timeout timeout = {}) const;
+
+  // The spans must stay valid until `on_done`; the handle need not.
+  void GetRowsAsync(std::span<const uint64_t> ids, std::span<char> rows, std::span<Status> statuses,
+                    Completion on_done, Client::Timeout timeout = {}) const;
+  void PutRowsAsync(std::span<const uint64_t> ids, std::span<const char> rows,
+                    std::span<Status> statuses, Completion on_done,
+                    Client::Timeout timeout = {}) const;
+  void DeleteRowsAsync(std::span<const uint64_t> ids, std::span<Status> statuses,
+                       Completion on_done, Client::Timeout timeout = {}) const;
+
+ private:
+  std::shared_ptr<client::TableLease> lease_;
+};
+
+// The catalog functions block, throw TableError, and are safe in any number of processes at once.
+
+Table OpenTable(Client& client, std::string_view name);
+// Throws kSchemaMismatch if the table has another dtype or dimension.
+Table OpenTable(Client& client, const TableSchema& schema);
+// Like OpenTable(), but first creates the table if it does not exist.
+Table CreateTable(Client& client, const TableSchema& schema);
+
+// Returns the entries in order of name, including those of dropped tables that still have rows.
+std::vector<TableInfo> ListTables(Client& client);
+
+// Marks the table as dropped and waits about 5 s, until no handle of it works. Returns every
+// dropped entry that has this name: the caller deletes the keys with each one's prefix, and then
+// calls ForgetDroppedTable(). Throws kNotFound if there is no entry, so an interrupted drop can be
+// resumed.
+std::vector<TableInfo> DropTable(Client& client, std::string_view name);
+void ForgetDroppedTable(Client& client, const TableInfo& info);
+
+}  // namespace slotkv
