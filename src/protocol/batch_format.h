@@ -17,6 +17,7 @@ enum class FrameType : uint8_t {
   kGetRoutes = 2,  // Body: the MapVersion that the client has, or 0.
   kGet = 3,        // Body: `item_count` times a uint16_t key size and the key.
   kWrite = 4,      // Body: `item_count` times a WriteItemHeader and one mutation.
+  kScan = 5,       // Body: `item_count` times a ScanItemHeader and a key prefix.
 
   kHelloReply = 129,  // Body: HelloReply.
   kRoutes = 130,      // Body: an encoded RoutingTable, or nothing if the server's is not newer.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/scan_format.h"
+
 namespace slotkv::protocol {
 
 std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
@@ -17,7 +19,7 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
                                   header.version, kBatchVersion),
                       true};
   }
-  if (header.type < FrameType::kHello || header.type > FrameType::kWrite) {
+  if (header.type < FrameType::kHello || header.type > FrameType::kScan) {
     return FrameError{ErrorCode::kMalformed,
                       fmt::format("frame type {} is not a request", static_cast<int>(header.type))};
   }
@@ -46,6 +48,9 @@ std::optional<FrameError> CheckRequestBody(const FrameHeader& header, std::strin
       break;
     case FrameType::kWrite:
       for (size_t index = 0; index < header.item_count; ++index) ReadWriteItem(reader);
+      break;
+    case FrameType::kScan:
+      for (size_t index = 0; index < header.item_count; ++index) ReadScanItem(reader);
       break;
     case FrameType::kGetRoutes:
       reader.ReadFixed<MapVersion>();

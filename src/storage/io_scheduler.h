@@ -14,6 +14,7 @@ enum class IoClass : uint8_t {
   kCommit,
   kCatchUp,   // Retained log reads and slot copies.
   kCleaning,  // Also footers and the pre-writing of segments.
+  kScan,      // For clients.
   kScrub,
 };
 

@@ -40,6 +40,11 @@ class LogPartition final : public Partition, public RecordSource {
   void ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source, ScanCallback on_done) override {
     slot_reader_.ScanSlot(slot, cursor, source, std::move(on_done));
   }
+  void QuerySlot(SlotId slot, ScanCursor cursor, const ScanQuery& query,
+                 Callback<void(const ScanResult&)> on_done) override {
+    slot_reader_.QuerySlot(slot, cursor, query, std::move(on_done));
+  }
+  uint64_t GetScanOrderId() const override { return slot_reader_.GetScanOrderId(); }
   void ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,
                           std::string& puts) const override {
     context_.index.ExportCachedValues(slot, cursor, max_bytes, puts);

@@ -20,6 +20,7 @@
 #include "base/types.h"
 #include "protocol/mutation.h"
 #include "storage/index/index.h"
+#include "storage/scan_query.h"
 
 namespace slotkv::storage {
 
@@ -60,11 +61,6 @@ struct Pressure {
 // GetLogState() and Append() need the first two stages, CommitNextEntry() the next two,
 // and caching the last.
 enum class PrefetchStage : uint8_t { kLogState, kEntries, kMutations, kIndex, kValues };
-
-enum class ScanSource : uint8_t {
-  kFlash,
-  kCacheOrFlash,  // Reads no record whose key and value are both in memory.
-};
 
 class PartitionListener {
  public:
@@ -160,6 +156,12 @@ class Partition {
       Callback<void(const absl::Status& status, std::string_view puts, ScanCursor next_cursor)>;
   virtual void ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source,
                         ScanCallback on_done) = 0;
+  // Like ScanSlot(), with filters and limits. It neither fills the cache nor counts as a hit.
+  virtual void QuerySlot(SlotId slot, ScanCursor cursor, const ScanQuery& query,
+                         Callback<void(const ScanResult&)> on_done) = 0;
+  // Identifies the order of the hashes in a ScanCursor, which all partitions of a data directory
+  // share. Never zero. Threads: any.
+  virtual uint64_t GetScanOrderId() const = 0;
 
   // See the methods of PartitionIndex with these names.
   virtual void ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,

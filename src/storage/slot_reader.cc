@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/instrumentation.h"
 
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kMaxRetainedReadCount = 256;
 // Bounds the tasks that check, send and append one batch of a scan.
 constexpr size_t kMaxScanBytes = 16 * kKiB;
+constexpr size_t kMaxKeyPutBytes = sizeof(protocol::MutationHeader) + protocol::kMaxKeyBytes;
 
 // Moves the encoding of `mutation` down to `destination`, and returns the address that follows it.
 // Results are assembled inside the read buffer, so that a large value is in memory only once.
@@ -21,13 +23,33 @@ char* MoveMutation(char* destination, const protocol::Mutation& mutation) {
   return destination + bytes.size();
 }
 
+std::string_view GetInlineKey(const IndexKey& key) {
+  return AsBytes(key.words).substr(0, key.size_code);
+}
+
+bool Matches(const ScanQuery& query, std::string_view key) {
+  return key.size() <= query.max_key_size && key.starts_with(query.key_prefix);
+}
+
+// Only its record shows whether a key with a digest matches.
+bool MayMatch(const ScanQuery& query, const IndexKey& key) {
+  return key.size_code == IndexKey::kDigestSizeCode ? query.max_key_size >= key.size_code
+                                                    : Matches(query, GetInlineKey(key));
+}
+
+// Returns the shortest prefix of `hash` that exceeds `previous_hash`. Clients see cursors, and the
+// whole hash of a known key could reveal the seed.
+uint64_t FindSeparator(uint64_t previous_hash, uint64_t hash) {
+  return hash & -std::bit_floor((previous_hash ^ hash) | 1);
+}
+
 }  // namespace
 
 template <typename Request>
-void SlotReader::Submit(Request request) {
+void SlotReader::Submit(IoClass io_class, Request request) {
   auto owner = std::make_unique<Request>(std::move(request));
   Request* const pointer = owner.get();
-  reader_.Submit({IoClass::kCatchUp, [this, pointer] { return Select(*pointer); },
+  reader_.Submit({io_class, [this, pointer] { return Select(*pointer); },
                   [this, owner = std::move(owner)](std::span<const std::span<char>> results) {
                     Finish(*owner, results);
                   }});
@@ -35,13 +57,23 @@ void SlotReader::Submit(Request request) {
 
 void SlotReader::ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                                      Callback<void(std::span<const protocol::LogEntry>)> on_done) {
-  Submit(RetainedRead{slot, slots_.GetGeneration(slot), first_sequence, max_bytes,
-                      std::move(on_done)});
+  Submit(IoClass::kCatchUp, RetainedRead{slot, slots_.GetGeneration(slot), first_sequence,
+                                         max_bytes, std::move(on_done)});
 }
 
 void SlotReader::ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source,
                           Partition::ScanCallback on_done) {
-  Submit(Scan{slot, slots_.GetGeneration(slot), cursor, source, std::move(on_done)});
+  QuerySlot(slot, cursor, {.source = source},
+            [on_done = std::move(on_done)](const ScanResult& result) mutable {
+              on_done(result.status, result.puts, result.next_cursor);
+            });
+}
+
+void SlotReader::QuerySlot(SlotId slot, ScanCursor cursor, const ScanQuery& query,
+                           Callback<void(const ScanResult&)> on_done) {
+  Submit(
+      query.is_for_client ? IoClass::kScan : IoClass::kCatchUp,
+      Scan{slot, slots_.GetGeneration(slot), query, {.next_cursor = cursor}, std::move(on_done)});
 }
 
 std::vector<Location> SlotReader::Select(RetainedRead& read) const {
@@ -86,8 +118,11 @@ void SlotReader::Finish(RetainedRead& read, std::span<const std::span<char>> fra
 }
 
 std::vector<Location> SlotReader::Select(Scan& scan) const {
+  const ScanQuery& query = scan.query;
+  ScanResult& result = scan.result;
+  uint64_t previous_hash = result.next_cursor.next_hash;
   std::vector<IndexEntry> candidates;
-  context_.index.Scan({scan.slot}, scan.cursor, candidates);
+  context_.index.Scan({scan.slot}, result.next_cursor, candidates);
   std::vector<std::pair<uint64_t, size_t>> hashes;
   hashes.reserve(candidates.size());
   for (const IndexEntry& entry : candidates) {
@@ -97,22 +132,37 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
   ExtentReader::Quota quota(context_);
   const size_t max_bytes = std::min<size_t>(kMaxScanBytes, context_.geometry.max_record_bytes);
   size_t total_bytes = 0;
-  for (const auto& [hash, index] : hashes) {
-    const IndexEntry& entry = candidates[index];
-    const bool is_first = total_bytes == 0;
-    total_bytes += entry.location.size;
-    if (!quota.Consume(entry.location.size) || (total_bytes > max_bytes && !is_first)) {
-      scan.cursor = {.next_hash = hash};
-      break;
+  size_t put_bytes = 0;
+  // Returns false if `entry` is left for the next step.
+  const auto add_entry = [&](const IndexEntry& entry) {
+    if (!MayMatch(query, entry.key)) return true;
+    const std::optional<protocol::Mutation> put = FindPutInMemory(scan, entry);
+    const size_t size = put ? put->GetEncodedSize() : entry.location.size;
+    const size_t put_size = query.includes_values ? size : std::min(size, kMaxKeyPutBytes);
+    if (put_size > query.max_put_bytes - put_bytes) {
+      result.next_put_bytes = put_size;
+      return false;
     }
-    const auto put = scan.source == ScanSource::kCacheOrFlash
-                         ? context_.index.FindCachedPut(scan.slot, entry.key)
-                         : std::nullopt;
+    if ((total_bytes > 0 && total_bytes + size > max_bytes) || (!put && !quota.Consume(size))) {
+      return false;
+    }
+    total_bytes += size;
+    put_bytes += put_size;
     if (put) {
-      protocol::AppendMutation(scan.cached_puts, *put);
+      protocol::AppendMutation(scan.copied_puts, *put);
     } else {
       scan.entries.push_back(entry);
     }
+    return true;
+  };
+  for (const auto& [hash, index] : hashes) {
+    if (result.entry_count == query.max_entry_count || !add_entry(candidates[index])) {
+      result.next_cursor = {result.entry_count == 0 ? previous_hash
+                                                    : FindSeparator(previous_hash, hash)};
+      break;
+    }
+    ++result.entry_count;
+    previous_hash = hash;
   }
   std::ranges::sort(scan.entries, {},
                     [](const IndexEntry& entry) { return entry.location.offset; });
@@ -122,11 +172,20 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
   return locations;
 }
 
+std::optional<protocol::Mutation> SlotReader::FindPutInMemory(const Scan& scan,
+                                                              const IndexEntry& entry) const {
+  if (scan.query.source == ScanSource::kFlash || entry.key.size_code == IndexKey::kDigestSizeCode) {
+    return std::nullopt;
+  }
+  if (!scan.query.includes_values) return protocol::Mutation{.key = GetInlineKey(entry.key)};
+  return context_.index.FindCachedPut(scan.slot, entry.key);
+}
+
 void SlotReader::Finish(Scan& scan, std::span<const std::span<char>> records) const {
+  const ScanQuery& query = scan.query;
   if (slots_.GetGeneration(scan.slot) != scan.generation) {
-    return scan.on_done(
-        absl::AbortedError(fmt::format("slot {} was replaced or dropped during a scan", scan.slot)),
-        {}, scan.cursor);
+    return scan.on_done({absl::AbortedError(
+        fmt::format("slot {} was replaced or dropped during a scan", scan.slot))});
   }
   char* const begin = records.empty() ? nullptr : records.front().data();
   char* end = begin;
@@ -138,16 +197,19 @@ void SlotReader::Finish(Scan& scan, std::span<const std::span<char>> records) co
     if (!mutation) {
       SLOTKV_PROBE("storage.scan_damage");
       context_.ReportDamage({scan.slot}, key, location);
-      return scan.on_done(
-          absl::DataLossError(fmt::format("the record of slot {} at offset {} is corrupt",
-                                          scan.slot, location.offset)),
-          {}, scan.cursor);
+      return scan.on_done({absl::DataLossError(fmt::format(
+          "the record of slot {} at offset {} is corrupt", scan.slot, location.offset))});
     }
-    end = MoveMutation(end, *mutation);
+    if (!Matches(query, mutation->key)) continue;
+    if (query.includes_values) {
+      end = MoveMutation(end, *mutation);
+    } else {
+      protocol::AppendMutation(scan.copied_puts, {.key = mutation->key});
+    }
   }
-  std::string_view puts(begin, end);
-  if (!scan.cached_puts.empty()) puts = scan.cached_puts.append(puts);
-  scan.on_done(absl::OkStatus(), puts, scan.cursor);
+  scan.result.puts = {begin, end};
+  if (!scan.copied_puts.empty()) scan.result.puts = scan.copied_puts.append(scan.result.puts);
+  scan.on_done(scan.result);
 }
 
 }  // namespace slotkv::storage

@@ -7,7 +7,7 @@
 
 namespace slotkv::storage {
 
-// Reads what a lagging replica needs. The methods are those of Partition.
+// Reads what a lagging replica or a client's scan needs. The methods are those of Partition.
 class SlotReader {
  public:
   SlotReader(PartitionContext& context, const SegmentTable& segments, const SlotTable& slots,
@@ -17,11 +17,15 @@ class SlotReader {
         slots_(slots),
         retained_(retained),
         reader_(reader),
-        hasher_(context.digest_secret) {}
+        hasher_(context.digest_secret),
+        order_id_(ComputeKeyDigest("", context.digest_secret)[1] | 1) {}
 
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                            Callback<void(std::span<const protocol::LogEntry>)> on_done);
   void ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source, Partition::ScanCallback on_done);
+  void QuerySlot(SlotId slot, ScanCursor cursor, const ScanQuery& query,
+                 Callback<void(const ScanResult&)> on_done);
+  uint64_t GetScanOrderId() const { return order_id_; }
 
  private:
   struct RetainedRead {
@@ -36,20 +40,22 @@ class SlotReader {
   struct Scan {
     SlotId slot;
     ReplicaGeneration generation;
-    ScanCursor cursor;
-    ScanSource source;
-    Partition::ScanCallback on_done;
-    std::vector<IndexEntry> entries;  // By offset.
-    std::string cached_puts;
+    ScanQuery query;
+    ScanResult result;  // Until Select(), `next_cursor` is where the step begins.
+    Callback<void(const ScanResult&)> on_done;
+    std::vector<IndexEntry> entries;  // Those to read, by offset.
+    std::string copied_puts;          // Those that are not assembled in the read buffer.
   };
 
   std::vector<Location> Select(RetainedRead& read) const;
   void Finish(RetainedRead& read, std::span<const std::span<char>> frames) const;
   std::vector<Location> Select(Scan& scan) const;
+  std::optional<protocol::Mutation> FindPutInMemory(const Scan& scan,
+                                                    const IndexEntry& entry) const;
   void Finish(Scan& scan, std::span<const std::span<char>> records) const;
 
   template <typename Request>
-  void Submit(Request request);
+  void Submit(IoClass io_class, Request request);
 
   PartitionContext& context_;
   const SegmentTable& segments_;
@@ -57,6 +63,7 @@ class SlotReader {
   const RetainedLog& retained_;
   ExtentReader& reader_;
   const KeyHasher hasher_;
+  const uint64_t order_id_;  // Says nothing about the seed of `hasher_`.
 };
 
 }  // namespace slotkv::storage

@@ -41,9 +41,10 @@ size_t BatchSession::ProcessInput(std::string_view input) {
       continue;
     }
     const std::string_view items = input.substr(offset, remaining_bytes_);
-    const size_t size = is_discarding_                    ? items.size()
-                        : header_.type == FrameType::kGet ? ProcessGets(items)
-                                                          : ProcessWrites(items);
+    const size_t size = is_discarding_                     ? items.size()
+                        : header_.type == FrameType::kGet  ? ProcessGets(items)
+                        : header_.type == FrameType::kScan ? ProcessScans(items)
+                                                           : ProcessWrites(items);
     remaining_bytes_ -= size;
     offset += size;
   }
@@ -189,6 +190,15 @@ size_t BatchSession::ProcessWrites(std::string_view items) {
   return items.size() - reader.GetRemainder().size();
 }
 
+size_t BatchSession::ProcessScans(std::string_view items) {
+  ByteReader reader(items);
+  PendingScan* const scan =
+      core_.GetScanPath().StartItem(connection_, protocol::ReadScanItem(reader));
+  if (scan == nullptr) return 0;
+  AddOperation(*scan, item_index_++);
+  return items.size() - reader.GetRemainder().size();
+}
+
 size_t BatchSession::DeferKeys(size_t count) {
   ReadPath& path = core_.GetReadPath();
   for (size_t index = 0; index < count; ++index) {
@@ -271,6 +281,11 @@ BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
   if (operation.type == OperationType::kGet) {
     const auto& read = static_cast<const PendingRead&>(operation);
     return GetReadResult(read.state.status, read.lookups.front(), read.state.leader);
+  }
+  if (operation.type == OperationType::kScan) {
+    const auto& scan = static_cast<const PendingScan&>(operation);
+    if (scan.status == ReadStatus::kReady) return {KeyStatus::kOk, scan.page};
+    return GetReadResult(scan.status, {}, scan.leader);
   }
   const auto& write = static_cast<const PendingWrite&>(operation);
   if (write.status == KeyStatus::kMoved) return GetMovedResult(write.leader);

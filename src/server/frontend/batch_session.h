@@ -28,6 +28,7 @@ class BatchSession final : public Session {
   size_t BeginFrame(std::string_view input);
   size_t ProcessGets(std::string_view items);
   size_t ProcessWrites(std::string_view items);
+  size_t ProcessScans(std::string_view items);
 
   // Defers those of the first `count` keys of the stage that need it. Returns how many keys were
   // handled, which is fewer if the connection has stalled.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "server/frontend/commands.h"
+#include "server/frontend/scan_command.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -87,6 +88,7 @@ constexpr CommandSpec kCommands[] = {
     {"readwrite", 1, ExecuteReadWrite, "cluster", "Reverts READONLY.", kAnyRole},
     {"info", -1, ExecuteInfo, "server", "Returns this node's statistics.", kAnyRole},
     {"dbsize", 1, ExecuteDatabaseSize, "server", "Counts the keys that this node leads.", kRead},
+    {"scan", -2, ExecuteScan, "generic", "Lists the keys that this node leads.", kRead},
     {"client", -2, nullptr, "connection", "Connection commands.", kAnyRole, {}, kClientCommands},
     {"cluster", -2, nullptr, "cluster", "Slot map commands.", kAnyRole, {}, kClusterCommands},
     {"command",

@@ -78,6 +78,8 @@ void Core::RecycleOperation(Operation& operation) {
   switch (operation.type) {
     case OperationType::kControl:
       return control_operations_.Release(static_cast<ControlOperation&>(operation));
+    case OperationType::kScan:
+      return scan_path_.Recycle(static_cast<PendingScan&>(operation));
     case OperationType::kPut:
     case OperationType::kDelete:
       return write_path_.Recycle(static_cast<PendingWrite&>(operation));

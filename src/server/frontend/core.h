@@ -8,6 +8,7 @@
 #include "server/frontend/connection.h"
 #include "server/frontend/node_state.h"
 #include "server/frontend/read_path.h"
+#include "server/frontend/scan_path.h"
 #include "server/frontend/write_path.h"
 
 namespace slotkv::frontend {
@@ -26,6 +27,7 @@ class alignas(kCacheLineBytes) Core {
   const protocol::SlotMap& GetMap() const { return *map_; }
   ReadPath& GetReadPath() { return read_path_; }
   WritePath& GetWritePath() { return write_path_; }
+  ScanPath& GetScanPath() { return scan_path_; }
   MemoryAccount& GetAccount() { return account_; }
   CoreStats& GetStats() { return stats_; }  // Any thread may read them.
   uint64_t GetTick() const { return tick_; }
@@ -108,6 +110,7 @@ class alignas(kCacheLineBytes) Core {
 
   ReadPath read_path_;
   WritePath write_path_;
+  ScanPath scan_path_{*this};
   OperationPool<ControlOperation> control_operations_{0};
   protocol::RespCommand command_;
   std::string reply_buffer_;

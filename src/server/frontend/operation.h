@@ -18,7 +18,7 @@ class Connection;
 class ReadPath;
 class WritePath;
 
-enum class OperationType : uint8_t { kGet, kMultiGet, kExists, kPut, kDelete, kControl };
+enum class OperationType : uint8_t { kGet, kMultiGet, kExists, kPut, kDelete, kControl, kScan };
 
 // Belongs to the core of its connection. Only that core uses these members, even while another
 // loop works on the derived object.

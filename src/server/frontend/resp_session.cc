@@ -4,6 +4,7 @@
 
 #include "protocol/routing_table.h"
 #include "server/frontend/core.h"
+#include "server/frontend/scan_command.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -120,7 +121,7 @@ void RespSession::OnOperationDone(Operation& operation) {
     const auto entry = write_counts_.find(static_cast<PendingWrite&>(operation).slot);
     if (--entry->second == 0) write_counts_.erase(entry);
     if (write_counts_.empty()) write_counts_.clear();  // Frees a large table.
-  } else if (operation.type != OperationType::kControl) {
+  } else if (operation.type != OperationType::kControl && operation.type != OperationType::kScan) {
     PendingRead::State& state = static_cast<PendingRead&>(operation).state;
     const bool has_successor =
         operation.next_reply != nullptr || !operation.following_replies.empty();
@@ -181,8 +182,7 @@ bool RespSession::AdmitSerialCommand() {
 void RespSession::StartControlOperation(ControlFunction function) {
   if (!AdmitSerialCommand()) return;
   ControlOperation& operation = core_.AcquireControlOperation(connection_);
-  operations_.Push(operation);
-  barrier_ = &operation;
+  AddBarrier(operation);
   core_.GetLoop().Post(kControlLoop, [&core = core_, &operation, function = std::move(function),
                                       version = connection_.GetClient().resp_version]() mutable {
     function(RespWriter(operation.reply, version), [&core, &operation] {
@@ -191,6 +191,11 @@ void RespSession::StartControlOperation(ControlFunction function) {
       });
     });
   });
+}
+
+void RespSession::AddBarrier(Operation& operation) {
+  operations_.Push(operation);
+  barrier_ = &operation;
 }
 
 void RespSession::WriteReply(std::string_view reply) {
@@ -307,7 +312,7 @@ void RespSession::SendReply(const Operation& operation) {
   if (operation.type == OperationType::kControl) {
     return stream.Write(static_cast<const ControlOperation&>(operation).reply);
   }
-  std::string reply;  // Only an error is long enough to allocate.
+  std::string reply;  // Only an error or a scan is long enough to allocate.
   const protocol::RespVersion version = connection_.GetClient().resp_version;
   RespWriter writer(reply, version);
   std::span<const storage::Lookup> lookups;
@@ -320,6 +325,8 @@ void RespSession::SendReply(const Operation& operation) {
     } else {
       writer.AddInteger(write.deleted_key_count);
     }
+  } else if (operation.type == OperationType::kScan) {
+    AddScanReply(static_cast<const PendingScan&>(operation), writer);
   } else if (const auto& read = static_cast<const PendingRead&>(operation);
              read.state.status != ReadStatus::kReady) {
     writer.AddError(FormatReadError(read.state.status, read.GetSlot(), read.state.leader));

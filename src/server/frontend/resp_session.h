@@ -38,6 +38,8 @@ class RespSession final : public Session {
   bool AdmitSerialCommand();
   // Runs `function` after all earlier commands and before all later ones.
   void StartControlOperation(ControlFunction function);
+  // Takes over `operation`, which has started. No later command starts until it is done.
+  void AddBarrier(Operation& operation);
   // Adds an encoded reply after those of all earlier commands.
   void WriteReply(std::string_view reply);
 

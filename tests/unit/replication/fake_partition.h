@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/check.h"
 #include "storage/partition.h"
 
 namespace slotkv::replication {
@@ -56,6 +57,12 @@ class FakePartition final : public storage::Partition {
   // Returns one key per call, with its value as of the call.
   void ScanSlot(SlotId slot, storage::ScanCursor cursor, storage::ScanSource source,
                 ScanCallback on_done) override;
+  void QuerySlot(SlotId /*slot*/, storage::ScanCursor /*cursor*/,
+                 const storage::ScanQuery& /*query*/,
+                 Callback<void(const storage::ScanResult&)> /*on_done*/) override {
+    SLOTKV_CHECK(false, "replication does not query slots");
+  }
+  uint64_t GetScanOrderId() const override { return 1; }
   // Treats every key as cached, and exports one per call.
   void ExportCachedValues(SlotId slot, storage::ScanCursor& cursor, size_t max_bytes,
                           std::string& puts) const override;

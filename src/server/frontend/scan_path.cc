@@ -1,0 +1,268 @@
+#include "server/frontend/scan_path.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "protocol/routing_table.h"
+#include "server/frontend/core.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::ScanPageHeader;
+using replication::SlotRoute;
+
+// A page ends at its size in bytes, or at one of these limits.
+constexpr size_t kMinPageBytes = 2 * kKiB;
+constexpr size_t kMaxPageEntryCount = 2048;
+constexpr Duration kMaxPageDuration = 100ms;
+
+// The pages of this many steps fill at most half of a connection's backlog.
+constexpr size_t kMaxStepCount = 8;
+constexpr size_t kMaxScansPerTask = 8;
+constexpr size_t kMaxSlotsPerAdvance = 256;
+constexpr Duration kRetryInterval = 1ms;
+
+// While the node serves lookups, a core starts one step per interval (journal/scan.md).
+constexpr Duration kPacedStepInterval = 250us;
+constexpr Duration kSampleInterval = 20ms;
+
+size_t GetPartitionIndex(const NodeState& node, SlotId slot) {
+  return protocol::GetPartitionIndex(slot, node.options.partition_count);
+}
+
+bool HasProgressed(const PendingScan& scan) {
+  const ScanRequest& request = scan.request;
+  return scan.slot != request.slot || scan.cursor.is_done ||
+         (scan.cursor.next_hash ^ request.next_hash) >> (64 - request.cursor_hash_bits) != 0;
+}
+
+void FinishSlot(PendingScan& scan) {
+  const bool has_next_slot = scan.request.spans_slots && scan.slot + size_t{1} < kSlotCount;
+  if (has_next_slot) ++scan.slot;
+  scan.cursor = {.is_done = !has_next_slot};
+}
+
+// Threads: the owner core.
+void AppendPuts(PendingScan& scan, std::string_view puts) {
+  if (!scan.request.pattern) {
+    scan.page.append(puts);
+    return;
+  }
+  for (ByteReader reader(puts); !reader.IsAtEnd();) {
+    const protocol::Mutation put = protocol::ReadMutation(reader);
+    if (scan.request.pattern->Matches(put.key)) protocol::AppendMutation(scan.page, put);
+  }
+}
+
+// Threads: the owner core.
+void ExecuteStep(PendingScan& scan) {
+  const ScanRequest& request = scan.request;
+  const NodeState& node = scan.origin->GetNode();
+  const storage::ScanQuery query{
+      .is_for_client = true,
+      .includes_values = request.includes_values,
+      .key_prefix = request.key_prefix,
+      .max_key_size = request.max_key_size,
+      .max_entry_count =
+          request.max_entry_count - std::min(scan.entry_count, request.max_entry_count - 1),
+      .max_put_bytes = scan.admitted_bytes - scan.page.size()};
+  node.context.store.GetPartition(GetPartitionIndex(node, scan.slot))
+      .QuerySlot(scan.slot, scan.cursor, query, [&scan, &node](const storage::ScanResult& result) {
+        AppendPuts(scan, result.puts);
+        scan.step = result;
+        scan.is_on_owner = false;
+        const LoopIndex owner =
+            protocol::GetOwnerCore(scan.slot, node.options.partition_count, node.cores.size());
+        node.context.loops[owner]->Send(scan.origin->GetLoop().GetIndex(), scan);
+      });
+}
+
+}  // namespace
+
+void PendingScan::Run() {
+  if (is_on_owner) return ExecuteStep(*this);
+  origin->GetScanPath().FinishStep(*this);
+}
+
+ScanPath::ScanPath(Core& core)
+    : core_(core),
+      gate_(core.GetNode().context.read_gate),
+      page_bytes_(std::max(core.GetLimits().backlog_bytes / 2 / kMaxStepCount, kMinPageBytes)),
+      dispatch_timer_(core.GetLoop().CreateTimer([this] { DispatchScans(); })),
+      retry_timer_(core.GetLoop().CreateTimer([this] {
+        while (!held_scans_.IsEmpty()) waiting_scans_.Push(held_scans_.Pop());
+        dispatch_timer_->StartIfInactive(0ns);
+      })) {}
+
+uint64_t ScanPath::GetOrderId() const {
+  return core_.GetNode().context.store.GetPartition(0).GetScanOrderId();
+}
+
+PendingScan* ScanPath::StartScan(Connection& connection, ScanRequest request) {
+  if (!connection.AdmitStep(0)) return nullptr;
+  if (!connection.CanHoldOperation()) {
+    connection.SetStall(Stall::kOperation);
+    return nullptr;
+  }
+  // The pool reuses no scan, so all members have their initial values.
+  PendingScan& scan = pool_.Acquire(OperationType::kScan, connection);
+  scan.request = std::move(request);
+  scan.request.max_entry_count = std::min(scan.request.max_entry_count, kMaxPageEntryCount);
+  scan.slot = scan.request.slot;
+  scan.cursor = {.next_hash = scan.request.next_hash};
+  scan.page.resize(sizeof(ScanPageHeader));
+  scan.origin = &core_;
+  scan.required_bytes = page_bytes_;
+  scan.arrival_time = connection.GetArrivalTime();
+  scan.deadline = core_.GetLoop().GetTime() + replication::kHoldTimeout;
+  connection.AddOperation();
+  connection.AddWork(4 * Connection::kItemWork);
+  connection.ChargeOperation(scan, scan.GetMemoryBytes(), true);
+  waiting_scans_.Push(&scan);
+  dispatch_timer_->StartIfInactive(0ns);
+  return &scan;
+}
+
+PendingScan* ScanPath::StartItem(Connection& connection, const protocol::ScanItem& item) {
+  const auto [order_id, next_hash] = item.header.position;
+  const bool has_restarted =
+      order_id != 0 && order_id != GetOrderId() && !SLOTKV_PLANTED_BUG("scan_ignores_order");
+  if (has_restarted) SLOTKV_PROBE("frontend.scan_restarted");
+  return StartScan(connection,
+                   {.slot = item.header.slot,
+                    .next_hash = has_restarted ? 0 : next_hash,
+                    .has_restarted = has_restarted,
+                    .includes_values = item.header.flags == protocol::ScanItemHeader::kValuesFlag,
+                    .key_prefix = std::string(item.key_prefix),
+                    .max_key_size = item.header.max_key_size});
+}
+
+void ScanPath::DispatchScans() {
+  const Instant now = core_.GetLoop().GetTime();
+  for (size_t count = 0; step_count_ < kMaxStepCount; ++count) {
+    auto& queue = continuing_scans_.IsEmpty() ? waiting_scans_ : continuing_scans_;
+    if (queue.IsEmpty()) return;
+    if (now < next_step_time_) return dispatch_timer_->Start(next_step_time_ - now);
+    if (count == kMaxScansPerTask) return dispatch_timer_->Start(0ns);
+    AdvanceScan(*queue.Pop(), now);
+  }
+}
+
+void ScanPath::AdvanceScan(PendingScan& scan, Instant now) {
+  if (scan.connection->IsClosed() || now >= scan.deadline) {
+    return CompleteScan(scan, HasProgressed(scan) ? ReadStatus::kReady : ReadStatus::kUnavailable);
+  }
+  NodeState& node = core_.GetNode();
+  for (size_t count = 0; count < kMaxSlotsPerAdvance; ++count) {
+    scan.route = gate_.GetRoute(scan.slot);
+    if (scan.route.kind == SlotRoute::Kind::kServe) {
+      const uint64_t key_count = node.context.store.GetIndex()
+                                     .GetPartition(GetPartitionIndex(node, scan.slot))
+                                     .GetKeyCount(scan.slot);
+      if (!gate_.Validate(scan.slot, scan.route, scan.arrival_time)) {
+        if (gate_.GetMode() == replication::ReadMode::kConfirm &&
+            !std::exchange(scan.has_requested_confirmation, true)) {
+          node.confirmation.Send(core_.GetLoop());
+        }
+        return SuspendScan(scan);
+      }
+      if (key_count > 0) return StartStep(scan, now);
+    } else if (AwaitsSlot(scan)) {
+      return SuspendScan(scan);
+    } else if (!scan.request.spans_slots) {
+      scan.leader = scan.route.nodes.front();
+      return CompleteScan(scan, HasProgressed(scan) ? ReadStatus::kReady : ReadStatus::kMoved);
+    }
+    FinishSlot(scan);
+    if (scan.cursor.is_done) return CompleteScan(scan, ReadStatus::kReady);
+  }
+  continuing_scans_.Push(&scan);
+}
+
+bool ScanPath::AwaitsSlot(const PendingScan& scan) const {
+  if (scan.route.kind != SlotRoute::Kind::kHold) return false;
+  const protocol::SlotMap& map = core_.GetMap();
+  if (!scan.request.spans_slots || map.version == 0) return true;
+  const protocol::SlotAssignment& assignment = map.GetAssignment(scan.slot);
+  const NodeId self = core_.GetNode().options.node;
+  return assignment.active.GetLeader().node == self ||
+         protocol::GetRoutedLeader(assignment) == self;
+}
+
+void ScanPath::StartStep(PendingScan& scan, Instant now) {
+  Connection& connection = *scan.connection;
+  if (scan.admitted_bytes < scan.required_bytes) {
+    if (!connection.ReserveMemory(scan.required_bytes - scan.admitted_bytes)) {
+      scan.deadline = now + replication::kHoldTimeout;  // Backpressure has no timeout.
+      connection.ReportMemoryWait();
+      return SuspendScan(scan);
+    }
+    scan.admitted_bytes = scan.required_bytes;
+    scan.page.reserve(scan.admitted_bytes);
+    scan.page_end_time = now + kMaxPageDuration;
+    connection.ChargeOperation(scan, scan.GetMemoryBytes(), false);
+  }
+  if (IsServingLookups(now)) next_step_time_ = now + kPacedStepInterval;
+  ++step_count_;
+  scan.step_offset = scan.page.size();
+  scan.is_on_owner = true;
+  const NodeState& node = core_.GetNode();
+  core_.GetLoop().Send(
+      protocol::GetOwnerCore(scan.slot, node.options.partition_count, node.cores.size()), scan);
+}
+
+void ScanPath::FinishStep(PendingScan& scan) {
+  --step_count_;
+  dispatch_timer_->StartIfInactive(0ns);
+  // The slot may have been dropped, and so have looked empty. A corrupt record is being repaired.
+  const bool is_valid = gate_.Validate(scan.slot, scan.route, scan.arrival_time) ||
+                        SLOTKV_PLANTED_BUG("scan_skips_validation");
+  if (!is_valid || !scan.step.status.ok()) {
+    SLOTKV_PROBE("frontend.scan_step_discarded");
+    scan.page.resize(scan.step_offset);
+    return SuspendScan(scan);
+  }
+  scan.cursor = scan.step.next_cursor;
+  scan.entry_count += scan.step.entry_count;
+  if (scan.cursor.is_done) FinishSlot(scan);
+  const bool is_page_complete = scan.cursor.is_done || scan.step.next_put_bytes > 0 ||
+                                scan.entry_count >= scan.request.max_entry_count ||
+                                core_.GetLoop().GetTime() >= scan.page_end_time;
+  if (is_page_complete && HasProgressed(scan)) return CompleteScan(scan, ReadStatus::kReady);
+  scan.required_bytes = std::max(scan.required_bytes, scan.page.size() + scan.step.next_put_bytes);
+  continuing_scans_.Push(&scan);
+}
+
+void ScanPath::SuspendScan(PendingScan& scan) {
+  if (HasProgressed(scan)) return CompleteScan(scan, ReadStatus::kReady);
+  scan.admitted_bytes = 0;
+  scan.page.shrink_to_fit();
+  scan.connection->ChargeOperation(scan, scan.GetMemoryBytes(), true);
+  held_scans_.Push(&scan);
+  retry_timer_->StartIfInactive(kRetryInterval);
+}
+
+void ScanPath::CompleteScan(PendingScan& scan, ReadStatus status) {
+  scan.status = status;
+  StoreFixed(scan.page.data(),
+             ScanPageHeader{{GetOrderId(), scan.cursor.next_hash},
+                            (scan.cursor.is_done ? ScanPageHeader::kLastPageFlag : 0) |
+                                (scan.request.has_restarted ? ScanPageHeader::kRestartFlag : 0)});
+  scan.connection->CompleteOperation(scan);
+}
+
+bool ScanPath::IsServingLookups(Instant now) {
+  if (now >= next_sample_time_) {
+    next_sample_time_ = now + kSampleInterval;
+    uint64_t lookup_count = 0;
+    for (const auto& core : core_.GetNode().cores) {
+      lookup_count += core->GetStats().read_key_count.Get();
+    }
+    is_serving_lookups_ = std::exchange(sampled_lookup_count_, lookup_count) != lookup_count;
+  }
+  return is_serving_lookups_;
+}
+
+}  // namespace slotkv::frontend
