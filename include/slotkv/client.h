@@ -33,6 +33,11 @@ enum class Status : uint8_t {
   kPermissionDenied,  // The password is the read-only one.
   kTableDropped,      // The handle refers to a table that was dropped; see table.h.
   kRowSizeMismatch,   // The value of a row's key does not have the table's row size.
+  kConditionFailed,
+  // A time to live or an expiry time is out of range or contradicts the rest of the item, or the
+  // batch repeats a key and one of its items has a condition or keeps the expiry time.
+  kInvalidItem,
+  kUnsupported,  // A node of the cluster must be upgraded first.
 };
 
 // Returns a sentence that describes `status` and names the limit, if any.
@@ -48,10 +53,22 @@ struct GetItem {
   std::string_view GetValue() const { return {buffer.data(), value_size}; }  // Requires: kOk.
 };
 
+// By the nodes' clocks. The default value, zero, stands for no expiry.
+using ExpiryTime = std::chrono::sys_time<std::chrono::milliseconds>;
+
+// What a write requires of its key. The check and the write are one atomic step.
+enum class Condition : uint8_t { kNone, kIfAbsent, kIfPresent, kIfEqual };
+
 struct WriteItem {
   std::string_view key;
   std::optional<std::string_view> value;  // nullopt deletes the key, whether or not it exists.
   Status status = Status::kOk;
+  Condition condition = Condition::kNone;
+  // A put sets at most one of the next three fields. With none, it removes the key's expiry time.
+  bool should_keep_expiry = false;
+  std::chrono::milliseconds time_to_live{0};
+  ExpiryTime expiry_time{};           // A time in the past deletes the key.
+  std::string_view expected_value{};  // For Condition::kIfEqual.
 };
 
 // All files are in PEM format. A new connection uses their present contents.
@@ -115,6 +132,10 @@ class Client {
 
   void GetBatch(std::span<GetItem> items, Timeout timeout = {});
   void WriteBatch(std::span<WriteItem> items, Timeout timeout = {});
+  // Like GetBatch(), and stores the expiry time of each value that it finds in `expiry_times`.
+  // Throws ClientError if the spans differ in size.
+  void GetBatchWithExpiry(std::span<GetItem> items, std::span<ExpiryTime> expiry_times,
+                          Timeout timeout = {});
 
   // The items, and the memory that they refer to, must stay valid until `on_done`.
   void GetBatchAsync(std::span<GetItem> items, Completion on_done, Timeout timeout = {});

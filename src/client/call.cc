@@ -1,5 +1,6 @@
 #include "client/call.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "base/bytes.h"
@@ -15,10 +16,44 @@ protocol::Mutation MakeMutation(const WriteItem& item) {
   return {protocol::MutationType::kPut, item.key, *item.value};
 }
 
+int CountExpiryFields(const WriteItem& item) {
+  return (item.should_keep_expiry ? 1 : 0) + (item.time_to_live.count() != 0 ? 1 : 0) +
+         (item.expiry_time != ExpiryTime{} ? 1 : 0);
+}
+
+bool HasOptions(const WriteItem& item) {
+  return item.condition != Condition::kNone || CountExpiryFields(item) > 0;
+}
+
+// A negative duration or time becomes one above every limit.
+protocol::WriteOptions MakeOptions(const WriteItem& item) {
+  using protocol::ExpiryMode;
+  protocol::WriteOptions options{
+      .condition = static_cast<protocol::WriteCondition>(item.condition),
+      .expiry_mode = item.should_keep_expiry ? ExpiryMode::kKeep : ExpiryMode::kNone,
+      .expected_value_size = static_cast<uint32_t>(item.expected_value.size())};
+  if (item.time_to_live.count() != 0) {
+    options.expiry_mode = ExpiryMode::kRelative;
+    options.expiry_ms = item.time_to_live.count();
+  } else if (item.expiry_time != ExpiryTime{}) {
+    options.expiry_mode = ExpiryMode::kAbsolute;
+    options.expiry_ms = item.expiry_time.time_since_epoch().count();
+  }
+  return options;
+}
+
+// Each returns whether the effect of `item` depends on the writes before it.
+bool DependsOnKeyState(const GetItem& /*item*/) { return false; }
+
+bool DependsOnKeyState(const WriteItem& item) {
+  return item.condition != Condition::kNone || item.should_keep_expiry;
+}
+
 size_t ComputeEncodedSize(const GetItem& item) { return sizeof(uint16_t) + item.key.size(); }
 
 size_t ComputeEncodedSize(const WriteItem& item) {
-  return sizeof(protocol::WriteItemHeader) + MakeMutation(item).GetEncodedSize();
+  return sizeof(protocol::WriteItemHeader) + MakeMutation(item).GetEncodedSize() +
+         (HasOptions(item) ? sizeof(protocol::WriteOptions) + item.expected_value.size() : 0);
 }
 
 // Each resets the result of `item` and returns whether it is within the size limits.
@@ -30,7 +65,13 @@ bool ValidateItem(GetItem& item) {
 
 bool ValidateItem(WriteItem& item) {
   item.status = Status::kOk;
-  if (item.value && item.value->size() > protocol::kMaxValueBytes) {
+  if (item.condition > Condition::kIfEqual || CountExpiryFields(item) > (item.value ? 1 : 0) ||
+      MakeOptions(item).expiry_ms > protocol::kMaxExpiryMs ||
+      (item.condition != Condition::kIfEqual && !item.expected_value.empty())) {
+    item.status = Status::kInvalidItem;
+  }
+  if (std::max(item.value.value_or("").size(), item.expected_value.size()) >
+      protocol::kMaxValueBytes) {
     item.status = Status::kValueTooLarge;
   }
   if (item.key.size() > protocol::kMaxKeyBytes) item.status = Status::kKeyTooLarge;
@@ -76,13 +117,24 @@ void Call::AddItems(std::span<UserItem> user_items, std::vector<ItemIndex>& hash
     while (hash_table[bucket] != kNoItem && user_items[hash_table[bucket]].key != user_item.key) {
       bucket = (bucket + 1) & mask;
     }
-    const ItemIndex duplicate = std::exchange(hash_table[bucket], index);
-    if (duplicate != kNoItem) items_[duplicate].is_unfinished = false;
+    const ItemIndex duplicate = hash_table[bucket];
+    if (duplicate != kNoItem) {
+      if (DependsOnKeyState(user_item) || DependsOnKeyState(user_items[duplicate])) {
+        user_item.status = Status::kInvalidItem;
+        continue;
+      }
+      items_[duplicate].is_unfinished = false;
+    }
+    hash_table[bucket] = index;
     items_[index] = {.previous_duplicate = duplicate,
                      .encoded_size = static_cast<uint32_t>(ComputeEncodedSize(user_item)),
                      .slot = protocol::ComputeSlot(user_item.key),
                      .is_unfinished = true};
   }
+}
+
+bool Call::UsesExpiryOrConditions() const {
+  return HasExpiryTimes() || std::ranges::any_of(batch_.writes, HasOptions);
 }
 
 char* Call::StoreGet(char* destination, ItemIndex index) const {
@@ -101,9 +153,14 @@ char* Call::StoreWrite(char* destination, ItemIndex index, uint64_t time_ms,
     state.request = {.nonce = random.DrawNonZero(),
                      .timestamp_ms = time_ms + state.clock_offset_ms.value_or(clock_offset_ms)};
   }
-  const protocol::WriteItemHeader header{state.request, is_retry ? protocol::kRetryFlag : 0};
-  return protocol::StoreMutation(StoreFixed(destination, header),
-                                 MakeMutation(batch_.writes[index]));
+  const WriteItem& item = batch_.writes[index];
+  const uint64_t flags =
+      (is_retry ? protocol::kRetryFlag : 0) | (HasOptions(item) ? protocol::kOptionsFlag : 0);
+  destination = StoreFixed(destination, protocol::WriteItemHeader{state.request, flags});
+  if (HasOptions(item)) {
+    destination = StoreBytes(StoreFixed(destination, MakeOptions(item)), item.expected_value);
+  }
+  return protocol::StoreMutation(destination, MakeMutation(item));
 }
 
 void Call::RecordRefusal(ItemIndex index) {
@@ -131,10 +188,21 @@ void Call::FinishWithValue(ItemIndex index, std::string_view value) {
   }
 }
 
+bool Call::TakeExpiryTime(ItemIndex index, std::string_view& payload) {
+  if (payload.size() < sizeof(int64_t)) return false;
+  payload.remove_suffix(sizeof(int64_t));
+  const std::chrono::milliseconds time(LoadFixed<int64_t>(payload.data() + payload.size()));
+  for (; index != kNoItem; index = items_[index].previous_duplicate) {
+    batch_.expiry_times[index] = ExpiryTime(time);
+  }
+  return true;
+}
+
 void Call::Finish(ItemIndex index, Status status) {
   items_[index].is_unfinished = false;
   --unfinished_count_;
-  if (IsWrite() && status != Status::kOk && write_states_[index].open_attempt_count > 0) {
+  if (IsWrite() && status != Status::kOk && status != Status::kConditionFailed &&
+      write_states_[index].open_attempt_count > 0) {
     status = Status::kUnknownOutcome;
   }
   for (; index != kNoItem; index = items_[index].previous_duplicate) {

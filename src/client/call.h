@@ -18,6 +18,7 @@ struct Batch {
   std::span<GetItem> gets;
   std::span<WriteItem> writes;
   Duration timeout{};
+  std::span<ExpiryTime> expiry_times;  // Empty, or receives the expiry time of each get.
 
   void SetAllStatuses(Status status) const;
 };
@@ -41,6 +42,13 @@ class Call {
   void Start(const Batch& batch, std::vector<ItemIndex>& hash_table);
 
   bool IsWrite() const { return !batch_.writes.empty(); }
+  protocol::FrameType GetFrameType() const {
+    if (IsWrite()) return protocol::FrameType::kWrite;
+    return HasExpiryTimes() ? protocol::FrameType::kGetWithExpiry : protocol::FrameType::kGet;
+  }
+  bool HasExpiryTimes() const { return !batch_.expiry_times.empty(); }
+  // Returns whether a node of release 0.1.0 takes a frame of this call for a malformed one.
+  bool UsesExpiryOrConditions() const;
   bool IsFinished() const { return unfinished_count_ == 0; }
   SlotId GetSlot(ItemIndex index) const { return items_[index].slot; }
   size_t GetEncodedSize(ItemIndex index) const { return items_[index].encoded_size; }
@@ -58,6 +66,8 @@ class Call {
   bool CorrectClock(ItemIndex index, uint64_t clock_offset_ms);
 
   void FinishWithValue(ItemIndex index, std::string_view value);
+  // Removes the expiry time from the end of `payload` and stores it. Returns false if it has none.
+  bool TakeExpiryTime(ItemIndex index, std::string_view& payload);
   // A write that fails although an attempt may have taken effect gets kUnknownOutcome instead.
   void Finish(ItemIndex index, Status status);
   void FinishRemainingItems(Status status);

@@ -56,6 +56,13 @@ std::string_view DescribeStatus(Status status) {
       return "The table was dropped.";
     case Status::kRowSizeMismatch:
       return "The stored value does not have the table's row size.";
+    case Status::kConditionFailed:
+      return "The key does not meet the condition; the write had no effect.";
+    case Status::kInvalidItem:
+      return "The item has an expiry outside 1 ms to 2^56 ms, has options that contradict each "
+             "other, or repeats the key of a conditional item in its batch.";
+    case Status::kUnsupported:
+      return "Expiry and conditions need every node upgraded; the operation had no effect.";
   }
   return "The status is invalid.";
 }
@@ -129,6 +136,17 @@ void Client::GetBatch(std::span<GetItem> items, Timeout timeout) {
 void Client::WriteBatch(std::span<WriteItem> items, Timeout timeout) {
   implementation_->SelectDriver().Execute(
       {.writes = items, .timeout = implementation_->GetTimeout(timeout)});
+}
+
+void Client::GetBatchWithExpiry(std::span<GetItem> items, std::span<ExpiryTime> expiry_times,
+                                Timeout timeout) {
+  if (expiry_times.size() != items.size()) {
+    throw ClientError(fmt::format("expiry_times has {} elements; expected one for each of {} items",
+                                  expiry_times.size(), items.size()));
+  }
+  implementation_->SelectDriver().Execute({.gets = items,
+                                           .timeout = implementation_->GetTimeout(timeout),
+                                           .expiry_times = expiry_times});
 }
 
 void Client::GetBatchAsync(std::span<GetItem> items, Completion on_done, Timeout timeout) {

@@ -37,6 +37,10 @@ std::optional<Status> FindFinalStatus(KeyStatus status) {
       return Status::kDiskFull;
     case KeyStatus::kIndexFull:
       return Status::kIndexFull;
+    case KeyStatus::kConditionFailed:
+      return Status::kConditionFailed;
+    case KeyStatus::kUnsupported:
+      return Status::kUnsupported;
     default:
       return std::nullopt;
   }
@@ -45,6 +49,11 @@ std::optional<Status> FindFinalStatus(KeyStatus status) {
 Status ConvertErrorCode(ErrorCode code) {
   if (code == ErrorCode::kUnauthenticated) return Status::kUnauthenticated;
   return code == ErrorCode::kLimitExceeded ? Status::kBatchTooLarge : Status::kProtocolError;
+}
+
+Status ConvertErrorCode(ErrorCode code, const Call& call) {
+  if (code == ErrorCode::kMalformed && call.UsesExpiryOrConditions()) return Status::kUnsupported;
+  return ConvertErrorCode(code);
 }
 
 }  // namespace
@@ -117,7 +126,7 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
   } else {
     for (const ItemIndex index : request.items) end = call.StoreGet(end, index);
   }
-  StoreFixed(frame, FrameHeader{.type = call.IsWrite() ? FrameType::kWrite : FrameType::kGet,
+  StoreFixed(frame, FrameHeader{.type = call.GetFrameType(),
                                 .body_size = static_cast<uint32_t>(end - body),
                                 .tag = request.tag,
                                 .item_count = static_cast<uint32_t>(request.items.size())});
@@ -226,6 +235,7 @@ bool NodeLink::HandleResult(Call& call, ItemIndex index, KeyStatus status,
       if (call.IsWrite()) {
         FinishItem(call, index, Status::kOk);
       } else {
+        if (call.HasExpiryTimes() && !call.TakeExpiryTime(index, payload)) return false;
         call.FinishWithValue(index, payload);
         if (call.IsFinished()) context_.observer.OnCallFinished(call);
       }
@@ -281,13 +291,15 @@ bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
     }
     return true;
   }
+  std::optional<Status> status;
   for (const ItemIndex index : request->items) {
     if (index >= Request::kAbandoned) continue;
+    if (!status) status = ConvertErrorCode(code, *request->call);
     request->call->RecordRefusal(index);
     if (code == ErrorCode::kOverloaded) {
       context_.observer.OnItemReturned(*request->call, index);
     } else {
-      FinishItem(*request->call, index, ConvertErrorCode(code));
+      FinishItem(*request->call, index, *status);
     }
   }
   requests_.ReleaseSentRequest(*request);

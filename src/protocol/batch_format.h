@@ -18,6 +18,8 @@ enum class FrameType : uint8_t {
   kGet = 3,        // Body: `item_count` times a uint16_t key size and the key.
   kWrite = 4,      // Body: `item_count` times a WriteItemHeader and one mutation.
   kScan = 5,       // Body: `item_count` times a ScanItemHeader and a key prefix.
+  // Like kGet. The payload of each kOk is the value and its uint64_t expiry time, or zero.
+  kGetWithExpiry = 6,
 
   kHelloReply = 129,  // Body: HelloReply.
   kRoutes = 130,      // Body: an encoded RoutingTable, or nothing if the server's is not newer.
@@ -51,10 +53,26 @@ enum class ErrorCode : uint8_t {
 
 struct WriteItemHeader {
   RequestId request;
-  uint64_t flags;  // kRetryFlag or zero.
+  uint64_t flags;  // kRetryFlag and kOptionsFlag.
 };
 // An earlier attempt with the same RequestId may have taken effect.
 inline constexpr uint64_t kRetryFlag = 1;
+// WriteOptions and the expected value precede the mutation.
+inline constexpr uint64_t kOptionsFlag = 2;
+
+enum class WriteCondition : uint8_t { kNone, kIfAbsent, kIfPresent, kIfEqual };
+
+// Which expiry time a put gives its key.
+enum class ExpiryMode : uint8_t { kNone, kKeep, kRelative, kAbsolute };
+
+struct WriteOptions {
+  WriteCondition condition = WriteCondition::kNone;
+  ExpiryMode expiry_mode = ExpiryMode::kNone;
+  uint16_t reserved = 0;
+  uint32_t expected_value_size = 0;  // Zero unless the condition is kIfEqual.
+  uint64_t expiry_ms = 0;            // From 1 to kMaxExpiryMs for kRelative and kAbsolute, or zero.
+};
+static_assert(sizeof(WriteOptions) == 16);
 
 // The result for one key. After any status but kOk and kUnknownOutcome, this attempt of a write has
 // not been appended and never takes effect.
@@ -70,6 +88,8 @@ enum class KeyStatus : uint8_t {
   kValueTooLarge = 7,
   kDiskFull = 8,
   kIndexFull = 9,
+  kConditionFailed = 10,  // Also decides every other attempt of the write.
+  kUnsupported = 11,      // The write has an expiry time, which some node could not store.
 };
 
 struct ResultHeader {

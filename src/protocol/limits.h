@@ -12,5 +12,7 @@ inline constexpr size_t kMaxRequestBytes = 4 * kMiB;   // One RESP command or on
 inline constexpr size_t kMaxEntryBytes = 2 * kMiB;     // The mutations of one atomic write.
 inline constexpr size_t kMaxMultiGetBytes = 4 * kMiB;  // The values of one MGET.
 inline constexpr size_t kMaxInlineCommandBytes = 64 * kKiB;
+// Of an expiry time and of a time to live: about two million years. Their sum fits in the index.
+inline constexpr uint64_t kMaxExpiryMs = (uint64_t{1} << 56) - 1;
 
 }  // namespace slotkv::protocol
