@@ -10,6 +10,7 @@
 #include "control/metadata_client.h"
 #include "control/peer_monitor.h"
 #include "control/slot_rules.h"
+#include "protocol/feature_level.h"
 
 namespace slotkv::control {
 namespace {
@@ -57,7 +58,8 @@ class AgentImpl final : public Agent, private io::PeerHandler {
         publication_timer_(loop_.CreateTimer([this] { PublishMap(); })),
         heartbeat_timer_(loop_.CreateTimer([this] { RunHeartbeatRound(); })),
         shutdown_timer_(loop_.CreateTimer([this] { std::exchange(on_shutdown_, nullptr)(); })) {
-    options_.info.registration_token = loop_.GetRandom();
+    options_.info.registration_token = protocol::MakeRegistrationToken(
+        protocol::kOwnFeatureLevel, static_cast<uint32_t>(loop_.GetRandom()));
     context.transport.SetHandler(*this);
     // Loaded before Start(), so that an early status request cannot adopt another cluster's map.
     load_status_ = replica_.LoadFile();
