@@ -38,10 +38,14 @@ enum class Status : uint8_t {
   // batch repeats a key and one of its items has a condition or keeps the expiry time.
   kInvalidItem,
   kUnsupported,  // A node of the cluster must be upgraded first.
+  kInvalidSlot,
 };
 
 // Returns a sentence that describes `status` and names the limit, if any.
 std::string_view DescribeStatus(Status status);
+
+struct ScanItem;  // See scan.h.
+struct ScanOptions;
 
 struct GetItem {
   std::string_view key;
@@ -137,9 +141,14 @@ class Client {
   void GetBatchWithExpiry(std::span<GetItem> items, std::span<ExpiryTime> expiry_times,
                           Timeout timeout = {});
 
+  // Reads one page for each item. Lookups wait behind a scan of more than a few hundred items.
+  void ScanBatch(const ScanOptions& options, std::span<ScanItem> items, Timeout timeout = {});
+
   // The items, and the memory that they refer to, must stay valid until `on_done`.
   void GetBatchAsync(std::span<GetItem> items, Completion on_done, Timeout timeout = {});
   void WriteBatchAsync(std::span<WriteItem> items, Completion on_done, Timeout timeout = {});
+  void ScanBatchAsync(const ScanOptions& options, std::span<ScanItem> items, Completion on_done,
+                      Timeout timeout = {});
 
   // Handles the replies and timeouts that are due, waiting at most `max_wait` for the first.
   // Needed only if `io_thread_count` is 0.

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/checksum.h"
 #include "base/instrumentation.h"
+#include "client/scan_codec.h"
 #include "protocol/slot_hash.h"
 
 namespace slotkv::client {
@@ -86,6 +87,10 @@ void Batch::SetAllStatuses(Status status) const {
     item.value_size = 0;
   }
   for (WriteItem& item : writes) item.status = status;
+  for (ScanItem& item : scans) {
+    ValidateScanItem(*scan_options, item);
+    item.status = status;
+  }
 }
 
 void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
@@ -94,6 +99,8 @@ void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
   write_states_.assign(batch.writes.size(), {});
   if (IsWrite()) {
     AddItems(batch.writes, hash_table);
+  } else if (IsScan()) {
+    AddScans();
   } else {
     AddItems(batch.gets, hash_table);
   }
@@ -133,13 +140,27 @@ void Call::AddItems(std::span<UserItem> user_items, std::vector<ItemIndex>& hash
   }
 }
 
-bool Call::UsesExpiryOrConditions() const {
-  return HasExpiryTimes() || std::ranges::any_of(batch_.writes, HasOptions);
+void Call::AddScans() {
+  items_.clear();
+  for (ScanItem& item : batch_.scans) {
+    items_.push_back(
+        {.encoded_size = static_cast<uint32_t>(GetEncodedScanSize(*batch_.scan_options)),
+         .slot = item.cursor.slot,
+         .is_unfinished = ValidateScanItem(*batch_.scan_options, item)});
+  }
+}
+
+bool Call::NeedsUpgradedNode() const {
+  return IsScan() || HasExpiryTimes() || std::ranges::any_of(batch_.writes, HasOptions);
 }
 
 char* Call::StoreGet(char* destination, ItemIndex index) const {
   const std::string_view key = batch_.gets[index].key;
   return StoreBytes(StoreFixed(destination, static_cast<uint16_t>(key.size())), key);
+}
+
+char* Call::StoreScan(char* destination, ItemIndex index) const {
+  return StoreScanItem(destination, *batch_.scan_options, batch_.scans[index]);
 }
 
 char* Call::StoreWrite(char* destination, ItemIndex index, uint64_t time_ms,
@@ -188,6 +209,10 @@ void Call::FinishWithValue(ItemIndex index, std::string_view value) {
   }
 }
 
+void Call::FinishWithPage(ItemIndex index, std::string_view payload) {
+  Finish(index, DecodeScanPage(payload, batch_.scans[index]));
+}
+
 bool Call::TakeExpiryTime(ItemIndex index, std::string_view& payload) {
   if (payload.size() < sizeof(int64_t)) return false;
   payload.remove_suffix(sizeof(int64_t));
@@ -206,7 +231,9 @@ void Call::Finish(ItemIndex index, Status status) {
     status = Status::kUnknownOutcome;
   }
   for (; index != kNoItem; index = items_[index].previous_duplicate) {
-    (IsWrite() ? batch_.writes[index].status : batch_.gets[index].status) = status;
+    (IsWrite()  ? batch_.writes[index].status
+     : IsScan() ? batch_.scans[index].status
+                : batch_.gets[index].status) = status;
   }
 }
 

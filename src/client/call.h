@@ -10,16 +10,20 @@
 #include "client/random_source.h"
 #include "protocol/batch_format.h"
 #include "slotkv/client.h"
+#include "slotkv/scan.h"
 
 namespace slotkv::client {
 
-// What a caller submits. It has gets or writes, not both.
+// What a caller submits. It has gets, writes or scans, and only one of them.
 struct Batch {
   std::span<GetItem> gets;
   std::span<WriteItem> writes;
   Duration timeout{};
   std::span<ExpiryTime> expiry_times;  // Empty, or receives the expiry time of each get.
+  std::span<ScanItem> scans;
+  const ScanOptions* scan_options = nullptr;
 
+  size_t GetItemCount() const { return gets.size() + writes.size() + scans.size(); }
   void SetAllStatuses(Status status) const;
 };
 
@@ -42,19 +46,22 @@ class Call {
   void Start(const Batch& batch, std::vector<ItemIndex>& hash_table);
 
   bool IsWrite() const { return !batch_.writes.empty(); }
+  bool IsScan() const { return !batch_.scans.empty(); }
   protocol::FrameType GetFrameType() const {
+    if (IsScan()) return protocol::FrameType::kScan;
     if (IsWrite()) return protocol::FrameType::kWrite;
     return HasExpiryTimes() ? protocol::FrameType::kGetWithExpiry : protocol::FrameType::kGet;
   }
   bool HasExpiryTimes() const { return !batch_.expiry_times.empty(); }
   // Returns whether a node of release 0.1.0 takes a frame of this call for a malformed one.
-  bool UsesExpiryOrConditions() const;
+  bool NeedsUpgradedNode() const;
   bool IsFinished() const { return unfinished_count_ == 0; }
   SlotId GetSlot(ItemIndex index) const { return items_[index].slot; }
   size_t GetEncodedSize(ItemIndex index) const { return items_[index].encoded_size; }
 
   // Each encodes one attempt and returns the address that follows it.
   char* StoreGet(char* destination, ItemIndex index) const;
+  char* StoreScan(char* destination, ItemIndex index) const;
   // `time_ms` is the client's clock, and `time_ms` + `clock_offset_ms` the server's.
   char* StoreWrite(char* destination, ItemIndex index, uint64_t time_ms, uint64_t clock_offset_ms,
                    RandomSource& random);
@@ -66,6 +73,7 @@ class Call {
   bool CorrectClock(ItemIndex index, uint64_t clock_offset_ms);
 
   void FinishWithValue(ItemIndex index, std::string_view value);
+  void FinishWithPage(ItemIndex index, std::string_view payload);
   // Removes the expiry time from the end of `payload` and stores it. Returns false if it has none.
   bool TakeExpiryTime(ItemIndex index, std::string_view& payload);
   // A write that fails although an attempt may have taken effect gets kUnknownOutcome instead.
@@ -99,6 +107,7 @@ class Call {
 
   template <typename UserItem>
   void AddItems(std::span<UserItem> user_items, std::vector<ItemIndex>& hash_table);
+  void AddScans();
 
   Batch batch_;
   std::vector<Item> items_;

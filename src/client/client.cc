@@ -62,7 +62,9 @@ std::string_view DescribeStatus(Status status) {
       return "The item has an expiry outside 1 ms to 2^56 ms, has options that contradict each "
              "other, or repeats the key of a conditional item in its batch.";
     case Status::kUnsupported:
-      return "Expiry and conditions need every node upgraded; the operation had no effect.";
+      return "Expiry, conditions and scans need every node upgraded; the operation had no effect.";
+    case Status::kInvalidSlot:
+      return "The slot of a scan cursor exceeds the limit of 16383.";
   }
   return "The status is invalid.";
 }
@@ -157,6 +159,18 @@ void Client::GetBatchAsync(std::span<GetItem> items, Completion on_done, Timeout
 void Client::WriteBatchAsync(std::span<WriteItem> items, Completion on_done, Timeout timeout) {
   implementation_->SelectDriver().Submit(
       {.writes = items, .timeout = implementation_->GetTimeout(timeout)}, std::move(on_done));
+}
+
+void Client::ScanBatch(const ScanOptions& options, std::span<ScanItem> items, Timeout timeout) {
+  implementation_->SelectDriver().Execute(
+      {.timeout = implementation_->GetTimeout(timeout), .scans = items, .scan_options = &options});
+}
+
+void Client::ScanBatchAsync(const ScanOptions& options, std::span<ScanItem> items,
+                            Completion on_done, Timeout timeout) {
+  implementation_->SelectDriver().Submit(
+      {.timeout = implementation_->GetTimeout(timeout), .scans = items, .scan_options = &options},
+      std::move(on_done));
 }
 
 void Client::Poll(std::chrono::microseconds max_wait) {

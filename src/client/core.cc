@@ -17,7 +17,7 @@ Core::Core(const CoreOptions& options, Environment& environment)
 }
 
 bool Core::Submit(const Batch& batch, BatchObserver& observer) {
-  if (is_cancelled_ || batch.gets.size() + batch.writes.size() > protocol::kMaxBatchKeys) {
+  if (is_cancelled_ || batch.GetItemCount() > protocol::kMaxBatchKeys) {
     batch.SetAllStatuses(is_cancelled_ ? Status::kCancelled : Status::kBatchTooLarge);
     return false;
   }

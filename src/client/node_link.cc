@@ -52,7 +52,7 @@ Status ConvertErrorCode(ErrorCode code) {
 }
 
 Status ConvertErrorCode(ErrorCode code, const Call& call) {
-  if (code == ErrorCode::kMalformed && call.UsesExpiryOrConditions()) return Status::kUnsupported;
+  if (code == ErrorCode::kMalformed && call.NeedsUpgradedNode()) return Status::kUnsupported;
   return ConvertErrorCode(code);
 }
 
@@ -123,6 +123,8 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
     for (const ItemIndex index : request.items) {
       end = call.StoreWrite(end, index, time_ms, GetClockOffset(), context_.random);
     }
+  } else if (call.IsScan()) {
+    for (const ItemIndex index : request.items) end = call.StoreScan(end, index);
   } else {
     for (const ItemIndex index : request.items) end = call.StoreGet(end, index);
   }
@@ -234,6 +236,9 @@ bool NodeLink::HandleResult(Call& call, ItemIndex index, KeyStatus status,
     case KeyStatus::kOk:
       if (call.IsWrite()) {
         FinishItem(call, index, Status::kOk);
+      } else if (call.IsScan()) {
+        call.FinishWithPage(index, payload);
+        if (call.IsFinished()) context_.observer.OnCallFinished(call);
       } else {
         if (call.HasExpiryTimes() && !call.TakeExpiryTime(index, payload)) return false;
         call.FinishWithValue(index, payload);
@@ -241,7 +246,7 @@ bool NodeLink::HandleResult(Call& call, ItemIndex index, KeyStatus status,
       }
       return true;
     case KeyStatus::kNotFound:
-      if (call.IsWrite()) return false;
+      if (call.IsWrite() || call.IsScan()) return false;
       FinishItem(call, index, Status::kNotFound);
       return true;
     case KeyStatus::kMoved:
