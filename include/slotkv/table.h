@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -111,9 +112,10 @@ class Table {
   // Fills each row whose status is not kOk with zeros.
   Status GetRows(std::span<const uint64_t> ids, std::span<char> rows, std::span<Status> statuses,
                  Client::Timeout timeout = {}) const;
-  // Of the rows that have the same ID, the last wins.
+  // Of the rows that have the same ID, the last wins. With a zero `time_to_live`, none expires.
   Status PutRows(std::span<const uint64_t> ids, std::span<const char> rows,
-                 std::span<Status> statuses, Client::Timeout timeout = {}) const;
+                 std::span<Status> statuses, Client::Timeout timeout = {},
+                 std::chrono::milliseconds time_to_live = {}) const;
   Status DeleteRows(std::span<const uint64_t> ids, std::span<Status> statuses,
                     Client::Timeout timeout = {}) const;
 
@@ -121,8 +123,8 @@ class Table {
   void GetRowsAsync(std::span<const uint64_t> ids, std::span<char> rows, std::span<Status> statuses,
                     Completion on_done, Client::Timeout timeout = {}) const;
   void PutRowsAsync(std::span<const uint64_t> ids, std::span<const char> rows,
-                    std::span<Status> statuses, Completion on_done,
-                    Client::Timeout timeout = {}) const;
+                    std::span<Status> statuses, Completion on_done, Client::Timeout timeout = {},
+                    std::chrono::milliseconds time_to_live = {}) const;
   void DeleteRowsAsync(std::span<const uint64_t> ids, std::span<Status> statuses,
                        Completion on_done, Client::Timeout timeout = {}) const;
 

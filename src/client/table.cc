@@ -23,6 +23,7 @@ struct RowRequest {
   std::span<const char> input_rows;
   std::span<Status> statuses;
   Client::Timeout timeout;
+  std::chrono::milliseconds time_to_live{};
 };
 
 // One call of a Table: a sequence of batches of rows. The lease is checked before and after each,
@@ -114,7 +115,8 @@ class RowCall {
       } else if (request_.type == RowRequest::Type::kPut) {
         writes_.push_back(
             {.key = key,
-             .value = std::string_view(&request_.input_rows[row * row_bytes_], row_bytes_)});
+             .value = std::string_view(&request_.input_rows[row * row_bytes_], row_bytes_),
+             .time_to_live = request_.time_to_live});
       } else {
         writes_.push_back({.key = key});
       }
@@ -188,8 +190,10 @@ Status Table::GetRows(std::span<const uint64_t> ids, std::span<char> rows,
 }
 
 Status Table::PutRows(std::span<const uint64_t> ids, std::span<const char> rows,
-                      std::span<Status> statuses, Client::Timeout timeout) const {
-  return RowCall(lease_, {RowRequest::Type::kPut, ids, {}, rows, statuses, timeout}).Execute();
+                      std::span<Status> statuses, Client::Timeout timeout,
+                      std::chrono::milliseconds time_to_live) const {
+  return RowCall(lease_, {RowRequest::Type::kPut, ids, {}, rows, statuses, timeout, time_to_live})
+      .Execute();
 }
 
 Status Table::DeleteRows(std::span<const uint64_t> ids, std::span<Status> statuses,
@@ -205,9 +209,9 @@ void Table::GetRowsAsync(std::span<const uint64_t> ids, std::span<char> rows,
 }
 
 void Table::PutRowsAsync(std::span<const uint64_t> ids, std::span<const char> rows,
-                         std::span<Status> statuses, Completion on_done,
-                         Client::Timeout timeout) const {
-  SubmitRequest(lease_, {RowRequest::Type::kPut, ids, {}, rows, statuses, timeout},
+                         std::span<Status> statuses, Completion on_done, Client::Timeout timeout,
+                         std::chrono::milliseconds time_to_live) const {
+  SubmitRequest(lease_, {RowRequest::Type::kPut, ids, {}, rows, statuses, timeout, time_to_live},
                 std::move(on_done));
 }
 

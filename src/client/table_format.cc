@@ -38,6 +38,17 @@ constexpr uint64_t kSequenceLimit = uint64_t{1} << 31;
 constexpr std::string_view kCatalogMagic = "slotkv-tables";
 constexpr std::string_view kCatalogVersion = "1";
 
+constexpr uint64_t kMixMultiplier = 0x9E3779B97F4A7C15;
+constexpr uint64_t kUnmixMultiplier = 0xF1DE83E19937733D;
+static_assert(kMixMultiplier * kUnmixMultiplier == 1);
+
+// A bijection, which the other multiplier inverts. CRC16 is linear, so without it some patterns of
+// IDs, such as multiples of 2^32, would reach only some of the slots.
+uint64_t MixBits(uint64_t value, uint64_t multiplier) {
+  value = (value ^ value >> 32) * multiplier;
+  return value ^ value >> 32;
+}
+
 // Stores `value` in base 128, most significant digit first. Each byte has its high bit set, so it
 // is never a brace.
 template <size_t kDigitCount>
@@ -99,14 +110,16 @@ std::string TableInfo::GetKeyPrefix() const { return {EncodeKey(0).data(), kKeyP
 RowKey TableInfo::EncodeKey(uint64_t row_id) const {
   RowKey key;
   StoreDigits<kKeyPrefixBytes>(key.data(), table_id);
-  StoreDigits<sizeof(key) - kKeyPrefixBytes>(key.data() + kKeyPrefixBytes, row_id);
+  StoreDigits<sizeof(key) - kKeyPrefixBytes>(key.data() + kKeyPrefixBytes,
+                                             MixBits(row_id, kMixMultiplier));
   return key;
 }
 
 std::optional<uint64_t> TableInfo::DecodeKey(std::string_view key) const {
   if (key.size() != sizeof(RowKey)) return std::nullopt;
-  uint64_t row_id = 0;
-  for (const char digit : key.substr(kKeyPrefixBytes)) row_id = row_id << 7 | (digit & 0x7F);
+  uint64_t mixed_id = 0;
+  for (const char digit : key.substr(kKeyPrefixBytes)) mixed_id = mixed_id << 7 | (digit & 0x7F);
+  const uint64_t row_id = MixBits(mixed_id, kUnmixMultiplier);
   if (!std::ranges::equal(EncodeKey(row_id), key)) return std::nullopt;
   return row_id;
 }
