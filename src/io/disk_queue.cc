@@ -9,6 +9,10 @@ namespace {
 
 std::string DescribeRequest(const DiskQueue::Request& request) {
   if (request.opcode == IORING_OP_FSYNC) return "cannot sync a file";
+  if (request.opcode == IORING_OP_FALLOCATE) {
+    return fmt::format("cannot allocate {} bytes at offset {}", request.allocation_bytes,
+                       request.offset);
+  }
   return fmt::format("cannot {} {} bytes at offset {}",
                      request.opcode == IORING_OP_READ ? "read" : "write", request.buffer.size(),
                      request.offset);
@@ -34,6 +38,7 @@ void DiskQueue::Operation::Submit() {
   io_uring_prep_rw(request.opcode, &entry, static_cast<int>(request.file), request.buffer.data(),
                    std::min(request.buffer.size(), kGiB), request.offset);
   entry.rw_flags = request.flags;
+  if (request.opcode == IORING_OP_FALLOCATE) entry.addr = request.allocation_bytes;
   queue.ring_.Start(entry, *this);
 }
 

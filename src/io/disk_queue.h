@@ -12,11 +12,12 @@ namespace slotkv::io {
 class DiskQueue {
  public:
   struct Request {
-    io_uring_op opcode = IORING_OP_NOP;  // A read, a write or an fsync.
+    io_uring_op opcode = IORING_OP_NOP;  // A read, a write, an fsync or an fallocate.
     FileHandle file{};
     uint64_t offset = 0;
     std::span<const char> buffer;
     int flags = 0;  // RWF_* or IORING_FSYNC_*.
+    uint64_t allocation_bytes = 0;
   };
 
   explicit DiskQueue(Ring& ring) : ring_(ring) {}

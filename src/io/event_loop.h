@@ -96,6 +96,9 @@ class EventLoop {
                      IoCallback on_done) = 0;
   // Makes durable every write to `file` that completed before this call, in any process.
   virtual void Sync(FileHandle file, IoCallback on_done) = 0;
+  // Reserves disk space for `size` bytes at `offset` without changing them. Not every file system
+  // supports it.
+  virtual void Allocate(FileHandle file, uint64_t offset, uint64_t size, IoCallback on_done) = 0;
 
   // Accepts TCP connections on `address` (HOST:PORT) until the loop stops.
   virtual absl::Status Listen(const std::string& address, Callback<void(Socket)> on_accept) = 0;

@@ -140,6 +140,12 @@ void UringLoop::Sync(FileHandle file, IoCallback on_done) {
                     std::move(on_done));
 }
 
+void UringLoop::Allocate(FileHandle file, uint64_t offset, uint64_t size, IoCallback on_done) {
+  disk_queue_.Start(
+      {.opcode = IORING_OP_FALLOCATE, .file = file, .offset = offset, .allocation_bytes = size},
+      std::move(on_done));
+}
+
 absl::Status UringLoop::Listen(const std::string& address, Callback<void(Socket)> on_accept) {
   absl::StatusOr<FileDescriptor> descriptor = UringListener::Bind(address);
   SLOTKV_RETURN_IF_ERROR(descriptor.status());

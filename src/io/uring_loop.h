@@ -38,6 +38,7 @@ class UringLoop final : public EventLoop, CompletionHandler {
   void Write(FileHandle file, uint64_t offset, std::span<const char> buffer, WriteMode mode,
              IoCallback on_done) override;
   void Sync(FileHandle file, IoCallback on_done) override;
+  void Allocate(FileHandle file, uint64_t offset, uint64_t size, IoCallback on_done) override;
   absl::Status Listen(const std::string& address, Callback<void(Socket)> on_accept) override;
   std::unique_ptr<Stream> Connect(const std::string& address, StreamHandler& handler) override;
   std::unique_ptr<Stream> Adopt(Socket socket, StreamHandler& handler) override;

@@ -20,21 +20,17 @@ Cleaner::Cleaner(PartitionContext& context, SegmentTable& segments, SlotTable& s
       slots_(slots),
       writer_(writer),
       space_(space),
-      walker_(context, segments, slots, reader, IoClass::kCleaning),
+      walker_(context, segments, slots, reader, IoClass::kCleaning,
+              [this](std::span<const SegmentWalker::Item> items) { CopyItems(items); }),
       survivors_(context, segments, slots, contents),
       retry_timer_(context.loop.CreateTimer([this] { context_.SchedulePoll(); })) {}
 
 void Cleaner::Poll() {
-  if (phase_ == Phase::kReleasing) ReleaseVictim();
+  if (phase_ == Phase::kReleasing) ReleaseVictims();
   if (phase_ == Phase::kIdle) StartPassIfNeeded();
   if (survivors_.RelocateKeys()) return context_.SchedulePoll();
-  if (phase_ == Phase::kFlushing && !survivors_.IsWriting()) return SyncSurvivors();
-  if (phase_ != Phase::kCopying || survivors_.IsCongested()) return;
-  if (!walker_.IsDone()) return CopyNextItems();
-  should_free_victim_ = !walker_.IsFooterDamaged();
-  survivors_.Flush();
-  phase_ = Phase::kFlushing;
-  context_.SchedulePoll();
+  if (phase_ == Phase::kCopying && !survivors_.IsCongested()) ContinueCopying();
+  if (phase_ == Phase::kFlushing && !survivors_.IsWriting()) SyncSurvivors();
 }
 
 void Cleaner::StartPassIfNeeded() {
@@ -46,31 +42,33 @@ void Cleaner::StartPassIfNeeded() {
   const Geometry& geometry = context_.geometry;
   const VictimSelector selector(context_, segments_, survivors_);
   // Above their budget, tombstones get every other pass, so that writers still get space.
-  std::optional<SegmentIndex> victim;
-  if (!was_oldest_cleaned_) victim = selector.FindOldest(geometry.GetFileBytes() / 32);
-  was_oldest_cleaned_ = victim.has_value();
-  if (!victim) victim = selector.FindBest(geometry.segment_bytes / (is_urgent ? 128 : 8));
-  if (!victim && is_urgent) victim = selector.FindOldest(geometry.segment_bytes / 2);
-  if (!victim) {
+  std::optional<SegmentIndex> oldest;
+  if (!was_oldest_cleaned_) oldest = selector.FindOldest(geometry.GetFileBytes() / 32);
+  was_oldest_cleaned_ = oldest.has_value();
+  std::vector<SegmentIndex> indexes;
+  if (!oldest) {
+    indexes = selector.FindBest(geometry.segment_bytes / (is_urgent ? 128 : 8),
+                                space_.GetTargetHeadroom() / 2);
+  }
+  if (!oldest && indexes.empty() && is_urgent) {
+    oldest = selector.FindOldest(geometry.segment_bytes / 2);
+  }
+  if (oldest) indexes.push_back(*oldest);
+  if (indexes.empty()) {
     if (is_urgent) starved_live_bytes_ = context_.stats.live_bytes.Get();
     if (!space_.CanGrow()) space_.ClearDemand();
     return;
   }
   if (was_oldest_cleaned_) SLOTKV_PROBE("cleaner.tombstone_budget_exceeded");
+  if (indexes.size() > 1) SLOTKV_PROBE("cleaner.several_victims");
 
-  victim_ = *victim;
-  tombstone_horizon_ = selector.GetTombstoneHorizon(victim_);
-  reclaimable_bytes_ = selector.GetReclaimableBytes(victim_);
-  survivors_.BeginPass(victim_);
-  should_free_victim_ = true;
-  if (selector.GetKeptBytes(victim_) == 0) {
-    SLOTKV_PROBE("cleaner.victim_not_read");
-    space_.GrantCredit(reclaimable_bytes_);
-    phase_ = Phase::kFlushing;
-  } else {
-    walker_.Start(victim_);
-    phase_ = Phase::kCopying;
+  for (const SegmentIndex index : indexes) {
+    victims_.push_back({.index = index,
+                        .tombstone_horizon = selector.GetTombstoneHorizon(index),
+                        .reclaimable_bytes = selector.GetReclaimableBytes(index),
+                        .should_copy = selector.GetKeptBytes(index) > 0});
   }
+  BeginPass();
 }
 
 // A segment with a corrupt footer is freed once every slot that it may concern has been replaced.
@@ -89,31 +87,56 @@ bool Cleaner::StartDamagedSegmentPass() {
     return false;
   }
   SLOTKV_PROBE("cleaner.damaged_segment_freed");
-  victim_ = index;
-  survivors_.BeginPass(victim_);
-  should_free_victim_ = true;
-  phase_ = Phase::kFlushing;
+  victims_.push_back({.index = index});
+  BeginPass();
   return true;
 }
 
-void Cleaner::CopyNextItems() {
-  phase_ = Phase::kWaitingForCallback;
-  walker_.Step([this](std::span<const SegmentWalker::Item> items) {
-    for (const SegmentWalker::Item& item : items) {
-      if (item.entry.IsTombstone()) {
-        if (item.entry.offset_or_origin < tombstone_horizon_ ||
-            SLOTKV_PLANTED_BUG("drop_tombstone_early")) {
-          SLOTKV_PROBE("cleaner.tombstone_dropped");
-          continue;
-        }
-        SLOTKV_PROBE("cleaner.tombstone_kept");
-      }
-      survivors_.Add(item);
+void Cleaner::BeginPass() {
+  survivors_.BeginPass();
+  for (const Victim& victim : victims_) survivors_.CloseIfOpen(victim.index);
+  next_victim_index_ = 0;
+  phase_ = Phase::kCopying;
+}
+
+void Cleaner::ContinueCopying() {
+  while (walker_.IsDone()) {
+    if (Victim* const victim = std::exchange(walked_victim_, nullptr)) {
+      victim->should_free = !walker_.IsFooterDamaged();
     }
-    space_.GrantCredit(walker_.GetStepFraction() * reclaimable_bytes_);
-    phase_ = Phase::kCopying;
-    context_.SchedulePoll();
-  });
+    if (next_victim_index_ == victims_.size()) {
+      survivors_.Flush();
+      phase_ = Phase::kFlushing;
+      return;
+    }
+    Victim& victim = victims_[next_victim_index_++];
+    if (victim.should_copy) {
+      walked_victim_ = &victim;
+      walker_.Start(victim.index);
+    } else {
+      SLOTKV_PROBE("cleaner.victim_not_read");
+      space_.GrantCredit(victim.reclaimable_bytes);
+    }
+  }
+  const double fraction = walker_.Step();
+  if (fraction == 0) return;
+  space_.GrantCredit(fraction * walked_victim_->reclaimable_bytes);
+  context_.SchedulePoll();
+}
+
+void Cleaner::CopyItems(std::span<const SegmentWalker::Item> items) {
+  for (const SegmentWalker::Item& item : items) {
+    if (item.entry.IsTombstone()) {
+      if (item.entry.offset_or_origin < walked_victim_->tombstone_horizon ||
+          SLOTKV_PLANTED_BUG("drop_tombstone_early")) {
+        SLOTKV_PROBE("cleaner.tombstone_dropped");
+        continue;
+      }
+      SLOTKV_PROBE("cleaner.tombstone_kept");
+    }
+    survivors_.Add(walked_victim_->index, item);
+  }
+  context_.SchedulePoll();
 }
 
 void Cleaner::SyncSurvivors() {
@@ -128,10 +151,11 @@ void Cleaner::CommitPass() {
   // What made a record garbage is a commit or a drop, which must not be lost once the record is.
   writer_.FlushMarks([this] {
     survivors_.Publish();
-    if (should_free_victim_) segments_[victim_].entry = {};
+    std::erase_if(victims_, [](const Victim& victim) { return !victim.should_free; });
+    for (const Victim& victim : victims_) segments_[victim.index].entry = {};
     const auto finish = [this] {
       reader_token_ = context_.segment_domain.Advance();
-      phase_ = should_free_victim_ ? Phase::kReleasing : Phase::kIdle;
+      phase_ = Phase::kReleasing;
       context_.SchedulePoll();
     };
     if (SLOTKV_PLANTED_BUG("reuse_segment_before_manifest")) return finish();
@@ -139,16 +163,18 @@ void Cleaner::CommitPass() {
   });
 }
 
-void Cleaner::ReleaseVictim() {
-  // Live bytes remain while the index still has to report the locations of dropped tables.
-  const Segment& victim = segments_[victim_];
-  if (victim.live_bytes > 0 || victim.pin_count > 0 ||
-      !context_.segment_domain.IsReclaimable(reader_token_)) {
-    SLOTKV_PROBE("cleaner.release_delayed");
-    return retry_timer_->Start(kReaderPollDelay);
+void Cleaner::ReleaseVictims() {
+  for (; !victims_.empty(); victims_.pop_back()) {
+    // Live bytes remain while the index still has to report the locations of dropped tables.
+    const Segment& victim = segments_[victims_.back().index];
+    if (victim.live_bytes > 0 || victim.pin_count > 0 ||
+        !context_.segment_domain.IsReclaimable(reader_token_)) {
+      SLOTKV_PROBE("cleaner.release_delayed");
+      return retry_timer_->Start(kReaderPollDelay);
+    }
+    segments_.Release(victims_.back().index);
+    context_.stats.cleaned_segment_count.Add();
   }
-  segments_.Release(victim_);
-  context_.stats.cleaned_segment_count.Add();
   phase_ = Phase::kIdle;
 }
 

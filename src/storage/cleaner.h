@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "storage/log_writer.h"
 #include "storage/segment_walker.h"
@@ -9,9 +10,10 @@
 
 namespace slotkv::storage {
 
-// Frees one segment at a time, when the SpaceBudget asks for it. A pass copies the victim's live
-// records and needed tombstones, repoints the index, makes the commits that it relied on durable,
-// replaces the victim by the survivors in one manifest, and waits for readers.
+// Frees segments when the SpaceBudget asks for it. A pass copies its victims' live records and
+// needed tombstones, repoints the index, makes the commits that it relied on durable, replaces the
+// victims by the survivors in one manifest, and waits for readers. The last three steps take about
+// as long as copying a small segment, so several victims share them.
 class Cleaner {
  public:
   Cleaner(PartitionContext& context, SegmentTable& segments, SlotTable& slots, Contents& contents,
@@ -32,12 +34,22 @@ class Cleaner {
  private:
   enum class Phase : uint8_t { kIdle, kCopying, kFlushing, kWaitingForCallback, kReleasing };
 
+  struct Victim {
+    SegmentIndex index = 0;
+    SegmentOrdinal tombstone_horizon = 0;
+    uint64_t reclaimable_bytes = 0;
+    bool should_copy = false;
+    bool should_free = true;
+  };
+
   void StartPassIfNeeded();
   bool StartDamagedSegmentPass();
-  void CopyNextItems();
+  void BeginPass();
+  void ContinueCopying();
+  void CopyItems(std::span<const SegmentWalker::Item> items);
   void SyncSurvivors();
   void CommitPass();
-  void ReleaseVictim();
+  void ReleaseVictims();
 
   PartitionContext& context_;
   SegmentTable& segments_;
@@ -53,10 +65,9 @@ class Cleaner {
   bool was_oldest_cleaned_ = false;
   Instant next_damage_check_time_;
 
-  SegmentIndex victim_ = 0;
-  bool should_free_victim_ = false;
-  SegmentOrdinal tombstone_horizon_ = 0;
-  uint64_t reclaimable_bytes_ = 0;
+  std::vector<Victim> victims_;
+  size_t next_victim_index_ = 0;
+  Victim* walked_victim_ = nullptr;
   uint64_t reader_token_ = 0;
 };
 

@@ -31,7 +31,7 @@ void ExtentReader::Submit(Job job) {
 }
 
 void ExtentReader::ScheduleNextJob() {
-  if (!waiting_jobs_.empty() && buffer_bytes_ < 2 * context_.budget.transfer_bytes) {
+  if (!waiting_jobs_.empty() && buffer_bytes_ < context_.budget.read_bytes) {
     start_timer_->StartIfInactive(Duration::zero());
   }
 }

@@ -155,10 +155,13 @@ MemoryBudget ComputeMemoryBudget(const StoreOptions& options, const Geometry& ge
   budget.retained_entry_count =
       std::min(memory_bytes / 64 / RetainedLog::kBytesPerEntry, geometry.GetFileBytes() / 64);
   budget.transfer_bytes = std::min<size_t>(geometry.segment_bytes / 4, 128 * kKiB);
+  budget.read_bytes =
+      std::clamp(memory_bytes / 256, 2 * budget.transfer_bytes, 4 * budget.transfer_bytes);
 
   const size_t uncommitted_bytes = 2 * budget.uncommitted_bytes + options.max_entry_bytes;
   // Each of the two ends of a background transfer can exceed its limit by one record.
-  const size_t transfer_bytes = 8 * budget.transfer_bytes + 2 * geometry.max_record_bytes;
+  const size_t transfer_bytes =
+      4 * budget.transfer_bytes + 2 * budget.read_bytes + 2 * geometry.max_record_bytes;
   // Two unsealed log segments, the open survivor segment, the cleaner and the scrubber.
   const size_t footer_bytes = 5 * GetPagesPerTransfer(geometry) * geometry.page_bytes;
   budget.total_bytes = geometry.max_batch_bytes + uncommitted_bytes + transfer_bytes +

@@ -54,6 +54,7 @@ struct MemoryBudget {
   size_t uncommitted_bytes = 0;  // At which leaders are refused. Followers get twice as much.
   size_t retained_entry_count = 0;
   size_t transfer_bytes = 0;  // The usual size of a background read or write.
+  size_t read_bytes = 0;      // Of background reads in flight, above which no more start.
   size_t total_bytes = 0;
 };
 

@@ -38,7 +38,8 @@ void LogPartition::Poll() {
   cleaner_.Poll();
   writer_.Poll();
   const double growth_urgency = space_.GetGrowthUrgency();
-  if (growth_urgency > 0) preparer_.PrepareSegment();
+  if (growth_urgency > 0) preparer_.PrepareSegments();
+  preparer_.Poll(writer_.IsWriting());
   sealer_.Poll(cleaner_.IsStarved() || !segments_.damaged_segments.empty());
   const double cleaning_urgency = cleaner_.IsWorking() ? space_.GetCleaningUrgency() : 0;
   context_.scheduler.SetCleaningUrgency(context_.partition_index,

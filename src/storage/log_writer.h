@@ -43,6 +43,7 @@ class LogWriter {
 
   // Returns whether every queued item is durable.
   bool IsIdle() const { return queue_.IsEmpty() && batch_items_.empty(); }
+  bool IsWriting() const { return is_writing_; }
   bool IsCarrying() const { return carry_count_ > 0; }
   // Returns the ordinal of the segment in which the latest carry ended.
   SegmentOrdinal GetCarryEndOrdinal() const { return carry_end_ordinal_; }

@@ -8,7 +8,8 @@ Scrubber::Scrubber(PartitionContext& context, SegmentTable& segments, SlotTable&
       segments_(segments),
       period_(period),
       timer_(context.loop.CreateTimer([this] { Step(); })),
-      walker_(context, segments, slots, reader, IoClass::kScrub) {}
+      walker_(context, segments, slots, reader, IoClass::kScrub,
+              [this](std::span<const SegmentWalker::Item> items) { HandleRead(items); }) {}
 
 void Scrubber::Start() {
   // A node that restarts more often than once per period still covers all segments over time.
@@ -22,10 +23,12 @@ void Scrubber::Step() {
     if (segments_[cursor_].entry.HasFooter()) walker_.Start(cursor_);
   }
   if (walker_.IsDone()) return Schedule(1);
-  walker_.Step([this](std::span<const SegmentWalker::Item> items) {
-    for (const auto& item : items) context_.stats.scrubbed_bytes.Add(item.entry.record_bytes);
-    Schedule(walker_.IsFooterDamaged() ? 1 : walker_.GetStepFraction());
-  });
+  if (const double fraction = walker_.Step(); fraction > 0) Schedule(fraction);
+}
+
+void Scrubber::HandleRead(std::span<const SegmentWalker::Item> items) {
+  for (const auto& item : items) context_.stats.scrubbed_bytes.Add(item.entry.record_bytes);
+  if (!timer_->IsActive()) Schedule(walker_.IsFooterDamaged() ? 1 : 0);
 }
 
 void Scrubber::Schedule(double segment_fraction) {

@@ -17,6 +17,7 @@ class Scrubber {
 
  private:
   void Step();
+  void HandleRead(std::span<const SegmentWalker::Item> items);
   // Schedules the next step after one that covered `segment_fraction` of a segment.
   void Schedule(double segment_fraction);
 

@@ -1,5 +1,7 @@
 #include "storage/segment_preparer.h"
 
+#include <algorithm>
+
 #include "base/instrumentation.h"
 
 namespace slotkv::storage {
@@ -7,54 +9,113 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 
+// A group commit is large from this part of MemoryBudget::transfer_bytes on: 16 KiB in production.
+constexpr size_t kLargeCommitDivisor = 8;
+// An allocation locks the file, so it covers this many times MemoryBudget::transfer_bytes.
+constexpr size_t kTransfersPerAllocation = 64;
+
 }  // namespace
 
 SegmentPreparer::SegmentPreparer(PartitionContext& context, SegmentTable& segments)
     : context_(context),
       segments_(segments),
-      retry_timer_(context.loop.CreateTimer([this] { WriteSegment(); })) {}
+      retry_timer_(context.loop.CreateTimer([this] { WriteZeros(); })) {}
 
-void SegmentPreparer::PrepareSegment() {
-  if (zeros_.size() > 0 || segments_.GetCount() == context_.geometry.segment_count) return;
-  // The cleaner's buffers are mostly idle while the file still grows.
-  zeros_ = DirectBuffer::CreateZeroed(
-      RoundUp(2 * context_.budget.transfer_bytes, context_.geometry.block_bytes));
-  WriteSegment();
+void SegmentPreparer::PrepareSegments() {
+  if (phase_ != Phase::kIdle || GetRemainingCount() == 0) return;
+  phase_ = Phase::kWaitingForCallback;
+  MeasureCommits();
+  if (has_large_commits_) return AllocateSegments();
+  StartWritingZeros();
+}
+
+// Each write of zeros dirties the file's metadata, which the sync of a commit has to write. It
+// would go on doing that for as long as more zeros follow, so each write waits for the current
+// commit.
+void SegmentPreparer::Poll(bool is_committing) {
+  if (phase_ != Phase::kWaitingForCommit) return;
+  if (!is_committing || context_.stats.group_commit_count.Get() > awaited_commit_count_) {
+    WriteZeros();
+  }
 }
 
 uint32_t SegmentPreparer::GetRemainingCount() const {
   return is_out_of_space_ ? 0 : context_.geometry.segment_count - segments_.GetCount();
 }
 
-// The scheduler limits how many of the pieces are in the device.
-void SegmentPreparer::WriteSegment() {
+int64_t SegmentPreparer::GetTargetHeadroom() const {
+  const size_t allocation_bytes = kTransfersPerAllocation * context_.budget.transfer_bytes;
+  return std::max<int64_t>(2 * int64_t{context_.geometry.segment_bytes},
+                           has_large_commits_ ? allocation_bytes : 0);
+}
+
+void SegmentPreparer::MeasureCommits() {
+  const PartitionStats& stats = context_.stats;
+  const uint64_t commit_count = stats.group_commit_count.Get() - measured_commit_count_;
+  const uint64_t appended_bytes = stats.appended_bytes.Get() - measured_appended_bytes_;
+  if (appended_bytes < context_.budget.transfer_bytes) return;
+  has_large_commits_ =
+      appended_bytes / commit_count >= context_.budget.transfer_bytes / kLargeCommitDivisor;
+  measured_commit_count_ += commit_count;
+  measured_appended_bytes_ += appended_bytes;
+}
+
+void SegmentPreparer::AllocateSegments() {
   const Geometry& geometry = context_.geometry;
-  const uint64_t segment_offset = geometry.GetSegmentOffset(segments_.GetCount());
-  status_ = absl::OkStatus();
-  for (size_t offset = 0; offset < geometry.segment_bytes; offset += zeros_.size()) {
-    ++write_count_;
-    context_.scheduler.Write(
-        IoClass::kCleaning, context_.file, segment_offset + offset,
-        zeros_.GetSpan().first(std::min(zeros_.size(), geometry.segment_bytes - offset)),
-        io::WriteMode::kVolatile, [this](const absl::Status& status) { HandleWrite(status); });
-  }
+  const uint32_t segment_count = std::clamp<uint32_t>(
+      kTransfersPerAllocation * context_.budget.transfer_bytes / geometry.segment_bytes, 1,
+      GetRemainingCount());
+  context_.loop.Allocate(context_.file, geometry.GetSegmentOffset(segments_.GetCount()),
+                         uint64_t{segment_count} * geometry.segment_bytes,
+                         [this, segment_count](const absl::Status& status) {
+                           // One segment may still fit, and every file system can write zeros.
+                           if (!status.ok()) return StartWritingZeros();
+                           SLOTKV_PROBE("storage.segments_allocated");
+                           AddSegments(segment_count);
+                         });
+}
+
+void SegmentPreparer::StartWritingZeros() {
+  // The cleaner's buffers are mostly idle while the file still grows.
+  zeros_ = DirectBuffer::CreateZeroed(
+      RoundUp(context_.budget.transfer_bytes, context_.geometry.block_bytes));
+  zeroed_bytes_ = 0;
+  WriteZeros();
+}
+
+void SegmentPreparer::WriteZeros() {
+  const Geometry& geometry = context_.geometry;
+  const size_t size = std::min<size_t>(zeros_.size(), geometry.segment_bytes - zeroed_bytes_);
+  phase_ = Phase::kWaitingForCallback;
+  context_.scheduler.Write(IoClass::kCleaning, context_.file,
+                           geometry.GetSegmentOffset(segments_.GetCount()) + zeroed_bytes_,
+                           zeros_.GetSpan().first(size), io::WriteMode::kVolatile,
+                           [this](const absl::Status& status) { HandleWrite(status); });
 }
 
 void SegmentPreparer::HandleWrite(const absl::Status& status) {
-  status_.Update(status);
-  if (--write_count_ > 0) return;
-  if (absl::IsResourceExhausted(status_)) {
+  context_.SchedulePoll();
+  if (absl::IsResourceExhausted(status)) {
     SLOTKV_PROBE("storage.out_of_space");
     is_out_of_space_ = true;
-    retry_timer_->Start(kRetryDelay);
-    return context_.SchedulePoll();
+    return retry_timer_->Start(kRetryDelay);
   }
-  if (!context_.CheckWriteStatus(status_)) return;
-  context_.loop.Sync(context_.file, [this](const absl::Status& sync_status) {
-    if (!context_.CheckWriteStatus(sync_status)) return;
-    is_out_of_space_ = false;
+  if (!context_.CheckWriteStatus(status)) return;
+  zeroed_bytes_ += zeros_.size();
+  if (zeroed_bytes_ >= context_.geometry.segment_bytes) {
     zeros_ = {};
-    segments_.AddSegment();
+    return AddSegments(1);
+  }
+  phase_ = Phase::kWaitingForCommit;
+  awaited_commit_count_ = context_.stats.group_commit_count.Get();
+}
+
+void SegmentPreparer::AddSegments(uint32_t segment_count) {
+  context_.loop.Sync(context_.file, [this, segment_count](const absl::Status& status) {
+    if (!context_.CheckWriteStatus(status)) return;
+    is_out_of_space_ = false;
+    phase_ = Phase::kIdle;
+    for (uint32_t i = 0; i < segment_count; ++i) segments_.AddSegment();
     context_.SchedulePoll();
   });
 }

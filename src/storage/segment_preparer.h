@@ -6,29 +6,47 @@
 
 namespace slotkv::storage {
 
-// Fills the next few segments of the sparse file with zeros before they are needed. A later write
-// to them allocates nothing in the file system, so it is fast and cannot run out of space.
+// Gives the next few segments of the sparse file disk space before they are needed, so that a later
+// write to them cannot run out of it. While group commits are small, it fills them with zeros: a
+// commit then changes no file system metadata, which halves its latency. While they are large, it
+// only allocates, because zeros would take half of the device (journal/file-growth.md).
 class SegmentPreparer {
  public:
   SegmentPreparer(PartitionContext& context, SegmentTable& segments);
 
-  // Adds a segment, unless that is in progress or the file is complete.
-  void PrepareSegment();
+  // Adds one or more segments, unless that is in progress or the file is complete.
+  void PrepareSegments();
+  // Continues writing zeros. `is_committing` is whether a group commit is in the device.
+  void Poll(bool is_committing);
 
   // Returns how many more segments can be expected: none while the file system is full.
   uint32_t GetRemainingCount() const;
+  // Returns how much prepared space the log should have.
+  int64_t GetTargetHeadroom() const;
 
  private:
-  void WriteSegment();
+  enum class Phase : uint8_t { kIdle, kWaitingForCallback, kWaitingForCommit };
+
+  void MeasureCommits();
+  void AllocateSegments();
+  void StartWritingZeros();
+  void WriteZeros();
   void HandleWrite(const absl::Status& status);
+  void AddSegments(uint32_t segment_count);
 
   PartitionContext& context_;
   SegmentTable& segments_;
   const std::unique_ptr<io::Timer> retry_timer_;
-  DirectBuffer zeros_;  // Allocated only while a segment is being written.
-  size_t write_count_ = 0;
-  absl::Status status_;
+  Phase phase_ = Phase::kIdle;
   bool is_out_of_space_ = false;
+
+  bool has_large_commits_ = false;
+  uint64_t measured_commit_count_ = 0;
+  uint64_t measured_appended_bytes_ = 0;
+
+  DirectBuffer zeros_;  // Allocated only while a segment is being written.
+  uint32_t zeroed_bytes_ = 0;
+  uint64_t awaited_commit_count_ = 0;  // In kWaitingForCommit.
 };
 
 }  // namespace slotkv::storage

@@ -7,12 +7,14 @@
 namespace slotkv::storage {
 namespace {
 
-constexpr size_t kMaxStepEntryCount = 512;
+// These keep each task near 25 us.
+constexpr size_t kMaxStepEntryCount = 192;
+constexpr size_t kMaxReadEntryCount = 256;
+constexpr size_t kReadBytesDivisor = 2;  // Of MemoryBudget::transfer_bytes.
 
 }  // namespace
 
 void SegmentWalker::Start(SegmentIndex segment) {
-  Stop();
   segment_ = segment;
   ordinal_ = segments_.GetOrdinal(segment);
   page_count_ = segments_[segment].entry.page_count;
@@ -20,24 +22,40 @@ void SegmentWalker::Start(SegmentIndex segment) {
   is_footer_damaged_ = false;
 }
 
+double SegmentWalker::Step() {
+  const size_t entry_count = entries_.empty() ? 0 : SelectLiveEntries();
+  while (!unread_entries_.empty() && reading_bytes_ < context_.budget.read_bytes) ReadRecords();
+  if (entries_.empty() && unread_entries_.empty() && !is_reading_pages_ &&
+      next_page_ < page_count_) {
+    ReadPages();
+  }
+  return entry_fraction_ * entry_count;
+}
+
 void SegmentWalker::Stop() {
   next_page_ = page_count_;
   entries_.clear();
-  next_entry_index_ = 0;
+  unread_entries_.clear();
 }
 
-void SegmentWalker::Step(StepCallback on_done) {
-  on_step_done_ = std::move(on_done);
-  if (next_entry_index_ < entries_.size()) return ReadRecords();
+bool SegmentWalker::CheckSegment() {
+  if (segments_.GetOrdinal(segment_) == ordinal_) return true;
+  Stop();
+  return false;
+}
+
+void SegmentWalker::ReadPages() {
+  is_reading_pages_ = true;
   reader_.Submit({io_class_, [this] { return SelectPages(); },
                   [this](std::span<const std::span<char>> pages) {
+                    is_reading_pages_ = false;
                     ParsePages(pages);
-                    ReadRecords();
+                    on_read_({});
                   }});
 }
 
 std::vector<Location> SegmentWalker::SelectPages() {
-  if (segments_.GetOrdinal(segment_) != ordinal_) Stop();
+  if (!CheckSegment()) return {};
   const Geometry& geometry = context_.geometry;
   const uint32_t end_page = std::min(page_count_, next_page_ + GetPagesPerTransfer(geometry));
   std::vector<Location> pages;
@@ -48,8 +66,9 @@ std::vector<Location> SegmentWalker::SelectPages() {
 }
 
 void SegmentWalker::ParsePages(std::span<const std::span<char>> pages) {
-  entries_.clear();
+  if (!CheckSegment()) return;
   next_entry_index_ = 0;
+  live_entry_count_ = 0;
   for (const std::span<char> page : pages) {
     const Salt salt = segments_.GetSalt(context_.geometry.GetPageOffset(segment_, next_page_++));
     if (!ParseFooterPage({page.data(), page.size()}, context_.geometry, salt, entries_)) {
@@ -58,7 +77,6 @@ void SegmentWalker::ParsePages(std::span<const std::span<char>> pages) {
   }
   if (entries_.empty()) return;
   entry_fraction_ = static_cast<double>(pages.size()) / page_count_ / entries_.size();
-  std::ranges::stable_sort(entries_, {}, &FooterEntry::offset_or_origin);
 }
 
 void SegmentWalker::ReportFooterDamage() {
@@ -76,45 +94,69 @@ void SegmentWalker::ReportFooterDamage() {
   }
 }
 
-void SegmentWalker::ReadRecords() {
-  reader_.Submit({io_class_, [this] { return SelectRecords(); },
-                  [this](std::span<const std::span<char>> records) { ParseRecords(records); }});
-}
-
-std::vector<Location> SegmentWalker::SelectRecords() {
-  if (segments_.GetOrdinal(segment_) != ordinal_) Stop();
+size_t SegmentWalker::SelectLiveEntries() {
   const uint64_t segment_offset = context_.geometry.GetSegmentOffset(segment_);
-  const size_t first_index = next_entry_index_;
-  const size_t end_index = std::min(entries_.size(), first_index + kMaxStepEntryCount);
-  ExtentReader::Quota quota(context_);
-  std::vector<Location> locations;
-  items_.clear();
-  for (; next_entry_index_ < end_index; ++next_entry_index_) {
-    if ((next_entry_index_ - first_index) % kPrefetchGroupSize == 0) {
-      slots_.PrefetchKeys(entries_, next_entry_index_);
-    }
-    const FooterEntry& entry = entries_[next_entry_index_];
+  const size_t entry_count = std::min(entries_.size() - next_entry_index_, kMaxStepEntryCount);
+  for (size_t i = 0; i < entry_count; ++i) {
+    if (i % kPrefetchGroupSize == 0) slots_.PrefetchKeys(entries_, next_entry_index_);
+    const FooterEntry& entry = entries_[next_entry_index_++];
     const auto table = slots_.FindTable(entry);
     if (!table) continue;
     const auto location = context_.index.Find(*table, entry.GetKey());
-    if (entry.IsTombstone() ? location.has_value()
-                            : location != entry.GetLocation(segment_offset)) {
-      continue;
+    if (entry.IsTombstone() ? !location : location == entry.GetLocation(segment_offset)) {
+      entries_[live_entry_count_++] = entry;
     }
-    if (location) {
-      if (!quota.Consume(location->size)) break;
-      locations.push_back(*location);
-    }
-    items_.push_back({entry});
   }
-  step_fraction_ = entry_fraction_ * (next_entry_index_ - first_index);
-  return locations;
+  if (next_entry_index_ == entries_.size()) {
+    entries_.resize(live_entry_count_);
+    // Commits are not in the order of their records, but close to it.
+    std::ranges::stable_sort(entries_, {}, &FooterEntry::offset_or_origin);
+    unread_entries_.insert(unread_entries_.end(), entries_.begin(), entries_.end());
+    entries_.clear();
+  }
+  return entry_count;
 }
 
-void SegmentWalker::ParseRecords(std::span<const std::span<char>> records) {
+// The records lie within one transfer, so that the reader may merge them into one operation.
+void SegmentWalker::ReadRecords() {
+  const size_t transfer_bytes = context_.budget.transfer_bytes;
+  const uint64_t segment_offset = context_.geometry.GetSegmentOffset(segment_);
+  std::vector<Item> items;
+  std::vector<Location> locations;
+  size_t size = 0;
+  for (; !unread_entries_.empty() && items.size() < kMaxReadEntryCount &&
+         size < transfer_bytes / kReadBytesDivisor;
+       unread_entries_.pop_front()) {
+    const FooterEntry& entry = unread_entries_.front();
+    if (!entry.IsTombstone()) {
+      const Location location = entry.GetLocation(segment_offset);
+      if (!locations.empty() &&
+          location.offset + location.size - locations.front().offset > transfer_bytes) {
+        break;
+      }
+      locations.push_back(location);
+    }
+    items.push_back({entry});
+    size += segments_.GetCharge(entry.record_bytes);
+  }
+  reading_bytes_ += size;
+  reader_.Submit(
+      {io_class_,
+       [this, locations = std::move(locations)]() mutable {
+         return CheckSegment() ? std::move(locations) : std::vector<Location>();
+       },
+       [this, items = std::move(items), size](std::span<const std::span<char>> records) mutable {
+         reading_bytes_ -= size;
+         if (!CheckSegment()) return on_read_({});
+         ParseRecords(items, records);
+         on_read_(items);
+       }});
+}
+
+void SegmentWalker::ParseRecords(std::span<Item> items, std::span<const std::span<char>> records) {
   const uint64_t segment_offset = context_.geometry.GetSegmentOffset(segment_);
   auto record = records.begin();
-  for (Item& item : items_) {
+  for (Item& item : items) {
     if (item.entry.IsTombstone()) continue;
     const Location location = item.entry.GetLocation(segment_offset);
     item.mutation = ParseRecord({record->data(), record->size()}, segments_.GetGeneration(segment_),
@@ -127,7 +169,6 @@ void SegmentWalker::ParseRecords(std::span<const std::span<char>> records) {
       context_.ReportDamage(*table, item.entry.GetKey(), location);
     }
   }
-  std::exchange(on_step_done_, nullptr)(items_);
 }
 
 }  // namespace slotkv::storage

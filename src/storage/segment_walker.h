@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <span>
 #include <vector>
@@ -9,61 +10,79 @@
 
 namespace slotkv::storage {
 
-// Reads and verifies the live records of a segment that has a footer, in short steps. It reports
-// the damage that it finds to the partition's listener.
+// Reads and verifies the live records of a segment that has a footer, in short steps. It reads the
+// footer ahead of the records, and several parts of the segment at once. It reports the damage that
+// it finds to the partition's listener.
 class SegmentWalker {
  public:
-  // A record that was live during the step, or a tombstone whose key was absent.
+  // A record that was live during a step, or a tombstone whose key was absent.
   struct Item {
     FooterEntry entry;
     std::optional<protocol::Mutation> mutation;  // nullopt for a tombstone or a corrupt record.
   };
-  using StepCallback = Callback<void(std::span<const Item>)>;
+  // Is called after each read. The items, which may be none, are valid during the call.
+  using ReadCallback = Callback<void(std::span<const Item>)>;
 
   SegmentWalker(PartitionContext& context, SegmentTable& segments, SlotTable& slots,
-                ExtentReader& reader, IoClass io_class)
+                ExtentReader& reader, IoClass io_class, ReadCallback on_read)
       : context_(context),
         segments_(segments),
         slots_(slots),
         reader_(reader),
-        io_class_(io_class) {}
+        io_class_(io_class),
+        on_read_(std::move(on_read)) {}
 
+  // Requires: IsDone().
   void Start(SegmentIndex segment);
-  // The items are valid during `on_done`. Requires: !IsDone(), and no other step is in progress.
-  void Step(StepCallback on_done);
+  // Looks up some footer entries and starts reads. Returns the part of the footer that it has
+  // covered, from 0 to 1. After a result of 0, a step does nothing until a read has finished.
+  double Step();
 
   // A walk also ends if the footer is corrupt or the segment is released.
-  bool IsDone() const { return next_page_ == page_count_ && next_entry_index_ == entries_.size(); }
+  bool IsDone() const {
+    return next_page_ == page_count_ && !is_reading_pages_ && entries_.empty() &&
+           unread_entries_.empty() && reading_bytes_ == 0;
+  }
   bool IsFooterDamaged() const { return is_footer_damaged_; }
-  // Returns the part of the segment that the latest step covered, from 0 to 1.
-  double GetStepFraction() const { return step_fraction_; }
 
  private:
+  void Stop();
+  // Returns whether the segment still has the contents with which the walk began; stops it if not.
+  bool CheckSegment();
+
+  void ReadPages();
   std::vector<Location> SelectPages();
   void ParsePages(std::span<const std::span<char>> pages);
   void ReportFooterDamage();
+
+  // Returns the number of entries that it has looked up.
+  size_t SelectLiveEntries();
   void ReadRecords();
-  std::vector<Location> SelectRecords();
-  void ParseRecords(std::span<const std::span<char>> records);
-  void Stop();
+  void ParseRecords(std::span<Item> items, std::span<const std::span<char>> records);
 
   PartitionContext& context_;
   SegmentTable& segments_;
   SlotTable& slots_;
   ExtentReader& reader_;
   const IoClass io_class_;
+  ReadCallback on_read_;
 
   SegmentIndex segment_ = 0;
   SegmentOrdinal ordinal_ = 0;
   uint32_t page_count_ = 0;
   uint32_t next_page_ = 0;
+  bool is_reading_pages_ = false;
   bool is_footer_damaged_ = false;
-  std::vector<FooterEntry> entries_;  // Of the pages that were read last, by offset.
+
+  // Those of the pages that were read last, until all have been looked up. The live ones among
+  // those before `next_entry_index_` are the first `live_entry_count_`.
+  std::vector<FooterEntry> entries_;
   size_t next_entry_index_ = 0;
+  size_t live_entry_count_ = 0;
   double entry_fraction_ = 0;
-  double step_fraction_ = 0;
-  std::vector<Item> items_;
-  StepCallback on_step_done_;
+
+  std::deque<FooterEntry> unread_entries_;
+  size_t reading_bytes_ = 0;  // The charges of the entries whose records are being read.
 };
 
 }  // namespace slotkv::storage

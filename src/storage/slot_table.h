@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "storage/pending_entry.h"
 #include "storage/retained_log.h"
 #include "storage/segment_table.h"
@@ -70,6 +71,9 @@ class SlotTable {
   template <typename Range>
   void PrefetchKeys(const Range& entries, size_t first_index) const {
     const size_t end_index = std::min(entries.size(), first_index + kPrefetchGroupSize);
+    for (size_t i = first_index; i < end_index; ++i) {
+      if (const SlotState* const state = Find(entries[i].slot)) PrefetchObject(&state->generation);
+    }
     for (size_t i = first_index; i < end_index; ++i) {
       const FooterEntry& entry = entries[i];
       if (const auto table = FindTable(entry)) context_.index.Prefetch(*table, entry.GetKey());

@@ -5,6 +5,11 @@
 namespace slotkv::storage {
 namespace {
 
+// The headroom must absorb the writes during a pass of the cleaner. It also leaves the victims less
+// time to decay, so it takes only a small part of the space that live data does not use.
+constexpr int64_t kHeadroomDivisor = 16;
+constexpr int64_t kSufficientHeadroomBytes = 32 * kMiB;
+
 uint64_t ComputeFollowerCapacity(const Geometry& geometry) {
   const uint64_t segment_count =
       geometry.segment_count - kReservedSegmentCount - geometry.segment_count / 128;
@@ -21,8 +26,8 @@ SpaceBudget::SpaceBudget(PartitionContext& context, SegmentTable& segments, Slot
       segments_(segments),
       slots_(slots),
       preparer_(preparer),
-      target_headroom_(std::max<int64_t>(2, context.geometry.segment_count / 128) *
-                       context.geometry.segment_bytes),
+      min_target_headroom_(std::max<int64_t>(2, context.geometry.segment_count / 128) *
+                           context.geometry.segment_bytes),
       follower_capacity_(ComputeFollowerCapacity(context.geometry)),
       leader_capacity_(follower_capacity_ / 64 * 63) {
   context.stats.capacity_bytes.Set(leader_capacity_);
@@ -48,13 +53,22 @@ int64_t SpaceBudget::GetHeadroom() const {
   return free_bytes - GetDeleteReserve() - GetUncommittedReserve();
 }
 
+int64_t SpaceBudget::GetTargetHeadroom() const {
+  const int64_t segment_count = segments_.GetCount() + preparer_.GetRemainingCount();
+  const int64_t unused_bytes =
+      (segment_count - kReservedSegmentCount) * context_.geometry.segment_bytes -
+      static_cast<int64_t>(context_.stats.live_bytes.Get());
+  return std::max(min_target_headroom_,
+                  std::min(unused_bytes / kHeadroomDivisor, kSufficientHeadroomBytes));
+}
+
 double SpaceBudget::GetCleaningUrgency() {
   return GetUrgency(int64_t{preparer_.GetRemainingCount()} * context_.geometry.segment_bytes,
-                    target_headroom_);
+                    GetTargetHeadroom());
 }
 
 double SpaceBudget::GetGrowthUrgency() {
-  return CanGrow() ? GetUrgency(0, 2 * int64_t{context_.geometry.segment_bytes}) : 0;
+  return CanGrow() ? GetUrgency(0, preparer_.GetTargetHeadroom()) : 0;
 }
 
 double SpaceBudget::GetUrgency(int64_t expected_bytes, int64_t target_headroom) {
@@ -66,8 +80,8 @@ double SpaceBudget::GetUrgency(int64_t expected_bytes, int64_t target_headroom) 
 
 void SpaceBudget::GrantCredit(double reclaimed_bytes) {
   const double rate = 0.5 + 2 * (1 - GetCleaningUrgency());
-  credit_bytes_ =
-      std::min(credit_bytes_ + static_cast<int64_t>(rate * reclaimed_bytes), target_headroom_ / 2);
+  credit_bytes_ = std::min(credit_bytes_ + static_cast<int64_t>(rate * reclaimed_bytes),
+                           GetTargetHeadroom() / 2);
 }
 
 bool SpaceBudget::ConsumeCredit(int64_t size) {

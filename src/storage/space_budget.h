@@ -17,8 +17,10 @@ class SpaceBudget {
   bool IsAtCapacity(WriteOrigin origin) const;
 
   // Returns how much more the log can take before only deletes and empty entries may be written.
-  // Only pre-written segments count, since the file system may fill up at any time.
+  // Only prepared segments count, since the file system may fill up at any time.
   int64_t GetHeadroom() const;
+  // Returns the headroom below which the cleaner works.
+  int64_t GetTargetHeadroom() const;
   // Returns the part of the log's space that is set aside for uncommitted entries: they may have to
   // be written and then carried.
   int64_t GetUncommittedReserve() const { return 2 * slots_.GetPool().GetLogBytes(); }
@@ -50,7 +52,7 @@ class SpaceBudget {
   SegmentTable& segments_;
   SlotTable& slots_;
   const SegmentPreparer& preparer_;
-  const int64_t target_headroom_;
+  const int64_t min_target_headroom_;
   const uint64_t follower_capacity_;
   const uint64_t leader_capacity_;
   int64_t demanded_bytes_ = 0;

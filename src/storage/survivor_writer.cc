@@ -8,7 +8,7 @@
 namespace slotkv::storage {
 namespace {
 
-constexpr size_t kMaxTaskRelocationCount = 256;
+constexpr size_t kMaxTaskRelocationCount = 128;
 
 }  // namespace
 
@@ -32,11 +32,9 @@ bool SurvivorWriter::HasSpace(SegmentIndex victim, uint64_t kept_bytes) const {
          context_.geometry.segment_bytes;
 }
 
-void SurvivorWriter::BeginPass(SegmentIndex victim) {
-  victim_ = victim;
+void SurvivorWriter::BeginPass() {
   // Every change after a record is judged live lies in a segment that is still unsealed now.
   stamp_ = segments_.GetOrdinal(segments_.unsealed_log.front());
-  if (IsOpen(victim)) outputs_.clear();
 }
 
 void SurvivorWriter::Open(SegmentIndex index) {
@@ -47,14 +45,14 @@ void SurvivorWriter::Open(SegmentIndex index) {
                                       segments_.GetGeneration(index), entry.page_count)});
 }
 
-void SurvivorWriter::Add(const SegmentWalker::Item& item) {
+void SurvivorWriter::Add(SegmentIndex victim, const SegmentWalker::Item& item) {
   const Geometry& geometry = context_.geometry;
   const uint32_t size = item.entry.record_bytes;
   // Bodies and footers end at block boundaries, so the padding of Flush() needs no allowance.
   if (outputs_.empty() ||
       outputs_.back().body_bytes + size + outputs_.back().footer->GetBytesAfterAdd() >
           geometry.segment_bytes) {
-    SLOTKV_CHECK(segments_.GetFreeCount() > 0, "no free segment for the survivors of {}", victim_);
+    SLOTKV_CHECK(segments_.GetFreeCount() > 0, "no free segment for the survivors of {}", victim);
     Flush();
     Open(segments_.Allocate());
   }
@@ -69,7 +67,7 @@ void SurvivorWriter::Add(const SegmentWalker::Item& item) {
     } else {
       std::memset(destination, 0, size);
     }
-    relocations_.push_back({item.entry, offset});
+    relocations_.push_back({item.entry, geometry.GetSegmentOffset(victim), offset});
     ++buffered_relocation_count_;
   }
   output.footer->Add(entry, stamp_);
@@ -135,7 +133,6 @@ bool SurvivorWriter::IsWriting() const {
 }
 
 bool SurvivorWriter::RelocateKeys() {
-  const uint64_t victim_offset = context_.geometry.GetSegmentOffset(victim_);
   if (writes_.empty() || !writes_.front().is_done) return false;
   size_t& remaining_count = writes_.front().relocation_count;
   const size_t count = std::min(remaining_count, kMaxTaskRelocationCount);
@@ -144,7 +141,7 @@ bool SurvivorWriter::RelocateKeys() {
     const Relocation& entry = relocations_.front();
     if (const auto table = slots_.FindTable(entry)) {
       if (table->kind == TableKind::kStaging) SLOTKV_PROBE("cleaner.copy_record_relocated");
-      contents_.Relocate(*table, entry.GetKey(), entry.GetLocation(victim_offset),
+      contents_.Relocate(*table, entry.GetKey(), entry.GetLocation(entry.victim_offset),
                          {entry.new_offset, entry.record_bytes});
     }
     relocations_.pop_front();

@@ -10,7 +10,7 @@
 namespace slotkv::storage {
 
 // Appends what the cleaner keeps to survivor segments, and repoints the index at it. One pass adds
-// the survivors of one victim. They fit in the open segment and at most one new segment.
+// the survivors of its victims. They fit in the open segment and at most one new segment.
 class SurvivorWriter {
  public:
   SurvivorWriter(PartitionContext& context, SegmentTable& segments, SlotTable& slots,
@@ -25,9 +25,13 @@ class SurvivorWriter {
   // Returns whether a pass over `victim` that keeps `kept_bytes` of charges has space.
   bool HasSpace(SegmentIndex victim, uint64_t kept_bytes) const;
 
-  void BeginPass(SegmentIndex victim);
+  void BeginPass();
+  // Requires: no record has been added in this pass.
+  void CloseIfOpen(SegmentIndex victim) {
+    if (IsOpen(victim)) outputs_.clear();
+  }
   // A corrupt record is copied as zeros, so that its key stays unreadable instead of absent.
-  void Add(const SegmentWalker::Item& item);
+  void Add(SegmentIndex victim, const SegmentWalker::Item& item);
   // Starts writing everything that has been added. Sectors written here are never written again.
   void Flush();
   bool IsWriting() const;
@@ -46,8 +50,9 @@ class SurvivorWriter {
     std::unique_ptr<FooterWriter> footer;
   };
 
-  // An entry of the victim.
+  // An entry of a victim.
   struct Relocation : FooterEntry {
+    uint64_t victim_offset;
     uint64_t new_offset;
   };
 
@@ -67,7 +72,6 @@ class SurvivorWriter {
   SlotTable& slots_;
   Contents& contents_;
 
-  SegmentIndex victim_ = 0;
   SegmentOrdinal stamp_ = 0;
   std::vector<Output> outputs_;  // The last is open.
   DirectBuffer buffer_;          // The end of its body.

@@ -1,6 +1,13 @@
 #include "storage/victim_selector.h"
 
+#include <algorithm>
+
 namespace slotkv::storage {
+namespace {
+
+constexpr size_t kMaxVictimCount = 8;
+
+}  // namespace
 
 bool IsOutsideReplayWindow(const SegmentTable& segments, SegmentIndex index) {
   const ManifestEntry& entry = segments[index].entry;
@@ -23,9 +30,8 @@ VictimSelector::VictimSelector(const PartitionContext& context, const SegmentTab
   }
 }
 
-std::optional<SegmentIndex> VictimSelector::FindBest(uint64_t min_bytes) const {
-  std::optional<SegmentIndex> best;
-  double best_score = 0;
+std::vector<SegmentIndex> VictimSelector::FindBest(uint64_t min_bytes, uint64_t total_bytes) const {
+  std::vector<std::pair<double, SegmentIndex>> candidates;
   for (SegmentIndex index = 0; index < segments_.GetCount(); ++index) {
     if (!CanClean(index)) continue;
     const uint64_t reclaimable_bytes = GetReclaimableBytes(index);
@@ -33,13 +39,26 @@ std::optional<SegmentIndex> VictimSelector::FindBest(uint64_t min_bytes) const {
     // Old data is likely to stay live, so the space around it stays free for longer.
     const double age = segments_.header.last_ordinal - segments_.GetOrdinal(index) + 1;
     const uint64_t cost_bytes = GetKeptBytes(index) + geometry_.segment_bytes / 64;
-    const double score = age * reclaimable_bytes / cost_bytes;
-    if (score > best_score) {
-      best = index;
-      best_score = score;
-    }
+    candidates.emplace_back(age * reclaimable_bytes / cost_bytes, index);
   }
-  return best;
+  // Without a free segment, CanClean() holds only for each victim by itself.
+  const size_t max_count =
+      std::min(candidates.size(), segments_.GetFreeCount() > 0 ? kMaxVictimCount : 1);
+  std::ranges::partial_sort(candidates, candidates.begin() + max_count, std::greater());
+
+  std::vector<SegmentIndex> victims;
+  uint64_t reclaimable_bytes = 0;
+  uint64_t survivor_bytes = geometry_.GetUnreclaimableBytes();
+  for (const auto& [score, index] : std::span(candidates).first(max_count)) {
+    survivor_bytes += GetKeptBytes(index);
+    if (!victims.empty() &&
+        (reclaimable_bytes >= total_bytes || survivor_bytes > geometry_.segment_bytes)) {
+      break;
+    }
+    victims.push_back(index);
+    reclaimable_bytes += GetReclaimableBytes(index);
+  }
+  return victims;
 }
 
 std::optional<SegmentIndex> VictimSelector::FindOldest(uint64_t min_bytes) const {

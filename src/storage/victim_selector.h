@@ -2,19 +2,21 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "storage/survivor_writer.h"
 
 namespace slotkv::storage {
 
-// Chooses the segment to clean, from the state of the segments at its construction.
+// Chooses the segments to clean, from the state of the segments at its construction.
 class VictimSelector {
  public:
   VictimSelector(const PartitionContext& context, const SegmentTable& segments,
                  const SurvivorWriter& survivors);
 
-  // Returns the segment with the best ratio of benefit to cost that frees at least `min_bytes`.
-  std::optional<SegmentIndex> FindBest(uint64_t min_bytes) const;
+  // Returns the segments with the best ratios of benefit to cost that free at least `min_bytes`
+  // each: as many as free `total_bytes`, provided that their survivors fit in one segment.
+  std::vector<SegmentIndex> FindBest(uint64_t min_bytes, uint64_t total_bytes) const;
   // Returns the segment that keeps tombstones alive the longest, if at least `min_bytes` of them
   // exist and it can be cleaned.
   std::optional<SegmentIndex> FindOldest(uint64_t min_bytes) const;

@@ -358,13 +358,26 @@ TEST(StorageModelTest, MatchesSpecificationAcrossCrashes) {
   ASSERT_EQ(RunSeeds(GetEnvironmentNumber("SLOTKV_FIRST_SEED", 1),
                      GetEnvironmentNumber("SLOTKV_SEED_COUNT", 200)),
             "");
-  for (const char* probe :
-       {"admission.no_segment", "admission.throttled", "cleaner.copy_record_relocated",
-        "cleaner.release_delayed", "cleaner.tombstone_budget_exceeded", "cleaner.tombstone_dropped",
-        "cleaner.tombstone_kept", "cleaner.victim_not_read", "recovery.carry_void",
-        "recovery.entry_superseded", "recovery.manifest_copy_invalid", "recovery.torn_tail",
-        "recovery.uncommitted_entry", "storage.carry_overtaken", "storage.entry_carried",
-        "storage.fragment", "storage.out_of_space", "test.retained_entries_read"}) {
+  for (const char* probe : {"admission.no_segment",
+                            "admission.throttled",
+                            "cleaner.copy_record_relocated",
+                            "cleaner.release_delayed",
+                            "cleaner.tombstone_budget_exceeded",
+                            "cleaner.tombstone_dropped",
+                            "cleaner.tombstone_kept",
+                            "cleaner.several_victims",
+                            "storage.segments_allocated",
+                            "cleaner.victim_not_read",
+                            "recovery.carry_void",
+                            "recovery.entry_superseded",
+                            "recovery.manifest_copy_invalid",
+                            "recovery.torn_tail",
+                            "recovery.uncommitted_entry",
+                            "storage.carry_overtaken",
+                            "storage.entry_carried",
+                            "storage.fragment",
+                            "storage.out_of_space",
+                            "test.retained_entries_read"}) {
     EXPECT_GT(GetProbeCount(probe), 0) << probe;
     RecordProperty(probe, std::to_string(GetProbeCount(probe)));
   }

@@ -122,6 +122,18 @@ void SimulatedLoop::Sync(io::FileHandle file, io::IoCallback on_done) {
   });
 }
 
+void SimulatedLoop::Allocate(io::FileHandle file, uint64_t offset, uint64_t size,
+                             io::IoCallback on_done) {
+  SparseFile& contents = process_.file_system_->GetFile(file);
+  SLOTKV_CHECK(offset + size <= contents.GetSize(), "cannot allocate {} bytes at {} of {}", size,
+               offset, contents.GetSize());
+  StartDiskOperation([this, &contents, offset, size, on_done = std::move(on_done)]() mutable {
+    const absl::Status status = disk_.CheckCapacity(contents, offset, size);
+    if (status.ok()) contents.Allocate(offset, size);
+    on_done(status);
+  });
+}
+
 absl::Status SimulatedLoop::Listen(const std::string& address,
                                    Callback<void(io::Socket)> on_accept) {
   const absl::StatusOr<Address> parsed = ParseAddress(address);

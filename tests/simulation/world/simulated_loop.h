@@ -28,6 +28,8 @@ class SimulatedLoop final : public io::EventLoop {
   void Write(io::FileHandle file, uint64_t offset, std::span<const char> buffer, io::WriteMode mode,
              io::IoCallback on_done) override;
   void Sync(io::FileHandle file, io::IoCallback on_done) override;
+  void Allocate(io::FileHandle file, uint64_t offset, uint64_t size,
+                io::IoCallback on_done) override;
   absl::Status Listen(const std::string& address, Callback<void(io::Socket)> on_accept) override;
   std::unique_ptr<io::Stream> Connect(const std::string& address,
                                       io::StreamHandler& handler) override;

@@ -27,6 +27,12 @@ std::vector<uint64_t> SparseFile::ListNonZeroSectors() const {
   return offsets;
 }
 
+void SparseFile::Allocate(uint64_t offset, size_t size) {
+  for (uint64_t index = offset / kPageBytes; index * kPageBytes < offset + size; ++index) {
+    pages_.try_emplace(index);
+  }
+}
+
 void SparseFile::Read(uint64_t offset, std::span<char> buffer) const {
   while (!buffer.empty()) {
     const size_t size = std::min(buffer.size(), kPageBytes - offset % kPageBytes);

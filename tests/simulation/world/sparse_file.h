@@ -19,13 +19,14 @@ class SparseFile {
 
   uint64_t GetSize() const { return size_; }
   void Extend(uint64_t size) { size_ = std::max(size_, size); }
-  // Returns the size of the pages that were ever written.
+  // Returns the size of the pages that were ever written or allocated.
   uint64_t GetAllocatedBytes() const { return pages_.size() * kPageBytes; }
   // Returns how much a write of `size` bytes at `offset` would add to GetAllocatedBytes().
   uint64_t CountUnallocatedBytes(uint64_t offset, size_t size) const;
   // Returns the offsets of the sectors that hold a non-zero byte, in ascending order.
   std::vector<uint64_t> ListNonZeroSectors() const;
 
+  void Allocate(uint64_t offset, size_t size);
   void Read(uint64_t offset, std::span<char> buffer) const;
   // Requires: unless `is_durable`, the write covers whole sectors.
   void Write(uint64_t offset, std::string_view bytes, bool is_durable);

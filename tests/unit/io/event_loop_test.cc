@@ -151,6 +151,17 @@ TEST_P(EventLoopTest, FilesAreSparseAndKeepTheirContents) {
             zeros);
 }
 
+TEST_P(EventLoopTest, AllocationKeepsContents) {
+  const FileHandle file = environment_->GetFileSystem().OpenFile("data", kMiB).value();
+  const std::string pattern = MakePattern(4096);
+  const std::string zeros(pattern.size(), '\0');
+  WriteFile(file, pattern.size(), pattern, WriteMode::kDurable);
+  EXPECT_EQ(RunDiskOperation(
+                [&](IoCallback on_done) { GetLoop().Allocate(file, 0, kMiB, std::move(on_done)); }),
+            absl::OkStatus());
+  EXPECT_TRUE(ReadFile(file, 0, 3 * pattern.size()) == zeros + pattern + zeros);
+}
+
 TEST_P(EventLoopTest, CompletesMoreReadsThanTheSubmissionQueueHolds) {
   const FileHandle file = environment_->GetFileSystem().OpenFile("data", 4 * kMiB).value();
   const std::string pattern = MakePattern(4 * kMiB);
