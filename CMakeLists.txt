@@ -14,9 +14,9 @@ if(SLOTKV_BUILD_FUZZERS)
 endif()
 
 # Each component links only to components that precede it.
-foreach(directory src/base src/io src/protocol src/storage/index src/storage src/replication
-                  src/control src/server/frontend src/server src/client tools/common tools/server
-                  tools/cli tools/bench tools/checker tools/recorder)
+foreach(directory src/base src/tls src/io src/protocol src/storage/index src/storage
+                  src/replication src/control src/server/frontend src/server src/client
+                  tools/common tools/server tools/cli tools/bench tools/checker tools/recorder)
   add_subdirectory(${directory} ${exclusion})
 endforeach()
 

@@ -39,6 +39,7 @@ void Driver::AsyncBatch::OnBatchDone() {
 Driver::Driver(const ClientOptions& options)
     : spin_duration_(options.spin_duration),
       is_interrupted_(options.is_interrupted),
+      network_(options),
       core_({options.seeds, options.password, DrawRandomSeed()}, network_) {
   const Instant deadline = network_.GetTime() + options.timeout;
   Instant check_time = GetInterruptCheckTime();

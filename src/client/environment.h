@@ -10,7 +10,7 @@
 
 namespace slotkv::client {
 
-// A handler may destroy its connection in either call.
+// A handler may destroy its connection in any call.
 class ConnectionHandler {
  public:
   virtual ~ConnectionHandler() = default;
@@ -19,6 +19,8 @@ class ConnectionHandler {
   virtual size_t OnReceive(std::string_view input) = 0;
   // The connection could not be established or has ended. No call follows.
   virtual void OnClose(std::string_view reason) = 0;
+  // Like OnClose(), but TLS has failed for a reason that a retry does not resolve.
+  virtual void OnRefusal(std::string_view reason) = 0;
 };
 
 // A byte stream. No method blocks or calls the handler. Destroying a connection closes it.
@@ -39,6 +41,8 @@ class Environment {
   virtual ~Environment() = default;
 
   virtual Instant GetTime() const = 0;  // Monotonic.
+  // Replaces `password` if it has been rotated.
+  virtual void RefreshPassword(std::string& /*password*/) {}
   // Output is buffered until the connection is established. A failure is reported by OnClose().
   virtual std::unique_ptr<Connection> Connect(const std::string& address,
                                               ConnectionHandler& handler) = 0;

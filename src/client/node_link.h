@@ -71,6 +71,9 @@ class NodeLink final : private ConnectionHandler {
  private:
   size_t OnReceive(std::string_view input) override;
   void OnClose(std::string_view reason) override;
+  void OnRefusal(std::string_view reason) override {
+    Reject(Status::kUnauthenticated, std::string(reason));
+  }
 
   bool IsAwaitingReply() const {
     return connection_ != nullptr &&

@@ -9,11 +9,15 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstring>
+#include <filesystem>
 #include <system_error>
 
+#include "base/address.h"
+#include "base/byte_queue.h"
+#include "base/secrets.h"
 #include "client/address_resolver.h"
 #include "slotkv/client.h"
+#include "tls/client_session.h"
 
 namespace slotkv::client {
 namespace {
@@ -22,34 +26,6 @@ std::string DescribeErrno() { return std::generic_category().message(errno); }
 
 bool IsErrnoTransient() { return errno == EAGAIN || errno == EINTR; }
 
-// A byte queue that keeps its capacity.
-class ByteQueue {
- public:
-  std::string_view GetContents() const { return {bytes_.data() + begin_, end_ - begin_}; }
-
-  // Returns the free space, which has at least `size` bytes.
-  std::span<char> Reserve(size_t size) {
-    if (bytes_.size() - end_ < size) {
-      if (begin_ > 0) std::memmove(bytes_.data(), bytes_.data() + begin_, end_ - begin_);
-      end_ -= std::exchange(begin_, 0);
-      if (bytes_.size() < 2 * end_ + size) bytes_.resize(2 * end_ + size);
-    }
-    return std::span(bytes_).subspan(end_);
-  }
-
-  void Commit(size_t size) { end_ += size; }
-
-  void Consume(size_t size) {
-    begin_ += size;
-    if (begin_ == end_) begin_ = end_ = 0;
-  }
-
- private:
-  std::vector<char> bytes_;
-  size_t begin_ = 0;
-  size_t end_ = 0;
-};
-
 }  // namespace
 
 // Tolerates events that were meant for an earlier connection with the same file descriptor.
@@ -57,6 +33,10 @@ class TcpNetwork::TcpConnection final : public Connection {
  public:
   TcpConnection(TcpNetwork& network, const std::string& address, ConnectionHandler& handler)
       : network_(network), handler_(handler), resolution_(ResolveAddress(address)) {
+    if (network.tls_context_.has_value()) {
+      tls_ = std::make_unique<tls::ClientSession>(network.tls_context_->GetContext(),
+                                                  ParseAddress(address).value_or(Address{}).host);
+    }
     if (resolution_->is_done) {
       ConnectToResolvedAddresses();
     } else {
@@ -91,7 +71,10 @@ class TcpNetwork::TcpConnection final : public Connection {
     if ((events & EPOLLOUT) != 0 && socket_.Get() >= 0) SendOutput();
   }
 
-  void ReportFailure() { handler_.OnClose(std::exchange(failure_, {})); }
+  void ReportFailure() {
+    const std::string reason = std::exchange(failure_, {});
+    is_refused_ ? handler_.OnRefusal(reason) : handler_.OnClose(reason);
+  }
 
  private:
   static constexpr size_t kMinReceiveBytes = 16 * kKiB;
@@ -130,30 +113,37 @@ class TcpNetwork::TcpConnection final : public Connection {
   }
 
   void SendOutput() {
-    const std::string_view output = output_.GetContents();
+    if (tls_ != nullptr) {
+      tls_->Write(output_.GetContents());
+      output_.Consume(output_.GetContents().size());
+    }
+    ByteQueue& queue = tls_ != nullptr ? tls_->GetSocketOutput() : output_;
+    const std::string_view output = queue.GetContents();
     if (!output.empty()) {
       const ssize_t size = send(socket_.Get(), output.data(), output.size(), MSG_NOSIGNAL);
       if (size >= 0) {
         next_address_ = nullptr;
-        output_.Consume(size);
+        queue.Consume(size);
       } else if (!IsErrnoTransient()) {
         HandleFailure(DescribeErrno());
         return;
       }
     }
-    Watch(socket_.Get(), output_.GetContents().empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
+    Watch(socket_.Get(), queue.GetContents().empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
   }
 
   // The handler may destroy this connection.
   void ReceiveInput() {
-    const std::span<char> space = input_.Reserve(receive_bytes_);
+    ByteQueue& queue = tls_ != nullptr ? tls_->GetSocketInput() : input_;
+    const std::span<char> space = queue.Reserve(receive_bytes_);
     const ssize_t size = recv(socket_.Get(), space.data(), space.size(), 0);
     if (size > 0) {
-      input_.Commit(size);
+      queue.Commit(size);
       // A poll reads each connection once, so the size of a read must follow the rate of replies.
       if (static_cast<size_t>(size) == space.size()) {
         receive_bytes_ = std::min(2 * receive_bytes_, kMaxReceiveBytes);
       }
+      if (tls_ != nullptr && !DecryptInput()) return;
       const TcpNetwork& network = network_;
       const size_t consumed_size = handler_.OnReceive(input_.GetContents());
       if (network.dispatching_connection_ != nullptr) input_.Consume(consumed_size);
@@ -162,6 +152,20 @@ class TcpNetwork::TcpConnection final : public Connection {
     } else if (!IsErrnoTransient()) {
       HandleFailure(DescribeErrno());
     }
+  }
+
+  // Returns whether the connection works and has plaintext input.
+  bool DecryptInput() {
+    const absl::Status status = tls_->Read(input_);
+    if (!status.ok()) {
+      const std::string_view alert = tls_->GetSocketOutput().GetContents();
+      send(socket_.Get(), alert.data(), alert.size(), MSG_NOSIGNAL);
+      is_refused_ = absl::IsUnauthenticated(status);
+      Fail(std::string(status.message()));
+    } else if (!tls_->GetSocketOutput().GetContents().empty()) {
+      Flush();
+    }
+    return socket_.IsValid() && !input_.GetContents().empty();
   }
 
   // Requires: no other descriptor is watched.
@@ -197,16 +201,30 @@ class TcpNetwork::TcpConnection final : public Connection {
   size_t receive_bytes_ = kMinReceiveBytes;
   ByteQueue input_;
   ByteQueue output_;
+  std::unique_ptr<tls::ClientSession> tls_;  // Null for plaintext.
   std::string failure_;
+  bool is_refused_ = false;
 };
 
-TcpNetwork::TcpNetwork()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+TcpNetwork::TcpNetwork(const ClientOptions& options)
+    : password_file_(options.password_file),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
       interrupt_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   epoll_event event{.events = EPOLLIN, .data = {.fd = interrupt_event_.Get()}};
   if (epoll_.Get() < 0 || interrupt_event_.Get() < 0 ||
       epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, interrupt_event_.Get(), &event) != 0) {
     throw ClientError(fmt::format("cannot create an epoll instance: {}", DescribeErrno()));
+  }
+  if (options.tls.has_value()) tls_context_.emplace(*options.tls);
+}
+
+// A pipe can be read only once. The last password also stays while the file is being replaced.
+void TcpNetwork::RefreshPassword(std::string& password) {
+  std::error_code ignored_error;
+  if (password_file_.empty() || !std::filesystem::is_regular_file(password_file_, ignored_error))
+    return;
+  if (const auto passwords = ReadSecretFile(password_file_); passwords.ok()) {
+    password = passwords->front();
   }
 }
 

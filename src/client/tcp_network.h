@@ -4,22 +4,27 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/file_descriptor.h"
 #include "client/environment.h"
+#include "client/reloading_tls_context.h"
+#include "slotkv/client.h"
 
 namespace slotkv::client {
 
-// Non-blocking TCP connections over one epoll instance. It must outlive them.
+// Non-blocking TCP connections, with or without TLS, over one epoll instance. It must outlive them.
 // Threads: one at a time, except that one thread may be in WaitForEvents() meanwhile.
 class TcpNetwork final : public Environment {
  public:
-  TcpNetwork();  // Throws ClientError if the process is out of file descriptors.
+  // Throws ClientError if a TLS file is invalid, or the process is out of file descriptors.
+  explicit TcpNetwork(const ClientOptions& options);
 
   Instant GetTime() const override { return std::chrono::steady_clock::now(); }
+  void RefreshPassword(std::string& password) override;
   std::unique_ptr<Connection> Connect(const std::string& address,
                                       ConnectionHandler& handler) override;
 
@@ -33,6 +38,8 @@ class TcpNetwork final : public Environment {
  private:
   class TcpConnection;
 
+  const std::string password_file_;
+  std::optional<ReloadingTlsContext> tls_context_;
   FileDescriptor epoll_;
   FileDescriptor interrupt_event_;
   std::vector<TcpConnection*> connections_;          // By file descriptor.

@@ -4,10 +4,13 @@
 #include <curl/curl.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <array>
 #include <list>
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "base/secrets.h"
 
 namespace slotkv::control {
 namespace {
@@ -17,10 +20,12 @@ using namespace std::chrono_literals;
 using ResultCallback = Callback<void(absl::StatusOr<TransactionResult>)>;
 
 constexpr Duration kBaseTimeout = 250ms;
-constexpr Duration kTimeoutPerByte = 1us;  // Of the request, and of the response so far.
+constexpr Duration kAuthenticationTimeout = 3s;  // etcd hashes the password slowly on purpose.
+constexpr Duration kTimeoutPerByte = 1us;        // Of the request, and of the response so far.
 constexpr Duration kMinPollInterval = 250us;
 constexpr Duration kMaxPollInterval = 5ms;
 constexpr size_t kMaxResponseBytes = 16 * kMiB;
+constexpr size_t kMaxQuotedBytes = 200;
 
 json EncodeRange(const KeyRange& range) {
   return {{"key", absl::Base64Escape(range.begin)}, {"range_end", absl::Base64Escape(range.end)}};
@@ -72,14 +77,31 @@ absl::StatusOr<TransactionResult> DecodeResult(const std::string& body) try {
     }
   }
   return result;
-} catch (const json::exception& error) {
-  return absl::UnavailableError(fmt::format("response is not a transaction's: {}", error.what()));
+} catch (const json::exception&) {
+  return absl::UnavailableError(fmt::format("response is not a transaction's: \"{}\"",
+                                            absl::CHexEscape(body.substr(0, kMaxQuotedBytes))));
+}
+
+// Returns the string `name` of the JSON object `body`, or "".
+std::string FindStringField(const std::string& body, const char* name) {
+  const json response = json::parse(body, nullptr, /*allow_exceptions=*/false);
+  return response.contains(name) && response.at(name).is_string() ? response.at(name) : "";
+}
+
+// Returns whether `status` says that etcd executed nothing because the token is absent or outdated.
+bool IsTokenNeeded(const absl::Status& status) {
+  constexpr std::array kMessages = {"user name is empty", "invalid auth token",
+                                    "revision of auth store is old", "revision in header is old"};
+  return std::ranges::any_of(kMessages, [&](const char* message) {
+    return status.message().find(message) != absl::string_view::npos;
+  });
 }
 
 // Transactions in progress, which advance when Poll() is called.
 class EtcdClient {
  public:
-  explicit EtcdClient(std::vector<std::string> endpoints) : endpoints_(std::move(endpoints)) {
+  EtcdClient(std::vector<std::string> endpoints, EtcdAccess access)
+      : endpoints_(std::move(endpoints)), access_(std::move(access)) {
     SLOTKV_CHECK(!endpoints_.empty());
   }
   EtcdClient(const EtcdClient&) = delete;
@@ -93,20 +115,8 @@ class EtcdClient {
   void StartCall(const Transaction& transaction, ResultCallback on_done, Instant now) {
     Call& call = calls_.emplace_back(Call{.request = EncodeTransaction(transaction),
                                           .endpoint_index = endpoint_index_,
-                                          .start_time = now,
                                           .on_done = std::move(on_done)});
-    CURL* const handle = call.handle.get();
-    curl_easy_setopt(handle, CURLOPT_URL, (endpoints_[endpoint_index_] + "/v3/kv/txn").c_str());
-    curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
-    curl_easy_setopt(handle, CURLOPT_PROXY, "");
-    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
-    // Otherwise, abandoning a call blocks until its name lookup has returned.
-    curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
-    curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_.get());
-    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, call.request.c_str());
-    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, &AppendResponse);
-    curl_easy_setopt(handle, CURLOPT_WRITEDATA, &call.response);
-    curl_multi_add_handle(multi_.get(), handle);
+    StartTransfer(call, now);
   }
 
   // Transfers what it can without blocking, and completes the calls that ended or timed out.
@@ -120,8 +130,10 @@ class EtcdClient {
     }
     for (auto call = calls_.begin(); call != calls_.end();) {
       const auto byte_count = static_cast<int64_t>(call->request.size() + call->response.size());
-      if (call->code || now > call->start_time + kBaseTimeout + byte_count * kTimeoutPerByte) {
-        CompleteCall(*call);
+      const Duration timeout = call->stage == Stage::kAuthentication
+                                   ? kAuthenticationTimeout
+                                   : kBaseTimeout + byte_count * kTimeoutPerByte;
+      if ((call->code || now > call->start_time + timeout) && FinishTransfer(*call, now)) {
         call = calls_.erase(call);
       } else {
         ++call;
@@ -132,11 +144,20 @@ class EtcdClient {
   void WaitForInput() { curl_multi_poll(multi_.get(), nullptr, 0, /*timeout_ms=*/10, nullptr); }
 
  private:
+  enum class Stage : uint8_t { kFirstAttempt, kAuthentication, kSecondAttempt };
+
   struct Call {
     std::string request;
     size_t endpoint_index = 0;
-    Instant start_time;
     ResultCallback on_done;
+    Stage stage = Stage::kFirstAttempt;
+    std::string credentials;  // The request of kAuthentication.
+
+    // Of the current transfer.
+    Instant start_time;
+    std::array<char, CURL_ERROR_SIZE> error_text{};
+    std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers{nullptr,
+                                                                        &curl_slist_free_all};
     std::string response;
     std::optional<CURLcode> code;  // Set when the transfer has ended.
     std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle{curl_easy_init(),
@@ -150,12 +171,94 @@ class EtcdClient {
     return size;
   }
 
-  void CompleteCall(Call& call) {
+  void StartTransfer(Call& call, Instant now) {
+    const bool is_authentication = call.stage == Stage::kAuthentication;
+    call.start_time = now;
+    call.response.clear();
+    call.code.reset();
+    // Suppresses "Expect: 100-continue", which costs a large request one round trip.
+    call.headers.reset(curl_slist_append(nullptr, "Expect:"));
+    if (!is_authentication && !token_.empty()) {
+      curl_slist_append(call.headers.get(), ("Authorization: " + token_).c_str());
+    }
+    const char* const path = is_authentication ? "/v3/auth/authenticate" : "/v3/kv/txn";
+    CURL* const handle = call.handle.get();
+    curl_easy_setopt(handle, CURLOPT_URL, (endpoints_[call.endpoint_index] + path).c_str());
+    curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+    curl_easy_setopt(handle, CURLOPT_PROXY, "");
+    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    // Otherwise, abandoning a call blocks until its name lookup has returned.
+    curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
+    curl_easy_setopt(handle, CURLOPT_HTTPHEADER, call.headers.get());
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDS,
+                     (is_authentication ? call.credentials : call.request).c_str());
+    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, &AppendResponse);
+    curl_easy_setopt(handle, CURLOPT_WRITEDATA, &call.response);
+    curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, call.error_text.data());
+    if (access_.RequiresTls()) ConfigureTls(handle);
+    curl_multi_add_handle(multi_.get(), handle);
+  }
+
+  void ConfigureTls(CURL* handle) const {
+    const auto set_file = [&](CURLoption option, const std::string& path) {
+      if (!path.empty()) curl_easy_setopt(handle, option, path.c_str());
+    };
+    curl_easy_setopt(handle, CURLOPT_DEFAULT_PROTOCOL, "https");
+    curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "https");
+    set_file(CURLOPT_CAINFO, access_.ca_file);
+    set_file(CURLOPT_SSLCERT, access_.certificate_file);
+    set_file(CURLOPT_SSLKEY, access_.key_file);
+    if (access_.ca_file.empty()) return;
+    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // The system's CAs.
+    curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);
+  }
+
+  // Starts the call's next transfer, or completes the call and returns true.
+  bool FinishTransfer(Call& call, Instant now) {
     curl_multi_remove_handle(multi_.get(), call.handle.get());
-    const CURLcode code = call.code.value_or(CURLE_OPERATION_TIMEDOUT);
     absl::StatusOr<TransactionResult> result =
-        code == CURLE_OK ? DecodeResult(call.response)
-                         : absl::UnavailableError(curl_easy_strerror(code));
+        call.code == CURLE_OK ? DecodeResult(call.response) : DescribeTransferError(call);
+    if (call.stage == Stage::kAuthentication) {
+      if (result.ok()) {
+        token_ = FindStringField(call.response, "token");
+        call.stage = Stage::kSecondAttempt;
+        StartTransfer(call, now);
+        return false;
+      }
+    } else if (call.stage == Stage::kFirstAttempt && IsTokenNeeded(result.status())) {
+      const absl::Status status = StartAuthentication(call, now);
+      if (status.ok()) return false;
+      result = status;
+    }
+    CompleteCall(call, std::move(result));
+    return true;
+  }
+
+  absl::Status StartAuthentication(Call& call, Instant now) {
+    const absl::StatusOr<Secrets> passwords =
+        ReadSecrets(access_.password_file, kEtcdPasswordVariable);
+    SLOTKV_RETURN_IF_ERROR(passwords.status());
+    if (access_.user.empty() || passwords->empty()) {
+      return absl::UnauthenticatedError("it requires a user (--etcd-user) and a password");
+    }
+    call.credentials = json{{"name", access_.user}, {"password", passwords->front()}}.dump(
+        -1, ' ', /*ensure_ascii=*/false, json::error_handler_t::replace);
+    call.stage = Stage::kAuthentication;
+    StartTransfer(call, now);
+    return absl::OkStatus();
+  }
+
+  // The details of a connection failure include its duration, and would make each one a new error.
+  static absl::Status DescribeTransferError(const Call& call) {
+    const CURLcode code = call.code.value_or(CURLE_OPERATION_TIMEDOUT);
+    if (code == CURLE_COULDNT_CONNECT || call.error_text.front() == '\0') {
+      return absl::UnavailableError(curl_easy_strerror(code));
+    }
+    return absl::UnavailableError(call.error_text.data());
+  }
+
+  void CompleteCall(Call& call, absl::StatusOr<TransactionResult> result) {
     if (!result.ok()) {
       endpoint_index_ = (call.endpoint_index + 1) % endpoints_.size();
       result = absl::UnavailableError(fmt::format("etcd at {}: {}", endpoints_[call.endpoint_index],
@@ -165,19 +268,20 @@ class EtcdClient {
   }
 
   std::vector<std::string> endpoints_;
+  EtcdAccess access_;
+  std::string token_;
   size_t endpoint_index_ = 0;
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(),
                                                                &curl_multi_cleanup};
-  // Suppresses "Expect: 100-continue", which costs a large request one round trip.
-  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{
-      curl_slist_append(nullptr, "Expect:"), &curl_slist_free_all};
   std::list<Call> calls_;
 };
 
 class EtcdStore final : public MetadataStore {
  public:
-  EtcdStore(io::EventLoop& loop, std::vector<std::string> endpoints)
-      : loop_(loop), client_(std::move(endpoints)), timer_(loop.CreateTimer([this] { Poll(); })) {}
+  EtcdStore(io::EventLoop& loop, std::vector<std::string> endpoints, EtcdAccess access)
+      : loop_(loop),
+        client_(std::move(endpoints), std::move(access)),
+        timer_(loop.CreateTimer([this] { Poll(); })) {}
 
   void Execute(Transaction transaction, ResultCallback on_done) override {
     last_start_time_ = loop_.GetTime();
@@ -202,7 +306,8 @@ class EtcdStore final : public MetadataStore {
 
 class BlockingEtcdStore final : public MetadataStore {
  public:
-  explicit BlockingEtcdStore(std::vector<std::string> endpoints) : client_(std::move(endpoints)) {}
+  BlockingEtcdStore(std::vector<std::string> endpoints, EtcdAccess access)
+      : client_(std::move(endpoints), std::move(access)) {}
 
   void Execute(Transaction transaction, ResultCallback on_done) override {
     absl::StatusOr<TransactionResult> result;
@@ -224,12 +329,14 @@ class BlockingEtcdStore final : public MetadataStore {
 }  // namespace
 
 std::unique_ptr<MetadataStore> CreateEtcdStore(io::EventLoop& loop,
-                                               std::vector<std::string> endpoints) {
-  return std::make_unique<EtcdStore>(loop, std::move(endpoints));
+                                               std::vector<std::string> endpoints,
+                                               EtcdAccess access) {
+  return std::make_unique<EtcdStore>(loop, std::move(endpoints), std::move(access));
 }
 
-std::unique_ptr<MetadataStore> CreateBlockingEtcdStore(std::vector<std::string> endpoints) {
-  return std::make_unique<BlockingEtcdStore>(std::move(endpoints));
+std::unique_ptr<MetadataStore> CreateBlockingEtcdStore(std::vector<std::string> endpoints,
+                                                       EtcdAccess access) {
+  return std::make_unique<BlockingEtcdStore>(std::move(endpoints), std::move(access));
 }
 
 }  // namespace slotkv::control

@@ -14,13 +14,14 @@
 
 #include "base/address.h"
 #include "base/types.h"
+#include "tls/client_session.h"
 
 namespace slotkv::bench {
 namespace {
 
 constexpr size_t kInitialInputBytes = 8 * kKiB;
 constexpr size_t kPreferredInputBytes = 256 * kKiB;
-constexpr size_t kMaxInputBytes = 2 * kGiB;  // Twice the value buffer limit of a batch.
+constexpr size_t kMaxInputBytes = kGiB + 64 * kMiB;  // Above the value buffer limit of a batch.
 
 int Connect(const std::string& address) {
   const absl::StatusOr<Address> parsed = ParseAddress(address);
@@ -55,9 +56,13 @@ void WaitForEvents(std::span<pollfd> descriptors, Clock::duration max_wait) {
   ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
 }
 
-Connection::Connection(const std::string& address) : Connection(Connect(address)) {}
+Connection::Connection(const std::string& address, const tools::ClientAccess& access)
+    : Connection(Connect(address)) {
+  tls_ = access.StartTlsSession(address);
+}
 
-Connection::Connection(int descriptor) : descriptor_(descriptor), input_(kInitialInputBytes) {
+Connection::Connection(int descriptor)
+    : descriptor_(descriptor), receive_bytes_(kInitialInputBytes) {
   const int enabled = 1;
   setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
 }
@@ -65,38 +70,48 @@ Connection::Connection(int descriptor) : descriptor_(descriptor), input_(kInitia
 Connection::~Connection() { close(descriptor_); }
 
 void Connection::Flush() {
-  if (output_.empty()) return;
-  const ssize_t size = send(descriptor_, output_.data() + sent_size_, output_.size() - sent_size_,
-                            MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (size < 0) {
-    if (errno == EAGAIN) return;
-    throw ConnectionError(fmt::format("send failed: {}", std::strerror(errno)));
+  if (tls_ != nullptr) {
+    tls_->Write(output_);
+    output_.clear();
+    ByteQueue& records = tls_->GetSocketOutput();
+    return records.Consume(SendToSocket(records.GetContents()));
   }
-  sent_size_ += size;
+  sent_size_ += SendToSocket(std::string_view(output_).substr(sent_size_));
   if (sent_size_ >= output_.size() / 2) output_.erase(0, std::exchange(sent_size_, 0));
 }
 
+size_t Connection::SendToSocket(std::string_view bytes) const {
+  if (bytes.empty()) return 0;
+  const ssize_t size = send(descriptor_, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (size >= 0) return size;
+  if (errno == EAGAIN) return 0;
+  throw ConnectionError(fmt::format("send failed: {}", std::strerror(errno)));
+}
+
 bool Connection::Receive() {
-  const bool was_full = input_end_ == input_.size();
-  if (was_full || input_start_ == input_end_) {
-    std::memmove(input_.data(), input_.data() + input_start_, input_end_ - input_start_);
-    input_end_ -= std::exchange(input_start_, 0);
+  if (GetInput().size() > kMaxInputBytes) {
+    throw ConnectionError(fmt::format("a reply exceeds {} bytes", kMaxInputBytes));
   }
-  if (was_full && (input_.size() < kPreferredInputBytes || input_end_ > input_.size() / 2)) {
-    if (input_.size() >= kMaxInputBytes) {
-      throw ConnectionError(fmt::format("a reply exceeds {} bytes", kMaxInputBytes / 2));
-    }
-    input_.resize(2 * input_.size());
-  }
-  const ssize_t size =
-      recv(descriptor_, input_.data() + input_end_, input_.size() - input_end_, MSG_DONTWAIT);
+  ByteQueue& queue = tls_ == nullptr ? input_ : tls_->GetSocketInput();
+  const std::span<char> space = queue.Reserve(receive_bytes_);
+  const ssize_t size = recv(descriptor_, space.data(), space.size(), MSG_DONTWAIT);
   if (size == 0) throw ConnectionError("the server closed the connection");
   if (size < 0) {
     if (errno == EAGAIN) return false;
     throw ConnectionError(fmt::format("recv failed: {}", std::strerror(errno)));
   }
-  input_end_ += size;
-  return true;
+  if (std::cmp_equal(size, space.size())) {
+    receive_bytes_ = std::min(2 * receive_bytes_, kPreferredInputBytes);
+  }
+  queue.Commit(size);
+  return tls_ == nullptr || DecryptInput();
+}
+
+bool Connection::DecryptInput() {
+  const size_t old_size = GetInput().size();
+  const absl::Status status = tls_->Read(input_);
+  if (!status.ok()) throw ConnectionError(std::string(status.message()));
+  return GetInput().size() > old_size;
 }
 
 void Connection::AwaitInput(Clock::time_point deadline) {
@@ -108,7 +123,9 @@ void Connection::AwaitInput(Clock::time_point deadline) {
 }
 
 pollfd Connection::GetPollRequest() const {
-  return {descriptor_, static_cast<int16_t>(output_.empty() ? POLLIN : POLLIN | POLLOUT), 0};
+  const bool has_output =
+      !output_.empty() || (tls_ != nullptr && !tls_->GetSocketOutput().GetContents().empty());
+  return {descriptor_, static_cast<int16_t>(has_output ? POLLIN | POLLOUT : POLLIN), 0};
 }
 
 }  // namespace slotkv::bench

@@ -2,11 +2,12 @@
 
 #include <poll.h>
 
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
+#include "base/byte_queue.h"
 #include "tools/bench/workload.h"
 
 namespace slotkv::bench {
@@ -23,8 +24,8 @@ void WaitForEvents(std::span<pollfd> descriptors, Clock::duration max_wait);
 // A buffered TCP connection. Methods throw ConnectionError, and block only where stated.
 class Connection {
  public:
-  // Connects to HOST:PORT, blocking for at most one second.
-  explicit Connection(const std::string& address);
+  // Connects to HOST:PORT, blocking for at most one second. Uses TLS if `access` does.
+  explicit Connection(const std::string& address, const tools::ClientAccess& access = {});
   // Takes ownership of a connected socket.
   explicit Connection(int descriptor);
   Connection(const Connection&) = delete;
@@ -35,12 +36,10 @@ class Connection {
   // Sends as much of the output as the socket accepts.
   void Flush();
 
-  // Returns whether bytes arrived. Invalidates the result of GetInput().
+  // Returns whether the input has grown. Invalidates the result of GetInput().
   bool Receive();
-  std::string_view GetInput() const {
-    return {input_.data() + input_start_, input_end_ - input_start_};
-  }
-  void Consume(size_t byte_count) { input_start_ += byte_count; }
+  std::string_view GetInput() const { return input_.GetContents(); }
+  void Consume(size_t byte_count) { input_.Consume(byte_count); }
 
   // Flushes and blocks until bytes arrive, or throws after `deadline`.
   void AwaitInput(Clock::time_point deadline);
@@ -48,12 +47,15 @@ class Connection {
   pollfd GetPollRequest() const;
 
  private:
+  size_t SendToSocket(std::string_view bytes) const;
+  bool DecryptInput();
+
   int descriptor_;
   std::string output_;
   size_t sent_size_ = 0;
-  std::vector<char> input_;
-  size_t input_start_ = 0;
-  size_t input_end_ = 0;
+  ByteQueue input_;
+  size_t receive_bytes_;
+  std::unique_ptr<tls::ClientSession> tls_;  // Null for plaintext.
 };
 
 }  // namespace slotkv::bench

@@ -24,11 +24,11 @@ class NativeDriver final : public Driver {
 std::unique_ptr<Driver> CreateDriver(const Workload& workload) {
   if (workload.protocol == Protocol::kMemcached) return CreateMemcachedDriver(workload);
   if (workload.protocol != Protocol::kNative) return CreateRespDriver(workload);
-  return std::make_unique<NativeDriver>(ClientOptions{
-      .seeds = workload.seeds,
-      .password = workload.password,
-      .timeout = std::chrono::ceil<std::chrono::microseconds>(ToDuration(workload.timeout_seconds)),
-      .io_thread_count = 0});
+  ClientOptions options = workload.access.MakeClientOptions(workload.seeds);
+  options.timeout =
+      std::chrono::ceil<std::chrono::microseconds>(ToDuration(workload.timeout_seconds));
+  options.io_thread_count = 0;
+  return std::make_unique<NativeDriver>(options);
 }
 
 }  // namespace slotkv::bench

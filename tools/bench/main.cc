@@ -68,9 +68,11 @@ class CommandLine {
     command.add_flag("--allow-errors", options_.allow_errors,
                      "Exit with 0 even if requests fail or the backlog overflows");
     AddWorkloadOptions(command, options_.workload);
+    access_flags_.AddTo(command);
     command.callback([this, &command, execute] {
       if (!workload_path_.empty()) ApplyWorkloadFile(workload_path_, command);
       ValidateWorkload(options_.workload);
+      options_.workload.access = access_flags_.Load();
       status_ = execute();
     });
     return command;
@@ -113,6 +115,7 @@ class CommandLine {
 
   CLI::App app_{"Generates load for slotkv, RESP and memcached servers, and verifies every answer.",
                 "slotkv-bench"};
+  tools::ClientAccessFlags access_flags_;
   std::string workload_path_;
   CommandOptions options_;
   SearchOptions search_;

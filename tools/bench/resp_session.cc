@@ -56,11 +56,12 @@ Topology FetchTopology(const std::string& seed, const Workload& workload) {
 }  // namespace
 
 RespSession::RespSession(const std::string& address, const Workload& workload)
-    : connection_(std::make_unique<Connection>(address)),
+    : connection_(std::make_unique<Connection>(address, workload.access)),
       timeout_(ToDuration(workload.timeout_seconds)) {
-  if (!workload.password.empty() &&
-      Execute({"AUTH", workload.password})[0].type == RespValue::Type::kError) {
-    throw ConnectionError(fmt::format("{} rejected the password", address));
+  if (workload.access.password.empty()) return;
+  const RespValue reply = Execute({"AUTH", workload.access.password})[0];
+  if (reply.type == RespValue::Type::kError) {
+    throw ConnectionError(fmt::format("{} rejected the password: {:?}", address, reply.text));
   }
 }
 

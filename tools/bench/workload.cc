@@ -72,7 +72,6 @@ void AddServerOptions(OptionAdder& adder, Workload& workload) {
                    {"resp-multi", Protocol::kRespMulti},
                    {"memcached", Protocol::kMemcached}},
                   "resp pipelines GET and SET; resp-multi uses MGET and MSET where legal");
-  adder.Add("--password", workload.password, "The servers' password")->envname("SLOTKV_PASSWORD");
   adder.AddNumber("--timeout-seconds", workload.timeout_seconds, 0.001, 3600,
                   "The timeout of one batch");
   adder.AddNumber("--server-cores", workload.server_cores, 0, 1e6,

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "tools/common/client_access.h"
+
 namespace CLI {  // NOLINT(readability-identifier-naming): the namespace of CLI11.
 class App;
 }
@@ -21,7 +23,7 @@ enum class Protocol : uint8_t { kNative, kResp, kRespMulti, kMemcached };
 struct Workload {
   std::vector<std::string> seeds = {"127.0.0.1:7000"};
   Protocol protocol = Protocol::kNative;
-  std::string password;
+  tools::ClientAccess access;  // From flags of its own, never from the workload file.
   double timeout_seconds = 10;
   uint32_t server_cores = 0;
 

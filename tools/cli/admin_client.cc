@@ -32,7 +32,7 @@ void WaitUntil(Deadline deadline, const WaitCondition& condition) {
 }
 
 nlohmann::json AdminClient::Execute(const nlohmann::json& request) const {
-  RespConnection connection(address, password, timeout);
+  RespConnection connection(address, access, timeout);
   return nlohmann::json::parse(connection.Execute({"SLOTKV", "ADMIN", request.dump()}));
 }
 
@@ -58,8 +58,9 @@ std::string GenerateClusterId() {
 }
 
 WaitCondition CreateInitializeCondition(const std::vector<std::string>& etcd_endpoints,
+                                        const control::EtcdAccess& etcd_access,
                                         const control::BootstrapOptions& options) {
-  const std::shared_ptr store = control::CreateBlockingEtcdStore(etcd_endpoints);
+  const std::shared_ptr store = control::CreateBlockingEtcdStore(etcd_endpoints, etcd_access);
   return [store, options] {
     absl::Status result;
     control::InitializeCluster(*store, options, [&](absl::Status status) { result = status; });

@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "control/bootstrap.h"
+#include "control/etcd_access.h"
+#include "tools/common/client_access.h"
 
 namespace slotkv::tools {
 
@@ -26,7 +28,7 @@ void WaitUntil(Deadline deadline, const WaitCondition& condition);
 // Throws std::system_error if the node is unreachable, and ReplyError if it refuses.
 struct AdminClient {
   std::string address;
-  std::string password;
+  ClientAccess access;
   std::chrono::seconds timeout{10};
 
   nlohmann::json Execute(const nlohmann::json& request) const;
@@ -42,6 +44,7 @@ std::string GenerateClusterId();
 // Returns a condition that tries to write the cluster's first slot map. It throws unless the
 // failure is one of etcd's availability.
 WaitCondition CreateInitializeCondition(const std::vector<std::string>& etcd_endpoints,
+                                        const control::EtcdAccess& etcd_access,
                                         const control::BootstrapOptions& options);
 
 }  // namespace slotkv::tools

@@ -14,7 +14,7 @@ struct ClusterFlags {
   bool is_json = false;
   double timeout_seconds = 0;
 
-  AdminClient CreateClient() const { return {connection.seed, connection.ReadPassword()}; }
+  AdminClient CreateClient() const { return {connection.seed, connection.access.Load()}; }
 
   void AddTimeoutTo(CLI::App& command, double default_seconds) {
     timeout_seconds = default_seconds;

@@ -6,6 +6,7 @@
 #include "tools/cli/admin_client.h"
 #include "tools/cli/cluster_changes.h"
 #include "tools/cli/commands.h"
+#include "tools/common/etcd_options.h"
 
 namespace slotkv::tools {
 namespace {
@@ -51,6 +52,7 @@ void RunWaitHealthy(const ClusterFlags& flags) {
 void AddInitCommand(CLI::App& cluster) {
   struct InitFlags {
     std::vector<std::string> etcd_endpoints;
+    control::EtcdAccess etcd_access;
     size_t node_count = 0;
     double timeout_seconds = 10;
     control::BootstrapOptions options;
@@ -60,6 +62,13 @@ void AddInitCommand(CLI::App& cluster) {
   command->add_option("--etcd", flags->etcd_endpoints, "etcd endpoints: HOST:PORT,...")
       ->delimiter(',')
       ->required();
+  control::EtcdAccess& access = flags->etcd_access;
+  command->add_option("--etcd-ca-file", access.ca_file, "Use TLS, and trust these CAs");
+  command->add_option("--etcd-certificate-file", access.certificate_file, "Client certificate");
+  command->add_option("--etcd-key-file", access.key_file, "Key of the client certificate");
+  command->add_option("--etcd-user", access.user, "User, if etcd has authentication enabled");
+  command->add_option("--etcd-password-file", access.password_file,
+                      "File with the user's password; default: $SLOTKV_ETCD_PASSWORD");
   command->add_option("--nodes", flags->node_count, "Place the slots on nodes 0 to N-1")
       ->check(CLI::Range(size_t{3}, kMaxNodeCount))
       ->required();
@@ -68,12 +77,13 @@ void AddInitCommand(CLI::App& cluster) {
   command->add_option("--timeout", flags->timeout_seconds, "Timeout in seconds")
       ->capture_default_str();
   command->callback([flags] {
+    ValidateEtcdOptions(flags->etcd_endpoints, flags->etcd_access);
     control::BootstrapOptions& options = flags->options;
     options.cluster_id = GenerateClusterId();
     options.nodes.resize(flags->node_count);
     std::iota(options.nodes.begin(), options.nodes.end(), 0);
     WaitUntil(GetDeadline(flags->timeout_seconds),
-              CreateInitializeCondition(flags->etcd_endpoints, options));
+              CreateInitializeCondition(flags->etcd_endpoints, flags->etcd_access, options));
     fmt::print("Created cluster {}. It serves once nodes 0 to {} have started.\n",
                options.cluster_id, options.nodes.back());
   });

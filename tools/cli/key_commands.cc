@@ -12,6 +12,7 @@
 #include "tools/cli/commands.h"
 #include "tools/cli/connection_flags.h"
 #include "tools/common/errors.h"
+#include "tools/common/files.h"
 
 namespace slotkv::tools {
 namespace {
@@ -34,10 +35,10 @@ std::string DecodeKey(const KeyFlags& flags) {
 }
 
 Client CreateClient(const KeyFlags& flags) {
-  return Client({.seeds = {flags.connection.seed},
-                 .password = flags.connection.ReadPassword(),
-                 .timeout = std::chrono::duration_cast<std::chrono::microseconds>(
-                     std::chrono::duration<double>(flags.timeout_seconds))});
+  ClientOptions options = flags.connection.LoadClientOptions();
+  options.timeout = std::chrono::duration_cast<std::chrono::microseconds>(
+      std::chrono::duration<double>(flags.timeout_seconds));
+  return Client(options);
 }
 
 void CheckStatus(Status status) {

@@ -90,7 +90,7 @@ void LocalCluster::Start(Deadline deadline) {
     control::BootstrapOptions options{.cluster_id = settings.cluster_id};
     options.nodes.resize(settings.initial_node_count);
     std::iota(options.nodes.begin(), options.nodes.end(), 0);
-    preconditions.push_back(CreateInitializeCondition(layout_.GetEtcdEndpoints(), options));
+    preconditions.push_back(CreateInitializeCondition(layout_.GetEtcdEndpoints(), {}, options));
     preconditions.emplace_back([this] {
       layout_.settings.is_initialized = true;
       layout_.SaveSettings();
@@ -205,7 +205,7 @@ void LocalCluster::RunLaunches(const std::vector<WaitCondition>& conditions, Dea
 }
 
 AdminClient LocalCluster::CreateAdminClient(int node) const {
-  return {layout_.GetNode(node).GetAddress(), ReadSecret({}, kPasswordVariable)};
+  return {layout_.GetNode(node).GetAddress(), ClientAccessFlags().Load()};
 }
 
 }  // namespace slotkv::tools

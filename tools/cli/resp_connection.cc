@@ -3,36 +3,39 @@
 #include <netdb.h>
 #include <sys/socket.h>
 
-#include <array>
 #include <memory>
 
 #include "base/address.h"
 #include "base/types.h"
 #include "protocol/resp_reply.h"
 #include "tools/common/errors.h"
-#include "tools/common/files.h"
 
 namespace slotkv::tools {
 
-RespConnection::RespConnection(std::string address, const std::string& password,
+RespConnection::RespConnection(std::string address, const ClientAccess& access,
                                std::chrono::seconds timeout)
-    : address_(std::move(address)) {
+    : address_(std::move(address)), tls_(access.StartTlsSession(address_)) {
   Connect(timeout);
-  if (!password.empty()) Execute({"AUTH", "default", password});
+  if (!access.password.empty()) Execute({"AUTH", "default", access.password});
 }
 
 std::string RespConnection::Execute(std::initializer_list<std::string_view> arguments) {
   using Result = protocol::RespReplyParser::Result;
   std::string request;
   protocol::AppendRespCommand(request, arguments);
-  Send(request);
+  if (tls_ == nullptr) {
+    Send(request);
+  } else {
+    tls_->Write(request);
+    SendTlsOutput();
+  }
 
   protocol::RespReplyParser parser;
-  std::string input;
+  ByteQueue input;
   Result result = Result::kIncomplete;
   while (result == Result::kIncomplete) {
     Receive(input);
-    result = parser.Parse(input);
+    result = parser.Parse(input.GetContents());
   }
   if (result == Result::kMalformed) ThrowError("{} is not the client port of a node", address_);
   const protocol::RespValue& reply = parser.GetValues().front();
@@ -71,14 +74,26 @@ void RespConnection::Send(std::string_view bytes) {
   }
 }
 
-void RespConnection::Receive(std::string& input) {
+void RespConnection::SendTlsOutput() {
+  ByteQueue& output = tls_->GetSocketOutput();
+  Send(output.GetContents());
+  output.Consume(output.GetContents().size());
+}
+
+void RespConnection::Receive(ByteQueue& input) {
   constexpr size_t kMaxReplyBytes = 256 * kMiB;
-  std::array<char, 16 * kKiB> buffer;
-  const ssize_t size = recv(socket_.Get(), buffer.data(), buffer.size(), 0);
+  ByteQueue& queue = tls_ == nullptr ? input : tls_->GetSocketInput();
+  const std::span<char> space = queue.Reserve(16 * kKiB);
+  const ssize_t size = recv(socket_.Get(), space.data(), space.size(), 0);
   if (size == 0) errno = ECONNRESET;
   if (size <= 0) ThrowSocketError("receive from");
-  input.append(buffer.data(), size);
-  if (input.size() > kMaxReplyBytes) {
+  queue.Commit(size);
+  if (tls_ != nullptr) {
+    const absl::Status status = tls_->Read(input);
+    SendTlsOutput();
+    if (!status.ok()) ThrowError("{}: {}", address_, std::string(status.message()));
+  }
+  if (input.GetContents().size() > kMaxReplyBytes) {
     ThrowError("the reply of {} exceeds {} bytes", address_, kMaxReplyBytes);
   }
 }

@@ -2,11 +2,15 @@
 
 #include <chrono>
 #include <initializer_list>
+#include <memory>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 
+#include "base/byte_queue.h"
 #include "base/file_descriptor.h"
+#include "tls/client_session.h"
+#include "tools/common/client_access.h"
 
 namespace slotkv::tools {
 
@@ -21,8 +25,8 @@ class ReplyError : public std::runtime_error {
 // std::system_error, after which the connection is unusable.
 class RespConnection {
  public:
-  // Authenticates unless `password` is empty. `timeout` applies to each system call.
-  RespConnection(std::string address, const std::string& password, std::chrono::seconds timeout);
+  // Authenticates if `access` has a password. `timeout` applies to each system call.
+  RespConnection(std::string address, const ClientAccess& access, std::chrono::seconds timeout);
 
   // Returns the reply, which must be a string. Throws ReplyError for an error reply.
   std::string Execute(std::initializer_list<std::string_view> arguments);
@@ -30,11 +34,13 @@ class RespConnection {
  private:
   void Connect(std::chrono::seconds timeout);
   void Send(std::string_view bytes);
-  void Receive(std::string& input);
+  void SendTlsOutput();
+  void Receive(ByteQueue& input);
   [[noreturn]] void ThrowSocketError(std::string_view operation) const;
 
   std::string address_;
   FileDescriptor socket_;
+  std::unique_ptr<tls::ClientSession> tls_;  // Null for plaintext.
 };
 
 }  // namespace slotkv::tools

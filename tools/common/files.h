@@ -6,9 +6,10 @@
 #include <string>
 #include <string_view>
 
+#include "tools/common/client_access.h"
+
 namespace slotkv::tools {
 
-inline constexpr const char* kPasswordVariable = "SLOTKV_PASSWORD";
 inline constexpr const char* kPeerSecretVariable = "SLOTKV_PEER_SECRET";
 
 // Returns the first `max_size` bytes of the file or pipe `path`. "-" is standard input.

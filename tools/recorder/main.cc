@@ -102,7 +102,10 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--random-seed", random_seed, "Selects the keys and types of the operations");
   app.add_option("--interval-us", interval_us, "The time between the requests of one client");
   app.add_option("--last-slot", last_slot, "Use only keys of the slots from 0 to this one");
+  tools::ClientAccessFlags access_flags;
+  access_flags.AddTo(app);
   CLI11_PARSE(app, argc, argv);
+  workload.access = access_flags.Load();
   workload.keys = GenerateKeys(last_slot);
   workload.request_interval = std::chrono::microseconds(interval_us);
   History history(history_path);

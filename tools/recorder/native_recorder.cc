@@ -20,13 +20,20 @@ struct Call {
   std::vector<WriteItem> write_items;
 };
 
+ClientOptions MakeClientOptions(const Workload& workload) {
+  ClientOptions options = workload.access.MakeClientOptions(workload.seeds);
+  options.timeout = kCallTimeout;
+  options.spin_duration = {};
+  return options;
+}
+
 }  // namespace
 
 NativeRecorder::NativeRecorder(std::string name, const Workload& workload, History& history)
     : name_(std::move(name)),
       workload_(workload),
       history_(history),
-      client_({.seeds = workload.seeds, .timeout = kCallTimeout, .spin_duration = {}}) {}
+      client_(MakeClientOptions(workload)) {}
 
 void NativeRecorder::IssueRandomRequest(Random& random) {
   if (call_count_ >= kMaxCallCount) return;

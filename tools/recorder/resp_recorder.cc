@@ -26,7 +26,9 @@ RespRecorder::RespRecorder(std::string name, bool is_map_frozen, const Workload&
     : name_(std::move(name)),
       is_map_frozen_(is_map_frozen),
       history_(history),
-      connection_options_{.seeds = workload.seeds, .timeout_seconds = kReplyTimeoutSeconds},
+      connection_options_{.seeds = workload.seeds,
+                          .access = workload.access,
+                          .timeout_seconds = kReplyTimeoutSeconds},
       leader_addresses_(kSlotCount) {}
 
 void RespRecorder::ExecuteOperation(OperationType type, const std::string& key, Random& random) {

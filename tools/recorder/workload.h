@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "tools/common/client_access.h"
 #include "tools/recorder/history.h"
 
 namespace slotkv::recorder {
@@ -18,6 +19,7 @@ inline constexpr size_t kHotKeyCount = 8;
 
 struct Workload {
   std::vector<std::string> seeds;
+  tools::ClientAccess access;
   std::vector<std::string> keys;                  // The first kHotKeyCount are hot.
   std::chrono::microseconds request_interval{0};  // Of each client.
 

@@ -1,0 +1,1 @@
+slotkv_add_library(slotkv_tls slotkv_base OpenSSL::SSL)

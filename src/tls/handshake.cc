@@ -1,0 +1,170 @@
+#include "tls/handshake.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include "base/check.h"
+#include "tls/openssl.h"
+
+namespace slotkv::tls {
+namespace {
+
+constexpr size_t kMaxQuotedBytes = 100;
+
+template <typename... Arguments>
+absl::Status MakeError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return absl::UnauthenticatedError(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// Returns whether the ClientHello `record` holds its whole message. OpenSSL allocates whatever size
+// a message declares, up to 128 KiB.
+bool IsMessageWhole(std::string_view record) {
+  const std::string_view message = record.substr(kRecordHeaderBytes);
+  return message.size() >= 4 && message[1] == 0 &&
+         static_cast<uint8_t>(message[2]) * 256U + static_cast<uint8_t>(message[3]) ==
+             message.size() - 4;
+}
+
+}  // namespace
+
+Handshake::Handshake(std::shared_ptr<const Context> context, const std::string& host)
+    : context_(std::move(context)),
+      expected_name_(
+          context_->GetOptions().server_name.empty() ? host : context_->GetOptions().server_name),
+      handle_(SSL_new(context_->GetHandle())) {
+  SLOTKV_CHECK(handle_ != nullptr, "{}", TakeOpenSslError());
+  SSL_set_app_data(handle_, this);
+  SSL_set_bio(handle_, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  if (context_->GetSide() == Side::kServer) {
+    SSL_set_accept_state(handle_);
+    return;
+  }
+  SSL_set_connect_state(handle_);
+  // OpenSSL verifies no name if it is given an empty one.
+  const char* const name = *expected_name_.c_str() == '\0' ? "invalid" : expected_name_.c_str();
+  X509_VERIFY_PARAM* const parameters = SSL_get0_param(handle_);
+  if (X509_VERIFY_PARAM_set1_ip_asc(parameters, name) != 1) {
+    SLOTKV_CHECK(X509_VERIFY_PARAM_set1_host(parameters, name, 0) == 1);
+    X509_VERIFY_PARAM_set_hostflags(parameters, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
+    SSL_set_tlsext_host_name(handle_, name);
+  }
+}
+
+Handshake::~Handshake() {
+  SSL_free(handle_);
+  OPENSSL_cleanse(client_secret_.data(), client_secret_.size());
+  OPENSSL_cleanse(server_secret_.data(), server_secret_.size());
+}
+
+// OpenSSL gets one record at a time, so that it never takes one that follows the handshake.
+absl::StatusOr<std::unique_ptr<RecordLayer>> Handshake::Advance(std::string_view& input,
+                                                                std::string& output) {
+  if (context_->GetSide() == Side::kClient && SSL_in_before(handle_) == 1) {
+    SLOTKV_RETURN_IF_ERROR(RunOpenSsl({}, output));
+  }
+  while (!input.empty()) {
+    SLOTKV_RETURN_IF_ERROR(CheckRecordStart(context_->GetSide(), input));
+    const size_t size = GetRecordSize(input);
+    if (size > input.size()) break;
+    const std::string_view record = input.substr(0, size);
+    input.remove_prefix(size);
+    if (context_->GetSide() == Side::kServer && StartsHandshake(record.front()) &&
+        !IsMessageWhole(record)) {
+      return MakeError("the ClientHello is not exactly one TLS record");
+    }
+    SLOTKV_RETURN_IF_ERROR(RunOpenSsl(record, output));
+    if (SSL_is_init_finished(handle_) == 1) return CreateRecordLayer();
+  }
+  return nullptr;
+}
+
+absl::Status Handshake::CheckRecordStart(Side side, std::string_view input) {
+  const auto type = static_cast<RecordType>(input.front());
+  if (type < RecordType::kChangeCipherSpec || type > RecordType::kApplicationData) {
+    // What a client sends in plaintext can be a password, so only a server's bytes are quoted.
+    if (side == Side::kServer) return MakeError("the client does not use TLS");
+    return MakeError("the port does not use TLS; it sent \"{}\"",
+                     absl::CHexEscape({input.data(), std::min(input.size(), kMaxQuotedBytes)}));
+  }
+  const size_t limit = side == Side::kServer && type == RecordType::kHandshake
+                           ? kMaxClientHelloBytes
+                           : RecordLayer::kMaxRecordBytes;
+  if (input.size() < kRecordHeaderBytes || GetRecordSize(input) <= limit) return absl::OkStatus();
+  return MakeError("a TLS handshake record of {} bytes exceeds the limit of {} bytes",
+                   GetRecordSize(input), limit);
+}
+
+void Handshake::StoreTrafficSecret(const SSL* handle, const char* line) {
+  Handshake& handshake = *static_cast<Handshake*>(SSL_get_app_data(handle));
+  const std::string_view text = line;  // The label, the client's nonce and the secret.
+  const char* const secret = line + text.rfind(' ') + 1;
+  if (text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) {
+    handshake.client_secret_ = absl::HexStringToBytes(secret);
+  } else if (text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) {
+    handshake.server_secret_ = absl::HexStringToBytes(secret);
+  }
+}
+
+absl::Status Handshake::RunOpenSsl(std::string_view record, std::string& output) {
+  ERR_clear_error();
+  BIO_write(SSL_get_rbio(handle_), record.data(), static_cast<int>(record.size()));
+  const int error = SSL_get_error(handle_, SSL_do_handshake(handle_));
+  char* bytes = nullptr;
+  const auto size = BIO_get_mem_data(SSL_get_wbio(handle_), &bytes);
+  if (size > 0) output.append(bytes, size);
+  BIO_reset(SSL_get_wbio(handle_));
+  if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return absl::OkStatus();
+  return DescribeFailure();
+}
+
+absl::Status Handshake::DescribeFailure() const {
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  const std::string description = TakeOpenSslError();
+  const char* const other_side = context_->GetSide() == Side::kServer ? "client" : "server";
+  const std::string& ca_file = context_->GetOptions().ca_file;
+  switch (const auto result = SSL_get_verify_result(handle_); result) {
+    case X509_V_OK:
+      break;
+    case X509_V_ERR_HOSTNAME_MISMATCH:
+    case X509_V_ERR_IP_ADDRESS_MISMATCH:
+      return MakeError("the server's TLS certificate is not valid for {:?}", expected_name_);
+    default:
+      return MakeError("the {}'s TLS certificate fails verification against {}: {}", other_side,
+                       ca_file.empty() ? "the system's CAs" : "the CAs in " + ca_file,
+                       X509_verify_cert_error_string(result));
+  }
+  if (reason > SSL_AD_REASON_OFFSET && reason < SSL_AD_REASON_OFFSET + 256) {
+    return MakeAlertError(reason - SSL_AD_REASON_OFFSET);
+  }
+  if (reason == SSL_R_UNSUPPORTED_PROTOCOL) {
+    return MakeError("the {} does not support TLS 1.3", other_side);
+  }
+  return MakeError("the TLS handshake failed: {}", description);
+}
+
+std::unique_ptr<RecordLayer> Handshake::CreateRecordLayer() const {
+  const SSL_CIPHER* const suite = SSL_get_current_cipher(handle_);
+  const bool is_server = context_->GetSide() == Side::kServer;
+  return std::make_unique<RecordLayer>(
+      context_->GetSide(), EVP_get_cipherbynid(SSL_CIPHER_get_cipher_nid(suite)),
+      SSL_CIPHER_get_handshake_digest(suite), is_server ? server_secret_ : client_secret_,
+      is_server ? client_secret_ : server_secret_);
+}
+
+absl::Status CheckContextsConnect(const std::shared_ptr<const Context>& client_context,
+                                  const std::shared_ptr<const Context>& server_context,
+                                  const std::string& host) {
+  Handshake client(client_context, host);
+  Handshake server(server_context, /*host=*/"");
+  std::string flight;
+  for (Handshake* side = &client;; side = side == &client ? &server : &client) {
+    const std::string received = std::exchange(flight, {});
+    std::string_view input = received;
+    const auto records = side->Advance(input, flight);
+    if (!records.ok() || flight.empty()) return records.status();
+  }
+}
+
+}  // namespace slotkv::tls

@@ -1,0 +1,1 @@
+slotkv_add_test(tls_test slotkv_tls slotkv_tools_common)
