@@ -130,6 +130,9 @@ class Client {
   // background threads. Must not be called by a completion.
   void Close();
 
+  // Returns the result of ClientOptions::is_interrupted, for operations that make several calls.
+  bool IsInterrupted() const;
+
   Status Get(std::string_view key, std::string& value, Timeout timeout = {});
   Status Put(std::string_view key, std::string_view value, Timeout timeout = {});
   Status Delete(std::string_view key, Timeout timeout = {});

@@ -71,7 +71,8 @@ std::string_view DescribeStatus(Status status) {
 
 class Client::Implementation {
  public:
-  explicit Implementation(ClientOptions options) : timeout_(ClampTimeout(options.timeout)) {
+  explicit Implementation(ClientOptions options)
+      : timeout_(ClampTimeout(options.timeout)), is_interrupted_(options.is_interrupted) {
     if (options.seeds.empty()) throw ClientError("seeds is empty; it needs at least one HOST:PORT");
     if (options.io_thread_count > kMaxIoThreadCount) {
       throw ClientError(fmt::format("io_thread_count is {}; the limit is {}",
@@ -94,12 +95,15 @@ class Client::Implementation {
 
   Duration GetTimeout(Timeout timeout) const { return timeout ? ClampTimeout(*timeout) : timeout_; }
 
+  bool IsInterrupted() const { return is_interrupted_ && is_interrupted_(); }
+
   void Stop() {
     for (const auto& driver : drivers_) driver->Stop();
   }
 
  private:
   const std::chrono::microseconds timeout_;
+  const std::function<bool()> is_interrupted_;
   std::vector<std::unique_ptr<client::Driver>> drivers_;
   std::atomic<size_t> call_count_{0};
 };
@@ -111,6 +115,8 @@ Client::Client(const ClientOptions& options)
 Client::~Client() { Close(); }
 
 void Client::Close() { implementation_->Stop(); }
+
+bool Client::IsInterrupted() const { return implementation_->IsInterrupted(); }
 
 Status Client::Get(std::string_view key, std::string& value, Timeout timeout) {
   GetItem item{.key = key, .value_output = &value};

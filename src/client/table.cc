@@ -57,6 +57,7 @@ class RowCall {
       } else {
         client.WriteBatch(writes_, request_.timeout);
       }
+      is_interrupted_ = !renewal_ && sent_count_ < request_.ids.size() && client.IsInterrupted();
     }
     return result_;
   }
@@ -86,6 +87,7 @@ class RowCall {
       if (status != Status::kOk) RevokeResults(status);
     } else {
       CollectResults();
+      if (is_interrupted_ && result_ == Status::kOk) result_ = Status::kCancelled;
       if (!lease_->CheckAndRenew()) {
         renewal_.emplace(*lease_);
         return true;
@@ -165,6 +167,7 @@ class RowCall {
   size_t sent_count_ = 0;
   size_t confirmed_count_ = 0;  // Rows that were finished while the table was known to be live.
   Status result_ = Status::kOk;
+  bool is_interrupted_ = false;
   // The current batch is the renewal, the gets or the writes.
   std::optional<TableLease::Renewal> renewal_;
   std::vector<GetItem> gets_;

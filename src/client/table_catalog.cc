@@ -61,9 +61,17 @@ class ShardTransaction {
 };
 
 // Waits until the handles of the tables that are now marked as dropped have stopped working.
-void WaitForLeaseExpiry() {
-  // The margin covers clocks that run at different rates.
-  std::this_thread::sleep_for(client::TableLease::kDuration * 101 / 100);
+void WaitForLeaseExpiry(const Client& client) {
+  constexpr int kStepCount = 100;
+  // One more step covers clocks that run at different rates.
+  for (int step = 0; step <= kStepCount; ++step) {
+    std::this_thread::sleep_for(client::TableLease::kDuration / kStepCount);
+    if (client.IsInterrupted()) {
+      throw TableError(TableError::Code::kRequestFailed,
+                       "interrupted while the handles of a dropped table expire",
+                       Status::kCancelled);
+    }
+  }
 }
 
 void CheckSchema(const TableSchema& actual, const TableSchema& expected) {
@@ -104,7 +112,7 @@ Table CreateTable(Client& client, const TableSchema& schema) {
       return {client, *info};
     }
     // A drop may be in progress, and one name must never have two working tables.
-    if (!transaction.shard.ListDroppedTables(schema.name).empty()) WaitForLeaseExpiry();
+    if (!transaction.shard.ListDroppedTables(schema.name).empty()) WaitForLeaseExpiry(client);
     const TableInfo& info = transaction.shard.AddTable(schema, GetUnixSeconds());
     if (transaction.Commit()) return {client, info};
   }
@@ -140,7 +148,7 @@ std::vector<TableInfo> DropTable(Client& client, std::string_view name) {
     }
     std::vector<TableInfo> dropped_tables = transaction.shard.ListDroppedTables(name);
     if (dropped_tables.empty()) ThrowNotFound(name);
-    WaitForLeaseExpiry();
+    WaitForLeaseExpiry(client);
     return dropped_tables;
   }
 }
