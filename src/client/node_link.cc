@@ -47,7 +47,10 @@ std::optional<Status> FindFinalStatus(KeyStatus status) {
 }
 
 Status ConvertErrorCode(ErrorCode code) {
-  if (code == ErrorCode::kUnauthenticated) return Status::kUnauthenticated;
+  if (code == ErrorCode::kUnauthenticated || code == ErrorCode::kTlsRequired) {
+    return Status::kUnauthenticated;
+  }
+  if (code == ErrorCode::kPermissionDenied) return Status::kPermissionDenied;
   return code == ErrorCode::kLimitExceeded ? Status::kBatchTooLarge : Status::kProtocolError;
 }
 
@@ -64,6 +67,7 @@ void NodeLink::Send(Instant now) {
   if (connection_ == nullptr) {
     if (now < reconnect_time_) return;
     connection_ = context_.environment.Connect(address_, *this);
+    context_.environment.RefreshPassword(context_.password);
     QueueControlFrame(FrameType::kHello, context_.password);
   }
   if (is_established_) {

@@ -49,6 +49,8 @@ enum class ErrorCode : uint8_t {
   kUnauthenticated = 3,
   kLimitExceeded = 4,
   kOverloaded = 5,  // Retryable.
+  kPermissionDenied = 6,
+  kTlsRequired = 7,
 };
 
 struct WriteItemHeader {
