@@ -99,6 +99,17 @@ json AdminService::BuildStatus() const {
       *map, [&](NodeId node) { return !monitor_ || monitor_->IsUnreachable(node); });
   status["registered"] = monitor_.has_value();
   status["metadata"] = kMetadataStateNames[static_cast<size_t>(metadata_.GetState())];
+  if (controller_) {
+    using std::chrono::microseconds;
+    const ControllerStatistics& steps = controller_->GetStatistics();
+    status["control"] = {{"peer_count", monitor_->GetPeerCount()},
+                         {"sent_heartbeat_count", monitor_->GetSentHeartbeatCount()},
+                         {"range_count", map->ranges.size()},
+                         {"map_bytes", protocol::EncodeSlotMap(*map).size()},
+                         {"step_count", steps.step_count},
+                         {"total_step_us", steps.total_step_duration / microseconds(1)},
+                         {"longest_step_us", steps.longest_step_duration / microseconds(1)}};
+  }
   return status;
 }
 

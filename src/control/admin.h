@@ -6,6 +6,7 @@
 //    "settled": true,    Healthy, and every replica and leader is on its target node.
 //    "registered": true, The node that answers has registered.
 //    "metadata": "available", "unreachable", "uninitialized" or "stale",
+//    "control": {...},   The costs of the node that answers; see docs/scaling.md.
 //    "awaited_nodes": [2],  Initial nodes that have not registered.
 //    "slots": {"total": 16384, "healthy": 16384, "degraded": 0, "unavailable": 0,
 //              "reconfiguring": 0, "migrating": 0, "awaiting_leader_transfer": 0},
@@ -41,6 +42,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "control/controller.h"
 #include "control/metadata_client.h"
 #include "control/peer_monitor.h"
 
@@ -50,10 +52,15 @@ class AdminService {
  public:
   using ReplyCallback = Callback<void(absl::StatusOr<std::string>)>;
 
-  // `monitor` is empty until the node has registered.
+  // `monitor` and `controller` are empty until the node has registered.
   AdminService(io::EventLoop& loop, const MapReplica& replica, MetadataClient& metadata,
-               const std::optional<PeerMonitor>& monitor)
-      : loop_(loop), replica_(replica), metadata_(metadata), monitor_(monitor) {}
+               const std::optional<PeerMonitor>& monitor,
+               const std::optional<Controller>& controller)
+      : loop_(loop),
+        replica_(replica),
+        metadata_(metadata),
+        monitor_(monitor),
+        controller_(controller) {}
 
   // Calls `on_done` later.
   void ExecuteRequest(const std::string& request, ReplyCallback on_done);
@@ -69,6 +76,7 @@ class AdminService {
   const MapReplica& replica_;
   MetadataClient& metadata_;
   const std::optional<PeerMonitor>& monitor_;
+  const std::optional<Controller>& controller_;
   size_t request_count_ = 0;  // In progress.
 };
 

@@ -6,6 +6,8 @@
 #include "base/instrumentation.h"
 #include "control/admin.h"
 #include "control/controller.h"
+#include "control/map_file.h"
+#include "control/map_relay.h"
 #include "control/map_replica.h"
 #include "control/metadata_client.h"
 #include "control/peer_monitor.h"
@@ -20,10 +22,13 @@ using protocol::SlotMap;
 using replication::kHeartbeatInterval;
 using namespace std::chrono_literals;
 
+constexpr Duration kLoadPollInterval = 1ms;
 constexpr Duration kRegistrationRetryDelay = 200ms;
 // Between requests for a map that no request is known to wait for.
 constexpr Duration kGossipInterval = 50ms;
 constexpr Duration kMapRequestRetryDelay = 10ms;
+// A node whose disk takes longer to store a map stops answering heartbeats.
+constexpr Duration kMaxSaveDuration = 2s;
 constexpr Duration kShutdownTimeout = 5s;
 constexpr int kMaxStopAttemptCount = 6;
 // How long a node that is marked down must hear all of its peers before it asks to rejoin. The
@@ -49,20 +54,20 @@ class AgentImpl final : public Agent, private io::PeerHandler {
         context_(context),
         loop_(context.loop),
         self_{.node = options.node},
-        replica_(context.file_system, [this] { OnMapChanged(); }),
+        file_(loop_, context.file_system),
+        replica_([this] { OnMapChanged(); }),
         metadata_(
             options, context, replica_, [this] { AnnounceMap(); },
             [this](absl::Status status) { Fail(status); }),
-        admin_(loop_, replica_, metadata_, monitor_),
+        admin_(loop_, replica_, metadata_, monitor_, controller_),
         registration_timer_(loop_.CreateTimer([this] { Register(); })),
-        publication_timer_(loop_.CreateTimer([this] { PublishMap(); })),
+        publication_timer_(loop_.CreateTimer([this] { SaveMap(); })),
         heartbeat_timer_(loop_.CreateTimer([this] { RunHeartbeatRound(); })),
         shutdown_timer_(loop_.CreateTimer([this] { std::exchange(on_shutdown_, nullptr)(); })) {
     options_.info.registration_token = protocol::MakeRegistrationToken(
         protocol::kOwnFeatureLevel, static_cast<uint32_t>(loop_.GetRandom()));
     context.transport.SetHandler(*this);
-    // Loaded before Start(), so that an early status request cannot adopt another cluster's map.
-    load_status_ = replica_.LoadFile();
+    loop_.Post(loop_.GetIndex(), [this] { LoadMap(); });
   }
 
   void Start() override { registration_timer_->Start(0s); }
@@ -80,11 +85,19 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   }
 
   void SubmitReports(std::vector<protocol::SlotReport> reports) override {
-    if (IsRunning() && !reports.empty()) SendToController(SlotReportBatch{std::move(reports)});
+    if (!IsRunning()) return;
+    // A controller of release 0.1.0 drops a batch that has a type which it does not know.
+    const auto refusals = std::ranges::stable_partition(reports, [](const auto& report) {
+      return report.type != protocol::SlotReport::Type::kNoSpace;
+    });
+    if (!refusals.empty()) SendToController(SlotReportBatch{{refusals.begin(), refusals.end()}});
+    reports.erase(refusals.begin(), refusals.end());
+    if (!reports.empty()) SendToController(SlotReportBatch{std::move(reports)});
   }
 
   void SubmitLoad(const protocol::LoadReport& report) override {
-    if (!IsRunning() || report.slots.empty()) return;
+    load_ = report;
+    if (!IsRunning() || (report.slots.empty() && !report.IsShortOfSpace())) return;
     const NodeId controller = GetMap().controller.node;
     if (controller == self_.node) {
       HandleMessage(self_, report);
@@ -125,8 +138,8 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   }
 
   void Register() {
-    if (!load_status_.ok()) Fail(load_status_);
     if (has_failed_ || self_.incarnation != 0) return;
+    if (!replica_.IsInitialized()) return registration_timer_->Start(kLoadPollInterval);
     metadata_.UpdateMap(
         [this](SlotMap& map) {
           if (self_.incarnation != 0) return absl::OkStatus();
@@ -143,6 +156,13 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   }
 
   // The map
+
+  void LoadMap() {
+    file_.Load([this](absl::StatusOr<MapPointer> map) {
+      if (!map.ok()) return Fail(map.status());
+      replica_.Initialize(*std::move(map));
+    });
+  }
 
   void OnMapChanged() {
     if (has_failed_) return;
@@ -162,16 +182,27 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     }
   }
 
-  void PublishMap() {
-    if (has_failed_) return;
-    const absl::Status status = replica_.SaveFile();
+  // Stores the newest map, then publishes it. Versions that arrive meanwhile share the next write.
+  void SaveMap() {
+    if (has_failed_ || save_start_time_) return;
+    save_start_time_ = loop_.GetTime();
+    file_.Save(GetMap(), [this, map = replica_.GetMap()](const absl::Status& status) {
+      save_start_time_.reset();
+      if (!has_failed_) FinishSave(map, status);
+    });
+  }
+
+  void FinishSave(const MapPointer& map, const absl::Status& status) {
     if (monitor_) monitor_->SetHealthy(status.ok());
     if (std::exchange(can_save_map_, status.ok()) && !status.ok()) {
       spdlog::error("node {}: cannot store the slot map: {}", self_.node, status.ToString());
     }
     if (!status.ok()) return publication_timer_->Start(kHeartbeatInterval);
+    if (map != replica_.GetMap()) publication_timer_->Start(0s);
+    PublishMap(map);
+  }
 
-    const MapPointer map = replica_.GetMap();
+  void PublishMap(const MapPointer& map) {
     const bool is_first = !monitor_;
     if (is_first) {
       context_.host.OnRegistered(map->cluster_id, self_.incarnation);
@@ -182,7 +213,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
       controller_.emplace(self_, options_, context_, replica_, metadata_, *monitor_);
       controller_->OnMapChanged();
       metadata_.SchedulePoll();
-      heartbeat_timer_->Start(kHeartbeatInterval);
+      ScheduleHeartbeatRound();
     }
     context_.host.PublishMap(map);
     if (is_first) AnnounceMap();
@@ -245,11 +276,21 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   void HandleMessage(Member sender, MapUpdate update) {
     const MapVersion version = update.version;
-    if (!replica_.ApplyUpdate(std::move(update))) PullMap(version, sender.node, 0s);
+    const protocol::MapStamp base = protocol::GetStamp(GetMap());
+    if (!replica_.ApplyUpdate(std::move(update))) return PullMap(version, sender.node, 0s);
+    if (!IsRunning() || GetMap().version == base.version) return;
+    const std::vector<NodeId> children = ListRelayTargets(GetMap(), self_.node, /*is_root=*/false);
+    if (children.empty()) return;
+    const std::string message = EncodeMessage(replica_.BuildUpdate(base));
+    for (const NodeId child : children) SendEncodedMessage(context_.transport, child, message);
   }
 
   void HandleMessage(Member sender, protocol::LoadReport report) {
     controller_->RecordLoad(sender.node, std::move(report));
+  }
+
+  void HandleMessage(Member sender, LoadRequest /*request*/) {
+    SendMessage(context_.transport, sender.node, load_);
   }
 
   // Handles a FailureReport or a SlotReportBatch.
@@ -284,9 +325,23 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   // Failure reports
 
+  // Rounds start at multiples of the interval on the wall clock. The heartbeats of all peers then
+  // arrive together and share a few wake-ups. Only that saving depends on synchronized clocks.
+  void ScheduleHeartbeatRound() {
+    constexpr Duration kMinDelay = kHeartbeatInterval / 10;
+    const Duration phase =
+        std::chrono::milliseconds(loop_.GetUnixTimeMs() % (kHeartbeatInterval / 1ms));
+    heartbeat_timer_->Start(kMinDelay + kHeartbeatInterval -
+                            (phase + kMinDelay) % kHeartbeatInterval);
+  }
+
   void RunHeartbeatRound() {
     if (has_failed_) return;
-    heartbeat_timer_->Start(kHeartbeatInterval);
+    ScheduleHeartbeatRound();
+    if (save_start_time_ && loop_.GetTime() - *save_start_time_ > kMaxSaveDuration) {
+      SLOTKV_PROBE("control.map_save_stalled");
+      monitor_->SetHealthy(false);
+    }
     monitor_->SendHeartbeats();
     const FailureReport report{
         .origin = self_, .suspects = monitor_->ListSuspects(), .requests_rejoin = ShouldRejoin()};
@@ -344,14 +399,16 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   Member self_;  // The incarnation is zero until the process has registered.
   bool has_failed_ = false;
 
+  MapFile file_;
   MapReplica replica_;
-  absl::Status load_status_;
+  std::optional<Instant> save_start_time_;  // Of the write in progress.
   bool can_save_map_ = true;
   MetadataClient metadata_;
   // These two exist from the first publication of a map.
   std::optional<PeerMonitor> monitor_;
   std::optional<Controller> controller_;
   AdminService admin_;
+  protocol::LoadReport load_;
 
   Instant last_pull_time_ = Instant::min();
   MapVersion requested_version_ = 0;

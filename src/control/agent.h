@@ -41,6 +41,8 @@ struct AgentOptions {
   std::string cluster_name = "slotkv";  // The prefix of the cluster's keys in etcd.
   // How long a node is down before its replicas are rebuilt on other nodes.
   Duration repair_delay = std::chrono::minutes(5);
+  // Whether this node, as the controller, moves leaders off overloaded nodes.
+  bool should_balance_leaders = true;
 };
 
 struct AgentContext {
@@ -69,7 +71,7 @@ class Agent {
   virtual void RequestConfirmation() = 0;
 
   virtual void SubmitReports(std::vector<protocol::SlotReport> reports) = 0;
-  // Sends `report` to the controller, unless the node is idle.
+  // Sends `report` to the controller, unless the node is idle and has enough space.
   virtual void SubmitLoad(const protocol::LoadReport& report) = 0;
 
   // Hands over this node's leaderships and the controller role. Calls `on_done` when the node can

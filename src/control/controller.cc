@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/instrumentation.h"
+#include "control/map_relay.h"
 
 namespace slotkv::control {
 namespace {
@@ -33,7 +34,9 @@ Controller::Controller(Member self, const AgentOptions& options, const AgentCont
       metadata_(metadata),
       monitor_(monitor),
       reconciler_(options.repair_delay),
-      step_timer_(loop_.CreateTimer([this] { RunStep(); })) {}
+      step_timer_(loop_.CreateTimer([this] { RunStep(); })) {
+  if (options.should_balance_leaders) leader_balancer_.emplace();
+}
 
 void Controller::CheckRole() {
   monitor_.SetControlling(HoldsRole() && metadata_.GetOutageDuration() < kMaxMetadataOutage);
@@ -52,6 +55,8 @@ bool Controller::ShouldTakeRole() const {
     return false;
   }
   const SlotMap& map = *replica_.GetMap();
+  // The monitor gets a map only once it is stored, so it may still watch the previous controller.
+  if (map.controller != monitor_.GetController()) return false;
   const NodeState state = map.nodes.at(self_.node).state;
   const bool hears_majority = monitor_.HearsMajority();
   // Otherwise, the two sides of a partition would take the role from each other indefinitely.
@@ -72,15 +77,30 @@ void Controller::RecordReport(const SlotReportBatch& batch) {
   if (!HoldsRole()) return;
   const Instant now = loop_.GetTime();
   reconciler_.RecordReports(*replica_.GetMap(), batch.reports, now);
+  space_balancer_.RecordReports(batch.reports, now);
   const bool is_urgent = std::ranges::any_of(batch.reports, [](const SlotReport& report) {
     return report.type != SlotReport::Type::kLearnerReady &&
-           report.type != SlotReport::Type::kSuccessorReady;
+           report.type != SlotReport::Type::kSuccessorReady &&
+           report.type != SlotReport::Type::kNoSpace;
   });
   ScheduleStep(is_urgent ? now : now + kPromotionBatchDelay);
 }
 
 void Controller::RecordLoad(NodeId node, protocol::LoadReport report) {
-  if (HoldsRole()) loads_.RecordReport(node, std::move(report), loop_.GetTime());
+  if (!HoldsRole()) return;
+  const Instant now = loop_.GetTime();
+  const bool is_busy = report.busy_percent >= kOverloadBusyPercent;
+  loads_.RecordReport(node, std::move(report), now);
+  if (!is_busy || !leader_balancer_) return;
+  ScheduleStep(std::max(now, leader_balancer_->GetNextRoundTime()));
+  for (const NodeId follower : LeaderBalancer::ListSilentFollowers(
+           *replica_.GetMap(), loads_.CollectFreshReports(now), node)) {
+    if (follower == self_.node) {
+      loads_.RecordReport(follower, {}, now);
+    } else {
+      SendMessage(transport_, follower, LoadRequest{});
+    }
+  }
 }
 
 void Controller::ScheduleStep(Instant time) {
@@ -107,7 +127,7 @@ void Controller::RunStep() {
     next.nodes.at(self_.node).state = NodeState::kUp;
   }
   detector_.UpdateNodeStates(next, now);
-  const Instant next_step_time = reconciler_.Reconcile(next, now);
+  const Instant next_step_time = reconciler_.Reconcile(next, now, RetargetSlots(next, now));
   if (const auto standbys = ListStandbys(next); !next.IsLive(self_) && !standbys.empty()) {
     SLOTKV_PROBE("control.controller_handover");
     next.controller = next.GetCurrentMember(standbys.front());
@@ -115,12 +135,32 @@ void Controller::RunStep() {
   // Steps use at most half of the control loop, which also sends the heartbeats.
   const Instant end_time = loop_.GetTime();
   earliest_step_time_ = end_time + std::max(kMinStepInterval, end_time - now);
+  ++statistics_.step_count;
+  statistics_.total_step_duration += end_time - now;
+  statistics_.longest_step_duration = std::max(statistics_.longest_step_duration, end_time - now);
   if (!metadata_.HasChanges(next)) return ScheduleStep(next_step_time);
 
   is_committing_ = true;
   metadata_.CommitMap(std::move(next), [this, base = replica_.GetMap()](absl::Status status) {
     FinishCommit(base, status);
   });
+}
+
+std::set<NodeId> Controller::RetargetSlots(SlotMap& next, Instant now) {
+  const LeaderBalancer::Reports& reports = loads_.CollectFreshReports(now);
+  if (const size_t count =
+          leader_balancer_ ? leader_balancer_->BalanceLoad(next, reports, now) : 0) {
+    spdlog::info("node {}: moving the leaders of {} slots off overloaded nodes", self_.node, count);
+  }
+  std::set<NodeId> full_nodes = space_balancer_.ListRefusingNodes(next, now);
+  for (const auto& [node, entry] : reports) {
+    if (entry.report.IsShortOfSpace()) full_nodes.insert(node);
+  }
+  if (const size_t count = space_balancer_.MoveRefusedReplicas(next, full_nodes)) {
+    spdlog::warn("node {}: retargeting {} replicas for which their nodes have no room", self_.node,
+                 count);
+  }
+  return full_nodes;
 }
 
 void Controller::FinishCommit(const MapPointer& base, const absl::Status& status) {
@@ -151,9 +191,13 @@ void Controller::PushMap(const SlotMap& base) {
       spdlog::info("node {}: marked node {} {} in map version {}", self_.node, node,
                    info.state == NodeState::kUp ? "up" : "down", replica_.GetMap()->version);
     }
-    if (node != self_.node && (info.state != NodeState::kDown || has_changed_state)) {
+    // The relay tree omits a node that is down.
+    if (has_changed_state && info.state == NodeState::kDown && node != self_.node) {
       SendEncodedMessage(transport_, node, message);
     }
+  }
+  for (const NodeId node : ListRelayTargets(*replica_.GetMap(), self_.node, /*is_root=*/true)) {
+    SendEncodedMessage(transport_, node, message);
   }
 }
 

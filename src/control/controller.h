@@ -4,12 +4,21 @@
 #pragma once
 
 #include "control/failure_detector.h"
+#include "control/leader_balancer.h"
 #include "control/load_table.h"
 #include "control/metadata_client.h"
 #include "control/peer_monitor.h"
 #include "control/reconciler.h"
+#include "control/space_balancer.h"
 
 namespace slotkv::control {
+
+// Of the steps that this process has run in the controller role.
+struct ControllerStatistics {
+  uint64_t step_count = 0;
+  Duration total_step_duration{};
+  Duration longest_step_duration{};
+};
 
 class Controller {
  public:
@@ -24,6 +33,8 @@ class Controller {
   void RecordReport(const SlotReportBatch& batch);
   void RecordLoad(NodeId node, protocol::LoadReport report);
 
+  const ControllerStatistics& GetStatistics() const { return statistics_; }
+
   // Commits nothing more.
   void Stop() { is_stopped_ = true; }
 
@@ -32,6 +43,8 @@ class Controller {
   bool ShouldTakeRole() const;
   void ScheduleStep(Instant time);
   void RunStep();
+  // Changes the targets of `next` for load and for space. Returns the nodes that are full.
+  std::set<NodeId> RetargetSlots(protocol::SlotMap& next, Instant now);
   void FinishCommit(const MapPointer& base, const absl::Status& status);
   void PushMap(const protocol::SlotMap& base);
 
@@ -43,7 +56,10 @@ class Controller {
   PeerMonitor& monitor_;
   FailureDetector detector_;
   LoadTable loads_;
+  std::optional<LeaderBalancer> leader_balancer_;  // Empty if it is disabled.
+  SpaceBalancer space_balancer_;
   Reconciler reconciler_;
+  ControllerStatistics statistics_;
   bool is_committing_ = false;
   bool is_stopped_ = false;
   Instant step_time_;  // When `step_timer_` expires, if it is active.

@@ -1,8 +1,5 @@
 #include "control/map_replica.h"
 
-#include <spdlog/spdlog.h>
-
-#include "base/check.h"
 #include "base/instrumentation.h"
 #include "control/map_merge.h"
 
@@ -13,7 +10,6 @@ using protocol::GetDeltaBase;
 using protocol::GetStamp;
 using protocol::SlotMap;
 
-constexpr char kFileName[] = "slot_map";
 constexpr size_t kMaxHistoryLength = 64;
 constexpr size_t kMaxHistoryBytes = 256 * kKiB;
 
@@ -24,24 +20,6 @@ auto FindDelta(auto& deltas, protocol::MapStamp stamp) {
 }
 
 }  // namespace
-
-absl::Status MapReplica::LoadFile() {
-  const absl::StatusOr<std::optional<std::string>> contents = file_system_.ReadSmallFile(kFileName);
-  SLOTKV_RETURN_IF_ERROR(contents.status());
-  if (!contents->has_value()) return absl::OkStatus();
-  absl::StatusOr<SlotMap> map = protocol::DecodeSlotMap(**contents);
-  if (map.ok()) {
-    map_ = std::make_shared<const SlotMap>(*std::move(map));
-  } else {
-    // A restarted node is no voter, so this is as safe as a restart on an old disk.
-    spdlog::warn("ignoring the file {}: {}", kFileName, map.status().ToString());
-  }
-  return absl::OkStatus();
-}
-
-absl::Status MapReplica::SaveFile() {
-  return file_system_.WriteSmallFile(kFileName, protocol::EncodeSlotMap(*map_));
-}
 
 void MapReplica::AdoptMap(MapPointer map, std::vector<std::string> deltas) {
   if (map_ && (map->version <= map_->version || map->cluster_id != map_->cluster_id)) return;

@@ -1,26 +1,29 @@
-// This node's copy of the slot map: the newest version that it knows, the recent deltas that it
-// passes on to other nodes, and the file that keeps the map across restarts.
+// This node's copy of the slot map: the newest version that it knows, and the recent deltas that it
+// passes on to other nodes.
 #pragma once
 
 #include <deque>
 
 #include "control/map_store.h"
 #include "control/messages.h"
-#include "io/file_system.h"
 
 namespace slotkv::control {
 
 class MapReplica {
  public:
-  // Calls `on_change` after each change of GetMap(), except the one by LoadFile().
-  MapReplica(io::FileSystem& file_system, Callback<void()> on_change)
-      : file_system_(file_system), on_change_(std::move(on_change)) {}
+  // Calls `on_change` after each change of GetMap(), except the one by Initialize().
+  explicit MapReplica(Callback<void()> on_change) : on_change_(std::move(on_change)) {}
 
   // Null until a map is known. It may not be durable yet.
   const MapPointer& GetMap() const { return map_; }
 
-  absl::Status LoadFile();
-  absl::Status SaveFile();
+  // Sets the map that the data directory holds, or null. No map may be adopted before that, since
+  // it could belong to another cluster.
+  void Initialize(MapPointer stored_map) {
+    map_ = std::move(stored_map);
+    is_initialized_ = true;
+  }
+  bool IsInitialized() const { return is_initialized_; }
 
   // Adopts `map` if it is newer than GetMap() and covers it. `deltas` lead to `map`, or are empty.
   void AdoptMap(MapPointer map, std::vector<std::string> deltas);
@@ -34,8 +37,8 @@ class MapReplica {
   MapUpdate BuildUpdate(protocol::MapStamp known_map) const;
 
  private:
-  io::FileSystem& file_system_;
   Callback<void()> on_change_;
+  bool is_initialized_ = false;
   MapPointer map_;
   std::deque<std::string> history_;  // Consecutive deltas that lead to `map_`.
   size_t history_bytes_ = 0;

@@ -90,8 +90,7 @@ void AppendBody(std::string& output, const SlotReportBatch& batch) {
 Message ReadSlotReportBatch(ByteReader& reader) {
   SlotReportBatch batch{.needs_relay = ReadFlag(reader)};
   while (!reader.IsAtEnd()) {
-    const uint64_t type =
-        reader.ReadVarint(static_cast<uint64_t>(SlotReport::Type::kSuccessorReady));
+    const uint64_t type = reader.ReadVarint(static_cast<uint64_t>(SlotReport::Type::kNoSpace));
     if (type == 0) reader.Fail();
     batch.reports.push_back({.type = static_cast<SlotReport::Type>(type),
                              .slot = static_cast<SlotId>(reader.ReadVarint(kSlotCount - 1)),
@@ -113,6 +112,7 @@ protocol::RequestRates ReadRates(ByteReader& reader) {
 
 void AppendBody(std::string& output, const protocol::LoadReport& report) {
   AppendVarint(output, report.busy_percent);
+  AppendVarint(output, report.space_percent);
   AppendRates(output, report.rates);
   AppendVarint(output, report.slots.size());
   for (const protocol::SlotLoad& load : report.slots) {
@@ -123,6 +123,7 @@ void AppendBody(std::string& output, const protocol::LoadReport& report) {
 
 Message ReadLoadReport(ByteReader& reader) {
   protocol::LoadReport report{.busy_percent = static_cast<uint32_t>(reader.ReadVarint(100)),
+                              .space_percent = static_cast<uint32_t>(reader.ReadVarint(100)),
                               .rates = ReadRates(reader)};
   report.slots.resize(reader.ReadVarint(protocol::kMaxReportedSlotCount));
   for (protocol::SlotLoad& load : report.slots) {
@@ -131,9 +132,14 @@ Message ReadLoadReport(ByteReader& reader) {
   return report;
 }
 
+void AppendBody(std::string& /*output*/, LoadRequest /*request*/) {}
+
+Message ReadLoadRequest(ByteReader& /*reader*/) { return LoadRequest{}; }
+
 // In the order of the alternatives of Message, whose index is the type on the wire.
 constexpr std::array kBodyReaders = {ReadHeartbeat,     ReadMapRequest,      ReadMapUpdate,
-                                     ReadFailureReport, ReadSlotReportBatch, ReadLoadReport};
+                                     ReadFailureReport, ReadSlotReportBatch, ReadLoadReport,
+                                     ReadLoadRequest};
 static_assert(kBodyReaders.size() == std::variant_size_v<Message>);
 
 }  // namespace

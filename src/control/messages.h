@@ -64,8 +64,13 @@ struct SlotReportBatch {
   bool operator==(const SlotReportBatch&) const = default;
 };
 
+// From the controller, to a node whose load it does not know. The answer is a load report.
+struct LoadRequest {
+  bool operator==(const LoadRequest&) const = default;
+};
+
 using Message = std::variant<Heartbeat, MapRequest, MapUpdate, FailureReport, SlotReportBatch,
-                             protocol::LoadReport>;
+                             protocol::LoadReport, LoadRequest>;
 
 std::string EncodeMessage(const Message& message);
 

@@ -75,6 +75,11 @@ void MetadataClient::SetState(MetadataState state, const absl::Status& status) {
 }
 
 void MetadataClient::RefreshMap(StatusCallback on_done) {
+  if (!replica_.IsInitialized()) {
+    return loop_.Post(loop_.GetIndex(), [on_done = std::move(on_done)]() mutable {
+      on_done(absl::UnavailableError("the node has not read its slot map yet"));
+    });
+  }
   // `known_map` was committed before this read starts, so an intact etcd cannot be behind it.
   const MapPointer known_map = replica_.GetMap();
   store_.Read(known_map, [this, known_map,

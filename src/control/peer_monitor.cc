@@ -172,6 +172,7 @@ void PeerMonitor::SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind) {
     heartbeat.echo_incarnation = peer.incarnation;
     heartbeat.echo_time = *echo_time;
   }
+  ++sent_heartbeat_count_;
   SendMessage(transport_, node, heartbeat);
 }
 

@@ -53,6 +53,10 @@ class PeerMonitor {
   // Returns whether `node` is a peer that does not answer, whichever side is at fault.
   bool IsUnreachable(NodeId node) const;
 
+  size_t GetPeerCount() const { return peers_.size(); }
+  uint64_t GetSentHeartbeatCount() const { return sent_heartbeat_count_; }
+
+  Member GetController() const { return map_->controller; }
   // Watches the controller for the next few seconds, if it is not a peer anyway.
   void WatchController();
   // Returns for how long the watched controller has not been heard working.
@@ -89,6 +93,7 @@ class PeerMonitor {
   MapPointer map_;
   MapVersion applied_version_ = 0;
   absl::btree_map<NodeId, Peer> peers_;
+  uint64_t sent_heartbeat_count_ = 0;
   bool is_healthy_ = true;
   bool is_controlling_ = false;
   Instant last_round_time_;

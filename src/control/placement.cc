@@ -24,6 +24,10 @@ constexpr size_t kMaxSmallClusterNodeCount = 33;
 constexpr double kTolerance = 0.07;
 // A small cluster compares deficits in whole blocks, after subtracting this fraction of one.
 constexpr double kSimilarDeficit = 0.1;
+// Exchanges of leaders stop once they have added about this many blocks to the usual ones.
+constexpr size_t kMaxExchangeBlockCount = 1024;
+constexpr size_t kMaxUsualBlocksPerNode = 6;
+constexpr size_t kMaxShortBlockSize = 4;
 
 // The replicas, or the leaders, of one node.
 struct Load {
@@ -54,6 +58,7 @@ struct Block {
   size_t first = 0;
   size_t last = 0;
   NodeList target;
+  bool is_pinned = false;  // Its leader stays.
 
   size_t GetSlotCount() const { return last - first + 1; }
 };
@@ -61,6 +66,7 @@ struct Block {
 struct NodeLoad {
   size_t rack_index = SIZE_MAX;
   bool is_eligible = false;
+  bool is_full = false;
   Load replicas;
   Load leaders;
   std::vector<size_t> block_indexes;
@@ -82,6 +88,10 @@ class Planner {
     ComputeQuotas(rack_indexes.size());
   }
 
+  void MarkFull(const std::set<NodeId>& nodes) {
+    for (const NodeId node : nodes) nodes_[node].is_full = true;
+  }
+
   // Gives the replicas of the evacuated nodes to eligible nodes. Returns whether any moved.
   bool MoveEvacuatedReplicas() {
     return ReplaceReplicas([&](const NodeList& target, size_t position) {
@@ -98,6 +108,7 @@ class Planner {
   void BalanceReplicas() { BalanceLoad(&NodeLoad::replicas, &Planner::MoveReplicasTo); }
   void BalanceLeaders() { BalanceLoad(&NodeLoad::leaders, &Planner::MoveLeadersTo); }
 
+  // A slot with a vacancy keeps its target.
   void StoreTargets(SlotMap& map) && {
     std::ranges::sort(blocks_, {}, &Block::first);
     std::vector<protocol::SlotRange> ranges;
@@ -105,7 +116,7 @@ class Planner {
         map.ranges, blocks_,
         [&](size_t first, size_t last, const protocol::SlotRange& range, const Block& block) {
           protocol::SlotAssignment assignment = range.assignment;
-          assignment.target = block.target;
+          if (!protocol::ContainsNode(block.target, kVacancy)) assignment.target = block.target;
           protocol::AppendRange(ranges, first, last, assignment);
         });
     map.ranges = std::move(ranges);
@@ -124,11 +135,19 @@ class Planner {
       has_moved = false;
       std::ranges::stable_sort(receivers, std::greater{},
                                [&](NodeId node) { return (nodes_[node].*kind).GetDeficit(); });
+      // Only these can give to a receiver that is not filling, and there are few of them.
+      std::vector<NodeId> excess_nodes = eligible_nodes_;
+      std::erase_if(excess_nodes, [&](NodeId node) {
+        const Load& load = nodes_[node].*kind;
+        return -load.GetDeficit() <= load.tolerance;
+      });
       for (const NodeId receiver : receivers) {
-        // This check is linear, and spares most receivers the search for a block.
-        const bool has_donor = std::ranges::any_of(eligible_nodes_, [&](NodeId donor) {
-          return GetTransferSize(nodes_[donor].*kind, nodes_[receiver].*kind) > 0;
-        });
+        const Load& load = nodes_[receiver].*kind;
+        if (load.GetDeficit() <= 0) continue;
+        // This check spares most receivers the search for a block.
+        const bool has_donor = std::ranges::any_of(
+            load.is_filling ? eligible_nodes_ : excess_nodes,
+            [&](NodeId donor) { return GetTransferSize(nodes_[donor].*kind, load) > 0; });
         if (has_donor && (this->*move_to)(receiver)) has_moved = true;
       }
     }
@@ -241,6 +260,7 @@ class Planner {
     for (const NodeId node : eligible_nodes_) {
       double deficit = nodes_[node].replicas.GetDeficit();
       if (IsSmallCluster()) deficit = std::ceil(deficit / block.GetSlotCount() - kSimilarDeficit);
+      if (nodes_[node].is_full) deficit -= 2 * kSlotCount;
       if (deficit < best_rank.first || !CanHold(block.target, position, node)) continue;
       const std::pair<double, double> rank(
           deficit, IsSmallCluster()
@@ -325,7 +345,7 @@ class Planner {
         return true;
       }
       for (const size_t index : nodes_[node].block_indexes) {
-        if (blocks_[index].GetSlotCount() < min_size) continue;
+        if (blocks_[index].is_pinned || blocks_[index].GetSlotCount() < min_size) continue;
         const NodeId leader = blocks_[index].target.front();
         const Edge edge{node, index, std::min(edges[node].max_size, blocks_[index].GetSlotCount())};
         if (nodes_[leader].is_eligible && edges.emplace(leader, edge).second)
@@ -342,27 +362,69 @@ class Planner {
   size_t max_replicas_per_rack_ = 1;
 };
 
+void AppendBlock(std::vector<Block>& blocks, const Block& block) {
+  if (!blocks.empty() && blocks.back().target == block.target &&
+      blocks.back().is_pinned == block.is_pinned) {
+    blocks.back().last = block.last;
+  } else {
+    blocks.push_back(block);
+  }
+}
+
 std::vector<Block> GetBlocks(const SlotMap& map) {
   std::vector<Block> blocks;
   for (const protocol::SlotRange& range : map.ranges) {
-    if (!blocks.empty() && blocks.back().target == range.assignment.target) {
-      blocks.back().last = range.last;
-    } else {
-      blocks.push_back({range.first, range.last, range.assignment.target});
-    }
+    AppendBlock(blocks, {range.first, range.last, range.assignment.target});
   }
   return blocks;
 }
 
-// Returns a planner for moving the replicas of `evacuated_nodes`.
-Planner CreatePlanner(const SlotMap& map, const std::set<NodeId>& evacuated_nodes) {
-  std::vector<NodeId> eligible_nodes;
+// Returns the blocks of `map` after `edit` has changed a one-slot block for each of `slots`.
+template <typename Editor>
+std::vector<Block> EditBlocks(const SlotMap& map, const std::set<SlotId>& slots, Editor edit) {
+  std::vector<Block> blocks;
+  auto slot = slots.begin();
+  for (const protocol::SlotRange& range : map.ranges) {
+    size_t first = range.first;
+    for (; slot != slots.end() && *slot <= range.last; first = *slot++ + size_t{1}) {
+      if (first < *slot) AppendBlock(blocks, {first, *slot - size_t{1}, range.assignment.target});
+      Block block{*slot, *slot, range.assignment.target};
+      edit(block, range.assignment);
+      AppendBlock(blocks, block);
+    }
+    if (first <= range.last) AppendBlock(blocks, {first, range.last, range.assignment.target});
+  }
+  return blocks;
+}
+
+// Gives each short block that is not pinned the leader of the block before it, if both have the
+// same nodes. This undoes the exchanges of slots that are no longer busy.
+void AbsorbShortBlocks(std::vector<Block>& blocks) {
+  std::vector<Block> merged_blocks;
+  for (Block& block : blocks) {
+    if (!merged_blocks.empty() && !block.is_pinned && !merged_blocks.back().is_pinned &&
+        block.GetSlotCount() <= kMaxShortBlockSize &&
+        std::ranges::is_permutation(block.target, merged_blocks.back().target)) {
+      block.target = merged_blocks.back().target;
+    }
+    AppendBlock(merged_blocks, block);
+  }
+  blocks = std::move(merged_blocks);
+}
+
+std::vector<NodeId> ListEligibleNodes(const SlotMap& map, const std::set<NodeId>& excluded_nodes) {
+  std::vector<NodeId> nodes;
   for (const auto& [node, info] : map.nodes) {
-    if (map.IsUp(node) && !info.is_draining && !evacuated_nodes.contains(node)) {
-      eligible_nodes.push_back(node);
+    if (map.IsUp(node) && !info.is_draining && !excluded_nodes.contains(node)) {
+      nodes.push_back(node);
     }
   }
-  return {map, GetBlocks(map), std::move(eligible_nodes), evacuated_nodes};
+  return nodes;
+}
+
+// Returns a planner for moving the replicas of `evacuated_nodes`.
+Planner CreatePlanner(const SlotMap& map, const std::set<NodeId>& evacuated_nodes) {
+  return {map, GetBlocks(map), ListEligibleNodes(map, evacuated_nodes), evacuated_nodes};
 }
 
 }  // namespace
@@ -389,9 +451,58 @@ void PlaceInitialSlots(SlotMap& map) {
   std::move(planner).StoreTargets(map);
 }
 
-void EvacuateNodes(SlotMap& map, const std::set<NodeId>& nodes) {
+void EvacuateNodes(SlotMap& map, const std::set<NodeId>& nodes,
+                   const std::set<NodeId>& full_nodes) {
+  const bool has_replicas = std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
+    return std::ranges::any_of(range.assignment.target,
+                               [&](NodeId node) { return nodes.contains(node); });
+  });
+  if (!has_replicas) return;
   Planner planner = CreatePlanner(map, nodes);
+  planner.MarkFull(full_nodes);
   if (!planner.MoveEvacuatedReplicas()) return;
+  planner.BalanceLeaders();
+  std::move(planner).StoreTargets(map);
+}
+
+size_t MoveReplicas(SlotMap& map, const std::map<SlotId, NodeId>& replicas,
+                    const std::set<NodeId>& excluded_nodes, const std::set<NodeId>& full_nodes) {
+  if (replicas.empty()) return 0;
+  const std::vector<NodeId> eligible_nodes = ListEligibleNodes(map, excluded_nodes);
+  const auto vacate = [&](Block& block, const protocol::SlotAssignment& assignment) {
+    NodeId& node = *std::ranges::find(block.target, replicas.at(block.first));
+    node = kVacancy;
+    for (const Member voter : assignment.active.voters) {
+      if (map.IsLive(voter) && !map.nodes.at(voter.node).is_draining &&
+          !protocol::ContainsNode(assignment.target, voter.node)) {
+        node = voter.node;
+      }
+    }
+  };
+  std::set<SlotId> slots;
+  for (const auto& [slot, node] : replicas) slots.insert(slot);
+  Planner planner(map, EditBlocks(map, slots, vacate), eligible_nodes, {kVacancy});
+  planner.MarkFull(full_nodes);
+  planner.MoveEvacuatedReplicas();
+  std::move(planner).StoreTargets(map);
+  return std::ranges::count_if(replicas, [&](const auto& replica) {
+    return !protocol::ContainsNode(map.GetAssignment(replica.first).target, replica.second);
+  });
+}
+
+void ExchangeLeaders(SlotMap& map, const std::map<SlotId, NodeId>& new_leaders,
+                     const std::set<SlotId>& pinned_slots) {
+  const size_t block_count = GetBlocks(map).size();
+  const size_t usual_block_count = kMaxUsualBlocksPerNode * map.nodes.size();
+  std::vector<Block> blocks = EditBlocks(map, pinned_slots, [&](Block& block, const auto&) {
+    block.is_pinned = true;
+    const auto leader = new_leaders.find(block.first);
+    if (leader != new_leaders.end() && block_count < usual_block_count + kMaxExchangeBlockCount) {
+      std::iter_swap(block.target.begin(), std::ranges::find(block.target, leader->second));
+    }
+  });
+  if (block_count >= usual_block_count + kMaxExchangeBlockCount / 2) AbsorbShortBlocks(blocks);
+  Planner planner(map, std::move(blocks), ListEligibleNodes(map, {}), {});
   planner.BalanceLeaders();
   std::move(planner).StoreTargets(map);
 }

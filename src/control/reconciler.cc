@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "control/placement.h"
+#include "control/range_merger.h"
 #include "control/slot_rules.h"
 
 namespace slotkv::control {
@@ -21,6 +22,7 @@ constexpr Duration kReportLifetime = std::chrono::seconds(1);
 void Reconciler::RecordReports(const SlotMap& map, std::span<const SlotReport> reports,
                                Instant now) {
   for (const SlotReport& report : reports) {
+    if (report.type == SlotReport::Type::kNoSpace) continue;
     const SlotAssignment& assignment = map.GetAssignment(report.slot);
     const bool is_stale = report.epoch != assignment.GetLatestConfiguration().epoch;
     if (is_stale) SLOTKV_PROBE("control.stale_report");
@@ -37,14 +39,20 @@ void Reconciler::RecordReports(const SlotMap& map, std::span<const SlotReport> r
   }
 }
 
-Instant Reconciler::Reconcile(SlotMap& map, Instant now) {
+Instant Reconciler::Reconcile(SlotMap& map, Instant now, const std::set<NodeId>& full_nodes) {
   if (!map.initial_nodes.empty() &&
       std::ranges::all_of(map.initial_nodes, [&](NodeId node) { return map.FindNode(node); })) {
     PlaceInitialSlots(map);
   }
   EraseObsoleteReports(map, now);
-  const Instant repair_time = RepairFailedNodes(map, now);
-  return std::min(repair_time, ReconcileRanges(map, now));
+  const Instant repair_time = RepairFailedNodes(map, now, full_nodes);
+  const Instant next_step_time = std::min(repair_time, ReconcileRanges(map, now));
+  // Promotions and transfers in progress usually merge their ranges by themselves.
+  if (now < next_transfer_time_) return std::min(next_step_time, next_transfer_time_);
+  if (next_step_time == repair_time && MergeRanges(map)) {
+    next_transfer_time_ = now + kLeaderTransferInterval;
+  }
+  return next_step_time;
 }
 
 // Reports outlive the pending configuration that they concern, so that its replacement does not
@@ -61,7 +69,8 @@ void Reconciler::EraseObsoleteReports(const SlotMap& map, Instant now) {
   });
 }
 
-Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now) {
+Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now,
+                                      const std::set<NodeId>& full_nodes) {
   std::erase_if(failure_times_, [&](const auto& entry) {
     return !map.IsCurrent(entry.first) || map.IsLive(entry.first);
   });
@@ -79,7 +88,7 @@ Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now) {
   }
   if (!expired_nodes.empty()) {
     SLOTKV_PROBE("control.repair");
-    EvacuateNodes(map, expired_nodes);
+    EvacuateNodes(map, expired_nodes, full_nodes);
   }
   return next_repair_time;
 }

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <set>
 #include <span>
 #include <tuple>
 
@@ -35,7 +36,8 @@ class Reconciler {
   // Updates the targets and configurations of `map`, whose version is the one that will publish
   // them. The caller may discard the result: no state here depends on its being committed.
   // Returns when to reconcile again if no report arrives and the map does not change.
-  Instant Reconcile(protocol::SlotMap& map, Instant now);
+  // A repair avoids `full_nodes`.
+  Instant Reconcile(protocol::SlotMap& map, Instant now, const std::set<NodeId>& full_nodes = {});
 
  private:
   struct RecordedReport {
@@ -46,7 +48,8 @@ class Reconciler {
   };
 
   void EraseObsoleteReports(const protocol::SlotMap& map, Instant now);
-  Instant RepairFailedNodes(protocol::SlotMap& map, Instant now);
+  Instant RepairFailedNodes(protocol::SlotMap& map, Instant now,
+                            const std::set<NodeId>& full_nodes);
   // Returns the slot before which the reports of `type` in `range` take effect now. Lowers
   // `next_step_time` to when more of them do.
   size_t FindDueEnd(const protocol::SlotRange& range, protocol::SlotReport::Type type, Instant now,

@@ -31,11 +31,15 @@ struct SlotLoad {
 };
 
 struct LoadReport {
-  uint32_t busy_percent = 0;  // The mean of the serving cores, without idle polling.
-  RequestRates rates;         // Of all slots.
+  static constexpr uint32_t kShortOfSpacePercent = 80;
+
+  uint32_t busy_percent = 0;   // The mean of the serving cores, without idle polling.
+  uint32_t space_percent = 0;  // The live data of the fullest partition, relative to its capacity.
+  RequestRates rates;          // Of all slots.
   // At most kMaxReportedSlotCount, by descending cost. Slots without requests are omitted.
   std::vector<SlotLoad> slots;
 
+  bool IsShortOfSpace() const { return space_percent >= kShortOfSpacePercent; }
   bool operator==(const LoadReport&) const = default;
 };
 

@@ -23,6 +23,8 @@ struct SlotReport {
     kDamaged = 5,
     // The preferred leader `subject` has caught up and has the active leader's cached values.
     kSuccessorReady = 6,
+    // `subject`, which is no active voter, has refused an entry or a copy for lack of space.
+    kNoSpace = 7,
   };
 
   Type type = Type::kActivate;

@@ -144,6 +144,9 @@ AcceptResult AdmitReplicatedWrite(Context& context, Replica& replica, std::strin
   const bool lacks_space = admission != storage::Admission::kBacklog ||
                            replica.partition.GetPressure() != storage::Pressure{};
   if (lacks_space && IsBlockingActivation(context, replica)) EvictAnotherReplica(context, replica);
+  if (lacks_space && !context.map->GetAssignment(replica.slot).active.HasVoter(context.self)) {
+    context.Report(protocol::SlotReport::Type::kNoSpace, replica, context.self);
+  }
   SLOTKV_PROBE("replication.follower_refused");
   return AcceptResult::kRefused;
 }

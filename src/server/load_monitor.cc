@@ -7,9 +7,11 @@ namespace slotkv::server {
 using protocol::SlotLoad;
 
 LoadMonitor::LoadMonitor(io::EventLoop& control_loop, std::vector<CoreSource> cores,
+                         std::vector<const storage::PartitionStats*> partitions,
                          Callback<void(const protocol::LoadReport&)> on_report)
     : loop_(control_loop),
       cores_(std::move(cores)),
+      partitions_(std::move(partitions)),
       on_report_(std::move(on_report)),
       report_time_(loop_.GetTime()),
       timer_(loop_.CreateTimer([this] { BuildReport(); })) {
@@ -30,6 +32,11 @@ void LoadMonitor::BuildReport() {
   const uint64_t busy_percent =
       (busy_ns - std::exchange(busy_ns_, busy_ns)) * 100 / cores_.size() / interval.count();
   report_ = {.busy_percent = static_cast<uint32_t>(std::min<uint64_t>(busy_percent, 100))};
+  for (const storage::PartitionStats* const partition : partitions_) {
+    const uint64_t percent =
+        partition->live_bytes.Get() * 100 / std::max<uint64_t>(partition->capacity_bytes.Get(), 1);
+    report_.space_percent = std::clamp<uint64_t>(percent, report_.space_percent, 100);
+  }
   if (std::exchange(total_counts_, total_counts) != total_counts) AddSlotLoads(interval);
   on_report_(report_);
 }

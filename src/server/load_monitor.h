@@ -6,11 +6,12 @@
 #include "io/event_loop.h"
 #include "protocol/load_report.h"
 #include "server/frontend/slot_sampler.h"
+#include "storage/partition.h"
 
 namespace slotkv::server {
 
-// Turns the cores' request samples and busy times into one report per kLoadReportInterval.
-// Threads: the control loop.
+// Turns the cores' request samples and busy times, and the use of the disk, into one report per
+// kLoadReportInterval. Threads: the control loop.
 class LoadMonitor {
  public:
   struct CoreSource {
@@ -20,6 +21,7 @@ class LoadMonitor {
 
   // Calls `on_report` after every interval, also for an idle node.
   LoadMonitor(io::EventLoop& control_loop, std::vector<CoreSource> cores,
+              std::vector<const storage::PartitionStats*> partitions,
               Callback<void(const protocol::LoadReport&)> on_report);
 
   // Returns the report of the last interval.
@@ -39,6 +41,7 @@ class LoadMonitor {
 
   io::EventLoop& loop_;
   std::vector<CoreSource> cores_;
+  std::vector<const storage::PartitionStats*> partitions_;
   Callback<void(const protocol::LoadReport&)> on_report_;
   protocol::LoadReport report_;
   // These four are as of the last report.

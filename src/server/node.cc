@@ -138,7 +138,8 @@ class WiredNode final : public Node,
                  .core_count = static_cast<uint16_t>(cores_.size()),
                  .partition_count = static_cast<uint16_t>(identity_.partition_count)},
         .cluster_name = options_.cluster_name,
-        .repair_delay = options_.repair_delay};
+        .repair_delay = options_.repair_delay,
+        .should_balance_leaders = options_.should_balance_leaders};
     agent_ = control::Agent::Create(options, {.loop = environment_.control_loop,
                                               .file_system = environment_.file_system,
                                               .transport = network_->GetTransport(kControlLoop),
@@ -152,8 +153,12 @@ class WiredNode final : public Node,
     for (const io::EventLoop* const loop : environment_.loops) {
       sources.push_back({&loop->GetStatistics(), &frontend_->GetSamplers(loop->GetIndex())});
     }
+    std::vector<const storage::PartitionStats*> partitions(identity_.partition_count);
+    for (size_t index = 0; index < partitions.size(); ++index) {
+      partitions[index] = &store_->GetPartition(index).GetStats();
+    }
     load_monitor_.emplace(
-        environment_.control_loop, std::move(sources),
+        environment_.control_loop, std::move(sources), std::move(partitions),
         [this](const protocol::LoadReport& report) { agent_->SubmitLoad(report); });
   }
 

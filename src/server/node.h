@@ -35,6 +35,7 @@ struct NodeOptions {
   Duration repair_delay = std::chrono::minutes(5);
   Duration scrub_period = std::chrono::hours(24);
   bool should_pace_writes = true;
+  bool should_balance_leaders = true;
 
   // Simulations lower these to run tiny nodes.
   size_t max_extra_index_bytes = SIZE_MAX;  // As in storage::StoreOptions.

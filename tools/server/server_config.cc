@@ -140,6 +140,10 @@ constexpr auto kKeys = std::to_array<Key>({
      [](Config& config, Text text) { config.node.read_mode = ParseReadMode(text); }},
     {"repair_delay", "5m", "How long a node is down before its replicas are rebuilt elsewhere",
      [](Config& config, Text text) { config.node.repair_delay = ParseDuration(text, {}); }},
+    {"leader_balancing", "on", "on lets the controller move leaders off overloaded nodes",
+     [](Config& config, Text text) {
+       config.node.should_balance_leaders = ParseChoice<bool>(text, {{"on", true}, {"off", false}});
+     }},
     {"write_pacing", "on", "on slows bulk writers down while there are lookups; off does not",
      [](Config& config, Text text) {
        config.node.should_pace_writes = ParseChoice<bool>(text, {{"on", true}, {"off", false}});

@@ -6,12 +6,27 @@
 #include "control/bootstrap.h"
 #include "control/cluster_status.h"
 #include "control/map_merge.h"
+#include "protocol/slot_map_codec.h"
 
 namespace slotkv::control {
 
 using protocol::SlotMap;
 using protocol::SlotReport;
 using namespace std::chrono_literals;
+
+namespace {
+
+// Returns whether a region of the map file has the stamp of `map`.
+bool IsMapStored(simulation::Disk& disk, const SlotMap& map) {
+  constexpr size_t kStampOffset = sizeof(uint32_t) + 1 + sizeof(protocol::MapStamp);
+  std::string sector(disk.GetSectorBytes(), 0);
+  return std::ranges::any_of(std::array{size_t{0}, 2 * kMiB}, [&](size_t offset) {
+    disk.GetFiles().at("slot_maps")->Read(offset, sector);
+    return LoadFixed<protocol::MapStamp>(&sector[kStampOffset]) == protocol::GetStamp(map);
+  });
+}
+
+}  // namespace
 
 AgentProcess::AgentProcess(simulation::Machine& machine, simulation::SimulatedEtcd& etcd,
                            NodeId node, Duration repair_delay)
@@ -39,8 +54,7 @@ void AgentProcess::OnRegistered(const std::string& cluster_id, Incarnation incar
 void AgentProcess::PublishMap(MapPointer published_map) {
   EXPECT_TRUE(published_map->IsCurrent(self));
   EXPECT_TRUE(!map || (published_map->version > map->version && CoversMap(*published_map, *map)));
-  const auto& files = process->GetMachine().GetDisk().GetSmallFiles();
-  EXPECT_TRUE(files.contains("slot_map"));
+  EXPECT_TRUE(IsMapStored(process->GetMachine().GetDisk(), *published_map));
   map = std::move(published_map);
   apply_timer_->Start(1ms);
 }

@@ -20,9 +20,11 @@ class LoadMonitorTest : public testing::Test {
   std::unique_ptr<simulation::Process> process_ = world_.AddMachine("node").StartProcess();
   std::array<io::LoopStatistics, 2> statistics_;
   std::vector<frontend::RequestSamplers> samplers_{2};
+  storage::PartitionStats partition_;
   size_t report_count_ = 0;
   LoadMonitor monitor_{process_->GetControlLoop(),
                        {{&statistics_[0], &samplers_[0]}, {&statistics_[1], &samplers_[1]}},
+                       {&partition_},
                        [this](const protocol::LoadReport&) { ++report_count_; }};
 };
 
@@ -45,6 +47,12 @@ TEST_F(LoadMonitorTest, EstimatesRatesOfBatchesWithFixedOrder) {
   EXPECT_NEAR(report.slots[1].rates.write_rate, 20'000, 2'000);
 
   EXPECT_EQ(RunInterval(), protocol::LoadReport());
+}
+
+TEST_F(LoadMonitorTest, ReportsTheUsedShareOfTheDisk) {
+  partition_.capacity_bytes.Set(2000);
+  partition_.live_bytes.Set(1700);
+  EXPECT_EQ(RunInterval().space_percent, 85);
 }
 
 TEST_F(LoadMonitorTest, ListsOnlyTheBusiestSlots) {
