@@ -77,6 +77,14 @@ void BufferedStream::WriteDirectly(std::string_view bytes) {
   if (!bytes.empty()) Write(bytes);
 }
 
+size_t BufferedStream::PollOutput(size_t size) {
+  Flush();
+  if (output_bytes_ > 0 || !failure_.ok()) return 0;
+  const size_t free_bytes = PollSendBuffer(size);
+  is_output_polled_ |= free_bytes == 0;
+  return free_bytes;
+}
+
 void BufferedStream::ResumeInput() {
   is_paused_ = false;
   must_offer_input_ = true;
@@ -161,6 +169,7 @@ void BufferedStream::SetEndOfInput() {
 }
 
 void BufferedStream::SetWritable() {
+  must_report_drain_ |= std::exchange(is_output_polled_, false);
   is_writable_ = true;
   RequestService();
 }

@@ -29,9 +29,11 @@ class BufferedStream : public Stream {
   void CommitOutput(size_t size) final;
   void Flush() final;
   void WriteDirectly(std::string_view bytes) final;
+  size_t PollOutput(size_t size) final;
   size_t GetOutputBytes() const final { return output_bytes_; }
   size_t GetMemoryBytes() const final { return memory_bytes_; }
   void SetUrgent(bool is_urgent) final { is_urgent_ = is_urgent; }
+  void SetReceiveLimit(size_t size) final { receive_limit_ = size; }
   void PauseInput() final { is_paused_ = true; }
   void ResumeInput() final;
   void Detach(Callback<void(Socket)> on_detached) final;
@@ -47,6 +49,9 @@ class BufferedStream : public Stream {
   // Returns how many bytes of `pieces` the socket took. If they are fewer than `total_bytes`, the
   // subclass must call SetWritable() or SetFailure() later.
   virtual size_t SendToSocket(std::span<iovec> pieces, size_t total_bytes) = 0;
+  // Like PollOutput(), for a stream without output. If it returns 0, IsOutputPolled() holds, and
+  // the subclass must call SetWritable() or SetFailure() later.
+  virtual size_t PollSendBuffer(size_t size) = 0;
   // Arranges to read the socket's pending input, if IsInputNeeded() holds then.
   virtual void ResumeReceiving() = 0;
   // Releases the socket. Returns null if it is still in use; the subclass then calls
@@ -57,6 +62,8 @@ class BufferedStream : public Stream {
   void RestoreState(const BufferedSocket& socket);
   bool IsInputNeeded() const;
   bool IsUrgent() const { return is_urgent_; }
+  bool IsOutputPolled() const { return is_output_polled_; }
+  size_t GetReceiveLimit() const { return receive_limit_; }
   void RequestService();
 
   // Passes received bytes to the handler. May destroy the stream. Requires: IsInputNeeded().
@@ -87,11 +94,13 @@ class BufferedStream : public Stream {
   Buffer* last_output_ = nullptr;
   size_t output_bytes_ = 0;
   size_t memory_bytes_ = 0;
+  size_t receive_limit_ = kMaxReceiveBytes;
   bool* is_destroyed_ = nullptr;  // Non-null during a call of the handler.
   absl::Status failure_;
   Callback<void(Socket)> on_detached_;
   bool is_service_scheduled_ = false;
   bool is_writable_ = false;
+  bool is_output_polled_ = false;
   bool is_urgent_ = false;
   bool is_paused_ = false;
   bool is_detaching_ = false;

@@ -39,6 +39,7 @@ class Stream {
  public:
   // Below this size, a copy into a pooled buffer is faster (journal/read-throughput.md).
   static constexpr size_t kMinDirectWriteBytes = 256 * kKiB;
+  static constexpr size_t kMaxReceiveBytes = 128 * kKiB;  // Of one read of the socket.
 
   virtual ~Stream() = default;
 
@@ -51,6 +52,10 @@ class Stream {
   // Like Write(), but first sends what the socket takes of the queued output and of `bytes`, so
   // that only the remainder is copied. It pays from kMinDirectWriteBytes on.
   virtual void WriteDirectly(std::string_view bytes) = 0;
+  // Flushes, and returns about how many bytes the socket would take at once. Returns 0 if the peer
+  // is behind: the socket has no room for `size` bytes and has yet to transmit what it took. Then
+  // OnOutputDrained() follows when that may have changed.
+  virtual size_t PollOutput(size_t size) = 0;
   // Returns the size of the output that the kernel has not taken yet.
   virtual size_t GetOutputBytes() const = 0;
   // Returns the capacity of the input and output buffers that this stream holds.
@@ -58,6 +63,10 @@ class Stream {
 
   // A hint that new input should be delivered ahead of the loop's tasks, timers and other streams.
   virtual void SetUrgent(bool is_urgent) = 0;
+
+  // Limits each read of the socket to `size` bytes, so that further input stays in the kernel.
+  // Requires: `size` is from 1 to kMaxReceiveBytes, which is the default.
+  virtual void SetReceiveLimit(size_t size) = 0;
 
   // Stops calls of OnReceive(), and reading from the socket, until ResumeInput().
   virtual void PauseInput() = 0;

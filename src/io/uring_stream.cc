@@ -1,9 +1,12 @@
 #include "io/uring_stream.h"
 
+#include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <system_error>
 #include <utility>
@@ -65,6 +68,23 @@ size_t UringStream::SendToSocket(std::span<iovec> pieces, size_t total_bytes) {
   return sent_bytes;
 }
 
+size_t UringStream::PollSendBuffer(size_t size) {
+  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t memory_size = sizeof(memory);
+  getsockopt(descriptor_.Get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &memory_size);
+  const uint32_t queued_bytes = memory[SK_MEMINFO_WMEM_QUEUED];
+  const uint32_t limit_bytes = std::max(memory[SK_MEMINFO_SNDBUF], queued_bytes);
+  // The kernel also charges its own headers to the send buffer.
+  const size_t free_bytes = std::max<size_t>(size_t{limit_bytes - queued_bytes} / 8 * 7, 1);
+  if (queued_bytes == 0 || free_bytes >= size) return free_bytes;
+  if (is_awaiting_transmission_) return 0;
+  // A poll() that finds the socket unwritable makes the kernel signal the ring's poll later.
+  SetAwaitingTransmission(true);
+  pollfd request{descriptor_.Get(), POLLOUT};
+  if (poll(&request, 1, 0) > 0) SetAwaitingTransmission(false);
+  return is_awaiting_transmission_ ? 0 : free_bytes;
+}
+
 void UringStream::ResumeReceiving() {
   if (is_readable_ && IsInputNeeded()) QueueReceive();
 }
@@ -72,6 +92,7 @@ void UringStream::ResumeReceiving() {
 std::unique_ptr<BufferedSocket> UringStream::ReleaseSocket() {
   if (self_ != nullptr) return nullptr;  // Connect() is yet to be called, and requests a service.
   CancelPoll();
+  SetAwaitingTransmission(false);
   queued_receive_.Dequeue();
   return std::make_unique<KernelSocket>(std::move(descriptor_));
 }
@@ -83,7 +104,8 @@ void UringStream::OnCompletion(int result, bool is_last) {
     StartPoll();  // The kernel ends a multishot poll when the completion queue overflows.
     return;       // The new poll reports the socket's current state.
   }
-  if (std::exchange(is_send_blocked_, false)) SetWritable();
+  SetAwaitingTransmission(false);
+  if (std::exchange(is_send_blocked_, false) || IsOutputPolled()) SetWritable();
   has_error_ |= (result & POLLERR) != 0;
   has_hung_up_ |= (result & (POLLERR | POLLHUP | POLLRDHUP)) != 0;
   is_readable_ |= has_hung_up_ || (result & POLLIN) != 0;
@@ -101,6 +123,13 @@ void UringStream::CancelPoll() {
   if (poll_operation_) context_.ring.Cancel(*std::exchange(poll_operation_, std::nullopt));
 }
 
+void UringStream::SetAwaitingTransmission(bool is_awaiting) {
+  if (std::exchange(is_awaiting_transmission_, is_awaiting) == is_awaiting) return;
+  const int unsent_limit = is_awaiting ? 1 : 0;  // 0 restores the system's default.
+  setsockopt(descriptor_.Get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_limit,
+             sizeof(unsent_limit));
+}
+
 void UringStream::QueueReceive() {
   if (!queued_receive_.IsQueued()) context_.receive_queue.Insert(queued_receive_, Instant());
 }
@@ -108,8 +137,8 @@ void UringStream::QueueReceive() {
 void UringStream::Receive() {
   if (IsInputNeeded()) {
     char* const buffer = context_.receive_buffer.get();
-    const ssize_t size = recv(descriptor_.Get(), buffer, StreamContext::kReceiveBufferBytes, 0);
-    is_readable_ = size > 0 && (size == StreamContext::kReceiveBufferBytes || has_hung_up_);
+    const ssize_t size = recv(descriptor_.Get(), buffer, GetReceiveLimit(), 0);
+    is_readable_ = size > 0 && (std::cmp_equal(size, GetReceiveLimit()) || has_hung_up_);
     if (size > 0) {
       ResumeReceiving();  // Any further read waits for the other current events.
       return DeliverInput({buffer, static_cast<size_t>(size)});

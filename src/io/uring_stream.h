@@ -23,15 +23,13 @@ FileDescriptor CreateTcpSocket(const SocketAddress& address);
 
 // What the streams of one loop share.
 struct StreamContext {
-  static constexpr size_t kReceiveBufferBytes = 128 * kKiB;
-
   EventLoop& loop;
   Ring& ring;
   BufferPool pool;
   DeadlineQueue receive_queue;  // The streams that need Receive(), in order.
   DeadlineQueue service_queue;  // The streams that need RunService(), in order.
   std::unique_ptr<char[]> receive_buffer =
-      std::make_unique_for_overwrite<char[]>(kReceiveBufferBytes);
+      std::make_unique_for_overwrite<char[]>(Stream::kMaxReceiveBytes);
 };
 
 // The ring reports readiness, and the stream calls recv() and send() itself. So all streams receive
@@ -62,12 +60,15 @@ class UringStream final : public BufferedStream, public DeadlineQueue::Entry, Co
  private:
   void ScheduleService() override { context_.service_queue.Insert(*this, Instant()); }
   size_t SendToSocket(std::span<iovec> pieces, size_t total_bytes) override;
+  size_t PollSendBuffer(size_t size) override;
   void ResumeReceiving() override;
   std::unique_ptr<BufferedSocket> ReleaseSocket() override;
   void OnCompletion(int result, bool is_last) override;
 
   void StartPoll();
   void CancelPoll();
+  // While this is set, the socket is writable only once it has transmitted everything.
+  void SetAwaitingTransmission(bool is_awaiting);
   void QueueReceive();
   void Receive();  // May destroy the stream.
   void FailWithError(int error);
@@ -78,6 +79,7 @@ class UringStream final : public BufferedStream, public DeadlineQueue::Entry, Co
   QueuedReceive queued_receive_{*this};
   std::shared_ptr<UringStream*> self_;
   bool is_send_blocked_ = false;
+  bool is_awaiting_transmission_ = false;
   bool is_readable_ = false;
   bool has_hung_up_ = false;  // A short read no longer means that recv() would block.
   bool has_error_ = false;

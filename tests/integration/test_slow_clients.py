@@ -1,7 +1,6 @@
 """Clients that never read, or that exceed the connection limit, cost bounded memory."""
 
 import concurrent.futures
-import functools
 
 import pytest
 import redis
@@ -42,25 +41,16 @@ def open_blocked_connections(cluster, key, protocol, connection_count):
 
 
 @pytest.mark.parametrize("protocol", ["resp", "batch"])
-@pytest.mark.parametrize("connection_count", [1, 40])
+@pytest.mark.parametrize("connection_count", [1, 40, 100])
 def test_clients_that_never_read_do_not_block_others_or_grow_memory(
     cluster, key, protocol, connection_count
 ):
-    def try_put_large_value(other_key):
-        try:
-            return client.set(other_key, LARGE_VALUE)
-        except redis.ResponseError as error:
-            # While many connections compete for memory, a large request may be refused as
-            # retryable (docs/commands.md). One connection must not be able to cause that.
-            assert connection_count > 1 and str(error).startswith("TRYAGAIN no memory")
-            return False
-
     connections = open_blocked_connections(cluster, key, protocol, connection_count)
     client = cluster.connect_to_node()
     for other_key in cluster.list_keys_of_leader(0, 10, "other"):
         assert client.set(other_key, b"small")
         assert client.get(other_key) == b"small"
-        wait_until(functools.partial(try_put_large_value, other_key))
+        assert client.set(other_key, LARGE_VALUE)
         assert client.get(other_key) == LARGE_VALUE
     assert cluster.get_peak_resident_bytes(0) <= MEMORY_BYTES
     for connection in connections:

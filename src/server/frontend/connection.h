@@ -31,6 +31,7 @@ enum class Stall : uint8_t {
   kNone,
   kYield,          // It has used its time slice.
   kBacklog,        // Its output and operations in flight are at their limit.
+  kSlowClient,     // Memory is scarce, and its client has yet to read the earlier replies.
   kOperation,      // The request must follow an operation in flight.
   kWriteWindow,    // The core's writes in flight are at their limit.
   kReplyMemory,    // The budget has no room for a reply or an operation.
@@ -74,15 +75,16 @@ class Connection final : private io::StreamHandler {
   void AddWork(size_t work) { slice_work_ += work; }
 
   // Admits a step that needs `bytes` for a reply or an operation.
-  bool AdmitStep(size_t bytes);
+  bool AdmitStep(size_t bytes) { return AdmitWork() && AdmitReplyMemory(bytes); }
   bool AdmitWrite(size_t bytes);
   // Returns the encoded topology, or null if the connection has stalled.
   const std::string* AdmitTopology(TopologyFormat format);
-  // Returns how many bytes a step may need without further admission.
-  size_t GetStepAllowance();
+  // Admits a stage of reads. Returns how many bytes it may need without further admission, or 0 if
+  // the connection has stalled.
+  size_t AdmitStage();
   // Returns whether an operation that has started may take `bytes` more.
   bool ReserveMemory(size_t bytes);
-  // Reports that ReserveMemory() has failed, which is a shortage unless the backlog is the cause.
+  // Reports that ReserveMemory() has failed, which is a shortage unless the client is the cause.
   void ReportMemoryWait();
   // Returns whether one more operation may be held, without delaying other requests.
   bool CanHoldOperation() const;
@@ -108,6 +110,8 @@ class Connection final : private io::StreamHandler {
   Stall GetStall() const { return stall_; }
   // Returns whether the connection holds memory that its client has long failed to free.
   bool IsBlockedByClient() const;
+  // Returns for how long the calls of this method have seen a large reply make no progress.
+  Duration MeasureBlockedOutput(Instant now);
   // Returns whether the connection holds pipelined input and has long waited for reply memory.
   bool IsStarved() const;
   bool HasOverdraft() const { return has_overdraft_; }
@@ -124,6 +128,11 @@ class Connection final : private io::StreamHandler {
   void OnOutputDrained() override;
   void OnClose(const absl::Status& status) override;
 
+  bool AdmitWork();
+  bool AdmitReplyMemory(size_t bytes);
+  // Returns whether `bytes` of replies that wait for the client might take memory from others.
+  bool IsMemoryScarce(size_t bytes) const;
+  bool ReserveStepMemory(size_t bytes);
   size_t ProcessInput(std::string_view input);
   // Finds memory for the incomplete request `input`, or refuses it. Returns the bytes consumed.
   size_t AdmitPartialRequest(std::string_view input);
@@ -157,6 +166,8 @@ class Connection final : private io::StreamHandler {
   bool has_unordered_reads_ = false;
   bool has_written_in_slice_ = false;
   bool has_consumed_input_ = false;  // In the last slice.
+  bool has_awaited_memory_ = false;  // For the current request.
+  bool is_client_behind_ = false;    // As of the last ReserveMemory() of more than a few bytes.
   bool is_reader_ = false;           // Its last slice had no write and left little input.
 
   Instant arrival_time_;
@@ -167,6 +178,8 @@ class Connection final : private io::StreamHandler {
   size_t awaited_bytes_ = 0;  // For kReplyMemory and kRequestMemory.
   size_t active_bytes_ = 0;   // Of the operations that are not held.
   size_t held_bytes_ = 0;
+  size_t blocked_output_bytes_ = 0;  // The unsent output since `blocked_output_time_`.
+  Instant blocked_output_time_;
   size_t charged_bytes_ = 0;
   size_t operation_count_ = 0;
 

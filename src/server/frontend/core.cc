@@ -14,7 +14,12 @@ constexpr Duration kPollInterval = 250us;
 constexpr Duration kFlushDelay = 2ms;
 constexpr size_t kMaxAdvancesPerTask = 8;  // Each may cost one send.
 constexpr uint64_t kRecentRefusalTicks = 4;
-constexpr size_t kReceiveBytes = 128 * kKiB;  // The most that one receive delivers.
+// A reply may wait for its client for kMaxOutputTimeout divided by the number of connections that
+// wait for memory, so that their delay does not grow with the number of clients that do not read.
+constexpr Duration kMaxOutputTimeout = 600ms;
+constexpr Duration kMinOutputTimeout = 100ms;
+constexpr Duration kEvictionInterval = 20ms;
+constexpr Duration kOverdraftReservation = 10ms;
 // A core that works less than this per tick, about a tenth of its time, gives no connection away.
 constexpr uint64_t kMinLoadToMove = 1000 * Connection::kSliceWork;
 // A move shows in the load of both cores after this many ticks.
@@ -179,9 +184,10 @@ void Core::PollConnections() {
   // latter keeps a new request from waiting for the eviction of each earlier, blocked client.
   is_poll_reversed_ = !is_poll_reversed_;
   // Paused connections resume in FIFO order, as many as have memory for one receive each.
-  resume_count_ = has_recovered && !is_poll_reversed_
-                      ? 1 + std::max<int64_t>(account_.GetAvailableBytes(), 0) / kReceiveBytes
-                      : 0;
+  resume_count_ =
+      has_recovered && !is_poll_reversed_
+          ? 1 + std::max<int64_t>(account_.GetAvailableBytes(), 0) / io::Stream::kMaxReceiveBytes
+          : 0;
   // Across cores the order is approximate, so that no core waits for the polls of another: a
   // connection resumes once it has waited half as long as the node's oldest paused connection.
   const Instant now = loop_.GetTime();
@@ -193,6 +199,7 @@ void Core::PollConnections() {
   });
   if (is_poll_reversed_) std::ranges::reverse(polled_connections_);
   PublishOldestPauseTime();
+  RequestEvictions(now);
   if (has_recovered && exhaustion_ != Exhaustion::kNone) {
     // While memory is still scarce, writers keep yielding to the connections that remain paused.
     const bool must_take_turns =
@@ -253,11 +260,48 @@ void Core::EvictBlockedConnections() {
   for (Connection* const connection : candidates) {
     if (connection->HasOverdraft() || connection->IsStarved() ||
         !HasAvailableBytes(GetLimits().budget_bytes / 2)) {
-      SLOTKV_PROBE("frontend.connection_evicted");
-      stats_.evicted_connection_count.Add();
-      connection->Close();
+      EvictConnection(*connection);
     }
   }
+}
+
+void Core::RequestEvictions(Instant now) {
+  const size_t waiter_count =
+      std::ranges::count_if(polled_connections_, [](const Connection* connection) {
+        return connection->GetStall() == Stall::kReplyMemory ||
+               connection->GetStall() == Stall::kRequestMemory;
+      });
+  if (waiter_count != memory_waiter_count_.load()) memory_waiter_count_.store(waiter_count);
+  if (waiter_count == 0) return;
+  std::atomic<Instant>& next_time = node_.budget.next_eviction_time;
+  Instant time = next_time.load();
+  if (now < time || !next_time.compare_exchange_strong(time, now + kEvictionInterval)) return;
+  int64_t total_count = 0;
+  for (const auto& core : node_.cores) total_count += core->memory_waiter_count_.load();
+  const Duration timeout = std::max(kMaxOutputTimeout / total_count, kMinOutputTimeout);
+  for (const auto& core : node_.cores) {
+    loop_.Post(core->loop_.GetIndex(),
+               [&core = *core, timeout] { core.EvictBlockedOutput(timeout); });
+  }
+}
+
+void Core::EvictBlockedOutput(Duration timeout) {
+  const Instant now = loop_.GetTime();
+  for (const auto& connection : connections_) {
+    if (connection->MeasureBlockedOutput(now) >= timeout &&
+        (connection->HasOverdraft() || !HasAvailableBytes(GetLimits().budget_bytes / 4 * 3))) {
+      EvictConnection(*connection);
+    }
+  }
+}
+
+void Core::EvictConnection(Connection& connection) {
+  SLOTKV_PROBE("frontend.connection_evicted");
+  stats_.evicted_connection_count.Add();
+  if (connection.HasOverdraft()) {
+    node_.budget.reservation_end_time.store(loop_.GetTime() + kOverdraftReservation);
+  }
+  connection.Close();
 }
 
 // Only the busiest core gives connections away, so that cores do not all pick the same target.

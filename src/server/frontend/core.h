@@ -89,6 +89,10 @@ class alignas(kCacheLineBytes) Core {
   void FlushConnections();
   void RunTick();
   void EvictBlockedConnections();
+  // While connections wait for memory, makes every core call EvictBlockedOutput() periodically.
+  void RequestEvictions(Instant now);
+  void EvictBlockedOutput(Duration timeout);
+  void EvictConnection(Connection& connection);
   void PlanMoves();
 
   NodeState& node_;
@@ -98,6 +102,7 @@ class alignas(kCacheLineBytes) Core {
   std::atomic<size_t> connection_count_{0};  // Includes those in transit to this core.
   // Of the connections that exhaustion has paused, as of the last poll. Threads: all.
   std::atomic<Instant> oldest_pause_time_{Instant::max()};
+  std::atomic<size_t> memory_waiter_count_{0};  // As of the last poll. Threads: all.
   std::shared_ptr<const protocol::SlotMap> map_;
   TopologyReplies topology_;
   bool is_topology_requested_ = false;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 #include <cstdint>
 
 #include "base/types.h"
@@ -21,6 +22,7 @@ struct MemoryLimits {
       : budget_bytes(memory_bytes - std::min(memory_bytes / 2, kOverdraftBytes) - memory_bytes / 8),
         pool_bytes(std::min(memory_bytes / 16 / core_count, 2 * kMiB)),
         small_bytes(std::clamp(budget_bytes / 128, 2 * kKiB, 64 * kKiB)),
+        receive_bytes(std::bit_floor(std::clamp(budget_bytes / 512, 2 * kKiB, 32 * kKiB))),
         backlog_bytes(std::clamp(budget_bytes / 8, 4 * kKiB, kMiB)),
         write_window_bytes(std::clamp(budget_bytes / 4 / core_count, 4 * kKiB, kMiB)),
         credit_bytes(std::min(budget_bytes / 32 / core_count, kMiB)) {}
@@ -28,6 +30,7 @@ struct MemoryLimits {
   size_t budget_bytes;        // What remains beside the overdraft and the operation pools.
   size_t pool_bytes;          // For the unused reads of one core, and as much for its writes.
   size_t small_bytes;         // A partial request or a backlog of this size needs no admission.
+  size_t receive_bytes;       // What one receive takes from a connection that is not writing.
   size_t backlog_bytes;       // The unsent output and operations in flight of one connection.
   size_t write_window_bytes;  // The writes in flight of one core.
   size_t credit_bytes;        // The unit in which a core takes memory from the budget.
@@ -42,8 +45,14 @@ struct alignas(kCacheLineBytes) MemoryBudget {
   // One connection at a time may exceed the budget by one request and one write or reply. It needs
   // nothing from other connections to finish, so the budget cannot deadlock.
   std::atomic<bool> is_overdraft_taken{false};
+  // After the eviction of its holder, the overdraft is briefly reserved for the client that began
+  // to wait last. That client need not wait for the eviction of each earlier one.
+  std::atomic<uint64_t> newest_waiter_id{0};
+  std::atomic<Instant> reservation_end_time{};
   // Increases while a connection waits for memory. Each core then closes its stalled connections.
   std::atomic<uint64_t> shortage_count{0};
+  // The earliest time at which a core may ask all cores to evict clients that do not read.
+  std::atomic<Instant> next_eviction_time{};
 };
 
 // The view of the budget from one core. Threads: that core.

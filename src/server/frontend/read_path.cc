@@ -79,10 +79,10 @@ ReadPath::ReadPath(NodeState& node, io::EventLoop& loop, CoreStats& stats)
       retry_timer_(loop.CreateTimer([this] { RetryHeldReads(); })) {}
 
 size_t ReadPath::ResolveStage(Connection& connection) {
-  if (!connection.AdmitStep(0)) return 0;
+  const size_t allowance = connection.AdmitStage();
+  if (allowance == 0) return 0;
   LookUpServedKeys();
   const Instant arrival_time = connection.GetArrivalTime();
-  const size_t allowance = connection.GetStepAllowance();
   size_t total_bytes = 0;
   size_t count = 0;
   while (count < stage_.size && total_bytes <= allowance) {

@@ -35,10 +35,17 @@ void Endpoint::Send(std::string_view bytes) {
   }
 }
 
-std::string Endpoint::TakeInput() {
-  if (peer_.GetSendCapacity() == 0) peer_.NotifyObserver();
+bool Endpoint::PollDelivery() {
+  is_awaiting_delivery_ = peer_.unread_bytes_ > 0;
+  return !is_awaiting_delivery_;
+}
+
+std::string Endpoint::TakeInput(size_t max_bytes) {
+  if (peer_.GetSendCapacity() == 0 || peer_.is_awaiting_delivery_) peer_.NotifyObserver();
+  std::string remainder = input_.substr(std::min(max_bytes, input_.size()));
+  input_.resize(input_.size() - remainder.size());
   unread_bytes_ -= input_.size();
-  return std::exchange(input_, {});
+  return std::exchange(input_, std::move(remainder));
 }
 
 void Endpoint::Close() {

@@ -20,8 +20,10 @@ class Endpoint {
   // Returns how many bytes Send() can take now.
   size_t GetSendCapacity() const;
   void Send(std::string_view bytes);
-  // Removes and returns the bytes that have arrived.
-  std::string TakeInput();
+  // Returns whether the peer has read all that was sent. If not, its reads notify the observer.
+  bool PollDelivery();
+  // Removes and returns up to `max_bytes` of the bytes that have arrived.
+  std::string TakeInput(size_t max_bytes = std::string::npos);
   bool HasInput() const { return !input_.empty(); }
   bool HasInputEnded() const { return has_input_ended_; }
   const absl::Status& GetFailure() const { return failure_; }
@@ -54,6 +56,7 @@ class Endpoint {
   std::string input_;
   size_t unread_bytes_ = 0;  // In `input_` and in `incoming_segments_`.
   bool is_established_ = false;
+  bool is_awaiting_delivery_ = false;
   bool is_closed_ = false;
   bool has_input_ended_ = false;
   absl::Status failure_;

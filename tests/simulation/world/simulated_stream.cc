@@ -28,6 +28,12 @@ size_t SimulatedStream::SendToSocket(std::span<iovec> pieces, size_t total_bytes
   return sent_bytes;
 }
 
+size_t SimulatedStream::PollSendBuffer(size_t size) {
+  if (events_.IsStopped()) return 0;
+  const size_t free_bytes = std::max<size_t>(endpoint_->GetSendCapacity(), 1);
+  return free_bytes >= size || endpoint_->PollDelivery() ? free_bytes : 0;
+}
+
 void SimulatedStream::ResumeReceiving() {
   if (IsInputNeeded()) poll_event_.ScheduleIfIdle(Duration::zero());
 }
@@ -43,10 +49,14 @@ void SimulatedStream::PollSocket() {
     is_send_blocked_ = false;
     SetWritable();
   }
+  if (IsOutputPolled() && endpoint_->PollDelivery()) SetWritable();
   const bool has_failed = !endpoint_->GetFailure().ok();
   if (IsInputNeeded() && endpoint_->HasInput()) {
-    if (has_failed || endpoint_->HasInputEnded()) poll_event_.Schedule(Duration::zero());
-    DeliverInput(endpoint_->TakeInput());
+    const std::string input = endpoint_->TakeInput(GetReceiveLimit());
+    if (has_failed || endpoint_->HasInput() || endpoint_->HasInputEnded()) {
+      poll_event_.Schedule(Duration::zero());
+    }
+    DeliverInput(input);
   } else if (has_failed) {
     SetFailure(endpoint_->GetFailure());
   } else if (IsInputNeeded() && endpoint_->HasInputEnded()) {

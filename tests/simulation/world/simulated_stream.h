@@ -22,6 +22,7 @@ class SimulatedStream final : public io::BufferedStream {
  private:
   void ScheduleService() override { service_event_.Schedule(Duration::zero()); }
   size_t SendToSocket(std::span<iovec> pieces, size_t total_bytes) override;
+  size_t PollSendBuffer(size_t size) override;
   void ResumeReceiving() override;
   std::unique_ptr<io::BufferedSocket> ReleaseSocket() override;
   void PollSocket();

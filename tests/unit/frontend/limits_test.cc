@@ -128,6 +128,42 @@ TEST_F(LimitsTest, ManyClientsThatDoNotReadAreEvictedTogether) {
   EXPECT_LT(world_.GetTime() - start_time, 4s);
 }
 
+TEST_F(LimitsTest, ClientsThatDoNotReadSmallRepliesDelayNobodyAndStayOpen) {
+  GetNode().entries = {{"row", {std::string(512, 'r')}}};
+  for (int index = 0; index < 100; ++index) {
+    TestClient& client = Connect();
+    client.GetStream().PauseInput();
+    client.Send(RepeatString("GET row\r\n", 20000));
+  }
+  world_.RunFor(100ms);
+  const auto start_time = world_.GetTime();
+  TestClient& client = Connect();
+  EXPECT_EQ(client.Execute({"SET", "large", max_value_}), "+OK\r\n");
+  EXPECT_TRUE(client.Execute({"GET", "large"}) == EncodeBulk(max_value_));
+  EXPECT_LT(world_.GetTime() - start_time, 100ms);
+  EXPECT_EQ(GetStatistic("evicted_clients"), 0);
+}
+
+// No socket takes a whole reply, so each of these clients holds memory until it is evicted.
+TEST_F(LimitsTest, ClientsThatDoNotReadLargeRepliesCauseNoRefusal) {
+  GetNode().entries = {{"large", {max_value_}}};
+  for (int index = 0; index < 40; ++index) {
+    TestClient& client = Connect();
+    client.GetStream().PauseInput();
+    client.Send(RepeatString("GET large\r\n", 20000));
+  }
+  world_.RunFor(10ms);
+  TestClient& client = Connect();
+  for (int index = 0; index < 10; ++index) {
+    const auto start_time = world_.GetTime();
+    EXPECT_EQ(client.Execute({"SET", "small", "1"}), "+OK\r\n");
+    EXPECT_LT(world_.GetTime() - start_time, 10ms);
+    EXPECT_EQ(client.Execute({"SET", "other", max_value_}), "+OK\r\n");
+    EXPECT_TRUE(client.Execute({"GET", "other"}) == EncodeBulk(max_value_));
+    EXPECT_LT(world_.GetTime() - start_time, 1s);
+  }
+}
+
 TEST_F(LimitsTest, ConcurrentLargeRequestsAllComplete) {
   std::vector<TestClient*> clients;
   for (int index = 0; index < 8; ++index) {

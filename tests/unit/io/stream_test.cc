@@ -81,6 +81,47 @@ TEST_P(StreamTest, DirectWritesKeepTheirOrderAndBufferWhatTheSocketRefuses) {
   EXPECT_TRUE(WaitUntil([&] { return server_.received == expected; }));
 }
 
+TEST_P(StreamTest, PolledOutputReportsWhenThePeerHasCaughtUp) {
+  Connect();
+  const std::string piece = MakePattern(10 * kKiB);
+  size_t sent_bytes = 0;
+  Run([&] {
+    server_.stream->PauseInput();
+    for (; client_.stream->PollOutput(kMiB) > 0; sent_bytes += piece.size()) {
+      client_.stream->Write(piece);
+    }
+    EXPECT_GT(sent_bytes, 0);
+    EXPECT_EQ(client_.stream->GetMemoryBytes(), 0);
+  });
+  ASSERT_TRUE(WaitUntil([&] { return client_.drain_count > 0; }));  // Of the writes above.
+  bool is_ready = false;
+  Run([&] {
+    client_.drain_count = 0;
+    is_ready = client_.stream->PollOutput(kGiB) > 0;
+    server_.stream->ResumeInput();
+  });
+  EXPECT_TRUE(WaitUntil([&] {
+    return (is_ready || client_.drain_count > 0) && server_.received.size() == sent_bytes;
+  }));
+  EXPECT_TRUE(WaitUntil([&] { return client_.stream->PollOutput(kGiB) > 0; }));
+}
+
+TEST_P(StreamTest, ReceiveLimitLeavesFurtherInputInTheSocket) {
+  Connect();
+  const std::string pattern = MakePattern(10000);
+  size_t largest_input_bytes = 0;
+  Run([&] {
+    server_.stream->SetReceiveLimit(1000);
+    server_.on_receive = [&](std::string_view input) {
+      largest_input_bytes = std::max(largest_input_bytes, input.size());
+      return input.size();
+    };
+    client_.stream->Write(pattern);
+  });
+  ASSERT_TRUE(WaitUntil([&] { return server_.received == pattern; }));
+  EXPECT_LE(largest_input_bytes, 1000);
+}
+
 TEST_P(StreamTest, UrgentInputOvertakesQueuedTasks) {
   if (GetParam() == EnvironmentKind::kSimulated) GTEST_SKIP() << "Simulated tasks take no time";
   Connect();
