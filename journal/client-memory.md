@@ -44,9 +44,47 @@ buffer each. Now one resumes per poll, and only while no write in flight is abou
 Exhaustion first paused every connection. Readers now continue until input exceeds the budget by a quarter, because
 overload must slow writers first.
 
+## Clients that never read
+
+Forty clients that requested a 1 MiB value endlessly and read nothing stalled a 128 MiB node for seconds, and a 1 MiB
+put got `TRYAGAIN`. There were three causes. Each connection had taken 128 KiB of requests that it could not start,
+which alone is twice the budget. A reply was built whether or not the socket could take it. And the clients were
+recognized one at a time, each after it had held the overdraft for 1 to 1.5 s.
+
+| Option | Verdict |
+|---|---|
+| `MSG_PEEK`, and consume only the requests that started | Not built. It doubles the receive calls, and cannot work below TLS. |
+| Drop a blocked reply, and look the value up again later | Not built. The connection must be closed if the value has changed, and a value on flash is read twice. |
+| Spill blocked replies to a file | Not built. It needs disk space and device time for clients that are probably dead. |
+| **Receive 2 to 32 KiB at a time from a connection that is not writing** | Chosen. 4 KiB of requests ask for 60 KiB of rows, so the extra calls cost little. |
+| **Ask the socket before building a reply, once a quarter of the budget is in use** | Chosen. `SO_MEMINFO` gives the free space, and `TCP_NOTSENT_LOWAT` of 1 turns the existing poll into a signal that everything was transmitted. Nodes with free memory make no extra call. |
+| **Evict a blocked reply sooner the more connections wait, and give the overdraft to the newest waiter** | Chosen, for a first reply that exceeds an empty socket's buffer. That is the normal case off loopback. |
+
+The slowest of ten operations of another client on a 128 MiB node, in ms; one run each:
+
+| Clients that never read | Small `GET` | 1 MiB put | 1 MiB `GET` | Refused puts | Closed clients |
+|---|---|---|---|---|---|
+| 40 RESP, before | 1 | 1,153 | 13 | 0 | 36 |
+| 40 batch, before | 2 | 2,511 | 3,984 | 0 | 39 |
+| 100 RESP, before | 2,380 | Refused | | 10 | 83 |
+| 100 batch, before | 5,497 | 995 | 4,347 | 9 | 93 |
+| All four, after | 1 | 18 to 25 | 4 to 8 | 0 | 0 |
+
+The simulator's sockets hold 64 KiB, so there each of 40 such clients does get memory. The slowest 1 MiB put and get
+together took:
+
+| Version | ms |
+|---|---|
+| With the first two changes and the shorter timeout | 4,197: the cores raced for the freed overdraft |
+| Reserved for the newest waiter, and a timeout of 600 ms for one waiter instead of 1 s | 1,513: freed budget resumed all waiters, and each that stalled again became the newest |
+| A request counts as new only at its first stall | 136 |
+
+A first version let an empty socket admit a whole stage. The 2 KiB that did not fit then kept a 128 KiB buffer
+allocated, and 38 of 100 clients that never read 512-byte rows were evicted. A stage now takes half of the free space.
+
 ## What remains
 
 With 40 clients that put 1 MiB values on a 64 MiB node, 38 to 73 of 160 puts got `TRYAGAIN` in three runs before the
 FIFO order, and none in one run after it. That order has a cost: a new client queues behind the abandoned requests, so
-its small `GET` waited 4.9 s beside 500 of them. In the same run a large `GET` waited 10.7 s beside 100 clients that
-never read, so the 1.0 and 1.4 s above are not a bound. Peak resident memory over all these scenarios was 50 MiB.
+its small `GET` waited 4.9 s beside 500 of them.
+Peak resident memory over all these scenarios was 50 MiB.
