@@ -116,6 +116,14 @@ void NativeClient::WriteRegisters(std::span<Register* const> registers,
   SubmitCall(call, timeout);
 }
 
+void NativeClient::ScanSlot(const ScanOptions& options, ScanItem& item, BatchCallback on_done) {
+  RunningCall& call = calls_.emplace_back(*this, std::move(on_done));
+  const client::Batch batch{
+      .timeout = kAvailabilityTimeout, .scans = {&item, 1}, .scan_options = &options};
+  if (!core_.Submit(batch, call)) FinishCall(call);
+  UpdateTimer();
+}
+
 std::unique_ptr<client::Connection> NativeClient::Connect(const std::string& address,
                                                           client::ConnectionHandler& handler) {
   return std::make_unique<StreamConnection>(*this, address, handler);

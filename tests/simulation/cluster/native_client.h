@@ -32,6 +32,8 @@ class NativeClient final : private client::Environment {
   void WriteRegisters(std::span<Register* const> registers,
                       absl::FunctionRef<checker::OperationType()> draw_type, Duration timeout,
                       BatchCallback on_done);
+  // Reads one page, and records nothing. Both arguments must stay valid until `on_done`.
+  void ScanSlot(const ScanOptions& options, ScanItem& item, BatchCallback on_done);
 
  private:
   class StreamConnection;

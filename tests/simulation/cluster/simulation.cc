@@ -7,6 +7,7 @@
 #include "tests/simulation/cluster/map_logger.h"
 #include "tests/simulation/cluster/native_client.h"
 #include "tests/simulation/cluster/resp_client.h"
+#include "tests/simulation/cluster/scan_workload.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -110,12 +111,14 @@ class Simulation {
     if (context_.scenario.MayFillNodes()) AccessAllRegisters(OperationType::kPut);
     for (NativeClient& client : native_clients_) client.StartWorkload();
     for (RespClient& client : resp_clients_) client.StartWorkload();
+    scan_workload_.emplace(context_, history_, native_clients_.back()).Start();
     injector_.Start();
     RunFor(context_.scenario.fault_period);
     RunFor(injector_.Stop() - context_.world.GetTime() + milliseconds(500));
     spdlog::info("all faults have ended");
     for (NativeClient& client : native_clients_) client.StopWorkload();
     for (RespClient& client : resp_clients_) client.StopWorkload();
+    scan_workload_->Stop();
     // The calls that must succeed through single faults end before a power loss of all nodes.
     if (context_.scenario.must_stay_available) {
       WaitUntil([&] { return std::ranges::all_of(native_clients_, &NativeClient::IsIdle); },
@@ -210,6 +213,7 @@ class Simulation {
   Cluster cluster_;
   MapLogger map_logger_{cluster_.etcd};
   FaultInjector injector_;
+  std::optional<ScanWorkload> scan_workload_;
   std::deque<NativeClient> native_clients_;
   std::deque<RespClient> resp_clients_;
 };
