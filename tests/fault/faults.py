@@ -185,7 +185,8 @@ def corrupt_running_disk(experiment):
 def choose_move(experiment):
     """Returns a range of slots, its nodes with the leader first, and a node without a replica."""
     slot_ranges = experiment.cluster.connect_to_node().execute_command("CLUSTER", "SLOTS")
-    weights = [last_slot - first_slot + 1 for first_slot, last_slot, *_ in slot_ranges]
+    # A range of one slot may omit followers.
+    weights = [last_slot - first_slot for first_slot, last_slot, *_ in slot_ranges]
     first_slot, last_slot, *replicas = experiment.random.choices(slot_ranges, weights)[0]
     nodes = [port - experiment.cluster.base_port for _, port, *_ in replicas]
     target = experiment.random.choice(experiment.list_other_nodes(*nodes))
@@ -230,7 +231,7 @@ def kill_party_of_migration(experiment, party):
     experiment.wait_until_settled()
     first_slot = int(slots.partition("-")[0])
     slot_ranges = cluster.connect_to_node().execute_command("CLUSTER", "SLOTS")
-    leader = next(leader for _, last_slot, leader, *_ in slot_ranges if last_slot >= first_slot)
+    leader = next(leader for first, last, leader, *_ in slot_ranges if first <= first_slot <= last)
     assert leader[1] == cluster.base_port + target
 
 

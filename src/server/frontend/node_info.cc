@@ -151,6 +151,7 @@ class InfoBuilder {
 
   void AddClusterFields() {
     AddField("cluster_enabled", 1);
+    AddField("cluster_id", node_.map->cluster_id);
     AddField("map_version", node_.map->version);
   }
 

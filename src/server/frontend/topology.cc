@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/checksum.h"
@@ -43,6 +45,30 @@ std::vector<RoutedRange> ListRanges(const SlotMap& map, bool include_followers) 
   return ranges;
 }
 
+// redis-py labels a node by its first appearance in CLUSTER SLOTS, and sends SCAN only to those
+// that it takes for primaries. So the first range of each leader moves to the front. If that range
+// has a follower whose own turn is yet to come, only its first slot moves, without that follower.
+std::vector<RoutedRange> ListLeadersFirst(std::vector<RoutedRange> ranges) {
+  std::set<NodeId> unlisted_leaders;
+  for (const RoutedRange& range : ranges) unlisted_leaders.insert(range.nodes.front());
+  std::vector<RoutedRange> result;
+  for (RoutedRange& range : ranges) {
+    if (unlisted_leaders.erase(range.nodes.front()) == 0) continue;
+    RoutedRange& head = result.emplace_back(RoutedRange{range.first, range.last});
+    for (const NodeId node : range.nodes) {
+      if (unlisted_leaders.contains(node)) {
+        head.last = head.first;
+      } else {
+        head.nodes.push_back(node);
+      }
+    }
+    range.first = head.last + 1;
+  }
+  std::ranges::copy_if(ranges, std::back_inserter(result),
+                       [](const RoutedRange& range) { return range.first <= range.last; });
+  return result;
+}
+
 RangesByLeader GroupRangesByLeader(const SlotMap& map) {
   RangesByLeader groups;
   for (const RoutedRange& range : ListRanges(map, false)) groups[range.nodes[0]].push_back(range);
@@ -62,7 +88,7 @@ std::string EncodeSlots(const SlotMap& map, protocol::RespVersion version) {
     writer.AddBulkString(FormatNodeName(map, node));
     writer.BeginMap(0);
   }
-  const std::vector<RoutedRange> ranges = ListRanges(map, true);
+  const std::vector<RoutedRange> ranges = ListLeadersFirst(ListRanges(map, true));
   std::string output;
   RespWriter writer(output, version);
   writer.BeginArray(ranges.size());

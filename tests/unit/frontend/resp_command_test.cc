@@ -140,15 +140,18 @@ TEST_F(RespCommandTest, DescribesCommands) {
 TEST_F(RespCommandTest, TopologyFollowsTheMap) {
   TestClient& client = Connect();
   const std::string name = client.Execute({"CLUSTER", "MYID"}).substr(5, 40);
-  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}),
-              StartsWith("*2\r\n*4\r\n:0\r\n:9999\r\n*4\r\n$5\r\nnode0\r\n:7000\r\n" +
-                         EncodeBulk(name) + "*0\r\n*4\r\n$5\r\nnode1\r\n"));
+  EXPECT_THAT(
+      client.Execute({"CLUSTER", "SLOTS"}),
+      AllOf(StartsWith("*3\r\n*3\r\n:0\r\n:0\r\n*4\r\n$5\r\nnode0\r\n:7000\r\n" + EncodeBulk(name) +
+                       "*0\r\n*4\r\n:10000\r\n:16383\r\n*4\r\n$5\r\nnode1\r\n"),
+            HasSubstr("*4\r\n:1\r\n:9999\r\n*4\r\n$5\r\nnode0\r\n:7000\r\n" + EncodeBulk(name) +
+                      "*0\r\n*4\r\n$5\r\nnode1\r\n")));
   EXPECT_THAT(client.Execute({"CLUSTER", "NODES"}),
               HasSubstr(name + " node0:7000@7001 myself,master - 0 0 1 connected 0-9999\n"));
   EXPECT_THAT(client.Execute({"CLUSTER", "INFO"}),
               HasSubstr("cluster_state:ok\r\ncluster_slots_assigned:16384\r\n"));
   GetNode().PublishMap(6, 100);
-  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}), StartsWith("*2\r\n*4\r\n:0\r\n:99\r\n"));
+  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}), HasSubstr("*4\r\n:1\r\n:99\r\n"));
   EXPECT_THAT(client.Execute({"CLUSTER", "SHARDS"}),
               HasSubstr("slots\r\n*2\r\n:100\r\n:16383\r\n"));
 }
