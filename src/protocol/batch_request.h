@@ -36,8 +36,9 @@ struct WriteItem {
 // Decodes one item of a kWrite frame, or fails `reader`.
 inline WriteItem ReadWriteItem(ByteReader& reader) {
   const auto header = reader.ReadFixed<WriteItemHeader>();
-  if ((header.flags & ~kRetryFlag) != 0) reader.Fail();
-  return {header, ReadMutation(reader)};
+  const Mutation mutation = ReadMutation(reader);
+  if ((header.flags & ~kRetryFlag) != 0 || mutation.HasExpiry()) reader.Fail();
+  return {header, mutation};
 }
 
 }  // namespace slotkv::protocol

@@ -1,5 +1,5 @@
 // A mutation is one put or delete. Clients, peers and segments share its encoding, so a value is
-// never re-encoded on its way to disk: MutationHeader, the key, the value.
+// never re-encoded on its way to disk: MutationHeader, any expiry time, the key, the value.
 #pragma once
 
 #include <optional>
@@ -14,9 +14,12 @@ namespace slotkv::protocol {
 
 enum class MutationType : uint8_t { kPut = 1, kDelete = 2 };
 
+// A put's 8-byte expiry time follows the header. It needs FeatureLevel::kSecondRelease.
+inline constexpr uint8_t kExpiryFlag = 1;
+
 struct MutationHeader {
   MutationType type;
-  uint8_t flags;  // Zero. Bit 0 is reserved for an 8-byte expiry time that follows the header.
+  uint8_t flags;  // kExpiryFlag or zero.
   uint16_t key_size;
   uint32_t value_size;
 };
@@ -26,22 +29,31 @@ struct Mutation {
   MutationType type = MutationType::kPut;
   std::string_view key;
   std::string_view value;  // Empty for kDelete.
+  // The Unix time from which the leader deletes the key, or zero for none. Zero for kDelete.
+  uint64_t expiry_time_ms = 0;
 
-  size_t GetEncodedSize() const { return sizeof(MutationHeader) + key.size() + value.size(); }
+  bool HasExpiry() const { return expiry_time_ms != 0; }
+  size_t GetKeyOffset() const {
+    return sizeof(MutationHeader) + (HasExpiry() ? sizeof(expiry_time_ms) : 0);
+  }
+  size_t GetEncodedSize() const { return GetKeyOffset() + key.size() + value.size(); }
 
   MutationHeader GetHeader() const {
-    return {type, 0, static_cast<uint16_t>(key.size()), static_cast<uint32_t>(value.size())};
+    return {type, HasExpiry() ? kExpiryFlag : uint8_t{0}, static_cast<uint16_t>(key.size()),
+            static_cast<uint32_t>(value.size())};
   }
 };
 
 // Returns the address that follows the encoded mutation.
 inline char* StoreMutation(char* destination, const Mutation& mutation) {
   destination = StoreFixed(destination, mutation.GetHeader());
+  if (mutation.HasExpiry()) destination = StoreFixed(destination, mutation.expiry_time_ms);
   return StoreBytes(StoreBytes(destination, mutation.key), mutation.value);
 }
 
 inline void AppendMutation(std::string& output, const Mutation& mutation) {
   AppendFixed(output, mutation.GetHeader());
+  if (mutation.HasExpiry()) AppendFixed(output, mutation.expiry_time_ms);
   output.append(mutation.key).append(mutation.value);
 }
 
@@ -49,9 +61,17 @@ inline void AppendMutation(std::string& output, const Mutation& mutation) {
 inline Mutation ReadMutation(ByteReader& reader) {
   const auto header = reader.ReadFixed<MutationHeader>();
   const bool is_delete = header.type == MutationType::kDelete && header.value_size == 0;
-  if ((header.type != MutationType::kPut && !is_delete) || header.flags != 0) reader.Fail();
+  if (header.type != MutationType::kPut && !is_delete) reader.Fail();
+  uint64_t expiry_time_ms = 0;
+  if (header.flags != 0) [[unlikely]] {
+    expiry_time_ms = reader.ReadFixed<uint64_t>();
+    if (header.flags != kExpiryFlag || is_delete || expiry_time_ms == 0 ||
+        expiry_time_ms > 2 * kMaxExpiryMs) {
+      reader.Fail();
+    }
+  }
   const std::string_view key = reader.ReadBytes(header.key_size);
-  return {header.type, key, reader.ReadBytes(header.value_size)};
+  return {header.type, key, reader.ReadBytes(header.value_size), expiry_time_ms};
 }
 
 // Returns whether `mutations` is a sequence of well-formed mutations within the size limits.

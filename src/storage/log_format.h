@@ -100,7 +100,7 @@ bool VisitRecords(std::string_view records, Salt salt, Visitor visit) {
 
 // Returns the encoding of `mutation`. Requires: it was decoded by ReadMutation() or ParseRecord().
 inline std::string_view GetEncodedBytes(const protocol::Mutation& mutation) {
-  return {mutation.key.data() - sizeof(protocol::MutationHeader), mutation.GetEncodedSize()};
+  return {mutation.key.data() - mutation.GetKeyOffset(), mutation.GetEncodedSize()};
 }
 
 }  // namespace slotkv::storage

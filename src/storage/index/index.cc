@@ -14,7 +14,8 @@
 namespace slotkv::storage {
 namespace {
 
-constexpr size_t kSlotHeadersBytes = kSlotCount * sizeof(SlotHeader);
+// Each slot's header, and apart from those the root of its table of expiry times.
+constexpr size_t kSlotHeadersBytes = kSlotCount * (sizeof(SlotHeader) + sizeof(Table));
 constexpr size_t kMinPartitionBytes = 32 * kKiB;
 
 constexpr size_t kGroupSize = 128;  // The lookups that pass through the stages together.
@@ -29,11 +30,13 @@ class NodeIndex final : public Index {
         partition_bytes_(GetPartitionBytes(options)),
         arena_(kSlotHeadersBytes + partition_count_ * partition_bytes_),
         slots_(reinterpret_cast<SlotHeader*>(arena_.GetBytes().data())),
+        expiry_tables_(reinterpret_cast<Table*>(slots_ + kSlotCount)),
         domain_(options.core_count) {
     const size_t slot_count = RoundUp(kSlotCount, partition_count_) / partition_count_;
     for (size_t index = 0; index < partition_count_; ++index) {
       partitions_.emplace_back(std::span(GetPartitionBase(index), partition_bytes_),
-                               std::span(slots_, kSlotCount), slot_count, hasher_, domain_);
+                               std::span(slots_, kSlotCount), std::span(expiry_tables_, kSlotCount),
+                               slot_count, hasher_, domain_);
     }
   }
 
@@ -130,13 +133,17 @@ class NodeIndex final : public Index {
     }
   }
 
-  bool ReadEntries(std::span<Lookup> lookups, std::span<const Probe> probes,
+  bool ReadEntries(std::span<Lookup> lookups, std::span<Probe> probes,
                    std::span<const uint64_t> versions) const {
     bool is_complete = true;
+    bool has_expiry = false;
     for (size_t index = 0; index < lookups.size(); ++index) {
       Lookup& lookup = lookups[index];
       const Probe& probe = probes[index];
       const std::optional<LeafMatch> match = probe.FindEntry();
+      // Until ReadExpiryTimes(), any nonzero value marks a key that has one.
+      lookup.expiry_time_ms = match && match->word.HasExpiry() ? 1 : 0;
+      has_expiry |= lookup.expiry_time_ms != 0;
       if (!IsStable(lookup.slot, versions[index])) {
         lookup.result = Lookup::Result::kContended;
         is_complete = false;
@@ -154,6 +161,31 @@ class NodeIndex final : public Index {
         lookup.location = match->word.GetLocation();
       }
     }
+    if (has_expiry) [[unlikely]]
+      is_complete &= ReadExpiryTimes(lookups, probes, versions);
+    return is_complete;
+  }
+
+  // Repeats the searches for the keys that expire in their slots' tables of expiry times.
+  [[gnu::noinline]] bool ReadExpiryTimes(std::span<Lookup> lookups, std::span<Probe> probes,
+                                         std::span<const uint64_t> versions) const {
+    for (size_t index = 0; index < lookups.size(); ++index) {
+      const Lookup& lookup = lookups[index];
+      probes[index].SetChild(lookup.expiry_time_ms == 0 ? 0
+                                                        : expiry_tables_[lookup.slot].root.Load());
+    }
+    DescendToLeaves(probes);
+    MatchTags(probes);
+    bool is_complete = true;
+    for (size_t index = 0; index < lookups.size(); ++index) {
+      Lookup& lookup = lookups[index];
+      if (lookup.expiry_time_ms == 0) continue;
+      const std::optional<LeafMatch> match = probes[index].FindEntry();
+      lookup.expiry_time_ms = match ? match->word.GetExpiryTime() : 0;
+      if (IsStable(lookup.slot, versions[index])) continue;
+      lookup.result = Lookup::Result::kContended;
+      is_complete = false;
+    }
     return is_complete;
   }
 
@@ -163,6 +195,7 @@ class NodeIndex final : public Index {
   size_t partition_bytes_;
   Arena arena_;
   SlotHeader* slots_;
+  Table* expiry_tables_;
   EpochDomain domain_;
   std::deque<PartitionTables> partitions_;
 };

@@ -71,8 +71,11 @@ enum class IndexFill : uint8_t {
   kFull,        // Followers must refuse new keys too.
 };
 
+inline constexpr uint64_t kNeverExpires = UINT64_MAX;
+
 struct IndexStats {
   Counter key_count;  // Of live tables.
+  Counter expiring_key_count;
   Counter index_bytes;
   Counter cache_bytes;
   Counter cached_value_count;
@@ -98,6 +101,21 @@ class PartitionIndex {
   // Requires: `key` exists, or CanInsert() covered it.
   virtual std::optional<Location> Set(TableId table, const IndexKey& key, Location location,
                                       std::optional<std::string_view> value) = 0;
+
+  // Makes all later calls of CanInsert() cover SetExpiry() too, which needs a larger margin.
+  virtual void ExpectExpiringKeys() = 0;
+  // Gives `key` its expiry time, if its location has one. It follows each Set() of such a location,
+  // in one atomic update. Requires: `key` has an expiry time, or CanInsert() covered one more key.
+  virtual void SetExpiry(TableId table, const IndexKey& key, uint64_t time_ms) = 0;
+  // Returns the expiry time of `key`, or zero.
+  virtual uint64_t FindExpiry(TableId table, const IndexKey& key) const = 0;
+  // Returns a lower bound of the expiry times of `slot`, or kNeverExpires.
+  virtual uint64_t GetEarliestExpiry(SlotId slot) const = 0;
+  // Examines the next few hundred expiring keys of `slot` at most, sets `entries` to those that
+  // expire by `time_ms`, and advances `cursor`. A complete scan updates GetEarliestExpiry().
+  // Requires: one scan of a slot at a time.
+  virtual void ScanExpiredKeys(SlotId slot, uint64_t time_ms, ScanCursor& cursor,
+                               std::vector<IndexEntry>& entries) = 0;
 
   // Removes `key` and returns its location.
   virtual std::optional<Location> Erase(TableId table, const IndexKey& key) = 0;

@@ -44,17 +44,19 @@ inline constexpr size_t kMaxPartitionMemoryBytes = 64 * kGiB - kGranuleBytes;
 
 constexpr bool IsNode(ChildRef child) { return (child & kNodeFlag) != 0; }
 
-// A Location in 57 bits.
+// A Location in 58 bits.
 constexpr uint64_t PackLocation(Location location) {
-  return (location.offset / kRecordAlignment) << 18 | location.size / kRecordAlignment;
+  return (location.offset / kRecordAlignment) << 19 | (location.size / kRecordAlignment) << 1 |
+         (location.has_expiry ? 1 : 0);
 }
 
 constexpr Location UnpackLocation(uint64_t bits) {
-  return {(bits >> 18) * kRecordAlignment,
-          static_cast<uint32_t>((bits & ((1 << 18) - 1)) * kRecordAlignment)};
+  return {(bits >> 19) * kRecordAlignment,
+          static_cast<uint32_t>((bits >> 1 & ((1 << 18) - 1)) * kRecordAlignment), (bits & 1) != 0};
 }
 
-// The size code of a key and either the location of its record or its cached value.
+// The size code of a key and either the location of its record or its cached value. In a table of
+// expiry times, the time takes the place of the location.
 class EntryWord {
  public:
   EntryWord() = default;
@@ -62,23 +64,34 @@ class EntryWord {
   static EntryWord MakeUncached(uint8_t size_code, Location location) {
     return EntryWord(PackLocation(location) << kPayloadShift | size_code);
   }
-  static EntryWord MakeCached(uint8_t size_code, BlockRef block, uint64_t value_size) {
-    return EntryWord(uint64_t{block} << 32 | value_size << kPayloadShift | kCachedFlag | size_code);
+  static EntryWord MakeCached(uint8_t size_code, BlockRef block, uint64_t value_size,
+                              bool has_expiry) {
+    return EntryWord(uint64_t{block} << 32 | value_size << kValueSizeShift |
+                     (has_expiry ? kExpiryFlag : 0) | kCachedFlag | size_code);
+  }
+  static EntryWord MakeExpiryTime(uint8_t size_code, uint64_t time_ms) {
+    return EntryWord(time_ms << kPayloadShift | size_code);
   }
 
   uint8_t GetSizeCode() const { return bits_ & (kCachedFlag - 1); }
   bool IsCached() const { return (bits_ & kCachedFlag) != 0; }
+  // Returns whether the key has an entry in the table of expiry times.
+  bool HasExpiry() const { return (bits_ & kExpiryFlag) != 0; }
+  // Requires: the word is in a table of expiry times.
+  uint64_t GetExpiryTime() const { return bits_ >> kPayloadShift; }
 
   // Requires: !IsCached().
   Location GetLocation() const { return UnpackLocation(bits_ >> kPayloadShift); }
 
   // Both require IsCached().
   BlockRef GetBlock() const { return bits_ >> 32; }
-  uint32_t GetValueSize() const { return static_cast<uint32_t>(bits_) >> kPayloadShift; }
+  uint32_t GetValueSize() const { return static_cast<uint32_t>(bits_) >> kValueSizeShift; }
 
  private:
   static constexpr uint64_t kCachedFlag = 32;
   static constexpr int kPayloadShift = 6;
+  static constexpr uint64_t kExpiryFlag = 1 << kPayloadShift;  // As in PackLocation().
+  static constexpr int kValueSizeShift = kPayloadShift + 1;
 
   explicit EntryWord(uint64_t bits) : bits_(bits) {}
 

@@ -16,8 +16,9 @@ inline constexpr uint64_t kMaxPartitionBytes = uint64_t{1} << 42;
 
 // A record in a partition's file. Both fields are multiples of kRecordAlignment.
 struct Location {
-  uint64_t offset = 0;  // Below kMaxPartitionBytes.
-  uint32_t size = 0;    // Above zero and below 2 MiB.
+  uint64_t offset = 0;      // Below kMaxPartitionBytes.
+  uint32_t size = 0;        // Above zero and below 2 MiB.
+  bool has_expiry = false;  // Whether the record has an expiry time.
 
   bool operator==(const Location&) const = default;
 };
@@ -35,6 +36,7 @@ struct Lookup {
   Result result = Result::kAbsent;
   std::string_view value;
   Location location;
+  uint64_t expiry_time_ms = 0;  // Zero for none. A key stays in the index past this time.
 };
 
 // A loop that copies the values of `lookups` in order calls this before it copies value `index`.

@@ -46,12 +46,15 @@ class PartitionTables::Update {
 };
 
 PartitionTables::PartitionTables(std::span<char> bytes, std::span<SlotHeader> slots,
-                                 size_t slot_count, const KeyHasher& hasher, EpochDomain& domain)
+                                 std::span<Table> expiry_tables, size_t slot_count,
+                                 const KeyHasher& hasher, EpochDomain& domain)
     : memory_(bytes.data()),
       slots_(slots),
+      slot_count_(slot_count),
       hasher_(hasher),
       allocator_(memory_, 2 * slot_count),
       editor_(memory_, hasher, allocator_),
+      expiries_(memory_, expiry_tables, editor_, stats_),
       cache_(bytes, allocator_.GetLimit(), hasher, domain, stats_),
       prefetcher_(memory_) {
   AdjustTableLimit();
@@ -84,7 +87,7 @@ std::optional<Location> PartitionTables::Set(TableId table_id, const IndexKey& k
       position ? memory_.GetEntry(position->entry).word.Load() : EntryWord{};
   EntryWord word = EntryWord::MakeUncached(key.size_code, location);
   if (block != 0) {
-    word = EntryWord::MakeCached(key.size_code, block, value->size());
+    word = EntryWord::MakeCached(key.size_code, block, value->size(), location.has_expiry);
     if (previous_word.IsCached()) {
       cache_.InsertReplacement(block, previous_word.GetBlock());
     } else {
@@ -94,16 +97,32 @@ std::optional<Location> PartitionTables::Set(TableId table_id, const IndexKey& k
 
   if (const Update update(*this, table_id); position) {
     memory_.StoreWord(position->entry, word);
+    if (previous_word.HasExpiry() && !location.has_expiry) expiries_.Erase(table_id, key, hash);
   } else {
     editor_.Insert(table, key, hash, word);
   }
 
   if (previous_word.IsCached()) cache_.Remove(previous_word.GetBlock());
   if (should_cache || previous_word.IsCached()) cache_.Maintain();
-  if (expected_insert_count_ > 0) --expected_insert_count_;
-  if (max_insert_count_ > 0) --max_insert_count_;
-  if (!position) AdjustTableLimit();
+  CountSet(!position);
   return previous_location;
+}
+
+void PartitionTables::SetExpiry(TableId table, const IndexKey& key, uint64_t time_ms) {
+  const uint64_t hash = hasher_.ComputeHash(key);
+  const auto position = editor_.Find(GetTable(table), key, hash);
+  if (!position || !position->word.HasExpiry()) return;
+  {
+    const Update update(*this, table);
+    expiries_.Set(table, key, hash, time_ms);
+  }
+  CountSet(/*has_inserted=*/true);
+}
+
+void PartitionTables::ScanExpiredKeys(SlotId slot, uint64_t time_ms, ScanCursor& cursor,
+                                      std::vector<IndexEntry>& entries) {
+  expiries_.ScanExpiredKeys(slot, time_ms, cursor, entries);
+  for (IndexEntry& entry : entries) entry.location = Find({slot}, entry.key).value();
 }
 
 std::optional<Location> PartitionTables::Erase(TableId table, const IndexKey& key) {
@@ -114,6 +133,7 @@ std::optional<Location> PartitionTables::Erase(TableId table, const IndexKey& ke
   {
     const Update update(*this, table);
     editor_.Erase(GetOrCreateTable(table), hash, *position);
+    if (location.has_expiry) expiries_.Erase(table, key, hash);
   }
   if (position->word.IsCached()) {
     cache_.Remove(position->word.GetBlock());
@@ -125,6 +145,7 @@ std::optional<Location> PartitionTables::Erase(TableId table, const IndexKey& ke
 bool PartitionTables::Relocate(TableId table, const IndexKey& key, Location from, Location to) {
   const auto position = FindPosition(GetTable(table), key, hasher_.ComputeHash(key));
   if (!position || memory_.GetLocation(position->word) != from) return false;
+  to.has_expiry = from.has_expiry;
   if (position->word.IsCached()) {
     memory_.GetBlock(position->word.GetBlock()).packed_location = PackLocation(to);
   } else {
@@ -153,7 +174,8 @@ void PartitionTables::FillCache(SlotId slot, const IndexKey& key, Location locat
   if (!position || position->word.IsCached() || position->word.GetLocation() != location) return;
   if (const BlockRef block = cache_.Allocate(value, location); block != 0) {
     cache_.Insert(block, hash);
-    memory_.StoreWord(position->entry, EntryWord::MakeCached(key.size_code, block, value.size()));
+    memory_.StoreWord(position->entry, EntryWord::MakeCached(key.size_code, block, value.size(),
+                                                             location.has_expiry));
   }
   cache_.Maintain();
 }
@@ -171,9 +193,11 @@ std::optional<protocol::Mutation> PartitionTables::FindCachedPut(SlotId slot,
   if (key.size_code == IndexKey::kDigestSizeCode) return std::nullopt;
   const auto position = editor_.Find(slots_[slot].table, key, hasher_.ComputeHash(key));
   if (!position || !position->word.IsCached()) return std::nullopt;
-  return protocol::Mutation{.key = AsBytes(key.words).substr(0, key.size_code),
-                            .value = {memory_.GetBlock(position->word.GetBlock()).GetValue(),
-                                      position->word.GetValueSize()}};
+  return protocol::Mutation{
+      .key = AsBytes(key.words).substr(0, key.size_code),
+      .value = {memory_.GetBlock(position->word.GetBlock()).GetValue(),
+                position->word.GetValueSize()},
+      .expiry_time_ms = position->word.HasExpiry() ? FindExpiry({slot}, key) : 0};
 }
 
 void PartitionTables::ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,
@@ -217,6 +241,7 @@ void PartitionTables::DropTable(TableId table_id) {
   if (table.root.Load() != 0) dropped_subtrees_.push_back(table.root.Load());
   table.root.Store(0);
   table.key_count.Store(0);
+  expiries_.DropTable(table_id);
   if (table_id.kind == TableKind::kStaging) EraseStagingTable(table_id.slot);
 }
 
@@ -227,6 +252,7 @@ void PartitionTables::PromoteStagingTable(SlotId slot) {
   if (live.root.Load() != 0) dropped_subtrees_.push_back(live.root.Load());
   live.root.Store(staging.root.Load());
   live.key_count.Store(staging.key_count.Load());
+  expiries_.PromoteStagingTable(slot);
   EraseStagingTable(slot);
 }
 
@@ -240,13 +266,14 @@ bool PartitionTables::CollectGarbage(std::vector<Location>& dropped_locations) {
     dropped_locations.push_back(memory_.GetLocation(word));
     if (word.IsCached()) cache_.Remove(word.GetBlock());
   }
+  const bool has_expiry_work = expiries_.CollectGarbage();
   stats_.index_bytes.Set(allocator_.GetUsedBytes());
   bool is_table_limit_short = true;
   for (int step = 0; step < kLimitStepCount && is_table_limit_short; ++step) {
     is_table_limit_short = AdjustTableLimit();
   }
   const bool has_cache_work = cache_.CollectGarbage();
-  return is_table_limit_short || has_cache_work || !dropped_subtrees_.empty();
+  return is_table_limit_short || has_cache_work || has_expiry_work || !dropped_subtrees_.empty();
 }
 
 bool PartitionTables::CanInsert(size_t key_count) {
@@ -287,6 +314,12 @@ const Table& PartitionTables::GetTable(TableId table) const {
 
 Table& PartitionTables::GetOrCreateTable(TableId table) {
   return table.kind == TableKind::kLive ? slots_[table.slot].table : staging_tables_[table.slot];
+}
+
+void PartitionTables::CountSet(bool has_inserted) {
+  if (expected_insert_count_ > 0) --expected_insert_count_;
+  if (max_insert_count_ > 0) --max_insert_count_;
+  if (has_inserted) AdjustTableLimit();
 }
 
 bool PartitionTables::AdjustTableLimit() {

@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "storage/index/expiry_tables.h"
 #include "storage/index/index.h"
 #include "storage/index/table_editor.h"
 #include "storage/index/value_cache.h"
@@ -13,15 +14,26 @@ namespace slotkv::storage {
 // divides the partition's memory between tables and cache.
 class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
  public:
-  // `bytes` is zero-filled. `slots` has all slots of the node, of which `slot_count` are this
-  // partition's.
-  PartitionTables(std::span<char> bytes, std::span<SlotHeader> slots, size_t slot_count,
-                  const KeyHasher& hasher, EpochDomain& domain);
+  // `bytes` is zero-filled. `slots` and `expiry_tables` have all slots of the node, of which
+  // `slot_count` are this partition's.
+  PartitionTables(std::span<char> bytes, std::span<SlotHeader> slots,
+                  std::span<Table> expiry_tables, size_t slot_count, const KeyHasher& hasher,
+                  EpochDomain& domain);
 
   void Prefetch(TableId table, const IndexKey& key) const override;
   std::optional<Location> Find(TableId table, const IndexKey& key) const override;
   std::optional<Location> Set(TableId table, const IndexKey& key, Location location,
                               std::optional<std::string_view> value) override;
+  void ExpectExpiringKeys() override { allocator_.SetTableCount(4 * slot_count_); }
+  void SetExpiry(TableId table, const IndexKey& key, uint64_t time_ms) override;
+  uint64_t FindExpiry(TableId table, const IndexKey& key) const override {
+    return expiries_.Find(table, key, hasher_.ComputeHash(key));
+  }
+  uint64_t GetEarliestExpiry(SlotId slot) const override {
+    return expiries_.GetEarliestExpiry(slot);
+  }
+  void ScanExpiredKeys(SlotId slot, uint64_t time_ms, ScanCursor& cursor,
+                       std::vector<IndexEntry>& entries) override;
   std::optional<Location> Erase(TableId table, const IndexKey& key) override;
   bool Relocate(TableId table, const IndexKey& key, Location from, Location to) override;
   void BeginAtomicUpdate(SlotId slot) override;
@@ -49,16 +61,20 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
   void EraseStagingTable(SlotId slot);
   const Table& GetTable(TableId table) const;
   Table& GetOrCreateTable(TableId table);
+  // Uses up one of the inserts that CanInsert() has covered.
+  void CountSet(bool has_inserted);
   // Takes a step toward the table limit that the expected inserts need. Returns whether it is
   // short.
   bool AdjustTableLimit();
 
   PartitionMemory memory_;
   std::span<SlotHeader> slots_;
+  const size_t slot_count_;
   const KeyHasher& hasher_;
   IndexStats stats_;
   TableAllocator allocator_;
   TableEditor editor_;
+  ExpiryTables expiries_;
   ValueCache cache_;
   mutable WritePrefetcher prefetcher_;
   absl::node_hash_map<SlotId, Table> staging_tables_;

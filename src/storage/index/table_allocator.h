@@ -26,6 +26,7 @@ class TableAllocator {
   // Returns the lowest limit under which `key_count` more keys can be inserted.
   size_t GetRequiredLimit(size_t key_count) const;
 
+  void SetTableCount(size_t table_count) { table_count_ = table_count; }
   size_t GetLimit() const { return limit_; }
   void SetLimit(size_t limit) { limit_ = limit; }
   size_t GetUsedBytes() const { return used_bytes_; }

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "storage/index/table_editor.h"
+
+namespace slotkv::storage {
+
+// The expiry times of a partition's keys. Each table of keys has a second table of the same kind,
+// with an entry only for each key that expires, so other keys pay nothing (journal/expiry.md).
+// The caller keeps the version of a slot odd around changes to its live table.
+// Threads: the owner core.
+class ExpiryTables {
+ public:
+  // `live_tables` has all slots of the node. Readers search them like the tables of keys.
+  ExpiryTables(PartitionMemory memory, std::span<Table> live_tables, TableEditor& editor,
+               IndexStats& stats)
+      : memory_(memory), live_tables_(live_tables), editor_(editor), stats_(stats) {}
+
+  // Returns zero if `key` has no entry.
+  uint64_t Find(TableId table, const IndexKey& key, uint64_t hash) const;
+  void Set(TableId table, const IndexKey& key, uint64_t hash, uint64_t time_ms);
+  void Erase(TableId table, const IndexKey& key, uint64_t hash);
+
+  void DropTable(TableId table);
+  void PromoteStagingTable(SlotId slot);
+  // Frees a bounded part of the dropped tables. Returns whether any remains.
+  bool CollectGarbage();
+
+  // See the methods of PartitionIndex with these names. The entries have no location.
+  uint64_t GetEarliestExpiry(SlotId slot) const;
+  void ScanExpiredKeys(SlotId slot, uint64_t time_ms, ScanCursor& cursor,
+                       std::vector<IndexEntry>& entries);
+
+ private:
+  // Lower bounds of the times in a live table. A complete scan makes the first one exact.
+  struct Bounds {
+    uint64_t earliest_ms = kNeverExpires;
+    uint64_t scanned_earliest_ms = kNeverExpires;  // Of what the latest scan has passed.
+  };
+
+  // Returns null for a staging table without entries.
+  const Table* FindTable(TableId table) const;
+  Table& GetOrCreateTable(TableId table);
+
+  PartitionMemory memory_;
+  std::span<Table> live_tables_;
+  TableEditor& editor_;
+  IndexStats& stats_;
+  absl::node_hash_map<SlotId, Table> staging_tables_;
+  absl::flat_hash_map<SlotId, Bounds> bounds_;
+  std::vector<ChildRef> dropped_subtrees_;
+  std::vector<EntryWord> dropped_words_;
+};
+
+}  // namespace slotkv::storage
