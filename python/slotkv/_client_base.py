@@ -1,0 +1,123 @@
+"""The options and the blocking operations that Client and AsyncClient share."""
+
+import dataclasses
+import datetime
+import operator
+import os
+from collections.abc import Iterable, Iterator
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from slotkv import _native, _requests
+from slotkv._requests import Bytes
+from slotkv._session import Path, Session, TlsOptions
+from slotkv.errors import SchemaMismatchError, Status
+from slotkv.table import AsyncTable, Table
+
+AnyTable = TypeVar("AnyTable", Table, AsyncTable)
+ValueAndExpiry = tuple[bytes | None, datetime.datetime | None]
+
+_UNIX_EPOCH = datetime.datetime.fromtimestamp(0, datetime.timezone.utc)
+_MILLISECOND = datetime.timedelta(milliseconds=1)
+
+
+class ClientBase:
+    _should_connect_at_once: bool
+
+    def __init__(
+        self,
+        seeds: str | Iterable[str],
+        *,
+        password: str | bytes | None = None,
+        password_file: Path | None = None,
+        tls: TlsOptions | None = None,
+        timeout: float = 10.0,
+        io_thread_count: int = 1,
+        spin_duration: float = 200e-6,
+    ) -> None:
+        """
+        seeds: HOST:PORT of one or more nodes, as a list or separated by commas.
+        password, password_file: By default, the password is $SLOTKV_PASSWORD.
+        tls: None for plaintext.
+        timeout: Seconds to connect, and for each call that has no timeout of its own.
+        io_thread_count: Background threads. Each has its own connection to each node.
+        spin_duration: Seconds for which a waiting thread busy-polls before it sleeps.
+        """
+        seed_list = seeds.split(",") if isinstance(seeds, str) else list(seeds)
+        # These checks precede the native module's, whose message would quote the password.
+        if not all(isinstance(seed, str) for seed in seed_list):
+            raise TypeError(f"seeds must be HOST:PORT strings, not {seed_list!r}")
+        if not (tls is None or isinstance(tls, TlsOptions)):
+            raise TypeError(f"tls must be a slotkv.TlsOptions or None, not {type(tls).__name__}")
+        if not 1 <= operator.index(io_thread_count) <= 256:
+            raise ValueError(f"io_thread_count is {io_thread_count}; it must be 1 to 256")
+        if password is None:
+            password = os.environ.get("SLOTKV_PASSWORD", "") if password_file is None else ""
+        self._session = Session(
+            [seed.strip().encode() for seed in seed_list],
+            os.fsencode(password),
+            os.fsencode(password_file or ""),
+            None if tls is None else [os.fsencode(field) for field in dataclasses.astuple(tls)],
+            float(timeout),
+            io_thread_count,
+            float(spin_duration),
+        )
+        if self._should_connect_at_once:
+            self._session.get_connection()
+
+    def _get_with_expiry(self, key: Bytes, timeout: float | None) -> ValueAndExpiry:
+        status, value, expiry_ms = self._session.get_connection().get_with_expiry(key, timeout)
+        if status == Status.NOT_FOUND:
+            return None, None
+        _requests.check_status(status)
+        return value, _UNIX_EPOCH + expiry_ms * _MILLISECOND if expiry_ms else None
+
+    def _scan_pages(
+        self, prefix: Bytes, max_key_size: int, includes_values: bool, timeout: float | None
+    ) -> Iterator[list[tuple[bytes, bytes]]]:
+        scan = _native.Scan(prefix, max_key_size, includes_values)
+        while not scan.is_done():
+            status, entries = scan.read_entries(self._session.get_connection(), timeout)
+            _requests.check_status(status)
+            yield entries
+
+    def _create_handle(self, table_class: type[AnyTable], info: _native.TableInfo) -> AnyTable:
+        return table_class(self._session, info.name, info.dtype, info.dimension, info.table_id)
+
+    def _create_table(
+        self, table_class: type[AnyTable], name: str, dtype: DTypeLike, dimension: int
+    ) -> AnyTable:
+        if dtype is None:  # NumPy would choose float64.
+            raise TypeError("dtype must be a NumPy dtype, not None")
+        if not 0 < operator.index(dimension) <= 2**20:
+            raise ValueError(f"dimension is {dimension}; a row must have 1 byte to 1 MiB")
+        info = self._session.get_connection().create_table(name, np.dtype(dtype).name, dimension)
+        return self._create_handle(table_class, info)
+
+    def _open_table(
+        self, table_class: type[AnyTable], name: str, dtype: DTypeLike, dimension: int | None
+    ) -> AnyTable:
+        info = self._session.get_connection().open_table(name)
+        if dtype is not None and np.dtype(dtype).name != info.dtype:
+            raise SchemaMismatchError(
+                f'table "{name}" has dtype {info.dtype}, not {np.dtype(dtype).name}'
+            )
+        if dimension is not None and dimension != info.dimension:
+            raise SchemaMismatchError(
+                f'table "{name}" has dimension {info.dimension}, not {dimension}'
+            )
+        return self._create_handle(table_class, info)
+
+    def _list_tables(self, table_class: type[AnyTable]) -> list[AnyTable]:
+        entries = self._session.get_connection().list_tables()
+        return [self._create_handle(table_class, info) for info in entries if not info.is_dropped]
+
+    def _drop_table(self, name: str) -> None:
+        for info in self._session.get_connection().drop_table(name):
+            for entries in self._scan_pages(info.key_prefix, _requests.ROW_KEY_BYTES, False, None):
+                for start in range(0, len(entries), _requests.MAX_BATCH_KEYS):
+                    keys = [key for key, _ in entries[start:start + _requests.MAX_BATCH_KEYS]]
+                    self._session.execute(_requests.prepare_delete_many(keys), None)
+            self._session.get_connection().forget_dropped_table(info)

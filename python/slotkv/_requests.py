@@ -1,0 +1,126 @@
+"""Checks the arguments of calls and interprets their results, for both kinds of client."""
+
+import datetime
+import math
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, Generic, TypeVar
+
+import numpy as np
+
+from slotkv import _native
+from slotkv.errors import Status, create_request_error
+
+Bytes = bytes | str | bytearray | memoryview
+Pairs = Mapping[bytes, Bytes] | Mapping[str, Bytes] | Iterable[tuple[Bytes, Bytes]]
+TimeToLive = float | datetime.timedelta | None
+Result = TypeVar("Result")
+
+MAX_KEY_BYTES = 1024
+MAX_BATCH_KEYS = 65536
+ROW_KEY_BYTES = 16
+_OK_STATUS = bytes([Status.OK])
+
+
+class Request(Generic[Result]):
+    """A native call, and the function that builds its result once it has run."""
+
+    __slots__ = ("call", "_build_result")
+
+    def __init__(self, call: _native.Call, build_result: Callable[[], Result]) -> None:
+        self.call = call
+        self._build_result = build_result
+
+    def get_result(self) -> Result:
+        failure = self.call.get_failure()
+        if not failure:
+            return self._build_result()
+        statuses = np.frombuffer(self.call.get_statuses(), np.uint8)
+        message = _native.describe_status(failure)
+        if len(statuses) > 1:
+            indexes = np.flatnonzero(statuses == failure)
+            message += f" ({len(indexes)} of {len(statuses)} items, first at index {indexes[0]})"
+        error = create_request_error(failure, message)
+        error.statuses = statuses
+        if isinstance(self.call, (_native.GetCall, _native.RowCall)):
+            error.partial_result = self._build_result()
+        try:
+            raise error
+        finally:
+            del error  # A cycle through the traceback would keep the buffers until a collection.
+
+
+def check_status(status: int) -> None:
+    if status != Status.OK:
+        raise create_request_error(status, _native.describe_status(status))
+
+
+def convert_time_to_live(ttl: TimeToLive) -> int:
+    """Returns `ttl` in milliseconds, or 0 for None."""
+    if ttl is None:
+        return 0
+    seconds = ttl.total_seconds() if isinstance(ttl, datetime.timedelta) else ttl
+    if not 0 < seconds < 1e12:
+        raise ValueError(f"ttl is {ttl!r}; it must be more than 0 and less than 1e12 seconds")
+    return math.ceil(seconds * 1000)
+
+
+def _check_key_collection(keys: Iterable[Any]) -> None:
+    if isinstance(keys, (str, bytes, bytearray, memoryview)):
+        raise TypeError(f"keys must be an iterable of keys, not one {type(keys).__name__}")
+
+
+def prepare_get(key: Bytes) -> Request[bytes | None]:
+    call = _native.GetCall((key,))
+    return Request(call, lambda: call.get_values()[0])
+
+
+def prepare_get_many(keys: Iterable[Bytes]) -> Request[list[bytes | None]]:
+    _check_key_collection(keys)
+    call = _native.GetCall(keys)
+    return Request(call, call.get_values)
+
+
+def prepare_put(
+    key: Bytes,
+    value: Bytes,
+    ttl: TimeToLive,
+    keep_ttl: bool,
+    if_absent: bool,
+    if_present: bool,
+    if_equal: Bytes | None,
+) -> Request[bool]:
+    if if_absent + if_present + (if_equal is not None) > 1:
+        raise ValueError("at most one of if_absent, if_present and if_equal may be given")
+    if keep_ttl and ttl is not None:
+        raise ValueError("at most one of ttl and keep_ttl may be given")
+    call = _native.WriteCall(
+        (key,), [value], convert_time_to_live(ttl), keep_ttl, if_absent, if_present, if_equal
+    )
+    return Request(call, lambda: call.get_statuses() == _OK_STATUS)
+
+
+def prepare_put_many(items: Pairs, ttl: TimeToLive) -> Request[None]:
+    keys: list[Bytes] = []
+    values: list[Bytes] = []
+    if isinstance(items, Mapping):
+        keys += items.keys()
+        values += items.values()
+    else:
+        for pair in items:
+            if isinstance(pair, str):  # One with two characters would unpack without an error.
+                raise TypeError("items must be a mapping or (key, value) pairs, but contains a str")
+            key, value = pair
+            keys.append(key)
+            values.append(value)
+    call = _native.WriteCall(keys, values, convert_time_to_live(ttl), False, False, False, None)
+    return Request(call, lambda: None)
+
+
+def prepare_delete(key: Bytes, if_equal: Bytes | None) -> Request[bool]:
+    call = _native.WriteCall((key,), None, 0, False, False, False, if_equal)
+    return Request(call, lambda: call.get_statuses() == _OK_STATUS)
+
+
+def prepare_delete_many(keys: Iterable[Bytes]) -> Request[None]:
+    _check_key_collection(keys)
+    return Request(_native.WriteCall(keys, None, 0, False, False, False, None), lambda: None)

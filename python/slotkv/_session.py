@@ -1,0 +1,108 @@
+"""Owns the native connection of a client, and runs requests on it."""
+
+import asyncio
+import dataclasses
+import os
+import threading
+import weakref
+from collections.abc import AsyncIterator, Iterator
+from typing import Any
+
+from slotkv import _native
+from slotkv._requests import Request, Result
+from slotkv.errors import ClientClosedError
+
+Path = str | os.PathLike[str]
+
+
+@dataclasses.dataclass(frozen=True)
+class TlsOptions:
+    """All files are in PEM format. A new connection uses their present contents."""
+
+    ca_file: Path = ""
+    """The CAs that issue the nodes' certificates. By default, the system's CAs."""
+    certificate_file: Path = ""
+    """For nodes that require a client certificate."""
+    key_file: Path = ""
+    """By default, the key is in certificate_file."""
+    server_name: str = ""
+    """The name that each node's certificate must have. By default, the host of its address."""
+
+
+class Session:
+    """Connects at its first use in each process. A pickle of it holds only the options."""
+
+    def __init__(self, *connection_arguments: Any) -> None:
+        self._connection_arguments = connection_arguments
+        self._is_closed = False
+        self.forget_connection()
+        _sessions.add(self)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Session, self._connection_arguments
+
+    def forget_connection(self) -> None:
+        self._connection: _native.Connection | None = None
+        self._connect_lock = threading.RLock()  # A signal handler may use the client.
+
+    def get_connection(self) -> _native.Connection:
+        with self._connect_lock:
+            if self._connection is None and not self._is_closed:
+                self._connection = _native.Connection(*self._connection_arguments)
+            connection = self._connection
+            if self._is_closed or connection is None:
+                self._connection = None
+                raise ClientClosedError("The client is closed.")
+            return connection
+
+    def close(self) -> None:
+        self._is_closed = True
+        connection, self._connection = self._connection, None
+        if connection is not None:
+            connection.close()
+
+    def execute(self, request: Request[Result], timeout: float | None) -> Result:
+        request.call.execute(self._connection or self.get_connection(), timeout)
+        return request.get_result()
+
+    async def execute_async(self, request: Request[Result], timeout: float | None) -> Result:
+        connection = self._connection or await asyncio.to_thread(self.get_connection)
+        loop = asyncio.get_running_loop()
+        future = loop.create_future()
+        request.call.submit(connection, timeout, _queues.get(loop) or _create_queue(loop), future)
+        await future
+        return request.get_result()
+
+
+async def iterate_in_thread(iterator: Iterator[Result]) -> AsyncIterator[Result]:
+    """Advances a blocking iterator, which never yields None, outside the event loop."""
+    while (element := await asyncio.to_thread(next, iterator, None)) is not None:
+        yield element
+
+
+_sessions: "weakref.WeakSet[Session]" = weakref.WeakSet()
+_queues: dict[asyncio.AbstractEventLoop, _native.CompletionQueue] = {}
+
+
+def _create_queue(loop: asyncio.AbstractEventLoop) -> _native.CompletionQueue:
+    for other_loop in list(_queues):
+        if other_loop.is_closed():
+            _queues.pop(other_loop, None)
+    queue = _queues[loop] = _native.CompletionQueue()
+    loop.add_reader(queue.fileno(), _resolve_futures, queue)
+    return queue
+
+
+def _resolve_futures(queue: _native.CompletionQueue) -> None:
+    for future, _, _ in queue.drain():
+        if not future.cancelled():
+            future.set_result(None)
+
+
+def _reset_after_fork() -> None:
+    _queues.clear()
+    for session in _sessions:
+        session.forget_connection()
+
+
+os.register_at_fork(after_in_child=_reset_after_fork)

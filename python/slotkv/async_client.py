@@ -1,0 +1,100 @@
+"""The asyncio client."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable
+
+from numpy.typing import DTypeLike
+
+from slotkv import _requests
+from slotkv._client_base import ClientBase, ValueAndExpiry
+from slotkv._requests import Bytes, Pairs, TimeToLive
+from slotkv._session import iterate_in_thread
+from slotkv.table import AsyncTable
+
+
+class AsyncClient(ClientBase):
+    """Has the options of Client, and its methods as coroutines. Any event loops may share it.
+
+    It connects in `async with`, or else at its first call. A cancelled write may still take effect.
+    """
+
+    _should_connect_at_once = False
+
+    async def __aenter__(self) -> "AsyncClient":
+        await asyncio.to_thread(self._session.get_connection)
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        self._session.close()
+
+    async def get(self, key: Bytes, *, timeout: float | None = None) -> bytes | None:
+        return await self._session.execute_async(_requests.prepare_get(key), timeout)
+
+    async def get_many(
+        self, keys: Iterable[Bytes], *, timeout: float | None = None
+    ) -> list[bytes | None]:
+        return await self._session.execute_async(_requests.prepare_get_many(keys), timeout)
+
+    async def get_with_expiry(self, key: Bytes, *, timeout: float | None = None) -> ValueAndExpiry:
+        return await asyncio.to_thread(self._get_with_expiry, key, timeout)
+
+    async def put(
+        self,
+        key: Bytes,
+        value: Bytes,
+        *,
+        ttl: TimeToLive = None,
+        keep_ttl: bool = False,
+        if_absent: bool = False,
+        if_present: bool = False,
+        if_equal: Bytes | None = None,
+        timeout: float | None = None,
+    ) -> bool:
+        request = _requests.prepare_put(key, value, ttl, keep_ttl, if_absent, if_present, if_equal)
+        return await self._session.execute_async(request, timeout)
+
+    async def put_many(
+        self, items: Pairs, *, ttl: TimeToLive = None, timeout: float | None = None
+    ) -> None:
+        await self._session.execute_async(_requests.prepare_put_many(items, ttl), timeout)
+
+    async def delete(
+        self, key: Bytes, *, if_equal: Bytes | None = None, timeout: float | None = None
+    ) -> bool:
+        return await self._session.execute_async(_requests.prepare_delete(key, if_equal), timeout)
+
+    async def delete_many(self, keys: Iterable[Bytes], *, timeout: float | None = None) -> None:
+        await self._session.execute_async(_requests.prepare_delete_many(keys), timeout)
+
+    async def scan(
+        self, prefix: Bytes = b"", *, timeout: float | None = None
+    ) -> AsyncIterator[tuple[bytes, bytes]]:
+        pages = self._scan_pages(prefix, _requests.MAX_KEY_BYTES, True, timeout)
+        async for entries in iterate_in_thread(pages):
+            for entry in entries:
+                yield entry
+
+    async def scan_keys(
+        self, prefix: Bytes = b"", *, timeout: float | None = None
+    ) -> AsyncIterator[bytes]:
+        pages = self._scan_pages(prefix, _requests.MAX_KEY_BYTES, False, timeout)
+        async for entries in iterate_in_thread(pages):
+            for key, _ in entries:
+                yield key
+
+    async def create_table(self, name: str, dtype: DTypeLike, dimension: int) -> AsyncTable:
+        return await asyncio.to_thread(self._create_table, AsyncTable, name, dtype, dimension)
+
+    async def open_table(
+        self, name: str, dtype: DTypeLike = None, dimension: int | None = None
+    ) -> AsyncTable:
+        return await asyncio.to_thread(self._open_table, AsyncTable, name, dtype, dimension)
+
+    async def list_tables(self) -> list[AsyncTable]:
+        return await asyncio.to_thread(self._list_tables, AsyncTable)
+
+    async def drop_table(self, name: str) -> None:
+        await asyncio.to_thread(self._drop_table, name)

@@ -1,0 +1,110 @@
+"""The blocking client."""
+
+from collections.abc import Iterable, Iterator
+
+from numpy.typing import DTypeLike
+
+from slotkv import _requests
+from slotkv._client_base import ClientBase, ValueAndExpiry
+from slotkv._requests import Bytes, Pairs, TimeToLive
+from slotkv.table import Table
+
+
+class Client(ClientBase):
+    """A connection to a cluster. It is thread-safe, can be pickled, and works after a fork.
+
+    A str key or value is encoded as UTF-8. Each key is linearizable; a batch is not atomic and has
+    at most 65,536 keys. `timeout` is in seconds. A call releases the GIL while it waits.
+    """
+
+    _should_connect_at_once = True
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Ends outstanding and later calls with ClientClosedError or UnknownOutcomeError."""
+        self._session.close()
+
+    def get(self, key: Bytes, *, timeout: float | None = None) -> bytes | None:
+        """Returns the value, or None if the key is absent."""
+        return self._session.execute(_requests.prepare_get(key), timeout)
+
+    def get_many(
+        self, keys: Iterable[Bytes], *, timeout: float | None = None
+    ) -> list[bytes | None]:
+        """Returns the value of each key in order, with None for an absent key."""
+        return self._session.execute(_requests.prepare_get_many(keys), timeout)
+
+    def get_with_expiry(self, key: Bytes, *, timeout: float | None = None) -> ValueAndExpiry:
+        """Returns the value or None, and the time at which it expires or None."""
+        return self._get_with_expiry(key, timeout)
+
+    def put(
+        self,
+        key: Bytes,
+        value: Bytes,
+        *,
+        ttl: TimeToLive = None,
+        keep_ttl: bool = False,
+        if_absent: bool = False,
+        if_present: bool = False,
+        if_equal: Bytes | None = None,
+        timeout: float | None = None,
+    ) -> bool:
+        """Durably writes `value`. Returns False, and writes nothing, if a condition fails.
+
+        The key expires after `ttl` seconds, at its present time if `keep_ttl`, or else never.
+        """
+        request = _requests.prepare_put(key, value, ttl, keep_ttl, if_absent, if_present, if_equal)
+        return self._session.execute(request, timeout)
+
+    def put_many(
+        self, items: Pairs, *, ttl: TimeToLive = None, timeout: float | None = None
+    ) -> None:
+        """Writes a mapping or (key, value) pairs. Of equal keys, the last wins."""
+        self._session.execute(_requests.prepare_put_many(items, ttl), timeout)
+
+    def delete(
+        self, key: Bytes, *, if_equal: Bytes | None = None, timeout: float | None = None
+    ) -> bool:
+        """Deletes the key, whether or not it exists. Returns False only if `if_equal` fails."""
+        return self._session.execute(_requests.prepare_delete(key, if_equal), timeout)
+
+    def delete_many(self, keys: Iterable[Bytes], *, timeout: float | None = None) -> None:
+        self._session.execute(_requests.prepare_delete_many(keys), timeout)
+
+    def scan(
+        self, prefix: Bytes = b"", *, timeout: float | None = None
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """Yields each key that starts with `prefix` and its value, in no order.
+
+        A key that exists throughout is yielded once; after a failover or migration, maybe again.
+        """
+        for entries in self._scan_pages(prefix, _requests.MAX_KEY_BYTES, True, timeout):
+            yield from entries
+
+    def scan_keys(self, prefix: Bytes = b"", *, timeout: float | None = None) -> Iterator[bytes]:
+        """Like scan(), without the values."""
+        for entries in self._scan_pages(prefix, _requests.MAX_KEY_BYTES, False, timeout):
+            for key, _ in entries:
+                yield key
+
+    def create_table(self, name: str, dtype: DTypeLike, dimension: int) -> Table:
+        """Opens the table, and creates it if it is absent. Many processes may do so at once."""
+        return self._create_table(Table, name, dtype, dimension)
+
+    def open_table(self, name: str, dtype: DTypeLike = None, dimension: int | None = None) -> Table:
+        """Opens an existing table, and checks `dtype` and `dimension` if they are given."""
+        return self._open_table(Table, name, dtype, dimension)
+
+    def list_tables(self) -> list[Table]:
+        """Returns the tables in order of name."""
+        return self._list_tables(Table)
+
+    def drop_table(self, name: str) -> None:
+        """Waits 5 s until no handle works, and deletes the rows. Repeat it after a failure."""
+        self._drop_table(name)

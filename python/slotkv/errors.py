@@ -1,0 +1,133 @@
+"""The statuses of single items, and the exceptions of the package."""
+
+import enum
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+class Status(enum.IntEnum):
+    """The result for one key or row. The values are those of slotkv::Status in C++."""
+
+    OK = 0
+    NOT_FOUND = 1
+    BUFFER_TOO_SMALL = 2
+    TIMEOUT = 3
+    UNKNOWN_OUTCOME = 4
+    KEY_TOO_LARGE = 5
+    VALUE_TOO_LARGE = 6
+    BATCH_TOO_LARGE = 7
+    DISK_FULL = 8
+    INDEX_FULL = 9
+    UNAUTHENTICATED = 10
+    PROTOCOL_ERROR = 11
+    CANCELLED = 12
+    PERMISSION_DENIED = 13
+    TABLE_DROPPED = 14
+    ROW_SIZE_MISMATCH = 15
+    CONDITION_FAILED = 16
+    INVALID_ITEM = 17
+    UNSUPPORTED = 18
+
+
+class Error(Exception):
+    """The base class of the package's exceptions."""
+
+
+class ConnectError(Error, ConnectionError):
+    """The client could not start. The message has the cause for each seed."""
+
+
+class TableNotFoundError(Error, LookupError):
+    """No table has this name."""
+
+
+class SchemaMismatchError(Error, ValueError):
+    """A dtype, dimension or shape differs from the table's. Nothing was written."""
+
+
+class CatalogError(Error):
+    """A record of the table catalog is malformed, full, or of a later format version."""
+
+
+class RequestError(Error):
+    """At least one item of a call failed. Its other items may have succeeded."""
+
+    status: Status
+    """UNKNOWN_OUTCOME if any item has that status, and otherwise the first failure."""
+    statuses: NDArray[np.uint8] | None = None
+    """The Status of each item, in the order of the request. None for a catalog request."""
+    partial_result: Any = None
+    """What a get would have returned, with each failed item reported as absent."""
+
+
+class UnknownOutcomeError(RequestError):
+    """A write took effect at most once, or may still do so. It is not a TimeoutError."""
+
+
+class RequestTimeoutError(RequestError, TimeoutError):
+    """The timeout expired. The failed items had no effect and never will."""
+
+
+class InvalidRequestError(RequestError, ValueError):
+    """A key, value, batch or time to live exceeds its limit."""
+
+
+class ClusterFullError(RequestError):
+    """A node has no disk space or index memory for puts."""
+
+
+class AuthenticationError(RequestError):
+    """A node refused the password."""
+
+
+class PermissionDeniedError(RequestError):
+    """The password does not permit writes."""
+
+
+class ProtocolError(RequestError):
+    """A node sent an invalid reply."""
+
+
+class UnsupportedError(RequestError):
+    """A node must be upgraded before this feature is used."""
+
+
+class ClientClosedError(RequestError):
+    """The client was closed."""
+
+    status = Status.CANCELLED
+
+
+class TableDroppedError(RequestError):
+    """The table was dropped after this handle was opened."""
+
+
+class RowSizeError(RequestError):
+    """The value of a row's key does not have the table's row size."""
+
+
+_ERROR_CLASSES: dict[int, type[RequestError]] = {
+    Status.TIMEOUT: RequestTimeoutError,
+    Status.UNKNOWN_OUTCOME: UnknownOutcomeError,
+    Status.KEY_TOO_LARGE: InvalidRequestError,
+    Status.VALUE_TOO_LARGE: InvalidRequestError,
+    Status.BATCH_TOO_LARGE: InvalidRequestError,
+    Status.INVALID_ITEM: InvalidRequestError,
+    Status.DISK_FULL: ClusterFullError,
+    Status.INDEX_FULL: ClusterFullError,
+    Status.UNAUTHENTICATED: AuthenticationError,
+    Status.PERMISSION_DENIED: PermissionDeniedError,
+    Status.PROTOCOL_ERROR: ProtocolError,
+    Status.UNSUPPORTED: UnsupportedError,
+    Status.CANCELLED: ClientClosedError,
+    Status.TABLE_DROPPED: TableDroppedError,
+    Status.ROW_SIZE_MISMATCH: RowSizeError,
+}
+
+
+def create_request_error(status: int, message: str) -> RequestError:
+    error = _ERROR_CLASSES.get(status, RequestError)(message)
+    error.status = Status(status)
+    return error

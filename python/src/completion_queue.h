@@ -1,0 +1,42 @@
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "slotkv/client.h"
+
+namespace slotkv::python {
+
+// Passes finished calls to an event loop. The client's threads never take the GIL, so they neither
+// wait for Python code nor depend on the interpreter's lifetime.
+// Threads: every method requires the GIL.
+class CompletionQueue {
+ public:
+  CompletionQueue();
+  ~CompletionQueue();
+
+  // It is readable while the queue is not empty.
+  int GetFileDescriptor() const { return state_->event.Get(); }
+
+  // Returns a function that appends `entry` and must be called exactly once, on any thread. Until
+  // then nothing frees `entry`, not even the interpreter's exit.
+  Client::Completion CreateCompletion(pybind11::object entry);
+
+  pybind11::list Drain();
+
+ private:
+  struct State {
+    FileDescriptor event;
+    std::mutex mutex;
+    std::vector<PyObject*> entries;  // Owned references.
+  };
+
+  const pid_t process_id_;
+  const std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+}  // namespace slotkv::python

@@ -1,0 +1,17 @@
+// Runs blocking client calls without the global interpreter lock (GIL).
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+namespace slotkv::python {
+
+// Calls `function`, which must not use Python objects, with the GIL released. If a signal handler
+// has raised an exception meanwhile, throws that one instead of any from `function`.
+// Requires: the calling thread holds the GIL.
+void RunWithoutGil(absl::FunctionRef<void()> function);
+
+// Runs Python's pending signal handlers, and returns whether one has raised an exception.
+// Requires: the calling thread is inside RunWithoutGil().
+bool CheckSignals();
+
+}  // namespace slotkv::python

@@ -1,0 +1,226 @@
+// The module slotkv._native. Its types are in python/slotkv/_native.pyi.
+#include <fmt/core.h>
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include <cmath>
+
+#include "calls.h"
+#include "completion_queue.h"
+#include "connection.h"
+#include "gil.h"
+#include "scan.h"
+
+namespace slotkv::python {
+namespace {
+
+namespace py = pybind11;
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+microseconds ConvertSeconds(double seconds, std::string_view parameter) {
+  constexpr double kMaxSeconds = 1e12;
+  if (std::isnan(seconds) || seconds < 0) {
+    throw py::value_error(fmt::format("{} is {}; it must not be negative", parameter, seconds));
+  }
+  return microseconds(std::llround(std::min(seconds, kMaxSeconds) * 1e6));
+}
+
+Client::Timeout ConvertTimeout(std::optional<double> seconds) {
+  return seconds ? Client::Timeout(ConvertSeconds(*seconds, "timeout")) : std::nullopt;
+}
+
+// Returns the result of `function`, which runs without the GIL.
+template <typename Function>
+auto ComputeWithoutGil(Function function) {
+  std::optional<std::invoke_result_t<Function>> result;
+  RunWithoutGil([&] { result = function(); });
+  return *std::move(result);
+}
+
+void RaiseError(const char* class_name, const char* message) {
+  PyErr_SetObject(py::module_::import("slotkv.errors").attr(class_name).ptr(),
+                  py::bytes(message).attr("decode")("utf-8", "backslashreplace").ptr());
+}
+
+void TranslateException(std::exception_ptr exception) {
+  try {
+    std::rethrow_exception(exception);
+  } catch (const TableError& error) {
+    switch (error.GetCode()) {
+      case TableError::Code::kInvalidArgument:
+        return PyErr_SetString(PyExc_ValueError, error.what());
+      case TableError::Code::kNotFound:
+        return RaiseError("TableNotFoundError", error.what());
+      case TableError::Code::kSchemaMismatch:
+        return RaiseError("SchemaMismatchError", error.what());
+      case TableError::Code::kInvalidCatalog:
+        return RaiseError("CatalogError", error.what());
+      case TableError::Code::kRequestFailed:
+        const py::object request_error =
+            py::module_::import("slotkv.errors")
+                .attr("create_request_error")(static_cast<int>(error.GetStatus()), error.what());
+        return PyErr_SetObject(request_error.get_type().ptr(), request_error.ptr());
+    }
+  } catch (const ClientError& error) {
+    RaiseError("ConnectError", error.what());
+  }
+}
+
+TableInfo CreateTableInfo(const std::string& name, std::string_view dtype, size_t dimension,
+                          uint64_t table_id) {
+  return {{name, ParseDataType(dtype), dimension}, table_id};
+}
+
+void DefineTableInfo(py::module_& module) {
+  py::class_<TableInfo>(module, "TableInfo")
+      .def(py::init(&CreateTableInfo))
+      .def_property_readonly("name", [](const TableInfo& info) { return info.schema.name; })
+      .def_property_readonly(
+          "dtype", [](const TableInfo& info) { return GetDataTypeName(info.schema.dtype); })
+      .def_property_readonly("dimension",
+                             [](const TableInfo& info) { return info.schema.dimension; })
+      .def_property_readonly("key_prefix",
+                             [](const TableInfo& info) { return py::bytes(info.GetKeyPrefix()); })
+      .def_readonly("table_id", &TableInfo::table_id)
+      .def_readonly("is_dropped", &TableInfo::is_dropped);
+}
+
+std::unique_ptr<Connection> Connect(std::vector<std::string> seeds, std::string password,
+                                    std::string password_file,
+                                    std::optional<std::array<std::string, 4>> tls, double timeout,
+                                    size_t io_thread_count, double spin_duration) {
+  ClientOptions options{.seeds = std::move(seeds),
+                        .password = std::move(password),
+                        .timeout = ConvertSeconds(timeout, "timeout"),
+                        .io_thread_count = io_thread_count,
+                        .spin_duration = ConvertSeconds(spin_duration, "spin_duration"),
+                        .password_file = std::move(password_file)};
+  if (tls) options.tls = {(*tls)[0], (*tls)[1], (*tls)[2], (*tls)[3]};
+  return std::make_unique<Connection>(std::move(options));
+}
+
+// Returns the status, the value, and the expiry time in Unix milliseconds or 0.
+py::tuple GetWithExpiry(Connection& connection, py::handle key, std::optional<double> seconds) {
+  BytesPins pins;
+  std::string value;
+  GetItem item{.key = pins.Pin(key, "key"), .value_output = &value};
+  ExpiryTime expiry_time;
+  const Client::Timeout timeout = ConvertTimeout(seconds);
+  RunWithoutGil([&] {
+    connection.GetClient().GetBatchWithExpiry({&item, 1}, {&expiry_time, 1}, timeout);
+  });
+  return py::make_tuple(static_cast<int>(item.status), py::bytes(value),
+                        expiry_time.time_since_epoch().count());
+}
+
+void DefineConnection(py::module_& module) {
+  py::class_<Connection>(module, "Connection")
+      .def(py::init(&Connect))
+      .def("close", [](Connection& self) { RunWithoutGil([&] { self.GetClient().Close(); }); })
+      .def("get_with_expiry", &GetWithExpiry)
+      .def("open_table",
+           [](Connection& self, const std::string& name) {
+             return ComputeWithoutGil([&] { return OpenTable(self.GetClient(), name).GetInfo(); });
+           })
+      .def("create_table",
+           [](Connection& self, const std::string& name, std::string_view dtype, size_t dimension) {
+             const TableSchema schema{name, ParseDataType(dtype), dimension};
+             return ComputeWithoutGil(
+                 [&] { return CreateTable(self.GetClient(), schema).GetInfo(); });
+           })
+      .def("drop_table",
+           [](Connection& self, const std::string& name) {
+             return ComputeWithoutGil([&] { return DropTable(self.GetClient(), name); });
+           })
+      .def("forget_dropped_table",
+           [](Connection& self, const TableInfo& info) {
+             RunWithoutGil([&] { ForgetDroppedTable(self.GetClient(), info); });
+           })
+      .def("list_tables", [](Connection& self) {
+        return ComputeWithoutGil([&] { return ListTables(self.GetClient()); });
+      });
+}
+
+void DefineCalls(py::module_& module) {
+  py::class_<CompletionQueue>(module, "CompletionQueue")
+      .def(py::init())
+      .def("fileno", &CompletionQueue::GetFileDescriptor)
+      .def("drain", &CompletionQueue::Drain);
+
+  py::class_<Call>(module, "Call")
+      .def("execute",
+           [](Call& self, Connection& connection, std::optional<double> timeout) {
+             self.Run(connection, ConvertTimeout(timeout), nullptr);
+           })
+      .def("submit",
+           [](const py::object& self, const py::object& connection, std::optional<double> seconds,
+              CompletionQueue& queue, const py::object& future) {
+             const Client::Timeout timeout = ConvertTimeout(seconds);
+             self.cast<Call&>().Run(
+                 connection.cast<Connection&>(), timeout,
+                 queue.CreateCompletion(py::make_tuple(future, self, connection)));
+           })
+      .def("get_statuses", &Call::GetStatuses)
+      .def("get_failure", [](const Call& self) { return static_cast<int>(self.GetFailure()); });
+
+  py::class_<GetCall, Call>(module, "GetCall")
+      .def(py::init<const py::iterable&>())
+      .def("get_values", &GetCall::GetValues);
+
+  py::class_<WriteCall, Call>(module, "WriteCall")
+      .def(py::init([](const py::iterable& keys, const std::optional<py::list>& values,
+                       int64_t time_to_live_ms, bool should_keep_expiry, bool if_absent,
+                       bool if_present, py::handle if_equal) {
+        const Condition condition = if_absent             ? Condition::kIfAbsent
+                                    : if_present          ? Condition::kIfPresent
+                                    : !if_equal.is_none() ? Condition::kIfEqual
+                                                          : Condition::kNone;
+        const WriteItem prototype{.condition = condition,
+                                  .should_keep_expiry = should_keep_expiry,
+                                  .time_to_live = milliseconds(time_to_live_ms)};
+        return std::make_unique<WriteCall>(keys, values, prototype, if_equal);
+      }));
+
+  py::class_<RowCall, Call>(module, "RowCall")
+      .def(py::init([](const TableInfo& info, const py::buffer& ids,
+                       const std::optional<py::buffer>& rows, bool is_write,
+                       int64_t time_to_live_ms) {
+        const RowCall::Type type = !is_write ? RowCall::Type::kGet
+                                   : rows    ? RowCall::Type::kPut
+                                             : RowCall::Type::kDelete;
+        return std::make_unique<RowCall>(type, info, ids, rows, milliseconds(time_to_live_ms));
+      }));
+}
+
+void DefineScan(py::module_& module) {
+  py::class_<Scan>(module, "Scan")
+      .def(py::init([](py::handle prefix, size_t max_key_size, bool includes_values) {
+        return Scan(
+            {std::string(BytesPins().Pin(prefix, "prefix")), max_key_size, includes_values});
+      }))
+      .def("is_done", &Scan::IsDone)
+      .def("read_entries",
+           [](Scan& self, Connection& connection, std::optional<double> timeout) {
+             return self.ReadEntries(connection, ConvertTimeout(timeout));
+           })
+      .def("read_rows", [](Scan& self, Connection& connection, std::optional<double> timeout,
+                           const TableInfo& info) {
+        return self.ReadRows(connection, ConvertTimeout(timeout), info);
+      });
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  module.attr("VERSION") = SLOTKV_VERSION;
+  module.def("describe_status",
+             [](uint8_t status) { return DescribeStatus(static_cast<Status>(status)); });
+  py::register_local_exception_translator(TranslateException);
+  DefineTableInfo(module);
+  DefineConnection(module);
+  DefineCalls(module);
+  DefineScan(module);
+}
+
+}  // namespace slotkv::python

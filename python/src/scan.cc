@@ -1,0 +1,52 @@
+#include "scan.h"
+
+#include "base/bytes.h"
+#include "gil.h"
+
+namespace slotkv::python {
+
+namespace py = pybind11;
+
+Status Scan::ReadPages(Scanner& scanner, Client::Timeout timeout) {
+  Status status = Status::kOk;
+  RunWithoutGil([&] { status = scanner.ReadPages(timeout); });
+  state_ = scanner.GetState();
+  is_done_ = scanner.IsDone();
+  return status;
+}
+
+py::tuple Scan::ReadEntries(Connection& connection, Client::Timeout timeout) {
+  Scanner scanner(connection.GetClient(), options_, state_);
+  const Status status = ReadPages(scanner, timeout);
+  py::list entries;
+  for (const ScanItem& page : scanner.GetPages()) {
+    for (const ScanEntry& entry : page.entries) {
+      entries.append(py::make_tuple(py::bytes(entry.key), py::bytes(entry.value)));
+    }
+  }
+  return py::make_tuple(static_cast<int>(status), entries);
+}
+
+py::tuple Scan::ReadRows(Connection& connection, Client::Timeout timeout, const TableInfo& info) {
+  Scanner scanner(connection.GetClient(), options_, state_);
+  Status status = ReadPages(scanner, timeout);
+  const Table& table = connection.GetTable(info);
+  std::string ids;
+  std::string rows;
+  RunWithoutGil([&] {
+    // A call without rows fails if the table was dropped.
+    if (status == Status::kOk) status = table.GetRows({}, {}, {}, timeout);
+    for (const ScanItem& page : scanner.GetPages()) {
+      for (const ScanEntry& entry : page.entries) {
+        const std::optional<uint64_t> row_id = info.DecodeKey(entry.key);
+        if (!row_id || status != Status::kOk) continue;
+        if (entry.value.size() != info.schema.GetRowBytes()) status = Status::kRowSizeMismatch;
+        AppendFixed(ids, *row_id);
+        rows += entry.value;
+      }
+    }
+  });
+  return py::make_tuple(static_cast<int>(status), py::bytearray(ids), py::bytearray(rows));
+}
+
+}  // namespace slotkv::python
