@@ -91,6 +91,7 @@ struct Context {
   SlotSweep commit_notice_sweep;                   // Leaders whose followers lack a commit.
   SlotSweep congestion_sweep;                      // Serving leaders that hold writes.
   SlotSweep reconfiguration_sweep;  // Pending leaders that await an old lease's end, or log space.
+  ReadLeases read_leases;
   std::vector<protocol::SlotReport> reports;  // Not yet submitted.
   Instant poll_time = Instant::max();
 };

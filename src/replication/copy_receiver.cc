@@ -2,6 +2,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/eviction.h"
+#include "replication/grantee.h"
 #include "replication/local_log.h"
 
 namespace slotkv::replication {
@@ -61,6 +62,7 @@ bool HandleCopyChunk(Context& context, Replica& replica, const CopyChunk& chunk,
                      std::string_view payload) {
   IncomingCopy& copy = replica.incoming_copy;
   if (chunk.chunk_index == 0 && chunk.copy_id > copy.id) {
+    ReleaseGrant(replica);
     replica.partition.BeginCopy(replica.slot);
     copy = {.phase = Phase::kReceiving, .id = chunk.copy_id};
     context.ScheduleRetry(replica);

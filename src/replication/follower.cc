@@ -4,7 +4,11 @@
 
 #include "base/instrumentation.h"
 #include "replication/eviction.h"
+#include "replication/grantee.h"
+#include "replication/grantor.h"
+#include "replication/lease_handover.h"
 #include "replication/local_log.h"
+#include "replication/write_admission.h"
 
 namespace slotkv::replication {
 namespace {
@@ -23,6 +27,10 @@ void SendAppendReply(Replica& replica, uint8_t flags) {
   } else {
     reply.matched_sequence = replica.matched_sequence;
     reply.durable_sequence = replica.acknowledged_sequence = GetAcknowledgeableSequence(replica);
+    if (replica.grant != nullptr &&
+        InvalidateBeforeAcknowledgement(replica, reply.durable_sequence)) {
+      reply.header.flags |= kInvalidatedFlag;
+    }
   }
   SendMessage(*replica.leader_peer, reply);
 }
@@ -95,6 +103,18 @@ SealReply MakeSealReply(const Context& context, const Replica& replica, NodeId o
     reply.remaining_support_ns = std::max(remaining, Duration::zero()).count();
   }
   return reply;
+}
+
+void HandleSeal(Context& context, Replica& replica) {
+  const protocol::SlotAssignment& assignment = context.map->GetAssignment(replica.slot);
+  if (!assignment.pending || assignment.pending->epoch != replica.epoch) return;
+  replica.has_deferred_seal = AwaitsGrantees(replica);
+  if (replica.has_deferred_seal) return;
+  SealReply reply = MakeSealReply(context, replica, assignment.active.GetLeader().node);
+  PassLease(context, replica, reply);
+  SendMessage(*replica.leader_peer, reply);
+  // A passed lease redirects the writes that were held.
+  ReleaseHeldWrites(context, replica);
 }
 
 void HandleFetch(Context& context, Replica& replica, const FetchRequest& request) {

@@ -18,6 +18,9 @@ void AcknowledgeDurableEntries(Replica& replica);
 // Returns this replica's answer to a seal of the configuration that `old_leader` leads.
 SealReply MakeSealReply(const Context& context, const Replica& replica, NodeId old_leader);
 
+// Answers the seal, or sets `has_deferred_seal`.
+void HandleSeal(Context& context, Replica& replica);
+
 void HandleFetch(Context& context, Replica& replica, const FetchRequest& request);
 
 // Asks for a copy, or for a lost commit notice. Returns whether the follower needs another tick.

@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/eviction.h"
+#include "replication/grantee.h"
 
 namespace slotkv::replication {
 namespace {
@@ -109,14 +110,16 @@ void ApplyCommittedEntries(Context& context, Replica& replica) {
   const storage::SlotLogState log = replica.GetLogState();
   const Sequence last_sequence = std::min(replica.commit_sequence, log.durable_sequence);
   const bool is_leader = replica.leadership != nullptr;
+  const bool should_cache = is_leader || replica.is_preferred_leader || replica.grant != nullptr;
   for (Sequence sequence = log.committed.sequence + 1; sequence <= last_sequence; ++sequence) {
     const protocol::LogEntry entry = replica.partition.GetUncommittedEntry(replica.slot, sequence);
     context.request_table.Record(replica.requests, entry.request);
     if (is_leader) KeepForOutgoingCopies(*replica.leadership, entry.mutations);
     const uint32_t deleted_key_count =
-        replica.partition.CommitNextEntry(replica.slot, is_leader || replica.is_preferred_leader);
+        replica.partition.CommitNextEntry(replica.slot, should_cache);
     FinishAppendedWrites(replica, entry.position, deleted_key_count);
   }
+  if (replica.grant != nullptr) RevalidateAppliedEntries(replica);
 }
 
 AcceptResult AdmitReplicatedWrite(Context& context, Replica& replica, std::string_view mutations) {

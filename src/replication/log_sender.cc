@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/copy_sender.h"
+#include "replication/grantor.h"
 #include "replication/local_log.h"
 
 namespace slotkv::replication {
@@ -263,29 +264,39 @@ LogPosition AppendAndSend(Context& context, Replica& replica, protocol::RequestI
   return position;
 }
 
+Sequence GetQuorumSequence(const Replica& replica) {
+  // The index refers only to records on this node's disk, so its log is one of the two.
+  const Sequence durable_sequence = replica.GetLogState().durable_sequence;
+  if (SLOTKV_PLANTED_BUG("acknowledge_at_one_replica")) return durable_sequence;
+  Sequence follower_sequence = 0;
+  for (const Progress& progress : replica.leadership->followers) {
+    if (progress.is_voter) {
+      follower_sequence = std::max(follower_sequence, progress.durable_sequence);
+    }
+  }
+  return std::min(durable_sequence, follower_sequence);
+}
+
 void AdvanceCommit(Context& context, Replica& replica) {
   Leadership& leadership = *replica.leadership;
   if (leadership.phase == Phase::kStartingEpoch) RequestActivationIfDurable(context, replica);
   if (leadership.phase != Phase::kServing) return;
 
-  // The index refers only to records on this node's disk, so its log is one of the two.
-  const storage::SlotLogState log = replica.GetLogState();
-  Sequence follower_sequence = 0;
-  for (const Progress& progress : leadership.followers) {
-    if (progress.is_voter) {
-      follower_sequence = std::max(follower_sequence, progress.durable_sequence);
-    }
+  Sequence sequence = GetQuorumSequence(replica);
+  const bool has_grantees = !replica.grantees.empty();
+  if (has_grantees && sequence > replica.commit_sequence) {
+    sequence = LimitCommitToGrantees(context, replica, sequence);
   }
-  if (SLOTKV_PLANTED_BUG("acknowledge_at_one_replica")) follower_sequence = log.durable_sequence;
-  replica.commit_sequence =
-      std::max(replica.commit_sequence, std::min(log.durable_sequence, follower_sequence));
-  if (replica.commit_sequence <= log.committed.sequence) return;
+  replica.commit_sequence = std::max(replica.commit_sequence, sequence);
+  if (replica.commit_sequence <= replica.GetLogState().committed.sequence) return;
 
   ApplyCommittedEntries(context, replica);
   for (Progress& progress : leadership.followers) {
     if (progress.copy != nullptr) LimitOutgoingCopyMemory(context, replica, progress);
   }
   context.Schedule(context.commit_notice_sweep, replica.slot, kCommitNoticeDelay);
+  // Reads may be waiting at a grantee.
+  if (has_grantees) context.StartSweepEarly(context.commit_notice_sweep);
 }
 
 Progress* FindProgress(Leadership& leadership, Member member) {
@@ -326,11 +337,13 @@ void HandleAppendReply(Context& context, Replica& replica, Progress& progress,
     StreamEntries(context, replica, progress);
   }
 
+  bool may_commit = RecordGranteeProgress(replica, progress.member, reply);
   if (reply.durable_sequence > progress.durable_sequence) {
     progress.durable_sequence = reply.durable_sequence;
     progress.silent_tick_count = 0;
-    if (progress.is_voter) AdvanceCommit(context, replica);
+    may_commit |= progress.is_voter;
   }
+  if (may_commit) AdvanceCommit(context, replica);
   if (!progress.is_reported_ready && IsLearnerReady(replica, progress)) {
     progress.is_reported_ready = true;
     context.Report(ReportType::kLearnerReady, replica, progress.member);

@@ -14,6 +14,9 @@ void UpdateFollowers(Context& context, Replica& replica,
 LogPosition AppendAndSend(Context& context, Replica& replica, protocol::RequestId request,
                           std::string_view mutations);
 
+// Returns the last sequence that is durable on this node and on another voter.
+Sequence GetQuorumSequence(const Replica& replica);
+
 // Acts on a follower's, or this node's, log having become durable: commits entries, or requests the
 // activation of a pending epoch.
 void AdvanceCommit(Context& context, Replica& replica);

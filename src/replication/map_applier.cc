@@ -5,6 +5,8 @@
 #include "base/instrumentation.h"
 #include "protocol/routing_table.h"
 #include "replication/copy_receiver.h"
+#include "replication/grantee.h"
+#include "replication/grantor.h"
 #include "replication/lease_handover.h"
 #include "replication/local_log.h"
 #include "replication/log_sender.h"
@@ -58,6 +60,9 @@ bool SucceedsItself(const Context& context, const SlotAssignment& assignment) {
 // Stops the readers of the replica's epoch, unless they may continue in the new one. That precedes
 // this node's answer to any seal.
 void LeaveEpoch(Context& context, Replica& replica, const SlotAssignment& assignment) {
+  if (!SLOTKV_PLANTED_BUG("keep_grant_in_new_epoch")) ReleaseGrant(replica);
+  RevokeGrants(context, replica);
+  replica.has_deferred_seal = false;
   FrozenLease& lease = replica.frozen_lease;
   if (lease.state == FrozenLease::State::kPassed && assignment.pending) {
     replica.earlier_lease_expiry = lease.expiry;

@@ -4,13 +4,13 @@
 #include "replication/copy_receiver.h"
 #include "replication/copy_sender.h"
 #include "replication/follower.h"
-#include "replication/lease_handover.h"
+#include "replication/grantee.h"
+#include "replication/grantor.h"
 #include "replication/local_log.h"
 #include "replication/log_sender.h"
 #include "replication/map_applier.h"
 #include "replication/reconfiguration.h"
 #include "replication/succession.h"
-#include "replication/write_admission.h"
 
 namespace slotkv::replication {
 namespace {
@@ -33,16 +33,9 @@ bool DispatchToFollower(Context& context, Replica& replica, MessageType type, By
       const auto mutations = ReadMutations(reader);
       return !mutations || HandleAppend(context, replica, message, *mutations);
     }
-    case MessageType::kSeal: {
-      const protocol::SlotAssignment& assignment = context.map->GetAssignment(replica.slot);
-      if (!assignment.pending || assignment.pending->epoch != replica.epoch) return true;
-      SealReply reply = MakeSealReply(context, replica, assignment.active.GetLeader().node);
-      PassLease(context, replica, reply);
-      SendMessage(*replica.leader_peer, reply);
-      // A passed lease redirects the writes that were held.
-      ReleaseHeldWrites(context, replica);
+    case MessageType::kSeal:
+      HandleSeal(context, replica);
       return true;
-    }
     case MessageType::kFetch: {
       const auto request = reader.ReadFixed<FetchRequest>();
       if (reader.IsValid()) HandleFetch(context, replica, request);
@@ -105,6 +98,33 @@ bool DispatchToLeader(Context& context, Replica& replica, Member sender, Message
 }
 
 }  // namespace
+
+void ResumeAfterGrantees(Context& context, Replica& replica) {
+  if (replica.IsServing()) AdvanceCommit(context, replica);
+  ResumeDeferredSeal(context, replica);
+}
+
+void DispatchReadLeaseMessage(Context& context, const io::PeerSender& sender,
+                              const ReadLeaseMessage& message) {
+  if (message.header.slot >= kSlotCount) return;
+  Replica* const replica = context.FindReplica(message.header.slot);
+  switch (message.header.type) {
+    case MessageType::kLeaseRequest:
+      return HandleLeaseRequest(context, sender, message);
+    case MessageType::kLeaseReply:
+      return HandleLeaseReply(context, sender, message);
+    case MessageType::kGrantRequest:
+      return HandleGrantRequest(context, sender, message);
+    case MessageType::kInvalidateReply:
+      if (replica == nullptr || !HandleInvalidateReply(*replica, sender.member, message)) return;
+      return ResumeAfterGrantees(context, *replica);
+    case MessageType::kRelease:
+      if (replica == nullptr || !HandleRelease(*replica, sender.member, message)) return;
+      return ResumeAfterGrantees(context, *replica);
+    default:
+      return HandleGrantorMessage(context, sender, message);
+  }
+}
 
 bool DispatchSlotMessage(Context& context, Member sender, const MessageHeader& header,
                          std::string_view message) {

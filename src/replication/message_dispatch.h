@@ -11,4 +11,11 @@ namespace slotkv::replication {
 bool DispatchSlotMessage(Context& context, Member sender, const MessageHeader& header,
                          std::string_view message);
 
+// Requires: the type of `message` is from kLeaseRequest to kRelease.
+void DispatchReadLeaseMessage(Context& context, const io::PeerSender& sender,
+                              const ReadLeaseMessage& message);
+
+// Continues the commits, or the seal, that have awaited a grantee of `replica`.
+void ResumeAfterGrantees(Context& context, Replica& replica);
+
 }  // namespace slotkv::replication

@@ -22,6 +22,15 @@ enum class MessageType : uint8_t {
   kCopyReply = 10,    // CopyReply.
   kPressure = 11,     // MessageHeader alone. Concerns the sending core, not a slot.
   kCacheFill = 12,    // CommitNotice, from the leader. The payload is puts of its cached values.
+  // Each of the following is a ReadLeaseMessage. Its epoch need not be applied first.
+  kLeaseRequest = 13,  // From a follower. Concerns the sending core, not a slot.
+  kLeaseReply = 14,
+  kGrantRequest = 15,  // From a follower.
+  kGrantReply = 16,
+  kInvalidate = 17,  // From the leader.
+  kInvalidateReply = 18,
+  kRevoke = 19,   // From the leader.
+  kRelease = 20,  // From a follower, which no longer reads under this grant or an earlier one.
 };
 
 // MessageHeader::flags of kAppendReply.
@@ -29,6 +38,7 @@ inline constexpr uint8_t kGapFlag = 1;           // The append did not follow `m
 inline constexpr uint8_t kRefusedFlag = 2;       // No room for the entry. Also of kCopyReply.
 inline constexpr uint8_t kNeedsCopyFlag = 4;     // The follower's contents must be replaced.
 inline constexpr uint8_t kAwaitsCommitFlag = 8;  // The follower holds uncommitted entries.
+inline constexpr uint8_t kInvalidatedFlag = 16;  // Through `durable_sequence`. See read_lease.h.
 // MessageHeader::flags of kFetchReply and kCopyChunk: the sender now waits for the receiver.
 inline constexpr uint8_t kEndOfBatchFlag = 1;
 // MessageHeader::flags of kPressure.
@@ -93,6 +103,16 @@ struct CopyReply {
   uint64_t copy_id = 0;
   uint64_t chunk_index = 0;
   uint64_t delay_ns = 0;  // Until the receiving core accepts more without exceeding its rate.
+};
+
+// A reply repeats its request, with kRefusedFlag if it refuses a lease or a grant.
+struct ReadLeaseMessage {
+  MessageHeader header;
+  uint64_t lease_id = 0;
+  uint64_t grant_id = 0;
+  // kLeaseRequest: the follower's count of such requests. kGrantReply: no later entry has
+  // committed. kInvalidate: the last entry to invalidate.
+  Sequence sequence = 0;
 };
 
 static_assert(sizeof(MessageHeader) == 16 && sizeof(AppendMessage) == 64);

@@ -5,6 +5,7 @@
 
 #include "base/instrumentation.h"
 #include "base/types.h"
+#include "replication/follower_gate.h"
 #include "replication/lease_table.h"
 
 namespace slotkv::replication {
@@ -26,9 +27,14 @@ struct alignas(8) SlotRoute {
     kReadWrite,
     kReadOnly,         // The leader is changing its followers.
     kReadUntilExpiry,  // The leader is changing. The slot's own expiry replaces any support.
+    kFollowerRead,     // Only from GetFollowerRoute(). `change_count` is the grant's version.
   };
 
   bool HoldsWrites() const { return kind == Kind::kHold || access != Access::kReadWrite; }
+  // Requires: kRedirect.
+  SlotRoute ToFollowerRoute(uint16_t grant_version) const {
+    return {Kind::kServe, Access::kFollowerRead, grant_version, nodes};
+  }
 
   Kind kind = Kind::kHold;
   Access access = Access::kReadWrite;
@@ -44,15 +50,38 @@ struct alignas(8) SlotRoute {
 // Threads: the owner core of a slot sets its route; every core reads.
 class ReadGate {
  public:
-  ReadGate(const LeaseTable& leases, ReadMode mode) : leases_(leases), mode_(mode) {}
+  // Reads from followers rely on clocks, so they also need ReadMode::kLease.
+  ReadGate(const LeaseTable& leases, ReadMode mode, bool allows_follower_reads = true)
+      : leases_(leases),
+        mode_(mode),
+        follower_gate_(allows_follower_reads && mode == ReadMode::kLease) {}
 
   ReadMode GetMode() const { return mode_; }
+  FollowerGate& GetFollowerGate() { return follower_gate_; }
+  const FollowerGate& GetFollowerGate() const { return follower_gate_; }
 
   SlotRoute GetRoute(SlotId slot) const { return routes_[slot].load(std::memory_order_acquire); }
+
+  // Returns the route for a read of `key` that a follower may answer: kServe, kHold if it should
+  // wait for a commit or a grant, or else `redirect`, which is the result of GetRoute().
+  SlotRoute GetFollowerRoute(SlotId slot, std::string_view key, SlotRoute redirect,
+                             Instant arrival_time) const {
+    if (!follower_gate_.IsEnabled()) return redirect;
+    const uint16_t version = follower_gate_.GetVersion(slot);
+    if (!FollowerGate::IsGranted(version)) {
+      return follower_gate_.MayAwaitGrant(slot, arrival_time) ? SlotRoute{} : redirect;
+    }
+    if (!follower_gate_.IsInvalidated(key)) return redirect.ToFollowerRoute(version);
+    follower_gate_.RecordContention(slot);
+    return {};
+  }
 
   // Returns whether a lookup that followed GetRoute() may be answered. `arrival_time` is any time
   // that was read after the request was received. If not, the caller holds the read and repeats it.
   bool Validate(SlotId slot, SlotRoute route, Instant arrival_time) const {
+    if (route.access == SlotRoute::Access::kFollowerRead) {
+      return follower_gate_.Validate(slot, route.change_count, arrival_time);
+    }
     const Instant required_time =
         mode_ == ReadMode::kLease ? arrival_time - kUsableLeaseDuration : arrival_time;
     const bool is_supported = leases_.GetReceivedSupportTime(route.nodes[0]) > required_time ||
@@ -82,6 +111,7 @@ class ReadGate {
  private:
   const LeaseTable& leases_;
   ReadMode mode_;
+  FollowerGate follower_gate_;
   std::array<std::atomic<SlotRoute>, kSlotCount> routes_{};
   std::array<std::atomic<Instant>, kSlotCount> expiries_{};
 };

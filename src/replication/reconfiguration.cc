@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/follower.h"
+#include "replication/grantor.h"
 #include "replication/lease_handover.h"
 #include "replication/local_log.h"
 #include "replication/log_sender.h"
@@ -92,7 +93,8 @@ void RecordAnswer(Context& context, Adoption& adoption, Member member, const Sea
 
 void SendSeals(Context& context, Replica& replica) {
   Adoption& adoption = *replica.leadership->adoption;
-  if (replica.IsInstalling()) return;
+  replica.has_deferred_seal = AwaitsGrantees(replica);
+  if (replica.IsInstalling() || replica.has_deferred_seal) return;
   RecordAnswer(context, adoption, context.self,
                MakeSealReply(context, replica, adoption.active.GetLeader().node));
   // A leader that succeeds itself needs no other answer.
@@ -181,6 +183,16 @@ void BeginReconfiguration(Context& context, Replica& replica,
   UpdateFollowers(context, replica, assignment);
   context.ScheduleRetry(replica);
   SendSeals(context, replica);
+}
+
+void ResumeDeferredSeal(Context& context, Replica& replica) {
+  if (!std::exchange(replica.has_deferred_seal, false) || replica.IsInstalling()) return;
+  SLOTKV_PROBE("replication.seal_deferred");
+  if (replica.leadership == nullptr) {
+    if (replica.leader_peer != nullptr) HandleSeal(context, replica);
+  } else if (replica.leadership->phase == Phase::kSealing) {
+    SendSeals(context, replica);
+  }
 }
 
 void HandleSealReply(Context& context, Replica& replica, Member sender, const SealReply& reply) {

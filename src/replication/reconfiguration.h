@@ -13,6 +13,9 @@ namespace slotkv::replication {
 void BeginReconfiguration(Context& context, Replica& replica,
                           const protocol::SlotAssignment& assignment);
 
+// Gives the answer to a seal that awaited the replica's grantees, whichever node leads.
+void ResumeDeferredSeal(Context& context, Replica& replica);
+
 // The remaining functions require that `replica` has a Leadership.
 
 void HandleSealReply(Context& context, Replica& replica, Member sender, const SealReply& reply);

@@ -12,6 +12,7 @@
 #include "base/types.h"
 #include "io/peer_transport.h"
 #include "protocol/slot_map.h"
+#include "replication/read_lease.h"
 #include "replication/request_table.h"
 #include "replication/slot_queue.h"
 #include "replication/write_operation.h"
@@ -189,7 +190,8 @@ struct Replica {
   bool is_evicted = false;         // Another slot needs its space.
   bool may_have_diverged = false;  // The log ends before a forced recovery.
   bool is_answering_fetch = false;
-  uint8_t silent_tick_count = 0;  // Retry ticks since the leader's last append.
+  bool has_deferred_seal = false;  // It is answered once `grantees` is empty.
+  uint8_t silent_tick_count = 0;   // Retry ticks since the leader's last append.
 
   // The latest configuration, active or pending. Messages of other epochs are ignored.
   Epoch epoch = 0;
@@ -202,6 +204,9 @@ struct Replica {
   // Known to be committed. Entries are applied up to it as they become durable here.
   Sequence commit_sequence = 0;
   Sequence acknowledged_sequence = 0;  // The highest durable sequence sent to the leader.
+
+  std::vector<Grantee> grantees;  // They outlive the leadership that added them.
+  std::unique_ptr<Grant> grant;   // Null unless this process is a follower.
 
   FrozenLease frozen_lease;
   Instant earlier_lease_expiry = Instant::min();  // Of one that was passed in an earlier epoch.

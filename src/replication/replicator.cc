@@ -10,6 +10,8 @@
 #include "replication/copy_sender.h"
 #include "replication/eviction.h"
 #include "replication/follower.h"
+#include "replication/grantee.h"
+#include "replication/grantor.h"
 #include "replication/lease_handover.h"
 #include "replication/local_log.h"
 #include "replication/log_sender.h"
@@ -65,6 +67,12 @@ void Replicator::PreviewMessages(std::span<const std::string_view> messages) con
 bool Replicator::HandleMessage(const io::PeerSender& sender, std::string_view message) {
   if (message.size() < sizeof(MessageHeader)) return true;
   const auto header = LoadFixed<MessageHeader>(message.data());
+  if (header.type >= MessageType::kLeaseRequest && header.type <= MessageType::kRelease) {
+    if (message.size() >= sizeof(ReadLeaseMessage)) {
+      DispatchReadLeaseMessage(context_, sender, LoadFixed<ReadLeaseMessage>(message.data()));
+    }
+    return true;
+  }
   if (header.type != MessageType::kPressure) {
     return DispatchSlotMessage(context_, sender.member, header, message);
   }
@@ -81,6 +89,7 @@ void Replicator::Poll() {
   ContinueSweep(
       context_.durable_sweep, now, [this](Replica& replica) { HandleDurableEntries(replica); },
       Committers::kAwaitingDurability);
+  PollReadLeases(now);
   ReleaseCongestedWrites(now);
   ContinueSweep(context_.commit_notice_sweep, now, [](Replica& replica) {
     if (replica.IsServing()) SendCommitNotices(replica);
@@ -109,6 +118,21 @@ void Replicator::Poll() {
                 context_.reconfiguration_sweep.GetDueTime(), context_.retry_sweep.GetDueTime(),
                 pressure_exchange_.GetDueTime()}));
 }
+
+void Replicator::PollReadLeases(Instant now) {
+  ReadLeases& leases = context_.read_leases;
+  ContinueSweep(leases.invalidation_sweep, now,
+                [this](Replica& replica) { RequestOverdueInvalidations(context_, replica); });
+  ContinueSweep(leases.grantee_timeout_sweep, now, [this](Replica& replica) {
+    if (TickGrantees(context_, replica)) ResumeAfterGrantees(context_, replica);
+  });
+  PollHeldLeases(context_, now);
+  context_.RequestPoll(
+      std::min({leases.invalidation_sweep.GetDueTime(), leases.grantee_timeout_sweep.GetDueTime(),
+                leases.held_poll_time}));
+}
+
+void Replicator::RequestGrant(SlotId slot) { SendGrantRequest(context_, slot); }
 
 void Replicator::PreviewWrites(std::span<const SlotId> slots) {
   PrefetchReplicas(context_, slots, Committers::kNone);
@@ -148,6 +172,7 @@ void Replicator::OnDamage(SlotId slot) {
     spdlog::error("slot {} has a corrupt record on this node's disk; it will be copied from a peer",
                   slot);
   }
+  ReleaseGrant(*replica);
   context_.ScheduleRetry(*replica);
 }
 

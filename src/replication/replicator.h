@@ -15,7 +15,9 @@ namespace slotkv::replication {
 // Replicates the slots that one core owns, each by Vertical Paxos. It performs no I/O: events
 // arrive as method calls, and actions leave through the ReplicatorHost and the partitions. Threads:
 // that core only.
-class Replicator final : public WriteSink, public storage::PartitionListener {
+class Replicator final : public WriteSink,
+                         public GrantRequester,
+                         public storage::PartitionListener {
  public:
   Replicator(ReplicatorOptions options, ReplicatorHost& host, const LeaseTable& leases,
              ReadGate& read_gate);
@@ -37,6 +39,8 @@ class Replicator final : public WriteSink, public storage::PartitionListener {
   void PreviewWrites(std::span<const SlotId> slots) override;
   void SubmitWrite(WriteOperation& operation, Instant now) override;
 
+  void RequestGrant(SlotId slot) override;
+
   void OnDurable(std::span<const SlotId> slots) override;
   void OnWritable() override;
   void OnDamage(SlotId slot) override;
@@ -48,6 +52,7 @@ class Replicator final : public WriteSink, public storage::PartitionListener {
   void ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit,
                      Committers committers = Committers::kNone);
   void HandleDurableEntries(Replica& replica);
+  void PollReadLeases(Instant now);
   void ReleaseCongestedWrites(Instant now);
   void Tick(Replica& replica, Instant now);
   void SubmitReports(Instant now);
