@@ -17,7 +17,7 @@ TESTS_tsan := base_test bench_test client_test index_test io_test
 LABELS_asan := unit|seeds
 LABELS_tsan := unit
 
-.PHONY: build demo test test-asan test-tsan fuzz lint format package clean
+.PHONY: build demo test test-asan test-tsan fuzz lint format package test-packages clean
 .NOTPARALLEL:
 
 build:
@@ -55,7 +55,15 @@ format:
 
 package: build
 	@$(INSTALL) package
+	rm -rf build/packages build/wheel/lib.*
 	cpack --config build/release/CPackConfig.cmake -B build/packages
+	rm -r build/packages/_CPack_Packages
+	CMAKE_CXX_COMPILER_LAUNCHER=ccache /usr/bin/python3 -m pip wheel --no-build-isolation \
+		--no-deps --no-index --wheel-dir build/packages .
+
+test-packages: package
+	@$(INSTALL) test
+	scripts/check_packages.sh $(PYTEST_FLAGS)
 
 clean:
 	rm -rf build

@@ -15,7 +15,7 @@ REPOSITORY = pathlib.Path(__file__).resolve().parent
 class CMakeBuild(build_ext):
     def build_extension(self, extension: Extension) -> None:
         build_directory = pathlib.Path(self.build_temp).resolve()
-        module_path = self.get_ext_fullpath(extension.name)  # type: ignore[attr-defined]
+        module_path = self.get_ext_fullpath(extension.name)  # type: ignore[no-untyped-call]
         job_count = subprocess.check_output([REPOSITORY / "scripts/count_jobs.sh"], text=True)
         for arguments in (
             [f"-S{REPOSITORY}", f"-B{build_directory}", "-GNinja", "-DCMAKE_BUILD_TYPE=Release",

@@ -6,7 +6,8 @@ include(GNUInstallDirs)
 add_library(slotkv_shared SHARED $<TARGET_OBJECTS:slotkv_client>)
 target_link_libraries(slotkv_shared PRIVATE slotkv_client)
 set(exports ${PROJECT_SOURCE_DIR}/packaging/libslotkv.map)
-target_link_options(slotkv_shared PRIVATE LINKER:--version-script=${exports} LINKER:--no-undefined)
+target_link_options(slotkv_shared PRIVATE LINKER:--version-script=${exports} LINKER:--no-undefined
+                    LINKER:--exclude-libs,ALL)
 target_compile_features(slotkv_shared INTERFACE cxx_std_20)
 # Before 1.0, each minor version may change the binary interface.
 set_target_properties(

@@ -66,7 +66,9 @@ class Session:
         return request.get_result()
 
     async def execute_async(self, request: Request[Result], timeout: float | None) -> Result:
-        connection = self._connection or await asyncio.to_thread(self.get_connection)
+        connection = self._connection
+        if connection is None:
+            connection = await asyncio.to_thread(self.get_connection)
         loop = asyncio.get_running_loop()
         future = loop.create_future()
         request.call.submit(connection, timeout, _queues.get(loop) or _create_queue(loop), future)
@@ -76,7 +78,7 @@ class Session:
 
 async def iterate_in_thread(iterator: Iterator[Result]) -> AsyncIterator[Result]:
     """Advances a blocking iterator, which never yields None, outside the event loop."""
-    while (element := await asyncio.to_thread(next, iterator, None)) is not None:
+    while (element := await asyncio.to_thread(lambda: next(iterator, None))) is not None:
         yield element
 
 

@@ -86,15 +86,17 @@ class AsyncClient(ClientBase):
                 yield key
 
     async def create_table(self, name: str, dtype: DTypeLike, dimension: int) -> AsyncTable:
-        return await asyncio.to_thread(self._create_table, AsyncTable, name, dtype, dimension)
+        return await asyncio.to_thread(
+            lambda: self._create_table(AsyncTable, name, dtype, dimension)
+        )
 
     async def open_table(
         self, name: str, dtype: DTypeLike = None, dimension: int | None = None
     ) -> AsyncTable:
-        return await asyncio.to_thread(self._open_table, AsyncTable, name, dtype, dimension)
+        return await asyncio.to_thread(lambda: self._open_table(AsyncTable, name, dtype, dimension))
 
     async def list_tables(self) -> list[AsyncTable]:
-        return await asyncio.to_thread(self._list_tables, AsyncTable)
+        return await asyncio.to_thread(lambda: self._list_tables(AsyncTable))
 
     async def drop_table(self, name: str) -> None:
         await asyncio.to_thread(self._drop_table, name)

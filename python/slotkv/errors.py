@@ -29,6 +29,7 @@ class Status(enum.IntEnum):
     CONDITION_FAILED = 16
     INVALID_ITEM = 17
     UNSUPPORTED = 18
+    INVALID_SLOT = 19
 
 
 class Error(Exception):
