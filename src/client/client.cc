@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/secrets.h"
 #include "client/driver.h"
 #include "protocol/limits.h"
 
@@ -16,6 +17,13 @@ constexpr size_t kMaxIoThreadCount = 256;
 // Limits `timeout` to a range in which deadlines cannot overflow.
 std::chrono::microseconds ClampTimeout(std::chrono::microseconds timeout) {
   return std::clamp<std::chrono::microseconds>(timeout, {}, std::chrono::years(10));
+}
+
+std::string ReadPassword(const ClientOptions& options) {
+  if (!options.password.empty()) throw ClientError("password and password_file are both set");
+  const absl::StatusOr<Secrets> passwords = ReadSecretFile(options.password_file);
+  if (!passwords.ok()) throw ClientError(std::string(passwords.status().message()));
+  return passwords->front();
 }
 
 }  // namespace
@@ -45,7 +53,7 @@ std::string_view DescribeStatus(Status status) {
     case Status::kIndexFull:
       return "The node's index memory (--memory) is full; gets and deletes still work.";
     case Status::kUnauthenticated:
-      return "The node refused the password.";
+      return "The node refused the password, or TLS with it failed.";
     case Status::kProtocolError:
       return "The node's reply does not follow slotkv's batch protocol.";
     case Status::kCancelled:
@@ -78,9 +86,7 @@ class Client::Implementation {
       throw ClientError(fmt::format("io_thread_count is {}; the limit is {}",
                                     options.io_thread_count, kMaxIoThreadCount));
     }
-    if (options.tls.has_value() || !options.password_file.empty()) {
-      throw ClientError("this build supports neither tls nor password_file");
-    }
+    if (!options.password_file.empty()) options.password = ReadPassword(options);
     options.timeout = timeout_;
     options.spin_duration = ClampTimeout(options.spin_duration);
     do {

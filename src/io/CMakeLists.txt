@@ -1,1 +1,1 @@
-slotkv_add_library(slotkv_io slotkv_base OpenSSL::Crypto PkgConfig::liburing spdlog::spdlog)
+slotkv_add_library(slotkv_io slotkv_tls PkgConfig::liburing spdlog::spdlog)

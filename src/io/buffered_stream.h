@@ -31,11 +31,11 @@ class BufferedStream : public Stream {
   void WriteDirectly(std::string_view bytes) final;
   size_t PollOutput(size_t size) final;
   size_t GetOutputBytes() const final { return output_bytes_; }
-  size_t GetMemoryBytes() const final { return memory_bytes_; }
-  void SetUrgent(bool is_urgent) final { is_urgent_ = is_urgent; }
-  void SetReceiveLimit(size_t size) final { receive_limit_ = size; }
-  void PauseInput() final { is_paused_ = true; }
-  void ResumeInput() final;
+  size_t GetMemoryBytes() const override { return memory_bytes_; }
+  void SetUrgent(bool is_urgent) override { is_urgent_ = is_urgent; }
+  void SetReceiveLimit(size_t size) override { receive_limit_ = size; }
+  void PauseInput() override { is_paused_ = true; }
+  void ResumeInput() override;
   void Detach(Callback<void(Socket)> on_detached) final;
 
   // Sends output and makes the deferred calls of the handler. May destroy the stream.

@@ -23,6 +23,8 @@
 
 namespace slotkv::io {
 
+class BufferPool;
+
 // A one-shot timer. Destroying it cancels it.
 class Timer {
  public:
@@ -106,6 +108,8 @@ class EventLoop {
   virtual std::unique_ptr<Stream> Connect(const std::string& address, StreamHandler& handler) = 0;
   // Serves `socket`, which may come from another loop of this node.
   virtual std::unique_ptr<Stream> Adopt(Socket socket, StreamHandler& handler) = 0;
+  // Returns the pool of the loop's streams, for a stream that wraps one of them.
+  virtual BufferPool& GetBufferPool() = 0;
 };
 
 }  // namespace slotkv::io

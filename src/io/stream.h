@@ -18,7 +18,7 @@ class DetachedSocket {
 };
 using Socket = std::unique_ptr<DetachedSocket>;
 
-// A handler may destroy its stream in any of these calls.
+// A handler may destroy its stream in any of these calls but OnBuffersChanged().
 class StreamHandler {
  public:
   virtual ~StreamHandler() = default;
@@ -28,6 +28,8 @@ class StreamHandler {
   virtual size_t OnReceive(std::string_view input) = 0;
   // The kernel has taken the last byte of the output.
   virtual void OnOutputDrained() {}
+  // Undelivered input is about to change GetMemoryBytes().
+  virtual void OnBuffersChanged() {}
   // The peer will send nothing more (`status` is OK, and output is still sent), or the connection
   // has failed. A failure can follow the end of input; nothing follows a failure.
   virtual void OnClose(const absl::Status& status) = 0;
@@ -60,6 +62,8 @@ class Stream {
   virtual size_t GetOutputBytes() const = 0;
   // Returns the capacity of the input and output buffers that this stream holds.
   virtual size_t GetMemoryBytes() const = 0;
+  // Returns whether the stream holds input that it has not delivered: the start of a TLS record.
+  virtual bool HasUndeliveredInput() const { return false; }
 
   // A hint that new input should be delivered ahead of the loop's tasks, timers and other streams.
   virtual void SetUrgent(bool is_urgent) = 0;

@@ -42,6 +42,7 @@ class UringLoop final : public EventLoop, CompletionHandler {
   absl::Status Listen(const std::string& address, Callback<void(Socket)> on_accept) override;
   std::unique_ptr<Stream> Connect(const std::string& address, StreamHandler& handler) override;
   std::unique_ptr<Stream> Adopt(Socket socket, StreamHandler& handler) override;
+  BufferPool& GetBufferPool() override { return stream_context_.pool; }
 
  private:
   class LoopTimer;

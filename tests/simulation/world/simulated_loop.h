@@ -34,6 +34,7 @@ class SimulatedLoop final : public io::EventLoop {
   std::unique_ptr<io::Stream> Connect(const std::string& address,
                                       io::StreamHandler& handler) override;
   std::unique_ptr<io::Stream> Adopt(io::Socket socket, io::StreamHandler& handler) override;
+  io::BufferPool& GetBufferPool() override { return buffer_pool_; }
 
   EventGroup& GetEvents() { return events_; }
   // Stops the events, and stores a part of each write in flight.

@@ -1,1 +1,1 @@
-slotkv_add_test(io_test slotkv_io slotkv_simulation_world)
+slotkv_add_test(io_test slotkv_io slotkv_simulation_world slotkv_tools_common)

@@ -1,0 +1,79 @@
+// Threads that compute TLS handshakes, each of which would stall an event loop for milliseconds.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <condition_variable>
+#include <functional>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/types.h"
+#include "tls/handshake.h"
+
+namespace slotkv::io {
+
+// One handshake, which alternates between its loop and the pool.
+struct HandshakeJob {
+  std::shared_ptr<const tls::Context> context;
+  std::string host;
+  LoopIndex loop = 0;
+  Callback<void()> on_step_done;  // Threads: `loop`, where it runs unless it is null.
+
+  // The pool's from Submit() until `on_step_done`.
+  std::string input;
+  size_t consumed_bytes = 0;
+  std::string output;
+  absl::StatusOr<std::unique_ptr<tls::RecordLayer>> result = nullptr;
+  std::unique_ptr<tls::Handshake> handshake;
+
+  // Guarded by the pool's mutex.
+  bool is_active = false;
+  std::optional<std::list<std::shared_ptr<HandshakeJob>>::iterator> queue_position;
+};
+
+// A job is active, and holds OpenSSL's state, from its first step until Release(). The number of
+// active jobs is limited, and their steps precede those of others, so that under overload the pool
+// completes handshakes instead of only starting them. Threads: all. Its methods take a mutex.
+class HandshakePool {
+ public:
+  using PostFunction = std::function<void(LoopIndex, Callback<void()>)>;
+
+  // The threads inherit the caller's signal mask, and call `post` to run a function on a loop.
+  HandshakePool(size_t thread_count, size_t max_active_count, PostFunction post);
+  HandshakePool(const HandshakePool&) = delete;
+  HandshakePool& operator=(const HandshakePool&) = delete;
+  ~HandshakePool() { Stop(); }
+
+  // Runs Handshake::Advance() on the job's input.
+  void Submit(const std::shared_ptr<HandshakeJob>& job);
+  // Ends `job`, at any stage.
+  void Release(HandshakeJob& job);
+  // Returns whether a job waits because the limit of active jobs is reached.
+  bool IsFull();
+  // Joins the threads. Later steps never complete.
+  void Stop();
+
+ private:
+  using Queue = std::list<std::shared_ptr<HandshakeJob>>;
+
+  std::shared_ptr<HandshakeJob> WaitForJob();  // Returns null after Stop().
+  void RunThread();
+
+  const size_t max_active_count_;
+  const PostFunction post_;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  Queue active_jobs_;  // Those that have a step to run.
+  Queue new_jobs_;
+  size_t active_count_ = 0;
+  bool is_stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace slotkv::io
