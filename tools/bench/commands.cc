@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "tools/bench/rate_search.h"
 #include "tools/bench/report.h"
 
 namespace slotkv::bench {
@@ -123,21 +124,21 @@ ExitStatus SearchRate(const CommandOptions& options, const SearchOptions& search
     return report;
   };
 
-  double passing_rate = 0;
-  double failing_rate = search.max_rate;
-  if (failing_rate == 0) {
+  double max_rate = search.max_rate;
+  if (max_rate == 0) {
     summary["peak"] = run_trial(0);
-    failing_rate = summary["peak"][kind]["count"].get<double>() / workload.duration_seconds;
+    max_rate = summary["peak"][kind]["count"].get<double>() / workload.duration_seconds;
   }
+  RateSearch rates(max_rate);
   for (uint32_t step = 0;
-       step < search.step_count && failing_rate > 0 && wrong_report.is_null() && !is_interrupted;
+       step < search.step_count && max_rate > 0 && wrong_report.is_null() && !is_interrupted;
        ++step) {
-    const double rate = (passing_rate + failing_rate) / 2;
-    const Json report = run_trial(rate);
-    summary["trials"].push_back(report);
-    (report["passed"] ? passing_rate : failing_rate) = rate;
-    if (report["passed"]) summary["best"] = report;
+    const double rate = rates.EstimateThreshold();
+    summary["trials"].push_back(run_trial(rate));
+    if (!is_interrupted) rates.RecordTrial(rate, summary["trials"].back()["passed"]);
   }
+  const std::optional<size_t> best_index = rates.FindBestTrial();
+  if (best_index) summary["best"] = summary["trials"][*best_index];
 
   const Json& shown_report = wrong_report.is_null() ? summary["best"] : wrong_report;
   if (options.print_json) {
@@ -149,7 +150,7 @@ ExitStatus SearchRate(const CommandOptions& options, const SearchOptions& search
   }
   session.SaveHistory();
   if (!wrong_report.is_null()) return ExitStatus::kWrongAnswer;
-  return passing_rate > 0 ? ExitStatus::kSuccess : ExitStatus::kRequestsFailed;
+  return best_index ? ExitStatus::kSuccess : ExitStatus::kRequestsFailed;
 }
 
 }  // namespace slotkv::bench

@@ -20,15 +20,15 @@ struct CommandOptions {
 
 struct SearchOptions {
   double p99_limit_us = 1000;
-  uint32_t step_count = 6;
+  uint32_t step_count = 12;
   double max_rate = 0;  // 0: the rate of a closed-loop run.
 };
 
 ExitStatus ExecuteActivity(Activity activity, const CommandOptions& options,
                            const std::atomic<bool>& is_interrupted);
 
-// Bisects the rate. A rate passes if nothing fails and the p99 of lookups (of updates, if the
-// workload is write-only) is within the limit.
+// Searches the rate with RateSearch. A trial passes if nothing fails and the p99 of lookups (of
+// updates, if the workload is write-only) is within the limit.
 ExitStatus SearchRate(const CommandOptions& options, const SearchOptions& search,
                       const std::atomic<bool>& is_interrupted);
 

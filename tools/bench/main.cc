@@ -90,7 +90,7 @@ class CommandLine {
                         [this] { return SearchRate(options_, search_, is_interrupted); });
     command.add_option("--p99-limit-us", search_.p99_limit_us, "The limit")
         ->check(CLI::PositiveNumber);
-    command.add_option("--steps", search_.step_count, "The number of bisection steps")
+    command.add_option("--steps", search_.step_count, "The number of trials")
         ->check(CLI::Range(1, 30));
     command.add_option("--max-rate", search_.max_rate, "The upper bound; 0 measures a closed loop")
         ->check(CLI::Range(0.0, 1e10));

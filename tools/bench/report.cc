@@ -39,12 +39,17 @@ Json NameCounts(const std::map<Enumeration, uint64_t>& counts,
 }
 
 Json SummarizeOperations(const OperationStatistics& statistics, double seconds) {
+  Json timeline = Json::array();
+  for (const auto& [batch_count, total_latency] : statistics.timeline) {
+    timeline.push_back(Divide(1e6 * ToSeconds(total_latency), batch_count));
+  }
   return {{"count", statistics.key_count},
           {"per_second", Divide(statistics.key_count, seconds)},
           {"distinct_share", Divide(statistics.distinct_key_count, statistics.key_count)},
           {"not_found_count", statistics.not_found_count},
           {"batch_count", statistics.latency_ns.GetCount()},
           {"latency_us", SummarizeLatency(statistics.latency_ns)},
+          {"mean_latency_timeline_us", std::move(timeline)},
           {"errors", NameCounts(statistics.error_counts, kStatusNames)},
           {"dropped_batch_count", statistics.dropped_batch_count},
           {"longest_unavailability_seconds", ToSeconds(statistics.longest_unavailability)}};

@@ -6,6 +6,12 @@
 
 namespace slotkv::bench {
 
+void OperationStatistics::AddToTimeline(size_t index, TimelineInterval batches) {
+  timeline.resize(std::max(timeline.size(), index + 1));
+  timeline[index].batch_count += batches.batch_count;
+  timeline[index].total_latency += batches.total_latency;
+}
+
 void OperationStatistics::Merge(const OperationStatistics& other) {
   latency_ns.Merge(other.latency_ns);
   key_count += other.key_count;
@@ -14,6 +20,9 @@ void OperationStatistics::Merge(const OperationStatistics& other) {
   for (const auto& [status, count] : other.error_counts) error_counts[status] += count;
   dropped_batch_count += other.dropped_batch_count;
   longest_unavailability = std::max(longest_unavailability, other.longest_unavailability);
+  for (size_t index = 0; index < other.timeline.size(); ++index) {
+    AddToTimeline(index, other.timeline[index]);
+  }
 }
 
 void Statistics::AddWrongAnswer(const WrongAnswer& answer) {

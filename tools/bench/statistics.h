@@ -17,6 +17,12 @@ constexpr bool IsError(Status status) {
   return status != Status::kOk && status != Status::kNotFound;
 }
 
+// The batches that were to be sent during one interval of Workload::timeline_seconds.
+struct TimelineInterval {
+  uint64_t batch_count = 0;
+  Clock::duration total_latency{};
+};
+
 // For lookups or for updates. Latencies and rates cover the measured interval; failures cover the
 // warm-up too.
 struct OperationStatistics {
@@ -27,7 +33,9 @@ struct OperationStatistics {
   std::map<Status, uint64_t> error_counts;
   uint64_t dropped_batch_count = 0;  // Never sent, because the backlog overflowed or did not drain.
   Clock::duration longest_unavailability{};
+  std::vector<TimelineInterval> timeline;
 
+  void AddToTimeline(size_t index, TimelineInterval batches);
   void Merge(const OperationStatistics& other);
 };
 

@@ -120,8 +120,19 @@ Worker::Stream& Worker::ChooseStream() {
 
 void Worker::AdvanceArrivalTime() {
   constexpr double kMaxGapSeconds = 1e8;  // Keeps the sum within the clock's range.
-  next_arrival_time_ +=
-      ToDuration(std::min(absl::Exponential(random_, batches_per_second_), kMaxGapSeconds));
+  const Clock::duration period = ToDuration(workload_.burst_period_seconds);
+  const Clock::duration burst = ToDuration(workload_.burst_seconds);
+  // Gaps are memoryless, so one that crosses a change of the rate is drawn again from there.
+  while (next_arrival_time_ < schedule_.end) {
+    const Clock::duration phase = (next_arrival_time_ - schedule_.start) % period;
+    const bool is_in_burst = phase < burst;
+    const double rate = batches_per_second_ * (is_in_burst ? workload_.burst_factor : 1);
+    const Clock::duration gap =
+        ToDuration(std::min(absl::Exponential(random_, rate), kMaxGapSeconds));
+    const Clock::duration remaining_time = (is_in_burst ? burst : period) - phase;
+    next_arrival_time_ += std::min(gap, remaining_time);
+    if (gap < remaining_time) return;
+  }
 }
 
 size_t Worker::DrawKeys(const Stream& stream, Clock::time_point intended_time) {
@@ -243,7 +254,14 @@ void Worker::FinishRequest(Request& request) {
   if (request.completion_time >= schedule_.measurement_start) {
     statistics.longest_unavailability = std::max(statistics.longest_unavailability, unavailability);
   }
-  if (IsMeasured(request.intended_time)) statistics.latency_ns.Record(Duration(latency).count());
+  if (IsMeasured(request.intended_time)) {
+    statistics.latency_ns.Record(Duration(latency).count());
+    if (workload_.timeline_seconds > 0) {
+      const double seconds = ToSeconds(request.intended_time - schedule_.measurement_start);
+      statistics.AddToTimeline(static_cast<size_t>(seconds / workload_.timeline_seconds),
+                               {1, latency});
+    }
+  }
   if (IsMeasured(request.completion_time)) {
     const bool is_complete = answered_count == batch.GetItemCount();
     statistics.key_count += answered_count + (is_complete ? request.repeat_count : 0);

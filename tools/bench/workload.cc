@@ -22,6 +22,7 @@ namespace {
 constexpr const char* kGroup = "Workload (as a TOML key, replace - with _)";
 constexpr double kMaxCount = 4e9;
 constexpr double kMaxSeconds = 1e7;
+constexpr size_t kMaxTimelineIntervalCount = 1000000;
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 class OptionAdder {
@@ -127,6 +128,14 @@ void AddGeneratorOptions(OptionAdder& adder, Workload& workload) {
   adder.AddNumber("--rate", workload.rate, 0, 1e10,
                   "Lookups per second (updates, if write-only) with Poisson arrivals; 0 is a "
                   "closed loop");
+  adder.AddNumber("--burst-factor", workload.burst_factor, 0.001, 1000,
+                  "Open loop: multiplies --rate during a burst");
+  adder.AddNumber("--burst-seconds", workload.burst_seconds, 0, kMaxSeconds,
+                  "The length of the burst with which each period begins");
+  adder.AddNumber("--burst-period-seconds", workload.burst_period_seconds, 0.001, kMaxSeconds,
+                  "The length of those periods; the first begins with the warm-up");
+  adder.AddNumber("--timeline-seconds", workload.timeline_seconds, 0, kMaxSeconds,
+                  "If not 0, --json lists the mean latency of each interval of this length");
   adder.AddNumber("--duration-seconds", workload.duration_seconds, 0.001, kMaxSeconds,
                   "The measured interval");
   adder.AddNumber("--warmup-seconds", workload.warmup_seconds, 0, kMaxSeconds,
@@ -203,6 +212,16 @@ void ValidateWorkload(const Workload& workload) {
       "the larger batch size times value_max_bytes",
       uint64_t{std::max(workload.batch_size, workload.write_batch_size)} * workload.value_max_bytes,
       "the buffer limit of a batch", kGiB);
+  if (workload.burst_seconds > workload.burst_period_seconds) {
+    throw std::invalid_argument(fmt::format("burst_seconds ({}) exceeds burst_period_seconds ({})",
+                                            workload.burst_seconds, workload.burst_period_seconds));
+  }
+  if (workload.timeline_seconds > 0 &&
+      workload.duration_seconds / workload.timeline_seconds > kMaxTimelineIntervalCount) {
+    throw std::invalid_argument(fmt::format(
+        "duration_seconds ({}) exceeds {} intervals of timeline_seconds ({})",
+        workload.duration_seconds, kMaxTimelineIntervalCount, workload.timeline_seconds));
+  }
   if (workload.protocol == Protocol::kMemcached) {
     require_at_most("key_bytes", workload.key_bytes, "the limit of memcached", 250);
   }

@@ -50,6 +50,10 @@ struct Workload {
   double delete_share = 0;
 
   double rate = 0;
+  double burst_factor = 1;
+  double burst_seconds = 0;
+  double burst_period_seconds = 1;
+  double timeline_seconds = 0;
   double duration_seconds = 10;
   double warmup_seconds = 1;
   uint32_t threads = 1;

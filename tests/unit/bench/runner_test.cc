@@ -127,6 +127,21 @@ TEST_F(RunnerTest, ContendedRunOnACorrectStoreHasNoWrongAnswer) {
   EXPECT_THAT(Verify(), IsEmpty());
 }
 
+TEST_F(RunnerTest, BurstsMultiplyTheArrivalsOfTheirIntervals) {
+  workload_.batch_size = 1;
+  workload_.lookups_per_update = std::numeric_limits<double>::infinity();
+  workload_.rate = 4000;
+  workload_.burst_factor = 10;
+  workload_.burst_seconds = workload_.timeline_seconds = 0.05;
+  workload_.burst_period_seconds = 0.1;
+  const auto timeline = Run(Activity::kRunWorkload)->statistics.lookups.timeline;
+  ASSERT_EQ(timeline.size(), 4);
+  for (size_t index = 0; index < timeline.size(); ++index) {
+    const double expected_count = index % 2 == 0 ? 2000 : 200;
+    EXPECT_NEAR(timeline[index].batch_count, expected_count, expected_count / 2) << index;
+  }
+}
+
 TEST_F(RunnerTest, CatchesEachFaultOfTheStore) {
   Run(Activity::kSweepPuts, Fault::kIgnorePuts);
   EXPECT_EQ(Verify(), Count(Verdict::kLost, 250));
