@@ -2,10 +2,10 @@
 
 import contextlib
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from benchmarks import servers
-from benchmarks.environment import GIB, MIB, CpuPlan, Environment, format_list
+from benchmarks.environment import GIB, MIB, CpuPlan, Environment, format_list, run_command
 from benchmarks.generator import Generator, Report
 from benchmarks.measurement import Measurement, measure_search
 from benchmarks.servers import NODE_COUNT, Server, SlotkvCluster
@@ -51,6 +51,14 @@ class Deployment:
                 f"{options['key_count']:,} keys, {options['threads']} generator threads")
 
 
+def keep_leaders(environment: Environment) -> Environment:
+    """Returns an environment in which slotkv does not spread the load of one node over three."""
+    if "--leader-balancing" not in run_command([environment.find_program("slotkv-server"), "-h"]):
+        return environment  # A baseline that predates the option.
+    return replace(environment,
+                   server_options=[*environment.server_options, "leader-balancing=off"])
+
+
 class Deployer:
     """Deploys each system for one case."""
 
@@ -83,6 +91,8 @@ class Deployer:
         data_bytes = self._key_count * shape.row_bytes
         memory_bytes = data_bytes // 8 if shape.is_tiered else 2 * data_bytes + 512 * MIB
         if system == "slotkv":
+            if shape.is_single_core:
+                environment = keep_leaders(environment)
             return servers.start_slotkv(environment, plan, shape.cores_per_node, memory_bytes,
                                         max(GIB, int(data_bytes * shape.disk_to_data_ratio)))
         if system == "kvrocks":

@@ -7,7 +7,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
-from harness.ports import reserve_port_block  # noqa: E402
+from harness.ports import BLOCK_SIZE, reserve_port_block  # noqa: E402
 from harness.programs import REPOSITORY, Programs  # noqa: E402
 
 LOG_TAIL_LINE_COUNT = 40
@@ -45,11 +45,12 @@ def open_programs(config):
 
 
 @contextlib.contextmanager
-def open_cluster(config, tmp_path_factory):
+def open_cluster(config, tmp_path_factory, port_count=BLOCK_SIZE):
     """Yields a cluster that is not created yet. Afterwards, stops it and deletes its data."""
     first_port, last_port = map(int, config.getoption("--port-range").split("-"))
     directory = tmp_path_factory.mktemp("cluster") / "path with spaces"
-    with reserve_port_block(first_port, last_port) as port, open_programs(config) as programs:
+    ports = reserve_port_block(first_port, last_port, port_count)
+    with ports as port, open_programs(config) as programs:
         cluster = Cluster(programs, directory, port)
         try:
             yield cluster
@@ -68,9 +69,13 @@ def programs(pytestconfig):
 
 
 @pytest.fixture
-def cluster(pytestconfig, tmp_path_factory):
-    """A cluster for one test, which calls create() with the settings that it needs."""
-    with open_cluster(pytestconfig, tmp_path_factory) as cluster:
+def cluster(request, pytestconfig, tmp_path_factory):
+    """A cluster for one test, which calls create() with the settings that it needs.
+
+    A module with clusters of more than 24 nodes sets PORT_COUNT.
+    """
+    port_count = getattr(request.module, "PORT_COUNT", BLOCK_SIZE)
+    with open_cluster(pytestconfig, tmp_path_factory, port_count) as cluster:
         yield cluster
 
 

@@ -17,6 +17,10 @@ constexpr Duration kMinBackoff = 4ms;
 constexpr Duration kMaxBackoff = 128ms;
 // A link that is down becomes idle after this many dials without a call of Send().
 constexpr int kMaxUnusedDialCount = 32;
+// A connection between control loops is closed after this many checks without traffic. Otherwise
+// every node that has ever been the controller would keep one to every other node.
+constexpr Duration kIdleCheckInterval = 10s;
+constexpr int kMaxIdleCheckCount = 3;
 
 }  // namespace
 
@@ -31,13 +35,18 @@ void LogPeerFailure(std::string_view subject, const absl::Status& status,
 
 // Has at most one dialed and one accepted connection, which coexist after simultaneous dials. It
 // receives on both, and sends on the one that was established first for as long as that one works.
+// Control loops need no order, so both switch to the one that the lower node ID dialed.
 class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
  public:
   Link(LoopTransport& transport, PeerEndpoint endpoint)
       : transport_(transport),
         loop_(transport.loop_),
         endpoint_(endpoint),
-        backoff_timer_(loop_.CreateTimer([this] { Dial(); })) {}
+        backoff_timer_(loop_.CreateTimer([this] { Dial(); })) {
+    if (loop_.GetIndex() == kControlLoop && endpoint.loop == kControlLoop) {
+      idle_timer_ = loop_.CreateTimer([this] { CloseIdleConnections(); });
+    }
+  }
 
   bool Send(std::string_view header, std::string_view payload) override {
     const size_t message_bytes = header.size() + payload.size();
@@ -89,7 +98,33 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
   }
 
  private:
+  struct Activity {
+    uint64_t written_bytes = 0;  // At the last check.
+    int idle_check_count = 0;
+  };
+
   PeerConnection::Owner& GetOwner() { return *this; }
+
+  Activity& GetActivity(const PeerConnection& connection) {
+    return &connection == dialed_.get() ? dialed_activity_ : accepted_activity_;
+  }
+
+  void CloseIdleConnections() {
+    for (PeerConnection* connection : {dialed_.get(), accepted_.get()}) {
+      if (connection == nullptr || !connection->IsEstablished()) continue;
+      Activity& activity = GetActivity(*connection);
+      if (activity.written_bytes != connection->GetWrittenBytes()) {
+        activity = {.written_bytes = connection->GetWrittenBytes()};
+        continue;
+      }
+      // This precedes the peer's close, which is therefore not answered by a dial.
+      if (connection == active_) remaining_dial_count_ = 0;
+      if (++activity.idle_check_count < kMaxIdleCheckCount) continue;
+      SLOTKV_PROBE("peer.idle_connection_closed");
+      OnFailure(*connection, absl::UnavailableError("the connection is idle"));
+    }
+    if (active_ != nullptr) idle_timer_->Start(kIdleCheckInterval);
+  }
 
   void Dial() {
     if (!transport_.identity_.has_value() || transport_.handler_ == nullptr) return;
@@ -105,7 +140,11 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
       active_ = &connection;
     } else {
       SLOTKV_PROBE("peer.second_connection_established");
+      const bool is_lower_node = transport_.identity_->member.node < endpoint_.node;
+      if (idle_timer_ && is_lower_node == (&connection == dialed_.get())) active_ = &connection;
     }
+    GetActivity(connection) = {};
+    if (idle_timer_) idle_timer_->StartIfInactive(kIdleCheckInterval);
     backoff_timer_->Cancel();
     backoff_ = kMinBackoff;
     last_failure_ = absl::OkStatus();
@@ -158,6 +197,9 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
   std::unique_ptr<PeerConnection> accepted_;
   std::string queued_frames_;  // Sent while `dialed_` is connecting.
   std::unique_ptr<Timer> backoff_timer_;
+  std::unique_ptr<Timer> idle_timer_;  // Null unless both ends are control loops.
+  Activity dialed_activity_;
+  Activity accepted_activity_;
   Duration backoff_ = kMinBackoff;
   int remaining_dial_count_ = 0;
   bool is_paused_ = false;

@@ -41,6 +41,8 @@ class PeerConnection final : StreamHandler {
   bool IsEstablished() const { return state_ == State::kEstablished; }
   const PeerSender& GetPeer() const { return peer_; }
   size_t GetBacklogBytes() const { return stream_->GetOutputBytes(); }
+  // It grows whenever a message is sent, and within a tick of one being received.
+  uint64_t GetWrittenBytes() const { return written_bytes_; }
   bool IsResponsive() const { return !is_stalled_ || CountTakenBytes() != taken_bytes_at_tick_; }
 
   // The caller stores `size` bytes of frames in between. Requires: IsEstablished().

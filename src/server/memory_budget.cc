@@ -4,7 +4,23 @@
 
 #include <algorithm>
 
+#include "server/frontend/memory_budget.h"
+
 namespace slotkv::server {
+namespace {
+
+// Every client connects to every node, so even a small node must accept those of a large fleet.
+constexpr size_t kMinConnectionCount = 4096;
+constexpr size_t kMinBytesForConnectionReserve = 32 * kMiB;
+
+size_t ComputeConnectionReserve(const NodeOptions& options, size_t frontend_bytes) {
+  const size_t required_bytes =
+      std::min(options.max_connection_count, kMinConnectionCount) * frontend::kConnectionBytes;
+  const size_t shared_bytes = frontend::MemoryLimits(frontend_bytes, 1).budget_bytes / 2;
+  return required_bytes - std::min(required_bytes, shared_bytes);
+}
+
+}  // namespace
 
 absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t core_count) {
   // Each core adds an io_uring, receive buffers and a stack.
@@ -19,13 +35,16 @@ absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t cor
   MemoryBudget budget;
   budget.frontend_bytes = std::max(std::min(available_bytes / 6, 6 * kMiB),
                                    std::min(available_bytes / 20, core_count * 64 * kMiB));
+  if (available_bytes >= kMinBytesForConnectionReserve) {
+    budget.connection_reserve_bytes = ComputeConnectionReserve(options, budget.frontend_bytes);
+  }
   budget.request_table_bytes = std::min(available_bytes / 40 / core_count, 128 * kMiB);
   const size_t link_bytes = std::min(available_bytes / 30, core_count * 64 * kMiB);
   budget.link_window_bytes = std::min(link_bytes / core_count / 4, kMiB);
   // Enough for a node that holds every slot.
   const size_t replica_bytes = std::min(available_bytes / 10, 5 * kMiB);
-  budget.store_bytes = available_bytes - budget.frontend_bytes - link_bytes - replica_bytes -
-                       core_count * budget.request_table_bytes;
+  budget.store_bytes = available_bytes - budget.frontend_bytes - budget.connection_reserve_bytes -
+                       link_bytes - replica_bytes - core_count * budget.request_table_bytes;
   return budget;
 }
 

@@ -119,6 +119,7 @@ class WiredNode final : public Node,
                                   .partition_count = identity_.partition_count,
                                   .max_connection_count = options_.max_connection_count,
                                   .memory_bytes = budget_.frontend_bytes,
+                                  .connection_reserve_bytes = budget_.connection_reserve_bytes,
                                   .node_memory_bytes = options_.memory_bytes};
     FrontendContext context{.control_loop = environment_.control_loop,
                             .loops = environment_.loops,

@@ -13,6 +13,8 @@ def pytest_addoption(parser):
                      help="of long_run.py, and of each saturated load in failover_benchmark.py")
     parser.addoption("--released-bin-directory",
                      help="absolute path of the programs that rolling_upgrade.py starts from")
+    parser.addoption("--settle-seconds", type=float, default=45,
+                     help="before scale_benchmark.py measures idle nodes; idle connections close")
     parser.addoption("--trial-count", type=int, default=20,
                      help="of each fault in failover_benchmark.py")
 

@@ -74,13 +74,23 @@ void PrintResult(const ClusterFlags& flags, const json& reply, const std::string
   fmt::print("{}\n", flags.is_json ? reply.dump() : text);
 }
 
+std::map<NodeId, size_t> GetTargetReplicaCounts(const json& status) {
+  std::map<NodeId, size_t> counts;
+  for (const json& node : status.at("nodes")) counts[node.at("id")] = node.at("target_replicas");
+  return counts;
+}
+
 // Waits until nothing moves in map `version` or a later one. Prints the progress to stderr.
 void WaitForMoves(const ChangeFlags& flags, ClusterSession& session, MapVersion version) {
   if (flags.is_detached) return;
   Deadline next_progress_time = std::chrono::steady_clock::now() + kProgressInterval;
+  std::map<NodeId, size_t> planned_counts;
+  std::map<NodeId, size_t> counts;
   WaitUntil(GetDeadline(flags.timeout_seconds), [&]() -> std::string {
     const json status = session.Execute({{"command", "status"}});
     if (status.at("version") < version) return "the node has an old slot map";
+    counts = GetTargetReplicaCounts(status);
+    if (planned_counts.empty()) planned_counts = counts;
     std::string moves = DescribeMoves(status);
     if (!moves.empty() && std::chrono::steady_clock::now() >= next_progress_time) {
       fmt::print(stderr, "{}\n", moves);
@@ -88,6 +98,13 @@ void WaitForMoves(const ChangeFlags& flags, ClusterSession& session, MapVersion 
     }
     return moves;
   });
+  for (const auto& [node, planned_count] : planned_counts) {
+    if (counts[node] >= planned_count) continue;
+    fmt::print(stderr,
+               "Node {} has {} replicas instead of the planned {}: it has no room for more, it "
+               "failed, or another command changed the plan.\n",
+               node, counts[node], planned_count);
+  }
 }
 
 void RunMoves(const ChangeFlags& flags, const json& request) {

@@ -66,6 +66,7 @@ void RunStart(const LocalFlags& flags) {
     CheckUnchanged("--nodes", saved.initial_node_count, settings.initial_node_count);
     CheckUnchanged("--base-port", saved.base_port, settings.base_port);
     CheckUnchanged("--etcd-members", saved.etcd_member_count, settings.etcd_member_count);
+    CheckUnchanged("--racks", saved.rack_count, settings.rack_count);
   }
   LocalCluster(layout).Start(GetDeadline(flags.timeout_seconds));
   fmt::print("{} nodes are healthy. Connect with --seed {}\n", settings.GetNodeCount(),
@@ -139,6 +140,8 @@ void AddSettingFlags(CLI::App& command, LocalFlags& flags) {
   };
   add_flag("--nodes", &LocalSettings::initial_node_count, "Number of nodes")
       ->check(CLI::Range(3, 1000));
+  add_flag("--racks", &LocalSettings::rack_count, "Number of racks, which the nodes take in turn")
+      ->check(CLI::Range(1, 1000));
   add_flag("--cores", &LocalSettings::core_count, "Serving threads per node")
       ->check(CLI::Range(1, kMaxCoreCount));
   add_flag("--memory", &LocalSettings::memory, "Memory limit per node")

@@ -43,6 +43,7 @@ void LocalLayout::LoadSettings() {
       ThrowError("{} has format_version {}; this program reads {}", path, version, kFormatVersion);
     }
     document.get_to(settings);
+    settings.rack_count = document.value("rack_count", 1);  // Release 0.1.0 omits it.
   } catch (const nlohmann::json::exception& error) {
     ThrowError("{} is malformed: {}", path, error.what());
   }
@@ -50,6 +51,7 @@ void LocalLayout::LoadSettings() {
 
 void LocalLayout::SaveSettings() const {
   nlohmann::json document = settings;
+  document["rack_count"] = settings.rack_count;
   document["format_version"] = kFormatVersion;
   WriteFile(GetSettingsPath(), document.dump(2) + "\n");
 }
@@ -101,6 +103,9 @@ std::vector<std::string> LocalLayout::BuildNodeCommand(int node) const {
       fmt::format("--cores={}", settings.core_count),
       "--memory=" + settings.memory,
       "--disk=" + settings.disk};
+  if (settings.rack_count > 1) {
+    command.push_back(fmt::format("--rack=rack-{}", node % settings.rack_count));
+  }
   if (!settings.cpus.empty()) {
     command.push_back(fmt::format("--cpus={}", fmt::join(SelectCpus(settings, node), ",")));
   }

@@ -21,6 +21,7 @@ struct LocalSettings {
   int initial_node_count = 3;
   int base_port = 7000;
   int etcd_member_count = 1;
+  int rack_count = 1;  // Node i is in rack i modulo this.
 
   // Applied whenever a node starts.
   int core_count = 2;

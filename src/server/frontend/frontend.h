@@ -34,7 +34,9 @@ struct FrontendOptions {
   std::string password;  // Empty: clients need not authenticate.
   size_t partition_count = 1;
   size_t max_connection_count = 10000;
-  size_t memory_bytes = 0;       // For all connections, requests and replies.
+  size_t memory_bytes = 0;  // For all connections, requests and replies.
+  // In addition, since idle connections may take only half of the budget within `memory_bytes`.
+  size_t connection_reserve_bytes = 0;
   size_t node_memory_bytes = 0;  // The limit of the whole process, which INFO reports.
 };
 

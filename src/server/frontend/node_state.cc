@@ -19,10 +19,11 @@ NodeState::NodeState(const server::FrontendOptions& options, const server::Front
     : options(options),
       context(context),
       limits(options.memory_bytes, context.loops.size()),
-      max_connection_count(
-          std::min(options.max_connection_count, limits.budget_bytes / 2 / kConnectionBytes)),
+      max_connection_count(std::min(
+          options.max_connection_count,
+          (limits.budget_bytes / 2 + options.connection_reserve_bytes) / kConnectionBytes)),
       start_time(context.control_loop.GetTime()),
-      budget(limits.budget_bytes),
+      budget(limits.budget_bytes + options.connection_reserve_bytes),
       confirmation(context.host),
       map(MakeEmptyMap()) {
   for (io::EventLoop* const loop : context.loops) {

@@ -12,16 +12,16 @@ def bind_port(port):
 
 
 @contextlib.contextmanager
-def reserve_port_block(first_port, last_port):
-    """Yields the first of BLOCK_SIZE - 1 free ports. A socket on the last port locks the block."""
-    for base_port in range(first_port, last_port - BLOCK_SIZE + 2, BLOCK_SIZE):
+def reserve_port_block(first_port, last_port, size=BLOCK_SIZE):
+    """Yields the first of `size` - 1 free ports. A socket on the last port locks the block."""
+    for base_port in range(first_port, last_port - size + 2, BLOCK_SIZE):
         with contextlib.ExitStack() as stack:
             try:
-                stack.enter_context(bind_port(base_port + BLOCK_SIZE - 1))
-                for port in range(base_port, base_port + BLOCK_SIZE - 1):
+                stack.enter_context(bind_port(base_port + size - 1))
+                for port in range(base_port, base_port + size - 1):
                     bind_port(port).close()
             except OSError:
                 continue
             yield base_port
             return
-    raise RuntimeError(f"no {BLOCK_SIZE} consecutive free ports from {first_port} to {last_port}")
+    raise RuntimeError(f"no {size} consecutive free ports from {first_port} to {last_port}")

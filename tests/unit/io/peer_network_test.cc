@@ -109,6 +109,26 @@ TEST_F(PeerNetworkTest, BothDirectionsShareOneConnectionThatIsFreeWhenIdle) {
   EXPECT_TRUE(link.IsResponsive());
 }
 
+TEST(PeerNetworkSeedTest, ControlLoopsKeepOneConnectionAndOnlyWhileTheyUseIt) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    TwoNodes nodes(seed);
+    constexpr size_t kMessageCount = 60;
+    for (size_t index = 0; index < kMessageCount; ++index) {
+      ASSERT_TRUE(nodes.first->GetLink(1, kControlLoop).Send("message", ""));
+      ASSERT_TRUE(nodes.second->GetLink(0, kControlLoop).Send("message", ""));
+      nodes.world.RunFor(1s);
+    }
+    ASSERT_EQ(nodes.network.GetConnectionCount(), 1) << "seed " << seed;
+    nodes.world.RunFor(1min);
+    ASSERT_EQ(nodes.network.GetConnectionCount(), 0) << "seed " << seed;
+    ASSERT_EQ(nodes.CountEventsDuring(1h), 0) << "seed " << seed;
+    ASSERT_TRUE(nodes.first->GetLink(1, kControlLoop).Send("message", ""));
+    nodes.world.RunFor(1s);
+    ASSERT_EQ(nodes.first->peers[kControlLoop].messages.size(), kMessageCount);
+    ASSERT_EQ(nodes.second->peers[kControlLoop].messages.size(), kMessageCount + 1);
+  }
+}
+
 TEST(PeerNetworkSeedTest, SimultaneousDialsLoseAndReorderNothing) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
     TwoNodes nodes(seed);
