@@ -10,10 +10,12 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(2);
 
 }  // namespace
 
-AdmissionControl::AdmissionControl(PartitionContext& context, SlotTable& slots, Contents& contents,
-                                   const LogWriter& writer, const LogSealer& sealer,
-                                   const Cleaner& cleaner, SpaceBudget& space)
+AdmissionControl::AdmissionControl(PartitionContext& context, io::FileSystem& file_system,
+                                   SlotTable& slots, Contents& contents, const LogWriter& writer,
+                                   const LogSealer& sealer, const Cleaner& cleaner,
+                                   SpaceBudget& space)
     : context_(context),
+      file_system_(file_system),
       slots_(slots),
       contents_(contents),
       writer_(writer),
@@ -54,6 +56,7 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
       context_.budget.uncommitted_bytes * (origin == WriteOrigin::kLeader ? 1 : 2);
   if (slots_.GetPool().GetMemoryBytes() >= memory_limit) return GetBacklogResult();
   const MutationCounts counts = CountMutations(mutations);
+  if (counts.has_expiry && !PrepareForExpiry()) return Admission::kBusy;
   if (counts.put_count > 0) {
     if (space_.IsAtCapacity(origin)) {
       return contents_.IsCollecting() ? Admission::kBusy : Admission::kDiskFull;
@@ -62,6 +65,18 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
     if (admission != Admission::kAdmitted) return admission;
   }
   return CheckHeadroom(counts, origin);
+}
+
+bool AdmissionControl::PrepareForExpiry() {
+  if (is_layout_written_.load()) return context_.CheckWriteStatus(layout_status_);
+  if (std::exchange(has_seen_expiry_, true)) return false;
+  context_.index.ExpectExpiringKeys();
+  // The write blocks, and all partitions share the file.
+  context_.loop.Post(kControlLoop, [this] {
+    layout_status_ = AllowExpiryTimes(context_.geometry, file_system_);
+    is_layout_written_.store(true);
+  });
+  return false;
 }
 
 Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, size_t put_count,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "storage/cleaner.h"
@@ -11,9 +12,9 @@ namespace slotkv::storage {
 // methods other than NotifyWriters() are those of Partition.
 class AdmissionControl {
  public:
-  AdmissionControl(PartitionContext& context, SlotTable& slots, Contents& contents,
-                   const LogWriter& writer, const LogSealer& sealer, const Cleaner& cleaner,
-                   SpaceBudget& space);
+  AdmissionControl(PartitionContext& context, io::FileSystem& file_system, SlotTable& slots,
+                   Contents& contents, const LogWriter& writer, const LogSealer& sealer,
+                   const Cleaner& cleaner, SpaceBudget& space);
 
   Admission CheckAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin);
   Pressure GetPressure() const;
@@ -26,6 +27,8 @@ class AdmissionControl {
 
  private:
   Admission Decide(SlotId slot, std::string_view mutations, WriteOrigin origin);
+  // Returns whether the partition may store expiry times, and starts to prepare it if not.
+  bool PrepareForExpiry();
   Admission CheckIndex(SlotId slot, std::string_view mutations, size_t put_count,
                        WriteOrigin origin);
   Admission CheckHeadroom(const MutationCounts& counts, WriteOrigin origin);
@@ -34,6 +37,7 @@ class AdmissionControl {
   bool IsSpaceExpected() const;
 
   PartitionContext& context_;
+  io::FileSystem& file_system_;
   SlotTable& slots_;
   Contents& contents_;
   const LogWriter& writer_;
@@ -42,6 +46,10 @@ class AdmissionControl {
   SpaceBudget& space_;
   const std::unique_ptr<io::Timer> retry_timer_;
   bool has_waiting_writer_ = false;
+  bool has_seen_expiry_ = false;
+  // The control loop sets these.
+  absl::Status layout_status_;
+  std::atomic<bool> is_layout_written_{false};
 };
 
 }  // namespace slotkv::storage

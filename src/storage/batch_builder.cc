@@ -65,7 +65,7 @@ Location BatchBuilder::AddRecord(const protocol::Mutation& mutation) {
   }
   StoreRecord(buffer_.data() + size_, mutation, salt_.generation, location.offset);
   size_ += location.size;
-  ++segments_[segment_].record_count;
+  segments_[segment_].record_count += CountFooterEntries(mutation);
   return location;
 }
 

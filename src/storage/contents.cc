@@ -1,5 +1,6 @@
 #include "storage/contents.h"
 
+#include "base/instrumentation.h"
 #include "storage/pending_entry.h"
 
 namespace slotkv::storage {
@@ -19,14 +20,24 @@ bool Contents::ApplyRecord(TableId table, ReplicaGeneration generation,
                            bool should_cache) {
   const SegmentIndex segment = context_.geometry.GetSegmentIndex(location.offset);
   const FooterEntry entry = MakeFooterEntry(table.slot, generation, mutation, segment, location);
-  if (!entry.IsTombstone()) {
-    Set(table, entry.GetKey(), location,
-        should_cache ? std::optional(mutation.value) : std::nullopt);
-  } else if (!Erase(table, entry.GetKey())) {
-    return false;  // An earlier tombstone covers any versions that remain on disk.
+  if (entry.IsTombstone()) {
+    const uint64_t expiry_time_ms = context_.index.GetStats().expiring_key_count.Get() == 0
+                                        ? 0
+                                        : context_.index.FindExpiry(table, entry.GetKey());
+    // For an absent key, an earlier tombstone covers any versions that remain on disk.
+    if (!Erase(table, entry.GetKey())) return false;
+    segments_.AddLogFooterEntry(segment, entry);
+    return expiry_time_ms == 0 || expiry_time_ms > context_.loop.GetUnixTimeMs();
   }
+  location.has_expiry = mutation.HasExpiry();
+  Set(table, entry.GetKey(), location, should_cache ? std::optional(mutation.value) : std::nullopt);
   segments_.AddLogFooterEntry(segment, entry);
-  return entry.IsTombstone();
+  if (mutation.HasExpiry()) {
+    context_.index.SetExpiry(table, entry.GetKey(), mutation.expiry_time_ms);
+    if (SLOTKV_PLANTED_BUG("footer_omits_expiry")) return false;
+    segments_.AddLogFooterEntry(segment, entry.MakeExpiryEntry(mutation.expiry_time_ms));
+  }
+  return false;
 }
 
 FooterEntry Contents::MakeFooterEntry(SlotId slot, ReplicaGeneration generation,
@@ -42,6 +53,7 @@ FooterEntry Contents::MakeFooterEntry(SlotId slot, ReplicaGeneration generation,
   } else {
     entry.offset_or_origin = location.offset - context_.geometry.GetSegmentOffset(segment);
     entry.record_bytes = location.size;
+    if (mutation.HasExpiry()) entry.kind = FooterEntry::Kind::kExpiringPut;
   }
   return entry;
 }
@@ -60,8 +72,11 @@ void Contents::PrefetchKeys(TableId table, std::string_view mutations) const {
 size_t Contents::CountAbsentKeys(TableId table, std::string_view mutations) const {
   size_t count = 0;
   VisitMutations(mutations, [&](const protocol::Mutation& mutation) {
-    count += mutation.type == protocol::MutationType::kPut &&
-             !context_.index.Find(table, MakeIndexKey(mutation.key, context_.digest_secret));
+    if (mutation.type != protocol::MutationType::kPut) return;
+    const auto location =
+        context_.index.Find(table, MakeIndexKey(mutation.key, context_.digest_secret));
+    if (!location) ++count;
+    if (mutation.HasExpiry() && !(location && location->has_expiry)) ++count;
   });
   return count;
 }
@@ -83,7 +98,7 @@ bool Contents::Erase(TableId table, const IndexKey& key) {
 void Contents::Relocate(TableId table, const IndexKey& key, Location from, Location to) {
   if (!context_.index.Relocate(table, key, from, to)) return;
   SubtractLiveBytes(from);
-  AddLiveBytes(to);
+  AddLiveBytes({to.offset, to.size, from.has_expiry});
 }
 
 void Contents::DropTable(TableId table) {
@@ -99,13 +114,13 @@ void Contents::PromoteStagingTable(SlotId slot) {
 void Contents::ScheduleCollection() { collection_timer_->StartIfInactive(Duration::zero()); }
 
 void Contents::AddLiveBytes(Location location) {
-  const uint32_t charge = segments_.GetCharge(location.size);
+  const uint32_t charge = segments_.GetCharge(location);
   segments_[context_.geometry.GetSegmentIndex(location.offset)].live_bytes += charge;
   context_.stats.live_bytes.Add(charge);
 }
 
 void Contents::SubtractLiveBytes(Location location) {
-  const uint32_t charge = segments_.GetCharge(location.size);
+  const uint32_t charge = segments_.GetCharge(location);
   segments_[context_.geometry.GetSegmentIndex(location.offset)].live_bytes -= charge;
   context_.stats.live_bytes.Subtract(charge);
 }

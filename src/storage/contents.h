@@ -14,7 +14,7 @@ class Contents {
   Contents(PartitionContext& context, SegmentTable& segments);
 
   // Applies the record at `location`, in an unsealed log segment, and lists it in that segment's
-  // footer. Returns whether it deleted an existing key.
+  // footer. Returns whether it deleted a key that existed and had not expired.
   bool ApplyRecord(TableId table, ReplicaGeneration generation, const protocol::Mutation& mutation,
                    Location location, bool should_cache);
   // Returns the footer entry of the record at `location`, in the log segment `segment`.
@@ -24,7 +24,7 @@ class Contents {
 
   // Announces the first few keys of `mutations` to the index.
   void PrefetchKeys(TableId table, std::string_view mutations) const;
-  // Returns how many puts of `mutations` have a key that `table` lacks.
+  // Returns how many keys and expiry times the puts of `mutations` have that `table` lacks.
   size_t CountAbsentKeys(TableId table, std::string_view mutations) const;
 
   void Set(TableId table, const IndexKey& key, Location location,

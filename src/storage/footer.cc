@@ -10,7 +10,11 @@ uint64_t ComputePageChecksum(std::string_view page, Salt salt) {
 bool IsValid(const FooterEntry& entry, const Geometry& geometry) {
   if (entry.slot >= kSlotCount || entry.key_size_code > IndexKey::kDigestSizeCode) return false;
   if (entry.IsTombstone()) return true;
-  return entry.record_bytes <= geometry.max_record_bytes &&
+  if (entry.IsExpiryTime()) return entry.GetExpiryTime() <= 2 * protocol::kMaxExpiryMs;
+  return entry.kind <= FooterEntry::Kind::kExpiringPut && entry.record_bytes > 0 &&
+         entry.record_bytes <= (entry.kind == FooterEntry::Kind::kPlain
+                                    ? geometry.max_record_bytes
+                                    : geometry.GetRecordLimit()) &&
          (entry.offset_or_origin | entry.record_bytes) % kRecordAlignment == 0 &&
          uint64_t{entry.offset_or_origin} + entry.record_bytes <= geometry.segment_bytes;
 }

@@ -12,21 +12,38 @@
 
 namespace slotkv::storage {
 
-// A put, which refers to a record in the body, or a tombstone, which needs none.
+// A put, which refers to a record in the body, or a tombstone, which needs none. The put of a
+// record with an expiry time is followed by an entry that holds the time.
 struct FooterEntry {
+  enum class Kind : uint8_t { kPlain, kExpiringPut, kExpiryTime };
+
   std::array<uint64_t, 2> key_words{};
   // A put's offset in the segment, or the ordinal of the log segment that held the delete.
   uint32_t offset_or_origin = 0;
   uint32_t record_bytes = 0;  // Zero for a tombstone.
   ReplicaGeneration generation = 0;
   SlotId slot = 0;
-  uint16_t key_size_code = 0;
+  uint8_t key_size_code = 0;
+  Kind kind = Kind::kPlain;
 
-  bool IsTombstone() const { return record_bytes == 0; }
-  IndexKey GetKey() const { return {key_words, static_cast<uint8_t>(key_size_code)}; }
+  bool IsTombstone() const { return record_bytes == 0 && kind == Kind::kPlain; }
+  bool IsExpiryTime() const { return kind == Kind::kExpiryTime; }
+  IndexKey GetKey() const { return {key_words, key_size_code}; }
   Location GetLocation(uint64_t segment_offset) const {
-    return {segment_offset + offset_or_origin, record_bytes};
+    return {segment_offset + offset_or_origin, record_bytes, kind == Kind::kExpiringPut};
   }
+
+  // Returns the entry that follows this put. The time takes the place of the location.
+  FooterEntry MakeExpiryEntry(uint64_t time_ms) const {
+    return {key_words,
+            static_cast<uint32_t>(time_ms),
+            static_cast<uint32_t>(time_ms >> 32),
+            generation,
+            slot,
+            key_size_code,
+            Kind::kExpiryTime};
+  }
+  uint64_t GetExpiryTime() const { return uint64_t{record_bytes} << 32 | offset_or_origin; }
 };
 
 struct FooterPageHeader {
@@ -36,6 +53,11 @@ struct FooterPageHeader {
   uint32_t entry_count = 0;
 };
 static_assert(sizeof(FooterEntry) == 32 && sizeof(FooterPageHeader) == 16);
+
+// Returns how many footer entries the record of `mutation` needs.
+inline uint32_t CountFooterEntries(const protocol::Mutation& mutation) {
+  return mutation.HasExpiry() ? 2 : 1;
+}
 
 inline uint32_t GetEntriesPerPage(const Geometry& geometry) {
   return (geometry.page_bytes - sizeof(FooterPageHeader)) / sizeof(FooterEntry);
@@ -73,9 +95,10 @@ class FooterWriter {
 
   bool IsWriting() const { return write_count_ > 0; }
   uint32_t GetPageCount() const { return page_count_; }
-  // Returns the size of the footer after one more Add().
-  uint64_t GetBytesAfterAdd() const {
-    return uint64_t{page_count_ + 1} * context_.geometry.page_bytes;
+  // Returns the size of the footer after `entry_count` more calls of Add().
+  uint64_t GetBytesAfterAdd(uint32_t entry_count = 1) const {
+    return uint64_t{page_count_} * context_.geometry.page_bytes +
+           GetFooterBytes(context_.geometry, header_.entry_count + entry_count);
   }
 
  private:

@@ -17,16 +17,17 @@ namespace {
 
 constexpr const char* kLayoutFileName = "storage.layout";
 constexpr std::string_view kLayoutMagic = "slotkvSL";
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kFirstFormatVersion = 1;
+constexpr uint64_t kExpiryFormatVersion = 2;
 
 constexpr uint64_t kMinSegmentCount = 2 * kReservedSegmentCount;
 constexpr uint64_t kPreferredSegmentCount = 512;
 constexpr uint64_t kMaxSegmentBytes = 64 * kMiB;
 constexpr uint64_t kAllocationBytes = 4 * kKiB;  // A file system allocates whole blocks.
 
-std::string EncodeLayout(const Geometry& geometry) {
+std::string EncodeLayout(const Geometry& geometry, uint64_t version) {
   std::string bytes(kLayoutMagic);
-  AppendFixed(bytes, kFormatVersion);
+  AppendFixed(bytes, version);
   AppendFixed(bytes, geometry);
   AppendFixed(bytes, ComputeChecksum(bytes));
   return bytes;
@@ -41,14 +42,27 @@ absl::StatusOr<std::optional<Geometry>> ReadLayout(io::FileSystem& file_system) 
   ByteReader reader(**contents);
   if (reader.ReadBytes(kLayoutMagic.size()) != kLayoutMagic) return std::nullopt;
   const auto version = reader.ReadFixed<uint64_t>();
-  if (reader.IsValid() && version != kFormatVersion) {
+  if (reader.IsValid() && version != kFirstFormatVersion && version != kExpiryFormatVersion) {
     return absl::FailedPreconditionError(
-        fmt::format("{} has storage format version {}; this build reads version {}",
-                    kLayoutFileName, version, kFormatVersion));
+        fmt::format("{} has storage format version {}; this build reads versions up to {}",
+                    kLayoutFileName, version, kExpiryFormatVersion));
   }
   const auto geometry = reader.ReadFixed<Geometry>();
-  if (EncodeLayout(geometry) != **contents) return std::nullopt;
+  if (EncodeLayout(geometry, version) != **contents) return std::nullopt;
   return geometry;
+}
+
+// Never lowers the version of the file.
+absl::Status WriteLayout(const Geometry& geometry, uint64_t version, io::FileSystem& file_system) {
+  const auto stored = file_system.ReadSmallFile(kLayoutFileName);
+  SLOTKV_RETURN_IF_ERROR(stored.status());
+  if (stored->value_or("").starts_with(
+          std::string(kLayoutMagic).append(AsBytes(kExpiryFormatVersion)))) {
+    version = kExpiryFormatVersion;
+  }
+  // A restart must succeed on a full file system.
+  if (*stored == EncodeLayout(geometry, version)) return absl::OkStatus();
+  return file_system.WriteSmallFile(kLayoutFileName, EncodeLayout(geometry, version));
 }
 
 uint32_t GetMaxRecordBytes(const StoreOptions& options) {
@@ -139,11 +153,11 @@ absl::StatusOr<Geometry> LoadGeometry(const StoreOptions& options, io::FileSyste
 }
 
 absl::Status SaveGeometry(const Geometry& geometry, io::FileSystem& file_system) {
-  const auto stored = file_system.ReadSmallFile(kLayoutFileName);
-  SLOTKV_RETURN_IF_ERROR(stored.status());
-  // A restart must succeed on a full file system.
-  if (*stored == EncodeLayout(geometry)) return absl::OkStatus();
-  return file_system.WriteSmallFile(kLayoutFileName, EncodeLayout(geometry));
+  return WriteLayout(geometry, kFirstFormatVersion, file_system);
+}
+
+absl::Status AllowExpiryTimes(const Geometry& geometry, io::FileSystem& file_system) {
+  return WriteLayout(geometry, kExpiryFormatVersion, file_system);
 }
 
 MemoryBudget ComputeMemoryBudget(const StoreOptions& options, const Geometry& geometry) {

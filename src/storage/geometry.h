@@ -38,6 +38,8 @@ struct Geometry {
   }
   // The padding of two cleaner passes. Cleaning a survivor segment does not reclaim this much.
   uint32_t GetUnreclaimableBytes() const { return 2 * (block_bytes + page_bytes); }
+  // `max_record_bytes` does not count an expiry time. The padding of a batch has room for it.
+  uint32_t GetRecordLimit() const { return max_record_bytes + sizeof(uint64_t); }
   uint64_t GetFileBytes() const { return GetSegmentOffset(segment_count); }
 };
 
@@ -48,6 +50,9 @@ inline constexpr uint32_t kReservedSegmentCount = 6;
 // Reads the geometry from the data directory's layout file, or chooses one if there is none.
 absl::StatusOr<Geometry> LoadGeometry(const StoreOptions& options, io::FileSystem& file_system);
 absl::Status SaveGeometry(const Geometry& geometry, io::FileSystem& file_system);
+// Raises the version in the layout file to the one that allows expiry times. An older release then
+// refuses the data directory, instead of taking such records for damage.
+absl::Status AllowExpiryTimes(const Geometry& geometry, io::FileSystem& file_system);
 
 // What one partition may allocate outside the index.
 struct MemoryBudget {

@@ -22,8 +22,10 @@ IndexLoader::Result IndexLoader::Load() {
     if (!index.CanInsert(group_size)) {
       group_size = 1;
       const FooterEntry& entry = entries_[next_index_];
-      if (!entry.IsTombstone() && ShouldLoad(entry) && !index.Find({entry.slot}, entry.GetKey()) &&
-          !index.CanInsert(1)) {
+      const bool is_in_index = entry.IsExpiryTime()
+                                   ? index.FindExpiry({entry.slot}, entry.GetKey()) != 0
+                                   : index.Find({entry.slot}, entry.GetKey()).has_value();
+      if (!entry.IsTombstone() && ShouldLoad(entry) && !is_in_index && !index.CanInsert(1)) {
         if (ShouldWait()) return Result::kWaiting;
         if (end_rank_ - first_rank_ == 1) return Result::kOverflow;
         EvictUpperHalf();
@@ -41,6 +43,8 @@ IndexLoader::Result IndexLoader::Load() {
     for (const FooterEntry* const entry : selected) {
       if (entry->IsTombstone()) {
         contents_.Erase({entry->slot}, entry->GetKey());
+      } else if (entry->IsExpiryTime()) {
+        index.SetExpiry({entry->slot}, entry->GetKey(), entry->GetExpiryTime());
       } else {
         contents_.Set({entry->slot}, entry->GetKey(), entry->GetLocation(segment_offset_),
                       std::nullopt);

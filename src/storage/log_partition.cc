@@ -65,9 +65,9 @@ void LogPartition::Append(SlotId slot, const protocol::LogEntry& entry) {
   if (state.generation == 0) state.generation = ++segments_.header.last_generation;
   auto pending = slots_.GetPool().Acquire(entry);
   // Such a record would never fit in a batch.
-  SLOTKV_CHECK(pending->counts.max_record_bytes <= context_.geometry.max_record_bytes,
+  SLOTKV_CHECK(pending->counts.max_record_bytes <= context_.geometry.GetRecordLimit(),
                "a record of {} bytes exceeds the limit of {}", pending->counts.max_record_bytes,
-               context_.geometry.max_record_bytes);
+               context_.geometry.GetRecordLimit());
   slots_.DiscardEntries(state, sequence);
   state.entries.push_back(std::move(pending));
   writer_.QueueEntry(state);

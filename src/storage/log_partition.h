@@ -87,7 +87,8 @@ class LogPartition final : public Partition, public RecordSource {
   ExtentReader reader_{context_, segments_};
   SlotReader slot_reader_{context_, segments_, slots_, retained_, reader_};
   Cleaner cleaner_{context_, segments_, slots_, contents_, writer_, reader_, space_};
-  AdmissionControl admission_{context_, slots_, contents_, writer_, sealer_, cleaner_, space_};
+  AdmissionControl admission_{context_, file_system_, slots_,   contents_,
+                              writer_,  sealer_,      cleaner_, space_};
   Scrubber scrubber_;
   std::unique_ptr<Recovery> recovery_;
 };

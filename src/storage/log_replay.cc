@@ -34,9 +34,10 @@ bool LogReplay::Analyze(const LogScanner::Batch& batch) {
     segment.max_timestamp_ms =
         std::max(segment.max_timestamp_ms, frame.header.request.timestamp_ms);
     AnalyzeFrame(frame, segment.entry.ordinal);
-    return is_sealed ||
-           VisitRecords(frame.records, frame.records_salt,
-                        [&](const protocol::Mutation&, Location) { ++segment.record_count; });
+    return is_sealed || VisitRecords(frame.records, frame.records_salt,
+                                     [&](const protocol::Mutation& mutation, Location) {
+                                       segment.record_count += CountFooterEntries(mutation);
+                                     });
   });
 }
 
@@ -103,11 +104,14 @@ bool LogReplay::CollectChanges(const LogScanner::Batch& batch,
             : IsInFinalLog(frame) &&
                   mark.position.sequence <= slots_.Find(mark.slot)->committed.sequence;
     return !is_committed ||
-           VisitRecords(frame.records, frame.records_salt,
-                        [&](const protocol::Mutation& mutation, Location location) {
-                          changes.push_back(contents_.MakeFooterEntry(
-                              mark.slot, mark.generation, mutation, batch.segment, location));
-                        });
+           VisitRecords(
+               frame.records, frame.records_salt,
+               [&](const protocol::Mutation& mutation, Location location) {
+                 changes.push_back(contents_.MakeFooterEntry(mark.slot, mark.generation, mutation,
+                                                             batch.segment, location));
+                 if (!mutation.HasExpiry()) return;
+                 changes.push_back(changes.back().MakeExpiryEntry(mutation.expiry_time_ms));
+               });
   });
 }
 
@@ -168,6 +172,7 @@ bool LogReplay::RestoreUncommitted(SlotState& state, const LocatedFrame& frame) 
   for (const Location& location : partial_placement_)
     slots_.AddFragment(entry->placement, location);
   entry->is_formatted = true;
+  if (entry->counts.has_expiry) context_.index.ExpectExpiringKeys();
   state.entries.push_back(std::move(entry));
   ++state.durable_count;
   return true;

@@ -309,14 +309,16 @@ std::optional<Location> LogWriter::FormatFragment(FrameHeader header, const Pend
   ByteReader reader(entry.GetMutations().substr(formatted_bytes_));
   if (!reader.IsAtEnd()) {
     ByteReader first_reader = reader;
-    const uint32_t first_size = GetRecordSize(protocol::ReadMutation(first_reader));
-    if (!batch_.HasRoom(sizeof(header) + first_size, 1)) return std::nullopt;
+    const protocol::Mutation first = protocol::ReadMutation(first_reader);
+    if (!batch_.HasRoom(sizeof(header) + GetRecordSize(first), CountFooterEntries(first))) {
+      return std::nullopt;
+    }
   }
   if (formatted_bytes_ == 0) header.mark.flags |= kFirstFragment;
   batch_.BeginFrame();
   while (!reader.IsAtEnd()) {
     const protocol::Mutation mutation = protocol::ReadMutation(reader);
-    if (!batch_.HasRoom(GetRecordSize(mutation), 1)) {
+    if (!batch_.HasRoom(GetRecordSize(mutation), CountFooterEntries(mutation))) {
       SLOTKV_PROBE("storage.fragment");
       return batch_.EndFrame(header);
     }

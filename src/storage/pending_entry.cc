@@ -22,8 +22,10 @@ uint64_t MutationCounts::GetLogBytes() const {
 MutationCounts CountMutations(std::string_view mutations) {
   MutationCounts counts;
   VisitMutations(mutations, [&](const protocol::Mutation& mutation) {
-    ++counts.record_count;
-    counts.put_count += mutation.type == protocol::MutationType::kPut;
+    counts.record_count += CountFooterEntries(mutation);
+    if (mutation.type == protocol::MutationType::kPut)
+      counts.put_count += CountFooterEntries(mutation);
+    counts.has_expiry |= mutation.HasExpiry();
     counts.records_bytes += GetRecordSize(mutation);
     counts.max_record_bytes = std::max(counts.max_record_bytes, GetRecordSize(mutation));
   });

@@ -17,10 +17,12 @@ namespace slotkv::storage {
 using Placement = absl::InlinedVector<Location, 1>;
 
 struct MutationCounts {
+  // In both, a put with an expiry time counts twice, as it does in a footer and in the index.
   uint32_t record_count = 0;
   uint32_t put_count = 0;
   uint32_t records_bytes = 0;
   uint32_t max_record_bytes = 0;
+  bool has_expiry = false;
 
   // Returns about how much of a log segment the mutations take as one entry.
   uint64_t GetLogBytes() const;

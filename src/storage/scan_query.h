@@ -17,9 +17,12 @@ enum class ScanSource : uint8_t {
 
 struct ScanQuery {
   ScanSource source = ScanSource::kCacheOrFlash;
-  // A client's scan omits expired keys, and its reads yield to catch-up and cleaning.
+  // The reads of a client's scan yield to catch-up and cleaning.
   bool is_for_client = false;
   bool includes_values = true;
+  // If not zero, only the keys that expire by this time match. See
+  // PartitionIndex::ScanExpiredKeys().
+  uint64_t expired_by_ms = 0;
   std::string_view key_prefix;  // Must stay valid until the result.
   size_t max_key_size = protocol::kMaxKeyBytes;
   size_t max_entry_count = SIZE_MAX;  // Of the index entries to examine. Above zero.

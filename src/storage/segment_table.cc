@@ -73,7 +73,7 @@ void SegmentTable::WriteCopy(uint32_t written_count) {
 
 void SegmentTable::CountFooterEntry(SegmentIndex index, const FooterEntry& entry) {
   Segment& segment = segments_[index];
-  segment.written_bytes += GetCharge(entry.record_bytes);
+  segment.written_bytes += GetCharge(entry.IsExpiryTime() ? 0 : entry.record_bytes);
   if (!entry.IsTombstone()) return;
   ++segment.tombstone_count;
   segment.max_tombstone_origin = std::max(segment.max_tombstone_origin, entry.offset_or_origin);

@@ -23,7 +23,7 @@ struct Segment {
   ReplicaGeneration damage_generation = 0;
 
   // For log segments that are not sealed. `entry.body_bytes` is their durable size.
-  uint32_t record_count = 0;  // Each has space reserved in the footer.
+  uint32_t record_count = 0;  // The footer entries for which space is reserved.
   uint32_t uncommitted_fragment_count = 0;
   std::unique_ptr<FooterWriter> footer;
 
@@ -62,6 +62,9 @@ class SegmentTable {
 
   // Returns the disk space that a record of `record_bytes` and its footer entry take.
   uint32_t GetCharge(uint32_t record_bytes) const { return record_bytes + entry_charge_; }
+  uint32_t GetCharge(Location location) const {
+    return GetCharge(location.size) + (location.has_expiry ? entry_charge_ : 0);
+  }
   // Accounts for `entry` in the footer of `index`.
   void CountFooterEntry(SegmentIndex index, const FooterEntry& entry);
   // Adds `entry` to the footer of the unsealed log segment `index`.

@@ -1,6 +1,7 @@
 #include "storage/segment_walker.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/instrumentation.h"
 
@@ -75,6 +76,7 @@ void SegmentWalker::ParsePages(std::span<const std::span<char>> pages) {
       return ReportFooterDamage();
     }
   }
+  std::erase_if(entries_, std::mem_fn(&FooterEntry::IsExpiryTime));  // Each record has its own.
   if (entries_.empty()) return;
   entry_fraction_ = static_cast<double>(pages.size()) / page_count_ / entries_.size();
 }

@@ -13,7 +13,8 @@ namespace {
 constexpr size_t kMaxRetainedReadCount = 256;
 // Bounds the tasks that check, send and append one batch of a scan.
 constexpr size_t kMaxScanBytes = 16 * kKiB;
-constexpr size_t kMaxKeyPutBytes = sizeof(protocol::MutationHeader) + protocol::kMaxKeyBytes;
+constexpr size_t kMaxKeyPutBytes =
+    sizeof(protocol::MutationHeader) + sizeof(uint64_t) + protocol::kMaxKeyBytes;
 
 // Moves the encoding of `mutation` down to `destination`, and returns the address that follows it.
 // Results are assembled inside the read buffer, so that a large value is in memory only once.
@@ -122,7 +123,11 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
   ScanResult& result = scan.result;
   uint64_t previous_hash = result.next_cursor.next_hash;
   std::vector<IndexEntry> candidates;
-  context_.index.Scan({scan.slot}, result.next_cursor, candidates);
+  if (query.expired_by_ms == 0) {
+    context_.index.Scan({scan.slot}, result.next_cursor, candidates);
+  } else {
+    context_.index.ScanExpiredKeys(scan.slot, query.expired_by_ms, result.next_cursor, candidates);
+  }
   std::vector<std::pair<uint64_t, size_t>> hashes;
   hashes.reserve(candidates.size());
   for (const IndexEntry& entry : candidates) {
@@ -177,8 +182,11 @@ std::optional<protocol::Mutation> SlotReader::FindPutInMemory(const Scan& scan,
   if (scan.query.source == ScanSource::kFlash || entry.key.size_code == IndexKey::kDigestSizeCode) {
     return std::nullopt;
   }
-  if (!scan.query.includes_values) return protocol::Mutation{.key = GetInlineKey(entry.key)};
-  return context_.index.FindCachedPut(scan.slot, entry.key);
+  if (scan.query.includes_values) return context_.index.FindCachedPut(scan.slot, entry.key);
+  return protocol::Mutation{
+      .key = GetInlineKey(entry.key),
+      .expiry_time_ms =
+          entry.location.has_expiry ? context_.index.FindExpiry({scan.slot}, entry.key) : 0};
 }
 
 void SlotReader::Finish(Scan& scan, std::span<const std::span<char>> records) const {
@@ -204,7 +212,8 @@ void SlotReader::Finish(Scan& scan, std::span<const std::span<char>> records) co
     if (query.includes_values) {
       end = MoveMutation(end, *mutation);
     } else {
-      protocol::AppendMutation(scan.copied_puts, {.key = mutation->key});
+      protocol::AppendMutation(scan.copied_puts,
+                               {.key = mutation->key, .expiry_time_ms = mutation->expiry_time_ms});
     }
   }
   scan.result.puts = {begin, end};

@@ -48,10 +48,11 @@ void SurvivorWriter::Open(SegmentIndex index) {
 void SurvivorWriter::Add(SegmentIndex victim, const SegmentWalker::Item& item) {
   const Geometry& geometry = context_.geometry;
   const uint32_t size = item.entry.record_bytes;
+  const bool has_expiry = item.entry.kind == FooterEntry::Kind::kExpiringPut;
   // Bodies and footers end at block boundaries, so the padding of Flush() needs no allowance.
-  if (outputs_.empty() ||
-      outputs_.back().body_bytes + size + outputs_.back().footer->GetBytesAfterAdd() >
-          geometry.segment_bytes) {
+  if (outputs_.empty() || outputs_.back().body_bytes + size +
+                                  outputs_.back().footer->GetBytesAfterAdd(has_expiry ? 2 : 1) >
+                              geometry.segment_bytes) {
     SLOTKV_CHECK(segments_.GetFreeCount() > 0, "no free segment for the survivors of {}", victim);
     Flush();
     Open(segments_.Allocate());
@@ -70,9 +71,19 @@ void SurvivorWriter::Add(SegmentIndex victim, const SegmentWalker::Item& item) {
     relocations_.push_back({item.entry, geometry.GetSegmentOffset(victim), offset});
     ++buffered_relocation_count_;
   }
-  output.footer->Add(entry, stamp_);
-  segments_.CountFooterEntry(output.index, entry);
-  context_.stats.cleaner_written_bytes.Add(segments_.GetCharge(size));
+  const auto add_to_footer = [&](const FooterEntry& added) {
+    output.footer->Add(added, stamp_);
+    segments_.CountFooterEntry(output.index, added);
+  };
+  add_to_footer(entry);
+  if (has_expiry && !SLOTKV_PLANTED_BUG("cleaner_drops_expiry")) {
+    SLOTKV_PROBE("cleaner.expiry_kept");
+    add_to_footer(entry.MakeExpiryEntry(
+        item.mutation
+            ? item.mutation->expiry_time_ms  // Only the index knows that of a corrupt one.
+            : context_.index.FindExpiry({entry.slot}, entry.GetKey())));
+  }
+  context_.stats.cleaner_written_bytes.Add(segments_.GetCharge(entry.GetLocation(0)));
 }
 
 char* SurvivorWriter::ExtendBody(uint32_t size) {

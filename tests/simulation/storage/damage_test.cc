@@ -129,9 +129,9 @@ TEST(DamageTest, UnknownFormatVersionIsErrorAndChangesNothing) {
   node.WaitForDurableCommits();
   node.Stop();
   char& version = node.GetDisk().GetSmallFiles().at("storage.layout")[8];
-  version = 2;
+  version = 3;
   EXPECT_EQ(node.TryStart().status().message(),
-            "storage.layout has storage format version 2; this build reads version 1");
+            "storage.layout has storage format version 3; this build reads versions up to 2");
   version = 1;
   node.Restart();
   EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));

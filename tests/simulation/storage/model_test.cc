@@ -94,6 +94,7 @@ class ModelRun {
                                                   : random_.DrawBelow(5);
          count > 0; --count) {
       std::string value = std::to_string(++last_id_);
+      if (random_.DrawBool(expiry_probability_)) value.insert(0, 1, kExpiringValuePrefix);
       if (!is_large) value.resize(random_.DrawBelow(max_value_bytes_), 'v');
       const std::string mutation = random_.DrawBool(delete_probability_)
                                        ? EncodeDelete(DrawKey())
@@ -214,7 +215,8 @@ class ModelRun {
           if (absl::IsAborted(status) && model.scan->missing.empty()) return model.scan.reset();
           Check(status.ok() && puts.size() <= node_.options.max_entry_bytes, "a scan succeeds");
           VisitMutations(puts, [&](const protocol::Mutation& put) {
-            Check(model.scan->allowed.contains({std::string(put.key), std::string(put.value)}),
+            Check(model.scan->allowed.contains({std::string(put.key), std::string(put.value)}) &&
+                      put.expiry_time_ms == DeriveExpiryTime(put.value),
                   "a scan returns current values");
             model.scan->missing.erase(std::string(put.key));
           });
@@ -327,6 +329,7 @@ class ModelRun {
   const uint64_t key_count_ = 4 << random_.DrawBelow(8);
   const uint64_t max_value_bytes_ = 15 << random_.DrawBelow(8);
   const double delete_probability_ = 0.1 * random_.DrawBetween(1, 5);
+  const double expiry_probability_ = 0.5 * random_.DrawBelow(3);
   const double replace_probability_ = 0.25 * random_.DrawBelow(5);
   const double wait_probability_ = 0.2 * random_.DrawBetween(1, 5);
   const uint64_t max_crash_interval_ = 50 << random_.DrawBelow(7);
@@ -361,6 +364,7 @@ TEST(StorageModelTest, MatchesSpecificationAcrossCrashes) {
   for (const char* probe : {"admission.no_segment",
                             "admission.throttled",
                             "cleaner.copy_record_relocated",
+                            "cleaner.expiry_kept",
                             "cleaner.release_delayed",
                             "cleaner.tombstone_budget_exceeded",
                             "cleaner.tombstone_dropped",
@@ -384,8 +388,9 @@ TEST(StorageModelTest, MatchesSpecificationAcrossCrashes) {
 }
 
 TEST(StorageModelTest, CatchesPlantedBugs) {
-  for (const char* name : {"skip_sync", "skip_survivor_sync", "drop_tombstone_early", "merge_copy",
-                           "reuse_segment_before_manifest"}) {
+  for (const char* name :
+       {"skip_sync", "skip_survivor_sync", "drop_tombstone_early", "merge_copy",
+        "reuse_segment_before_manifest", "footer_omits_expiry", "cleaner_drops_expiry"}) {
     const instrumentation::ScopedPlantedBug bug(name);
     EXPECT_NE(RunSeeds(1, 300), "") << name;
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "storage/pending_entry.h"
 
@@ -27,9 +28,15 @@ void Require(bool condition, std::string_view description) {
   if (!condition) throw Violation(fmt::format("expected: {}", description));
 }
 
+uint64_t DeriveExpiryTime(std::string_view value) {
+  return value.starts_with(kExpiringValuePrefix) ? ComputeChecksum(value) >> 8 | uint64_t{1} << 50
+                                                 : 0;
+}
+
 std::string EncodePut(std::string_view key, std::string_view value) {
   std::string bytes;
-  protocol::AppendMutation(bytes, {protocol::MutationType::kPut, key, value});
+  protocol::AppendMutation(bytes,
+                           {protocol::MutationType::kPut, key, value, DeriveExpiryTime(value)});
   return bytes;
 }
 
@@ -180,6 +187,11 @@ absl::StatusOr<KeyValueMap> TestNode::TryScan(SlotId slot) {
 KeyValueMap TestNode::Scan(SlotId slot) {
   auto contents = TryScan(slot);
   Require(contents.ok(), "a scan succeeds; got " + contents.status().ToString());
+  for (const auto& [key, value] : *contents) {
+    Lookup lookup{.key = key, .slot = slot};
+    store_->GetIndex().LookUp({&lookup, 1});
+    Require(lookup.expiry_time_ms == DeriveExpiryTime(value), "the index has a key's expiry time");
+  }
   return *std::move(contents);
 }
 

@@ -21,6 +21,10 @@ class Violation : public std::runtime_error {
 
 void Require(bool condition, std::string_view description);
 
+// A value that starts with this has a distant expiry time, which is derived from the value.
+inline constexpr char kExpiringValuePrefix = '@';
+uint64_t DeriveExpiryTime(std::string_view value);
+
 std::string EncodePut(std::string_view key, std::string_view value);
 std::string EncodeDelete(std::string_view key);
 // Returns the number of keys that `mutations` delete from `contents`.
@@ -48,6 +52,7 @@ class TestNode final : public PartitionListener {
   // Starts the store on first use.
   Partition& GetPartition();
   simulation::Disk& GetDisk() { return machine_.GetDisk(); }
+  io::FileSystem& GetFileSystem() { return process_->GetFileSystem(); }
 
   // The following run the world until their operation has finished or the process has crashed.
   void WaitUntil(absl::FunctionRef<bool()> predicate, std::string_view description);

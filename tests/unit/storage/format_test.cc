@@ -80,6 +80,9 @@ TEST(StorageFormatTest, FooterPageRejectsEntriesOutOfRange) {
        {FooterEntry{.slot = kSlotCount}, FooterEntry{.key_size_code = 18},
         FooterEntry{.offset_or_origin = 8184, .record_bytes = 16},
         FooterEntry{.record_bytes = 2056},
+        FooterEntry{.record_bytes = 2064, .kind = FooterEntry::Kind::kExpiringPut},
+        FooterEntry{.kind = FooterEntry::Kind::kExpiringPut},
+        FooterEntry{}.MakeExpiryEntry(UINT64_MAX),
         FooterEntry{.offset_or_origin = 4, .record_bytes = 16}}) {
     std::vector<FooterEntry> entries;
     EXPECT_FALSE(ParseFooterPage(EncodeFooterPage(entry), kGeometry, kSalt, entries));

@@ -1,0 +1,48 @@
+#include <gtest/gtest.h>
+
+#include "tests/simulation/storage/test_node.h"
+
+namespace slotkv::storage {
+namespace {
+
+constexpr SlotId kSlot = 3;
+
+uint64_t ReadLayoutVersion(TestNode& node) {
+  const std::string layout = node.GetFileSystem().ReadSmallFile("storage.layout").value().value();
+  return LoadFixed<uint64_t>(layout.data() + 8);
+}
+
+TEST(StorageExpiryTest, LayoutVersionRisesOnlyWithTheFirstExpiryTimeAndStays) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("plain", "value"));
+  EXPECT_EQ(ReadLayoutVersion(node), 1);
+  node.Write(kSlot, EncodePut("expiring", "@value"));
+  EXPECT_EQ(ReadLayoutVersion(node), 2);
+  node.options.disk_bytes *= 2;
+  node.Restart();
+  EXPECT_EQ(ReadLayoutVersion(node), 2);
+}
+
+TEST(StorageExpiryTest, LargestKeyAndValueFitWithAnExpiryTime) {
+  TestNode node;
+  node.options = {.memory_bytes = 32 * kMiB, .disk_bytes = 64 * kMiB};
+  const std::string key(protocol::kMaxKeyBytes, 'k');
+  const std::string value(protocol::kMaxValueBytes, kExpiringValuePrefix);
+  for (int count = 0; count < 5; ++count) node.Write(kSlot, EncodePut(key, value));
+  node.WaitForDurableCommits();
+  node.Restart();
+  EXPECT_TRUE(node.Scan(kSlot) == (KeyValueMap{{key, value}}));
+}
+
+TEST(StorageExpiryTest, DeleteDoesNotCountAnExpiredKey) {
+  TestNode node;
+  std::string put;
+  protocol::AppendMutation(put, {.key = "expired", .expiry_time_ms = 1});
+  node.Write(kSlot, put + EncodePut("live", "@value"));
+  node.Append(kSlot, EncodeDelete("expired") + EncodeDelete("live"));
+  EXPECT_EQ(node.GetPartition().CommitNextEntry(kSlot, /*should_cache=*/false), 1);
+  EXPECT_TRUE(node.Scan(kSlot).empty());
+}
+
+}  // namespace
+}  // namespace slotkv::storage
