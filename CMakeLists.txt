@@ -31,8 +31,8 @@ if(SLOTKV_BUILD_WHEEL)
 endif()
 
 foreach(directory src/io src/storage/index src/storage src/replication src/control
-                  src/server/frontend src/server tools/common tools/server tools/cli tools/bench
-                  tools/checker tools/recorder)
+                  src/server/frontend src/server tools/common tools/server tools/bulk
+                  tools/cli tools/bench tools/checker tools/recorder)
   add_subdirectory(${directory} ${exclusion})
 endforeach()
 

@@ -39,7 +39,8 @@ Status DecodeScanPage(std::string_view payload, ScanItem& item) {
   const auto header = reader.ReadFixed<ScanPageHeader>();
   while (!reader.IsAtEnd()) {
     const protocol::Mutation put = protocol::ReadMutation(reader);
-    item.entries.push_back({put.key, put.value});
+    item.entries.push_back(
+        {put.key, put.value, ExpiryTime(std::chrono::milliseconds(put.expiry_time_ms))});
   }
   if (!reader.IsValid()) {
     item.entries.clear();

@@ -152,7 +152,7 @@ size_t GetCatalogShardIndex(std::string_view table_name) {
 }
 
 std::string GetCatalogShardKey(size_t shard_index) {
-  return fmt::format("slotkv:tables:{}", shard_index);
+  return fmt::format("{}{}", kCatalogKeyPrefix, shard_index);
 }
 
 CatalogShard CatalogShard::Decode(std::string_view record) {

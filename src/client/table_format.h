@@ -10,6 +10,7 @@
 
 namespace slotkv::client {
 
+inline constexpr std::string_view kCatalogKeyPrefix = "slotkv:tables:";
 inline constexpr size_t kCatalogShardCount = 1024;
 inline constexpr size_t kMaxCatalogShardBytes = 16384;
 

@@ -19,5 +19,9 @@ void AddLocalCommands(CLI::App& app);      // slotkv local ...
 void AddClusterCommands(CLI::App& app);    // slotkv cluster ...
 void AddVerifyCommand(CLI::App& cluster);  // slotkv cluster verify
 void AddKeyCommands(CLI::App& app);        // slotkv get|put|del
+void AddImportCommand(CLI::App& app);      // slotkv import
+void AddExportCommand(CLI::App& app);      // slotkv export
+void AddDumpCommands(CLI::App& app);       // slotkv dump|restore
+void AddTableCommands(CLI::App& app);      // slotkv table ...
 
 }  // namespace slotkv::tools

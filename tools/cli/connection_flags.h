@@ -18,7 +18,12 @@ struct ConnectionFlags {
     access.AddTo(command);
   }
 
-  ClientOptions LoadClientOptions() const { return access.Load().MakeClientOptions({seed}); }
+  ClientOptions LoadClientOptions(double timeout_seconds) const {
+    ClientOptions options = access.Load().MakeClientOptions({seed});
+    options.timeout = std::chrono::duration_cast<std::chrono::microseconds>(
+        std::chrono::duration<double>(timeout_seconds));
+    return options;
+  }
 };
 
 }  // namespace slotkv::tools

@@ -35,10 +35,7 @@ std::string DecodeKey(const KeyFlags& flags) {
 }
 
 Client CreateClient(const KeyFlags& flags) {
-  ClientOptions options = flags.connection.LoadClientOptions();
-  options.timeout = std::chrono::duration_cast<std::chrono::microseconds>(
-      std::chrono::duration<double>(flags.timeout_seconds));
-  return Client(options);
+  return Client(flags.connection.LoadClientOptions(flags.timeout_seconds));
 }
 
 void CheckStatus(Status status) {

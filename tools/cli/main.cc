@@ -13,6 +13,10 @@ int main(int argc, char** argv) {
   slotkv::tools::AddLocalCommands(app);
   slotkv::tools::AddClusterCommands(app);
   slotkv::tools::AddKeyCommands(app);
+  slotkv::tools::AddImportCommand(app);
+  slotkv::tools::AddExportCommand(app);
+  slotkv::tools::AddDumpCommands(app);
+  slotkv::tools::AddTableCommands(app);
   try {
     app.parse(argc, argv);
     return 0;

@@ -1,0 +1,95 @@
+#include "tools/bulk/file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include "tools/common/errors.h"
+
+namespace slotkv::tools {
+namespace {
+
+struct stat GetAttributes(const FileDescriptor& descriptor, const std::filesystem::path& path) {
+  struct stat attributes {};
+  if (fstat(descriptor.Get(), &attributes) != 0) ThrowSystemError("cannot stat {}", path.string());
+  return attributes;
+}
+
+}  // namespace
+
+// Without O_NONBLOCK, opening a named pipe would wait for its writer.
+File::File(std::filesystem::path path, int flags)
+    : path_(std::move(path)),
+      descriptor_(open(path_.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0666)) {
+  if (!descriptor_.IsValid()) ThrowSystemError("cannot open {}", path_.string());
+  if (!S_ISREG(GetAttributes(descriptor_, path_).st_mode)) {
+    ThrowError("{} is a directory, pipe or device; expected a regular file", path_.string());
+  }
+}
+
+uint64_t File::GetSize() const { return GetAttributes(descriptor_, path_).st_size; }
+
+// Unlike the modification time, the change time cannot be set back.
+std::string File::GetVersion() const {
+  const struct stat attributes = GetAttributes(descriptor_, path_);
+  return fmt::format("{}/{}/{}.{}", attributes.st_ino, attributes.st_size,
+                     attributes.st_ctim.tv_sec, attributes.st_ctim.tv_nsec);
+}
+
+void File::Read(uint64_t offset, std::span<char> buffer) const {
+  while (!buffer.empty()) {
+    const ssize_t size = pread(descriptor_.Get(), buffer.data(), buffer.size(), offset);
+    if (size < 0) ThrowSystemError("cannot read {}", path_.string());
+    if (size == 0) ThrowError("{} is truncated: it ends at byte {}", path_.string(), GetSize());
+    offset += size;
+    buffer = buffer.subspan(size);
+  }
+}
+
+std::string File::Read(uint64_t offset, size_t size) const {
+  std::string bytes(size, '\0');
+  Read(offset, bytes);
+  return bytes;
+}
+
+void File::Write(uint64_t offset, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = pwrite(descriptor_.Get(), bytes.data(), bytes.size(), offset);
+    if (size < 0) ThrowSystemError("cannot write {}", path_.string());
+    offset += size;
+    bytes.remove_prefix(size);
+  }
+}
+
+void File::Truncate(uint64_t size) {
+  if (ftruncate(descriptor_.Get(), size) != 0) {
+    ThrowSystemError("cannot truncate {}", path_.string());
+  }
+}
+
+void File::Sync() {
+  if (fdatasync(descriptor_.Get()) != 0) ThrowSystemError("cannot sync {}", path_.string());
+}
+
+void File::Lock() {
+  if (flock(descriptor_.Get(), LOCK_EX | LOCK_NB) == 0) return;
+  if (errno == EWOULDBLOCK) ThrowError("another process is writing {}", path_.string());
+  ThrowSystemError("cannot lock {}", path_.string());
+}
+
+void File::Rename(const std::filesystem::path& path) {
+  Sync();
+  std::filesystem::rename(path_, path);
+  path_ = path;
+  SyncParentDirectory(path);
+}
+
+void SyncParentDirectory(const std::filesystem::path& path) {
+  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor.IsValid() || fsync(descriptor.Get()) != 0) {
+    ThrowSystemError("cannot sync {}", directory.string());
+  }
+}
+
+}  // namespace slotkv::tools

@@ -1,0 +1,33 @@
+// The header of NumPy's .npy format, versions 1.0 to 3.0.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "slotkv/table.h"
+#include "tools/bulk/file.h"
+
+namespace slotkv::tools {
+
+inline constexpr size_t kEncodedNpyHeaderBytes = 128;
+
+struct NpyHeader {
+  DataType dtype = DataType::kFloat32;
+  bool is_big_endian = false;
+  bool is_fortran_order = false;
+  std::vector<uint64_t> shape;
+  uint64_t data_offset = 0;
+};
+
+// Throws an error that names the cause unless `file` holds exactly one whole array of a DataType.
+NpyHeader ReadNpyHeader(const File& file);
+
+// Returns the header of a little-endian array in C order. Requires: at most two dimensions.
+std::string EncodeNpyHeader(DataType dtype, std::span<const uint64_t> shape);
+
+// Formats `shape` as a Python tuple.
+std::string FormatShape(std::span<const uint64_t> shape);
+
+}  // namespace slotkv::tools

@@ -1,0 +1,162 @@
+// slotkv dump and slotkv restore.
+#include <algorithm>
+#include <memory>
+#include <random>
+
+#include "client/table_format.h"
+#include "tools/bulk/dump_format.h"
+#include "tools/bulk/progress.h"
+#include "tools/bulk/scan_output.h"
+#include "tools/bulk/write_checkpoint.h"
+#include "tools/bulk/write_pipeline.h"
+#include "tools/cli/bulk_flags.h"
+#include "tools/cli/commands.h"
+#include "tools/common/errors.h"
+
+namespace slotkv::tools {
+namespace {
+
+struct DumpFlags : BulkFlags {
+  std::string path;
+  bool is_check_only = false;
+  bool should_merge = false;
+};
+
+// Writes the header of a new dump, or reads that of a resumed one. Returns the dump's ID.
+uint64_t BeginDump(File& file) {
+  if (file.GetSize() > 0) return ReadDumpId(file);
+  std::random_device device;
+  const uint64_t dump_id = std::uniform_int_distribution<uint64_t>()(device);
+  file.Write(0, EncodeDumpHeader(dump_id));
+  return dump_id;
+}
+
+void RunDump(const DumpFlags& flags) {
+  Client client(flags.MakeClientOptions());
+  ScanOutput output({.paths = {flags.path},
+                     .source = flags.FetchClusterId(),
+                     .should_overwrite = flags.should_overwrite,
+                     .should_restart = flags.should_restart,
+                     .max_rate = flags.max_rate});
+  File& file = output.GetFile(0);
+  const uint64_t dump_id = BeginDump(file);
+  std::string payload;
+  const auto write_block = [&](DumpBlockType type) {
+    if (payload.empty()) return;
+    const uint64_t offset = file.GetSize();
+    const std::string header = EncodeDumpBlockHeader(dump_id, offset, type, payload);
+    file.Write(offset, header);
+    file.Write(offset + header.size(), payload);
+    payload.clear();
+  };
+  const auto write_record = [&](const ScanEntry& entry) {
+    if (entry.key.starts_with(kCheckpointKeyPrefix)) return false;
+    AppendDumpRecord(payload, entry);
+    if (payload.size() >= kDumpBlockBytes) write_block(DumpBlockType::kRecords);
+    return true;
+  };
+  output.RunScan(client, {}, "records", write_record,
+                 [&] { write_block(DumpBlockType::kRecords); });
+  payload = EncodeDumpTrailer(output.GetRecordCount(), output.GetSupersededRecords());
+  write_block(DumpBlockType::kTrailer);
+  output.Publish();
+  fmt::print("Dumped {} records in {} bytes.\n", output.GetRecordCount(), file.GetSize());
+}
+
+DumpReader CheckDump(const std::string& path) {
+  Progress progress("Checked", "MiB");
+  return {path, [&](uint64_t offset, uint64_t file_size) {
+            progress.Update(offset / kMiB,
+                            static_cast<double>(offset) / static_cast<double>(file_size));
+          }};
+}
+
+// The catalog keeps its keys after the last table has been dropped.
+bool IsBookkeepingKey(std::string_view key) {
+  return key.starts_with(kCheckpointKeyPrefix) || key.starts_with(client::kCatalogKeyPrefix);
+}
+
+void CheckTargetIsEmpty(Client& client, bool should_merge) {
+  if (const std::vector<TableInfo> tables = ListTables(client); !tables.empty()) {
+    ThrowError(
+        "the cluster has the table {}, and a restore replaces the table catalog; drop every "
+        "table first",
+        tables.front().schema.name);
+  }
+  for (Scanner scanner(client, {.includes_values = false}); !should_merge && !scanner.IsDone();) {
+    ReadPagesOrThrow(scanner);
+    for (const ScanItem& page : scanner.GetPages()) {
+      const auto entry = std::ranges::find_if_not(page.entries, IsBookkeepingKey, &ScanEntry::key);
+      if (entry == page.entries.end()) continue;
+      ThrowError(
+          "the cluster is not empty: it has the key {:?}; pass --merge to write over its keys",
+          entry->key);
+    }
+  }
+}
+
+// Writes the records from `first_index` on.
+void WriteRecords(DumpReader& reader, uint64_t first_index, WritePipeline& pipeline,
+                  WriteCheckpoint& checkpoint) {
+  const auto get_fraction = [&](uint64_t index) {
+    return static_cast<double>(index) /
+           static_cast<double>(std::max<uint64_t>(reader.GetRecordCount(), 1));
+  };
+  Progress progress("Restored", "records", first_index, get_fraction(first_index));
+  uint64_t index = 0;
+  for (auto block = std::make_shared<DumpBlock>(); reader.ReadRecords(*block);
+       block = std::make_shared<DumpBlock>()) {
+    std::vector<WriteItem> items;
+    for (const ScanEntry& entry : block->entries) {
+      if (index >= first_index && !reader.GetSupersededRecords().Contains(entry.key, index)) {
+        items.push_back({.key = entry.key, .value = entry.value, .expiry_time = entry.expiry_time});
+      }
+      ++index;
+      const bool is_last = &entry == &block->entries.back();
+      if (items.size() < (is_last ? 1 : pipeline.GetBatchSize(entry.value.size()))) continue;
+      if (checkpoint.IsSaveDue()) checkpoint.Save(pipeline.GetWrittenPosition());
+      pipeline.SubmitItems(std::exchange(items, {}), index, block);
+      progress.Update(index, get_fraction(index));
+    }
+  }
+  pipeline.WaitUntilWritten();
+}
+
+void RunRestore(const DumpFlags& flags) {
+  if (flags.is_check_only) {
+    fmt::print("The dump is intact and has {} records.\n", CheckDump(flags.path).GetRecordCount());
+    return;
+  }
+  Client client(flags.MakeClientOptions());
+  DumpReader reader = CheckDump(flags.path);
+  WriteCheckpoint checkpoint(client, "restore", std::to_string(reader.GetDumpId()));
+  const uint64_t first_index = flags.should_restart ? 0 : checkpoint.GetLoadedPosition();
+  if (checkpoint.GetLoadedState() != WriteCheckpoint::State::kResumable) {
+    CheckTargetIsEmpty(client, flags.should_merge);
+  } else if (!flags.should_restart) {
+    fmt::print(stderr, "Resuming after {} records.\n", first_index);
+  }
+  WritePipeline pipeline(client, flags.max_rate, first_index);
+  WriteRecords(reader, first_index, pipeline, checkpoint);
+  checkpoint.Remove();
+  fmt::print("Restored {} records.\n", reader.GetRecordCount());
+}
+
+}  // namespace
+
+void AddDumpCommands(CLI::App& app) {
+  const auto flags = std::make_shared<DumpFlags>();
+  CLI::App* const dump = app.add_subcommand("dump", "Write all keys and tables to a file");
+  dump->add_option("file", flags->path, "The dump")->required();
+  flags->AddOutputFlags(*dump);
+  dump->callback([flags] { RunDump(*flags); });
+
+  CLI::App* const restore = app.add_subcommand("restore", "Write a dump to an empty cluster");
+  restore->add_option("file", flags->path, "The dump")->required();
+  restore->add_flag("--check", flags->is_check_only, "Only check the file; needs no cluster");
+  restore->add_flag("--merge", flags->should_merge, "Accept a cluster with keys, but no tables");
+  flags->AddResumeFlags(*restore);
+  restore->callback([flags] { RunRestore(*flags); });
+}
+
+}  // namespace slotkv::tools

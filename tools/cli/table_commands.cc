@@ -1,0 +1,103 @@
+// slotkv table list|drop.
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "slotkv/table.h"
+#include "tools/bulk/progress.h"
+#include "tools/bulk/scan_output.h"
+#include "tools/bulk/write_pipeline.h"
+#include "tools/cli/bulk_flags.h"
+#include "tools/cli/commands.h"
+#include "tools/common/errors.h"
+
+namespace slotkv::tools {
+namespace {
+
+struct TableFlags : BulkFlags {
+  std::string table;
+  bool is_json = false;
+};
+
+void RunList(const TableFlags& flags) {
+  Client client(flags.MakeClientOptions());
+  const std::vector<TableInfo> tables = ListTables(client);
+  size_t name_width = 4;
+  for (const TableInfo& info : tables) name_width = std::max(name_width, info.schema.name.size());
+  std::string text = fmt::format("{:{}}  DTYPE    DIMENSION  STATE\n", "NAME", name_width);
+  nlohmann::json entries = nlohmann::json::array();
+  for (const TableInfo& info : tables) {
+    const auto& [name, dtype, dimension] = info.schema;
+    const std::string_view state = info.is_dropped ? "dropping" : "live";
+    text += fmt::format("{:{}}  {:7}  {:9}  {}\n", name, name_width, GetDataTypeName(dtype),
+                        dimension, state);
+    entries.push_back({{"name", name},
+                       {"dtype", GetDataTypeName(dtype)},
+                       {"dimension", dimension},
+                       {"state", state}});
+  }
+  fmt::print("{}", flags.is_json ? nlohmann::json{{"tables", entries}}.dump() + "\n" : text);
+}
+
+// Returns how many rows it has deleted. It needs no checkpoint, since a repeated scan passes the
+// deleted rows at no cost.
+uint64_t DeleteRows(Client& client, const TableInfo& info, double max_rate) {
+  Progress progress("Deleted", "rows");
+  WritePipeline pipeline(client, max_rate, 0);
+  uint64_t row_count = 0;
+  Scanner scanner(client, {.key_prefix = info.GetKeyPrefix(),
+                           .max_key_size = sizeof(RowKey),
+                           .includes_values = false});
+  while (!scanner.IsDone()) {
+    ReadPagesOrThrow(scanner);
+    const auto keys = std::make_shared<std::vector<RowKey>>();
+    for (const ScanItem& page : scanner.GetPages()) {
+      for (const ScanEntry& entry : page.entries) {
+        if (const auto id = info.DecodeKey(entry.key)) keys->push_back(info.EncodeKey(*id));
+      }
+    }
+    // A page has one slot. This stride spreads each batch over the slots, and so over the nodes.
+    const size_t batch_size = pipeline.GetBatchSize(sizeof(RowKey));
+    const size_t batch_count = RoundUp(keys->size(), batch_size) / batch_size;
+    for (size_t first_index = 0; first_index < batch_count; ++first_index) {
+      std::vector<WriteItem> items;
+      for (size_t index = first_index; index < keys->size(); index += batch_count) {
+        items.push_back({.key = {(*keys)[index].data(), sizeof(RowKey)}});
+      }
+      row_count += items.size();
+      pipeline.SubmitItems(std::move(items), row_count, keys);
+    }
+    progress.Update(row_count, GetFinishedFraction(scanner));
+  }
+  pipeline.WaitUntilWritten();
+  return row_count;
+}
+
+void RunDrop(const TableFlags& flags) {
+  Client client(flags.MakeClientOptions());
+  uint64_t row_count = 0;
+  for (const TableInfo& info : DropTable(client, flags.table)) {
+    row_count += DeleteRows(client, info, flags.max_rate);
+    ForgetDroppedTable(client, info);
+  }
+  fmt::print("Dropped table {} and deleted {} rows.\n", flags.table, row_count);
+}
+
+}  // namespace
+
+void AddTableCommands(CLI::App& app) {
+  const auto flags = std::make_shared<TableFlags>();
+  CLI::App* const table = app.add_subcommand("table", "List and drop tables");
+  table->require_subcommand(1);
+
+  CLI::App* const list = table->add_subcommand("list", "Show each table's dtype and dimension");
+  list->add_flag("--json", flags->is_json, "Print JSON");
+  flags->AddConnectionFlags(*list);
+  list->callback([flags] { RunList(*flags); });
+
+  CLI::App* const drop = table->add_subcommand("drop", "Delete a table and its rows");
+  drop->add_option("name", flags->table, "The table")->required();
+  flags->AddRateFlags(*drop);
+  drop->callback([flags] { RunDrop(*flags); });
+}
+
+}  // namespace slotkv::tools
