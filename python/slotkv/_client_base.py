@@ -55,7 +55,7 @@ class ClientBase:
             raise ValueError(f"io_thread_count is {io_thread_count}; it must be 1 to 256")
         if password is None:
             password = os.environ.get("SLOTKV_PASSWORD", "") if password_file is None else ""
-        self._session = Session(
+        connection_arguments = (
             [seed.strip().encode() for seed in seed_list],
             os.fsencode(password),
             os.fsencode(password_file or ""),
@@ -64,6 +64,7 @@ class ClientBase:
             io_thread_count,
             float(spin_duration),
         )
+        self._session = Session(connection_arguments, float(spin_duration))
         if self._should_connect_at_once:
             self._session.get_connection()
 

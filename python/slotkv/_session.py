@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Iterator
 from typing import Any
 
 from slotkv import _native
+from slotkv._dispatcher import get_dispatcher
 from slotkv._requests import Request, Result
 from slotkv.errors import ClientClosedError
 
@@ -32,14 +33,15 @@ class TlsOptions:
 class Session:
     """Connects at its first use in each process. A pickle of it holds only the options."""
 
-    def __init__(self, *connection_arguments: Any) -> None:
+    def __init__(self, connection_arguments: tuple[Any, ...], spin_duration: float) -> None:
+        self._spin_duration = spin_duration
         self._connection_arguments = connection_arguments
         self._is_closed = False
         self.forget_connection()
         _sessions.add(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Session, self._connection_arguments
+        return Session, (self._connection_arguments, self._spin_duration)
 
     def forget_connection(self) -> None:
         self._connection: _native.Connection | None = None
@@ -69,10 +71,7 @@ class Session:
         connection = self._connection
         if connection is None:
             connection = await asyncio.to_thread(self.get_connection)
-        loop = asyncio.get_running_loop()
-        future = loop.create_future()
-        request.call.submit(connection, timeout, _queues.get(loop) or _create_queue(loop), future)
-        await future
+        await get_dispatcher().submit_call(request.call, connection, timeout, self._spin_duration)
         return request.get_result()
 
 
@@ -83,26 +82,9 @@ async def iterate_in_thread(iterator: Iterator[Result]) -> AsyncIterator[Result]
 
 
 _sessions: "weakref.WeakSet[Session]" = weakref.WeakSet()
-_queues: dict[asyncio.AbstractEventLoop, _native.CompletionQueue] = {}
-
-
-def _create_queue(loop: asyncio.AbstractEventLoop) -> _native.CompletionQueue:
-    for other_loop in list(_queues):
-        if other_loop.is_closed():
-            _queues.pop(other_loop, None)
-    queue = _queues[loop] = _native.CompletionQueue()
-    loop.add_reader(queue.fileno(), _resolve_futures, queue)
-    return queue
-
-
-def _resolve_futures(queue: _native.CompletionQueue) -> None:
-    for future, _, _ in queue.drain():
-        if not future.cancelled():
-            future.set_result(None)
 
 
 def _reset_after_fork() -> None:
-    _queues.clear()
     for session in _sessions:
         session.forget_connection()
 
