@@ -90,8 +90,8 @@ class TableLease;
 
 // A handle of one table. It is cheap to copy. The client must outlive every use of it.
 //
-// A call takes any number of rows and sends them in consecutive batches of at most 65,536 rows and
-// 32 MiB. `timeout` applies to each batch. Each row is linearizable; a call is not atomic.
+// A call takes any number of rows and sends them in consecutive batches of at most 16,384 rows and
+// 8 MiB. `timeout` applies to each batch. Each row is linearizable; a call is not atomic.
 // `statuses` receives the result of each row. The returned status is kOk if each of them is kOk or
 // kNotFound, kUnknownOutcome if any is, and otherwise the first failure. After a failed batch the
 // remaining rows are not sent. Once DropTable() has returned, every call gets kTableDropped.

@@ -94,7 +94,7 @@ class Table(_TableBase):
 
     `ids` are integers from -2**63 to 2**64 - 1, taken modulo 2**64, in an array or list of any
     shape. Each row is linearizable; a call is not atomic. `timeout`, in seconds, applies to each
-    batch of up to 65,536 rows and 32 MiB.
+    batch of up to 16,384 rows and 8 MiB.
     """
 
     _is_async = False

@@ -5,14 +5,15 @@
 #include <algorithm>
 
 #include "client/table_lease.h"
-#include "protocol/limits.h"
 
 namespace slotkv {
 namespace {
 
 using client::TableLease;
 
-constexpr size_t kMaxBatchRowBytes = size_t{32} << 20;
+// A get of 65,536 rows in one batch costs 1.8 times as much per row. See journal/python-client.md.
+constexpr size_t kMaxBatchRowCount = 16384;
+constexpr size_t kMaxBatchRowBytes = size_t{8} << 20;
 
 struct RowRequest {
   enum class Type : uint8_t { kGet, kPut, kDelete };
@@ -104,8 +105,8 @@ class RowCall {
   }
 
   void BuildItems() {
-    const size_t row_count = std::min({request_.ids.size() - sent_count_, protocol::kMaxBatchKeys,
-                                       kMaxBatchRowBytes / row_bytes_});
+    const size_t row_count = std::min(
+        {request_.ids.size() - sent_count_, kMaxBatchRowCount, kMaxBatchRowBytes / row_bytes_});
     keys_.resize(row_count);
     IsGet() ? gets_.reserve(row_count) : writes_.reserve(row_count);
     for (RowKey& row_key : keys_) {
