@@ -1,8 +1,10 @@
 """The command line: python3 -m benchmarks --help."""
 
 import argparse
+import contextlib
 import dataclasses
 import json
+import math
 import os
 import signal
 import sys
@@ -19,6 +21,10 @@ from benchmarks.plots import write_plot
 from benchmarks.tables import format_table
 
 BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build"
+TRIAL_SECONDS = 3
+SHORT_TRIAL_SECONDS = 1
+SHORT_SIZE_DIVISOR = 4
+
 Trial = Callable[[], list[Measurement]]
 
 
@@ -30,10 +36,22 @@ def parse_cpus(text: str) -> list[int]:
     return cpus
 
 
+def parse_positive(convert: Callable[[str], float], text: str) -> float:
+    with contextlib.suppress(ValueError):
+        if 0 < (value := convert(text)) < math.inf:
+            return value
+    raise argparse.ArgumentTypeError(f"{text!r} is not a positive {convert.__name__}")
+
+
 def parse_arguments() -> argparse.Namespace:
     common = argparse.ArgumentParser(add_help=False)
     common.add_argument("--short", action="store_true",
-                        help="a quarter of the keys, and shorter runs")
+                        help=f"the same as --size-divisor {SHORT_SIZE_DIVISOR} "
+                             f"--trial-seconds {SHORT_TRIAL_SECONDS}")
+    common.add_argument("--size-divisor", type=partial(parse_positive, int), metavar="COUNT",
+                        help="divides the number of keys")
+    common.add_argument("--trial-seconds", type=partial(parse_positive, float), metavar="SECONDS",
+                        help=f"the length of one measurement; default: {TRIAL_SECONDS}")
     common.add_argument("--cpus", type=parse_cpus, default=sorted(os.sched_getaffinity(0)),
                         help="such as 0-15; the servers get the first ones")
     common.add_argument("--no-pinning", action="store_true",
@@ -45,7 +63,8 @@ def parse_arguments() -> argparse.Namespace:
     common.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "benchmark-data",
                         help="on the disk to measure")
     common.add_argument("--cgroup-parent", type=Path,
-                        help="a writable memory cgroup, under which Kvrocks gets its memory limit")
+                        help="a writable memory cgroup in which to limit Kvrocks; without one, "
+                             "its files are dropped from the page cache")
     common.add_argument("--server-option", action="append", default=[], metavar="KEY=VALUE",
                         help="for slotkv-server")
 
@@ -136,7 +155,10 @@ def main() -> int:
         bin_directory=arguments.bin_directory, peer_directory=arguments.peer_directory,
         data_directory=arguments.data_directory.resolve(), cgroup_parent=arguments.cgroup_parent,
         cpus=arguments.cpus, is_pinned=not arguments.no_pinning, base_port=arguments.base_port,
-        is_short=arguments.short, server_options=arguments.server_option)
+        size_divisor=arguments.size_divisor or (SHORT_SIZE_DIVISOR if arguments.short else 1),
+        trial_seconds=arguments.trial_seconds or (
+            SHORT_TRIAL_SECONDS if arguments.short else TRIAL_SECONDS),
+        server_options=arguments.server_option)
     try:
         if arguments.command == "run":
             return run_cases(arguments, environment)

@@ -3,15 +3,20 @@
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 
-from benchmarks.deployment import Deployment, Shape
+from benchmarks.deployment import ROW_BYTES, Deployment, Shape
 from benchmarks.environment import MIB, BenchmarkError, format_list
+from benchmarks.failover import UNAVAILABILITY, measure_failover
+from benchmarks.generality import BASE_RATE, measure_generality
 from benchmarks.generator import Report
-from benchmarks.machine import measure_bare_tcp
-from benchmarks.measurement import (P50, P99, PEAK_RATE, RATE_WITHIN_LIMIT, Measurement, divide,
-                                    get_operations, measure_peak, measure_run, sum_changes,
-                                    summarize_latency, summarize_peak, summarize_run)
-from benchmarks.servers import NODE_COUNT, SLOT_COUNT
+from benchmarks.machine import measure_bare_tcp, measure_peak_read_rate
+from benchmarks.measurement import (P50, P99, PEAK_RATE, RATE_WITHIN_LIMIT, Measurement, Metrics,
+                                    divide, get_operations, measure_generator_headroom,
+                                    measure_peak, measure_run, sum_changes, summarize_latency,
+                                    summarize_peak, summarize_run)
+from benchmarks.overload import USEFUL_SHARE, measure_overload
+from benchmarks.servers import NODE_COUNT, SLOT_COUNT, Kvrocks
 
 FLEET_CONNECTION_COUNT = 3400
 CORES_PER_NODE = 2
@@ -29,9 +34,27 @@ class Case:
     metric_index: int = 0
 
 
+def get_long_seconds(deployment: Deployment) -> float:
+    """Returns the length of a run that must fill the cache or span several cleanings."""
+    return 8 * deployment.environment.trial_seconds
+
+
 def warm_cache(deployment: Deployment) -> None:
-    deployment.generator.execute(
-        "run", rate=0, duration_seconds=5 if deployment.environment.is_short else 30)
+    deployment.generator.execute("run", rate=0, duration_seconds=get_long_seconds(deployment))
+
+
+def measure_memory(deployment: Deployment) -> Metrics:
+    """Returns the memory of all nodes together. For Kvrocks, the workload runs once more."""
+    def sample_page_cache(kvrocks: Kvrocks) -> None:
+        metrics["page cache MiB"] = max(kvrocks.measure_page_cache_bytes() for _ in range(20)) / MIB
+
+    server = deployment.server
+    metrics: Metrics = {
+        "peak resident MiB, all nodes": server.measure_resident_bytes() * len(server.list_pids())
+        / MIB}
+    if isinstance(server, Kvrocks):
+        deployment.generator.run_during(partial(sample_page_cache, server))
+    return metrics
 
 
 def measure_cached_batch(deployment: Deployment) -> Iterator[Measurement]:
@@ -49,8 +72,7 @@ def measure_ranking_tiered(deployment: Deployment) -> Iterator[Measurement]:
     yield deployment.search_rate()
     measurement = measure_run(f"{deployment.system} at 150 k/s", deployment.describe(),
                               deployment.generator.execute("run"))
-    if deployment.system == "slotkv":
-        measurement.metrics["peak resident MiB"] = deployment.cluster.measure_resident_bytes() / MIB
+    measurement.metrics.update(measure_memory(deployment))
     yield measurement
 
 
@@ -67,30 +89,49 @@ def measure_durable_write(deployment: Deployment) -> Iterator[Measurement]:
     peak = deployment.generator.execute("run")
     half_load = deployment.generator.execute("run", rate=peak["updates"]["per_second"] / 2)
     yield Measurement(deployment.system, deployment.describe() + "; latency at half load",
-                      summarize_peak(peak) | summarize_run(half_load), [peak, half_load])
+                      summarize_peak(peak) | summarize_run(half_load)
+                      | measure_generator_headroom(deployment.generator, peak), [peak, half_load])
 
 
 def measure_cold_batch(deployment: Deployment) -> Iterator[Measurement]:
     generator = deployment.generator.override(depth=2)
+    warm_cache(deployment)
     measurement = measure_peak(deployment.system, deployment.describe(), generator)
+    # The INFO of Kvrocks counts CPU time in whole seconds.
+    first_cpu_seconds = deployment.server.measure_cpu_seconds()
+    key_count = generator.execute("run", rate=0, warmup_seconds=0)["lookups"]["count"]
+    measurement.metrics["peak keys per server CPU s"] = divide(
+        key_count, deployment.server.measure_cpu_seconds() - first_cpu_seconds)
+    measurement.metrics.update(measure_memory(deployment))
     if deployment.system == "slotkv":
         report = measurement.reports[0]
         read_count = sum_changes(report, "flash_reads")
         measurement.metrics["flash reads/s"] = read_count / report["seconds"]
+        fio_rate = measure_peak_read_rate(deployment.environment)
+        measurement.metrics["fio reads/s"] = fio_rate
+        measurement.metrics["flash reads / fio reads"] = read_count / report["seconds"] / fio_rate
         measurement.metrics["flash reads per miss"] = divide(read_count,
                                                              sum_changes(report, "cache_misses"))
     yield measurement
 
 
 def measure_hot_partition(deployment: Deployment) -> Iterator[Measurement]:
+    yield deployment.search_rate(", unskewed", hot_share=0)
+    yield deployment.search_rate(", 15% on one key")
+    if deployment.system != "slotkv":
+        return
     slots = [slot for slot in deployment.cluster.list_led_slots() if slot % CORES_PER_NODE == 0]
     partition_key_count = deployment.generator.options["key_count"] * len(slots) // SLOT_COUNT
     hot_keys = {"hot_slots": format_list(slots), "hot_key_count": partition_key_count * 9 // 10}
-    yield deployment.search_rate(", unskewed", hot_share=0)
-    yield deployment.search_rate(", 15% on one key")
     yield deployment.search_rate(", 15% on one partition", **hot_keys)
     yield deployment.search_rate(", only lookups of one partition", hot_share=1,
                                  lookups_per_update="inf", server_cores=CORES_PER_NODE, **hot_keys)
+    report = deployment.generator.execute("run", hot_share=1, batch_size=1, write_batch_size=1,
+                                          lookups_per_update=1, rate=20_000)
+    measurement = measure_run("slotkv, one key read and written 20 k times/s",
+                              deployment.describe(), report)
+    measurement.metrics["held reads"] = sum_changes(report, "held_reads")
+    yield measurement
 
 
 def measure_cleaning(deployment: Deployment) -> Iterator[Measurement]:
@@ -107,7 +148,7 @@ def measure_cleaning(deployment: Deployment) -> Iterator[Measurement]:
                                                 appended_bytes)})
         return measurement
 
-    duration_seconds = 5 if deployment.environment.is_short else 30
+    duration_seconds = get_long_seconds(deployment)
     yield measure("slotkv, before cleaning")
     # Uniform overwrites of a half-full disk leave about a quarter of a victim live.
     remaining_count = 3 * deployment.generator.options["key_count"]
@@ -130,7 +171,8 @@ def measure_fleet_fanout(deployment: Deployment) -> Iterator[Measurement]:
     paced = generator.execute("run")
     yield Measurement(deployment.system, deployment.describe() + "; latency at 50 k messages/s",
                       {"peak messages/s": count_messages(peak), **summarize_peak(peak),
-                       **summarize_run(paced)}, [peak, paced])
+                       **measure_generator_headroom(generator, peak), **summarize_run(paced)},
+                      [peak, paced])
     if deployment.system == "slotkv":
         report = measure_bare_tcp(deployment.environment, FLEET_CONNECTION_COUNT, 3 * 520)
         yield Measurement("bare TCP", "a polling echo server", {
@@ -155,8 +197,8 @@ def measure_disturbances(deployment: Deployment,
 def measure_bulk_load(deployment: Deployment) -> Iterator[Measurement]:
     options = deployment.generator.options
     # The last two CPUs; the main job has the first two.
-    bulk = deployment.generator.override(key_set=1, state=f"{options['state']}.bulk", threads=2,
-                                         cpus=",".join(options["cpus"].split(",")[-2:]))
+    bulk = deployment.generator.reverse_cpus().override(
+        key_set=1, state=f"{options['state']}.bulk", threads=2)
     yield from measure_disturbances(deployment, {"a bulk load": lambda: bulk.execute("load"),
                                                  "a bulk delete": lambda: bulk.execute("delete")})
     bulk.execute("verify")
@@ -199,7 +241,7 @@ CASES = {
         ["slotkv", "valkey", "memcached"], measure_cached_batch, PEAK_RATE),
     "ranking_memory": Case(
         "The main job on 6 cores; rows in memory", Shape("ranking_memory", 3_000_000),
-        ["slotkv", "valkey"], measure_ranking_memory, RATE_WITHIN_LIMIT),
+        ["slotkv", "valkey", "memcached"], measure_ranking_memory, RATE_WITHIN_LIMIT),
     "ranking_tiered": Case(
         "The main job on 6 cores; each node stores 8 times its memory",
         Shape("ranking_tiered", 8_000_000, is_tiered=True),
@@ -217,7 +259,7 @@ CASES = {
         ["slotkv", "kvrocks"], measure_cold_batch, PEAK_RATE),
     "hot_partition": Case(
         "Lookups and updates that concentrate on one partition", Shape("hot_partition", 2_000_000),
-        ["slotkv"], measure_hot_partition, RATE_WITHIN_LIMIT, metric_index=2),
+        ["slotkv", "valkey"], measure_hot_partition, RATE_WITHIN_LIMIT, metric_index=2),
     "cleaning": Case(
         "ranking_tiered at 150 k lookups/s, before cleaning starts and in steady state",
         Shape("ranking_tiered", 8_000_000, is_tiered=True), ["slotkv"], measure_cleaning, P99,
@@ -225,7 +267,7 @@ CASES = {
     "fleet_fanout": Case(
         "One server core; 3,400 connections; 1 to 5 keys per message",
         Shape("fleet_fanout", 1_000_000, cores_per_node=1, is_single_core=True),
-        ["slotkv", "valkey"], measure_fleet_fanout, PEAK_RATE),
+        ["slotkv", "valkey", "memcached"], measure_fleet_fanout, PEAK_RATE),
     "bulk_load": Case(
         "The main job at 150 k lookups/s beside a bulk load and a bulk delete",
         Shape("ranking_memory", 3_000_000, disk_to_data_ratio=4), ["slotkv"], measure_bulk_load,
@@ -238,4 +280,17 @@ CASES = {
         "The main job at 150 k lookups/s while slots move to a new node",
         Shape("ranking_memory", 3_000_000, spare_node_count=1), ["slotkv"], measure_migration, P99,
         metric_index=2),
+    "failover": Case(
+        "The main job at peak load while a node is killed or paused",
+        Shape("ranking_memory", 1_000_000, disk_to_data_ratio=16), ["slotkv"], measure_failover,
+        UNAVAILABILITY),
+    "overload": Case(
+        "The main job at twice its peak rate, and then at half of it",
+        Shape("ranking_memory", 3_000_000, disk_to_data_ratio=4), ["slotkv", "valkey"],
+        measure_overload, USEFUL_SHARE),
+    "generality": Case(
+        "cached_batch with other keys, values, batches and distributions",
+        Shape("cached_batch", 1_000_000, cores_per_node=1, is_single_core=True,
+              row_bytes=2 * ROW_BYTES, disk_to_data_ratio=4),
+        ["slotkv", "valkey"], measure_generality, BASE_RATE),
 }

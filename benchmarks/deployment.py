@@ -11,6 +11,7 @@ from benchmarks.measurement import Measurement, measure_search
 from benchmarks.servers import NODE_COUNT, Server, SlotkvCluster
 
 ROW_BYTES = 576  # A key, a value of the mean size and a record header.
+MIN_MEMORY_BYTES = 64 * MIB
 
 
 @dataclass(frozen=True)
@@ -42,8 +43,7 @@ class Deployment:
 
     def search_rate(self, suffix: str = "", **options: object) -> Measurement:
         generator = self.generator.override(**options)
-        return measure_search(self.system + suffix, self.describe(generator), generator,
-                              step_count=5 if self.environment.is_short else 7)
+        return measure_search(self.system + suffix, self.describe(generator), generator)
 
     def describe(self, generator: Generator | None = None) -> str:
         options = (generator or self.generator).options
@@ -89,7 +89,8 @@ class Deployer:
     def _start(self, system: str, plan: CpuPlan) -> contextlib.AbstractContextManager[Server]:
         environment, shape = self._environment, self._shape
         data_bytes = self._key_count * shape.row_bytes
-        memory_bytes = data_bytes // 8 if shape.is_tiered else 2 * data_bytes + 512 * MIB
+        memory_bytes = (max(data_bytes // 8, MIN_MEMORY_BYTES) if shape.is_tiered
+                        else 2 * data_bytes + 512 * MIB)
         if system == "slotkv":
             if shape.is_single_core:
                 environment = keep_leaders(environment)
@@ -98,7 +99,7 @@ class Deployer:
         if system == "kvrocks":
             return servers.start_kvrocks(environment, plan, NODE_COUNT * memory_bytes)
         if system == "memcached":
-            return servers.start_memcached(environment, plan, memory_bytes)
+            return servers.start_memcached(environment, plan, self._get_core_count(), memory_bytes)
         return servers.start_valkey(environment, plan, self._get_core_count(),
                                     is_durable=system == "valkey-durable")
 
@@ -106,7 +107,7 @@ class Deployer:
         return 1 if self._shape.is_single_core else NODE_COUNT * self._shape.cores_per_node
 
     def _create_generator(self, system: str, server: Server, plan: CpuPlan) -> Generator:
-        is_short = self._environment.is_short
+        is_single_core = self._shape.is_single_core
         return Generator(self._environment.find_program("slotkv-bench"), self._shape.workload, {
             "seed": server.address,
             "protocol": server.protocol,
@@ -115,9 +116,9 @@ class Deployer:
             "server_cores": self._get_core_count(),
             "cpus": format_list(plan.generator_cpus),
             "threads": min(plan.thread_count, 4 * self._get_core_count()),
-            # Kvrocks serves each connection on one worker, which the kernel picks at random.
-            "connections": 4 if system == "kvrocks" else 1,
-            "depth": 4 if self._shape.is_single_core else 8,
-            "duration_seconds": 1.5 if is_short else 5,
-            "warmup_seconds": 0.3 if is_short else 1,
+            # These serve each connection on one of their threads, so they need more to use all.
+            "connections": 4 if system in ("kvrocks", "memcached") and not is_single_core else 1,
+            "depth": 4 if is_single_core else 8,
+            "duration_seconds": self._environment.trial_seconds,
+            "warmup_seconds": self._environment.trial_seconds / 5,
         }, (*plan.spare_cpus, *plan.generator_cpus))

@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+KIB = 1 << 10
 MIB = 1 << 20
 GIB = 1 << 30
 MAX_GENERATOR_THREAD_COUNT = 16
@@ -46,12 +47,13 @@ class Environment:
     cpus: Sequence[int]
     is_pinned: bool
     base_port: int
-    is_short: bool
+    size_divisor: int
+    trial_seconds: float
     server_options: Sequence[str]
 
     def scale(self, full_size: int) -> int:
-        """Returns a key count or a size in bytes for the current mode."""
-        return full_size // 4 if self.is_short else full_size
+        """Returns a key count or a size in bytes for this run."""
+        return full_size // self.size_divisor
 
     def plan_cpus(self, core_count: int) -> CpuPlan:
         if not self.is_pinned:

@@ -31,6 +31,15 @@ class Generator:
     def override(self, **options: object) -> "Generator":
         return replace(self, options={**self.options, **options})
 
+    def reverse_cpus(self) -> "Generator":
+        """Returns a generator whose first threads run on other CPUs than those of this one."""
+        return self.override(cpus=",".join(reversed(self.options["cpus"].split(","))))
+
+    def halve_threads(self) -> "Generator":
+        """Returns a generator with the same connections and batches in flight on half the CPUs."""
+        return self.override(threads=self.options["threads"] // 2, depth=2 * self.options["depth"],
+                             connections=2 * self.options["connections"])
+
     def build_command(self, subcommand: str) -> list[str]:
         flags = format_flags({key.replace("_", "-"): value for key, value in self.options.items()})
         command = [self.program, subcommand, str(WORKLOAD_DIRECTORY / f"{self.workload}.toml"),

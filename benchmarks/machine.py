@@ -1,8 +1,10 @@
 """Measures the limits of the machine itself."""
 
 import json
+import math
 import os
 import platform
+from collections.abc import Iterable
 from pathlib import Path
 
 from benchmarks.environment import GIB, Environment, format_list, run_command
@@ -14,6 +16,8 @@ FIO_JOBS: dict[str, dict[str, object]] = {
     "4 KiB random read, depth 1": {"rw": "randread", "bs": "4k", "iodepth": 1},
     "4 KiB random read, depth 32": {"rw": "randread", "bs": "4k", "iodepth": 32},
     "4 KiB random read, depth 128": {"rw": "randread", "bs": "4k", "iodepth": 128},
+    "4 KiB random read, 6 jobs of depth 16": {"rw": "randread", "bs": "4k", "iodepth": 16,
+                                              "numjobs": 6, "group_reporting": 1},
     "4 KiB durable write": {"rw": "write", "bs": "4k", "sync": "dsync", "ioengine": "psync"},
     "1 MiB sequential write, depth 4": {"rw": "write", "bs": "1m", "iodepth": 4},
 }
@@ -29,7 +33,7 @@ def describe_machine() -> str:
 
 
 def get_duration_seconds(environment: Environment) -> int:
-    return 1 if environment.is_short else 3
+    return math.ceil(environment.trial_seconds)
 
 
 def measure_bare_tcp(environment: Environment, connection_count: int, reply_bytes: int) -> Report:
@@ -44,6 +48,14 @@ def measure_bare_tcp(environment: Environment, connection_count: int, reply_byte
     return report
 
 
+def measure_peak_read_rate(environment: Environment) -> float:
+    """Returns the random reads per second of the fastest of fio's deep queues."""
+    names = [name for name, job in FIO_JOBS.items()
+             if job["rw"] == "randread" and job["iodepth"] != 1]
+    metrics = measure_disk(environment, names).metrics
+    return max(metrics[f"{name}: per s"] or 0 for name in names)
+
+
 def measure_network_and_memory(environment: Environment) -> Measurement:
     small = measure_bare_tcp(environment, connection_count=64, reply_bytes=512)
     large = measure_bare_tcp(environment, connection_count=16, reply_bytes=52000)
@@ -55,11 +67,12 @@ def measure_network_and_memory(environment: Environment) -> Measurement:
     }, [small, large])
 
 
-def measure_disk(environment: Environment) -> Measurement:
+def measure_disk(environment: Environment, job_names: Iterable[str] = FIO_JOBS) -> Measurement:
     file_bytes = environment.scale(4 * GIB)
     metrics: Metrics = {}
     with environment.create_directory(file_bytes) as directory:
-        for name, job in FIO_JOBS.items():
+        for name in job_names:
+            job = FIO_JOBS[name]
             options = {"name": "limit", "filename": directory / "file", "size": file_bytes,
                        "direct": 1, "ioengine": "io_uring", "time_based": 1,
                        "runtime": get_duration_seconds(environment), "output-format": "json", **job}

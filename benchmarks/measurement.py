@@ -9,6 +9,7 @@ Metrics = dict[str, float | None]
 
 RATE_WITHIN_LIMIT = "keys/s per core, p99 <= 1 ms"
 PEAK_RATE = "peak keys/s per core"
+FAILURES = "failed keys and dropped batches"
 P50 = "p50 us"
 P99 = "p99 us"
 
@@ -39,6 +40,11 @@ def divide(dividend: float, divisor: float) -> float | None:
     return dividend / divisor if divisor else None
 
 
+def count_failures(report: Report) -> float:
+    return float(sum(sum(report[kind]["errors"].values()) + report[kind]["dropped_batch_count"]
+                     for kind in ("lookups", "updates")))
+
+
 def compute_core_imbalance(report: Report) -> float | None:
     """Returns the keys read by the busiest slotkv core, relative to the mean of its node."""
     counts_by_node = [[node["change"].get(f"core{core}.keys_read", 0)
@@ -59,9 +65,7 @@ def summarize_run(report: Report) -> Metrics:
         "keys/s": operations["per_second"],
         **summarize_latency(operations["latency_us"]),
         "update p99 us": report["updates"]["latency_us"]["p99"] if has_both_kinds else None,
-        "failed keys and dropped batches": sum(
-            sum(report[kind]["errors"].values()) + report[kind]["dropped_batch_count"]
-            for kind in ("lookups", "updates")),
+        FAILURES: count_failures(report),
         "cache hit ratio": report["server"]["cache_hit_ratio"],
         "server CPUs in use": divide(report["server"]["cpu_seconds"], report["seconds"]),
         "generator p99 lag us": report["generator"]["lag_us"]["p99"],
@@ -79,24 +83,37 @@ def summarize_peak(report: Report) -> Metrics:
     }
 
 
+def measure_generator_headroom(generator: Generator, peak: Report) -> Metrics:
+    """Repeats `peak` on half of the generator's CPUs. A ratio near 1 shows that it is no limit."""
+    if generator.options["threads"] < 2:
+        return {}
+    report = generator.halve_threads().execute("run", rate=0)
+    return {"peak with half the generator threads / peak": divide(
+        get_operations(report)["per_second"], get_operations(peak)["per_second"])}
+
+
 def measure_run(variant: str, settings: str, report: Report) -> Measurement:
     return Measurement(variant, settings, summarize_run(report), [report])
 
 
 def measure_peak(variant: str, settings: str, generator: Generator) -> Measurement:
     report = generator.execute("run", rate=0)
-    return Measurement(variant, settings, summarize_peak(report) | summarize_run(report), [report])
+    return Measurement(variant, settings, summarize_peak(report) | summarize_run(report)
+                       | measure_generator_headroom(generator, report), [report])
 
 
-def measure_search(variant: str, settings: str, generator: Generator,
-                   step_count: int) -> Measurement:
+def measure_search(variant: str, settings: str, generator: Generator) -> Measurement:
     """Measures the peak rate, and the highest rate with a p99 within 1 ms."""
-    search = generator.execute("search", steps=step_count)
-    metrics: Metrics = {RATE_WITHIN_LIMIT: 0, **summarize_peak(search["peak"])}
+    search = generator.execute("search")
+    metrics: Metrics = {RATE_WITHIN_LIMIT: 0, **summarize_peak(search["peak"]),
+                        **measure_generator_headroom(generator, search["peak"])}
     if best := search["best"]:
         metrics[RATE_WITHIN_LIMIT] = (get_operations(best)["per_second"]
                                       / best["server"]["core_count"])
         metrics |= summarize_run(best)
+        results = [trial["passed"] for trial in search["trials"]
+                   if trial["offered_rate"] <= best["offered_rate"]]
+        metrics["passed share of trials up to that rate"] = sum(results) / len(results)
     trials = [get_operations(trial) for trial in search["trials"]]
     curve = sorted((trial["per_second"], trial["latency_us"]["p99"])
                    for trial in trials if trial["batch_count"])

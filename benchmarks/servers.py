@@ -5,7 +5,7 @@ import json
 import os
 import socket
 import subprocess
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -14,11 +14,13 @@ import redis
 
 from benchmarks.environment import (MIB, BenchmarkError, CpuPlan, Environment, format_list,
                                     pin_command, run_command, wait_until)
+from benchmarks.page_cache import DROP_INTERVAL_SECONDS, keep_uncached, measure_cached_bytes
 
 HOST = "127.0.0.1"
 SLOT_COUNT = 16384
 NODE_COUNT = 3
 CLUSTER_BUS_PORT_OFFSET = 50
+KVROCKS_TABLE_FILES = "db/*.sst"
 
 
 @dataclass(frozen=True)
@@ -26,10 +28,31 @@ class Server:
     port: int
     protocol: str  # The best one, as slotkv-bench names it.
     settings: str  # For the report.
+    list_pids: Callable[[], Sequence[int]]
 
     @property
     def address(self) -> str:
         return f"{HOST}:{self.port}"
+
+    def measure_resident_bytes(self) -> int:
+        """Returns the peak resident memory of the largest process."""
+        return max(1024 * int(line.split()[1]) for pid in self.list_pids()
+                   for line in Path(f"/proc/{pid}/status").read_text().splitlines()
+                   if line.startswith("VmHWM:"))
+
+    def measure_cpu_seconds(self) -> float:
+        """Returns the user and system time of all processes since their start."""
+        rows = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+                for pid in self.list_pids()]
+        return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
+
+
+@dataclass(frozen=True)
+class Kvrocks(Server):
+    directory: Path
+
+    def measure_page_cache_bytes(self) -> int:
+        return measure_cached_bytes(self.directory, KVROCKS_TABLE_FILES)
 
 
 @dataclass(frozen=True)
@@ -50,12 +73,14 @@ class SlotkvCluster(Server):
         return [slot for first, last, leader, *_ in execute_command(self.port, "CLUSTER", "SLOTS")
                 if leader[1] == self.port for slot in range(first, last + 1)]
 
-    def measure_resident_bytes(self) -> int:
-        """Returns the peak resident memory of the largest node."""
-        nodes = json.loads(self.run_local_command("status", "--json"))["nodes"]
-        return max(1024 * int(line.split()[1]) for node in nodes
-                   for line in Path(f"/proc/{node['pid']}/status").read_text().splitlines()
-                   if line.startswith("VmHWM:"))
+    def get_status(self) -> Any:
+        return json.loads(run_command(
+            [self.program, "cluster", "status", "--json", "--seed", self.address], (0, 1)))
+
+
+def list_node_pids(program: str, directory: Path) -> list[int]:
+    status = run_command([program, "local", "status", "--json", "--directory", str(directory)])
+    return [node["pid"] for node in json.loads(status)["nodes"]]
 
 
 def execute_command(port: int, *arguments: str | int) -> Any:
@@ -76,8 +101,8 @@ def is_listening(port: int) -> bool:
 
 
 @contextlib.contextmanager
-def start_process(command: Sequence[str], port: int, directory: Path) -> Iterator[None]:
-    """Runs a server until the context ends."""
+def start_process(command: Sequence[str], port: int, directory: Path) -> Iterator[int]:
+    """Runs a server until the context ends, and yields its PID."""
     try:
         socket.create_server((HOST, port)).close()
     except OSError as error:
@@ -89,7 +114,7 @@ def start_process(command: Sequence[str], port: int, directory: Path) -> Iterato
                        f"port {port} is open")
             if process.poll() is not None:
                 raise BenchmarkError(f"{' '.join(command)} exited:\n{log_path.read_text()}")
-            yield
+            yield process.pid
         finally:
             process.kill()
 
@@ -111,9 +136,11 @@ def start_slotkv(environment: Environment, plan: CpuPlan, cores_per_node: int, m
     flags += [f"--server-option={option}" for option in environment.server_options]
     cpu_flags = ["--cpus", format_list(plan.server_cpus)] if plan.server_cpus else []
     with environment.create_directory(NODE_COUNT * disk_bytes) as directory:
+        program = environment.find_program("slotkv")
         cluster = SlotkvCluster(environment.base_port, "native",
                                 f"3 replicas, durable: {' '.join(flags)}",
-                                environment.find_program("slotkv"), directory, plan)
+                                lambda: list_node_pids(program, directory), program, directory,
+                                plan)
         try:
             cluster.run_local_command("start", "--base-port", str(cluster.port), *flags, *cpu_flags)
             yield cluster
@@ -137,20 +164,22 @@ def start_valkey(environment: Environment, plan: CpuPlan, process_count: int,
                                "auto-aof-rewrite-percentage": 0, "repl-diskless-sync-delay": 0})
     ports = range(environment.base_port, environment.base_port + process_count)
     with environment.create_directory() as directory, contextlib.ExitStack() as processes:
+        pids = []
         for index, port in enumerate(ports):
             (directory / str(port)).mkdir()
             command = [program, *flags, *format_flags({
                 "bind": HOST, "port": port, "dir": directory / str(port),
                 "cluster-enabled": "yes" if is_cluster else "no",
                 "cluster-port": port + CLUSTER_BUS_PORT_OFFSET})]
-            processes.enter_context(start_process(
-                pin_command(command, plan.server_cpus[index:index + 1]), port, directory))
+            pids.append(processes.enter_context(start_process(
+                pin_command(command, plan.server_cpus[index:index + 1]), port, directory)))
         primary_count = process_count // 3 if is_durable else process_count
         if is_cluster:
             form_valkey_cluster(ports, primary_count)
         topology = f"{primary_count} primaries, {process_count - primary_count} replicas"
         yield Server(ports[0], "resp" if is_cluster else "resp-multi",
-                     describe_peer(program, topology, [flag or '""' for flag in flags]))
+                     describe_peer(program, topology, [flag or '""' for flag in flags]),
+                     lambda: pids)
 
 
 def form_valkey_cluster(ports: Sequence[int], primary_count: int) -> None:
@@ -171,15 +200,19 @@ def form_valkey_cluster(ports: Sequence[int], primary_count: int) -> None:
 
 
 @contextlib.contextmanager
-def start_memcached(environment: Environment, plan: CpuPlan, memory_bytes: int) -> Iterator[Server]:
+def start_memcached(environment: Environment, plan: CpuPlan, thread_count: int,
+                    memory_bytes: int) -> Iterator[Server]:
     program = environment.find_program("memcached")
-    flags = ["--threads=1", f"--memory-limit={memory_bytes // MIB}", "--disable-evictions",
-             "--max-reqs-per-event=200", "--extended=hashpower=22"]
+    flags = [f"--threads={thread_count}", f"--memory-limit={memory_bytes // MIB}",
+             "--disable-evictions", "--max-reqs-per-event=200", "--extended=hashpower=22",
+             "--conn-limit=8192"]
     command = [program, *flags, f"--listen={HOST}", f"--port={environment.base_port}",
                "--user=nobody"]
     with environment.create_directory() as directory, start_process(
-            pin_command(command, plan.server_cpus[:1]), environment.base_port, directory):
-        yield Server(environment.base_port, "memcached", describe_peer(program, "1 process", flags))
+            pin_command(command, plan.server_cpus[:thread_count]), environment.base_port,
+            directory) as pid:
+        yield Server(environment.base_port, "memcached", describe_peer(program, "1 process", flags),
+                     lambda: [pid])
 
 
 @contextlib.contextmanager
@@ -202,23 +235,32 @@ def limit_memory(command: Sequence[str], parent: Path | None,
 
 @contextlib.contextmanager
 def start_kvrocks(environment: Environment, plan: CpuPlan, memory_bytes: int) -> Iterator[Server]:
-    """Starts one process, with one copy of the data, on every server CPU."""
+    """Starts one process, with one copy of the data, on every server CPU.
+
+    Kvrocks has no direct I/O. In a cgroup, its page cache counts as its memory. Without one, its
+    tables are kept out of the page cache, and its block cache is larger instead.
+    """
     program = environment.find_program("kvrocks")
+    has_cgroup = environment.cgroup_parent is not None
+    memory_mib = memory_bytes // MIB
     flags = format_flags({
         "workers": plan.core_count, "rocksdb.compression": "no", "rocksdb.block_size": 4096,
-        "rocksdb.block_cache_type": "hcc", "rocksdb.block_cache_size": memory_bytes // MIB // 3,
-        "rocksdb.write_buffer_size": memory_bytes // MIB // 24, "rocksdb.wal_ttl_seconds": 0,
+        "rocksdb.block_cache_type": "hcc",
+        "rocksdb.block_cache_size": memory_mib // 3 if has_cgroup else memory_mib * 3 // 4,
+        "rocksdb.write_buffer_size": memory_mib // 24, "rocksdb.wal_ttl_seconds": 0,
         "rocksdb.wal_size_limit_mb": 0, "rocksdb.write_options.sync": "no"})
-    topology = (f"1 process, {memory_bytes // MIB} MiB with the page cache"
-                if environment.cgroup_parent else "1 process, UNLIMITED page cache")
-    with environment.create_directory() as directory:
+    topology = (f"1 process, {memory_mib} MiB with the page cache" if has_cgroup else
+                f"1 process, tables dropped from the page cache every {DROP_INTERVAL_SECONDS} s")
+    with environment.create_directory() as directory, contextlib.ExitStack() as stack:
         command = [program, *flags, *format_flags(
             {"bind": HOST, "port": environment.base_port, "dir": directory})]
-        with limit_memory(pin_command(command, plan.server_cpus), environment.cgroup_parent,
-                          memory_bytes) as limited_command, start_process(
-                              limited_command, environment.base_port, directory):
-            yield Server(environment.base_port, "resp-multi",
-                         describe_peer(program, topology, flags))
+        limited_command = stack.enter_context(limit_memory(
+            pin_command(command, plan.server_cpus), environment.cgroup_parent, memory_bytes))
+        pid = stack.enter_context(start_process(limited_command, environment.base_port, directory))
+        if not has_cgroup:
+            stack.enter_context(keep_uncached(directory, KVROCKS_TABLE_FILES, plan.spare_cpus))
+        yield Kvrocks(environment.base_port, "resp-multi", describe_peer(program, topology, flags),
+                      lambda: [pid], directory)
 
 
 def compact_kvrocks(server: Server) -> None:

@@ -1,9 +1,12 @@
 """Summarizes repeated measurements as Markdown."""
 
+import re
 import statistics
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from benchmarks.measurement import Measurement
+
+PEER_PATTERN = "^(valkey-durable|valkey|kvrocks|memcached|bare TCP)"
 
 
 def group_by_variant(measurements: Sequence[Measurement]) -> dict[str, list[Measurement]]:
@@ -32,13 +35,30 @@ def format_cell(values: Sequence[float]) -> str:
     return f"{median} ({format_number(min(values))} to {format_number(max(values))})"
 
 
+def list_comparisons(variants: Collection[str]) -> list[tuple[str, str]]:
+    """Pairs each variant of a peer with that of slotkv which has the same suffix."""
+    pairs = [(re.sub(PEER_PATTERN, "slotkv", variant), variant) for variant in variants]
+    return [(own, peer) for own, peer in pairs if own != peer and own in variants]
+
+
+def format_ratio(dividends: Sequence[float], divisors: Sequence[float]) -> str:
+    """Returns the ratio of the medians."""
+    if not dividends or not divisors or statistics.median(divisors) == 0:
+        return "-"
+    return format_number(statistics.median(dividends) / statistics.median(divisors))
+
+
 def format_table(measurements: Sequence[Measurement]) -> str:
-    """Returns a table with one column per variant, followed by the settings of each."""
+    """Returns a table with a column per variant and per ratio, followed by the settings."""
     variants = group_by_variant(measurements)
+    comparisons = list_comparisons(variants)
     metrics = {metric: None for measurement in measurements for metric in measurement.metrics}
-    rows = [["", *variants]]
-    rows += [[metric, *(format_cell(list_values(runs, metric)) for runs in variants.values())]
-             for metric in metrics if list_values(measurements, metric)]
+    rows = [["", *variants, *(f"slotkv / {peer}" for _, peer in comparisons)]]
+    for metric in metrics:
+        values = {variant: list_values(runs, metric) for variant, runs in variants.items()}
+        if any(values.values()):
+            rows.append([metric, *map(format_cell, values.values()),
+                         *(format_ratio(values[own], values[peer]) for own, peer in comparisons)])
     widths = [max(map(len, column)) for column in zip(*rows)]
     rows.insert(1, ["-" * width for width in widths])
     lines = ["| " + " | ".join(map(str.ljust, row, widths)) + " |" for row in rows]

@@ -1,0 +1,55 @@
+"""Offers twice the peak rate, and measures throughput, memory and recovery."""
+
+from collections.abc import Iterator, Sequence
+
+from benchmarks.deployment import Deployment
+from benchmarks.environment import MIB
+from benchmarks.measurement import Measurement, divide, get_operations
+
+OVERLOAD_FACTOR = 2
+NORMAL_SHARE = 0.5  # Of the peak rate, before and after the overload.
+RECOVERY_WINDOW_SECONDS = 3
+TIMELINE_SECONDS = 0.05
+USEFUL_SHARE = "rate under overload / peak"
+
+
+def find_recovery_seconds(latencies_us: Sequence[float | None], limit_us: float) -> float:
+    """Returns when the first interval with a mean latency within `limit_us` ends, or infinity."""
+    for index, latency_us in enumerate(latencies_us):
+        if latency_us is not None and latency_us <= limit_us:
+            return (index + 1) * TIMELINE_SECONDS
+    return float("inf")
+
+
+def measure_overload(deployment: Deployment) -> Iterator[Measurement]:
+    # Thousands of batches queue at the server. The generator drops those beyond its short backlog.
+    generator = deployment.generator.override(max_in_flight=512, max_backlog=100)
+    seconds = 2 * generator.options["duration_seconds"]
+    peak = generator.execute("run", rate=0)
+    peak_rate = get_operations(peak)["per_second"]
+    normal = generator.execute("run", rate=NORMAL_SHARE * peak_rate)
+    resident_bytes = deployment.server.measure_resident_bytes()
+    overload = generator.execute("run", rate=OVERLOAD_FACTOR * peak_rate, duration_seconds=seconds)
+    # The warm-up is the overload, so the timeline begins when the load falls.
+    recovery = generator.execute(
+        "run", rate=NORMAL_SHARE * peak_rate, burst_factor=OVERLOAD_FACTOR / NORMAL_SHARE,
+        burst_seconds=seconds, warmup_seconds=seconds, burst_period_seconds=1e6,
+        duration_seconds=RECOVERY_WINDOW_SECONDS, timeline_seconds=TIMELINE_SECONDS)
+    measurement = Measurement(deployment.system, deployment.describe(), {
+        "peak lookups/s": peak_rate,
+        USEFUL_SHARE: divide(get_operations(overload)["per_second"], peak_rate),
+        "update rate under overload / peak": divide(overload["updates"]["per_second"],
+                                                    peak["updates"]["per_second"]),
+        "keys with an error under overload": sum(sum(overload[kind]["errors"].values())
+                                                 for kind in ("lookups", "updates")),
+        "peak resident MiB before": resident_bytes / MIB,
+        "peak resident MiB after": deployment.server.measure_resident_bytes() / MIB,
+        "generator busy share under overload": overload["generator"]["max_busy_share"],
+    }, [peak, normal, overload, recovery])
+    for kind, name in (("lookups", "lookup"), ("updates", "update")):
+        normal_p99_us = normal[kind]["latency_us"]["p99"]
+        measurement.metrics[f"{name} p99 us at half of the peak"] = normal_p99_us
+        measurement.metrics[f"{name} p99 us under overload"] = overload[kind]["latency_us"]["p99"]
+        measurement.metrics[f"seconds until {name} latency recovers"] = find_recovery_seconds(
+            recovery[kind]["mean_latency_timeline_us"], normal_p99_us or 0)
+    yield measurement
