@@ -85,6 +85,15 @@ struct TlsOptions {
   std::string server_name;
 };
 
+// Which gets may go to a follower instead of their slot's leader. Every answer is linearizable.
+enum class FollowerReads : uint8_t {
+  kOff,
+  kHotSlots,  // Spreads over its replicas each slot that gets a large share of the lookups.
+  // Also sends each batch to as few nodes as possible, and hedges a slow node. Every replica then
+  // caches the values, and every write waits for both followers.
+  kAllSlots,
+};
+
 struct ClientOptions {
   std::vector<std::string> seeds;  // HOST:PORT of one or more nodes.
   std::string password;            // It selects the role: read-only, read-write or admin.
@@ -102,6 +111,7 @@ struct ClientOptions {
   // True ends the wait, with kCancelled or kUnknownOutcome. It may use the client; it must not
   // throw.
   std::function<bool()> is_interrupted;
+  FollowerReads follower_reads = FollowerReads::kOff;
 };
 
 class ClientError : public std::runtime_error {

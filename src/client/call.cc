@@ -95,6 +95,7 @@ void Batch::SetAllStatuses(Status status) const {
 
 void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
   batch_ = batch;
+  ++generation_;
   retry_count = 0;
   write_states_.assign(batch.writes.size(), {});
   if (IsWrite()) {

@@ -37,6 +37,20 @@ class BatchObserver {
 
 using ItemIndex = uint32_t;
 
+// Where the gets of a call have been sent. See read_router.h.
+struct Hedge {
+  struct Attempts {
+    NodeId node = kNoNode;     // Of the latest one.
+    uint8_t untried_mask = 0;  // The replicas to which a hedge may go.
+  };
+
+  Instant time = Instant::max();  // Of the next round.
+  Duration delay{};               // Before the first round.
+  uint32_t round_count = 0;
+  std::vector<Attempts> attempts;  // By item.
+  std::vector<NodeId> slow_nodes;  // Those that the first round found to owe a reply.
+};
+
 // The progress of one batch. Calls are pooled, so that their vectors keep their capacity.
 // Of the items that share a key only the last is sent, and all get its result.
 class Call {
@@ -46,6 +60,7 @@ class Call {
   void Start(const Batch& batch, std::vector<ItemIndex>& hash_table);
 
   bool IsWrite() const { return !batch_.writes.empty(); }
+  bool IsGet() const { return !batch_.gets.empty(); }
   bool IsScan() const { return !batch_.scans.empty(); }
   protocol::FrameType GetFrameType() const {
     if (IsScan()) return protocol::FrameType::kScan;
@@ -56,6 +71,10 @@ class Call {
   // Returns whether a node of release 0.1.0 takes a frame of this call for a malformed one.
   bool NeedsUpgradedNode() const;
   bool IsFinished() const { return unfinished_count_ == 0; }
+  bool IsUnfinished(ItemIndex index) const { return items_[index].is_unfinished; }
+  size_t GetItemCount() const { return items_.size(); }
+  // Distinguishes the batches for which this object is reused.
+  uint64_t GetGeneration() const { return generation_; }
   SlotId GetSlot(ItemIndex index) const { return items_[index].slot; }
   size_t GetEncodedSize(ItemIndex index) const { return items_[index].encoded_size; }
 
@@ -88,6 +107,7 @@ class Call {
   std::vector<ItemIndex> unrouted_items;  // Unfinished items that no link holds.
   Instant retry_time;                     // When `unrouted_items` are routed again.
   uint32_t retry_count = 0;
+  Hedge hedge;
 
  private:
   static constexpr ItemIndex kNoItem = UINT32_MAX;
@@ -113,6 +133,7 @@ class Call {
   std::vector<Item> items_;
   std::vector<WriteState> write_states_;  // Empty for gets.
   size_t unfinished_count_ = 0;
+  uint64_t generation_ = 0;
 };
 
 }  // namespace slotkv::client

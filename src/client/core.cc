@@ -11,8 +11,10 @@ namespace slotkv::client {
 
 Core::Core(const CoreOptions& options, Environment& environment)
     : random_(options.random_seed),
-      context_{environment, *this, random_, options.password},
-      leaders_(kSlotCount, kNoNode) {
+      context_{environment, *this, random_, options.password,
+               options.follower_reads != FollowerReads::kOff},
+      leaders_(kSlotCount, kNoNode),
+      read_router_(options.follower_reads, {leaders_, links_by_node_, links_to_send_, random_}) {
   for (const std::string& seed : options.seeds) seed_links_.push_back(&GetOrCreateLink(seed));
 }
 
@@ -31,8 +33,10 @@ bool Core::Submit(const Batch& batch, BatchObserver& observer) {
   call.observer = &observer;
   call.start_time = now;
   call.deadline = now + batch.timeout;
-  ScheduleTimer(std::min(call.deadline, now + kStallTime));
   links_to_send_.clear();
+  read_router_.RouteCall(call, now);
+  ScheduleTimer(std::min({call.deadline, now + kStallTime, call.hedge.time}));
+  if (read_router_.TakeRefreshRequest()) RefreshFollowers();
   RouteItems(call, now);
   for (NodeLink* const link : links_to_send_) {
     link->Send(now);
@@ -51,6 +55,8 @@ void Core::HandleTimers() {
   bool is_stalled = !HasRoutingTable() && !is_cancelled_;
   for (size_t index = 0; index < active_call_count_; ++index) {
     Call& call = *calls_[index];
+    if (now >= call.hedge.time) read_router_.HedgeCall(call, now);
+    ScheduleTimer(call.hedge.time);
     if (!call.unrouted_items.empty() && now >= call.retry_time) RouteItems(call, now);
     if (!call.unrouted_items.empty()) ScheduleTimer(call.retry_time);
     ScheduleTimer(call.deadline);
@@ -95,6 +101,7 @@ std::string Core::DescribeSeedProblems() const {
 void Core::OnCallFinished(Call& call) {
   std::swap(calls_[call.pool_index], calls_[--active_call_count_]);
   calls_[call.pool_index]->pool_index = call.pool_index;
+  read_router_.OnCallFinished(call);
   call.observer->OnBatchDone();
 }
 
@@ -105,6 +112,7 @@ void Core::OnItemReturned(Call& call, ItemIndex index) {
 
 void Core::OnSlotMoved(SlotId slot, const protocol::MovedPayload& payload) {
   SLOTKV_PROBE("client.redirected");
+  if (payload.leader == leaders_[slot]) read_router_.OnFollowerRefused(slot);
   if (payload.map_version <= version_) return;  // The node has yet to learn the client's map.
   needs_refresh_ = true;
   ScheduleTimer(next_refresh_time_);
@@ -133,6 +141,7 @@ void Core::ScheduleRetry(Call& call, Instant now) {
 
 void Core::RouteItems(Call& call, Instant now) {
   std::erase_if(call.unrouted_items, [&](ItemIndex index) {
+    if (!call.IsUnfinished(index)) return true;  // By a hedge.
     NodeLink* const link = FindLink(leaders_[call.GetSlot(index)]);
     if (link == nullptr) return false;
     if (link->GetRequests().AddItem(call, index)) links_to_send_.push_back(link);
@@ -144,6 +153,7 @@ void Core::RouteItems(Call& call, Instant now) {
 void Core::InstallRoutingTable(protocol::RoutingTable table, Instant now) {
   version_ = table.version;
   leaders_ = std::move(table.leaders);
+  read_router_.SetFollowers(std::move(table.followers), table.addresses.size());
   links_by_node_.assign(table.addresses.empty() ? 0 : table.addresses.rbegin()->first + 1, nullptr);
   std::set<std::string> node_addresses;
   for (const auto& [node, address] : table.addresses) {
@@ -181,6 +191,14 @@ bool Core::ExpireCalls(Instant time, Status status) {
     OnCallFinished(call);
   }
   return true;
+}
+
+void Core::RefreshFollowers() {
+  needs_refresh_ = true;
+  ScheduleTimer(next_refresh_time_);
+  for (NodeLink* const link : links_by_node_) {
+    if (link != nullptr && link->HasFailed()) link->RequestRoutes(version_);
+  }
 }
 
 void Core::RefreshRoutingTable(Instant now) {

@@ -10,6 +10,7 @@
 #include "client/call.h"
 #include "client/environment.h"
 #include "client/node_link.h"
+#include "client/read_router.h"
 #include "protocol/routing_table.h"
 
 namespace slotkv::client {
@@ -18,6 +19,7 @@ struct CoreOptions {
   std::vector<std::string> seeds;  // Not empty.
   std::string password;
   uint64_t random_seed = 0;  // Must differ between all cores that write to one cluster.
+  FollowerReads follower_reads = FollowerReads::kOff;
 };
 
 // The driver delivers connection events, and calls HandleTimers() whenever GetTimerTime() has
@@ -69,6 +71,8 @@ class Core final : private LinkObserver {
   // Finishes with `status` the calls whose deadline is at most `time`. Returns whether any was.
   bool ExpireCalls(Instant time, Status status);
   void RefreshRoutingTable(Instant now);
+  // Looks for changes of the followers, and for failed nodes that are back.
+  void RefreshFollowers();
 
   RandomSource random_;
   LinkContext context_;
@@ -90,6 +94,8 @@ class Core final : private LinkObserver {
   // Scratch space.
   std::vector<ItemIndex> hash_table_;
   std::vector<NodeLink*> links_to_send_;
+
+  ReadRouter read_router_;
 };
 
 }  // namespace slotkv::client

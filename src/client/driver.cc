@@ -40,7 +40,7 @@ Driver::Driver(const ClientOptions& options)
     : spin_duration_(options.spin_duration),
       is_interrupted_(options.is_interrupted),
       network_(options),
-      core_({options.seeds, options.password, DrawRandomSeed()}, network_) {
+      core_({options.seeds, options.password, DrawRandomSeed(), options.follower_reads}, network_) {
   const Instant deadline = network_.GetTime() + options.timeout;
   Instant check_time = GetInterruptCheckTime();
   Lock lock(mutex_);

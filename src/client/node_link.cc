@@ -72,7 +72,8 @@ void NodeLink::Send(Instant now) {
   }
   if (is_established_) {
     if (routes_request_ && !is_awaiting_routes_) {
-      QueueControlFrame(FrameType::kGetRoutes, AsBytes(*routes_request_));
+      QueueControlFrame(FrameType::kGetRoutes, AsBytes(*routes_request_),
+                        GetFrameFlags(context_.uses_followers));
       is_awaiting_routes_ = true;
     }
     routes_request_.reset();
@@ -99,6 +100,7 @@ Instant NodeLink::HandleTimers(Instant now) {
 void NodeLink::Close() {
   connection_.reset();
   is_established_ = false;
+  is_slow_ = false;
   is_awaiting_routes_ = false;
   routes_request_.reset();
   requests_.RequeueSentRequests();
@@ -110,8 +112,9 @@ std::string NodeLink::DescribeProblem() const {
   return fmt::format("{}: {}", address_, problem_.empty() ? kNoReply : problem_);
 }
 
-void NodeLink::QueueControlFrame(FrameType type, std::string_view body) {
-  const FrameHeader header{.type = type, .body_size = static_cast<uint32_t>(body.size())};
+void NodeLink::QueueControlFrame(FrameType type, std::string_view body, uint8_t flags) {
+  const FrameHeader header{
+      .type = type, .flags = flags, .body_size = static_cast<uint32_t>(body.size())};
   const size_t size = sizeof(header) + body.size();
   StoreBytes(StoreFixed(connection_->ReserveOutput(size), header), body);
   connection_->CommitOutput(size);
@@ -133,6 +136,7 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
     for (const ItemIndex index : request.items) end = call.StoreGet(end, index);
   }
   StoreFixed(frame, FrameHeader{.type = call.GetFrameType(),
+                                .flags = GetFrameFlags(request.has_follower_read),
                                 .body_size = static_cast<uint32_t>(end - body),
                                 .tag = request.tag,
                                 .item_count = static_cast<uint32_t>(request.items.size())});
@@ -141,6 +145,7 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
 
 size_t NodeLink::OnReceive(std::string_view input) {
   has_new_input_ = true;
+  is_slow_ = false;
   std::string_view rest = input;
   while (!rest.empty()) {
     if (static_cast<uint8_t>(rest.front()) != protocol::kBatchMagic) {
@@ -177,6 +182,7 @@ bool NodeLink::HandleFrame(const FrameHeader& header, std::string_view body) {
     case FrameType::kResults:
       return HandleResults(header, body);
     case FrameType::kHelloReply:
+      serves_follower_reads_ = (header.flags & protocol::kFollowerReadsFlag) != 0;
       return HandleHelloReply(body);
     case FrameType::kRoutes:
       return HandleRoutes(body);
@@ -223,8 +229,7 @@ bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
     if (!reader.IsValid() || result.item_index >= request->items.size()) return false;
     ItemIndex& index = request->items[result.item_index];
     if (index == Request::kAnswered) return false;
-    if (index != Request::kAbandoned &&
-        !HandleResult(*request->call, index, result.status, payload)) {
+    if (request->IsAwaited(index) && !HandleResult(*request->call, index, result.status, payload)) {
       return false;
     }
     index = Request::kAnswered;
@@ -302,7 +307,7 @@ bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
   }
   std::optional<Status> status;
   for (const ItemIndex index : request->items) {
-    if (index >= Request::kAbandoned) continue;
+    if (!request->IsAwaited(index)) continue;
     if (!status) status = ConvertErrorCode(code, *request->call);
     request->call->RecordRefusal(index);
     if (code == ErrorCode::kOverloaded) {

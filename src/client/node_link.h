@@ -30,6 +30,7 @@ struct LinkContext {
   LinkObserver& observer;
   RandomSource& random;
   std::string password;
+  bool uses_followers = false;
   uint64_t max_clock_offset_ms = 0;  // Of all links.
 };
 
@@ -63,6 +64,11 @@ class NodeLink final : private ConnectionHandler {
   bool IsSilentSince(Instant time) const {
     return IsAwaitingReply() && !has_new_input_ && progress_time_ < time;
   }
+  // Records that the node is late with a reply. Its next input revokes that.
+  void MarkSlow() { is_slow_ = IsAwaitingReply(); }
+  bool IsResponsive() const { return !is_slow_ && !HasFailed(); }
+  // True also before the first handshake.
+  bool MayServeFollowerReads() const { return serves_follower_reads_; }
   // Returns whether the last failure was one that a retry does not resolve.
   bool IsRejected() const { return is_rejected_; }
   // Returns why the node has not provided a routing table.
@@ -81,7 +87,10 @@ class NodeLink final : private ConnectionHandler {
   }
   bool HasUnsentRequests() const { return routes_request_ || requests_.HasQueuedRequests(); }
 
-  void QueueControlFrame(protocol::FrameType type, std::string_view body);
+  uint8_t GetFrameFlags(bool uses_followers) const {
+    return uses_followers && serves_follower_reads_ ? protocol::kFollowerReadsFlag : 0;
+  }
+  void QueueControlFrame(protocol::FrameType type, std::string_view body, uint8_t flags = 0);
   void QueueRequestFrame(const Request& request, Instant now);
 
   // Each returns false if the reply is malformed.
@@ -110,6 +119,8 @@ class NodeLink final : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   bool is_established_ = false;
   bool is_awaiting_routes_ = false;
+  bool serves_follower_reads_ = true;
+  bool is_slow_ = false;
   // Since the last HandleTimers(). A flag saves a clock read per reply.
   bool has_new_input_ = false;
   Instant progress_time_;         // When input was last noticed, or the wait for a reply began.

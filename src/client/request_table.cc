@@ -9,12 +9,24 @@ void RequestTable::QueueEmptyRequest(Call& call) {
   }
   queued_.splice(queued_.end(), free_, free_.begin());
   Request& request = queued_.back();
+  request.has_follower_read = false;
   request.call = &call;
+  request.call_generation = call.GetGeneration();
   request.items.clear();
   request.max_frame_bytes = sizeof(protocol::FrameHeader);
 }
 
+void RequestTable::TrimFirstQueuedRequest() {
+  while (!queued_.empty()) {
+    Request& request = queued_.front();
+    std::erase_if(request.items, [&](ItemIndex index) { return !request.IsAwaited(index); });
+    if (!request.items.empty()) return;
+    free_.splice(free_.begin(), queued_, queued_.begin());
+  }
+}
+
 Request* RequestTable::TakeSendableRequest() {
+  TrimFirstQueuedRequest();
   if (queued_.empty() || sent_.size() == kMaxSentCount ||
       sent_bytes_ + queued_.front().max_frame_bytes > kMaxSentBytes) {
     return nullptr;
@@ -41,7 +53,7 @@ void RequestTable::ReleaseSentRequest(Request& request) {
 void RequestTable::RemoveItems(ItemPredicate predicate) {
   for (Request& request : sent_) {
     for (ItemIndex& index : request.items) {
-      if (index < Request::kAbandoned && predicate(*request.call, index)) {
+      if (request.IsAwaited(index) && predicate(*request.call, index)) {
         index = Request::kAbandoned;
       }
     }
@@ -60,7 +72,7 @@ void RequestTable::RemoveQueuedItems(ItemPredicate predicate) {
   for (auto next = queued_.begin(); next != queued_.end();) {
     const auto request = next++;
     std::erase_if(request->items, [&](ItemIndex index) {
-      return index >= Request::kAbandoned || predicate(*request->call, index);
+      return !request->IsAwaited(index) || predicate(*request->call, index);
     });
     if (request->items.empty()) free_.splice(free_.begin(), queued_, request);
   }

@@ -16,8 +16,19 @@ struct Request {
   static constexpr ItemIndex kAnswered = UINT32_MAX;
   static constexpr ItemIndex kAbandoned = UINT32_MAX - 1;  // The result is to be discarded.
 
+  bool IsFor(const Call& other) const {
+    return call == &other && call_generation == other.GetGeneration();
+  }
+  // Returns whether an element of `items` awaits its result. A hedged get is in several requests,
+  // and the first result finishes it, and possibly its call.
+  bool IsAwaited(ItemIndex index) const {
+    return index < kAbandoned && IsFor(*call) && call->IsUnfinished(index);
+  }
+
   uint32_t tag = 0;
-  Call* call = nullptr;  // Valid only while an item awaits its result.
+  bool has_follower_read = false;
+  Call* call = nullptr;  // Its batch is this request's only while an item is awaited.
+  uint64_t call_generation = 0;
   std::vector<ItemIndex> items;
   size_t max_frame_bytes = 0;   // Not lowered when items are removed.
   size_t unanswered_count = 0;  // Zero unless the request was sent.
@@ -35,13 +46,14 @@ class RequestTable {
   using ItemPredicate = absl::FunctionRef<bool(Call&, ItemIndex)>;
 
   // Queues an item. Returns whether it starts a request.
-  bool AddItem(Call& call, ItemIndex index) {
+  bool AddItem(Call& call, ItemIndex index, bool is_follower_read = false) {
     const size_t size = call.GetEncodedSize(index);
-    const bool is_new = queued_.empty() || queued_.back().call != &call ||
+    const bool is_new = queued_.empty() || !queued_.back().IsFor(call) ||
                         queued_.back().max_frame_bytes + size > protocol::kMaxRequestBytes;
     if (is_new) QueueEmptyRequest(call);
     queued_.back().items.push_back(index);
     queued_.back().max_frame_bytes += size;
+    queued_.back().has_follower_read |= is_follower_read;
     return is_new;
   }
 
@@ -63,6 +75,8 @@ class RequestTable {
 
   void QueueEmptyRequest(Call& call);
   void RemoveQueuedItems(ItemPredicate predicate);
+  // Removes the items that are no longer awaited from the front of the queue.
+  void TrimFirstQueuedRequest();
 
   RequestList queued_;
   RequestList sent_;

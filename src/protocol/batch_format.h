@@ -27,11 +27,15 @@ enum class FrameType : uint8_t {
   kError = 132,       // Body: an ErrorCode and a message. Nothing of the request took effect.
 };
 
+// FrameHeader::flags. Of kHelloReply: the node accepts this flag. Of kGet and kGetWithExpiry: a
+// follower may answer. Of kGetRoutes: the routing table is to include the followers.
+inline constexpr uint8_t kFollowerReadsFlag = 1;
+
 struct FrameHeader {
   uint8_t magic = kBatchMagic;
   uint8_t version = kBatchVersion;
   FrameType type{};
-  uint8_t reserved = 0;
+  uint8_t flags = 0;
   uint32_t body_size = 0;  // A whole frame has at most kMaxRequestBytes in either direction.
   uint32_t tag = 0;        // Chosen by the client and echoed in every reply frame.
   uint32_t item_count = 0;

@@ -23,9 +23,13 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
     return FrameError{ErrorCode::kMalformed,
                       fmt::format("frame type {} is not a request", static_cast<int>(header.type))};
   }
-  if (header.reserved != 0) {
+  const bool may_use_followers = header.type == FrameType::kGet ||
+                                 header.type == FrameType::kGetWithExpiry ||
+                                 header.type == FrameType::kGetRoutes;
+  if (header.flags != 0 && (header.flags != kFollowerReadsFlag || !may_use_followers)) {
     return FrameError{ErrorCode::kMalformed,
-                      fmt::format("the reserved byte is {}; expected 0", header.reserved)};
+                      fmt::format("flags {:#04x} are not valid for frame type {}", header.flags,
+                                  static_cast<int>(header.type))};
   }
   if (const size_t size = sizeof(FrameHeader) + header.body_size; size > kMaxRequestBytes) {
     return FrameError{

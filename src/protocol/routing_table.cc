@@ -3,13 +3,46 @@
 #include "base/bytes.h"
 
 namespace slotkv::protocol {
+namespace {
+
+Followers GetFollowers(const SlotMap& map, const SlotAssignment& assignment) {
+  Followers followers{kNoNode, kNoNode};
+  const Configuration& configuration = assignment.GetLatestConfiguration();
+  size_t count = 0;
+  for (const Member voter : configuration.voters) {
+    if (voter != configuration.GetLeader() && map.IsLive(voter)) followers[count++] = voter.node;
+  }
+  return followers;
+}
+
+// Appends runs of slots for which `get_nodes(assignment)` returns the same array of nodes.
+template <typename NodeGetter>
+void AppendRuns(std::string& output, const SlotMap& map, NodeGetter get_nodes) {
+  for (auto range = map.ranges.begin(); range != map.ranges.end();) {
+    const auto nodes = get_nodes(range->assignment);
+    size_t slot_count = 0;
+    for (; range != map.ranges.end() && get_nodes(range->assignment) == nodes; ++range) {
+      slot_count += range->GetSlotCount();
+    }
+    AppendVarint(output, slot_count);
+    for (const NodeId node : nodes) AppendVarint(output, node);
+  }
+}
+
+NodeId ReadRoutedNode(ByteReader& reader, const RoutingTable& table) {
+  const auto node = static_cast<NodeId>(reader.ReadVarint(kNoNode));
+  if (node != kNoNode && !table.addresses.contains(node)) reader.Fail();
+  return node;
+}
+
+}  // namespace
 
 NodeId GetRoutedLeader(const SlotAssignment& assignment) {
   const NodeId leader = assignment.GetLatestConfiguration().GetLeader().node;
   return leader != kNoNode || assignment.target.empty() ? leader : assignment.target.front();
 }
 
-std::string EncodeRoutingTable(const SlotMap& map) {
+std::string EncodeRoutingTable(const SlotMap& map, bool includes_followers) {
   std::string output;
   AppendVarint(output, map.version);
   AppendVarint(output, map.nodes.size());
@@ -17,14 +50,13 @@ std::string EncodeRoutingTable(const SlotMap& map) {
     AppendVarint(output, node);
     AppendString(output, info.client_address);
   }
-  for (auto range = map.ranges.begin(); range != map.ranges.end();) {
-    const NodeId leader = GetRoutedLeader(range->assignment);
-    size_t slot_count = 0;
-    for (; range != map.ranges.end() && GetRoutedLeader(range->assignment) == leader; ++range) {
-      slot_count += range->last - range->first + 1;
-    }
-    AppendVarint(output, slot_count);
-    AppendVarint(output, map.FindNode(leader) != nullptr ? leader : kNoNode);
+  AppendRuns(output, map, [&](const SlotAssignment& assignment) {
+    const NodeId leader = GetRoutedLeader(assignment);
+    return std::array{map.FindNode(leader) != nullptr ? leader : kNoNode};
+  });
+  if (includes_followers) {
+    AppendRuns(output, map,
+               [&](const SlotAssignment& assignment) { return GetFollowers(map, assignment); });
   }
   return output;
 }
@@ -38,13 +70,20 @@ absl::StatusOr<RoutingTable> DecodeRoutingTable(std::string_view bytes) {
     table.addresses[node] = reader.ReadString();
   }
   table.leaders.reserve(kSlotCount);
-  while (!reader.IsAtEnd()) {
+  while (!reader.IsAtEnd() && table.leaders.size() < kSlotCount) {
     const size_t slot_count = reader.ReadVarint(kSlotCount - table.leaders.size());
-    const auto leader = static_cast<NodeId>(reader.ReadVarint(kNoNode));
-    if (leader != kNoNode && !table.addresses.contains(leader)) reader.Fail();
-    table.leaders.insert(table.leaders.end(), slot_count, leader);
+    table.leaders.insert(table.leaders.end(), slot_count, ReadRoutedNode(reader, table));
   }
-  if (!reader.IsValid() || table.leaders.size() != kSlotCount) {
+  const size_t follower_slot_count = reader.IsAtEnd() ? 0 : kSlotCount;
+  table.followers.reserve(follower_slot_count);
+  while (!reader.IsAtEnd()) {
+    const size_t slot_count = reader.ReadVarint(kSlotCount - table.followers.size());
+    const Followers followers{ReadRoutedNode(reader, table), ReadRoutedNode(reader, table)};
+    if (followers[0] == followers[1] && followers[0] != kNoNode) reader.Fail();
+    table.followers.insert(table.followers.end(), slot_count, followers);
+  }
+  if (!reader.IsValid() || table.leaders.size() != kSlotCount ||
+      table.followers.size() != follower_slot_count) {
     return absl::InvalidArgumentError("malformed routing table");
   }
   return table;

@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <array>
 #include <map>
 #include <string>
 #include <string_view>
@@ -12,10 +13,14 @@
 
 namespace slotkv::protocol {
 
+using Followers = std::array<NodeId, kReplicaCount - 1>;  // Padded with kNoNode.
+
 struct RoutingTable {
   MapVersion version = 0;
   std::map<NodeId, std::string> addresses;
   std::vector<NodeId> leaders;  // Indexed by slot. kNoNode for a slot that is not in use.
+  // The other voters that are up. Indexed by slot, or empty if the table does not include them.
+  std::vector<Followers> followers;
 
   bool operator==(const RoutingTable&) const = default;
 };
@@ -25,7 +30,7 @@ struct RoutingTable {
 NodeId GetRoutedLeader(const SlotAssignment& assignment);
 
 // Returns the encoded RoutingTable of `map`.
-std::string EncodeRoutingTable(const SlotMap& map);
+std::string EncodeRoutingTable(const SlotMap& map, bool includes_followers = false);
 
 absl::StatusOr<RoutingTable> DecodeRoutingTable(std::string_view bytes);
 

@@ -37,7 +37,7 @@ class WiredNode final : public Node,
       : options_(std::move(options)),
         environment_(std::move(environment)),
         leases_(environment_.control_loop.GetTime()),
-        read_gate_(leases_, options_.read_mode),
+        read_gate_(leases_, options_.read_mode, options_.allows_follower_reads),
         applied_map_versions_(environment_.loops.size()) {}
 
   absl::Status Initialize() {
@@ -126,7 +126,10 @@ class WiredNode final : public Node,
                             .store = *store_,
                             .read_gate = read_gate_,
                             .host = *this};
-    for (const auto& core : cores_) context.write_sinks.push_back(&core->GetWriteSink());
+    for (const auto& core : cores_) {
+      context.write_sinks.push_back(&core->GetWriteSink());
+      context.grant_requesters.push_back(&core->GetGrantRequester());
+    }
     return Assign(frontend_, Frontend::Create(options, context));
   }
 

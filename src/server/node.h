@@ -32,6 +32,7 @@ struct NodeOptions {
   uint64_t disk_bytes = 0;
   size_t max_connection_count = 10000;
   replication::ReadMode read_mode = replication::ReadMode::kLease;
+  bool allows_follower_reads = true;
   Duration repair_delay = std::chrono::minutes(5);
   Duration scrub_period = std::chrono::hours(24);
   bool should_pace_writes = true;

@@ -29,6 +29,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
               replication::ReadGate& read_gate, CoreListener& listener);
 
   replication::WriteSink& GetWriteSink() { return replicator_; }
+  replication::GrantRequester& GetGrantRequester() { return replicator_; }
 
   // Recovers the core's partitions, and tells the listener about each.
   void Recover();

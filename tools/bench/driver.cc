@@ -28,6 +28,7 @@ std::unique_ptr<Driver> CreateDriver(const Workload& workload) {
   options.timeout =
       std::chrono::ceil<std::chrono::microseconds>(ToDuration(workload.timeout_seconds));
   options.io_thread_count = 0;
+  options.follower_reads = workload.follower_reads;
   return std::make_unique<NativeDriver>(options);
 }
 

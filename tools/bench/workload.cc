@@ -73,6 +73,11 @@ void AddServerOptions(OptionAdder& adder, Workload& workload) {
                    {"resp-multi", Protocol::kRespMulti},
                    {"memcached", Protocol::kMemcached}},
                   "resp pipelines GET and SET; resp-multi uses MGET and MSET where legal");
+  adder.AddChoice("--follower-reads", workload.follower_reads,
+                  {{"off", FollowerReads::kOff},
+                   {"hot", FollowerReads::kHotSlots},
+                   {"all", FollowerReads::kAllSlots}},
+                  "The slots that the native client also reads from followers");
   adder.AddNumber("--timeout-seconds", workload.timeout_seconds, 0.001, 3600,
                   "The timeout of one batch");
   adder.AddNumber("--server-cores", workload.server_cores, 0, 1e6,

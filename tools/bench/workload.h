@@ -24,6 +24,7 @@ struct Workload {
   std::vector<std::string> seeds = {"127.0.0.1:7000"};
   Protocol protocol = Protocol::kNative;
   tools::ClientAccess access;  // From flags of its own, never from the workload file.
+  FollowerReads follower_reads = ClientOptions().follower_reads;
   double timeout_seconds = 10;
   uint32_t server_cores = 0;
 

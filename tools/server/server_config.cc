@@ -138,6 +138,10 @@ constexpr auto kKeys = std::to_array<Key>({
      }},
     {"read_mode", "lease", "lease, or confirm if the clock can freeze while the machine is paused",
      [](Config& config, Text text) { config.node.read_mode = ParseReadMode(text); }},
+    {"follower_reads", "on", "on lets clients that ask for it read from followers; off does not",
+     [](Config& config, Text text) {
+       config.node.allows_follower_reads = ParseChoice<bool>(text, {{"on", true}, {"off", false}});
+     }},
     {"repair_delay", "5m", "How long a node is down before its replicas are rebuilt elsewhere",
      [](Config& config, Text text) { config.node.repair_delay = ParseDuration(text, {}); }},
     {"leader_balancing", "on", "on lets the controller move leaders off overloaded nodes",

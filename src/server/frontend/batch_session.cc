@@ -126,6 +126,7 @@ size_t BatchSession::BeginFrame(std::string_view input) {
   if (header_.type == FrameType::kGetRoutes) {
     return ExecuteGetRoutes(LoadFixed<MapVersion>(body.data())) ? frame_size : 0;
   }
+  connection_.GetClient().is_read_only = header_.flags == protocol::kFollowerReadsFlag;
   core_.GetStats().batch_count.Add();
   if (header_.item_count == 0) WriteReply(FrameType::kResults, {});
   remaining_bytes_ = body.size();
@@ -257,13 +258,21 @@ void BatchSession::ExecuteHello(std::string_view password) {
   }
   connection_.GetClient().is_authenticated = true;
   const protocol::HelloReply reply{core_.GetLoop().GetUnixTimeMs(), core_.GetMap().version};
-  WriteReply(FrameType::kHelloReply, AsBytes(reply));
+  const bool serves_followers = core_.GetNode().context.read_gate.GetFollowerGate().IsEnabled();
+  const FrameHeader header{.type = FrameType::kHelloReply,
+                           .flags = serves_followers ? protocol::kFollowerReadsFlag : uint8_t{0},
+                           .body_size = sizeof(reply),
+                           .tag = header_.tag};
+  connection_.GetStream().Write(AsBytes(header));
+  connection_.GetStream().Write(AsBytes(reply));
 }
 
 bool BatchSession::ExecuteGetRoutes(MapVersion known_version) {
   std::string_view body;
   if (core_.GetMap().version > known_version) {
-    const std::string* const table = connection_.AdmitTopology(TopologyFormat::kRoutingTable);
+    const std::string* const table = connection_.AdmitTopology(
+        header_.flags == protocol::kFollowerReadsFlag ? TopologyFormat::kRoutingTableWithFollowers
+                                                      : TopologyFormat::kRoutingTable);
     if (table == nullptr) return false;
     body = *table;
   }

@@ -83,7 +83,7 @@ constexpr CommandSpec kCommands[] = {
     {"auth", -2, ExecuteAuth, "connection", "Authenticates.", kBeforeAuthentication},
     {"hello", -1, ExecuteHello, "connection", "Selects RESP2 or RESP3.", kBeforeAuthentication},
     {"select", 2, ExecuteSelect, "connection", "Accepts database 0.", kAnyRole},
-    {"readonly", 1, ExecuteReadOnly, "cluster", "Permits replica reads; leaders still serve all.",
+    {"readonly", 1, ExecuteReadOnly, "cluster", "Lets followers answer reads, linearizably.",
      kAnyRole},
     {"readwrite", 1, ExecuteReadWrite, "cluster", "Reverts READONLY.", kAnyRole},
     {"info", -1, ExecuteInfo, "server", "Returns this node's statistics.", kAnyRole},

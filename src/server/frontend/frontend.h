@@ -47,6 +47,8 @@ struct FrontendContext {
   storage::Store& store;
   const replication::ReadGate& read_gate;
   FrontendHost& host;
+  // By core. Needed only if `read_gate` allows reads from followers.
+  std::vector<replication::GrantRequester*> grant_requesters;
 };
 
 // Threads: the control loop, which accepts connections and hands them to the cores.

@@ -26,6 +26,7 @@ constexpr CounterField<CoreStats> kCoreFields[] = {
     {"total_keys_read", &CoreStats::read_key_count},
     {"total_writes", &CoreStats::write_count},
     {"held_reads", &CoreStats::held_read_count},
+    {"follower_reads", &CoreStats::follower_read_count},
     {"redirects", &CoreStats::redirect_count},
     {"unavailable_replies", &CoreStats::unavailable_count},
     {"invalid_requests", &CoreStats::invalid_request_count},

@@ -22,6 +22,7 @@ struct CoreStats {
   Counter read_key_count;
   Counter write_count;
   Counter held_read_count;
+  Counter follower_read_count;
   Counter redirect_count;
   Counter unavailable_count;
   Counter invalid_request_count;

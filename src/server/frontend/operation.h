@@ -62,6 +62,7 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     ReadStatus status = ReadStatus::kHeld;
     bool has_met_corruption = false;
     bool has_requested_confirmation = false;
+    bool allows_follower = false;
     NodeId leader = kNoNode;  // For kMoved.
     uint32_t contention_count = 0;
     uint32_t flash_read_count = 0;  // Outstanding.
@@ -69,6 +70,7 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     size_t admitted_bytes = 0;      // For the values.
     Instant arrival_time;
     std::optional<Instant> hold_time;
+    std::optional<Sequence> awaited_sequence;  // At a follower: no later entry had committed.
   } state;
   std::string keys;
   std::vector<char> values;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "server/frontend/core.h"
+#include "server/frontend/follower_read.h"
 #include "storage/record.h"
 
 namespace slotkv::frontend {
@@ -81,7 +82,7 @@ ReadPath::ReadPath(NodeState& node, io::EventLoop& loop, CoreStats& stats)
 size_t ReadPath::ResolveStage(Connection& connection) {
   const size_t allowance = connection.AdmitStage();
   if (allowance == 0) return 0;
-  LookUpServedKeys();
+  LookUpServedKeys(connection);
   const Instant arrival_time = connection.GetArrivalTime();
   size_t total_bytes = 0;
   size_t count = 0;
@@ -152,7 +153,10 @@ PendingRead& ReadPath::CreateRead(Connection& connection, OperationType type, Sl
                                   std::span<const std::string_view> keys) {
   PendingRead& read = pool_.Acquire(type, connection);
   connection.AddOperation();
-  read.state = {.origin = this, .executor = this, .arrival_time = connection.GetArrivalTime()};
+  read.state = {.origin = this,
+                .executor = this,
+                .allows_follower = connection.GetClient().is_read_only,
+                .arrival_time = connection.GetArrivalTime()};
   read.keys.clear();
   for (const std::string_view key : keys) read.keys.append(key);
   read.lookups.resize(keys.size());
@@ -178,10 +182,19 @@ bool ReadPath::StartRead(PendingRead& read, bool may_hold) {
   return must_wait && may_hold;
 }
 
-void ReadPath::LookUpServedKeys() {
+void ReadPath::LookUpServedKeys(Connection& connection) {
   const std::span<Lookup> lookups(stage_.lookups.data(), stage_.size);
   for (size_t index = 0; index < lookups.size(); ++index) {
     stage_.routes[index] = gate_.GetRoute(lookups[index].slot);
+  }
+  if (connection.GetClient().is_read_only) {
+    for (size_t index = 0; index < lookups.size(); ++index) {
+      SlotRoute& route = stage_.routes[index];
+      if (route.kind != SlotRoute::Kind::kRedirect) continue;
+      route = gate_.GetFollowerRoute(lookups[index].slot, lookups[index].key, route,
+                                     connection.GetArrivalTime());
+      stats_.follower_read_count.Add(route.kind == SlotRoute::Kind::kServe ? 1 : 0);
+    }
   }
   for (size_t begin = 0; begin < lookups.size();) {
     size_t end = begin;
@@ -193,7 +206,11 @@ void ReadPath::LookUpServedKeys() {
 
 void ReadPath::AttemptRead(PendingRead& read) {
   PendingRead::State& state = read.state;
-  const SlotRoute route = gate_.GetRoute(read.GetSlot());
+  SlotRoute route = gate_.GetRoute(read.GetSlot());
+  if (route.kind == SlotRoute::Kind::kRedirect && state.allows_follower) {
+    route = RouteFollowerRead(node_, loop_, read, route);
+    if (route.kind == SlotRoute::Kind::kServe) stats_.follower_read_count.Add(read.lookups.size());
+  }
   state.status = route.kind == SlotRoute::Kind::kRedirect ? ReadStatus::kMoved : ReadStatus::kHeld;
   state.leader = route.nodes.front();
   if (route.kind != SlotRoute::Kind::kServe) return;

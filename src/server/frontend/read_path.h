@@ -69,7 +69,7 @@ class ReadPath {
  private:
   friend PendingRead;
 
-  void LookUpServedKeys();
+  void LookUpServedKeys(Connection& connection);
   // Makes one attempt on this core and sets the status of `read`.
   void AttemptRead(PendingRead& read);
   bool AdmitValues(PendingRead& read, size_t bytes);

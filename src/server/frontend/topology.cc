@@ -172,6 +172,9 @@ std::string FormatClusterInfo(const SlotMap& map, NodeId self) {
 std::string EncodeTopology(const SlotMap& map, NodeId self, TopologyFormat format,
                            protocol::RespVersion version) {
   if (format == TopologyFormat::kRoutingTable) return protocol::EncodeRoutingTable(map);
+  if (format == TopologyFormat::kRoutingTableWithFollowers) {
+    return protocol::EncodeRoutingTable(map, /*includes_followers=*/true);
+  }
   if (format == TopologyFormat::kSlots) return EncodeSlots(map, version);
   std::string output;
   RespWriter writer(output, version);

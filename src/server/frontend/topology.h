@@ -11,7 +11,15 @@
 
 namespace slotkv::frontend {
 
-enum class TopologyFormat : uint8_t { kSlots, kShards, kNodes, kInfo, kRoutingTable, kCount };
+enum class TopologyFormat : uint8_t {
+  kSlots,
+  kShards,
+  kNodes,
+  kInfo,
+  kRoutingTable,
+  kRoutingTableWithFollowers,
+  kCount
+};
 
 // Indexed by GetTopologyIndex(). An element is null until a client needs it.
 using TopologyReplies =

@@ -12,7 +12,8 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 client::CoreOptions MakeCoreOptions(RunContext& context) {
-  client::CoreOptions options{.random_seed = context.random.DrawBits()};
+  client::CoreOptions options{.random_seed = context.random.DrawBits(),
+                              .follower_reads = context.scenario.follower_reads};
   for (size_t node = 0; node < context.scenario.node_count; ++node) {
     options.seeds.push_back(GetClientAddress(GetNodeName(node)));
   }

@@ -4,9 +4,23 @@ namespace slotkv::simulation {
 
 struct RespCaller::NodeConnection final : io::StreamHandler {
   NodeConnection(RespCaller& caller, const std::string& node_address)
-      : owner(caller), address(node_address), stream(caller.loop_.Connect(node_address, *this)) {}
+      : owner(caller), address(node_address), stream(caller.loop_.Connect(node_address, *this)) {
+    if (owner.sends_readonly_) {
+      stream->Write("READONLY\r\n");
+      expected_prefix = "+OK\r\n";
+    }
+  }
 
   size_t OnReceive(std::string_view input) override {
+    if (!input.starts_with(expected_prefix)) {
+      if (!expected_prefix.starts_with(input)) owner.context_.Fail(address + " refused READONLY");
+      return 0;
+    }
+    const size_t prefix_size = std::exchange(expected_prefix, {}).size();
+    return prefix_size + ReceiveReply(input.substr(prefix_size));
+  }
+
+  size_t ReceiveReply(std::string_view input) {
     using Result = protocol::RespReplyParser::Result;
     const Result result = parser.Parse(input);
     if (result == Result::kIncomplete) return 0;
@@ -24,12 +38,14 @@ struct RespCaller::NodeConnection final : io::StreamHandler {
   RespCaller& owner;
   std::string address;
   std::unique_ptr<io::Stream> stream;
+  std::string_view expected_prefix;
   protocol::RespReplyParser parser;
 };
 
-RespCaller::RespCaller(RunContext& context, io::EventLoop& loop)
+RespCaller::RespCaller(RunContext& context, io::EventLoop& loop, bool sends_readonly)
     : context_(context),
       loop_(loop),
+      sends_readonly_(sends_readonly),
       timer_(loop.CreateTimer([this] { CloseConnection(address_); })) {}
 
 RespCaller::~RespCaller() = default;

@@ -16,11 +16,12 @@ class RespCaller {
   // Receives no values if the connection failed or the timeout expired. Must not send a command.
   using ReplyCallback = Callback<void(std::span<const protocol::RespValue>)>;
 
-  RespCaller(RunContext& context, io::EventLoop& loop);
+  RespCaller(RunContext& context, io::EventLoop& loop, bool sends_readonly = false);
   ~RespCaller();
 
   void SendCommand(const std::string& address, std::span<const std::string_view> arguments,
                    Duration timeout, ReplyCallback on_reply);
+  bool SendsReadOnly() const { return sends_readonly_; }
   bool IsIdle() const { return on_reply_ == nullptr; }
 
  private:
@@ -31,6 +32,7 @@ class RespCaller {
 
   RunContext& context_;
   io::EventLoop& loop_;
+  bool sends_readonly_;  // At the start of each connection.
   std::map<std::string, std::unique_ptr<NodeConnection>> connections_;  // By address.
   std::unique_ptr<io::Timer> timer_;
   std::string address_;  // Of the latest command.

@@ -14,7 +14,8 @@ RespClient::RespClient(RunContext& context, History& history, Machine& machine, 
       history_(history),
       id_(id),
       process_(machine.StartProcess()),
-      caller_(context, process_->GetLoop(0)),
+      caller_(context, process_->GetLoop(0),
+              id % 2 == 1 && context.scenario.follower_reads != FollowerReads::kOff),
       addresses_(context.scenario.slot_count) {}
 
 void RespClient::StartWorkload() {
@@ -83,7 +84,11 @@ bool RespClient::HandleError(OperationHandle handle, std::string_view error) {
   history_.EndOperation(handle, is_unknown ? Outcome::kUnknown : Outcome::kFailed);
   std::string& address = addresses_[handle.target->slot];
   if (error.starts_with("MOVED ")) {
-    address = error.substr(error.rfind(' ') + 1);
+    if (!caller_.SendsReadOnly()) {
+      address = error.substr(error.rfind(' ') + 1);
+    } else if (context_.random.DrawBool(0.3)) {
+      address.clear();  // Following the redirect would leave it at the leader.
+    }
     return true;
   }
   address.clear();

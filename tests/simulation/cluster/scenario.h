@@ -3,6 +3,7 @@
 #include <string>
 
 #include "replication/read_gate.h"
+#include "slotkv/client.h"
 #include "tests/simulation/world/network.h"
 #include "tests/simulation/world/random.h"
 
@@ -43,6 +44,8 @@ struct Scenario {
   double delete_probability = 0;  // Of a write.
   size_t native_client_count = 0;
   size_t resp_client_count = 0;
+  // Of the native clients. Unless it is kOff, the RESP clients that only read send READONLY.
+  FollowerReads follower_reads = FollowerReads::kOff;
   Duration max_think_time{};
 
   Duration fault_period{};

@@ -51,7 +51,9 @@ TEST(BatchRequestTest, OnlyMagicAndVersionErrorsAreFatal) {
   EXPECT_TRUE(CheckRequestHeader({.magic = '*', .type = FrameType::kGet}).value().is_fatal);
   EXPECT_TRUE(CheckRequestHeader({.version = 2, .type = FrameType::kGet}).value().is_fatal);
   EXPECT_FALSE(CheckRequestHeader({.type = FrameType::kError}).value().is_fatal);
-  EXPECT_FALSE(CheckRequestHeader({.type = FrameType::kGet, .reserved = 1}).value().is_fatal);
+  EXPECT_FALSE(CheckRequestHeader({.type = FrameType::kGet, .flags = 2}).value().is_fatal);
+  EXPECT_FALSE(CheckRequestHeader({.type = FrameType::kWrite, .flags = 1}).value().is_fatal);
+  EXPECT_FALSE(CheckRequestHeader({.type = FrameType::kGet, .flags = kFollowerReadsFlag}));
 }
 
 TEST(BatchRequestTest, BodyMustHoldExactlyItsItems) {

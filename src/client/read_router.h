@@ -1,0 +1,81 @@
+// Sends gets to followers as well as leaders: it covers a batch with few nodes, spreads a hot slot
+// over its replicas, and hedges a batch that awaits a slow node. A node answers only if the answer
+// is linearizable, so these choices affect speed alone (journal/follower-reads.md).
+#pragma once
+
+#include <bitset>
+#include <vector>
+
+#include "client/call.h"
+#include "client/hedge_policy.h"
+#include "client/hot_slot_detector.h"
+#include "client/node_cover.h"
+#include "client/node_link.h"
+#include "protocol/routing_table.h"
+
+namespace slotkv::client {
+
+// The parts of the core that a ReadRouter uses.
+struct RouterContext {
+  NodeLink* FindLink(NodeId node) const { return node < links.size() ? links[node] : nullptr; }
+
+  const std::vector<NodeId>& leaders;     // By slot.
+  const std::vector<NodeLink*>& links;    // By node; possibly null.
+  std::vector<NodeLink*>& links_to_send;  // Receives each link at which a request starts.
+  RandomSource& random;
+};
+
+class ReadRouter {
+ public:
+  // Hot slots and refusals are recorded for this long.
+  static constexpr Duration kPeriod = std::chrono::seconds(1);
+  // By then, every unanswered item of a call is sent to its leader, whatever the hedges cost.
+  static constexpr Duration kLeaderFallbackDelay = std::chrono::milliseconds(50);
+
+  ReadRouter(FollowerReads mode, const RouterContext& context) : mode_(mode), context_(context) {}
+
+  // `followers` is empty or indexed by slot.
+  void SetFollowers(std::vector<protocol::Followers> followers, size_t node_count);
+
+  // Queues those unrouted items of a new call for which followers are an option, and sets its
+  // hedge time. The caller sends the remaining items to their leaders.
+  void RouteCall(Call& call, Instant now);
+  // Queues the unanswered items of `call` at other replicas. Requires: its hedge time has passed.
+  void HedgeCall(Call& call, Instant now);
+  void OnCallFinished(const Call& call);
+  // A follower has redirected a get of `slot`.
+  void OnFollowerRefused(SlotId slot) { is_refused_[slot] = true; }
+
+  // Returns true once per period while followers are in use. No redirect tells a client that a
+  // replica has moved or come back, so the caller then refreshes the routing table.
+  bool TakeRefreshRequest() { return std::exchange(needs_refresh_, false); }
+
+ private:
+  void BeginPeriod(Instant now);
+  NodeCover::Candidates GetReplicas(SlotId slot) const;
+  // Returns the `replicas` in `mask` whose links are responsive, with kNoNode for the others.
+  NodeCover::Candidates SelectCandidates(NodeCover::Candidates replicas, uint8_t mask) const;
+  void AddItem(ItemIndex index, const NodeCover::Candidates& candidates);
+  // Chooses a node for each added item, and queues the item there.
+  void QueueItems(Call& call);
+
+  const FollowerReads mode_;
+  const RouterContext context_;
+  std::vector<protocol::Followers> followers_;
+  size_t node_count_ = 0;
+
+  Instant period_end_ = Instant::min();
+  bool has_used_followers_ = false;  // In this period.
+  bool needs_refresh_ = false;
+  std::bitset<kSlotCount> is_refused_;  // In this period.
+  HotSlotDetector hot_slots_;
+  HedgePolicy hedge_policy_;
+
+  // Scratch space. The vectors are parallel.
+  NodeCover cover_;
+  std::vector<ItemIndex> items_;
+  std::vector<NodeCover::Candidates> candidates_;
+  std::vector<uint8_t> choices_;
+};
+
+}  // namespace slotkv::client
