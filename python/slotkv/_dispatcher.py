@@ -33,6 +33,11 @@ class Dispatcher:
             self._prevent_sleep()
         return future
 
+    def discard_finished_calls(self) -> bool:
+        """For any one thread, once the loop is closed. Returns whether no call is left."""
+        self._pending_count -= len(self._queue.drain())
+        return self._pending_count == 0
+
     def _prevent_sleep(self) -> None:
         """Keeps a callback ready while a reply is due soon, so that the loop polls.
 
@@ -58,7 +63,9 @@ def get_dispatcher() -> Dispatcher:
     loop = asyncio.get_running_loop()
     if loop not in _dispatchers:
         for other_loop in list(_dispatchers):
-            if other_loop.is_closed():
-                _dispatchers.pop(other_loop, None)
+            # Removing it first keeps other threads away from it.
+            dispatcher = _dispatchers.pop(other_loop, None) if other_loop.is_closed() else None
+            if dispatcher is not None and not dispatcher.discard_finished_calls():
+                _dispatchers[other_loop] = dispatcher
         _dispatchers[loop] = Dispatcher(loop)
     return _dispatchers[loop]

@@ -57,7 +57,7 @@ def test_service_accepts_example_configuration(programs, prefix, output_director
 
 
 def test_cmake_project_needs_no_other_package(shared_cluster, prefix, output_directory):
-    for path in prefix.glob("lib/*/cmake/slotkv/*"):
+    for path in (prefix / "lib/cmake/slotkv").iterdir():
         assert not re.search("find_(package|dependency)\\(|LINK_LIBRARIES", path.read_text())
     source_directory = shutil.copytree(REPOSITORY / "examples/cpp", output_directory / "source")
     run_command = shared_cluster.programs.run_command
