@@ -20,7 +20,7 @@ struct ScanOptions {
   std::string key_prefix;
   // Longer keys are omitted. With 16 or less, the node need not read them from flash to tell.
   size_t max_key_size = 1024;
-  bool includes_values = true;  // And expiry times.
+  bool includes_values = true;
 };
 
 // A position in one slot. It never expires, and any client of the cluster can continue from it.

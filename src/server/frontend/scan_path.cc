@@ -32,6 +32,10 @@ size_t GetPartitionIndex(const NodeState& node, SlotId slot) {
   return protocol::GetPartitionIndex(slot, node.options.partition_count);
 }
 
+LoopIndex GetOwnerCore(const NodeState& node, SlotId slot) {
+  return protocol::GetOwnerCore(slot, node.options.partition_count, node.cores.size());
+}
+
 bool HasProgressed(const PendingScan& scan) {
   const ScanRequest& request = scan.request;
   return scan.slot != request.slot || scan.cursor.is_done ||
@@ -45,14 +49,12 @@ void FinishSlot(PendingScan& scan) {
 }
 
 // Threads: the owner core.
-void AppendPuts(PendingScan& scan, std::string_view puts) {
-  if (!scan.request.pattern) {
-    scan.page.append(puts);
-    return;
-  }
+void AppendPuts(PendingScan& scan, std::string_view puts, uint64_t unix_time_ms) {
+  const std::optional<protocol::GlobPattern>& pattern = scan.request.pattern;
   for (ByteReader reader(puts); !reader.IsAtEnd();) {
     const protocol::Mutation put = protocol::ReadMutation(reader);
-    if (scan.request.pattern->Matches(put.key)) protocol::AppendMutation(scan.page, put);
+    if (put.HasExpiry() && put.expiry_time_ms <= unix_time_ms) continue;
+    if (!pattern || pattern->Matches(put.key)) protocol::AppendMutation(scan.page, put);
   }
 }
 
@@ -70,12 +72,11 @@ void ExecuteStep(PendingScan& scan) {
       .max_put_bytes = scan.admitted_bytes - scan.page.size()};
   node.context.store.GetPartition(GetPartitionIndex(node, scan.slot))
       .QuerySlot(scan.slot, scan.cursor, query, [&scan, &node](const storage::ScanResult& result) {
-        AppendPuts(scan, result.puts);
+        io::EventLoop& loop = *node.context.loops[GetOwnerCore(node, scan.slot)];
+        AppendPuts(scan, result.puts, loop.GetUnixTimeMs());
         scan.step = result;
         scan.is_on_owner = false;
-        const LoopIndex owner =
-            protocol::GetOwnerCore(scan.slot, node.options.partition_count, node.cores.size());
-        node.context.loops[owner]->Send(scan.origin->GetLoop().GetIndex(), scan);
+        loop.Send(scan.origin->GetLoop().GetIndex(), scan);
       });
 }
 
@@ -208,9 +209,7 @@ void ScanPath::StartStep(PendingScan& scan, Instant now) {
   ++step_count_;
   scan.step_offset = scan.page.size();
   scan.is_on_owner = true;
-  const NodeState& node = core_.GetNode();
-  core_.GetLoop().Send(
-      protocol::GetOwnerCore(scan.slot, node.options.partition_count, node.cores.size()), scan);
+  core_.GetLoop().Send(GetOwnerCore(core_.GetNode(), scan.slot), scan);
 }
 
 void ScanPath::FinishStep(PendingScan& scan) {
