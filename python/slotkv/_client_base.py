@@ -5,7 +5,7 @@ import datetime
 import operator
 import os
 from collections.abc import Iterable, Iterator
-from typing import TypeVar
+from typing import Literal, TypeVar, get_args
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -17,6 +17,7 @@ from slotkv.errors import SchemaMismatchError, Status
 from slotkv.table import AsyncTable, Table
 
 AnyTable = TypeVar("AnyTable", Table, AsyncTable)
+FollowerReads = Literal["off", "hot_slots", "all_slots"]  # In the order of the C++ enumeration.
 ValueAndExpiry = tuple[bytes | None, datetime.datetime | None]
 
 _UNIX_EPOCH = datetime.datetime.fromtimestamp(0, datetime.timezone.utc)
@@ -36,6 +37,7 @@ class ClientBase:
         timeout: float = 10.0,
         io_thread_count: int = 1,
         spin_duration: float = 200e-6,
+        follower_reads: FollowerReads | None = None,
     ) -> None:
         """
         seeds: HOST:PORT of one or more nodes, as a list or separated by commas.
@@ -44,6 +46,7 @@ class ClientBase:
         timeout: Seconds to connect, and for each call that has no timeout of its own.
         io_thread_count: Background threads. Each has its own connection to each node.
         spin_duration: Seconds for which a waiting thread busy-polls before it sleeps.
+        follower_reads: Which gets may go to a follower. By default, as in the C++ client.
         """
         seed_list = seeds.split(",") if isinstance(seeds, str) else list(seeds)
         # These checks precede the native module's, whose message would quote the password.
@@ -53,6 +56,9 @@ class ClientBase:
             raise TypeError(f"tls must be a slotkv.TlsOptions or None, not {type(tls).__name__}")
         if not 1 <= operator.index(io_thread_count) <= 256:
             raise ValueError(f"io_thread_count is {io_thread_count}; it must be 1 to 256")
+        choices = get_args(FollowerReads)
+        if follower_reads is not None and follower_reads not in choices:
+            raise ValueError(f"follower_reads is {follower_reads!r}; it must be one of {choices}")
         if password is None:
             password = os.environ.get("SLOTKV_PASSWORD", "") if password_file is None else ""
         connection_arguments = (
@@ -63,6 +69,7 @@ class ClientBase:
             float(timeout),
             io_thread_count,
             float(spin_duration),
+            None if follower_reads is None else choices.index(follower_reads),
         )
         self._session = Session(connection_arguments, float(spin_duration))
         if self._should_connect_at_once:

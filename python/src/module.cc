@@ -89,7 +89,8 @@ void DefineTableInfo(py::module_& module) {
 std::unique_ptr<Connection> Connect(std::vector<std::string> seeds, std::string password,
                                     std::string password_file,
                                     std::optional<std::array<std::string, 4>> tls, double timeout,
-                                    size_t io_thread_count, double spin_duration) {
+                                    size_t io_thread_count, double spin_duration,
+                                    std::optional<uint8_t> follower_reads) {
   ClientOptions options{.seeds = std::move(seeds),
                         .password = std::move(password),
                         .timeout = ConvertSeconds(timeout, "timeout"),
@@ -97,6 +98,7 @@ std::unique_ptr<Connection> Connect(std::vector<std::string> seeds, std::string 
                         .spin_duration = ConvertSeconds(spin_duration, "spin_duration"),
                         .password_file = std::move(password_file)};
   if (tls) options.tls = {(*tls)[0], (*tls)[1], (*tls)[2], (*tls)[3]};
+  if (follower_reads) options.follower_reads = static_cast<FollowerReads>(*follower_reads);
   return std::make_unique<Connection>(std::move(options));
 }
 

@@ -91,6 +91,16 @@ def test_scans_by_prefix(client):
     assert set(client.scan_keys(b"scan:")) == set(values)
 
 
+def test_follower_reads_return_latest_values(shared_cluster):
+    with pytest.raises(ValueError, match="all_slots"):
+        slotkv.Client(shared_cluster.seed, follower_reads="all")
+    keys = [f"follower:{index}" for index in range(100)]
+    with slotkv.Client(shared_cluster.seed, password="", follower_reads="all_slots") as client:
+        for value in (b"first", b"second", b"third"):
+            client.put_many(dict.fromkeys(keys, value))
+            assert client.get_many(keys) == [value] * len(keys)
+
+
 def test_async_client(shared_cluster):
     client = slotkv.AsyncClient(shared_cluster.seed, password="")
     values = {f"async:{index}".encode(): bytes(index) for index in range(500)}
