@@ -78,7 +78,7 @@ void UringLoop::Run() {
     const bool had_input = RunDueEntries(
         stream_context_.receive_queue, &UringStream::QueuedReceive::Run, time_ + kMaxPhaseDuration);
     RunTasks();
-    const bool had_timers = RunDueEntries(timers_, &LoopTimer::Expire);
+    const bool had_timers = RunTimers();
     router_.Publish(position_);
     const bool had_services =
         RunDueEntries<UringStream>(stream_context_.service_queue, &UringStream::RunService);
@@ -206,6 +206,18 @@ void UringLoop::RunTasks() {
     FinishBackgroundTask();
     has_traffic_ = true;
   }
+}
+
+// Work that a timer splits into short tasks gets a whole phase, or its share of a busy loop would
+// be one task per round.
+bool UringLoop::RunTimers() {
+  const Instant end = time_ + kMaxPhaseDuration;
+  if (!RunDueEntries(timers_, &LoopTimer::Expire)) return false;
+  while (time_ < end && !timers_.IsEmpty() && timers_.GetFirst().deadline <= time_) {
+    if (poll_time_ != time_) RunCompletions();
+    RunDueEntries(timers_, &LoopTimer::Expire);
+  }
+  return true;
 }
 
 template <typename EntryType>

@@ -13,7 +13,7 @@ namespace slotkv::io {
 
 // The production event loop. Each round handles I/O completions, which include the input of urgent
 // streams. Its background work follows: the input of other streams, tasks, the expired timers and
-// the streams' output. The first three phases have a time limit. New completions are also handled
+// the streams' output. The first four phases have a time limit. New completions are also handled
 // between background tasks, so a read waits for about one of them (journal/read-latency.md).
 class UringLoop final : public EventLoop, CompletionHandler {
  public:
@@ -53,6 +53,7 @@ class UringLoop final : public EventLoop, CompletionHandler {
   // Polls the ring and handles its completions for a bounded time.
   void RunCompletions();
   void RunTasks();
+  bool RunTimers();  // Returns whether any ran.
   // Runs the entries of `queue` that are due, but none that they insert, until `end` at most.
   // Returns whether any ran.
   template <typename EntryType>

@@ -9,6 +9,7 @@ namespace slotkv::storage {
 namespace {
 
 constexpr Duration kReaderPollDelay = std::chrono::microseconds(200);
+constexpr Duration kMaxStepInterval = std::chrono::milliseconds(4);
 constexpr Duration kDamageCheckInterval = std::chrono::seconds(1);
 
 }  // namespace
@@ -96,45 +97,67 @@ void Cleaner::BeginPass() {
   survivors_.BeginPass();
   for (const Victim& victim : victims_) survivors_.CloseIfOpen(victim.index);
   next_victim_index_ = 0;
+  reclaimed_bytes_ = 0;
   phase_ = Phase::kCopying;
 }
 
+// At full speed, a pass would fill the device's queue, and commits would wait in it. So it reclaims
+// space only twice as fast as the writers use it, unless they are about to be throttled.
+bool Cleaner::IsAheadOfWriters() {
+  const double urgency = space_.GetCleaningUrgency();
+  return urgency < SpaceBudget::kThrottlingUrgency &&
+         reclaimed_bytes_ > 2 * urgency * space_.GetTargetHeadroom();
+}
+
 void Cleaner::ContinueCopying() {
-  while (walker_.IsDone()) {
+  while (walker_.IsFooterDone()) {
     if (Victim* const victim = std::exchange(walked_victim_, nullptr)) {
       victim->should_free = !walker_.IsFooterDamaged();
     }
-    if (next_victim_index_ == victims_.size()) {
-      survivors_.Flush();
-      phase_ = Phase::kFlushing;
-      return;
-    }
+    if (next_victim_index_ == victims_.size()) break;
     Victim& victim = victims_[next_victim_index_++];
     if (victim.should_copy) {
       walked_victim_ = &victim;
       walker_.Start(victim.index);
     } else {
       SLOTKV_PROBE("cleaner.victim_not_read");
-      space_.GrantCredit(victim.reclaimable_bytes);
+      RecordProgress(victim.reclaimable_bytes);
     }
   }
-  const double fraction = walker_.Step();
-  if (fraction == 0) return;
-  space_.GrantCredit(fraction * walked_victim_->reclaimable_bytes);
+  if (walker_.IsDone()) {
+    survivors_.Flush();
+    phase_ = Phase::kFlushing;
+    return;
+  }
+  const Instant now = context_.loop.GetTime();
+  if (now < next_step_time_ && IsAheadOfWriters()) {
+    SLOTKV_PROBE("cleaner.step_delayed");
+    return retry_timer_->Start(next_step_time_ - now);
+  }
+  const std::optional<double> fraction = walker_.Step();
+  if (!fraction) return;
+  next_step_time_ = now + kMaxStepInterval;
+  if (*fraction > 0) RecordProgress(*fraction * walked_victim_->reclaimable_bytes);
   context_.SchedulePoll();
+}
+
+void Cleaner::RecordProgress(double reclaimed_bytes) {
+  reclaimed_bytes_ += reclaimed_bytes;
+  space_.GrantCredit(reclaimed_bytes);
 }
 
 void Cleaner::CopyItems(std::span<const SegmentWalker::Item> items) {
   for (const SegmentWalker::Item& item : items) {
     if (item.entry.IsTombstone()) {
-      if (item.entry.offset_or_origin < walked_victim_->tombstone_horizon ||
+      const Victim& victim = *std::ranges::find(victims_, item.segment, &Victim::index);
+      if (item.entry.offset_or_origin < victim.tombstone_horizon ||
           SLOTKV_PLANTED_BUG("drop_tombstone_early")) {
         SLOTKV_PROBE("cleaner.tombstone_dropped");
         continue;
       }
       SLOTKV_PROBE("cleaner.tombstone_kept");
     }
-    survivors_.Add(walked_victim_->index, item);
+    survivors_.Add(item);
   }
   context_.SchedulePoll();
 }

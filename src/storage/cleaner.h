@@ -45,7 +45,9 @@ class Cleaner {
   void StartPassIfNeeded();
   bool StartDamagedSegmentPass();
   void BeginPass();
+  bool IsAheadOfWriters();
   void ContinueCopying();
+  void RecordProgress(double reclaimed_bytes);
   void CopyItems(std::span<const SegmentWalker::Item> items);
   void SyncSurvivors();
   void CommitPass();
@@ -67,7 +69,9 @@ class Cleaner {
 
   std::vector<Victim> victims_;
   size_t next_victim_index_ = 0;
-  Victim* walked_victim_ = nullptr;
+  Victim* walked_victim_ = nullptr;  // The one whose footer is being read.
+  double reclaimed_bytes_ = 0;       // By the steps of this pass.
+  Instant next_step_time_;           // While the pass is ahead of the writers.
   uint64_t reader_token_ = 0;
 };
 

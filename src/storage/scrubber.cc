@@ -23,7 +23,7 @@ void Scrubber::Step() {
     if (segments_[cursor_].entry.HasFooter()) walker_.Start(cursor_);
   }
   if (walker_.IsDone()) return Schedule(1);
-  if (const double fraction = walker_.Step(); fraction > 0) Schedule(fraction);
+  if (const auto fraction = walker_.Step()) Schedule(*fraction);
 }
 
 void Scrubber::HandleRead(std::span<const SegmentWalker::Item> items) {

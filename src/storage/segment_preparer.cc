@@ -9,8 +9,8 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 
-// A group commit is large from this part of MemoryBudget::transfer_bytes on: 16 KiB in production.
-constexpr size_t kLargeCommitDivisor = 8;
+// The log is fast if it takes MemoryBudget::transfer_bytes in this time: 62 MiB/s in production.
+constexpr Duration kFastTransferDuration = std::chrono::milliseconds(2);
 // An allocation locks the file, so it covers this many times MemoryBudget::transfer_bytes.
 constexpr size_t kTransfersPerAllocation = 64;
 
@@ -24,8 +24,8 @@ SegmentPreparer::SegmentPreparer(PartitionContext& context, SegmentTable& segmen
 void SegmentPreparer::PrepareSegments() {
   if (phase_ != Phase::kIdle || GetRemainingCount() == 0) return;
   phase_ = Phase::kWaitingForCallback;
-  MeasureCommits();
-  if (has_large_commits_) return AllocateSegments();
+  MeasureLogRate();
+  if (is_log_fast_) return AllocateSegments();
   StartWritingZeros();
 }
 
@@ -46,17 +46,16 @@ uint32_t SegmentPreparer::GetRemainingCount() const {
 int64_t SegmentPreparer::GetTargetHeadroom() const {
   const size_t allocation_bytes = kTransfersPerAllocation * context_.budget.transfer_bytes;
   return std::max<int64_t>(2 * int64_t{context_.geometry.segment_bytes},
-                           has_large_commits_ ? allocation_bytes : 0);
+                           is_log_fast_ ? allocation_bytes : 0);
 }
 
-void SegmentPreparer::MeasureCommits() {
-  const PartitionStats& stats = context_.stats;
-  const uint64_t commit_count = stats.group_commit_count.Get() - measured_commit_count_;
-  const uint64_t appended_bytes = stats.appended_bytes.Get() - measured_appended_bytes_;
-  if (appended_bytes < context_.budget.transfer_bytes) return;
-  has_large_commits_ =
-      appended_bytes / commit_count >= context_.budget.transfer_bytes / kLargeCommitDivisor;
-  measured_commit_count_ += commit_count;
+void SegmentPreparer::MeasureLogRate() {
+  const uint64_t appended_bytes = context_.stats.appended_bytes.Get() - measured_appended_bytes_;
+  const auto transfer_count = static_cast<int64_t>(appended_bytes / context_.budget.transfer_bytes);
+  if (transfer_count == 0) return;
+  const Instant now = context_.loop.GetTime();
+  is_log_fast_ = now - measurement_time_ <= transfer_count * kFastTransferDuration;
+  measurement_time_ = now;
   measured_appended_bytes_ += appended_bytes;
 }
 

@@ -7,9 +7,9 @@
 namespace slotkv::storage {
 
 // Gives the next few segments of the sparse file disk space before they are needed, so that a later
-// write to them cannot run out of it. While group commits are small, it fills them with zeros: a
-// commit then changes no file system metadata, which halves its latency. While they are large, it
-// only allocates, because zeros would take half of the device (journal/file-growth.md).
+// write to them cannot run out of it. While the log is written slowly, it fills them with zeros: a
+// commit then changes no file system metadata, which halves its latency. While it is written fast,
+// it only allocates, because zeros would take half of the device (journal/file-growth.md).
 class SegmentPreparer {
  public:
   SegmentPreparer(PartitionContext& context, SegmentTable& segments);
@@ -27,7 +27,7 @@ class SegmentPreparer {
  private:
   enum class Phase : uint8_t { kIdle, kWaitingForCallback, kWaitingForCommit };
 
-  void MeasureCommits();
+  void MeasureLogRate();
   void AllocateSegments();
   void StartWritingZeros();
   void WriteZeros();
@@ -40,8 +40,8 @@ class SegmentPreparer {
   Phase phase_ = Phase::kIdle;
   bool is_out_of_space_ = false;
 
-  bool has_large_commits_ = false;
-  uint64_t measured_commit_count_ = 0;
+  bool is_log_fast_ = false;
+  Instant measurement_time_;
   uint64_t measured_appended_bytes_ = 0;
 
   DirectBuffer zeros_;  // Allocated only while a segment is being written.

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxStepEntryCount = 192;
 constexpr size_t kMaxReadEntryCount = 256;
 constexpr size_t kReadBytesDivisor = 2;  // Of MemoryBudget::transfer_bytes.
+constexpr size_t kMaxStepReadCount = 2;
 
 }  // namespace
 
@@ -23,25 +24,35 @@ void SegmentWalker::Start(SegmentIndex segment) {
   is_footer_damaged_ = false;
 }
 
-double SegmentWalker::Step() {
-  const size_t entry_count = entries_.empty() ? 0 : SelectLiveEntries();
-  while (!unread_entries_.empty() && reading_bytes_ < context_.budget.read_bytes) ReadRecords();
-  if (entries_.empty() && unread_entries_.empty() && !is_reading_pages_ &&
-      next_page_ < page_count_) {
-    ReadPages();
+std::optional<double> SegmentWalker::Step() {
+  std::optional<double> fraction;
+  if (entries_.empty()) {
+    entries_.swap(next_entries_);
+    entry_fraction_ = next_entry_fraction_;
+    next_entry_index_ = 0;
+    live_entry_count_ = 0;
   }
-  return entry_fraction_ * entry_count;
+  if (next_entries_.empty() && !is_reading_pages_ && next_page_ < page_count_) ReadPages();
+  if (!entries_.empty() && unread_items_.size() <= entries_.size()) fraction = SelectLiveEntries();
+  for (size_t count = 0; count < kMaxStepReadCount && !unread_items_.empty() &&
+                         reading_bytes_ < context_.budget.read_bytes;
+       ++count) {
+    ReadRecords();
+    fraction = fraction.value_or(0);
+  }
+  return fraction;
 }
 
-void SegmentWalker::Stop() {
+void SegmentWalker::SkipFooter() {
   next_page_ = page_count_;
+  next_entries_.clear();
   entries_.clear();
-  unread_entries_.clear();
 }
 
 bool SegmentWalker::CheckSegment() {
   if (segments_.GetOrdinal(segment_) == ordinal_) return true;
-  Stop();
+  SkipFooter();
+  unread_items_.clear();
   return false;
 }
 
@@ -68,22 +79,20 @@ std::vector<Location> SegmentWalker::SelectPages() {
 
 void SegmentWalker::ParsePages(std::span<const std::span<char>> pages) {
   if (!CheckSegment()) return;
-  next_entry_index_ = 0;
-  live_entry_count_ = 0;
   for (const std::span<char> page : pages) {
     const Salt salt = segments_.GetSalt(context_.geometry.GetPageOffset(segment_, next_page_++));
-    if (!ParseFooterPage({page.data(), page.size()}, context_.geometry, salt, entries_)) {
+    if (!ParseFooterPage({page.data(), page.size()}, context_.geometry, salt, next_entries_)) {
       return ReportFooterDamage();
     }
   }
   std::erase_if(entries_, std::mem_fn(&FooterEntry::IsExpiryTime));  // Each record has its own.
-  if (entries_.empty()) return;
-  entry_fraction_ = static_cast<double>(pages.size()) / page_count_ / entries_.size();
+  if (next_entries_.empty()) return;
+  next_entry_fraction_ = static_cast<double>(pages.size()) / page_count_ / next_entries_.size();
 }
 
 void SegmentWalker::ReportFooterDamage() {
   SLOTKV_PROBE("storage.footer_damage");
-  Stop();
+  SkipFooter();
   is_footer_damaged_ = true;
   // The page may have held a tombstone of any slot that is older than this detection.
   ReplicaGeneration& limit = segments_[segment_].damage_generation;
@@ -96,7 +105,7 @@ void SegmentWalker::ReportFooterDamage() {
   }
 }
 
-size_t SegmentWalker::SelectLiveEntries() {
+double SegmentWalker::SelectLiveEntries() {
   const uint64_t segment_offset = context_.geometry.GetSegmentOffset(segment_);
   const size_t entry_count = std::min(entries_.size() - next_entry_index_, kMaxStepEntryCount);
   for (size_t i = 0; i < entry_count; ++i) {
@@ -113,23 +122,24 @@ size_t SegmentWalker::SelectLiveEntries() {
     entries_.resize(live_entry_count_);
     // Commits are not in the order of their records, but close to it.
     std::ranges::stable_sort(entries_, {}, &FooterEntry::offset_or_origin);
-    unread_entries_.insert(unread_entries_.end(), entries_.begin(), entries_.end());
+    for (const FooterEntry& entry : entries_) unread_items_.push_back({segment_, entry});
     entries_.clear();
   }
-  return entry_count;
+  return entry_fraction_ * entry_count;
 }
 
 // The records lie within one transfer, so that the reader may merge them into one operation.
 void SegmentWalker::ReadRecords() {
   const size_t transfer_bytes = context_.budget.transfer_bytes;
-  const uint64_t segment_offset = context_.geometry.GetSegmentOffset(segment_);
+  const SegmentIndex segment = unread_items_.front().segment;
+  const uint64_t segment_offset = context_.geometry.GetSegmentOffset(segment);
   std::vector<Item> items;
   std::vector<Location> locations;
   size_t size = 0;
-  for (; !unread_entries_.empty() && items.size() < kMaxReadEntryCount &&
-         size < transfer_bytes / kReadBytesDivisor;
-       unread_entries_.pop_front()) {
-    const FooterEntry& entry = unread_entries_.front();
+  for (; !unread_items_.empty() && unread_items_.front().segment == segment &&
+         items.size() < kMaxReadEntryCount && size < transfer_bytes / kReadBytesDivisor;
+       unread_items_.pop_front()) {
+    const FooterEntry& entry = unread_items_.front().entry;
     if (!entry.IsTombstone()) {
       const Location location = entry.GetLocation(segment_offset);
       if (!locations.empty() &&
@@ -138,7 +148,7 @@ void SegmentWalker::ReadRecords() {
       }
       locations.push_back(location);
     }
-    items.push_back({entry});
+    items.push_back({segment, entry});
     size += segments_.GetCharge(entry.record_bytes);
   }
   reading_bytes_ += size;
@@ -156,13 +166,13 @@ void SegmentWalker::ReadRecords() {
 }
 
 void SegmentWalker::ParseRecords(std::span<Item> items, std::span<const std::span<char>> records) {
-  const uint64_t segment_offset = context_.geometry.GetSegmentOffset(segment_);
   auto record = records.begin();
   for (Item& item : items) {
     if (item.entry.IsTombstone()) continue;
-    const Location location = item.entry.GetLocation(segment_offset);
-    item.mutation = ParseRecord({record->data(), record->size()}, segments_.GetGeneration(segment_),
-                                location.offset);
+    const Location location =
+        item.entry.GetLocation(context_.geometry.GetSegmentOffset(item.segment));
+    item.mutation = ParseRecord({record->data(), record->size()},
+                                segments_.GetGeneration(item.segment), location.offset);
     ++record;
     if (item.mutation && GetRecordSize(*item.mutation) == location.size) continue;
     SLOTKV_PROBE("storage.record_damage");

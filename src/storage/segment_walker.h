@@ -17,6 +17,7 @@ class SegmentWalker {
  public:
   // A record that was live during a step, or a tombstone whose key was absent.
   struct Item {
+    SegmentIndex segment;
     FooterEntry entry;
     std::optional<protocol::Mutation> mutation;  // nullopt for a tombstone or a corrupt record.
   };
@@ -32,21 +33,22 @@ class SegmentWalker {
         io_class_(io_class),
         on_read_(std::move(on_read)) {}
 
-  // Requires: IsDone().
+  // Requires: IsFooterDone(); unless IsDone(), the previous segment is not released before that.
   void Start(SegmentIndex segment);
-  // Looks up some footer entries and starts reads. Returns the part of the footer that it has
-  // covered, from 0 to 1. After a result of 0, a step does nothing until a read has finished.
-  double Step();
+  // Looks up some footer entries and starts some reads. Returns the part of the footer that it has
+  // covered, from 0 to 1, or nullopt if nothing can be done until a read has finished.
+  std::optional<double> Step();
 
   // A walk also ends if the footer is corrupt or the segment is released.
-  bool IsDone() const {
-    return next_page_ == page_count_ && !is_reading_pages_ && entries_.empty() &&
-           unread_entries_.empty() && reading_bytes_ == 0;
+  bool IsFooterDone() const {
+    return next_page_ == page_count_ && !is_reading_pages_ && next_entries_.empty() &&
+           entries_.empty();
   }
+  bool IsDone() const { return IsFooterDone() && unread_items_.empty() && reading_bytes_ == 0; }
   bool IsFooterDamaged() const { return is_footer_damaged_; }
 
  private:
-  void Stop();
+  void SkipFooter();
   // Returns whether the segment still has the contents with which the walk began; stops it if not.
   bool CheckSegment();
 
@@ -55,8 +57,8 @@ class SegmentWalker {
   void ParsePages(std::span<const std::span<char>> pages);
   void ReportFooterDamage();
 
-  // Returns the number of entries that it has looked up.
-  size_t SelectLiveEntries();
+  // Returns the part of the footer that it has looked up.
+  double SelectLiveEntries();
   void ReadRecords();
   void ParseRecords(std::span<Item> items, std::span<const std::span<char>> records);
 
@@ -74,14 +76,16 @@ class SegmentWalker {
   bool is_reading_pages_ = false;
   bool is_footer_damaged_ = false;
 
-  // Those of the pages that were read last, until all have been looked up. The live ones among
-  // those before `next_entry_index_` are the first `live_entry_count_`.
+  std::vector<FooterEntry> next_entries_;  // Of the pages that were read last.
+  double next_entry_fraction_ = 0;
+  // Those of the pages before, until all have been looked up. The live ones among those before
+  // `next_entry_index_` are the first `live_entry_count_`.
   std::vector<FooterEntry> entries_;
+  double entry_fraction_ = 0;
   size_t next_entry_index_ = 0;
   size_t live_entry_count_ = 0;
-  double entry_fraction_ = 0;
 
-  std::deque<FooterEntry> unread_entries_;
+  std::deque<Item> unread_items_;
   size_t reading_bytes_ = 0;  // The charges of the entries whose records are being read.
 };
 

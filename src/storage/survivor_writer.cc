@@ -45,7 +45,7 @@ void SurvivorWriter::Open(SegmentIndex index) {
                                       segments_.GetGeneration(index), entry.page_count)});
 }
 
-void SurvivorWriter::Add(SegmentIndex victim, const SegmentWalker::Item& item) {
+void SurvivorWriter::Add(const SegmentWalker::Item& item) {
   const Geometry& geometry = context_.geometry;
   const uint32_t size = item.entry.record_bytes;
   const bool has_expiry = item.entry.kind == FooterEntry::Kind::kExpiringPut;
@@ -53,7 +53,8 @@ void SurvivorWriter::Add(SegmentIndex victim, const SegmentWalker::Item& item) {
   if (outputs_.empty() || outputs_.back().body_bytes + size +
                                   outputs_.back().footer->GetBytesAfterAdd(has_expiry ? 2 : 1) >
                               geometry.segment_bytes) {
-    SLOTKV_CHECK(segments_.GetFreeCount() > 0, "no free segment for the survivors of {}", victim);
+    SLOTKV_CHECK(segments_.GetFreeCount() > 0, "no free segment for the survivors of {}",
+                 item.segment);
     Flush();
     Open(segments_.Allocate());
   }
@@ -68,7 +69,7 @@ void SurvivorWriter::Add(SegmentIndex victim, const SegmentWalker::Item& item) {
     } else {
       std::memset(destination, 0, size);
     }
-    relocations_.push_back({item.entry, geometry.GetSegmentOffset(victim), offset});
+    relocations_.push_back({item.entry, geometry.GetSegmentOffset(item.segment), offset});
     ++buffered_relocation_count_;
   }
   const auto add_to_footer = [&](const FooterEntry& added) {

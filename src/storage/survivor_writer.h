@@ -31,7 +31,7 @@ class SurvivorWriter {
     if (IsOpen(victim)) outputs_.clear();
   }
   // A corrupt record is copied as zeros, so that its key stays unreadable instead of absent.
-  void Add(SegmentIndex victim, const SegmentWalker::Item& item);
+  void Add(const SegmentWalker::Item& item);
   // Starts writing everything that has been added. Sectors written here are never written again.
   void Flush();
   bool IsWriting() const;
