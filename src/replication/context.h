@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "protocol/slot_map.h"
 #include "protocol/slot_report.h"
+#include "replication/condition_evaluator.h"
 #include "replication/messages.h"
 #include "replication/read_gate.h"
 #include "replication/replica.h"
@@ -29,6 +30,9 @@ struct ReplicatorOptions {
   size_t core_count = 1;
   // By partition index. Null for the partitions of other cores.
   std::vector<storage::Partition*> partitions;
+  // Only conditional writes and expiry need these.
+  storage::Index* index = nullptr;
+  storage::Reader* reader = nullptr;
   size_t request_table_bytes = 0;
   // Above this backlog in a link, writers wait for a responsive voter, and other followers are left
   // to catch up later.
@@ -67,7 +71,10 @@ struct Context {
 
   Member self;
   std::shared_ptr<const protocol::SlotMap> map;  // Null until the node has registered.
+  bool supports_expiry = false;                  // Every node of `map` does.
   RequestTable request_table;
+  ConditionEvaluator evaluator{*this};
+  std::string expiry_deletes;  // Scratch space.
   std::map<io::PeerEndpoint, Peer> peers;
 
   size_t retained_read_count = 0;  // Outstanding, for followers that are catching up.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "protocol/feature_level.h"
 #include "protocol/routing_table.h"
 #include "replication/copy_receiver.h"
 #include "replication/grantee.h"
@@ -195,6 +196,8 @@ void MapApplier::BeginNextMap() {
   context_.self = {context_.options.node,
                    context_.map->FindNode(context_.options.node)->incarnation};
   context_.should_resume_input = true;
+  context_.supports_expiry =
+      protocol::GetClusterFeatureLevel(*context_.map) >= protocol::FeatureLevel::kSecondRelease;
 
   changed_nodes_.clear();
   if (previous_map_ == nullptr) return;

@@ -15,6 +15,7 @@
 #include "replication/read_lease.h"
 #include "replication/request_table.h"
 #include "replication/slot_queue.h"
+#include "replication/uncommitted_keys.h"
 #include "replication/write_operation.h"
 #include "storage/partition.h"
 
@@ -42,7 +43,13 @@ struct Peer {
 using WriteQueue = IntrusiveQueue<WriteOperation, &WriteOperation::next>;
 
 inline void FinishWrite(WriteOperation& operation, protocol::KeyStatus status) {
+  using protocol::KeyStatus;
   operation.status = status;
+  // A write whose condition has failed awaits a commit only to confirm that, and has no effect.
+  if (operation.conditional != nullptr && operation.conditional->has_failed) {
+    operation.status =
+        status == KeyStatus::kOk ? KeyStatus::kConditionFailed : KeyStatus::kUnavailable;
+  }
   operation.observer->OnWriteDone(operation);
 }
 
@@ -140,6 +147,7 @@ struct Leadership {
   absl::InlinedVector<Progress, protocol::kReplicaCount - 1> followers;
   std::unique_ptr<Adoption> adoption;  // In kSealing and kFetching.
   Succession succession;
+  UncommittedKeys uncommitted_keys;
 };
 
 // See lease_handover.h. It lasts while the epoch in which it was frozen is pending.

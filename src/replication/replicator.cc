@@ -105,6 +105,7 @@ void Replicator::Poll() {
   ContinuePacedCatchUp(context_, now);
   ContinuePacedCopy(context_, now);
   ContinueWarmUp(context_, now);
+  expiry_sweeper_.Poll(now);
   if (!context_.paced_catch_up_slots.IsEmpty() || !context_.paced_copy_slots.IsEmpty() ||
       !context_.warm_up_slots.IsEmpty()) {
     context_.RequestPoll(context_.send_pacer.GetNextTime());
@@ -214,6 +215,7 @@ void Replicator::Tick(Replica& replica, Instant now) {
     }
     if (replica.leadership->IsReplicating()) needs_tick |= TickFollowers(context_, replica);
     needs_tick |= TickSuccession(context_, replica);
+    replica.leadership->uncommitted_keys.FreeIndex();
   } else if (replica.leader_peer != nullptr) {
     needs_tick |= TickFollower(replica);
   }

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "replication/context.h"
+#include "replication/expiry_sweeper.h"
 #include "replication/map_applier.h"
 #include "replication/pressure_exchange.h"
 #include "replication/replica_prefetch.h"
@@ -38,6 +39,9 @@ class Replicator final : public WriteSink,
 
   void PreviewWrites(std::span<const SlotId> slots) override;
   void SubmitWrite(WriteOperation& operation, Instant now) override;
+  void DeleteExpiredKeys(SlotId slot, std::span<const std::string_view> keys) override {
+    replication::DeleteExpiredKeys(context_, slot, keys);
+  }
 
   void RequestGrant(SlotId slot) override;
 
@@ -60,6 +64,7 @@ class Replicator final : public WriteSink,
   Context context_;
   MapApplier map_applier_;
   PressureExchange pressure_exchange_;
+  ExpirySweeper expiry_sweeper_{context_};
   Instant next_report_time_ = Instant::min();
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "protocol/slot_hash.h"
 #include "replication/log_sender.h"
 
 namespace slotkv::replication {
@@ -56,12 +57,34 @@ storage::Admission CheckVoters(Context& context, const Replica& replica,
   return storage::Admission::kAdmitted;
 }
 
+storage::Admission CheckAdmission(Context& context, Replica& replica, std::string_view mutations) {
+  const storage::Admission admission = CheckVoters(context, replica, mutations);
+  if (admission != storage::Admission::kAdmitted) return admission;
+  return replica.partition.CheckAdmission(replica.slot, mutations, storage::WriteOrigin::kLeader);
+}
+
+// Returns the ID under which the log records that the condition of `request` has failed. The
+// multiplier is odd, so distinct nonces stay distinct and only zero becomes zero.
+protocol::RequestId GetFailureId(protocol::RequestId request) {
+  return {request.nonce * 0x9E3779B97F4A7C17, request.timestamp_ms};
+}
+
+// Returns the delete of a key that belongs to another slot. It changes nothing, but unlike an empty
+// entry it is subject to the limits on uncommitted entries.
+std::string_view GetNoOpMutation(SlotId slot) {
+  using namespace std::string_view_literals;
+  constexpr std::string_view kDeleteOfEmptyKey = "\2\0\0\0\0\0\0\0"sv;
+  constexpr std::string_view kDeleteOfKeyA = "\2\0\1\0\0\0\0\0A"sv;
+  return protocol::ComputeSlot("") == slot ? kDeleteOfKeyA : kDeleteOfEmptyKey;
+}
+
 // What to do with a write now.
 struct Decision {
   enum class Action : uint8_t { kHold, kFinish, kAppend, kAwaitLastEntry };
 
   Action action;
-  KeyStatus status = KeyStatus::kOk;  // For kFinish.
+  KeyStatus status = KeyStatus::kOk;  // Otherwise than for kFinish: kOk or kConditionFailed.
+  std::string_view mutations;         // For kAppend.
 };
 using Action = Decision::Action;
 
@@ -85,6 +108,16 @@ Decision Deduplicate(Context& context, const Replica& replica, WriteOperation& o
   }
   // A first attempt can be delayed in the network until after its own retry.
   if (operation.is_retry || request.timestamp_ms <= max_retry_timestamp_ms) {
+    if (operation.conditional != nullptr) {
+      if (IsRequestUncommitted(replica, GetFailureId(request))) {
+        return {Action::kAwaitLastEntry, KeyStatus::kConditionFailed};
+      }
+      if (context.request_table.Search(replica.requests, GetFailureId(request)) ==
+          RequestTable::SearchResult::kFound) {
+        SLOTKV_PROBE("replication.duplicate_of_failed_condition");
+        return {Action::kFinish, KeyStatus::kConditionFailed};
+      }
+    }
     if (IsRequestUncommitted(replica, request)) {
       SLOTKV_PROBE("replication.duplicate_of_uncommitted");
       return {Action::kAwaitLastEntry};
@@ -106,6 +139,30 @@ Decision Deduplicate(Context& context, const Replica& replica, WriteOperation& o
   return {Action::kAppend};
 }
 
+// A failed condition is a read of the end of the log. It needs the lease, and the commit of what
+// precedes it; without the lease, an entry of its own proves that this node still leads. The
+// failure of a retry is always logged, so that an earlier attempt that is still in transit cannot
+// succeed.
+Decision DecideCondition(Context& context, Replica& replica, WriteOperation& operation,
+                         SlotRoute route) {
+  using Verdict = ConditionEvaluator::Verdict;
+  const auto [verdict, mutations] = context.evaluator.Evaluate(replica, operation);
+  if (verdict == Verdict::kAwaitsValue) return {Action::kHold};
+  if (verdict == Verdict::kUnreadable) return {Action::kFinish, KeyStatus::kUnavailable};
+  if (verdict == Verdict::kPassed) return {Action::kAppend, KeyStatus::kOk, mutations};
+  if (!mutations.empty()) return {Action::kAppend, KeyStatus::kConditionFailed, mutations};
+  const bool has_lease = context.read_gate.Validate(replica.slot, route, context.host.GetTime()) ||
+                         SLOTKV_PLANTED_BUG("condition_skips_lease_check");
+  if (!has_lease || (operation.is_retry && !SLOTKV_PLANTED_BUG("failed_retry_not_logged"))) {
+    SLOTKV_PROBE("replication.failed_condition_logged");
+    return {Action::kAppend, KeyStatus::kConditionFailed, GetNoOpMutation(replica.slot)};
+  }
+  const storage::SlotLogState log = replica.GetLogState();
+  const bool is_committed =
+      log.last == log.committed || SLOTKV_PLANTED_BUG("condition_fails_early");
+  return {is_committed ? Action::kFinish : Action::kAwaitLastEntry, KeyStatus::kConditionFailed};
+}
+
 // `replica` is null if this node has no state for the slot.
 Decision Decide(Context& context, Replica* replica, WriteOperation& operation) {
   const SlotRoute route = context.read_gate.GetRoute(operation.slot);
@@ -115,14 +172,18 @@ Decision Decide(Context& context, Replica* replica, WriteOperation& operation) {
   }
   if (route.HoldsWrites()) return {Action::kHold};
 
-  const Decision decision = Deduplicate(context, *replica, operation);
+  Decision decision = Deduplicate(context, *replica, operation);
   if (decision.action != Action::kAppend) return decision;
-  storage::Admission admission = CheckVoters(context, *replica, operation.mutations);
-  if (admission == storage::Admission::kAdmitted) {
-    admission = replica->partition.CheckAdmission(replica->slot, operation.mutations,
-                                                  storage::WriteOrigin::kLeader);
+  if (!context.supports_expiry &&
+      LoadFixed<protocol::MutationHeader>(operation.mutations.data()).flags != 0) {
+    return {Action::kFinish, KeyStatus::kUnsupported};
   }
-  switch (admission) {
+  decision.mutations = operation.mutations;
+  if (operation.conditional != nullptr) {
+    decision = DecideCondition(context, *replica, operation, route);
+    if (decision.action != Action::kAppend) return decision;
+  }
+  switch (CheckAdmission(context, *replica, decision.mutations)) {
     case storage::Admission::kAdmitted:
       return decision;
     case storage::Admission::kDiskFull:
@@ -148,10 +209,16 @@ void Execute(Context& context, Replica* replica, WriteOperation& operation, Deci
     uint64_t& max_timestamp_ms = replica->leadership->max_retry_timestamp_ms;
     max_timestamp_ms = std::max(max_timestamp_ms, operation.request.timestamp_ms);
   }
-  operation.position =
-      decision.action == Action::kAppend
-          ? AppendAndSend(context, *replica, operation.request, operation.mutations)
-          : replica->GetLogState().last;
+  const bool has_failed = decision.status == KeyStatus::kConditionFailed;
+  const protocol::RequestId request =
+      has_failed ? GetFailureId(operation.request) : operation.request;
+  operation.position = decision.action == Action::kAppend
+                           ? AppendAndSend(context, *replica, request, decision.mutations)
+                           : replica->GetLogState().last;
+  if (operation.conditional != nullptr) {
+    operation.conditional->has_failed = has_failed;
+    context.evaluator.ReleaseResult();
+  }
   replica->appended_writes.Push(operation);
   context.ScheduleRetry(*replica);
 }
@@ -181,6 +248,12 @@ bool ReleaseHeldWrites(Context& context, Replica& replica) {
     Execute(context, &replica, replica.held_writes.Pop(), decision);
   }
   return true;
+}
+
+void AppendIfAdmitted(Context& context, Replica& replica, std::string_view mutations) {
+  if (CheckAdmission(context, replica, mutations) == storage::Admission::kAdmitted) {
+    AppendAndSend(context, replica, {}, mutations);
+  }
 }
 
 bool ExpireWrites(Replica& replica, Instant now) {

@@ -13,4 +13,8 @@ bool ReleaseHeldWrites(Context& context, Replica& replica);
 // Finishes the writes whose deadline has passed. Returns whether any write is still outstanding.
 bool ExpireWrites(Replica& replica, Instant now);
 
+// Appends `mutations` that no client awaits, ahead of any held writes, unless the log has no room.
+// Requires: the replica is serving.
+void AppendIfAdmitted(Context& context, Replica& replica, std::string_view mutations);
+
 }  // namespace slotkv::replication

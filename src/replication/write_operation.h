@@ -6,6 +6,7 @@
 #include "base/types.h"
 #include "protocol/batch_format.h"
 #include "protocol/mutation.h"
+#include "replication/conditional_write.h"
 
 namespace slotkv::replication {
 
@@ -25,11 +26,13 @@ struct WriteOperation {
   SlotId slot = 0;
   bool is_retry = false;
   protocol::RequestId request;
-  std::string_view mutations;  // Valid, not empty, and at most kMaxEntryBytes.
+  // Valid, not empty, and at most kMaxEntryBytes. Only a single one may have an expiry time.
+  std::string_view mutations;
   WriteObserver* observer = nullptr;
+  ConditionalWrite* conditional = nullptr;
 
-  // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull or
-  // kIndexFull.
+  // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull,
+  // kIndexFull, kConditionFailed or kUnsupported.
   protocol::KeyStatus status = protocol::KeyStatus::kOk;
   NodeId leader = kNoNode;             // For kMoved.
   uint32_t deleted_key_count = 0;      // For kOk, unless the write was deduplicated.
@@ -52,6 +55,10 @@ class WriteSink {
   // Writes to one slot are appended in the order of submission. A write is held while its slot is
   // being reconfigured or the log is congested, for at most kHoldTimeout. `now` is a recent time.
   virtual void SubmitWrite(WriteOperation& operation, Instant now) = 0;
+
+  // Starts to delete those of `keys` that have expired, if that is possible now. The caller looks
+  // them up again later, and repeats the call until they are gone.
+  virtual void DeleteExpiredKeys(SlotId slot, std::span<const std::string_view> keys) = 0;
 };
 
 }  // namespace slotkv::replication

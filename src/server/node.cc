@@ -99,6 +99,8 @@ class WiredNode final : public Node,
       replication::ReplicatorOptions options{.node = options_.node,
                                              .core = loop->GetIndex(),
                                              .core_count = core_count,
+                                             .index = &store_->GetIndex(),
+                                             .reader = &store_->GetReader(loop->GetIndex()),
                                              .request_table_bytes = budget_.request_table_bytes,
                                              .link_window_bytes = budget_.link_window_bytes};
       options.partitions.resize(identity_.partition_count);

@@ -31,6 +31,11 @@ struct Lookup {
     kContended,  // The version checks failed repeatedly. Never the result on the owner core.
   };
 
+  // Requires: the result is not kContended.
+  bool IsExpired(uint64_t time_ms) const {
+    return expiry_time_ms != 0 && expiry_time_ms <= time_ms;
+  }
+
   std::string_view key;  // Input.
   SlotId slot = 0;       // Input.
   Result result = Result::kAbsent;

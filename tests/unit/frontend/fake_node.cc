@@ -72,6 +72,10 @@ class FakeNode::FakeCore final : public storage::Reader, public replication::Wri
   bool IsCongested() const override { return node_.is_flash_congested; }
   const storage::ReaderStats& GetStats() const override { return stats_; }
 
+  void DeleteExpiredKeys(SlotId /*slot*/, std::span<const std::string_view> keys) override {
+    for (const std::string_view key : keys) node_.entries.erase(std::string(key));
+  }
+
   void SubmitWrite(WriteOperation& operation, Instant now) override {
     SLOTKV_CHECK(IsOwner(operation.slot) && protocol::AreMutationsValid(operation.mutations));
     node_.submitted_writes.emplace_back(operation).mutations = {};
