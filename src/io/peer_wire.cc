@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/vector_checksum.h"
 
 namespace slotkv::io {
 
@@ -58,7 +59,7 @@ void StoreFrame(char* destination, std::string_view header, std::string_view pay
   char* const message = destination + sizeof(FrameHeader);
   const auto size = static_cast<uint32_t>(header.size() + payload.size());
   StoreBytes(StoreBytes(message, header), payload);
-  StoreFixed(destination, FrameHeader{size, ~size, ComputeChecksum({message, size})});
+  StoreFixed(destination, FrameHeader{size, ~size, ComputeVectorChecksum({message, size})});
 }
 
 DecodedFrame DecodeFrame(std::string_view input) {
@@ -70,7 +71,7 @@ DecodedFrame DecodeFrame(std::string_view input) {
   if (header.size > kMaxPeerMessageBytes) return {kCorrupt};
   const std::string_view message = input.substr(sizeof(FrameHeader), header.size);
   if (message.size() < header.size) return {kIncomplete};
-  if (ComputeChecksum(message) != header.checksum) return {kCorrupt};
+  if (ComputeVectorChecksum(message) != header.checksum) return {kCorrupt};
   return {kMessage, message};
 }
 

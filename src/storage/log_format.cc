@@ -18,7 +18,7 @@ uint32_t ComputeHeaderChecksum(const FrameHeader& header, Salt salt) {
 
 void StoreBatchHeader(char* batch, size_t frames_bytes, LogAddress previous_end, Salt salt) {
   BatchHeader header{
-      .frames_checksum = ComputeChecksum({batch + sizeof(BatchHeader), frames_bytes}),
+      .frames_checksum = ComputeVectorChecksum({batch + sizeof(BatchHeader), frames_bytes}),
       .previous_end = previous_end,
       .frames_bytes = frames_bytes};
   header.checksum = ComputeHeaderChecksum(header, salt);
@@ -37,7 +37,8 @@ std::optional<std::string_view> GetBatchFrames(std::string_view bytes, const Bat
   ByteReader reader(bytes);
   reader.ReadBytes(sizeof(BatchHeader));
   const std::string_view frames = reader.ReadBytes(header.frames_bytes);
-  if (!reader.IsValid() || ComputeChecksum(frames) != header.frames_checksum) return std::nullopt;
+  if (!reader.IsValid() || ComputeVectorChecksum(frames) != header.frames_checksum)
+    return std::nullopt;
   return frames;
 }
 

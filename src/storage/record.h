@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/checksum.h"
+#include "base/vector_checksum.h"
 #include "protocol/mutation.h"
 #include "storage/index/lookup.h"
 
@@ -18,7 +19,7 @@ using SegmentGeneration = uint64_t;
 
 inline uint64_t ComputeRecordChecksum(std::string_view bytes, SegmentGeneration generation,
                                       uint64_t offset) {
-  return ComputeChecksum(bytes) ^ ComputeChecksum(AsBytes(offset), generation);
+  return ComputeVectorChecksum(bytes) ^ ComputeChecksum(AsBytes(offset), generation);
 }
 
 inline uint32_t GetRecordSize(const protocol::Mutation& mutation) {
