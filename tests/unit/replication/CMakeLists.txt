@@ -7,6 +7,11 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             freeze_expired_lease read_before_old_commits read_without_own_support
             read_across_skipped_leader
             refuse_appended_write seal_omits_uncommitted_entries skip_lease_check skip_lease_wait
+            accept_grant_behind_commit answer_seal_before_release commit_before_invalidation
+            forget_invalidations_of_earlier_grant grant_to_learner keep_grant_in_new_epoch
+            keep_grants_of_ended_lease read_invalidated_key release_later_grant
+            renew_expired_read_lease renew_read_lease_by_any_process skip_read_lease_check
+            skip_read_lease_wait
             start_epoch_on_leader_only)
   add_test(NAME ReplicationScenariosCatch.${bug} COMMAND replication_test --gtest_brief=1)
   set_tests_properties(ReplicationScenariosCatch.${bug} PROPERTIES

@@ -17,6 +17,12 @@ class ScriptedCluster::Process final : public ReplicatorHost {
     bool Send(std::string_view header, std::string_view payload) override {
       ScriptedCluster& cluster = sender_.cluster;
       if (!cluster.AreConnected(sender_.member.node, receiver_)) return true;
+      if (cluster.is_withheld_ && cluster.is_withheld_(sender_.member.node, receiver_,
+                                                       LoadFixed<MessageType>(header.data()))) {
+        cluster.withheld_messages_.emplace_back(
+            receiver_, Message{sender_.member, std::string(header).append(payload)});
+        return true;
+      }
       const int count = cluster.get_delivery_count_
                             ? cluster.get_delivery_count_(LoadFixed<MessageHeader>(header.data()))
                             : 1;
@@ -141,7 +147,18 @@ void ScriptedCluster::Disconnect(NodeId first, NodeId second) {
   disconnected_pairs_.insert(std::minmax(first, second));
 }
 
+void ScriptedCluster::DeliverWithheldMessages(MessageType type) {
+  std::erase_if(withheld_messages_, [&](const auto& entry) {
+    const auto& [receiver, message] = entry;
+    if (LoadFixed<MessageType>(message.bytes.data()) != type) return false;
+    processes_[receiver]->inboxes[message.sender.node].push_back(message);
+    return true;
+  });
+}
+
 void ScriptedCluster::Heal() {
+  nodes_without_polls_.clear();
+  is_withheld_ = nullptr;
   disconnected_pairs_.clear();
   nodes_without_maps_.clear();
   stalled_disks_.clear();
@@ -170,8 +187,22 @@ std::optional<protocol::KeyStatus> ScriptedCluster::Write(NodeId node, const std
 }
 
 std::string ScriptedCluster::Read(NodeId node, const std::string& key) {
+  return LookUp(node, key, processes_[node]->read_gate.GetRoute(kTestSlot));
+}
+
+std::string ScriptedCluster::ReadFromFollower(NodeId node, const std::string& key) {
   const ReadGate& read_gate = processes_[node]->read_gate;
-  const SlotRoute route = read_gate.GetRoute(kTestSlot);
+  const SlotRoute redirect = read_gate.GetRoute(kTestSlot);
+  if (redirect.kind != SlotRoute::Kind::kRedirect) return "unavailable";
+  const SlotRoute route = read_gate.GetFollowerRoute(kTestSlot, key, redirect, now_);
+  const bool is_granted =
+      FollowerGate::IsGranted(read_gate.GetFollowerGate().GetVersion(kTestSlot));
+  return is_granted && route.kind == SlotRoute::Kind::kHold ? "invalidated"
+                                                            : LookUp(node, key, route);
+}
+
+std::string ScriptedCluster::LookUp(NodeId node, const std::string& key, SlotRoute route) {
+  const ReadGate& read_gate = processes_[node]->read_gate;
   if (route.kind != SlotRoute::Kind::kServe || !read_gate.Validate(kTestSlot, route, now_)) {
     return "unavailable";
   }
@@ -215,7 +246,7 @@ void ScriptedCluster::Step(Process& process) {
     process.published_version = map_.version;
     process.replicator.ApplyMap(std::make_shared<protocol::SlotMap>(map_));
   }
-  if (process.poll_time <= now_) {
+  if (process.poll_time <= now_ && !nodes_without_polls_.contains(node)) {
     process.poll_time = Instant::max();
     process.replicator.Poll();
   }

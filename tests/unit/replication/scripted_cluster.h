@@ -55,6 +55,12 @@ class ScriptedCluster {
   void Disconnect(NodeId first, NodeId second);
   void WithholdMaps(NodeId node) { nodes_without_maps_.insert(node); }
   void StallDisk(NodeId node) { stalled_disks_.insert(node); }
+  // Stops the timers of `node`, which still handles messages.
+  void SuspendPolls(NodeId node) { nodes_without_polls_.insert(node); }
+  // Sets aside each message for which `filter` returns true, in place of any earlier filter.
+  using MessageFilter = std::function<bool(NodeId sender, NodeId receiver, MessageType type)>;
+  void WithholdMessages(MessageFilter filter) { is_withheld_ = std::move(filter); }
+  void DeliverWithheldMessages(MessageType type);
   void Heal();
   // Delivers each message `count` times. Zero drops it.
   void SetDeliveryCount(std::function<int(const MessageHeader&)> count) {
@@ -69,7 +75,10 @@ class ScriptedCluster {
                                            protocol::RequestId request = {}, bool is_retry = false);
   // Returns the value, "absent", or "unavailable" if the node may not answer.
   std::string Read(NodeId node, const std::string& key);
+  // The same under a grant, or "invalidated" if the read would wait for a commit.
+  std::string ReadFromFollower(NodeId node, const std::string& key);
 
+  Member GetMember(NodeId node) const { return map_.GetCurrentMember(node); }
   bool HasReport(protocol::SlotReport::Type type, NodeId subject) const;
   FakePartition& GetPartition(NodeId node);
   Replicator& GetReplicator(NodeId node);
@@ -84,6 +93,7 @@ class ScriptedCluster {
 
   protocol::SlotAssignment& BeginMapVersion();
   bool AreConnected(NodeId first, NodeId second) const;
+  std::string LookUp(NodeId node, const std::string& key, SlotRoute route);
   void ExchangeHeartbeats(Process& sender);
   void Step(Process& process);
 
@@ -95,6 +105,9 @@ class ScriptedCluster {
   std::set<std::pair<NodeId, NodeId>> disconnected_pairs_;
   std::set<NodeId> nodes_without_maps_;
   std::set<NodeId> stalled_disks_;
+  std::set<NodeId> nodes_without_polls_;
+  MessageFilter is_withheld_;
+  std::vector<std::pair<NodeId, Message>> withheld_messages_;  // With their receivers.
   std::function<int(const MessageHeader&)> get_delivery_count_;
 };
 
