@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
 from benchmarks import servers
-from benchmarks.environment import GIB, MIB, CpuPlan, Environment, format_list, run_command
+from benchmarks.environment import MIB, CpuPlan, Environment, format_list, run_command
 from benchmarks.generator import Generator, Report
 from benchmarks.measurement import Measurement, measure_search
 from benchmarks.servers import NODE_COUNT, Server, SlotkvCluster
@@ -25,6 +25,9 @@ class Shape:
     is_single_core: bool = False  # Only the keys that one 1-core node leads are in use.
     row_bytes: int = ROW_BYTES
     disk_to_data_ratio: float = 2
+    node_count: int = NODE_COUNT
+    shares_cpus: bool = False  # The nodes outnumber the CPUs, so nothing is pinned.
+    lookup_rate: int = 150_000  # For the cases that hold the load fixed.
     spare_node_count: int = 0  # CPUs are reserved for this many nodes more.
 
 
@@ -35,6 +38,7 @@ class Deployment:
     generator: Generator
     load_report: Report
     environment: Environment
+    shape: Shape
 
     @property
     def cluster(self) -> SlotkvCluster:
@@ -72,8 +76,9 @@ class Deployer:
     @contextlib.contextmanager
     def deploy(self, system: str) -> Iterator[Deployment]:
         shape = self._shape
-        plan = self._environment.plan_cpus(
-            (NODE_COUNT + shape.spare_node_count) * shape.cores_per_node)
+        core_count = (shape.node_count + shape.spare_node_count) * shape.cores_per_node
+        plan = (CpuPlan(core_count, [], [], []) if shape.shares_cpus
+                else self._environment.plan_cpus(core_count))
         with self._start(system, plan) as server, self._environment.create_directory() as directory:
             if shape.is_single_core and isinstance(server, SlotkvCluster):
                 self._slots = server.list_led_slots()
@@ -84,18 +89,20 @@ class Deployer:
                 servers.compact_kvrocks(server)
             if not shape.is_tiered:
                 generator.execute("verify")  # Also fills the cache.
-            yield Deployment(system, server, generator, load_report, self._environment)
+            yield Deployment(system, server, generator, load_report, self._environment, shape)
 
     def _start(self, system: str, plan: CpuPlan) -> contextlib.AbstractContextManager[Server]:
         environment, shape = self._environment, self._shape
-        data_bytes = self._key_count * shape.row_bytes
+        data_bytes = self._key_count * shape.row_bytes * NODE_COUNT // shape.node_count
+        base_bytes = 512 * MIB if shape.node_count == NODE_COUNT else MIN_MEMORY_BYTES
         memory_bytes = (max(data_bytes // 8, MIN_MEMORY_BYTES) if shape.is_tiered
-                        else 2 * data_bytes + 512 * MIB)
+                        else 2 * data_bytes + base_bytes)
         if system == "slotkv":
             if shape.is_single_core:
                 environment = keep_leaders(environment)
+            disk_bytes = max(2 * base_bytes, int(data_bytes * shape.disk_to_data_ratio))
             return servers.start_slotkv(environment, plan, shape.cores_per_node, memory_bytes,
-                                        max(GIB, int(data_bytes * shape.disk_to_data_ratio)))
+                                        disk_bytes, shape.node_count)
         if system == "kvrocks":
             return servers.start_kvrocks(environment, plan, NODE_COUNT * memory_bytes)
         if system == "memcached":
@@ -104,7 +111,8 @@ class Deployer:
                                     is_durable=system == "valkey-durable")
 
     def _get_core_count(self) -> int:
-        return 1 if self._shape.is_single_core else NODE_COUNT * self._shape.cores_per_node
+        shape = self._shape
+        return 1 if shape.is_single_core else shape.node_count * shape.cores_per_node
 
     def _create_generator(self, system: str, server: Server, plan: CpuPlan) -> Generator:
         is_single_core = self._shape.is_single_core

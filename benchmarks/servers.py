@@ -130,12 +130,12 @@ def describe_peer(program: str, topology: str, flags: Sequence[str]) -> str:
 
 @contextlib.contextmanager
 def start_slotkv(environment: Environment, plan: CpuPlan, cores_per_node: int, memory_bytes: int,
-                 disk_bytes: int) -> Iterator[SlotkvCluster]:
-    flags = format_flags({"nodes": NODE_COUNT, "cores": cores_per_node,
+                 disk_bytes: int, node_count: int = NODE_COUNT) -> Iterator[SlotkvCluster]:
+    flags = format_flags({"nodes": node_count, "cores": cores_per_node,
                           "memory": f"{memory_bytes // MIB}MiB", "disk": f"{disk_bytes // MIB}MiB"})
     flags += [f"--server-option={option}" for option in environment.server_options]
     cpu_flags = ["--cpus", format_list(plan.server_cpus)] if plan.server_cpus else []
-    with environment.create_directory(NODE_COUNT * disk_bytes) as directory:
+    with environment.create_directory(node_count * disk_bytes) as directory:
         program = environment.find_program("slotkv")
         cluster = SlotkvCluster(environment.base_port, "native",
                                 f"3 replicas, durable: {' '.join(flags)}",

@@ -52,7 +52,7 @@ class Recorder:
             "slotkv-check", self._history_path, timeout_seconds=CHECK_TIMEOUT_SECONDS
         )
         print(result.stdout.decode(), end="")
-        for kind in ("native", "resp", "frozen", "reader"):
+        for kind in ("native", "resp", "frozen", "reader", "follower"):
             assert self.outcome_counts[kind, "ok"] > 0
         assert [phase for phase in self.phases if phase.errors and not phase.is_outage] == []
         self._history_path.unlink()

@@ -3,6 +3,7 @@
 import pytest
 
 import faults
+from harness.programs import wait_until
 
 
 def start_loaded_cluster(experiment, *server_options):
@@ -17,6 +18,9 @@ def check_fault_group(experiment, group, read_mode="lease"):
     start_loaded_cluster(experiment, f"read-mode={read_mode}")
     for fault, arguments in faults.FAULT_GROUPS[group]:
         experiment.run_fault(fault, **arguments)
+    if read_mode == "lease":
+        wait_until(lambda: any(experiment.cluster.connect_to_node(node).info()["follower_reads"]
+                               for node in experiment.nodes))
     experiment.stop_load_and_check()
 
 

@@ -22,26 +22,30 @@ class ClientThreads {
   ClientThreads(const Workload& workload, History& history, uint64_t random_seed)
       : request_interval_(workload.request_interval), random_(random_seed) {
     for (size_t index = 0; index < kNativeClientCount; ++index) {
-      NativeRecorder& client = *native_clients_.emplace_back(
-          std::make_unique<NativeRecorder>(fmt::format("native-{}", index), workload, history));
+      NativeRecorder& client = *native_clients_.emplace_back(std::make_unique<NativeRecorder>(
+          fmt::format("native-{}", index),
+          index == 0 ? FollowerReads::kAllSlots : FollowerReads::kOff, workload, history));
       StartThread(1, [&client](Random& random) { client.IssueRandomRequest(random); });
     }
     for (size_t index = 0; index < kRespClientCount; ++index) {
       const bool is_map_frozen = index % 2 == 0;
       const auto client = std::make_shared<RespRecorder>(
-          fmt::format("{}-{}", is_map_frozen ? "frozen" : "resp", index), is_map_frozen, workload,
-          history);
+          fmt::format("{}-{}", is_map_frozen ? "frozen" : "resp", index),
+          is_map_frozen ? Routing::kInitialLeader : Routing::kLeader, workload, history);
       StartThread(1, [client, &workload](Random& random) {
         client->ExecuteOperation(DrawOperationType(random), workload.DrawKey(random), random);
       });
     }
-    // A client that writes is blocked at an isolated leader, so only these find its stale reads.
+    // A client that writes is blocked at an isolated node, so only these find its stale reads.
     for (size_t index = 0; index < kHotKeyCount; ++index) {
-      const auto client =
-          std::make_shared<RespRecorder>(fmt::format("reader-{}", index), true, workload, history);
-      StartThread(4, [client, key = workload.keys[index]](Random& random) {
-        client->ExecuteOperation(OperationType::kGet, key, random);
-      });
+      for (const auto& [name, routing] : {std::pair("reader", Routing::kInitialLeader),
+                                          std::pair("follower", Routing::kInitialFollower)}) {
+        const auto client = std::make_shared<RespRecorder>(fmt::format("{}-{}", name, index),
+                                                           routing, workload, history);
+        StartThread(4, [client, key = workload.keys[index]](Random& random) {
+          client->ExecuteOperation(OperationType::kGet, key, random);
+        });
+      }
     }
   }
   ClientThreads(const ClientThreads&) = delete;
@@ -71,7 +75,7 @@ class ClientThreads {
 
 // Returns whether the final read of every key succeeded.
 bool RecordHistory(const Workload& workload, History& history, uint64_t random_seed) {
-  NativeRecorder prober("native-probe", workload, history);
+  NativeRecorder prober("native-probe", FollowerReads::kOff, workload, history);
   {
     const ClientThreads threads(workload, history, random_seed);
     const auto probe_keys = std::span(workload.keys).last(kProbeKeyCount);

@@ -20,20 +20,22 @@ struct Call {
   std::vector<WriteItem> write_items;
 };
 
-ClientOptions MakeClientOptions(const Workload& workload) {
+ClientOptions MakeClientOptions(const Workload& workload, FollowerReads follower_reads) {
   ClientOptions options = workload.access.MakeClientOptions(workload.seeds);
   options.timeout = kCallTimeout;
   options.spin_duration = {};
+  options.follower_reads = follower_reads;
   return options;
 }
 
 }  // namespace
 
-NativeRecorder::NativeRecorder(std::string name, const Workload& workload, History& history)
+NativeRecorder::NativeRecorder(std::string name, FollowerReads follower_reads,
+                               const Workload& workload, History& history)
     : name_(std::move(name)),
       workload_(workload),
       history_(history),
-      client_(MakeClientOptions(workload)) {}
+      client_(MakeClientOptions(workload, follower_reads)) {}
 
 void NativeRecorder::IssueRandomRequest(Random& random) {
   if (call_count_ >= kMaxCallCount) return;

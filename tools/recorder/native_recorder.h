@@ -15,7 +15,8 @@ namespace slotkv::recorder {
 // Threads: one thread at a time.
 class NativeRecorder {
  public:
-  NativeRecorder(std::string name, const Workload& workload, History& history);
+  NativeRecorder(std::string name, FollowerReads follower_reads, const Workload& workload,
+                 History& history);
 
   // Starts a batch of 1 to 4 distinct keys, unless too many calls are outstanding.
   void IssueRandomRequest(Random& random);

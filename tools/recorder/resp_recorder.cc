@@ -21,18 +21,18 @@ RespValue ExecuteCommand(bench::RespSession& session, const Operation& operation
 
 }  // namespace
 
-RespRecorder::RespRecorder(std::string name, bool is_map_frozen, const Workload& workload,
+RespRecorder::RespRecorder(std::string name, Routing routing, const Workload& workload,
                            History& history)
     : name_(std::move(name)),
-      is_map_frozen_(is_map_frozen),
+      routing_(routing),
       history_(history),
       connection_options_{.seeds = workload.seeds,
                           .access = workload.access,
                           .timeout_seconds = kReplyTimeoutSeconds},
-      leader_addresses_(kSlotCount) {}
+      first_addresses_(kSlotCount) {}
 
 void RespRecorder::ExecuteOperation(OperationType type, const std::string& key, Random& random) {
-  std::string address = leader_addresses_[protocol::ComputeSlot(key)];
+  std::string address = first_addresses_[protocol::ComputeSlot(key)];
   if (address.empty()) return RefreshMap(random);
   Operation operation = history_.StartOperation(type, key);
   int attempt_count = 0;
@@ -40,7 +40,7 @@ void RespRecorder::ExecuteOperation(OperationType type, const std::string& key, 
     address = SendCommand(address, operation, random);
   }
   history_.FinishOperation(name_, operation);
-  if (!is_map_frozen_ && (attempt_count > 1 || operation.outcome != Outcome::kOk)) {
+  if (routing_ == Routing::kLeader && (attempt_count > 1 || operation.outcome != Outcome::kOk)) {
     RefreshMap(random);
   }
 }
@@ -49,8 +49,10 @@ void RespRecorder::RefreshMap(Random& random) {
   std::ranges::shuffle(connection_options_.seeds, random);
   try {
     for (const bench::SlotRange& range : bench::DiscoverTopology(connection_options_).ranges) {
-      std::fill(leader_addresses_.begin() + range.first_slot,
-                leader_addresses_.begin() + range.last_slot + 1, range.addresses.front());
+      std::fill(
+          first_addresses_.begin() + range.first_slot,
+          first_addresses_.begin() + range.last_slot + 1,
+          routing_ == Routing::kInitialFollower ? range.addresses.back() : range.addresses.front());
     }
   } catch (const bench::ConnectionError&) {
     return;  // No node is up. The next operation fails and refreshes again.
@@ -61,8 +63,9 @@ std::string RespRecorder::SendCommand(const std::string& address, Operation& ope
                                       Random& random) {
   RespValue reply;
   try {
-    reply = ExecuteCommand(
-        sessions_.try_emplace(address, address, connection_options_).first->second, operation);
+    const auto [session, is_new] = sessions_.try_emplace(address, address, connection_options_);
+    if (is_new && routing_ == Routing::kInitialFollower) session->second.Execute({"READONLY"});
+    reply = ExecuteCommand(session->second, operation);
   } catch (const bench::ConnectionError& error) {
     const bool was_connected = sessions_.erase(address) > 0;
     operation.outcome = was_connected ? Outcome::kUnknown : Outcome::kFailed;

@@ -9,13 +9,19 @@
 
 namespace slotkv::recorder {
 
+// The node to which each command goes first.
+enum class Routing : uint8_t {
+  kLeader,
+  kInitialLeader,    // The map is never refreshed.
+  kInitialFollower,  // The same, and each connection begins with READONLY.
+};
+
 // Records the commands of one blocking RESP client. It follows MOVED, and never resends a command
 // whose outcome is unknown.
 // Threads: one thread at a time.
 class RespRecorder {
  public:
-  // With `is_map_frozen`, every command goes first to the node that led its slot at the start.
-  RespRecorder(std::string name, bool is_map_frozen, const Workload& workload, History& history);
+  RespRecorder(std::string name, Routing routing, const Workload& workload, History& history);
 
   void ExecuteOperation(OperationType type, const std::string& key, Random& random);
 
@@ -26,10 +32,10 @@ class RespRecorder {
   std::string SendCommand(const std::string& address, Operation& operation, Random& random);
 
   std::string name_;
-  bool is_map_frozen_;
+  Routing routing_;
   History& history_;
   bench::Workload connection_options_;
-  std::vector<std::string> leader_addresses_;  // By slot.
+  std::vector<std::string> first_addresses_;  // By slot.
   std::map<std::string, bench::RespSession> sessions_;
 };
 
