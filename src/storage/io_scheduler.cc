@@ -30,8 +30,8 @@ constexpr size_t kMinCostBytes = 4 * kKiB;  // A smaller operation costs the dev
 constexpr size_t kBackgroundPieceCount = 2;
 
 // In bytes per second, for the whole device.
-constexpr std::array<double, kClassCount> kFloorRates = {0,         0,         32 * kMiB,
-                                                         16 * kMiB, 16 * kMiB, 4 * kMiB};
+constexpr std::array<double, kClassCount> kFloorRates = {0,         0,        32 * kMiB,
+                                                         16 * kMiB, 4 * kMiB, 4 * kMiB};
 constexpr double kMinSharedRate = 4 * kMiB;
 constexpr double kMaxSharedRate = 512 * kMiB;
 // These cancel out when 1% of lookups are slow.

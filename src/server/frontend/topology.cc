@@ -54,7 +54,8 @@ std::vector<RoutedRange> ListLeadersFirst(std::vector<RoutedRange> ranges) {
   std::vector<RoutedRange> result;
   for (RoutedRange& range : ranges) {
     if (unlisted_leaders.erase(range.nodes.front()) == 0) continue;
-    RoutedRange& head = result.emplace_back(RoutedRange{range.first, range.last});
+    RoutedRange& head = result.emplace_back(range);
+    head.nodes.clear();
     for (const NodeId node : range.nodes) {
       if (unlisted_leaders.contains(node)) {
         head.last = head.first;
