@@ -164,10 +164,11 @@ class Experiment:
         return self.nodes[-1]
 
     def _launch_node(self, node, *arguments):
-        prefix = ["setpriv", "--clear-groups", "--regid", NODE_GROUP_IDS[node]]
+        prefix = []
+        if self.firewall:
+            prefix = ["setpriv", "--clear-groups", "--regid", NODE_GROUP_IDS[node]]
         self.cluster.programs.run_command(
-            *(prefix if self.firewall else []),
-            "slotkv", "local", *arguments, "--directory", self.cluster.directory,
+            *prefix, "slotkv", "local", *arguments, "--directory", self.cluster.directory,
         )
 
     def list_etcd_indexes(self):
