@@ -21,13 +21,14 @@ WritePipeline::~WritePipeline() {
   }
 }
 
-size_t WritePipeline::GetBatchSize(size_t item_bytes) const {
-  const auto size = static_cast<size_t>(std::min<double>(kMaxBatchSize, max_rate_ / kMinBatchRate));
+size_t WritePipeline::PlanBatch(size_t item_bytes) {
+  rate_ = rate_limit_(item_bytes);
+  const auto size = static_cast<size_t>(std::min<double>(kMaxBatchSize, rate_ / kMinBatchRate));
   return std::max<size_t>(1, std::min(size, kMaxBatchBytes / std::max<size_t>(item_bytes, 1)));
 }
 
 void WritePipeline::SubmitBatch(size_t item_count, uint64_t end_position, Starter start) {
-  limiter_.WaitForTurn(item_count, max_rate_);
+  limiter_.WaitForTurn(item_count, rate_);
   while (batches_.size() >= kMaxBatchCount) FinishOldestBatch();
   Batch& batch = batches_.emplace_back(Batch{end_position, std::move(start)});
   const auto promise = std::make_shared<std::promise<Status>>();

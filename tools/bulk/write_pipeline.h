@@ -17,16 +17,19 @@ class WritePipeline {
   using Completion = std::function<void(Status)>;
   // Starts a batch. It owns the batch's memory, and is kept until the batch is done.
   using Starter = Callback<void(Completion)>;
+  // Returns how many items of `item_bytes` may be written per second at present.
+  using RateLimit = std::function<double(size_t item_bytes)>;
 
   // The items before `position` are written already.
-  WritePipeline(Client& client, double max_rate, uint64_t position)
-      : client_(client), max_rate_(max_rate), written_position_(position) {}
+  WritePipeline(Client& client, RateLimit rate_limit, uint64_t position)
+      : client_(client), rate_limit_(std::move(rate_limit)), written_position_(position) {}
   WritePipeline(const WritePipeline&) = delete;
   WritePipeline& operator=(const WritePipeline&) = delete;
   ~WritePipeline();  // Waits for the batches in flight.
 
-  // Returns how many items of `item_bytes` the next batch should have.
-  size_t GetBatchSize(size_t item_bytes) const;
+  // Returns how many items of `item_bytes` a batch should have, and sets the rate of the next
+  // batches. It must precede the first.
+  size_t PlanBatch(size_t item_bytes);
 
   // Waits for room, and starts a batch of `item_count` items that ends at `end_position`.
   void SubmitBatch(size_t item_count, uint64_t end_position, Starter start);
@@ -49,7 +52,8 @@ class WritePipeline {
   void FinishOldestBatch();
 
   Client& client_;
-  const double max_rate_;
+  const RateLimit rate_limit_;
+  double rate_ = 0;  // As of the last PlanBatch().
   uint64_t written_position_;
   std::deque<Batch> batches_;
   RateLimiter limiter_;

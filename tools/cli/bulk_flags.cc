@@ -1,12 +1,18 @@
 #include "tools/cli/bulk_flags.h"
 
-#include "tools/cli/resp_connection.h"
-#include "tools/common/errors.h"
+#include <algorithm>
+#include <cmath>
+#include <memory>
+
+#include "tools/cli/serving_monitor.h"
 
 namespace slotkv::tools {
 namespace {
 
 constexpr std::chrono::seconds kInfoTimeout(10);
+// Per second, while the cluster serves lookups (journal/bulk-data.md).
+constexpr double kPacedKeysPerCore = 8000;
+constexpr double kPacedBytesPerCore = 4 * kMiB;
 
 }  // namespace
 
@@ -19,7 +25,10 @@ void BulkFlags::AddConnectionFlags(CLI::App& command) {
 
 void BulkFlags::AddRateFlags(CLI::App& command) {
   AddConnectionFlags(command);
-  command.add_option("--max-rate", max_rate, "Keys per second at most")
+  command
+      .add_option(
+          "--max-rate", max_rate,
+          "Keys per second at most; default: slow down only while the cluster serves lookups")
       ->check(CLI::Range(1.0, 1e12));
 }
 
@@ -40,11 +49,18 @@ ClientOptions BulkFlags::MakeClientOptions() const {
 }
 
 std::string BulkFlags::FetchClusterId() const {
-  const std::string info = RespConnection(connection.seed, connection.access.Load(), kInfoTimeout)
-                               .Execute({"INFO", "cluster"});
-  const size_t offset = info.find("cluster_id:");
-  if (offset == std::string::npos) ThrowError("{}", DescribeStatus(Status::kUnsupported));
-  return info.substr(offset, info.find('\r', offset) - offset);
+  RespConnection node(connection.seed, connection.access.Load(), kInfoTimeout);
+  return GetInfoField(node.Execute({"INFO", "cluster"}), "cluster_id");
+}
+
+WritePipeline::RateLimit BulkFlags::MakeWriteRateLimit() const {
+  if (std::isfinite(max_rate)) return [rate = max_rate](size_t /*item_bytes*/) { return rate; };
+  const auto monitor = std::make_shared<ServingMonitor>(connection.seed, connection.access.Load());
+  return [monitor](size_t item_bytes) {
+    if (!monitor->IsServing()) return std::numeric_limits<double>::infinity();
+    return static_cast<double>(monitor->GetCoreCount()) *
+           std::min(kPacedKeysPerCore, kPacedBytesPerCore / static_cast<double>(item_bytes + 1));
+  };
 }
 
 }  // namespace slotkv::tools

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "slotkv/client.h"
+#include "tools/bulk/write_pipeline.h"
 #include "tools/cli/connection_flags.h"
 
 namespace slotkv::tools {
@@ -26,6 +27,8 @@ struct BulkFlags {
 
   ClientOptions MakeClientOptions() const;
   std::string FetchClusterId() const;
+  // Nodes pace scans themselves, but cannot tell a bulk write from a trainer's.
+  WritePipeline::RateLimit MakeWriteRateLimit() const;
 };
 
 }  // namespace slotkv::tools

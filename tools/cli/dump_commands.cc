@@ -106,6 +106,9 @@ void WriteRecords(DumpReader& reader, uint64_t first_index, WritePipeline& pipel
   uint64_t index = 0;
   for (auto block = std::make_shared<DumpBlock>(); reader.ReadRecords(*block);
        block = std::make_shared<DumpBlock>()) {
+    const size_t mean_item_bytes =
+        block->payload.size() / std::max<size_t>(block->entries.size(), 1);
+    size_t batch_size = pipeline.PlanBatch(mean_item_bytes);
     std::vector<WriteItem> items;
     for (const ScanEntry& entry : block->entries) {
       if (index >= first_index && !reader.GetSupersededRecords().Contains(entry.key, index)) {
@@ -113,9 +116,10 @@ void WriteRecords(DumpReader& reader, uint64_t first_index, WritePipeline& pipel
       }
       ++index;
       const bool is_last = &entry == &block->entries.back();
-      if (items.size() < (is_last ? 1 : pipeline.GetBatchSize(entry.value.size()))) continue;
+      if (items.size() < (is_last ? 1 : batch_size)) continue;
       if (checkpoint.IsSaveDue()) checkpoint.Save(pipeline.GetWrittenPosition());
       pipeline.SubmitItems(std::exchange(items, {}), index, block);
+      batch_size = pipeline.PlanBatch(mean_item_bytes);
       progress.Update(index, get_fraction(index));
     }
   }
@@ -136,7 +140,7 @@ void RunRestore(const DumpFlags& flags) {
   } else if (!flags.should_restart) {
     fmt::print(stderr, "Resuming after {} records.\n", first_index);
   }
-  WritePipeline pipeline(client, flags.max_rate, first_index);
+  WritePipeline pipeline(client, flags.MakeWriteRateLimit(), first_index);
   WriteRecords(reader, first_index, pipeline, checkpoint);
   checkpoint.Remove();
   fmt::print("Restored {} records.\n", reader.GetRecordCount());

@@ -113,11 +113,11 @@ void RunImport(const ImportFlags& flags) {
       return static_cast<double>(row) / static_cast<double>(std::max<uint64_t>(row_count, 1));
     };
     Progress progress("Imported", "rows", row, get_fraction());
-    WritePipeline pipeline(client, flags.max_rate, row);
+    WritePipeline pipeline(client, flags.MakeWriteRateLimit(), row);
     DuplicateOrder duplicate_order;
     while (row < row_count) {
       if (checkpoint.IsSaveDue()) checkpoint.Save(pipeline.GetWrittenPosition());
-      const size_t size = std::min(pipeline.GetBatchSize(schema.GetRowBytes()), row_count - row);
+      const size_t size = std::min(pipeline.PlanBatch(schema.GetRowBytes()), row_count - row);
       std::vector<uint64_t> ids(size);
       std::vector<char> rows(size * schema.GetRowBytes());
       input.ids.ReadIds(row, ids);

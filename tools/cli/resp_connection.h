@@ -43,4 +43,7 @@ class RespConnection {
   std::unique_ptr<tls::ClientSession> tls_;  // Null for plaintext.
 };
 
+// Returns the value of the field `name` in a reply to INFO. Throws if the node has no such field.
+std::string GetInfoField(const std::string& info, std::string_view name);
+
 }  // namespace slotkv::tools

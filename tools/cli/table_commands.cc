@@ -40,9 +40,10 @@ void RunList(const TableFlags& flags) {
 
 // Returns how many rows it has deleted. It needs no checkpoint, since a repeated scan passes the
 // deleted rows at no cost.
-uint64_t DeleteRows(Client& client, const TableInfo& info, double max_rate) {
+uint64_t DeleteRows(Client& client, const TableInfo& info,
+                    const WritePipeline::RateLimit& rate_limit) {
   Progress progress("Deleted", "rows");
-  WritePipeline pipeline(client, max_rate, 0);
+  WritePipeline pipeline(client, rate_limit, 0);
   uint64_t row_count = 0;
   Scanner scanner(client, {.key_prefix = info.GetKeyPrefix(),
                            .max_key_size = sizeof(RowKey),
@@ -56,7 +57,7 @@ uint64_t DeleteRows(Client& client, const TableInfo& info, double max_rate) {
       }
     }
     // A page has one slot. This stride spreads each batch over the slots, and so over the nodes.
-    const size_t batch_size = pipeline.GetBatchSize(sizeof(RowKey));
+    const size_t batch_size = pipeline.PlanBatch(sizeof(RowKey));
     const size_t batch_count = RoundUp(keys->size(), batch_size) / batch_size;
     for (size_t first_index = 0; first_index < batch_count; ++first_index) {
       std::vector<WriteItem> items;
@@ -64,6 +65,7 @@ uint64_t DeleteRows(Client& client, const TableInfo& info, double max_rate) {
         items.push_back({.key = {(*keys)[index].data(), sizeof(RowKey)}});
       }
       row_count += items.size();
+      pipeline.PlanBatch(sizeof(RowKey));
       pipeline.SubmitItems(std::move(items), row_count, keys);
     }
     progress.Update(row_count, GetFinishedFraction(scanner));
@@ -74,9 +76,10 @@ uint64_t DeleteRows(Client& client, const TableInfo& info, double max_rate) {
 
 void RunDrop(const TableFlags& flags) {
   Client client(flags.MakeClientOptions());
+  const WritePipeline::RateLimit rate_limit = flags.MakeWriteRateLimit();
   uint64_t row_count = 0;
   for (const TableInfo& info : DropTable(client, flags.table)) {
-    row_count += DeleteRows(client, info, flags.max_rate);
+    row_count += DeleteRows(client, info, rate_limit);
     ForgetDroppedTable(client, info);
   }
   fmt::print("Dropped table {} and deleted {} rows.\n", flags.table, row_count);
