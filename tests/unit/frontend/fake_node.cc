@@ -151,8 +151,13 @@ FakeNode::FakeNode(io::EventLoop& control_loop, std::span<io::EventLoop* const> 
   }
   options.node = kSelf;
   options.partition_count = loops.size();
-  frontend_ = server::Frontend::Create(
-                  options, {control_loop, {loops.begin(), loops.end()}, sinks, *this, gate_, *this})
+  frontend_ = server::Frontend::Create(options, {control_loop,
+                                                 {loops.begin(), loops.end()},
+                                                 sinks,
+                                                 *this,
+                                                 gate_,
+                                                 *this,
+                                                 std::vector<GrantRequester*>(loops.size(), this)})
                   .value();
 }
 

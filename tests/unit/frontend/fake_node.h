@@ -14,7 +14,9 @@ namespace slotkv::frontend {
 inline constexpr NodeId kSelf = 0;
 inline constexpr NodeId kPeer = 1;
 
-class FakeNode final : private storage::Store, private server::FrontendHost {
+class FakeNode final : private storage::Store,
+                       private server::FrontendHost,
+                       private replication::GrantRequester {
  public:
   struct Entry {
     std::string value;
@@ -30,6 +32,7 @@ class FakeNode final : private storage::Store, private server::FrontendHost {
   ~FakeNode() override;
 
   void SetRoute(std::string_view key, replication::SlotRoute::Kind kind);
+  replication::FollowerGate& GetFollowerGate() { return gate_.GetFollowerGate(); }
   // Publishes a map in which this node leads the slots below `peer_first_slot`.
   void PublishMap(MapVersion version, SlotId peer_first_slot);
 
@@ -45,6 +48,7 @@ class FakeNode final : private storage::Store, private server::FrontendHost {
 
   size_t lookup_call_count = 0;
   size_t confirmation_count = 0;
+  size_t grant_request_count = 0;
   size_t queued_write_bytes = 0;
   std::vector<replication::WriteOperation> submitted_writes;  // Without their mutations.
 
@@ -56,6 +60,7 @@ class FakeNode final : private storage::Store, private server::FrontendHost {
   storage::Index& GetIndex() override { return store_->GetIndex(); }
   storage::IoScheduler& GetScheduler(LoopIndex core) override { return store_->GetScheduler(core); }
   void RequestConfirmation() override;
+  void RequestGrant(SlotId /*slot*/) override { ++grant_request_count; }
   void ExecuteAdminRequest(const std::string& request,
                            Callback<void(absl::StatusOr<std::string>)> on_done) override;
 
