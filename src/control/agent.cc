@@ -97,12 +97,18 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   void SubmitLoad(const protocol::LoadReport& report) override {
     load_ = report;
-    if (!IsRunning() || (report.slots.empty() && !report.IsShortOfSpace())) return;
-    const NodeId controller = GetMap().controller.node;
-    if (controller == self_.node) {
-      HandleMessage(self_, report);
-    } else if (controller != kNoNode) {
-      SendMessage(context_.transport, controller, report);
+    if (!IsRunning() || (report.slots.empty() && !report.IsShortOfSpace() && !report.is_disk_slow))
+      return;
+    // If the slow disk is the controller's, a standby has to keep that node down.
+    std::vector<NodeId> receivers =
+        report.is_disk_slow ? ListStandbys(GetMap()) : std::vector<NodeId>();
+    if (GetMap().controller.node != kNoNode) receivers.push_back(GetMap().controller.node);
+    for (const NodeId node : receivers) {
+      if (node == self_.node) {
+        HandleMessage(self_, report);
+      } else {
+        SendMessage(context_.transport, node, report);
+      }
     }
   }
 
@@ -286,7 +292,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   }
 
   void HandleMessage(Member sender, protocol::LoadReport report) {
-    controller_->RecordLoad(sender.node, std::move(report));
+    controller_->RecordLoad(sender, std::move(report));
   }
 
   void HandleMessage(Member sender, LoadRequest /*request*/) {

@@ -71,7 +71,7 @@ class Agent {
   virtual void RequestConfirmation() = 0;
 
   virtual void SubmitReports(std::vector<protocol::SlotReport> reports) = 0;
-  // Sends `report` to the controller, unless the node is idle and has enough space.
+  // Sends `report` to the controller, unless the node is idle and its disk needs no attention.
   virtual void SubmitLoad(const protocol::LoadReport& report) = 0;
 
   // Hands over this node's leaderships and the controller role. Calls `on_done` when the node can

@@ -86,15 +86,17 @@ void Controller::RecordReport(const SlotReportBatch& batch) {
   ScheduleStep(is_urgent ? now : now + kPromotionBatchDelay);
 }
 
-void Controller::RecordLoad(NodeId node, protocol::LoadReport report) {
-  if (!HoldsRole()) return;
+void Controller::RecordLoad(Member sender, protocol::LoadReport report) {
   const Instant now = loop_.GetTime();
+  if (report.is_disk_slow) slow_disks_.RecordSlowInterval(sender, now);
+  if (!HoldsRole()) return;
+  if (report.is_disk_slow) ScheduleStep(now);
   const bool is_busy = report.busy_percent >= kOverloadBusyPercent;
-  loads_.RecordReport(node, std::move(report), now);
+  loads_.RecordReport(sender.node, std::move(report), now);
   if (!is_busy || !leader_balancer_) return;
   ScheduleStep(std::max(now, leader_balancer_->GetNextRoundTime()));
   for (const NodeId follower : LeaderBalancer::ListSilentFollowers(
-           *replica_.GetMap(), loads_.CollectFreshReports(now), node)) {
+           *replica_.GetMap(), loads_.CollectFreshReports(now), sender.node)) {
     if (follower == self_.node) {
       loads_.RecordReport(follower, {}, now);
     } else {
@@ -127,6 +129,7 @@ void Controller::RunStep() {
     next.nodes.at(self_.node).state = NodeState::kUp;
   }
   detector_.UpdateNodeStates(next, now);
+  slow_disks_.UpdateNodeStates(next, now);
   const Instant next_step_time = reconciler_.Reconcile(next, now, RetargetSlots(next, now));
   if (const auto standbys = ListStandbys(next); !next.IsLive(self_) && !standbys.empty()) {
     SLOTKV_PROBE("control.controller_handover");

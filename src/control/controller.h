@@ -9,6 +9,7 @@
 #include "control/metadata_client.h"
 #include "control/peer_monitor.h"
 #include "control/reconciler.h"
+#include "control/slow_disk_policy.h"
 #include "control/space_balancer.h"
 
 namespace slotkv::control {
@@ -31,7 +32,7 @@ class Controller {
 
   void RecordReport(const FailureReport& report);
   void RecordReport(const SlotReportBatch& batch);
-  void RecordLoad(NodeId node, protocol::LoadReport report);
+  void RecordLoad(Member sender, protocol::LoadReport report);
 
   const ControllerStatistics& GetStatistics() const { return statistics_; }
 
@@ -55,6 +56,7 @@ class Controller {
   MetadataClient& metadata_;
   PeerMonitor& monitor_;
   FailureDetector detector_;
+  SlowDiskPolicy slow_disks_;
   LoadTable loads_;
   std::optional<LeaderBalancer> leader_balancer_;  // Empty if it is disabled.
   SpaceBalancer space_balancer_;

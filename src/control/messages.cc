@@ -113,6 +113,7 @@ protocol::RequestRates ReadRates(ByteReader& reader) {
 void AppendBody(std::string& output, const protocol::LoadReport& report) {
   AppendVarint(output, report.busy_percent);
   AppendVarint(output, report.space_percent);
+  AppendFlag(output, report.is_disk_slow);
   AppendRates(output, report.rates);
   AppendVarint(output, report.slots.size());
   for (const protocol::SlotLoad& load : report.slots) {
@@ -124,6 +125,7 @@ void AppendBody(std::string& output, const protocol::LoadReport& report) {
 Message ReadLoadReport(ByteReader& reader) {
   protocol::LoadReport report{.busy_percent = static_cast<uint32_t>(reader.ReadVarint(100)),
                               .space_percent = static_cast<uint32_t>(reader.ReadVarint(100)),
+                              .is_disk_slow = ReadFlag(reader),
                               .rates = ReadRates(reader)};
   report.slots.resize(reader.ReadVarint(protocol::kMaxReportedSlotCount));
   for (protocol::SlotLoad& load : report.slots) {

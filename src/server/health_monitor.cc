@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kCheckInterval = std::chrono::milliseconds(200);
 constexpr int kMaxUnansweredChecks = 5;
 constexpr Duration kMaxDiskOperationAge = std::chrono::seconds(2);
+constexpr Duration kSlowDiskOperationAge = std::chrono::milliseconds(400);
 
 }  // namespace
 
@@ -40,10 +41,11 @@ void HealthMonitor::CheckCores() {
 
 void HealthMonitor::QueryCore(LoopIndex core) {
   control_loop_.Post(core, [this, core] {
-    const bool is_stalled =
-        store_.GetScheduler(core).GetOldestOperationAge() > kMaxDiskOperationAge;
-    loops_[core]->Post(
-        kControlLoop, [this, core, is_stalled] { cores_[core] = {.is_disk_stalled = is_stalled}; });
+    const Duration age = store_.GetScheduler(core).GetOldestOperationAge();
+    loops_[core]->Post(kControlLoop, [this, core, age] {
+      cores_[core] = {.is_disk_stalled = age > kMaxDiskOperationAge};
+      is_disk_slow_ |= age > kSlowDiskOperationAge;
+    });
   });
 }
 

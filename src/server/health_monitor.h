@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "io/event_loop.h"
@@ -17,6 +18,8 @@ class HealthMonitor {
                 storage::Store& store);
 
   bool IsHealthy() const { return is_healthy_; }
+  // Returns whether a disk operation has been slow since the previous call.
+  bool TakeSlowDiskFlag() { return std::exchange(is_disk_slow_, false); }
 
  private:
   struct CoreHealth {
@@ -33,6 +36,7 @@ class HealthMonitor {
   storage::Store& store_;
   std::vector<CoreHealth> cores_;
   bool is_healthy_ = true;
+  bool is_disk_slow_ = false;
   std::unique_ptr<io::Timer> timer_;
 };
 

@@ -163,9 +163,11 @@ class WiredNode final : public Node,
     for (size_t index = 0; index < partitions.size(); ++index) {
       partitions[index] = &store_->GetPartition(index).GetStats();
     }
-    load_monitor_.emplace(
-        environment_.control_loop, std::move(sources), std::move(partitions),
-        [this](const protocol::LoadReport& report) { agent_->SubmitLoad(report); });
+    load_monitor_.emplace(environment_.control_loop, std::move(sources), std::move(partitions),
+                          [this](protocol::LoadReport report) {
+                            report.is_disk_slow = health_monitor_->TakeSlowDiskFlag();
+                            agent_->SubmitLoad(report);
+                          });
   }
 
   void OnRegistered(const std::string& cluster_id, Incarnation incarnation) override {

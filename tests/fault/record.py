@@ -9,6 +9,7 @@ import time
 from harness.programs import finish_process, format_flags
 
 CHECK_TIMEOUT_SECONDS = 1800
+MIN_OVERLAP_NS = 100_000_000
 
 
 @dataclasses.dataclass
@@ -71,8 +72,11 @@ class Recorder:
                 if kind != "native":
                     continue
                 phase = self.phases[bisect.bisect(start_times, operation["start"]) - 1]
-                if not phase.is_outage:
-                    phase = self.phases[bisect.bisect(start_times, operation["end"]) - 1]
+                end_phase = self.phases[bisect.bisect(start_times, operation["end"]) - 1]
+                # A delay that began well before the end of a fault is not the next fault's.
+                has_started_earlier = end_phase.start_time - operation["start"] > MIN_OVERLAP_NS
+                if not phase.is_outage and (end_phase.is_outage or not has_started_earlier):
+                    phase = end_phase
                 delay_seconds = (operation["end"] - operation["start"]) / 1e9
                 phase.longest_delay_seconds = max(phase.longest_delay_seconds, delay_seconds)
                 if "error" in operation:
