@@ -301,7 +301,7 @@ CASES = {
     "hot_slot": Case(
         "Lookups and updates of one slot, on three 1-core nodes",
         Shape("ranking_memory", 1000, cores_per_node=1), ["slotkv"],
-        follower_reads.measure_hot_slot, PEAK_RATE, metric_index=3),
+        follower_reads.measure_hot_slot, "keys/s", metric_index=3),
     "fanout_24": Case(
         "The main job on 24 polling 1-core nodes, one of which may stall for 20 ms in every 200",
         Shape("ranking_memory", 1_000_000, cores_per_node=1, node_count=24, disk_to_data_ratio=6),

@@ -20,13 +20,17 @@ HOT_SLOT_KEY_COUNT = 100_000
 MESSAGES_PER_BATCH = "messages per batch"
 
 
+def fill_follower_caches(generator: Generator) -> None:
+    """A follower caches the values that are written while it has their slot's grant."""
+    generator.execute("run", rate=0, lookups_per_update="inf", zipf_exponent=0)
+    generator.execute("load")
+
+
 def select_mode(deployment: Deployment, mode: str) -> Generator:
     """Returns a generator for `mode`. If the rows fit in memory, the nodes in use cache them."""
     generator = deployment.generator.override(follower_reads=mode)
     if mode == "all" and not deployment.shape.is_tiered:
-        # A follower caches the values that are written while it has their slot's grant.
-        generator.execute("run", rate=0, lookups_per_update="inf", zipf_exponent=0)
-        generator.execute("load")
+        fill_follower_caches(generator)
     return generator
 
 
@@ -77,11 +81,13 @@ def measure_hot_slot(deployment: Deployment) -> Iterator[Measurement]:
         key_shape="hash-tag", key_count=HOT_SLOT_KEY_COUNT, zipf_exponent=0, warmup_seconds=0.5,
         state=f"{deployment.generator.options['state']}.hot")
     generator.execute("load")
-    for mode in MODES:
-        for name, lookups_per_update in (("no updates", "inf"), ("150 lookups per update", 150),
-                                         ("15 lookups per update", 15)):
-            yield measure_peak(f"{mode}, {name}", deployment.describe(), generator.override(
-                follower_reads=mode, lookups_per_update=lookups_per_update))
+    for mode in ("off", "hot"):
+        generator = generator.override(follower_reads=mode)
+        fill_follower_caches(generator)
+        for lookups_per_update in ("inf", 150, 15):
+            yield measure_run(
+                f"{mode}, {lookups_per_update} lookups per update", deployment.describe(),
+                generator.execute("run", rate=0, lookups_per_update=lookups_per_update))
 
 
 def measure_costs(deployment: Deployment) -> Iterator[Measurement]:
