@@ -6,6 +6,16 @@
 
 namespace slotkv::protocol {
 
+bool AreWriteOptionsValid(const WriteOptions& options, const Mutation& mutation) {
+  const ExpiryMode max_mode =
+      mutation.type == MutationType::kPut ? ExpiryMode::kAbsolute : ExpiryMode::kNone;
+  return options.condition <= WriteCondition::kIfEqual && options.expiry_mode <= max_mode &&
+         options.reserved == 0 &&
+         (options.condition == WriteCondition::kIfEqual || options.expected_value_size == 0) &&
+         (options.expiry_mode >= ExpiryMode::kRelative) == (options.expiry_ms != 0) &&
+         options.expiry_ms <= kMaxExpiryMs;
+}
+
 std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
   if (header.magic != kBatchMagic) {
     return FrameError{
@@ -19,7 +29,7 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
                                   header.version, kBatchVersion),
                       true};
   }
-  if (header.type < FrameType::kHello || header.type > FrameType::kScan) {
+  if (header.type < FrameType::kHello || header.type > FrameType::kGetWithExpiry) {
     return FrameError{ErrorCode::kMalformed,
                       fmt::format("frame type {} is not a request", static_cast<int>(header.type))};
   }
@@ -48,6 +58,7 @@ std::optional<FrameError> CheckRequestBody(const FrameHeader& header, std::strin
   ByteReader reader(body);
   switch (header.type) {
     case FrameType::kGet:
+    case FrameType::kGetWithExpiry:
       for (size_t index = 0; index < header.item_count; ++index) ReadGetItem(reader);
       break;
     case FrameType::kWrite:

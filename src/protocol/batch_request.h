@@ -23,22 +23,35 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header);
 // checked, since they have a status per item. Requires: `header` passed CheckRequestHeader().
 std::optional<FrameError> CheckRequestBody(const FrameHeader& header, std::string_view body);
 
-// Decodes one item of a kGet frame, or fails `reader`.
+// Decodes one item of a kGet or kGetWithExpiry frame, or fails `reader`.
 inline std::string_view ReadGetItem(ByteReader& reader) {
   return reader.ReadBytes(reader.ReadFixed<uint16_t>());
 }
 
 struct WriteItem {
   WriteItemHeader header;
-  Mutation mutation;
+  WriteOptions options;
+  std::string_view expected_value;
+  Mutation mutation;  // Without an expiry time.
 };
+
+// Returns whether the fields of `options` agree with each other and with `mutation`.
+bool AreWriteOptionsValid(const WriteOptions& options, const Mutation& mutation);
 
 // Decodes one item of a kWrite frame, or fails `reader`.
 inline WriteItem ReadWriteItem(ByteReader& reader) {
-  const auto header = reader.ReadFixed<WriteItemHeader>();
-  const Mutation mutation = ReadMutation(reader);
-  if ((header.flags & ~kRetryFlag) != 0 || mutation.HasExpiry()) reader.Fail();
-  return {header, mutation};
+  WriteItem item{reader.ReadFixed<WriteItemHeader>()};
+  const bool has_options = (item.header.flags & kOptionsFlag) != 0;
+  if (has_options) {
+    item.options = reader.ReadFixed<WriteOptions>();
+    item.expected_value = reader.ReadBytes(item.options.expected_value_size);
+  }
+  item.mutation = ReadMutation(reader);
+  if ((item.header.flags & ~(kRetryFlag | kOptionsFlag)) != 0 || item.mutation.HasExpiry() ||
+      (has_options && !AreWriteOptionsValid(item.options, item.mutation))) {
+    reader.Fail();
+  }
+  return item;
 }
 
 }  // namespace slotkv::protocol

@@ -16,6 +16,18 @@ using protocol::ResultHeader;
 // A frame of deferred results ends with the result that exceeds this size.
 constexpr size_t kMaxResultFrameBytes = 256 * kKiB;
 
+// Sets the expiry time of the mutation of `item`, and returns the rest of its options as a rule.
+replication::ConditionalWrite ApplyOptions(protocol::WriteItem& item, const io::EventLoop& loop) {
+  using Retention = replication::ConditionalWrite::Retention;
+  const protocol::ExpiryMode mode = item.options.expiry_mode;
+  item.mutation.expiry_time_ms =
+      item.options.expiry_ms + (mode == protocol::ExpiryMode::kRelative ? loop.GetUnixTimeMs() : 0);
+  return {.condition = item.options.condition,
+          .retention =
+              mode == protocol::ExpiryMode::kKeep ? Retention::kExpiryTime : Retention::kNothing,
+          .expected_value = item.expected_value};
+}
+
 }  // namespace
 
 struct BatchSession::Result {
@@ -23,12 +35,18 @@ struct BatchSession::Result {
     if (status == KeyStatus::kMoved) return AsBytes(moved);
     return status == KeyStatus::kRequestIdRejected ? AsBytes(accepted_timestamp_ms) : value;
   }
-  size_t GetEncodedSize() const { return sizeof(ResultHeader) + GetPayload().size(); }
+  size_t GetEncodedSize() const {
+    return sizeof(ResultHeader) + GetPayload().size() + suffix.size();
+  }
+  void AddExpiryTime(const storage::Lookup& lookup) {
+    if (status == KeyStatus::kOk) suffix = AsBytes(lookup.expiry_time_ms);
+  }
 
   KeyStatus status;
   std::string_view value;
   protocol::MovedPayload moved;
   uint64_t accepted_timestamp_ms;
+  std::string_view suffix;  // Of the payload.
 };
 
 size_t BatchSession::ProcessInput(std::string_view input) {
@@ -41,10 +59,10 @@ size_t BatchSession::ProcessInput(std::string_view input) {
       continue;
     }
     const std::string_view items = input.substr(offset, remaining_bytes_);
-    const size_t size = is_discarding_                     ? items.size()
-                        : header_.type == FrameType::kGet  ? ProcessGets(items)
-                        : header_.type == FrameType::kScan ? ProcessScans(items)
-                                                           : ProcessWrites(items);
+    const size_t size = is_discarding_                      ? items.size()
+                        : header_.type == FrameType::kWrite ? ProcessWrites(items)
+                        : header_.type == FrameType::kScan  ? ProcessScans(items)
+                                                            : ProcessGets(items);
     remaining_bytes_ -= size;
     offset += size;
   }
@@ -146,9 +164,15 @@ size_t BatchSession::ProcessGets(std::string_view items) {
   const storage::Reader::Scope scope(path.GetReader());
   const size_t count = DeferKeys(path.ResolveStage(connection_));
   // A large value ends its stage, so only the last one is checked.
-  const bool is_direct = count > 0 && stage.statuses[count - 1] == ReadStatus::kReady &&
+  const bool includes_expiry = header_.type == FrameType::kGetWithExpiry;
+  const bool is_direct = !includes_expiry && count > 0 &&
+                         stage.statuses[count - 1] == ReadStatus::kReady &&
                          stage.lookups[count - 1].value.size() >= io::Stream::kMinDirectWriteBytes;
-  WriteStageResults(is_direct ? count - 1 : count);
+  if (includes_expiry) {
+    WriteStageResults<true>(count);
+  } else {
+    WriteStageResults<false>(is_direct ? count - 1 : count);
+  }
   if (is_direct) WriteLargeValue(item_index_ + count - 1, stage.lookups[count - 1].value);
   core_.GetStats().read_key_count.Add(count);
   item_index_ += count;
@@ -158,13 +182,15 @@ size_t BatchSession::ProcessGets(std::string_view items) {
 
 size_t BatchSession::ProcessWrites(std::string_view items) {
   ByteReader reader(items);
-  const auto [item_header, mutation] = protocol::ReadWriteItem(reader);
+  protocol::WriteItem item = protocol::ReadWriteItem(reader);
+  const protocol::Mutation& mutation = item.mutation;
   const SlotId slot = protocol::ComputeSlot(mutation.key);
   WritePath& path = core_.GetWritePath();
   KeyStatus refusal = KeyStatus::kOk;
   if (mutation.key.size() > protocol::kMaxKeyBytes) {
     refusal = KeyStatus::kKeyTooLarge;
-  } else if (mutation.value.size() > protocol::kMaxValueBytes) {
+  } else if (std::max(mutation.value.size(), item.expected_value.size()) >
+             protocol::kMaxValueBytes) {
     refusal = KeyStatus::kValueTooLarge;
   } else if (path.IsSlotHeld(slot) && !connection_.CanHoldOperation()) {
     refusal = KeyStatus::kUnavailable;
@@ -172,13 +198,18 @@ size_t BatchSession::ProcessWrites(std::string_view items) {
 
   if (refusal == KeyStatus::kOk) {
     const bool is_put = mutation.type == protocol::MutationType::kPut;
+    std::optional<replication::ConditionalWrite> rule;
+    if ((item.header.flags & protocol::kOptionsFlag) != 0) {
+      rule = ApplyOptions(item, core_.GetLoop());
+      if (!NeedsEvaluation(*rule, mutation, core_.GetLoop())) rule.reset();
+    }
     PendingWrite* const write =
-        path.StartWrite(connection_, is_put ? OperationType::kPut : OperationType::kDelete, slot,
-                        mutation.GetEncodedSize());
+        path.StartWrite(connection_, {is_put ? OperationType::kPut : OperationType::kDelete, slot,
+                                      mutation.GetEncodedSize(), rule ? &*rule : nullptr});
     if (write == nullptr) return 0;
     protocol::AppendMutation(write->buffer, mutation);
-    write->request = item_header.request;
-    write->is_retry = item_header.flags == protocol::kRetryFlag;
+    write->request = item.header.request;
+    write->is_retry = (item.header.flags & protocol::kRetryFlag) != 0;
     AddOperation(*write, item_index_);
   } else {
     if (!connection_.AdmitStep(0)) return 0;
@@ -219,10 +250,14 @@ size_t BatchSession::DeferKeys(size_t count) {
   return count;
 }
 
+template <bool kIncludesExpiry>
 void BatchSession::WriteStageResults(size_t count) {
   const ReadStage& stage = core_.GetReadPath().GetStage();
   const auto get_result = [&](size_t index) {
-    return GetReadResult(stage.statuses[index], stage.lookups[index], stage.routes[index].nodes[0]);
+    Result result =
+        GetReadResult(stage.statuses[index], stage.lookups[index], stage.routes[index].nodes[0]);
+    if (kIncludesExpiry) result.AddExpiryTime(stage.lookups[index]);
+    return result;
   };
   size_t result_count = 0;
   size_t body_size = 0;
@@ -283,13 +318,18 @@ bool BatchSession::ExecuteGetRoutes(MapVersion known_version) {
 void BatchSession::AddOperation(Operation& operation, size_t item_index) {
   operation.tag = header_.tag;
   operation.item_index = item_index;
+  if (header_.type == FrameType::kGetWithExpiry)
+    operation.reply_format = ReplyFormat::kValueWithExpiry;
   ++operation_counts_[header_.tag];
 }
 
 BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
   if (operation.type == OperationType::kGet) {
     const auto& read = static_cast<const PendingRead&>(operation);
-    return GetReadResult(read.state.status, read.lookups.front(), read.state.leader);
+    Result result = GetReadResult(read.state.status, read.lookups.front(), read.state.leader);
+    if (read.reply_format == ReplyFormat::kValueWithExpiry)
+      result.AddExpiryTime(read.lookups.front());
+    return result;
   }
   if (operation.type == OperationType::kScan) {
     const auto& scan = static_cast<const PendingScan&>(operation);
@@ -321,8 +361,9 @@ inline char* BatchSession::StoreResult(char* destination, size_t item_index, con
   if (result.status == KeyStatus::kUnavailable) core_.GetStats().unavailable_count.Add();
   const std::string_view payload = result.GetPayload();
   const ResultHeader header{static_cast<uint16_t>(item_index), result.status, 0,
-                            static_cast<uint32_t>(payload.size())};
-  return StoreBytes(StoreFixed(destination, header), payload);
+                            static_cast<uint32_t>(payload.size() + result.suffix.size())};
+  destination = StoreBytes(StoreFixed(destination, header), payload);
+  return result.suffix.empty() ? destination : StoreBytes(destination, result.suffix);
 }
 
 char* BatchSession::BeginReply(FrameType type, uint32_t tag, size_t item_count, size_t body_size) {

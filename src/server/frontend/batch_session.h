@@ -34,6 +34,7 @@ class BatchSession final : public Session {
   // handled, which is fewer if the connection has stalled.
   size_t DeferKeys(size_t count);
   // Answers the others in one frame.
+  template <bool kIncludesExpiry>
   void WriteStageResults(size_t count);
   // Sends `value` from the cache, in a frame of its own.
   void WriteLargeValue(size_t item_index, std::string_view value);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "server/frontend/commands.h"
+#include "server/frontend/conditional_commands.h"
 #include "server/frontend/scan_command.h"
 
 namespace slotkv::frontend {
@@ -68,6 +69,13 @@ constexpr CommandSpec kSlotkvCommands[] = {
     {"slotkv|admin", 3, ExecuteAdmin, "cluster", "Executes a JSON administration request.", kAdmin},
 };
 
+// For a command whose only key is its first argument.
+constexpr CommandSpec MakeKeyCommand(std::string_view name, int arity,
+                                     void (*handler)(CommandCall&), std::string_view group,
+                                     std::string_view summary, CommandSpec::Access access) {
+  return {name, arity, handler, group, summary, access, {1, 1, 1}};
+}
+
 // Searched in order, so the most frequent commands are first.
 constexpr CommandSpec kCommands[] = {
     {"get", 2, ExecuteGet, "string", "Reads one key.", kRead, {1, 1, 1}},
@@ -77,6 +85,36 @@ constexpr CommandSpec kCommands[] = {
     {"del", -2, ExecuteDelete, "generic", "Deletes keys of one slot.", kWrite, {1, -1, 1}},
     {"unlink", -2, ExecuteDelete, "generic", "Is equivalent to DEL.", kWrite, {1, -1, 1}},
     {"exists", -2, ExecuteExists, "generic", "Counts the keys that exist.", kRead, {1, -1, 1}},
+    MakeKeyCommand("setnx", 3, ExecuteSetIfAbsent, "string", "Writes a key that is absent.",
+                   kWrite),
+    MakeKeyCommand("setex", 4, ExecuteInFormat<SetWithTimeToLive, kSeconds>, "string",
+                   "Writes a key that expires.", kWrite),
+    MakeKeyCommand("psetex", 4, ExecuteInFormat<SetWithTimeToLive, kMilliseconds>, "string",
+                   "Is SETEX in milliseconds.", kWrite),
+    MakeKeyCommand("getset", 3, ExecuteGetAndSet, "string", "Exchanges a key's value.", kWrite),
+    MakeKeyCommand("getdel", 2, ExecuteGetAndDelete, "string", "Reads and deletes a key.", kWrite),
+    MakeKeyCommand("getex", -2, ExecuteGetAndExpire, "string", "Reads a key and sets its expiry.",
+                   kWrite),
+    MakeKeyCommand("delifeq", 3, ExecuteDeleteIfEqual, "string", "Deletes a key that has a value.",
+                   kWrite),
+    MakeKeyCommand("expire", -3, ExecuteInFormat<ChangeExpiry, kSeconds>, "generic",
+                   "Sets a key's time to live.", kWrite),
+    MakeKeyCommand("pexpire", -3, ExecuteInFormat<ChangeExpiry, kMilliseconds>, "generic",
+                   "Is EXPIRE in milliseconds.", kWrite),
+    MakeKeyCommand("expireat", -3, ExecuteInFormat<ChangeExpiry, kUnixSeconds>, "generic",
+                   "Sets a key's expiry time.", kWrite),
+    MakeKeyCommand("pexpireat", -3, ExecuteInFormat<ChangeExpiry, kUnixMilliseconds>, "generic",
+                   "Is EXPIREAT in milliseconds.", kWrite),
+    MakeKeyCommand("persist", 2, ExecutePersist, "generic", "Removes a key's expiry time.", kWrite),
+    MakeKeyCommand("ttl", 2, ExecuteInFormat<ReadExpiry, ReplyFormat::kSecondsToLive>, "generic",
+                   "Returns a key's time to live.", kRead),
+    MakeKeyCommand("pttl", 2, ExecuteInFormat<ReadExpiry, ReplyFormat::kMillisecondsToLive>,
+                   "generic", "Is TTL in milliseconds.", kRead),
+    MakeKeyCommand("expiretime", 2, ExecuteInFormat<ReadExpiry, ReplyFormat::kExpirySeconds>,
+                   "generic", "Returns a key's expiry time.", kRead),
+    MakeKeyCommand("pexpiretime", 2, ExecuteInFormat<ReadExpiry, ReplyFormat::kExpiryMilliseconds>,
+                   "generic", "Is EXPIRETIME in milliseconds.", kRead),
+    {"msetnx", -3, ExecuteMultiSetIfAbsent, "string", "Writes absent keys.", kWrite, {1, -1, 2}},
     {"ping", -1, ExecutePing, "connection", "Returns PONG or its argument.", kAnyRole},
     {"echo", 2, ExecuteEcho, "connection", "Returns its argument.", kAnyRole},
     {"quit", -1, ExecuteQuit, "connection", "Closes the connection.", kBeforeAuthentication},

@@ -13,6 +13,7 @@ void ExecuteMultiGet(CommandCall& call);
 void ExecuteExists(CommandCall& call);
 void ExecuteSet(CommandCall& call);
 void ExecuteMultiSet(CommandCall& call);
+void ExecuteMultiSetIfAbsent(CommandCall& call);
 void ExecuteDelete(CommandCall& call);
 
 // connection_commands.cc

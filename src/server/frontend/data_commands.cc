@@ -5,6 +5,7 @@
 
 #include "protocol/slot_hash.h"
 #include "server/frontend/commands.h"
+#include "server/frontend/conditional_commands.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -27,7 +28,8 @@ void StartRead(CommandCall& call, OperationType type) {
   if (slot.has_value()) call.session.StartRead(type, *slot, call.arguments.subspan(1));
 }
 
-void StartWrite(CommandCall& call, OperationType type) {
+void StartWrite(CommandCall& call, OperationType type,
+                const replication::ConditionalWrite* rule = nullptr) {
   const bool is_put = type == OperationType::kPut;
   const size_t step = is_put ? 2 : 1;
   const std::optional<SlotId> slot = FindCommonSlot(call, step);
@@ -40,8 +42,9 @@ void StartWrite(CommandCall& call, OperationType type) {
         fmt::format("ERR an atomic write of {} bytes exceeds the limit of {} bytes", bytes,
                     protocol::kMaxEntryBytes));
   }
-  PendingWrite* const write = call.session.StartWrite(type, *slot, bytes);
+  PendingWrite* const write = call.session.StartWrite({type, *slot, bytes, rule});
   if (write == nullptr) return;
+  if (rule != nullptr) write->reply_format = ReplyFormat::kBoolean;
   for (size_t index = 0; index < items.size(); index += step) {
     protocol::AppendMutation(
         write->buffer,
@@ -60,16 +63,19 @@ void ExecuteMultiGet(CommandCall& call) { StartRead(call, OperationType::kMultiG
 void ExecuteExists(CommandCall& call) { StartRead(call, OperationType::kExists); }
 
 void ExecuteSet(CommandCall& call) {
-  if (call.arguments.size() > 3) {
-    return call.reply.AddError(fmt::format("ERR syntax error: SET option '{}' is not supported",
-                                           EscapeArgument(call.arguments[3])));
-  }
+  if (call.arguments.size() > 3) return ExecuteSetWithOptions(call);
   StartWrite(call, OperationType::kPut);
 }
 
 void ExecuteMultiSet(CommandCall& call) {
   if (call.arguments.size() % 2 == 0) return call.reply.AddError(FormatArityError("mset"));
   StartWrite(call, OperationType::kPut);
+}
+
+void ExecuteMultiSetIfAbsent(CommandCall& call) {
+  if (call.arguments.size() % 2 == 0) return call.reply.AddError(FormatArityError("msetnx"));
+  const replication::ConditionalWrite rule{protocol::WriteCondition::kIfAbsent};
+  StartWrite(call, OperationType::kPut, &rule);
 }
 
 void ExecuteDelete(CommandCall& call) { StartWrite(call, OperationType::kDelete); }

@@ -48,6 +48,7 @@ constexpr CounterField<ReaderStats> kReaderFields[] = {
 
 constexpr CounterField<IndexStats> kIndexFields[] = {
     {"key_count", &IndexStats::key_count},
+    {"expiring_key_count", &IndexStats::expiring_key_count},
     {"index_bytes", &IndexStats::index_bytes},
     {"cache_bytes", &IndexStats::cache_bytes},
     {"cached_value_count", &IndexStats::cached_value_count},
@@ -158,7 +159,9 @@ class InfoBuilder {
 
   void AddKeyspaceFields() {
     const uint64_t key_count = CountLedKeys(node_);
-    if (key_count > 0) AddField("db0", fmt::format("keys={},expires=0,avg_ttl=0", key_count));
+    if (key_count > 0)
+      AddField("db0", fmt::format("keys={},expires={},avg_ttl=0", key_count,
+                                  CountLedKeys(node_, /*only_expiring=*/true)));
   }
 
  private:
@@ -230,14 +233,15 @@ std::string FormatNodeInfo(NodeState& node, std::span<const std::string> section
   return std::move(text);
 }
 
-uint64_t CountLedKeys(NodeState& node) {
+uint64_t CountLedKeys(NodeState& node, bool only_expiring) {
   storage::Index& index = node.context.store.GetIndex();
   uint64_t key_count = 0;
   for (const protocol::SlotRange& range : node.map->ranges) {
     if (range.assignment.active.GetLeader().node != node.options.node) continue;
     for (size_t slot = range.first; slot <= range.last; ++slot) {
       const size_t partition = protocol::GetPartitionIndex(slot, node.options.partition_count);
-      key_count += index.GetPartition(partition).GetKeyCount(slot);
+      const storage::PartitionIndex& tables = index.GetPartition(partition);
+      key_count += only_expiring ? tables.GetExpiringKeyCount(slot) : tables.GetKeyCount(slot);
     }
   }
   return key_count;

@@ -17,6 +17,6 @@ inline constexpr std::string_view kRedisVersion = "7.2.0";
 std::string FormatNodeInfo(NodeState& node, std::span<const std::string> section_names);
 
 // Counts the keys of the slots whose active leader is this node.
-uint64_t CountLedKeys(NodeState& node);
+uint64_t CountLedKeys(NodeState& node, bool only_expiring = false);
 
 }  // namespace slotkv::frontend

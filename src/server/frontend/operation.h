@@ -20,12 +20,25 @@ class WritePath;
 
 enum class OperationType : uint8_t { kGet, kMultiGet, kExists, kPut, kDelete, kControl, kScan };
 
+// For the operations whose type does not decide the form of their reply.
+enum class ReplyFormat : uint8_t {
+  kDefault,
+  kBoolean,  // Whether the condition has passed.
+  kPreviousValue,
+  kValueWithExpiry,  // Batch protocol.
+  kSecondsToLive,
+  kMillisecondsToLive,
+  kExpirySeconds,
+  kExpiryMilliseconds,
+};
+
 // Belongs to the core of its connection. Only that core uses these members, even while another
 // loop works on the derived object.
 struct Operation {
   OperationType type = OperationType::kGet;
   bool is_held = false;  // Its memory is charged as held, not as part of the backlog.
   bool is_done = false;
+  ReplyFormat reply_format = ReplyFormat::kDefault;
   uint16_t item_index = 0;  // Batch protocol.
   uint32_t tag = 0;         // Batch protocol.
   uint32_t charged_bytes = 0;
@@ -61,6 +74,7 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     ReadPath* executor = nullptr;  // The origin, or the read path of the slot's owner core.
     ReadStatus status = ReadStatus::kHeld;
     bool has_met_corruption = false;
+    bool has_met_expired_key = false;
     bool has_requested_confirmation = false;
     bool allows_follower = false;
     NodeId leader = kNoNode;  // For kMoved.
@@ -69,6 +83,7 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     size_t required_bytes = 0;      // For the values, as of the last attempt.
     size_t admitted_bytes = 0;      // For the values.
     Instant arrival_time;
+    uint64_t unix_time_ms = 0;  // Read once, when a key with an expiry time is first found.
     std::optional<Instant> hold_time;
     std::optional<Sequence> awaited_sequence;  // At a follower: no later entry had committed.
   } state;
@@ -79,17 +94,27 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
 
 // The first write of a batch is the task that carries the batch to the owner core, or back.
 struct PendingWrite final : Operation, io::Task, replication::WriteOperation {
+  struct Rule : replication::ConditionalWrite {
+    size_t GetMemoryBytes() const {
+      return sizeof(*this) + expected_bytes.capacity() + previous_value.capacity();
+    }
+
+    std::string expected_bytes;  // Holds `expected_value`.
+  };
+
   void Run() override;
 
   size_t GetMemoryBytes() const {
-    return sizeof(*this) + following_replies.capacity() + buffer.capacity();
+    return sizeof(*this) + following_replies.capacity() + buffer.capacity() +
+           (rule == nullptr ? 0 : rule->GetMemoryBytes());
   }
 
   WritePath* origin = nullptr;
   WritePath* owner = nullptr;  // Null on the way back.
   PendingWrite* next_in_batch = nullptr;
   size_t window_bytes = 0;
-  std::string buffer;  // Holds `mutations`.
+  std::string buffer;          // Holds `mutations`.
+  std::unique_ptr<Rule> rule;  // Holds `conditional`, if this or an earlier write has used it.
 };
 
 // A RESP command that runs on the control loop.
@@ -116,6 +141,7 @@ class OperationPool {
     unused_.pop_back();
     unused_bytes_ -= operation.GetMemoryBytes();
     operation.type = type;
+    operation.reply_format = ReplyFormat::kDefault;
     operation.is_held = operation.is_done = false;
     operation.charged_bytes = 0;
     operation.connection = &connection;

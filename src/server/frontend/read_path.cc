@@ -42,6 +42,14 @@ bool ExceedsMultiGetLimit(std::span<const Lookup> lookups) {
   return bytes > protocol::kMaxMultiGetBytes;
 }
 
+// Reads the clock into `unix_time_ms` when it is first needed.
+bool IsExpired(const Lookup& lookup, const io::EventLoop& loop, uint64_t& unix_time_ms) {
+  if (lookup.expiry_time_ms == 0) [[likely]]
+    return false;
+  if (unix_time_ms == 0) unix_time_ms = loop.GetUnixTimeMs();
+  return lookup.IsExpired(unix_time_ms) && !SLOTKV_PLANTED_BUG("read_ignores_expiry");
+}
+
 size_t GetKeyBytes(const PendingRead& read) {
   return sizeof(read) + read.keys.size() + read.lookups.size() * sizeof(Lookup);
 }
@@ -84,6 +92,7 @@ size_t ReadPath::ResolveStage(Connection& connection) {
   if (allowance == 0) return 0;
   LookUpServedKeys(connection);
   const Instant arrival_time = connection.GetArrivalTime();
+  uint64_t unix_time_ms = 0;
   size_t total_bytes = 0;
   size_t count = 0;
   while (count < stage_.size && total_bytes <= allowance) {
@@ -96,7 +105,8 @@ size_t ReadPath::ResolveStage(Connection& connection) {
     } else if (route.kind == SlotRoute::Kind::kRedirect) {
       status = ReadStatus::kMoved;
     } else if (route.kind == SlotRoute::Kind::kHold ||
-               lookup.result == Lookup::Result::kContended) {
+               lookup.result == Lookup::Result::kContended ||
+               IsExpired(lookup, loop_, unix_time_ms)) {
       status = ReadStatus::kHeld;
     } else if (!gate_.Validate(lookup.slot, route, arrival_time)) {
       status = GetUnvalidatedStatus(lookup.slot, route);
@@ -137,6 +147,7 @@ PendingRead& ReadPath::DeferKey(Connection& connection, size_t index) {
   }
   read.lookups.front().result = lookup.result;
   read.lookups.front().location = lookup.location;
+  read.lookups.front().expiry_time_ms = lookup.expiry_time_ms;
   read.state.required_bytes = lookup.location.size;
   connection.ChargeOperation(read, GetKeyBytes(read) + lookup.location.size, false);
   FetchValues(read);
@@ -221,6 +232,8 @@ void ReadPath::AttemptRead(PendingRead& read) {
     ++state.contention_count;
   } else if (!gate_.Validate(read.GetSlot(), route, state.arrival_time)) {
     state.status = GetUnvalidatedStatus(read.GetSlot(), route);
+  } else if (HandleExpiredKeys(read, route)) {
+    return;
   } else if (read.type == OperationType::kExists) {
     state.status = ReadStatus::kReady;
   } else if (ExceedsMultiGetLimit(lookups)) {
@@ -233,6 +246,32 @@ void ReadPath::AttemptRead(PendingRead& read) {
       FetchValues(read);
     }
   }
+}
+
+// The time is not read again, so later puts with short lifetimes cannot hold the read for ever.
+bool ReadPath::HandleExpiredKeys(PendingRead& read, SlotRoute route) {
+  absl::InlinedVector<std::string_view, 4> keys;
+  for (Lookup& lookup : read.lookups) {
+    if (!IsExpired(lookup, loop_, read.state.unix_time_ms)) continue;
+    if (SLOTKV_PLANTED_BUG("expire_without_delete")) {
+      lookup.result = Lookup::Result::kAbsent;
+    } else {
+      keys.push_back(lookup.key);
+    }
+  }
+  if (keys.empty()) return false;
+  SLOTKV_PROBE("frontend.read_awaits_expiry");
+  if (route.access == SlotRoute::Access::kFollowerRead) {
+    read.state.status = ReadStatus::kMoved;
+    return true;
+  }
+  read.state.has_met_expired_key = true;
+  const LoopIndex core = loop_.GetIndex();
+  if (protocol::GetOwnerCore(read.GetSlot(), node_.options.partition_count, node_.cores.size()) ==
+      core) {
+    node_.context.write_sinks[core]->DeleteExpiredKeys(read.GetSlot(), {keys.data(), keys.size()});
+  }
+  return true;
 }
 
 bool ReadPath::AdmitValues(PendingRead& read, size_t bytes) {
@@ -324,7 +363,8 @@ bool ReadPath::RetryRead(PendingRead& read, Instant now) {
   const LoopIndex owner =
       protocol::GetOwnerCore(read.GetSlot(), node_.options.partition_count, node_.cores.size());
   const bool should_forward =
-      state.contention_count >= kMaxContentionCount && owner != loop_.GetIndex();
+      (state.contention_count >= kMaxContentionCount || state.has_met_expired_key) &&
+      owner != loop_.GetIndex();
   // The owner core cannot admit memory, so it gets some slack for values that have grown.
   const size_t bytes = state.required_bytes + (should_forward ? state.required_bytes / 4 : 0);
   if (bytes > 0 && !AdmitValues(read, bytes)) {

@@ -72,6 +72,9 @@ class ReadPath {
   void LookUpServedKeys(Connection& connection);
   // Makes one attempt on this core and sets the status of `read`.
   void AttemptRead(PendingRead& read);
+  // Returns whether a key of `read` has expired. If so, it sets the status, and on the owner core
+  // starts the deletes that the read has to await.
+  bool HandleExpiredKeys(PendingRead& read, replication::SlotRoute route);
   bool AdmitValues(PendingRead& read, size_t bytes);
   // Copies the cached values of `read` and starts its flash reads. Requires: its Reader::Scope.
   void FetchValues(PendingRead& read);

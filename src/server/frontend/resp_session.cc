@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/routing_table.h"
+#include "server/frontend/conditional_commands.h"
 #include "server/frontend/core.h"
 #include "server/frontend/scan_command.h"
 
@@ -148,7 +149,7 @@ void RespSession::DiscardResults() {
   }
 }
 
-void RespSession::StartRead(OperationType type, SlotId slot, Arguments keys) {
+void RespSession::StartRead(OperationType type, SlotId slot, Arguments keys, ReplyFormat format) {
   ReadPath& path = core_.GetReadPath();
   if (!AdmitRead(slot) || !connection_.AdmitStep(ReadPath::GetReadBytes(keys))) return;
   if (path.IsFlashCongested() && connection_.HasOperations()) {
@@ -156,20 +157,22 @@ void RespSession::StartRead(OperationType type, SlotId slot, Arguments keys) {
   }
   core_.GetStats().read_key_count.Add(keys.size());
   PendingRead& read = path.CreateRead(connection_, type, slot, keys);
+  read.reply_format = format;
   operations_.Push(read);
   if (path.StartRead(read, !HasTimedOut())) barrier_ = &read;
 }
 
-PendingWrite* RespSession::StartWrite(OperationType type, SlotId slot, size_t mutation_bytes) {
+PendingWrite* RespSession::StartWrite(const WriteRequest& request) {
   WritePath& path = core_.GetWritePath();
-  if (path.IsSlotHeld(slot) && !connection_.CanHoldOperation()) {
+  if (path.IsSlotHeld(request.slot) && !connection_.CanHoldOperation()) {
     connection_.SetStall(Stall::kOperation);
     return nullptr;
   }
-  PendingWrite* const write = path.StartWrite(connection_, type, slot, mutation_bytes);
+  PendingWrite* const write = path.StartWrite(connection_, request);
   if (write != nullptr) {
     operations_.Push(*write);
-    ++write_counts_[slot];
+    largest_write_bytes_ = std::max(GetLargestWriteBytes(), request.mutation_bytes);
+    ++write_counts_[request.slot];
   }
   return write;
 }
@@ -318,18 +321,22 @@ void RespSession::SendReply(const Operation& operation) {
   std::span<const storage::Lookup> lookups;
   if (IsWrite(operation)) {
     const auto& write = static_cast<const PendingWrite&>(operation);
-    if (write.status != KeyStatus::kOk) {
+    if (write.status != KeyStatus::kOk && write.status != KeyStatus::kConditionFailed) {
       writer.AddError(FormatSlotError(write.status, write.slot, write.leader));
-    } else if (write.type == OperationType::kPut) {
-      writer.AddSimpleString("OK");
+    } else if (write.conditional != nullptr && write.conditional->has_previous_value) {
+      const storage::Lookup previous{.result = storage::Lookup::Result::kCached,
+                                     .value = write.conditional->previous_value};
+      SendLookups(stream, {&previous, 1}, version);
     } else {
-      writer.AddInteger(write.deleted_key_count);
+      AddWriteReply(write, writer);
     }
   } else if (operation.type == OperationType::kScan) {
     AddScanReply(static_cast<const PendingScan&>(operation), writer);
   } else if (const auto& read = static_cast<const PendingRead&>(operation);
              read.state.status != ReadStatus::kReady) {
     writer.AddError(FormatReadError(read.state.status, read.GetSlot(), read.state.leader));
+  } else if (read.reply_format != ReplyFormat::kDefault) {
+    writer.AddInteger(GetExpiryReply(read, core_.GetLoop().GetUnixTimeMs()));
   } else if (read.type == OperationType::kExists) {
     writer.AddInteger(read.lookups.size() - std::ranges::count(read.lookups,
                                                                storage::Lookup::Result::kAbsent,
@@ -363,6 +370,8 @@ std::string RespSession::FormatSlotError(KeyStatus status, SlotId slot, NodeId l
       return "UNKNOWNOUTCOME the write was interrupted and may or may not take effect";
     case KeyStatus::kDiskFull:
       return "DISKFULL the data has reached the node's disk limit; nothing was written";
+    case KeyStatus::kUnsupported:
+      return "ERR expiry needs every node of the cluster upgraded or removed; nothing was written";
     case KeyStatus::kIndexFull:
       return "OOM the index has reached the node's memory limit; nothing was written";
     default:

@@ -7,6 +7,7 @@
 #include "protocol/resp_request.h"
 #include "server/frontend/command_table.h"
 #include "server/frontend/connection.h"
+#include "server/frontend/write_path.h"
 
 namespace slotkv::frontend {
 
@@ -31,9 +32,12 @@ class RespSession final : public Session {
   // For the handlers of commands. These may stall the connection instead of having any effect.
 
   Connection& GetConnection() const { return connection_; }
-  void StartRead(OperationType type, SlotId slot, Arguments keys);
+  void StartRead(OperationType type, SlotId slot, Arguments keys,
+                 ReplyFormat format = ReplyFormat::kDefault);
   // The caller fills the buffer of the write. Returns null if the connection has stalled.
-  PendingWrite* StartWrite(OperationType type, SlotId slot, size_t mutation_bytes);
+  PendingWrite* StartWrite(const WriteRequest& request);
+  // Returns an upper bound on the size of this connection's writes in flight.
+  size_t GetLargestWriteBytes() const { return write_counts_.empty() ? 0 : largest_write_bytes_; }
   // Returns whether all earlier commands have their replies.
   bool AdmitSerialCommand();
   // Runs `function` after all earlier commands and before all later ones.
@@ -70,6 +74,7 @@ class RespSession final : public Session {
   ReplyQueue operations_;
   const Operation* barrier_ = nullptr;                  // No later command starts until it is done.
   absl::flat_hash_map<SlotId, uint32_t> write_counts_;  // In flight, by slot.
+  size_t largest_write_bytes_ = 0;
   // Commands that arrived together share one hold timeout.
   std::optional<Instant> timed_out_arrival_time_;
 };

@@ -48,14 +48,24 @@ void FinishSlot(PendingScan& scan) {
   scan.cursor = {.is_done = !has_next_slot};
 }
 
-// Threads: the owner core.
-void AppendPuts(PendingScan& scan, std::string_view puts, uint64_t unix_time_ms) {
+// Appends the matching `puts` to the page. Returns false if any has expired: a client may see such
+// a key as absent only once its delete has committed, so the step is repeated. Threads: the owner
+// core.
+bool AppendPuts(PendingScan& scan, std::string_view puts, replication::WriteSink& sink) {
   const std::optional<protocol::GlobPattern>& pattern = scan.request.pattern;
+  std::vector<std::string_view> expired_keys;
   for (ByteReader reader(puts); !reader.IsAtEnd();) {
     const protocol::Mutation put = protocol::ReadMutation(reader);
-    if (put.HasExpiry() && put.expiry_time_ms <= unix_time_ms) continue;
-    if (!pattern || pattern->Matches(put.key)) protocol::AppendMutation(scan.page, put);
+    if (pattern && !pattern->Matches(put.key)) continue;
+    if (put.HasExpiry() && put.expiry_time_ms <= scan.unix_time_ms) {
+      expired_keys.push_back(put.key);
+    } else {
+      protocol::AppendMutation(scan.page, put);
+    }
   }
+  if (expired_keys.empty() || SLOTKV_PLANTED_BUG("scan_hides_expired_key")) return true;
+  sink.DeleteExpiredKeys(scan.slot, expired_keys);
+  return false;
 }
 
 // Threads: the owner core.
@@ -72,11 +82,13 @@ void ExecuteStep(PendingScan& scan) {
       .max_put_bytes = scan.admitted_bytes - scan.page.size()};
   node.context.store.GetPartition(GetPartitionIndex(node, scan.slot))
       .QuerySlot(scan.slot, scan.cursor, query, [&scan, &node](const storage::ScanResult& result) {
-        io::EventLoop& loop = *node.context.loops[GetOwnerCore(node, scan.slot)];
-        AppendPuts(scan, result.puts, loop.GetUnixTimeMs());
+        const LoopIndex owner = GetOwnerCore(node, scan.slot);
         scan.step = result;
+        if (!AppendPuts(scan, result.puts, *node.context.write_sinks[owner])) {
+          scan.step.status = absl::UnavailableError("");
+        }
         scan.is_on_owner = false;
-        loop.Send(scan.origin->GetLoop().GetIndex(), scan);
+        node.context.loops[owner]->Send(scan.origin->GetLoop().GetIndex(), scan);
       });
 }
 
@@ -117,6 +129,7 @@ PendingScan* ScanPath::StartScan(Connection& connection, ScanRequest request) {
   scan.origin = &core_;
   scan.required_bytes = page_bytes_;
   scan.arrival_time = connection.GetArrivalTime();
+  scan.unix_time_ms = core_.GetLoop().GetUnixTimeMs();
   scan.deadline = core_.GetLoop().GetTime() + replication::kHoldTimeout;
   connection.AddOperation();
   connection.AddWork(4 * Connection::kItemWork);

@@ -62,6 +62,7 @@ struct PendingScan final : Operation, io::Task {
   size_t admitted_bytes = 0;  // For `page`. Zero while the scan waits for its turn or is held.
   size_t required_bytes = 0;
   Instant arrival_time;
+  uint64_t unix_time_ms = 0;  // At its arrival.
   Instant deadline;
   Instant page_end_time;
 };

@@ -13,7 +13,21 @@ namespace {
 constexpr size_t kMaxBatchSize = kPrefetchBatchSize;
 constexpr size_t kWriteWork = 2 * Connection::kItemWork;
 
+void SetRule(PendingWrite& write, const replication::ConditionalWrite& rule) {
+  if (write.rule == nullptr) write.rule = std::make_unique<PendingWrite::Rule>();
+  write.conditional = write.rule.get();
+  *write.conditional = rule;
+  write.rule->expected_value = write.rule->expected_bytes.assign(rule.expected_value);
+}
+
 }  // namespace
+
+bool NeedsEvaluation(const replication::ConditionalWrite& rule, const protocol::Mutation& mutation,
+                     const io::EventLoop& loop) {
+  return rule.condition != protocol::WriteCondition::kNone || rule.returns_value ||
+         rule.retention != replication::ConditionalWrite::Retention::kNothing ||
+         (mutation.HasExpiry() && mutation.expiry_time_ms <= loop.GetUnixTimeMs());
+}
 
 void PendingWrite::Run() {
   if (owner != nullptr) {
@@ -57,22 +71,27 @@ bool WritePath::IsSlotHeld(SlotId slot) const {
   return node_.context.read_gate.GetRoute(slot).HoldsWrites();
 }
 
-PendingWrite* WritePath::StartWrite(Connection& connection, OperationType type, SlotId slot,
-                                    size_t mutation_bytes) {
-  if (!connection.AdmitWrite(sizeof(PendingWrite) + mutation_bytes)) return nullptr;
-  PendingWrite& write = pool_.Acquire(type, connection);
+PendingWrite* WritePath::StartWrite(Connection& connection, const WriteRequest& request) {
+  const SlotId slot = request.slot;
+  size_t bytes = request.mutation_bytes;
+  if (request.rule != nullptr) {
+    bytes += sizeof(PendingWrite::Rule) + request.rule->expected_value.size() + request.reply_bytes;
+  }
+  if (!connection.AdmitWrite(sizeof(PendingWrite) + bytes)) return nullptr;
+  PendingWrite& write = pool_.Acquire(request.type, connection);
   // The owner core of its previous write has read the buffer.
   if (const PendingWrite* const next = pool_.PeekUnused(1)) {
     PrefetchBuffer<Access::kWrite>(next->buffer.data(), next->buffer.capacity());
   }
   PrefetchObject<Access::kWrite>(pool_.PeekUnused(3));
   write.buffer.clear();
-  write.buffer.reserve(mutation_bytes);
+  write.buffer.reserve(request.mutation_bytes);
   static_cast<replication::WriteOperation&>(write) = {.slot = slot};
+  if (request.rule != nullptr) SetRule(write, *request.rule);
   connection.AddOperation();
-  connection.ChargeOperation(write, write.GetMemoryBytes(), IsSlotHeld(slot));
-  connection.AddWork(kWriteWork + mutation_bytes);
-  write.window_bytes = write.is_held ? 0 : sizeof(PendingWrite) + mutation_bytes;
+  connection.ChargeOperation(write, write.GetMemoryBytes() + request.reply_bytes, IsSlotHeld(slot));
+  connection.AddWork(kWriteWork + bytes);
+  write.window_bytes = write.is_held ? 0 : sizeof(PendingWrite) + bytes;
   stats_.write_bytes_in_flight.Add(write.window_bytes);
   stats_.write_count.Add();
   stats_.samplers.writes.RecordRequests(1, [&](size_t) -> size_t {
@@ -138,6 +157,9 @@ void WritePath::CompleteBatch(PendingWrite* first) {
     PendingWrite& write = *std::exchange(first, first->next_in_batch);
     PrefetchObject<Access::kWrite>(first);
     stats_.write_bytes_in_flight.Subtract(write.window_bytes);
+    if (write.conditional != nullptr) {
+      write.connection->ChargeOperation(write, write.GetMemoryBytes(), write.is_held);
+    }
     write.connection->CompleteOperation(write);
   }
   ResumeFirstWaiter();

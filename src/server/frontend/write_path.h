@@ -9,6 +9,18 @@
 
 namespace slotkv::frontend {
 
+struct WriteRequest {
+  OperationType type = OperationType::kPut;
+  SlotId slot = 0;
+  size_t mutation_bytes = 0;
+  const replication::ConditionalWrite* rule = nullptr;  // It is copied.
+  size_t reply_bytes = 0;                               // An estimate, if it returns a value.
+};
+
+// Returns whether the leader must evaluate `rule`, instead of appending `mutation` as it is.
+bool NeedsEvaluation(const replication::ConditionalWrite& rule, const protocol::Mutation& mutation,
+                     const io::EventLoop& loop);
+
 // Threads: its core.
 class WritePath final : private replication::WriteObserver {
  public:
@@ -23,8 +35,7 @@ class WritePath final : private replication::WriteObserver {
 
   // Queues a write whose `buffer` the caller fills with `mutation_bytes` bytes during this slice.
   // Returns null if the connection has stalled.
-  PendingWrite* StartWrite(Connection& connection, OperationType type, SlotId slot,
-                           size_t mutation_bytes);
+  PendingWrite* StartWrite(Connection& connection, const WriteRequest& request);
   // Sends the queued writes, and gives the turn to the next connection.
   void FinishSlice(Connection& connection, bool has_written);
   void RemoveWaiter(Connection& connection);

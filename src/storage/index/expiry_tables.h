@@ -26,6 +26,10 @@ class ExpiryTables {
   void Set(TableId table, const IndexKey& key, uint64_t hash, uint64_t time_ms);
   void Erase(TableId table, const IndexKey& key, uint64_t hash);
 
+  uint64_t GetKeyCount(SlotId slot) const {
+    return live_tables_[slot].key_count.Load();
+  }  // Any thread.
+
   void DropTable(TableId table);
   void PromoteStagingTable(SlotId slot);
   // Frees a bounded part of the dropped tables. Returns whether any remains.

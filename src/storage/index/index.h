@@ -86,7 +86,7 @@ struct IndexStats {
 // the tables do not. Each method does a bounded amount of work, apart from copying a value.
 // Each partition has an equal share of the node's budget, so one with a huge slot (hash tags) fills
 // before the others. Memory that tables have used is reused by tables only.
-// Threads: the partition's owner core only, except for GetStats() and GetKeyCount().
+// Threads: the partition's owner core only, except for GetStats() and the key counts.
 class PartitionIndex {
  public:
   virtual ~PartitionIndex() = default;
@@ -163,6 +163,7 @@ class PartitionIndex {
   virtual IndexFill GetFill() const = 0;
 
   virtual uint64_t GetKeyCount(SlotId slot) const = 0;
+  virtual uint64_t GetExpiringKeyCount(SlotId slot) const = 0;
   virtual const IndexStats& GetStats() const = 0;
 };
 

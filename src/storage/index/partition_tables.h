@@ -51,6 +51,7 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
   bool CanInsert(size_t key_count) override;
   IndexFill GetFill() const override;
   uint64_t GetKeyCount(SlotId slot) const override { return slots_[slot].table.key_count.Load(); }
+  uint64_t GetExpiringKeyCount(SlotId slot) const override { return expiries_.GetKeyCount(slot); }
   const IndexStats& GetStats() const override { return stats_; }
 
  private:

@@ -9,19 +9,23 @@ void CheckFrame(std::string_view input) {
   ByteReader reader(input);
   const auto header = reader.ReadFixed<FrameHeader>();
   const std::string_view body = reader.GetRemainder();
+  const bool is_get = header.type == FrameType::kGet || header.type == FrameType::kGetWithExpiry;
   if (CheckRequestHeader(header).has_value() || CheckRequestBody(header, body).has_value() ||
-      (header.type != FrameType::kGet && header.type != FrameType::kWrite)) {
+      (!is_get && header.type != FrameType::kWrite)) {
     return;
   }
   std::string encoded_body;
   for (size_t index = 0; index < header.item_count; ++index) {
-    if (header.type == FrameType::kGet) {
+    if (is_get) {
       const std::string_view key = ReadGetItem(reader);
       AppendFixed(encoded_body, static_cast<uint16_t>(key.size()));
       encoded_body.append(key);
     } else {
       const WriteItem item = ReadWriteItem(reader);
       AppendFixed(encoded_body, item.header);
+      if ((item.header.flags & kOptionsFlag) != 0) AppendFixed(encoded_body, item.options);
+      encoded_body.append(item.expected_value);
+      SLOTKV_CHECK(item.options.expiry_ms <= kMaxExpiryMs && !item.mutation.HasExpiry());
       AppendMutation(encoded_body, item.mutation);
     }
   }

@@ -53,7 +53,13 @@ TEST_F(RespCommandTest, RefusesInvalidCommandsWithoutWriting) {
        {"PING a b", "-ERR wrong number of arguments for 'ping' command"},
        {"CLIENT", "-ERR wrong number of arguments for 'client' command"},
        {"CLIENT ID 1", "-ERR wrong number of arguments for 'client|id' command"},
-       {"SET a 1 NX", "-ERR syntax error: SET option 'NX' is not supported"},
+       {"SET a 1 IFGT 0",
+        "-ERR syntax error: option 'IFGT' is not supported, lacks its argument or conflicts with "
+        "another"},
+       {"SET a 1 EX 0", "-ERR invalid expire time in 'set' command"},
+       {"PEXPIRE a 72057594037927936",
+        "-ERR invalid expire time in 'pexpire' command: 72057594037927936 exceeds the limit of "
+        "72057594037927935"},
        {"MSET a 1 b 2", cross_slot},
        {"MGET a b", cross_slot},
        {"DEL a b", cross_slot},
