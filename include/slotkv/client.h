@@ -88,7 +88,7 @@ struct TlsOptions {
 // Which gets may go to a follower instead of their slot's leader. Every answer is linearizable.
 enum class FollowerReads : uint8_t {
   kOff,
-  kHotSlots,  // Spreads over its replicas each slot that gets a large share of the lookups.
+  kHotSlots,  // Spreads over its replicas each slot that a node reports as hot.
   // Also sends each batch to as few nodes as possible, and hedges a slow node. Every replica then
   // caches the values, and every write waits for both followers.
   kAllSlots,

@@ -55,6 +55,7 @@ class Core final : private LinkObserver {
   void OnCallFinished(Call& call) override;
   void OnItemReturned(Call& call, ItemIndex index) override;
   void OnSlotMoved(SlotId slot, const protocol::MovedPayload& payload) override;
+  void OnHotSlot(SlotId slot) override { read_router_.OnHotSlot(slot); }
   void OnRoutingTable(protocol::RoutingTable table) override;
   void OnLinkFailed() override;
 

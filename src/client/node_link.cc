@@ -229,8 +229,11 @@ bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
     if (!reader.IsValid() || result.item_index >= request->items.size()) return false;
     ItemIndex& index = request->items[result.item_index];
     if (index == Request::kAnswered) return false;
-    if (request->IsAwaited(index) && !HandleResult(*request->call, index, result.status, payload)) {
-      return false;
+    if (request->IsAwaited(index)) {
+      if ((result.flags & protocol::kHotSlotFlag) != 0) {
+        context_.observer.OnHotSlot(request->call->GetSlot(index));
+      }
+      if (!HandleResult(*request->call, index, result.status, payload)) return false;
     }
     index = Request::kAnswered;
     --request->unanswered_count;

@@ -21,6 +21,7 @@ class LinkObserver {
   // The link no longer holds the item, which needs another attempt.
   virtual void OnItemReturned(Call& call, ItemIndex index) = 0;
   virtual void OnSlotMoved(SlotId slot, const protocol::MovedPayload& payload) = 0;
+  virtual void OnHotSlot(SlotId slot) = 0;
   virtual void OnRoutingTable(protocol::RoutingTable table) = 0;
   virtual void OnLinkFailed() = 0;
 };

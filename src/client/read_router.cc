@@ -30,12 +30,11 @@ void ReadRouter::RouteCall(Call& call, Instant now) {
   hedge.round_count = 0;
   if (mode_ == FollowerReads::kOff || followers_.empty() || !call.IsGet()) return;
   if (now >= period_end_) BeginPeriod(now);
+  if (mode_ == FollowerReads::kHotSlots && !has_hot_slots_) return;
   hedge.attempts.assign(call.GetItemCount(), {});
   std::erase_if(call.unrouted_items, [&](ItemIndex index) {
     const SlotId slot = call.GetSlot(index);
-    if (mode_ == FollowerReads::kHotSlots && !hot_slots_.RecordLookup(slot, node_count_)) {
-      return false;
-    }
+    if (mode_ == FollowerReads::kHotSlots && !is_hot_[slot]) return false;
     const Candidates replicas = GetReplicas(slot);
     Candidates candidates = SelectCandidates(replicas, kAllReplicasMask);
     if (candidates == kNoCandidates) return false;
@@ -107,7 +106,8 @@ void ReadRouter::BeginPeriod(Instant now) {
   period_end_ = now + kPeriod;
   needs_refresh_ = std::exchange(has_used_followers_, false);
   is_refused_.reset();
-  if (mode_ == FollowerReads::kHotSlots) hot_slots_.BeginPeriod();
+  is_hot_ = std::exchange(stays_hot_, {});
+  has_hot_slots_ = is_hot_.any();
 }
 
 Candidates ReadRouter::GetReplicas(SlotId slot) const {

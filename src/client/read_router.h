@@ -8,7 +8,6 @@
 
 #include "client/call.h"
 #include "client/hedge_policy.h"
-#include "client/hot_slot_detector.h"
 #include "client/node_cover.h"
 #include "client/node_link.h"
 #include "protocol/routing_table.h"
@@ -27,7 +26,7 @@ struct RouterContext {
 
 class ReadRouter {
  public:
-  // Hot slots and refusals are recorded for this long.
+  // A refusal lasts to the end of its period, and a hot slot to the end of the next one.
   static constexpr Duration kPeriod = std::chrono::seconds(1);
   // By then, every unanswered item of a call is sent to its leader, whatever the hedges cost.
   static constexpr Duration kLeaderFallbackDelay = std::chrono::milliseconds(50);
@@ -43,6 +42,8 @@ class ReadRouter {
   // Queues the unanswered items of `call` at other replicas. Requires: its hedge time has passed.
   void HedgeCall(Call& call, Instant now);
   void OnCallFinished(const Call& call);
+  // A node has flagged a result of `slot` as hot.
+  void OnHotSlot(SlotId slot) { has_hot_slots_ = is_hot_[slot] = stays_hot_[slot] = true; }
   // A follower has redirected a get of `slot`.
   void OnFollowerRefused(SlotId slot) { is_refused_[slot] = true; }
 
@@ -68,7 +69,9 @@ class ReadRouter {
   bool has_used_followers_ = false;  // In this period.
   bool needs_refresh_ = false;
   std::bitset<kSlotCount> is_refused_;  // In this period.
-  HotSlotDetector hot_slots_;
+  bool has_hot_slots_ = false;
+  std::bitset<kSlotCount> is_hot_;
+  std::bitset<kSlotCount> stays_hot_;  // In the next period.
   HedgePolicy hedge_policy_;
 
   // Scratch space. The vectors are parallel.

@@ -98,10 +98,13 @@ enum class KeyStatus : uint8_t {
   kUnsupported = 11,      // The write has an expiry time, which some node could not store.
 };
 
+// ResultHeader::flags of a get: its slot dominates the node's load, so followers should share it.
+inline constexpr uint8_t kHotSlotFlag = 1;
+
 struct ResultHeader {
   uint16_t item_index;
   KeyStatus status;
-  uint8_t reserved;
+  uint8_t flags;
   uint32_t payload_size;
 };
 static_assert(sizeof(ResultHeader) == 8);

@@ -130,8 +130,12 @@ TEST_F(FollowerReadClientTest, OneNodeCoversABatchOfThreeLeaders) {
 
 TEST_F(FollowerReadClientTest, OnlyAHotSlotIsSpreadAndOnlyWhileItIsHot) {
   StartCore(FollowerReads::kHotSlots);
-  EXPECT_THAT(ReadRepeatedly("b", HotSlotDetector::kMinLookupCount - 1), ElementsAre(0));
-  EXPECT_THAT(ReadRepeatedly("b", 2000), ElementsAre(0, 1, 2));
+  EXPECT_THAT(ReadRepeatedly("b", 100), ElementsAre(0));
+  std::string result = EncodeResult(SubmitGets({"b"}).at(0).frame.header.tag, 0, KeyStatus::kOk);
+  result[sizeof(protocol::FrameHeader) + offsetof(protocol::ResultHeader, flags)] =
+      protocol::kHotSlotFlag;
+  environment_.Deliver("n0", result);
+  EXPECT_THAT(ReadRepeatedly("b", 100), ElementsAre(0, 1, 2));
   EXPECT_THAT(ReadRepeatedly("a", 200), ElementsAre(2));
   for (int count = 0; count < 2; ++count) {
     AdvanceTime(ReadRouter::kPeriod);
