@@ -35,16 +35,13 @@ void PrefetchReplicas(const Context& context, std::span<const SlotId> slots,
     PrefetchObject(replica->leadership.get());
     replica->partition.Prefetch(replica->slot, Stage::kLogState);
   }
-  for (const Replica* const replica : replicas) {
-    replica->partition.Prefetch(replica->slot, Stage::kEntries);
-  }
   if (committers == Committers::kNone) return;
   if (committers == Committers::kAwaitingDurability) {
     const auto others = std::ranges::remove_if(replicas, std::not_fn(IsAwaitingDurability));
     replicas = {replicas.begin(), others.begin()};
   }
   for (const Replica* const replica : replicas) {
-    replica->partition.Prefetch(replica->slot, Stage::kMutations);
+    replica->partition.Prefetch(replica->slot, Stage::kEntry);
     if (!replica->appended_writes.IsEmpty()) PrefetchObject(&replica->appended_writes.GetFirst());
   }
   for (const Replica* const replica : replicas) {

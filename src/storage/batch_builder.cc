@@ -18,28 +18,30 @@ bool CanHold(const Geometry& geometry, uint64_t body_bytes, uint64_t batch_bytes
 
 void BatchBuilder::Begin() {
   segment_ = segments_.unsealed_log.back();
+  body_offset_ = segments_[segment_].entry.body_bytes;
   salt_ = {segments_.GetGeneration(segment_),
-           context_.geometry.GetSegmentOffset(segment_) + segments_[segment_].entry.body_bytes};
+           context_.geometry.GetSegmentOffset(segment_) + body_offset_};
+  start_ = 0;
+  capacity_ = buffer_.size();
   size_ = sizeof(BatchHeader);
 }
 
 LogAddress BatchBuilder::GetAddress() const {
-  const ManifestEntry& entry = segments_[segment_].entry;
-  return MakeLogAddress(entry.ordinal, entry.body_bytes + size_);
+  return MakeLogAddress(segments_[segment_].entry.ordinal, body_offset_ + size_);
 }
 
 bool BatchBuilder::HasRoomForMark() const {
-  const Segment& segment = segments_[segment_];
-  return CanHold(context_.geometry, segment.entry.body_bytes, size_ + sizeof(SlotMark),
-                 segment.record_count);
+  return size_ + sizeof(SlotMark) <= capacity_ &&
+         CanHold(context_.geometry, body_offset_, size_ + sizeof(SlotMark),
+                 segments_[segment_].record_count);
 }
 
 bool BatchBuilder::HasRoom(uint64_t size, uint32_t record_count) const {
-  const Segment& segment = segments_[segment_];
   const uint32_t reserved_bytes =
       segments_.spare_log.empty() ? context_.geometry.segment_bytes / 2 : 0;
-  return CanHold(context_.geometry, segment.entry.body_bytes + reserved_bytes, size_ + size,
-                 segment.record_count + record_count);
+  return size_ + size <= capacity_ &&
+         CanHold(context_.geometry, body_offset_ + reserved_bytes, size_ + size,
+                 segments_[segment_].record_count + record_count);
 }
 
 bool BatchBuilder::HasRoomWhenEmpty(uint64_t size, uint32_t record_count) const {
@@ -47,7 +49,7 @@ bool BatchBuilder::HasRoomWhenEmpty(uint64_t size, uint32_t record_count) const 
 }
 
 void BatchBuilder::AddMark(const SlotMark& mark) {
-  StoreFixed(buffer_.data() + size_, mark);
+  StoreFixed(GetEnd(), mark);
   size_ += sizeof(mark);
 }
 
@@ -59,11 +61,11 @@ void BatchBuilder::BeginFrame() {
 Location BatchBuilder::AddRecord(const protocol::Mutation& mutation) {
   const Location location{salt_.offset + size_, GetRecordSize(mutation)};
   // The device has read the buffer since this core last wrote it.
-  if (size_ + kPrefetchDistanceBytes + kKiB <= buffer_.size()) {
-    PrefetchBuffer<Access::kWrite>(buffer_.data() + size_ + kPrefetchDistanceBytes,
+  if (size_ + kPrefetchDistanceBytes + kKiB <= capacity_) {
+    PrefetchBuffer<Access::kWrite>(GetEnd() + kPrefetchDistanceBytes,
                                    sizeof(FrameHeader) + location.size);
   }
-  StoreRecord(buffer_.data() + size_, mutation, salt_.generation, location.offset);
+  StoreRecord(GetEnd(), mutation, salt_.generation, location.offset);
   size_ += location.size;
   segments_[segment_].record_count += CountFooterEntries(mutation);
   return location;
@@ -73,21 +75,40 @@ Location BatchBuilder::EndFrame(FrameHeader header) {
   const Salt salt = salt_.Advance(frame_start_);
   const auto frame_bytes = static_cast<uint32_t>(size_ - frame_start_);
   header.records_bytes = frame_bytes - sizeof(header);
-  StoreFrameHeader(buffer_.data() + frame_start_, header, salt);
+  StoreFrameHeader(buffer_.data() + start_ + frame_start_, header, salt);
   uint64_t& max_timestamp_ms = segments_[segment_].max_timestamp_ms;
   max_timestamp_ms = std::max(max_timestamp_ms, header.request.timestamp_ms);
   return {salt.offset, frame_bytes};
 }
 
-BatchBuilder::Write BatchBuilder::Finish() {
+BatchBuilder::Write BatchBuilder::BeginWrite() {
   const size_t padding_bytes = GetPaddingBytes();
-  std::memset(buffer_.data() + size_, 0, padding_bytes);
-  StoreBatchHeader(buffer_.data(), size_ - sizeof(BatchHeader), segments_.header.durable_end,
-                   salt_);
+  std::memset(GetEnd(), 0, padding_bytes);
+  StoreBatchHeader(buffer_.data() + start_, size_ - sizeof(BatchHeader),
+                   segments_.header.durable_end, salt_);
   context_.stats.appended_bytes.Add(size_);
   context_.stats.padding_bytes.Add(padding_bytes);
   context_.stats.group_commit_count.Add();
-  return {salt_.offset, buffer_.GetSpan().first(size_ + padding_bytes)};
+  const Write write{salt_.offset, buffer_.GetSpan().subspan(start_, size_ + padding_bytes)};
+
+  const size_t half_bytes = GetHalfBytes();
+  const bool is_in_lower_half = start_ == 0;
+  start_ = is_in_lower_half ? half_bytes : 0;
+  capacity_ = write.bytes.size() <= half_bytes ? half_bytes : 0;
+  body_offset_ += write.bytes.size();
+  salt_ = salt_.Advance(write.bytes.size());
+  size_ = sizeof(BatchHeader);
+  return write;
+}
+
+void BatchBuilder::EndWrite() {
+  if (IsEmpty()) start_ = 0;
+  if (start_ == 0) capacity_ = buffer_.size();
+}
+
+size_t BatchBuilder::GetHalfBytes() const {
+  const uint32_t block_bytes = context_.geometry.block_bytes;
+  return buffer_.size() / 2 / block_bytes * block_bytes;
 }
 
 }  // namespace slotkv::storage

@@ -7,13 +7,14 @@
 
 namespace slotkv::storage {
 
-// Formats one batch at a time for the end of the log's current segment.
+// Formats batches for the end of the log's current segment. The next one may be formatted while its
+// predecessor is being written, if that leaves half of the buffer free.
 class BatchBuilder {
  public:
   BatchBuilder(PartitionContext& context, SegmentTable& segments)
       : context_(context), segments_(segments), buffer_(context.geometry.max_batch_bytes) {}
 
-  // Starts an empty batch. Requires: the log has a current segment.
+  // Starts an empty batch. Requires: the log has a current segment, and no batch is being written.
   void Begin();
   bool IsEmpty() const { return size_ == sizeof(BatchHeader); }
   size_t GetSize() const { return size_; }
@@ -39,16 +40,24 @@ class BatchBuilder {
 
   struct Write {
     uint64_t offset;
-    std::span<const char> bytes;  // Valid until Begin().
+    std::span<const char> bytes;  // Valid until EndWrite().
   };
-  Write Finish();
+  // Completes the batch and starts the next. Requires: no batch is being written.
+  Write BeginWrite();
+  void EndWrite();
 
  private:
+  char* GetEnd() const { return buffer_.data() + start_ + size_; }
+  size_t GetHalfBytes() const;
+
   PartitionContext& context_;
   SegmentTable& segments_;
   const DirectBuffer buffer_;
   SegmentIndex segment_ = 0;
+  uint32_t body_offset_ = 0;  // Of the batch, in its segment.
   Salt salt_;
+  size_t start_ = 0;  // In `buffer_`.
+  size_t capacity_ = 0;
   size_t size_ = sizeof(BatchHeader);
   size_t frame_start_ = 0;
 };

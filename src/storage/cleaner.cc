@@ -189,13 +189,13 @@ void Cleaner::CommitPass() {
 void Cleaner::ReleaseVictims() {
   for (; !victims_.empty(); victims_.pop_back()) {
     // Live bytes remain while the index still has to report the locations of dropped tables.
-    const Segment& victim = segments_[victims_.back().index];
-    if (victim.live_bytes > 0 || victim.pin_count > 0 ||
+    const SegmentIndex victim = victims_.back().index;
+    if (segments_.GetLiveBytes(victim) > 0 || segments_[victim].pin_count > 0 ||
         !context_.segment_domain.IsReclaimable(reader_token_)) {
       SLOTKV_PROBE("cleaner.release_delayed");
       return retry_timer_->Start(kReaderPollDelay);
     }
-    segments_.Release(victims_.back().index);
+    segments_.Release(victim);
     context_.stats.cleaned_segment_count.Add();
   }
   phase_ = Phase::kIdle;

@@ -115,13 +115,13 @@ void Contents::ScheduleCollection() { collection_timer_->StartIfInactive(Duratio
 
 void Contents::AddLiveBytes(Location location) {
   const uint32_t charge = segments_.GetCharge(location);
-  segments_[context_.geometry.GetSegmentIndex(location.offset)].live_bytes += charge;
+  segments_.GetLiveBytes(context_.geometry.GetSegmentIndex(location.offset)) += charge;
   context_.stats.live_bytes.Add(charge);
 }
 
 void Contents::SubtractLiveBytes(Location location) {
   const uint32_t charge = segments_.GetCharge(location);
-  segments_[context_.geometry.GetSegmentIndex(location.offset)].live_bytes -= charge;
+  segments_.GetLiveBytes(context_.geometry.GetSegmentIndex(location.offset)) -= charge;
   context_.stats.live_bytes.Subtract(charge);
 }
 

@@ -50,8 +50,7 @@ void LogPartition::Poll() {
 SlotLogState LogPartition::GetLogState(SlotId slot) const {
   const SlotState* const state = slots_.Find(slot);
   if (state == nullptr) return {};
-  const auto entries = state->GetUncommitted();
-  return {.last = entries.empty() ? state->committed : entries.back()->position,
+  return {.last = state->GetLastPosition(),
           .committed = state->committed,
           .durable_sequence = state->committed.sequence + state->durable_count};
 }
@@ -69,7 +68,7 @@ void LogPartition::Append(SlotId slot, const protocol::LogEntry& entry) {
                "a record of {} bytes exceeds the limit of {}", pending->counts.max_record_bytes,
                context_.geometry.GetRecordLimit());
   slots_.DiscardEntries(state, sequence);
-  state.entries.push_back(std::move(pending));
+  state.AddEntry(std::move(pending));
   writer_.QueueEntry(state);
 }
 
@@ -83,18 +82,13 @@ protocol::LogEntry LogPartition::GetUncommittedEntry(SlotId slot, Sequence seque
 void LogPartition::Prefetch(SlotId slot, PrefetchStage stage) const {
   const SlotState* const state = slots_.Find(slot);
   if (stage == PrefetchStage::kLogState) return PrefetchObject(state);
-  if (state == nullptr || state->GetUncommitted().empty()) return;
+  if (state == nullptr || state->durable_count == 0) return;
   const PendingEntry& first = *state->GetUncommitted().front();
-  if (stage == PrefetchStage::kEntries) {
-    PrefetchObject(&first);
-    return PrefetchObject(&state->GetUncommitted().back()->position);
+  if (stage == PrefetchStage::kEntry) {
+    return PrefetchBytes(&first, sizeof(first) + kCacheLineBytes / 2);
   }
-  if (state->durable_count == 0) return;
-  if (stage == PrefetchStage::kMutations)
-    return PrefetchBuffer(first.mutations.data(),
-                          std::min(first.mutations.size(), kCacheLineBytes / 2));
   if (stage == PrefetchStage::kValues) {
-    return PrefetchBuffer(first.mutations.data(), first.mutations.size());
+    return PrefetchBuffer(first.GetMutations().data(), first.size);
   }
   contents_.PrefetchKeys({slot}, first.GetMutations());
 }

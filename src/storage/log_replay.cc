@@ -173,7 +173,7 @@ bool LogReplay::RestoreUncommitted(SlotState& state, const LocatedFrame& frame) 
     slots_.AddFragment(entry->placement, location);
   entry->is_formatted = true;
   if (entry->counts.has_expiry) context_.index.ExpectExpiringKeys();
-  state.entries.push_back(std::move(entry));
+  state.AddEntry(std::move(entry));
   ++state.durable_count;
   return true;
 }

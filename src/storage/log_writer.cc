@@ -12,6 +12,7 @@ constexpr Duration kMarkDelay = std::chrono::milliseconds(80);
 // One task formats at most about this much.
 constexpr size_t kMaxTaskBytes = 128 * kKiB;
 constexpr size_t kMaxTaskFrameCount = 512;
+constexpr size_t kMaxImmediateEntryBytes = 8 * kKiB;
 constexpr size_t kPrefetchedFrameCount = 16;
 
 }  // namespace
@@ -51,9 +52,28 @@ void LogWriter::Poll() {
 }
 
 void LogWriter::QueueEntry(SlotState& state) {
-  const PendingEntry& entry = *state.entries.back();
-  queue_.Push({&state, EntryItem{entry.position.sequence, entry.id}});
+  PendingEntry& entry = *state.entries.back();
+  Item item{&state, EntryItem{entry.position.sequence, entry.id}};
+  if (FormatAtOnce(state, entry)) {
+    batch_items_.push_back(std::move(item));
+  } else {
+    queue_.Push(std::move(item));
+  }
   Schedule();
+}
+
+bool LogWriter::FormatAtOnce(SlotState& state, PendingEntry& entry) {
+  if (entry.size > kMaxImmediateEntryBytes || !queue_.IsEmpty() || HasDueMark() ||
+      !batch_.HasRoom(sizeof(FrameHeader) + entry.counts.records_bytes,
+                      entry.counts.record_count)) {
+    return false;
+  }
+  if (batch_items_.size() >= item_limit_) item_limit_ = ComputeItemLimit();
+  if (batch_items_.size() >= item_limit_) return false;
+  if (is_writing_) SLOTKV_PROBE("storage.entry_formatted_during_write");
+  entry.is_formatted = FormatEntry(FrameType::kEntry, state, entry, entry.placement);
+  formatted_bytes_ = 0;
+  return true;
 }
 
 void LogWriter::QueueCopy(SlotState& state, std::string_view mutations) {
@@ -102,24 +122,26 @@ bool LogWriter::HasWork() const {
 }
 
 void LogWriter::PrefetchNextFrames() const {
-  if (!HasDueMark())
-    return PrefetchItems(queue_.Peek(kPrefetchedFrameCount), /*includes_mutations=*/true);
-  for (const SlotState* const state : marks_.Peek(kPrefetchedFrameCount)) PrefetchObject(state);
-}
-
-void LogWriter::PrefetchItems(std::span<const Item> items, bool includes_mutations) {
+  if (HasDueMark()) {
+    for (const SlotState* const state : marks_.Peek(kPrefetchedFrameCount)) PrefetchObject(state);
+    return;
+  }
+  const std::span<const Item> items = queue_.Peek(kPrefetchedFrameCount);
   std::array<const PendingEntry*, kPrefetchedFrameCount> entries{};
-  for (const Item& item : items) PrefetchObject(item.state);
+  PrefetchStates(items);
   for (size_t index = 0; index < items.size(); ++index) {
     if (const auto* const item = std::get_if<EntryItem>(&items[index].operation)) {
       entries[index] = items[index].state->FindUncommitted(item->sequence);
       PrefetchObject(entries[index]);
     }
   }
-  if (!includes_mutations) return;
   for (const PendingEntry* const entry : entries) {
-    if (entry != nullptr) PrefetchBuffer(entry->mutations.data(), entry->mutations.size());
+    if (entry != nullptr) PrefetchBuffer(entry->GetMutations().data(), entry->size);
   }
+}
+
+void LogWriter::PrefetchStates(std::span<const Item> items) {
+  for (const Item& item : items) PrefetchObject(item.state);
 }
 
 void LogWriter::FormatBatch() {
@@ -127,16 +149,17 @@ void LogWriter::FormatBatch() {
   if (is_writing_ || context_.has_failed || segments_.unsealed_log.empty()) return;
   if (batch_.IsEmpty()) batch_.Begin();
   const size_t max_size = batch_.GetSize() + kMaxTaskBytes;
-  const size_t item_limit = ComputeItemLimit();
+  item_limit_ = ComputeItemLimit();
   for (size_t frame_count = 0; HasWork(); ++frame_count) {
-    if (batch_items_.size() >= item_limit && !batch_.IsEmpty()) break;
+    if (batch_items_.size() >= item_limit_ && !batch_.IsEmpty() && !HasDueMark()) break;
     if (batch_.GetSize() > max_size || frame_count == kMaxTaskFrameCount) return Schedule();
     if (frame_count % kPrefetchedFrameCount == 0) PrefetchNextFrames();
     if (HasDueMark() ? FormatMark() : FormatItem()) continue;
     if (!batch_.IsEmpty() || !SwitchSegment()) break;
   }
   if (!batch_.IsEmpty()) return SubmitBatch();
-  if (!batch_items_.empty()) CompleteBatch(0);  // They were all cancelled.
+  written_items_.swap(batch_items_);
+  if (!written_items_.empty()) CompleteBatch(0);  // They were all cancelled.
 }
 
 size_t LogWriter::ComputeItemLimit() {
@@ -159,7 +182,9 @@ bool LogWriter::SwitchSegment() {
 void LogWriter::SubmitBatch() {
   while (!marks_.IsEmpty() && batch_.GetPaddingBytes() >= sizeof(SlotMark)) FormatMark();
   if (marks_.IsEmpty()) mark_timer_->Cancel();
-  const BatchBuilder::Write write = batch_.Finish();
+  const BatchBuilder::Write write = batch_.BeginWrite();
+  written_items_.swap(batch_items_);
+  item_limit_ = 0;
   is_writing_ = true;
   pacer_.RecordCommit(context_.loop.GetTime());
   context_.scheduler.Write(
@@ -176,24 +201,24 @@ void LogWriter::CompleteBatch(size_t size) {
     entry.body_bytes += size;
     segments_.header.durable_end = MakeLogAddress(entry.ordinal, entry.body_bytes);
     durable_mark_count_ = formatted_mark_count_;
-    batch_.Begin();
+    batch_.EndWrite();
     is_writing_ = false;
   }
   durable_slots_.clear();
-  for (std::span<Item> items = batch_items_; !items.empty();) {
+  for (std::span<Item> items = written_items_; !items.empty();) {
     const std::span<Item> group = items.first(std::min(items.size(), kPrefetchedFrameCount));
     items = items.subspan(group.size());
-    PrefetchItems(group, /*includes_mutations=*/false);
+    PrefetchStates(group);
     for (Item& item : group) {
       std::visit([&](auto& operation) { Complete(*item.state, operation); }, item.operation);
     }
   }
-  batch_items_.clear();
+  written_items_.clear();
   for (auto& callback : install_callbacks_) callback();
   install_callbacks_.clear();
   if (!durable_slots_.empty()) context_.listener->OnDurable(durable_slots_);
   CompleteFlushes();
-  if (HasWork()) Schedule();
+  if (HasWork() || !batch_.IsEmpty()) Schedule();
   context_.SchedulePoll();
 }
 
@@ -243,7 +268,7 @@ bool LogWriter::Format(SlotState& state, CopyItem& item) {
     contents_.ApplyRecord({state.slot, TableKind::kStaging}, item.generation, mutation, location,
                           /*should_cache=*/false);
   });
-  return formatted_bytes_ == item.data->mutations.size();
+  return formatted_bytes_ == item.data->size;
 }
 
 bool LogWriter::Format(SlotState& state, std::unique_ptr<Install>& install) {
@@ -299,7 +324,7 @@ bool LogWriter::FormatEntry(FrameType type, const SlotState& state, const Pendin
       {.mark = {type, 0, state.slot, state.generation, entry.position}, .request = entry.request},
       entry, [](const protocol::Mutation&, Location) {});
   if (frame) slots_.AddFragment(placement, *frame);
-  return formatted_bytes_ == entry.mutations.size();
+  return formatted_bytes_ == entry.size;
 }
 
 // Adds one frame with as many of the remaining mutations as fit, unless none does.
@@ -337,7 +362,7 @@ bool LogWriter::FormatEmptyFrame(const FrameHeader& header) {
 }
 
 void LogWriter::Complete(SlotState& state, EntryItem& item) {
-  if (FindEntry(state, item) == nullptr) return;
+  if (item.id <= slots_.GetMaxDiscardedId() && FindEntry(state, item) == nullptr) return;
   state.durable_count = item.sequence - state.committed.sequence;
   durable_slots_.push_back(state.slot);
 }

@@ -15,6 +15,7 @@ namespace slotkv::storage {
 
 // Group commit: formats what has been queued into a batch and makes it durable with one write.
 // One batch is in flight at a time, so an intact batch proves that all before it were durable.
+// A small entry that need not wait joins the next batch at once, while it is in the CPU's cache.
 //
 // Queued items reach the log in order. Marks, which state a slot's generation and commit position,
 // overtake them: the cleaner needs marks to be durable in order to free the space that items need.
@@ -42,7 +43,7 @@ class LogWriter {
   void FlushMarks(Callback<void()> on_done);
 
   // Returns whether every queued item is durable.
-  bool IsIdle() const { return queue_.IsEmpty() && batch_items_.empty(); }
+  bool IsIdle() const { return queue_.IsEmpty() && batch_items_.empty() && written_items_.empty(); }
   bool IsWriting() const { return is_writing_; }
   bool IsCarrying() const { return carry_count_ > 0; }
   // Returns the ordinal of the segment in which the latest carry ended.
@@ -85,9 +86,10 @@ class LogWriter {
 
   static PendingEntry* FindEntry(const SlotState& state, const EntryItem& item);
 
+  bool FormatAtOnce(SlotState& state, PendingEntry& entry);
   void Schedule();
   void PrefetchNextFrames() const;
-  static void PrefetchItems(std::span<const Item> items, bool includes_mutations);
+  static void PrefetchStates(std::span<const Item> items);
   void FormatBatch();
   size_t ComputeItemLimit();
   bool HasDueMark() const { return formatted_mark_count_ < due_mark_count_; }
@@ -132,8 +134,10 @@ class LogWriter {
 
   FifoQueue<Item> queue_;
   bool is_waiting_for_spare_ = false;
-  size_t formatted_bytes_ = 0;     // Of the mutations that are being split into fragments.
-  std::vector<Item> batch_items_;  // Those whose last frame is in `batch_`.
+  size_t formatted_bytes_ = 0;       // Of the mutations that are being split into fragments.
+  std::vector<Item> batch_items_;    // Those whose last frame is in `batch_`.
+  std::vector<Item> written_items_;  // The same for the batch in flight.
+  size_t item_limit_ = 0;            // The latest result of ComputeItemLimit().
   size_t carry_count_ = 0;
   SegmentOrdinal carry_end_ordinal_ = 0;
   std::vector<SlotId> durable_slots_;

@@ -58,9 +58,9 @@ struct Pressure {
   bool operator==(const Pressure&) const = default;
 };
 
-// GetLogState() and Append() need the first two stages, CommitNextEntry() the next two,
-// and caching the last.
-enum class PrefetchStage : uint8_t { kLogState, kEntries, kMutations, kIndex, kValues };
+// GetLogState() and Append() need the first stage, CommitNextEntry() the next two, and caching the
+// last.
+enum class PrefetchStage : uint8_t { kLogState, kEntry, kIndex, kValues };
 
 class PartitionListener {
  public:

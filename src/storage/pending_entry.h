@@ -4,7 +4,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
-#include <string>
 #include <string_view>
 #include <vector>
 
@@ -36,16 +35,22 @@ void VisitMutations(std::string_view mutations, Visitor visit) {
   for (ByteReader reader(mutations); !reader.IsAtEnd();) visit(protocol::ReadMutation(reader));
 }
 
+// The mutations follow the object in its allocation, so one prefetch reaches both.
 struct PendingEntry {
+  static std::unique_ptr<PendingEntry> Create(uint32_t capacity);
+  // The default would pass a size that omits the mutations.
+  static void operator delete(void* memory) { ::operator delete(memory); }
+
+  std::string_view GetMutations() const { return {reinterpret_cast<const char*>(this + 1), size}; }
+
   LogPosition position;
   protocol::RequestId request;
-  std::vector<char> mutations;
   Placement placement;  // Complete once `is_formatted`.
-  uint64_t id = 0;      // Unique in the partition.
+  uint64_t id = 0;      // Increases within the partition.
   MutationCounts counts;
+  uint32_t size = 0;  // Of the mutations.
+  uint32_t capacity = 0;
   bool is_formatted = false;
-
-  std::string_view GetMutations() const { return {mutations.data(), mutations.size()}; }
 };
 
 // Recycles entries, so that a steady stream of them allocates nothing, and keeps their totals.
@@ -63,10 +68,11 @@ class PendingEntryPool {
   size_t GetPutCount() const { return put_count_; }
 
  private:
-  std::unique_ptr<PendingEntry> TakeUnusedEntry();
+  std::unique_ptr<PendingEntry> TakeUnusedEntry(size_t size_class);
 
   const size_t cache_limit_bytes_;
-  std::vector<std::unique_ptr<PendingEntry>> unused_entries_;
+  std::vector<std::vector<std::unique_ptr<PendingEntry>>> unused_entries_;  // By size class.
+  size_t eviction_class_ = 0;
   size_t unused_bytes_ = 0;
   size_t used_bytes_ = 0;
   uint64_t log_bytes_ = 0;

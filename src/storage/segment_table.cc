@@ -8,6 +8,7 @@ SegmentTable::SegmentTable(PartitionContext& context)
     : context_(context),
       entry_charge_(context.geometry.page_bytes / GetEntriesPerPage(context.geometry) + 1),
       ordinals_(context.geometry.segment_count),
+      live_bytes_(context.geometry.segment_count),
       manifest_buffer_(GetManifestTransferBytes(context.geometry)) {
   segments_.reserve(context.geometry.segment_count);
 }
@@ -16,6 +17,7 @@ void SegmentTable::Load(const Manifest& manifest, uint32_t first_copy) {
   header = manifest.header;
   first_copy_ = first_copy;
   segments_.clear();
+  std::ranges::fill(live_bytes_, 0);
   free_.clear();
   sealed_log.clear();
   unsealed_log.clear();

@@ -14,7 +14,6 @@ namespace slotkv::storage {
 struct Segment {
   // What the next manifest will say. The log must already be durable as far as it relies on that.
   ManifestEntry entry;
-  uint32_t live_bytes = 0;     // The charges of the records that the index refers to.
   uint32_t written_bytes = 0;  // The charges of all footer entries.
   uint32_t tombstone_count = 0;
   SegmentOrdinal max_tombstone_origin = 0;
@@ -45,7 +44,11 @@ class SegmentTable {
 
   Segment& operator[](SegmentIndex index) { return segments_[index]; }
   const Segment& operator[](SegmentIndex index) const { return segments_[index]; }
-  // Returns the number of segments that have been pre-written.
+  // The charges of the records that the index refers to. Every overwrite changes those of a random
+  // segment, so they are in a dense array.
+  uint32_t& GetLiveBytes(SegmentIndex index) { return live_bytes_[index]; }
+  uint32_t GetLiveBytes(SegmentIndex index) const { return live_bytes_[index]; }
+  // Returns the number of segments that have been prepared.
   SegmentIndex GetCount() const { return segments_.size(); }
   size_t GetFreeCount() const { return free_.size(); }
 
@@ -70,7 +73,7 @@ class SegmentTable {
   // Adds `entry` to the footer of the unsealed log segment `index`.
   void AddLogFooterEntry(SegmentIndex index, const FooterEntry& entry);
 
-  // Adds the next segment of the file, which has been pre-written, as a free one.
+  // Adds the next segment of the file, which has been prepared, as a free one.
   void AddSegment();
   // Gives a free segment a new ordinal. Its `entry` stays free. Requires: GetFreeCount() > 0.
   SegmentIndex Allocate();
@@ -94,6 +97,7 @@ class SegmentTable {
   const uint32_t entry_charge_;
   std::vector<Segment> segments_;
   std::vector<std::atomic<SegmentOrdinal>> ordinals_;
+  std::vector<uint32_t> live_bytes_;
   std::deque<SegmentIndex> free_;
 
   DirectBuffer manifest_buffer_;

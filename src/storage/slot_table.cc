@@ -65,11 +65,13 @@ void SlotTable::RemoveFirstEntry(SlotState& state) {
   if (2 * size_t{state.first_entry_index} < state.entries.size()) return;
   state.entries.erase(state.entries.begin(), state.entries.begin() + state.first_entry_index);
   state.first_entry_index = 0;
-  // Memory for a long backlog must not stay with each slot that ever had one.
-  if (state.entries.empty() && state.entries.capacity() > 8) state.entries.clear();
+  // Returns to the inline storage, which is prefetched with the state.
+  if (state.entries.empty()) state.entries.clear();
 }
 
 void SlotTable::DiscardEntries(SlotState& state, Sequence first_sequence) {
+  if (state.GetLastSequence() < first_sequence) return;
+  max_discarded_id_ = std::max(max_discarded_id_, state.entries.back()->id);
   while (state.GetLastSequence() >= first_sequence) {
     ReleaseEntry(std::move(state.entries.back()));
     state.entries.pop_back();

@@ -19,7 +19,9 @@ struct SlotState {
   bool is_mark_queued = false;
   // The kInstall frame has been formatted and is not durable yet. No frame of the old generation
   // may follow it.
-  bool is_installing = false;
+  bool is_installing : 1 = false;
+  // Otherwise every uncommitted entry has the epoch of `committed`, which saves a cache miss.
+  bool may_have_other_epoch : 1 = false;
   ReplicaGeneration generation = 0;
   ReplicaGeneration copy_generation = 0;
   SegmentOrdinal mark_ordinal = 0;  // Of the segment with its newest mark.
@@ -39,6 +41,17 @@ struct SlotState {
   }
 
   Sequence GetLastSequence() const { return committed.sequence + GetUncommitted().size(); }
+
+  LogPosition GetLastPosition() const {
+    if (may_have_other_epoch && !GetUncommitted().empty()) return entries.back()->position;
+    return {committed.epoch, GetLastSequence()};
+  }
+
+  void AddEntry(std::unique_ptr<PendingEntry> entry) {
+    if (entries.empty()) may_have_other_epoch = false;
+    if (entry->position.epoch != committed.epoch) may_have_other_epoch = true;
+    entries.push_back(std::move(entry));
+  }
 
   bool HasGenerationBelow(ReplicaGeneration limit) const {
     return (generation != 0 && generation < limit) ||
@@ -90,6 +103,8 @@ class SlotTable {
   void RemoveFirstEntry(SlotState& state);
   // Removes the uncommitted entries from `first_sequence` on.
   void DiscardEntries(SlotState& state, Sequence first_sequence);
+  // No entry with a higher ID has been discarded.
+  uint64_t GetMaxDiscardedId() const { return max_discarded_id_; }
   // Gives the slot an empty log.
   void ResetLog(SlotState& state, ReplicaGeneration generation, LogPosition committed);
 
@@ -101,6 +116,7 @@ class SlotTable {
   PendingEntryPool pool_;
   std::vector<uint16_t> positions_;  // One more than each slot's index in `states_`, or zero.
   std::vector<SlotState> states_;
+  uint64_t max_discarded_id_ = 0;
 };
 
 }  // namespace slotkv::storage

@@ -74,8 +74,9 @@ std::optional<SegmentIndex> VictimSelector::FindOldest(uint64_t min_bytes) const
 
 uint64_t VictimSelector::GetKeptBytes(SegmentIndex index) const {
   const Segment& segment = segments_[index];
-  if (segment.max_tombstone_origin < GetTombstoneHorizon(index)) return segment.live_bytes;
-  return segment.live_bytes + uint64_t{segment.tombstone_count} * segments_.GetCharge(0);
+  if (segment.max_tombstone_origin < GetTombstoneHorizon(index))
+    return segments_.GetLiveBytes(index);
+  return segments_.GetLiveBytes(index) + uint64_t{segment.tombstone_count} * segments_.GetCharge(0);
 }
 
 uint64_t VictimSelector::GetReclaimableBytes(SegmentIndex index) const {
