@@ -12,7 +12,7 @@ namespace slotkv::storage {
 class BatchBuilder {
  public:
   BatchBuilder(PartitionContext& context, SegmentTable& segments)
-      : context_(context), segments_(segments), buffer_(context.geometry.max_batch_bytes) {}
+      : context_(context), segments_(segments), buffer_(context.buffers.AcquireBatchBuffer()) {}
 
   // Starts an empty batch. Requires: the log has a current segment, and no batch is being written.
   void Begin();

@@ -6,8 +6,11 @@
 #include <new>
 #include <span>
 #include <string_view>
+#include <vector>
 
 namespace slotkv::storage {
+
+class DirectBufferPool;
 
 // Owns uninitialized memory that is aligned for direct I/O. Moving it does not move the bytes.
 class DirectBuffer {
@@ -28,10 +31,17 @@ class DirectBuffer {
   std::string_view GetView() const { return {data(), size()}; }
 
  private:
+  friend DirectBufferPool;
+
   static constexpr std::align_val_t kAlignment{4096};
 
   struct Deleter {
-    void operator()(char* data) const { ::operator delete(data, kAlignment); }
+    void operator()(char* data) const {
+      if (free_list == nullptr) return ::operator delete(data, kAlignment);
+      free_list->push_back(data);
+    }
+
+    std::shared_ptr<std::vector<char*>> free_list;  // Of a pool, whose memory it keeps allocated.
   };
 
   std::unique_ptr<char, Deleter> data_;

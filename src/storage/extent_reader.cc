@@ -52,7 +52,7 @@ void ExtentReader::StartNextJob() {
   const std::vector<Extent> extents = PlanExtents(*active);
   size_t size = 0;
   for (const Extent& extent : extents) size += extent.end_offset - extent.offset;
-  active->buffer = DirectBuffer(size);
+  active->buffer = context_.buffers.Acquire(size);
   buffer_bytes_ += size;
   char* destination = active->buffer.data();
   for (const Extent& extent : extents) {

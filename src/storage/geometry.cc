@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/arena.h"
 #include "base/check.h"
 #include "storage/footer.h"
 #include "storage/log_format.h"
@@ -23,7 +24,8 @@ constexpr uint64_t kExpiryFormatVersion = 2;
 constexpr uint64_t kMinSegmentCount = 2 * kReservedSegmentCount;
 constexpr uint64_t kPreferredSegmentCount = 512;
 constexpr uint64_t kMaxSegmentBytes = 64 * kMiB;
-constexpr uint64_t kAllocationBytes = 4 * kKiB;  // A file system allocates whole blocks.
+constexpr uint64_t kMinPoolMemoryBytes = 128 * kMiB;  // Of a partition.
+constexpr uint64_t kAllocationBytes = 4 * kKiB;       // A file system allocates whole blocks.
 
 std::string EncodeLayout(const Geometry& geometry, uint64_t version) {
   std::string bytes(kLayoutMagic);
@@ -171,6 +173,7 @@ MemoryBudget ComputeMemoryBudget(const StoreOptions& options, const Geometry& ge
   budget.transfer_bytes = std::min<size_t>(geometry.segment_bytes / 4, 128 * kKiB);
   budget.read_bytes =
       std::clamp(memory_bytes / 256, 2 * budget.transfer_bytes, 4 * budget.transfer_bytes);
+  if (memory_bytes >= kMinPoolMemoryBytes) budget.pool_bytes = Arena::kHugePageBytes;
 
   const size_t uncommitted_bytes = 2 * budget.uncommitted_bytes + options.max_entry_bytes;
   // Each of the two ends of a background transfer can exceed its limit by one record.
@@ -178,8 +181,9 @@ MemoryBudget ComputeMemoryBudget(const StoreOptions& options, const Geometry& ge
       4 * budget.transfer_bytes + 2 * budget.read_bytes + 2 * geometry.max_record_bytes;
   // Two unsealed log segments, the open survivor segment, the cleaner and the scrubber.
   const size_t footer_bytes = 5 * GetPagesPerTransfer(geometry) * geometry.page_bytes;
-  budget.total_bytes = geometry.max_batch_bytes + uncommitted_bytes + transfer_bytes +
-                       footer_bytes + budget.retained_entry_count * RetainedLog::kBytesPerEntry +
+  budget.total_bytes = std::max<size_t>(geometry.max_batch_bytes, budget.pool_bytes) +
+                       uncommitted_bytes + transfer_bytes + footer_bytes +
+                       budget.retained_entry_count * RetainedLog::kBytesPerEntry +
                        SlotTable::GetMemoryBytes(options.partition_count) +
                        geometry.segment_count * (sizeof(Segment) + 2 * sizeof(ManifestEntry));
   return budget;

@@ -60,6 +60,7 @@ struct MemoryBudget {
   size_t retained_entry_count = 0;
   size_t transfer_bytes = 0;  // The usual size of a background read or write.
   size_t read_bytes = 0;      // Of background reads in flight, above which no more start.
+  size_t pool_bytes = 0;      // Of the DirectBufferPool. Zero if memory is short.
   size_t total_bytes = 0;
 };
 

@@ -8,6 +8,7 @@
 
 #include "io/event_loop.h"
 #include "protocol/slot_hash.h"
+#include "storage/direct_buffer_pool.h"
 #include "storage/geometry.h"
 #include "storage/io_scheduler.h"
 #include "storage/partition.h"
@@ -34,6 +35,7 @@ struct PartitionEnvironment {
 
 // What all components of one partition share. Threads: the owner core only.
 struct PartitionContext : PartitionEnvironment {
+  DirectBufferPool buffers{geometry, budget};
   PartitionStats stats;
   PartitionListener* listener = nullptr;
   Callback<void(const absl::Status&)> on_failure;

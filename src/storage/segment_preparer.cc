@@ -76,8 +76,9 @@ void SegmentPreparer::AllocateSegments() {
 
 void SegmentPreparer::StartWritingZeros() {
   // The cleaner's buffers are mostly idle while the file still grows.
-  zeros_ = DirectBuffer::CreateZeroed(
+  zeros_ = context_.buffers.Acquire(
       RoundUp(context_.budget.transfer_bytes, context_.geometry.block_bytes));
+  std::ranges::fill(zeros_.GetSpan(), 0);
   zeroed_bytes_ = 0;
   WriteZeros();
 }

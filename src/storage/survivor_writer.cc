@@ -104,7 +104,7 @@ void SurvivorWriter::WriteBlocks(size_t new_size) {
   const size_t remaining_bytes = buffered_bytes_ % context_.geometry.block_bytes;
   const size_t size = buffered_bytes_ - remaining_bytes;
   DirectBuffer buffer =
-      std::exchange(buffer_, new_size > 0 ? DirectBuffer(new_size) : DirectBuffer());
+      std::exchange(buffer_, new_size > 0 ? context_.buffers.Acquire(new_size) : DirectBuffer());
   StoreBytes(buffer_.data(), buffer.GetView().substr(size, remaining_bytes));
   buffered_bytes_ = remaining_bytes;
   if (size == 0) return;
