@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/instrumentation.h"
 #include "protocol/slot_hash.h"
+#include "storage/index/layout.h"
 #include "storage/list_pool.h"
 
 namespace slotkv::storage {
@@ -116,6 +117,12 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
     return true;
   }
 
+  void Prefetch(std::span<Lookup> lookups) override {
+    const Scope scope(*this);
+    context_.index->LookUp(lookups);
+    for (size_t index = 0; index < lookups.size(); ++index) PrefetchValuesAhead(lookups, index);
+  }
+
   void ReadFromFlash(const Lookup& lookup, FlashReadHandler& handler, uint32_t tag) override {
     const size_t partition = protocol::GetPartitionIndex(lookup.slot, context_.partitions.size());
     RecordSource* const source = context_.partitions[partition];
@@ -152,6 +159,9 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
   }
 
   void EndScope() override {
+    // The values have been copied by now, so their headers are in the CPU's cache.
+    std::ranges::for_each(hit_values_, RecordCacheHit);
+    hit_values_.clear();
     index_domain_.Leave(core_);
     ReleaseSegments();
   }
@@ -166,9 +176,13 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
   }
 
   void CountResults(std::span<const Lookup> lookups) {
-    const auto hit_count = std::ranges::count(lookups, Lookup::Result::kCached, &Lookup::result);
+    const size_t first_hit_count = hit_values_.size();
+    for (const Lookup& lookup : lookups) {
+      if (lookup.result == Lookup::Result::kCached) hit_values_.push_back(lookup.value.data());
+    }
+    const size_t hit_count = hit_values_.size() - first_hit_count;
     stats_.cache_hit_count.Add(hit_count);
-    if (hit_count == std::ssize(lookups)) return;
+    if (hit_count == lookups.size()) return;
     for (const Lookup& lookup : lookups) {
       if (lookup.result == Lookup::Result::kOnFlash) stats_.flash_lookup_count.Add();
       if (lookup.result == Lookup::Result::kAbsent) stats_.absent_count.Add();
@@ -265,7 +279,8 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
   LoopIndex core_;
   ReaderContext context_;
   EpochDomain& index_domain_;
-  uint64_t scope_epoch_ = 0;  // Of the segment domain.
+  uint64_t scope_epoch_ = 0;             // Of the segment domain.
+  std::vector<const char*> hit_values_;  // Of the current Scope.
   size_t congestion_count_;
   size_t waiter_count_ = 0;
   BufferPool buffers_;

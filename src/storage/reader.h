@@ -55,6 +55,10 @@ class Reader {
   virtual void LookUp(std::span<Lookup> lookups) = 0;
   virtual bool LookUpAtomically(std::span<Lookup> lookups) = 0;
 
+  // Fetches what a LookUp() of the same keys will read into the CPU's caches. Leaves the results
+  // unspecified. Requires: no Scope.
+  virtual void Prefetch(std::span<Lookup> lookups) = 0;
+
   // Reads the value that `lookup` found on flash, even if the key changes meanwhile, and offers it
   // to the cache. Copies the key. Calls `handler` exactly once, later, outside any Scope.
   // Requires: the Scope of the lookup.

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "storage/index/index.h"
+#include "storage/index/layout.h"
 
 namespace slotkv::storage {
 
@@ -67,6 +68,7 @@ class BenchmarkIndex {
     index_->LookUp({&lookup, 1});
     if (lookup.result == Lookup::Result::kCached) {
       SLOTKV_CHECK(LoadFixed<uint64_t>(lookup.value.data()) == id);
+      RecordCacheHit(lookup.value.data());
       return true;
     }
     SLOTKV_CHECK(lookup.result == Lookup::Result::kOnFlash);

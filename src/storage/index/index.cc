@@ -103,11 +103,6 @@ class NodeIndex final : public Index {
       MatchTags(probes);
       is_complete &= ReadEntries(group, probes, versions);
     }
-    for (const Lookup& lookup : lookups) {
-      if (lookup.result != Lookup::Result::kCached) continue;
-      // The header is not part of the immutable value.
-      (reinterpret_cast<Block*>(const_cast<char*>(lookup.value.data())) - 1)->RecordHit();
-    }
     return is_complete;
   }
 
@@ -153,9 +148,7 @@ class NodeIndex final : public Index {
         Block& block = probe.memory.GetBlock(match->word.GetBlock());
         lookup.result = Lookup::Result::kCached;
         lookup.value = {block.GetValue(), match->word.GetValueSize()};
-        // This starts the TLB misses. PrefetchValuesAhead() fetches the lines in between.
-        __builtin_prefetch(&block.hit_count);
-        __builtin_prefetch(block.GetValue() + lookup.value.size() - 1);
+        if (index < kFirstLineDistance) PrefetchValueStart(lookup.value);
       } else {
         lookup.result = Lookup::Result::kOnFlash;
         lookup.location = match->word.GetLocation();

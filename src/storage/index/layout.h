@@ -208,6 +208,13 @@ struct Block {
 };
 static_assert(sizeof(Block) == 2 * kGranuleBytes);
 
+// Tells the eviction policy that a value which Index::LookUp() found in the cache was used.
+// Requires: the value is still valid. Threads: any.
+inline void RecordCacheHit(const char* value) {
+  // The header is not part of the immutable value.
+  (reinterpret_cast<Block*>(const_cast<char*>(value)) - 1)->RecordHit();
+}
+
 // The address of an entry in a form that fits in a Block.
 struct EntryRef {
   LineRef page = 0;

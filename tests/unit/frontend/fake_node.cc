@@ -53,6 +53,11 @@ class FakeNode::FakeCore final : public storage::Reader, public replication::Wri
     return lookups.front().result != Lookup::Result::kContended;
   }
 
+  void Prefetch(std::span<Lookup> lookups) override {
+    SLOTKV_CHECK(!is_in_scope_);
+    node_.prefetched_key_count += lookups.size();
+  }
+
   void ReadFromFlash(const Lookup& lookup, storage::FlashReadHandler& handler,
                      uint32_t tag) override {
     SLOTKV_CHECK(is_in_scope_);

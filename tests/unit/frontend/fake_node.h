@@ -46,6 +46,7 @@ class FakeNode final : private storage::Store,
   bool are_writes_paused = false;
   protocol::KeyStatus write_status = protocol::KeyStatus::kOk;
 
+  size_t prefetched_key_count = 0;
   size_t lookup_call_count = 0;
   size_t confirmation_count = 0;
   size_t grant_request_count = 0;

@@ -120,6 +120,8 @@ class ConcurrencyTest : public testing::Test {
     const bool has_results = !is_atomic || index_->LookUpAtomically(lookups);
     for (size_t index = 0; has_results && index < keys.size(); ++index) {
       const uint64_t version = GetCheckedVersion(get_id(index), lookups[index]);
+      if (lookups[index].result == Lookup::Result::kCached)
+        RecordCacheHit(lookups[index].value.data());
       if (index < kGroupKeyCount && version != 0 && version < committed_version) ++violation_count_;
       if (is_atomic && version != GetCheckedVersion(0, lookups[0])) ++violation_count_;
     }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/index/index.h"
+#include "storage/index/layout.h"
 
 namespace slotkv::storage {
 
@@ -40,6 +41,7 @@ class TestIndex {
     const std::string key = MakeKey(id);
     Lookup lookup{.key = key, .slot = slot};
     index_->LookUp({&lookup, 1});
+    if (lookup.result == Lookup::Result::kCached) RecordCacheHit(lookup.value.data());
     lookup.key = {};
     return lookup;
   }

@@ -134,6 +134,21 @@ TEST_P(ReaderTest, MissTakesOneReadAndFillsTheCacheFromAnyCore) {
   }
 }
 
+TEST_P(ReaderTest, LookupCountsAsAHitButPrefetchDoesNot) {
+  Put(1, "value");
+  GetFromFlash(kOwnerCore, 1);
+  const std::string key = MakeKey(1);
+  Lookup lookup{.key = key, .slot = kSlot};
+  index_.GetIndex().LookUp({&lookup, 1});
+  ASSERT_EQ(lookup.result, Lookup::Result::kCached);
+  const Block& block = *(reinterpret_cast<const Block*>(lookup.value.data()) - 1);
+  readers_[kOtherCore]->Prefetch({&lookup, 1});
+  EXPECT_EQ(block.hit_count.Load(), 0);
+  EXPECT_EQ(readers_[kOtherCore]->GetStats().cache_hit_count.Get(), 0);
+  StartGet(kOtherCore, 1, 0);
+  EXPECT_EQ(block.hit_count.Load(), 1);
+}
+
 TEST_P(ReaderTest, ConcurrentMissesShareOneReadAndCongestTheReader) {
   Put(1, "value");
   for (uint32_t tag = 0; tag < 1000; ++tag) StartGet(kOtherCore, 1, tag);
