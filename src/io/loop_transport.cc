@@ -72,11 +72,11 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
 
   bool IsResponsive() const override { return active_ != nullptr && active_->IsResponsive(); }
 
-  void Accept(const PeerHandshake& handshake, Socket socket) {
+  void Accept(const PeerSession& session, Socket socket) {
     // The peer dials again only after giving up its earlier connection.
     if (active_ == accepted_.get()) active_ = nullptr;
-    accepted_ = std::make_unique<PeerConnection>(loop_, *transport_.identity_, GetOwner(),
-                                                 handshake, std::move(socket));
+    accepted_ = std::make_unique<PeerConnection>(loop_, *transport_.identity_, GetOwner(), session,
+                                                 std::move(socket));
     OnEstablished(*accepted_);
   }
 
@@ -87,6 +87,15 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
         SLOTKV_PROBE("peer.older_incarnation_closed");
         OnFailure(*connection, absl::UnavailableError("a newer incarnation has connected"));
       }
+    }
+  }
+
+  void CheckSessions() {
+    for (PeerConnection* connection : {dialed_.get(), accepted_.get()}) {
+      if (connection == nullptr || !connection->IsEstablished()) continue;
+      const absl::Status status =
+          CheckSession(transport_.identity_->security, connection->GetSession());
+      if (!status.ok()) OnFailure(*connection, status);
     }
   }
 
@@ -221,13 +230,18 @@ void LoopTransport::ResumeInput() {
   paused_links_.clear();
 }
 
-void LoopTransport::Accept(const PeerHandshake& handshake, Socket socket) {
-  if (handler_ == nullptr) return;
-  const PeerHello& hello = handshake.dialer;
+void LoopTransport::SetIdentity(PeerIdentity identity) {
+  identity_ = std::move(identity);
+  for (const auto& [endpoint, link] : links_) link->CheckSessions();
+}
+
+void LoopTransport::Accept(const PeerSession& session, Socket socket) {
+  if (handler_ == nullptr || !CheckSession(identity_->security, session).ok()) return;
+  const PeerHello& hello = session.hellos.dialer;
   if (const absl::Status status = AdmitMember({hello.node, hello.incarnation}); !status.ok()) {
     return LogPeerFailure("refused a peer", status, last_refusal_);
   }
-  FindOrCreateLink({hello.node, hello.source_loop}).Accept(handshake, std::move(socket));
+  FindOrCreateLink({hello.node, hello.source_loop}).Accept(session, std::move(socket));
 }
 
 absl::Status LoopTransport::AdmitMember(Member member) {

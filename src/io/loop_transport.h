@@ -25,9 +25,10 @@ class LoopTransport final : public PeerTransport {
   void ResumeInput() override;
 
   EventLoop& GetLoop() { return loop_; }
-  void Enable(PeerIdentity identity) { identity_ = std::move(identity); }
+  // Enables connections, or replaces their security and closes those that it does not accept.
+  void SetIdentity(PeerIdentity identity);
   // Takes the socket of a dialer that is authenticated.
-  void Accept(const PeerHandshake& handshake, Socket socket);
+  void Accept(const PeerSession& session, Socket socket);
   // Closes the connections to older incarnations of `member.node`, and refuses them from now on.
   // Fails if a newer incarnation is known.
   absl::Status AdmitMember(Member member);

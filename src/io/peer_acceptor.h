@@ -10,14 +10,13 @@ namespace slotkv::io {
 class PeerAcceptor {
  public:
   static constexpr std::chrono::seconds kHandshakeTimeout{2};
-  // One more connection closes the oldest one that is not authenticated yet.
-  static constexpr size_t kMaxHandshakeCount = 1024;
 
-  using DialerCallback = Callback<void(const PeerHandshake&, Socket)>;
+  using DialerCallback = Callback<void(PeerSession, Socket)>;
 
-  // `on_authenticated` gets only dialers whose target loop exists.
-  PeerAcceptor(EventLoop& loop, PeerIdentity identity, size_t serving_loop_count,
-               DialerCallback on_authenticated);
+  // `on_authenticated` gets only dialers whose target loop exists. `identity` outlives this
+  // object, and its security may change.
+  PeerAcceptor(EventLoop& loop, const PeerIdentity& identity, size_t serving_loop_count,
+               size_t max_handshake_count, DialerCallback on_authenticated);
 
   void Accept(Socket socket);
 
@@ -30,20 +29,23 @@ class PeerAcceptor {
 
    private:
     size_t OnReceive(std::string_view input) override;
-    void OnClose(const absl::Status& /*status*/) override { Destroy(); }
+    void OnClose(const absl::Status& status) override;
+    void StartTls();
     absl::Status Authenticate(std::string_view input);
+    void Refuse(const absl::Status& status);
     void Destroy() { acceptor_.handshakes_.erase(position_); }
 
     PeerAcceptor& acceptor_;
     std::list<Handshake>::iterator position_;
-    PeerHandshake hellos_;
+    PeerSession session_;
     std::unique_ptr<Timer> timeout_timer_;
     std::unique_ptr<Stream> stream_;
   };
 
   EventLoop& loop_;
-  PeerIdentity identity_;
+  const PeerIdentity& identity_;
   size_t serving_loop_count_;
+  size_t max_handshake_count_;
   DialerCallback on_authenticated_;
   std::list<Handshake> handshakes_;  // Oldest first.
   absl::Status last_refusal_;

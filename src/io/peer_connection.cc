@@ -3,6 +3,7 @@
 #include <array>
 #include <utility>
 
+#include "base/address.h"
 #include "base/check.h"
 #include "base/instrumentation.h"
 #include "base/prefetch.h"
@@ -16,7 +17,8 @@ constexpr size_t kMaxBatchesPerTask = 4;
 
 PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
                                PeerSender peer)
-    : identity_(identity),
+    : loop_(loop),
+      identity_(identity),
       owner_(owner),
       peer_(peer),
       tick_timer_(loop.CreateTimer([this] { Tick(); })) {}
@@ -24,22 +26,24 @@ PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Ow
 PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
                                PeerEndpoint target, const std::string& address)
     : PeerConnection(loop, identity, owner, {.member = {target.node}, .loop = target.loop}) {
-  handshake_.dialer = MakeHello(identity, loop);
-  handshake_.dialer.source_loop = loop.GetIndex();
-  handshake_.dialer.target_loop = target.loop;
+  host_ = ParseAddress(address).value_or(Address{}).host;
+  session_.hellos.dialer = MakeHello(identity, loop);
+  session_.hellos.dialer.source_loop = loop.GetIndex();
+  session_.hellos.dialer.target_loop = target.loop;
   stream_ = loop.Connect(address, *this);
   is_awaiting_answer_ = true;
   StartTicking();
 }
 
 PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
-                               const PeerHandshake& handshake, Socket socket)
+                               const PeerSession& session, Socket socket)
     : PeerConnection(loop, identity, owner,
-                     {.member = {handshake.dialer.node, handshake.dialer.incarnation},
-                      .loop = handshake.dialer.source_loop}) {
+                     {.member = {session.hellos.dialer.node, session.hellos.dialer.incarnation},
+                      .loop = session.hellos.dialer.source_loop}) {
   state_ = State::kEstablished;
-  stream_ = loop.Adopt(std::move(socket), *this);
-  Write(AsBytes(ComputeProof(identity, handshake, PeerRole::kAcceptor)));
+  session_ = session;
+  stream_ = AdoptSocket(loop, std::move(socket), *this);
+  Write(AsBytes(ComputeProof(identity, session, PeerRole::kAcceptor)));
 }
 
 void PeerConnection::CommitFrames(size_t size) {
@@ -78,25 +82,41 @@ void PeerConnection::OnClose(const absl::Status& status) {
 
 absl::Status PeerConnection::ReceiveHello(std::string_view& input) {
   if (input.size() < sizeof(PeerHello)) return absl::OkStatus();
-  handshake_.acceptor = LoadFixed<PeerHello>(input.data());
+  session_.hellos.acceptor = LoadFixed<PeerHello>(input.data());
   input.remove_prefix(sizeof(PeerHello));
-  SLOTKV_RETURN_IF_ERROR(CheckHello(identity_, handshake_.acceptor));
-  if (handshake_.acceptor.node != peer_.member.node) {
+  SLOTKV_RETURN_IF_ERROR(CheckHello(identity_, session_.hellos.acceptor));
+  if (session_.hellos.acceptor.node != peer_.member.node) {
     return absl::FailedPreconditionError(
-        fmt::format("node {} listens at the address", handshake_.acceptor.node));
+        fmt::format("node {} listens at the address", session_.hellos.acceptor.node));
   }
-  peer_.member.incarnation = handshake_.acceptor.incarnation;
-  Write(AsBytes(handshake_.dialer));
-  Write(AsBytes(ComputeProof(identity_, handshake_, PeerRole::kDialer)));
-  state_ = State::kAwaitingProof;
+  peer_.member.incarnation = session_.hellos.acceptor.incarnation;
+  // The proofs cover the hello's flags, so clearing them in transit fails the handshake.
+  session_.is_encrypted = identity_.security.dialer_tls.IsEnabled() &&
+                          (session_.hellos.acceptor.flags & PeerHello::kSupportsTls) != 0;
+  if (!session_.is_encrypted) {
+    SendProof();
+    return absl::OkStatus();
+  }
+  stream_->Detach([this](Socket socket) {
+    stream_ = StartTls(loop_, std::move(socket), identity_.security.dialer_tls, host_, *this);
+    SendProof();
+  });
   return absl::OkStatus();
+}
+
+void PeerConnection::SendProof() {
+  session_.secret = GetPeerSecrets(identity_.security).front();
+  Write(AsBytes(session_.hellos.dialer));
+  Write(AsBytes(ComputeProof(identity_, session_, PeerRole::kDialer)));
+  state_ = State::kAwaitingProof;
 }
 
 absl::Status PeerConnection::ReceiveProof(std::string_view& input) {
   if (input.size() < sizeof(PeerProof)) return absl::OkStatus();
   SLOTKV_RETURN_IF_ERROR(
-      CheckProof(identity_, handshake_, PeerRole::kAcceptor, LoadFixed<PeerProof>(input.data())));
+      CheckProof(identity_, session_, PeerRole::kAcceptor, LoadFixed<PeerProof>(input.data())));
   input.remove_prefix(sizeof(PeerProof));
+  SLOTKV_RETURN_IF_ERROR(CheckSession(identity_.security, session_));
   SLOTKV_RETURN_IF_ERROR(owner_.AdmitPeer(peer_.member));
   state_ = State::kEstablished;
   is_awaiting_answer_ = false;

@@ -36,10 +36,11 @@ class PeerConnection final : StreamHandler {
                  const std::string& address);
   // Serves the `socket` of an authenticated dialer, and ends its handshake.
   PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
-                 const PeerHandshake& handshake, Socket socket);
+                 const PeerSession& session, Socket socket);
 
   bool IsEstablished() const { return state_ == State::kEstablished; }
   const PeerSender& GetPeer() const { return peer_; }
+  const PeerSession& GetSession() const { return session_; }
   size_t GetBacklogBytes() const { return stream_->GetOutputBytes(); }
   // It grows whenever a message is sent, and within a tick of one being received.
   uint64_t GetWrittenBytes() const { return written_bytes_; }
@@ -63,15 +64,18 @@ class PeerConnection final : StreamHandler {
   absl::Status ReceiveProof(std::string_view& input);
   absl::Status ReceiveFrames(std::string_view& input);
 
+  void SendProof();
   void Write(std::string_view bytes);
   void StartTicking();
   void Tick();
   uint64_t CountTakenBytes() const { return written_bytes_ - GetBacklogBytes(); }
 
+  EventLoop& loop_;
   const PeerIdentity& identity_;
   Owner& owner_;
   PeerSender peer_;
-  PeerHandshake handshake_;
+  std::string host_;  // Of the acceptor, which its certificate must name.
+  PeerSession session_;
   State state_ = State::kAwaitingHello;
   bool is_ticking_ = false;
   bool is_paused_ = false;

@@ -36,16 +36,17 @@ class PeerNetworkImpl final : public PeerNetwork {
   }
 
   void Start(const std::string& cluster_id, Incarnation incarnation) override {
-    const PeerIdentity identity{{options_.node, incarnation}, cluster_id, options_.secret};
-    control_transport_.Enable(identity);
-    for (LoopTransport& transport : serving_transports_) {
-      control_loop_.Post(transport.GetLoop().GetIndex(),
-                         [&transport, identity] { transport.Enable(identity); });
-    }
-    acceptor_.emplace(control_loop_, identity, serving_transports_.size(),
-                      [this](const PeerHandshake& handshake, Socket socket) {
-                        PassToTargetLoop(handshake, std::move(socket));
+    identity_ = {{options_.node, incarnation}, cluster_id, options_.security};
+    PublishIdentity();
+    acceptor_.emplace(control_loop_, identity_, serving_transports_.size(),
+                      options_.max_handshake_count, [this](PeerSession session, Socket socket) {
+                        PassToTargetLoop(std::move(session), std::move(socket));
                       });
+  }
+
+  void SetSecurity(const PeerSecurity& security) override {
+    options_.security = identity_.security = security;
+    if (acceptor_.has_value()) PublishIdentity();
   }
 
  private:
@@ -55,14 +56,24 @@ class PeerNetworkImpl final : public PeerNetwork {
                 [&target, member] { target.AdmitMember(member).IgnoreError(); });
   }
 
-  void PassToTargetLoop(const PeerHandshake& handshake, Socket socket) {
-    const LoopIndex target = handshake.dialer.target_loop;
-    control_loop_.Post(target, [this, target, handshake, socket = std::move(socket)]() mutable {
-      GetTransport(target).Accept(handshake, std::move(socket));
-    });
+  void PublishIdentity() {
+    control_transport_.SetIdentity(identity_);
+    for (LoopTransport& transport : serving_transports_) {
+      control_loop_.Post(transport.GetLoop().GetIndex(),
+                         [&transport, identity = identity_] { transport.SetIdentity(identity); });
+    }
+  }
+
+  void PassToTargetLoop(PeerSession session, Socket socket) {
+    const LoopIndex target = session.hellos.dialer.target_loop;
+    control_loop_.Post(
+        target, [this, target, session = std::move(session), socket = std::move(socket)]() mutable {
+          GetTransport(target).Accept(session, std::move(socket));
+        });
   }
 
   PeerNetworkOptions options_;
+  PeerIdentity identity_;
   EventLoop& control_loop_;
   LoopTransport control_transport_;
   std::deque<LoopTransport> serving_transports_;

@@ -15,8 +15,10 @@
 #include <string>
 #include <string_view>
 
+#include "base/secrets.h"
 #include "base/types.h"
 #include "io/event_loop.h"
+#include "io/tls_stream.h"
 
 namespace slotkv::io {
 
@@ -74,11 +76,23 @@ class PeerTransport {
   virtual void ResumeInput() = 0;
 };
 
+// How nodes authenticate each other.
+struct PeerSecurity {
+  // Proven in both directions by HMAC challenges; never sent. None is equivalent to an empty one.
+  Secrets secrets;
+  // Both are enabled, or neither. Two nodes use mutual TLS if both have it enabled.
+  TlsEndpoint acceptor_tls;
+  TlsEndpoint dialer_tls;
+  bool is_tls_required = false;
+};
+
 struct PeerNetworkOptions {
   NodeId node = kNoNode;
   std::string listen_address;
-  std::string secret;  // Proven in both directions by HMAC challenges; never sent.
+  PeerSecurity security;
   size_t max_backlog_bytes = 4 * kMiB;
+  // One more connection closes the oldest one that is not authenticated yet.
+  size_t max_handshake_count = 1024;
 };
 
 // The transports of all loops of one node.
@@ -95,6 +109,9 @@ class PeerNetwork {
   // Enables connections, to nodes of the cluster `cluster_id` only. Call it once, on the control
   // loop. Tasks that the control loop sends afterwards find every transport enabled.
   virtual void Start(const std::string& cluster_id, Incarnation incarnation) = 0;
+  // Also closes the connections whose secret, or plaintext, is no longer accepted. It must not
+  // enable or disable TLS. Threads: the control loop.
+  virtual void SetSecurity(const PeerSecurity& security) = 0;
 };
 
 }  // namespace slotkv::io

@@ -16,12 +16,17 @@ namespace slotkv::io {
 struct PeerIdentity {
   Member member;
   std::string cluster_id;
-  std::string secret;
+  PeerSecurity security;
 };
+
+// Returns the secrets that `security` accepts. A dialer proves the first.
+std::span<const std::string> GetPeerSecrets(const PeerSecurity& security);
 
 struct PeerHello {
   static constexpr uint32_t kMagic = 0x50564B53;  // "SKVP".
   static constexpr uint16_t kVersion = 1;
+  static constexpr uint32_t kSupportsTls = 1;
+  static constexpr uint32_t kRequiresTls = 2;
 
   uint32_t magic = kMagic;
   uint16_t version = kVersion;
@@ -31,7 +36,7 @@ struct PeerHello {
   std::array<uint64_t, 2> nonce{};
   LoopIndex source_loop = 0;  // The acceptor leaves both loops zero.
   LoopIndex target_loop = 0;
-  uint32_t reserved = 0;
+  uint32_t flags = 0;
 };
 static_assert(sizeof(PeerHello) == 48);
 
@@ -44,14 +49,24 @@ struct PeerHandshake {
   PeerHello dialer;
 };
 
+// What the handshake of one connection uses.
+struct PeerSession {
+  PeerHandshake hellos;
+  std::string secret;
+  bool is_encrypted = false;
+};
+
 // Draws the nonce from `loop`.
 PeerHello MakeHello(const PeerIdentity& identity, EventLoop& loop);
-// Checks that `hello` comes from another node of the same cluster and protocol version.
+// Checks that `hello` comes from another node of the same cluster and protocol version, and that
+// neither side requires TLS while the other lacks it.
 absl::Status CheckHello(const PeerIdentity& identity, const PeerHello& hello);
-PeerProof ComputeProof(const PeerIdentity& identity, const PeerHandshake& handshake, PeerRole role);
+PeerProof ComputeProof(const PeerIdentity& identity, const PeerSession& session, PeerRole role);
 // Checks the `proof` that the peer with `role` sent, in constant time.
-absl::Status CheckProof(const PeerIdentity& identity, const PeerHandshake& handshake, PeerRole role,
+absl::Status CheckProof(const PeerIdentity& identity, const PeerSession& session, PeerRole role,
                         const PeerProof& proof);
+// Checks that `security` accepts the secret and the transport of `session`.
+absl::Status CheckSession(const PeerSecurity& security, const PeerSession& session);
 
 struct FrameHeader {
   static constexpr uint32_t kKeepaliveSize = UINT32_MAX;  // No message follows.

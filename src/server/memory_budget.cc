@@ -24,7 +24,8 @@ size_t ComputeConnectionReserve(const NodeOptions& options, size_t frontend_byte
 
 absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t core_count) {
   // Each core adds an io_uring, receive buffers and a stack.
-  const size_t fixed_bytes = options.process_overhead_bytes * (10 + core_count) / 10;
+  const size_t fixed_bytes =
+      options.process_overhead_bytes * (10 + core_count) / 10 + options.handshake_bytes;
   if (options.memory_bytes <= 2 * fixed_bytes) {
     return absl::InvalidArgumentError(
         fmt::format("memory is {} MiB, but a node with {} cores needs more than {} MiB",

@@ -56,6 +56,11 @@ class WiredNode final : public Node,
     return absl::OkStatus();
   }
 
+  void SetSecurity(const SecurityOptions& security) override {
+    frontend_->SetAccessPolicy(security.clients);
+    network_->SetSecurity(security.peers);
+  }
+
   void Shutdown() override {
     if (std::exchange(is_shutting_down_, true)) return;
     agent_->PrepareShutdown([this] { Exit(absl::OkStatus()); });
@@ -89,8 +94,9 @@ class WiredNode final : public Node,
     const io::PeerNetworkOptions network_options{
         .node = options_.node,
         .listen_address = options_.peer_listen_address,
-        .secret = options_.peer_secret,
-        .max_backlog_bytes = 6 * budget_.link_window_bytes + 2 * options_.max_entry_bytes};
+        .security = options_.security.peers,
+        .max_backlog_bytes = 6 * budget_.link_window_bytes + 2 * options_.max_entry_bytes,
+        .max_handshake_count = options_.max_peer_handshake_count};
     SLOTKV_RETURN_IF_ERROR(
         Assign(network_, environment_.create_peer_network(
                              network_options, environment_.control_loop, environment_.loops)));
@@ -117,7 +123,7 @@ class WiredNode final : public Node,
   absl::Status CreateFrontend() {
     const FrontendOptions options{.node = options_.node,
                                   .listen_address = options_.client_listen_address,
-                                  .password = options_.password,
+                                  .access = options_.security.clients,
                                   .partition_count = identity_.partition_count,
                                   .max_connection_count = options_.max_connection_count,
                                   .memory_bytes = budget_.frontend_bytes,

@@ -14,8 +14,14 @@
 #include "io/peer_transport.h"
 #include "protocol/limits.h"
 #include "replication/read_gate.h"
+#include "server/frontend/access_policy.h"
 
 namespace slotkv::server {
+
+struct SecurityOptions {
+  ClientAccessPolicy clients;
+  io::PeerSecurity peers;
+};
 
 struct NodeOptions {
   NodeId node = kNoNode;
@@ -25,12 +31,13 @@ struct NodeOptions {
   std::string client_advertised_address;
   std::string peer_listen_address;
   std::string peer_advertised_address;
-  std::string password;
-  std::string peer_secret;
+  SecurityOptions security;
   size_t partition_count = 0;  // Applies to a new data directory. Zero: one per core.
   size_t memory_bytes = 0;     // The limit of the whole process.
   uint64_t disk_bytes = 0;
   size_t max_connection_count = 10000;
+  size_t max_peer_handshake_count = io::PeerNetworkOptions().max_handshake_count;
+  size_t handshake_bytes = 0;  // The part of `memory_bytes` that is for TLS handshakes.
   replication::ReadMode read_mode = replication::ReadMode::kLease;
   bool allows_follower_reads = true;
   Duration repair_delay = std::chrono::minutes(5);
@@ -63,6 +70,9 @@ class Node {
                                                       NodeEnvironment environment);
   virtual ~Node() = default;
 
+  // Replaces the secrets and certificates, and closes the connections that are no longer accepted.
+  // It must not enable or disable TLS. Threads: the control loop.
+  virtual void SetSecurity(const SecurityOptions& security) = 0;
   // Hands over leadership, then calls `on_exit` with an OK status. Threads: the control loop.
   virtual void Shutdown() = 0;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdlib>
 #include <fstream>
 #include <iostream>
 
@@ -29,25 +28,6 @@ void WriteFile(const std::filesystem::path& path, std::string_view contents) {
   std::ofstream file(temporary_path, std::ios::binary);
   if (!(file << contents << std::flush)) ThrowSystemError("cannot write {}", temporary_path);
   std::filesystem::rename(temporary_path, path);
-}
-
-std::string ReadSecret(const std::filesystem::path& path, const char* variable) {
-  if (path.empty()) {
-    const char* const value = std::getenv(variable);
-    return value == nullptr ? "" : value;
-  }
-  constexpr size_t kMaxFileBytes = 512;
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  std::string secret = ReadFile(path, kMaxFileBytes + 1);
-  const bool is_too_large = secret.size() > kMaxFileBytes;
-  if (secret.starts_with(kByteOrderMark)) secret.erase(0, kByteOrderMark.size());
-  secret.erase(secret.find_last_not_of("\r\n") + 1);
-  if (is_too_large || secret.empty() ||
-      secret.find_first_of(std::string_view("\r\n\0", 3)) != std::string::npos) {
-    ThrowError("{} must hold the secret as one line of UTF-8 text, in 1 to {} bytes", path.string(),
-               kMaxFileBytes);
-  }
-  return secret;
 }
 
 }  // namespace slotkv::tools

@@ -52,7 +52,8 @@ sigset_t BlockSignals() {
   std::signal(SIGXFSZ, SIG_IGN);
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGINT, kExitSignal}) sigaddset(&signals, signal_number);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, kExitSignal})
+    sigaddset(&signals, signal_number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
@@ -66,7 +67,21 @@ void LogLoopStatistics(io::Runtime& runtime) {
   }
 }
 
-void RunNode(const ServerConfig& config) {
+// Reads the configuration again, and applies its secrets, certificates and TLS modes.
+void ReloadSecurity(const ServerConfigLoader& loader, const server::NodeOptions& running_options,
+                    HandshakePools& pools, io::Runtime& runtime, server::Node& node) try {
+  // They are checked against the addresses in use, which the file may no longer name.
+  server::SecurityOptions security = LoadSecurityOptions(loader.Load().security, running_options);
+  pools.AssignPools(security);
+  runtime.PostFromAnyThread(kControlLoop, [&node, security] {
+    node.SetSecurity(security);
+    spdlog::info("Reloaded the secrets and certificates");
+  });
+} catch (const std::exception& error) {
+  spdlog::error("The reload failed, and changed nothing: {}", error.what());
+}
+
+void RunNode(ServerConfig config, const ServerConfigLoader& loader) {
   const sigset_t signals = BlockSignals();
   std::promise<absl::Status> exit_promise;
   std::future<absl::Status> exit_status = exit_promise.get_future();
@@ -77,7 +92,9 @@ void RunNode(const ServerConfig& config) {
 
   const auto file_system = GetValueOrThrow(io::OpenPosixFileSystem(config.data_directory));
   const auto runtime = GetValueOrThrow(io::Runtime::Create(config.runtime));
-  const auto store = control::CreateEtcdStore(runtime->GetControlLoop(), config.etcd_endpoints);
+  const auto store = control::CreateEtcdStore(runtime->GetControlLoop(), config.etcd_endpoints,
+                                              config.etcd_access);
+  HandshakePools pools(*runtime, config.node);
   const auto loops = runtime->GetServingLoops();
   const auto node = GetValueOrThrow(server::Node::Create(
       config.node,
@@ -91,10 +108,15 @@ void RunNode(const ServerConfig& config) {
   while (exit_status.wait_for(Duration::zero()) != std::future_status::ready) {
     int signal_number = 0;
     sigwait(&signals, &signal_number);
+    if (signal_number == SIGHUP) {
+      ReloadSecurity(loader, config.node, pools, *runtime, *node);
+      continue;
+    }
     if (signal_number == kExitSignal || std::exchange(is_shutting_down, true)) continue;
     spdlog::info("Received SIG{}; handing over leadership", sigabbrev_np(signal_number));
     runtime->PostFromAnyThread(kControlLoop, [&node] { node->Shutdown(); });
   }
+  pools.Stop();
   runtime->Stop();
   LogLoopStatistics(*runtime);
   ThrowIfError(exit_status.get());
@@ -123,7 +145,7 @@ int RunProgram(int argc, char** argv) {
     }
     spdlog::set_level(config.log_level);
     ConfigureDescriptorLimit(config);
-    RunNode(config);
+    RunNode(std::move(config), loader);
     return EXIT_SUCCESS;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;

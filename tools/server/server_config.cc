@@ -10,6 +10,7 @@
 
 #include "base/address.h"
 #include "tools/common/errors.h"
+#include "tools/common/etcd_options.h"
 #include "tools/common/files.h"
 #include "tools/common/option_values.h"
 
@@ -77,6 +78,22 @@ spdlog::level::level_enum ParseLogLevel(Text text) {
       text, {{"debug", debug}, {"info", info}, {"warning", warn}, {"error", err}});
 }
 
+TlsMode ParseTlsMode(Text text) {
+  return ParseChoice<TlsMode>(
+      text,
+      {{"off", TlsMode::kOff}, {"optional", TlsMode::kOptional}, {"required", TlsMode::kRequired}});
+}
+
+template <std::string SecurityConfig::*kField>
+void SetSecurityField(Config& config, Text text) {
+  config.security.*kField = text;
+}
+
+template <std::string control::EtcdAccess::*kField>
+void SetEtcdField(Config& config, Text text) {
+  config.etcd_access.*kField = text;
+}
+
 // Applied in this order.
 constexpr auto kKeys = std::to_array<Key>({
     {"node", kRequired, "Node ID, unique in the cluster",
@@ -113,10 +130,38 @@ constexpr auto kKeys = std::to_array<Key>({
      [](Config& config, Text text) {
        config.node.peer_advertised_address = NormalizeAddress(text);
      }},
-    {"password_file", "", "File with the clients' password; default: $SLOTKV_PASSWORD",
-     [](Config& config, Text text) { config.password_file = text; }},
+    {"password_file", "", "File with the read-write password; default: $SLOTKV_PASSWORD",
+     SetSecurityField<&SecurityConfig::password_file>},
+    {"read_only_password_file", "", "The read-only password; default: $SLOTKV_READ_ONLY_PASSWORD",
+     SetSecurityField<&SecurityConfig::read_only_password_file>},
+    {"admin_password_file", "", "The admin password; default: $SLOTKV_ADMIN_PASSWORD",
+     SetSecurityField<&SecurityConfig::admin_password_file>},
     {"peer_secret_file", "", "File with the nodes' shared secret; default: $SLOTKV_PEER_SECRET",
-     [](Config& config, Text text) { config.peer_secret_file = text; }},
+     SetSecurityField<&SecurityConfig::peer_secret_file>},
+    {"tls_certificate_file", "", "The node's certificate and intermediate CAs; enables TLS",
+     SetSecurityField<&SecurityConfig::tls_certificate_file>},
+    {"tls_key_file", "", "The certificate's key; default: in tls_certificate_file",
+     SetSecurityField<&SecurityConfig::tls_key_file>},
+    {"tls", "", "For clients: off, optional or required; default: required with a certificate",
+     [](Config& config, Text text) { config.security.tls = ParseTlsMode(text); }},
+    {"tls_client_ca_file", "", "If set, TLS clients need a certificate from these CAs",
+     SetSecurityField<&SecurityConfig::tls_client_ca_file>},
+    {"peer_tls", "", "For peers: off, optional or required; default: required with a certificate",
+     [](Config& config, Text text) { config.security.peer_tls = ParseTlsMode(text); }},
+    {"peer_tls_ca_file", "", "The CAs that issue the nodes' certificates",
+     SetSecurityField<&SecurityConfig::peer_tls_ca_file>},
+    {"peer_tls_server_name", "", "Name in the peers' certificates; default: their hosts",
+     SetSecurityField<&SecurityConfig::peer_tls_server_name>},
+    {"etcd_ca_file", "", "The CAs that issue etcd's certificates; enables TLS",
+     SetEtcdField<&control::EtcdAccess::ca_file>},
+    {"etcd_certificate_file", "", "Client certificate for etcd",
+     SetEtcdField<&control::EtcdAccess::certificate_file>},
+    {"etcd_key_file", "", "Key of the client certificate for etcd",
+     SetEtcdField<&control::EtcdAccess::key_file>},
+    {"etcd_user", "", "User, if etcd has authentication enabled",
+     SetEtcdField<&control::EtcdAccess::user>},
+    {"etcd_password_file", "", "File with etcd_user's password; default: $SLOTKV_ETCD_PASSWORD",
+     SetEtcdField<&control::EtcdAccess::password_file>},
     {"cpus", "", "Processors to pin to, such as 0-3,8; default: all, or none if cores is set",
      [](Config& config, Text text) {
        config.runtime.cpus = ParseCpuList(text);
@@ -133,9 +178,8 @@ constexpr auto kKeys = std::to_array<Key>({
        config.node.partition_count = ParseInteger(text, 1, kMaxCoreCount);
      }},
     {"max_connections", "10000", "Limit of client connections",
-     [](Config& config, Text text) {
-       config.node.max_connection_count = ParseInteger(text, 1, 1'000'000);
-     }},
+     [](Config& config,
+        Text text) { config.node.max_connection_count = ParseInteger(text, 1, 1'000'000); }},
     {"read_mode", "lease", "lease, or confirm if the clock can freeze while the machine is paused",
      [](Config& config, Text text) { config.node.read_mode = ParseReadMode(text); }},
     {"follower_reads", "on", "on lets clients that ask for it read from followers; off does not",
@@ -191,18 +235,6 @@ void ValidateAddresses(const server::NodeOptions& node) {
   }
 }
 
-void ValidateSecrets(const server::NodeOptions& node) {
-  for (Text address : {node.client_listen_address, node.peer_listen_address}) {
-    if (IsLoopback(GetValueOrThrow(ParseAddress(address)))) continue;
-    if (node.password.empty() || node.peer_secret.empty()) {
-      ThrowError(
-          "{} is not a loopback address, so the node needs both a client password (password_file "
-          "or ${}) and a peer secret (peer_secret_file or ${})",
-          address, kPasswordVariable, kPeerSecretVariable);
-    }
-  }
-}
-
 }  // namespace
 
 ServerConfigLoader::ServerConfigLoader(CLI::App& app) {
@@ -243,10 +275,9 @@ ServerConfig ServerConfigLoader::Load() const {
       ThrowError("{}: {}", entry->second.origin, error.what());
     }
   }
-  config.node.password = ReadSecret(config.password_file, kPasswordVariable);
-  config.node.peer_secret = ReadSecret(config.peer_secret_file, kPeerSecretVariable);
-  ValidateSecrets(config.node);
   ValidateAddresses(config.node);
+  ValidateEtcdOptions(config.etcd_endpoints, config.etcd_access);
+  config.node.security = LoadSecurityOptions(config.security, config.node);
   return config;
 }
 

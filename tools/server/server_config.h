@@ -8,8 +8,10 @@
 #include <string>
 #include <vector>
 
+#include "control/etcd_access.h"
 #include "io/runtime.h"
 #include "server/node.h"
+#include "tools/server/security_config.h"
 
 namespace slotkv::tools {
 
@@ -18,8 +20,8 @@ struct ServerConfig {
   io::RuntimeOptions runtime;
   std::string data_directory;
   std::vector<std::string> etcd_endpoints;
-  std::string password_file;
-  std::string peer_secret_file;
+  control::EtcdAccess etcd_access;
+  SecurityConfig security;
   spdlog::level::level_enum log_level = spdlog::level::info;
 };
 

@@ -1,1 +1,1 @@
-slotkv_add_library(slotkv_frontend slotkv_replication OpenSSL::Crypto)
+slotkv_add_library(slotkv_frontend slotkv_replication slotkv_tls)

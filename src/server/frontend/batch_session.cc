@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/check.h"
 #include "server/frontend/core.h"
 
 namespace slotkv::frontend {
@@ -77,6 +78,10 @@ void BatchSession::RefuseRequest(Refusal refusal) {
       return FailFrame({ErrorCode::kOverloaded,
                         fmt::format("no memory is available for a frame of {} bytes; retry later",
                                     GetRequestSizeBound())});
+    case Refusal::kTlsRequired:
+      return FailFrame({ErrorCode::kTlsRequired, "this port requires TLS"});
+    case Refusal::kTlsDisabled:
+      SLOTKV_CHECK(false, "a TLS handshake is answered in RESP");
     case Refusal::kTooManyConnections:
       return FailFrame(
           {ErrorCode::kOverloaded, fmt::format("the node has reached its limit of {} connections",
@@ -128,6 +133,12 @@ size_t BatchSession::BeginFrame(std::string_view input) {
   }
   if (!connection_.GetClient().is_authenticated && header_.type != FrameType::kHello) {
     RefuseRequest(Refusal::kUnauthenticated);
+    return 0;
+  }
+  if (const Role role = GetRequiredRole(header_.type);
+      !core_.GetAccessControl().CheckRole(connection_.GetClient(), role)) {
+    FailFrame({ErrorCode::kPermissionDenied,
+               fmt::format("the request needs the {} password", GetUserName(role))});
     return 0;
   }
   const size_t frame_size = GetRequestSizeBound();
@@ -288,10 +299,9 @@ void BatchSession::WriteLargeValue(size_t item_index, std::string_view value) {
 }
 
 void BatchSession::ExecuteHello(std::string_view password) {
-  if (!core_.GetNode().IsPasswordCorrect(password)) {
+  if (!core_.GetAccessControl().Authenticate(connection_, kDefaultUser, password)) {
     return WriteError({ErrorCode::kUnauthenticated, "the password is incorrect"});
   }
-  connection_.GetClient().is_authenticated = true;
   const protocol::HelloReply reply{core_.GetLoop().GetUnixTimeMs(), core_.GetMap().version};
   const bool serves_followers = core_.GetNode().context.read_gate.GetFollowerGate().IsEnabled();
   const FrameHeader header{.type = FrameType::kHelloReply,

@@ -7,6 +7,7 @@
 
 #include "protocol/resp_request.h"
 #include "protocol/resp_writer.h"
+#include "server/frontend/credentials.h"
 
 namespace slotkv::frontend {
 
@@ -32,6 +33,11 @@ struct CommandSpec {
     kWrite,  // The read-write and admin roles.
     kAdmin,
   };
+
+  Role GetRequiredRole() const {
+    if (access == Access::kAdmin) return Role::kAdmin;
+    return access == Access::kWrite ? Role::kReadWrite : Role::kReadOnly;
+  }
 
   bool AcceptsArgumentCount(size_t count) const {
     return arity >= 0 ? count == static_cast<size_t>(arity) : count >= static_cast<size_t>(-arity);

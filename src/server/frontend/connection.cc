@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "server/frontend/batch_session.h"
 #include "server/frontend/core.h"
 #include "server/frontend/resp_session.h"
 
@@ -12,7 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kAuthenticationTimeout = 5s;
 // A rejected client that sends nothing for this long is assumed to speak RESP.
 constexpr Duration kRejectionTimeout = 200ms;
 // Closing a socket with unread input resets it, which can discard the last reply. So a closing
@@ -26,14 +24,14 @@ constexpr size_t kMessageWork = 48 * kKiB;
 Connection::Connection(Core& core, io::Socket socket, ClientState client)
     : core_(core),
       client_(std::move(client)),
-      stream_(core.GetLoop().Adopt(std::move(socket), *this)),
+      stream_(io::AdoptSocket(core.GetLoop(), std::move(socket), *this)),
       progress_tick_(core.GetTick()) {
   if (client_.is_rejected) {
     StartTimer(kRejectionTimeout);
   } else if (!client_.is_authenticated) {
     StartTimer(kAuthenticationTimeout);
   }
-  stream_->SetReceiveLimit(core.GetLimits().receive_bytes);
+  stream_->SetReceiveLimit(GetReceiveLimit());
   UpdateCharge();
 }
 
@@ -104,13 +102,7 @@ size_t Connection::OnReceive(std::string_view input) {
     has_recent_input_ = true;
     return input.size();
   }
-  if (session_ == nullptr) {
-    if (static_cast<uint8_t>(input.front()) == protocol::kBatchMagic) {
-      session_ = std::make_unique<BatchSession>(*this);
-    } else {
-      session_ = std::make_unique<RespSession>(*this);
-    }
-  }
+  if (session_ == nullptr && !StartSession(input.front())) return IsOpen() ? 0 : input.size();
   if (input_bytes_ == 0 && stream_->GetOutputBytes() == 0) progress_tick_ = core_.GetTick();
   is_receiving_ = true;
   has_written_in_slice_ = false;
@@ -130,10 +122,7 @@ size_t Connection::OnReceive(std::string_view input) {
   is_reader_ = (is_reader_ || has_consumed_input_) && !has_written_in_slice_ && IsRunning() &&
                input_bytes_ <= core_.GetLimits().small_bytes;
   stream_->SetUrgent(is_reader_ || (stall_ == Stall::kYield && !has_written_in_slice_));
-  // Requests for replies that the client may never read are taken in small pieces.
-  const bool is_bulk_input = has_written_in_slice_ || reserved_request_bytes_ > 0;
-  stream_->SetReceiveLimit(is_bulk_input ? io::Stream::kMaxReceiveBytes
-                                         : core_.GetLimits().receive_bytes);
+  stream_->SetReceiveLimit(GetReceiveLimit());
   // The stream allocates or frees its input buffer after this call.
   if (had_buffered_input || input_bytes_ > 0) core_.Schedule(*this);
   FinishReceiving();
@@ -151,7 +140,12 @@ void Connection::OnOutputDrained() {
   }
 }
 
+void Connection::OnBuffersChanged() { core_.Schedule(*this); }
+
 void Connection::OnClose(const absl::Status& status) {
+  if (absl::IsUnauthenticated(status) || absl::IsDataLoss(status)) {
+    core_.GetAccessControl().ReportTlsFailure(status);
+  }
   has_input_ended_ = true;
   if (status.ok()) {
     Advance();

@@ -5,6 +5,7 @@
 
 #include "io/event_loop.h"
 #include "protocol/resp_writer.h"
+#include "server/frontend/credentials.h"
 #include "server/frontend/session.h"
 #include "server/frontend/topology.h"
 
@@ -12,12 +13,19 @@ namespace slotkv::frontend {
 
 class Core;
 
+enum class Transport : uint8_t { kUnknown, kPlaintext, kTls };
+
 // What a connection keeps when it moves to another core.
 struct ClientState {
   uint64_t id = 0;
   Instant connect_time;
   bool is_rejected = false;  // It exceeds the connection limit, and only gets an error.
+  bool must_evict = false;   // It exceeds the limit until its core closes an unauthenticated one.
   bool is_authenticated = false;
+  Role role = Role::kReadOnly;  // If it is authenticated.
+  Transport transport = Transport::kUnknown;
+  uint8_t authentication_failure_count = 0;
+  PasswordDigest password_digest{};
   bool is_read_only = false;
   protocol::RespVersion resp_version = protocol::RespVersion::kResp2;
   std::string name;
@@ -61,6 +69,7 @@ class Connection final : private io::StreamHandler {
   Core& GetCore() const { return core_; }
   ClientState& GetClient() { return client_; }
   io::Stream& GetStream() const { return *stream_; }
+  bool IsOpen() const { return state_ == State::kOpen; }
   bool IsClosed() const { return state_ == State::kClosed; }
   // Returns a time that was read after the current request was received.
   Instant GetArrivalTime() const { return arrival_time_; }
@@ -122,10 +131,15 @@ class Connection final : private io::StreamHandler {
  private:
   friend Core;
 
+  static constexpr std::chrono::seconds kAuthenticationTimeout{5};
+  // The limit on the requests and on the backlog of a client that has not authenticated.
+  static constexpr size_t kUnauthenticatedBytes = 4 * kKiB;
+
   enum class State : uint8_t { kOpen, kClosing, kMoving, kDetached, kClosed };
 
   size_t OnReceive(std::string_view input) override;
   void OnOutputDrained() override;
+  void OnBuffersChanged() override;
   void OnClose(const absl::Status& status) override;
 
   bool AdmitWork();
@@ -133,6 +147,12 @@ class Connection final : private io::StreamHandler {
   // Returns whether `bytes` of replies that wait for the client might take memory from others.
   bool IsMemoryScarce(size_t bytes) const;
   bool ReserveStepMemory(size_t bytes);
+  // Returns false if the connection starts TLS or closes instead.
+  bool StartSession(char first_byte);
+  void StartTls();
+  size_t GetReceiveLimit() const;
+  bool HasPartialInput() const { return input_bytes_ > 0 || stream_->HasUndeliveredInput(); }
+
   size_t ProcessInput(std::string_view input);
   // Finds memory for the incomplete request `input`, or refuses it. Returns the bytes consumed.
   size_t AdmitPartialRequest(std::string_view input);

@@ -27,11 +27,11 @@ std::optional<int64_t> ParseInteger(std::string_view text) {
 // These two add an error to the reply if they return false.
 
 bool Authenticate(CommandCall& call, std::string_view user, std::string_view password) {
-  if (!GetCore(call).GetNode().IsPasswordCorrect(password) || user != "default") {
+  if (!GetCore(call).GetAccessControl().Authenticate(call.session.GetConnection(), user,
+                                                     password)) {
     call.reply.AddError("WRONGPASS invalid username-password pair or user is disabled.");
     return false;
   }
-  GetClient(call).is_authenticated = true;
   return true;
 }
 
@@ -85,13 +85,13 @@ void ExecuteQuit(CommandCall& call) {
 void ExecuteAuth(CommandCall& call) {
   const Arguments arguments = call.arguments;
   if (arguments.size() > 3) return call.reply.AddError("ERR syntax error");
-  if (arguments.size() == 2 && GetCore(call).GetNode().options.password.empty()) {
+  if (arguments.size() == 2 && !GetCore(call).GetAccessControl().GetPolicy().RequiresPassword()) {
     // Clients recognize the first sentence of this error.
     return call.reply.AddError(
         "ERR AUTH <password> called without any password configured for the default user. Are you "
         "sure your configuration is correct?");
   }
-  if (Authenticate(call, arguments.size() == 3 ? arguments[1] : "default", arguments.back())) {
+  if (Authenticate(call, arguments.size() == 3 ? arguments[1] : kDefaultUser, arguments.back())) {
     call.reply.AddSimpleString("OK");
   }
 }
@@ -181,12 +181,13 @@ void ExecuteClientInfo(CommandCall& call) {
   call.reply.AddText(fmt::format(
       "id={} name={} age={} idle=0 flags={} db=0 sub=0 psub=0 multi=-1 qbuf=0 qbuf-free=0 "
       "argv-mem=0 obl=0 oll=0 omem={} tot-mem={} cmd=client|info user=default resp={} lib-name={} "
-      "lib-ver={} core={}\n",
+      "lib-ver={} role={} tls={:d} core={}\n",
       client.id, client.name,
       (connection.GetArrivalTime() - client.connect_time) / std::chrono::seconds(1),
       client.is_read_only ? 'r' : 'N', connection.GetStream().GetOutputBytes(),
       connection.GetChargedBytes(), static_cast<int>(client.resp_version), client.library_name,
-      client.library_version, GetCore(call).GetLoop().GetIndex()));
+      client.library_version, GetUserName(client.role), client.transport == Transport::kTls,
+      GetCore(call).GetLoop().GetIndex()));
 }
 
 }  // namespace slotkv::frontend

@@ -10,8 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The limit on the requests and on the backlog of a client that has not authenticated.
-constexpr size_t kUnauthenticatedBytes = 4 * kKiB;
 // The time without progress, in ticks of the core, after which memory is taken from a connection.
 constexpr uint64_t kMaxBlockedTicks = 1s / Core::kTickInterval;
 constexpr uint64_t kMaxWaitingTicks = 5s / Core::kTickInterval;
@@ -117,8 +115,8 @@ bool Connection::PollResource() {
       // Paused partial requests may hold the whole budget, and only their input can free it.
       is_available =
           core_.ClaimResume(pause_time_) ||
-          (input_bytes_ > 0 && core_.GetTick() > progress_tick_ + 1 && core_.ClaimForcedResume());
-      if (is_available && input_bytes_ > 0) progress_tick_ = core_.GetTick();
+          (HasPartialInput() && core_.GetTick() > progress_tick_ + 1 && core_.ClaimForcedResume());
+      if (is_available && HasPartialInput()) progress_tick_ = core_.GetTick();
       break;
     case Stall::kFlashQueue:
       is_available = !core_.GetReadPath().IsFlashCongested();
@@ -152,7 +150,7 @@ void Connection::PauseIfIdle() {
 
 bool Connection::IsBlockedByClient() const {
   if (state_ != State::kOpen && state_ != State::kClosing) return false;
-  const bool awaits_input = IsRunning() && input_bytes_ > 0;
+  const bool awaits_input = IsRunning() && HasPartialInput();
   return (awaits_input || stall_ == Stall::kSlowClient || stream_->GetOutputBytes() > 0) &&
          core_.GetTick() > progress_tick_ + kMaxBlockedTicks;
 }
@@ -264,6 +262,7 @@ void Connection::UpdateCharge() {
       core_.GetNode().budget.is_overdraft_taken.store(false);
     }
   }
+  if (!client_.is_authenticated) core_.GetAccessControl().RecordCharge(client_, bytes);
   core_.GetAccount().Charge(static_cast<int64_t>(bytes - charged_bytes_));
   charged_bytes_ = bytes;
 }

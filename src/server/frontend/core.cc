@@ -33,6 +33,8 @@ Core::Core(NodeState& node, io::EventLoop& loop)
     : node_(node),
       loop_(loop),
       account_(node.budget, node.limits.credit_bytes),
+      access_control_(loop, node.access, node.idle_connection_bytes,
+                      node.limits.unauthenticated_bytes),
       map_(node.map),
       read_path_(node, loop, stats_),
       write_path_(node, loop, stats_),
@@ -47,6 +49,11 @@ void Core::SendConnection(io::EventLoop& sender, io::Socket socket, ClientState 
               [this, socket = std::move(socket), client = std::move(client)]() mutable {
                 AddConnection(std::move(socket), std::move(client));
               });
+}
+
+void Core::SetAccessPolicy(const server::ClientAccessPolicy& policy) {
+  access_control_.SetPolicy(policy);
+  for (const auto& connection : connections_) access_control_.ApplyPolicy(*connection);
 }
 
 void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
@@ -113,6 +120,7 @@ void Core::ScheduleFlush(Connection& connection) {
 
 void Core::OnConnectionClosed(Connection& connection) {
   GetConnectionCounter(connection.GetClient()).fetch_sub(1);
+  access_control_.RemoveConnection(connection);
   if (connection.is_polled_) std::erase(polled_connections_, &connection);
   if (connection.is_flush_scheduled_) std::erase(unflushed_connections_, &connection);
   write_path_.RemoveWaiter(connection);
@@ -152,8 +160,13 @@ Core* Core::ClaimMove(uint64_t load) {
 }
 
 void Core::AddConnection(io::Socket socket, ClientState client) {
+  if (std::exchange(client.must_evict, false) && !access_control_.EvictOldestConnection()) {
+    connection_count_.fetch_sub(1);  // They have all authenticated meanwhile.
+    return;
+  }
   connections_.push_back(std::make_unique<Connection>(*this, std::move(socket), std::move(client)));
   connections_.back()->index_ = connections_.size() - 1;
+  access_control_.AddConnection(*connections_.back());
   connections_.back()->PauseIfIdle();
   tick_timer_->StartIfInactive(kTickInterval);
 }

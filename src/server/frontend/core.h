@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/resp_request.h"
+#include "server/frontend/access_control.h"
 #include "server/frontend/connection.h"
 #include "server/frontend/node_state.h"
 #include "server/frontend/read_path.h"
@@ -28,6 +29,7 @@ class alignas(kCacheLineBytes) Core {
   ReadPath& GetReadPath() { return read_path_; }
   WritePath& GetWritePath() { return write_path_; }
   ScanPath& GetScanPath() { return scan_path_; }
+  AccessControl& GetAccessControl() { return access_control_; }
   MemoryAccount& GetAccount() { return account_; }
   CoreStats& GetStats() { return stats_; }  // Any thread may read them.
   uint64_t GetTick() const { return tick_; }
@@ -40,6 +42,7 @@ class alignas(kCacheLineBytes) Core {
   void SendConnection(io::EventLoop& sender, io::Socket socket, ClientState client);
   size_t GetConnectionCount() const { return connection_count_.load(); }  // Threads: all.
 
+  void SetAccessPolicy(const server::ClientAccessPolicy& policy);
   void SetMap(std::shared_ptr<const protocol::SlotMap> map);
   // Returns the reply for the current map, or null if the control loop has yet to build it.
   const std::string* FindTopology(TopologyFormat format, protocol::RespVersion version);
@@ -98,6 +101,7 @@ class alignas(kCacheLineBytes) Core {
   NodeState& node_;
   io::EventLoop& loop_;
   MemoryAccount account_;
+  AccessControl access_control_;
   CoreStats stats_;
   std::atomic<size_t> connection_count_{0};  // Includes those in transit to this core.
   // Of the connections that exhaustion has paused, as of the last poll. Threads: all.

@@ -34,21 +34,51 @@ class ClientPort final : public server::Frontend {
     return node_.cores[core]->GetStats().samplers;
   }
 
+  void SetAccessPolicy(const server::ClientAccessPolicy& policy) override {
+    node_.access = policy;
+    for (const auto& core : node_.cores) {
+      loop_.Post(core->GetLoop().GetIndex(),
+                 [&core = *core, policy] { core.SetAccessPolicy(policy); });
+    }
+  }
+
  private:
   void AcceptConnection(io::Socket socket) {
     const size_t rejected_count = node_.open_rejected_count.load();
-    const bool is_rejected = node_.CountConnections() >= node_.max_connection_count;
+    const bool is_full = node_.CountConnections() >= node_.max_connection_count;
+    // A connection that has not authenticated yields to a new one, which may be a real client's.
+    Core* const evicting_core = is_full ? FindCoreWithUnauthenticatedConnection() : nullptr;
+    const bool is_rejected = is_full && evicting_core == nullptr;
     ++(is_rejected ? node_.rejected_connection_count : node_.accepted_connection_count);
     if (is_rejected && rejected_count >= kMaxRejectedConnectionCount) return;
     // The load of a new connection is unknown. The cores correct any imbalance later.
-    Core& core = **std::ranges::min_element(node_.cores, {}, [](const auto& candidate) {
-      return std::pair(candidate->GetConnectionCount(), candidate->GetStats().load.Get());
-    });
+    Core& core =
+        evicting_core != nullptr
+            ? *evicting_core
+            : **std::ranges::min_element(node_.cores, {}, [](const auto& candidate) {
+                return std::pair(candidate->GetConnectionCount(), candidate->GetStats().load.Get());
+              });
     core.SendConnection(loop_, std::move(socket),
                         {.id = node_.accepted_connection_count,
                          .connect_time = loop_.GetTime(),
                          .is_rejected = is_rejected,
-                         .is_authenticated = node_.options.password.empty()});
+                         .must_evict = evicting_core != nullptr,
+                         .is_authenticated = !node_.access.RequiresPassword()});
+  }
+
+  // Returns the core that has the most, or null. Ties rotate, so that cores evict in turn.
+  Core* FindCoreWithUnauthenticatedConnection() const {
+    Core* result = nullptr;
+    uint64_t max_count = 0;
+    for (size_t offset = 0; offset < node_.cores.size(); ++offset) {
+      Core& core = *node_.cores[(node_.accepted_connection_count + offset) % node_.cores.size()];
+      const uint64_t count =
+          core.GetAccessControl().GetStats().unauthenticated_connection_count.Get();
+      if (count <= max_count) continue;
+      max_count = count;
+      result = &core;
+    }
+    return result;
   }
 
   NodeState node_;

@@ -12,6 +12,7 @@
 #include "protocol/slot_map.h"
 #include "replication/read_gate.h"
 #include "replication/write_operation.h"
+#include "server/frontend/access_policy.h"
 #include "server/frontend/slot_sampler.h"
 #include "storage/store.h"
 
@@ -31,7 +32,7 @@ class FrontendHost {
 struct FrontendOptions {
   NodeId node = kNoNode;
   std::string listen_address;
-  std::string password;  // Empty: clients need not authenticate.
+  ClientAccessPolicy access;  // The first one.
   size_t partition_count = 1;
   size_t max_connection_count = 10000;
   size_t memory_bytes = 0;  // For all connections, requests and replies.
@@ -62,6 +63,8 @@ class Frontend {
   // Call it before the map is handed to the replicators, so that each core knows the address of any
   // leader that it redirects to.
   virtual void PublishMap(std::shared_ptr<const protocol::SlotMap> map) = 0;
+  // Also closes the connections that `policy` would refuse. It must not enable or disable TLS.
+  virtual void SetAccessPolicy(const ClientAccessPolicy& policy) = 0;
 
   virtual const frontend::RequestSamplers& GetSamplers(LoopIndex core) const = 0;
 };

@@ -25,15 +25,17 @@ struct MemoryLimits {
         receive_bytes(std::bit_floor(std::clamp(budget_bytes / 512, 2 * kKiB, 32 * kKiB))),
         backlog_bytes(std::clamp(budget_bytes / 8, 4 * kKiB, kMiB)),
         write_window_bytes(std::clamp(budget_bytes / 4 / core_count, 4 * kKiB, kMiB)),
+        unauthenticated_bytes(std::max(budget_bytes / 8 / core_count, 16 * kKiB)),
         credit_bytes(std::min(budget_bytes / 32 / core_count, kMiB)) {}
 
-  size_t budget_bytes;        // What remains beside the overdraft and the operation pools.
-  size_t pool_bytes;          // For the unused reads of one core, and as much for its writes.
-  size_t small_bytes;         // A partial request or a backlog of this size needs no admission.
-  size_t receive_bytes;       // What one receive takes from a connection that is not writing.
-  size_t backlog_bytes;       // The unsent output and operations in flight of one connection.
-  size_t write_window_bytes;  // The writes in flight of one core.
-  size_t credit_bytes;        // The unit in which a core takes memory from the budget.
+  size_t budget_bytes;           // What remains beside the overdraft and the operation pools.
+  size_t pool_bytes;             // For the unused reads of one core, and as much for its writes.
+  size_t small_bytes;            // A partial request or a backlog of this size needs no admission.
+  size_t receive_bytes;          // What one receive takes from a connection that is not writing.
+  size_t backlog_bytes;          // The unsent output and operations in flight of one connection.
+  size_t write_window_bytes;     // The writes in flight of one core.
+  size_t unauthenticated_bytes;  // The buffers of the unauthenticated connections of one core.
+  size_t credit_bytes;           // The unit in which a core takes memory from the budget.
 };
 
 // Threads: all. It is written once per `credit_bytes` of change, and while memory is short.

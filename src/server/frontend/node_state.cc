@@ -1,7 +1,5 @@
 #include "server/frontend/node_state.h"
 
-#include <openssl/crypto.h>
-
 #include "server/frontend/core.h"
 
 namespace slotkv::frontend {
@@ -19,12 +17,15 @@ NodeState::NodeState(const server::FrontendOptions& options, const server::Front
     : options(options),
       context(context),
       limits(options.memory_bytes, context.loops.size()),
+      idle_connection_bytes(kConnectionBytes +
+                            (options.access.tls.IsEnabled() ? io::kTlsStreamBytes : 0)),
       max_connection_count(std::min(
           options.max_connection_count,
-          (limits.budget_bytes / 2 + options.connection_reserve_bytes) / kConnectionBytes)),
+          (limits.budget_bytes / 2 + options.connection_reserve_bytes) / idle_connection_bytes)),
       start_time(context.control_loop.GetTime()),
       budget(limits.budget_bytes + options.connection_reserve_bytes),
       confirmation(context.host),
+      access(options.access),
       map(MakeEmptyMap()) {
   for (io::EventLoop* const loop : context.loops) {
     cores.push_back(std::make_unique<Core>(*this, *loop));
@@ -32,13 +33,6 @@ NodeState::NodeState(const server::FrontendOptions& options, const server::Front
 }
 
 NodeState::~NodeState() = default;
-
-bool NodeState::IsPasswordCorrect(std::string_view password) const {
-  if (options.password.empty()) return true;
-  const bool is_size_equal = password.size() == options.password.size();
-  const char* const expected = is_size_equal ? options.password.data() : password.data();
-  return CRYPTO_memcmp(password.data(), expected, password.size()) == 0 && is_size_equal;
-}
 
 size_t NodeState::CountConnections() const {
   size_t count = 0;

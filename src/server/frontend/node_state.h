@@ -60,14 +60,13 @@ struct NodeState {
   NodeState(const server::FrontendOptions& options, const server::FrontendContext& context);
   ~NodeState();
 
-  // Returns whether `password` is the node's, in a time that depends only on its length.
-  bool IsPasswordCorrect(std::string_view password) const;
   size_t CountConnections() const;
 
   // Constant once the loops run.
   const server::FrontendOptions options;
   const server::FrontendContext context;
   const MemoryLimits limits;
+  const size_t idle_connection_bytes;
   const size_t max_connection_count;
   const Instant start_time;
   std::vector<std::unique_ptr<Core>> cores;
@@ -78,6 +77,7 @@ struct NodeState {
   alignas(kCacheLineBytes) ConfirmationRequest confirmation;
 
   // Threads: the control loop.
+  server::ClientAccessPolicy access;
   std::shared_ptr<const protocol::SlotMap> map;
   TopologyReplies topology;  // Of `map`; built on demand.
   uint64_t accepted_connection_count = 0;

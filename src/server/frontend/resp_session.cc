@@ -110,6 +110,10 @@ void RespSession::RefuseRequest(Refusal refusal) {
     WriteError(kAuthenticationError);
   } else if (refusal == Refusal::kOverloaded) {
     WriteError("TRYAGAIN no memory is available for this request");
+  } else if (refusal == Refusal::kTlsRequired) {
+    WriteError("ERR this port requires TLS");
+  } else if (refusal == Refusal::kTlsDisabled) {
+    WriteError("ERR TLS is off on this port");
   } else {
     WriteError("ERR max number of clients reached");
   }
@@ -279,6 +283,12 @@ void RespSession::ExecuteCommand(Arguments arguments) {
   } else if (!connection_.GetClient().is_authenticated &&
              spec->access != CommandSpec::Access::kBeforeAuthentication) {
     call.reply.AddError(kAuthenticationError);
+  } else if (!core_.GetAccessControl().CheckRole(connection_.GetClient(),
+                                                 spec->GetRequiredRole())) {
+    call.reply.AddError(fmt::format(
+        "NOPERM User {} has no permissions to run the '{}' command; it needs the {} password",
+        GetUserName(connection_.GetClient().role), spec->name,
+        GetUserName(spec->GetRequiredRole())));
   } else if (spec->keys.first > 0 || connection_.AdmitStep(core_.GetCommand().size)) {
     spec->handler(call);
   }

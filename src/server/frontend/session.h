@@ -10,7 +10,13 @@ namespace slotkv::frontend {
 // when it may. Threads: the connection's core.
 class Session {
  public:
-  enum class Refusal : uint8_t { kUnauthenticated, kOverloaded, kTooManyConnections };
+  enum class Refusal : uint8_t {
+    kUnauthenticated,
+    kOverloaded,
+    kTooManyConnections,
+    kTlsRequired,
+    kTlsDisabled
+  };
 
   virtual ~Session() = default;
 

@@ -54,15 +54,15 @@ void RunConnection(FuzzedDataProvider& provider) {
   RecordingPeer peer;
   peer.addresses = &addresses;
   peer.is_refusing = provider.ConsumeBool();
-  const auto network = PeerNetwork::Create({0, "machine:1", "secret"}, process->GetControlLoop(),
-                                           process->GetServingLoops())
+  const auto network = PeerNetwork::Create({0, "machine:1", {{"secret"}}},
+                                           process->GetControlLoop(), process->GetServingLoops())
                            .value();
   PeerTransport& transport = network->GetTransport(0);
   transport.SetHandler(peer);
   network->Start("cluster", 1);
   world.RunFor(1ms);
 
-  const PeerIdentity identity{{1, 1}, "cluster", "secret"};
+  const PeerIdentity identity{{1, 1}, "cluster", {{"secret"}}};
   const PeerHello hello = MakeHello(identity, loop);
   const bool is_dialer = provider.ConsumeBool();
   const bool sends_hello = provider.ConsumeBool();
@@ -84,9 +84,9 @@ void RunConnection(FuzzedDataProvider& provider) {
   world.RunFor(10ms);
   if (sends_proof) {
     const auto other_hello = ByteReader(remote.received).ReadFixed<PeerHello>();
-    remote.stream->Write(
-        AsBytes(is_dialer ? ComputeProof(identity, {other_hello, hello}, PeerRole::kDialer)
-                          : ComputeProof(identity, {hello, other_hello}, PeerRole::kAcceptor)));
+    remote.stream->Write(AsBytes(
+        is_dialer ? ComputeProof(identity, {{other_hello, hello}, "secret"}, PeerRole::kDialer)
+                  : ComputeProof(identity, {{hello, other_hello}, "secret"}, PeerRole::kAcceptor)));
   }
   const std::string frames = ConsumeFrames(provider);
   remote.stream->Write(frames);

@@ -100,6 +100,7 @@ class FaultyNetwork final : public io::PeerNetwork {
   void Start(const std::string& cluster_id, Incarnation incarnation) override {
     network_->Start(cluster_id, incarnation);
   }
+  void SetSecurity(const io::PeerSecurity& security) override { network_->SetSecurity(security); }
 
  private:
   const std::unique_ptr<io::PeerNetwork> network_;

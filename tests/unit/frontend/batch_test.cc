@@ -146,7 +146,7 @@ TEST_F(BatchTest, SendsRoutesOnlyIfTheyAreNewer) {
 }
 
 TEST_F(BatchTest, RequiresThePassword) {
-  options_.password = "secret";
+  options_.access.read_write_passwords = {"secret"};
   TestClient& client = Connect();
   client.Send(EncodeWrites(1, {{MutationType::kPut, "a", "1"}}));
   ExpectError(client, 1, ErrorCode::kUnauthenticated, "required");

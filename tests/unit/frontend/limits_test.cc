@@ -350,7 +350,7 @@ TEST_F(LimitsTest, RefusesConnectionsAboveTheLimit) {
 }
 
 TEST_F(LimitsTest, UnauthenticatedClientHasLittleTimeAndMemory) {
-  options_.password = "secret";
+  options_.access.read_write_passwords = {"secret"};
   TestClient& idle_client = Connect();
   TestClient& client = Connect();
   client.Send(EncodeCommand({"SET", "a", max_value_}));

@@ -110,7 +110,7 @@ TEST_F(RespCommandTest, HelloChangesOnlyLaterReplies) {
 }
 
 TEST_F(RespCommandTest, RequiresThePassword) {
-  options_.password = "secret";
+  options_.access.read_write_passwords = {"secret"};
   const std::string no_auth = "-NOAUTH Authentication required.";
   const std::string wrong = "-WRONGPASS invalid username-password pair or user is disabled.";
   RunSteps(Connect(), {{"GET a", no_auth},

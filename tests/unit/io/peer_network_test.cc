@@ -16,14 +16,14 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 PeerIdentity MakeIdentity(NodeId node, Incarnation incarnation = 1) {
-  return {{node, incarnation}, "cluster", "secret"};
+  return {{node, incarnation}, "cluster", {{"secret"}}};
 }
 
 // A simulated process with two serving loops and a started PeerNetwork.
 struct TestNode {
   TestNode(Machine& machine, const PeerIdentity& identity, const AddressBook& addresses)
       : process(machine.StartProcess(2)),
-        network(PeerNetwork::Create({identity.member.node, "0.0.0.0:1", identity.secret},
+        network(PeerNetwork::Create({identity.member.node, "0.0.0.0:1", identity.security},
                                     process->GetControlLoop(), process->GetServingLoops())
                     .value()) {
     for (const LoopIndex loop : {LoopIndex{0}, LoopIndex{1}, kControlLoop}) {
@@ -148,8 +148,8 @@ TEST(PeerNetworkSeedTest, SimultaneousDialsLoseAndReorderNothing) {
 
 TEST_F(PeerNetworkTest, RefusesAnotherSecretClusterOrNode) {
   for (const PeerIdentity& identity :
-       {PeerIdentity{{1, 2}, "cluster", "other secret"},
-        PeerIdentity{{1, 2}, "other cluster", "secret"}, MakeIdentity(2), MakeIdentity(0, 2)}) {
+       {PeerIdentity{{1, 2}, "cluster", {{"other secret"}}},
+        PeerIdentity{{1, 2}, "other cluster", {{"secret"}}}, MakeIdentity(2), MakeIdentity(0, 2)}) {
     RestartSecond(identity);
     EXPECT_FALSE(SendUntilDelivered(*second, 1s));
     EXPECT_THAT(first->peers[0].connected_endpoints, IsEmpty());
@@ -243,7 +243,7 @@ class RawPeerTest : public PeerNetworkTest {
     const PeerHandshake handshake{ByteReader(raw_.received).ReadFixed<PeerHello>(),
                                   MakeHello(MakeIdentity(0), GetLoop())};
     std::string bytes(AsBytes(handshake.dialer));
-    AppendFixed(bytes, ComputeProof(MakeIdentity(0), handshake, role));
+    AppendFixed(bytes, ComputeProof(MakeIdentity(0), {handshake, "secret"}, role));
     return bytes;
   }
 
@@ -311,7 +311,7 @@ TEST_F(RawPeerTest, ClosesOnADamagedOrOversizedFrame) {
 }
 
 TEST_F(RawPeerTest, BoundsTheNumberAndDurationOfHandshakes) {
-  std::vector<RecordingHandler> dialers(PeerAcceptor::kMaxHandshakeCount + 10);
+  std::vector<RecordingHandler> dialers(PeerNetworkOptions().max_handshake_count + 10);
   const auto count_closed_dialers = [&] {
     return std::ranges::count_if(dialers,
                                  [](auto& dialer) { return !dialer.close_statuses.empty(); });

@@ -1,0 +1,151 @@
+#include "tools/server/security_config.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/address.h"
+#include "tools/common/client_access.h"
+#include "tools/common/errors.h"
+
+namespace slotkv::tools {
+namespace {
+
+constexpr const char* kPeerSecretVariable = "SLOTKV_PEER_SECRET";
+
+// The pages of OpenSSL, its tables, and the stacks and heaps of the pools' threads.
+constexpr size_t kTlsLibraryBytes = 2 * kMiB;
+// What a connection to the peer port holds until a pool starts its handshake.
+constexpr size_t kWaitingPeerBytes = 12 * kKiB;
+
+void LoadPasswords(const SecurityConfig& config, server::ClientAccessPolicy& policy) {
+  policy.read_write_passwords =
+      GetValueOrThrow(ReadSecrets(config.password_file, kPasswordVariable));
+  policy.read_only_passwords =
+      GetValueOrThrow(ReadSecrets(config.read_only_password_file, kReadOnlyPasswordVariable));
+  policy.admin_passwords =
+      GetValueOrThrow(ReadSecrets(config.admin_password_file, kAdminPasswordVariable));
+  std::set<std::string> earlier_passwords;
+  for (const Secrets* const passwords :
+       {&policy.read_write_passwords, &policy.read_only_passwords, &policy.admin_passwords}) {
+    for (const std::string& password : *passwords) {
+      if (earlier_passwords.contains(password)) {
+        ThrowError("the read-only, read-write and admin passwords must differ; two are equal");
+      }
+    }
+    earlier_passwords.insert(passwords->begin(), passwords->end());
+  }
+  if (!earlier_passwords.empty() && !policy.RequiresPassword()) {
+    ThrowError("a read-only or admin password also needs a read-write one (password_file or ${})",
+               kPasswordVariable);
+  }
+}
+
+void CheckSecretsArePresent(const server::SecurityOptions& security,
+                            const server::NodeOptions& node) {
+  for (const std::string& address : {node.client_listen_address, node.peer_listen_address}) {
+    if (IsLoopback(GetValueOrThrow(ParseAddress(address)))) continue;
+    if (!security.clients.RequiresPassword() || security.peers.secrets.empty()) {
+      ThrowError(
+          "{} is not a loopback address, so the node needs both a client password (password_file "
+          "or ${}) and a peer secret (peer_secret_file or ${})",
+          address, kPasswordVariable, kPeerSecretVariable);
+    }
+  }
+}
+
+// Any TLS file makes TLS the default, so that none is silently ignored.
+TlsMode ResolveTlsMode(const char* key, std::optional<TlsMode> mode, const SecurityConfig& config) {
+  const bool has_file = !config.tls_certificate_file.empty() || !config.tls_key_file.empty() ||
+                        !config.tls_client_ca_file.empty() || !config.peer_tls_ca_file.empty();
+  const TlsMode result = mode.value_or(has_file ? TlsMode::kRequired : TlsMode::kOff);
+  if (result != TlsMode::kOff && config.tls_certificate_file.empty()) {
+    ThrowError("tls_certificate_file is required unless {} is \"off\"", key);
+  }
+  return result;
+}
+
+io::TlsEndpoint LoadEndpoint(tls::Side side, const SecurityConfig& config,
+                             const std::string& ca_file) {
+  return {GetValueOrThrow(tls::Context::Create(
+      side,
+      {ca_file, config.tls_certificate_file, config.tls_key_file, config.peer_tls_server_name}))};
+}
+
+void LoadPeerTls(const SecurityConfig& config, const server::NodeOptions& node,
+                 io::PeerSecurity& peers) {
+  if (config.peer_tls_ca_file.empty()) {
+    ThrowError("peer_tls_ca_file is required unless peer_tls is \"off\"");
+  }
+  peers.acceptor_tls = LoadEndpoint(tls::Side::kServer, config, config.peer_tls_ca_file);
+  peers.dialer_tls = LoadEndpoint(tls::Side::kClient, config, config.peer_tls_ca_file);
+  const absl::Status status =
+      tls::CheckContextsConnect(peers.dialer_tls.context, peers.acceptor_tls.context,
+                                GetValueOrThrow(ParseAddress(node.peer_advertised_address)).host);
+  if (status.ok()) return;
+  ThrowError("peers would refuse {}, which they verify as a server's and as a client's: {}",
+             config.tls_certificate_file, std::string(status.message()));
+}
+
+}  // namespace
+
+server::SecurityOptions LoadSecurityOptions(const SecurityConfig& config,
+                                            const server::NodeOptions& node) {
+  server::SecurityOptions security;
+  LoadPasswords(config, security.clients);
+  security.peers.secrets =
+      GetValueOrThrow(ReadSecrets(config.peer_secret_file, kPeerSecretVariable));
+  CheckSecretsArePresent(security, node);
+
+  const TlsMode client_mode = ResolveTlsMode("tls", config.tls, config);
+  security.clients.is_tls_required = client_mode == TlsMode::kRequired;
+  if (client_mode != TlsMode::kOff) {
+    security.clients.tls = LoadEndpoint(tls::Side::kServer, config, config.tls_client_ca_file);
+  }
+  const TlsMode peer_mode = ResolveTlsMode("peer_tls", config.peer_tls, config);
+  security.peers.is_tls_required = peer_mode == TlsMode::kRequired;
+  if (peer_mode != TlsMode::kOff) LoadPeerTls(config, node, security.peers);
+  return security;
+}
+
+HandshakePools::HandshakePools(io::Runtime& runtime, server::NodeOptions& node) {
+  const auto create_pool = [&](std::optional<io::HandshakePool>& pool, size_t thread_count,
+                               size_t max_active_count) {
+    pool.emplace(thread_count, max_active_count,
+                 [&runtime](LoopIndex loop, Callback<void()> function) {
+                   runtime.PostFromAnyThread(loop, std::move(function));
+                 });
+    node.handshake_bytes = std::max(node.handshake_bytes, kTlsLibraryBytes) +
+                           max_active_count * tls::Handshake::kMemoryBytes;
+  };
+  const size_t max_active_count = std::clamp<size_t>(node.memory_bytes / (8 * kMiB), 8, 512);
+  if (node.security.clients.tls.IsEnabled()) {
+    const size_t thread_count = std::clamp<size_t>(runtime.GetServingLoops().size() / 4, 1, 4);
+    create_pool(client_pool_, thread_count, max_active_count);
+  }
+  if (node.security.peers.acceptor_tls.IsEnabled()) {
+    create_pool(acceptor_pool_, 1, std::max<size_t>(max_active_count / 4, 4));
+    create_pool(dialer_pool_, 1, std::max<size_t>(max_active_count / 4, 4));
+    node.max_peer_handshake_count = std::min(node.max_peer_handshake_count, 16 * max_active_count);
+    node.handshake_bytes += node.max_peer_handshake_count * kWaitingPeerBytes;
+  }
+  AssignPools(node.security);
+}
+
+void HandshakePools::AssignPools(server::SecurityOptions& security) {
+  for (const auto& [pool, endpoint] : {std::pair{&client_pool_, &security.clients.tls},
+                                       {&acceptor_pool_, &security.peers.acceptor_tls},
+                                       {&dialer_pool_, &security.peers.dialer_tls}}) {
+    if (pool->has_value() != endpoint->IsEnabled()) {
+      ThrowError("changing tls or peer_tls from or to \"off\" needs a restart");
+    }
+    if (pool->has_value()) endpoint->pool = &**pool;
+  }
+}
+
+void HandshakePools::Stop() {
+  for (auto* const pool : {&client_pool_, &acceptor_pool_, &dialer_pool_}) {
+    if (pool->has_value()) (*pool)->Stop();
+  }
+}
+
+}  // namespace slotkv::tools
