@@ -93,11 +93,7 @@ const Grantee* AddGrantee(Context& context, const io::PeerSender& sender,
   if (!HasLease(grantee, context.host.GetTime())) return nullptr;
   Grantee* const previous = FindGrantee(*replica, sender.member);
   if (previous == nullptr) return &replica->grantees.emplace_back(grantee);
-  if (previous->grant_id < grantee.grant_id) {
-    *previous = grantee;
-    // A commit may await a request that was sent under the previous grant.
-    context.Schedule(context.read_leases.invalidation_sweep, replica->slot, Duration::zero());
-  }
+  if (previous->grant_id < grantee.grant_id) *previous = grantee;
   return previous->grant_id == grantee.grant_id ? previous : nullptr;
 }
 
@@ -118,12 +114,15 @@ void HandleGrantRequest(Context& context, const io::PeerSender& sender,
                         const ReadLeaseMessage& request) {
   ReadLeaseMessage reply = request;
   reply.header.type = MessageType::kGrantReply;
-  if (const Grantee* const grantee = AddGrantee(context, sender, request)) {
+  const Grantee* const grantee = AddGrantee(context, sender, request);
+  if (grantee != nullptr) {
     reply.sequence = grantee->invalidated_sequence;
   } else {
     reply.header.flags = kRefusedFlag;
   }
   SendMessage(context.GetPeer({sender.member.node, sender.loop}), reply);
+  // A commit may await an invalidation that was requested under the previous grant.
+  if (grantee != nullptr) AdvanceCommit(context, *context.FindReplica(request.header.slot));
 }
 
 bool HandleInvalidateReply(Replica& replica, Member sender, const ReadLeaseMessage& reply) {
@@ -154,16 +153,17 @@ bool RecordGranteeProgress(Replica& replica, Member sender, const AppendReply& r
 
 Sequence LimitCommitToGrantees(Context& context, Replica& replica, Sequence sequence) {
   Sequence invalidated_sequence = sequence;
-  // Reads of an invalidated key wait for their follower's disk, so the request follows the slowest.
-  Sequence durable_sequence = sequence;
+  // Reads of an invalidated key wait for the commit, so the requests follow the slowest grantee.
+  Sequence ready_sequence = sequence;
   for (const Grantee& grantee : replica.grantees) {
     invalidated_sequence = std::min(invalidated_sequence, grantee.invalidated_sequence);
-    durable_sequence = std::min(durable_sequence, grantee.durable_sequence);
+    ready_sequence =
+        std::min(ready_sequence, std::max(grantee.durable_sequence, grantee.invalidated_sequence));
   }
   if (invalidated_sequence == sequence || SLOTKV_PLANTED_BUG("commit_before_invalidation")) {
     return sequence;
   }
-  for (Grantee& grantee : replica.grantees) RequestInvalidation(replica, grantee, durable_sequence);
+  for (Grantee& grantee : replica.grantees) RequestInvalidation(replica, grantee, ready_sequence);
   context.Schedule(context.read_leases.invalidation_sweep, replica.slot, kInvalidationDelay);
   return invalidated_sequence;
 }
@@ -172,7 +172,10 @@ void RequestOverdueInvalidations(Context& context, Replica& replica) {
   if (!replica.IsServing()) return;
   const Sequence sequence = GetQuorumSequence(replica);
   if (sequence <= replica.commit_sequence) return;
-  for (Grantee& grantee : replica.grantees) RequestInvalidation(replica, grantee, sequence);
+  // The others keep serving these keys for as long as a stalled grantee delays the commit.
+  for (Grantee& grantee : replica.grantees) {
+    if (grantee.durable_sequence < sequence) RequestInvalidation(replica, grantee, sequence);
+  }
   ScheduleGranteeTimeout(context, replica, context.host.GetTime());
 }
 

@@ -19,8 +19,8 @@ bool RecordGranteeProgress(Replica& replica, Member sender, const AppendReply& r
 // asks the grantees for what they have yet to invalidate.
 Sequence LimitCommitToGrantees(Context& context, Replica& replica, Sequence sequence);
 
-// Asks the grantees to invalidate the entries that a quorum holds, even if their own disks are
-// behind. Call it for each replica of ReadLeases::invalidation_sweep.
+// Asks each grantee that has not acknowledged the entries that a quorum holds to invalidate them
+// anyway. Call it for each replica of ReadLeases::invalidation_sweep.
 void RequestOverdueInvalidations(Context& context, Replica& replica);
 
 // Removes the grantees whose leases have ended, and repeats the requests to the others. Call it for

@@ -25,6 +25,14 @@ class FollowerReadTest : public ScenarioFixture {
     });
   }
 
+  // Writes "v2", and makes a read at node 1 wait for it.
+  void RecordContention() {
+    WithholdAtFollower({MessageType::kCommitNotice});
+    ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+    ASSERT_EQ(ReadFromFollower(1, "k"), "invalidated");
+    Heal();
+  }
+
   // Returns how long `write` took, or one second.
   Duration WaitForWrite(const ScriptedWrite& write) {
     const Instant start_time = GetTime();
@@ -63,10 +71,7 @@ TEST_F(FollowerReadTest, KeyIsInvalidatedUntilItsCommitArrives) {
 }
 
 TEST_F(FollowerReadTest, ContendedSlotIsInvalidatedOnlyJustBeforeTheCommit) {
-  WithholdAtFollower({MessageType::kCommitNotice});
-  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
-  ASSERT_EQ(ReadFromFollower(1, "k"), "invalidated");
-  Heal();
+  RecordContention();
   StallDisk(0);
   const ScriptedWrite& write = Submit(0, "k", "v3");
   RunFor(milliseconds(20));
@@ -75,6 +80,16 @@ TEST_F(FollowerReadTest, ContendedSlotIsInvalidatedOnlyJustBeforeTheCommit) {
   RunFor(milliseconds(5));
   EXPECT_EQ(write.status, KeyStatus::kOk);
   EXPECT_EQ(ReadFromFollower(1, "k"), "v3");
+}
+
+TEST_F(FollowerReadTest, ContendedSlotStaysReadableWhileTheOtherGranteeStalls) {
+  AcquireGrant(2);
+  RecordContention();
+  Isolate(2);
+  const ScriptedWrite& write = Submit(0, "k", "v3");
+  RunFor(milliseconds(20));
+  EXPECT_EQ(ReadFromFollower(1, "k"), "v2");
+  EXPECT_LE(WaitForWrite(write), kReadLeaseDuration);
 }
 
 TEST_F(FollowerReadTest, WriteDoesNotAwaitTheDiskOfAGrantee) {
