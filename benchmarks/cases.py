@@ -297,20 +297,21 @@ CASES = {
         "The main job on the slots of one leader while one of their followers is paused",
         Shape("ranking_memory", 400_000, cores_per_node=1, is_single_core=True,
               lookup_rate=50_000), ["slotkv"], follower_reads.measure_follower_pause, P99,
-        metric_index=2),
+        metric_index=1),
     "hot_slot": Case(
         "Lookups and updates of one slot, on three 1-core nodes",
         Shape("ranking_memory", 1000, cores_per_node=1), ["slotkv"],
         follower_reads.measure_hot_slot, "keys/s", metric_index=3),
     "fanout_24": Case(
         "The main job on 24 polling 1-core nodes, one of which may stall for 20 ms in every 200",
-        Shape("ranking_memory", 1_000_000, cores_per_node=1, node_count=24, disk_to_data_ratio=6),
-        ["slotkv"], follower_reads.measure_fanout, P99, metric_index=6),
+        Shape("ranking_memory", 1_000_000, cores_per_node=1, node_count=24, disk_to_data_ratio=6,
+              server_options=["spin-interval=20ms"]),
+        ["slotkv"], follower_reads.measure_fanout, P99, metric_index=3),
     "fanout_200": Case(
         "The same on 200 nodes that share the CPUs",
         Shape("ranking_memory", 500_000, cores_per_node=1, node_count=200, shares_cpus=True,
               lookup_rate=15_000), ["slotkv"], follower_reads.measure_fanout,
-        follower_reads.MESSAGES_PER_BATCH, metric_index=8),
+        follower_reads.MESSAGES_PER_BATCH, metric_index=5),
     "overload": Case(
         "The main job at twice its peak rate, and then at half of it",
         Shape("ranking_memory", 3_000_000, disk_to_data_ratio=4), ["slotkv", "valkey"],

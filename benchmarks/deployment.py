@@ -27,6 +27,7 @@ class Shape:
     disk_to_data_ratio: float = 2
     node_count: int = NODE_COUNT
     shares_cpus: bool = False  # The nodes outnumber the CPUs, so nothing is pinned.
+    server_options: Sequence[str] = ()
     lookup_rate: int = 150_000  # For the cases that hold the load fixed.
     spare_node_count: int = 0  # CPUs are reserved for this many nodes more.
 
@@ -63,6 +64,13 @@ def keep_leaders(environment: Environment) -> Environment:
                    server_options=[*environment.server_options, "leader-balancing=off"])
 
 
+def read_from_leaders(generator: Generator) -> Generator:
+    """Returns a generator that does not spread a hot slot over three nodes."""
+    if "--follower-reads" not in run_command([generator.program, "run", "--help"]):
+        return generator  # A baseline that predates the option.
+    return generator.override(follower_reads="off")
+
+
 class Deployer:
     """Deploys each system for one case."""
 
@@ -84,6 +92,8 @@ class Deployer:
                 self._slots = server.list_led_slots()
             generator = self._create_generator(system, server, plan).override(
                 state=directory / "state")
+            if shape.is_single_core:
+                generator = read_from_leaders(generator)
             load_report = generator.execute("load")
             if system == "kvrocks":
                 servers.compact_kvrocks(server)
@@ -100,6 +110,8 @@ class Deployer:
         if system == "slotkv":
             if shape.is_single_core:
                 environment = keep_leaders(environment)
+            environment = replace(
+                environment, server_options=[*shape.server_options, *environment.server_options])
             disk_bytes = max(2 * base_bytes, int(data_bytes * shape.disk_to_data_ratio))
             return servers.start_slotkv(environment, plan, shape.cores_per_node, memory_bytes,
                                         disk_bytes, shape.node_count)

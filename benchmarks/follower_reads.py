@@ -14,6 +14,7 @@ from benchmarks.measurement import (P99, Measurement, divide, measure_peak, meas
 
 # Leases outlast a client by 10 s, so each mode follows those that use fewer followers.
 MODES = ("off", "hot", "all")
+UNSKEWED_MODES = ("off", "all")  # Without a hot slot, "hot" sends the same requests as "off".
 STALL_SECONDS = 0.02
 STALL_PERIOD_SECONDS = 0.2
 HOT_SLOT_KEY_COUNT = 100_000
@@ -22,7 +23,7 @@ MESSAGES_PER_BATCH = "messages per batch"
 
 def fill_follower_caches(generator: Generator) -> None:
     """A follower caches the values that are written while it has their slot's grant."""
-    generator.execute("run", rate=0, lookups_per_update="inf", zipf_exponent=0)
+    generator.execute("run", rate=0, lookups_per_update="inf", zipf_exponent=0, duration_seconds=3)
     generator.execute("load")
 
 
@@ -60,7 +61,7 @@ def measure_fanout(deployment: Deployment) -> Iterator[Measurement]:
     """Measures the main job alone and beside a slow node, and the cost of its lookups."""
     pid = deployment.cluster.list_pids()[1]
     rate = deployment.shape.lookup_rate
-    for mode in MODES:
+    for mode in UNSKEWED_MODES:
         generator = select_mode(deployment, mode).override(rate=rate)
         undisturbed = summarize(mode, deployment, generator.execute("run", warmup_seconds=1))
         yield undisturbed
@@ -110,7 +111,7 @@ def measure_follower_pause(deployment: Deployment) -> Iterator[Measurement]:
 
     cluster = deployment.cluster
     pid = cluster.list_pids()[1]
-    for mode in MODES:
+    for mode in UNSKEWED_MODES:
         generator = select_mode(deployment, mode).override(rate=deployment.shape.lookup_rate)
         try:
             report = generator.run_during(pause_follower)
