@@ -56,7 +56,7 @@ ExpirySweeper::ExpirySweeper(Context& context) : context_(context) {
 }
 
 void ExpirySweeper::Poll(Instant now) {
-  if (is_reading_ || !HasExpiringKeys() || SLOTKV_PLANTED_BUG("skip_expiry_sweep")) return;
+  if (is_reading_ || !HasExpiringKeys()) return;
   if (now < next_step_time_) return context_.RequestPoll(next_step_time_);
   const uint64_t time_ms = context_.host.GetUnixTimeMs();
   if (!FindDueSlot(time_ms)) {

@@ -5,7 +5,7 @@
 //   {"key": "k1", "type": "delete", "existed": true, "start": 30, "end": 41, "outcome": "ok"}
 //
 //   key      A string. Every key is initially absent.
-//   type     "get", "put" or "delete".
+//   type     "get", "put", "delete", or "expire", which changes only the key's expiry time.
 //   outcome  "ok"; "failed": it never takes effect; or "unknown": it takes effect at most once, at
 //            any time after `start`. A get that is not "ok" is ignored.
 //   start    An integer, read before the request was sent. All files must use one clock.
@@ -13,15 +13,25 @@
 //   value    A string or an integer. For a put: what it wrote, unique among the puts of the key.
 //            For an "ok" get: what it returned, or null if the key was absent.
 //   existed  Optional, for an "ok" delete: whether it reported that the key existed.
+//   options  Optional, for a write: an object with any of these fields.
+//     condition     "absent", "present", "equal" or "expiring": what the write requires of the key.
+//     expected      For "equal": the value.
+//     expires       [earliest, latest]: the key may vanish from the first time on, and no operation
+//                   that starts after the second finds it.
+//     keeps_expiry  true: the put keeps the expiry time. Without either, a write removes it.
+//     passed        For "ok": whether the reply said that the condition held.
+//     previous      For "ok": the value that the write returned, or null if the key was absent.
 //
 // Lines may be in any order. Empty lines and other fields are ignored.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 
 #include <istream>
 #include <map>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -47,5 +57,10 @@ absl::Status ReadHistoryFile(std::istream& input, uint32_t file_index, Histories
 
 // Returns operation `index` as a JSON object in the format above, without its key.
 std::string FormatOperation(const KeyHistory& history, size_t index);
+
+// Returns the field `options` of an operation. `format_value` returns the value with an ID.
+nlohmann::ordered_json FormatOptions(
+    const Options& options, Outcome outcome,
+    absl::FunctionRef<nlohmann::ordered_json(uint64_t)> format_value);
 
 }  // namespace slotkv::checker

@@ -8,7 +8,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
+#include "tools/checker/conditional_search.h"
 #include "tools/checker/presence_search.h"
 
 namespace slotkv::checker {
@@ -211,11 +213,25 @@ class HistoryCheck {
   CheckResult result_;
 };
 
+std::string DescribeOptions(const Options& options) {
+  constexpr std::array kConditions = {"", " if absent", " if present", " if equal to ",
+                                      " if expiring"};
+  std::string text = kConditions[static_cast<size_t>(options.condition)];
+  if (options.condition == Condition::kIfEqual) text += std::to_string(options.expected_value);
+  if (options.keeps_expiry) text += ", keeping its expiry";
+  if (options.time_to_live_ms > 0) text += fmt::format(" for {} ms", options.time_to_live_ms);
+  return text;
+}
+
 std::string DescribeResult(const Operation& operation) {
   if (operation.outcome == Outcome::kFailed) return "failed";
   if (operation.outcome == Outcome::kUnknown) return "unknown";
   if (operation.type == OperationType::kGet) {
     return operation.value ? std::to_string(*operation.value) : "absent";
+  }
+  if (const Options* const options = operation.options.get()) {
+    if (!options->returns_value) return options->has_passed == false ? "condition failed" : "ok";
+    return options->previous_value ? fmt::format("was {}", *options->previous_value) : "was absent";
   }
   if (!operation.existed) return "ok";
   return *operation.existed ? "existed" : "absent";
@@ -224,6 +240,10 @@ std::string DescribeResult(const Operation& operation) {
 }  // namespace
 
 CheckResult CheckLinearizability(std::span<const Operation> history, uint64_t step_budget) {
+  if (std::ranges::any_of(
+          history, [](const Operation& operation) { return operation.options != nullptr; })) {
+    return SearchConditionalHistory(history, step_budget);
+  }
   return HistoryCheck(history).Run(step_budget);
 }
 
@@ -232,6 +252,8 @@ std::string DescribeOperation(const Operation& operation) {
   if (operation.type == OperationType::kPut) {
     request = fmt::format("put {}", operation.value.value_or(0));
   }
+  if (operation.type == OperationType::kExpire) request = "expire";
+  if (operation.options) request += DescribeOptions(*operation.options);
   return fmt::format("[{}, {}] client {}: {} -> {}", operation.start_time, operation.end_time,
                      operation.client, request, DescribeResult(operation));
 }

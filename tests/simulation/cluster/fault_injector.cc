@@ -249,6 +249,7 @@ void FaultInjector::DisturbMessages(const Fault& fault) {
 
 // Drift is within the assumptions, so it never ends.
 void FaultInjector::ChangeClockRates(const Fault& /*fault*/) {
+  context_.has_clock_faults = true;
   for (size_t count = 0; count < 6; ++count) {
     DrawMachine().GetClock().SetRate(DrawOneOf(random_, {0.95, 1.0, 1.05}));
   }
@@ -261,6 +262,7 @@ void FaultInjector::JumpWallClock(const Fault& fault) {
       random_.DrawDuration({{}, is_large ? std::chrono::hours(5) : seconds(60)}) *
       DrawOneOf(random_, {-1, 1});
   spdlog::info("  by {} ms", offset / milliseconds(1));
+  context_.has_clock_faults = true;
   fault.machine.GetClock().JumpWallClock(offset);
 }
 

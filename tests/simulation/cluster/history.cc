@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/checksum.h"
 #include "protocol/slot_hash.h"
+#include "tools/checker/conditional_requests.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 using checker::OperationType;
 
 constexpr size_t kHotRegisterCount = 3;
+constexpr size_t kConditionalRegisterCount = 4;
 
 const std::string& GetHashTag(SlotId slot) {
   static const auto kTags = [] {
@@ -31,12 +33,15 @@ const std::string& GetHashTag(SlotId slot) {
 }  // namespace
 
 History::History(RunContext& context)
-    : context_(context), registers_(context.scenario.register_count) {
+    : context_(context),
+      registers_(context.scenario.register_count +
+                 (context.scenario.conditional_probability > 0 ? kConditionalRegisterCount : 0)) {
   Random& random = context.random;
   for (size_t index = 0; index < registers_.size(); ++index) {
     Register& target = registers_[index];
     target.slot = static_cast<SlotId>(random.DrawBelow(context.scenario.slot_count));
-    const bool is_group = context.scenario.resp_client_count > 0 && index % 4 == 1;
+    const bool is_group = context.scenario.resp_client_count > 0 && index % 4 == 1 &&
+                          index < context.scenario.register_count;
     for (size_t count = is_group ? random.DrawBetween(2, 3) : 1; count > 0; --count) {
       // The index stores a short key inline and a long one as a digest.
       target.keys.push_back(fmt::format("{}{}.{}{}", GetHashTag(target.slot), index, count,
@@ -47,7 +52,16 @@ History::History(RunContext& context)
 
 Register& History::DrawRegister() {
   const bool is_hot = context_.random.DrawBool(context_.scenario.hot_probability);
-  return registers_[context_.random.DrawBelow(is_hot ? kHotRegisterCount : registers_.size())];
+  return registers_[context_.random.DrawBelow(is_hot ? kHotRegisterCount
+                                                     : context_.scenario.register_count)];
+}
+
+Register* History::DrawConditionalRegister() {
+  Random& random = context_.random;
+  if (!random.DrawBool(context_.scenario.conditional_probability)) return nullptr;
+  // The later ones are used rarely, so their keys expire unread and their values leave the cache.
+  const size_t index = random.DrawBelow(random.DrawBool(0.7) ? 1 : kConditionalRegisterCount);
+  return &registers_[context_.scenario.register_count + index];
 }
 
 OperationType History::DrawWriteType() {
@@ -73,11 +87,29 @@ OperationHandle History::BeginOperation(Register& target, OperationType type, ui
   return {&target, target.operations.size() - 1};
 }
 
+OperationHandle History::BeginConditionalWrite(Register& target, bool is_native, uint32_t client) {
+  const auto [type, options] =
+      checker::DrawConditionalRequest(context_.random.DrawBits(), is_native, target.likely_value);
+  const OperationHandle handle = BeginOperation(target, type, client);
+  checker::Operation& operation = handle.GetOperation();
+  operation.options = std::make_shared<checker::Options>(options);
+  checker::SetExpiryWindow(operation.start_time, std::nullopt, *operation.options);
+  return handle;
+}
+
 void History::EndOperation(OperationHandle handle, checker::Outcome outcome) {
   checker::Operation& operation = handle.GetOperation();
   operation.outcome = outcome;
   operation.end_time = context_.world.GetTime().time_since_epoch().count();
-  if (outcome == checker::Outcome::kOk) ++successful_count_;
+  if (outcome == checker::Outcome::kOk) {
+    ++successful_count_;
+    checker::Options* const options = operation.options.get();
+    if (options != nullptr)
+      checker::SetExpiryWindow(operation.start_time, operation.end_time, *options);
+    if (operation.value && (options == nullptr || options->has_passed != false)) {
+      handle.target->likely_value = *operation.value;
+    }
+  }
   if (spdlog::should_log(spdlog::level::trace)) {
     spdlog::trace("slot {} key {}: {}", handle.target->slot, handle.target->keys.front(),
                   checker::DescribeOperation(operation));
@@ -86,15 +118,17 @@ void History::EndOperation(OperationHandle handle, checker::Outcome outcome) {
 
 void History::EndGet(OperationHandle handle, std::string_view key,
                      std::optional<std::string_view> value) {
-  if (value) {
-    const auto value_id = ByteReader(*value).ReadFixed<uint64_t>();
-    handle.GetOperation().value = value_id;
-    if (*value != MakeValue(key, value_id)) {
-      context_.Fail(fmt::format("key {} has a torn or foreign value of {} bytes with ID {}", key,
-                                value->size(), value_id));
-    }
-  }
+  if (value) handle.GetOperation().value = ParseValue(key, *value);
   EndOperation(handle, checker::Outcome::kOk);
+}
+
+uint64_t History::ParseValue(std::string_view key, std::string_view value) {
+  const auto value_id = ByteReader(value).ReadFixed<uint64_t>();
+  if (value != MakeValue(key, value_id)) {
+    context_.Fail(fmt::format("key {} has a torn or foreign value of {} bytes with ID {}", key,
+                              value.size(), value_id));
+  }
+  return value_id;
 }
 
 std::string History::MakeValue(std::string_view key, uint64_t value_id) const {
@@ -110,6 +144,11 @@ std::string History::MakeValue(std::string_view key, uint64_t value_id) const {
 
 void History::CheckLinearizability() {
   for (const Register& target : registers_) {
+    for (const checker::Operation& operation : target.operations) {
+      if (context_.has_clock_faults && operation.options && operation.options->expiry) {
+        operation.options->expiry = checker::ExpiryWindow{};
+      }
+    }
     const checker::CheckResult result = checker::CheckLinearizability(target.operations);
     if (result.verdict == checker::Verdict::kLinearizable) continue;
     std::string message =

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "tools/checker/conditional_requests.h"
+
 namespace slotkv::simulation {
 namespace {
 
@@ -150,7 +152,11 @@ void NativeClient::FinishCall(RunningCall& call) {
     const bool is_get = !call.gets.empty();
     const Status status = is_get ? call.gets[index].status : call.writes[index].status;
     const OperationHandle handle = call.handles[index];
-    const bool is_ok = status == Status::kOk || (is_get && status == Status::kNotFound);
+    const bool is_ok = status == Status::kOk || (is_get && status == Status::kNotFound) ||
+                       status == Status::kConditionFailed;
+    if (const auto& options = handle.GetOperation().options; options && is_ok) {
+      options->has_passed = status == Status::kOk;
+    }
     statuses.push_back(is_ok ? Status::kOk : status);
     if (is_ok && is_get) {
       const GetItem& item = call.gets[index];
@@ -172,6 +178,19 @@ void NativeClient::FinishCall(RunningCall& call) {
   on_done(statuses);
 }
 
+void NativeClient::WriteConditionally(Register& target, Duration timeout, BatchCallback on_done) {
+  RunningCall& call = calls_.emplace_back(*this, std::move(on_done));
+  call.handles.push_back(history_.BeginConditionalWrite(target, /*is_native=*/true, id_));
+  const checker::Operation& operation = call.handles.back().GetOperation();
+  const std::string& key = target.keys.front();
+  std::optional<std::string_view> value;
+  if (operation.value) value = call.buffers.emplace_back(history_.MakeValue(key, *operation.value));
+  call.writes.push_back(checker::MakeWriteItem(
+      *operation.options, key, value,
+      call.buffers.emplace_back(history_.MakeValue(key, operation.options->expected_value))));
+  SubmitCall(call, timeout);
+}
+
 void NativeClient::IssueRandomBatch() {
   if (!is_workload_running_) return;
   Random& random = context_.random;
@@ -190,7 +209,10 @@ void NativeClient::IssueRandomBatch() {
   const auto on_done = [this](std::span<const Status>) {
     context_.world.Schedule(history_.DrawThinkTime(), [this] { IssueRandomBatch(); });
   };
-  if (is_write) {
+  if (Register* const target = history_.DrawConditionalRegister()) {
+    is_write ? WriteConditionally(*target, timeout, on_done)
+             : GetRegisters({&target, 1}, timeout, on_done);
+  } else if (is_write) {
     WriteRegisters(
         registers, [&] { return history_.DrawWriteType(); }, timeout, on_done);
   } else {

@@ -46,6 +46,7 @@ class NativeClient final : private client::Environment {
   void UpdateTimer();
   void SubmitCall(RunningCall& call, Duration timeout);
   void FinishCall(RunningCall& call);
+  void WriteConditionally(Register& target, Duration timeout, BatchCallback on_done);
   void IssueRandomBatch();
 
   RunContext& context_;

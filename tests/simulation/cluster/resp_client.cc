@@ -1,6 +1,6 @@
 #include "tests/simulation/cluster/resp_client.h"
 
-#include <deque>
+#include "tools/checker/conditional_requests.h"
 
 namespace slotkv::simulation {
 
@@ -26,23 +26,18 @@ void RespClient::StartWorkload() {
 void RespClient::IssueRandomCommand() {
   if (!is_workload_running_) return;
   Random& random = context_.random;
-  Register& target = history_.DrawRegister();
+  Register* const conditional_target = history_.DrawConditionalRegister();
+  Register& target = conditional_target != nullptr ? *conditional_target : history_.DrawRegister();
   // Every other client only reads, so that no held write keeps it from reading at a stale leader.
   const bool is_write = id_ % 2 == 0 && random.DrawBool(context_.scenario.write_probability);
   const OperationType type = is_write ? history_.DrawWriteType() : OperationType::kGet;
-  const OperationHandle handle = history_.BeginOperation(target, type, id_);
+  const OperationHandle handle =
+      conditional_target != nullptr && is_write && random.DrawBool(0.9)
+          ? history_.BeginConditionalWrite(target, /*is_native=*/false, id_)
+          : history_.BeginOperation(target, type, id_);
 
-  const bool is_group = target.keys.size() > 1;
-  std::vector<std::string_view> arguments = {is_group ? "MGET" : "GET"};
-  if (type == OperationType::kPut) arguments = {is_group ? "MSET" : "SET"};
-  if (type == OperationType::kDelete) arguments = {"DEL"};
-  std::deque<std::string> values;
-  for (const std::string& key : target.keys) {
-    arguments.push_back(key);
-    if (const std::optional<uint64_t> value_id = handle.GetOperation().value) {
-      arguments.push_back(values.emplace_back(history_.MakeValue(key, *value_id)));
-    }
-  }
+  const std::vector<std::string> command = MakeCommand(handle);
+  const std::vector<std::string_view> arguments(command.begin(), command.end());
   std::string& address = addresses_[target.slot];
   if (address.empty()) {
     address = GetClientAddress(GetNodeName(random.DrawBelow(context_.scenario.node_count)));
@@ -59,6 +54,24 @@ void RespClient::IssueRandomCommand() {
   });
 }
 
+std::vector<std::string> RespClient::MakeCommand(OperationHandle handle) const {
+  const checker::Operation& operation = handle.GetOperation();
+  const std::vector<std::string>& keys = handle.target->keys;
+  if (operation.options) {
+    return checker::MakeRespCommand(operation.type, *operation.options, keys[0],
+                                    history_.MakeValue(keys[0], operation.value.value_or(0)),
+                                    history_.MakeValue(keys[0], operation.options->expected_value));
+  }
+  std::vector<std::string> command = {keys.size() > 1 ? "MGET" : "GET"};
+  if (operation.type == OperationType::kPut) command = {keys.size() > 1 ? "MSET" : "SET"};
+  if (operation.type == OperationType::kDelete) command = {"DEL"};
+  for (const std::string& key : keys) {
+    command.push_back(key);
+    if (operation.value) command.push_back(history_.MakeValue(key, *operation.value));
+  }
+  return command;
+}
+
 bool RespClient::HandleReply(OperationHandle handle, Reply reply) {
   if (reply.empty()) {
     addresses_[handle.target->slot].clear();
@@ -68,6 +81,14 @@ bool RespClient::HandleReply(OperationHandle handle, Reply reply) {
   if (reply[0].type == ValueType::kError) return HandleError(handle, reply[0].text);
   const size_t key_count = handle.target->keys.size();
   checker::Operation& operation = handle.GetOperation();
+  if (operation.options) {
+    const auto parse_value = [&](std::string_view value) {
+      return history_.ParseValue(handle.target->keys[0], value);
+    };
+    checker::RecordRespReply(reply[0], parse_value, *operation.options);
+    history_.EndOperation(handle, Outcome::kOk);
+    return reply.size() == 1;
+  }
   if (operation.type == OperationType::kGet) {
     const Reply values = key_count == 1 ? reply : reply.subspan(1);
     return values.size() == key_count && HandleValues(handle, values);

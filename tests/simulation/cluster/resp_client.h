@@ -9,7 +9,7 @@
 
 namespace slotkv::simulation {
 
-// Issues random GET, SET, DEL, MGET and MSET commands, and records them in a History. It never
+// Issues random reads, writes and conditional writes, and records them in a History. It never
 // fetches the slot map: it stays with a node until that node redirects it or fails to answer, which
 // is how a stale leader gets exposed.
 class RespClient {
@@ -24,6 +24,7 @@ class RespClient {
   using Reply = std::span<const protocol::RespValue>;
 
   void IssueRandomCommand();
+  std::vector<std::string> MakeCommand(OperationHandle handle) const;
   // Each returns false if `reply` is not a valid one for the operation.
   bool HandleReply(OperationHandle handle, Reply reply);
   bool HandleError(OperationHandle handle, std::string_view error);

@@ -25,6 +25,7 @@ struct RunContext {
   Random& random;
   const Scenario scenario;
   bool may_lack_space = scenario.may_fill_disks;  // A put may be refused for that reason.
+  bool has_clock_faults = false;                  // Keys may then expire at any time.
   std::string failure;
 };
 

@@ -18,7 +18,9 @@ void ScanWorkload::Start() {
 
 void ScanWorkload::BeginSlot() {
   Random& random = context_.random;
-  const Register& target = history_.DrawRegister();
+  const Register* const conditional_target = history_.DrawConditionalRegister();
+  const Register& target =
+      conditional_target != nullptr ? *conditional_target : history_.DrawRegister();
   const std::string& key = target.keys.front();
   options_ = {.key_prefix = key.substr(0, random.DrawBool(0.3) ? random.DrawBelow(key.size()) : 0),
               .max_key_size = random.DrawBool(0.2) ? 16 : protocol::kMaxKeyBytes};

@@ -60,19 +60,21 @@ Scenario DrawScenario(Random& random) {
         random.DrawBool(0.8) ? FollowerReads::kAllSlots : FollowerReads::kHotSlots;
     scenario.resp_client_count += 2;
   }
+  scenario.conditional_probability = DrawOneOf(random, {0.0, 0.0, 0.3, 0.7});
   return scenario;
 }
 
 std::string DescribeScenario(const Scenario& scenario) {
   return fmt::format(
       "{} nodes ({} initial), {} slots, {} KiB per partition, {}-byte sectors, {} reads, repair "
-      "after {} ms, {} registers of up to {} bytes, {} native and {} RESP clients{}{}{}{}{}",
+      "after {} ms, {} registers of up to {} bytes, {} native and {} RESP clients{}{}{}{}{}{}",
       scenario.node_count, scenario.initial_node_count, scenario.slot_count,
       scenario.partition_disk_bytes / kKiB, scenario.sector_bytes,
       scenario.read_mode == replication::ReadMode::kLease ? "lease" : "confirmed",
       scenario.repair_delay / milliseconds(1), scenario.register_count, scenario.max_value_bytes,
       scenario.native_client_count, scenario.resp_client_count,
       scenario.follower_reads != FollowerReads::kOff ? ", follower reads" : "",
+      scenario.conditional_probability > 0 ? ", conditions and expiry" : "",
       scenario.may_fill_disks ? ", may fill disks" : "",
       scenario.has_tiny_index ? ", tiny index" : "", scenario.may_fill_index ? ", may fill it" : "",
       scenario.must_stay_available ? ", must stay available" : "");

@@ -42,6 +42,8 @@ struct Scenario {
   double hot_probability = 0;  // That an operation goes to one of the first three registers.
   double write_probability = 0;
   double delete_probability = 0;  // Of a write.
+  // That a client turns to the conditional registers, which exist only if this is above zero.
+  double conditional_probability = 0;
   size_t native_client_count = 0;
   size_t resp_client_count = 0;
   // Of the native clients. Unless it is kOff, the RESP clients that only read send READONLY.
