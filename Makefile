@@ -31,7 +31,7 @@ test:
 	@$(INSTALL) build test
 	$(call BUILD,test)
 	$(call CTEST,test)
-	$(call PYTEST,test)
+	$(call PYTEST,test) tests/python
 
 test-asan test-tsan: test-%:
 	@$(INSTALL) build test clang

@@ -2,7 +2,6 @@
 
 import asyncio
 import concurrent.futures
-import signal
 
 import numpy as np
 import pytest
@@ -79,16 +78,19 @@ def test_interrupt_ends_call_and_client_works_afterwards(start_script, pause_nod
 
 def test_interrupt_ends_call_of_many_batches(start_script):
     process = start_script("""
-        import numpy as np
+        import numpy as np, signal
         table = slotkv.Client(seed).create_table("batches", "u1", 1)
-        ids = np.zeros(20_000_000, np.int64)
-        print(flush=True)
-        while True:
-            table.get_rows(ids)
+        ids = np.zeros(50_000_000, np.int64)  # Thousands of durable batches, of one key each.
+        ids[-1] = 1
+        rows = np.zeros((len(ids), 1), "u1")
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        try:
+            signal.setitimer(signal.ITIMER_REAL, 0.05)
+            table.put_rows(ids, rows)
+        except KeyboardInterrupt:
+            print("written:", table.get_rows(1)[1])
     """)
-    process.stdout.readline()
-    process.send_signal(signal.SIGINT)
-    assert "KeyboardInterrupt" in finish_process(process, expected_status=-signal.SIGINT).stderr
+    assert finish_process(process).stdout == b"written: False\n"
 
 
 def test_threads_and_event_loops_share_a_client(shared_cluster, table):
