@@ -1,0 +1,89 @@
+"""Helpers for the tests of scans and of the bulk commands."""
+
+import json
+
+import numpy
+
+from harness.programs import wait_until
+
+CHECKPOINT_PATTERN = "slotkv:checkpoint:*"
+
+
+class ArrayFiles:
+    """The paths of a pair of .npy files, and the flags that name them."""
+
+    def __init__(self, directory, name):
+        self.ids = directory / f"{name} ids.npy"
+        self.rows = directory / f"{name} rows.npy"
+        self.checkpoint = directory / f"{self.rows.name}.checkpoint"
+        self.flags = ["--ids", self.ids, "--rows", self.rows]
+
+    def save_arrays(self, ids, rows):
+        numpy.save(self.ids, ids)
+        numpy.save(self.rows, rows)
+        return self
+
+    def assert_contents(self, expected_ids, expected_rows):
+        """Compares the files bit for bit with the expected arrays, in any order of rows."""
+        ids, rows = numpy.load(self.ids), numpy.load(self.rows)
+        order, expected_order = numpy.argsort(ids), numpy.argsort(expected_ids)
+        assert ids[order].tolist() == expected_ids[expected_order].tolist()
+        assert rows.shape == expected_rows.shape
+        assert rows.dtype == expected_rows.dtype.newbyteorder("<")
+        assert rows[order].tobytes() == expected_rows[expected_order].astype(rows.dtype).tobytes()
+
+
+def make_rows(row_count, dimension, dtype="float32", seed=0):
+    return numpy.random.default_rng(seed).uniform(0, 100, (row_count, dimension)).astype(dtype)
+
+
+def import_arrays(cluster, directory, table, ids, rows):
+    files = ArrayFiles(directory, "input").save_arrays(ids, rows)
+    return cluster.run_cli("import", "--table", table, *files.flags)
+
+
+def export_table(cluster, directory, table, *flags):
+    files = ArrayFiles(directory, "output")
+    cluster.run_cli("export", "--table", table, "--overwrite", *files.flags, *flags)
+    return files
+
+
+def list_tables(cluster):
+    tables = json.loads(cluster.run_cli("table", "list", "--json").stdout)["tables"]
+    return {table.pop("name"): table for table in tables}
+
+
+def write_values(cluster, values, **options):
+    pipeline = cluster.connect_to_cluster().pipeline()
+    for key, value in values.items():
+        pipeline.set(key, value, **options)
+    assert all(pipeline.execute())
+
+
+def read_values(cluster):
+    """Returns every key of the cluster with its value."""
+    client = cluster.connect_to_cluster()
+    keys = list(client.scan_iter(count=1000))
+    pipeline = client.pipeline()
+    for key in keys:
+        pipeline.get(key)
+    return dict(zip(keys, pipeline.execute()))
+
+
+def start_cli(cluster, *arguments):
+    return cluster.programs.start_process("slotkv", *arguments, "--seed", cluster.seed)
+
+
+def kill_process_when(process, condition):
+    """Sends SIGKILL once `condition` holds, which must be before `process` ends."""
+    wait_until(lambda: process.poll() is not None or condition())
+    assert process.poll() is None, process.communicate()
+    process.kill()
+    process.communicate()
+
+
+def get_write_position(cluster):
+    """Returns how far the only import or restore has come, by its checkpoint."""
+    client = cluster.connect_to_cluster()
+    keys = list(client.scan_iter(match=CHECKPOINT_PATTERN, count=1000))
+    return int(client.get(keys[0]).split()[-1]) if keys else 0
