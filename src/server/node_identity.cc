@@ -11,21 +11,32 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int kFormatVersion = 1;
+using storage::DigestAlgorithm;
+
+// The versions differ only in the digest of long keys, which the segment footers store.
+constexpr int kSha256FormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr const char* kFileName = "identity.json";
 
-// A wrong partition count or digest secret would silently hide keys, so the file has a checksum.
+int GetFormatVersion(const NodeIdentity& identity) {
+  return identity.digest_secret.algorithm == DigestAlgorithm::kSha256 ? kSha256FormatVersion
+                                                                      : kFormatVersion;
+}
+
+// A wrong version, partition count or digest secret would silently hide keys, so the file has a
+// checksum.
 uint64_t ComputeIdentityChecksum(const NodeIdentity& identity) {
   const std::array<uint64_t, 4> words{identity.node, identity.partition_count,
-                                      identity.digest_secret[0], identity.digest_secret[1]};
-  return ComputeChecksum(AsBytes(words));
+                                      identity.digest_secret.low_word,
+                                      identity.digest_secret.high_word};
+  return ComputeChecksum(AsBytes(words), GetFormatVersion(identity) - 1);
 }
 
 std::string EncodeIdentity(const NodeIdentity& identity) {
-  const json document{{"format_version", kFormatVersion},
+  const json document{{"format_version", GetFormatVersion(identity)},
                       {"node_id", identity.node},
                       {"partition_count", identity.partition_count},
-                      {"digest_secret", identity.digest_secret},
+                      {"digest_secret", identity.digest_secret.GetWords()},
                       {"checksum", ComputeIdentityChecksum(identity)}};
   return document.dump(2) + "\n";
 }
@@ -40,13 +51,17 @@ absl::Status MakeCorruptionError(std::string_view cause) {
 absl::StatusOr<NodeIdentity> DecodeIdentity(const std::string& text) {
   try {
     const json document = json::parse(text);
-    if (const int version = document.at("format_version"); version != kFormatVersion) {
-      return absl::FailedPreconditionError(
-          fmt::format("the data directory has format version {}, but this release reads version {}",
-                      version, kFormatVersion));
+    const int version = document.at("format_version");
+    if (version < kSha256FormatVersion || version > kFormatVersion) {
+      return absl::FailedPreconditionError(fmt::format(
+          "the data directory has format version {}, but this release reads versions {} to {}",
+          version, kSha256FormatVersion, kFormatVersion));
     }
-    const NodeIdentity identity{document.at("node_id"), document.at("partition_count"),
-                                document.at("digest_secret")};
+    const std::array<uint64_t, 2> words = document.at("digest_secret");
+    const auto algorithm =
+        version == kSha256FormatVersion ? DigestAlgorithm::kSha256 : DigestAlgorithm::kSipHash;
+    const NodeIdentity identity{
+        document.at("node_id"), document.at("partition_count"), {words[0], words[1], algorithm}};
     if (document.at("checksum") != ComputeIdentityChecksum(identity)) {
       return MakeCorruptionError("checksum mismatch");
     }

@@ -19,7 +19,18 @@
 
 namespace slotkv::storage {
 
-using DigestSecret = std::array<uint64_t, 2>;
+enum class DigestAlgorithm : uint8_t {
+  kSipHash,
+  kSha256,  // The first 128 bits of SHA-256(secret, key), for data directories of version 1.
+};
+
+struct DigestSecret {
+  std::array<uint64_t, 2> GetWords() const { return {low_word, high_word}; }
+
+  uint64_t low_word = 0;
+  uint64_t high_word = 0;
+  DigestAlgorithm algorithm = DigestAlgorithm::kSipHash;
+};
 
 // The identity of a key in the index and in segment footers.
 struct IndexKey {
@@ -31,7 +42,6 @@ struct IndexKey {
   bool operator==(const IndexKey&) const = default;
 };
 
-// Returns the first 128 bits of SHA-256(secret, key).
 std::array<uint64_t, 2> ComputeKeyDigest(std::string_view key, const DigestSecret& secret);
 
 inline IndexKey MakeIndexKey(std::string_view key, const DigestSecret& secret) {

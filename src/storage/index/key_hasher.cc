@@ -4,13 +4,17 @@
 #define OPENSSL_API_COMPAT 10101
 #include <openssl/sha.h>
 
+#include "base/sip_hash.h"
+
 namespace slotkv::storage {
 
-// Truncation rules out length extension, so a secret prefix makes SHA-256 a MAC.
 std::array<uint64_t, 2> ComputeKeyDigest(std::string_view key, const DigestSecret& secret) {
+  const std::array<uint64_t, 2> words = secret.GetWords();
+  if (secret.algorithm == DigestAlgorithm::kSipHash) return ComputeSipHash(key, words);
+  // Truncation rules out length extension, so a secret prefix makes SHA-256 a MAC.
   SHA256_CTX context;
   SHA256_Init(&context);
-  SHA256_Update(&context, secret.data(), sizeof(secret));
+  SHA256_Update(&context, words.data(), sizeof(words));
   SHA256_Update(&context, key.data(), key.size());
   std::array<uint64_t, SHA256_DIGEST_LENGTH / sizeof(uint64_t)> digest{};
   SHA256_Final(reinterpret_cast<unsigned char*>(digest.data()), &context);

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
+#include <openssl/evp.h>
 
+#include "protocol/limits.h"
 #include "tests/unit/index/test_index.h"
 
 namespace slotkv::storage {
@@ -16,9 +18,23 @@ TEST(IndexKeyTest, KeysOfZeroBytesDifferByTheirSize) {
 }
 
 // Segment footers store digests, so this value is part of the disk format.
-TEST(IndexKeyTest, DigestIsTruncatedSha256OfSecretAndKey) {
+TEST(IndexKeyTest, DigestOfVersion1IsTruncatedSha256OfSecretAndKey) {
   const IndexKey expected{{0xC22E688C872A01EB, 0x8BE34FC5AE25639A}, IndexKey::kDigestSizeCode};
-  EXPECT_EQ(MakeIndexKey("a key of more than 16 bytes", {1, 2}), expected);
+  EXPECT_EQ(MakeIndexKey("a key of more than 16 bytes", {1, 2, DigestAlgorithm::kSha256}),
+            expected);
+}
+
+TEST(IndexKeyTest, DefaultDigestEqualsTheSipHashOfOpenSsl) {
+  const std::array<uint64_t, 2> words = kTestSecret.GetWords();
+  std::string key;
+  for (; key.size() <= protocol::kMaxKeyBytes; key += static_cast<char>(key.size() * 37 + 200)) {
+    std::array<uint64_t, 2> expected{};
+    ASSERT_NE(EVP_Q_mac(nullptr, "SIPHASH", nullptr, nullptr, nullptr, words.data(), sizeof(words),
+                        reinterpret_cast<const uint8_t*>(key.data()), key.size(),
+                        reinterpret_cast<uint8_t*>(expected.data()), sizeof(expected), nullptr),
+              nullptr);
+    ASSERT_EQ(ComputeKeyDigest(key, kTestSecret), expected) << key.size();
+  }
 }
 
 TEST(IndexKeyTest, ScanOrderDependsOnTheSecret) {
