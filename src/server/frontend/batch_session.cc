@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "server/frontend/core.h"
+#include "server/frontend/frame_prefetch.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -51,9 +52,15 @@ struct BatchSession::Result {
 };
 
 size_t BatchSession::ProcessInput(std::string_view input) {
+  ReadPath& path = core_.GetReadPath();
   size_t offset = 0;
+  size_t prefetch_end = 0;
   while (offset < input.size() && connection_.IsRunning()) {
     if (remaining_bytes_ == 0) {
+      if (offset >= prefetch_end && connection_.GetClient().is_authenticated) {
+        prefetch_end =
+            offset + PrefetchSmallFrames(input.substr(offset), path.GetStage(), path.GetReader());
+      }
       const size_t size = BeginFrame(input.substr(offset));
       if (size == 0 && remaining_bytes_ == 0) break;
       offset += size;

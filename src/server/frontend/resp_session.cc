@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "protocol/resp_get.h"
 #include "protocol/routing_table.h"
 #include "server/frontend/conditional_commands.h"
 #include "server/frontend/core.h"
@@ -71,6 +72,12 @@ size_t RespSession::ProcessInput(std::string_view input) {
     ParseResult result = ParseResult::kIncomplete;
     bool is_staged = true;
     while (is_staged && stage_end < input.size() && !stage.IsFull()) {
+      const auto get =
+          parser_.IsIdle() ? protocol::ParseRespGet(input.substr(stage_end)) : std::nullopt;
+      if (get && StageKey(get->key, stage_end + get->size)) {
+        stage_end += get->size;
+        continue;
+      }
       result = parser_.Parse(input.substr(stage_end), command);
       is_staged = result == ParseResult::kComplete && StageGet(command, stage_end + command.size);
       if (is_staged) stage_end += command.size;
@@ -214,12 +221,14 @@ void RespSession::WriteReply(std::string_view reply) {
 inline bool RespSession::StageGet(const protocol::RespCommand& command, size_t end_offset) {
   const Arguments arguments = command.arguments;
   // A staged key must lie in the input, which outlives the parsing of later commands.
-  if (arguments.size() != 2 || !MatchesKeyword(arguments.front(), "get") ||
-      !command.inline_storage.empty() || !connection_.GetClient().is_authenticated) {
-    return false;
-  }
+  return arguments.size() == 2 && MatchesKeyword(arguments.front(), "get") &&
+         command.inline_storage.empty() && StageKey(arguments[1], end_offset);
+}
+
+inline bool RespSession::StageKey(std::string_view key, size_t end_offset) {
+  if (!connection_.GetClient().is_authenticated) return false;
   ReadStage& stage = core_.GetReadPath().GetStage();
-  stage.AddKey(arguments[1], end_offset);
+  stage.AddKey(key, end_offset);
   if (write_counts_.empty() || !write_counts_.contains(stage.lookups[stage.size - 1].slot)) {
     return true;
   }

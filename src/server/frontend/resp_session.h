@@ -50,6 +50,7 @@ class RespSession final : public Session {
  private:
   // Adds the command to the stage if it is a GET that may start now.
   bool StageGet(const protocol::RespCommand& command, size_t end_offset);
+  bool StageKey(std::string_view key, size_t end_offset);
   // Executes the staged GETs, or a prefix of them, and empties the stage. Returns the offset in the
   // input at which the executed commands end. The first begins at `begin_offset`.
   size_t ExecuteStage(size_t begin_offset);

@@ -148,7 +148,6 @@ class NodeIndex final : public Index {
         Block& block = probe.memory.GetBlock(match->word.GetBlock());
         lookup.result = Lookup::Result::kCached;
         lookup.value = {block.GetValue(), match->word.GetValueSize()};
-        if (index < kFirstLineDistance) PrefetchValueStart(lookup.value);
       } else {
         lookup.result = Lookup::Result::kOnFlash;
         lookup.location = match->word.GetLocation();

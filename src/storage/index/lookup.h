@@ -44,26 +44,19 @@ struct Lookup {
   uint64_t expiry_time_ms = 0;  // Zero for none. A key stays in the index past this time.
 };
 
-// Index::LookUp() prefetches the first line of this many first values.
-inline constexpr size_t kFirstLineDistance = 24;
-
-// Prefetches the line in which the header of a cached value, and so its hit count, ends.
-inline void PrefetchValueStart(std::string_view value) { PrefetchBytes(value.data() - 1, 1); }
-
 // A loop that copies the values of `lookups` in order calls this before it copies value `index`.
 // The TLB miss of one value, the cache misses of another and the copy of a third then overlap
 // (journal/read-throughput.md).
 inline void PrefetchValuesAhead(std::span<const Lookup> lookups, size_t index) {
-  constexpr size_t kDistance = 12;
-  if (index + kFirstLineDistance < lookups.size()) {
-    const Lookup& lookup = lookups[index + kFirstLineDistance];
-    if (lookup.result == Lookup::Result::kCached) PrefetchValueStart(lookup.value);
-  }
-  const size_t end = std::min(lookups.size(), index + kDistance + 1);
-  for (size_t next = index == 0 ? 0 : index + kDistance; next < end; ++next) {
-    if (lookups[next].result != Lookup::Result::kCached) continue;
-    PrefetchBuffer(lookups[next].value.data(), lookups[next].value.size());
-  }
+  const auto visit_ahead = [&](size_t distance, auto prefetch) {
+    const size_t end = std::min(lookups.size(), index + distance + 1);
+    for (size_t next = index == 0 ? 0 : index + distance; next < end; ++next) {
+      if (lookups[next].result == Lookup::Result::kCached) prefetch(lookups[next].value);
+    }
+  };
+  // The value's header, which has its hit count, ends in this line.
+  visit_ahead(24, [](std::string_view value) { PrefetchBytes(value.data() - 1, 1); });
+  visit_ahead(12, [](std::string_view value) { PrefetchBuffer(value.data(), value.size()); });
 }
 
 }  // namespace slotkv::storage

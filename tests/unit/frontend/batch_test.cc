@@ -36,6 +36,23 @@ class BatchTest : public FrontendTest {
   const std::string moved_payload_{AsBytes(protocol::MovedPayload{5, kPeer})};
 };
 
+TEST_F(BatchTest, PipelinedSmallFramesArePrefetchedOnceAndAnsweredSeparately) {
+  world_.GetNetwork().GetConditions().fragmentation_probability = 0;
+  GetNode().entries = {{"a", {"1"}}};
+  TestClient& client = Connect();
+  ExpectUsable(client);
+  EXPECT_EQ(GetNode().prefetched_key_count, 0);
+  std::string frames;
+  for (uint32_t tag = 0; tag < 40; ++tag) frames += EncodeGets(tag, {"a", "absent"});
+  client.Send(frames + EncodeFrame(FrameType::kGet, 40, 1, "\xFF\xFFshort"));
+  for (uint32_t tag = 0; tag < 40; ++tag) {
+    EXPECT_EQ(client.ReadResults(tag, 2),
+              (KeyResults{{0, {KeyStatus::kOk, "1"}}, {1, {KeyStatus::kNotFound}}}));
+  }
+  ExpectError(client, 40, ErrorCode::kMalformed, "is not valid");
+  EXPECT_EQ(GetNode().prefetched_key_count, 81);
+}
+
 TEST_F(BatchTest, EachKeyOfAGetHasItsOwnStatus) {
   FakeNode& node = GetNode();
   node.entries = {{"cached", {"1"}}, {"flash", {"2", true}}, {"", {""}}};
