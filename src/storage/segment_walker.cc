@@ -85,7 +85,8 @@ void SegmentWalker::ParsePages(std::span<const std::span<char>> pages) {
       return ReportFooterDamage();
     }
   }
-  std::erase_if(entries_, std::mem_fn(&FooterEntry::IsExpiryTime));  // Each record has its own.
+  // Each record has its own expiry time.
+  std::erase_if(next_entries_, std::mem_fn(&FooterEntry::IsExpiryTime));
   if (next_entries_.empty()) return;
   next_entry_fraction_ = static_cast<double>(pages.size()) / page_count_ / next_entries_.size();
 }

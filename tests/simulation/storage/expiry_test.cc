@@ -34,6 +34,25 @@ TEST(StorageExpiryTest, LargestKeyAndValueFitWithAnExpiryTime) {
   EXPECT_TRUE(node.Scan(kSlot) == (KeyValueMap{{key, value}}));
 }
 
+// Such a footer is read in several transfers, which overlap with the steps over earlier entries.
+TEST(StorageExpiryTest, CleanerKeepsEveryRecordOfALargeFooterWithExpiryTimes) {
+  TestNode node;
+  node.options = {.memory_bytes = 32 * kMiB, .disk_bytes = 64 * kMiB};
+  KeyValueMap expected_contents;
+  while (node.GetPartition().GetStats().cleaner_written_bytes.Get() < 8 * kMiB) {
+    std::string puts;
+    for (int count = 0; count < 500; ++count) {
+      puts += EncodePut(std::to_string(node.world.GetRandom().DrawBelow(100'000)),
+                        std::string(200, count % 2 == 0 ? kExpiringValuePrefix : 'v'));
+    }
+    node.Write(kSlot, puts);
+    ApplyMutations(puts, expected_contents);
+  }
+  node.WaitForDurableCommits();
+  node.Restart();
+  EXPECT_TRUE(node.Scan(kSlot) == expected_contents);
+}
+
 TEST(StorageExpiryTest, DeleteDoesNotCountAnExpiredKey) {
   TestNode node;
   std::string put;
