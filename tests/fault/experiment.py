@@ -128,11 +128,12 @@ class Experiment:
         return [node for node in self.nodes if node not in excluded_nodes]
 
     def get_status(self, node):
-        client = self.cluster.connect_to_node(node)
+        client = self.cluster.connect_to_node(node, **self.cluster.get_client_options())
         return json.loads(client.execute_command("SLOTKV", "ADMIN", '{"command": "status"}'))
 
     def get_cleaned_segment_count(self, node):
-        return self.cluster.connect_to_node(node).info()["cleaned_segment_count"]
+        client = self.cluster.connect_to_node(node, **self.cluster.get_client_options())
+        return client.info()["cleaned_segment_count"]
 
     def wait_until_settled(self):
         """Waits until all nodes are up and agree on a map in which nothing is missing or moving."""

@@ -36,6 +36,15 @@ nlohmann::json AdminClient::Execute(const nlohmann::json& request) const {
   return nlohmann::json::parse(connection.Execute({"SLOTKV", "ADMIN", request.dump()}));
 }
 
+// SLOTKV STATUS is the second choice, because a node without roles does not know it.
+nlohmann::json AdminClient::GetStatus() const try {
+  return Execute({{"command", "status"}});
+} catch (const ReplyError& error) {
+  if (!std::string_view(error.what()).starts_with("NOPERM")) throw;
+  return nlohmann::json::parse(
+      RespConnection(address, access, timeout).Execute({"SLOTKV", "STATUS"}));
+}
+
 std::string DescribeHealthProblem(const nlohmann::json& status) {
   if (status.at("healthy")) return "";
   if (!status.at("registered")) {

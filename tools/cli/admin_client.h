@@ -32,7 +32,7 @@ struct AdminClient {
   std::chrono::seconds timeout{10};
 
   nlohmann::json Execute(const nlohmann::json& request) const;
-  nlohmann::json GetStatus() const { return Execute({{"command", "status"}}); }
+  nlohmann::json GetStatus() const;  // Needs no admin password.
 };
 
 // Returns why the cluster that `status` describes is not healthy, or "" if it is.

@@ -90,7 +90,8 @@ void LocalCluster::Start(Deadline deadline) {
     control::BootstrapOptions options{.cluster_id = settings.cluster_id};
     options.nodes.resize(settings.initial_node_count);
     std::iota(options.nodes.begin(), options.nodes.end(), 0);
-    preconditions.push_back(CreateInitializeCondition(layout_.GetEtcdEndpoints(), {}, options));
+    preconditions.push_back(
+        CreateInitializeCondition(layout_.GetEtcdEndpoints(), layout_.GetEtcdAccess(), options));
     preconditions.emplace_back([this] {
       layout_.settings.is_initialized = true;
       layout_.SaveSettings();
@@ -205,7 +206,12 @@ void LocalCluster::RunLaunches(const std::vector<WaitCondition>& conditions, Dea
 }
 
 AdminClient LocalCluster::CreateAdminClient(int node) const {
-  return {layout_.GetNode(node).GetAddress(), ClientAccessFlags().Load()};
+  ClientAccessFlags flags;
+  if (layout_.settings.uses_tls) {
+    flags.tls = {layout_.GetTlsPath("ca.pem"), layout_.GetTlsPath("node.pem"),
+                 layout_.GetTlsPath("node.key")};
+  }
+  return {layout_.GetNode(node).GetAddress(), flags.Load()};
 }
 
 }  // namespace slotkv::tools

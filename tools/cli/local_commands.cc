@@ -62,15 +62,19 @@ void RunStart(const LocalFlags& flags) {
   for (const auto& apply_override : flags.overrides) apply_override(settings);
   if (is_new) {
     settings.cluster_id = GenerateClusterId();
+    if (settings.uses_tls) layout.CreateCertificates();
   } else {
+    if (settings.uses_tls != saved.uses_tls) ThrowError("--tls applies only to a new cluster");
     CheckUnchanged("--nodes", saved.initial_node_count, settings.initial_node_count);
     CheckUnchanged("--base-port", saved.base_port, settings.base_port);
     CheckUnchanged("--etcd-members", saved.etcd_member_count, settings.etcd_member_count);
     CheckUnchanged("--racks", saved.rack_count, settings.rack_count);
   }
   LocalCluster(layout).Start(GetDeadline(flags.timeout_seconds));
-  fmt::print("{} nodes are healthy. Connect with --seed {}\n", settings.GetNodeCount(),
-             layout.GetNode(0).GetAddress());
+  fmt::print(
+      "{} nodes are healthy. Connect with --seed {}{}\n", settings.GetNodeCount(),
+      layout.GetNode(0).GetAddress(),
+      settings.uses_tls ? fmt::format(" --tls-ca-file {:?}", layout.GetTlsPath("ca.pem")) : "");
 }
 
 void RunStop(const LocalFlags& flags) {
@@ -154,6 +158,12 @@ void AddSettingFlags(CLI::App& command, LocalFlags& flags) {
       ->check(CreateCheck(ParseCpuList));
   add_flag("--etcd-members", &LocalSettings::etcd_member_count, "Number of etcd members")
       ->check(CLI::Range(1, kMaxEtcdMemberCount));
+  command.add_flag_callback(
+      "--tls",
+      [&flags] {
+        flags.overrides.emplace_back([](LocalSettings& settings) { settings.uses_tls = true; });
+      },
+      "Require TLS for clients, peers and etcd, with a new CA in DIRECTORY/tls");
   add_flag("--server-option", &LocalSettings::server_options,
            "KEY=VALUE for slotkv-server, such as read-mode=confirm; repeatable");
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "tools/common/certificate_authority.h"
 #include "tools/common/errors.h"
 #include "tools/common/files.h"
 #include "tools/common/option_values.h"
@@ -35,6 +36,13 @@ std::string ProcessLayout::GetAddress(size_t port_index) const {
   return fmt::format("127.0.0.1:{}", ports.at(port_index));
 }
 
+void LocalLayout::CreateCertificates() const {
+  std::filesystem::create_directories(GetTlsPath(""));
+  const CertificateAuthority authority;
+  authority.WriteCertificate(GetTlsPath("ca.pem"));
+  authority.IssueCertificate(GetTlsPath("node"), "IP:127.0.0.1,DNS:localhost");
+}
+
 void LocalLayout::LoadSettings() {
   const std::string path = GetSettingsPath();
   try {
@@ -43,6 +51,7 @@ void LocalLayout::LoadSettings() {
       ThrowError("{} has format_version {}; this program reads {}", path, version, kFormatVersion);
     }
     document.get_to(settings);
+    settings.uses_tls = document.value("uses_tls", false);
     settings.rack_count = document.value("rack_count", 1);  // Release 0.1.0 omits it.
   } catch (const nlohmann::json::exception& error) {
     ThrowError("{} is malformed: {}", path, error.what());
@@ -52,6 +61,7 @@ void LocalLayout::LoadSettings() {
 void LocalLayout::SaveSettings() const {
   nlohmann::json document = settings;
   document["rack_count"] = settings.rack_count;
+  document["uses_tls"] = settings.uses_tls;
   document["format_version"] = kFormatVersion;
   WriteFile(GetSettingsPath(), document.dump(2) + "\n");
 }
@@ -91,6 +101,11 @@ std::vector<std::string> LocalLayout::GetEtcdEndpoints() const {
   return endpoints;
 }
 
+control::EtcdAccess LocalLayout::GetEtcdAccess() const {
+  if (!settings.uses_tls) return {};
+  return {GetTlsPath("ca.pem"), GetTlsPath("node.pem"), GetTlsPath("node.key")};
+}
+
 std::vector<std::string> LocalLayout::BuildNodeCommand(int node) const {
   const ProcessLayout process = GetNode(node);
   std::vector<std::string> command = {
@@ -109,31 +124,49 @@ std::vector<std::string> LocalLayout::BuildNodeCommand(int node) const {
   if (!settings.cpus.empty()) {
     command.push_back(fmt::format("--cpus={}", fmt::join(SelectCpus(settings, node), ",")));
   }
+  if (settings.uses_tls) {
+    command.insert(
+        command.end(),
+        {"--tls-certificate-file=" + GetTlsPath("node.pem"),
+         "--tls-key-file=" + GetTlsPath("node.key"), "--peer-tls-ca-file=" + GetTlsPath("ca.pem"),
+         "--etcd-certificate-file=" + GetTlsPath("node.pem"),
+         "--etcd-key-file=" + GetTlsPath("node.key"), "--etcd-ca-file=" + GetTlsPath("ca.pem")});
+  }
   for (const std::string& option : settings.server_options) command.push_back("--" + option);
   return command;
 }
 
 std::vector<std::string> LocalLayout::BuildEtcdCommand(int member_index) const {
+  const std::string scheme = settings.uses_tls ? "https://" : "http://";
   std::vector<std::string> members;
   for (int index = 0; index < settings.etcd_member_count; ++index) {
     const ProcessLayout member = GetEtcdMember(index);
-    members.push_back(fmt::format("{}=http://{}", member.name, member.GetAddress(1)));
+    members.push_back(fmt::format("{}={}{}", member.name, scheme, member.GetAddress(1)));
   }
   const ProcessLayout process = GetEtcdMember(member_index);
-  return {"etcd",
-          "--name=" + process.name,
-          "--data-dir=" + process.GetDataDirectory().string(),
-          "--listen-client-urls=http://" + process.GetAddress(0),
-          "--advertise-client-urls=http://" + process.GetAddress(0),
-          "--listen-peer-urls=http://" + process.GetAddress(1),
-          "--initial-advertise-peer-urls=http://" + process.GetAddress(1),
-          fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-          "--initial-cluster-token=" + settings.cluster_id,
-          "--pre-vote",
-          "--heartbeat-interval=50",
-          "--election-timeout=500",
-          "--auto-compaction-mode=revision",
-          "--auto-compaction-retention=1000"};
+  std::vector<std::string> command = {
+      "etcd",
+      "--name=" + process.name,
+      "--data-dir=" + process.GetDataDirectory().string(),
+      "--listen-client-urls=" + scheme + process.GetAddress(0),
+      "--advertise-client-urls=" + scheme + process.GetAddress(0),
+      "--listen-peer-urls=" + scheme + process.GetAddress(1),
+      "--initial-advertise-peer-urls=" + scheme + process.GetAddress(1),
+      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+      "--initial-cluster-token=" + settings.cluster_id,
+      "--pre-vote",
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
+      "--auto-compaction-mode=revision",
+      "--auto-compaction-retention=1000"};
+  if (!settings.uses_tls) return command;
+  for (const std::string prefix : {"--", "--peer-"}) {
+    command.insert(command.end(), {prefix + "cert-file=" + GetTlsPath("node.pem"),
+                                   prefix + "key-file=" + GetTlsPath("node.key"),
+                                   prefix + "trusted-ca-file=" + GetTlsPath("ca.pem"),
+                                   prefix + "client-cert-auth"});
+  }
+  return command;
 }
 
 }  // namespace slotkv::tools

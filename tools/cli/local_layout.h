@@ -1,6 +1,7 @@
 // The settings of a local cluster, and the paths, ports and command lines that follow from them.
 //
 //   DIRECTORY/cluster.json
+//   DIRECTORY/tls/{ca.pem,node.pem,node.key}, with --tls
 //   DIRECTORY/node-ID/{data,log,process}
 //   DIRECTORY/etcd-INDEX/{data,log,process}
 //
@@ -12,6 +13,8 @@
 #include <string>
 #include <vector>
 
+#include "control/etcd_access.h"
+
 namespace slotkv::tools {
 
 inline constexpr int kMaxEtcdMemberCount = 7;
@@ -21,6 +24,7 @@ struct LocalSettings {
   int initial_node_count = 3;
   int base_port = 7000;
   int etcd_member_count = 1;
+  bool uses_tls = false;
   int rack_count = 1;  // Node i is in rack i modulo this.
 
   // Applied whenever a node starts.
@@ -53,6 +57,9 @@ struct LocalLayout {
   LocalSettings settings;
 
   std::filesystem::path GetSettingsPath() const { return directory / "cluster.json"; }
+  std::string GetTlsPath(const char* name) const { return directory / "tls" / name; }
+  // Creates a CA and one certificate for the nodes and etcd.
+  void CreateCertificates() const;
   void LoadSettings();
   void SaveSettings() const;
   // Throws unless the settings are consistent and their ports exist.
@@ -61,6 +68,7 @@ struct LocalLayout {
   ProcessLayout GetNode(int node) const;
   ProcessLayout GetEtcdMember(int member_index) const;
   std::vector<std::string> GetEtcdEndpoints() const;
+  control::EtcdAccess GetEtcdAccess() const;
 
   std::vector<std::string> BuildNodeCommand(int node) const;
   std::vector<std::string> BuildEtcdCommand(int member_index) const;

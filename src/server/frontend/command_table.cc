@@ -66,6 +66,7 @@ constexpr CommandSpec kConfigCommands[] = {
 };
 
 constexpr CommandSpec kSlotkvCommands[] = {
+    {"slotkv|status", 2, ExecuteStatus, "cluster", "Describes the cluster in JSON.", kAnyRole},
     {"slotkv|admin", 3, ExecuteAdmin, "cluster", "Executes a JSON administration request.", kAdmin},
 };
 

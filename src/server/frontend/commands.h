@@ -37,6 +37,7 @@ void ExecuteDatabaseSize(CommandCall& call);
 void ExecuteConfigGet(CommandCall& call);
 void ExecuteClusterMyId(CommandCall& call);
 void ExecuteClusterKeySlot(CommandCall& call);
+void ExecuteStatus(CommandCall& call);
 void ExecuteAdmin(CommandCall& call);
 
 template <TopologyFormat kFormat>

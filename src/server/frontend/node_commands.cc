@@ -30,6 +30,24 @@ std::vector<std::string> CopyNames(Arguments arguments, size_t first_index) {
   return names;
 }
 
+void StartAdminRequest(CommandCall& call, std::string_view request) {
+  call.session.StartControlOperation([&host = GetNode(call).context.host,
+                                      request = std::string(request)](RespWriter reply,
+                                                                      Callback<void()> on_done) {
+    host.ExecuteAdminRequest(
+        request, [reply, on_done = std::move(on_done)](absl::StatusOr<std::string> result) mutable {
+          if (result.ok()) {
+            reply.AddBulkString(*result);
+          } else {
+            const bool is_retryable = absl::IsUnavailable(result.status());
+            reply.AddError((is_retryable ? "TRYAGAIN " : "ERR ") +
+                           std::string(result.status().message()));
+          }
+          on_done();
+        });
+  });
+}
+
 }  // namespace
 
 void ExecuteInfo(CommandCall& call) {
@@ -83,6 +101,8 @@ void ExecuteClusterKeySlot(CommandCall& call) {
   call.reply.AddInteger(protocol::ComputeSlot(call.arguments[2]));
 }
 
+void ExecuteStatus(CommandCall& call) { StartAdminRequest(call, R"({"command":"status"})"); }
+
 void ExecuteAdmin(CommandCall& call) {
   const std::string_view request = call.arguments[2];
   if (request.size() > kMaxAdminRequestBytes) {
@@ -90,21 +110,7 @@ void ExecuteAdmin(CommandCall& call) {
         fmt::format("ERR an administration request of {} bytes exceeds the limit of {} bytes",
                     request.size(), kMaxAdminRequestBytes));
   }
-  call.session.StartControlOperation([&host = GetNode(call).context.host,
-                                      request = std::string(request)](RespWriter reply,
-                                                                      Callback<void()> on_done) {
-    host.ExecuteAdminRequest(
-        request, [reply, on_done = std::move(on_done)](absl::StatusOr<std::string> result) mutable {
-          if (result.ok()) {
-            reply.AddBulkString(*result);
-          } else {
-            const bool is_retryable = absl::IsUnavailable(result.status());
-            reply.AddError((is_retryable ? "TRYAGAIN " : "ERR ") +
-                           std::string(result.status().message()));
-          }
-          on_done();
-        });
-  });
+  StartAdminRequest(call, request);
 }
 
 }  // namespace slotkv::frontend

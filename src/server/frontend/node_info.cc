@@ -6,6 +6,7 @@
 
 #include "protocol/slot_hash.h"
 #include "server/frontend/core.h"
+#include "tls/context.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -36,6 +37,16 @@ constexpr CounterField<CoreStats> kCoreFields[] = {
     {"evicted_clients", &CoreStats::evicted_connection_count},
     {"moved_clients", &CoreStats::moved_connection_count},
     {"write_bytes_in_flight", &CoreStats::write_bytes_in_flight},
+};
+
+constexpr CounterField<AccessStats> kAccessFields[] = {
+    {"plaintext_clients", &AccessStats::plaintext_connection_count},
+    {"tls_clients", &AccessStats::tls_connection_count},
+    {"unauthenticated_clients", &AccessStats::unauthenticated_connection_count},
+    {"authentication_failures", &AccessStats::authentication_failure_count},
+    {"permission_denials", &AccessStats::permission_denial_count},
+    {"tls_failures", &AccessStats::tls_failure_count},
+    {"evicted_unauthenticated_clients", &AccessStats::evicted_unauthenticated_count},
 };
 
 constexpr CounterField<ReaderStats> kReaderFields[] = {
@@ -99,6 +110,21 @@ class InfoBuilder {
                            core->GetStats().write_count.Get(), loop.busy_ns.Get() / 1000,
                            loop.sleep_count.Get(), loop.task_count.Get(),
                            loop.long_task_count.Get(), loop.longest_task_ns.Get() / 1000));
+    }
+  }
+
+  void AddSecurityFields() {
+    const server::ClientAccessPolicy& policy = node_.access;
+    const char* const enabled_mode = policy.is_tls_required ? "required" : "optional";
+    AddField("tls", policy.tls.IsEnabled() ? enabled_mode : "off");
+    if (policy.tls.IsEnabled()) {
+      AddField("tls_certificate_expiry_time", policy.tls.context->GetExpiryTime());
+    }
+    for (const auto& [name, counter] : kAccessFields) {
+      uint64_t sum = 0;
+      for (const auto& core : node_.cores)
+        sum += (core->GetAccessControl().GetStats().*counter).Get();
+      AddField(name, sum);
     }
   }
 
@@ -203,6 +229,7 @@ struct Section {
 constexpr Section kSections[] = {
     {"Server", &InfoBuilder::AddServerFields},
     {"Clients", &InfoBuilder::AddClientFields},
+    {"Security", &InfoBuilder::AddSecurityFields},
     {"Memory", &InfoBuilder::AddMemoryFields},
     {"Persistence", &InfoBuilder::AddPersistenceFields},
     {"Stats", &InfoBuilder::AddStatsFields},

@@ -90,6 +90,12 @@ class Cluster:
     def open_socket(self, node=0):
         return socket.create_connection(("127.0.0.1", self.base_port + node), TIMEOUT_SECONDS)
 
+    def get_client_options(self):
+        """Returns the options of redis-py that correspond to the programs' environment."""
+        ca_path = self.programs.environment.get("SLOTKV_TLS_CA_FILE")
+        options = {"ssl": True, "ssl_ca_certs": ca_path} if ca_path else {}
+        return options | {"password": self.programs.environment.get("SLOTKV_PASSWORD")}
+
     def connect_to_node(self, node=0, **options):
         return redis.Redis(
             "127.0.0.1", self.base_port + node, socket_timeout=TIMEOUT_SECONDS, **options

@@ -36,6 +36,8 @@ class FakeNode final : private storage::Store,
   // Publishes a map in which this node leads the slots below `peer_first_slot`.
   void PublishMap(MapVersion version, SlotId peer_first_slot);
 
+  server::Frontend& GetFrontend() { return *frontend_; }
+
   std::map<std::string, Entry, std::less<>> entries;
   replication::LeaseTable leases;
 
