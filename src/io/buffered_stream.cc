@@ -150,6 +150,14 @@ void BufferedStream::RequestService() {
   if (!std::exchange(is_service_scheduled_, true)) ScheduleService();
 }
 
+size_t BufferedStream::MoveInputBefore(char* end, size_t max_bytes) {
+  const std::string_view contents = input_ == nullptr ? std::string_view() : input_->GetContents();
+  if (contents.empty() || contents.size() > max_bytes) return 0;
+  StoreBytes(end - contents.size(), contents);
+  ReleaseBuffer(std::exchange(input_, nullptr));
+  return contents.size();
+}
+
 void BufferedStream::DeliverInput(std::string_view bytes) {
   if (input_ != nullptr) {
     AppendInput(bytes);

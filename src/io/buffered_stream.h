@@ -66,6 +66,10 @@ class BufferedStream : public Stream {
   size_t GetReceiveLimit() const { return receive_limit_; }
   void RequestService();
 
+  // Moves the unconsumed input to the bytes before `end`, and returns its size, unless that exceeds
+  // `max_bytes`. The subclass must then pass it to DeliverInput() with the new bytes, which spares
+  // copying those.
+  size_t MoveInputBefore(char* end, size_t max_bytes);
   // Passes received bytes to the handler. May destroy the stream. Requires: IsInputNeeded().
   void DeliverInput(std::string_view bytes);
   // These report the socket's state and never call the handler. A new stream is not writable.

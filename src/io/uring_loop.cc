@@ -75,10 +75,10 @@ void UringLoop::Run() {
   while (!is_stop_requested_) {
     has_traffic_ = false;
     RunCompletions();
-    const bool had_input = RunDueEntries(
-        stream_context_.receive_queue, &UringStream::QueuedReceive::Run, time_ + kMaxPhaseDuration);
+    const bool had_input =
+        RunPhase(stream_context_.receive_queue, &UringStream::QueuedReceive::Run);
     RunTasks();
-    const bool had_timers = RunTimers();
+    const bool had_timers = RunPhase(timers_, &LoopTimer::Expire);
     router_.Publish(position_);
     const bool had_services =
         RunDueEntries<UringStream>(stream_context_.service_queue, &UringStream::RunService);
@@ -208,14 +208,15 @@ void UringLoop::RunTasks() {
   }
 }
 
-// Work that a timer splits into short tasks gets a whole phase, or its share of a busy loop would
-// be one task per round.
-bool UringLoop::RunTimers() {
+// Work that is split into short tasks gets a whole phase, or its share of a busy loop would be one
+// task per round.
+template <typename EntryType>
+bool UringLoop::RunPhase(DeadlineQueue& queue, void (EntryType::*run)()) {
   const Instant end = time_ + kMaxPhaseDuration;
-  if (!RunDueEntries(timers_, &LoopTimer::Expire)) return false;
-  while (time_ < end && !timers_.IsEmpty() && timers_.GetFirst().deadline <= time_) {
+  if (!RunDueEntries(queue, run, end)) return false;
+  while (time_ < end && !queue.IsEmpty() && queue.GetFirst().deadline <= time_) {
     if (poll_time_ != time_) RunCompletions();
-    RunDueEntries(timers_, &LoopTimer::Expire);
+    RunDueEntries(queue, run, end);
   }
   return true;
 }

@@ -53,7 +53,10 @@ class UringLoop final : public EventLoop, CompletionHandler {
   // Polls the ring and handles its completions for a bounded time.
   void RunCompletions();
   void RunTasks();
-  bool RunTimers();  // Returns whether any ran.
+  // Runs the entries of `queue` that are or become due, for a bounded time. Returns whether any
+  // ran.
+  template <typename EntryType>
+  bool RunPhase(DeadlineQueue& queue, void (EntryType::*run)());
   // Runs the entries of `queue` that are due, but none that they insert, until `end` at most.
   // Returns whether any ran.
   template <typename EntryType>

@@ -136,12 +136,13 @@ void UringStream::QueueReceive() {
 
 void UringStream::Receive() {
   if (IsInputNeeded()) {
-    char* const buffer = context_.receive_buffer.get();
+    char* const buffer = context_.receive_buffer.get() + StreamContext::kPrefixBytes;
     const ssize_t size = recv(descriptor_.Get(), buffer, GetReceiveLimit(), 0);
     is_readable_ = size > 0 && (std::cmp_equal(size, GetReceiveLimit()) || has_hung_up_);
     if (size > 0) {
       ResumeReceiving();  // Any further read waits for the other current events.
-      return DeliverInput({buffer, static_cast<size_t>(size)});
+      const size_t prefix_bytes = MoveInputBefore(buffer, StreamContext::kPrefixBytes);
+      return DeliverInput({buffer - prefix_bytes, prefix_bytes + size});
     }
     if (size == 0) {
       SetEndOfInput();

@@ -23,13 +23,16 @@ FileDescriptor CreateTcpSocket(const SocketAddress& address);
 
 // What the streams of one loop share.
 struct StreamContext {
+  // The start of `receive_buffer` is for the incomplete message of a stream's previous read.
+  static constexpr size_t kPrefixBytes = 4 * kKiB;
+
   EventLoop& loop;
   Ring& ring;
   BufferPool pool;
   DeadlineQueue receive_queue;  // The streams that need Receive(), in order.
   DeadlineQueue service_queue;  // The streams that need RunService(), in order.
   std::unique_ptr<char[]> receive_buffer =
-      std::make_unique_for_overwrite<char[]>(Stream::kMaxReceiveBytes);
+      std::make_unique_for_overwrite<char[]>(kPrefixBytes + Stream::kMaxReceiveBytes);
 };
 
 // The ring reports readiness, and the stream calls recv() and send() itself. So all streams receive

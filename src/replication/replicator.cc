@@ -23,7 +23,7 @@
 namespace slotkv::replication {
 namespace {
 
-constexpr size_t kMaxBatchesPerSweepTask = 2;
+constexpr size_t kMaxBatchesPerSweepTask = 1;
 // A sweep of held writes stops after this many slots that are still congested.
 constexpr size_t kMaxCongestedSlotsPerSweep = 16;
 // Slots tend to reach a step together, and each batch of reports costs a map version.

@@ -1,9 +1,15 @@
 #include "storage/log_sealer.h"
 
 namespace slotkv::storage {
+namespace {
+
+constexpr size_t kMaxTaskSlotCount = 1024;
+
+}  // namespace
 
 void LogSealer::Poll(bool is_space_short) {
-  if (is_flushing_) return;
+  if (next_state_index_) QueueMarks();
+  if (is_advancing_) return;
   const size_t window_size = GetWindowSize(is_space_short);
   if (CanSeal()) {
     if (const auto& footer = segments_[segments_.unsealed_log.front()].footer) {
@@ -62,36 +68,50 @@ void LogSealer::CarryStalledEntries(bool is_space_short) {
 void LogSealer::Advance(bool should_seal, size_t window_size) {
   const size_t sealed_count = segments_.sealed_log.size() + should_seal;
   const size_t first_index = sealed_count - std::min(sealed_count, window_size);
-  const SegmentOrdinal replay_ordinal =
+  replay_ordinal_ =
       segments_.GetOrdinal(first_index < segments_.sealed_log.size()
                                ? segments_.sealed_log[first_index]
                                : segments_.unsealed_log[first_index - segments_.sealed_log.size()]);
-  for (SlotState& state : slots_.GetStates()) {
-    if (state.generation != 0 && state.mark_ordinal < replay_ordinal) writer_.QueueMark(state);
+  is_advancing_ = true;
+  should_seal_ = should_seal;
+  next_state_index_ = 0;
+  QueueMarks();
+}
+
+void LogSealer::QueueMarks() {
+  const std::span<SlotState> states = slots_.GetStates().subspan(*next_state_index_);
+  for (SlotState& state : states.first(std::min(states.size(), kMaxTaskSlotCount))) {
+    if (state.generation != 0 && state.mark_ordinal < replay_ordinal_) writer_.QueueMark(state);
   }
-  is_flushing_ = true;
-  // The footer lists commits, so their marks must be durable before it counts. The changes below
-  // become durable with the next manifest, on which every use of them waits.
-  writer_.FlushMarks([this, should_seal, replay_ordinal] {
-    if (should_seal) {
-      Segment& segment = segments_[segments_.unsealed_log.front()];
-      segment.entry.kind = SegmentKind::kSealedLog;
-      segment.entry.page_count = segment.footer ? segment.footer->GetPageCount() : 0;
-      segment.footer.reset();
-      segments_.sealed_log.push_back(segments_.unsealed_log.front());
-      segments_.unsealed_log.pop_front();
-    }
-    ManifestHeader& header = segments_.header;
-    header.replay_ordinal = replay_ordinal;
-    auto& window = segments_.sealed_log;
-    for (; !window.empty() && segments_.GetOrdinal(window.front()) < replay_ordinal;
-         window.pop_front()) {
-      header.forgotten_timestamp_ms =
-          std::max(header.forgotten_timestamp_ms, segments_[window.front()].max_timestamp_ms);
-    }
-    is_flushing_ = false;
-    context_.SchedulePoll();
-  });
+  if (states.size() > kMaxTaskSlotCount) {
+    *next_state_index_ += kMaxTaskSlotCount;
+    return context_.SchedulePoll();
+  }
+  next_state_index_.reset();
+  // The footer lists commits, so their marks must be durable before it counts.
+  writer_.FlushMarks([this] { FinishAdvance(); });
+}
+
+// These changes become durable with the next manifest, on which every use of them waits.
+void LogSealer::FinishAdvance() {
+  if (should_seal_) {
+    Segment& segment = segments_[segments_.unsealed_log.front()];
+    segment.entry.kind = SegmentKind::kSealedLog;
+    segment.entry.page_count = segment.footer ? segment.footer->GetPageCount() : 0;
+    segment.footer.reset();
+    segments_.sealed_log.push_back(segments_.unsealed_log.front());
+    segments_.unsealed_log.pop_front();
+  }
+  ManifestHeader& header = segments_.header;
+  header.replay_ordinal = replay_ordinal_;
+  auto& window = segments_.sealed_log;
+  for (; !window.empty() && segments_.GetOrdinal(window.front()) < replay_ordinal_;
+       window.pop_front()) {
+    header.forgotten_timestamp_ms =
+        std::max(header.forgotten_timestamp_ms, segments_[window.front()].max_timestamp_ms);
+  }
+  is_advancing_ = false;
+  context_.SchedulePoll();
 }
 
 }  // namespace slotkv::storage

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "storage/log_writer.h"
 #include "storage/space_budget.h"
 
@@ -19,20 +21,27 @@ class LogSealer {
   void Poll(bool is_space_short);
 
   // Returns whether the cleaner is about to get another segment.
-  bool IsWorking() const { return is_flushing_ || CanSeal() || writer_.IsCarrying(); }
+  bool IsWorking() const { return is_advancing_ || CanSeal() || writer_.IsCarrying(); }
 
  private:
   bool CanSeal() const;
   size_t GetWindowSize(bool is_space_short) const;
   void CarryStalledEntries(bool is_space_short);
   void Advance(bool should_seal, size_t window_size);
+  void QueueMarks();
+  void FinishAdvance();
 
   PartitionContext& context_;
   SegmentTable& segments_;
   SlotTable& slots_;
   LogWriter& writer_;
   const SpaceBudget& space_;
-  bool is_flushing_ = false;
+
+  // The following describe the step in progress.
+  bool is_advancing_ = false;
+  bool should_seal_ = false;
+  SegmentOrdinal replay_ordinal_ = 0;
+  std::optional<size_t> next_state_index_;  // While the slots are being checked for a mark.
 };
 
 }  // namespace slotkv::storage

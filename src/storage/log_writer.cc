@@ -10,8 +10,8 @@ namespace {
 constexpr Duration kMarkDelay = std::chrono::milliseconds(80);
 
 // One task formats at most about this much.
-constexpr size_t kMaxTaskBytes = 128 * kKiB;
-constexpr size_t kMaxTaskFrameCount = 512;
+constexpr size_t kMaxTaskBytes = 64 * kKiB;
+constexpr size_t kMaxTaskFrameCount = 192;
 constexpr size_t kMaxImmediateEntryBytes = 8 * kKiB;
 constexpr size_t kPrefetchedFrameCount = 16;
 
