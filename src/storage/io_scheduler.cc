@@ -68,8 +68,6 @@ struct DeviceState {
   std::atomic<Instant> pacing_end_time{Instant::min()};
   // What the background classes get on top of their floors. Concurrent updates may be lost.
   std::atomic<double> shared_rate{kMaxSharedRate};
-  // Twice the number of shared syncs that have ended, plus one while another is in the device.
-  alignas(kCacheLineBytes) std::atomic<uint64_t> sync_state{0};
   alignas(kCacheLineBytes) RateLimiter shared_limiter;
   std::array<RateLimiter, kClassCount> floor_limiters;
 };
@@ -105,12 +103,6 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     const double previous_urgency = std::exchange(urgency_, 0);
     for (const auto& [index, value] : urgencies_) urgency_ = std::max(urgency_, value);
     if (urgency_ > previous_urgency) IssueBackground();
-  }
-
-  Duration GetCommitDelay() const override {
-    const Duration window = device_.limits.commit_window;
-    return window > Duration::zero() ? window - loop_.GetTime().time_since_epoch() % window
-                                     : window;
   }
 
   Duration GetOldestOperationAge() const override {
@@ -223,8 +215,7 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
                  std::move(on_done));
       return;
     }
-    const bool is_durable = size == operation->size && !SharesSync(*operation) &&
-                            std::exchange(operation->needs_sync, false);
+    const bool is_durable = size == operation->size && std::exchange(operation->needs_sync, false);
     loop_.Write(operation->file, offset, {operation->source + start, size},
                 is_durable ? io::WriteMode::kDurable : io::WriteMode::kVolatile,
                 std::move(on_done));
@@ -271,35 +262,7 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     if (is_done) Complete(operation);
   }
 
-  bool SharesSync(const Operation& operation) const {
-    return device_.limits.should_share_syncs && operation.io_class == IoClass::kCommit;
-  }
-
-  void PollSharedSync() {
-    uint64_t state = device_.sync_state.load();
-    while (!sync_waiters_.empty() && sync_waiters_.front().first <= state) {
-      const OperationIterator operation = sync_waiters_.front().second;
-      sync_waiters_.pop_front();
-      Complete(operation);
-    }
-    if (sync_waiters_.empty()) return;
-    if (state % 2 == 0 && device_.sync_state.compare_exchange_strong(state, state + 1)) {
-      loop_.Sync(sync_waiters_.front().second->file, [this](const absl::Status& status) {
-        for (const auto& waiter : sync_waiters_) waiter.second->status.Update(status);
-        if (status.ok()) ++device_.sync_state;
-        PollSharedSync();
-      });
-    } else {
-      sync_timer_->Start(std::chrono::microseconds(10));
-    }
-  }
-
   void Complete(OperationIterator operation) {
-    if (SharesSync(*operation) && operation->status.ok() &&
-        std::exchange(operation->needs_sync, false)) {
-      sync_waiters_.emplace_back((device_.sync_state.load() + 3) / 2 * 2, operation);
-      return sync_timer_->Start(Duration::zero());
-    }
     if (operation->status.ok() && std::exchange(operation->needs_sync, false)) {
       loop_.Sync(operation->file, BeginPiece(operation, kMinCostBytes));
       return;
@@ -321,8 +284,6 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
   io::EventLoop& loop_;
   DeviceState& device_;
   std::unique_ptr<io::Timer> timer_;
-  std::unique_ptr<io::Timer> sync_timer_ = loop_.CreateTimer([this] { PollSharedSync(); });
-  std::list<std::pair<uint64_t, OperationIterator>> sync_waiters_;  // With the awaited state.
   std::array<ClassState, kClassCount> classes_;
   std::list<Operation> issued_operations_;
   std::list<Piece> pieces_;  // In the device, oldest first.

@@ -36,9 +36,6 @@ class IoScheduler {
   // partitions raises the floor of kCleaning; at 1, cleaning is not paced.
   virtual void SetCleaningUrgency(size_t partition_index, double urgency) = 0;
 
-  // Returns how long a group commit should wait for the next commit window.
-  virtual Duration GetCommitDelay() const = 0;
-
   // Returns for how long the oldest operation that the device has not completed has been in it.
   virtual Duration GetOldestOperationAge() const = 0;
 };
@@ -51,11 +48,6 @@ struct DeviceLimits {
   uint32_t lookup_depth_during_commit = 48;
   // Background I/O slows down, to its floors, while over 1% of lookups spend longer in the device.
   Duration lookup_latency = std::chrono::microseconds(500);
-  // If positive, group commits start only at multiples of it, on all cores together.
-  Duration commit_window{0};
-  // Makes commits durable with one sync at a time for the whole node. It relies on the sync of one
-  // file flushing the device's cache, so it holds only for overwrites on ext4 and XFS.
-  bool should_share_syncs = false;
 };
 
 // The schedulers of all cores and the state that they share.

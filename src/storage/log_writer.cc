@@ -114,8 +114,7 @@ PendingEntry* LogWriter::FindEntry(const SlotState& state, const EntryItem& item
 }
 
 void LogWriter::Schedule() {
-  if (is_writing_ || format_timer_->IsActive()) return;
-  format_timer_->Start(context_.scheduler.GetCommitDelay());
+  if (!is_writing_) format_timer_->StartIfInactive(Duration::zero());
 }
 
 bool LogWriter::HasWork() const {
@@ -153,8 +152,7 @@ void LogWriter::FormatBatch() {
   item_limit_ = ComputeItemLimit();
   for (size_t frame_count = 0; HasWork(); ++frame_count) {
     if (batch_items_.size() >= item_limit_ && !batch_.IsEmpty() && !HasDueMark()) break;
-    if (batch_.GetSize() > max_size || frame_count == kMaxTaskFrameCount)
-      return format_timer_->Start(Duration::zero());
+    if (batch_.GetSize() > max_size || frame_count == kMaxTaskFrameCount) return Schedule();
     if (frame_count % kPrefetchedFrameCount == 0) PrefetchNextFrames();
     if (HasDueMark() ? FormatMark() : FormatItem()) continue;
     if (!batch_.IsEmpty() || !SwitchSegment()) break;
