@@ -58,7 +58,8 @@ def test_service_accepts_example_configuration(programs, prefix, output_director
 
 def test_cmake_project_needs_no_other_package(shared_cluster, prefix, output_directory):
     for path in (prefix / "lib/cmake/slotkv").iterdir():
-        assert not re.search("find_(package|dependency)\\(|LINK_LIBRARIES", path.read_text())
+        code = re.sub("#.*", "", path.read_text())
+        assert not re.search("find_package|find_dependency|LINK_LIBRARIES", code)
     source_directory = shutil.copytree(REPOSITORY / "examples/cpp", output_directory / "source")
     run_command = shared_cluster.programs.run_command
     run_command("cmake", "-S", source_directory, "-B", output_directory,
