@@ -140,3 +140,14 @@ def test_contradictory_passwords_are_refused(programs, environment, expected_err
     flags = format_flags(node=0, data_directory="d", etcd="127.0.0.1:1", memory="1GiB", disk="1GiB")
     error = programs.get_error("slotkv-server", "--check-config", *flags, environment=environment)
     assert expected_error in error and "s3cr3t" not in error
+
+
+def test_read_only_role_can_dump_but_not_restore(role_cluster, tmp_path):
+    path = tmp_path / "all.dump"
+    role_cluster.run_cli("put", "dumped", "value", environment=get_environment("read-write"))
+    role_cluster.run_cli("dump", path)
+    role_cluster.run_cli("del", "dumped", environment=get_environment("read-write"))
+    result = role_cluster.run_cli("restore", path, "--merge", expected_status=1)
+    assert "read-only" in result.stderr
+    role_cluster.run_cli("restore", path, "--merge", environment=get_environment("read-write"))
+    assert role_cluster.run_cli("get", "dumped").stdout == b"value"
