@@ -8,6 +8,9 @@ from benchmarks.measurement import Measurement, divide, get_operations
 
 OVERLOAD_FACTOR = 2
 NORMAL_SHARE = 0.5  # Of the peak rate, before and after the overload.
+# Batches of lookups, and as many of updates, over all threads. The generator drops further ones.
+MAX_IN_FLIGHT = 4096
+MAX_BACKLOG = 1024
 RECOVERY_WINDOW_SECONDS = 3
 TIMELINE_SECONDS = 0.05
 USEFUL_SHARE = "rate under overload / peak"
@@ -22,8 +25,9 @@ def find_recovery_seconds(latencies_us: Sequence[float | None], limit_us: float)
 
 
 def measure_overload(deployment: Deployment) -> Iterator[Measurement]:
-    # Thousands of batches queue at the server. The generator drops those beyond its short backlog.
-    generator = deployment.generator.override(max_in_flight=512, max_backlog=100)
+    thread_count = deployment.generator.options["threads"]
+    generator = deployment.generator.override(max_in_flight=MAX_IN_FLIGHT // thread_count,
+                                              max_backlog=MAX_BACKLOG // thread_count)
     seconds = 2 * generator.options["duration_seconds"]
     peak = generator.execute("run", rate=0)
     peak_rate = get_operations(peak)["per_second"]

@@ -62,8 +62,35 @@ symbol at 12%. Prefetching the bounds again before verifying, at depth 8, altern
 runner uses more threads at a small depth, and reports the busiest thread's busy share: with 9 threads
 at depth 16, a read-only run reached 11.1 M/s with a share of 0.92, which measured the generator.
 
+## The search for the highest rate within 1 ms
+
+One binary's result varied by up to 2.8 times. The search was a bisection, so one stall of the machine during the first
+trial limited the result to half of the peak for good. Each option was simulated 3,000 times, with a threshold that
+varies by 5% between trials and a share of trials that fail at any rate. The cells are the 5th percentile, the median
+and the 95th percentile of the result over the true threshold.
+
+| Search | Trials | No stalls | 10% stall | 25% stall |
+|---|---|---|---|---|
+| Bisection | 5 | 0.90, 0.98, 1.05 | 0.59, 0.98, 1.05 | 0.27, 0.90, 1.02 |
+| Bisection | 12 | 0.94, 1.00, 1.05 | 0.62, 0.98, 1.05 | 0.31, 0.94, 1.03 |
+| Repeat each failed trial once | 7 to 14 | 0.98, 1.03, 1.09 | 0.93, 1.02, 1.09 | 0.62, 1.01, 1.06 |
+| Majority of three | 15 | 0.94, 0.98, 1.02 | 0.90, 0.98, 1.02 | 0.51, 0.94, 1.02 |
+| **Probabilistic bisection** | 12 | 0.93, 0.99, 1.04 | 0.87, 0.98, 1.03 | 0.54, 0.94, 1.02 |
+
+Repeating failures is the steadiest, but its median is above the true value, because it keeps the better of two trials.
+The median of the p99s of short windows was not built, since it would hide real stalls. The chosen search weighs passes
+and failures equally, its result is the rate of a trial that passed, and the runner reports the share of trials up to
+that rate that passed. Each further trial improves it, which a bisection's do not.
+
 ## Peers
 
 Kvrocks is one process on all six cores with the three nodes' memory and a single copy of the data,
 which lets it use `MGET` and favors it. With one connection per generator thread it used only 3.3 of
 the 6 cores at peak, so it gets four per thread.
+
+Kvrocks 2.14 has no setting for direct I/O, so with a free page cache all its rows were in memory. A memory cgroup is
+the exact remedy, but it needs a delegated cgroup tree, and `--cgroup-parent` has not been run against a real one.
+Instead the runner drops the table files from the page cache every 0.1 s, and gives the block cache three quarters of
+the memory. The log is left alone, because dropping dirty pages starts writes. What is read between two drops stays
+cached, which favors Kvrocks, and is reported. Its `INFO` counts CPU time in whole seconds, so `cold_batch` takes the
+CPU time of both stores from `/proc`.
