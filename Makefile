@@ -17,7 +17,7 @@ TESTS_tsan := base_test bench_test client_test index_test io_test
 LABELS_asan := unit|seeds
 LABELS_tsan := unit
 
-.PHONY: build demo test test-asan test-tsan fuzz lint format package test-packages clean
+.PHONY: build demo test test-asan test-tsan fuzz lint format package test-packages test-clients clean
 .NOTPARALLEL:
 
 build:
@@ -64,6 +64,18 @@ package: build
 test-packages: package
 	@$(INSTALL) test
 	scripts/check_packages.sh $(PYTEST_FLAGS)
+
+# Needs npm and micromamba, which fetch ioredis and Valkey.
+test-clients:
+	@$(INSTALL) build test
+	$(call BUILD,test) --target $(SMOKE_PROGRAMS)
+	npm install --prefix build/clients --no-package-lock --no-audit --no-fund --ignore-scripts \
+		ioredis5@npm:ioredis@5 ioredis6@npm:ioredis@6
+	micromamba create --yes --quiet --prefix $(CURDIR)/build/valkey --channel conda-forge \
+		'valkey-server>=9'
+	/usr/bin/python3 -m pytest tests/clients tests/integration/test_differential.py \
+		--basetemp=build/test/clients --valkey-server=$(CURDIR)/build/valkey/bin/valkey-server \
+		$(PYTEST_FLAGS)
 
 clean:
 	rm -rf build

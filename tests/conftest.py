@@ -18,6 +18,8 @@ def pytest_addoption(parser):
                      help="directory of slotkv, slotkv-server and slotkv-bench")
     parser.addoption("--port-range", default="27000-29999",
                      help="loopback ports among which free ones are chosen")
+    parser.addoption("--valkey-server",
+                     help="absolute path of the reference for differential tests; default: Redis")
     parser.addoption("--main-job-seconds", type=float, default=10,
                      help="duration of the larger-than-memory main job; 300 for the full run")
 

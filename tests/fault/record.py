@@ -27,6 +27,7 @@ class Recorder:
     def __init__(self, programs, history_path, **settings):
         self.phases = [Phase("start", is_outage=False)]
         self.outcome_counts = collections.Counter()  # By the kind of client and the outcome.
+        self.client_kinds = ["native", "resp", "frozen", "reader", "conditional", "follower"]
         self._programs = programs
         self._history_path = history_path
         self._process = programs.start_process(
@@ -53,7 +54,7 @@ class Recorder:
             "slotkv-check", self._history_path, timeout_seconds=CHECK_TIMEOUT_SECONDS
         )
         print(result.stdout.decode(), end="")
-        for kind in ("native", "resp", "frozen", "reader", "follower"):
+        for kind in self.client_kinds:
             assert self.outcome_counts[kind, "ok"] > 0
         assert [phase for phase in self.phases if phase.errors and not phase.is_outage] == []
         self._history_path.unlink()

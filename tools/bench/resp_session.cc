@@ -65,7 +65,8 @@ RespSession::RespSession(const std::string& address, const Workload& workload)
   }
 }
 
-std::span<const RespValue> RespSession::Execute(std::initializer_list<std::string_view> arguments) {
+std::span<const RespValue> RespSession::ExecuteCommand(
+    std::span<const std::string_view> arguments) {
   const Clock::time_point deadline = Clock::now() + timeout_;
   protocol::AppendRespCommand(connection_->GetOutput(), arguments);
   RespReplyParser::Result result;

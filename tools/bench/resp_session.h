@@ -19,7 +19,10 @@ class RespSession {
   RespSession(const std::string& address, const Workload& workload);
 
   // Returns the values of the reply, which are valid until the next call.
-  std::span<const protocol::RespValue> Execute(std::initializer_list<std::string_view> arguments);
+  std::span<const protocol::RespValue> ExecuteCommand(std::span<const std::string_view> arguments);
+  std::span<const protocol::RespValue> Execute(std::initializer_list<std::string_view> arguments) {
+    return ExecuteCommand(arguments);
+  }
 
   std::unique_ptr<Connection> ReleaseConnection() { return std::move(connection_); }
 

@@ -9,8 +9,14 @@ namespace slotkv::tools {
 
 inline constexpr int kFailureExitCode = 1;
 inline constexpr int kNotFoundExitCode = 2;
+inline constexpr int kConditionFailedExitCode = 3;
 
 class KeyNotFoundError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class ConditionFailedError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };

@@ -13,6 +13,7 @@
 #include "tools/cli/connection_flags.h"
 #include "tools/common/errors.h"
 #include "tools/common/files.h"
+#include "tools/common/option_values.h"
 
 namespace slotkv::tools {
 namespace {
@@ -24,6 +25,10 @@ struct KeyFlags {
   std::string key;
   std::optional<std::string> value;
   std::string value_file = "-";
+  std::optional<std::string> time_to_live;
+  bool should_keep_expiry = false;
+  Condition condition = Condition::kNone;
+  std::string expected_value;
 };
 
 std::string DecodeKey(const KeyFlags& flags) {
@@ -40,6 +45,7 @@ Client CreateClient(const KeyFlags& flags) {
 
 void CheckStatus(Status status) {
   if (status == Status::kNotFound) throw KeyNotFoundError("key not found");
+  if (status == Status::kConditionFailed) throw ConditionFailedError(DescribeStatus(status).data());
   if (status != Status::kOk) ThrowError("{}", DescribeStatus(status));
 }
 
@@ -54,18 +60,30 @@ void RunGet(const KeyFlags& flags) {
   }
 }
 
+void WriteKey(const KeyFlags& flags, std::string_view key, std::optional<std::string_view> value) {
+  using std::chrono::milliseconds;
+  WriteItem item{.key = key,
+                 .value = value,
+                 .condition = flags.condition,
+                 .should_keep_expiry = flags.should_keep_expiry,
+                 .expected_value = flags.expected_value};
+  if (flags.time_to_live) {
+    item.time_to_live =
+        std::chrono::ceil<milliseconds>(ParseDuration(*flags.time_to_live, milliseconds(1)));
+  }
+  CreateClient(flags).WriteBatch({&item, 1});
+  CheckStatus(item.status);
+}
+
 void RunPut(const KeyFlags& flags) {
   const std::string key = DecodeKey(flags);
   // One byte more than the limit suffices for the client to refuse the value.
   const std::string value =
       flags.value ? *flags.value : ReadFile(flags.value_file, protocol::kMaxValueBytes + 1);
-  CheckStatus(CreateClient(flags).Put(key, value));
+  WriteKey(flags, key, value);
 }
 
-void RunDelete(const KeyFlags& flags) {
-  const std::string key = DecodeKey(flags);
-  CheckStatus(CreateClient(flags).Delete(key));
-}
+void RunDelete(const KeyFlags& flags) { WriteKey(flags, DecodeKey(flags), std::nullopt); }
 
 }  // namespace
 
@@ -87,7 +105,32 @@ void AddKeyCommands(CLI::App& app) {
       "value", [flags](const std::string& text) { flags->value = text; },
       "The value; default: standard input");
   put->add_option("--value-file", flags->value_file, "File with the value")->excludes(value);
-  add_command("del", "Delete a key, whether or not it exists", RunDelete);
+  CLI::Option* const time_to_live = put->add_option_function<std::string>(
+      "--ttl", [flags](const std::string& text) { flags->time_to_live = text; },
+      "Time to live, such as 90s or 24h; default: the key does not expire");
+  put->add_flag("--keep-ttl", flags->should_keep_expiry, "Keep the key's expiry time")
+      ->excludes(time_to_live);
+
+  const auto add_if_equal = [flags](CLI::App& command) {
+    return command.add_option_function<std::string>(
+        "--if-equal",
+        [flags](const std::string& text) {
+          flags->condition = Condition::kIfEqual;
+          flags->expected_value = text;
+        },
+        "Exit with 3, and change nothing, unless the key has this value");
+  };
+  CLI::Option* const if_equal = add_if_equal(*put);
+  CLI::Option* const if_absent =
+      put->add_flag_callback(
+             "--if-absent", [flags] { flags->condition = Condition::kIfAbsent; },
+             "The same, unless the key is absent")
+          ->excludes(if_equal);
+  put->add_flag_callback(
+         "--if-present", [flags] { flags->condition = Condition::kIfPresent; },
+         "The same, unless the key exists")
+      ->excludes(if_equal, if_absent);
+  add_if_equal(*add_command("del", "Delete a key, whether or not it exists", RunDelete));
 }
 
 }  // namespace slotkv::tools

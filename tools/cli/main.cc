@@ -25,6 +25,9 @@ int main(int argc, char** argv) {
   } catch (const slotkv::tools::KeyNotFoundError& error) {
     fmt::print(stderr, "slotkv: {}\n", error.what());
     return slotkv::tools::kNotFoundExitCode;
+  } catch (const slotkv::tools::ConditionFailedError& error) {
+    fmt::print(stderr, "slotkv: {}\n", error.what());
+    return slotkv::tools::kConditionFailedExitCode;
   } catch (const std::exception& error) {
     fmt::print(stderr, "slotkv: {}\n", error.what());
     return slotkv::tools::kFailureExitCode;

@@ -9,18 +9,38 @@
 #include <nlohmann/json.hpp>
 
 #include "protocol/slot_hash.h"
+#include "tools/checker/conditional_requests.h"
+#include "tools/checker/history_file.h"
 
 namespace slotkv::recorder {
 namespace {
 
-constexpr std::array kTypeNames = {"get", "put", "delete"};
+constexpr std::array kTypeNames = {"get", "put", "delete", "expire"};
 constexpr std::array kOutcomeNames = {"ok", "failed", "unknown"};
+constexpr uint64_t kInvalidValueId = UINT64_MAX;
 
 int64_t GetTime() {
   return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
 
-// Every part of a value names its put, so a mix of two values equals no value.
+nlohmann::json DescribeValue(const Operation& operation) {
+  if (!operation.value) return nullptr;
+  const uint64_t value_id = ParseValue(operation.key, *operation.value);
+  if (value_id != kInvalidValueId) return value_id;
+  return absl::CHexEscape(*operation.value);
+}
+
+nlohmann::json DescribeOptions(const Operation& operation, int64_t end_time) {
+  checker::Options options = *operation.options;
+  checker::SetExpiryWindow(
+      operation.start_time,
+      operation.outcome == Outcome::kOk ? std::optional(end_time) : std::nullopt, options);
+  return checker::FormatOptions(options, operation.outcome,
+                                [](uint64_t value_id) { return nlohmann::ordered_json(value_id); });
+}
+
+}  // namespace
+
 std::string BuildValue(std::string_view key, uint64_t value_id) {
   constexpr uint64_t kMaxRepeatCount = 41;
   const std::string part = fmt::format("{}:{};", value_id, key);
@@ -29,16 +49,11 @@ std::string BuildValue(std::string_view key, uint64_t value_id) {
   return value;
 }
 
-nlohmann::json DescribeValue(const Operation& operation) {
-  if (!operation.value) return nullptr;
-  const std::string& value = *operation.value;
+uint64_t ParseValue(std::string_view key, std::string_view value) {
   uint64_t value_id = 0;
   std::from_chars(value.data(), value.data() + value.size(), value_id);
-  if (value == BuildValue(operation.key, value_id)) return value_id;
-  return absl::CHexEscape(value);
+  return value == BuildValue(key, value_id) ? value_id : kInvalidValueId;
 }
-
-}  // namespace
 
 History::History(const std::string& path) : file_(path) {
   if (!file_) throw std::runtime_error("cannot create the history file " + path);
@@ -61,6 +76,7 @@ void History::FinishOperation(std::string_view client_name, const Operation& ope
                            {"start", operation.start_time},
                            {"end", end_time},
                            {"outcome", kOutcomeNames.at(static_cast<size_t>(operation.outcome))}};
+  if (operation.options) object["options"] = DescribeOptions(operation, end_time);
   if (operation.existed) object["existed"] = *operation.existed;
   if (!operation.error.empty()) object["error"] = operation.error;
   const std::string line = object.dump();

@@ -10,10 +10,12 @@
 #include <string>
 #include <string_view>
 
+#include "tools/checker/linearizability.h"
+
 namespace slotkv::recorder {
 
-enum class OperationType : uint8_t { kGet, kPut, kDelete };
-enum class Outcome : uint8_t { kOk, kFailed, kUnknown };
+using checker::OperationType;
+using checker::Outcome;
 
 inline constexpr size_t kMaxValueBytes = 2048;
 
@@ -25,7 +27,14 @@ struct Operation {
   int64_t start_time = 0;
   Outcome outcome = Outcome::kUnknown;
   std::string error;
+  std::optional<checker::Options> options;
+  std::string expected_value;  // The bytes of that of `options`.
 };
+
+// Every part of a value names its put, so a mix of two values equals no value.
+std::string BuildValue(std::string_view key, uint64_t value_id);
+// Returns the ID of `value`, or one that no put has if any byte of it is wrong.
+uint64_t ParseValue(std::string_view key, std::string_view value);
 
 // Threads: every method is thread-safe.
 class History {

@@ -6,8 +6,7 @@
 #include <memory>
 #include <thread>
 
-#include "tools/recorder/native_recorder.h"
-#include "tools/recorder/resp_recorder.h"
+#include "tools/recorder/conditional_recorder.h"
 
 namespace slotkv::recorder {
 namespace {
@@ -19,7 +18,8 @@ constexpr size_t kProbeKeyCount = 512;
 // Runs each client on its own thread until destruction.
 class ClientThreads {
  public:
-  ClientThreads(const Workload& workload, History& history, uint64_t random_seed)
+  ClientThreads(const Workload& workload, ConditionalWorkload& conditional, History& history,
+                uint64_t random_seed)
       : request_interval_(workload.request_interval), random_(random_seed) {
     for (size_t index = 0; index < kNativeClientCount; ++index) {
       NativeRecorder& client = *native_clients_.emplace_back(std::make_unique<NativeRecorder>(
@@ -34,6 +34,21 @@ class ClientThreads {
           is_map_frozen ? Routing::kInitialLeader : Routing::kLeader, workload, history);
       StartThread(1, [client, &workload](Random& random) {
         client->ExecuteOperation(DrawOperationType(random), workload.DrawKey(random), random);
+      });
+    }
+    for (const Routing routing : {Routing::kLeader, Routing::kInitialLeader}) {
+      const auto number = static_cast<int>(routing);
+      const auto native_client = std::make_shared<NativeRecorder>(
+          fmt::format("native-conditional-{}", number),
+          routing == Routing::kLeader ? FollowerReads::kOff : FollowerReads::kAllSlots, workload,
+          history);
+      const auto resp_client = std::make_shared<RespRecorder>(fmt::format("conditional-{}", number),
+                                                              routing, workload, history);
+      StartThread(1, [native_client, &conditional](Random& random) {
+        conditional.IssueRequest(*native_client, random);
+      });
+      StartThread(1, [resp_client, &conditional](Random& random) {
+        conditional.IssueRequest(*resp_client, random);
       });
     }
     // A client that writes is blocked at an isolated node, so only these find its stale reads.
@@ -76,8 +91,9 @@ class ClientThreads {
 // Returns whether the final read of every key succeeded.
 bool RecordHistory(const Workload& workload, History& history, uint64_t random_seed) {
   NativeRecorder prober("native-probe", FollowerReads::kOff, workload, history);
+  ConditionalWorkload conditional(workload, history);
   {
-    const ClientThreads threads(workload, history, random_seed);
+    const ClientThreads threads(workload, conditional, history, random_seed);
     const auto probe_keys = std::span(workload.keys).last(kProbeKeyCount);
     for (std::string line; std::getline(std::cin, line);) {
       const bool is_available = prober.ExecuteBatch(OperationType::kGet, probe_keys) &&
@@ -85,7 +101,8 @@ bool RecordHistory(const Workload& workload, History& history, uint64_t random_s
       std::cout << (is_available ? "available\n" : "unavailable\n") << std::flush;
     }
   }
-  const bool is_complete = prober.ExecuteBatch(OperationType::kGet, workload.keys);
+  const bool is_complete = prober.ExecuteBatch(OperationType::kGet, workload.keys) &&
+                           prober.ExecuteBatch(OperationType::kGet, conditional.GetKeys());
   history.Flush();
   return is_complete;
 }

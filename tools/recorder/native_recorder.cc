@@ -5,6 +5,8 @@
 #include <set>
 #include <thread>
 
+#include "tools/checker/conditional_requests.h"
+
 namespace slotkv::recorder {
 namespace {
 
@@ -12,13 +14,6 @@ constexpr size_t kMaxCallCount = 1024;
 constexpr size_t kMaxBatchSize = 4;
 // Longer than any injected outage, so that a timeout means that a slot is stuck.
 constexpr std::chrono::seconds kCallTimeout{100};
-
-struct Call {
-  std::vector<Operation> operations;
-  std::vector<std::array<char, kMaxValueBytes>> buffers;
-  std::vector<GetItem> get_items;
-  std::vector<WriteItem> write_items;
-};
 
 ClientOptions MakeClientOptions(const Workload& workload, FollowerReads follower_reads) {
   ClientOptions options = workload.access.MakeClientOptions(workload.seeds);
@@ -29,6 +24,13 @@ ClientOptions MakeClientOptions(const Workload& workload, FollowerReads follower
 }
 
 }  // namespace
+
+struct NativeRecorder::Call {
+  std::vector<Operation> operations;
+  std::vector<std::array<char, kMaxValueBytes>> buffers;
+  std::vector<GetItem> get_items;
+  std::vector<WriteItem> write_items;
+};
 
 NativeRecorder::NativeRecorder(std::string name, FollowerReads follower_reads,
                                const Workload& workload, History& history)
@@ -59,11 +61,18 @@ bool NativeRecorder::ExecuteBatch(OperationType type, std::span<const std::strin
   return error_count_ == initial_error_count;
 }
 
+Operation NativeRecorder::ExecuteOperation(Operation operation) {
+  const auto call = StartCall({std::move(operation)});
+  WaitForCalls();
+  return call->operations.front();
+}
+
 void NativeRecorder::WaitForCalls() const {
   while (call_count_ > 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
-void NativeRecorder::StartCall(std::vector<Operation> operations) {
+std::shared_ptr<const NativeRecorder::Call> NativeRecorder::StartCall(
+    std::vector<Operation> operations) {
   const auto call = std::make_shared<Call>(Call{.operations = std::move(operations)});
   const auto on_done = [this, call] {
     for (size_t index = 0; index < call->get_items.size(); ++index) {
@@ -85,15 +94,21 @@ void NativeRecorder::StartCall(std::vector<Operation> operations) {
     client_.GetBatchAsync(call->get_items, on_done);
   } else {
     for (const Operation& operation : call->operations) {
-      call->write_items.push_back({operation.key, operation.value});
+      call->write_items.push_back(
+          checker::MakeWriteItem(operation.options.value_or(checker::Options{}), operation.key,
+                                 operation.value, operation.expected_value));
     }
     client_.WriteBatchAsync(call->write_items, on_done);
   }
+  return call;
 }
 
 void NativeRecorder::FinishOperation(Operation& operation, Status status) {
-  if (status == Status::kOk || status == Status::kNotFound) {
+  if (status == Status::kOk || status == Status::kNotFound || status == Status::kConditionFailed) {
     operation.outcome = Outcome::kOk;
+    if (operation.options) operation.options->has_passed = status == Status::kOk;
+  } else if (status == Status::kUnsupported) {
+    operation.outcome = Outcome::kFailed;  // Expected during a rolling upgrade.
   } else {
     operation.outcome = status == Status::kUnknownOutcome ? Outcome::kUnknown : Outcome::kFailed;
     operation.error = DescribeStatus(status);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,11 +23,15 @@ class NativeRecorder {
   void IssueRandomRequest(Random& random);
   // Applies `type` to every key. Returns whether each operation succeeded.
   bool ExecuteBatch(OperationType type, std::span<const std::string> keys);
+  // Returns `operation` with its result.
+  Operation ExecuteOperation(Operation operation);
   void WaitForCalls() const;
 
  private:
+  struct Call;
+
   // Requires: all `operations` are gets, or none is.
-  void StartCall(std::vector<Operation> operations);
+  std::shared_ptr<const Call> StartCall(std::vector<Operation> operations);
   void FinishOperation(Operation& operation, Status status);
 
   std::string name_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/slot_hash.h"
+#include "tools/checker/conditional_requests.h"
 
 namespace slotkv::recorder {
 namespace {
@@ -14,6 +15,12 @@ constexpr double kReplyTimeoutSeconds = 0.5;
 constexpr int kMaxAttemptCount = 8;
 
 RespValue ExecuteCommand(bench::RespSession& session, const Operation& operation) {
+  if (operation.options) {
+    const std::vector<std::string> command =
+        checker::MakeRespCommand(operation.type, *operation.options, operation.key,
+                                 operation.value.value_or(""), operation.expected_value);
+    return session.ExecuteCommand(std::vector<std::string_view>(command.begin(), command.end()))[0];
+  }
   if (operation.type == OperationType::kGet) return session.Execute({"GET", operation.key})[0];
   if (!operation.value) return session.Execute({"DEL", operation.key})[0];
   return session.Execute({"SET", operation.key, *operation.value})[0];
@@ -32,9 +39,13 @@ RespRecorder::RespRecorder(std::string name, Routing routing, const Workload& wo
       first_addresses_(kSlotCount) {}
 
 void RespRecorder::ExecuteOperation(OperationType type, const std::string& key, Random& random) {
-  std::string address = first_addresses_[protocol::ComputeSlot(key)];
-  if (address.empty()) return RefreshMap(random);
   Operation operation = history_.StartOperation(type, key);
+  ExecuteOperation(operation, random);
+}
+
+void RespRecorder::ExecuteOperation(Operation& operation, Random& random) {
+  std::string address = first_addresses_[protocol::ComputeSlot(operation.key)];
+  if (address.empty()) return RefreshMap(random);
   int attempt_count = 0;
   while (!address.empty() && attempt_count++ < kMaxAttemptCount) {
     address = SendCommand(address, operation, random);
@@ -82,6 +93,13 @@ std::string RespRecorder::SendCommand(const std::string& address, Operation& ope
   }
   operation.outcome = Outcome::kOk;
   operation.error.clear();
+  if (operation.options) {
+    const auto parse_value = [&](std::string_view value) {
+      return ParseValue(operation.key, value);
+    };
+    checker::RecordRespReply(reply, parse_value, *operation.options);
+    return "";
+  }
   if (reply.type == RespValue::Type::kBulkString) operation.value = reply.text;
   if (reply.type == RespValue::Type::kInteger) operation.existed = reply.integer > 0;
   return "";

@@ -24,6 +24,8 @@ class RespRecorder {
   RespRecorder(std::string name, Routing routing, const Workload& workload, History& history);
 
   void ExecuteOperation(OperationType type, const std::string& key, Random& random);
+  // Sets the result of `operation`, which has just started.
+  void ExecuteOperation(Operation& operation, Random& random);
 
  private:
   void RefreshMap(Random& random);

@@ -57,7 +57,9 @@ void FuzzFooterPage(std::string_view input) {
   for (const FooterEntry& entry : entries) {
     const Location location = entry.GetLocation(0);
     SLOTKV_CHECK(entry.slot < kSlotCount);
-    SLOTKV_CHECK(entry.IsTombstone() || location.offset + location.size <= kGeometry.segment_bytes);
+    SLOTKV_CHECK(entry.IsExpiryTime() ? entry.GetExpiryTime() <= 2 * protocol::kMaxExpiryMs
+                                      : entry.IsTombstone() || location.offset + location.size <=
+                                                                   kGeometry.segment_bytes);
   }
 }
 

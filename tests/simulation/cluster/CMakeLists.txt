@@ -21,6 +21,9 @@ add_test(NAME ClusterSimulation.IsDeterministic
 
 # Each of these stops at the first seed that fails.
 foreach(bug acknowledge_at_one_replica acknowledge_before_sync activate_stale_epoch
+            condition_fails_early condition_ignores_uncommitted condition_keeps_expired_key
+            expire_without_delete expiry_ignores_uncommitted read_ignores_expiry
+            scan_hides_expired_key
             copy_misses_concurrent_writes count_restarted_voter drop_replica_early
             drop_tombstone_early merge_copy refuse_appended_write retry_without_deduplication
             scan_ignores_order seal_omits_uncommitted_entries skip_lease_check skip_lease_wait skip_sync

@@ -1,4 +1,4 @@
-slotkv_add_test(replication_test slotkv_replication)
+slotkv_add_test(replication_test slotkv_replication slotkv_index)
 
 foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending_epoch
             copy_misses_concurrent_writes copy_omits_request_ids count_joining_voter
@@ -12,6 +12,7 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             keep_grants_of_ended_lease read_invalidated_key release_later_grant
             renew_expired_read_lease renew_read_lease_by_any_process skip_read_lease_check
             skip_read_lease_wait
+            condition_fails_early condition_skips_lease_check failed_retry_not_logged
             start_epoch_on_leader_only)
   add_test(NAME ReplicationScenariosCatch.${bug} COMMAND replication_test --gtest_brief=1)
   set_tests_properties(ReplicationScenariosCatch.${bug} PROPERTIES

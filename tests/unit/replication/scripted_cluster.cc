@@ -44,7 +44,10 @@ class ScriptedCluster::Process final : public ReplicatorHost {
         leases(cluster.now_),
         read_gate(leases, ReadMode::kLease),
         partition(kTestSlot, std::move(disk)),
-        replicator({.node = member.node, .partitions = {&partition}, .request_table_bytes = 8 * 24},
+        replicator({.node = member.node,
+                    .partitions = {&partition},
+                    .index = index.get(),
+                    .request_table_bytes = 8 * 24},
                    *this, leases, read_gate) {
     partition.Recover(replicator, [this](auto report) { replicator.AddRecoveredSlots(*report); });
   }
@@ -68,6 +71,9 @@ class ScriptedCluster::Process final : public ReplicatorHost {
   LeaseTable leases;
   ReadGate read_gate;
   FakePartition partition;
+  // It stays empty.
+  std::unique_ptr<storage::Index> index =
+      storage::Index::Create({.memory_bytes = storage::GetMinimumIndexBytes(1)});
   Replicator replicator;
   std::map<NodeId, Link> links;
   std::map<NodeId, std::deque<Message>> inboxes;  // By sender.

@@ -1,0 +1,83 @@
+// The scripted nodes have an empty index, so a condition sees only the uncommitted entries.
+#include "tests/unit/replication/scenario_fixture.h"
+
+namespace slotkv::replication {
+namespace {
+
+using protocol::WriteCondition;
+
+constexpr protocol::RequestId kRequest{.nonce = 77, .timestamp_ms = 1000};
+
+class ConditionalWriteTest : public ScenarioFixture {
+ protected:
+  const ScriptedWrite& SubmitIf(NodeId node, WriteCondition condition,
+                                const protocol::Mutation& mutation,
+                                protocol::RequestId request = {}, bool is_retry = false) {
+    auto& [write, rule] = writes_.emplace_back();
+    rule.condition = condition;
+    protocol::AppendMutation(write.mutations, mutation);
+    write.operation = {kTestSlot, is_retry, request, write.mutations, &write, &rule};
+    GetReplicator(node).SubmitWrite(write.operation, GetTime());
+    return write;
+  }
+
+  static constexpr protocol::Mutation kPut{.key = "x", .value = "conditional"};
+
+ private:
+  std::list<std::pair<ScriptedWrite, ConditionalWrite>> writes_;
+};
+
+TEST_F(ConditionalWriteTest, FailureUnderALeaseAppendsNothing) {
+  const Sequence last_sequence = GetDisk(0).log.last.sequence;
+  EXPECT_EQ(SubmitIf(0, WriteCondition::kIfPresent, kPut).status, KeyStatus::kConditionFailed);
+  EXPECT_EQ(GetDisk(0).log.last.sequence, last_sequence);
+}
+
+TEST_F(ConditionalWriteTest, ReplacedLeaderReportsNoFailure) {
+  Isolate(0);
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  ASSERT_EQ(Write(1, "x", "plain"), KeyStatus::kOk);
+  const ScriptedWrite& write = SubmitIf(0, WriteCondition::kIfPresent, kPut);
+  RunFor(kHoldTimeout + milliseconds(200));
+  EXPECT_EQ(write.status, KeyStatus::kUnavailable);
+}
+
+TEST_F(ConditionalWriteTest, FailureAwaitsTheEntryThatCausesIt) {
+  StallDisk(0);
+  for (int index = 0; index < 20; ++index) Submit(0, index == 3 ? "x" : "y", "plain");
+  const ScriptedWrite& write = SubmitIf(0, WriteCondition::kIfAbsent, kPut);
+  RunFor(milliseconds(50));
+  EXPECT_EQ(write.status, std::nullopt);
+  Heal();
+  RunFor(milliseconds(10));
+  EXPECT_EQ(write.status, KeyStatus::kConditionFailed);
+  EXPECT_EQ(Read(0, "x"), "plain");
+}
+
+TEST_F(ConditionalWriteTest, RetryOfASuccessDoesNotFailOnItsOwnValue) {
+  SubmitIf(0, WriteCondition::kIfAbsent, kPut, kRequest);
+  const ScriptedWrite& retry = SubmitIf(0, WriteCondition::kIfAbsent, kPut, kRequest, true);
+  RunFor(milliseconds(10));
+  EXPECT_EQ(retry.status, KeyStatus::kOk);
+}
+
+TEST_F(ConditionalWriteTest, FirstAttemptCannotSucceedAfterItsRetryHasFailed) {
+  const ScriptedWrite& retry = SubmitIf(0, WriteCondition::kIfPresent, kPut, kRequest, true);
+  RunFor(milliseconds(10));
+  ASSERT_EQ(retry.status, KeyStatus::kConditionFailed);
+  ASSERT_TRUE(Reconfigure({1, 0, 2}));
+  Submit(1, "x", "plain");
+  const ScriptedWrite& first_attempt = SubmitIf(1, WriteCondition::kIfPresent, kPut, kRequest);
+  RunFor(milliseconds(10));
+  EXPECT_EQ(first_attempt.status, KeyStatus::kConditionFailed);
+  EXPECT_EQ(Read(1, "x"), "plain");
+}
+
+// The scripted nodes register like those of the first release.
+TEST_F(ConditionalWriteTest, ExpiryIsRefusedWhileANodeLacksIt) {
+  EXPECT_EQ(SubmitIf(0, WriteCondition::kNone, {.key = "x", .expiry_time_ms = 5}).status,
+            KeyStatus::kUnsupported);
+}
+
+}  // namespace
+}  // namespace slotkv::replication
