@@ -93,7 +93,7 @@ absl::Status Context::LoadCertificate() {
   const int key_result = SSL_CTX_use_PrivateKey_file(handle_, key_path.c_str(), SSL_FILETYPE_PEM);
   SSL_CTX_set_default_passwd_cb_userdata(handle_, nullptr);
   if (key_result != 1) {
-    const absl::Status error = MakeFileError("a private key", key_path);
+    absl::Status error = MakeFileError("a private key", key_path);
     if (!is_key_encrypted) return error;
     return absl::InvalidArgumentError(
         fmt::format("the private key in {} has a passphrase; `openssl pkey` removes it", key_path));

@@ -89,10 +89,16 @@ def test_each_role_has_its_permissions_in_the_tools(role_cluster):
 
 
 def test_secrets_rotate_under_load(role_cluster, secret_paths):
+    def count_writes():
+        return sum(cluster.connect_to_node(node, password=PASSWORDS["admin"]).info()["total_writes"]
+                   for node in range(3))
+
     cluster = role_cluster
-    bench = Bench(cluster, "contended", key_count=1000, password_file=secret_paths["admin"])
+    bench = Bench(cluster, "contended", key_count=1000, password_file=secret_paths["read-write"])
     bench.run_command("load")
     process = bench.start_command("run", duration_seconds=3600, rate=5000)
+    write_count = count_writes()
+    wait_until(lambda: count_writes() > write_count)
     old_password = PASSWORDS["read-write"]
     with cluster.open_socket() as old_connection:
         assert execute_command(old_connection, "AUTH", old_password) == b"+OK\r\n"
@@ -104,6 +110,8 @@ def test_secrets_rotate_under_load(role_cluster, secret_paths):
             cluster.run_cli("put", "key", template, "--password-file", secret_paths["read-write"])
         assert old_connection.recv(1) == b""
     cluster.run_cli("get", "key", environment=get_environment("read-write"), expected_status=1)
+    write_count = count_writes()
+    wait_until(lambda: count_writes() > write_count)
     process.send_signal(signal.SIGINT)
     report = read_report(process)
     assert report["updates"]["count"] > 0

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <array>
 #include <cstdlib>
+#include <filesystem>
 
 #include "base/address.h"
 #include "base/secrets.h"
@@ -64,6 +65,7 @@ ClientAccess ClientAccessFlags::Load() const {
     access.password = passwords.front();
     break;
   }
+  if (std::filesystem::is_regular_file(password_file)) access.password_file = password_file;
   TlsOptions options = tls;
   bool uses_tls = is_tls_enabled;
   for (const TlsFlag& flag : kTlsFlags) {

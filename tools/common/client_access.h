@@ -25,12 +25,16 @@ inline constexpr const char* kAdminPasswordVariable = "SLOTKV_ADMIN_PASSWORD";
 struct ClientAccess {
   // Returns the options of a native client, with defaults for everything else.
   ClientOptions MakeClientOptions(std::vector<std::string> seeds) const {
-    return {.seeds = std::move(seeds), .password = password, .tls = tls};
+    return {.seeds = std::move(seeds),
+            .password = password_file.empty() ? password : "",
+            .password_file = password_file,
+            .tls = tls};
   }
   // Returns the TLS session for a new connection to `address`, or null if TLS is off.
   std::unique_ptr<tls::ClientSession> StartTlsSession(const std::string& address) const;
 
   std::string password;
+  std::string password_file;  // If it can be read again, so that a client follows a rotation.
   std::optional<TlsOptions> tls;
   std::shared_ptr<const tls::Context> tls_context;
 };

@@ -21,9 +21,8 @@ absl::StatusOr<Secrets> ReadSecretText(const std::string& text) {
 }
 
 TEST(SecretsTest, ReadsFilesAsEditorsSaveThem) {
-  for (const char* const text : {"a b", "a b\n", "a b\r\n", "a b\r", "\na b\n\n \n",
-                                 "\xEF\xBB\xBF"
-                                 "a b\r\n"}) {
+  for (const char* const text :
+       {"a b", "a b\n", "a b\r\n", "a b\r", "\na b\n\n \n", "\uFEFFa b\r\n"}) {
     EXPECT_EQ(ReadSecretText(text).value(), Secrets{"a b"});
   }
   EXPECT_EQ(ReadSecretText("#one\n").value(), Secrets{"#one"});

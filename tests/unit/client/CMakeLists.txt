@@ -1,1 +1,1 @@
-slotkv_add_test(client_test slotkv_client)
+slotkv_add_test(client_test slotkv_client slotkv_tools_common)
