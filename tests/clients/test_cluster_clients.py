@@ -1,7 +1,8 @@
-"""redis-py and ioredis, in cluster mode, follow a migration and a failover. See `make test-clients`.
+"""redis-py and ioredis, in cluster mode, follow a migration and a failover.
 
-Each program raises 200 counters in rounds, by compare-and-swap, and checks every value, time to live
-and expired key that it reads. For each line of input it finishes a whole round and prints its count.
+`make test-clients` installs ioredis. Each program raises 200 counters in rounds, by
+compare-and-swap, and checks every value, time to live and expired key that it reads. For each line
+of input it finishes a whole round and prints its count.
 """
 
 import pathlib

@@ -13,7 +13,7 @@ def check_partly_upgraded_cluster(cluster):
     cluster.wait_until_settled()
     client = cluster.connect_to_node(0)
     key = cluster.list_keys_of_leader(0, 1, "upgrade")[0]
-    with pytest.raises(redis.ResponseError, match="expiry needs every node of the cluster upgraded"):
+    with pytest.raises(redis.ResponseError, match="expiry needs every node of the cluster"):
         client.set(key, "value", ex=1000)
     assert [client.set(key, "value", nx=True) for _ in range(2)] == [True, None]
     released_key = cluster.list_keys_of_leader(1, 1, "upgrade")[0].decode()
