@@ -135,7 +135,8 @@ class Deployer:
             "slots": format_list(self._slots),
             "server_cores": self._get_core_count(),
             "cpus": format_list(plan.generator_cpus),
-            "threads": min(plan.thread_count, 4 * self._get_core_count()),
+            "threads": (4 if self._shape.shares_cpus
+                        else min(plan.thread_count, 4 * self._get_core_count())),
             # These serve each connection on one of their threads, so they need more to use all.
             "connections": 4 if system in ("kvrocks", "memcached") and not is_single_core else 1,
             "depth": 4 if is_single_core else 8,

@@ -21,9 +21,11 @@ HOT_SLOT_KEY_COUNT = 100_000
 MESSAGES_PER_BATCH = "messages per batch"
 
 
-def fill_follower_caches(generator: Generator) -> None:
+def fill_follower_caches(generator: Generator, node_count: int) -> None:
     """A follower caches the values that are written while it has their slot's grant."""
-    generator.execute("run", rate=0, lookups_per_update="inf", zipf_exponent=0, duration_seconds=3)
+    # The client spreads batches of this size over all replicas, and absent keys need no flash.
+    generator.execute("run", rate=0, lookups_per_update="inf", zipf_exponent=0, absent_share=0.95,
+                      batch_size=200 * node_count, depth=1, duration_seconds=3)
     generator.execute("load")
 
 
@@ -31,7 +33,7 @@ def select_mode(deployment: Deployment, mode: str) -> Generator:
     """Returns a generator for `mode`. If the rows fit in memory, the nodes in use cache them."""
     generator = deployment.generator.override(follower_reads=mode)
     if mode == "all" and not deployment.shape.is_tiered:
-        fill_follower_caches(generator)
+        fill_follower_caches(generator, deployment.shape.node_count)
     return generator
 
 
@@ -84,7 +86,7 @@ def measure_hot_slot(deployment: Deployment) -> Iterator[Measurement]:
     generator.execute("load")
     for mode in ("off", "hot"):
         generator = generator.override(follower_reads=mode)
-        fill_follower_caches(generator)
+        fill_follower_caches(generator, deployment.shape.node_count)
         for lookups_per_update in ("inf", 150, 15):
             yield measure_run(
                 f"{mode}, {lookups_per_update} lookups per update", deployment.describe(),

@@ -111,7 +111,7 @@ struct ClientOptions {
   // True ends the wait, with kCancelled or kUnknownOutcome. It may use the client; it must not
   // throw.
   std::function<bool()> is_interrupted;
-  FollowerReads follower_reads = FollowerReads::kOff;
+  FollowerReads follower_reads = FollowerReads::kHotSlots;
 };
 
 class ClientError : public std::runtime_error {

@@ -173,6 +173,7 @@ class WiredNode final : public Node,
                           [this](protocol::LoadReport report) {
                             report.is_disk_slow = health_monitor_->TakeSlowDiskFlag();
                             agent_->SubmitLoad(report);
+                            frontend_->UpdateHotSlots(report, options_.min_hot_slot_read_rate);
                           });
   }
 

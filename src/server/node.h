@@ -46,7 +46,8 @@ struct NodeOptions {
   bool should_balance_leaders = true;
 
   // Simulations lower these to run tiny nodes.
-  size_t max_extra_index_bytes = SIZE_MAX;  // As in storage::StoreOptions.
+  size_t max_extra_index_bytes = SIZE_MAX;   // As in storage::StoreOptions.
+  uint64_t min_hot_slot_read_rate = 50'000;  // Per second.
   size_t max_entry_bytes = protocol::kMaxEntryBytes;
   size_t process_overhead_bytes = 20 * kMiB;  // Code, stacks, libraries and the slot map.
 };

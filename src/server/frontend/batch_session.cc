@@ -285,11 +285,16 @@ void BatchSession::WriteStageResults(size_t count) {
     ++result_count;
   }
   if (result_count == 0) return;
+  const HotSlots hot_slots = core_.GetNode().hot_slots.load();
   char* destination = BeginReply(FrameType::kResults, header_.tag, result_count, body_size);
   for (size_t index = 0; index < count; ++index) {
     storage::PrefetchValuesAhead({stage.lookups.data(), count}, index);
     if (IsDeferred(stage.statuses[index])) continue;
+    char* const header = destination;
     destination = StoreResult(destination, item_index_ + index, get_result(index));
+    if (!hot_slots.IsEmpty() && hot_slots.Contains(stage.lookups[index].slot)) {
+      header[offsetof(ResultHeader, flags)] = protocol::kHotSlotFlag;
+    }
   }
   CommitReply(body_size);
 }

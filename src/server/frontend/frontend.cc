@@ -30,7 +30,11 @@ class ClientPort final : public server::Frontend {
     node_.map = std::move(map);
   }
 
-  const RequestSamplers& GetSamplers(LoopIndex core) const override {
+  void UpdateHotSlots(const protocol::LoadReport& report, uint64_t min_read_rate) override {
+    node_.hot_slots.store(node_.hot_slots.load().Update(report, min_read_rate));
+  }
+
+  const frontend::RequestSamplers& GetSamplers(LoopIndex core) const override {
     return node_.cores[core]->GetStats().samplers;
   }
 

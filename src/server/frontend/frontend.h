@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/event_loop.h"
+#include "protocol/load_report.h"
 #include "protocol/slot_map.h"
 #include "replication/read_gate.h"
 #include "replication/write_operation.h"
@@ -67,6 +68,8 @@ class Frontend {
   virtual void SetAccessPolicy(const ClientAccessPolicy& policy) = 0;
 
   virtual const frontend::RequestSamplers& GetSamplers(LoopIndex core) const = 0;
+  // From now on, flags the results of the slots that are hot by `report` and `min_read_rate`.
+  virtual void UpdateHotSlots(const protocol::LoadReport& report, uint64_t min_read_rate) = 0;
 };
 
 }  // namespace slotkv::server

@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "server/frontend/frontend.h"
+#include "server/frontend/hot_slots.h"
 #include "server/frontend/memory_budget.h"
 #include "server/frontend/slot_sampler.h"
 #include "server/frontend/topology.h"
@@ -70,6 +71,7 @@ struct NodeState {
   const size_t max_connection_count;
   const Instant start_time;
   std::vector<std::unique_ptr<Core>> cores;
+  std::atomic<HotSlots> hot_slots;  // Threads: the control loop writes it, once per second.
 
   // Threads: all.
   MemoryBudget budget;

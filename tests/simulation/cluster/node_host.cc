@@ -29,6 +29,7 @@ NodeHost::NodeHost(RunContext& context, SimulatedEtcd& etcd, NodeId node, std::s
               .repair_delay = scenario.repair_delay,
               .scrub_period = scenario.scrub_period,
               .max_extra_index_bytes = scenario.has_tiny_index ? 0 : SIZE_MAX,
+              .min_hot_slot_read_rate = 1,
               .max_entry_bytes = kMaxEntryBytes,
               .process_overhead_bytes = 0};
   machine_.GetDisk().GetConditions().latency = scenario.disk_latency;

@@ -114,6 +114,23 @@ TEST_F(FollowerFrontendTest, CorruptRecordIsRedirected) {
   EXPECT_THAT(ConnectReadOnly().Execute({"GET", "k"}), StartsWith("-MOVED"));
 }
 
+TEST_F(FrontendTest, FlagsTheResultsOfAHotSlotUntilItsRateFallsBelowASixth) {
+  TestClient& client = Connect();
+  const auto is_flagged = [&](const std::string& key, uint32_t slot_rate, uint32_t node_rate) {
+    GetNode().GetFrontend().UpdateHotSlots(
+        {.rates = {node_rate}, .slots = {{protocol::ComputeSlot("k"), {slot_rate}}}}, 600);
+    client.Send(EncodeGets(1, {key}));
+    return LoadFixed<protocol::ResultHeader>(client.ReadFrame().body.data()).flags ==
+           protocol::kHotSlotFlag;
+  };
+  EXPECT_FALSE(is_flagged("k", 599, 599));
+  EXPECT_FALSE(is_flagged("k", 600, 3000));
+  EXPECT_TRUE(is_flagged("k", 600, 2400));
+  EXPECT_FALSE(is_flagged("other", 600, 2400));
+  EXPECT_TRUE(is_flagged("k", 100, 2400));
+  EXPECT_FALSE(is_flagged("k", 99, 99));
+}
+
 TEST_F(FrontendTest, ConfirmModeAnswersNoReadOnAFollower) {
   read_mode_ = replication::ReadMode::kConfirm;
   GetNode().SetRoute("k", RouteKind::kRedirect);
