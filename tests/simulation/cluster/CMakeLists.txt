@@ -27,6 +27,8 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync activate_stale_ep
             copy_misses_concurrent_writes count_restarted_voter drop_replica_early
             drop_tombstone_early merge_copy refuse_appended_write retry_without_deduplication
             scan_ignores_order seal_omits_uncommitted_entries skip_lease_check skip_lease_wait skip_sync
+            commit_before_invalidation keep_grants_of_ended_lease read_invalidated_key
+            skip_commit_wait_on_follower skip_read_lease_check skip_read_lease_wait
             start_epoch_on_leader_only)
   add_test(NAME ClusterSimulation.CatchesPlantedBug/${bug}
            COMMAND slotkv-simulate --seed-count 3000 --planted-bug ${bug})
