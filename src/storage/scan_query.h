@@ -25,7 +25,7 @@ struct ScanQuery {
   uint64_t expired_by_ms = 0;
   std::string_view key_prefix;  // Must stay valid until the result.
   size_t max_key_size = protocol::kMaxKeyBytes;
-  size_t max_entry_count = SIZE_MAX;  // Of the index entries to examine. Above zero.
+  size_t max_entry_count = SIZE_MAX;  // Of the entries that may match. Above zero.
   size_t max_put_bytes = SIZE_MAX;    // Never exceeded.
 };
 

@@ -128,6 +128,8 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
   } else {
     context_.index.ScanExpiredKeys(scan.slot, query.expired_by_ms, result.next_cursor, candidates);
   }
+  const size_t filtered_count = std::erase_if(
+      candidates, [&](const IndexEntry& entry) { return !MayMatch(query, entry.key); });
   std::vector<std::pair<uint64_t, size_t>> hashes;
   hashes.reserve(candidates.size());
   for (const IndexEntry& entry : candidates) {
@@ -140,7 +142,6 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
   size_t put_bytes = 0;
   // Returns false if `entry` is left for the next step.
   const auto add_entry = [&](const IndexEntry& entry) {
-    if (!MayMatch(query, entry.key)) return true;
     const std::optional<protocol::Mutation> put = FindPutInMemory(scan, entry);
     const size_t size = put ? put->GetEncodedSize() : entry.location.size;
     const size_t put_size = query.includes_values ? size : std::min(size, kMaxKeyPutBytes);
@@ -169,6 +170,7 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
     ++result.entry_count;
     previous_hash = hash;
   }
+  result.entry_count += filtered_count;
   std::ranges::sort(scan.entries, {},
                     [](const IndexEntry& entry) { return entry.location.offset; });
   std::vector<Location> locations;

@@ -99,7 +99,12 @@ void BatchSession::RefuseRequest(Refusal refusal) {
 void BatchSession::OnOperationDone(Operation& operation) {
   results_.Push(operation);
   const auto entry = operation_counts_.find(operation.tag);
-  if (--entry->second > 0) return core_.ScheduleFlush(connection_);
+  if (--entry->second > 0) {
+    const bool is_large_page =
+        operation.type == OperationType::kScan &&
+        static_cast<PendingScan&>(operation).page.size() >= kMinUndelayedPageBytes;
+    return is_large_page ? FlushResults() : core_.ScheduleFlush(connection_);
+  }
   operation_counts_.erase(entry);
   if (operation_counts_.empty()) operation_counts_.clear();  // Frees a large table.
   FlushResults();

@@ -19,6 +19,7 @@ constexpr int kOrderTagBits = 9;
 constexpr int kHashBits = 30;
 constexpr uint64_t kOrderTagMask = (1 << kOrderTagBits) - 1;
 constexpr size_t kDefaultCount = 10;
+constexpr int64_t kMaxCount = 2048;  // Bounds the task that encodes a reply.
 
 constexpr std::array<std::string_view, 5> kAbsentTypes = {"list", "set", "zset", "hash", "stream"};
 
@@ -92,7 +93,7 @@ void ExecuteScan(CommandCall& call) {
   Connection& connection = call.session.GetConnection();
   ScanRequest request{.spans_slots = true,
                       .cursor_hash_bits = kHashBits,
-                      .max_entry_count = static_cast<size_t>(options.count)};
+                      .max_entry_count = static_cast<size_t>(std::min(options.count, kMaxCount))};
   if (options.pattern) {
     auto pattern = protocol::GlobPattern::Compile(*options.pattern);
     if (!pattern.ok()) return call.reply.AddError("ERR " + std::string(pattern.status().message()));

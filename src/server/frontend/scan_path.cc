@@ -13,10 +13,8 @@ using namespace std::chrono_literals;
 using protocol::ScanPageHeader;
 using replication::SlotRoute;
 
-// A page ends at its size in bytes, or at one of these limits.
 constexpr size_t kMinPageBytes = 2 * kKiB;
-constexpr size_t kMaxPageEntryCount = 2048;
-constexpr Duration kMaxPageDuration = 100ms;
+constexpr Duration kMaxPageDuration = 100ms;  // For a filter that few keys match.
 
 // The pages of this many steps fill at most half of a connection's backlog.
 constexpr size_t kMaxStepCount = 8;
@@ -122,7 +120,6 @@ PendingScan* ScanPath::StartScan(Connection& connection, ScanRequest request) {
   // The pool reuses no scan, so all members have their initial values.
   PendingScan& scan = pool_.Acquire(OperationType::kScan, connection);
   scan.request = std::move(request);
-  scan.request.max_entry_count = std::min(scan.request.max_entry_count, kMaxPageEntryCount);
   scan.slot = scan.request.slot;
   scan.cursor = {.next_hash = scan.request.next_hash};
   scan.page.resize(sizeof(ScanPageHeader));
@@ -262,6 +259,11 @@ void ScanPath::CompleteScan(PendingScan& scan, ReadStatus status) {
              ScanPageHeader{{GetOrderId(), scan.cursor.next_hash},
                             (scan.cursor.is_done ? ScanPageHeader::kLastPageFlag : 0) |
                                 (scan.request.has_restarted ? ScanPageHeader::kRestartFlag : 0)});
+  // A small page may wait for others, and must not keep them from being admitted.
+  if (scan.page.size() < kMinUndelayedPageBytes) {
+    scan.page.shrink_to_fit();
+    scan.connection->ChargeOperation(scan, scan.GetMemoryBytes(), false);
+  }
   scan.connection->CompleteOperation(scan);
 }
 

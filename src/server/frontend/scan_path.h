@@ -17,6 +17,9 @@ namespace slotkv::frontend {
 
 class Core;
 
+// A page of this size is sent without waiting for the other results of its request.
+inline constexpr size_t kMinUndelayedPageBytes = 2 * kKiB;
+
 struct ScanRequest {
   SlotId slot = 0;
   uint64_t next_hash = 0;
