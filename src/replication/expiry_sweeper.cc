@@ -14,7 +14,8 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxDeleteEntryBytes = 16 * kKiB;
 constexpr size_t kMaxSlotsPerStep = 2048;
 constexpr Duration kRoundInterval = 250ms;
-// The pause after a full step without a delete, and otherwise for the step and for each delete.
+// The time between the starts of steps: after a full one without a delete, and otherwise for the
+// step and for each delete.
 constexpr Duration kIdleStepDelay = 250us;
 constexpr Duration kStepDelay = 20us;
 constexpr Duration kDeleteDelay = 4us;
@@ -65,6 +66,7 @@ void ExpirySweeper::Poll(Instant now) {
     return context_.RequestPoll(next_step_time_);
   }
   is_reading_ = true;
+  next_step_time_ = now;
   context_.FindReplica(slot_)->partition.QuerySlot(
       slot_, cursor_, {.includes_values = false, .expired_by_ms = time_ms},
       [this](const storage::ScanResult& result) { FinishStep(result); });
@@ -104,8 +106,7 @@ void ExpirySweeper::FinishStep(const storage::ScanResult& result) {
     cursor_ = {};
     ++slot_;
   }
-  next_step_time_ = context_.host.GetTime() +
-                    (is_idle ? kIdleStepDelay : kStepDelay + std::ssize(keys_) * kDeleteDelay);
+  next_step_time_ += is_idle ? kIdleStepDelay : kStepDelay + std::ssize(keys_) * kDeleteDelay;
   context_.RequestPoll(next_step_time_);
 }
 

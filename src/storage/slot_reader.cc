@@ -137,7 +137,11 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
   }
   std::ranges::sort(hashes);
   ExtentReader::Quota quota(context_);
-  const size_t max_bytes = std::min<size_t>(kMaxScanBytes, context_.geometry.max_record_bytes);
+  // A step for expired keys passes on no value, so only the quota limits its parallel reads.
+  const size_t max_bytes =
+      query.expired_by_ms != 0
+          ? SIZE_MAX
+          : std::min<size_t>(kMaxScanBytes, context_.geometry.max_record_bytes);
   size_t total_bytes = 0;
   size_t put_bytes = 0;
   // Returns false if `entry` is left for the next step.

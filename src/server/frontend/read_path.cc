@@ -154,6 +154,20 @@ PendingRead& ReadPath::DeferKey(Connection& connection, size_t index) {
   return read;
 }
 
+void ReadPath::RequestExpiries(size_t begin, size_t end) {
+  for (size_t index = begin; index < end; ++index) {
+    const Lookup& lookup = stage_.lookups[index];
+    if (stage_.statuses[index] != ReadStatus::kHeld || lookup.expiry_time_ms == 0) continue;
+    const LoopIndex owner =
+        protocol::GetOwnerCore(lookup.slot, node_.options.partition_count, node_.cores.size());
+    loop_.Post(owner, [sink = node_.context.write_sinks[owner], slot = lookup.slot,
+                       key = std::string(lookup.key)] {
+      const std::string_view key_view = key;
+      sink->DeleteExpiredKeys(slot, {&key_view, 1});
+    });
+  }
+}
+
 size_t ReadPath::GetReadBytes(std::span<const std::string_view> keys) {
   size_t bytes = sizeof(PendingRead) + keys.size() * sizeof(Lookup);
   for (const std::string_view key : keys) bytes += key.size();

@@ -56,6 +56,10 @@ class ReadPath {
   // Requires: IsDeferred() of its status.
   PendingRead& DeferKey(Connection& connection, size_t index);
 
+  // Starts the deletes of the expired keys from `begin` to `end` of the stage, which wait behind a
+  // held read. They then share one commit, instead of holding the connection for one each.
+  void RequestExpiries(size_t begin, size_t end);
+
   // Returns the memory that a read of `keys` needs apart from its values.
   static size_t GetReadBytes(std::span<const std::string_view> keys);
   // Prepares an atomic read of `keys`, which are all in `slot`.

@@ -256,6 +256,7 @@ size_t RespSession::ExecuteStage(size_t begin_offset) {
     }
     ++index;
   }
+  if (barrier_ != nullptr) path.RequestExpiries(index - 1, count);
   core_.GetStats().command_count.Add(index);
   core_.GetStats().read_key_count.Add(index);
   stage.size = 0;
