@@ -22,14 +22,15 @@ int LookUpHost(const Address& address, int flags, Resolution& resolution) {
 }
 
 void StartLookup(const Address& address, const std::shared_ptr<Resolution>& resolution) {
-  resolution->done_event = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (resolution->done_event.Get() < 0) throw std::system_error(errno, std::generic_category());
-  std::thread([address, resolution] {
+  const auto done_event = std::make_shared<FileDescriptor>(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (done_event->Get() < 0) throw std::system_error(errno, std::generic_category());
+  resolution->done_event = done_event;
+  std::thread([address, resolution, done_event] {
     if (const int result = LookUpHost(address, 0, *resolution); result != 0) {
       resolution->error = fmt::format("cannot resolve the host: {}", gai_strerror(result));
     }
     resolution->is_done = true;
-    eventfd_write(resolution->done_event.Get(), 1);
+    eventfd_write(done_event->Get(), 1);
   }).detach();
 }
 

@@ -14,8 +14,9 @@ namespace slotkv::client {
 struct Resolution {
   std::atomic<bool> is_done{false};  // The next two fields are valid once it is true.
   std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> addresses{nullptr, freeaddrinfo};
-  std::string error;          // Set if there are no addresses.
-  FileDescriptor done_event;  // Becomes readable when a lookup in the background ends.
+  std::string error;  // Set if there are no addresses.
+  // Becomes readable when a lookup in the background ends. The caller may reset it afterwards.
+  std::shared_ptr<FileDescriptor> done_event;
 };
 
 // Does not block: a numeric address is resolved at once, and a name on a thread of its own.

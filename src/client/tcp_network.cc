@@ -40,7 +40,7 @@ class TcpNetwork::TcpConnection final : public Connection {
     if (resolution_->is_done) {
       ConnectToResolvedAddresses();
     } else {
-      Watch(resolution_->done_event.Get(), EPOLLIN);
+      Watch(resolution_->done_event->Get(), EPOLLIN);
     }
   }
 
@@ -81,6 +81,8 @@ class TcpNetwork::TcpConnection final : public Connection {
   static constexpr size_t kMaxReceiveBytes = 256 * kKiB;
 
   void ConnectToResolvedAddresses() {
+    StopWatching();
+    resolution_->done_event.reset();  // Otherwise each connection would keep two descriptors.
     next_address_ = resolution_->addresses.get();
     HandleFailure(resolution_->error);
   }

@@ -5,6 +5,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <filesystem>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -113,6 +114,32 @@ TEST(ClientTest, PutsGetsAndDeletesThroughHostName) {
   EXPECT_EQ(client.Get("key", value), Status::kNotFound);
   EXPECT_EQ(client.Put("reset", "retried"), Status::kOk);
   EXPECT_EQ(client.Get("silent", value, milliseconds(1)), Status::kTimeout);
+}
+
+TEST(ClientTest, HostNameCostsNoDescriptorOnceItIsResolved) {
+  const auto count_event_descriptors = [] {
+    return std::ranges::count_if(
+        std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+          std::error_code error;
+          return std::filesystem::read_symlink(entry, error) == "anon_inode:[eventfd]";
+        });
+  };
+  ScriptedServer server;
+  ClientOptions options = server.MakeClientOptions();
+  options.seeds = {server.GetAddress("localhost")};
+  const auto initial_count = count_event_descriptors();
+  const auto idle_client_count = [&] {
+    const Client numeric_client(server.MakeClientOptions());
+    return count_event_descriptors() - initial_count;
+  }();
+  Client client(options);
+  ASSERT_EQ(client.Put("key", "value"), Status::kOk);
+  // The lookup's thread closes its descriptor as it exits.
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
+  while (count_event_descriptors() > initial_count + idle_client_count) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::yield();
+  }
 }
 
 TEST(ClientTest, InterruptEndsOnlyTheWaitingCall) {
