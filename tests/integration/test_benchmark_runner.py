@@ -37,11 +37,11 @@ def get_cells(table, row_index):
     return [cell.strip() for cell in table.splitlines()[row_index].split("|")[1:-1]]
 
 
-@pytest.mark.parametrize("name", ["ranking_memory", "overload", "generality"])
+@pytest.mark.parametrize("name", ["ranking_memory", "single_get", "overload", "generality"])
 def test_case_reports_its_metric_and_removes_its_data(run_benchmarks, tmp_path, name):
     result = run_benchmarks(name, "--only=slotkv")
     assert result.returncode == 0, result.stdout + result.stderr
-    [measurement] = json.loads((tmp_path / f"{name}.json").read_text())["measurements"]
+    measurement = json.loads((tmp_path / f"{name}.json").read_text())["measurements"][0]
     assert CASES[name].metric in measurement["metrics"]
     assert {len(run["wrong_answers"]) for run in measurement["reports"]} == {0}
     assert f"## {name}" in (tmp_path / "results.md").read_text()

@@ -57,12 +57,10 @@ void WaitForEvents(std::span<pollfd> descriptors, Clock::duration max_wait) {
 }
 
 Connection::Connection(const std::string& address, const tools::ClientAccess& access)
-    : Connection(Connect(address)) {
+    : descriptor_(Connect(address)), receive_bytes_(kInitialInputBytes) {
+  absl::Cleanup close_on_error = [this] { close(descriptor_); };
   tls_ = access.StartTlsSession(address);
-}
-
-Connection::Connection(int descriptor)
-    : descriptor_(descriptor), receive_bytes_(kInitialInputBytes) {
+  std::move(close_on_error).Cancel();
   const int enabled = 1;
   setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
 }

@@ -26,8 +26,6 @@ class Connection {
  public:
   // Connects to HOST:PORT, blocking for at most one second. Uses TLS if `access` does.
   explicit Connection(const std::string& address, const tools::ClientAccess& access = {});
-  // Takes ownership of a connected socket.
-  explicit Connection(int descriptor);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
   ~Connection();

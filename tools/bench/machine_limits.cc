@@ -3,15 +3,16 @@
 #include <absl/cleanup/cleanup.h>
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstring>
-#include <list>
 #include <system_error>
 
+#include "base/file_descriptor.h"
 #include "tools/bench/pipelined_driver.h"
 #include "tools/bench/threads.h"
 
@@ -25,18 +26,21 @@ int CheckSystemCall(int result, const char* name) {
   return result;
 }
 
-// Answers every kRequestBytes with `reply_bytes`, from one polling thread.
+// Answers every kRequestBytes with `reply_bytes`, from one polling thread. All connections share
+// its two buffers, which therefore stay in the CPU cache.
 class EchoServer {
  public:
   explicit EchoServer(const LimitOptions& options) : reply_bytes_(options.reply_bytes) {
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     socklen_t size = sizeof(address);
     auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
+    const int enabled = 1;  // Accepted sockets inherit it.
+    setsockopt(listener_, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
     CheckSystemCall(bind(listener_, generic_address, size), "bind");
     CheckSystemCall(listen(listener_, SOMAXCONN), "listen");
     CheckSystemCall(getsockname(listener_, generic_address, &size), "getsockname");
     address_ = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
-    Watch(listener_, nullptr);
+    Watch(listener_);
     JoinThreads(StartThreads(1, options.server_cpu, [](size_t) {}));  // Validates the CPU.
     thread_ = StartThreads(1, options.server_cpu, [this](size_t) { Serve(); });
   }
@@ -51,8 +55,13 @@ class EchoServer {
   const std::string& GetAddress() const { return address_; }
 
  private:
-  void Watch(int descriptor, Connection* connection) const {
-    epoll_event event{EPOLLIN, {.ptr = connection}};
+  struct Peer {
+    FileDescriptor descriptor;
+    size_t partial_request_bytes = 0;
+  };
+
+  void Watch(int descriptor) const {
+    epoll_event event{EPOLLIN, {.fd = descriptor}};
     CheckSystemCall(epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
   }
 
@@ -61,33 +70,45 @@ class EchoServer {
     while (!is_stopping_) {
       const int count = epoll_wait(epoll_, events.data(), events.size(), 0);
       for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-        if (event.data.ptr != nullptr) {
-          Answer(*static_cast<Connection*>(event.data.ptr));
-        } else {
-          const int descriptor = CheckSystemCall(accept(listener_, nullptr, nullptr), "accept");
-          Watch(descriptor, &connections_.emplace_back(descriptor));
+        if (event.data.fd == listener_) {
+          AcceptPeers();
+        } else if (!Answer(peers_[event.data.fd])) {
+          peers_[event.data.fd] = {};
         }
       }
     }
   }
 
-  void Answer(Connection& connection) {
-    try {
-      connection.Receive();
-      const size_t request_count = connection.GetInput().size() / kRequestBytes;
-      connection.Consume(request_count * kRequestBytes);
-      connection.GetOutput().append(request_count * reply_bytes_, '.');
-      while (!connection.GetOutput().empty()) connection.Flush();
-    } catch (const ConnectionError&) {
-      connections_.remove_if([&](const Connection& other) { return &other == &connection; });
+  void AcceptPeers() {
+    while (true) {
+      const int descriptor = accept(listener_, nullptr, nullptr);
+      if (descriptor < 0 && errno == EAGAIN) return;
+      CheckSystemCall(descriptor, "accept");
+      peers_.resize(std::max<size_t>(peers_.size(), descriptor + 1));
+      peers_[descriptor].descriptor = FileDescriptor(descriptor);
+      Watch(descriptor);
     }
   }
 
+  // Returns false once the connection has ended.
+  bool Answer(Peer& peer) {
+    const ssize_t size = recv(peer.descriptor.Get(), input_.data(), input_.size(), MSG_DONTWAIT);
+    if (size <= 0) return size < 0 && errno == EAGAIN;
+    const size_t request_bytes = peer.partial_request_bytes + size;
+    peer.partial_request_bytes = request_bytes % kRequestBytes;
+    const size_t output_bytes = request_bytes / kRequestBytes * reply_bytes_;
+    output_.resize(std::max(output_.size(), output_bytes));
+    return std::cmp_equal(send(peer.descriptor.Get(), output_.data(), output_bytes, MSG_NOSIGNAL),
+                          output_bytes);
+  }
+
   const size_t reply_bytes_;
-  const int listener_ = CheckSystemCall(socket(AF_INET, SOCK_STREAM, 0), "socket");
+  const int listener_ = CheckSystemCall(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket");
   const int epoll_ = CheckSystemCall(epoll_create1(0), "epoll_create1");
   std::string address_;
-  std::list<Connection> connections_;
+  std::vector<Peer> peers_;  // By descriptor.
+  std::array<char, 4 * kKiB> input_{};
+  std::string output_;
   std::atomic<bool> is_stopping_{false};
   std::vector<std::future<void>> thread_;
 };
