@@ -23,11 +23,27 @@ The `SSL_*` runs used a BIO pair, whose extra copy a custom BIO would avoid.
 Releasing buffers allocates for each record. Kernel TLS was not an option: the test kernel
 lacks it.
 
-So OpenSSL does the handshake and the ciphers, and `RecordLayer` the framing. That saves 0.7 us per small
-message and 43 KB per connection, and makes a connection two keys that move between loops. The price is
-250 lines of protocol code, TLS 1.3 only, and no session tickets. The tests run it against OpenSSL's own
-record layer, with key updates, padding, tickets and damage. Tickets would save a signature but not the
-key exchange, and a restarted node, the cause of most reconnections, would have lost their key.
+The first version therefore exported the traffic secrets through OpenSSL's key log callback and did its
+own framing, nonces and key updates. It saved 0.8 us per small message and a copy per large one. It was
+then replaced by `SSL_read()` and `SSL_write()` over a custom BIO, with released buffers ("Let OpenSSL
+protect the records"). Three alternating closed-loop runs of 1 s, on three 1-core nodes of a busy machine,
+in M lookups/s:
+
+| | Own record layer | OpenSSL's |
+|---|---|---|
+| Main job | 1.67, 1.43, 1.31 | 1.48, 1.38, 1.04 |
+| Cached batches | 4.03, 4.18, 3.50 | 4.12, 3.42, 3.35 |
+| Heap per connection | 2.5 KB | 18.3 KB; 23.2 KB with a client certificate |
+
+The own layer is probably 10% faster under TLS, and 3,400 clients cost it 70 MB less. It lost anyway.
+A nonce or key schedule bug there would void the encryption without failing any request, no OpenSSL
+update would fix it, and an operator who requires "TLS by OpenSSL" would not get that. On a 256 GB machine
+the memory is immaterial. The prices that remain: one `malloc` per record, and fewer TLS connections on
+small nodes. The first attempt reserved an eighth of the memory for them, which left a 64 MiB node room
+for only 5,000 keys; the TLS fault test caught it.
+
+Session tickets are off. They would save a signature but not the key exchange, and a restarted node, the
+cause of most reconnections, would have lost their key.
 
 ## Handshakes
 
@@ -67,7 +83,7 @@ Two cases needed more than wrapping:
 
 ## End to end
 
-The setup is in [docs/security.md](../docs/security.md#cost-of-tls). Other jobs loaded the machine's
+These runs used the own record layer, on three 1-core nodes with a tmpfs and 300,000 keys. Other jobs loaded the machine's
 remaining processors, and the same cipher loop ran at 2.1 to 4.7 GB/s depending on that load.
 
 | Runs | Plaintext | OpenSSL 3.0 | OpenSSL 3.6 |

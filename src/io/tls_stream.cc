@@ -21,7 +21,7 @@ struct TlsSocket : BufferedSocket {
 };
 
 // The base class buffers plaintext. Its socket is another stream, the transport, which carries the
-// records. Encryption and decryption are the only copies between the two.
+// records.
 class TlsStream final : public BufferedStream, private StreamHandler {
  public:
   TlsStream(EventLoop& loop, Socket transport, StreamHandler& handler)
@@ -34,8 +34,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   // A final alert after discarded output would hide that output is missing.
   ~TlsStream() override {
     if (records_ == nullptr || is_releasing_ || GetOutputBytes() > 0) return;
-    char* const begin = transport_->ReserveOutput(RecordLayer::GetEncryptedSizeBound(0));
-    transport_->CommitOutput(records_->EncryptFinalAlert(begin) - begin);
+    records_->EncryptFinalAlert([this](std::string_view bytes) { transport_->Write(bytes); });
     transport_->Flush();
   }
 
@@ -92,23 +91,19 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   }
 
   void EncryptRange(std::span<const iovec> pieces, size_t offset, size_t size) {
-    char* const begin =
-        transport_->ReserveOutput(RecordLayer::GetEncryptedSizeBound(size) +
-                                  (pieces.size() - 1) * RecordLayer::GetEncryptedSizeBound(0));
-    char* end = begin;
+    transport_->ReserveOutput(RecordLayer::EstimateEncryptedSize(size));
     for (const iovec& piece : pieces) {
       const size_t skipped_bytes = std::min(offset, piece.iov_len);
       const std::string_view plaintext(static_cast<const char*>(piece.iov_base) + skipped_bytes,
                                        std::min(piece.iov_len - skipped_bytes, size));
-      end = records_->Encrypt(plaintext, end);
+      records_->Encrypt(plaintext, [this](std::string_view bytes) { transport_->Write(bytes); });
       offset -= skipped_bytes;
       size -= plaintext.size();
     }
-    transport_->CommitOutput(end - begin);
   }
 
   size_t PollSendBuffer(size_t size) override {
-    return transport_->PollOutput(RecordLayer::GetEncryptedSizeBound(size));
+    return transport_->PollOutput(RecordLayer::EstimateEncryptedSize(size));
   }
 
   void PauseTransport() {

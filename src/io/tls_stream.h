@@ -15,7 +15,7 @@ namespace slotkv::io {
 class HandshakePool;
 
 // What GetMemoryBytes() of an idle TLS stream returns.
-inline constexpr size_t kTlsStreamBytes = 4 * kKiB;
+inline constexpr size_t kTlsStreamBytes = 24 * kKiB;
 
 // One side of TLS connections. The pool outlives their streams.
 struct TlsEndpoint {

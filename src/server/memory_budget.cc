@@ -14,8 +14,12 @@ constexpr size_t kMinConnectionCount = 4096;
 constexpr size_t kMinBytesForConnectionReserve = 32 * kMiB;
 
 size_t ComputeConnectionReserve(const NodeOptions& options, size_t frontend_bytes) {
+  // TLS connections are larger, so a small node accepts fewer of them.
+  const size_t limit_bytes =
+      std::max(kMinConnectionCount * frontend::kConnectionBytes, options.memory_bytes / 16);
   const size_t required_bytes =
-      std::min(options.max_connection_count, kMinConnectionCount) * frontend::kConnectionBytes;
+      std::min(limit_bytes, std::min(options.max_connection_count, kMinConnectionCount) *
+                                frontend::GetIdleConnectionBytes(options.security.clients.tls));
   const size_t shared_bytes = frontend::MemoryLimits(frontend_bytes, 1).budget_bytes / 2;
   return required_bytes - std::min(required_bytes, shared_bytes);
 }

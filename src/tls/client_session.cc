@@ -15,10 +15,8 @@ ClientSession::ClientSession(std::shared_ptr<const Context> context, const std::
 void ClientSession::Write(std::string_view plaintext) {
   if (records_ == nullptr) {
     early_plaintext_.append(plaintext);
-  } else if (!plaintext.empty()) {
-    char* const begin =
-        socket_output_.Reserve(RecordLayer::GetEncryptedSizeBound(plaintext.size())).data();
-    socket_output_.Commit(records_->Encrypt(plaintext, begin) - begin);
+  } else {
+    records_->Encrypt(plaintext, [&](std::string_view bytes) { socket_output_.Append(bytes); });
   }
 }
 

@@ -8,7 +8,6 @@
 
 #include "base/check.h"
 #include "base/types.h"
-#include "tls/handshake.h"
 #include "tls/openssl.h"
 
 namespace slotkv::tls {
@@ -56,15 +55,13 @@ Context::Context(Side side, ContextOptions options)
       options_(std::move(options)),
       handle_(SSL_CTX_new(side == Side::kServer ? TLS_server_method() : TLS_client_method())) {
   SLOTKV_CHECK(handle_ != nullptr, "{}", TakeOpenSslError());
-  // RecordLayer implements only TLS 1.3, and starts at record 0, so no ticket may precede it.
   SSL_CTX_set_min_proto_version(handle_, TLS1_3_VERSION);
   SSL_CTX_set_max_proto_version(handle_, TLS1_3_VERSION);
   SSL_CTX_set_num_tickets(handle_, 0);
   SSL_CTX_set_session_cache_mode(handle_, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_keylog_callback(handle_, Handshake::StoreTrafficSecret);
   SSL_CTX_set_ciphersuites(handle_, kCipherSuites);
   SSL_CTX_set_options(handle_, SSL_OP_CIPHER_SERVER_PREFERENCE);
-  SSL_CTX_set_mode(handle_, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_mode(handle_, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_max_cert_list(handle_, kMaxCertificateChainBytes);
   SSL_CTX_set_default_passwd_cb(handle_, RefusePassphrase);
 }

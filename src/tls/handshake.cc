@@ -5,6 +5,8 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <utility>
+
 #include "base/check.h"
 #include "tls/openssl.h"
 
@@ -35,7 +37,6 @@ Handshake::Handshake(std::shared_ptr<const Context> context, const std::string& 
           context_->GetOptions().server_name.empty() ? host : context_->GetOptions().server_name),
       handle_(SSL_new(context_->GetHandle())) {
   SLOTKV_CHECK(handle_ != nullptr, "{}", TakeOpenSslError());
-  SSL_set_app_data(handle_, this);
   SSL_set_bio(handle_, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   if (context_->GetSide() == Side::kServer) {
     SSL_set_accept_state(handle_);
@@ -52,11 +53,7 @@ Handshake::Handshake(std::shared_ptr<const Context> context, const std::string& 
   }
 }
 
-Handshake::~Handshake() {
-  SSL_free(handle_);
-  OPENSSL_cleanse(client_secret_.data(), client_secret_.size());
-  OPENSSL_cleanse(server_secret_.data(), server_secret_.size());
-}
+Handshake::~Handshake() { SSL_free(handle_); }
 
 // OpenSSL gets one record at a time, so that it never takes one that follows the handshake.
 absl::StatusOr<std::unique_ptr<RecordLayer>> Handshake::Advance(std::string_view& input,
@@ -75,7 +72,8 @@ absl::StatusOr<std::unique_ptr<RecordLayer>> Handshake::Advance(std::string_view
       return MakeError("the ClientHello is not exactly one TLS record");
     }
     SLOTKV_RETURN_IF_ERROR(RunOpenSsl(record, output));
-    if (SSL_is_init_finished(handle_) == 1) return CreateRecordLayer();
+    if (SSL_is_init_finished(handle_) == 1)
+      return std::make_unique<RecordLayer>(std::exchange(handle_, nullptr));
   }
   return nullptr;
 }
@@ -96,17 +94,6 @@ absl::Status Handshake::CheckRecordStart(Side side, std::string_view input) {
                    GetRecordSize(input), limit);
 }
 
-void Handshake::StoreTrafficSecret(const SSL* handle, const char* line) {
-  Handshake& handshake = *static_cast<Handshake*>(SSL_get_app_data(handle));
-  const std::string_view text = line;  // The label, the client's nonce and the secret.
-  const char* const secret = line + text.rfind(' ') + 1;
-  if (text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) {
-    handshake.client_secret_ = absl::HexStringToBytes(secret);
-  } else if (text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) {
-    handshake.server_secret_ = absl::HexStringToBytes(secret);
-  }
-}
-
 absl::Status Handshake::RunOpenSsl(std::string_view record, std::string& output) {
   ERR_clear_error();
   BIO_write(SSL_get_rbio(handle_), record.data(), static_cast<int>(record.size()));
@@ -121,6 +108,7 @@ absl::Status Handshake::RunOpenSsl(std::string_view record, std::string& output)
 
 absl::Status Handshake::DescribeFailure() const {
   const int reason = ERR_GET_REASON(ERR_peek_error());
+  const absl::Status alert = GetReceivedAlert();
   const std::string description = TakeOpenSslError();
   const char* const other_side = context_->GetSide() == Side::kServer ? "client" : "server";
   const std::string& ca_file = context_->GetOptions().ca_file;
@@ -135,22 +123,11 @@ absl::Status Handshake::DescribeFailure() const {
                        ca_file.empty() ? "the system's CAs" : "the CAs in " + ca_file,
                        X509_verify_cert_error_string(result));
   }
-  if (reason > SSL_AD_REASON_OFFSET && reason < SSL_AD_REASON_OFFSET + 256) {
-    return MakeAlertError(reason - SSL_AD_REASON_OFFSET);
-  }
+  if (absl::IsUnauthenticated(alert)) return alert;
   if (reason == SSL_R_UNSUPPORTED_PROTOCOL) {
     return MakeError("the {} does not support TLS 1.3", other_side);
   }
   return MakeError("the TLS handshake failed: {}", description);
-}
-
-std::unique_ptr<RecordLayer> Handshake::CreateRecordLayer() const {
-  const SSL_CIPHER* const suite = SSL_get_current_cipher(handle_);
-  const bool is_server = context_->GetSide() == Side::kServer;
-  return std::make_unique<RecordLayer>(
-      context_->GetSide(), EVP_get_cipherbynid(SSL_CIPHER_get_cipher_nid(suite)),
-      SSL_CIPHER_get_handshake_digest(suite), is_server ? server_secret_ : client_secret_,
-      is_server ? client_secret_ : server_secret_);
 }
 
 absl::Status CheckContextsConnect(const std::shared_ptr<const Context>& client_context,

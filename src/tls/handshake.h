@@ -37,19 +37,13 @@ class Handshake {
   // time, unlike Advance(), which also checks this.
   static absl::Status CheckRecordStart(Side side, std::string_view input);
 
-  // OpenSSL's key log callback, which is its only way to export the traffic secrets.
-  static void StoreTrafficSecret(const SSL* handle, const char* line);
-
  private:
   absl::Status RunOpenSsl(std::string_view record, std::string& output);
   absl::Status DescribeFailure() const;
-  std::unique_ptr<RecordLayer> CreateRecordLayer() const;
 
   const std::shared_ptr<const Context> context_;
   const std::string expected_name_;
-  SSL* const handle_;
-  std::string client_secret_;
-  std::string server_secret_;
+  SSL* handle_;  // Null once a RecordLayer owns it.
 };
 
 // Runs a handshake between two contexts in memory, and returns the error of the side that fails.

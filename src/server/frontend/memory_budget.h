@@ -7,11 +7,16 @@
 #include <cstdint>
 
 #include "base/types.h"
+#include "io/tls_stream.h"
 
 namespace slotkv::frontend {
 
-// What an idle connection is charged.
+// What an idle connection is charged, without its stream.
 inline constexpr size_t kConnectionBytes = kKiB;
+
+inline size_t GetIdleConnectionBytes(const io::TlsEndpoint& tls) {
+  return kConnectionBytes + (tls.IsEnabled() ? io::kTlsStreamBytes : 0);
+}
 
 // The thresholds that follow from FrontendOptions::memory_bytes.
 struct MemoryLimits {

@@ -17,8 +17,7 @@ NodeState::NodeState(const server::FrontendOptions& options, const server::Front
     : options(options),
       context(context),
       limits(options.memory_bytes, context.loops.size()),
-      idle_connection_bytes(kConnectionBytes +
-                            (options.access.tls.IsEnabled() ? io::kTlsStreamBytes : 0)),
+      idle_connection_bytes(GetIdleConnectionBytes(options.access.tls)),
       max_connection_count(std::min(
           options.max_connection_count,
           (limits.budget_bytes / 2 + options.connection_reserve_bytes) / idle_connection_bytes)),

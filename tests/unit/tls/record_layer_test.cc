@@ -1,4 +1,3 @@
-// Checks the record layer against OpenSSL's own.
 #include <gmock/gmock.h>
 #include <openssl/ssl.h>
 
@@ -83,7 +82,7 @@ TEST_P(RecordLayerTest, ExchangesDataOfAnySize) {
     const std::string data = MakeData(size);
     client_->Write(data);
     EXPECT_LE(client_->GetSocketOutput().GetContents().size(),
-              RecordLayer::GetEncryptedSizeBound(size));
+              RecordLayer::EstimateEncryptedSize(size));
     EXPECT_TRUE(ReadAtServer() == data);
     WriteAtServer(data);
     EXPECT_TRUE(ReadAtClient(TakeServerOutput(), /*piece_bytes=*/1000).value() == data);
