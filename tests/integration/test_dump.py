@@ -139,14 +139,17 @@ def import_rows_of_few_slots(cluster, directory):
     import_arrays(cluster, directory, "items", numpy.array([0]), make_rows(1, 8192))
     first_key, = cluster.connect_to_cluster().scan_iter(match=b"[\x80-\xff]*")
 
-    def compute_slot(row_id):
-        digits = bytes(0x80 | row_id >> shift & 0x7F for shift in (14, 7, 0))
-        return redis.crc.key_slot(first_key[:-3] + digits)
-
-    ids = numpy.array([0] + [row_id for row_id in range(1, 2**19)
-                             if compute_slot(row_id) % 1024 == 0])
+    # The row keys of docs/formats/tables.md, for IDs below 2^32.
+    mixed_ids = numpy.arange(2**19, dtype="uint64") * numpy.uint64(0x9E3779B97F4A7C15)
+    mixed_ids ^= mixed_ids >> numpy.uint64(32)
+    shifts = numpy.arange(63, -1, -7).astype("uint64")
+    digits = (mixed_ids[:, None] >> shifts).astype("uint8") | 0x80
+    slots = numpy.array([redis.crc.key_slot(first_key[:6] + row.tobytes()) for row in digits])
+    ids = numpy.union1d([0], numpy.flatnonzero(slots % 1024 == 0))
     rows = make_rows(len(ids), 8192)
     import_arrays(cluster, directory, "items", ids, rows)
+    keys = cluster.connect_to_cluster().scan_iter(match=first_key[:6] + b"*", count=1000)
+    assert len(set(map(redis.crc.key_slot, keys))) <= 17, "the format of row keys has changed"
     return ids, rows
 
 
