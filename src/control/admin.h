@@ -64,13 +64,14 @@ class AdminService {
 
   // Calls `on_done` later.
   void ExecuteRequest(const std::string& request, ReplyCallback on_done);
+  // Returns the reply to "status" without "version", and without asking etcd first.
+  nlohmann::json BuildStatus() const;
 
  private:
   using JsonCallback = Callback<void(absl::StatusOr<nlohmann::json>)>;
 
   void ExecuteCommand(const nlohmann::json& request, JsonCallback on_done);
   void RestoreMetadata(bool is_forced, JsonCallback on_done);
-  nlohmann::json BuildStatus() const;
 
   io::EventLoop& loop_;
   const MapReplica& replica_;

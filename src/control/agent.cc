@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/instrumentation.h"
 #include "control/admin.h"
 #include "control/controller.h"
@@ -117,6 +119,8 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     shutdown_timer_->Start(IsRunning() ? kShutdownTimeout : 0s);
     if (IsRunning()) MarkStopping();
   }
+
+  nlohmann::json GetStatus() const override { return admin_.BuildStatus(); }
 
   void ExecuteAdminRequest(const std::string& request,
                            Callback<void(absl::StatusOr<std::string>)> on_done) override {

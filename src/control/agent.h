@@ -6,6 +6,7 @@
 #include <absl/status/statusor.h>
 
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -78,6 +79,8 @@ class Agent {
   // exit without failing a request, or after a timeout.
   virtual void PrepareShutdown(Callback<void()> on_done) = 0;
 
+  // Returns the cluster's status as this node knows it now. See admin.h.
+  virtual nlohmann::json GetStatus() const = 0;
   // Executes an administration request. The request and the reply are JSON objects.
   virtual void ExecuteAdminRequest(const std::string& request,
                                    Callback<void(absl::StatusOr<std::string>)> on_done) = 0;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/counter.h"
 #include "protocol/slot_map.h"
 #include "protocol/slot_report.h"
 #include "replication/condition_evaluator.h"
@@ -37,6 +38,12 @@ struct ReplicatorOptions {
   // Above this backlog in a link, writers wait for a responsive voter, and other followers are left
   // to catch up later.
   size_t link_window_bytes = kMiB;
+};
+
+// Written by one core; any thread reads.
+struct ReplicationStats {
+  Counter damaged_replica_count;
+  Counter expired_key_count;
 };
 
 struct Context {
@@ -101,6 +108,7 @@ struct Context {
   ReadLeases read_leases;
   std::vector<protocol::SlotReport> reports;  // Not yet submitted.
   Instant poll_time = Instant::max();
+  ReplicationStats stats;
 };
 
 inline MessageHeader MakeHeader(MessageType type, const Replica& replica, uint8_t flags = 0) {

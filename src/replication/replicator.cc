@@ -170,6 +170,7 @@ void Replicator::OnDamage(SlotId slot) {
   Replica* const replica = context_.FindReplica(slot);
   if (replica == nullptr) return;
   if (!std::exchange(replica->is_damaged, true)) {
+    context_.stats.damaged_replica_count.Add();
     spdlog::error("slot {} has a corrupt record on this node's disk; it will be copied from a peer",
                   slot);
   }

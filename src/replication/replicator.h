@@ -34,6 +34,8 @@ class Replicator final : public WriteSink,
   // Returns false to postpone the message, and those after it, until the host resumes the input.
   bool HandleMessage(const io::PeerSender& sender, std::string_view message);
 
+  const Context& GetContext() const { return context_; }
+
   // Does a bounded amount of the work that is due.
   void Poll();
 

@@ -13,9 +13,12 @@
 #include "server/health_monitor.h"
 #include "server/load_monitor.h"
 #include "server/memory_budget.h"
+#include "server/node_conditions.h"
 #include "server/node_identity.h"
+#include "server/replication_monitor.h"
 #include "server/serving_core.h"
 #include "storage/store.h"
+#include "tls/context.h"
 
 namespace slotkv::server {
 namespace {
@@ -46,6 +49,7 @@ class WiredNode final : public Node,
     SLOTKV_RETURN_IF_ERROR(CreateCores());
     SLOTKV_RETURN_IF_ERROR(CreateFrontend());
     CreateAgent();
+    CreateReplicationMonitor();
     CreateLoadMonitor();
     digest_service_ = std::make_unique<DigestService>(environment_.control_loop, environment_.loops,
                                                       *store_, identity_.partition_count);
@@ -59,7 +63,20 @@ class WiredNode final : public Node,
   void SetSecurity(const SecurityOptions& security) override {
     frontend_->SetAccessPolicy(security.clients);
     network_->SetSecurity(security.peers);
+    peer_tls_ = security.peers.acceptor_tls;
   }
+
+  std::string DescribeProblem(NodeCondition condition) const override {
+    if (!IsHealthy()) return "a serving core or the disk has stalled";
+    if (condition == NodeCondition::kHealthy) return "";
+    if (is_shutting_down_) return "the node is shutting down";
+    if (condition == NodeCondition::kReady || !join_tracker_.GetProblem().empty()) {
+      return join_tracker_.GetProblem();
+    }
+    return DescribeRestartProblem(SummarizeStatus(agent_->GetStatus(), options_.node));
+  }
+
+  std::string FormatMetrics() override { return frontend_->FormatMetrics(); }
 
   void Shutdown() override {
     if (std::exchange(is_shutting_down_, true)) return;
@@ -128,7 +145,10 @@ class WiredNode final : public Node,
                                   .max_connection_count = options_.max_connection_count,
                                   .memory_bytes = budget_.frontend_bytes,
                                   .connection_reserve_bytes = budget_.connection_reserve_bytes,
-                                  .node_memory_bytes = options_.memory_bytes};
+                                  .slow_request_threshold = options_.slow_request_threshold,
+                                  .node_memory_bytes = options_.memory_bytes,
+                                  .store_memory_bytes = budget_.store_bytes,
+                                  .scrub_period = options_.scrub_period};
     FrontendContext context{.control_loop = environment_.control_loop,
                             .loops = environment_.loops,
                             .store = *store_,
@@ -160,6 +180,23 @@ class WiredNode final : public Node,
                                               .host = *this});
   }
 
+  void CreateReplicationMonitor() {
+    std::vector<const replication::Context*> contexts;
+    contexts.reserve(cores_.size());
+    for (const auto& core : cores_) contexts.push_back(&core->GetReplicationContext());
+    replication_monitor_.emplace(environment_.control_loop, environment_.loops, contexts);
+  }
+
+  // Followers fall behind only through a write or a new map.
+  void UpdateReplicationMonitor() {
+    if (map_ == nullptr) return;
+    uint64_t change_count = map_->version;
+    for (size_t index = 0; index < identity_.partition_count; ++index) {
+      change_count += store_->GetPartition(index).GetStats().group_commit_count.Get();
+    }
+    replication_monitor_->Update(change_count);
+  }
+
   void CreateLoadMonitor() {
     std::vector<LoadMonitor::CoreSource> sources;
     for (const io::EventLoop* const loop : environment_.loops) {
@@ -173,6 +210,7 @@ class WiredNode final : public Node,
                           [this](protocol::LoadReport report) {
                             report.is_disk_slow = health_monitor_->TakeSlowDiskFlag();
                             agent_->SubmitLoad(report);
+                            UpdateReplicationMonitor();
                             frontend_->UpdateHotSlots(report, options_.min_hot_slot_read_rate);
                           });
   }
@@ -183,6 +221,7 @@ class WiredNode final : public Node,
 
   void PublishMap(std::shared_ptr<const protocol::SlotMap> map) override {
     map_ = map;
+    join_tracker_.ApplyMap(*map);
     frontend_->PublishMap(map);
     for (size_t index = 0; index < cores_.size(); ++index) {
       environment_.control_loop.Post(index, [&core = *cores_[index], map] { core.ApplyMap(map); });
@@ -203,6 +242,23 @@ class WiredNode final : public Node,
     } else {
       agent_->ExecuteAdminRequest(request, std::move(on_done));
     }
+  }
+
+  const protocol::LoadReport& GetLoadReport() const override { return load_monitor_->GetReport(); }
+
+  ReplicationStatistics GetReplicationStatistics() const override {
+    return replication_monitor_->GetStatistics();
+  }
+
+  ClusterStatistics CollectClusterStatistics() const override {
+    ClusterStatistics statistics = SummarizeStatus(agent_->GetStatus(), options_.node);
+    statistics.is_healthy = IsHealthy() ? 1 : 0;
+    statistics.is_ready = DescribeProblem(NodeCondition::kReady).empty() ? 1 : 0;
+    return statistics;
+  }
+
+  uint64_t GetPeerCertificateExpiryTime() const override {
+    return peer_tls_.IsEnabled() ? peer_tls_.context->GetExpiryTime() : 0;
   }
 
   void OnPartitionRecovered() override {
@@ -249,6 +305,9 @@ class WiredNode final : public Node,
   std::unique_ptr<DigestService> digest_service_;
   std::optional<HealthMonitor> health_monitor_;
   std::optional<LoadMonitor> load_monitor_;
+  std::optional<ReplicationMonitor> replication_monitor_;
+  JoinTracker join_tracker_{options_.node};
+  io::TlsEndpoint peer_tls_ = options_.security.peers.acceptor_tls;
 
   std::shared_ptr<const protocol::SlotMap> map_;  // Null until the node has registered.
   size_t recovered_partition_count_ = 0;

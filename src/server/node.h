@@ -42,6 +42,7 @@ struct NodeOptions {
   bool allows_follower_reads = true;
   Duration repair_delay = std::chrono::minutes(5);
   Duration scrub_period = std::chrono::hours(24);
+  Duration slow_request_threshold = std::chrono::milliseconds(10);
   bool should_pace_writes = true;
   bool should_balance_leaders = true;
 
@@ -63,6 +64,13 @@ struct NodeEnvironment {
   std::function<decltype(io::PeerNetwork::Create)> create_peer_network = io::PeerNetwork::Create;
 };
 
+// Each implies the one before it.
+enum class NodeCondition : uint8_t {
+  kHealthy,      // No core and no disk has stalled.
+  kReady,        // The node has joined its cluster and caught up, and is not shutting down.
+  kRestartable,  // Every slot has three live voters and etcd is available, so any node may stop.
+};
+
 class Node {
  public:
   // Checks or initializes the data directory and listens. Once the loops run, the node recovers,
@@ -74,6 +82,10 @@ class Node {
   // Replaces the secrets and certificates, and closes the connections that are no longer accepted.
   // It must not enable or disable TLS. Threads: the control loop.
   virtual void SetSecurity(const SecurityOptions& security) = 0;
+  // Returns why `condition` does not hold, or "" if it does. Threads: the control loop.
+  virtual std::string DescribeProblem(NodeCondition condition) const = 0;
+  // Returns the statistics in the Prometheus text format. Threads: the control loop.
+  virtual std::string FormatMetrics() = 0;
   // Hands over leadership, then calls `on_exit` with an OK status. Threads: the control loop.
   virtual void Shutdown() = 0;
 };

@@ -30,6 +30,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
 
   replication::WriteSink& GetWriteSink() { return replicator_; }
   replication::GrantRequester& GetGrantRequester() { return replicator_; }
+  const replication::Context& GetReplicationContext() const { return replicator_.GetContext(); }
 
   // Recovers the core's partitions, and tells the listener about each.
   void Recover();

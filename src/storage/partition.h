@@ -104,6 +104,9 @@ struct PartitionStats {
   Counter group_commit_count;
   Counter tombstone_count;
   Counter scrubbed_bytes;
+  Counter scrub_pass_count;
+  Counter cleaner_debt_bytes;  // By how much the headroom is below its target.
+  Counter cleaner_urgency_percent;
 };
 
 class Partition {

@@ -19,6 +19,11 @@ void Scrubber::Start() {
 
 void Scrubber::Step() {
   if (walker_.IsDone() && segments_.GetCount() > 0) {
+    if (visited_segment_count_ >= segments_.GetCount()) {
+      visited_segment_count_ = 0;
+      context_.stats.scrub_pass_count.Add();
+    }
+    ++visited_segment_count_;
     cursor_ = (cursor_ + 1) % segments_.GetCount();
     if (segments_[cursor_].entry.HasFooter()) walker_.Start(cursor_);
   }

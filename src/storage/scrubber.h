@@ -26,7 +26,8 @@ class Scrubber {
   const Duration period_;
   const std::unique_ptr<io::Timer> timer_;
   SegmentWalker walker_;
-  uint64_t cursor_ = 0;  // The segment that is being verified.
+  uint64_t cursor_ = 0;                 // The segment that is being verified.
+  uint64_t visited_segment_count_ = 0;  // In the current pass.
 };
 
 }  // namespace slotkv::storage

@@ -63,8 +63,12 @@ int64_t SpaceBudget::GetTargetHeadroom() const {
 }
 
 double SpaceBudget::GetCleaningUrgency() {
-  return GetUrgency(int64_t{preparer_.GetRemainingCount()} * context_.geometry.segment_bytes,
-                    GetTargetHeadroom());
+  const int64_t target_headroom = GetTargetHeadroom();
+  const double urgency = GetUrgency(
+      int64_t{preparer_.GetRemainingCount()} * context_.geometry.segment_bytes, target_headroom);
+  context_.stats.cleaner_debt_bytes.Set(static_cast<uint64_t>(urgency * target_headroom));
+  context_.stats.cleaner_urgency_percent.Set(static_cast<uint64_t>(urgency * 100));
+  return urgency;
 }
 
 double SpaceBudget::GetGrowthUrgency() {

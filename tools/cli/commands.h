@@ -29,5 +29,6 @@ void AddImportCommand(CLI::App& app);      // slotkv import
 void AddExportCommand(CLI::App& app);      // slotkv export
 void AddDumpCommands(CLI::App& app);       // slotkv dump|restore
 void AddTableCommands(CLI::App& app);      // slotkv table ...
+void AddTopCommand(CLI::App& app);         // slotkv top
 
 }  // namespace slotkv::tools

@@ -156,6 +156,7 @@ nlohmann::json LocalCluster::GetStatus() const {
   nlohmann::json status;
   for (int node = 0; node < std::ssize(nodes_); ++node) {
     status["nodes"].push_back(describe(nodes_[node], layout_.GetNode(node), node));
+    status["nodes"].back()["metrics_address"] = layout_.GetNode(node).GetMetricsAddress();
   }
   for (int index = 0; index < std::ssize(etcd_members_); ++index) {
     status["etcd"].push_back(describe(etcd_members_[index], layout_.GetEtcdMember(index), index));

@@ -36,6 +36,11 @@ std::string ProcessLayout::GetAddress(size_t port_index) const {
   return fmt::format("127.0.0.1:{}", ports.at(port_index));
 }
 
+// The block has no third port for each node, but loopback has more addresses.
+std::string ProcessLayout::GetMetricsAddress() const {
+  return fmt::format("127.0.0.2:{}", ports.front());
+}
+
 void LocalLayout::CreateCertificates() const {
   std::filesystem::create_directories(GetTlsPath(""));
   const CertificateAuthority authority;
@@ -114,6 +119,7 @@ std::vector<std::string> LocalLayout::BuildNodeCommand(int node) const {
       "--data-directory=" + process.GetDataDirectory().string(),
       "--listen=" + process.GetAddress(0),
       "--peer-listen=" + process.GetAddress(1),
+      "--metrics-listen=" + process.GetMetricsAddress(),
       fmt::format("--etcd={}", fmt::join(GetEtcdEndpoints(), ",")),
       fmt::format("--cores={}", settings.core_count),
       "--memory=" + settings.memory,

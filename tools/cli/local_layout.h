@@ -6,7 +6,7 @@
 //   DIRECTORY/etcd-INDEX/{data,log,process}
 //
 // From `base_port` upward lie GetNodeCapacity() client ports, as many peer ports, and two ports
-// for each etcd member.
+// for each etcd member. A node serves HTTP on the number of its client port, at 127.0.0.2.
 #pragma once
 
 #include <filesystem>
@@ -50,6 +50,7 @@ struct ProcessLayout {
 
   std::filesystem::path GetDataDirectory() const { return directory / "data"; }
   std::string GetAddress(size_t port_index = 0) const;
+  std::string GetMetricsAddress() const;  // Of a node.
 };
 
 struct LocalLayout {

@@ -17,6 +17,7 @@ int main(int argc, char** argv) {
   slotkv::tools::AddExportCommand(app);
   slotkv::tools::AddDumpCommands(app);
   slotkv::tools::AddTableCommands(app);
+  slotkv::tools::AddTopCommand(app);
   try {
     app.parse(argc, argv);
     return 0;

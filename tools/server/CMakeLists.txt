@@ -1,5 +1,5 @@
 slotkv_add_library(slotkv_server_config slotkv_tools_common slotkv_io slotkv_protocol CLI11::CLI11
-                   tomlplusplus::tomlplusplus)
+                   tomlplusplus::tomlplusplus PkgConfig::httplib)
 
 add_executable(slotkv-server main.cc)
 target_link_libraries(slotkv-server PRIVATE slotkv_server_config slotkv_server slotkv_control)

@@ -14,6 +14,7 @@
 #include "io/runtime.h"
 #include "server/node.h"
 #include "tools/common/errors.h"
+#include "tools/server/monitoring_endpoints.h"
 #include "tools/server/server_config.h"
 
 namespace slotkv::tools {
@@ -99,6 +100,7 @@ void RunNode(ServerConfig config, const ServerConfigLoader& loader) {
   const auto node = GetValueOrThrow(server::Node::Create(
       config.node,
       {runtime->GetControlLoop(), {loops.begin(), loops.end()}, *file_system, *store, on_exit}));
+  std::unique_ptr<HttpServer> http_server = StartMonitoringEndpoints(config, *runtime, *node);
   spdlog::info("slotkv {}: node {} listens on {} for clients and on {} for peers, with {} cores",
                SLOTKV_VERSION, config.node.node, config.node.client_listen_address,
                config.node.peer_listen_address, loops.size());
@@ -116,6 +118,7 @@ void RunNode(ServerConfig config, const ServerConfigLoader& loader) {
     spdlog::info("Received SIG{}; handing over leadership", sigabbrev_np(signal_number));
     runtime->PostFromAnyThread(kControlLoop, [&node] { node->Shutdown(); });
   }
+  http_server.reset();
   pools.Stop();
   runtime->Stop();
   LogLoopStatistics(*runtime);

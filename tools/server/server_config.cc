@@ -130,6 +130,10 @@ constexpr auto kKeys = std::to_array<Key>({
      [](Config& config, Text text) {
        config.node.peer_advertised_address = NormalizeAddress(text);
      }},
+    {"metrics_listen", "off", "HOST:PORT for /metrics and the health checks, by HTTP; or off",
+     [](Config& config, Text text) {
+       if (text != "off") config.metrics_listen_address = NormalizeAddress(text);
+     }},
     {"password_file", "", "File with the read-write password; default: $SLOTKV_PASSWORD",
      SetSecurityField<&SecurityConfig::password_file>},
     {"read_only_password_file", "", "The read-only password; default: $SLOTKV_READ_ONLY_PASSWORD",
@@ -199,6 +203,10 @@ constexpr auto kKeys = std::to_array<Key>({
     {"scrub_period", "24h", "Time in which every stored record is verified once",
      [](Config& config, Text text) {
        config.node.scrub_period = ParseDuration(text, std::chrono::seconds(1));
+     }},
+    {"slow_request_threshold", "10ms", "Requests that take at least this long enter SLOWLOG",
+     [](Config& config, Text text) {
+       config.node.slow_request_threshold = ParseDuration(text, {});
      }},
     {"log_level", "info", "debug, info, warning or error",
      [](Config& config, Text text) { config.log_level = ParseLogLevel(text); }},

@@ -19,6 +19,7 @@ struct ServerConfig {
   server::NodeOptions node;
   io::RuntimeOptions runtime;
   std::string data_directory;
+  std::string metrics_listen_address;  // Empty: no HTTP.
   std::vector<std::string> etcd_endpoints;
   control::EtcdAccess etcd_access;
   SecurityConfig security;

@@ -9,6 +9,7 @@
 
 #include "server/frontend/commands.h"
 #include "server/frontend/conditional_commands.h"
+#include "server/frontend/monitor_commands.h"
 #include "server/frontend/scan_command.h"
 
 namespace slotkv::frontend {
@@ -65,7 +66,16 @@ constexpr CommandSpec kConfigCommands[] = {
      kAnyRole},
 };
 
+// Those that show keys need the permission to read.
+constexpr CommandSpec kSlowLogCommands[] = {
+    {"slowlog|get", -2, ExecuteSlowLogGet, "server", "Lists the latest slow requests.", kRead},
+    {"slowlog|len", 2, ExecuteSlowLogLength, "server", "Counts the slow requests.", kAnyRole},
+    {"slowlog|reset", 2, ExecuteSlowLogReset, "server", "Clears the slow-request log.", kAdmin},
+};
+
 constexpr CommandSpec kSlotkvCommands[] = {
+    {"slotkv|hotkeys", 2, ExecuteHotKeys, "server", "Lists this node's busiest keys.", kRead},
+    {"slotkv|hotslots", 2, ExecuteHotSlots, "server", "Lists this node's busiest slots.", kAnyRole},
     {"slotkv|status", 2, ExecuteStatus, "cluster", "Describes the cluster in JSON.", kAnyRole},
     {"slotkv|admin", 3, ExecuteAdmin, "cluster", "Executes a JSON administration request.", kAdmin},
 };
@@ -139,6 +149,7 @@ constexpr CommandSpec kCommands[] = {
      {},
      kCommandCommands},
     {"config", -2, nullptr, "server", "Parameter commands.", kAnyRole, {}, kConfigCommands},
+    {"slowlog", -2, nullptr, "server", "Slow-request commands.", kAnyRole, {}, kSlowLogCommands},
     {"slotkv", -2, nullptr, "cluster", "Administration commands.", kAnyRole, {}, kSlotkvCommands},
 };
 

@@ -158,10 +158,12 @@ size_t Connection::ProcessInput(std::string_view input) {
   // Requests that were stalled keep their arrival time, so one confirmation covers them all.
   size_t consumed_bytes =
       stalled_bytes_ == 0 ? 0 : session_->ProcessInput(input.substr(0, stalled_bytes_));
+  core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/true);
   if (IsRunning() && input.size() > stalled_bytes_) {
     arrival_time_ = core_.GetLoop().GetTime();
     stalled_bytes_ = input.size();
     consumed_bytes += session_->ProcessInput(input.substr(consumed_bytes));
+    core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/false);
   }
   stalled_bytes_ = IsRunning() ? 0 : stalled_bytes_ - consumed_bytes;
   if (consumed_bytes > 0) {

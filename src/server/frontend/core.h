@@ -9,6 +9,7 @@
 #include "server/frontend/connection.h"
 #include "server/frontend/node_state.h"
 #include "server/frontend/read_path.h"
+#include "server/frontend/request_monitor.h"
 #include "server/frontend/scan_path.h"
 #include "server/frontend/write_path.h"
 
@@ -30,6 +31,7 @@ class alignas(kCacheLineBytes) Core {
   WritePath& GetWritePath() { return write_path_; }
   ScanPath& GetScanPath() { return scan_path_; }
   AccessControl& GetAccessControl() { return access_control_; }
+  RequestMonitor& GetRequestMonitor() { return request_monitor_; }
   MemoryAccount& GetAccount() { return account_; }
   CoreStats& GetStats() { return stats_; }  // Any thread may read them.
   uint64_t GetTick() const { return tick_; }
@@ -140,6 +142,9 @@ class alignas(kCacheLineBytes) Core {
   uint64_t load_gap_ = 0;  // By which this core should still come closer to `move_target_`.
   uint64_t next_move_tick_ = 0;
   Core* move_target_ = nullptr;
+
+  RequestMonitor request_monitor_{loop_, node_.options.slow_request_threshold,
+                                  node_.next_slow_request_id};
 };
 
 }  // namespace slotkv::frontend

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "server/frontend/core.h"
+#include "server/frontend/prometheus_format.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -37,6 +38,8 @@ class ClientPort final : public server::Frontend {
   const frontend::RequestSamplers& GetSamplers(LoopIndex core) const override {
     return node_.cores[core]->GetStats().samplers;
   }
+
+  std::string FormatMetrics() override { return FormatPrometheusMetrics(node_); }
 
   void SetAccessPolicy(const server::ClientAccessPolicy& policy) override {
     node_.access = policy;

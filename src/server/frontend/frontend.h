@@ -14,6 +14,7 @@
 #include "replication/read_gate.h"
 #include "replication/write_operation.h"
 #include "server/frontend/access_policy.h"
+#include "server/frontend/host_statistics.h"
 #include "server/frontend/slot_sampler.h"
 #include "storage/store.h"
 
@@ -28,6 +29,12 @@ class FrontendHost {
   virtual void RequestConfirmation() = 0;
   virtual void ExecuteAdminRequest(const std::string& request,
                                    Callback<void(absl::StatusOr<std::string>)> on_done) = 0;
+
+  virtual const protocol::LoadReport& GetLoadReport() const = 0;
+  virtual ReplicationStatistics GetReplicationStatistics() const = 0;
+  virtual ClusterStatistics CollectClusterStatistics() const = 0;
+  // Returns a Unix time in seconds, or 0 if peers use no TLS.
+  virtual uint64_t GetPeerCertificateExpiryTime() const = 0;
 };
 
 struct FrontendOptions {
@@ -39,7 +46,11 @@ struct FrontendOptions {
   size_t memory_bytes = 0;  // For all connections, requests and replies.
   // In addition, since idle connections may take only half of the budget within `memory_bytes`.
   size_t connection_reserve_bytes = 0;
-  size_t node_memory_bytes = 0;  // The limit of the whole process, which INFO reports.
+  Duration slow_request_threshold = Duration::max();
+  // These three are only reported.
+  size_t node_memory_bytes = 0;  // The limit of the whole process.
+  size_t store_memory_bytes = 0;
+  Duration scrub_period{};
 };
 
 struct FrontendContext {
@@ -68,6 +79,8 @@ class Frontend {
   virtual void SetAccessPolicy(const ClientAccessPolicy& policy) = 0;
 
   virtual const frontend::RequestSamplers& GetSamplers(LoopIndex core) const = 0;
+  // Returns the statistics of the whole node in the Prometheus text format.
+  virtual std::string FormatMetrics() = 0;
   // From now on, flags the results of the slots that are hot by `report` and `min_read_rate`.
   virtual void UpdateHotSlots(const protocol::LoadReport& report, uint64_t min_read_rate) = 0;
 };

@@ -80,6 +80,9 @@ void ExecuteConfigGet(CommandCall& call) {
       {"maxmemory-policy", "noeviction"},
       {"proto-max-bulk-len", std::to_string(protocol::kMaxValueBytes)},
       {"save", ""},
+      {"slowlog-log-slower-than",
+       std::to_string(node.options.slow_request_threshold / std::chrono::microseconds(1))},
+      {"slowlog-max-len", std::to_string(SlowLog::kCapacity)},
       {"timeout", "0"},
   };
   const std::vector<std::string> patterns = CopyNames(call.arguments, 2);

@@ -28,6 +28,9 @@ struct CoreStats {
   Counter unavailable_count;
   Counter invalid_request_count;
   Counter overload_refusal_count;
+  Counter disk_full_count;
+  Counter index_full_count;
+  Counter unknown_outcome_count;
   Counter write_stall_count;
   Counter memory_stall_count;
   Counter evicted_connection_count;
@@ -75,6 +78,7 @@ struct NodeState {
 
   // Threads: all.
   MemoryBudget budget;
+  std::atomic<uint64_t> next_slow_request_id{0};
   std::atomic<size_t> open_rejected_count{0};  // These are not in any core's connection count.
   alignas(kCacheLineBytes) ConfirmationRequest confirmation;
 

@@ -113,6 +113,7 @@ struct PendingWrite final : Operation, io::Task, replication::WriteOperation {
   WritePath* owner = nullptr;  // Null on the way back.
   PendingWrite* next_in_batch = nullptr;
   size_t window_bytes = 0;
+  Instant arrival_time;
   std::string buffer;          // Holds `mutations`.
   std::unique_ptr<Rule> rule;  // Holds `conditional`, if this or an earlier write has used it.
 };

@@ -3,13 +3,12 @@
 #include <array>
 #include <atomic>
 
-#include "base/split_mix.h"
 #include "base/types.h"
+#include "server/frontend/random_stride.h"
 
 namespace slotkv::frontend {
 
-// Counts a random sample of one core's requests by slot. A request outside the sample costs one
-// subtraction per batch and touches no counter.
+// Counts a random sample of one core's requests by slot.
 // Threads: one core records; any thread reads.
 class SlotSampler {
  public:
@@ -19,14 +18,12 @@ class SlotSampler {
   // kSlotCount if this node did not serve it.
   template <typename SlotFinder>
   void RecordRequests(size_t request_count, SlotFinder find_slot) {
-    // A random stride cannot resonate with batches that have a fixed order.
-    for (; skip_count_ < request_count; skip_count_ += DrawStride()) {
-      const size_t slot = find_slot(skip_count_);
-      if (slot == kSlotCount) continue;
+    stride_.VisitSamples(request_count, [&](size_t index) {
+      const size_t slot = find_slot(index);
+      if (slot == kSlotCount) return;
       Increment(slot_counts_[slot]);
       Increment(total_count_);
-    }
-    skip_count_ -= request_count;
+    });
   }
 
   // These two counts wrap around.
@@ -39,10 +36,8 @@ class SlotSampler {
   static void Increment(std::atomic<uint32_t>& count) {
     count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   }
-  size_t DrawStride() { return 1 + DrawSplitMix(random_state_) % (2 * kMeanStride - 1); }
 
-  size_t skip_count_ = 0;  // The requests before the next sample.
-  uint64_t random_state_ = 0;
+  RandomStride<kMeanStride> stride_;
   std::atomic<uint32_t> total_count_{0};
   std::array<std::atomic<uint32_t>, kSlotCount> slot_counts_{};
 };

@@ -20,6 +20,12 @@ void SetRule(PendingWrite& write, const replication::ConditionalWrite& rule) {
   write.rule->expected_value = write.rule->expected_bytes.assign(rule.expected_value);
 }
 
+void CountFailure(CoreStats& stats, protocol::KeyStatus status) {
+  if (status == protocol::KeyStatus::kDiskFull) stats.disk_full_count.Add();
+  if (status == protocol::KeyStatus::kIndexFull) stats.index_full_count.Add();
+  if (status == protocol::KeyStatus::kUnknownOutcome) stats.unknown_outcome_count.Add();
+}
+
 }  // namespace
 
 bool NeedsEvaluation(const replication::ConditionalWrite& rule, const protocol::Mutation& mutation,
@@ -101,6 +107,7 @@ PendingWrite* WritePath::StartWrite(Connection& connection, const WriteRequest& 
 
   const LoopIndex owner =
       protocol::GetOwnerCore(slot, node_.options.partition_count, node_.cores.size());
+  write.arrival_time = connection.GetArrivalTime();
   write.origin = this;
   write.owner = &node_.cores[owner]->GetWritePath();
   submissions_.Add(owner, write);
@@ -153,10 +160,14 @@ void WritePath::OnWriteDone(replication::WriteOperation& operation) {
 }
 
 void WritePath::CompleteBatch(PendingWrite* first) {
+  RequestMonitor& monitor = first->connection->GetCore().GetRequestMonitor();
+  const Instant now = loop_.GetTime();
   while (first != nullptr) {
     PendingWrite& write = *std::exchange(first, first->next_in_batch);
     PrefetchObject<Access::kWrite>(first);
     stats_.write_bytes_in_flight.Subtract(write.window_bytes);
+    monitor.RecordWrite(write, now);
+    CountFailure(stats_, write.status);
     if (write.conditional != nullptr) {
       write.connection->ChargeOperation(write, write.GetMemoryBytes(), write.is_held);
     }

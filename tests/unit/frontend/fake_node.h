@@ -40,6 +40,7 @@ class FakeNode final : private storage::Store,
 
   std::map<std::string, Entry, std::less<>> entries;
   replication::LeaseTable leases;
+  protocol::LoadReport load_report;
 
   Duration flash_delay = std::chrono::microseconds(100);  // Each read takes up to twice as long.
   Duration write_delay = std::chrono::microseconds(300);
@@ -66,6 +67,10 @@ class FakeNode final : private storage::Store,
   void RequestGrant(SlotId /*slot*/) override { ++grant_request_count; }
   void ExecuteAdminRequest(const std::string& request,
                            Callback<void(absl::StatusOr<std::string>)> on_done) override;
+  const protocol::LoadReport& GetLoadReport() const override { return load_report; }
+  server::ReplicationStatistics GetReplicationStatistics() const override { return {}; }
+  server::ClusterStatistics CollectClusterStatistics() const override { return {}; }
+  uint64_t GetPeerCertificateExpiryTime() const override { return 0; }
 
   io::EventLoop& control_loop_;
   storage::Store* store_;

@@ -1,0 +1,83 @@
+#include "server/frontend/request_monitor.h"
+
+namespace slotkv::frontend {
+namespace {
+
+std::string_view GetReadCommand(const PendingRead& read) {
+  if (read.type == OperationType::kExists) {
+    return read.reply_format == ReplyFormat::kDefault ? "EXISTS" : "TTL";
+  }
+  return read.type == OperationType::kMultiGet ? "MGET" : "GET";
+}
+
+std::string_view GetReadCause(const PendingRead& read, bool has_read_flash) {
+  const PendingRead::State& state = read.state;
+  if (state.has_met_corruption) return "corruption";
+  if (state.has_met_expired_key) return "expiry";
+  if (state.has_requested_confirmation) return "confirmation";
+  if (state.contention_count > 0) return "contention";
+  if (state.hold_time.has_value() || state.status == ReadStatus::kUnavailable) return "held";
+  return has_read_flash ? "flash" : "execution";
+}
+
+}  // namespace
+
+void RequestMonitor::RecordRead(const PendingRead& read) {
+  if (read.state.status == ReadStatus::kMoved) return;
+  const Duration latency = loop_.GetTime() - read.state.arrival_time;
+  const bool has_read_flash = read.type != OperationType::kExists &&
+                              std::ranges::count(read.lookups, storage::Lookup::Result::kOnFlash,
+                                                 &storage::Lookup::result) > 0;
+  (has_read_flash ? stats_.flash_reads : stats_.memory_reads).Record(latency, read.lookups.size());
+  if (latency < slow_threshold_) return;
+  AddSlowRequest(*read.connection, {.arrival_time = read.state.arrival_time,
+                                    .duration = latency,
+                                    .command = GetReadCommand(read),
+                                    .cause = GetReadCause(read, has_read_flash),
+                                    .key_count = read.lookups.size(),
+                                    .first_key = KeyPrefix(read.lookups.front().key)});
+}
+
+void RequestMonitor::RecordWrite(const PendingWrite& write, Instant now) {
+  if (write.status == protocol::KeyStatus::kMoved) return;
+  const Duration latency = now - write.arrival_time;
+  stats_.writes.Record(latency, 1);
+  ByteReader reader(write.buffer);
+  stride_.VisitSamples(1, [&](size_t) {
+    ByteReader copy = reader;
+    hot_keys_.RecordSample(protocol::ReadMutation(copy).key, write.slot, true, now);
+  });
+  if (latency < slow_threshold_) return;
+  const bool was_held = write.is_held || write.status == protocol::KeyStatus::kUnavailable;
+  SlowRequest request{.arrival_time = write.arrival_time,
+                      .duration = latency,
+                      .command = write.type == OperationType::kPut ? "SET" : "DEL",
+                      .cause = was_held ? "held" : "commit",
+                      .key_count = 1,
+                      .first_key = KeyPrefix(protocol::ReadMutation(reader).key)};
+  for (; !reader.IsAtEnd(); ++request.key_count) protocol::ReadMutation(reader);
+  AddSlowRequest(*write.connection, request);
+}
+
+void RequestMonitor::RecordImmediateReads(Connection& connection, bool was_stalled) {
+  const size_t key_count = std::exchange(immediate_read_count_, 0);
+  const Duration latency = loop_.GetTime() - connection.GetArrivalTime();
+  stats_.memory_reads.Record(latency, key_count);
+  if (latency < slow_threshold_) [[likely]] {
+    return;
+  }
+  AddSlowRequest(connection, {.arrival_time = connection.GetArrivalTime(),
+                              .duration = latency,
+                              .command = "GET",
+                              .cause = was_stalled ? "backpressure" : "execution",
+                              .key_count = key_count,
+                              .first_key = KeyPrefix(first_immediate_key_)});
+}
+
+void RequestMonitor::AddSlowRequest(Connection& connection, SlowRequest request) {
+  request.client_id = connection.GetClient().id;
+  request.client_name = decltype(request.client_name)(connection.GetClient().name);
+  if (slow_log_.Add(request)) stats_.slow_request_count.Add();
+}
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "protocol/slot_map.h"
+#include "server/frontend/host_statistics.h"
+
+namespace slotkv::server {
+
+// Returns the counts in `status`, a result of control::Agent::GetStatus() on `node`.
+ClusterStatistics SummarizeStatus(const nlohmann::json& status, NodeId node);
+
+// Returns why the stop of one more node could make slots unavailable, or "" if it could not.
+std::string DescribeRestartProblem(const ClusterStatistics& cluster);
+
+// Tracks whether this process has joined its cluster: it is up, and no slot that lacks a voter
+// waits for it. It stays joined while it is up, also when it is later given more replicas.
+// Threads: the control loop.
+class JoinTracker {
+ public:
+  explicit JoinTracker(NodeId node) : node_(node) {}
+
+  // Requires: `map` names this process as its node's incarnation.
+  void ApplyMap(const protocol::SlotMap& map);
+  // Returns why the process has not joined, or "" if it has.
+  const std::string& GetProblem() const { return problem_; }
+
+ private:
+  NodeId node_;
+  std::string problem_ = "the node is recovering its data, or has yet to register in etcd";
+};
+
+}  // namespace slotkv::server

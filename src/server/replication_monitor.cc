@@ -1,0 +1,64 @@
+#include "server/replication_monitor.h"
+
+namespace slotkv::server {
+namespace {
+
+constexpr size_t kSlotsPerTask = 128;
+static_assert(kSlotCount % kSlotsPerTask == 0);
+
+}  // namespace
+
+ReplicationMonitor::ReplicationMonitor(io::EventLoop& control_loop,
+                                       const std::vector<io::EventLoop*>& loops,
+                                       const std::vector<const replication::Context*>& contexts)
+    : control_loop_(control_loop) {
+  for (size_t index = 0; index < loops.size(); ++index) {
+    cores_.push_back({*loops[index], *contexts[index]});
+  }
+}
+
+void ReplicationMonitor::Update(uint64_t change_count) {
+  for (CoreState& core : cores_) {
+    const bool was_behind = core.lag.voter_entries + core.lag.learner_count > 0;
+    if (core.is_measuring || (core.change_count == change_count && !was_behind)) continue;
+    core.is_measuring = true;
+    core.change_count = change_count;
+    control_loop_.Post(core.loop.GetIndex(), [&core] { MeasureSlots(core, 0, {}); });
+  }
+}
+
+ReplicationStatistics ReplicationMonitor::GetStatistics() const {
+  ReplicationStatistics statistics;
+  for (const CoreState& core : cores_) {
+    statistics.voter_lag_entries += core.lag.voter_entries;
+    statistics.learner_lag_entries += core.lag.learner_entries;
+    statistics.learner_count += core.lag.learner_count;
+    statistics.damaged_replica_count += core.context.stats.damaged_replica_count.Get();
+    statistics.expired_key_count += core.context.stats.expired_key_count.Get();
+  }
+  return statistics;
+}
+
+void ReplicationMonitor::MeasureSlots(CoreState& core, size_t first_slot, Lag lag) {
+  const size_t end_slot = first_slot + kSlotsPerTask;
+  for (size_t slot = first_slot; slot < end_slot; ++slot) {
+    const replication::Replica* const replica = core.context.FindReplica(slot);
+    if (replica == nullptr || !replica->IsServing()) continue;
+    for (const replication::Progress& follower : replica->leadership->followers) {
+      (follower.is_voter ? lag.voter_entries : lag.learner_entries) +=
+          replica->commit_sequence - std::min(replica->commit_sequence, follower.durable_sequence);
+      lag.learner_count += follower.is_voter ? 0 : 1;
+    }
+  }
+  if (end_slot < kSlotCount) {
+    core.loop.Post(core.loop.GetIndex(),
+                   [&core, end_slot, lag] { MeasureSlots(core, end_slot, lag); });
+    return;
+  }
+  core.loop.Post(kControlLoop, [&core, lag] {
+    core.lag = lag;
+    core.is_measuring = false;
+  });
+}
+
+}  // namespace slotkv::server

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "io/event_loop.h"
+#include "replication/context.h"
+#include "server/frontend/host_statistics.h"
+
+namespace slotkv::server {
+
+// Measures how far the followers of this node's slots are behind. Each core walks its own replicas
+// in short tasks, so the write path counts nothing. Threads: the control loop.
+class ReplicationMonitor {
+ public:
+  // `contexts` has one element per element of `loops`.
+  ReplicationMonitor(io::EventLoop& control_loop, const std::vector<io::EventLoop*>& loops,
+                     const std::vector<const replication::Context*>& contexts);
+
+  // Starts a measurement, unless `change_count` is as before and no follower was behind then.
+  void Update(uint64_t change_count);
+  // The lag is that of the last completed measurement.
+  ReplicationStatistics GetStatistics() const;
+
+ private:
+  struct Lag {
+    uint64_t voter_entries = 0;
+    uint64_t learner_entries = 0;
+    uint64_t learner_count = 0;
+  };
+  struct CoreState {
+    io::EventLoop& loop;
+    const replication::Context& context;
+    bool is_measuring = false;
+    uint64_t change_count = 0;
+    Lag lag;
+  };
+
+  // Adds the slots from `first_slot` on to `lag`. Threads: the loop of `core`.
+  static void MeasureSlots(CoreState& core, size_t first_slot, Lag lag);
+
+  io::EventLoop& control_loop_;
+  std::vector<CoreState> cores_;
+};
+
+}  // namespace slotkv::server
