@@ -34,6 +34,7 @@ void DeleteExpiredKeys(Context& context, SlotId slot, std::span<const std::strin
   const uint64_t time_ms = context.host.GetUnixTimeMs();
   std::string& deletes = context.expiry_deletes;
   deletes.clear();
+  size_t key_count = 0;
   for (const std::string_view key : keys) {
     if (deletes.size() >= kMaxDeleteEntryBytes) break;
     storage::Lookup lookup{.key = key, .slot = slot};
@@ -44,8 +45,11 @@ void DeleteExpiredKeys(Context& context, SlotId slot, std::span<const std::strin
       continue;
     }
     protocol::AppendMutation(deletes, {protocol::MutationType::kDelete, key});
+    ++key_count;
   }
-  if (!deletes.empty()) AppendIfAdmitted(context, *replica, deletes);
+  if (key_count > 0 && AppendIfAdmitted(context, *replica, deletes)) {
+    context.stats.expired_key_count.Add(key_count);
+  }
 }
 
 ExpirySweeper::ExpirySweeper(Context& context) : context_(context) {

@@ -250,10 +250,10 @@ bool ReleaseHeldWrites(Context& context, Replica& replica) {
   return true;
 }
 
-void AppendIfAdmitted(Context& context, Replica& replica, std::string_view mutations) {
-  if (CheckAdmission(context, replica, mutations) == storage::Admission::kAdmitted) {
-    AppendAndSend(context, replica, {}, mutations);
-  }
+bool AppendIfAdmitted(Context& context, Replica& replica, std::string_view mutations) {
+  if (CheckAdmission(context, replica, mutations) != storage::Admission::kAdmitted) return false;
+  AppendAndSend(context, replica, {}, mutations);
+  return true;
 }
 
 bool ExpireWrites(Replica& replica, Instant now) {

@@ -15,6 +15,7 @@ bool ExpireWrites(Replica& replica, Instant now);
 
 // Appends `mutations` that no client awaits, ahead of any held writes, unless the log has no room.
 // Requires: the replica is serving.
-void AppendIfAdmitted(Context& context, Replica& replica, std::string_view mutations);
+// Returns whether the entry was appended.
+bool AppendIfAdmitted(Context& context, Replica& replica, std::string_view mutations);
 
 }  // namespace slotkv::replication

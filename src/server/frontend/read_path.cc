@@ -54,6 +54,11 @@ size_t GetKeyBytes(const PendingRead& read) {
   return sizeof(read) + read.keys.size() + read.lookups.size() * sizeof(Lookup);
 }
 
+void CompleteRead(PendingRead& read) {
+  read.connection->GetCore().GetRequestMonitor().RecordRead(read);
+  read.connection->CompleteOperation(read);
+}
+
 }  // namespace
 
 void PendingRead::Run() {
@@ -94,6 +99,7 @@ size_t ReadPath::ResolveStage(Connection& connection) {
   const Instant arrival_time = connection.GetArrivalTime();
   uint64_t unix_time_ms = 0;
   size_t total_bytes = 0;
+  size_t ready_count = 0;
   size_t count = 0;
   while (count < stage_.size && total_bytes <= allowance) {
     Lookup& lookup = stage_.lookups[count];
@@ -128,11 +134,17 @@ size_t ReadPath::ResolveStage(Connection& connection) {
       break;
     }
     stage_.statuses[count++] = status;
+    ready_count += status == ReadStatus::kReady ? 1 : 0;
     total_bytes += bytes;
   }
   connection.AddWork(total_bytes + count * Connection::kItemWork);
   stats_.samplers.reads.RecordRequests(count, [this](size_t index) -> size_t {
     return stage_.statuses[index] == ReadStatus::kMoved ? kSlotCount : stage_.lookups[index].slot;
+  });
+  RequestMonitor& monitor = connection.GetCore().GetRequestMonitor();
+  monitor.AddImmediateReads(ready_count, stage_.lookups.front().key);
+  monitor.SampleReads(count, arrival_time, [this](size_t index) {
+    return stage_.statuses[index] == ReadStatus::kMoved ? nullptr : &stage_.lookups[index];
   });
   return count;
 }
@@ -200,6 +212,9 @@ bool ReadPath::StartRead(PendingRead& read, bool may_hold) {
   if (status != ReadStatus::kMoved) {
     stats_.samplers.reads.RecordRequests(read.lookups.size(),
                                          [&](size_t) { return read.GetSlot(); });
+    read.connection->GetCore().GetRequestMonitor().SampleReads(
+        read.lookups.size(), read.state.arrival_time,
+        [&](size_t index) { return &read.lookups[index]; });
   }
   const bool must_wait = status == ReadStatus::kHeld || status == ReadStatus::kUnconfirmed;
   if (must_wait && !may_hold) status = ReadStatus::kUnavailable;
@@ -323,7 +338,7 @@ void ReadPath::ContinueRead(PendingRead& read) {
   } else if (IsDeferred(state.status)) {
     HoldRead(read);
   } else {
-    read.connection->CompleteOperation(read);
+    CompleteRead(read);
   }
 }
 
@@ -371,7 +386,7 @@ bool ReadPath::RetryRead(PendingRead& read, Instant now) {
   if (!state.hold_time.has_value()) state.hold_time = now;
   if (read.connection->IsClosed() || now >= *state.hold_time + replication::kHoldTimeout) {
     state.status = ReadStatus::kUnavailable;
-    read.connection->CompleteOperation(read);
+    CompleteRead(read);
     return true;
   }
   const LoopIndex owner =
