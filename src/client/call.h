@@ -47,8 +47,8 @@ struct Hedge {
   Instant time = Instant::max();  // Of the next round.
   Duration delay{};               // Before the first round.
   uint32_t round_count = 0;
-  bool gave_last_result = false;   // The call's latest result answered a hedge.
   std::vector<Attempts> attempts;  // By item.
+  std::vector<NodeId> slow_nodes;  // Those that a round has found to owe a reply.
 };
 
 // The progress of one batch. Calls are pooled, so that their vectors keep their capacity.

@@ -35,7 +35,7 @@ class HedgePolicy {
     return true;
   }
 
-  // Call it for a batch whose last result came from a hedge.
+  // Call it for a hedged batch that has finished while a node that it awaited is still silent.
   void RecordUsefulHedge() { credit_ += kHedgeCost; }
 
   // Call it for any other batch that took longer than its `delay`.

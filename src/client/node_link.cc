@@ -233,7 +233,6 @@ bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
       if ((result.flags & protocol::kHotSlotFlag) != 0) {
         context_.observer.OnHotSlot(request->call->GetSlot(index));
       }
-      request->call->hedge.gave_last_result = request->is_hedge;
       if (!HandleResult(*request->call, index, result.status, payload)) return false;
     }
     index = Request::kAnswered;

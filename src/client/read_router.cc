@@ -49,6 +49,7 @@ void ReadRouter::RouteCall(Call& call, Instant now) {
   has_used_followers_ = true;
   hedge.delay = hedge_policy_.RecordBatch(call.GetItemCount());
   hedge.time = now + hedge.delay;
+  hedge.slow_nodes.clear();
   QueueItems(call);
 }
 
@@ -64,8 +65,11 @@ void ReadRouter::HedgeCall(Call& call, Instant now) {
     hedge.time = std::min(hedge.time, now + 2 * hedge.delay);
   }
   for (ItemIndex index = 0; index < hedge.attempts.size(); ++index) {
-    NodeLink* const link = context_.FindLink(hedge.attempts[index].node);
-    if (link != nullptr && call.IsUnfinished(index)) link->MarkSlow();
+    const NodeId node = hedge.attempts[index].node;
+    NodeLink* const link = context_.FindLink(node);
+    if (link == nullptr || !call.IsUnfinished(index)) continue;
+    link->MarkSlow();
+    if (std::ranges::count(hedge.slow_nodes, node) == 0) hedge.slow_nodes.push_back(node);
   }
   for (ItemIndex index = 0; index < hedge.attempts.size(); ++index) {
     const uint8_t mask = hedge.attempts[index].untried_mask;
@@ -87,7 +91,11 @@ void ReadRouter::HedgeCall(Call& call, Instant now) {
 void ReadRouter::OnCallFinished(const Call& call) {
   const Hedge& hedge = call.hedge;
   if (hedge.round_count == 0) return;
-  if (hedge.gave_last_result) {
+  // A hedge often overtakes a node that is merely busy, but it then only adds to the load.
+  if (std::ranges::any_of(hedge.slow_nodes, [this](NodeId node) {
+        const NodeLink* const link = context_.FindLink(node);
+        return link != nullptr && !link->IsResponsive();
+      })) {
     hedge_policy_.RecordUsefulHedge();
   } else {
     hedge_policy_.RecordLateBatch(hedge.attempts.size(), hedge.delay);

@@ -10,7 +10,6 @@ void RequestTable::QueueEmptyRequest(Call& call) {
   queued_.splice(queued_.end(), free_, free_.begin());
   Request& request = queued_.back();
   request.has_follower_read = false;
-  request.is_hedge = call.hedge.round_count > 0;
   request.call = &call;
   request.call_generation = call.GetGeneration();
   request.items.clear();

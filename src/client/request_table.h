@@ -27,7 +27,6 @@ struct Request {
 
   uint32_t tag = 0;
   bool has_follower_read = false;
-  bool is_hedge = false;
   Call* call = nullptr;  // Its batch is this request's only while an item is awaited.
   uint64_t call_generation = 0;
   std::vector<ItemIndex> items;
