@@ -74,7 +74,8 @@ One run of 4 to 7 intervals each, before and after the change of prefetching. Mo
 | 90% absent keys | 5,828 | 6,023 |
 | Zipf 1.3 | 2,826 | 2,956 |
 
-Long keys spend 24% of the time in SHA-256 and 8% in the slot hash. The digest is part of the footer format, and stays.
+Long keys spend 24% of the time in SHA-256 and 8% in the slot hash. New data directories use another digest
+([key-digest.md](key-digest.md)).
 With 3,400 connections and 3 keys per message, 79% of the time is in the kernel.
 
 ## Results
@@ -105,3 +106,121 @@ Between whole builds, batches gained 2 to 4%, which is less than the 7% between 
 
 Not adopted. Batches gave 2,754-3,198 with it and 2,889-3,190 without; the main job's mix on one core 1,280-1,513 and
 1,281-1,470. It also adds a `-Wstringop-overflow` warning.
+
+## A second pass
+
+One core, 1 M keys, uniform batches of 100. The profile was 40% kernel (zeroing socket pages 8%, the loopback receive
+path 13%, ACKs from `recv()` 5%), 28% index, 19% copying and 3% slot hash. Over half of the index's time was one
+instruction, the prefetch of each value's first line: it cannot retire before its page walk ends, and under nested
+paging the walks are the limit.
+
+Switches changed in random order every 35 ms under one run. The cells are the median ratio to the unchanged code in the
+same round, with its quartiles, on an idle VM and on a busy one.
+
+| Change | Idle | Busy | Kept |
+|---|---|---|---|
+| **No value prefetch in the index; the first line 24 values ahead of the copy, the rest 12 ahead, and hits counted afterwards** | 1.03 (0.98-1.06) | 1.04 (0.97-1.08) | Yes |
+| The same with 32 and 16 | 1.01 (0.99-1.06) | 1.04 (0.99-1.09) | |
+| The same with 24 and 12, and non-temporal prefetches | 1.04 (0.99-1.08) | 1.02 (0.97-1.06) | |
+| The same, but the index prefetches the first 24 values | 1.01 (0.98-1.04) | 1.01 (0.93-1.06) | |
+| `MSG_PEEK`, the reply, then `MSG_TRUNC`, so that the reply carries the ACK | 1.00 (0.95-1.04) | 0.98 (0.90-1.05) | |
+| `TCP_QUICKACK` off before each `recv()` | | 0.96 (0.91-1.05) | |
+| Reno instead of BBR | 1.00 (0.96-1.04) | 1.00 (0.94-1.07) | |
+| **Pipelined `GET`: recognize the command before the general parser** | 1.08 (1.03-1.14) | 1.09 (1.02-1.17) | Yes |
+
+The guess that the ACKs are waste was wrong, or the second call costs as much. Zero-copy sends were not built: on
+loopback the kernel copies their pages anyway, and `vmsplice()` gives no signal when the reader is done with a page.
+
+Pipelined frames of one key spent 41% of their time in serial cache misses, and reached 0.58 times Valkey's rate, the
+worst of all shapes. Now a pass over consecutive small frames prefetches for up to 32 keys. One stage across frames
+would save the second hashing, but every result would need its own tag, flags and position. Whole builds, alternating,
+in thousands of keys per second:
+
+| Case | Before | After | Machine |
+|---|---|---|---|
+| Batches of 100 | 2,855 (2,381-2,940) | 2,976 (2,882-3,029) | Idle, 3 runs |
+| Pipelined `GET` | 2,266 (2,179-2,417) | 2,600 (1,882-2,637) | Idle, 3 runs |
+| Batches of 1, 4 connections with 16 in flight | 387 (364-406) | 468 (460-480) | Idle, 3 runs |
+| Batches of 4, the same | 1,352 (1,076-1,589) | 1,627 (1,463-1,809) | Idle, 3 runs |
+| Batches of 1, 7 connections with 32 in flight | 359 (336-411) | 633 (599-684) | Busy, 9 runs |
+
+The native client sends each call by itself, so the server also pays for one socket buffer per key there.
+
+What remains at 3 M keys/s is 335 ns per key. The roofline above leaves 245 ns in the kernel and in memory, or 4.1 M/s,
+which is 4.3 times Valkey's 0.96 M/s. So five times is beyond this machine. The other 90 ns are parsing, hashing and
+gating, which only one loop over all steps of different keys could overlap with the misses. That loop would have to copy
+values before their leases are validated and before the size of the reply is known, and was not built.
+
+## Many connections
+
+With 3,400 connections and 3 keys per message, `send()` takes 52% of the time and `recv()` 10%. The index takes 8%, in
+five dependent misses that 3 keys cannot overlap, and reading the clock 4%.
+
+| Change | Idle | Busy, two runs |
+|---|---|---|
+| Prefetch the next completion's stream, and the connection before `recv()` | 1.01 (0.94-1.12) | 1.03, 1.02 |
+| CUBIC instead of BBR | 1.00 (0.91-1.09) | 0.97 |
+| Reno instead of BBR | 1.00 (0.91-1.09) | 1.03, 0.96 |
+
+None was kept. Receiving from several connections before one common lookup could save at most the index's 8%.
+
+The bare server that is the reference was too weak: slotkv reached 1.29 times its rate in one run, and its p99 was
+156 ms. It had cold buffers per connection, and closed the connections of the previous measurement in quadratic time. It
+now shares two buffers and indexes its connections by descriptor.
+
+## Small reads beside large ones
+
+Batches of 10 keys at 5,000 per second, on a core that another client saturates; a busy VM. Alone their p99 is 130 to
+140 us.
+
+| Beside | p99, us |
+|---|---|
+| Batches of 1,000 | 262-391 |
+| Batches of 10,000 | 350-1,081 |
+| Values of 1 MiB, each in one `send()` | 545-889 |
+| The same, 256 KiB sent at once and the rest copied | 696-999, and 0.74 times the large values per second |
+
+Splitting the send was worse on both counts, so it was not kept. Beside batches of 10,000, Valkey's p99 was 19 ms.
+
+## One hot partition
+
+| Reads of one partition | Thousands of keys per second, 3 runs |
+|---|---|
+| On any core of a 4-core node | 13,044 (12,467-13,630) |
+| On one core | 3,143 (2,768-3,325) |
+
+The second row is an upper bound for reads on the owner only, since it leaves out the forwarding.
+
+One key was read 20,000 times per second, one key per batch, with the log on tmpfs. No read was contended or held.
+
+| Writes of that key per second | Read p50, us | Read p99, us |
+|---|---|---|
+| 0 | 20-21 | 68-76 |
+| 20,000 | 24-34 | 112-163 |
+| 200,000 | 23-32 | 105-134 |
+
+A read never waits for a sync, because the index changes only after the commit, within one short version change.
+Concurrent misses share a flash read per core: `ConcurrentMissesShareOneReadAndCongestTheReader` gets 1,000 answers from
+one read. Sharing across cores would put a shared table on the path of every miss, to save at most one read per core.
+
+With 15% of the load on one partition of a 3-node cluster, its leader has 43% of the keys instead of 33%, or 1.3 times
+as many. Its cores stay within 1.09 of their mean, so the remaining loss is between nodes, and only moving leaders or
+reading from followers can remove it.
+
+## Reads from flash
+
+Uniform lookups on three 2-core nodes that share one virtio disk. On the busy VM they reached 93 to 102 k reads/s, and
+fio 99.5 k/s at depth 128 directly afterwards. The kernel's block layer takes most of the CPU time, largely in the lock
+of the device's single queue. The three nodes' 288 reads also exceed its 256 tags, so io_uring passes some to workers.
+
+| Change | Rate, idle VM | Rate, busy VM | CPUs per node, idle VM |
+|---|---|---|---|
+| None | 44 k/s per node | 31 k/s per node | 1.52 |
+| Sleep instead of polling while 8 disk operations are in flight | 0.95 (0.87-0.98) | 1.06 (0.98-1.10) | 0.96 |
+| The same from 16 | 0.91 (0.80-0.99) | 1.03 (0.99-1.10) | 0.95 |
+| A lookup depth of 64 instead of 96 | 0.95 (0.85-1.10) | 1.08 (0.96-1.19) | 2.00 |
+| Sleep from 8, and a depth of 40 | 0.88 (0.82-1.10) | 1.06 (0.95-1.13) | 0.81 |
+
+Sleeping raises the reads per CPU second from 29 k to 44 k, but loses throughput on the idle VM, and would delay cached
+reads beside a copy or scan. The cores are dedicated, so it was not kept; `spin_interval` set to 0 sleeps always. At
+150 k Zipf lookups/s it did not change the p99 (3.5 to 4.7 ms against 3.1 to 4.8 ms, with 137 MiB per node).
