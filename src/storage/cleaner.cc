@@ -163,6 +163,14 @@ void Cleaner::CopyItems(std::span<const SegmentWalker::Item> items) {
 }
 
 void Cleaner::SyncSurvivors() {
+  // Live bytes remain while the index still has to report the locations of dropped tables. Checking
+  // them here also keeps a record that the pass has missed in the manifest.
+  if (std::ranges::any_of(victims_, [&](const Victim& victim) {
+        return victim.should_free && segments_.GetLiveBytes(victim.index) > 0;
+      })) {
+    SLOTKV_PROBE("cleaner.commit_delayed");
+    return retry_timer_->Start(kReaderPollDelay);
+  }
   phase_ = Phase::kWaitingForCallback;
   if (SLOTKV_PLANTED_BUG("skip_survivor_sync")) return CommitPass();
   context_.loop.Sync(context_.file, [this](const absl::Status& status) {
@@ -188,10 +196,8 @@ void Cleaner::CommitPass() {
 
 void Cleaner::ReleaseVictims() {
   for (; !victims_.empty(); victims_.pop_back()) {
-    // Live bytes remain while the index still has to report the locations of dropped tables.
     const SegmentIndex victim = victims_.back().index;
-    if (segments_.GetLiveBytes(victim) > 0 || segments_[victim].pin_count > 0 ||
-        !context_.segment_domain.IsReclaimable(reader_token_)) {
+    if (segments_[victim].pin_count > 0 || !context_.segment_domain.IsReclaimable(reader_token_)) {
       SLOTKV_PROBE("cleaner.release_delayed");
       return retry_timer_->Start(kReaderPollDelay);
     }
