@@ -12,6 +12,9 @@ namespace slotkv::io {
 namespace {
 
 constexpr size_t kMaxBatchesPerTask = 4;
+// Of one read of the socket. The appends in it take one task, so none has to be copied for the
+// next.
+constexpr size_t kReceiveBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -155,7 +158,11 @@ absl::Status PeerConnection::ReceiveFrames(std::string_view& input) {
     }
     if (frame.kind == kCorrupt) return absl::DataLossError("a frame is corrupt");
     if (frame.kind == kKeepalive) input.remove_prefix(sizeof(FrameHeader));
-    if (frame.kind == kIncomplete || input.empty()) return absl::OkStatus();
+    if (frame.kind == kIncomplete || input.empty()) {
+      const bool is_message_large = input.size() >= kReceiveBytes;
+      stream_->SetReceiveLimit(is_message_large ? Stream::kMaxReceiveBytes : kReceiveBytes);
+      return absl::OkStatus();
+    }
   }
   stream_->ResumeInput();
   return absl::OkStatus();
