@@ -1,13 +1,36 @@
 #include "base/arena.h"
 
+#include <sched.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <new>
+#include <thread>
+#include <vector>
 
 #include "base/types.h"
 
 namespace slotkv {
+namespace {
+
+constexpr size_t kMinThreadBytes = 128 * kMiB;
+
+// One thread clears a few GiB per second, which would delay the start of a large node by a minute.
+void FaultInPages(std::span<char> bytes) {
+  cpu_set_t cpus{};
+  sched_getaffinity(0, sizeof(cpus), &cpus);
+  const size_t part_bytes =
+      std::max(kMinThreadBytes,
+               RoundUp(bytes.size() / std::max(CPU_COUNT(&cpus), 1), Arena::kHugePageBytes));
+  std::vector<std::jthread> threads;
+  for (; bytes.size() > part_bytes; bytes = bytes.subspan(part_bytes)) {
+    threads.emplace_back(madvise, bytes.data(), part_bytes, MADV_POPULATE_WRITE);
+  }
+  madvise(bytes.data(), bytes.size(), MADV_POPULATE_WRITE);
+}
+
+}  // namespace
 
 Arena::Arena(size_t size) {
   const size_t mapping_size = size + kHugePageBytes;
@@ -19,7 +42,7 @@ Arena::Arena(size_t size) {
   bytes_ = mapping_.subspan(RoundUp(start, kHugePageBytes) - start, size);
   if (size < kHugePageBytes) return;
   madvise(bytes_.data(), size, MADV_HUGEPAGE);
-  madvise(bytes_.data(), size, MADV_POPULATE_WRITE);
+  FaultInPages(bytes_);
 }
 
 Arena::~Arena() { munmap(mapping_.data(), mapping_.size()); }

@@ -55,8 +55,9 @@ void FooterStream::ReadAhead() {
     const SegmentIndex index = unread_segments_.front();
     const uint32_t page_count = segments_[index].entry.page_count;
     const uint32_t end_page = std::min(page_count, next_unread_page_ + max_page_count);
-    chunks_.push_back({index, next_unread_page_, end_page,
-                       DirectBuffer((end_page - next_unread_page_) * geometry.page_bytes)});
+    chunks_.push_back(
+        {index, next_unread_page_, end_page,
+         context_.buffers.Acquire((end_page - next_unread_page_) * geometry.page_bytes)});
     next_unread_page_ = end_page % page_count;
     if (next_unread_page_ == 0) unread_segments_.pop_front();
     ++read_count_;
