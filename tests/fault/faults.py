@@ -9,7 +9,7 @@ import os
 import shutil
 import time
 
-from experiment import MIN_FAULT_SECONDS, SCRUB_PERIOD_SECONDS
+from experiment import MIN_FAULT_SECONDS
 from harness.programs import KIB, wait_until
 from network import CLIENTS
 
@@ -169,17 +169,25 @@ def overwrite_random_ranges(experiment, node, range_bytes):
             os.fsync(file.fileno())
 
 
+def wait_for_scrub_pass(experiment, node):
+    """Waits for a pass of the scrubber that begins after this call."""
+    client = experiment.cluster.connect_to_node(node)
+    expected_count = client.info("storage")["scrub_pass_count"] + 2
+    wait_until(lambda: client.info("storage")["scrub_pass_count"] >= expected_count)
+
+
 def corrupt_stopped_disk(experiment):
     node = experiment.choose_victim()
     experiment.cluster.kill_processes(node)
     overwrite_random_ranges(experiment, node, 1)
     experiment.start_node(node)
-    time.sleep(2 * SCRUB_PERIOD_SECONDS)
+    wait_for_scrub_pass(experiment, node)
 
 
 def corrupt_running_disk(experiment):
-    overwrite_random_ranges(experiment, experiment.choose_victim(), 4 * KIB)
-    time.sleep(2 * SCRUB_PERIOD_SECONDS)
+    node = experiment.choose_victim()
+    overwrite_random_ranges(experiment, node, 4 * KIB)
+    wait_for_scrub_pass(experiment, node)
 
 
 def choose_move(experiment):
