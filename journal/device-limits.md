@@ -65,10 +65,12 @@ and get no errors. Less outstanding I/O may gain 5%, which these runs cannot sep
 | Saturation on a well-used disk, k puts/s | 198, 178 | 183, 187 | |
 
 A window adds latency and saves few commits, so each core syncs at once. The kernel already shares flushes:
-a trace shows 17 k flushes for 31 k writes. A sync shared in user space was not built. A write followed by
+a trace shows 17 k flushes for 31 k writes. [commit-syncs.md](commit-syncs.md) adds a shared sync. A write followed by
 `fdatasync` is no better than `RWF_DSYNC`: p50 1.75 ms against 1.55 to 1.67 ms at 10 k updates/s.
 
-## The tail of durable writes: not solved
+## The tail of durable writes
+
+[file-growth.md](file-growth.md) and [cleaner-pipeline.md](cleaner-pipeline.md) continue this section.
 
 At 150 k updates/s beside 2.25 M lookups/s, a batch of puts has a p50 of 1.4 ms. Its p99 is 8 to 12 ms while
 the files grow, and 7 to 9 ms once segments are recycled. The target is 5 ms.

@@ -59,3 +59,50 @@ batches well at these rates.
 Inclusive shares at 886 k/s per core: sending 21%, receiving 12% (half of it the ACKs that `recv` sends),
 lookups 12%, committing 10%, prefetching log state 4%, disk submission 5%, formatting 4%. No user-space function but
 the lookup has more than 4% of its own.
+
+## Second pass
+
+Annotated profiles showed loads that no prefetch covered, and work on data that had left the cache. Shares are of all samples
+on a shared machine, at 400 to 420 k lookups/s per core; throughput there varied by more than any one gain.
+
+| Change | Before | After |
+|---|---|---|
+| A slot's entry list stayed on the heap once it had held three entries. It now returns to its inline storage. | `QueueEntry` 0.9%, `Append` 0.6% | Under 0.2% each |
+| A small entry is formatted when it is appended, into the free half of the batch buffer. Completing a commit touches no entry. | `PrefetchItems` 0.7% | Under 0.2% |
+| An entry and its mutations are one allocation, from size classes. | Pool 0.8%, `malloc` 0.5% | Pool 1.6%: no gain by itself |
+| XXH3 chooses AVX2 or AVX-512 at run time. In a loop by itself, 540 B and 100 kB take: | 37 ns, 5.2 us | 26 ns, 1.9 us |
+| Live bytes per segment are in a dense array. | `ApplyRecord` 0.8% | 0.6% |
+
+Together they lowered the user-space cost of writes from 4.1 to 3.6 times that of the lookups in the same profile. On an idle
+machine, prefetching fell from 8.3, 7.1 and 5.9% to 5.1, 5.6 and 5.8%; the peak rate did not change by more than its noise.
+
+- **The vector checksum first made things worse.** Its share of the profile did not fall, and a microbenchmark ran the SSE
+  version five times slower after one call of it: Debian's library returns without `VZEROUPPER`. The wrapper now executes one.
+  The profiles here, and the third to fifth rows in cleaner-pipeline.md, still had that fault.
+- A first version grew the slot's state by 16 bytes. That raised the minimum memory of a node, and the simulator's nodes refused to start.
+
+Peer messages are not worth batching further: a core made about 3,800 peer sends per second, of 11 KiB on average, against
+12,700 replies to lookups.
+
+### Long tasks
+
+A temporary log of tasks over 50 us, at 600 k lookups/s per core during cleaning:
+
+| Task | Count in 1.6 s | Median, us | Change |
+|---|---|---|---|
+| Receiving | 8,926 | 77 | Peers are read 32 KiB at a time. A read that continues a message is no longer copied. |
+| Sending, or handling buffered input | 6,323 | 72 | The same; a send over loopback includes the receiver's side and cannot be split |
+| Sweeps and the partition's poll | 2,623 | 60 to 75 | 32 slots per sweep, not 64. The sealer checks 1,024 slots per task, not all. The cleaner looks up 192 keys, not 512. |
+| Formatting | 1,385 | 92 | 192 frames or 64 KiB, not 512 or 128 |
+
+Without the smaller peer reads, these changes lowered the share of long tasks at the peak from 3.7, 3.2 and 3.7% to 2.9, 1.8 and 1.5%,
+and the lookup p50 from 211, 183 and 186 us to 163, 137 and 125 us. At 150 k lookups/s during cleaning, 0.6 to 0.8% were long
+before them, mostly single sends and receives. Tasks of a millisecond occurred in every kind, so they are probably preemptions.
+
+### What remains
+
+Shares of all samples at the peak, during cleaning, on an idle machine: idle polling 21 to 24%, kernel networking 24%, disk
+submission 8%, the log 8%, lookups 6%, prefetching 5%, copies 5%, cleaning 3%, replication 3%, the frontend 3%, the index 3%.
+Reads alone cost about 0.4 us per lookup, and a replica write with its cleaning about 4.5 us, against 3.4 that 1 M lookups/s
+would allow. The idle time is the device's ([cleaner-pipeline.md](cleaner-pipeline.md)). Not built: logging only the last of several
+concurrent puts of a hot key, which would save both CPU time and bytes.
