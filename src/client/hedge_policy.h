@@ -41,7 +41,9 @@ class HedgePolicy {
   // Call it for any other batch that took longer than its `delay`.
   void RecordLateBatch(size_t item_count, Duration delay) {
     Duration& next_delay = delays_[std::bit_width(item_count)];
-    next_delay = std::clamp(delay + delay / 8, next_delay, kMaxDelay);
+    // Concurrent batches are late together. Each counts, but one event at most doubles the delay.
+    const Duration limit = std::clamp(2 * delay, next_delay, kMaxDelay);
+    next_delay = std::min(next_delay + next_delay / 8, limit);
   }
 
  private:

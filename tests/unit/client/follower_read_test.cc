@@ -242,5 +242,12 @@ TEST(HedgePolicyTest, DelaySettlesNearThe97thPercentile) {
   EXPECT_LT(policy.RecordBatch(1), HedgePolicy::kInitialDelay);
 }
 
+TEST(HedgePolicyTest, EachOfSeveralLateBatchesRaisesTheDelayUpToTwiceItsValue) {
+  HedgePolicy policy;
+  const Duration delay = policy.RecordBatch(100);
+  for (int count = 0; count < 1000; ++count) policy.RecordLateBatch(100, delay);
+  EXPECT_EQ(policy.RecordBatch(100), 2 * delay - 2 * delay / 256);
+}
+
 }  // namespace
 }  // namespace slotkv::client
