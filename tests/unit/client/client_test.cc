@@ -5,12 +5,14 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <filesystem>
 #include <future>
 #include <mutex>
 #include <thread>
 
 #include "client/tcp_network.h"
+#include "slotkv/scan.h"
 #include "tests/unit/client/server_frames.h"
 
 namespace slotkv::client {
@@ -22,6 +24,17 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
+
+// Returns one of two pages, whose only entry has the key "<prefix><slot>/<page index>".
+std::string EncodeScanPage(const RequestItem& item) {
+  const uint64_t page_index = item.scan_header.position.next_hash;
+  std::string page(AsBytes(
+      protocol::ScanPageHeader{{.order_id = 1, .next_hash = page_index + 1},
+                               page_index == 1 ? protocol::ScanPageHeader::kLastPageFlag : 0}));
+  const std::string key = fmt::format("{}{}/{}", item.key, item.scan_header.slot, page_index);
+  protocol::AppendMutation(page, {.key = key, .value = "value"});
+  return page;
+}
 
 // A one-node cluster with a thread per connection. It never answers for the key "silent", and
 // closes the connection at the first attempt to write the key "reset".
@@ -80,6 +93,10 @@ class ScriptedServer {
     for (size_t index = 0; index < frame.items.size(); ++index) {
       const RequestItem& item = frame.items[index];
       if (item.key == "silent") continue;
+      if (frame.header.type == FrameType::kScan) {
+        output += EncodeResult(tag, index, KeyStatus::kOk, EncodeScanPage(item));
+        continue;
+      }
       std::optional<std::string>& value = values_[item.key];
       if (frame.header.type == FrameType::kGet) {
         output += EncodeResult(tag, index, value ? KeyStatus::kOk : KeyStatus::kNotFound,
@@ -180,6 +197,42 @@ TEST(ClientTest, TransfersBatchLargerThanSocketBuffers) {
   client.WriteBatch(writes);
   client.GetBatch(gets);
   for (const GetItem& item : gets) ASSERT_EQ(item.GetValue(), item.key);
+}
+
+TEST(ClientTest, AsynchronousScanAdvancesEachCursor) {
+  ScriptedServer server;
+  const ScanOptions options{.key_prefix = "prefix:"};
+  std::array<ScanItem, 3> items{};
+  items[1].cursor.slot = kSlotCount;
+  items[2].cursor.slot = 7;
+  Client client(server.MakeClientOptions());
+  for (const int page_index : {0, 1}) {
+    std::promise<void> done;
+    const std::future<void> future = done.get_future();
+    client.ScanBatchAsync(options, items, [&] { done.set_value(); });
+    future.wait();
+    EXPECT_EQ(items[1].status, Status::kInvalidSlot);
+    for (const ScanItem* const item : {&items[0], &items[2]}) {
+      ASSERT_EQ(item->status, Status::kOk);
+      ASSERT_EQ(item->entries.size(), 1);
+      EXPECT_EQ(item->entries[0].key, fmt::format("prefix:{}/{}", item->cursor.slot, page_index));
+      EXPECT_EQ(item->is_last_page, page_index == 1);
+    }
+  }
+}
+
+TEST(ClientTest, AsynchronousScanKeepsItsCursorAfterTimeout) {
+  ScriptedServer server;
+  const ScanOptions options{.key_prefix = "silent"};
+  ScanItem item{.cursor = {.order_id = 1, .position = 5}};
+  std::promise<void> done;
+  const std::future<void> future = done.get_future();
+  Client client(server.MakeClientOptions());
+  client.ScanBatchAsync(
+      options, {&item, 1}, [&] { done.set_value(); }, milliseconds(1));
+  future.wait();
+  EXPECT_EQ(item.status, Status::kTimeout);
+  EXPECT_EQ(item.cursor.position, 5);
 }
 
 TEST(ClientTest, NamesTheCauseOfBootstrapFailure) {

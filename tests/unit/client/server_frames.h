@@ -8,13 +8,15 @@
 #include "base/check.h"
 #include "protocol/batch_format.h"
 #include "protocol/routing_table.h"
+#include "protocol/scan_format.h"
 
 namespace slotkv::client {
 
 struct RequestItem {
-  std::string key;
+  std::string key;                   // Of a scan: the key prefix.
   std::optional<std::string> value;  // Of a put.
   protocol::WriteItemHeader write_header{};
+  protocol::ScanItemHeader scan_header{};
 };
 
 struct RequestFrame {
@@ -35,6 +37,12 @@ inline std::optional<RequestFrame> TakeRequestFrame(std::string& input) {
     RequestItem& item = frame.items.emplace_back();
     if (frame.header.type == protocol::FrameType::kGet) {
       item.key = reader.ReadBytes(reader.ReadFixed<uint16_t>());
+      continue;
+    }
+    if (frame.header.type == protocol::FrameType::kScan) {
+      const protocol::ScanItem scan = protocol::ReadScanItem(reader);
+      item.key = scan.key_prefix;
+      item.scan_header = scan.header;
       continue;
     }
     item.write_header = reader.ReadFixed<protocol::WriteItemHeader>();
