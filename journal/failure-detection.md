@@ -56,4 +56,15 @@ the node's keys had succeeded, over two runs:
 
 200 real nodes on that machine were healthy 8.3 s after `local start`, with no node marked down. One
 idle node then used 2.2% of a core over 5 s, mostly in its control loop. That is above the 2% target;
-aligning the phases of heartbeats, to save wake-ups, is untried.
+[aligning the heartbeats](control-plane-scaling.md) later halved it.
+
+## Slow disks
+
+On 12 machines, one disk was limited to 10 operations per second for 20 s. Nearly every operation finished within
+the 2 s after which a disk counts as stuck, so the node kept its slots, and their writes queued for up to 16.6 s.
+
+Lowering the 2 s was rejected: a node would silence itself also when all disks are slow, as on a shared one, and
+then nothing serves. Instead a node reports operations above 400 ms, and the controller marks it down after three
+such reports in a row if each of its slots has two other voters that are up and not slow. An idle disk looks
+healthy, so the node is kept down for 10 s, doubling. The same limit on 47 machines then delayed a request by
+2.3 s at most. That run had about the same load per node, but it is another cluster.

@@ -59,7 +59,15 @@ and `verify` found the replicas equal each time.
 | b54b902 | confirm | 5 | 18 | 186 | 2,474,968 | 2.22 s, empty disk |
 
 Outliers of 1.4 to 1.8 s also occurred with faults whose median is a few milliseconds, such as moving slots or
-killing one etcd member. Their cause was not investigated.
+killing one etcd member. Three further runs of 7 minutes, two of them with release 0.1.0, had six such outliers
+of 1.68 to 1.86 s. Each was in the fault that followed `lose_replies`, whose own delay was 1.8 s, and a probe beside
+the runs saw no disk or scheduling stall above 0.3 s. After a second without replies TCP has backed off, so the
+last node's requests end during the next fault, and the summary went by the end time. It now charges a request
+that began over 0.1 s earlier to the fault in which it began. The limit applies to the same requests as before.
+
+A fourth run got stuck. The scrub found a damaged segment 11.7 s after `corrupt_running_disk`, with a period of 5 s,
+and `kill_two_nodes_in_turn` had begun. With one replica damaged and one emptied, two slots stayed reconfiguring, and
+`force-recover` did not list them. That is outside the assumptions, but the late scrub is not explained.
 
 At b54b902, `test_event_loop_stalls_during_cleaning` misses its limit of 1%: 0.8 to 2.1% of a core's tasks took
 over 50 us, and the longest 6.1 ms. That includes preemption, since the servers were not pinned.

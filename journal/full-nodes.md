@@ -39,12 +39,21 @@ Overfilled runs again use 3 to 6 unequal nodes and 1 to 12 slots, and other runs
 Seed 181 at e3a140e was a damaged learner whose copy did not fit beside its old contents. It passes there
 with only commit 42505d7 added.
 
+## Retargeting a replica that does not fit
+
+Eviction cannot help a node that is too small, while a fourth node may be empty. A "full" flag in the map would let
+`rebalance` plan around it, but release 0.1.0 refuses another field. So the controller reacts instead: a node
+that is no active voter reports each refusal, and after 2 s of them the replica is retargeted. A migration goes
+back to the voter that it was to replace. A slot that still serves never moves to another full node, or the
+replicas of a full cluster would circulate for ever; an unavailable one tries every node that has not refused
+such a slot. `test_node_sizes.py` has both cases on real processes.
+
 ## What remains
 
 - A named node cannot replace a slot that takes more than about half of its partition. If no other node can
   hold the slot, an operator must raise a limit. The simulator does so in runs of at most three slots: 3 times
   in 300,000 seeds.
-- Placement ignores free space.
+- `rebalance` plans equal shares for unequal disks.
 - A third voter that is full falls behind, and is removed only once the retained log no longer reaches back.
 - Large records leave unusable space at the end of each segment, which the capacity does not count. The
   simulator's values are too small to show that.
