@@ -11,7 +11,7 @@ from benchmarks.measurement import Measurement, measure_search
 from benchmarks.servers import NODE_COUNT, Server, SlotkvCluster
 
 ROW_BYTES = 576  # A key, a value of the mean size and a record header.
-MIN_MEMORY_BYTES = 64 * MIB
+MIN_MEMORY_BYTES = 128 * MIB  # Below it, a node has too little memory left for the index.
 
 
 @dataclass(frozen=True)

@@ -166,7 +166,8 @@ None was kept. Receiving from several connections before one common lookup could
 
 The bare server that is the reference was too weak: slotkv reached 1.29 times its rate in one run, and its p99 was
 156 ms. It had cold buffers per connection, and closed the connections of the previous measurement in quadratic time. It
-now shares two buffers and indexes its connections by descriptor.
+now shares two buffers and indexes its connections by descriptor. Against it, on the idle VM, slotkv serves 106 k messages/s
+(103-106) of 113 k (102-123), or 94%. At 50 k messages/s its p99.99 is 383 us (350-664), and the bare server's 408 us.
 
 ## Small reads beside large ones
 
@@ -205,7 +206,9 @@ one read. Sharing across cores would put a shared table on the path of every mis
 
 With 15% of the load on one partition of a 3-node cluster, its leader has 43% of the keys instead of 33%, or 1.3 times
 as many. Its cores stay within 1.09 of their mean, so the remaining loss is between nodes, and only moving leaders or
-reading from followers can remove it.
+reading from followers can remove it. In one short run on the idle VM, that load reached 94% of the unskewed peak, and
+15% on one key 108%. There, with the log on disk, the key that is read and written 20,000 times per second had a read
+p99 of 87 us and a write p99 of 750 us.
 
 ## Reads from flash
 
@@ -224,3 +227,33 @@ of the device's single queue. The three nodes' 288 reads also exceed its 256 tag
 Sleeping raises the reads per CPU second from 29 k to 44 k, but loses throughput on the idle VM, and would delay cached
 reads beside a copy or scan. The cores are dedicated, so it was not kept; `spin_interval` set to 0 sleeps always. At
 150 k Zipf lookups/s it did not change the p99 (3.5 to 4.7 ms against 3.1 to 4.8 ms, with 137 MiB per node).
+
+One short run on the idle VM, with 2 M keys and 137 MiB per node; Kvrocks had the memory of all three:
+
+| | slotkv | Kvrocks |
+|---|---|---|
+| Uniform lookups per second and core | 20,333 | 6,738 |
+| The same per CPU second | 27,507 | 22,000 |
+| Flash reads over those of fio's best setting | 0.69 | |
+| The main job's peak per core | 76,643 | 18,643 |
+| Its p99 at 150 k lookups/s | 1.4 ms | Overloaded |
+| Resident memory and page cache, MiB | 357 | 414 and 23 |
+
+Three times Kvrocks per CPU second would be 15 us per read. With sleeping and a depth of 40 it took 21 us.
+
+## Overload
+
+The runner's `overload` case offers twice the closed-loop peak for 2 s. One short run on the idle VM:
+
+| | Main job | Only lookups |
+|---|---|---|
+| Lookups served, over the peak | 1.57 | 0.95 |
+| Updates served, over the peak | 0.29 | |
+| Peak resident memory of a node before and after, MiB | 1,194 and 1,209 | 1,209 and 1,209 |
+| Seconds until the latency of lookups has recovered | 0.15 | 0.15 |
+| The same for updates | 2.25 | |
+
+No key got an error. Updates limit the main job's peak and yield to lookups, so lookups exceed their peak while updates
+fall far below theirs. The generator then holds 512,000 updates, which the server has not read. They are two seconds
+of the peak update rate, and draining them beside the new load is the recovery time. On the busy VM, with seven
+saturated generator threads, lookups alone fell to 0.58 of their peak in one run.
