@@ -22,6 +22,13 @@ A file beside the input may be unwritable, and would survive a cluster that was 
 that are gone. A key of the target cluster has neither fault. An input is identified by inode, size and change time;
 the modification time can be set back, and a checksum would read a terabyte before each start.
 
+A key of the target still outlived its rows in one case. The catalog's records lay anywhere in the dump, so an
+interrupted restore showed tables. After `table drop` of those, the repeated restore skipped their records and reported
+success with 614 of 3,200 rows and several tables missing. It also replaced the catalog entry of a table that had been
+created meanwhile. Comparing the skipped catalog records at a resume would miss one that was written after the last
+checkpoint. So a restore writes the catalog last, checks first that no other table exists, and resets its checkpoint to
+zero before that write. An interruption in those milliseconds repeats the whole restore.
+
 ## Repeated IDs
 
 Eight batches are in flight, and calls that overlap are not ordered. Refusing duplicates would need memory for all IDs.

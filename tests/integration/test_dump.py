@@ -192,3 +192,57 @@ def test_import_and_export_continue_through_a_migration_and_a_failover(cluster, 
         finish_process(process)
     output_files.assert_contents(ids, rows)
     export_table(cluster, tmp_path, "new").assert_contents(ids, rows)
+
+
+def test_resumed_restore_is_complete_after_every_listed_table_was_dropped(
+        cluster, other_cluster, tmp_path):
+    create_clusters(cluster, other_cluster)
+    ids, rows = numpy.arange(400), make_rows(400, 8)
+    # The catalog keys of so many tables lie all over the dump.
+    names = [f"items{index}" for index in range(8)]
+    for name in names:
+        import_arrays(cluster, tmp_path, name, ids, rows)
+    path = tmp_path / "all.dump"
+    cluster.run_cli("dump", path)
+    kill_process_when(start_cli(other_cluster, "restore", path, "--max-rate=500"),
+                      lambda: get_write_position(other_cluster) > len(names) * len(ids) / 2)
+    for process in [start_cli(other_cluster, "table", "drop", name)
+                    for name in list_tables(other_cluster)]:
+        finish_process(process)
+    assert "Resuming after" in other_cluster.run_cli("restore", path).stderr
+    assert read_values(other_cluster) == read_values(cluster)
+
+
+def test_resumed_restore_does_not_replace_a_new_table(cluster, other_cluster, tmp_path):
+    create_clusters(cluster, other_cluster)
+    ids, rows = numpy.arange(2000), make_rows(2000, 8)
+    import_arrays(cluster, tmp_path, "items", ids, rows)
+    path = tmp_path / "all.dump"
+    cluster.run_cli("dump", path)
+    kill_process_when(start_cli(other_cluster, "restore", path, "--max-rate=100"),
+                      lambda: get_write_position(other_cluster) > 0)
+    import_arrays(other_cluster, tmp_path, "items", ids + 5000, rows)
+    assert "has the table items" in get_error(other_cluster, "restore", path)
+    export_table(other_cluster, tmp_path, "items").assert_contents(ids + 5000, rows)
+
+
+def test_import_continues_if_its_seed_fails_before_the_first_row(cluster, tmp_path):
+    cluster.create()
+    cluster.wait_until_settled()
+    ids, rows = numpy.arange(100), make_rows(100, 8)
+    import_arrays(cluster, tmp_path, "items", ids, rows)
+    kill_process_when(start_cli(cluster, "table", "drop", "items"),
+                      lambda: list_tables(cluster)["items"]["state"] == "dropping")
+    # The import waits 5 s for the handles of the dropped table, after it has read the catalog.
+    nodes = [cluster.connect_to_node(node) for node in range(3)]
+
+    def count_read_keys():
+        return sum(node.info()["total_keys_read"] for node in nodes)
+
+    initial_count = count_read_keys()
+    process = start_cli(cluster, "import", "--table", "items", *ArrayFiles(tmp_path, "input").flags)
+    wait_until(lambda: count_read_keys() > initial_count)
+    cluster.kill_processes(0)
+    finish_process(process)
+    cluster.seed = cluster.get_address(1)
+    export_table(cluster, tmp_path, "items").assert_contents(ids, rows)

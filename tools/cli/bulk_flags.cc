@@ -3,16 +3,35 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
+#include <system_error>
+#include <thread>
 
 #include "tools/cli/serving_monitor.h"
 
 namespace slotkv::tools {
 namespace {
 
-constexpr std::chrono::seconds kInfoTimeout(10);
+constexpr std::chrono::seconds kSeedAttemptTimeout(2);
+constexpr std::chrono::milliseconds kSeedRetryDelay(100);
 // Per second, while the cluster serves lookups (journal/bulk-data.md).
 constexpr double kPacedKeysPerCore = 8000;
 constexpr double kPacedBytesPerCore = 4 * kMiB;
+
+// Repeats the command after network failures, until the timeout of `flags`.
+std::string ExecuteOnSeed(const BulkFlags& flags,
+                          std::initializer_list<std::string_view> arguments) {
+  const ClientAccess access = flags.connection.access.Load();
+  const auto deadline =
+      std::chrono::steady_clock::now() + std::chrono::duration<double>(flags.timeout_seconds);
+  while (true) {
+    try {
+      return RespConnection(flags.connection.seed, access, kSeedAttemptTimeout).Execute(arguments);
+    } catch (const std::system_error&) {
+      if (std::chrono::steady_clock::now() >= deadline) throw;
+    }
+    std::this_thread::sleep_for(kSeedRetryDelay);
+  }
+}
 
 }  // namespace
 
@@ -49,13 +68,13 @@ ClientOptions BulkFlags::MakeClientOptions() const {
 }
 
 std::string BulkFlags::FetchClusterId() const {
-  RespConnection node(connection.seed, connection.access.Load(), kInfoTimeout);
-  return GetInfoField(node.Execute({"INFO", "cluster"}), "cluster_id");
+  return GetInfoField(ExecuteOnSeed(*this, {"INFO", "cluster"}), "cluster_id");
 }
 
 WritePipeline::RateLimit BulkFlags::MakeWriteRateLimit() const {
   if (std::isfinite(max_rate)) return [rate = max_rate](size_t /*item_bytes*/) { return rate; };
-  const auto monitor = std::make_shared<ServingMonitor>(connection.seed, connection.access.Load());
+  const auto monitor = std::make_shared<ServingMonitor>(
+      connection.seed, ExecuteOnSeed(*this, {"CLUSTER", "NODES"}), connection.access.Load());
   return [monitor](size_t item_bytes) {
     if (!monitor->IsServing()) return std::numeric_limits<double>::infinity();
     return static_cast<double>(monitor->GetCoreCount()) *

@@ -26,6 +26,8 @@ struct BulkFlags {
   void AddOutputFlags(CLI::App& command);
 
   ClientOptions MakeClientOptions() const;
+  // These two need the seed within the timeout, like the client's constructor. So a command calls
+  // them right after that, and then outlives its seed.
   std::string FetchClusterId() const;
   // Nodes pace scans themselves, but cannot tell a bulk write from a trainer's.
   WritePipeline::RateLimit MakeWriteRateLimit() const;

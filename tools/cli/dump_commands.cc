@@ -1,5 +1,6 @@
 // slotkv dump and slotkv restore.
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <random>
 
@@ -76,13 +77,26 @@ bool IsBookkeepingKey(std::string_view key) {
   return key.starts_with(kCheckpointKeyPrefix) || key.starts_with(client::kCatalogKeyPrefix);
 }
 
-void CheckTargetIsEmpty(Client& client, bool should_merge) {
-  if (const std::vector<TableInfo> tables = ListTables(client); !tables.empty()) {
-    ThrowError(
-        "the cluster has the table {}, and a restore replaces the table catalog; drop every "
-        "table first",
-        tables.front().schema.name);
+using CatalogRecords = std::map<std::string, std::string>;  // By key.
+
+// Throws if the cluster has a table, other than those of the shards that equal `restored_records`.
+void CheckTablesAreRestored(Client& client, const CatalogRecords& restored_records) {
+  for (const TableInfo& info : ListTables(client)) {
+    const auto record = restored_records.find(
+        client::GetCatalogShardKey(client::GetCatalogShardIndex(info.schema.name)));
+    std::string value;
+    if (record == restored_records.end() || client.Get(record->first, value) != Status::kOk ||
+        value != record->second) {
+      ThrowError(
+          "the cluster has the table {}, and a restore replaces the table catalog; drop every "
+          "table first",
+          info.schema.name);
+    }
   }
+}
+
+void CheckTargetIsEmpty(Client& client, bool should_merge) {
+  CheckTablesAreRestored(client, {});
   for (Scanner scanner(client, {.includes_values = false}); !should_merge && !scanner.IsDone();) {
     ReadPagesOrThrow(scanner);
     for (const ScanItem& page : scanner.GetPages()) {
@@ -95,9 +109,10 @@ void CheckTargetIsEmpty(Client& client, bool should_merge) {
   }
 }
 
-// Writes the records from `first_index` on.
-void WriteRecords(DumpReader& reader, uint64_t first_index, WritePipeline& pipeline,
-                  WriteCheckpoint& checkpoint) {
+// Writes the records from `first_index` on, except those of the catalog, all of which it returns.
+CatalogRecords WriteRecords(DumpReader& reader, uint64_t first_index, WritePipeline& pipeline,
+                            WriteCheckpoint& checkpoint) {
+  CatalogRecords catalog;
   const auto get_fraction = [&](uint64_t index) {
     return static_cast<double>(index) /
            static_cast<double>(std::max<uint64_t>(reader.GetRecordCount(), 1));
@@ -111,8 +126,15 @@ void WriteRecords(DumpReader& reader, uint64_t first_index, WritePipeline& pipel
     size_t batch_size = pipeline.PlanBatch(mean_item_bytes);
     std::vector<WriteItem> items;
     for (const ScanEntry& entry : block->entries) {
-      if (index >= first_index && !reader.GetSupersededRecords().Contains(entry.key, index)) {
-        items.push_back({.key = entry.key, .value = entry.value, .expiry_time = entry.expiry_time});
+      const bool is_catalog = entry.key.starts_with(client::kCatalogKeyPrefix);
+      if ((is_catalog || index >= first_index) &&
+          !reader.GetSupersededRecords().Contains(entry.key, index)) {
+        if (is_catalog) {
+          catalog.emplace(entry.key, entry.value);
+        } else {
+          items.push_back(
+              {.key = entry.key, .value = entry.value, .expiry_time = entry.expiry_time});
+        }
       }
       ++index;
       const bool is_last = &entry == &block->entries.back();
@@ -124,6 +146,20 @@ void WriteRecords(DumpReader& reader, uint64_t first_index, WritePipeline& pipel
     }
   }
   pipeline.WaitUntilWritten();
+  return catalog;
+}
+
+// The tables appear only once they have all their rows. From then on they can be dropped, which
+// deletes rows before the checkpoint, so a repeated restore must write every record again.
+void WriteCatalog(Client& client, const CatalogRecords& catalog, WritePipeline& pipeline,
+                  WriteCheckpoint& checkpoint) {
+  if (catalog.empty()) return;
+  CheckTablesAreRestored(client, catalog);
+  checkpoint.Save(0);
+  std::vector<WriteItem> items;
+  for (const auto& [key, value] : catalog) items.push_back({.key = key, .value = value});
+  pipeline.SubmitItems(std::move(items), pipeline.GetWrittenPosition(), nullptr);
+  pipeline.WaitUntilWritten();
 }
 
 void RunRestore(const DumpFlags& flags) {
@@ -132,6 +168,7 @@ void RunRestore(const DumpFlags& flags) {
     return;
   }
   Client client(flags.MakeClientOptions());
+  const WritePipeline::RateLimit rate_limit = flags.MakeWriteRateLimit();
   DumpReader reader = CheckDump(flags.path);
   WriteCheckpoint checkpoint(client, "restore", std::to_string(reader.GetDumpId()));
   const uint64_t first_index = flags.should_restart ? 0 : checkpoint.GetLoadedPosition();
@@ -140,8 +177,9 @@ void RunRestore(const DumpFlags& flags) {
   } else if (!flags.should_restart) {
     fmt::print(stderr, "Resuming after {} records.\n", first_index);
   }
-  WritePipeline pipeline(client, flags.MakeWriteRateLimit(), first_index);
-  WriteRecords(reader, first_index, pipeline, checkpoint);
+  WritePipeline pipeline(client, rate_limit, first_index);
+  const CatalogRecords catalog = WriteRecords(reader, first_index, pipeline, checkpoint);
+  WriteCatalog(client, catalog, pipeline, checkpoint);
   checkpoint.Remove();
   fmt::print("Restored {} records.\n", reader.GetRecordCount());
 }

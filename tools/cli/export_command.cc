@@ -89,9 +89,10 @@ void RunExport(const ExportFlags& flags) {
     ThrowError("--ids and --rows are both {}; expected two files", flags.rows_path);
   }
   Client client(flags.MakeClientOptions());
+  const std::string cluster_id = flags.FetchClusterId();
   const TableInfo info = OpenTable(client, flags.table).GetInfo();
   ScanOutput output({.paths = {flags.rows_path, flags.ids_path},
-                     .source = fmt::format("{} table_id:{}", flags.FetchClusterId(), info.table_id),
+                     .source = fmt::format("{} table_id:{}", cluster_id, info.table_id),
                      .should_overwrite = flags.should_overwrite,
                      .should_restart = flags.should_restart,
                      .max_rate = flags.max_rate});

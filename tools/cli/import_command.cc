@@ -105,6 +105,7 @@ void RunImport(const ImportFlags& flags) {
   const uint64_t row_count = input.rows.GetRowCount();
   const TableSchema schema{flags.table, input.rows.GetHeader().dtype, input.rows.GetDimension()};
   Client client(flags.MakeClientOptions());
+  const WritePipeline::RateLimit rate_limit = flags.MakeWriteRateLimit();
   const Table table = CreateTable(client, schema);
   WriteCheckpoint checkpoint(client, GetTaskName(flags, table), input.version);
   uint64_t row = ChooseFirstRow(flags, checkpoint);
@@ -113,7 +114,7 @@ void RunImport(const ImportFlags& flags) {
       return static_cast<double>(row) / static_cast<double>(std::max<uint64_t>(row_count, 1));
     };
     Progress progress("Imported", "rows", row, get_fraction());
-    WritePipeline pipeline(client, flags.MakeWriteRateLimit(), row);
+    WritePipeline pipeline(client, rate_limit, row);
     DuplicateOrder duplicate_order;
     while (row < row_count) {
       if (checkpoint.IsSaveDue()) checkpoint.Save(pipeline.GetWrittenPosition());

@@ -18,9 +18,9 @@ constexpr size_t kFirstSlotsField = 8;
 
 }  // namespace
 
-ServingMonitor::ServingMonitor(const std::string& seed, ClientAccess access)
+ServingMonitor::ServingMonitor(const std::string& seed, const std::string& nodes,
+                               ClientAccess access)
     : access_(std::move(access)) {
-  const std::string nodes = RespConnection(seed, access_, kTimeout).Execute({"CLUSTER", "NODES"});
   for (const absl::string_view line : absl::StrSplit(nodes, '\n')) {
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
     if (fields.size() <= kFirstSlotsField) continue;

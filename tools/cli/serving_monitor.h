@@ -13,8 +13,8 @@ namespace slotkv::tools {
 // it watches the statistics of one, and turns to the next when that one fails.
 class ServingMonitor {
  public:
-  // Lists the leaders. Throws if `seed` does not answer.
-  ServingMonitor(const std::string& seed, ClientAccess access);
+  // `nodes` is the reply of `seed` to CLUSTER NODES.
+  ServingMonitor(const std::string& seed, const std::string& nodes, ClientAccess access);
 
   // Takes a new sample if one is due. Returns true also while the answer is unknown.
   bool IsServing();
