@@ -1,6 +1,7 @@
 import contextlib
 import pathlib
 import shutil
+import sys
 
 import pytest
 
@@ -22,6 +23,19 @@ def pytest_addoption(parser):
                      help="absolute path of the reference for differential tests; default: Redis")
     parser.addoption("--main-job-seconds", type=float, default=10,
                      help="duration of the larger-than-memory main job; 300 for the full run")
+
+
+def get_package_directory(config):
+    return str(pathlib.Path(config.getoption("--bin-directory")).resolve().parent / "python")
+
+
+def pytest_configure(config):
+    sys.path.insert(0, get_package_directory(config))
+
+
+@pytest.fixture
+def python_environment(pytestconfig):
+    return {"PYTHONPATH": get_package_directory(pytestconfig)}
 
 
 @pytest.hookimpl(hookwrapper=True)

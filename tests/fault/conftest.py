@@ -15,6 +15,8 @@ def pytest_addoption(parser):
                      help="absolute path of the programs that rolling_upgrade.py starts from")
     parser.addoption("--settle-seconds", type=float, default=45,
                      help="before scale_benchmark.py measures idle nodes; idle connections close")
+    parser.addoption("--round-count", type=int, default=1,
+                     help="of all faults in test_client_faults.py")
     parser.addoption("--trial-count", type=int, default=20,
                      help="of each fault in failover_benchmark.py")
 

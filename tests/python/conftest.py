@@ -1,5 +1,4 @@
 import contextlib
-import pathlib
 import sys
 import textwrap
 
@@ -11,19 +10,6 @@ from harness.programs import wait_until
 def is_stopped(process):
     threads = (psutil.Process(thread.id) for thread in process.threads())
     return all(thread.status() == psutil.STATUS_STOPPED for thread in threads)
-
-
-def get_package_directory(config):
-    return str(pathlib.Path(config.getoption("--bin-directory")).resolve().parent / "python")
-
-
-def pytest_configure(config):
-    sys.path.insert(0, get_package_directory(config))
-
-
-@pytest.fixture
-def python_environment(pytestconfig):
-    return {"PYTHONPATH": get_package_directory(pytestconfig)}
 
 
 @pytest.fixture

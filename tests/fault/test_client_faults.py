@@ -1,0 +1,34 @@
+"""The Python client, redis-py and the bulk commands under faults. See client_workload.py."""
+
+import pytest
+
+import faults
+from harness.programs import wait_until
+
+FAULTS = [
+    *faults.list_faults(faults.kill_node, faults.pause_node, faults.pause_node_briefly,
+                        faults.restart_node_at_once, faults.roll_back_disk, faults.empty_disk,
+                        faults.move_slots),
+    (faults.kill_party_of_migration, {"party": "source"}),
+]
+
+
+@pytest.mark.parametrize("read_mode", ["lease", "confirm"])
+def test_clients_and_bulk_commands(pytestconfig, experiment, tmp_path, read_mode):
+    from client_workload import ClientWorkload  # It imports the package of --bin-directory.
+
+    experiment.start_small_cluster(4, "spin-interval=0", f"read-mode={read_mode}")
+    workload = experiment.recorder = ClientWorkload(experiment, tmp_path)
+    workload.start_workers()
+    try:
+        wait_until(lambda: any(map(experiment.get_cleaned_segment_count, experiment.nodes)))
+        for _ in range(pytestconfig.getoption("--round-count")):
+            for fault, arguments in experiment.random.sample(FAULTS, len(FAULTS)):
+                experiment.run_fault(fault, **arguments)
+        if read_mode == "lease":
+            wait_until(lambda: any(experiment.cluster.connect_to_node(node).info()["follower_reads"]
+                                   for node in experiment.nodes))
+        workload.check_history()
+    finally:
+        workload.stop_workers()
+    experiment.cluster.run_cli("cluster", "verify")
