@@ -73,7 +73,7 @@ class EchoServer {
         if (event.data.fd == listener_) {
           AcceptPeers();
         } else if (!Answer(peers_[event.data.fd])) {
-          peers_[event.data.fd] = {};
+          peers_[event.data.fd] = Peer();
         }
       }
     }
