@@ -104,7 +104,8 @@ def test_read_throughput_by_core_count(experiment):
         cluster.run_local("stop-node", "--node", 0)
         cluster.run_local("start", "--cores", core_count, "--cpus", ",".join(map(str, server_cpus)))
         experiment.wait_until_settled()
-        low, median, high = (rate / 1e6 for rate in measure_rates(cluster, client_cpus[:core_count]))
+        rates = measure_rates(cluster, client_cpus[:core_count])
+        low, median, high = (rate / 1e6 for rate in rates)
         base_rate = base_rate or median
         print(f"{core_count:>5} {f'{median:.2f} ({low:.2f}-{high:.2f})':>24} "
               f"{median / core_count / base_rate:>10.0%}")
