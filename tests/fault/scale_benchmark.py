@@ -220,7 +220,7 @@ def test_all_clients_refresh_their_maps_at_once(loaded_experiment):
 
 @pytest.mark.parametrize("leader_balancing", ["off", "on"])
 def test_hot_slots_of_one_node(experiment, leader_balancing):
-    """80% of the lookups go to 120 keys whose slots node 0 leads at first. Needs 24 processors."""
+    """80% of the lookups go to 120 keys whose slots node 0 leads at first."""
     cluster = experiment.cluster
     experiment.start_cluster(3, [f"leader-balancing={leader_balancing}"], cores=1,
                              memory=256 * MIB, disk=512 * MIB)
@@ -228,7 +228,7 @@ def test_hot_slots_of_one_node(experiment, leader_balancing):
                          in cluster.connect_to_node().execute_command("CLUSTER", "SLOTS")
                          if leader[1] == cluster.base_port)
     bench = Bench(cluster, "hot_partition", key_count=200_000, hot_slots=hot_slots, hot_share=0.8,
-                  hot_key_count=120, lookups_per_update="inf", threads=20, depth=4)
+                  hot_key_count=120, lookups_per_update="inf", threads=11, depth=4)
     bench.run_command("load")
     bench.run_command("run", duration_seconds=8)  # Any move happens here.
 

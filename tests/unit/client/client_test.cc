@@ -40,7 +40,8 @@ std::string EncodeScanPage(const RequestItem& item) {
 // closes the connection at the first attempt to write the key "reset".
 class ScriptedServer {
  public:
-  explicit ScriptedServer(bool is_listening = true) : listener_(socket(AF_INET, SOCK_STREAM, 0)) {
+  explicit ScriptedServer(bool is_listening = true, std::string routed_host = "127.0.0.1")
+      : routed_host_(std::move(routed_host)), listener_(socket(AF_INET, SOCK_STREAM, 0)) {
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
     socklen_t size = sizeof(address);
@@ -87,7 +88,7 @@ class ScriptedServer {
                     ? EncodeHelloReply(1)
                     : EncodeError(tag, protocol::ErrorCode::kUnauthenticated, "wrong password");
     } else if (frame.header.type == FrameType::kGetRoutes) {
-      output += EncodeRoutes(1, {GetAddress("127.0.0.1")}, {0});
+      output += EncodeRoutes(1, {GetAddress(routed_host_)}, {0});
     }
     const std::lock_guard lock(mutex_);
     for (size_t index = 0; index < frame.items.size(); ++index) {
@@ -110,6 +111,7 @@ class ScriptedServer {
     return true;
   }
 
+  const std::string routed_host_;  // In the routing table.
   FileDescriptor listener_;
   uint16_t port_ = 0;
   std::mutex mutex_;
@@ -141,15 +143,13 @@ TEST(ClientTest, HostNameCostsNoDescriptorOnceItIsResolved) {
           return std::filesystem::read_symlink(entry, error) == "anon_inode:[eventfd]";
         });
   };
-  ScriptedServer server;
-  ClientOptions options = server.MakeClientOptions();
-  options.seeds = {server.GetAddress("localhost")};
+  ScriptedServer server(/*is_listening=*/true, "localhost");
   const auto initial_count = count_event_descriptors();
   const auto idle_client_count = [&] {
     const Client numeric_client(server.MakeClientOptions());
     return count_event_descriptors() - initial_count;
   }();
-  Client client(options);
+  Client client(server.MakeClientOptions());
   ASSERT_EQ(client.Put("key", "value"), Status::kOk);
   // The lookup's thread closes its descriptor as it exits.
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
