@@ -26,4 +26,10 @@ if(SLOTKV_BUILD_WHEEL)
   install(TARGETS slotkv_python RUNTIME_DEPENDENCY_SET libraries LIBRARY DESTINATION .)
   install(RUNTIME_DEPENDENCY_SET libraries DESTINATION libraries
           PRE_EXCLUDE_REGEXES "^(ld-.*|lib(c|m|dl|rt|pthread|gcc_s|stdc..|ssl|crypto))\\.so")
+  # The licences of those libraries. Abseil's file refers to the text of Apache-2.0.
+  foreach(package libabsl-dev libfmt-dev libxxhash-dev)
+    file(REAL_PATH /usr/share/doc/${package}/copyright path)
+    install(FILES ${path} DESTINATION libraries/licenses RENAME ${package}.txt)
+  endforeach()
+  install(FILES /usr/share/common-licenses/Apache-2.0 DESTINATION libraries/licenses)
 endif()

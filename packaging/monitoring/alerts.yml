@@ -65,10 +65,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The file system of {{ $labels.instance }} fills before its disk limit"}
       - alert: SlotkvIndexNearlyFull
-        expr: slotkv_index_bytes / slotkv_store_memory_limit_bytes > 0.75
+        expr: slotkv_fullest_index_ratio > 0.85
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "The index of {{ $labels.instance }} takes {{ $value | humanizePercentage }} of the store's memory"}
+        annotations: {summary: "The index of {{ $labels.instance }} is {{ $value | humanizePercentage }} full"}
       - alert: SlotkvConnectionsNearLimit
         expr: slotkv_connections / slotkv_connections_limit > 0.9
         for: 5m

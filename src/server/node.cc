@@ -147,7 +147,6 @@ class WiredNode final : public Node,
                                   .connection_reserve_bytes = budget_.connection_reserve_bytes,
                                   .slow_request_threshold = options_.slow_request_threshold,
                                   .node_memory_bytes = options_.memory_bytes,
-                                  .store_memory_bytes = budget_.store_bytes,
                                   .scrub_period = options_.scrub_period};
     FrontendContext context{.control_loop = environment_.control_loop,
                             .loops = environment_.loops,

@@ -34,10 +34,8 @@ tests:
       - {series: 'slotkv_disk_used_bytes{job="slotkv-bad",instance="bad"}', values: 500x90}
       - {series: 'slotkv_file_system_available_bytes{job="slotkv-good",instance="good"}', values: 10x90}
       - {series: 'slotkv_file_system_available_bytes{job="slotkv-bad",instance="bad"}', values: 10x90}
-      - {series: 'slotkv_index_bytes{job="slotkv-good",instance="good"}', values: 70x90}
-      - {series: 'slotkv_index_bytes{job="slotkv-bad",instance="bad"}', values: 80x90}
-      - {series: 'slotkv_store_memory_limit_bytes{job="slotkv-good",instance="good"}', values: 100x90}
-      - {series: 'slotkv_store_memory_limit_bytes{job="slotkv-bad",instance="bad"}', values: 100x90}
+      - {series: 'slotkv_fullest_index_ratio{job="slotkv-good",instance="good"}', values: 0.8x90}
+      - {series: 'slotkv_fullest_index_ratio{job="slotkv-bad",instance="bad"}', values: 0.9x90}
       - {series: 'slotkv_connections{job="slotkv-good",instance="good"}', values: 80x90}
       - {series: 'slotkv_connections{job="slotkv-bad",instance="bad"}', values: 95x90}
       - {series: 'slotkv_connections_limit{job="slotkv-good",instance="good"}', values: 100x90}

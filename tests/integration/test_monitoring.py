@@ -9,6 +9,7 @@ import socket
 import subprocess
 
 import pytest
+import redis
 import redis.crc
 from harness.monitoring import fetch_metrics, fetch_path, get_metrics_address
 from harness.programs import KIB, REPOSITORY, TIMEOUT_SECONDS, wait_until
@@ -96,6 +97,19 @@ def test_invalid_http_requests_are_refused(address):
             with contextlib.suppress(ConnectionResetError):
                 assert b"slotkv_" not in connection.makefile("rb").read()
     assert fetch_path(address, "/restartable") == (200, "ok\n")
+
+
+def test_ratio_reaches_one_when_the_disk_refuses_puts(cluster):
+    cluster.create(cores=1, disk="64MiB")
+    cluster.wait_until_settled()
+    client = cluster.connect_to_node(0)
+    with pytest.raises(redis.ResponseError, match="DISKFULL"):
+        for key in cluster.list_keys_of_leader(0, 1000):
+            client.set(key, bytes(128 * KIB))
+    address = get_metrics_address(cluster, 0)
+    assert fetch_metrics(address)['slotkv_refusals_total{reason="disk_full"}'] == 1
+    wait_until(lambda: fetch_metrics(address)["slotkv_fullest_partition_ratio"] > 0.95)
+    assert fetch_metrics(address)["slotkv_fullest_index_ratio"] < 0.5
 
 
 def test_health_checks_follow_a_rolling_restart(cluster):

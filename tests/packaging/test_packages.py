@@ -1,5 +1,6 @@
 """Uses each package as its users do. scripts/check_packages.sh unpacks the .deb and runs this."""
 
+import json
 import pathlib
 import re
 import shutil
@@ -56,6 +57,12 @@ def test_service_accepts_example_configuration(programs, prefix, output_director
     programs.run_command(prefix / command[0], *arguments)
 
 
+def test_monitoring_files_are_installed(programs, prefix):
+    directory = prefix / "share/slotkv/monitoring"
+    programs.run_command("promtool", "check", "rules", directory / "alerts.yml")
+    assert json.loads((directory / "dashboard.json").read_text())["panels"]
+
+
 def test_cmake_project_needs_no_other_package(shared_cluster, prefix, output_directory):
     for path in (prefix / "lib/cmake/slotkv").iterdir():
         code = re.sub("#.*", "", path.read_text())
@@ -76,6 +83,9 @@ def test_wheel_carries_its_libraries(cluster, output_directory):
     maps = cluster.programs.run_command(python, "-c", script).stdout.decode()
     paths = re.findall(r"/.*/lib(?:absl|fmt|xxhash).*", maps)
     assert paths and all(path.startswith(str(output_directory)) for path in paths)
+    licenses = "".join(path.read_text() for path in output_directory.rglob("libraries/licenses/*"))
+    for phrase in ("Abseil", "Victor Zverovich", "Yann Collet", "TERMS AND CONDITIONS FOR USE"):
+        assert phrase in licenses
     assert not re.search("liburing|libcurl|libspdlog", maps)
     cluster.create()
     check_trainer_and_ranker(cluster, python)

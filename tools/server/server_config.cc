@@ -230,7 +230,8 @@ std::string FormatTomlValue(const toml::node& node, Text origin) {
   return fmt::to_string(fmt::join(elements, ","));
 }
 
-void ValidateAddresses(const server::NodeOptions& node) {
+void ValidateAddresses(const Config& config) {
+  const server::NodeOptions& node = config.node;
   for (const auto& [key, text] : {std::pair{"advertise", node.client_advertised_address},
                                   {"peer_advertise", node.peer_advertised_address}}) {
     const std::string host = GetValueOrThrow(ParseAddress(text)).host;
@@ -240,6 +241,10 @@ void ValidateAddresses(const server::NodeOptions& node) {
   }
   if (node.client_listen_address == node.peer_listen_address) {
     ThrowError("listen and peer_listen are both {}", node.peer_listen_address);
+  }
+  if (Text address = config.metrics_listen_address;
+      address == node.client_listen_address || address == node.peer_listen_address) {
+    ThrowError("metrics_listen is {}, like listen or peer_listen", address);
   }
 }
 
@@ -283,7 +288,7 @@ ServerConfig ServerConfigLoader::Load() const {
       ThrowError("{}: {}", entry->second.origin, error.what());
     }
   }
-  ValidateAddresses(config.node);
+  ValidateAddresses(config);
   ValidateEtcdOptions(config.etcd_endpoints, config.etcd_access);
   config.node.security = LoadSecurityOptions(config.security, config.node);
   return config;

@@ -47,9 +47,8 @@ struct FrontendOptions {
   // In addition, since idle connections may take only half of the budget within `memory_bytes`.
   size_t connection_reserve_bytes = 0;
   Duration slow_request_threshold = Duration::max();
-  // These three are only reported.
+  // These two are only reported.
   size_t node_memory_bytes = 0;  // The limit of the whole process.
-  size_t store_memory_bytes = 0;
   Duration scrub_period{};
 };
 

@@ -110,6 +110,16 @@ uint64_t CountFoundKeys(Source source) {
          SumReaders<&ReaderStats::flash_lookup_count>(source);
 }
 
+uint64_t FindMaxIndexPercent(Source source) {
+  const NodeState& node = source.GetNode();
+  uint64_t percent = 0;
+  for (size_t index = 0; index < node.options.partition_count; ++index) {
+    const IndexStats& stats = node.context.store.GetIndex().GetPartition(index).GetStats();
+    percent = std::max(percent, stats.index_bytes.Get() * 100 / stats.index_limit_bytes.Get());
+  }
+  return percent;
+}
+
 uint64_t FindMaxCleanerUrgency(Source source) {
   return std::ranges::max(ReadPartitions(source, &PartitionStats::cleaner_urgency_percent));
 }
@@ -214,9 +224,6 @@ constexpr NodeStatistic kMemoryStatistics[] = {
     {"mem_clients_limit",
      GetClientLimitBytes,
      {"client_memory_limit_bytes", "Limit of the memory for clients."}},
-    {"mem_store_limit",
-     [](Source source) -> uint64_t { return source.GetNode().options.store_memory_bytes; },
-     {"store_memory_limit_bytes", "Memory that the index, the cache and the log buffers share."}},
 };
 
 constexpr NodeStatistic kStatsStatistics[] = {
@@ -313,6 +320,9 @@ constexpr NodeStatistic kStorageStatistics[] = {
      SumIndexes<&IndexStats::expiring_key_count>,
      {"expiring_keys", "Keys that have an expiry time."}},
     {"index_bytes", SumIndexes<&IndexStats::index_bytes>, {"index_bytes", "Memory of the index."}},
+    {"fullest_index_percent",
+     FindMaxIndexPercent,
+     {"fullest_index_ratio", "Index memory of the fullest partition, relative to its limit.", 100}},
     {"cache_bytes",
      SumIndexes<&IndexStats::cache_bytes>,
      {"cache_bytes", "Memory of the cached values."}},

@@ -87,6 +87,7 @@ struct IndexStats {
   Counter key_count;  // Of live tables.
   Counter expiring_key_count;
   Counter index_bytes;
+  Counter index_limit_bytes;  // The `index_bytes` at which a leader refuses new keys.
   Counter cache_bytes;
   Counter cached_value_count;
   Counter eviction_count;

@@ -57,6 +57,7 @@ PartitionTables::PartitionTables(std::span<char> bytes, std::span<SlotHeader> sl
       expiries_(memory_, expiry_tables, editor_, stats_),
       cache_(bytes, allocator_.GetLimit(), hasher, domain, stats_),
       prefetcher_(memory_) {
+  stats_.index_limit_bytes.Set(cache_.GetMaxTableLimit() * kNearlyFullPercent / 100);
   AdjustTableLimit();
 }
 
