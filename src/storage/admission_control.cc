@@ -7,6 +7,7 @@ namespace {
 
 // Most waits end with a poll for another reason. This one covers the rest.
 constexpr Duration kRetryDelay = std::chrono::milliseconds(2);
+constexpr Duration kLayoutRetryDelay = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -56,7 +57,10 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
       context_.budget.uncommitted_bytes * (origin == WriteOrigin::kLeader ? 1 : 2);
   if (slots_.GetPool().GetMemoryBytes() >= memory_limit) return GetBacklogResult();
   const MutationCounts counts = CountMutations(mutations);
-  if (counts.has_expiry && !PrepareForExpiry()) return Admission::kBusy;
+  if (counts.has_expiry) {
+    const Admission admission = PrepareForExpiry();
+    if (admission != Admission::kAdmitted) return admission;
+  }
   if (counts.put_count > 0) {
     if (space_.IsAtCapacity(origin)) {
       return contents_.IsCollecting() ? Admission::kBusy : Admission::kDiskFull;
@@ -67,16 +71,26 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
   return CheckHeadroom(counts, origin);
 }
 
-bool AdmissionControl::PrepareForExpiry() {
-  if (is_layout_written_.load()) return context_.CheckWriteStatus(layout_status_);
-  if (std::exchange(has_seen_expiry_, true)) return false;
+Admission AdmissionControl::PrepareForExpiry() {
+  if (layout_write_time_) {
+    if (!is_layout_write_done_.load()) return Admission::kBusy;
+    if (!absl::IsResourceExhausted(layout_status_)) {
+      return context_.CheckWriteStatus(layout_status_) ? Admission::kAdmitted : Admission::kBusy;
+    }
+    SLOTKV_PROBE("admission.no_space_for_layout");
+    if (context_.loop.GetTime() < *layout_write_time_ + kLayoutRetryDelay) {
+      return Admission::kDiskFull;
+    }
+    is_layout_write_done_.store(false);
+  }
+  layout_write_time_ = context_.loop.GetTime();
   context_.index.ExpectExpiringKeys();
   // The write blocks, and all partitions share the file.
   context_.loop.Post(kControlLoop, [this] {
     layout_status_ = AllowExpiryTimes(context_.geometry, file_system_);
-    is_layout_written_.store(true);
+    is_layout_write_done_.store(true);
   });
-  return false;
+  return Admission::kBusy;
 }
 
 Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, size_t put_count,

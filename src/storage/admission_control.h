@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 
 #include "storage/cleaner.h"
 #include "storage/log_sealer.h"
@@ -27,8 +28,8 @@ class AdmissionControl {
 
  private:
   Admission Decide(SlotId slot, std::string_view mutations, WriteOrigin origin);
-  // Returns whether the partition may store expiry times, and starts to prepare it if not.
-  bool PrepareForExpiry();
+  // Returns kAdmitted if the partition may store expiry times, and starts to prepare it if not.
+  Admission PrepareForExpiry();
   Admission CheckIndex(SlotId slot, std::string_view mutations, size_t put_count,
                        WriteOrigin origin);
   Admission CheckHeadroom(const MutationCounts& counts, WriteOrigin origin);
@@ -46,10 +47,10 @@ class AdmissionControl {
   SpaceBudget& space_;
   const std::unique_ptr<io::Timer> retry_timer_;
   bool has_waiting_writer_ = false;
-  bool has_seen_expiry_ = false;
-  // The control loop sets these.
+  std::optional<Instant> layout_write_time_;  // When the latest attempt started.
+  // The control loop sets these at the end of that attempt.
   absl::Status layout_status_;
-  std::atomic<bool> is_layout_written_{false};
+  std::atomic<bool> is_layout_write_done_{false};
 };
 
 }  // namespace slotkv::storage

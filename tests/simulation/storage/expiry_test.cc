@@ -23,6 +23,22 @@ TEST(StorageExpiryTest, LayoutVersionRisesOnlyWithTheFirstExpiryTimeAndStays) {
   EXPECT_EQ(ReadLayoutVersion(node), 2);
 }
 
+TEST(StorageExpiryTest, FullFileSystemRefusesTheFirstExpiryTimeUntilItHasSpace) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("plain", "value"));
+  simulation::DiskConditions& conditions = node.GetDisk().GetConditions();
+  conditions.capacity_bytes = node.GetDisk().GetAllocatedBytes();
+  ASSERT_EQ(node.WaitForAdmission(kSlot, EncodePut("expiring", "@value")), Admission::kDiskFull);
+  EXPECT_EQ(ReadLayoutVersion(node), 1);
+  node.Write(kSlot, EncodeDelete("plain"));
+
+  conditions.capacity_bytes = UINT64_MAX;
+  node.world.RunFor(std::chrono::seconds(1));
+  node.Write(kSlot, EncodePut("expiring", "@value"));
+  EXPECT_EQ(ReadLayoutVersion(node), 2);
+  EXPECT_TRUE(node.failure.ok());
+}
+
 TEST(StorageExpiryTest, LargestKeyAndValueFitWithAnExpiryTime) {
   TestNode node;
   node.options = {.memory_bytes = 32 * kMiB, .disk_bytes = 64 * kMiB};

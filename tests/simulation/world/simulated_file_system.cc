@@ -44,6 +44,10 @@ absl::StatusOr<std::optional<std::string>> SimulatedFileSystem::ReadSmallFile(
 
 absl::Status SimulatedFileSystem::WriteSmallFile(const std::string& name,
                                                  const std::string& contents) {
+  // The new contents need space beside the old ones.
+  if (disk_.GetAllocatedBytes() + contents.size() > disk_.GetConditions().capacity_bytes) {
+    return absl::ResourceExhaustedError("No space left on device");
+  }
   return ChangeAtomically([&] { disk_.GetSmallFiles()[name] = contents; });
 }
 
