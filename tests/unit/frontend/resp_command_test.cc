@@ -157,7 +157,8 @@ TEST_F(RespCommandTest, TopologyFollowsTheMap) {
   EXPECT_THAT(client.Execute({"CLUSTER", "INFO"}),
               HasSubstr("cluster_state:ok\r\ncluster_slots_assigned:16384\r\n"));
   GetNode().PublishMap(6, 100);
-  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}), HasSubstr("*4\r\n:1\r\n:99\r\n"));
+  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}),
+              AllOf(StartsWith("*3\r\n*3\r\n:0\r\n:0\r\n"), HasSubstr("*4\r\n:1\r\n:99\r\n")));
   EXPECT_THAT(client.Execute({"CLUSTER", "SHARDS"}),
               HasSubstr("slots\r\n*2\r\n:100\r\n:16383\r\n"));
 }
