@@ -63,7 +63,7 @@ std::vector<HotKey> ListHotKeys(Core& core) {
 }
 
 std::string FormatKey(const KeyPrefix& key) {
-  const std::string text = absl::CHexEscape({key.GetBytes().data(), key.GetBytes().size()});
+  std::string text = absl::CHexEscape({key.GetBytes().data(), key.GetBytes().size()});
   if (key.GetOmittedSize() == 0) return text;
   return fmt::format("{}... ({} more bytes)", text, key.GetOmittedSize());
 }
@@ -75,11 +75,11 @@ void AddSlowRequest(RespWriter& reply, const SlowRequest& request, const io::Eve
   reply.AddInteger(request.id);
   reply.AddInteger((loop.GetUnixTimeMs() - age / std::chrono::milliseconds(1)) / 1000);
   reply.AddInteger(request.duration / std::chrono::microseconds(1));
-  reply.BeginArray(request.key_count > 1 ? 4 : 3);
+  reply.BeginArray(request.item_count > 1 ? 4 : 3);
   reply.AddBulkString(request.command);
   reply.AddBulkString(FormatKey(request.first_key));
-  if (request.key_count > 1) {
-    reply.AddBulkString(fmt::format("... ({} more keys)", request.key_count - 1));
+  if (request.item_count > 1) {
+    reply.AddBulkString(fmt::format("... ({} more)", request.item_count - 1));
   }
   reply.AddBulkString(fmt::format("(cause: {})", request.cause));
   reply.AddBulkString(fmt::format("id={}", request.client_id));

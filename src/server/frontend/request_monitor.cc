@@ -30,33 +30,34 @@ void RequestMonitor::RecordRead(const PendingRead& read) {
                                                  &storage::Lookup::result) > 0;
   (has_read_flash ? stats_.flash_reads : stats_.memory_reads).Record(latency, read.lookups.size());
   if (latency < slow_threshold_) return;
-  AddSlowRequest(*read.connection, {.arrival_time = read.state.arrival_time,
-                                    .duration = latency,
-                                    .command = GetReadCommand(read),
-                                    .cause = GetReadCause(read, has_read_flash),
-                                    .key_count = read.lookups.size(),
-                                    .first_key = KeyPrefix(read.lookups.front().key)});
+  AddSlowRequest(*read.connection,
+                 {.arrival_time = read.state.arrival_time,
+                  .duration = latency,
+                  .command = GetReadCommand(read),
+                  .cause = GetReadCause(read, has_read_flash),
+                  .item_count = read.lookups.size()},
+                 [&] { return read.lookups.front().key; });
 }
 
 void RequestMonitor::RecordWrite(const PendingWrite& write, Instant now) {
   if (write.status == protocol::KeyStatus::kMoved) return;
   const Duration latency = now - write.arrival_time;
   stats_.writes.Record(latency, 1);
-  ByteReader reader(write.buffer);
-  stride_.VisitSamples(1, [&](size_t) {
-    ByteReader copy = reader;
-    hot_keys_.RecordSample(protocol::ReadMutation(copy).key, write.slot, true, now);
-  });
+  const auto get_key = [&] {
+    ByteReader reader(write.buffer);
+    return protocol::ReadMutation(reader).key;
+  };
+  stride_.VisitSamples(1,
+                       [&](size_t) { hot_keys_.RecordSample(get_key(), write.slot, true, now); });
   if (latency < slow_threshold_) return;
   const bool was_held = write.is_held || write.status == protocol::KeyStatus::kUnavailable;
-  SlowRequest request{.arrival_time = write.arrival_time,
-                      .duration = latency,
-                      .command = write.type == OperationType::kPut ? "SET" : "DEL",
-                      .cause = was_held ? "held" : "commit",
-                      .key_count = 1,
-                      .first_key = KeyPrefix(protocol::ReadMutation(reader).key)};
-  for (; !reader.IsAtEnd(); ++request.key_count) protocol::ReadMutation(reader);
-  AddSlowRequest(*write.connection, request);
+  AddSlowRequest(*write.connection,
+                 {.arrival_time = write.arrival_time,
+                  .duration = latency,
+                  .command = write.type == OperationType::kPut ? "SET" : "DEL",
+                  .cause = was_held ? "held" : "commit",
+                  .item_count = 1},
+                 get_key);
 }
 
 void RequestMonitor::RecordImmediateReads(Connection& connection, bool was_stalled) {
@@ -66,18 +67,23 @@ void RequestMonitor::RecordImmediateReads(Connection& connection, bool was_stall
   if (latency < slow_threshold_) [[likely]] {
     return;
   }
-  AddSlowRequest(connection, {.arrival_time = connection.GetArrivalTime(),
-                              .duration = latency,
-                              .command = "GET",
-                              .cause = was_stalled ? "backpressure" : "execution",
-                              .key_count = key_count,
-                              .first_key = KeyPrefix(first_immediate_key_)});
+  AddSlowRequest(connection,
+                 {.arrival_time = connection.GetArrivalTime(),
+                  .duration = latency,
+                  .command = "GET",
+                  .cause = was_stalled ? "backpressure" : "execution",
+                  .item_count = key_count},
+                 [this] { return first_immediate_key_; });
 }
 
-void RequestMonitor::AddSlowRequest(Connection& connection, SlowRequest request) {
+void RequestMonitor::AddSlowRequest(Connection& connection, SlowRequest request,
+                                    absl::FunctionRef<std::string_view()> get_key) {
   request.client_id = connection.GetClient().id;
-  request.client_name = decltype(request.client_name)(connection.GetClient().name);
-  if (slow_log_.Add(request)) stats_.slow_request_count.Add();
+  SlowRequest* const entry = slow_log_.Add(request);
+  if (entry == nullptr) return;
+  entry->first_key = KeyPrefix(get_key());
+  entry->client_name = decltype(entry->client_name)(connection.GetClient().name);
+  stats_.slow_request_count.Add();
 }
 
 }  // namespace slotkv::frontend

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "server/frontend/connection.h"
 #include "server/frontend/hot_key_table.h"
 #include "server/frontend/latency_histogram.h"
@@ -57,7 +59,10 @@ class RequestMonitor {
 
  private:
   void RecordImmediateReads(Connection& connection, bool was_stalled);
-  void AddSlowRequest(Connection& connection, SlowRequest request);
+  // Calls `get_key` only for a new entry. Under overload every request is slow, and its key is no
+  // longer in the processor's cache.
+  void AddSlowRequest(Connection& connection, SlowRequest request,
+                      absl::FunctionRef<std::string_view()> get_key);
 
   const io::EventLoop& loop_;
   const Duration slow_threshold_;

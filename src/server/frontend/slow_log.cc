@@ -8,20 +8,20 @@ constexpr size_t kMaxMergeDistance = 8;
 
 }  // namespace
 
-bool SlowLog::Add(const SlowRequest& request) {
+SlowRequest* SlowLog::Add(const SlowRequest& request) {
   for (size_t distance = 1; distance <= std::min(added_count_, kMaxMergeDistance); ++distance) {
     SlowRequest& entry = entries_[(added_count_ - distance) % kCapacity];
     if (entry.arrival_time == request.arrival_time && entry.client_id == request.client_id &&
         entry.command == request.command && entry.cause == request.cause) {
       entry.duration = std::max(entry.duration, request.duration);
-      entry.key_count += request.key_count;
-      return false;
+      entry.item_count += request.item_count;
+      return nullptr;
     }
   }
   SlowRequest& entry = entries_[added_count_++ % kCapacity];
   entry = request;
   entry.id = next_id_.fetch_add(1, std::memory_order_relaxed);
-  return true;
+  return &entry;
 }
 
 }  // namespace slotkv::frontend

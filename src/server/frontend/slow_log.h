@@ -29,15 +29,15 @@ class StringPrefix {
 
 using KeyPrefix = StringPrefix<64>;
 
-// The keys of one connection that arrived together, and were slow for the same cause.
+// The reads or writes of one connection that arrived together, and were slow for the same cause.
 struct SlowRequest {
   uint64_t id = 0;
   uint64_t client_id = 0;
   Instant arrival_time;
-  Duration duration{};       // Of the slowest key.
+  Duration duration{};       // Of the slowest one.
   std::string_view command;  // These two refer to literals.
   std::string_view cause;
-  uint64_t key_count = 0;
+  uint64_t item_count = 0;  // Keys read, or writes.
   KeyPrefix first_key;
   StringPrefix<28> client_name;
 };
@@ -50,9 +50,9 @@ class SlowLog {
   // The cores of a node share `next_id`.
   explicit SlowLog(std::atomic<uint64_t>& next_id) : next_id_(next_id) {}
 
-  // Assigns the ID of `request` and adds it, or merges it into a recent entry for the same request.
-  // Returns whether it has added an entry.
-  bool Add(const SlowRequest& request);
+  // Merges `request` into a recent entry for the same request and returns null, or adds it and
+  // returns the new entry. The caller then sets its key and name, which a merge does not need.
+  SlowRequest* Add(const SlowRequest& request);
   void Clear() { added_count_ = 0; }
   std::span<const SlowRequest> GetEntries() const {  // In no particular order.
     return std::span(entries_).first(std::min(added_count_, kCapacity));

@@ -47,7 +47,7 @@ TEST_F(MonitorTest, SlowBatchIsOneEntryWithItsCause) {
   TestClient& client = Connect();
   EXPECT_THAT(client.Execute({"SLOWLOG", "GET"}),
               AllOf(StartsWith("*1\r\n*6\r\n"),
-                    HasSubstr(EncodeBulk("... (1 more keys)") + EncodeBulk("(cause: flash)"))));
+                    HasSubstr(EncodeBulk("... (1 more)") + EncodeBulk("(cause: flash)"))));
   EXPECT_EQ(GetStatistic("slow_requests"), 1);
 }
 
