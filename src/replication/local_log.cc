@@ -115,8 +115,13 @@ void ApplyCommittedEntries(Context& context, Replica& replica) {
     const protocol::LogEntry entry = replica.partition.GetUncommittedEntry(replica.slot, sequence);
     context.request_table.Record(replica.requests, entry.request);
     if (is_leader) KeepForOutgoingCopies(*replica.leadership, entry.mutations);
+    // A paused leader applies its writes long after another has committed them. A key that has
+    // expired since then still counts as deleted.
+    const Instant write_time = replica.appended_writes.IsEmpty()
+                                   ? Instant::max()
+                                   : replica.appended_writes.GetFirst().deadline - kHoldTimeout;
     const uint32_t deleted_key_count =
-        replica.partition.CommitNextEntry(replica.slot, should_cache);
+        replica.partition.CommitNextEntry(replica.slot, should_cache, write_time);
     FinishAppendedWrites(replica, entry.position, deleted_key_count);
   }
   if (replica.grant != nullptr) RevalidateAppliedEntries(replica);

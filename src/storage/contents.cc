@@ -16,8 +16,8 @@ Contents::Contents(PartitionContext& context, SegmentTable& segments)
       collection_timer_(context.loop.CreateTimer([this] { CollectGarbage(); })) {}
 
 bool Contents::ApplyRecord(TableId table, ReplicaGeneration generation,
-                           const protocol::Mutation& mutation, Location location,
-                           bool should_cache) {
+                           const protocol::Mutation& mutation, Location location, bool should_cache,
+                           Instant write_time) {
   const SegmentIndex segment = context_.geometry.GetSegmentIndex(location.offset);
   const FooterEntry entry = MakeFooterEntry(table.slot, generation, mutation, segment, location);
   if (entry.IsTombstone()) {
@@ -27,7 +27,10 @@ bool Contents::ApplyRecord(TableId table, ReplicaGeneration generation,
     // For an absent key, an earlier tombstone covers any versions that remain on disk.
     if (!Erase(table, entry.GetKey())) return false;
     segments_.AddLogFooterEntry(segment, entry);
-    return expiry_time_ms == 0 || expiry_time_ms > context_.loop.GetUnixTimeMs();
+    if (expiry_time_ms == 0) return true;
+    const Instant now = context_.loop.GetTime();
+    const auto age = std::chrono::floor<std::chrono::milliseconds>(now - std::min(now, write_time));
+    return expiry_time_ms + age.count() > context_.loop.GetUnixTimeMs();
   }
   location.has_expiry = mutation.HasExpiry();
   Set(table, entry.GetKey(), location, should_cache ? std::optional(mutation.value) : std::nullopt);

@@ -14,9 +14,9 @@ class Contents {
   Contents(PartitionContext& context, SegmentTable& segments);
 
   // Applies the record at `location`, in an unsealed log segment, and lists it in that segment's
-  // footer. Returns whether it deleted a key that existed and had not expired.
+  // footer. Returns whether it deleted a key that existed and had not expired by `write_time`.
   bool ApplyRecord(TableId table, ReplicaGeneration generation, const protocol::Mutation& mutation,
-                   Location location, bool should_cache);
+                   Location location, bool should_cache, Instant write_time = Instant::max());
   // Returns the footer entry of the record at `location`, in the log segment `segment`.
   FooterEntry MakeFooterEntry(SlotId slot, ReplicaGeneration generation,
                               const protocol::Mutation& mutation, SegmentIndex segment,

@@ -93,7 +93,7 @@ void LogPartition::Prefetch(SlotId slot, PrefetchStage stage) const {
   contents_.PrefetchKeys({slot}, first.GetMutations());
 }
 
-uint32_t LogPartition::CommitNextEntry(SlotId slot, bool should_cache) {
+uint32_t LogPartition::CommitNextEntry(SlotId slot, bool should_cache, Instant write_time) {
   SlotState& state = slots_.GetOrCreate(slot);
   SLOTKV_CHECK(state.durable_count > 0, "slot {} has no durable entry after sequence {}", slot,
                state.committed.sequence);
@@ -107,8 +107,8 @@ uint32_t LogPartition::CommitNextEntry(SlotId slot, bool should_cache) {
          offset < frame.offset + frame.size;) {
       const protocol::Mutation mutation = protocol::ReadMutation(reader);
       const Location location{offset, GetRecordSize(mutation)};
-      deleted_count +=
-          contents_.ApplyRecord({slot}, state.generation, mutation, location, should_cache);
+      deleted_count += contents_.ApplyRecord({slot}, state.generation, mutation, location,
+                                             should_cache, write_time);
       offset += location.size;
     }
   }

@@ -31,7 +31,7 @@ class LogPartition final : public Partition, public RecordSource {
   void Append(SlotId slot, const protocol::LogEntry& entry) override;
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
   void Prefetch(SlotId slot, PrefetchStage stage) const override;
-  uint32_t CommitNextEntry(SlotId slot, bool should_cache) override;
+  uint32_t CommitNextEntry(SlotId slot, bool should_cache, Instant write_time) override;
 
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                            Callback<void(std::span<const protocol::LogEntry>)> on_done) override {

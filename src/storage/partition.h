@@ -140,9 +140,11 @@ class Partition {
   virtual void Prefetch(SlotId slot, PrefetchStage stage) const = 0;
 
   // Applies the first uncommitted entry to the index, atomically for readers, and returns how many
-  // existing keys it deleted. The commit becomes durable within about 100 ms.
+  // keys it deleted that had not expired by `write_time`, or by now if that is earlier. The commit
+  // becomes durable within about 100 ms.
   // Requires: committed.sequence < durable_sequence.
-  virtual uint32_t CommitNextEntry(SlotId slot, bool should_cache) = 0;
+  virtual uint32_t CommitNextEntry(SlotId slot, bool should_cache,
+                                   Instant write_time = Instant::max()) = 0;
 
   // Reads consecutive committed entries from `first_sequence` on: at least one, and about
   // `max_bytes` at most. They are valid during `on_done`. It gets none if the first is no longer

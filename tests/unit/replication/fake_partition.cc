@@ -79,7 +79,8 @@ protocol::LogEntry FakePartition::GetUncommittedEntry(SlotId /*slot*/, Sequence 
   return GetEntry(sequence);
 }
 
-uint32_t FakePartition::CommitNextEntry(SlotId /*slot*/, bool /*should_cache*/) {
+uint32_t FakePartition::CommitNextEntry(SlotId /*slot*/, bool /*should_cache*/,
+                                        Instant /*write_time*/) {
   SLOTKV_CHECK(disk_.log.committed.sequence < disk_.log.durable_sequence);
   const protocol::LogEntry entry = GetEntry(disk_.log.committed.sequence + 1);
   disk_.log.committed = entry.position;

@@ -51,7 +51,7 @@ class FakePartition final : public storage::Partition {
   void Append(SlotId slot, const protocol::LogEntry& entry) override;
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
   void Prefetch(SlotId /*slot*/, storage::PrefetchStage /*stage*/) const override {}
-  uint32_t CommitNextEntry(SlotId slot, bool should_cache) override;
+  uint32_t CommitNextEntry(SlotId slot, bool should_cache, Instant write_time) override;
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                            Callback<void(std::span<const protocol::LogEntry>)> on_done) override;
   // Returns one key per call, with its value as of the call.
