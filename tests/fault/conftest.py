@@ -16,7 +16,7 @@ def pytest_addoption(parser):
     parser.addoption("--settle-seconds", type=float, default=45,
                      help="before scale_benchmark.py measures idle nodes; idle connections close")
     parser.addoption("--round-count", type=int, default=1,
-                     help="of all faults in test_client_faults.py")
+                     help="of all faults in client_long_run.py")
     parser.addoption("--trial-count", type=int, default=20,
                      help="of each fault in failover_benchmark.py")
 

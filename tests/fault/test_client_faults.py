@@ -13,18 +13,16 @@ FAULTS = [
 ]
 
 
-@pytest.mark.parametrize("read_mode", ["lease", "confirm"])
-def test_clients_and_bulk_commands(pytestconfig, experiment, tmp_path, read_mode):
+def check_clients(experiment, output_directory, read_mode, fault_list):
     from client_workload import ClientWorkload  # It imports the package of --bin-directory.
 
     experiment.start_small_cluster(4, "spin-interval=0", f"read-mode={read_mode}")
-    workload = experiment.recorder = ClientWorkload(experiment, tmp_path)
+    workload = experiment.recorder = ClientWorkload(experiment, output_directory)
     workload.start_workers()
     try:
         wait_until(lambda: any(map(experiment.get_cleaned_segment_count, experiment.nodes)))
-        for _ in range(pytestconfig.getoption("--round-count")):
-            for fault, arguments in experiment.random.sample(FAULTS, len(FAULTS)):
-                experiment.run_fault(fault, **arguments)
+        for fault, arguments in experiment.random.sample(fault_list, len(fault_list)):
+            experiment.run_fault(fault, **arguments)
         if read_mode == "lease":
             wait_until(lambda: any(experiment.cluster.connect_to_node(node).info()["follower_reads"]
                                    for node in experiment.nodes))
@@ -32,3 +30,8 @@ def test_clients_and_bulk_commands(pytestconfig, experiment, tmp_path, read_mode
     finally:
         workload.stop_workers()
     experiment.cluster.run_cli("cluster", "verify")
+
+
+@pytest.mark.parametrize("read_mode", ["lease", "confirm"])
+def test_clients_and_bulk_commands(experiment, tmp_path, read_mode):
+    check_clients(experiment, tmp_path, read_mode, FAULTS)
