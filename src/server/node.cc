@@ -198,6 +198,7 @@ class WiredNode final : public Node,
 
   void CreateLoadMonitor() {
     std::vector<LoadMonitor::CoreSource> sources;
+    sources.reserve(cores_.size());
     for (const io::EventLoop* const loop : environment_.loops) {
       sources.push_back({&loop->GetStatistics(), &frontend_->GetSamplers(loop->GetIndex())});
     }
