@@ -32,7 +32,7 @@ endif()
 
 foreach(directory src/io src/storage/index src/storage src/replication src/control
                   src/server/frontend src/server tools/common tools/server tools/bulk
-                  tools/cli tools/bench tools/checker tools/recorder)
+                  tools/cli tools/bench tools/client_bench tools/checker tools/recorder)
   add_subdirectory(${directory} ${exclusion})
 endforeach()
 

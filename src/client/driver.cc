@@ -60,6 +60,7 @@ void Driver::Execute(const Batch& batch) {
   Waiter waiter;
   Lock lock(mutex_);
   if (!SubmitLocked(batch, waiter)) return;
+  SendOutput(lock, /*is_idle=*/true);
   Instant check_time = GetInterruptCheckTime();
   while (!waiter.is_batch_done) {
     if (has_poller_) {
@@ -86,7 +87,10 @@ void Driver::Submit(const Batch& batch, Client::Completion on_done) {
   }
   async_batch.on_done = std::move(on_done);
   running_batches_.splice(running_batches_.end(), free_batches_, async_batch.position);
+  const bool has_output = network_.TakeSendRequest();
   HandOverPolling();
+  lock.unlock();
+  if (has_output) network_.GetSendQueue().Send(/*is_idle=*/false);
 }
 
 void Driver::Poll(Duration max_wait) {
@@ -111,6 +115,7 @@ void Driver::Stop() {
   std::thread thread = std::move(background_thread_);  // Several threads may be in this method.
   lock.unlock();
   if (thread.joinable()) thread.join();
+  network_.GetSendQueue().StopThreads();
   lock.lock();
   RunCompletions(lock);
 }
@@ -124,6 +129,13 @@ bool Driver::SubmitLocked(const Batch& batch, BatchObserver& observer) {
   return is_running;
 }
 
+void Driver::SendOutput(Lock& lock, bool is_idle) {
+  if (!network_.TakeSendRequest()) return;
+  lock.unlock();
+  network_.GetSendQueue().Send(is_idle);
+  lock.lock();
+}
+
 void Driver::PollOnce(Lock& lock, Instant end) {
   end = std::min(end, core_.GetTimerTime());
   has_poller_ = true;
@@ -134,6 +146,7 @@ void Driver::PollOnce(Lock& lock, Instant end) {
   has_poller_ = false;
   network_.DispatchEvents();
   if (network_.GetTime() >= core_.GetTimerTime()) core_.HandleTimers();
+  SendOutput(lock, /*is_idle=*/false);
   RunCompletions(lock);
 }
 

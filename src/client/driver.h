@@ -15,9 +15,9 @@ namespace slotkv::client {
 
 // Runs one core over TCP for any number of threads.
 //
-// A submitting thread sends its own requests. One thread at a time is the poller, which receives
-// replies for all. A synchronous caller takes that role if it is free, so a lone caller involves no
-// other thread; the background thread takes it only while asynchronous batches are running.
+// A submitting thread sends its own requests, unless they go to many nodes (see SendQueue). One
+// thread at a time is the poller, which receives replies for all. A synchronous caller takes that
+// role if it is free; the background thread takes it only while asynchronous batches are running.
 class Driver {
  public:
   // Fetches the routing table, or throws ClientError.
@@ -28,7 +28,7 @@ class Driver {
   void Submit(const Batch& batch, Client::Completion on_done);
   void Poll(Duration max_wait);
 
-  // Ends the background thread and cancels all present and future batches.
+  // Ends the background threads and cancels all present and future batches.
   void Stop();
 
  private:
@@ -54,6 +54,8 @@ class Driver {
   };
 
   bool SubmitLocked(const Batch& batch, BatchObserver& observer);
+  // Sends what the core has queued since `lock` was acquired, and releases `lock` meanwhile.
+  void SendOutput(Lock& lock, bool is_idle);
   // Waits for events or timers until `end` at the latest, and handles them. Requires: no poller.
   void PollOnce(Lock& lock, Instant end);
   // Blocks until `waiter` is signalled, or until `end`.
@@ -71,7 +73,7 @@ class Driver {
 
   const Duration spin_duration_;
   const std::function<bool()> is_interrupted_;
-  std::mutex mutex_;  // Guards all fields below. Not held during waits or completions.
+  std::mutex mutex_;  // Guards all fields below. Not held during waits, sends or completions.
   TcpNetwork network_;
   Core core_;
   bool has_poller_ = false;

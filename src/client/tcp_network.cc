@@ -45,7 +45,7 @@ class TcpNetwork::TcpConnection final : public Connection {
   }
 
   ~TcpConnection() override {
-    StopWatching();
+    CloseSocket();
     std::erase(network_.failed_connections_, this);
     if (network_.dispatching_connection_ == this) network_.dispatching_connection_ = nullptr;
   }
@@ -54,11 +54,15 @@ class TcpNetwork::TcpConnection final : public Connection {
   void CommitOutput(size_t size) override { output_.Commit(size); }
 
   void Flush() override {
-    if (watched_events_ == EPOLLIN && socket_.Get() >= 0) SendOutput();
+    if (!is_connected_) return;
+    ByteQueue& output = EncryptOutput();
+    if (output.GetContents().empty()) return;
+    network_.send_queue_.Add(socket_, output);
+    network_.has_new_output_ = true;
   }
 
   void HandleEvents(uint32_t events) {
-    if (socket_.Get() < 0) {
+    if (socket_ == nullptr) {
       if (resolution_->is_done) ConnectToResolvedAddresses();
       return;
     }
@@ -68,7 +72,13 @@ class TcpNetwork::TcpConnection final : public Connection {
       ReceiveInput();
       if (network.dispatching_connection_ == nullptr) return;
     }
-    if ((events & EPOLLOUT) != 0 && socket_.Get() >= 0) SendOutput();
+    if ((events & EPOLLOUT) == 0 || socket_ == nullptr) return;
+    if (is_connected_) {
+      network_.send_queue_.Resume(socket_);
+      network_.has_new_output_ = true;
+    } else {
+      SendFirstOutput();
+    }
   }
 
   void ReportFailure() {
@@ -89,56 +99,66 @@ class TcpNetwork::TcpConnection final : public Connection {
 
   // Tries the host's next address, unless the present one has been reached.
   void HandleFailure(std::string reason) {
-    StopWatching();
+    CloseSocket();
     for (; next_address_ != nullptr; reason = DescribeErrno()) {
       const addrinfo& address = *std::exchange(next_address_, next_address_->ai_next);
-      socket_ =
-          FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+      socket_ = std::make_shared<SendQueue::Socket>(
+          FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)));
+      const int descriptor = socket_->GetDescriptor();
       const int enabled = 1;
-      if (socket_.Get() >= 0 &&
-          setsockopt(socket_.Get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) == 0 &&
-          (connect(socket_.Get(), address.ai_addr, address.ai_addrlen) == 0 ||
+      if (descriptor >= 0 &&
+          setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) == 0 &&
+          (connect(descriptor, address.ai_addr, address.ai_addrlen) == 0 ||
            errno == EINPROGRESS)) {
-        Watch(socket_.Get(), EPOLLIN | EPOLLOUT);
+        Watch(descriptor, EPOLLIN | EPOLLOUT);
         return;
       }
     }
     Fail(std::move(reason));
   }
 
-  void Fail(std::string reason) {
+  void CloseSocket() {
+    if (std::exchange(is_connected_, false)) network_.send_queue_.Close(*socket_);
     StopWatching();
-    socket_ = FileDescriptor();
+    socket_.reset();
+  }
+
+  void Fail(std::string reason) {
+    CloseSocket();
     failure_ = std::move(reason);
     network_.failed_connections_.push_back(this);
     network_.Interrupt();
   }
 
-  void SendOutput() {
-    if (tls_ != nullptr) {
-      tls_->Write(output_.GetContents());
-      output_.Consume(output_.GetContents().size());
-    }
-    ByteQueue& queue = tls_ != nullptr ? tls_->GetSocketOutput() : output_;
+  // Returns the bytes for the socket.
+  ByteQueue& EncryptOutput() {
+    if (tls_ == nullptr) return output_;
+    tls_->Write(output_.GetContents());
+    output_.Consume(output_.GetContents().size());
+    return tls_->GetSocketOutput();
+  }
+
+  // Only a successful send() proves that the address was reached, since an event may be stale.
+  void SendFirstOutput() {
+    ByteQueue& queue = EncryptOutput();
     const std::string_view output = queue.GetContents();
-    if (!output.empty()) {
-      const ssize_t size = send(socket_.Get(), output.data(), output.size(), MSG_NOSIGNAL);
-      if (size >= 0) {
-        next_address_ = nullptr;
-        queue.Consume(size);
-      } else if (!IsErrnoTransient()) {
-        HandleFailure(DescribeErrno());
-        return;
-      }
+    const ssize_t size = send(socket_->GetDescriptor(), output.data(), output.size(), MSG_NOSIGNAL);
+    if (size < 0) {
+      if (!IsErrnoTransient()) HandleFailure(DescribeErrno());
+      return;
     }
-    Watch(socket_.Get(), queue.GetContents().empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
+    queue.Consume(size);
+    next_address_ = nullptr;
+    is_connected_ = true;
+    Watch(socket_->GetDescriptor(), EPOLLIN);
+    Flush();
   }
 
   // The handler may destroy this connection.
   void ReceiveInput() {
     ByteQueue& queue = tls_ != nullptr ? tls_->GetSocketInput() : input_;
     const std::span<char> space = queue.Reserve(receive_bytes_);
-    const ssize_t size = recv(socket_.Get(), space.data(), space.size(), 0);
+    const ssize_t size = recv(socket_->GetDescriptor(), space.data(), space.size(), 0);
     if (size > 0) {
       queue.Commit(size);
       // A poll reads each connection once, so the size of a read must follow the rate of replies.
@@ -161,13 +181,13 @@ class TcpNetwork::TcpConnection final : public Connection {
     const absl::Status status = tls_->Read(input_);
     if (!status.ok()) {
       const std::string_view alert = tls_->GetSocketOutput().GetContents();
-      send(socket_.Get(), alert.data(), alert.size(), MSG_NOSIGNAL);
+      send(socket_->GetDescriptor(), alert.data(), alert.size(), MSG_NOSIGNAL);
       is_refused_ = absl::IsUnauthenticated(status);
       Fail(std::string(status.message()));
     } else if (!tls_->GetSocketOutput().GetContents().empty()) {
       Flush();
     }
-    return socket_.IsValid() && !input_.GetContents().empty();
+    return socket_ != nullptr && !input_.GetContents().empty();
   }
 
   // Requires: no other descriptor is watched.
@@ -197,7 +217,8 @@ class TcpNetwork::TcpConnection final : public Connection {
   ConnectionHandler& handler_;
   const std::shared_ptr<Resolution> resolution_;
   const addrinfo* next_address_ = nullptr;
-  FileDescriptor socket_;
+  std::shared_ptr<SendQueue::Socket> socket_;
+  bool is_connected_ = false;  // From then on, the send queue has the output and sets EPOLLOUT.
   int watched_descriptor_ = -1;
   uint32_t watched_events_ = 0;
   size_t receive_bytes_ = kMinReceiveBytes;
@@ -211,7 +232,8 @@ class TcpNetwork::TcpConnection final : public Connection {
 TcpNetwork::TcpNetwork(const ClientOptions& options)
     : password_file_(options.password_file),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      interrupt_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+      interrupt_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      send_queue_(epoll_.Get(), options.io_thread_count > 0 ? 3 : 0) {
   epoll_event event{.events = EPOLLIN, .data = {.fd = interrupt_event_.Get()}};
   if (epoll_.Get() < 0 || interrupt_event_.Get() < 0 ||
       epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, interrupt_event_.Get(), &event) != 0) {

@@ -7,17 +7,20 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/file_descriptor.h"
 #include "client/environment.h"
 #include "client/reloading_tls_context.h"
+#include "client/send_queue.h"
 #include "slotkv/client.h"
 
 namespace slotkv::client {
 
 // Non-blocking TCP connections, with or without TLS, over one epoll instance. It must outlive them.
-// Threads: one at a time, except that one thread may be in WaitForEvents() meanwhile.
+// Threads: one at a time, except that one thread may be in WaitForEvents() meanwhile, and any
+// number may use the send queue.
 class TcpNetwork final : public Environment {
  public:
   // Throws ClientError if a TLS file is invalid, or the process is out of file descriptors.
@@ -35,6 +38,10 @@ class TcpNetwork final : public Environment {
   // Makes the present or next WaitForEvents() return.
   void Interrupt();
 
+  // Returns whether output was queued since the last call. If so, call SendQueue::Send().
+  bool TakeSendRequest() { return std::exchange(has_new_output_, false); }
+  SendQueue& GetSendQueue() { return send_queue_; }
+
  private:
   class TcpConnection;
 
@@ -47,6 +54,8 @@ class TcpNetwork final : public Environment {
   TcpConnection* dispatching_connection_ = nullptr;  // Reset if its handler destroys it.
   std::array<epoll_event, 128> events_{};
   size_t event_count_ = 0;
+  SendQueue send_queue_;
+  bool has_new_output_ = false;
 };
 
 }  // namespace slotkv::client
