@@ -1,1 +1,1 @@
-slotkv_add_library(slotkv_client slotkv_protocol slotkv_tls uring)
+slotkv_add_library(slotkv_client slotkv_protocol slotkv_tls)

@@ -16,7 +16,6 @@
 #include "base/byte_queue.h"
 #include "base/secrets.h"
 #include "client/address_resolver.h"
-#include "protocol/batch_format.h"
 #include "slotkv/client.h"
 #include "tls/client_session.h"
 
@@ -47,8 +46,6 @@ class TcpNetwork::TcpConnection final : public Connection {
 
   ~TcpConnection() override {
     CloseSocket();
-    std::erase(network_.batched_connections_, this);
-    std::ranges::replace(network_.connections_by_port_, this, nullptr);
     std::erase(network_.failed_connections_, this);
     if (network_.dispatching_connection_ == this) network_.dispatching_connection_ = nullptr;
   }
@@ -60,18 +57,6 @@ class TcpNetwork::TcpConnection final : public Connection {
     if (!is_connected_) return;
     ByteQueue& output = EncryptOutput();
     if (output.GetContents().empty()) return;
-    if (const Method method = network_.send_method_; method != Method::kDefault) {
-      const std::string_view bytes = output.GetContents();
-      if (method == Method::kDirect ||
-          LoadFixed<protocol::FrameHeader>(bytes.data()).type != protocol::FrameType::kGet) {
-        SLOTKV_CHECK(send(socket_->GetDescriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL) ==
-                     std::ssize(bytes));
-        output.Consume(bytes.size());
-      } else if (!std::exchange(is_batched_, true)) {
-        network_.batched_connections_.push_back(this);
-      }
-      return;
-    }
     network_.send_queue_.Add(socket_, output);
     network_.has_new_output_ = true;
   }
@@ -102,12 +87,6 @@ class TcpNetwork::TcpConnection final : public Connection {
   }
 
  private:
-  friend class TcpNetwork;
-  bool is_batched_ = false;
-  ssize_t sent_size_ = 0;
-  ssize_t received_size_ = 0;
-  sockaddr_in node_address_{};
-
   static constexpr size_t kMinReceiveBytes = 16 * kKiB;
   static constexpr size_t kMaxReceiveBytes = 256 * kKiB;
 
@@ -127,13 +106,6 @@ class TcpNetwork::TcpConnection final : public Connection {
           FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)));
       const int descriptor = socket_->GetDescriptor();
       const int enabled = 1;
-      if (network_.send_method_ == Method::kUdp) {
-        std::memcpy(&node_address_, address.ai_addr, sizeof(node_address_));
-        network_.connections_by_port_[node_address_.sin_port] = this;
-        setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-        SLOTKV_CHECK(bind(descriptor, reinterpret_cast<sockaddr*>(&network_.udp_address_),
-                          sizeof(sockaddr_in)) == 0);
-      }
       if (descriptor >= 0 &&
           setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) == 0 &&
           (connect(descriptor, address.ai_addr, address.ai_addrlen) == 0 ||
@@ -186,9 +158,7 @@ class TcpNetwork::TcpConnection final : public Connection {
   void ReceiveInput() {
     ByteQueue& queue = tls_ != nullptr ? tls_->GetSocketInput() : input_;
     const std::span<char> space = queue.Reserve(receive_bytes_);
-    const ssize_t size = received_size_ > 0
-                             ? std::exchange(received_size_, 0)
-                             : recv(socket_->GetDescriptor(), space.data(), space.size(), 0);
+    const ssize_t size = recv(socket_->GetDescriptor(), space.data(), space.size(), 0);
     if (size > 0) {
       queue.Commit(size);
       // A poll reads each connection once, so the size of a read must follow the rate of replies.
@@ -270,61 +240,6 @@ TcpNetwork::TcpNetwork(const ClientOptions& options)
     throw ClientError(fmt::format("cannot create an epoll instance: {}", DescribeErrno()));
   }
   if (options.tls.has_value()) tls_context_.emplace(*options.tls);
-  if (send_method_ != Method::kUdp) return;
-  udp_socket_ = FileDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
-  udp_address_ = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK + 1)}};
-  auto* const address = reinterpret_cast<sockaddr*>(&udp_address_);
-  socklen_t size = sizeof(udp_address_);
-  const int buffer_bytes = 16 << 20;
-  setsockopt(udp_socket_.Get(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof(buffer_bytes));
-  event.data.fd = udp_socket_.Get();
-  SLOTKV_CHECK(bind(udp_socket_.Get(), address, size) == 0 &&
-               getsockname(udp_socket_.Get(), address, &size) == 0 &&
-               epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, udp_socket_.Get(), &event) == 0);
-  connections_by_port_.resize(65536);
-  datagram_buffer_.resize(128 * 65600);
-}
-
-void TcpNetwork::SendBatch() {
-  mmsghdr messages[256];
-  iovec pieces[256];
-  int count = 0;
-  for (TcpConnection* const connection : batched_connections_) {
-    const std::string_view bytes = connection->output_.GetContents();
-    if (send_method_ == Method::kUdp) {
-      pieces[count] = {const_cast<char*>(bytes.data()), bytes.size()};
-      messages[count] = {{&connection->node_address_, sizeof(sockaddr_in), &pieces[count], 1}};
-      connection->sent_size_ = std::ssize(bytes);
-      ++count;
-    } else {
-      transfers_.push_back({connection->socket_->GetDescriptor(), bytes.data(), bytes.size(),
-                            &connection->sent_size_});
-    }
-  }
-  if (count > 0) SLOTKV_CHECK(sendmmsg(udp_socket_.Get(), messages, count, 0) == count);
-  batcher_.Run(send_method_, /*is_send=*/true, transfers_);
-  for (TcpConnection* const connection : batched_connections_) {
-    SLOTKV_CHECK(connection->sent_size_ == std::ssize(connection->output_.GetContents()));
-    connection->output_.Consume(connection->sent_size_);
-    connection->is_batched_ = false;
-  }
-  batched_connections_.clear();
-}
-
-void TcpNetwork::ReceiveDatagrams() {
-  mmsghdr messages[128];
-  iovec pieces[128];
-  sockaddr_in addresses[128];
-  for (int index = 0; index < 128; ++index) {
-    pieces[index] = {&datagram_buffer_[index * 65600], 65536};
-    messages[index] = {{&addresses[index], sizeof(sockaddr_in), &pieces[index], 1}};
-  }
-  const int count = recvmmsg(udp_socket_.Get(), messages, 128, 0, nullptr);
-  for (int index = 0; index < count; ++index) {
-    if (TcpConnection* const connection = connections_by_port_[addresses[index].sin_port]) {
-      connection->handler_.OnReceive({&datagram_buffer_[index * 65600], messages[index].msg_len});
-    }
-  }
 }
 
 // A pipe can be read only once. The last password also stays while the file is being replaced.
@@ -359,23 +274,11 @@ void TcpNetwork::WaitForEvents(Instant spin_end, Instant end) {
 }
 
 void TcpNetwork::DispatchEvents() {
-  if (receive_method_ != Method::kDefault) {
-    for (const epoll_event& event : std::span(events_).first(event_count_)) {
-      if (event.data.fd == interrupt_event_.Get() || event.events != EPOLLIN) continue;
-      TcpConnection* const connection = connections_[event.data.fd];
-      if (connection == nullptr || !connection->is_connected_) continue;
-      const std::span<char> space = connection->input_.Reserve(connection->receive_bytes_);
-      transfers_.push_back({event.data.fd, space.data(), space.size(), &connection->received_size_});
-    }
-    batcher_.Run(receive_method_, /*is_send=*/false, transfers_);
-  }
   for (const epoll_event& event : std::span(events_).first(std::exchange(event_count_, 0))) {
     const int descriptor = event.data.fd;
     if (descriptor == interrupt_event_.Get()) {
       eventfd_t count = 0;
       eventfd_read(descriptor, &count);
-    } else if (descriptor == udp_socket_.Get()) {
-      ReceiveDatagrams();
     } else if (TcpConnection* const connection = connections_[descriptor]) {
       connection->HandleEvents(event.events);
     }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <netinet/in.h>
 #include <sys/epoll.h>
 
 #include <array>
@@ -15,7 +14,6 @@
 #include "client/environment.h"
 #include "client/reloading_tls_context.h"
 #include "client/send_queue.h"
-#include "client/transport_prototypes.h"
 #include "slotkv/client.h"
 
 namespace slotkv::client {
@@ -41,27 +39,11 @@ class TcpNetwork final : public Environment {
   void Interrupt();
 
   // Returns whether output was queued since the last call. If so, call SendQueue::Send().
-  bool TakeSendRequest() {
-    if (!batched_connections_.empty()) SendBatch();
-    return std::exchange(has_new_output_, false);
-  }
+  bool TakeSendRequest() { return std::exchange(has_new_output_, false); }
   SendQueue& GetSendQueue() { return send_queue_; }
 
  private:
   class TcpConnection;
-
-  void SendBatch();
-  void ReceiveDatagrams();
-
-  const Method send_method_ = ReadMethod("SLOTKV_SEND");
-  const Method receive_method_ = ReadMethod("SLOTKV_RECEIVE");
-  TransferBatcher batcher_;
-  std::vector<Transfer> transfers_;
-  std::vector<TcpConnection*> batched_connections_;
-  FileDescriptor udp_socket_;
-  sockaddr_in udp_address_{};  // Also of the TCP sockets, which tells the node where to reply.
-  std::vector<TcpConnection*> connections_by_port_;
-  std::vector<char> datagram_buffer_;
 
   const std::string password_file_;
   std::optional<ReloadingTlsContext> tls_context_;

@@ -1,6 +1,5 @@
 #include "io/uring_listener.h"
 
-#include <netinet/in.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -69,20 +68,6 @@ void UringListener::OnCompletion(int /*result*/, bool /*is_last*/) {
   StartPoll();
   if (!socket.IsValid()) return;
   is_failing_ = false;
-  // Prototype: a client at 127.0.0.2 also gets a session over a connected UDP socket.
-  sockaddr_in local{};
-  sockaddr_in remote{};
-  socklen_t size = sizeof(local);
-  getsockname(socket.Get(), reinterpret_cast<sockaddr*>(&local), &size);
-  getpeername(socket.Get(), reinterpret_cast<sockaddr*>(&remote), &size);
-  if (remote.sin_addr.s_addr == htonl(INADDR_LOOPBACK + 1)) {
-    FileDescriptor udp_socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
-    const int enabled = 1;
-    setsockopt(udp_socket.Get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-    SLOTKV_CHECK(bind(udp_socket.Get(), reinterpret_cast<sockaddr*>(&local), size) == 0 &&
-                 connect(udp_socket.Get(), reinterpret_cast<sockaddr*>(&remote), size) == 0);
-    on_accept_(std::make_unique<KernelSocket>(std::move(udp_socket)));
-  }
   on_accept_(std::make_unique<KernelSocket>(std::move(socket)));
 }
 

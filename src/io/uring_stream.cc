@@ -35,10 +35,6 @@ UringStream::UringStream(StreamContext& context, StreamHandler& handler)
 
 void UringStream::Adopt(KernelSocket& socket) {
   descriptor_ = std::move(socket.descriptor);
-  int type = 0;
-  socklen_t type_size = sizeof(type);
-  getsockopt(descriptor_.Get(), SOL_SOCKET, SO_TYPE, &type, &type_size);
-  has_hung_up_ = type == SOCK_DGRAM;  // Prototype: a short read does not mean an empty socket.
   RestoreState(socket);
   if (descriptor_.IsValid()) StartPoll();
 }
