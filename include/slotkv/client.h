@@ -112,6 +112,9 @@ struct ClientOptions {
   // throw.
   std::function<bool()> is_interrupted;
   FollowerReads follower_reads = FollowerReads::kHotSlots;
+  // For each of `io_thread_count`: threads that sleep until requests for at least 16 nodes are
+  // waiting, and then share the sends. Fewer use less CPU time; more shorten a batch.
+  size_t send_thread_count = 3;
 };
 
 class ClientError : public std::runtime_error {

@@ -13,6 +13,7 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kMaxIoThreadCount = 256;
+constexpr size_t kMaxSendThreadCount = 16;
 
 // Limits `timeout` to a range in which deadlines cannot overflow.
 std::chrono::microseconds ClampTimeout(std::chrono::microseconds timeout) {
@@ -85,6 +86,10 @@ class Client::Implementation {
     if (options.io_thread_count > kMaxIoThreadCount) {
       throw ClientError(fmt::format("io_thread_count is {}; the limit is {}",
                                     options.io_thread_count, kMaxIoThreadCount));
+    }
+    if (options.send_thread_count > kMaxSendThreadCount) {
+      throw ClientError(fmt::format("send_thread_count is {}; the limit is {}",
+                                    options.send_thread_count, kMaxSendThreadCount));
     }
     if (!options.password_file.empty()) options.password = ReadPassword(options);
     options.timeout = timeout_;

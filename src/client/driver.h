@@ -73,7 +73,7 @@ class Driver {
 
   const Duration spin_duration_;
   const std::function<bool()> is_interrupted_;
-  std::mutex mutex_;  // Guards all fields below. Not held during waits, sends or completions.
+  std::mutex mutex_;  // Guards all fields below. Not held during waits, socket I/O or completions.
   TcpNetwork network_;
   Core core_;
   bool has_poller_ = false;

@@ -16,7 +16,7 @@ constexpr int kMaxConsecutiveSends = 4;
 // Consumes what the socket accepts. After an error, the receiving thread reads the end of input.
 void SendBytes(int descriptor, ByteQueue& output) {
   const std::string_view bytes = output.GetContents();
-  const ssize_t size = send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const ssize_t size = send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
   if (size >= 0) {
     output.Consume(size);
   } else if (errno != EAGAIN && errno != EINTR) {
@@ -111,7 +111,7 @@ void SendQueue::SendNext(Lock& lock) {
 
 void SendQueue::SetEvents(const Socket& socket, uint32_t events) const {
   const int descriptor = socket.GetDescriptor();
-  epoll_event event{.events = events, .data = {.fd = descriptor}};
+  epoll_event event{.events = events, .data = {.ptr = socket.event_data_}};
   if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_MOD, descriptor, &event) != 0) {
     shutdown(descriptor, SHUT_RDWR);
   }

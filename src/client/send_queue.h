@@ -23,11 +23,12 @@ namespace slotkv::client {
 // Threads: every method is thread-safe.
 class SendQueue {
  public:
-  // A non-blocking socket and its unsent output. Shared ownership keeps the descriptor from being
+  // A socket and its unsent output. Shared ownership keeps the descriptor from being
   // reused during a send().
   class Socket {
    public:
-    explicit Socket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+    Socket(FileDescriptor descriptor, void* event_data)
+        : descriptor_(std::move(descriptor)), event_data_(event_data) {}
     int GetDescriptor() const { return descriptor_.Get(); }
 
    private:
@@ -35,6 +36,7 @@ class SendQueue {
     enum class State { kIdle, kQueuedOrSending, kAwaitingEvent, kClosed };
 
     const FileDescriptor descriptor_;
+    void* const event_data_;
     State state_ = State::kIdle;
     ByteQueue new_output_;
     ByteQueue current_output_;  // Precedes `new_output_`. Its sender uses it without the mutex.
@@ -43,13 +45,13 @@ class SendQueue {
   // A thread is woken only for this many sends, which outweigh the cost and delay of its wake-up.
   static constexpr size_t kMinSocketsPerThread = 8;
 
-  // Each socket must be in `epoll_descriptor` with EPOLLIN, and with its descriptor as the data.
+  // Each socket must be in `epoll_descriptor` with EPOLLIN and its `event_data`, until Close().
   SendQueue(int epoll_descriptor, size_t thread_count);
   ~SendQueue() { StopThreads(); }
 
   // Takes all of `output`. The caller must call Send() afterwards.
   void Add(const std::shared_ptr<Socket>& socket, ByteQueue& output);
-  // Handles EPOLLOUT, for which a socket waits if it is full. The caller must call Send() afterwards.
+  // Handles EPOLLOUT, for which a full socket waits. The caller must call Send() afterwards.
   void Resume(const std::shared_ptr<Socket>& socket);
   // Discards the output that no thread has begun to send.
   void Close(Socket& socket);

@@ -22,13 +22,12 @@
 namespace slotkv::client {
 namespace {
 
-std::string DescribeErrno() { return std::generic_category().message(errno); }
+std::string DescribeErrno(int error = errno) { return std::generic_category().message(error); }
 
-bool IsErrnoTransient() { return errno == EAGAIN || errno == EINTR; }
+bool IsErrnoTransient(int error = errno) { return error == EAGAIN || error == EINTR; }
 
 }  // namespace
 
-// Tolerates events that were meant for an earlier connection with the same file descriptor.
 class TcpNetwork::TcpConnection final : public Connection {
  public:
   TcpConnection(TcpNetwork& network, const std::string& address, ConnectionHandler& handler)
@@ -61,23 +60,26 @@ class TcpNetwork::TcpConnection final : public Connection {
     network_.has_new_output_ = true;
   }
 
+  // Uses only fields that Flush() does not change.
+  void ReceiveInput(uint32_t events) {
+    if (is_connected_ && (events & ~EPOLLOUT) != 0) receive_result_ = ReceiveBytes();
+  }
+
   void HandleEvents(uint32_t events) {
     if (socket_ == nullptr) {
       if (resolution_->is_done) ConnectToResolvedAddresses();
       return;
     }
+    if (!is_connected_) return SendFirstOutput();
     if ((events & ~EPOLLOUT) != 0) {
       network_.dispatching_connection_ = this;
       TcpNetwork& network = network_;
-      ReceiveInput();
+      HandleInput();
       if (network.dispatching_connection_ == nullptr) return;
     }
-    if ((events & EPOLLOUT) == 0 || socket_ == nullptr) return;
-    if (is_connected_) {
+    if ((events & EPOLLOUT) != 0 && is_connected_) {
       network_.send_queue_.Resume(socket_);
       network_.has_new_output_ = true;
-    } else {
-      SendFirstOutput();
     }
   }
 
@@ -103,7 +105,7 @@ class TcpNetwork::TcpConnection final : public Connection {
     for (; next_address_ != nullptr; reason = DescribeErrno()) {
       const addrinfo& address = *std::exchange(next_address_, next_address_->ai_next);
       socket_ = std::make_shared<SendQueue::Socket>(
-          FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)));
+          FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)), this);
       const int descriptor = socket_->GetDescriptor();
       const int enabled = 1;
       if (descriptor >= 0 &&
@@ -138,7 +140,7 @@ class TcpNetwork::TcpConnection final : public Connection {
     return tls_->GetSocketOutput();
   }
 
-  // Only a successful send() proves that the address was reached, since an event may be stale.
+  // The send() also returns the error of a failed connect().
   void SendFirstOutput() {
     ByteQueue& queue = EncryptOutput();
     const std::string_view output = queue.GetContents();
@@ -154,25 +156,31 @@ class TcpNetwork::TcpConnection final : public Connection {
     Flush();
   }
 
-  // The handler may destroy this connection.
-  void ReceiveInput() {
+  // Returns the number of new bytes, 0 at the end of input, or a negated errno.
+  ssize_t ReceiveBytes() {
     ByteQueue& queue = tls_ != nullptr ? tls_->GetSocketInput() : input_;
     const std::span<char> space = queue.Reserve(receive_bytes_);
     const ssize_t size = recv(socket_->GetDescriptor(), space.data(), space.size(), 0);
-    if (size > 0) {
-      queue.Commit(size);
-      // A poll reads each connection once, so the size of a read must follow the rate of replies.
-      if (static_cast<size_t>(size) == space.size()) {
-        receive_bytes_ = std::min(2 * receive_bytes_, kMaxReceiveBytes);
-      }
+    if (size < 0) return -errno;
+    queue.Commit(size);
+    // A poll reads each connection once, so the size of a read must follow the rate of replies.
+    if (static_cast<size_t>(size) == space.size()) {
+      receive_bytes_ = std::min(2 * receive_bytes_, kMaxReceiveBytes);
+    }
+    return size;
+  }
+
+  // The handler may destroy this connection.
+  void HandleInput() {
+    if (receive_result_ > 0) {
       if (tls_ != nullptr && !DecryptInput()) return;
       const TcpNetwork& network = network_;
       const size_t consumed_size = handler_.OnReceive(input_.GetContents());
       if (network.dispatching_connection_ != nullptr) input_.Consume(consumed_size);
-    } else if (size == 0) {
-      HandleFailure("the other side closed the connection");
-    } else if (!IsErrnoTransient()) {
-      HandleFailure(DescribeErrno());
+    } else if (receive_result_ == 0) {
+      Fail("the other side closed the connection");
+    } else if (const int error = static_cast<int>(-receive_result_); !IsErrnoTransient(error)) {
+      Fail(DescribeErrno(error));
     }
   }
 
@@ -193,7 +201,7 @@ class TcpNetwork::TcpConnection final : public Connection {
   // Requires: no other descriptor is watched.
   void Watch(int descriptor, uint32_t events) {
     if (events == watched_events_) return;
-    epoll_event event{.events = events, .data = {.fd = descriptor}};
+    epoll_event event{.events = events, .data = {.ptr = this}};
     const int operation = watched_descriptor_ < 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
     if (epoll_ctl(network_.epoll_.Get(), operation, descriptor, &event) != 0) {
       Fail(DescribeErrno());
@@ -201,15 +209,12 @@ class TcpNetwork::TcpConnection final : public Connection {
     }
     watched_descriptor_ = descriptor;
     watched_events_ = events;
-    std::vector<TcpConnection*>& connections = network_.connections_;
-    connections.resize(std::max<size_t>(connections.size(), descriptor + 1));
-    connections[descriptor] = this;
   }
 
   void StopWatching() {
     if (watched_descriptor_ < 0) return;
     epoll_ctl(network_.epoll_.Get(), EPOLL_CTL_DEL, watched_descriptor_, nullptr);
-    network_.connections_[std::exchange(watched_descriptor_, -1)] = nullptr;
+    watched_descriptor_ = -1;
     watched_events_ = 0;
   }
 
@@ -222,6 +227,7 @@ class TcpNetwork::TcpConnection final : public Connection {
   int watched_descriptor_ = -1;
   uint32_t watched_events_ = 0;
   size_t receive_bytes_ = kMinReceiveBytes;
+  ssize_t receive_result_ = 0;  // Of ReceiveBytes(), for the event that is being handled.
   ByteQueue input_;
   ByteQueue output_;
   std::unique_ptr<tls::ClientSession> tls_;  // Null for plaintext.
@@ -233,8 +239,8 @@ TcpNetwork::TcpNetwork(const ClientOptions& options)
     : password_file_(options.password_file),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       interrupt_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      send_queue_(epoll_.Get(), options.io_thread_count > 0 ? 3 : 0) {
-  epoll_event event{.events = EPOLLIN, .data = {.fd = interrupt_event_.Get()}};
+      send_queue_(epoll_.Get(), options.io_thread_count > 0 ? options.send_thread_count : 0) {
+  epoll_event event{.events = EPOLLIN, .data = {.ptr = nullptr}};
   if (epoll_.Get() < 0 || interrupt_event_.Get() < 0 ||
       epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, interrupt_event_.Get(), &event) != 0) {
     throw ClientError(fmt::format("cannot create an epoll instance: {}", DescribeErrno()));
@@ -261,7 +267,7 @@ void TcpNetwork::WaitForEvents(Instant spin_end, Instant end) {
   while (true) {
     const int count = epoll_wait(epoll_.Get(), events_.data(), static_cast<int>(events_.size()), 0);
     event_count_ = std::max(count, 0);
-    if (count > 0) return;
+    if (count > 0) break;
     const Instant now = GetTime();
     if (now >= end) return;
     if (now < spin_end) continue;
@@ -271,18 +277,23 @@ void TcpNetwork::WaitForEvents(Instant spin_end, Instant end) {
     pollfd descriptor{.fd = epoll_.Get(), .events = POLLIN};
     ppoll(&descriptor, 1, &timeout, nullptr);
   }
+  for (const epoll_event& event : GetEvents()) {
+    if (auto* const connection = static_cast<TcpConnection*>(event.data.ptr)) {
+      connection->ReceiveInput(event.events);
+    }
+  }
 }
 
 void TcpNetwork::DispatchEvents() {
-  for (const epoll_event& event : std::span(events_).first(std::exchange(event_count_, 0))) {
-    const int descriptor = event.data.fd;
-    if (descriptor == interrupt_event_.Get()) {
-      eventfd_t count = 0;
-      eventfd_read(descriptor, &count);
-    } else if (TcpConnection* const connection = connections_[descriptor]) {
+  for (const epoll_event& event : GetEvents()) {
+    if (auto* const connection = static_cast<TcpConnection*>(event.data.ptr)) {
       connection->HandleEvents(event.events);
+    } else {
+      eventfd_t count = 0;
+      eventfd_read(interrupt_event_.Get(), &count);
     }
   }
+  event_count_ = 0;
   while (!failed_connections_.empty()) {
     TcpConnection* const connection = failed_connections_.back();
     failed_connections_.pop_back();

@@ -176,6 +176,7 @@ int RunCommand(int argument_count, char** arguments) {
   app.add_option("--seconds", settings.seconds, "Measured time")->check(CLI::Range(0.1, 3600.0));
   app.add_option("--io-threads", settings.client.io_thread_count, "io_thread_count")
       ->check(CLI::PositiveNumber);
+  app.add_option("--send-threads", settings.client.send_thread_count, "send_thread_count");
   app.add_option("--spin-us", spin_us, "spin_duration; polling counts as CPU time");
   app.add_option("--follower-reads", settings.client.follower_reads, "off, hot or all")
       ->transform(CLI::CheckedTransformer(modes));
