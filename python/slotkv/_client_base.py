@@ -38,6 +38,7 @@ class ClientBase:
         io_thread_count: int = 1,
         spin_duration: float = 200e-6,
         follower_reads: FollowerReads | None = None,
+        send_thread_count: int = 3,
     ) -> None:
         """
         seeds: HOST:PORT of one or more nodes, as a list or separated by commas.
@@ -47,6 +48,7 @@ class ClientBase:
         io_thread_count: Background threads. Each has its own connection to each node.
         spin_duration: Seconds for which a waiting thread busy-polls before it sleeps.
         follower_reads: Which gets may go to a follower. By default, as in the C++ client.
+        send_thread_count: Threads, per I/O thread, that share the sends of a batch for many nodes.
         """
         seed_list = seeds.split(",") if isinstance(seeds, str) else list(seeds)
         # These checks precede the native module's, whose message would quote the password.
@@ -56,6 +58,8 @@ class ClientBase:
             raise TypeError(f"tls must be a slotkv.TlsOptions or None, not {type(tls).__name__}")
         if not 1 <= operator.index(io_thread_count) <= 256:
             raise ValueError(f"io_thread_count is {io_thread_count}; it must be 1 to 256")
+        if not 0 <= operator.index(send_thread_count) <= 16:
+            raise ValueError(f"send_thread_count is {send_thread_count}; it must be 0 to 16")
         choices = get_args(FollowerReads)
         if follower_reads is not None and follower_reads not in choices:
             raise ValueError(f"follower_reads is {follower_reads!r}; it must be one of {choices}")
@@ -70,6 +74,7 @@ class ClientBase:
             io_thread_count,
             float(spin_duration),
             None if follower_reads is None else choices.index(follower_reads),
+            send_thread_count,
         )
         self._session = Session(connection_arguments, float(spin_duration))
         if self._should_connect_at_once:

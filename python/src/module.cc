@@ -90,13 +90,15 @@ std::unique_ptr<Connection> Connect(std::vector<std::string> seeds, std::string 
                                     std::string password_file,
                                     std::optional<std::array<std::string, 4>> tls, double timeout,
                                     size_t io_thread_count, double spin_duration,
-                                    std::optional<uint8_t> follower_reads) {
+                                    std::optional<uint8_t> follower_reads,
+                                    size_t send_thread_count) {
   ClientOptions options{.seeds = std::move(seeds),
                         .password = std::move(password),
                         .timeout = ConvertSeconds(timeout, "timeout"),
                         .io_thread_count = io_thread_count,
                         .spin_duration = ConvertSeconds(spin_duration, "spin_duration"),
-                        .password_file = std::move(password_file)};
+                        .password_file = std::move(password_file),
+                        .send_thread_count = send_thread_count};
   if (tls) options.tls = {(*tls)[0], (*tls)[1], (*tls)[2], (*tls)[3]};
   if (follower_reads) options.follower_reads = static_cast<FollowerReads>(*follower_reads);
   return std::make_unique<Connection>(std::move(options));

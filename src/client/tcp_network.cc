@@ -105,13 +105,13 @@ class TcpNetwork::TcpConnection final : public Connection {
     for (; next_address_ != nullptr; reason = DescribeErrno()) {
       const addrinfo& address = *std::exchange(next_address_, next_address_->ai_next);
       socket_ = std::make_shared<SendQueue::Socket>(
-          FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)), this);
+          FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+          this);
       const int descriptor = socket_->GetDescriptor();
       const int enabled = 1;
       if (descriptor >= 0 &&
           setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) == 0 &&
-          (connect(descriptor, address.ai_addr, address.ai_addrlen) == 0 ||
-           errno == EINPROGRESS)) {
+          (connect(descriptor, address.ai_addr, address.ai_addrlen) == 0 || errno == EINPROGRESS)) {
         Watch(descriptor, EPOLLIN | EPOLLOUT);
         return;
       }

@@ -22,7 +22,8 @@ struct SocketPair {
 // With SOCK_SEQPACKET, this returns the bytes of exactly one send().
 std::string ReceiveBytes(const SocketPair& pair) {
   std::string bytes(64 * kKiB, '\0');
-  bytes.resize(std::max<ssize_t>(recv(pair.remote.Get(), bytes.data(), bytes.size(), MSG_DONTWAIT), 0));
+  bytes.resize(
+      std::max<ssize_t>(recv(pair.remote.Get(), bytes.data(), bytes.size(), MSG_DONTWAIT), 0));
   return bytes;
 }
 
