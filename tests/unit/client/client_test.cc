@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <future>
 #include <mutex>
+#include <numeric>
 #include <thread>
 
 #include "client/tcp_network.h"
@@ -58,6 +59,12 @@ class ScriptedServer {
     return {{GetAddress("127.0.0.1")}, "secret", seconds(60), io_thread_count};
   }
   std::string GetAddress(std::string_view host) const { return fmt::format("{}:{}", host, port_); }
+  // Makes the routing table divide the slots among `servers`.
+  void SetLeaders(std::span<const ScriptedServer> servers) {
+    const std::lock_guard lock(mutex_);
+    for (const ScriptedServer& server : servers)
+      addresses_.push_back(server.GetAddress("127.0.0.1"));
+  }
 
  private:
   void AcceptConnections() {
@@ -82,15 +89,18 @@ class ScriptedServer {
 
   // Returns false to close the connection.
   bool AppendReplies(const RequestFrame& frame, std::string& output) {
+    const std::lock_guard lock(mutex_);
     const uint32_t tag = frame.header.tag;
     if (frame.header.type == FrameType::kHello) {
       output += frame.body == "secret"
                     ? EncodeHelloReply(1)
                     : EncodeError(tag, protocol::ErrorCode::kUnauthenticated, "wrong password");
     } else if (frame.header.type == FrameType::kGetRoutes) {
-      output += EncodeRoutes(1, {GetAddress(routed_host_)}, {0});
+      if (addresses_.empty()) addresses_ = {GetAddress(routed_host_)};
+      std::vector<NodeId> leaders(addresses_.size());
+      std::iota(leaders.begin(), leaders.end(), 0);
+      output += EncodeRoutes(1, addresses_, leaders);
     }
-    const std::lock_guard lock(mutex_);
     for (size_t index = 0; index < frame.items.size(); ++index) {
       const RequestItem& item = frame.items[index];
       if (item.key == "silent") continue;
@@ -115,6 +125,7 @@ class ScriptedServer {
   FileDescriptor listener_;
   uint16_t port_ = 0;
   std::mutex mutex_;
+  std::vector<std::string> addresses_;
   std::map<std::string, std::optional<std::string>> values_;
   std::jthread accept_thread_;
 };
@@ -307,6 +318,45 @@ TEST_P(ClientThreadingTest, ServesSynchronousAndAsynchronousCallersAtOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(IoThreadCounts, ClientThreadingTest, testing::Values(0, 1, 2));
+
+TEST(ClientTest, RefusesTooManySendThreads) {
+  EXPECT_THAT([] { Client({.seeds = {"no-port"}, .send_thread_count = 17}); },
+              ThrowsMessage<ClientError>(HasSubstr("send_thread_count is 17; the limit is 16")));
+}
+
+class ClientFanoutTest : public testing::TestWithParam<size_t> {};
+
+TEST_P(ClientFanoutTest, ConcurrentBatchesReadTheirWritesWhileConnectionsClose) {
+  std::array<ScriptedServer, 5 * SendQueue::kMinSocketsPerThread> servers;
+  servers.front().SetLeaders(servers);
+  ClientOptions options = servers.front().MakeClientOptions();
+  options.send_thread_count = GetParam();
+  Client client(options);
+  const auto run_caller = [&](const std::string& prefix) {
+    std::array<std::string, 100> keys;
+    std::array<std::string, keys.size()> values;
+    for (size_t index = 0; index < keys.size(); ++index)
+      keys[index] = prefix + std::to_string(index);
+    for (int round = 0; round < 20; ++round) {
+      const std::string expected_value = prefix + std::to_string(round);
+      std::vector<WriteItem> writes = {{"reset", expected_value}};
+      std::vector<GetItem> gets;
+      for (size_t index = 0; index < keys.size(); ++index) {
+        writes.push_back({keys[index], expected_value});
+        gets.push_back({.key = keys[index], .value_output = &values[index]});
+      }
+      std::promise<void> done;
+      client.WriteBatchAsync(writes, [&] { done.set_value(); });
+      done.get_future().wait();
+      client.GetBatch(gets);
+      ASSERT_THAT(values, testing::Each(expected_value));
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (const char* const prefix : {"a", "b", "c", "d"}) threads.emplace_back(run_caller, prefix);
+}
+
+INSTANTIATE_TEST_SUITE_P(SendThreadCounts, ClientFanoutTest, testing::Values(0, 1, 3));
 
 }  // namespace
 }  // namespace slotkv::client
