@@ -58,7 +58,8 @@ Driver::Driver(const ClientOptions& options)
 
 void Driver::Execute(const Batch& batch) {
   Waiter waiter;
-  Lock lock(mutex_);
+  Lock lock(mutex_, std::defer_lock);
+  AcquireLock(lock);
   if (!SubmitLocked(batch, waiter)) return;
   SendOutput(lock, /*is_idle=*/true);
   Instant check_time = GetInterruptCheckTime();
@@ -74,7 +75,8 @@ void Driver::Execute(const Batch& batch) {
 }
 
 void Driver::Submit(const Batch& batch, Client::Completion on_done) {
-  Lock lock(mutex_);
+  Lock lock(mutex_, std::defer_lock);
+  AcquireLock(lock);
   if (free_batches_.empty()) {
     free_batches_.emplace_front(*this);
     free_batches_.front().position = free_batches_.begin();
@@ -95,7 +97,8 @@ void Driver::Submit(const Batch& batch, Client::Completion on_done) {
 
 void Driver::Poll(Duration max_wait) {
   const Instant end = network_.GetTime() + max_wait;
-  Lock lock(mutex_);
+  Lock lock(mutex_, std::defer_lock);
+  AcquireLock(lock);
   if (!has_poller_) {
     PollOnce(lock, end);
   } else if (max_wait > Duration::zero()) {
@@ -120,6 +123,16 @@ void Driver::Stop() {
   RunCompletions(lock);
 }
 
+void Driver::AcquireLock(Lock& lock) const {
+  if (lock.try_lock()) return;
+  const Instant spin_end = network_.GetTime() + spin_duration_;
+  while (network_.GetTime() < spin_end) {
+    std::this_thread::yield();
+    if (lock.try_lock()) return;
+  }
+  lock.lock();
+}
+
 bool Driver::SubmitLocked(const Batch& batch, BatchObserver& observer) {
   const bool is_running = core_.Submit(batch, observer);
   if (has_poller_ && core_.GetTimerTime() < poll_end_) {
@@ -133,7 +146,7 @@ void Driver::SendOutput(Lock& lock, bool is_idle) {
   if (!network_.TakeSendRequest()) return;
   lock.unlock();
   network_.GetSendQueue().Send(is_idle);
-  lock.lock();
+  AcquireLock(lock);
 }
 
 void Driver::PollOnce(Lock& lock, Instant end) {
@@ -142,7 +155,7 @@ void Driver::PollOnce(Lock& lock, Instant end) {
   poll_end_ = end;
   lock.unlock();
   network_.WaitForEvents(network_.GetTime() + spin_duration_, end);
-  lock.lock();
+  AcquireLock(lock);
   has_poller_ = false;
   network_.DispatchEvents();
   if (network_.GetTime() >= core_.GetTimerTime()) core_.HandleTimers();
@@ -156,7 +169,7 @@ void Driver::WaitForSignal(Lock& lock, Waiter& waiter, Instant end) {
   lock.unlock();
   const Instant spin_end = std::min(end, network_.GetTime() + spin_duration_);
   while (!is_signalled() && network_.GetTime() < spin_end) std::this_thread::yield();
-  lock.lock();
+  AcquireLock(lock);
   waiter.condition.wait_until(lock, end, is_signalled);
 }
 
@@ -186,7 +199,7 @@ bool Driver::CheckInterrupt(Lock& lock, Instant& check_time) {
   HandOverPolling();
   lock.unlock();
   const bool is_interrupted = is_interrupted_();
-  lock.lock();
+  AcquireLock(lock);
   check_time = GetInterruptCheckTime();
   return is_interrupted;
 }
@@ -197,7 +210,7 @@ void Driver::RunCompletions(Lock& lock) {
     free_batches_.splice(free_batches_.begin(), finished_batches_, finished_batches_.begin());
     lock.unlock();
     InvokeCompletion(std::move(on_done));
-    lock.lock();
+    AcquireLock(lock);
   }
 }
 

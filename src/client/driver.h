@@ -53,6 +53,9 @@ class Driver {
     Client::Completion on_done;
   };
 
+  // Polls the mutex for up to `spin_duration_` before it sleeps. A sleeping thread costs the holder
+  // a wake-up, which takes longer than most critical sections.
+  void AcquireLock(Lock& lock) const;
   bool SubmitLocked(const Batch& batch, BatchObserver& observer);
   // Sends what the core has queued since `lock` was acquired, and releases `lock` meanwhile.
   void SendOutput(Lock& lock, bool is_idle);
