@@ -23,7 +23,6 @@
 namespace slotkv::replication {
 namespace {
 
-constexpr size_t kMaxBatchesPerSweepTask = 1;
 // A sweep of held writes stops after this many slots that are still congested.
 constexpr size_t kMaxCongestedSlotsPerSweep = 16;
 // Slots tend to reach a step together, and each batch of reports costs a map version.
@@ -113,11 +112,7 @@ void Replicator::Poll() {
   if (context_.map != nullptr) pressure_exchange_.Update();
   SubmitReports(now);
 
-  context_.RequestPoll(
-      std::min({map_applier_.HasWork() ? now : Instant::max(), context_.durable_sweep.GetDueTime(),
-                context_.congestion_sweep.GetDueTime(), context_.commit_notice_sweep.GetDueTime(),
-                context_.reconfiguration_sweep.GetDueTime(), context_.retry_sweep.GetDueTime(),
-                pressure_exchange_.GetDueTime()}));
+  context_.RequestPoll(map_applier_.HasWork() ? now : pressure_exchange_.GetDueTime());
 }
 
 void Replicator::PollReadLeases(Instant now) {
@@ -128,9 +123,7 @@ void Replicator::PollReadLeases(Instant now) {
     if (TickGrantees(context_, replica)) ResumeAfterGrantees(context_, replica);
   });
   PollHeldLeases(context_, now);
-  context_.RequestPoll(
-      std::min({leases.invalidation_sweep.GetDueTime(), leases.grantee_timeout_sweep.GetDueTime(),
-                leases.held_poll_time}));
+  context_.RequestPoll(leases.held_poll_time);
 }
 
 void Replicator::RequestGrant(SlotId slot) { SendGrantRequest(context_, slot); }
@@ -184,18 +177,17 @@ template <typename Visitor>
 void Replicator::ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit,
                                Committers committers) {
   std::array<SlotId, kPrefetchBatchSize> slots;
-  size_t count = slots.size();
-  for (size_t batch = 0; batch < kMaxBatchesPerSweepTask && count == slots.size(); ++batch) {
-    for (count = 0; count < slots.size(); ++count) {
-      const std::optional<SlotId> slot = sweep.PopDue(now);
-      if (!slot) break;
-      slots[count] = *slot;
-    }
-    PrefetchReplicas(context_, std::span(slots).first(count), committers);
-    for (const SlotId slot : std::span(slots).first(count)) {
-      if (Replica* const replica = context_.FindReplica(slot)) visit(*replica);
-    }
+  size_t count = 0;
+  for (; count < slots.size(); ++count) {
+    const std::optional<SlotId> slot = sweep.PopDue(now);
+    if (!slot) break;
+    slots[count] = *slot;
   }
+  PrefetchReplicas(context_, std::span(slots).first(count), committers);
+  for (const SlotId slot : std::span(slots).first(count)) {
+    if (Replica* const replica = context_.FindReplica(slot)) visit(*replica);
+  }
+  context_.RequestPoll(sweep.GetDueTime());
 }
 
 void Replicator::ReleaseCongestedWrites(Instant now) {
