@@ -47,8 +47,9 @@ class PeerHandler {
   // Shows the next messages before they are delivered, so that the handler can prefetch for them.
   // There are at most kPrefetchBatchSize.
   virtual void PreviewPeerMessages(std::span<const std::string_view> /*messages*/) {}
-  // A connection to `endpoint` was established. Earlier messages may have been lost.
-  virtual void OnPeerConnected(PeerEndpoint endpoint) = 0;
+  // A connection to `endpoint` was established. Earlier messages may have been lost. A handler
+  // that repeats its messages on a timer can ignore this.
+  virtual void OnPeerConnected(PeerEndpoint /*endpoint*/) {}
   virtual std::optional<std::string> FindPeerAddress(NodeId node) = 0;
 };
 

@@ -55,8 +55,6 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   void PreviewPeerMessages(std::span<const std::string_view> messages) override {
     replicator_.PreviewMessages(messages);
   }
-  // The replicator's retry tick repeats whatever a broken connection has lost.
-  void OnPeerConnected(io::PeerEndpoint /*endpoint*/) override {}
   std::optional<std::string> FindPeerAddress(NodeId node) override;
 
   io::EventLoop& loop_;
