@@ -101,11 +101,9 @@ TEST(CrashScenarioTest, Garnet2127EveryShortSequenceRecovers) {
   constexpr int kSequenceCount = 5 * 5 * 5 * 5 * 5;
   TestNode node;
   node.CleanSegments(1);
-  node.Stop();
-  const simulation::DiskSnapshot snapshot = node.GetDisk().TakeSnapshot();
+  const simulation::DiskSnapshot snapshot = node.TakeSnapshot();
   for (int number = 0; number < kSequenceCount; ++number) {
-    node.Stop();
-    node.GetDisk().Restore(snapshot);
+    node.RestoreSnapshot(snapshot);
     node.Restart();
     KeyValueMap expected;
     std::string operations;
@@ -121,8 +119,7 @@ TEST(CrashScenarioTest, Garnet2127EveryShortSequenceRecovers) {
       } else {
         const auto mutation =
             operations.back() == 'P' ? EncodePut("key", operations) : EncodeDelete("key");
-        node.Write(kSlot, mutation);
-        ApplyMutations(mutation, expected);
+        node.Write(kSlot, mutation, expected);
       }
     }
     node.Restart();
@@ -138,17 +135,14 @@ TEST(CrashScenarioTest, RaftEngine288CrashAtEveryCleanerIoAndDuringRecovery) {
     const std::string key = std::to_string(i * 7 % 60);
     const auto mutation =
         i % 5 == 4 ? EncodeDelete(key) : EncodePut(key, std::string(300 + i, 'v'));
-    node.Write(kSlot, mutation);
-    ApplyMutations(mutation, expected);
+    node.Write(kSlot, mutation, expected);
   }
   node.WaitForDurableCommits();
-  node.Stop();
-  const simulation::DiskSnapshot snapshot = node.GetDisk().TakeSnapshot();
+  const simulation::DiskSnapshot snapshot = node.TakeSnapshot();
   bool has_crashed = true;
   for (uint64_t operation_count = 1; has_crashed; ++operation_count) {
     const CrashKind kind = operation_count % 2 == 0 ? CrashKind::kProcess : CrashKind::kPowerLoss;
-    node.Stop();
-    node.GetDisk().Restore(snapshot);
+    node.RestoreSnapshot(snapshot);
     node.Restart();
     node.GetDisk().CrashAtOperation(operation_count, kind);
     node.CleanSegments(15);
@@ -234,8 +228,7 @@ TEST(CrashScenarioTest, Etcd5230TornTailIsCutForEverySubsetOfSectors) {
 
   for (uint32_t subset = 0; subset < 16; ++subset) {
     SCOPED_TRACE(subset);
-    node.Stop();
-    node.GetDisk().Restore(before);
+    node.RestoreSnapshot(before);
     for (size_t i = 0; i < offsets.size(); ++i) {
       if ((subset >> i & 1) == 0) continue;
       std::string sector(kSectorBytes, '\0');

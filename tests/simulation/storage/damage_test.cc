@@ -65,19 +65,16 @@ TEST(DamageTest, NoCorruptSectorGivesWrongAnswer) {
     const std::string key = std::to_string(node.world.GetRandom().DrawBelow(kKeyCount));
     const auto mutation =
         i % 4 == 3 ? EncodeDelete(key) : EncodePut(key, std::string(400 + i, 'v'));
-    node.Write(kSlot, mutation);
-    ApplyMutations(mutation, expected);
+    node.Write(kSlot, mutation, expected);
   }
   node.WaitForDurableCommits();
-  node.Stop();
-  const simulation::DiskSnapshot snapshot = node.GetDisk().TakeSnapshot();
+  const simulation::DiskSnapshot snapshot = node.TakeSnapshot();
 
   int damage_count = 0;
   int unreadable_count = 0;
   for (const uint64_t offset : snapshot.files.at(TestNode::kFileName).ListNonZeroSectors()) {
     for (const char filler : {'\0', 'x'}) {
-      node.Stop();
-      node.GetDisk().Restore(snapshot);
+      node.RestoreSnapshot(snapshot);
       node.GetDisk()
           .GetFiles()
           .at(TestNode::kFileName)

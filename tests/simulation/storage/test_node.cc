@@ -98,6 +98,16 @@ void TestNode::Stop(simulation::CrashKind kind) {
   failure = absl::OkStatus();
 }
 
+simulation::DiskSnapshot TestNode::TakeSnapshot() {
+  Stop();
+  return GetDisk().TakeSnapshot();
+}
+
+void TestNode::RestoreSnapshot(const simulation::DiskSnapshot& snapshot) {
+  Stop();
+  GetDisk().Restore(snapshot);
+}
+
 Partition& TestNode::GetPartition() {
   if (!store_) Restart();
   return store_->GetPartition(0);
@@ -137,6 +147,11 @@ Admission TestNode::TryWrite(SlotId slot, std::string_view mutations) {
 
 void TestNode::Write(SlotId slot, std::string_view mutations) {
   Require(TryWrite(slot, mutations) == Admission::kAdmitted || IsCrashed(), "a write is admitted");
+}
+
+void TestNode::Write(SlotId slot, std::string_view mutations, KeyValueMap& expected) {
+  Write(slot, mutations);
+  ApplyMutations(mutations, expected);
 }
 
 void TestNode::CommitDurableEntries(SlotId slot) {

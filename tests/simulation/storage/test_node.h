@@ -46,6 +46,9 @@ class TestNode final : public PartitionListener {
   // Crashes any running process and recovers, which must succeed without damage.
   RecoveryReport Restart(simulation::CrashKind kind = simulation::CrashKind::kPowerLoss);
   void Stop(simulation::CrashKind kind = simulation::CrashKind::kProcess);
+  // These stop the process first.
+  simulation::DiskSnapshot TakeSnapshot();
+  void RestoreSnapshot(const simulation::DiskSnapshot& snapshot);
   bool IsCrashed() const { return process_ && process_->IsCrashed(); }
 
   Store& GetStore() { return *store_; }
@@ -64,6 +67,8 @@ class TestNode final : public PartitionListener {
   // Also commits it.
   Admission TryWrite(SlotId slot, std::string_view mutations);
   void Write(SlotId slot, std::string_view mutations);
+  // Writes `mutations`, and applies them to `expected`.
+  void Write(SlotId slot, std::string_view mutations, KeyValueMap& expected);
   void CommitDurableEntries(SlotId slot);
   void WaitForDurableCommits() { world.RunFor(std::chrono::milliseconds(100)); }
   void AppendToCopy(SlotId slot, std::string_view mutations);
