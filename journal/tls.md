@@ -68,7 +68,7 @@ give the measured processes OpenSSL's defaults with `OPENSSL_CONF=/dev/null`.
 | P-384 | 1,734, 1,515, 1,337 connect within the 5 s timeout |
 
 Single gets during these runs had a p99 of 90 to 93 us (X25519) and 53 to 81 us (P-384), against 93 us and
-48 to 64 us in the same sessions without handshakes.
+48 to 64 us in the same runs without handshakes.
 
 ## The stream
 

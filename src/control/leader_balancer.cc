@@ -54,7 +54,7 @@ class LeaderBalancer::Round {
            loads_.at(node) > kOverloadFactor * mean_load_;
   }
 
-  void RelieveNode(NodeId donor) {
+  void OffloadNode(NodeId donor) {
     const LoadReport& report = GetReport(donor);
     for (const SlotLoad& load : report.slots) {
       if (loads_[donor] <= kBalancedFactor * mean_load_ || !IsWorthMoving(load, report)) return;
@@ -147,7 +147,7 @@ size_t LeaderBalancer::BalanceLoad(SlotMap& map, const Reports& reports, Instant
   for (const auto& [node, entry] : reports) {
     if (!round.IsOverloaded(node) || node_cooldown_ends_.contains(node)) continue;
     const Instant start_time = overload_start_times_.emplace(node, now).first->second;
-    if (now - start_time >= kMinOverloadDuration) round.RelieveNode(node);
+    if (now - start_time >= kMinOverloadDuration) round.OffloadNode(node);
   }
   const std::map<SlotId, NodeId>& new_leaders = round.GetNewLeaders();
   if (new_leaders.empty()) return 0;

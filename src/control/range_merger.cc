@@ -35,8 +35,8 @@ bool MergeRanges(SlotMap& map) {
     joins_previous[index] =
         index > 0 && CanMerge(map, ranges[index - 1].assignment, ranges[index].assignment);
   }
-  const size_t needless_count = std::ranges::count(joins_previous, true);
-  if (needless_count <= used_slot_count / kSlotsPerNeedlessRange) return false;
+  const size_t redundant_count = std::ranges::count(joins_previous, true);
+  if (redundant_count <= used_slot_count / kSlotsPerRedundantRange) return false;
 
   size_t slot_budget = kMaxMergedSlotCount;
   for (size_t begin = 0, end = 1; begin < ranges.size(); begin = end++) {

@@ -6,8 +6,8 @@
 
 namespace slotkv::control {
 
-// The map may have one such needless range for this many slots in use: 256 in all.
-inline constexpr size_t kSlotsPerNeedlessRange = 64;
+// The map may have one such redundant range for this many slots in use: 256 in all.
+inline constexpr size_t kSlotsPerRedundantRange = 64;
 // Writes to the merged slots are held for some milliseconds, so few are merged at a time.
 inline constexpr size_t kMaxMergedSlotCount = 512;
 

@@ -35,7 +35,7 @@ void SlowDiskPolicy::UpdateNodeStates(SlotMap& map, Instant now) {
     const bool is_slow =
         disk.report_count >= kMinSlowReportCount && disk.report_time >= now - kMaxReportGap;
     const bool is_suspended = now < disk.suspension_end_time;
-    if (!map.IsLive(member) || (!is_slow && !is_suspended) || !IsDispensable(map, member, now)) {
+    if (!map.IsLive(member) || (!is_slow && !is_suspended) || !CanSuspend(map, member, now)) {
       continue;
     }
     if (!is_suspended) {
@@ -49,7 +49,7 @@ void SlowDiskPolicy::UpdateNodeStates(SlotMap& map, Instant now) {
   }
 }
 
-bool SlowDiskPolicy::IsDispensable(const SlotMap& map, Member member, Instant now) const {
+bool SlowDiskPolicy::CanSuspend(const SlotMap& map, Member member, Instant now) const {
   const auto is_reliable = [&](Member voter) {
     const auto disk = disks_.find(voter);
     return voter.node != member.node && map.IsLive(voter) &&

@@ -34,7 +34,7 @@ class SlowDiskPolicy {
     Instant suspension_end_time = Instant::min();
   };
 
-  bool IsDispensable(const protocol::SlotMap& map, Member member, Instant now) const;
+  bool CanSuspend(const protocol::SlotMap& map, Member member, Instant now) const;
 
   std::map<Member, DiskState> disks_;
 };

@@ -144,7 +144,7 @@ def test_schema_mismatch_leaves_the_table_unchanged(shared_cluster, tmp_path, ta
     export_table(shared_cluster, tmp_path, table).assert_contents(IDS, ROWS)
 
 
-def test_export_replaces_nothing_by_surprise(shared_cluster, tmp_path, table):
+def test_export_does_not_overwrite_files_by_default(shared_cluster, tmp_path, table):
     import_arrays(shared_cluster, tmp_path, table, IDS, ROWS)
     files = ArrayFiles(tmp_path, "output")
     files.ids.write_text("old")

@@ -228,7 +228,7 @@ TEST(RangeMergerTest, BoundsAMapInWhichEverySlotHasItsOwnEpoch) {
     }
     ASSERT_LE(pending_slot_count, kMaxMergedSlotCount);
   }
-  EXPECT_LE(map.ranges.size(), 3 + kSlotCount / kSlotsPerNeedlessRange);
+  EXPECT_LE(map.ranges.size(), 3 + kSlotCount / kSlotsPerRedundantRange);
   EXPECT_EQ(map.GetAssignment(5).active.epoch, 6);
 }
 

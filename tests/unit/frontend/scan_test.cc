@@ -55,7 +55,7 @@ class ScanTest : public FrontendTest {
   }
 
   // Drops the slot after `delay`, and returns whether the scan then took it for an empty one.
-  bool MistakesDroppedSlotForEmpty(Duration delay) {
+  bool ReportsDroppedSlotAsEmpty(Duration delay) {
     GetNode().SetRoute(kTag, RouteKind::kServe);
     AddKeys(1);
     client_.Send(EncodeScan(slot_));
@@ -66,9 +66,9 @@ class ScanTest : public FrontendTest {
     return page.status == KeyStatus::kOk && page.keys.empty();
   }
 
-  bool MistakesAnyDroppedSlotForEmpty() {
+  bool ReportsAnyDroppedSlotAsEmpty() {
     for (Duration delay = 0us; delay < 400us; delay += 200ns) {
-      if (MistakesDroppedSlotForEmpty(delay)) return true;
+      if (ReportsDroppedSlotAsEmpty(delay)) return true;
     }
     return false;
   }
@@ -135,9 +135,9 @@ TEST_F(ScanTest, RefusesMalformedItems) {
 }
 
 TEST_F(ScanTest, NeverTakesADroppedSlotForAnEmptyOne) {
-  EXPECT_FALSE(MistakesAnyDroppedSlotForEmpty());
+  EXPECT_FALSE(ReportsAnyDroppedSlotAsEmpty());
   const instrumentation::ScopedPlantedBug bug("scan_skips_validation");
-  EXPECT_TRUE(MistakesAnyDroppedSlotForEmpty());
+  EXPECT_TRUE(ReportsAnyDroppedSlotAsEmpty());
 }
 
 }  // namespace
