@@ -22,12 +22,13 @@ void ScheduleLeasePoll(Context& context, Instant time) {
   context.RequestPoll(time);
 }
 
-void SendLeaseRequest(HeldLease& lease, Instant now) {
+void SendLeaseRequest(const Context& context, HeldLease& lease, Instant now) {
   lease.is_awaiting_reply = true;
   lease.request_time = now;
   SendMessage(*lease.peer, ReadLeaseMessage{.header = {MessageType::kLeaseRequest},
                                             .lease_id = lease.id,
-                                            .sequence = ++lease.request_count});
+                                            .sequence = ++lease.request_count,
+                                            .incarnation = context.self.incarnation});
 }
 
 void EndLease(Context& context, HeldLease& lease, Instant now) {
@@ -53,7 +54,7 @@ HeldLease* GetOrRequestLease(Context& context, const Replica& replica, Instant n
     lease.id = ++context.read_leases.last_id;
     lease.deadline = now + kUsableReadLeaseDuration;
     lease.use_time = now;
-    SendLeaseRequest(lease, now);
+    SendLeaseRequest(context, lease, now);
     ScheduleLeasePoll(context, now + kReadLeaseRenewalInterval);
   }
   return lease.phase == Phase::kActive && lease.grantor == replica.leader && now < lease.deadline
@@ -132,7 +133,7 @@ Instant PollActiveLease(Context& context, HeldLease& lease, Instant now) {
   // With one request at a time, a follower that does not hear its leader loses the lease.
   // Renewing slightly early lets the leases of a core share one wake-up.
   if (!lease.is_awaiting_reply && now >= lease.request_time + kReadLeaseRenewalInterval / 2) {
-    SendLeaseRequest(lease, now);
+    SendLeaseRequest(context, lease, now);
   }
   return std::min(lease.deadline, now + kReadLeaseRenewalInterval);
 }
@@ -155,8 +156,9 @@ void SendGrantRequest(Context& context, SlotId slot) {
   ReleaseGrant(*replica);
   replica->grant = std::make_unique<Grant>(*lease, gate, ++context.read_leases.last_id);
   lease->slots.Push(slot);
-  SendMessage(*lease->peer, ReadLeaseMessage{MakeHeader(MessageType::kGrantRequest, *replica),
-                                             lease->id, replica->grant->id});
+  SendMessage(*lease->peer,
+              ReadLeaseMessage{MakeHeader(MessageType::kGrantRequest, *replica), lease->id,
+                               replica->grant->id, 0, context.self.incarnation});
 }
 
 void HandleLeaseReply(Context& context, const io::PeerSender& sender,

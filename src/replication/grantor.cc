@@ -25,8 +25,9 @@ bool HasLease(const Grantee& grantee, Instant now) {
 
 void SendToGrantee(const Replica& replica, const Grantee& grantee, MessageType type,
                    Sequence sequence = 0) {
-  SendMessage(*grantee.peer, ReadLeaseMessage{MakeHeader(type, replica), grantee.lease_id,
-                                              grantee.grant_id, sequence});
+  SendMessage(*grantee.peer,
+              ReadLeaseMessage{MakeHeader(type, replica), grantee.lease_id, grantee.grant_id,
+                               sequence, grantee.member.incarnation});
 }
 
 void RequestInvalidation(const Replica& replica, Grantee& grantee, Sequence sequence) {

@@ -108,11 +108,15 @@ void DispatchReadLeaseMessage(Context& context, const io::PeerSender& sender,
                               const ReadLeaseMessage& message) {
   if (message.header.slot >= kSlotCount) return;
   Replica* const replica = context.FindReplica(message.header.slot);
+  // A link delivers to the newest process of a node, whose IDs start again from 1.
+  const bool is_for_this_process = message.incarnation == context.self.incarnation ||
+                                   SLOTKV_PLANTED_BUG("answer_for_earlier_process");
   switch (message.header.type) {
     case MessageType::kLeaseRequest:
       return HandleLeaseRequest(context, sender, message);
     case MessageType::kLeaseReply:
-      return HandleLeaseReply(context, sender, message);
+      if (is_for_this_process) HandleLeaseReply(context, sender, message);
+      return;
     case MessageType::kGrantRequest:
       return HandleGrantRequest(context, sender, message);
     case MessageType::kInvalidateReply:
@@ -122,7 +126,7 @@ void DispatchReadLeaseMessage(Context& context, const io::PeerSender& sender,
       if (replica == nullptr || !HandleRelease(*replica, sender.member, message)) return;
       return ResumeAfterGrantees(context, *replica);
     default:
-      return HandleGrantorMessage(context, sender, message);
+      if (is_for_this_process) HandleGrantorMessage(context, sender, message);
   }
 }
 

@@ -113,6 +113,8 @@ struct ReadLeaseMessage {
   // kLeaseRequest: the follower's count of such requests. kGrantReply: no later entry has
   // committed. kInvalidate: the last entry to invalidate.
   Sequence sequence = 0;
+  // The follower's, which tells it the IDs of its own process from those of an earlier one.
+  Incarnation incarnation = 0;
 };
 
 static_assert(sizeof(MessageHeader) == 16 && sizeof(AppendMessage) == 64);

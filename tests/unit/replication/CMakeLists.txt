@@ -11,7 +11,7 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             forget_invalidations_of_earlier_grant grant_to_learner keep_grant_in_new_epoch
             keep_grants_of_ended_lease read_invalidated_key release_later_grant
             renew_expired_read_lease renew_read_lease_by_any_process skip_read_lease_check
-            skip_read_lease_wait
+            skip_read_lease_wait answer_for_earlier_process
             condition_fails_early condition_skips_lease_check failed_retry_not_logged
             start_epoch_on_leader_only)
   add_test(NAME ReplicationScenariosCatch.${bug} COMMAND replication_test --gtest_brief=1)

@@ -42,7 +42,9 @@ class FollowerReadTest : public ScenarioFixture {
 
   // Makes follower 1 release its first grant, without the leader having asked.
   void ReleaseGrantOfFollower() {
-    const ReadLeaseMessage revoke{.header = {MessageType::kRevoke}, .grant_id = kFirstGrantId};
+    const ReadLeaseMessage revoke{.header = {MessageType::kRevoke},
+                                  .grant_id = kFirstGrantId,
+                                  .incarnation = GetMember(1).incarnation};
     GetReplicator(1).HandleMessage({GetMember(0)}, AsBytes(revoke));
   }
 
@@ -174,6 +176,16 @@ TEST_F(FollowerReadTest, DelayedReleaseDoesNotEndALaterGrant) {
   ASSERT_EQ(ReadFromFollower(1, "k"), "v1");
   DeliverWithheldMessages(MessageType::kRelease);
   RunFor(milliseconds(1));
+  WithholdAtFollower({MessageType::kAppend, MessageType::kInvalidate});
+  EXPECT_EQ(Write(0, "k", "v2"), std::nullopt);
+}
+
+TEST_F(FollowerReadTest, RevocationForAnEarlierProcessEndsNoGrant) {
+  const ReadLeaseMessage revoke{.header = {MessageType::kRevoke},
+                                .grant_id = kFirstGrantId + 1,
+                                .incarnation = GetMember(1).incarnation - 1};
+  GetReplicator(1).HandleMessage({GetMember(0)}, AsBytes(revoke));
+  RunFor(milliseconds(2));
   WithholdAtFollower({MessageType::kAppend, MessageType::kInvalidate});
   EXPECT_EQ(Write(0, "k", "v2"), std::nullopt);
 }
