@@ -28,3 +28,15 @@ run on a shared machine:
 | All | 0.12 | 0.18 | 0.59 | 3.46 |
 
 I expected the last two rows to need a beam search. Dominance alone was enough.
+
+## Conditional histories
+
+The search for histories with conditions and expiry counts how many operations of unknown outcome each
+order has used, in four kinds. Here dominance was not enough: simulator seed 1137 timed out in the
+check, with 86% of the time in comparisons between undominated counts, which the step budget does not
+count. It was stopped after 31 s of processor time.
+
+The search now keeps two sets of counts per state, those with the smallest sums. An order that it finds
+is valid. If it finds none and has dropped a set, it repeats with eight times as many, so a violation is
+still reported only by a complete search. The whole seed now takes 0.65 s (one run). Merging the counts
+by their minimum was rejected, since that accepts invalid histories.

@@ -8,6 +8,7 @@
 #include <bit>
 #include <deque>
 #include <map>
+#include <numeric>
 #include <tuple>
 
 namespace slotkv::checker {
@@ -19,6 +20,8 @@ constexpr int64_t kOptionalEnd = INT64_MAX;
 constexpr uint64_t kUnseenValue = UINT64_MAX;
 constexpr size_t kNoExpiry = SIZE_MAX;
 constexpr size_t kAnyExpiry = SIZE_MAX - 1;
+constexpr size_t kFirstBeamWidth = 2;
+constexpr size_t kBeamGrowthFactor = 8;
 
 // What an operation of unknown outcome may do, if no other shows that it did.
 enum Effect : uint8_t { kPlainPut, kExpiringPut, kDeletion, kExpiryChange, kEffectCount };
@@ -37,9 +40,15 @@ struct State {
   EffectCounts used_effects{};
 };
 
-// Of the states that differ only in their used effects, keeps those that no other one undercuts.
+// Of the states that differ only in their used effects, keeps those that no other one undercuts:
+// at most `beam_width`, with the fewest used effects.
 class StateSet {
  public:
+  explicit StateSet(size_t beam_width) : beam_width_(beam_width) {}
+
+  // Returns whether a state was dropped only because of `beam_width`.
+  bool IsPruned() const { return is_pruned_; }
+
   // Returns whether `state` was added.
   bool Add(const State& state) {
     const auto is_at_most = [](const EffectCounts& left, const EffectCounts& right) {
@@ -51,7 +60,14 @@ class StateSet {
       return false;
     }
     std::erase_if(known, [&](const auto& other) { return is_at_most(used, other); });
-    known.push_back(used);
+    if (known.size() < beam_width_) {
+      known.push_back(used);
+      return true;
+    }
+    is_pruned_ = true;
+    EffectCounts& largest = *std::ranges::max_element(known, {}, SumCounts);
+    if (SumCounts(largest) <= SumCounts(used)) return false;
+    largest = used;
     return true;
   }
 
@@ -64,6 +80,12 @@ class StateSet {
   }
 
  private:
+  static uint32_t SumCounts(const EffectCounts& counts) {
+    return std::reduce(counts.begin(), counts.end());
+  }
+
+  const size_t beam_width_;
+  bool is_pruned_ = false;
   std::map<std::pair<KeyState, uint64_t>, std::vector<EffectCounts>> counts_;
 };
 
@@ -92,8 +114,14 @@ Effect GetEffect(const Operation& operation) {
 
 class ConditionalSearch {
  public:
-  ConditionalSearch(std::span<const Operation> history, uint64_t step_budget)
-      : history_(history), step_budget_(step_budget), end_times_(history.size(), kOptionalEnd) {}
+  ConditionalSearch(std::span<const Operation> history, uint64_t step_budget, size_t beam_width)
+      : history_(history),
+        step_budget_(step_budget),
+        beam_width_(beam_width),
+        end_times_(history.size(), kOptionalEnd) {}
+
+  // Returns whether Run() has dropped a state, which might explain the violation that it reports.
+  bool IsPruned() const { return is_pruned_; }
 
   CheckResult Run() {
     if (!FindEndTimes()) return {Verdict::kUndecided, "a put has no value, or that of another"};
@@ -166,8 +194,8 @@ class ConditionalSearch {
     for (uint64_t mask = running_mask_; mask != 0; mask &= mask - 1) {
       if (running_[std::countr_zero(mask)] == index) bit = mask & -mask;
     }
-    StateSet visited;
-    StateSet finished;
+    StateSet visited(beam_width_);
+    StateSet finished(beam_width_);
     const auto visit = [&](const State& state) {
       if (visited.Add(state)) states_.push_back(state);
     };
@@ -181,6 +209,7 @@ class ConditionalSearch {
         VisitSuccessors(state, time, visit);
       }
     }
+    is_pruned_ |= visited.IsPruned() || finished.IsPruned();
     running_mask_ &= ~bit;
     states_ = finished.ListStates();
     return !states_.empty();
@@ -262,6 +291,8 @@ class ConditionalSearch {
 
   std::span<const Operation> history_;
   const uint64_t step_budget_;
+  const size_t beam_width_;
+  bool is_pruned_ = false;
   uint64_t step_count_ = 0;
   std::vector<int64_t> end_times_;
   std::array<size_t, kMaxConcurrency> running_{};
@@ -273,7 +304,14 @@ class ConditionalSearch {
 }  // namespace
 
 CheckResult SearchConditionalHistory(std::span<const Operation> history, uint64_t step_budget) {
-  return ConditionalSearch(history, step_budget).Run();
+  // Many operations of unknown outcome give thousands of ways to reach one state, of which any few
+  // usually lead to a valid order. An order that a pruned search finds is valid; its failure to
+  // find one proves nothing.
+  for (size_t beam_width = kFirstBeamWidth;; beam_width *= kBeamGrowthFactor) {
+    ConditionalSearch search(history, step_budget, beam_width);
+    CheckResult result = search.Run();
+    if (result.verdict != Verdict::kViolation || !search.IsPruned()) return result;
+  }
 }
 
 }  // namespace slotkv::checker

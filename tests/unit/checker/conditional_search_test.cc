@@ -23,6 +23,27 @@ std::string Get(int start, int end, const char* value) {
                      start, end, value);
 }
 
+// Each of `presence_count` failed inserts is explained by an expiring put or, at a higher cost, by
+// a put and a delete. The later operations need all `unknown_count` expiring puts.
+std::string BuildHistoryThatNeedsCostliestOrder(int unknown_count, int presence_count) {
+  std::string lines;
+  int value = 0;
+  for (int index = 0; index < unknown_count; ++index) {
+    lines += Write("put", 0, 0, ++value, "", "unknown");
+    lines += Write("put", 0, 0, ++value, R"("expires":[0,1000])", "unknown");
+    lines += Write("delete", 0, 0, 0, "", "unknown");
+  }
+  int time = 1;
+  for (int index = 0; index < presence_count; ++index, time += 2) {
+    lines += Write("put", time, time, ++value, R"("condition":"absent","passed":false)");
+    lines += Get(time + 1, time + 1, "null");
+  }
+  for (int index = 0; index < unknown_count; ++index, ++time) {
+    lines += Write("expire", time, time, 0, R"("condition":"expiring","passed":true)");
+  }
+  return lines;
+}
+
 TEST(ConditionalSearchTest, JudgesHistories) {
   const char* const inserted = R"("condition":"absent","passed":true)";
   const char* const not_inserted = R"("condition":"absent","passed":false)";
@@ -63,6 +84,9 @@ TEST(ConditionalSearchTest, JudgesHistories) {
       {"a persisted key expires", expiring + persist + Get(30, 31, "null"), false},
       {"a kept time is lost",
        expiring + Write("put", 2, 3, 2, R"("keeps_expiry":true)") + Get(30, 31, "2"), false},
+      {"only an order outside the first beam is valid", BuildHistoryThatNeedsCostliestOrder(5, 5),
+       true},
+      {"no beam has a valid order", BuildHistoryThatNeedsCostliestOrder(5, 6), false},
   };
   for (const auto& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);
