@@ -13,7 +13,7 @@ CTEST = ctest --test-dir build/$(1) --parallel $(JOBS) --output-on-failure --no-
 # The sanitizer builds omit what they do not run. ThreadSanitizer runs only tests that have threads.
 SMOKE_PROGRAMS := slotkv slotkv-server slotkv-bench
 TESTS_asan := $(patsubst tests/unit/%/,%_test,$(wildcard tests/unit/*/)) slotkv-simulate
-TESTS_tsan := base_test bench_test client_test index_test io_test
+TESTS_tsan := base_test bench_test client_test index_test io_test replication_test
 LABELS_asan := unit|seeds
 LABELS_tsan := unit
 

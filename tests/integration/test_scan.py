@@ -64,6 +64,7 @@ def test_scan_follows_the_pipelined_writes_before_it(shared_cluster):
     assert (keys_after_set, keys_after_delete) == ([key], [])
 
 
+@pytest.mark.smoke
 def test_long_keys_with_the_largest_values_are_returned(shared_cluster):
     keys = [b"{large}: a key with a digest %d" % index for index in range(8)]
     write_values(shared_cluster, dict.fromkeys(keys, bytes(MAX_VALUE_BYTES)))
@@ -79,6 +80,7 @@ def test_expired_keys_are_omitted(shared_cluster):
     assert scan_keys(shared_cluster, match="expiring:*", count=1000) == sorted(keys[:100])
 
 
+@pytest.mark.smoke
 def test_stable_keys_of_one_slot_survive_splits_merges_and_cleaning(cluster):
     cluster.create(cores=1, disk=128 * MAX_VALUE_BYTES)
     cluster.wait_until_settled()

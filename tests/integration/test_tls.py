@@ -69,6 +69,7 @@ def get_client_errors(cluster, *flags):
                            for command in (["get", "key"], ["cluster", "status"]))]
 
 
+@pytest.mark.smoke
 def test_every_client_works_with_a_local_tls_cluster(cluster):
     ca_path = start_local_tls_cluster(cluster)
     value = os.urandom(MAX_VALUE_BYTES)
@@ -267,6 +268,7 @@ def test_peer_without_a_trusted_certificate_does_not_join(cluster, authority, ot
     cluster.run_cli("put", "key", "value", "--timeout", TIMEOUT_SECONDS)
 
 
+@pytest.mark.smoke
 def test_stalled_handshakes_end_and_exclude_nobody(cluster):
     ca_path = start_local_tls_cluster(cluster)
     hello_output = ssl.MemoryBIO()
