@@ -72,6 +72,10 @@ clients needed 34,000 descriptors and had 20,000. After the fix, no request fail
 - The controller receives one load report per second from each node that has traffic.
 - Each start of a node is one compare-and-swap, so a cold restart is linear in the nodes. Registering
   through the controller would batch them, but a cold cluster has no controller.
+- A cold restart of 200 nodes under clients often stalls on one 8-vCPU machine. I guessed that registration
+  retries overload etcd, and spread them over 20 ms per node of the cluster. None of six runs was then healthy after
+  70 s, against one of six after 50 s before, and the simulated start of 200 nodes took 6.0 s instead of 1.6 s. The
+  change was dropped. The clients' map requests compete for the same processors, and were not profiled.
 - The first run with expiring keys on separate machines failed the checker on one key. A second, on 12
   machines, did too. In it, both late reads came from the client that reads from followers, 9 ms or more after the
   recorder's deadline, and the servers' clocks differed by up to 60 ms. A follower judges expiry by its

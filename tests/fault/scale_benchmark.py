@@ -148,7 +148,7 @@ def check_balance(experiment):
         counts = [node[kind] for node in status["nodes"]]
         mean = statistics.mean(counts)
         print(f"  {kind} per node: {min(counts)} to {max(counts)}, mean {mean:.1f}")
-        assert (1 - MAX_IMBALANCE) * mean <= min(counts) <= max(counts) <= (1 + MAX_IMBALANCE) * mean
+        assert max(abs(count - mean) for count in counts) <= MAX_IMBALANCE * mean
 
 
 def add_two_nodes(experiment):
@@ -241,6 +241,7 @@ def test_hot_slots_of_one_node(experiment, leader_balancing):
     lookups = bench.run_command("run", duration_seconds=4)["lookups"]
     counts = count_reads() - start_counts
     print(f"\nleader_balancing={leader_balancing}: {lookups['per_second']:.0f} lookups/s, "
-          f"latency {lookups['latency_us']}, busiest node {max(counts.values()) / counts.total():.0%}")
+          f"latency {lookups['latency_us']}, "
+          f"busiest node {max(counts.values()) / counts.total():.0%}")
     assert " 0 leaders" in experiment.run_cluster_command("rebalance").stdout.decode()
     assert experiment.get_status(0)["version"] == version
