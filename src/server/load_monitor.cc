@@ -1,6 +1,7 @@
 #include "server/load_monitor.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace slotkv::server {
 
@@ -53,7 +54,7 @@ void LoadMonitor::AddSlotLoads(Duration interval) {
   const double rate_per_sample =
       frontend::SlotSampler::kMeanStride / std::chrono::duration<double>(interval).count();
   const auto compute_rate = [&](uint32_t sample_count) {
-    return static_cast<uint32_t>(sample_count * rate_per_sample + 0.5);
+    return static_cast<uint32_t>(std::lround(sample_count * rate_per_sample));
   };
   std::vector<SlotLoad>& slots = report_.slots;
   for (SlotId slot = 0; slot < kSlotCount; ++slot) {
