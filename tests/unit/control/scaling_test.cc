@@ -83,11 +83,11 @@ TEST(PlacementTimeTest, DISABLED_PrintsTheTimeOfEachOperation) {
     fmt::print("{} nodes\n", node_count);
     SlotMap map = CreateMap(node_count, 10);
     const auto time_operation = [&](const char* name, const auto& operation) {
-      const SlotMap previous_map = map;
+      const std::string previous_snapshot = EncodeSlotMap(map);
       const auto start_time = std::chrono::steady_clock::now();
       operation();
       ReportFigure(name, (std::chrono::steady_clock::now() - start_time) / 1us);
-      EXPECT_FALSE(map == previous_map);
+      EXPECT_FALSE(EncodeSlotMap(map) == previous_snapshot);
     };
     time_operation("first placement, us", [&] { PlaceInitialSlots(map); });
     time_operation("repair of a node, us", [&] { EvacuateNodes(map, {1}); });
