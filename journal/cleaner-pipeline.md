@@ -39,6 +39,24 @@ measured apart, and even pacing showed no gain in the put p99 that these runs ca
   The p99 of a group commit at 600 k lookups/s fell from 6.0, 3.9 and 5.1 ms to 2.0, 2.4 and 2.2 ms. Partitions with
   less than 128 MiB of memory keep ordinary pages. Setting `glibc.malloc.hugetlb=1` instead changed nothing.
 
+## Paced against unpaced
+
+1 M keys and 125 MiB per node, 7 s of uniform overwrites, then the main job at 150 k lookups/s in alternating runs of 1.5 s,
+each after a restart. Unpaced turns off both the even pacing and the scheduler's pacing by lookup latency. Other processes
+shared the disk (load average 80 to 100), so only large differences count.
+
+| Live data over the disk limit | 50% | 75% | 88% |
+|---|---|---|---|
+| Lookup p99, paced, us | 1,270, 1,810, 2,114 | 1,942, 13,369, 2,023 | 2,523, 2,982, 1,884 |
+| Lookup p99, unpaced | 2,212, 2,007, 2,769 | 1,909, 5,046, 1,491 | 5,243, 3,015, 3,981 |
+| Peak uniform overwrites, k/s per core | 33 | 12 | 6 |
+| Write amplification, uniform | 1.41 | 2.81 | 6.88 |
+| Write amplification, main job, paced | 1.47, 1.37, 1.46 | 2.52, 2.30, 1.78 | 4.53, 4.52, 4.84 |
+
+Pacing was better in each pair at 50% and 88%, and worse in each at 75%. Writers slow down with the disk use and get no
+errors. At 50%, victims are 71% dead; the amplification is slightly above the 1.37 of
+[device-limits.md](device-limits.md), as the larger headroom predicts. With 750 k keys on 1 GiB, it is 1.21 to 1.36.
+
 ## Victim selection
 
 A model with 490 segments of 512 records and one survivor stream gave these write amplifications. `e` is the dead
