@@ -61,7 +61,21 @@ now returns if that node has no replica left.
 ## Clients
 
 A 64 MiB node accepted 1,152 clients, because connections could take half of a 2.25 MiB budget. Nodes
-below about 400 MiB now reserve up to 2.9 MiB more, out of the cache, unless `max_connections` is lower.
+below about 400 MiB now reserve up to 2.9 MiB more, unless `max_connections` is lower.
+
+The reserve was first taken from the store, on the assumption that only the cache would shrink. But the
+index has the same memory. The main job no longer fitted its 128 MiB nodes, and a 64 MiB node that release
+0.1.0 had filled did not start. The reserve now comes from the allowance for the process itself, which is 24 MiB
+with 2 cores, of which mapped files take 15.5. One run each, with 64 MiB, 2 cores and 24-byte values:
+
+| Reserve | Keys accepted | Clients |
+|---|---|---|
+| None (0.1.0) | 282,006 | 1,152 |
+| From the store | 165,685 | 4,096 |
+| From the process's allowance | 277,751 | 4,096 |
+
+With a nearly full index, 3,400 clients and eight writers of 1 MiB values, the peak resident memory was 56 MiB.
+The larger reserve for TLS connections still comes partly from the store.
 
 With 3,400 real clients against 200 named machines, nearly every batch timed out, and each node had only
 2,000 connections. Each connection kept the event descriptor of its host lookup, so a process with 85

@@ -12,6 +12,9 @@ namespace {
 // Every client connects to every node, so even a small node must accept those of a large fleet.
 constexpr size_t kMinConnectionCount = 4096;
 constexpr size_t kMinBytesForConnectionReserve = 32 * kMiB;
+// What the process leaves unused of NodeOptions::process_overhead_bytes. It covers the reserve for
+// plaintext connections, which must not shrink the index: a full one could no longer be recovered.
+constexpr size_t kSpareOverheadBytes = 3 * kMiB;
 
 size_t ComputeConnectionReserve(const NodeOptions& options, size_t frontend_bytes) {
   // TLS connections are larger, so a small node accepts fewer of them.
@@ -48,8 +51,10 @@ absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t cor
   budget.link_window_bytes = std::min(link_bytes / core_count / 4, kMiB);
   // Enough for a node that holds every slot.
   const size_t replica_bytes = std::min(available_bytes / 10, 5 * kMiB);
-  budget.store_bytes = available_bytes - budget.frontend_bytes - budget.connection_reserve_bytes -
-                       link_bytes - replica_bytes - core_count * budget.request_table_bytes;
+  const size_t excess_reserve_bytes =
+      std::max(budget.connection_reserve_bytes, kSpareOverheadBytes) - kSpareOverheadBytes;
+  budget.store_bytes = available_bytes - budget.frontend_bytes - excess_reserve_bytes - link_bytes -
+                       replica_bytes - core_count * budget.request_table_bytes;
   return budget;
 }
 

@@ -1,13 +1,28 @@
 """Nodes with many partitions, with many clients, and with too little disk."""
 
+import concurrent.futures
 import contextlib
 import resource
 
 from harness.bench import Bench
-from harness.programs import KIB, MIB, wait_until
+from harness.programs import KIB, MAX_VALUE_BYTES, MIB, wait_until
 from harness.wire import encode_command
 
 FLEET_CLIENT_COUNT = 3400
+RELEASED_KEY_CAPACITY = 282_006  # Of release 0.1.0, with 64 MiB and 2 cores.
+
+
+@contextlib.contextmanager
+def connect_fleet(cluster):
+    """Holds FLEET_CLIENT_COUNT connections to node 0, each of which has been served."""
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(cluster.open_socket()) for _ in range(FLEET_CLIENT_COUNT)]
+        for client in sockets:
+            client.sendall(encode_command(b"PING"))
+        assert {client.recv(100) for client in sockets} == {b"+PONG\r\n"}
+        yield
 
 
 def test_node_with_64_partitions_restarts_with_other_core_counts(cluster):
@@ -25,14 +40,27 @@ def test_node_with_64_partitions_restarts_with_other_core_counts(cluster):
 
 
 def test_smallest_node_serves_the_clients_of_a_fleet(cluster):
-    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     cluster.create(cores=1, memory=64 * MIB, disk=128 * MIB)
-    with contextlib.ExitStack() as stack:
-        sockets = [stack.enter_context(cluster.open_socket()) for _ in range(FLEET_CLIENT_COUNT)]
-        for client in sockets:
-            client.sendall(encode_command(b"PING"))
-        assert {client.recv(100) for client in sockets} == {b"+PONG\r\n"}
+    with connect_fleet(cluster):
+        assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
+
+
+def test_clients_of_a_fleet_take_no_memory_from_the_index(cluster):
+    cluster.create(cores=2, memory=64 * MIB, disk=1792 * MIB)
+    cluster.wait_until_settled()
+    large_keys = cluster.list_keys_of_leader(0, 16)
+    client = cluster.connect_to_node()
+    for key in large_keys:
+        assert client.set(key, b"")
+    Bench(cluster, "ranking_memory", key_count=RELEASED_KEY_CAPACITY * 95 // 100,
+          value_min_bytes=24, value_max_bytes=24).run_command("load")
+
+    def transfer_large_value(key):
+        value = bytes(MAX_VALUE_BYTES)
+        return client.set(key, value) and client.get(key) == value
+
+    with connect_fleet(cluster), concurrent.futures.ThreadPoolExecutor(8) as executor:
+        assert all(executor.map(transfer_large_value, large_keys * 2))
         assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
 
 
