@@ -43,3 +43,10 @@ allocation falls back to zeros, which covers a nearly full file system and one w
 - **Not built:** pre-writing far ahead. The disk limit is a ceiling, and many idle nodes share one machine. A file
   per group of segments would change the format. Padding commits to 4 KiB might gain the 8 to 18% that fio shows
   between aligned and unaligned writes into allocated space.
+
+## Result with the other changes to the write path
+
+`durable_write --short`, alternating with release 0.1.0 on the shared machine (load average about 60). The peak was 73, 79 and
+82 k puts/s per core against 41, 43 and 49. At half of each one's own peak, the p99 was 39.1, 12.9 and 13.6 ms against 11.3, 13.3
+and 15.5 ms, so the target of 5 ms is not met. The faster peak run writes about as much as the disk limit, so the second run
+probably includes cleaning ([cleaner-pipeline.md](cleaner-pipeline.md)).
