@@ -86,6 +86,14 @@ def test_multi_key_commands_need_one_slot(shared_cluster):
     assert (client.get(first_key), client.get(second_key)) == (None, None)
 
 
+def test_multi_get_returns_only_empty_values(cluster):
+    cluster.create()
+    client = cluster.connect_to_cluster()
+    assert client.set("{empty}1", b"") and client.set("{empty}2", b"")
+    for _ in range(5):  # The later reads find the values in the cache.
+        assert client.mget("{empty}1", "{empty}2") == [b"", b""]
+
+
 def test_other_nodes_redirect_to_the_leader(shared_cluster):
     key = shared_cluster.list_keys_of_leader(1, 1)[0]
     expected_error = f"MOVED {redis.crc.key_slot(key)} {shared_cluster.get_address(1)}"

@@ -51,7 +51,9 @@ inline void PrefetchValuesAhead(std::span<const Lookup> lookups, size_t index) {
   const auto visit_ahead = [&](size_t distance, auto prefetch) {
     const size_t end = std::min(lookups.size(), index + distance + 1);
     for (size_t next = index == 0 ? 0 : index + distance; next < end; ++next) {
-      if (lookups[next].result == Lookup::Result::kCached) prefetch(lookups[next].value);
+      // The copy of an empty value may have a null address.
+      const std::string_view value = lookups[next].value;
+      if (lookups[next].result == Lookup::Result::kCached && !value.empty()) prefetch(value);
     }
   };
   // The value's header, which has its hit count, ends in this line.
