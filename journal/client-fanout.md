@@ -130,3 +130,21 @@ before, one thread kept the mutex and the others starved. The waiting threads po
 
 `slotkv-bench` gives each thread a client without background threads, so none of this changes it: at 150 k
 lookups/s, the p99 was 3.7, 2.9, 3.6 ms before and 3.2, 3.0, 4.4 ms after. The target of 1 ms is missed.
+
+| Variant, new client | p99 in ms |
+|---|---|
+| No updates | 3.5, 3.6, 3.7 |
+| Data in tmpfs | 4.1, 3.6, 3.6 |
+| Every key read once beforehand | 4.3, 3.4, 3.4 |
+| The same with `kAllSlots` | 2.5, 1.2, 0.8 |
+
+So neither updates, the disk nor a cold cache (the first guess) is the cause. The p50 is 0.35 to 0.48 ms with
+leaders only, and the generator's lag has a p99 of 0.3 to 0.4 ms, so sending is not either. The tail shrinks when
+hedging avoids a late node, and is about one scheduler time slice. These runs confined etcd and the nodes' other
+threads to the 24 polling CPUs, which probably explains it, but that was not tested. `fanout_24` has a
+lower tail (follower-reads.md).
+
+## Polling the mutex on 24 nodes
+
+With the default `spin_duration`, 4 callers went from 4151, 5005, 5460 to 6061, 7248, 7032 batches/s, and 16 callers
+from 5853, 6117, 5709 to 6791, 9033, 8036. It was not measured on 200 nodes.
