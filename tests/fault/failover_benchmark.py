@@ -69,7 +69,7 @@ def test_hold_time_of_moving_one_percent_of_slots(experiment):
     experiment.stop_load_and_check()
     assert experiment.get_status(node)["nodes"][node]["leaders"] == LAST_MOVED_SLOT + 1
     assert {outcome for _, outcome in experiment.recorder.outcome_counts} == {"ok"}
-    assert experiment.recorder.get_longest_delay("move") <= MAX_HOLD_SECONDS
+    assert experiment.recorder.get_longest_delay_during("move") <= MAX_HOLD_SECONDS
 
 
 def test_event_loop_stalls_during_cleaning(pytestconfig, experiment):

@@ -19,7 +19,8 @@ class Phase:
     name: str
     is_outage: bool  # More than one machine failed, so no availability is promised.
     start_time: int = dataclasses.field(default_factory=time.monotonic_ns)
-    longest_delay_seconds: float = 0
+    longest_delay_seconds: float = 0  # Of the operations that are attributed to this phase.
+    longest_overlapping_delay_seconds: float = 0  # Of all operations in flight during it.
     errors: collections.Counter = dataclasses.field(default_factory=collections.Counter)
 
 
@@ -59,10 +60,14 @@ class Recorder:
         assert [phase for phase in self.phases if phase.errors and not phase.is_outage] == []
         self._history_path.unlink()
 
-    def get_longest_delay(self, phase_name=None):
-        """Returns the seconds of the slowest native operation outside outages, or of one phase."""
-        return max(phase.longest_delay_seconds for phase in self.phases
-                   if not phase.is_outage and phase_name in (None, phase.name))
+    def get_longest_delay(self):
+        """Returns the seconds of the slowest native operation outside outages."""
+        return max(phase.longest_delay_seconds for phase in self.phases if not phase.is_outage)
+
+    def get_longest_delay_during(self, phase_name):
+        """Returns the seconds of the slowest native operation that overlaps `phase_name`."""
+        return max(phase.longest_overlapping_delay_seconds for phase in self.phases
+                   if phase.name == phase_name)
 
     def _summarize_history(self):
         start_times = [phase.start_time for phase in self.phases]
@@ -72,13 +77,17 @@ class Recorder:
                 self.outcome_counts[kind, operation["outcome"]] += 1
                 if kind != "native":
                     continue
-                phase = self.phases[bisect.bisect(start_times, operation["start"]) - 1]
-                end_phase = self.phases[bisect.bisect(start_times, operation["end"]) - 1]
+                delay_seconds = (operation["end"] - operation["start"]) / 1e9
+                overlapped_phases = self.phases[bisect.bisect(start_times, operation["start"]) - 1:
+                                                bisect.bisect(start_times, operation["end"])]
+                for phase in overlapped_phases:
+                    phase.longest_overlapping_delay_seconds = max(
+                        phase.longest_overlapping_delay_seconds, delay_seconds)
+                phase, end_phase = overlapped_phases[0], overlapped_phases[-1]
                 # A delay that began well before the end of a fault is not the next fault's.
                 has_started_earlier = end_phase.start_time - operation["start"] > MIN_OVERLAP_NS
                 if not phase.is_outage and (end_phase.is_outage or not has_started_earlier):
                     phase = end_phase
-                delay_seconds = (operation["end"] - operation["start"]) / 1e9
                 phase.longest_delay_seconds = max(phase.longest_delay_seconds, delay_seconds)
                 if "error" in operation:
                     phase.errors[operation["error"]] += 1
