@@ -108,7 +108,7 @@ absl::Status Handshake::RunOpenSsl(std::string_view record, std::string& output)
 
 absl::Status Handshake::DescribeFailure() const {
   const int reason = ERR_GET_REASON(ERR_peek_error());
-  const absl::Status alert = GetReceivedAlert();
+  absl::Status alert = GetReceivedAlert();
   const std::string description = TakeOpenSslError();
   const char* const other_side = context_->GetSide() == Side::kServer ? "client" : "server";
   const std::string& ca_file = context_->GetOptions().ca_file;
