@@ -272,6 +272,10 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     return info == nullptr ? std::nullopt : std::optional(info->peer_address);
   }
 
+  bool IsCurrentMember(Member member) const override {
+    return IsRunning() && GetMap().IsCurrent(member);
+  }
+
   void HandleMessage(Member sender, const Heartbeat& heartbeat) {
     monitor_->HandleHeartbeat(sender, heartbeat);
     const bool is_periodic = heartbeat.kind == HeartbeatKind::kPeriodic;

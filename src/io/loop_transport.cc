@@ -21,6 +21,8 @@ constexpr int kMaxUnusedDialCount = 32;
 // every node that has ever been the controller would keep one to every other node.
 constexpr Duration kIdleCheckInterval = 10s;
 constexpr int kMaxIdleCheckCount = 3;
+// A registration that has not reached this node's map after this long is considered lost.
+constexpr Duration kRegistrationTimeout = 10s;
 
 }  // namespace
 
@@ -80,12 +82,12 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
     OnEstablished(*accepted_);
   }
 
-  void CloseOlderConnections(Incarnation incarnation) {
+  void CloseOtherIncarnations(Incarnation incarnation) {
     for (PeerConnection* connection : {dialed_.get(), accepted_.get()}) {
       if (connection != nullptr && connection->IsEstablished() &&
-          connection->GetPeer().member.incarnation < incarnation) {
+          connection->GetPeer().member.incarnation != incarnation) {
         SLOTKV_PROBE("peer.older_incarnation_closed");
-        OnFailure(*connection, absl::UnavailableError("a newer incarnation has connected"));
+        OnFailure(*connection, absl::UnavailableError("another incarnation has connected"));
       }
     }
   }
@@ -216,7 +218,7 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
 };
 
 LoopTransport::LoopTransport(EventLoop& loop, size_t max_backlog_bytes,
-                             Callback<void(Member)> on_new_member)
+                             MemberCallback on_new_member)
     : loop_(loop),
       max_backlog_bytes_(max_backlog_bytes),
       on_new_member_(std::move(on_new_member)) {}
@@ -245,21 +247,26 @@ void LoopTransport::Accept(const PeerSession& session, Socket socket) {
 }
 
 absl::Status LoopTransport::AdmitMember(Member member) {
-  Incarnation& newest_incarnation = newest_incarnations_[member.node];
-  if (member.incarnation < newest_incarnation) {
+  const KnownIncarnation known = known_incarnations_[member.node];
+  if (member.incarnation == known.incarnation) return absl::OkStatus();
+  const bool is_rollback = member.incarnation < known.incarnation;
+  if (is_rollback && (loop_.GetTime() - known.admission_time < kRegistrationTimeout ||
+                      handler_ == nullptr || !handler_->IsCurrentMember(member))) {
     return absl::FailedPreconditionError(
         fmt::format("incarnation {} of node {} is older than incarnation {}", member.incarnation,
-                    member.node, newest_incarnation));
+                    member.node, known.incarnation));
   }
-  if (std::exchange(newest_incarnation, member.incarnation) == member.incarnation) {
-    return absl::OkStatus();
-  }
+  SetKnownMember(member);
+  on_new_member_(member, is_rollback);
+  return absl::OkStatus();
+}
+
+void LoopTransport::SetKnownMember(Member member) {
+  known_incarnations_[member.node] = {member.incarnation, loop_.GetTime()};
   for (auto position = links_.lower_bound({member.node, 0});
        position != links_.end() && position->first.node == member.node; ++position) {
-    position->second->CloseOlderConnections(member.incarnation);
+    position->second->CloseOtherIncarnations(member.incarnation);
   }
-  on_new_member_(member);
-  return absl::OkStatus();
 }
 
 LoopTransport::Link& LoopTransport::FindOrCreateLink(PeerEndpoint endpoint) {

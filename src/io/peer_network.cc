@@ -13,15 +13,17 @@ class PeerNetworkImpl final : public PeerNetwork {
                   std::span<EventLoop* const> loops)
       : options_(options),
         control_loop_(control_loop),
-        control_transport_(control_loop, options.max_backlog_bytes, [this](Member member) {
-          for (LoopTransport& transport : serving_transports_) {
-            AnnounceMember(control_loop_, transport, member);
-          }
-        }) {
+        control_transport_(control_loop, options.max_backlog_bytes,
+                           [this](Member member, bool is_rollback) {
+                             for (LoopTransport& transport : serving_transports_) {
+                               AnnounceMember(control_loop_, transport, member, is_rollback);
+                             }
+                           }) {
     for (EventLoop* loop : loops) {
       serving_transports_.emplace_back(
-          *loop, options.max_backlog_bytes,
-          [this, loop](Member member) { AnnounceMember(*loop, control_transport_, member); });
+          *loop, options.max_backlog_bytes, [this, loop](Member member, bool is_rollback) {
+            AnnounceMember(*loop, control_transport_, member, is_rollback);
+          });
     }
   }
 
@@ -50,10 +52,14 @@ class PeerNetworkImpl final : public PeerNetwork {
   }
 
  private:
-  // Fails only if `target` knows a newer incarnation already, which it has announced itself.
-  static void AnnounceMember(EventLoop& source, LoopTransport& target, Member member) {
-    source.Post(target.GetLoop().GetIndex(),
-                [&target, member] { target.AdmitMember(member).IgnoreError(); });
+  // Admission fails only if `target` knows a newer incarnation already, which it has announced
+  // itself.
+  static void AnnounceMember(EventLoop& source, LoopTransport& target, Member member,
+                             bool is_rollback) {
+    source.Post(target.GetLoop().GetIndex(), [&target, member, is_rollback] {
+      if (is_rollback) return target.SetKnownMember(member);
+      target.AdmitMember(member).IgnoreError();
+    });
   }
 
   void PublishIdentity() {

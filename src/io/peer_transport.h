@@ -4,7 +4,7 @@
 // connections. One connection per pair of loops carries both directions. It is opened on first use,
 // and closed when the peer has not responded for 2 s. After a failure it is reopened with backoff,
 // for a few seconds after the last Send(). Once a loop has met an incarnation of a node, all loops
-// close and refuse the connections of older ones.
+// close and refuse the connections of older ones, unless its registration turns out to be lost.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -51,6 +51,9 @@ class PeerHandler {
   // that repeats its messages on a timer can ignore this.
   virtual void OnPeerConnected(PeerEndpoint /*endpoint*/) {}
   virtual std::optional<std::string> FindPeerAddress(NodeId node) = 0;
+  // Returns whether the slot map names `member` as the current process of its node. Only the
+  // control loop's handler needs to know.
+  virtual bool IsCurrentMember(Member /*member*/) const { return false; }
 };
 
 // The sending side of the connections to one endpoint. Lives as long as its transport.

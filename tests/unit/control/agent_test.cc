@@ -287,6 +287,36 @@ TEST_F(AgentTest, RegistrationOnRolledBackEtcdDoesNotUndoReconfigurations) {
   EXPECT_TRUE(cluster_.WaitUntilSettled());
 }
 
+TEST_F(AgentTest, PeersAdmitALowerIncarnationIfTheHigherRegistrationWasLost) {
+  // Peers meet a process of node 2 whose registration neither etcd nor any disk retains.
+  struct AddressBook final : io::PeerHandler {
+    bool OnPeerMessage(const io::PeerSender& /*sender*/, std::string_view /*message*/) override {
+      return true;
+    }
+    std::optional<std::string> FindPeerAddress(NodeId node) override {
+      return "node" + std::to_string(node) + ":7001";
+    }
+  } address_book;
+  cluster_.KillNode(2);
+  {
+    const auto process = cluster_.GetMachine(2).StartProcess();
+    const auto network =
+        io::PeerNetwork::Create({.node = 2, .listen_address = "node2:7001"},
+                                process->GetControlLoop(), process->GetServingLoops())
+            .value();
+    network->GetTransport(kControlLoop).SetHandler(address_book);
+    network->Start("first", /*incarnation=*/1 << 20);
+    world_.RunFor(1s);
+    process->Crash();
+  }
+  cluster_.StartNode(2);
+  world_.RunFor(5s);
+  EXPECT_FALSE(cluster_.ReadMap().IsUp(2));
+  EXPECT_TRUE(cluster_.WaitUntilSettled());
+  world_.RunFor(5s);
+  EXPECT_TRUE(cluster_.ListDownNodes().empty());
+}
+
 TEST(LargeClusterTest, StartsFailsOverAndIdlesAtBoundedCost) {
   constexpr size_t kNodeCount = 200;
   AgentCluster cluster(kNodeCount, 1, kSlotCount);

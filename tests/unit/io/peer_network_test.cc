@@ -229,6 +229,18 @@ TEST_F(PeerNetworkTest, NewerIncarnationReplacesTheOlderOnEveryLoop) {
   EXPECT_EQ(second->peers[0].messages.size(), 1);
 }
 
+TEST_F(PeerNetworkTest, LowerIncarnationIsAdmittedOnEveryLoopOnlyIfTheMapNamesIt) {
+  RestartSecond(MakeIdentity(1, 100));
+  ASSERT_TRUE(SendUntilDelivered(*second, 1s));
+  RestartSecond(MakeIdentity(1, 2));
+  world.RunFor(20s);
+  second->GetLink(0, kControlLoop).Send("heartbeat", "");
+  EXPECT_FALSE(SendUntilDelivered(*second, 1s));
+  first->peers[kControlLoop].current_member = {1, 2};
+  second->GetLink(0, kControlLoop).Send("heartbeat", "");
+  EXPECT_TRUE(SendUntilDelivered(*second, 1s));
+}
+
 // Plays node 0 over a plain stream.
 class RawPeerTest : public PeerNetworkTest {
  protected:

@@ -23,7 +23,9 @@ struct RecordingPeer final : PeerHandler {
     if (!addresses->contains(node)) return std::nullopt;
     return addresses->at(node);
   }
+  bool IsCurrentMember(Member member) const override { return member == current_member; }
 
+  Member current_member;
   const AddressBook* addresses = nullptr;
   bool is_refusing = false;
   PeerSender last_sender;
