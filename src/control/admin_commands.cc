@@ -179,8 +179,15 @@ absl::StatusOr<json> RunTargetCommand(const json& request, SlotMap& map) {
   return json{{"replica_moves", replica_move_count}, {"leader_moves", leader_move_count}};
 }
 
+// A reconfiguration after the loss of one voter never ends if the only remaining copy of a record
+// is corrupt. The map does not distinguish that from a failover in progress, which loses nothing by
+// a forced recovery, since every live voter is a source.
 bool NeedsRecovery(const SlotMap& map, const SlotAssignment& assignment) {
-  return HasLostQuorum(map, assignment) || !assignment.recovery_sources.empty();
+  const bool is_replacing_voter =
+      assignment.pending && !std::ranges::all_of(assignment.active.voters,
+                                                 [&](Member voter) { return map.IsLive(voter); });
+  return is_replacing_voter || HasLostQuorum(map, assignment) ||
+         !assignment.recovery_sources.empty();
 }
 
 // Retargets the failed nodes of the slots that need recovery, without waiting for the repair delay.
@@ -230,8 +237,9 @@ absl::StatusOr<json> RecoverSlots(const json& request, SlotMap& map) {
               {"ranges", std::move(ranges)},
               {"warning",
                "each slot continues from the most recent log of its sources: acknowledged writes "
-               "that only its lost voters hold are lost, keys that they deleted can reappear, and "
-               "a slot that no source holds becomes empty"}};
+               "that only its lost voters hold are lost, keys that they deleted can reappear, keys "
+               "whose only record is corrupt are deleted, and a slot that no source holds becomes "
+               "empty"}};
 }
 
 }  // namespace

@@ -57,11 +57,21 @@ Progress* FindCopyProgress(Replica* replica, uint64_t copy_id) {
   return nullptr;
 }
 
+// A forced recovery drops corrupt records, but only if no follower can become a voter from the log.
+// It bypasses the cache, so that all of its copies omit the same records.
+storage::ScanSource SelectScanSource(const Context& context, const Replica& replica) {
+  const protocol::SlotAssignment& assignment = context.map->GetAssignment(replica.slot);
+  if (assignment.recovery_sources.empty()) return storage::ScanSource::kCacheOrFlash;
+  return std::ranges::all_of(replica.leadership->followers, &Progress::has_needed_copy)
+             ? storage::ScanSource::kIntactFlash
+             : storage::ScanSource::kFlash;
+}
+
 void ScanNextBatch(Context& context, Replica& replica, OutgoingCopy& copy) {
   copy.phase = Phase::kScanning;
   context.send_pacer.Charge(context.host.GetTime(), kExpectedBatchBytes);
   replica.partition.ScanSlot(
-      replica.slot, copy.cursor, storage::ScanSource::kCacheOrFlash,
+      replica.slot, copy.cursor, SelectScanSource(context, replica),
       [&context, slot = replica.slot, copy_id = copy.id](
           const absl::Status& status, std::string_view puts, storage::ScanCursor next_cursor) {
         context.send_pacer.CorrectCharge(kExpectedBatchBytes, puts.size());
@@ -99,6 +109,7 @@ void RequestCopy(Context& context, Replica& replica, Progress& progress) {
   progress.durable_sequence = 0;
   progress.caught_up_sequence = Progress::kNotCaughtUp;
   progress.is_reported_ready = false;
+  progress.has_needed_copy = true;
   Peer& peer = *progress.peer;
   (IsCopyUrgent(replica, progress) ? peer.urgent_copy_slots : peer.copy_slots).Push(replica.slot);
   if (progress.is_voter) {

@@ -92,6 +92,7 @@ struct Progress {
   bool is_voter = false;
   Mode mode = Mode::kStreaming;
   bool is_reported_ready = false;
+  bool has_needed_copy = false;   // At any time in this epoch.
   uint8_t silent_tick_count = 0;  // Retry ticks since the follower last made progress.
   Sequence next_sequence = 0;
   Sequence durable_sequence = 0;

@@ -156,7 +156,8 @@ class Partition {
   // Reads the next part of the committed contents of `slot`, as puts of at most kMaxEntryBytes in
   // total and typically 16 KiB. Each value was current at some time during the call. `on_done` gets
   // the puts, which may be none and are valid during the call, and the cursor to continue from.
-  // Fails if a record is corrupt, or if the slot was replaced or dropped meanwhile.
+  // Fails if the slot was replaced or dropped meanwhile, or if a record is corrupt and `source` is
+  // not kIntactFlash.
   using ScanCallback =
       Callback<void(const absl::Status& status, std::string_view puts, ScanCursor next_cursor)>;
   virtual void ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source,

@@ -13,6 +13,7 @@ namespace slotkv::storage {
 enum class ScanSource : uint8_t {
   kFlash,
   kCacheOrFlash,  // Reads no record whose key and value are both in memory.
+  kIntactFlash,   // Like kFlash, but omits corrupt records instead of failing.
 };
 
 struct ScanQuery {

@@ -185,7 +185,8 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
 
 std::optional<protocol::Mutation> SlotReader::FindPutInMemory(const Scan& scan,
                                                               const IndexEntry& entry) const {
-  if (scan.query.source == ScanSource::kFlash || entry.key.size_code == IndexKey::kDigestSizeCode) {
+  if (scan.query.source != ScanSource::kCacheOrFlash ||
+      entry.key.size_code == IndexKey::kDigestSizeCode) {
     return std::nullopt;
   }
   if (scan.query.includes_values) return context_.index.FindCachedPut(scan.slot, entry.key);
@@ -211,6 +212,7 @@ void SlotReader::Finish(Scan& scan, std::span<const std::span<char>> records) co
     if (!mutation) {
       SLOTKV_PROBE("storage.scan_damage");
       context_.ReportDamage({scan.slot}, key, location);
+      if (query.source == ScanSource::kIntactFlash) continue;
       return scan.on_done({absl::DataLossError(fmt::format(
           "the record of slot {} at offset {} is corrupt", scan.slot, location.offset))});
     }

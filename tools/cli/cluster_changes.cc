@@ -161,8 +161,8 @@ void RunForceRecover(const ChangeFlags& flags) {
   const size_t slot_count = reply.at("slot_count");
   if (slot_count == 0) {
     return PrintResult(flags, reply,
-                       "No slot has two voters that are marked down or have restarted. Nodes are "
-                       "marked down only while at least two others run.");
+                       "No slot is stopped by voters that are marked down or have restarted. Nodes "
+                       "are marked down only while at least two others run.");
   }
   std::string text = SummarizeRecovery(reply.at("ranges"));
   text += fmt::format("Warning: {}.", reply.at("warning").get<std::string>());
@@ -236,7 +236,7 @@ void AddClusterChangeCommands(CLI::App& cluster) {
   AddNodeOption(remove, "--node", remove_flags.node, "The node's ID")->required();
 
   auto [recover, recover_flags] = AddClusterCommand<ChangeFlags>(
-      cluster, "force-recover", "Recover slots that have lost two voters; may lose data",
+      cluster, "force-recover", "Recover slots with two lost or damaged voters; may lose data",
       RunForceRecover);
   recover.add_flag("--accept-data-loss", recover_flags.is_confirmed,
                    "Recover the slots; without it, only report them");

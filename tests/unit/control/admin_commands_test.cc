@@ -68,6 +68,14 @@ TEST_F(AdminCommandsTest, ForceRecoverNeedsConfirmation) {
   }
 }
 
+TEST_F(AdminCommandsTest, ForceRecoverListsAReconfigurationOnlyIfAVoterIsLost) {
+  map_.ranges[0].assignment.pending = CreateConfiguration(20, {1, 2});
+  EXPECT_EQ(Execute("force-recover")->at("slot_count"), 0);
+  map_.nodes[0].incarnation = 50;
+  EXPECT_EQ(Execute("force-recover", R"({"confirm": true})")->at("slot_count"), kSlotCount);
+  EXPECT_EQ(map_.GetAssignment(0).recovery_sources, NodeList({0, 1, 2}));
+}
+
 TEST_F(AdminCommandsTest, ForceRecoverNeedsTwoLiveNodes) {
   for (const NodeId node : {0, 1, 3, 4}) map_.nodes[node].state = NodeState::kDown;
   EXPECT_THAT(Execute("force-recover").status().ToString(), HasSubstr("needs 2 nodes"));

@@ -219,6 +219,27 @@ TEST_F(CatchUpTest, DamagedVoterIsReplacedOnlyAfterItsRemoval) {
   EXPECT_FALSE(HasReport(ReportType::kDamaged, 2));
 }
 
+TEST_F(CatchUpTest, CorruptRecordIsDroppedOnlyByAForcedRecoveryWithoutAlternative) {
+  RequireCopies();
+  GetPartition(0).CorruptRecord("k");
+  Restart(1, FakeDisk{});
+  EXPECT_FALSE(Reconfigure({0, 1}));
+
+  // Node 2 has the record, and can replace node 1 as a voter.
+  ForceRecovery({0, 1}, {0, 1, 2});
+  RunFor(seconds(2));
+  EXPECT_FALSE(Activate());
+  EXPECT_TRUE(HasReport(ReportType::kLearnerReady, 2));
+
+  Restart(2, FakeDisk{});
+  RunFor(seconds(2));
+  ASSERT_TRUE(Activate());
+  auto expected_contents = GetDisk(0).contents;
+  ASSERT_EQ(expected_contents.erase("k"), 1);
+  EXPECT_EQ(GetDisk(1).contents, expected_contents);
+  EXPECT_EQ(GetDisk(2).contents, expected_contents);
+}
+
 TEST_F(CatchUpTest, FollowerRecoversALostCommitNotice) {
   SetDeliveryCount([](const MessageHeader& header) {
     return static_cast<int>(header.type != MessageType::kCommitNotice);

@@ -98,21 +98,24 @@ void FakePartition::ReadRetainedEntries(
 }
 
 void FakePartition::ScanSlot(SlotId /*slot*/, storage::ScanCursor cursor,
-                             storage::ScanSource /*source*/, ScanCallback on_done) {
+                             storage::ScanSource source, ScanCallback on_done) {
   if (cursor.next_hash == 0) {
     scan_keys_.clear();
     for (const auto& [key, value] : disk_.contents) scan_keys_.push_back(key);
   }
   std::string puts;
+  absl::Status status;
   if (cursor.next_hash < scan_keys_.size()) {
     const auto entry = disk_.contents.find(scan_keys_[cursor.next_hash]);
-    if (entry != disk_.contents.end()) {
+    if (scan_keys_[cursor.next_hash] == corrupt_key_) {
+      if (source != storage::ScanSource::kIntactFlash) status = absl::DataLossError("corrupt");
+    } else if (entry != disk_.contents.end()) {
       protocol::AppendMutation(puts, {.key = entry->first, .value = entry->second});
     }
   }
   cursor.is_done = ++cursor.next_hash >= scan_keys_.size();
-  callbacks_.emplace_back([puts, cursor, on_done = std::move(on_done)]() mutable {
-    on_done(absl::OkStatus(), puts, cursor);
+  callbacks_.emplace_back([status, puts, cursor, on_done = std::move(on_done)]() mutable {
+    on_done(status, puts, cursor);
   });
 }
 

@@ -40,6 +40,8 @@ class FakePartition final : public storage::Partition {
   void ReserveKeys(size_t count) { reserved_key_count_ = count; }
   void SetRepairing(bool is_repairing) { pressure_.is_repairing = is_repairing; }
   void SetDiskFull(bool is_full) { pressure_.is_disk_full = is_full; }
+  // Makes the record of `key` unreadable for scans.
+  void CorruptRecord(const std::string& key) { corrupt_key_ = key; }
 
   void Recover(storage::PartitionListener& listener,
                Callback<void(absl::StatusOr<storage::RecoveryReport>)> on_done) override;
@@ -83,6 +85,7 @@ class FakePartition final : public storage::Partition {
   std::map<std::string, std::string> copy_;
   std::map<std::string, std::string> imported_values_;
   std::vector<std::string> scan_keys_;  // As of the start of the latest scan.
+  std::string corrupt_key_;
   std::vector<Callback<void()>> callbacks_;
   storage::PartitionListener* listener_ = nullptr;
   storage::Pressure pressure_;
