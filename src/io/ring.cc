@@ -98,13 +98,14 @@ void Ring::Poll() {
   }
 }
 
-void Ring::Wait(Duration timeout) {
+void Ring::Wait(Duration timeout, unsigned completion_count) {
   MoveBacklogToRing();
   if (!backlog_.empty()) return Poll();
   const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
   __kernel_timespec timespec{.tv_sec = seconds.count(), .tv_nsec = (timeout - seconds).count()};
   io_uring_cqe* completion = nullptr;
-  CheckEnterResult(io_uring_submit_and_wait_timeout(&ring_, &completion, 1, &timespec, nullptr));
+  CheckEnterResult(
+      io_uring_submit_and_wait_timeout(&ring_, &completion, completion_count, &timespec, nullptr));
 }
 
 bool Ring::DispatchCompletion() {

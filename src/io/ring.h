@@ -41,8 +41,8 @@ class Ring {
 
   // Submits and collects completions. Makes no syscall if there is nothing to do.
   void Poll();
-  // Like Poll(), but waits up to `timeout` for a completion.
-  void Wait(Duration timeout);
+  // Like Poll(), but waits up to `timeout` for `completion_count` completions.
+  void Wait(Duration timeout, unsigned completion_count = 1);
   // Passes one collected completion to its handler. Returns false if there is none.
   bool DispatchCompletion();
 

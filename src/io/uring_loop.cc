@@ -26,6 +26,8 @@ constexpr unsigned kControlCompletionEntryCount = 256;
 constexpr Duration kLongTaskDuration = 50us;
 constexpr Duration kYieldInterval = 20us;
 constexpr Duration kMaxSleepDuration = 1min;
+// Bounds the delay of other events while a loop waits for several reads of a saturated device.
+constexpr Duration kMaxReadBatchDelay = 200us;
 
 }  // namespace
 
@@ -75,6 +77,9 @@ void UringLoop::Run() {
   while (!is_stop_requested_) {
     has_traffic_ = false;
     RunCompletions();
+    const bool had_urgent_input =
+        !stream_context_.is_urgent_input_deferred &&
+        RunPhase(stream_context_.urgent_receive_queue, &UringStream::QueuedReceive::Run);
     const bool had_input =
         RunPhase(stream_context_.receive_queue, &UringStream::QueuedReceive::Run);
     RunTasks();
@@ -82,10 +87,13 @@ void UringLoop::Run() {
     router_.Publish(position_);
     const bool had_services =
         RunDueEntries<UringStream>(stream_context_.service_queue, &UringStream::RunService);
-    if (has_traffic_ || had_input) {
+    const bool was_deferred =
+        std::exchange(stream_context_.is_urgent_input_deferred, background_share_.FinishRound());
+    if (has_traffic_ || had_urgent_input || had_input) {
       spin_policy_.RecordTraffic(time_);
       idle_start_time_ = time_;
-    } else if (!had_timers && !had_services) {
+    } else if (!had_timers && !had_services && !was_deferred) {
+      background_share_.RecordIdleRound();
       SpinOrSleep();
     }
   }
@@ -192,7 +200,8 @@ void UringLoop::RunCompletions() {
   const Instant end = time_ + kMaxPhaseDuration;
   while (time_ < end && ring_.DispatchCompletion()) {
     router_.Publish(position_);
-    RecordTask();
+    const Duration duration = RecordTask();
+    if (!stream_context_.is_urgent_input_deferred) background_share_.RecordUrgentWork(duration);
     has_traffic_ = true;
   }
   poll_time_ = time_;
@@ -234,7 +243,9 @@ bool UringLoop::RunDueEntries(DeadlineQueue& queue, void (EntryType::*run)(), In
     (entry.*run)();
     // If other urgent streams interrupted one with a backlog, it would never catch up.
     if (is_urgent) {
-      poll_time_ += RecordTask();
+      const Duration duration = RecordTask();
+      poll_time_ += duration;
+      background_share_.RecordUrgentWork(duration);
     } else {
       FinishBackgroundTask();
     }
@@ -254,12 +265,13 @@ Duration UringLoop::RecordTask() {
 }
 
 void UringLoop::FinishBackgroundTask() {
-  RecordTask();
+  background_share_.RecordBackgroundWork(RecordTask());
   if (time_ - poll_time_ >= kPollInterval) RunCompletions();
 }
 
 void UringLoop::SpinOrSleep() {
-  if (spin_policy_.ShouldSpin(time_, !disk_queue_.IsEmpty())) {
+  // Polling cannot speed up a saturated device (journal/flash-read-cost.md).
+  if (saturating_read_count_ == 0 && spin_policy_.ShouldSpin(time_, !disk_queue_.IsEmpty())) {
     if (time_ - idle_start_time_ < kYieldInterval) return;
     sched_yield();
     idle_start_time_ = GetTime();
@@ -268,7 +280,13 @@ void UringLoop::SpinOrSleep() {
   }
   if (router_.BeginSleep(position_)) {
     statistics_.sleep_count.Add();
-    ring_.Wait(timers_.IsEmpty() ? kMaxSleepDuration : timers_.GetFirst().deadline - time_);
+    const Duration timeout =
+        timers_.IsEmpty() ? kMaxSleepDuration : timers_.GetFirst().deadline - time_;
+    if (const uint32_t batch_size = saturating_read_count_ / 2; batch_size > 1) {
+      ring_.Wait(std::min(timeout, kMaxReadBatchDelay), batch_size);
+    } else {
+      ring_.Wait(timeout);
+    }
   }
   router_.EndSleep(position_);
 }

@@ -2,7 +2,9 @@
 
 #include <list>
 
+#include "io/background_share.h"
 #include "io/disk_queue.h"
+#include "io/disk_saturation_listener.h"
 #include "io/runtime.h"
 #include "io/spin_policy.h"
 #include "io/task_router.h"
@@ -14,8 +16,9 @@ namespace slotkv::io {
 // The production event loop. Each round handles I/O completions, which include the input of urgent
 // streams. Its background work follows: the input of other streams, tasks, the expired timers and
 // the streams' output. The first four phases have a time limit. New completions are also handled
-// between background tasks, so a read waits for about one of them (journal/read-latency.md).
-class UringLoop final : public EventLoop, CompletionHandler {
+// between background tasks, so a read waits for about one of them (journal/read-latency.md). In a
+// saturated loop, BackgroundShare defers the input of urgent streams for some rounds.
+class UringLoop final : public EventLoop, public DiskSaturationListener, CompletionHandler {
  public:
   UringLoop(LoopIndex index, Duration spin_interval, TaskRouter& router, Resolver& resolver);
 
@@ -43,6 +46,7 @@ class UringLoop final : public EventLoop, CompletionHandler {
   std::unique_ptr<Stream> Connect(const std::string& address, StreamHandler& handler) override;
   std::unique_ptr<Stream> Adopt(Socket socket, StreamHandler& handler) override;
   BufferPool& GetBufferPool() override { return stream_context_.pool; }
+  void SetSaturatingReadCount(uint32_t read_count) override { saturating_read_count_ = read_count; }
 
  private:
   class LoopTimer;
@@ -72,6 +76,8 @@ class UringLoop final : public EventLoop, CompletionHandler {
   TaskRouter& router_;
   Resolver& resolver_;
   SpinPolicy spin_policy_;
+  BackgroundShare background_share_;
+  uint32_t saturating_read_count_ = 0;
   Instant time_;              // When the current task began.
   Instant idle_start_time_;   // Of the last traffic or the last sched_yield().
   Instant poll_time_;         // The end of RunCompletions(), plus the urgent work since.

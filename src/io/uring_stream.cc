@@ -110,7 +110,8 @@ void UringStream::OnCompletion(int result, bool is_last) {
   has_hung_up_ |= (result & (POLLERR | POLLHUP | POLLRDHUP)) != 0;
   is_readable_ |= has_hung_up_ || (result & POLLIN) != 0;
   if (!is_readable_) return;
-  if (IsUrgent() && !queued_receive_.IsQueued()) return Receive();
+  if (IsUrgent() && !queued_receive_.IsQueued() && !context_.is_urgent_input_deferred)
+    return Receive();
   QueueReceive();
 }
 
@@ -131,7 +132,9 @@ void UringStream::SetAwaitingTransmission(bool is_awaiting) {
 }
 
 void UringStream::QueueReceive() {
-  if (!queued_receive_.IsQueued()) context_.receive_queue.Insert(queued_receive_, Instant());
+  if (queued_receive_.IsQueued()) return;
+  DeadlineQueue& queue = IsUrgent() ? context_.urgent_receive_queue : context_.receive_queue;
+  queue.Insert(queued_receive_, Instant());
 }
 
 void UringStream::Receive() {

@@ -29,8 +29,10 @@ struct StreamContext {
   EventLoop& loop;
   Ring& ring;
   BufferPool pool;
-  DeadlineQueue receive_queue;  // The streams that need Receive(), in order.
-  DeadlineQueue service_queue;  // The streams that need RunService(), in order.
+  DeadlineQueue receive_queue;            // The streams that need Receive(), in order.
+  DeadlineQueue urgent_receive_queue;     // The same for urgent streams.
+  bool is_urgent_input_deferred = false;  // Whether urgent streams must queue their receives.
+  DeadlineQueue service_queue;            // The streams that need RunService(), in order.
   std::unique_ptr<char[]> receive_buffer =
       std::make_unique_for_overwrite<char[]>(kPrefixBytes + Stream::kMaxReceiveBytes);
 };

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/instrumentation.h"
+#include "io/disk_saturation_listener.h"
 #include "storage/list_pool.h"
 
 namespace slotkv::storage {
@@ -75,7 +76,10 @@ struct DeviceState {
 class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
  public:
   CoreScheduler(io::EventLoop& loop, DeviceState& device)
-      : loop_(loop), device_(device), timer_(loop.CreateTimer([this] { IssueBackground(); })) {}
+      : loop_(loop),
+        saturation_listener_(dynamic_cast<io::DiskSaturationListener*>(&loop)),
+        device_(device),
+        timer_(loop.CreateTimer([this] { IssueBackground(); })) {}
 
   void Read(IoClass io_class, io::FileHandle file, uint64_t offset, std::span<char> buffer,
             io::IoCallback on_done) override {
@@ -149,6 +153,9 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     ClassState& state = GetState(io_class);
     if (io_class == IoClass::kLookup) {
       while (!state.queue.empty() && MayIssueLookup()) IssuePiece(state, SIZE_MAX);
+      if (saturation_listener_ != nullptr) {
+        saturation_listener_->SetSaturatingReadCount(state.queue.empty() ? 0 : state.piece_count);
+      }
     } else if (io_class == IoClass::kCommit) {
       if (!state.queue.empty()) IssuePiece(state, SIZE_MAX);
     } else {
@@ -282,6 +289,7 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
   }
 
   io::EventLoop& loop_;
+  io::DiskSaturationListener* saturation_listener_;  // Null for a simulated loop.
   DeviceState& device_;
   std::unique_ptr<io::Timer> timer_;
   std::array<ClassState, kClassCount> classes_;
