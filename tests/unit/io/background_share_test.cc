@@ -42,7 +42,7 @@ TEST(BackgroundShareTest, DividesASaturatedLoopByWeight) {
     share.RecordBackgroundWork(kPhaseDuration);
     is_deferred = share.FinishRound();
   }
-  EXPECT_NEAR(urgent_round_count, kRoundCount / BackgroundShare::kWeight, 2);
+  EXPECT_NEAR(urgent_round_count, double{kRoundCount} / BackgroundShare::kWeight, 2);
 }
 
 TEST(BackgroundShareTest, StopsDeferringWithoutBackgroundWork) {
