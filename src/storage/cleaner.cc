@@ -36,6 +36,11 @@ void Cleaner::Poll() {
 
 void Cleaner::StartPassIfNeeded() {
   starved_live_bytes_.reset();
+  // A damaged segment is freed without copying, so it must get no record of a later generation. A
+  // pass that began before the damage was found has none.
+  if (!SLOTKV_PLANTED_BUG("append_to_damaged_segment")) {
+    for (const SegmentIndex index : segments_.damaged_segments) survivors_.CloseIfOpen(index);
+  }
   if (StartDamagedSegmentPass()) return;
   const double urgency = space_.GetCleaningUrgency();
   if (urgency == 0) return;

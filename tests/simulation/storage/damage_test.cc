@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/instrumentation.h"
 #include "storage/geometry.h"
 #include "tests/simulation/storage/test_node.h"
 
@@ -205,6 +206,34 @@ TEST(DamageTest, CorruptFooterIsFreedOnceItsSlotsAreReplaced) {
   EXPECT_EQ(GetProbeCount("cleaner.damaged_segment_freed"), freed_count + 1);
   node.Restart();
   EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"footer key", "1"}}));
+}
+
+// Corrupts the footer of the open survivor segment, and cleans between the repairs of two slots.
+void RepairSurvivorSegmentWhileCleaning() {
+  TestNode node;
+  node.options.scrub_period = 1min;
+  node.Write(kSlot, EncodePut("footer key", "1"));
+  node.Write(kOtherSlot, EncodePut("key", "1"));
+  node.CleanSegments(60);
+  Corrupt(node, GetFooterKey("footer key"));
+  node.world.RunFor(70s);
+  EXPECT_TRUE(node.damaged_slots.contains(kOtherSlot));
+
+  const KeyValueMap copied_contents{{"copied key", "2"}};
+  ReplaceByCopy(node, kSlot, copied_contents);
+  node.CleanSegments(60);
+  for (const SlotId slot : std::set(node.damaged_slots)) {
+    if (slot != kSlot) ReplaceByCopy(node, slot, {});
+  }
+  node.world.RunFor(3s);
+  node.CleanSegments(60);
+  EXPECT_EQ(node.Scan(kSlot), copied_contents);
+}
+
+TEST(DamageTest, CleanerAppendsNothingToASegmentWithACorruptFooter) {
+  RepairSurvivorSegmentWhileCleaning();
+  const instrumentation::ScopedPlantedBug bug("append_to_damaged_segment");
+  EXPECT_THROW(RepairSurvivorSegmentWhileCleaning(), Violation);
 }
 
 }  // namespace
