@@ -7,6 +7,7 @@
 
 #include "base/instrumentation.h"
 #include "control/map_merge.h"
+#include "control/slot_rules.h"
 
 namespace slotkv::control {
 namespace {
@@ -210,6 +211,7 @@ void MetadataClient::RestoreMetadata(bool is_forced,
     }
     SlotMap map = *stored->map;
     map.version += kRestoreVersionGap;
+    AddPendingFollowersAsSources(map, stored->witnesses);
     map.commit_id = loop_.GetRandom();
     store_.Replace(stored->head, map, {},
                    [this, witnesses = stored->witnesses,

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
+#include "protocol/feature_level.h"
 
 namespace slotkv::control {
 namespace {
@@ -54,7 +55,7 @@ class VoterSelection {
   // Keeps the voters that have not failed, and fills up to two.
   void ReplaceFailedVoters() {
     AddVoter(required_leader_, kReplicaCount);
-    if (!assignment_.recovery_sources.empty()) AddRecoverySource();
+    if (assignment_.IsRecoveryForced()) AddRecoverySource();
     AddUsableVoters(latest_, kReplicaCount);
     if (next_.voters.size() >= kMinVoterCount &&
         std::ranges::is_permutation(next_.voters, latest_.voters)) {
@@ -94,7 +95,7 @@ class VoterSelection {
                         assignment_.active.HasVoter(voter),
                         assignment_.target.end() - target_index);
     });
-    if (!assignment_.recovery_sources.empty() && !IsRecoverySource(*leader)) return std::nullopt;
+    if (assignment_.IsRecoveryForced() && !IsRecoverySource(*leader)) return std::nullopt;
     if (*leader == latest_.GetLeader() &&
         std::ranges::is_permutation(next_.voters, latest_.voters)) {
       return std::nullopt;
@@ -107,7 +108,8 @@ class VoterSelection {
 
  private:
   bool IsRecoverySource(Member member) const {
-    return ContainsNode(assignment_.recovery_sources, member.node);
+    return assignment_.IsRecoveryForced() &&
+           ContainsNode(assignment_.recovery_sources, member.node);
   }
 
   void AddVoter(Member member, size_t max_count) {
@@ -253,6 +255,23 @@ std::optional<SlotAssignment> ForceRecovery(const SlotMap& map, SlotAssignment a
   assignment.recovery_epoch = map.version;
   assignment.recovery_sources = sources;
   return ReconcileSlot(map, assignment, {});
+}
+
+void AddPendingFollowersAsSources(SlotMap& map, std::span<const NodeId> witnesses) {
+  // Release 0.1.0 takes any recovery source for a forced recovery.
+  if (protocol::GetClusterFeatureLevel(map) < protocol::FeatureLevel::kSecondRelease) return;
+  for (protocol::SlotRange& range : map.ranges) {
+    SlotAssignment& assignment = range.assignment;
+    if (!assignment.pending || assignment.IsRecoveryForced()) continue;
+    protocol::NodeList& sources = assignment.recovery_sources;
+    for (const Member follower : std::span(assignment.pending->voters).subspan(1)) {
+      if (std::ranges::count(witnesses, follower.node) > 0 &&
+          !ContainsNode(sources, follower.node)) {
+        if (sources.size() == protocol::kMaxRecoverySourceCount) sources.erase(sources.begin());
+        sources.push_back(follower.node);
+      }
+    }
+  }
 }
 
 }  // namespace slotkv::control

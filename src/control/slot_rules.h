@@ -38,4 +38,9 @@ std::optional<protocol::SlotAssignment> ForceRecovery(const protocol::SlotMap& m
                                                       protocol::SlotAssignment assignment,
                                                       const protocol::NodeList& sources);
 
+// Prepares a map that was merged from those of `witnesses`. A pending configuration in it may have
+// been activated, with only etcd and its leader's disk, both lost, to record that. Each of its
+// commits is then on one of its followers, so their logs are included in the slot's next seals.
+void AddPendingFollowersAsSources(protocol::SlotMap& map, std::span<const NodeId> witnesses);
+
 }  // namespace slotkv::control

@@ -14,6 +14,8 @@
 namespace slotkv::protocol {
 
 inline constexpr size_t kReplicaCount = 3;
+// The nodes of the active configuration, the pending configuration and the target.
+inline constexpr size_t kMaxRecoverySourceCount = 3 * kReplicaCount;
 
 using NodeList = absl::InlinedVector<NodeId, kReplicaCount>;
 
@@ -41,8 +43,11 @@ struct SlotAssignment {
   NodeList target;
   // The epoch of the last forced recovery. A log that ends before it may have diverged.
   Epoch recovery_epoch = 0;
-  // Not empty while a forced recovery is pending: the seal needs exactly these nodes' answers.
+  // Until the next activation, the seal needs these nodes' answers: in a forced recovery instead of
+  // those of the active voters, and after a restore of the metadata in addition to them.
   NodeList recovery_sources;
+
+  bool IsRecoveryForced() const { return recovery_epoch > active.epoch; }
 
   const Configuration& GetLatestConfiguration() const { return pending ? *pending : active; }
 

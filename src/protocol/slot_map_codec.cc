@@ -9,8 +9,6 @@ namespace slotkv::protocol {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
-// The nodes of the active configuration, the pending configuration and the target.
-constexpr size_t kMaxRecoverySourceCount = 3 * kReplicaCount;
 
 struct MapDelta {
   MapStamp base;

@@ -61,7 +61,7 @@ Progress* FindCopyProgress(Replica* replica, uint64_t copy_id) {
 // It bypasses the cache, so that all of its copies omit the same records.
 storage::ScanSource SelectScanSource(const Context& context, const Replica& replica) {
   const protocol::SlotAssignment& assignment = context.map->GetAssignment(replica.slot);
-  if (assignment.recovery_sources.empty()) return storage::ScanSource::kCacheOrFlash;
+  if (!assignment.IsRecoveryForced()) return storage::ScanSource::kCacheOrFlash;
   return std::ranges::all_of(replica.leadership->followers, &Progress::has_needed_copy)
              ? storage::ScanSource::kIntactFlash
              : storage::ScanSource::kFlash;

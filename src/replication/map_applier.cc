@@ -35,7 +35,8 @@ void BeginEpoch(Context& context, Replica& replica, const SlotAssignment& assign
   const LogPosition last = replica.GetLogState().last;
   replica.may_have_diverged =
       last.sequence > 0 && last.epoch < assignment.recovery_epoch &&
-      !protocol::ContainsNode(assignment.recovery_sources, context.self.node);
+      !(assignment.IsRecoveryForced() &&
+        protocol::ContainsNode(assignment.recovery_sources, context.self.node));
   if (assignment.pending && replica.leader == context.self) {
     BeginReconfiguration(context, replica, assignment);
   }

@@ -22,9 +22,11 @@ constexpr Duration kSweepDelay = std::chrono::milliseconds(5);
 
 // Returns the nodes whose logs the seal covers.
 protocol::NodeList GetSealedNodes(const Adoption& adoption) {
-  if (!adoption.recovery_sources.empty()) return adoption.recovery_sources;
-  protocol::NodeList nodes;
-  for (const Member voter : adoption.active.voters) nodes.push_back(voter.node);
+  protocol::NodeList nodes = adoption.recovery_sources;
+  if (adoption.is_recovery_forced) return nodes;
+  for (const Member voter : adoption.active.voters) {
+    if (!protocol::ContainsNode(nodes, voter.node)) nodes.push_back(voter.node);
+  }
   return nodes;
 }
 
@@ -41,21 +43,30 @@ bool HasOldLeaderAnswered(const Adoption& adoption) {
 // Returns whether no further entry can commit in the active epoch, and some answer holds every
 // committed one.
 bool IsSealComplete(const Adoption& adoption) {
-  if (!adoption.recovery_sources.empty()) {
-    return adoption.answers.size() == adoption.recovery_sources.size();
+  const auto has_answered = [&](NodeId node) {
+    return std::ranges::any_of(adoption.answers,
+                               [node](const Answer& answer) { return answer.member.node == node; });
+  };
+  if (!std::ranges::all_of(adoption.recovery_sources, has_answered) &&
+      !SLOTKV_PLANTED_BUG("seal_without_recovery_source")) {
+    return false;
   }
+  if (adoption.is_recovery_forced) return true;
   // Only the leader commits, and only what is durable in its own log.
   if (HasOldLeaderAnswered(adoption)) return true;
+  size_t answer_count = 0;
   size_t named_count = 0;
   size_t up_to_date_count = 0;
   for (const Answer& answer : adoption.answers) {
+    if (!adoption.active.HasNode(answer.member.node)) continue;
+    ++answer_count;
     named_count += static_cast<size_t>(adoption.active.HasVoter(answer.member) ||
                                        SLOTKV_PLANTED_BUG("count_restarted_voter"));
     up_to_date_count += static_cast<size_t>(answer.last.epoch >= adoption.active.epoch);
   }
   const size_t voter_count = adoption.active.voters.size();
   if (named_count + 1 >= voter_count) return true;
-  if (adoption.answers.size() < voter_count || up_to_date_count + 1 < voter_count) return false;
+  if (answer_count < voter_count || up_to_date_count + 1 < voter_count) return false;
   SLOTKV_PROBE("replication.cold_start_seal");
   return true;
 }
@@ -180,6 +191,7 @@ void BeginReconfiguration(Context& context, Replica& replica,
   leadership.adoption->start_time = context.host.GetTime();
   leadership.adoption->active = assignment.active;
   leadership.adoption->recovery_sources = assignment.recovery_sources;
+  leadership.adoption->is_recovery_forced = assignment.IsRecoveryForced();
   UpdateFollowers(context, replica, assignment);
   context.ScheduleRetry(replica);
   SendSeals(context, replica);

@@ -112,6 +112,7 @@ struct Adoption {
 
   protocol::Configuration active;
   protocol::NodeList recovery_sources;
+  bool is_recovery_forced = false;
   absl::InlinedVector<Answer, protocol::kReplicaCount> answers;  // At most one per node.
   Instant start_time;
   Instant support_expiry = Instant::min();

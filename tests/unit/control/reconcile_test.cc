@@ -3,6 +3,7 @@
 #include "base/instrumentation.h"
 #include "control/reconciler.h"
 #include "control/slot_rules.h"
+#include "protocol/feature_level.h"
 #include "tests/unit/control/test_maps.h"
 
 namespace slotkv::control {
@@ -123,6 +124,7 @@ TEST(SlotRulesTest, SelectsVotersAndThenKeepsThem) {
     SlotAssignment assignment{
         .active = CreateConfiguration(test_case.active.empty() ? 0 : 10, test_case.active),
         .target = test_case.target,
+        .recovery_epoch = test_case.recovery_sources.empty() ? Epoch{0} : 20,
         .recovery_sources = test_case.recovery_sources};
     if (!test_case.pending.empty()) assignment.pending = CreateConfiguration(20, test_case.pending);
     std::vector<SlotReport> reports;
@@ -143,6 +145,25 @@ TEST(SlotRulesTest, SelectsVotersAndThenKeepsThem) {
     ++map.version;
     EXPECT_FALSE(ReconcileSlot(map, *next, reports).has_value());
   }
+}
+
+TEST(SlotRulesTest, RestoreMakesSourcesOfThePendingFollowersThatAreWitnesses) {
+  SlotMap map = CreateActiveMap(5);
+  SlotAssignment& assignment = map.ranges[0].assignment;
+  assignment.pending = CreateConfiguration(20, {0, 3, 4});
+  const std::vector<NodeId> witnesses = {0, 1, 2, 3};
+  AddPendingFollowersAsSources(map, witnesses);
+  EXPECT_EQ(assignment.recovery_sources, NodeList{}) << "the nodes are of release 0.1.0";
+
+  for (auto& [node, info] : map.nodes) {
+    info.registration_token = protocol::MakeRegistrationToken(protocol::kOwnFeatureLevel, node);
+  }
+  AddPendingFollowersAsSources(map, witnesses);
+  EXPECT_EQ(assignment.recovery_sources, NodeList{3});
+  EXPECT_FALSE(ReconcileSlot(map, assignment, {}).has_value()) << "a source need not lead";
+
+  map.nodes[0].state = NodeState::kDown;
+  EXPECT_EQ(ReconcileSlot(map, assignment, {}).value().recovery_sources, NodeList{3});
 }
 
 class ReconcilerTest : public testing::Test {

@@ -13,7 +13,7 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             renew_expired_read_lease renew_read_lease_by_any_process skip_read_lease_check
             skip_read_lease_wait answer_for_earlier_process
             condition_fails_early condition_skips_lease_check failed_retry_not_logged
-            start_epoch_on_leader_only)
+            start_epoch_on_leader_only seal_without_recovery_source)
   add_test(NAME ReplicationScenariosCatch.${bug} COMMAND replication_test --gtest_brief=1)
   set_tests_properties(ReplicationScenariosCatch.${bug} PROPERTIES
                        ENVIRONMENT SLOTKV_PLANTED_BUG=${bug}

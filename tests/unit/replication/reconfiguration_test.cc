@@ -268,6 +268,33 @@ TEST_F(ReconfigurationTest, ColdStartRefusesTwoEmptyDisks) {
   EXPECT_FALSE(Reconfigure({2, 1, 0}));
 }
 
+TEST_F(ReconfigurationTest, SealAfterALostActivationAwaitsThePendingFollower) {
+  Isolate(2);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  const protocol::Configuration old_configuration = GetActiveConfiguration();
+  Isolate(1);
+  ASSERT_TRUE(Reconfigure({0, 3}));
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  Restart(0, FakeDisk{});
+  Restart(3);
+
+  Heal();
+  Isolate(3);
+  RestoreConfiguration(old_configuration, {3});
+  EXPECT_FALSE(Reconfigure({1, 0}));
+  Heal();
+  RunFor(seconds(1));
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(Read(1, "k"), "v2");
+}
+
+TEST_F(ReconfigurationTest, PendingFollowerDoesNotMakeUpForTwoEmptyDisks) {
+  for (const NodeId node : {0, 1}) Restart(node, FakeDisk{});
+  Restart(2);
+  RestoreConfiguration(GetActiveConfiguration(), {3});
+  EXPECT_FALSE(Reconfigure({2, 1, 0}));
+}
+
 TEST_F(ReconfigurationTest, SurvivorOfTwoVotersSealsAlone) {
   Isolate(2);
   ASSERT_TRUE(Reconfigure({0, 1}));

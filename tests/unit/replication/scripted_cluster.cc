@@ -116,6 +116,13 @@ void ScriptedCluster::ForceRecovery(const protocol::NodeList& voters,
   map_.ranges[0].assignment.recovery_sources = sources;
 }
 
+void ScriptedCluster::RestoreConfiguration(const protocol::Configuration& active,
+                                           const protocol::NodeList& sources) {
+  protocol::SlotAssignment& assignment = BeginMapVersion();
+  assignment.active = active;
+  assignment.recovery_sources = sources;
+}
+
 bool ScriptedCluster::Activate() {
   const std::optional<protocol::Configuration> pending = map_.ranges[0].assignment.pending;
   if (!pending || !HasReport(protocol::SlotReport::Type::kActivate, pending->GetLeader().node)) {

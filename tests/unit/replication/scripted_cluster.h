@@ -42,6 +42,10 @@ class ScriptedCluster {
   void Propose(const protocol::NodeList& voters);
   void SetTarget(const protocol::NodeList& target);
   void ForceRecovery(const protocol::NodeList& voters, const protocol::NodeList& sources);
+  // Replaces the active configuration, as a restore of the metadata does that lacks the last
+  // activation. Requires: a pending configuration is proposed before time advances.
+  void RestoreConfiguration(const protocol::Configuration& active,
+                            const protocol::NodeList& sources);
   // Activates the pending configuration, and returns true, if its leader has asked for that.
   bool Activate();
   // Proposes `voters`, and activates them if their leader asks within `timeout`.
@@ -79,6 +83,9 @@ class ScriptedCluster {
   std::string ReadFromFollower(NodeId node, const std::string& key);
 
   Member GetMember(NodeId node) const { return map_.GetCurrentMember(node); }
+  protocol::Configuration GetActiveConfiguration() const {
+    return map_.ranges[0].assignment.active;
+  }
   bool HasReport(protocol::SlotReport::Type type, NodeId subject) const;
   FakePartition& GetPartition(NodeId node);
   Replicator& GetReplicator(NodeId node);
