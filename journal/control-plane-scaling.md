@@ -90,6 +90,12 @@ clients needed 34,000 descriptors and had 20,000. After the fix, no request fail
   retries overload etcd, and spread them over 20 ms per node of the cluster. None of six runs was then healthy after
   70 s, against one of six after 50 s before, and the simulated start of 200 nodes took 6.0 s instead of 1.6 s. The
   change was dropped. The clients' map requests compete for the same processors, and were not profiled.
+  Reading the code gave three candidates for a feedback loop, none measured. An etcd call times out after a fixed 250 ms
+  plus 1 us per byte, and registration then retries after 200 ms without backoff, so a slow etcd does work whose
+  results nobody awaits; spreading retries would not help if single calls exceed the timeout. A node is marked down
+  after 600 ms of silence, but rejoins only after hearing all peers continuously for up to 3.2 s, and each change
+  reconfigures its slots. A controller without an etcd reply for 1 s gives up its role, and the takeovers add commits.
+  Count etcd timeouts, state changes and takeovers in a stalled run first. A client refreshes its map about once per 50 ms at most.
 - The first run with expiring keys on separate machines failed the checker on one key. A second, on 12
   machines, did too. In it, both late reads came from the client that reads from followers, 9 ms or more after the
   recorder's deadline, and the servers' clocks differed by up to 60 ms. A follower judges expiry by its

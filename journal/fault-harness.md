@@ -67,7 +67,8 @@ that began over 0.1 s earlier to the fault in which it began. The limit applies 
 
 A fourth run got stuck. The scrub found a damaged segment 11.7 s after `corrupt_running_disk`, with a period of 5 s,
 and `kill_two_nodes_in_turn` had begun. With one replica damaged and one emptied, two slots stayed reconfiguring, and
-`force-recover` did not list them. That is outside the assumptions, but the late scrub is not explained.
+`force-recover` did not list them. That is outside the assumptions; [corrupt-last-replica.md](corrupt-last-replica.md)
+has the cause and the recovery.
 
 At b54b902, `test_event_loop_stalls_during_cleaning` misses its limit of 1%: 0.8 to 2.1% of a core's tasks took
 over 50 us, and the longest 6.1 ms. That includes preemption, since the servers were not pinned.

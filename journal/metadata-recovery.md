@@ -29,3 +29,19 @@ voter whose stored map is newer, and such a node fences etcd instead of register
 A transaction that times out may still execute. Each process puts a random token in its registration
 and owns an incarnation only if the map shows that token. Conflicts back off randomly, from 8 ms up to
 1 s. In the simulator, 200 nodes that start at once are healthy after 1.56 s and 205 writes.
+
+## A lost registration that peers have met
+
+In a simulation with two rollbacks, a node registered a lower incarnation than one that its peers had met, and their
+transports refused it until they restarted. Fencing cannot prevent that: a handshake reveals an incarnation before the
+map that contains it arrives, so no surviving map need have it.
+`AgentTest.PeersAdmitALowerIncarnationIfTheHigherRegistrationWasLost` scripts that state; the seed was not replayed.
+
+| Option | Verdict |
+|---|---|
+| Restart the node until its incarnation is higher | A lost restore puts it 2^20 versions behind. |
+| Forget the higher incarnation after a timeout | Also admits a superseded process that still runs. |
+| Admit the lower one if the map names it, 10 s or more after the higher one was met | Chosen. |
+
+If the map is merely stale, the node is then in the same state as one that never met the newer process, which votes and
+leases already tolerate: they compare incarnations with the map. The control loop decides and tells the serving loops.

@@ -1,0 +1,55 @@
+# Recovering a slot whose last replica has a corrupt record
+
+## Problem
+
+A [long fault run](fault-harness.md#long-runs) ended with two slots reconfiguring forever after one
+replica was damaged and another emptied. `force-recover` listed nothing.
+
+`test_force_recover_drops_only_the_corrupt_record_of_the_last_replica` produced the same symptoms in 7 s.
+Node 2 is down and misses a put. Its record is corrupted on node 0, and node 1 loses its disk. Node 0
+has the highest log and must lead, but an activation needs a second voter. The retained log and every copy
+stop at the corrupt record. Only one voter is lost, so `HasLostQuorum()` is false. A forced recovery
+would have failed at the same record anyway.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Omit the record automatically | No. A node that is down may have it, and the key would read as absent without anybody accepting that. |
+| Take the key from an outdated replica | No. Nothing shows that its value is the latest. |
+| Delete the key through the log | The index has only a digest of a long key, and a pending leader commits nothing. |
+| Force a recovery from the outdated replica | Loses every write since it fell behind. |
+| The copies of a forced recovery omit corrupt records | Chosen. Only those keys are lost. |
+
+The safe case needed no change: if any node can catch up from the retained log, the controller
+already makes it the second voter.
+
+## Keeping the replicas equal
+
+A follower that catches up from the log keeps a key that a copy omits. So the leader omits records only
+once every follower has needed a copy in this epoch; until then the controller can still choose the one
+that loses nothing. The copies bypass the cache, or an eviction between two of them would make them differ.
+The damaged node is replaced by a copy afterwards, as usual.
+
+## Listing the slot
+
+Only the controller has the damage reports, and any node executes `force-recover`. It therefore lists every
+slot that is reconfiguring and has a lost voter. That includes a failover in progress. Forcing one loses no intact
+write, since all live voters are sources; it costs the returning node a full copy.
+
+## What remains
+
+By reading, not tested: if both voters of a slot have corrupt records, the slot serves, but no third replica can be
+built until the keys on one of them are overwritten or deleted. `force-recover` does not list it, since no voter is lost.
+
+## The late scrub
+
+I suspected the pacing, which starts each delay after the previous step. It is accurate when I/O is fast. With the
+long run's cluster and load on tmpfs, and a period of 5 s, 10 idle passes took 5.0 to 5.2 s and 15 loaded ones 5.0 to
+5.5 s. Each node verified 3.1 to 3.3 MiB/s of records. Two things in the code can delay a detection; which one did
+in that run is unknown:
+
+- While lookups are slow, the scrub is guaranteed only 4 MiB/s, and a smaller read counts as 4 KiB. The scrubber
+  does not make up for that time.
+- It visits only segments that have a footer. Damage in an unsealed log segment is found only after the seal, however many
+  passes end before that. This alone lets `wait_for_scrub_pass` return too early.
