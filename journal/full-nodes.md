@@ -34,6 +34,7 @@ Overfilled runs again use 3 to 6 unequal nodes and 1 to 12 slots, and other runs
 | Each node's own uncommitted puts reserved all free index memory, so each refused the others' puts. Nothing committed, and deletes waited behind them. | 25 of 22,500 | A leader counts the reservations four times. |
 | A full learner replayed puts from the retained log and never reached their deletes. | 3 of 210,000 | It drops its contents and asks for a copy. Asking without dropping passed the three seeds, but looped in a unit test that retains the whole log. |
 | A pending slot stayed unavailable on a full node that had replicas to spare. | 1 of 210,000 | A refusal for a backlog also evicts if the partition is full. The cause is inferred: the seed no longer reproduced once other commits had landed. |
+| A pending leader fetched uncommitted puts, whose reservations filled its index. That counted as a backlog, and the index as not full, so nothing was evicted (seed 757065 at 61de56f0). | 1 of 800,000 | For a voter that blocks an activation, such an index is full. |
 | Read errors marked most segments as damaged, and puts failed with `DISKFULL` far below the limit. | 2 of 105,000 | Those puts wait for the repair. |
 
 Seed 181 at e3a140e was a damaged learner whose copy did not fit beside its old contents. It passes there

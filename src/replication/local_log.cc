@@ -50,7 +50,8 @@ storage::Admission CheckReplicatedWrite(const Context& context, Replica& replica
   if (!mutations.empty() && MustYieldSpace(context, replica)) return storage::Admission::kDiskFull;
   const storage::Admission admission =
       replica.partition.CheckAdmission(replica.slot, mutations, storage::WriteOrigin::kFollower);
-  if (admission != storage::Admission::kDiskFull || !IsBlockingActivation(context, replica)) {
+  if ((admission != storage::Admission::kDiskFull && admission != storage::Admission::kBacklog) ||
+      !IsBlockingActivation(context, replica)) {
     return admission;
   }
   SLOTKV_PROBE("replication.pending_voter_beyond_capacity");

@@ -121,7 +121,13 @@ Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, 
     return contents_.IsCollecting() ? Admission::kBusy : Admission::kIndexFull;
   }
   if (fits_with_reservations) return Admission::kAdmitted;
-  if (is_limited_by_reservations) return GetBacklogResult();
+  if (is_limited_by_reservations) {
+    // The reservations may be those of the slot's own entries, which await the activation.
+    const Admission admission = GetBacklogResult();
+    return admission == Admission::kBacklog && origin == WriteOrigin::kPendingVoter
+               ? Admission::kIndexFull
+               : admission;
+  }
   contents_.ScheduleCollection();
   return Admission::kBusy;
 }

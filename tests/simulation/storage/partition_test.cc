@@ -189,6 +189,21 @@ TEST(PartitionTest, FullIndexRefusesOnlyNewKeys) {
   EXPECT_THAT(node.TryStart().status().ToString(), HasSubstr("raise the memory limit"));
 }
 
+TEST(PartitionTest, IndexThatUncommittedPutsReserveIsFullForAPendingVoter) {
+  TestNode node;
+  LimitIndex(node, 256 * kKiB);
+  FillIndex(node, kSlot, "a");
+  std::string put;
+  for (int index = 0;; ++index) {
+    put = EncodePut(fmt::format("b{}", index), "");
+    if (node.WaitForAdmission(kSlot, put, WriteOrigin::kFollower) != Admission::kAdmitted) break;
+    const Sequence sequence = node.GetPartition().GetLogState(kSlot).last.sequence + 1;
+    node.GetPartition().Append(kSlot, {{1, sequence}, {}, put});
+  }
+  EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kFollower), Admission::kBacklog);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kPendingVoter), Admission::kIndexFull);
+}
+
 TEST(PartitionTest, RecoveryNeedsNoMoreIndexThanTheFinalKeys) {
   for (const SlotId second_slot : {kSlot, SlotId{9000}}) {
     TestNode node;
