@@ -35,7 +35,8 @@ and owns an incarnation only if the map shows that token. Conflicts back off ran
 In a simulation with two rollbacks, a node registered a lower incarnation than one that its peers had met, and their
 transports refused it until they restarted. Fencing cannot prevent that: a handshake reveals an incarnation before the
 map that contains it arrives, so no surviving map need have it.
-`AgentTest.PeersAdmitALowerIncarnationIfTheHigherRegistrationWasLost` scripts that state; the seed was not replayed.
+`AgentTest.PeersAdmitALowerIncarnationIfTheHigherRegistrationWasLost` scripts that state. Seed 181194 at 61de56f0
+reaches it too, and passes with this change alone.
 
 | Option | Verdict |
 |---|---|
@@ -45,3 +46,27 @@ map that contains it arrives, so no surviving map need have it.
 
 If the map is merely stale, the node is then in the same state as one that never met the newer process, which votes and
 leases already tolerate: they compare incarnations with the map. The control loop decides and tells the serving loops.
+
+## A lost activation
+
+Seed 328281 at 61de56f0 lost an acknowledged write, once in 800,000 seeds. The active voters were 0 and 1, and node 1
+failed. Node 0, also the controller, activated the voters 0 and 2 and committed a put. Within 70 ms all nodes crashed and
+etcd lost its data, and node 0 came back on an empty disk. Node 2 had not stored the activation yet, so the restored map
+had that configuration as pending. The controller replaced it, and the seal of nodes 0 and 1 never asked node 2.
+
+Every voter stores a configuration as pending before it can be activated. Only its leader must store the activation.
+
+| Option | Verdict |
+|---|---|
+| A follower acknowledges no later entry until it has stored the activation | Not enough: the activation itself commits the adopted entries, and this put was one. |
+| The leader waits until a second voter has stored the activation | Not built. It adds a round trip to every failover and transfer. |
+| A forced recovery from the nodes of both configurations | Accepts two empty disks silently, and now also drops corrupt records. |
+| The restore adds the pending followers to the next seals (chosen) | No cost without a restore, and no new field: they are recovery sources without a recovery epoch. |
+
+The price is that such a slot waits for a pending follower that fails between storing its map and the next activation.
+
+What remains, by reasoning and in no seed: the protection needs a restore, and a map that has the pending configuration.
+It is absent if etcd is rolled back to just before an activation that no surviving node knows, since nothing is fenced
+then. It is also absent if only the lost disk and a node that is not started for the restore knew the configuration, and
+while a node of release 0.1.0 is in the map. The second option would cover the first case only if that voter fences
+etcd before the controller acts.
