@@ -20,6 +20,8 @@ constexpr size_t kMaxConcurrentUrgentReads = 64;
 constexpr size_t kPacedCatchUpBatchBytes = 8 * kKiB;
 // Each retained entry is a random flash read, so it is paced as if it had at least this size.
 constexpr size_t kRetainedEntryCostBytes = 8 * kKiB;
+// What a copy costs apart from its keys, in retained entries.
+constexpr size_t kCopyOverheadEntryCount = 8;
 constexpr size_t kMaxQueuedFollowersPerPoll = 32;
 // A commit notice waits this long for other messages to share a system call with.
 constexpr Duration kCommitNoticeDelay = std::chrono::milliseconds(2);
@@ -117,6 +119,18 @@ size_t GetPacingCost(std::span<const protocol::LogEntry> entries) {
   return bytes;
 }
 
+// A copy reads no overwritten value, and no cached one from flash. It also ends if the writes are
+// faster than the paced reads of the log, which would never catch up with them.
+bool IsCopyCheaper(const Context& context, const Replica& replica, const Progress& progress) {
+  if (progress.next_sequence == 1) return true;
+  // A busy slot's lag can exceed the limit again during each installation.
+  if (progress.has_needed_copy) return false;
+  const uint64_t key_count = context.options.index->GetPartition(context.GetPartitionIndex(replica))
+                                 .GetKeyCount(replica.slot);
+  const Sequence lag = replica.GetLogState().committed.sequence + 1 - progress.next_sequence;
+  return lag > key_count + kCopyOverheadEntryCount;
+}
+
 void ContinueCatchUp(Context& context, Replica& replica, Progress& progress, bool is_paced) {
   const RetainedRead read{replica.slot, replica.epoch, progress.member, progress.next_sequence,
                           replica.GetLogState().committed.sequence};
@@ -124,8 +138,7 @@ void ContinueCatchUp(Context& context, Replica& replica, Progress& progress, boo
     StreamEntries(context, replica, progress);
     return;
   }
-  // A copy reads no overwritten value, and no cached one from flash.
-  if (is_paced && read.first_sequence == 1) {
+  if (is_paced && IsCopyCheaper(context, replica, progress)) {
     RequestCopy(context, replica, progress);
     return;
   }

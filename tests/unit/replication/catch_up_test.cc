@@ -35,6 +35,33 @@ TEST_F(CatchUpTest, RestartedNodeCatchesUpFromTheRetainedLog) {
   EXPECT_EQ(copy_count_, 0);
 }
 
+TEST_F(CatchUpTest, LearnerThatLacksMoreEntriesThanTheSlotHasKeysGetsACopy) {
+  Isolate(2);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  Restart(2);
+  Heal();
+  CountCopies();
+  RunFor(milliseconds(500));
+  EXPECT_TRUE(HasReport(ReportType::kLearnerReady, 2));
+  EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
+  EXPECT_EQ(copy_count_, 1);
+}
+
+TEST_F(CatchUpTest, WritesDuringAnInstallationCauseNoSecondCopy) {
+  CountCopies();
+  WithholdMessages(
+      [](NodeId, NodeId, MessageType type) { return type == MessageType::kCopyReply; });
+  SetTarget({0, 1, 3});
+  RunFor(milliseconds(100));
+  ASSERT_EQ(copy_count_, 1);
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  DeliverWithheldMessages(MessageType::kCopyReply);
+  RunFor(milliseconds(500));
+  EXPECT_TRUE(HasReport(ReportType::kLearnerReady, 3));
+  EXPECT_EQ(copy_count_, 1);
+}
+
 TEST_F(CatchUpTest, DeleteThatAStoppedFollowerMissedStaysDeletedAfterCleaning) {
   Isolate(2);
   ASSERT_TRUE(Reconfigure({0, 1}));
