@@ -106,3 +106,31 @@ to 2.9 ms: the nodes that take over from a stopping or failed leader are not war
 
 Some tasks still take 0.6 to 3 ms of
 wall time; their causes were not profiled.
+
+## A learner that falls behind its own catch-up
+
+Two runs of `client_long_run.py` did not get a restarted node's slots back to three voters within 120 s. My first attempt
+to reproduce that failed: after 1.5 or 5 s of downtime, also with the disk limited to 5,000 operations per second, a
+rejoin took 5 s at most. The second failure was still running, and `INFO` showed the cause. One leader had 5,952
+learners that lacked 1.1 million entries, 185 per slot, and that lag grew by about 7,000 per second. The slots had about one
+key each. The leader took 10,000 writes per second, more than its paced reads of the log replayed, and the log was retained, so no copy began.
+
+| Option | Verdict |
+|---|---|
+| A faster pace | Moves the threshold, and brings back the stalls above. |
+| A copy once the lag grows | Needs a history per learner. |
+| A copy whenever the lag exceeds the slot's key count by 8 | One rejoin still had 11 slots left after 120 s. Probably their lag passed the limit again during each installation. |
+| The same, once per epoch (chosen) | A copy reads each key at most once. The log then has only the writes since the copy. |
+
+Seconds until a restarted node was a voter of all its slots. The variants ran on different 8-vCPU machines, whose speeds
+differ by up to a factor of two.
+
+| Load | Before | Unlimited copies | Chosen |
+|---|---|---|---|
+| The Python load, one leader of all slots | 96 rejoins: one 84.5, the others 6.6 at most | 13 rejoins: one over 120, the others 2.4 at most | 144 rejoins: 4.9 at most |
+| 16,000 keys, 60 k updates/s; 6 rejoins | 11.3 to 12.8 | 4.4 to 5.4 | 5.0 to 8.5 |
+| The same, 100 k updates/s | 7.2 to 11.1 | 4.5 to 6.0 | 8.8 to 12.8 |
+
+So the rule gains nothing in the last row, and the failure is too rare for these counts to prove that it is gone. No load
+reproduced it at will. Slots with many keys still replay the log, and can fall behind until it is no longer retained. Why the
+replay was so far below its pace of 8,000 entries per second and core is not explained.
