@@ -63,7 +63,12 @@ killing one etcd member. Three further runs of 7 minutes, two of them with relea
 of 1.68 to 1.86 s. Each was in the fault that followed `lose_replies`, whose own delay was 1.8 s, and a probe beside
 the runs saw no disk or scheduling stall above 0.3 s. After a second without replies TCP has backed off, so the
 last node's requests end during the next fault, and the summary went by the end time. It now charges a request
-that began over 0.1 s earlier to the fault in which it began. The limit applies to the same requests as before.
+that began over 0.1 s earlier to the fault in which it began.
+
+An independent check ran both versions on 12,768 combinations of start time, end time and outages. The 5 s limit, the
+failover limits and the assertion on errors gave the same result in all. The 50 ms limit of a move did not: it selects one
+phase by name, so a request that began over 0.1 s before the move and ended during it had escaped. That limit now covers
+every request that overlaps the move, which includes the requests of both earlier versions.
 
 A fourth run got stuck. The scrub found a damaged segment 11.7 s after `corrupt_running_disk`, with a period of 5 s,
 and `kill_two_nodes_in_turn` had begun. With one replica damaged and one emptied, two slots stayed reconfiguring, and
@@ -72,3 +77,27 @@ has the cause and the recovery.
 
 At b54b902, `test_event_loop_stalls_during_cleaning` misses its limit of 1%: 0.8 to 2.1% of a core's tasks took
 over 50 us, and the longest 6.1 ms. That includes preemption, since the servers were not pinned.
+At 61de56f0 it misses too, with up to 2.6% and 10.7 ms.
+
+## Long runs with follower reads, expiry and conditional writes
+
+Each run had its own 8-vCPU machine. No completed history had a violation or an undecided key.
+
+| Commit | Test | Runs | Faults | Recorded operations | Result |
+|---|---|---|---|---|---|
+| 61de56f0 | `long_run.py`, 10 minutes | 4 lease, 2 confirm | 552 | 10,978,778 | Passed; slowest request 1.82 to 1.91 s |
+| 61de56f0 | `client_long_run.py`, 2 or 3 rounds | 13 lease, 1 confirm | | | 2 failed, with seeds 17 and 114 |
+| 61de56f0 | `rolling_upgrade.py` | 2 | | | Passed |
+| 6f7c58fa | `long_run.py`, 8 minutes | 4 lease, 2 confirm | 462 | 8,866,274 | Passed; slowest request 1.80 to 1.94 s |
+| 6f7c58fa | `client_long_run.py`, 2 rounds | 3 lease, 1 confirm | | 12,816,844 | Passed |
+| 6f7c58fa | `rolling_upgrade.py` | 3 | | | Passed |
+| 6f7c58fa | `test_faults.py`; `failover_benchmark.py` without the stalls | 1 each | | | Passed |
+
+In both failures every slot served, but a restarted node had not caught up after 120 s; see
+[migration.md](migration.md#a-learner-that-falls-behind-its-own-catch-up). Seed 17 passed two repetitions on the same programs.
+
+The slowest request of eleven of the twelve `long_run.py` runs was in `lose_replies`. In the other, at 61de56f0, it took
+1.91 s while a node was cut off from etcd, and no `lose_replies` had preceded. That delay is not explained.
+
+With a `--port-range` of 1,000 ports, tests that followed another on the same machine often found no 100 consecutive free
+ports, and did not start. Those of 6f7c58fa were run again.

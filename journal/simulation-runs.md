@@ -1,6 +1,6 @@
 # Long simulator runs
 
-Each run used the test preset on 15 machines of 8 cores. 105,000 seeds take about a minute there.
+Each run used the test preset on machines of 8 cores. Up to b54b902, 105,000 seeds took about a minute on 15 of them.
 
 ## Faults added for these runs
 
@@ -16,7 +16,7 @@ succeed. And an overfilled run of at most three slots, which had been excluded, 
 
 ## Runs
 
-No run violated linearizability. The failures are described in [full-nodes.md](full-nodes.md) and
+None of these runs violated linearizability. The failures are described in [full-nodes.md](full-nodes.md) and
 [write-deduplication.md](write-deduplication.md).
 
 | Commit | Seeds | Failed |
@@ -27,6 +27,33 @@ No run violated linearizability. The failures are described in [full-nodes.md](f
 | 12a2d06 | 1 to 300,000 | 0 |
 | 0ceb273 | 1 to 300,000 | 0 |
 | b54b902, on 3 machines | 1 to 102,000 | 0 |
+
+## With follower reads, expiry and conditional writes
+
+One machine now runs 40,000 seeds in about 5 minutes. 0f0a00b4 lacks only the fix of seed 757065.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 61de56f0 | 1 to 800,000 | 4 |
+| 0f0a00b4 | 800,001 to 1,200,000 | 0 |
+| 6f7c58fa | 1 to 500,000, and 700,001 to 800,000 | 0 |
+
+None of the four failures was in the new features. A seed's schedule changes with the code, so each fix also has a
+scripted test.
+
+| Seed at 61de56f0 | Failure | Cause | Fix |
+|---|---|---|---|
+| 328281 | An acknowledged write was lost | [An activation that only etcd and one disk knew](metadata-recovery.md#a-lost-activation), both lost | 0f0a00b4 |
+| 334903 | A slot stayed unwritable | The cleaner appended to a segment with a corrupt footer | ade7b838 |
+| 757065 | A slot stayed unavailable | [Uncommitted puts reserved a pending leader's index](full-nodes.md#what-the-wider-scenario-found) | 2315122e |
+| 181194 | A slot stayed unavailable | [A lost registration that peers had met](metadata-recovery.md#a-lost-registration-that-peers-have-met) | 16328c52 |
+
+In seed 334903 a conditional write and two grants were in flight when the slot stopped, so I first suspected those. The
+leader's cleaner had stopped instead. Read errors had marked the open survivor segment as damaged, and the slots were
+replaced by copies. Later passes moved the new records into that segment. It was then due to be freed without copying, and
+the cleaner waited for ever for its live bytes to reach zero. Tombstones are not live bytes, so a segment that had received
+only those would have been freed, and a deleted key could have returned after a restart; no seed showed that. The cleaner
+now closes a damaged segment before each pass.
 
 ## The run at 0ceb273
 
