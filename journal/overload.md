@@ -59,3 +59,21 @@ to stay fast while updates queued without bound, both now queue.
 One run of the short `overload` case there, with a saturated generator, served 1.00 of the peak lookups and 0.68 of the
 peak updates. Lookups recovered in 0.65 s and updates in 2.85 s, so the 2 s target is still missed. The generator holds
 512,000 updates, which take 4 s to drain with half of the peak rate spare; meeting it needs the server to refuse old writes.
+
+## The landed threshold on an idle machine
+
+Commit 348c5b0b, which has the 100 ms threshold, alternated with release 0.1.0 under one generator. The runs had a
+quarter of the keys, and trials of 1 s for the main job and 0.5 s for the others. Rates are k keys/s per core.
+
+| | 0.1.0 | 348c5b0b |
+|---|---|---|
+| `ranking_memory`, p99 <= 1 ms | 89, 372, 373 | 272, 504, 458 |
+| Update p99 at that rate, ms | 34, 66, 22 | 16, 9, 27 |
+| `ranking_memory`, peak | 342, 389, 428 | 435, 734, 457 |
+| `cached_batch`, peak | 2,430, 2,674, 3,672 | 3,664, 3,002, 2,714 |
+| Pipelined `GET`, peak | 2,158, 2,533, 2,052 | 2,065, 1,923, 2,487 |
+| Pipelined `GET`, p99 <= 1 ms | 1,679, 1,303, 1,975 | 1,153, 1,332, 1,407 |
+
+The main job was faster in each pair, so the feared loss did not appear. These runs compare two releases, and do not
+isolate the threshold. Pipelined `GET` does not show the 15% that its parser shortcut gained by itself, and may have become
+slower within 1 ms; that needs longer runs.
