@@ -61,3 +61,8 @@ With rows in memory, a step every 250 us per core gave 219 to 229 k records/s, a
 
 The two rows have different hit ratios (0.76 and 0.80 to 0.91), and the disk's noise exceeds the effect in the second.
 Three nodes also spend three floors on this one device. A quiet machine should repeat it.
+
+## `SCAN` through a stock client
+
+redis-py's `scan_iter(count=1000)` on three idle 2-core nodes with a tmpfs returned 1,000 keys in 14 ms and
+1,000,000 in 3.2 s, in one run each. No peer was timed, and the client's share of that time is unknown.
