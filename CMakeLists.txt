@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(slotkv VERSION 0.2.0 LANGUAGES CXX)
+project(slotkv VERSION 0.3.0 LANGUAGES CXX)
 
 option(SLOTKV_BUILD_TESTS "Build the C++ tests" OFF)
 option(SLOTKV_BUILD_FUZZERS "Build the libFuzzer targets; requires Clang" OFF)
@@ -30,14 +30,14 @@ if(SLOTKV_BUILD_WHEEL)
   return()
 endif()
 
-foreach(directory src/io src/storage/index src/storage src/replication src/control
-                  src/server/frontend src/server tools/common tools/server tools/bulk
-                  tools/cli tools/bench tools/client_bench tools/checker tools/recorder)
+foreach(directory src/io src/storage/index src/storage src/replication src/control src/frontend
+                  src/server tools/common tools/server tools/bulk tools/cli benchmarks/load
+                  benchmarks/client benchmarks/python tools/checker tools/recorder)
   add_subdirectory(${directory} ${exclusion})
 endforeach()
 
 if(SLOTKV_BUILD_MICROBENCHMARKS)
-  add_subdirectory(tools/microbench)
+  add_subdirectory(benchmarks/micro)
 endif()
 
 if(SLOTKV_BUILD_TESTS OR SLOTKV_BUILD_FUZZERS)

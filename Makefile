@@ -1,11 +1,13 @@
 # Shortcuts over the CMake presets. Each target first installs the Debian packages that it lacks.
 JOBS := $(shell scripts/count_jobs.sh)
 FUZZ_SECONDS := 10
+# Release 0.2.0.
+RELEASED_COMMIT := b89ee76
 
 INSTALL := scripts/install_packages.sh
 # Each integration test runs a cluster, which keeps several processors busy.
 PYTEST = /usr/bin/python3 -m pytest tests/integration tests/fault tests/compatibility \
-	--numprocesses=$(shell echo $$((($(JOBS) + 7) / 8))) \
+	--numprocesses=$(shell echo $$((($(JOBS) + 5) / 6))) --dist=loadgroup \
 	--bin-directory=build/$(1)/bin --basetemp=build/$(1)/integration $(PYTEST_FLAGS)
 BUILD = cmake --preset $(1) --log-level=WARNING && cmake --build build/$(1) --parallel $(JOBS)
 CTEST = ctest --test-dir build/$(1) --parallel $(JOBS) --output-on-failure --no-tests=error \
@@ -16,8 +18,11 @@ TESTS_asan := $(patsubst tests/unit/%/,%_test,$(wildcard tests/unit/*/)) slotkv-
 TESTS_tsan := base_test bench_test client_test index_test io_test replication_test
 LABELS_asan := unit|seeds
 LABELS_tsan := unit
+# UBSan needs free file descriptors to check a dynamic type, and this test exhausts them.
+CTEST_FLAGS_asan := --exclude-regex AcceptsAgainAfterRunningOutOfDescriptors
 
-.PHONY: build demo test test-asan test-tsan fuzz lint format package test-packages test-clients clean
+.PHONY: build demo test test-asan test-tsan fuzz lint format package test-packages test-clients \
+	test-upgrade clean
 .NOTPARALLEL:
 
 build:
@@ -36,8 +41,17 @@ test:
 test-asan test-tsan: test-%:
 	@$(INSTALL) build test clang
 	$(call BUILD,$*) --target $(SMOKE_PROGRAMS) $(TESTS_$*)
-	$(call CTEST,$*) --label-regex '$(LABELS_$*)'
+	$(call CTEST,$*) --label-regex '$(LABELS_$*)' $(CTEST_FLAGS_$*)
 	$(call PYTEST,$*) -m smoke
+
+# Builds the previous release from the git history, and upgrades a loaded cluster from it.
+test-upgrade: build
+	@$(INSTALL) test ci
+	git archive --prefix=build/$(RELEASED_COMMIT)/ $(RELEASED_COMMIT) | tar --extract
+	$(MAKE) -C build/$(RELEASED_COMMIT) build
+	/usr/bin/python3 -m pytest tests/fault/rolling_upgrade.py --bin-directory=build/release/bin \
+		--released-bin-directory=$(CURDIR)/build/$(RELEASED_COMMIT)/build/release/bin \
+		--basetemp=build/release/integration $(PYTEST_FLAGS)
 
 fuzz:
 	@$(INSTALL) build clang
@@ -65,14 +79,15 @@ test-packages: package
 	@$(INSTALL) test
 	scripts/check_packages.sh $(PYTEST_FLAGS)
 
-# Needs npm and micromamba, which fetch ioredis and Valkey.
+# Needs npm and micromamba, which fetch the clients and Valkey.
 test-clients:
 	@$(INSTALL) build test
 	$(call BUILD,test) --target $(SMOKE_PROGRAMS)
 	npm install --prefix build/clients --no-package-lock --no-audit --no-fund --ignore-scripts \
-		ioredis5@npm:ioredis@5 ioredis6@npm:ioredis@6
+		ioredis5@npm:ioredis@5 ioredis6@npm:ioredis@6 node-redis4@npm:redis@4 \
+		node-redis5@npm:redis@5 @valkey/valkey-glide@2
 	micromamba create --yes --quiet --prefix $(CURDIR)/build/valkey --channel conda-forge \
-		'valkey-server>=9'
+		'valkey-server>=9' 'redis-py>=7'
 	/usr/bin/python3 -m pytest tests/clients tests/integration/test_differential.py \
 		--basetemp=build/test/clients --valkey-server=$(CURDIR)/build/valkey/bin/valkey-server \
 		$(PYTEST_FLAGS)

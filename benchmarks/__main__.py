@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 
+from benchmarks import fleet_latency
 from benchmarks.cases import CASES, Case
 from benchmarks.deployment import Deployer
 from benchmarks.environment import BenchmarkError, Environment, UnavailableError
@@ -52,6 +53,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="divides the number of keys")
     common.add_argument("--trial-seconds", type=partial(parse_positive, float), metavar="SECONDS",
                         help=f"the length of one measurement; default: {TRIAL_SECONDS}")
+    common.add_argument("--cores-per-node", type=partial(parse_positive, int), metavar="COUNT",
+                        help="default: that of the case")
     common.add_argument("--cpus", type=parse_cpus, default=sorted(os.sched_getaffinity(0)),
                         help="such as 0-15; the servers get the first ones")
     common.add_argument("--no-pinning", action="store_true",
@@ -68,13 +71,15 @@ def parse_arguments() -> argparse.Namespace:
     common.add_argument("--server-option", action="append", default=[], metavar="KEY=VALUE",
                         help="for slotkv-server")
 
+    descriptions = {name: case.description for name, case in CASES.items()}
+    descriptions[fleet_latency.NAME] = fleet_latency.DESCRIPTION
     parser = argparse.ArgumentParser(
         prog="python3 -m benchmarks", formatter_class=argparse.RawDescriptionHelpFormatter,
-        epilog="cases:\n" + "\n".join(f"  {name:<16}{case.description}"
-                                      for name, case in CASES.items()))
+        epilog="cases:\n" + "\n".join(f"  {name:<16}{description}"
+                                      for name, description in descriptions.items()))
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", parents=[common], help="compare slotkv with its peers")
-    run.add_argument("cases", nargs="+", choices=[*CASES, "all"], metavar="CASE")
+    run.add_argument("cases", nargs="+", choices=[*descriptions, "all"], metavar="CASE")
     run.add_argument("--repeats", type=int, choices=range(1, 100), default=3, metavar="COUNT")
     run.add_argument("--only", action="append", metavar="SYSTEM", help="run only this system",
                      choices=sorted({name for case in CASES.values() for name in case.systems}))
@@ -99,6 +104,10 @@ def list_sections(arguments: argparse.Namespace,
             "network and memory": lambda: [measure_network_and_memory(environment)],
             "disk": lambda: [measure_disk(environment)]}
     for name in CASES if "all" in arguments.cases else arguments.cases:
+        if name == fleet_latency.NAME:  # It has two deployments.
+            yield name, fleet_latency.DESCRIPTION, {
+                "slotkv": partial(fleet_latency.measure_fleet_latency, environment)}
+            continue
         case = CASES[name]
         deployer = Deployer(environment, case.shape)
         yield name, case.description, {
@@ -158,7 +167,7 @@ def main() -> int:
         size_divisor=arguments.size_divisor or (SHORT_SIZE_DIVISOR if arguments.short else 1),
         trial_seconds=arguments.trial_seconds or (
             SHORT_TRIAL_SECONDS if arguments.short else TRIAL_SECONDS),
-        server_options=arguments.server_option)
+        server_options=arguments.server_option, cores_per_node=arguments.cores_per_node)
     try:
         if arguments.command == "run":
             return run_cases(arguments, environment)

@@ -6,21 +6,28 @@ from dataclasses import dataclass
 from functools import partial
 
 from benchmarks import follower_reads
+from benchmarks.core_scaling import COST_EFFICIENCY, measure_core_scaling
 from benchmarks.deployment import ROW_BYTES, Deployment, Shape
 from benchmarks.environment import MIB, BenchmarkError, format_list
-from benchmarks.failover import UNAVAILABILITY, measure_failover
+from benchmarks.failover import RECOVERY, WORST_P99, measure_failover, measure_rolling_restart
+from benchmarks.fanout import MESSAGES_PER_BATCH, measure_fanout
+from benchmarks.fleet_machine import measure_fleet_machine
 from benchmarks.generality import BASE_RATE, measure_generality
 from benchmarks.generator import Report
-from benchmarks.machine import measure_bare_tcp, measure_peak_read_rate
+from benchmarks.machine import FIO_FILE_BYTES, measure_bare_tcp, measure_peak_read_rate
 from benchmarks.measurement import (P50, P99, PEAK_RATE, RATE_WITHIN_LIMIT, Measurement, Metrics,
-                                    divide, get_operations, measure_generator_headroom,
-                                    measure_peak, measure_run, sum_changes, summarize_latency,
-                                    summarize_peak, summarize_run)
+                                    divide, get_long_seconds, get_operations,
+                                    measure_generator_headroom, measure_peak, measure_run,
+                                    sum_changes, summarize_latency, summarize_peak, summarize_run,
+                                    warm_cache)
+from benchmarks.multi_table import TIME_RATIO, measure_multi_table
+from benchmarks.operation_cost import UPDATE_COST, measure_operation_cost
 from benchmarks.overload import USEFUL_SHARE, measure_overload
+from benchmarks.ranking_mixed import (FIO_RATIO, MAIN_SHAPE, measure_fio_p99_us,
+                                      measure_ranking_mixed)
 from benchmarks.servers import NODE_COUNT, SLOT_COUNT, Kvrocks
 
 FLEET_CONNECTION_COUNT = 3400
-CORES_PER_NODE = 2
 RESTART_RATE = "restart keys/s per core"
 
 
@@ -33,15 +40,6 @@ class Case:
     # The `metric` command prints this figure of the measurement with this index.
     metric: str
     metric_index: int = 0
-
-
-def get_long_seconds(deployment: Deployment) -> float:
-    """Returns the length of a run that must fill the cache or span several cleanings."""
-    return 8 * deployment.environment.trial_seconds
-
-
-def warm_cache(deployment: Deployment) -> None:
-    deployment.generator.execute("run", rate=0, duration_seconds=get_long_seconds(deployment))
 
 
 def measure_memory(deployment: Deployment) -> Metrics:
@@ -65,15 +63,27 @@ def measure_cached_batch(deployment: Deployment) -> Iterator[Measurement]:
 
 
 def measure_ranking_memory(deployment: Deployment) -> Iterator[Measurement]:
-    yield deployment.search_rate()
+    if deployment.system == "slotkv":
+        deployment.overwrite_until_cleaning()
+    yield deployment.search_rate(confirmation_seconds=10 * deployment.environment.trial_seconds)
 
 
 def measure_ranking_tiered(deployment: Deployment) -> Iterator[Measurement]:
-    warm_cache(deployment)
+    warm_cache(deployment.generator)
     yield deployment.search_rate()
     measurement = measure_run(f"{deployment.system} at 150 k/s", deployment.describe(),
                               deployment.generator.execute("run"))
     measurement.metrics.update(measure_memory(deployment))
+    yield measurement
+    if deployment.system != "slotkv":
+        return
+    environment = deployment.environment
+    generator = deployment.generator.override(rate=250_000, **MAIN_SHAPE)
+    report = generator.execute("run")
+    measurement = measure_run("slotkv at 250 k/s", deployment.describe(), report)
+    with environment.create_directory(environment.scale(FIO_FILE_BYTES)) as directory:
+        measurement.metrics["fio p99 us"] = measure_fio_p99_us(environment, directory, generator,
+                                                               report)
     yield measurement
 
 
@@ -96,7 +106,7 @@ def measure_durable_write(deployment: Deployment) -> Iterator[Measurement]:
 
 def measure_cold_batch(deployment: Deployment) -> Iterator[Measurement]:
     generator = deployment.generator.override(depth=2)
-    warm_cache(deployment)
+    warm_cache(deployment.generator)
     measurement = measure_peak(deployment.system, deployment.describe(), generator)
     # The INFO of Kvrocks counts CPU time in whole seconds.
     first_cpu_seconds = deployment.server.measure_cpu_seconds()
@@ -121,12 +131,13 @@ def measure_hot_partition(deployment: Deployment) -> Iterator[Measurement]:
     yield deployment.search_rate(", 15% on one key")
     if deployment.system != "slotkv":
         return
-    slots = [slot for slot in deployment.cluster.list_led_slots() if slot % CORES_PER_NODE == 0]
+    core_count = deployment.shape.cores_per_node
+    slots = [slot for slot in deployment.cluster.list_led_slots() if slot % core_count == 0]
     partition_key_count = deployment.generator.options["key_count"] * len(slots) // SLOT_COUNT
     hot_keys = {"hot_slots": format_list(slots), "hot_key_count": partition_key_count * 9 // 10}
     yield deployment.search_rate(", 15% on one partition", **hot_keys)
     yield deployment.search_rate(", only lookups of one partition", hot_share=1,
-                                 lookups_per_update="inf", server_cores=CORES_PER_NODE, **hot_keys)
+                                 lookups_per_update="inf", server_cores=core_count, **hot_keys)
     report = deployment.generator.execute("run", hot_share=1, batch_size=1, write_batch_size=1,
                                           lookups_per_update=1, rate=20_000)
     measurement = measure_run("slotkv, one key read and written 20 k times/s",
@@ -137,7 +148,7 @@ def measure_hot_partition(deployment: Deployment) -> Iterator[Measurement]:
 
 def measure_cleaning(deployment: Deployment) -> Iterator[Measurement]:
     def measure(variant: str) -> Measurement:
-        warm_cache(deployment)
+        warm_cache(deployment.generator)
         report = deployment.generator.execute("run", duration_seconds=duration_seconds)
         measurement = measure_run(variant, deployment.describe(), report)
         appended_bytes = sum_changes(report, "appended_bytes")
@@ -149,7 +160,7 @@ def measure_cleaning(deployment: Deployment) -> Iterator[Measurement]:
                                                 appended_bytes)})
         return measurement
 
-    duration_seconds = get_long_seconds(deployment)
+    duration_seconds = get_long_seconds(deployment.generator)
     yield measure("slotkv, before cleaning")
     # Uniform overwrites of a half-full disk leave about a quarter of a victim live.
     remaining_count = 3 * deployment.generator.options["key_count"]
@@ -199,7 +210,7 @@ def measure_bulk_load(deployment: Deployment) -> Iterator[Measurement]:
     options = deployment.generator.options
     # The last two CPUs; the main job has the first two.
     bulk = deployment.generator.reverse_cpus().override(
-        key_set=1, state=f"{options['state']}.bulk", threads=2)
+        key_set=1, state=f"{options['state']}.bulk", threads=2, write_priority="low")
     yield from measure_disturbances(deployment, {"a bulk load": lambda: bulk.execute("load"),
                                                  "a bulk delete": lambda: bulk.execute("delete")})
     bulk.execute("verify")
@@ -225,7 +236,7 @@ def measure_footprint(deployment: Deployment) -> Iterator[Measurement]:
         nodes = report["server"]["nodes"].values()
         index_bytes = max(node["last"]["index_bytes"] for node in nodes)
         return Measurement(variant, f"{deployment.server.settings}; {key_count:,} keys", {
-            RESTART_RATE: key_count / restart_seconds / CORES_PER_NODE,
+            RESTART_RATE: key_count / restart_seconds / deployment.shape.cores_per_node,
             "seconds from start to healthy": restart_seconds,
             "index bytes per key": index_bytes / key_count}, [report])
 
@@ -243,10 +254,27 @@ CASES = {
     "ranking_memory": Case(
         "The main job on 6 cores; rows in memory", Shape("ranking_memory", 3_000_000),
         ["slotkv", "valkey", "memcached"], measure_ranking_memory, RATE_WITHIN_LIMIT),
+    "operation_cost": Case(
+        "Busy CPU time and disk traffic per operation of the main job, at 0.5 M lookups/s per core",
+        Shape("ranking_memory", 3_000_000), ["slotkv"], measure_operation_cost, UPDATE_COST),
     "ranking_tiered": Case(
         "The main job on 6 cores; each node stores 8 times its memory",
         Shape("ranking_tiered", 8_000_000, is_tiered=True),
         ["slotkv", "kvrocks"], measure_ranking_tiered, RATE_WITHIN_LIMIT),
+    "ranking_deep": Case(
+        "The main job on 6 cores; each node stores 20 times its memory",
+        Shape("ranking_tiered", 20_000_000, is_tiered=True, data_to_memory_ratio=20,
+              disk_to_data_ratio=1.5),
+        ["slotkv", "kvrocks"], measure_ranking_tiered, RATE_WITHIN_LIMIT),
+    "core_scaling": Case(
+        "3 nodes of 4 cores against 12 nodes of one core, at equal keys per message",
+        Shape("ranking_memory", 1_000_000, cores_per_node=4, disk_to_data_ratio=4), ["slotkv"],
+        measure_core_scaling, COST_EFFICIENCY),
+    "ranking_mixed": Case(
+        "Less regular ranking traffic at 40 k lookups/s; each node stores 4 times its memory",
+        Shape("ranking_tiered", 4_000_000, is_tiered=True, data_to_memory_ratio=4,
+              disk_to_data_ratio=4, lookup_rate=40_000), ["slotkv"], measure_ranking_mixed,
+        FIO_RATIO),
     "single_get": Case(
         "One client reads one key at a time",
         Shape("single_get", 400_000, cores_per_node=1, is_single_core=True),
@@ -269,6 +297,13 @@ CASES = {
         "One server core; 3,400 connections; 1 to 5 keys per message",
         Shape("fleet_fanout", 1_000_000, cores_per_node=1, is_single_core=True),
         ["slotkv", "valkey", "memcached"], measure_fleet_fanout, PEAK_RATE),
+    "fleet_machine": Case(
+        "The load of one of 200 machines on each node: one key per message, 3,000 connections",
+        Shape("ranking_memory", 3_000_000, cores_per_node=4), ["slotkv"], measure_fleet_machine,
+        "p99.9 us"),
+    "multi_table": Case(
+        "One Python call for 4 rows of each of 26 tables, and other shapes",
+        Shape("cached_batch", 100_000), ["slotkv"], measure_multi_table, TIME_RATIO),
     "bulk_load": Case(
         "The main job at 150 k lookups/s beside a bulk load and a bulk delete",
         Shape("ranking_memory", 3_000_000, disk_to_data_ratio=4), ["slotkv"], measure_bulk_load,
@@ -282,9 +317,13 @@ CASES = {
         Shape("ranking_memory", 3_000_000, spare_node_count=1), ["slotkv"], measure_migration, P99,
         metric_index=2),
     "failover": Case(
-        "The main job at peak load while a node is killed or paused",
-        Shape("ranking_memory", 1_000_000, disk_to_data_ratio=16), ["slotkv"], measure_failover,
-        UNAVAILABILITY),
+        "The main job at 1.5 M lookups/s while a node is killed, paused or cut off",
+        Shape("ranking_memory", 3_000_000, disk_to_data_ratio=6, lookup_rate=1_500_000),
+        ["slotkv"], measure_failover, RECOVERY),
+    "rolling_restart": Case(
+        "The main job at 1.5 M lookups/s while each node is restarted in turn",
+        Shape("ranking_memory", 3_000_000, disk_to_data_ratio=6, lookup_rate=1_500_000),
+        ["slotkv"], measure_rolling_restart, WORST_P99),
     "follower_costs": Case(
         "ranking_memory with each mode of reading from followers",
         Shape("ranking_memory", 1_000_000, disk_to_data_ratio=4), ["slotkv"],
@@ -303,15 +342,14 @@ CASES = {
         Shape("ranking_memory", 1000, cores_per_node=1), ["slotkv"],
         follower_reads.measure_hot_slot, "keys/s", metric_index=3),
     "fanout_24": Case(
-        "The main job on 24 polling 1-core nodes, one of which may stall for 20 ms in every 200",
-        Shape("ranking_memory", 1_000_000, cores_per_node=1, node_count=24, disk_to_data_ratio=6,
-              server_options=["spin-interval=20ms"]),
-        ["slotkv"], follower_reads.measure_fanout, P99, metric_index=3),
+        "The main job on 24 1-core nodes, one of which may stall for 20 ms in every 200",
+        Shape("ranking_memory", 1_000_000, cores_per_node=1, node_count=24, disk_to_data_ratio=6),
+        ["slotkv"], measure_fanout, P99, metric_index=5),
     "fanout_200": Case(
-        "The same on 200 nodes that share the CPUs",
+        "The same on 200 nodes that share the CPUs, and so sleep between messages",
         Shape("ranking_memory", 500_000, cores_per_node=1, node_count=200, shares_cpus=True,
-              lookup_rate=15_000), ["slotkv"], follower_reads.measure_fanout,
-        follower_reads.MESSAGES_PER_BATCH, metric_index=5),
+              lookup_rate=15_000, server_options=["spin-interval=0"]),
+        ["slotkv"], measure_fanout, MESSAGES_PER_BATCH, metric_index=7),
     "overload": Case(
         "The main job at twice its peak rate, and then at half of it",
         Shape("ranking_memory", 3_000_000, disk_to_data_ratio=4), ["slotkv", "valkey"],

@@ -50,6 +50,7 @@ class Environment:
     size_divisor: int
     trial_seconds: float
     server_options: Sequence[str]
+    cores_per_node: int | None = None  # Overrides that of each case.
 
     def scale(self, full_size: int) -> int:
         """Returns a key count or a size in bytes for this run."""
@@ -62,10 +63,16 @@ class Environment:
             raise UnavailableError(
                 f"needs {core_count} CPUs for the servers and at least 1 for the generator, but "
                 f"--cpus has {len(self.cpus)}; --no-pinning runs on shared CPUs")
-        others = self.cpus[core_count:]
-        spare_count = 1 if len(others) > 2 else 0
-        return CpuPlan(core_count, self.cpus[:core_count],
-                       others[spare_count:][:MAX_GENERATOR_THREAD_COUNT], others[:spare_count])
+        cpus = sorted(self.cpus, key=find_interrupt_cpu().__eq__)  # That CPU comes last.
+        others = cpus[core_count:]
+        thread_count = min(len(others) - 1 if len(others) > 2 else len(others),
+                           MAX_GENERATOR_THREAD_COUNT)
+        return CpuPlan(core_count, cpus[:core_count], others[:thread_count], others[thread_count:])
+
+    def plan_shared_cpus(self, core_count: int) -> CpuPlan:
+        """Returns a plan in which all servers share three quarters of the CPUs."""
+        plan = self.plan_cpus(len(self.cpus) * 3 // 4)
+        return CpuPlan(core_count, [], plan.generator_cpus, [*plan.server_cpus, *plan.spare_cpus])
 
     def find_program(self, name: str) -> str:
         directories = [self.bin_directory, self.peer_directory, os.environ["PATH"]]
@@ -86,12 +93,36 @@ class Environment:
             yield Path(directory)
 
 
+def read_steal_seconds() -> float:
+    """Returns how long this machine's virtual CPUs have waited for their host."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+def find_interrupt_cpu() -> int:
+    """Returns the CPU that has handled the most device interrupts."""
+    header, *rows = (line.split() for line in Path("/proc/interrupts").read_text().splitlines())
+    device_rows = [row for row in rows if row[0].rstrip(":").isdigit()]
+    column = max(range(len(header)),
+                 key=lambda index: sum(int(row[1 + index]) for row in device_rows))
+    return int(header[column].removeprefix("CPU"))
+
+
 def format_list(numbers: Sequence[int]) -> str:
     return ",".join(map(str, numbers))
 
 
 def pin_command(command: Sequence[str], cpus: Sequence[int]) -> list[str]:
     return ["taskset", "--cpu-list", format_list(cpus), *command] if cpus else list(command)
+
+
+@contextlib.contextmanager
+def pin_this_thread(cpus: Sequence[int]) -> Iterator[None]:
+    previous_cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cpus or previous_cpus)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous_cpus)
 
 
 def run_command(command: Sequence[str], accepted_statuses: Collection[int] = (0,)) -> str:

@@ -46,8 +46,8 @@ ROW_SHAPES = {
 }
 
 
-def load_rows(generator: Generator, key_set: int, shape: RowShape) -> Generator:
-    """Returns a generator for new, cached rows."""
+def create_row_generator(generator: Generator, key_set: int, shape: RowShape) -> Generator:
+    """Returns a generator for rows that are not loaded yet."""
     generator = generator.override(
         key_set=key_set, state=f"{generator.options['state']}.{key_set}",
         key_count=max(1, int(generator.options["key_count"] * shape.key_count_factor)),
@@ -55,8 +55,6 @@ def load_rows(generator: Generator, key_set: int, shape: RowShape) -> Generator:
     if shape.value_bytes is not None:
         generator = generator.override(value_min_bytes=shape.value_bytes,
                                        value_max_bytes=shape.value_bytes)
-    generator.execute("load")
-    generator.execute("verify")
     return generator
 
 
@@ -85,7 +83,9 @@ def measure_generality(deployment: Deployment) -> Iterator[Measurement]:
     add_latency("batches of 10 alone", small)
     add_latency_beside("batches of 10,000", base.override(batch_size=10_000))
     for key_set, (name, shape) in enumerate(ROW_SHAPES.items(), start=1):
-        generator = load_rows(base, key_set, shape)
+        generator = create_row_generator(base, key_set, shape)
+        generator.execute("load")
+        generator.execute("verify")  # Also fills the cache.
         add_rate(f"keys/s: {name}", generator.execute("run"))
         if shape.value_bytes == MIB:
             add_latency_beside(name, generator)

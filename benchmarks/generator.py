@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
-from benchmarks.environment import BenchmarkError, pin_command, run_command
+from benchmarks.environment import BenchmarkError, pin_command, read_steal_seconds, run_command
 from benchmarks.servers import format_flags
 
 WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads"
@@ -51,14 +51,16 @@ class Generator:
         statuses = [0, WRONG_ANSWER_STATUS]
         if subcommand in ("run", "search"):
             statuses.append(REQUESTS_FAILED_STATUS)
-        return parse_report(run_command(self.override(**options).build_command(subcommand),
-                                        statuses))
+        first_steal_seconds = read_steal_seconds()
+        report = parse_report(run_command(self.override(**options).build_command(subcommand),
+                                          statuses))
+        return report | {"steal_seconds": read_steal_seconds() - first_steal_seconds}
 
     def run_during(self, action: Callable[[], object]) -> Report:
         """Runs the workload while `action` runs, and for at least one second."""
         warmup_seconds = 1
         command = self.override(warmup_seconds=warmup_seconds,
-                                duration_seconds=1e6).build_command("run")
+                                duration_seconds=86_400).build_command("run")
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:
                 time.sleep(warmup_seconds + 0.5)

@@ -1,10 +1,12 @@
 """Measures the limits of the machine itself."""
 
+import bisect
+import itertools
 import json
 import math
 import os
 import platform
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from benchmarks.environment import GIB, Environment, format_list, run_command
@@ -12,6 +14,8 @@ from benchmarks.generator import Report
 from benchmarks.measurement import Measurement, Metrics
 from benchmarks.servers import format_flags
 
+FIO_FILE_BYTES = 4 * GIB
+SECTOR_BYTES = 512
 FIO_JOBS: dict[str, dict[str, object]] = {
     "4 KiB random read, depth 1": {"rw": "randread", "bs": "4k", "iodepth": 1},
     "4 KiB random read, depth 32": {"rw": "randread", "bs": "4k", "iodepth": 32},
@@ -36,13 +40,15 @@ def get_duration_seconds(environment: Environment) -> int:
     return math.ceil(environment.trial_seconds)
 
 
-def measure_bare_tcp(environment: Environment, connection_count: int, reply_bytes: int) -> Report:
+def measure_bare_tcp(environment: Environment, connection_count: int, reply_bytes: int,
+                     **options: object) -> Report:
     """Returns the report of `slotkv-bench limits`."""
     plan = environment.plan_cpus(1)
     flags = format_flags({
         "server-cpu": format_list(plan.server_cpus), "cpus": format_list(plan.generator_cpus),
         "threads": plan.thread_count, "connections": -(-connection_count // plan.thread_count),
         "reply-bytes": reply_bytes, "duration-seconds": get_duration_seconds(environment)})
+    flags += format_flags(options)
     report: Report = json.loads(
         run_command([environment.find_program("slotkv-bench"), "limits", *flags]))
     return report
@@ -67,18 +73,53 @@ def measure_network_and_memory(environment: Environment) -> Measurement:
     }, [small, large])
 
 
+def run_fio(environment: Environment, directory: Path,
+            jobs: Sequence[Mapping[str, object]]) -> list[Report]:
+    """Runs `jobs` together on written files in `directory`, and returns the result of each."""
+    common = {"directory": directory, "filename": "file", "size": environment.scale(FIO_FILE_BYTES),
+              "direct": 1, "ioengine": "io_uring", "time_based": 1,
+              "runtime": get_duration_seconds(environment), "output-format": "json+"}
+    options = list(common.items())
+    for index, job in enumerate(jobs):
+        options += [("name", f"job{index}"), *job.items()]
+    results: list[Report] = json.loads(run_command([
+        environment.find_program("fio"), *(f"--{key}={value}" for key, value in options)]))["jobs"]
+    return results
+
+
+def measure_burst_p99_us(environment: Environment, directory: Path, read_counts: Sequence[int],
+                         read_bytes: float, bursts_per_second: float) -> float:
+    """Returns the p99 of the time until all reads of a burst have completed.
+
+    The bursts have each size in `read_counts` equally often.
+    """
+    # fio reaps a burst at once, so each of its reads has the latency of the whole burst.
+    results = run_fio(environment, directory, [{
+        "rw": "randread", "bs": (math.ceil(read_bytes / SECTOR_BYTES) + 1) * SECTOR_BYTES,
+        "norandommap": 1, "iodepth": count, "iodepth_batch_submit": count,
+        "iodepth_batch_complete_min": count, "thinktime_blocks": count, "lat_percentiles": 1,
+        "thinktime": round(1e6 * len(read_counts) / bursts_per_second),
+        "startdelay": f"{round(1e6 * index / bursts_per_second)}us",
+    } for index, count in enumerate(read_counts)])
+    return compute_p99({int(latency_ns) / 1000: sample_count / count
+                        for latency_ns, sample_count in result["read"]["lat_ns"]["bins"].items()}
+                       for count, result in zip(read_counts, results))
+
+
+def compute_p99(histograms: Iterable[Mapping[float, float]]) -> float:
+    """Returns the p99 of the union of `histograms`, which map values to their weights."""
+    values, weights = zip(*sorted(item for histogram in histograms for item in histogram.items()))
+    totals = list(itertools.accumulate(weights))
+    return float(values[bisect.bisect_left(totals, 0.99 * totals[-1])])
+
+
 def measure_disk(environment: Environment, job_names: Iterable[str] = FIO_JOBS) -> Measurement:
-    file_bytes = environment.scale(4 * GIB)
     metrics: Metrics = {}
-    with environment.create_directory(file_bytes) as directory:
+    with environment.create_directory(environment.scale(FIO_FILE_BYTES)) as directory:
         for name in job_names:
             job = FIO_JOBS[name]
-            options = {"name": "limit", "filename": directory / "file", "size": file_bytes,
-                       "direct": 1, "ioengine": "io_uring", "time_based": 1,
-                       "runtime": get_duration_seconds(environment), "output-format": "json", **job}
-            output = run_command([environment.find_program("fio"),
-                                  *(f"--{key}={value}" for key, value in options.items())])
-            result = json.loads(output)["jobs"][0]["read" if job["rw"] == "randread" else "write"]
+            [results] = run_fio(environment, directory, [job])
+            result = results["read" if job["rw"] == "randread" else "write"]
             metrics[f"{name}: per s"] = result["iops"]
             metrics[f"{name}: p99 us"] = result["clat_ns"]["percentile"]["99.000000"] / 1000
     return Measurement("disk", "fio with O_DIRECT on a written file", metrics)

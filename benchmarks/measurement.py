@@ -12,6 +12,7 @@ PEAK_RATE = "peak keys/s per core"
 FAILURES = "failed keys and dropped batches"
 P50 = "p50 us"
 P99 = "p99 us"
+MIN_HIT_RATIO_GAIN = 0.002
 
 
 @dataclass(frozen=True)
@@ -23,6 +24,7 @@ class Measurement:
     metrics: Metrics
     reports: list[Report] = field(default_factory=list)
     curve: list[tuple[float, float]] = field(default_factory=list)  # (keys/s, p99 in us)
+    timeline: list[tuple[float, float]] = field(default_factory=list)  # (seconds, p99 in us)
 
 
 def get_operations(report: Report) -> Report:
@@ -68,6 +70,8 @@ def summarize_run(report: Report) -> Metrics:
         FAILURES: count_failures(report),
         "cache hit ratio": report["server"]["cache_hit_ratio"],
         "server CPUs in use": divide(report["server"]["cpu_seconds"], report["seconds"]),
+        "busy server CPUs": divide(report["server"].get("busy_seconds", 0), report["seconds"]),
+        "steal s": report.get("steal_seconds"),
         "generator p99 lag us": report["generator"]["lag_us"]["p99"],
     }
 
@@ -92,6 +96,22 @@ def measure_generator_headroom(generator: Generator, peak: Report) -> Metrics:
         get_operations(report)["per_second"], get_operations(peak)["per_second"])}
 
 
+def get_long_seconds(generator: Generator) -> float:
+    """Returns the length of a run that must change much of the cache or span several cleanings."""
+    return float(8 * generator.options["duration_seconds"])
+
+
+def warm_cache(generator: Generator) -> None:
+    """Runs the workload at its peak rate until the hit ratio stops rising, or once without one."""
+    previous_hit_ratio = 0
+    while True:
+        report = generator.execute("run", rate=0, duration_seconds=get_long_seconds(generator))
+        hit_ratio = report["server"]["cache_hit_ratio"] or 0
+        if hit_ratio < previous_hit_ratio + MIN_HIT_RATIO_GAIN:
+            return
+        previous_hit_ratio = hit_ratio
+
+
 def measure_run(variant: str, settings: str, report: Report) -> Measurement:
     return Measurement(variant, settings, summarize_run(report), [report])
 
@@ -102,9 +122,10 @@ def measure_peak(variant: str, settings: str, generator: Generator) -> Measureme
                        | measure_generator_headroom(generator, report), [report])
 
 
-def measure_search(variant: str, settings: str, generator: Generator) -> Measurement:
+def measure_search(variant: str, settings: str, generator: Generator,
+                   confirmation_seconds: float) -> Measurement:
     """Measures the peak rate, and the highest rate with a p99 within 1 ms."""
-    search = generator.execute("search")
+    search = generator.execute("search", confirmation_seconds=confirmation_seconds)
     metrics: Metrics = {RATE_WITHIN_LIMIT: 0, **summarize_peak(search["peak"]),
                         **measure_generator_headroom(generator, search["peak"])}
     if best := search["best"]:
@@ -114,6 +135,7 @@ def measure_search(variant: str, settings: str, generator: Generator) -> Measure
         results = [trial["passed"] for trial in search["trials"]
                    if trial["offered_rate"] <= best["offered_rate"]]
         metrics["passed share of trials up to that rate"] = sum(results) / len(results)
+    metrics["steal s"] = search["steal_seconds"]
     trials = [get_operations(trial) for trial in search["trials"]]
     curve = sorted((trial["per_second"], trial["latency_us"]["p99"])
                    for trial in trials if trial["batch_count"])

@@ -39,7 +39,10 @@ def measure_mix(deployment: Deployment, suffix: str, **options: object) -> Measu
     peak_rate = get_operations(peak)["per_second"]
     normal = generator.execute("run", rate=NORMAL_SHARE * peak_rate)
     resident_bytes = deployment.server.measure_resident_bytes()
-    overload = generator.execute("run", rate=OVERLOAD_FACTOR * peak_rate, duration_seconds=seconds)
+    # Until MAX_IN_FLIGHT is reached, the faster nodes work on batches that the slowest finishes
+    # only much later, so the rate of finished batches understates the work.
+    overload = generator.execute("run", rate=OVERLOAD_FACTOR * peak_rate, warmup_seconds=seconds,
+                                 duration_seconds=seconds)
     # The warm-up is the overload, so the timeline begins when the load falls.
     recovery = generator.execute(
         "run", rate=NORMAL_SHARE * peak_rate, burst_factor=OVERLOAD_FACTOR / NORMAL_SHARE,

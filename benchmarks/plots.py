@@ -1,4 +1,4 @@
-"""Plots latency against throughput."""
+"""Plots latency against throughput or time."""
 
 from collections.abc import Sequence
 from pathlib import Path
@@ -11,19 +11,20 @@ from benchmarks.tables import group_by_variant
 
 def write_plot(title: str, measurements: Sequence[Measurement], path: Path) -> None:
     """Draws one line per repetition, and one color per variant. Skips a case without curves."""
-    variants = group_by_variant([measurement for measurement in measurements if measurement.curve])
+    variants = group_by_variant([run for run in measurements if run.curve or run.timeline])
     if not variants:
         return
+    is_timeline = any(run.timeline for run in measurements)
     figure = Figure(figsize=(8, 5), layout="constrained")
     axes = figure.subplots()
     for index, (variant, runs) in enumerate(variants.items()):
         for run in runs:
-            axes.plot([rate / 1e6 for rate, _ in run.curve], [p99 for _, p99 in run.curve],
-                      marker="o", color=f"C{index}", alpha=0.7,
+            points = run.timeline or [(rate / 1e6, p99) for rate, p99 in run.curve]
+            axes.plot(*zip(*points), marker=".", color=f"C{index}", alpha=0.7,
                       label=variant if run is runs[0] else None)
     axes.axhline(1000, color="gray", linestyle="--")
-    axes.set(title=title, xlabel="million keys per second", ylabel="whole-batch p99 (us)",
-             yscale="log", xlim=(0, None))
+    axes.set(title=title, ylabel="whole-batch p99 (us)", yscale="log", xlim=(0, None),
+             xlabel="seconds since the fault" if is_timeline else "million keys per second")
     axes.grid(alpha=0.3)
     axes.legend()
     figure.savefig(path, dpi=120)

@@ -7,6 +7,8 @@ import socket
 import subprocess
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from http import HTTPStatus
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
@@ -61,8 +63,8 @@ class SlotkvCluster(Server):
     directory: Path
     plan: CpuPlan
 
-    def run_local_command(self, *arguments: str) -> str:
-        command = [self.program, "local", *arguments, "--directory", str(self.directory)]
+    def run_local_command(self, *arguments: str, launcher: Sequence[str] = ()) -> str:
+        command = [*launcher, self.program, "local", *arguments, "--directory", str(self.directory)]
         return run_command(pin_command(command, [*self.plan.server_cpus, *self.plan.spare_cpus]))
 
     def run_cluster_command(self, *arguments: str) -> None:
@@ -73,14 +75,28 @@ class SlotkvCluster(Server):
         return [slot for first, last, leader, *_ in execute_command(self.port, "CLUSTER", "SLOTS")
                 if leader[1] == self.port for slot in range(first, last + 1)]
 
+    def list_metrics_addresses(self) -> list[str]:
+        return [node["metrics_address"]
+                for node in json.loads(self.run_local_command("status", "--json"))["nodes"]]
+
     def get_status(self) -> Any:
         return json.loads(run_command(
             [self.program, "cluster", "status", "--json", "--seed", self.address], (0, 1)))
 
 
-def list_node_pids(program: str, directory: Path) -> list[int]:
+def is_check_passed(metrics_address: str, path: str) -> bool:
+    """Returns whether a node's health check, such as `/ready`, succeeds."""
+    with contextlib.closing(HTTPConnection(metrics_address)) as connection:
+        try:
+            connection.request("GET", path)
+            return connection.getresponse().status == HTTPStatus.OK
+        except ConnectionError:
+            return False
+
+
+def list_local_pids(program: str, directory: Path, kind: str = "nodes") -> list[int]:
     status = run_command([program, "local", "status", "--json", "--directory", str(directory)])
-    return [node["pid"] for node in json.loads(status)["nodes"]]
+    return [process["pid"] for process in json.loads(status)[kind]]
 
 
 def execute_command(port: int, *arguments: str | int) -> Any:
@@ -139,10 +155,14 @@ def start_slotkv(environment: Environment, plan: CpuPlan, cores_per_node: int, m
         program = environment.find_program("slotkv")
         cluster = SlotkvCluster(environment.base_port, "native",
                                 f"3 replicas, durable: {' '.join(flags)}",
-                                lambda: list_node_pids(program, directory), program, directory,
+                                lambda: list_local_pids(program, directory), program, directory,
                                 plan)
         try:
             cluster.run_local_command("start", "--base-port", str(cluster.port), *flags, *cpu_flags)
+            if plan.spare_cpus:  # Otherwise etcd preempts a serving thread for up to 2 ms.
+                for pid in list_local_pids(program, directory, "etcd"):
+                    run_command(["taskset", "--all-tasks", "--cpu-list", "--pid",
+                                 format_list(plan.spare_cpus), str(pid)])
             yield cluster
         finally:
             if (directory / "cluster.json").exists():

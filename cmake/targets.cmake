@@ -15,9 +15,16 @@ if(SLOTKV_INSTRUMENTED)
 endif()
 include_directories(${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 
-# Sets `variable` to the sources of the current directory, except main.cc.
+# Sets `variable` to the sources of the current directory and its subdirectories, except main.cc and
+# subdirectories that have their own CMakeLists.txt.
 function(slotkv_list_sources variable)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc */*.cc)
+  file(GLOB nested_lists */CMakeLists.txt)
+  foreach(nested_list ${nested_lists})
+    cmake_path(GET nested_list PARENT_PATH directory)
+    file(GLOB nested_sources ${directory}/*.cc)
+    list(REMOVE_ITEM sources ${nested_sources})
+  endforeach()
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   set(${variable} ${sources} PARENT_SCOPE)
 endfunction()

@@ -11,10 +11,12 @@ CANDIDATE_IDS = np.arange(1000)
 RESULT_COUNT = 5
 
 
-async def rank_items(users: slotkv.AsyncTable, items: slotkv.AsyncTable, user_id: int) -> list[int]:
+async def rank_items(
+    client: slotkv.AsyncClient, users: slotkv.AsyncTable, items: slotkv.AsyncTable, user_id: int
+) -> list[int]:
     """Returns the best candidates in order, or none for an unknown user."""
-    (user_row, is_user_known), (item_rows, found) = await asyncio.gather(
-        users.get_rows(user_id), items.get_rows(CANDIDATE_IDS)
+    (user_row, is_user_known), (item_rows, found) = await client.get_rows(
+        [(users, user_id), (items, CANDIDATE_IDS)]
     )
     if not is_user_known:
         return []
@@ -32,7 +34,7 @@ async def main() -> None:
         users = await client.open_table("users")
         items = await client.open_table("items", users.dtype, users.dimension)
         for user_id in arguments.user_ids:
-            print(f"user {user_id}: {await rank_items(users, items, user_id)}")
+            print(f"user {user_id}: {await rank_items(client, users, items, user_id)}")
 
 
 if __name__ == "__main__":

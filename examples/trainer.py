@@ -7,7 +7,6 @@ once: the last write of a row wins, which stochastic gradient descent tolerates.
 import argparse
 
 import numpy as np
-from numpy.typing import NDArray
 
 import slotkv
 
@@ -18,28 +17,23 @@ BATCH_SIZE = 500
 LEARNING_RATE = 0.3
 
 
-def read_embeddings(
-    table: slotkv.Table, ids: NDArray[np.int64], random: np.random.Generator
-) -> NDArray[np.float32]:
-    """Returns the rows of `ids`, with random initial values for those that are absent."""
-    rows, found = table.get_rows(ids)
-    rows[~found] = random.normal(0, 0.1, (np.count_nonzero(~found), table.dimension))
-    return rows
-
-
-def train_batch(users: slotkv.Table, items: slotkv.Table, random: np.random.Generator) -> float:
+def train_batch(
+    client: slotkv.Client, users: slotkv.Table, items: slotkv.Table, random: np.random.Generator
+) -> float:
     """Makes one step of logistic regression, and returns the mean absolute error before it."""
     user_ids = random.choice(USER_COUNT, BATCH_SIZE, replace=False)
     item_ids = random.integers(ITEM_COUNT, size=BATCH_SIZE)
     item_ids[::2] += user_ids[::2] % 10 - item_ids[::2] % 10  # Half of the examples are clicks.
     clicks = (user_ids % 10 == item_ids % 10).astype(np.float32)
 
-    user_rows = read_embeddings(users, user_ids, random)
-    item_rows = read_embeddings(items, item_ids, random)
+    results = client.get_rows([(users, user_ids), (items, item_ids)])
+    for rows, found in results:  # An absent row starts with random values.
+        rows[~found] = random.normal(0, 0.1, (np.count_nonzero(~found), DIMENSION))
+    (user_rows, _), (item_rows, _) = results
     errors = clicks - 1 / (1 + np.exp(-np.sum(user_rows * item_rows, axis=1)))
     steps = LEARNING_RATE * errors[:, np.newaxis]
-    users.put_rows(user_ids, user_rows + steps * item_rows)
-    items.put_rows(item_ids, item_rows + steps * user_rows)
+    client.put_rows([(users, user_ids, user_rows + steps * item_rows),
+                     (items, item_ids, item_rows + steps * user_rows)])
     return float(np.mean(np.abs(errors)))
 
 
@@ -54,7 +48,7 @@ def main() -> None:
         users = client.create_table("users", np.float32, DIMENSION)
         items = client.create_table("items", np.float32, DIMENSION)
         for step in range(1, arguments.steps + 1):
-            error = train_batch(users, items, random)
+            error = train_batch(client, users, items, random)
             if step % 50 == 0:
                 print(f"step {step}: mean error {error:.3f}")
 

@@ -50,3 +50,45 @@ a count-min sketch of misses in as much memory as the ghost filter, 4-bit hit co
 
 Shorter-lived ghosts looked like a gain until a test looped over new keys of 55% of the cache's size: each ghost
 expired before its key returned, and the hit ratio stayed at zero.
+
+## Rows beside large values
+
+In [`ranking_mixed`](mixed-workloads.md), 200 reads of 256 KiB per second lowered the hit ratio from 0.937 to 0.898. The ideal ratio
+for the remaining number of values fell by only 0.009, which points to the sweeps: each large value evicts its physical neighbors,
+however popular they are. The microbenchmark `large_values` reads one of 1,000 values of 64 KiB per 200 lookups.
+
+| Policy | Hit ratio of the rows | Cached values |
+|---|---|---|
+| S3-FIFO, without large values | 82.6 | |
+| **S3-FIFO** | 72.7 | 35,600 |
+| A large value needs an earlier miss, more recent in proportion to its size | 74.4 | 40,100 |
+
+The last is the commit "Admit a large value only after two close misses", which the next one reverts. The guess that admission
+would suffice was wrong: large values still took most of the cache, since the main queue keeps any value with one hit per lap. It also
+failed the test of adapting to other sizes, with 56% hits instead of 90%.
+
+### Weighing hits by size
+
+It takes both rules. Let *n* be a value's size in units of the mean cached size, so that nothing changes among values of one size.
+A value of 16 KiB or more counts up to 255 hits, of which *weight* count as one. It enters a full cache only if it was
+missed within the last *window*, a fraction of a ghost's lifetime. The rows alone now hit 83.3%.
+`popular_large_values` has 50 large values, which deserve their memory.
+
+| Weight | Window | Rows | Large values | Popular large values | Test of adapting |
+|---|---|---|---|---|---|
+| 1 | None | 72.7 | 72.9 | 100 | Passes |
+| *n* | None | 74.3 | | | Passes |
+| *n* | 1/*n* | 81.3 | | | Fails |
+| *n*/4 | 4/*n* | 78.0 | | | Passes |
+| *n*/4 | 1/*n* | 81.3 | 2.0 | 100 | Passes |
+| ***n*/4** | **1/(2*n*)** | 82.2 | 0.5 | 99.8 | Passes |
+| *n*/4 | 1/(4*n*) | 83.0 | 0.1 | 98.0 | Passes |
+
+The cost is that rarely read large values come from flash: in `large_values`, a third fewer reads transfer 1.8 times the bytes.
+
+Three nodes of 549 MiB with 8 M rows served 40,000 lookups per second, beside 200 reads per second of 2,000 values of 256 KiB. One run each:
+
+| Policy | Hit ratio before the large reads | First 20 s | Next 8 s |
+|---|---|---|---|
+| Before | 0.835 | 0.798 | 0.771 |
+| With both rules | 0.839 | 0.832 | 0.832 |

@@ -141,8 +141,7 @@ lookups/s, the p99 was 3.7, 2.9, 3.6 ms before and 3.2, 3.0, 4.4 ms after. The t
 So neither updates, the disk nor a cold cache (the first guess) is the cause. The p50 is 0.35 to 0.48 ms with
 leaders only, and the generator's lag has a p99 of 0.3 to 0.4 ms, so sending is not either. The tail shrinks when
 hedging avoids a late node, and is about one scheduler time slice. These runs confined etcd and the nodes' other
-threads to the 24 polling CPUs, which probably explains it, but that was not tested. `fanout_24` has a
-lower tail (follower-reads.md).
+threads to the 24 polling CPUs, which [fleet-latency.md](fleet-latency.md) later showed to cause such a tail.
 
 ## Polling the mutex on 24 nodes
 

@@ -5,6 +5,8 @@
 A 64 MiB node gives its clients 6 MiB. One request may be 4 MiB, one receive delivers up to 128 KiB before anything can
 refuse it, and a client may stop sending or reading at any byte.
 
+The sections up to "What remained" describe the first design. [A semaphore](#a-semaphore-replaces-the-heuristics) replaced it.
+
 ## Options
 
 | Option | Why not, or why |
@@ -82,9 +84,85 @@ together took:
 A first version let an empty socket admit a whole stage. The 2 KiB that did not fit then kept a 128 KiB buffer
 allocated, and 38 of 100 clients that never read 512-byte rows were evicted. A stage now takes half of the free space.
 
-## What remains
+## What remained
 
 With 40 clients that put 1 MiB values on a 64 MiB node, 38 to 73 of 160 puts got `TRYAGAIN` in three runs before the
 FIFO order, and none in one run after it. That order has a cost: a new client queues behind the abandoned requests, so
 its small `GET` waited 4.9 s beside 500 of them.
 Peak resident memory over all these scenarios was 50 MiB.
+
+## A semaphore replaces the heuristics
+
+By now there were two exhaustion levels, a reservation for the overdraft, polling in alternating order and three eviction
+rules, and two faults were left. Slow readers or incomplete puts still raised the lookup p99 of other clients to seconds.
+A redis-py pipeline of 50,000 `SET` and `GET` pairs hung, because the node waited for the client to read while the client
+waited for the node to receive.
+
+The first fault had one cause. A receive was sized when the previous one ended, so many connections could overrun the
+budget at once, and the only remedy was to pause everybody. Now the stream asks for the size just before each receive. It
+shrinks to 2 KiB as memory runs out, so nothing needs to be paused, and the exhaustion levels and the polling went.
+
+| Option | Verdict |
+|---|---|
+| A fixed share and a queue for each core | Not built. A 512 MiB node with 16 cores would have 0.75 MiB per core: every large value would need the reserve, and a pipeline could use a sixteenth of the budget. |
+| **A semaphore per core over one pool and one queue** | Chosen. Charges use the core's credit as before. Only a connection that has to wait, and a release that wakes one, take the queue's mutex. |
+| Strict FIFO order | Not built. A row would wait behind 1 MiB requests, so small requests have a queue and a quarter of the budget of their own. And 40 clients that do not read would cost a newcomer 20 timeouts, so an eviction still promotes the newest waiter. |
+| Buffer a blocked pipeline's replies, as Valkey does | Not built. A few bytes of `GET`s can ask for gigabytes from a client that is not blocked at all. |
+| **Buffer its input, after 50 to 100 ms without progress** | Chosen. It is a list of buffers, since growing one would copy up to gigabytes in one task. A client that reads concurrently never starts it. |
+
+Two wrong guesses showed in the existing tests. Reserving only the input of a large put made it wait a second time for its
+write: a put and a get took 1.2 s beside 40 stalled clients, and take under 1 s now that both are reserved together. Giving
+every new connection a first receive of 2 KiB split a short pipeline over two read confirmations, so that applies only once
+a quarter of the budget is in use.
+
+The p99 of another client at 30,000 lookups and 2,000 updates per second, in ms. Three alternating runs on 1-core nodes of
+256 MiB, on a machine with 32 processors and a load average of 75 to 110:
+
+| Beside | Lookups before | After | Updates before | After |
+|---|---|---|---|---|
+| Nothing | 7, 10, 9 | 7, 9, 1 | 11, 22, 13 | 10, 16, 4 |
+| 300 slow readers of 1 MiB | 195, 82, 8 | 6, 26, 11 | 210, 195, 117 | 28, 505, 92 |
+| 1,000 slow readers of 1 kB | 17, 87, 7 | 5, 9, 5 | 302, 537, 327 | 92, 59, 117 |
+| 1,000 incomplete 1 MiB puts | 684, 910, 671 | 7, 15, 3 | 633, 893, 573 | 13, 40, 6 |
+
+Updates are still delayed beside slow readers. The likely cause, which was not confirmed, is processor time: loopback
+sockets absorb hundreds of megabytes of replies at first, and reads run ahead of commits.
+
+The server's user time per cached lookup, as the median and range of 12 alternating runs, was 233 ns (162 to 318) before and
+221 ns (190 to 280) after with the batch protocol, and 254 ns (167 to 333) and 244 ns (206 to 332) with RESP. That shows no
+change, but could hide one of 10%. 24 clients that each put and got 1 MiB six times took 1.8 to 2.5 s before and 2.1 to
+2.5 s after, on a 512 MiB node.
+
+Three limits remain. A large request waits one timeout, 400 ms, while stalled clients hold the memory for large ones.
+The guaranteed buffers of each connection are outside the budget, and a TLS connection can also hold one record. And a
+pipeline of 50,000 pairs with 512-byte values, 28 MB, completes on one node of 1 GiB but is closed on one of 512 MiB.
+
+## Slow readers cost processor time
+
+On an idle machine, 300 slow readers of 1 MiB got their node marked down in 4 of 5 trials. Memory was not the cause. Each socket
+absorbs up to 4 MB, and a profile showed the serving core allocating those pages for up to 3 s, 2.5 ms per task. The connections were
+in the commit class, so commits and the health check queued behind 300 such tasks.
+
+The p99 of the other client in ms, at the load above. The first trial on a cluster touches new pages and is the worst, so only those are listed.
+
+| Change, cumulative | Lookups | Updates |
+|---|---|---|
+| None | 125, 12 | 463, 642 |
+| A connection that is stalled by its replies runs as a transfer | 12 | 535 |
+| So does a new connection | 1,044, 16 | 70, 233 |
+| Only large replies count | 354 to 1,577 in 9 runs | 64 to 179 |
+| **A long task earns the earlier classes as much time** | 11, 8, 10 | 32, 39, 28 |
+
+I guessed twice that the lookups of the third row waited for memory or had been demoted. Their latency in fact rose slowly and fell
+again, which is a shortage of time: a class could save nothing, so commits, which include readers with a backlog, got 0.2 ms between two tasks of several ms.
+Beside 1,000 slow readers of 1 kB the update p99 fell from 25 to 8 ms, and beside 5,000 new connections from 33 to 6 and 10 ms.
+
+Limiting unsent bytes with `TCP_NOTSENT_LOWAT` was not built. The replies would wait in the node's budget instead, and more slow clients would be closed.
+
+## TLS and a full index
+
+TLS took its memory from the store's share, so a small node with a full index could not recover once TLS was enabled.
+Paying for TLS from the clients' budget would have cut a 1 GiB node from about 3,000 connections to under 1,000. Always
+setting the memory aside would have kept full plaintext nodes of earlier releases from starting. Instead the division
+ignores TLS, and the recovered index gives back the pages that it can spare. If it cannot spare them all, the node logs the
+shortfall: 5 MiB on a 64 MiB node with 250,000 keys.

@@ -50,4 +50,4 @@ What separates this from the ceiling of 4.9 M/s is in the kernel and in the inde
   now refer to the input, and a command with quoted words is not staged.
 - `CLUSTER SLOTS` names each node as both leader and follower. redis-py 4.3 and 7.4 keep the first role that they see,
   so their list of primaries is incomplete. Commands with keys are routed correctly. Listing only leaders would hide
-  the replicas from operators, so the followers stay.
+  the replicas from operators, so the followers stayed at first; see [stock-clients.md](stock-clients.md).

@@ -18,8 +18,8 @@ A condition must see uncommitted entries and values on flash, hold across failov
 | It needs the lease, or else appends an entry. | A replaced leader answers from old contents. | `condition_skips_lease_check` |
 | The failure of a retry is logged under a derived request ID. | A delayed first attempt succeeds after the client was told that it failed. | `failed_retry_not_logged` |
 
-1,000 simulator seeds caught neither of the last two, so scripted scenarios cover them. The appended entry deletes a
-key of another slot: an empty entry is exempt from the memory limit, and would pile up at a leader without a quorum.
+1,000 simulator seeds caught neither of the last two, so scripted scenarios cover them. The appended entry has a
+[type of its own](put-absorption.md#entry-types). It counts against the memory limit, or it would pile up at a leader without a quorum.
 
 ## Checking
 

@@ -39,8 +39,7 @@ write, since all live voters are sources; it costs the returning node a full cop
 
 ## What remains
 
-By reading, not tested: if both voters of a slot have corrupt records, the slot serves, but no third replica can be
-built until the keys on one of them are overwritten or deleted. `force-recover` does not list it, since no voter is lost.
+Two voters that both had corrupt records could build no third replica. [Record repair](record-repair.md) ended that.
 
 ## The late scrub
 

@@ -68,3 +68,5 @@ then nothing serves. Instead a node reports operations above 400 ms, and the con
 such reports in a row if each of its slots has two other voters that are up and not slow. An idle disk looks
 healthy, so the node is kept down for 10 s, doubling. The same limit on 47 machines then delayed a request by
 2.3 s at most. That run had about the same load per node, but it is another cluster.
+
+[Suspension](suspension.md) later replaced this policy.

@@ -164,6 +164,8 @@ card, so the gain in bandwidth is not measured.
 
 ## The default
 
+[replica-choice.md](replica-choice.md) has since replaced this decision.
+
 Hot slots only. It costs nothing until a slot is hot, and then at most triples the cache of four slots per node.
 `all` halves the messages and hides a stalled node, but it loses a fifth of the peak on three nodes and nearly half
 of it when the rows exceed memory. A client cannot tell whether they fit, so it is an option.

@@ -35,6 +35,8 @@ Overfilled runs again use 3 to 6 unequal nodes and 1 to 12 slots, and other runs
 | A full learner replayed puts from the retained log and never reached their deletes. | 3 of 210,000 | It drops its contents and asks for a copy. Asking without dropping passed the three seeds, but looped in a unit test that retains the whole log. |
 | A pending slot stayed unavailable on a full node that had replicas to spare. | 1 of 210,000 | A refusal for a backlog also evicts if the partition is full. The cause is inferred: the seed no longer reproduced once other commits had landed. |
 | A pending leader fetched uncommitted puts, whose reservations filled its index. That counted as a backlog, and the index as not full, so nothing was evicted (seed 757065 at 61de56f0). | 1 of 800,000 | For a voter that blocks an activation, such an index is full. |
+| A hot slot that a node followed reserved all of its nearly full index, and the node's own puts timed out. | 1 of 2,242 with a hot slot | A leader counts only its own reservations four times. Another such seed then failed, because followed overwrites are admitted beyond the limit. A known overwrite now reserves nothing. |
+| A full follower carried its uncommitted entries for ever. The marks after each carry opened a new segment, which allowed the next carry, and the commits waited behind a put that waited for that work. | 1 of 12,616 that overfill the disks | Those marks count as part of the carry. |
 | Read errors marked most segments as damaged, and puts failed with `DISKFULL` far below the limit. | 2 of 105,000 | Those puts wait for the repair. |
 
 Seed 181 at e3a140e was a damaged learner whose copy did not fit beside its old contents. It passes there
@@ -49,7 +51,22 @@ back to the voter that it was to replace. A slot that still serves never moves t
 replicas of a full cluster would circulate for ever; an unavailable one tries every node that has not refused
 such a slot. `test_node_sizes.py` has both cases on real processes.
 
+## Full file systems
+
+With all three file systems full, a node that was down for 5 s under puts and deletes took 36 to 107 s to rejoin. It was promoted
+and removed again for thousands of slots, and a put waited up to 9 s. The capacity's margins for the cleaner and for followers were
+computed from `disk` alone, so leaders used every byte that a delete freed. While a file cannot grow, the leaders' capacity is now
+computed from its present size. Three alternating pairs of runs on 200 MiB of tmpfs per node, beside a simulator at low priority:
+
+| | Before | After |
+|---|---|---|
+| Until settled | 67, 46 and 36 s | 3.2 s each |
+| Lookup p99 meanwhile | 315, 275 and 152 ms | 7.7, 7.3 and 7.6 ms |
+| Keys that fit | About 331,000 | 311,200 |
+
 ## What remains
+
+[space-reservation.md](space-reservation.md) later solved the first and the last of these.
 
 - A named node cannot replace a slot that takes more than about half of its partition. If no other node can
   hold the slot, an operator must raise a limit. The simulator does so in runs of at most three slots: 3 times

@@ -94,3 +94,12 @@ Instead the runner drops the table files from the page cache every 0.1 s, and gi
 the memory. The log is left alone, because dropping dirty pages starts writes. What is read between two drops stays
 cached, which favors Kvrocks, and is reported. Its `INFO` counts CPU time in whole seconds, so `cold_batch` takes the
 CPU time of both stores from `/proc`.
+
+## What the bounded rate counts
+
+The search limited only the lookups' p99, so its best run of release 0.2.0, 0.65 M per core, had an update p99 of 1.3 s. It now
+also limits the updates' p99 to 20 ms, starts after the cleaner does, and confirms its result with a run ten times as long.
+
+Rates alone could not show a gain on a shared host, and process CPU time includes idle polling. The case `operation_cost` uses the
+loops' busy time at a fixed rate instead. The runner also records steal time, and keeps the generator off the CPU that handles the
+disk's interrupts, where one thread had turned a p99 of 0.35 ms into 720 ms.

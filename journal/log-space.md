@@ -74,3 +74,12 @@ Per partition, computed for the worst case. About 5 MiB of it is for 2 MiB entri
 
 Uncommitted empty entries, about 200 bytes each, are outside this budget, so that a reconfiguration of
 every slot cannot block other writes.
+
+## A writer that waits for commits is no busy writer
+
+Seed 902642 of the model test's upgraded directories answered `kBusy` forever. The first guess, that the wider write alignment had
+used up the last segment for marks, was wrong: the upgrade only made the disk fuller than admission allows. A durable, uncommitted
+entry pinned the one segment that the cleaner could have freed, and a frame that needs no admission waited in the queue for that
+segment. Admission took any queued item for local I/O in progress. Only a commit could make room, and on a follower `kBusy` pauses
+the link that carries the commit notice. The answer is now `kBacklog` whenever the writer awaits a segment that nothing is about to
+free. 9,000 further seeds of upgraded directories passed.

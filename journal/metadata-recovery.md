@@ -27,8 +27,7 @@ voter whose stored map is newer, and such a node fences etcd instead of register
 ## Registration
 
 A transaction that times out may still execute. Each process puts a random token in its registration
-and owns an incarnation only if the map shows that token. Conflicts back off randomly, from 8 ms up to
-1 s. In the simulator, 200 nodes that start at once are healthy after 1.56 s and 205 writes.
+and owns an incarnation only if the map shows that token. [Registration](registration.md) covers conflicts.
 
 ## A lost registration that peers have met
 
@@ -70,3 +69,13 @@ It is absent if etcd is rolled back to just before an activation that no survivi
 then. It is also absent if only the lost disk and a node that is not started for the restore knew the configuration, and
 while a node of release 0.1.0 is in the map. The second option would cover the first case only if that voter fences
 etcd before the controller acts.
+
+## One epoch for two configurations
+
+etcd was rolled back right after a commit that only one node had seen, and another node then committed the same version. Both maps
+gave that epoch to a configuration of one slot. The merge compared only epochs, so the first node remained the leader of its own
+configuration and never caught up (1 seed in several 100,000).
+
+Restarting that node would not be enough, since its log has an entry that looks like one of the other configuration. The merge
+now starts a forced recovery from the surviving map's active and pending voters, and every other replica gets a copy. The reuse
+goes unnoticed if the surviving map has already left that epoch, and a voter of both configurations can keep such an entry.

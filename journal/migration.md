@@ -109,6 +109,8 @@ wall time; their causes were not profiled.
 
 ## A learner that falls behind its own catch-up
 
+[catch-up.md](catch-up.md) has the design that replaced the fixed rates of this page.
+
 Two runs of `client_long_run.py` did not get a restarted node's slots back to three voters within 120 s. My first attempt
 to reproduce that failed: after 1.5 or 5 s of downtime, also with the disk limited to 5,000 operations per second, a
 rejoin took 5 s at most. The second failure was still running, and `INFO` showed the cause. One leader had 5,952
@@ -134,3 +136,51 @@ differ by up to a factor of two.
 So the rule gains nothing in the last row, and the failure is too rare for these counts to prove that it is gone. No load
 reproduced it at will. Slots with many keys still replay the log, and can fall behind until it is no longer retained. Why the
 replay was so far below its pace of 8,000 entries per second and core is not explained.
+
+## A handover that holds no read
+
+A rolling restart still showed 10 to 45 ms at each handover, and `held_reads` rose only on the successor. The first redirect made a client fetch a routing table,
+which named the successor for all 2,048 slots while that had sealed only a few. A redirected read could also overtake the seal reply, which queues with commits.
+
+| Option | Verdict |
+|---|---|
+| Batches of 64 slots | Rejected on paper. The waits get shorter and more frequent, and include the skew between the nodes' map syncs. |
+| The successor redirects back until it reads | Rejected. One that lacks the map answers with an old version, which the client ignores. |
+| The old leader reads until the first entry of the new epoch arrives | Rejected. A stopping or migrating leader is no voter of that epoch. |
+| **Tables name the old leader until the activation, and it shares its lease before it is sealed** | One more round trip for held writes. The first reply is no answer to the seal, so the safety argument is unchanged. |
+
+Three smaller things had to follow. A client ignores a redirect that is no newer than its table, so this one carries the next map version; that also works for clients
+of 0.2.0. A stopping node now has clients until its last activation, so it redirects them for another 200 ms. And the second redirect of a batch had a backoff of up to 1 ms.
+
+I expected that to be enough. Spikes of 2 to 8 ms remained, with no held read. A `perf` trace showed the *control thread* on the serving CPU in nearly all of those that fell in a reconfiguration, for 1 to 6 ms at a time:
+the serving thread wakes it, and the kernel keeps it there. It is now confined to the other CPUs. On a machine whose CPUs all serve, that delay remains.
+
+Writes were held for 100 to 280 ms, because thousands of slots were promoted or handed over in one map. Those changes now begin for 512 slots every 25 ms. That costs five times as
+many map versions, and a stop takes about 1 s instead of 0.3 s.
+
+`rolling_restart` with three nodes of one core on 8 CPUs, 1.5 M keys and 500,000 lookups/s. Each row includes the ones above it; one run each, in ms.
+
+| Step | Worst p99 of a second | p99.9 of the run | Slowest lookup | Slowest update | Map versions |
+|---|---|---|---|---|---|
+| Before | 4.5 | 7.3 | 43 | 159 | 123 |
+| Shared lease, sequential replay and divided successors (`INFO` was sampled too) | Not recorded | 4.2 | 12 | 121 | 129 |
+| The control thread on another CPU | 1.34 | 2.2 | 5.6 | 102 | 115 |
+| Batches of 512 slots | 1.02 | 1.2 | 4.0 | 49 | 569 |
+
+Five further runs alternated between the final build and the first, on a noisier host. None met the target of 1 ms in every second. In the two worse new runs, the p99 was already 1.4 and 2.0 ms before the first restart.
+A trace of another run showed stalls of 4 ms from the guest kernel's `kdamond` and from the host, also without a restart.
+
+| | Worst p99 of a second | Slowest lookup | Slowest update |
+|---|---|---|---|
+| Before | 10.5, 29.6 | 52, 50 | 164, 206 |
+| Now | 2.2, 3.3, 4.0 | 9.9, 6.8, 13.9 | 76, 56, 71 |
+
+The case `migration` on the same machine, in us. It misses its target of 1.25 times the undisturbed p99.
+
+| | Undisturbed p99 | Move | Rebalance | Its slowest lookup | Its update p99, ms |
+|---|---|---|---|---|---|
+| Before, one run | 213 | 328 | 889 | 13,113 | 19 |
+| Now | 230, 256, 377 | 344, 1,245, 303 | 680, 631, 504 | 3,819, 3,690, 4,018 | 27, 54, 20 |
+
+A traced rebalance had about 180 transfer tasks above 100 us, 23 ms in all, about half of it in `RequestTable::Export`. Its two spikes coincided with stalls of the new node's virtual CPU. What raises the rest was not found.
+A rebalance also transfers leaders between the old nodes before it moves slots to the new one, so one node led 8,028 slots for a moment.

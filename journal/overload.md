@@ -1,5 +1,7 @@
 # A share for writes in a saturated loop
 
+[scheduler.md](scheduler.md) has replaced this design.
+
 ## Problem
 
 At twice the main job's peak, updates fell to 4 to 29% of their peak rate in the first runs.

@@ -18,6 +18,10 @@ Chosen: every message is the probe. The receiver answers with a keepalive unless
 anyway, and keeps doing so while it is paused. The sender counts silent ticks, not elapsed time, so
 that its own pause does not close healthy connections. `Send()` reads no clock.
 
+After simultaneous dials a link has two connections. In seed 410463 both had been black-holed while idle, and a seal waited 2 s for
+each in turn. A silent connection now takes the other with it. Messages in transit on a healthy second one are then lost, which
+every sender tolerates.
+
 ## Other choices
 
 - **The dialer proves first.** That costs one more round trip per connection than answering a hello

@@ -257,3 +257,39 @@ No key got an error. Updates limit the main job's peak and yield to lookups, so 
 fall far below theirs. The generator then holds 512,000 updates, which the server has not read. They are two seconds
 of the peak update rate, and draining them beside the new load is the recovery time. On the busy VM, with seven
 saturated generator threads, lookups alone fell to 0.58 of their peak in one run.
+
+## A third pass: the messages of the main job
+
+A message of the main job has 29 keys. On an 8-vCPU VM it took 23 us, by a profile of lookups alone at 800 k/s per core:
+
+| Part | us |
+|---|---|
+| `send()`: transmission with the loopback's receive path 6.7, allocating and zeroing pages 1.8, the copy and the rest 1.9 | 10.4 |
+| `recv()` and the poll of the ring | 4.1 |
+| Values: prefetching 2.3, copying 1.8 | 4.1 |
+| Index, of which 1.4 is one prefetch that waits for its page walk | 3.3 |
+| Routes 0.4, validation 0.5, slot hashes 0.4 | 1.3 |
+
+So three fifths are the kernel's, and most of the rest waits for memory. Validation is 2%. Switches changed under one run, as above. The cells are
+the change in busy time per key, with its standard error, in percent:
+
+| Change | Main job | Uniform batches of 100 | Zipf batches of 33 |
+|---|---|---|---|
+| Prefetch each key's route while parsing | -0.8 +- 1.8 | +1.5 +- 0.8 | -0.4 +- 0.5 |
+| Distances of 12 and 6 instead of 24 and 12 | -0.4 +- 2.2 | +2.0 +- 2.1 | |
+| Distances of 8 and 4 | +3.2 +- 1.4 | | |
+| All first lines at once, then 16 ahead | | +0.2 +- 0.8 | +0.2 +- 0.6 |
+| First lines during validation | +7.2 +- 1.6 | | |
+| No first lines; whole values 16 ahead | | -1.8 +- 1.0 | +3.2 +- 0.8 |
+
+None was kept. The last looked like a gain of 10% in a standalone copy loop. In that loop a value took 60 to 68 ns whether it was copied or only
+loaded, so the copy is hidden behind the misses. Prefetching and copying without branches took 70 to 79 ns, and `rep movsb` 75 to 77. The only
+change that lowered the cost in the main job was [sharing sends](scheduler.md#spacing-by-utilization).
+
+Uniform batches of 100 spend 42% of their time on the values, and 13% in the index. With TLS they reached 1,294 to 1,359 k keys/s, against 2,228
+to 2,762 k without it in an earlier run. OpenSSL 3.0 takes a third of that core, and the copy of the records at most 6%.
+
+A cluster client splits a batch into one `MGET` per slot. Each had serial cache misses, as pipelined frames of one key had. The generator never
+showed it, because it sends `GET` for a single key. A pass now prefetches for consecutive small `MGET`s. Pipelines of 100 with one key each, in four
+alternating runs with every reply compared: 412, 471, 478 and 398 k keys/s before, and 643, 1,040, 1,066 and 978 k after. The first version
+also looked past other commands, and slowed pipelines of `GET`s with a rare `MGET` by 7% or more, since it parsed them twice.

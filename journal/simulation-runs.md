@@ -196,3 +196,58 @@ These probes never ran: `frontend.connection_evicted`, `frontend.read_forwarded`
 | `storage.out_of_space` | 213026 |
 | `storage.record_damage` | 9578 |
 | `storage.scan_damage` | 2097 |
+
+## With the 4 s rule on every fault of one machine
+
+Neither run violated linearizability or crashed.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| d498622 | 700,000 to 799,999 | 1, a scan under read errors; see [record-repair.md](record-repair.md) |
+| 5f6d452 | 1,000,000 to 1,099,999 | 4 |
+
+They were classified from their logs. The next section has the fixes.
+
+| Seed | Failure |
+|---|---|
+| 1030374 | With the smallest index, a put beside a hot slot took over 4 s. |
+| 1085981 | A node whose disk failed reads was promoted again, and the activation took over 4 s. |
+| 1093072 | A node that trailed a hot slot was suspended for 14 s, so the slot did not regain its third voter within 20 s. |
+| 1099233 | After a black hole, a put to a hot slot had an unknown outcome. Its request ID had probably been forgotten. |
+
+Of 5,000 seeds that were forced to overfill the disks, one left a slot unreadable. In an earlier such seed, both followers needed a copy that
+did not fit beside their old contents, and there was no spare node. In one of 14,000 seeds that were forced to apply the 4 s rule, a
+lossy leader of a hot slot was suspended too late.
+
+## With message faults and duplicate IDs under the 4 s rule
+
+A machine of 8 cores now runs only about 60 seeds per second, so a failure of one seed in 100,000 takes half an hour to find.
+The profile is flat except for the event heap. Three heaps by delay, and two smaller changes, cut 100 seeds from 13.3 to 10.5 s of CPU
+time (one run each, on a loaded machine, with slightly different schedules). `--scenario` and `--fault` gained far more: most
+failures were in the 2.5% of the seeds that have a hot slot, or needed one particular fault.
+
+Warm caches had hidden corruption. 1,500 seeds had 68 reads of a corrupt record; 270 seeds of the new scenario with cold data have 4,002.
+
+The fixes are in [suspension.md](suspension.md), [full-nodes.md](full-nodes.md), [space-reservation.md](space-reservation.md) and
+[metadata-recovery.md](metadata-recovery.md). Three failures were in the harness:
+
+| Failure | Change |
+|---|---|
+| Beside a hot slot, a tiny node remembered request IDs for 0.5 s, so retries had unknown outcomes. | Under the 4 s rule, such nodes get a table of 1 MiB. A real node of 512 MiB has the same limit above about 130,000 writes per second. |
+| etcd filled up in the millisecond after old corruption was found, which made two faults at once. | No single fault starts while a configuration is pending. |
+| One batch of 8,000 keys took over 4 s on the slowest disks. It looked like a hang, because the node goes on reading for a frame whose client has given up. | That scenario uses batches of 500 keys. |
+
+These runs used clang at `-O1`. None violated linearizability or crashed.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| d21a7e1 | 12,000,000 to 12,029,999 | 0 |
+| d21a7e1 | The 7,881 of 1,600,000 with a hot slot and unequal nodes | 1 |
+| de4b999 | The 30,656 of 160,000 with the 4 s rule or overfilled disks | 0 |
+| 55319ff | 14,000,000 to 14,099,999 | 0 |
+
+Two kinds of failure are open.
+
+- A partition whose limit admits one entry per round trip already queues writes for a second or more. A mildly slow disk or
+  lossy link, which causes no suspension, then makes that over 4 s. It failed 5 seeds of all these searches.
+- A follower that message loss had left behind became the second voter when the leader crashed, and its replay took over 3 s. That happened once.

@@ -33,6 +33,10 @@ A table ID is the shard index and a counter in that shard, so it is unique witho
 would make a collision, and so wrong rows, merely unlikely. The counter jumps to the clock, because a
 restore can roll it back while the rows of a later table remain.
 
+Two clusters give one name the same ID within one second. A test that imports, dumps, starts a restore and imports into the target
+hit that in about one of six runs: the restore took the new table for its own, and mixed the rows. A restore now begins at the next
+full second. A random first counter would also cover unequal clocks, but only for a shard's first table, and only by chance.
+
 ## Stale handles
 
 | Option | Problem |
@@ -45,3 +49,31 @@ restore can roll it back while the rows of a later table remain.
 The lease is 5 s and is renewed after 1 s. A shorter one would make drops quicker, but a failover of the
 catalog's slot would then fail every lookup of the table instead of those on one node. The lease is checked
 after a batch as well as before it, so a paused process cannot return rows that a drop has half deleted.
+
+## A repeated drop
+
+A drop marked whichever live table had the name. The documents say to repeat an interrupted drop, and that every trainer
+may create the table, so the repetition destroyed the new table.
+
+| Option | Result |
+|---|---|
+| `drop --id`, and refuse the name while it is ambiguous | Safe, but the documented remedy, repeating the call, would fail. |
+| Creating a table first finishes the old drop | Worse: the repetition then finds only the new table. |
+| While a dropped entry of the name exists, finish only that one | Chosen. No format or interface changes. |
+
+A call that is interrupted after its last write, or before its first, leaves no entry. Its repetition cannot be told from a
+new drop by any design that takes only a name.
+
+## Hiding a table during its import
+
+A reader that polled a new table during an import of 400,000 rows got 1,915 batches with missing rows.
+
+| Option | Result |
+|---|---|
+| A third state, or format version 2 | A 0.2.0 client refuses the whole shard. With 26 tables in use, one import in 40 would stop old rankers. |
+| The entry in a second key until the end | Publishing changes two keys, and a concurrent create could take the name meanwhile. |
+| `+ID dropped` | Chosen. A 0.2.0 client parses the number and ignores the table. If it rewrites the shard, the entry is really dropped and the import fails, which loses nothing. |
+
+My first design published the table when any import ended. Imports of several files into one table may run at once, so the
+first to end would have exposed the others' missing rows. A key now lists the unfinished imports. An import that begins after
+all others have ended finds a live table; nothing can know that it was still to come.

@@ -105,3 +105,10 @@ The remaining gap to the hardware is OpenSSL 3.0's AES-GCM, which does not use V
 binaries reach 87% of plaintext on cached batches.
 Calling Intel's ipsec-mb from the record layer might close it on Debian 12.
 It was not tried: it exists only for x86, and would add a second cryptography library to every client.
+
+## Consecutive key updates
+
+Two `KeyUpdate` requests in a row corrupted the connection. OpenSSL 3.0 answers the first during the `SSL_read()` of the
+second, and the record layer took all output of a read for the final alert. The next record then used a key that the other
+side had not heard of. Such output now precedes the next record. It is limited to 4 KiB, since a client that only sends
+updates would otherwise grow it without bound.

@@ -104,8 +104,8 @@ before them, mostly single sends and receives. Tasks of a millisecond occurred i
 Shares of all samples at the peak, during cleaning, on an idle machine: idle polling 21 to 24%, kernel networking 24%, disk
 submission 8%, the log 8%, lookups 6%, prefetching 5%, copies 5%, cleaning 3%, replication 3%, the frontend 3%, the index 3%.
 Reads alone cost about 0.4 us per lookup, and a replica write with its cleaning about 4.5 us, against 3.4 that 1 M lookups/s
-would allow. The idle time is the device's ([cleaner-pipeline.md](cleaner-pipeline.md)). Not built: logging only the last of several
-concurrent puts of a hot key, which would save both CPU time and bytes.
+would allow. The idle time is the device's ([cleaner-pipeline.md](cleaner-pipeline.md)). Logging only the last of several
+concurrent puts of a hot key came later ([put-absorption.md](put-absorption.md)).
 
 `ranking_memory --short`, alternating with release 0.1.0 on the shared machine (load average about 60), showed no gain beyond the
 noise. The peak was 678, 602 and 425 k lookups/s per core against 612, 502 and 623. The rate within 1 ms was 291, 405 and 0

@@ -15,9 +15,6 @@ foreach(file ${files})
   file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${CMAKE_CURRENT_BINARY_DIR}/${file} SYMBOLIC)
 endforeach()
 
-add_executable(slotkv-table-baseline EXCLUDE_FROM_ALL benchmark/cpp_baseline.cc)
-target_link_libraries(slotkv-table-baseline PRIVATE slotkv_client)
-
 if(SLOTKV_BUILD_WHEEL)
   # The wheel carries its libraries, except those of the base system and OpenSSL, which needs the
   # system's security updates. DT_RPATH, unlike DT_RUNPATH, also applies to their dependencies.

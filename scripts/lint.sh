@@ -15,6 +15,7 @@ if [[ $1 == format ]]; then
 fi
 
 list_files -name '*.cc' -o -name '*.h' | xargs -0 clang-format-16 --dry-run --Werror
+scripts/check_include_order.sh
 list_files -name '*.sh' -o -path ./.ci/run | xargs -0 shellcheck
 /usr/bin/python3 -m flake8
 list_files -name '*.py' -not -path '*/tests/*' | xargs -0 -r /usr/bin/python3 -m mypy

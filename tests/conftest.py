@@ -33,6 +33,14 @@ def pytest_configure(config):
     sys.path.insert(0, get_package_directory(config))
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Gives each module to one worker, but lets the long fault tests run in parallel."""
+    for item in items:
+        suffix = item.originalname if "experiment" in item.fixturenames else ""
+        item.add_marker(pytest.mark.xdist_group(item.path.stem + suffix))
+
+
 @pytest.fixture
 def python_environment(pytestconfig):
     return {"PYTHONPATH": get_package_directory(pytestconfig)}

@@ -1,4 +1,5 @@
-// Writes 1,000 embedding rows and reads them back. Usage: table_example [HOST:PORT]
+// Writes 1,000 embedding rows of two tables in one call, and reads them back in another.
+// Usage: table_example [HOST:PORT]
 #include <slotkv/table.h>
 
 #include <iostream>
@@ -7,8 +8,21 @@
 
 namespace {
 
-constexpr size_t kRowCount = 1000;
-constexpr size_t kDimension = 128;
+constexpr size_t kRowsPerTable = 500;
+
+// The table of one feature of a model, and the buffers for its rows.
+struct Feature {
+  Feature(slotkv::Client& client, const std::string& name, size_t dimension)
+      : table(slotkv::CreateTable(client, {name, slotkv::DataType::kFloat32, dimension})),
+        written_rows(kRowsPerTable * dimension),
+        read_rows(kRowsPerTable * dimension),
+        statuses(kRowsPerTable) {}
+
+  slotkv::Table table;
+  std::vector<float> written_rows;
+  std::vector<float> read_rows;
+  std::vector<slotkv::Status> statuses;
+};
 
 std::span<char> GetBytes(std::vector<float>& values) {
   return {reinterpret_cast<char*>(values.data()), values.size() * sizeof(float)};
@@ -20,20 +34,25 @@ void CheckStatus(slotkv::Status status) {
 
 void WriteAndReadRows(const std::string& seed) {
   slotkv::Client client({.seeds = {seed}});
-  const slotkv::Table table =
-      slotkv::CreateTable(client, {"example", slotkv::DataType::kFloat32, kDimension});
-
-  std::vector<uint64_t> ids(kRowCount);
+  std::vector<Feature> features = {{client, "example.users", 128}, {client, "example.items", 32}};
+  std::vector<uint64_t> ids(kRowsPerTable);
   std::iota(ids.begin(), ids.end(), 0);
-  std::vector<float> written_rows(kRowCount * kDimension);
-  std::iota(written_rows.begin(), written_rows.end(), 0.0F);
-  std::vector<slotkv::Status> statuses(kRowCount);
-  CheckStatus(table.PutRows(ids, GetBytes(written_rows), statuses));
 
-  std::vector<float> read_rows(written_rows.size());
-  CheckStatus(table.GetRows(ids, GetBytes(read_rows), statuses));
-  if (read_rows != written_rows) throw std::runtime_error("another process has changed the rows");
-  std::cout << "wrote and read " << kRowCount << " rows\n";
+  std::vector<slotkv::RowsToPut> puts;
+  std::vector<slotkv::RowsToGet> gets;
+  for (Feature& feature : features) {
+    std::iota(feature.written_rows.begin(), feature.written_rows.end(), 0.0F);
+    puts.push_back({feature.table, ids, GetBytes(feature.written_rows), feature.statuses});
+    gets.push_back({feature.table, ids, GetBytes(feature.read_rows), feature.statuses});
+  }
+  CheckStatus(slotkv::PutRows(client, puts));
+  CheckStatus(slotkv::GetRows(client, gets));
+  for (const Feature& feature : features) {
+    if (feature.read_rows != feature.written_rows) {
+      throw std::runtime_error("another process has changed the rows");
+    }
+  }
+  std::cout << "wrote and read " << features.size() * kRowsPerTable << " rows\n";
 }
 
 }  // namespace

@@ -86,12 +86,16 @@ struct TlsOptions {
 };
 
 // Which gets may go to a follower instead of their slot's leader. Every answer is linearizable.
+// Except with kOff, the followers also answer while a leader has failed.
 enum class FollowerReads : uint8_t {
   kOff,
   kHotSlots,  // Spreads over its replicas each slot that a node reports as hot.
   // Also sends each batch to as few nodes as possible, and hedges a slow node. Every replica then
   // caches the values, and every write waits for both followers.
   kAllSlots,
+  // kAllSlots for a batch that would reach many nodes with few keys each, and only for followers
+  // that have all of their values in memory and are not busy. Otherwise kHotSlots.
+  kAuto,
 };
 
 struct ClientOptions {
@@ -111,10 +115,13 @@ struct ClientOptions {
   // True ends the wait, with kCancelled or kUnknownOutcome. It may use the client; it must not
   // throw.
   std::function<bool()> is_interrupted;
-  FollowerReads follower_reads = FollowerReads::kHotSlots;
+  FollowerReads follower_reads = FollowerReads::kAuto;
   // For each of `io_thread_count`: threads that sleep until requests for at least 16 nodes are
   // waiting, and then share the sends. Fewer use less CPU time; more shorten a batch.
   size_t send_thread_count = 3;
+  // For bulk loads: a node that serves lookups runs this client's writes a few at a time, and after
+  // other clients' requests. Later requests of this client to that node wait behind them.
+  bool has_low_write_priority = false;
 };
 
 class ClientError : public std::runtime_error {

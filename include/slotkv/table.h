@@ -72,8 +72,9 @@ using RowKey = std::array<char, 16>;
 // A catalog entry. A signed row ID is converted to uint64_t modulo 2^64.
 struct TableInfo {
   TableSchema schema;
-  uint64_t table_id = 0;    // Never reused, so a re-created table has other keys.
-  bool is_dropped = false;  // If so, the entry remains only until the rows are deleted.
+  uint64_t table_id = 0;      // Never reused, so a re-created table has other keys.
+  bool is_dropped = false;    // If so, the entry remains only until the rows are deleted.
+  bool is_importing = false;  // If so, the functions below neither list nor open the table.
 
   // The bytes that all row keys of this table start with. None is special in a glob pattern.
   std::string GetKeyPrefix() const;
@@ -85,8 +86,9 @@ struct TableInfo {
 };
 
 namespace client {
+class RowCall;
 class TableLease;
-}
+}  // namespace client
 
 // A handle of one table. It is cheap to copy. The client must outlive every use of it.
 //
@@ -129,8 +131,38 @@ class Table {
                        Completion on_done, Client::Timeout timeout = {}) const;
 
  private:
+  friend class client::RowCall;
+
   std::shared_ptr<client::TableLease> lease_;
 };
+
+// One table's part of a call for several tables. The spans are as in Table's methods.
+template <typename Byte>
+struct TableRows {
+  std::reference_wrapper<const Table> table;
+  std::span<const uint64_t> ids;
+  std::span<Byte> rows;
+  std::span<Status> statuses;
+};
+
+using RowsToGet = TableRows<char>;
+using RowsToPut = TableRows<const char>;
+
+// These are Table's methods for several tables, whose rows share the batches and thus one message
+// per node. A table may occur more than once; of puts of the same row, the last wins. If `timeout`
+// is given, it is one deadline for the whole call. A dropped table fails only its own rows.
+//
+// Each throws TableError, before it sends anything, if a span has the wrong size or a table was
+// opened with another client.
+Status GetRows(Client& client, std::span<const RowsToGet> requests, Client::Timeout timeout = {});
+Status PutRows(Client& client, std::span<const RowsToPut> requests, Client::Timeout timeout = {},
+               std::chrono::milliseconds time_to_live = {});
+
+// The spans in `requests` must stay valid until `on_done`; `requests` and the handles need not.
+void GetRowsAsync(Client& client, std::span<const RowsToGet> requests, Table::Completion on_done,
+                  Client::Timeout timeout = {});
+void PutRowsAsync(Client& client, std::span<const RowsToPut> requests, Table::Completion on_done,
+                  Client::Timeout timeout = {}, std::chrono::milliseconds time_to_live = {});
 
 // The catalog functions block, throw TableError, and are safe in any number of processes at once.
 
@@ -145,8 +177,8 @@ std::vector<TableInfo> ListTables(Client& client);
 
 // Marks the table as dropped and waits about 5 s, until no handle of it works. Returns every
 // dropped entry that has this name: the caller deletes the keys with each one's prefix, and then
-// calls ForgetDroppedTable(). Throws kNotFound if there is no entry, so an interrupted drop can be
-// resumed.
+// calls ForgetDroppedTable(). If an earlier drop of `name` is unfinished, it resumes only that one,
+// and keeps a table that was created since. Throws kNotFound if there is no entry.
 std::vector<TableInfo> DropTable(Client& client, std::string_view name);
 void ForgetDroppedTable(Client& client, const TableInfo& info);
 

@@ -20,6 +20,11 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} slots of {{ $labels.job }} cannot finish a reconfiguration"}
+      - alert: SlotkvRackRuleViolated
+        expr: max by (job) (slotkv_cluster_rack_violations) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} slots have too many voters in one rack"}
       - alert: SlotkvNodeDown
         expr: up{job=~"slotkv.*"} == 0
         for: 2m
@@ -30,6 +35,11 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "A core or the disk of {{ $labels.instance }} has stalled"}
+      - alert: SlotkvNodeImpaired
+        expr: slotkv_impaired == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is suspended or refuses puts: {{ $labels.cause }}"}
       - alert: SlotkvNodeNotReady
         expr: slotkv_ready == 0
         for: 30m
@@ -44,6 +54,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No slot of {{ $labels.job }} can fail over without etcd"}
+      - alert: SlotkvEtcdNotRedundant
+        expr: max by (job) (slotkv_metadata_at_risk) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The etcd of {{ $labels.job }} does not survive the loss of one host"}
       - alert: SlotkvWritesRefused
         expr: rate(slotkv_refusals_total{reason=~"disk_full|index_full"}[5m]) > 0
         labels: {severity: critical}

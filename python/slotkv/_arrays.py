@@ -8,6 +8,8 @@ from numpy.typing import ArrayLike, NDArray
 
 from slotkv.errors import SchemaMismatchError
 
+_ID_DTYPES = (np.dtype(np.int64), np.dtype(np.uint64))
+
 
 def _convert_id(value: Any) -> int:
     if isinstance(value, (bool, np.bool_)) or not hasattr(value, "__index__"):
@@ -27,12 +29,13 @@ def _convert_to_array(values: ArrayLike, parameter: str) -> NDArray[Any]:
     return np.asarray(array)
 
 
-def convert_ids(ids: ArrayLike, should_copy: bool) -> NDArray[Any]:
-    """Returns a C-contiguous, aligned array of 64-bit integers that has the shape of `ids`."""
-    array = _convert_to_array(ids, "ids")
+def convert_ids(ids: ArrayLike) -> NDArray[Any]:
+    """Returns an array of 64-bit integers in native byte order that has the shape of `ids`."""
+    array = ids if type(ids) is np.ndarray else _convert_to_array(ids, "ids")
+    if array.dtype in _ID_DTYPES:
+        return array
     if array.dtype.kind in "iu":
-        dtype = np.int64 if array.dtype.kind == "i" else np.uint64
-        return array.astype(dtype, "C", copy=should_copy or not array.flags.aligned)
+        return array.astype(np.int64 if array.dtype.kind == "i" else np.uint64)
     if array.size > 0 and array.dtype.kind != "O" and hasattr(ids, "dtype"):
         raise TypeError(f"ids must have an integer dtype, not {array.dtype}")
     # NumPy infers float64 for an empty list, and for integers that only int64 and uint64 together

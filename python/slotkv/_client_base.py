@@ -17,7 +17,7 @@ from slotkv.errors import SchemaMismatchError, Status
 from slotkv.table import AsyncTable, Table
 
 AnyTable = TypeVar("AnyTable", Table, AsyncTable)
-FollowerReads = Literal["off", "hot_slots", "all_slots"]  # In the order of the C++ enumeration.
+FollowerReads = Literal["off", "hot_slots", "all_slots", "auto"]  # In the order of the C++ enum.
 ValueAndExpiry = tuple[bytes | None, datetime.datetime | None]
 
 _UNIX_EPOCH = datetime.datetime.fromtimestamp(0, datetime.timezone.utc)
@@ -63,11 +63,10 @@ class ClientBase:
         choices = get_args(FollowerReads)
         if follower_reads is not None and follower_reads not in choices:
             raise ValueError(f"follower_reads is {follower_reads!r}; it must be one of {choices}")
-        if password is None:
-            password = os.environ.get("SLOTKV_PASSWORD", "") if password_file is None else ""
+        uses_environment = password is None and password_file is None
         connection_arguments = (
             [seed.strip().encode() for seed in seed_list],
-            os.fsencode(password),
+            None if uses_environment else os.fsencode(password or ""),
             os.fsencode(password_file or ""),
             None if tls is None else [os.fsencode(field) for field in dataclasses.astuple(tls)],
             float(timeout),

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 _Bytes = bytes | str | bytearray | memoryview
@@ -83,12 +84,14 @@ class WriteCall(Call):
 class RowCall(Call):
     def __init__(
         self,
-        __info: TableInfo,
-        __ids: NDArray[Any],
-        __rows: NDArray[Any] | None,
-        __is_write: bool,
+        __requests: Sequence[tuple[TableInfo, NDArray[Any], NDArray[Any] | np.dtype[Any] | None]],
+        __type: int,
+        __has_one_deadline: bool,
         __time_to_live_ms: int,
     ) -> None: ...
+    def split_results(
+        self, __found: NDArray[np.bool_]
+    ) -> list[tuple[NDArray[Any], NDArray[np.bool_]]]: ...
 
 class Scan:
     def __init__(self, __prefix: _Bytes, __max_key_size: int, __includes_values: bool) -> None: ...

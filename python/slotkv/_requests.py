@@ -24,11 +24,17 @@ _OK_STATUS = bytes([Status.OK])
 class Request(Generic[Result]):
     """A native call, and the function that builds its result once it has run."""
 
-    __slots__ = ("call", "_build_result")
+    __slots__ = ("call", "_build_result", "_describe_item")
 
-    def __init__(self, call: _native.Call, build_result: Callable[[], Result]) -> None:
+    def __init__(
+        self,
+        call: _native.Call,
+        build_result: Callable[[], Result],
+        describe_item: Callable[[int], str] = "index {}".format,
+    ) -> None:
         self.call = call
         self._build_result = build_result
+        self._describe_item = describe_item
 
     def get_result(self) -> Result:
         failure = self.call.get_failure()
@@ -38,7 +44,8 @@ class Request(Generic[Result]):
         message = _native.describe_status(failure)
         if len(statuses) > 1:
             indexes = np.flatnonzero(statuses == failure)
-            message += f" ({len(indexes)} of {len(statuses)} items, first at index {indexes[0]})"
+            first_item = self._describe_item(indexes[0])
+            message += f" ({len(indexes)} of {len(statuses)} items, first at {first_item})"
         error = create_request_error(failure, message)
         error.statuses = statuses
         if isinstance(self.call, (_native.GetCall, _native.RowCall)):

@@ -31,11 +31,15 @@ class TlsOptions:
 
 
 class Session:
-    """Connects at its first use in each process. A pickle of it holds only the options."""
+    """Connects at its first use in each process. A pickle of it holds only the options.
+
+    The password None stands for $SLOTKV_PASSWORD, which is read again after unpickling.
+    """
 
     def __init__(self, connection_arguments: tuple[Any, ...], spin_duration: float) -> None:
         self._spin_duration = spin_duration
         self._connection_arguments = connection_arguments
+        self._environment_password = os.environb.get(b"SLOTKV_PASSWORD", b"")
         self._is_closed = False
         self.forget_connection()
         _sessions.add(self)
@@ -50,7 +54,10 @@ class Session:
     def get_connection(self) -> _native.Connection:
         with self._connect_lock:
             if self._connection is None and not self._is_closed:
-                self._connection = _native.Connection(*self._connection_arguments)
+                seeds, password, *options = self._connection_arguments
+                if password is None:
+                    password = self._environment_password
+                self._connection = _native.Connection(seeds, password, *options)
             connection = self._connection
             if self._is_closed or connection is None:
                 self._connection = None

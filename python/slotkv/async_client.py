@@ -3,13 +3,13 @@
 import asyncio
 from collections.abc import AsyncIterator, Iterable
 
-from numpy.typing import DTypeLike
+from numpy.typing import ArrayLike, DTypeLike
 
 from slotkv import _requests
 from slotkv._client_base import ClientBase, ValueAndExpiry
 from slotkv._requests import Bytes, Pairs, TimeToLive
 from slotkv._session import iterate_in_thread
-from slotkv.table import AsyncTable
+from slotkv.table import AsyncTable, RowsAndMask, prepare_get_rows, prepare_put_rows
 
 
 class AsyncClient(ClientBase):
@@ -84,6 +84,20 @@ class AsyncClient(ClientBase):
         async for entries in iterate_in_thread(pages):
             for key, _ in entries:
                 yield key
+
+    async def get_rows(
+        self, requests: Iterable[tuple[AsyncTable, ArrayLike]], timeout: float | None = None
+    ) -> list[RowsAndMask]:
+        return await self._session.execute_async(prepare_get_rows(AsyncTable, requests), timeout)
+
+    async def put_rows(
+        self,
+        requests: Iterable[tuple[AsyncTable, ArrayLike, ArrayLike]],
+        timeout: float | None = None,
+        *,
+        ttl: TimeToLive = None,
+    ) -> None:
+        await self._session.execute_async(prepare_put_rows(AsyncTable, requests, ttl), timeout)
 
     async def create_table(self, name: str, dtype: DTypeLike, dimension: int) -> AsyncTable:
         return await asyncio.to_thread(

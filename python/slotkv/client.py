@@ -2,12 +2,12 @@
 
 from collections.abc import Iterable, Iterator
 
-from numpy.typing import DTypeLike
+from numpy.typing import ArrayLike, DTypeLike
 
 from slotkv import _requests
 from slotkv._client_base import ClientBase, ValueAndExpiry
 from slotkv._requests import Bytes, Pairs, TimeToLive
-from slotkv.table import Table
+from slotkv.table import RowsAndMask, Table, prepare_get_rows, prepare_put_rows
 
 
 class Client(ClientBase):
@@ -92,6 +92,25 @@ class Client(ClientBase):
         for entries in self._scan_pages(prefix, _requests.MAX_KEY_BYTES, False, timeout):
             for key, _ in entries:
                 yield key
+
+    def get_rows(
+        self, requests: Iterable[tuple[Table, ArrayLike]], timeout: float | None = None
+    ) -> list[RowsAndMask]:
+        """Returns the (rows, found) of Table.get_rows() for each (table, ids), in order.
+
+        The tables share one message per node. `timeout` is one deadline for the whole call.
+        """
+        return self._session.execute(prepare_get_rows(Table, requests), timeout)
+
+    def put_rows(
+        self,
+        requests: Iterable[tuple[Table, ArrayLike, ArrayLike]],
+        timeout: float | None = None,
+        *,
+        ttl: TimeToLive = None,
+    ) -> None:
+        """Like get_rows(), but durably writes each (table, ids, rows). It is not atomic."""
+        self._session.execute(prepare_put_rows(Table, requests, ttl), timeout)
 
     def create_table(self, name: str, dtype: DTypeLike, dimension: int) -> Table:
         """Opens the table, and creates it if it is absent. Many processes may do so at once."""

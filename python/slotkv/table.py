@@ -1,6 +1,7 @@
 """Tables: NumPy rows that are addressed by integer IDs."""
 
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -12,6 +13,14 @@ from slotkv._session import Session, iterate_in_thread
 
 RowsAndMask = tuple[NDArray[Any], NDArray[np.bool_]]
 IdsAndRows = tuple[NDArray[np.int64], NDArray[Any]]
+_NativeRequests = list[tuple[_native.TableInfo, NDArray[Any], NDArray[Any] | np.dtype[Any]]]
+
+_GET, _PUT, _DELETE = range(3)  # The values of client::RowCall::Type in C++.
+
+
+def _get_found_mask(call: _native.RowCall) -> NDArray[np.bool_]:
+    found: NDArray[np.bool_] = np.logical_not(np.frombuffer(call.get_statuses(), np.uint8))
+    return found  # Status.OK is 0.
 
 
 class _TableBase:
@@ -45,39 +54,38 @@ class _TableBase:
         return self._dimension
 
     def _prepare_get(self, ids: ArrayLike, out: NDArray[Any] | None) -> Request[RowsAndMask]:
-        id_array = _arrays.convert_ids(ids, self._is_async)
+        id_array = _arrays.convert_ids(ids)
         shape = (*id_array.shape, self._dimension)
         if out is not None:
             _arrays.check_output(out, self._dtype, shape)
-        if (
-            out is None
-            or self._is_async
-            or not out.flags.c_contiguous
-            or np.may_share_memory(out, id_array)
-        ):
+        if out is None or self._is_async or not out.flags.c_contiguous:
             rows = np.empty(shape, self._dtype)
         else:
             rows = out
-        call = _native.RowCall(self._info, id_array, rows, False, 0)
+        call = _native.RowCall([(self._info, id_array, rows)], _GET, False, 0)
 
         def build_result() -> RowsAndMask:
-            found = np.logical_not(np.frombuffer(call.get_statuses(), np.uint8))  # Status.OK is 0.
             if out is not None and out is not rows:
                 out[...] = rows
-            return rows if out is None else out, found.reshape(id_array.shape)
+            return rows if out is None else out, _get_found_mask(call).reshape(id_array.shape)
 
         return Request(call, build_result)
 
-    def _prepare_put(self, ids: ArrayLike, rows: ArrayLike, ttl: TimeToLive) -> Request[None]:
-        id_array = _arrays.convert_ids(ids, self._is_async)
+    def _convert_put(
+        self, ids: ArrayLike, rows: ArrayLike
+    ) -> tuple[_native.TableInfo, NDArray[Any], NDArray[Any]]:
+        id_array = _arrays.convert_ids(ids)
         shape = (*id_array.shape, self._dimension)
-        row_array = _arrays.convert_rows(rows, self._dtype, shape, self._is_async)
-        call = _native.RowCall(self._info, id_array, row_array, True, convert_time_to_live(ttl))
+        return self._info, id_array, _arrays.convert_rows(rows, self._dtype, shape, self._is_async)
+
+    def _prepare_put(self, ids: ArrayLike, rows: ArrayLike, ttl: TimeToLive) -> Request[None]:
+        request = self._convert_put(ids, rows)
+        call = _native.RowCall([request], _PUT, False, convert_time_to_live(ttl))
         return Request(call, lambda: None)
 
     def _prepare_delete(self, ids: ArrayLike) -> Request[None]:
-        id_array = _arrays.convert_ids(ids, self._is_async)
-        return Request(_native.RowCall(self._info, id_array, None, True, 0), lambda: None)
+        call = _native.RowCall([(self._info, _arrays.convert_ids(ids), None)], _DELETE, False, 0)
+        return Request(call, lambda: None)
 
     def _scan_rows(self, timeout: float | None) -> Iterator[IdsAndRows]:
         scan = _native.Scan(self._info.key_prefix, ROW_KEY_BYTES, True)
@@ -153,3 +161,64 @@ class AsyncTable(_TableBase):
 
     def scan_rows(self, *, timeout: float | None = None) -> AsyncIterator[IdsAndRows]:
         return iterate_in_thread(self._scan_rows(timeout))
+
+
+def _locate_error(
+    error: Exception, index: int, request: Any, table_class: type[_TableBase], fields: list[str]
+) -> Exception:
+    """Returns the exception for the invalid `request`, which should be a table and `fields`."""
+    is_sequence = isinstance(request, (tuple, list))
+    if is_sequence and len(request) == 1 + len(fields) and isinstance(request[0], table_class):
+        error.args = (f'requests[{index}], table "{request[0].name}": {error}',)
+        return error
+    actual = type(request).__name__
+    if is_sequence:
+        actual = f"({', '.join(type(field).__name__ for field in request[:8])})"
+    expected = ", ".join([table_class.__name__, *fields])
+    return TypeError(f"requests[{index}] must be a tuple ({expected}), not {actual}")
+
+
+def _describe_row(requests: _NativeRequests, row_index: int) -> str:
+    """`row_index` counts the rows of all requests."""
+    for index, (info, ids, _) in enumerate(requests):
+        if row_index < ids.size:
+            break
+        row_index -= ids.size
+    return f'index {row_index} of requests[{index}], table "{info.name}"'
+
+
+def prepare_get_rows(
+    table_class: type[_TableBase], requests: Iterable[tuple[_TableBase, ArrayLike]]
+) -> Request[list[RowsAndMask]]:
+    converted: _NativeRequests = []
+    for request in requests:
+        try:
+            table, ids = request
+            if not isinstance(table, table_class):
+                raise TypeError
+            converted.append((table._info, _arrays.convert_ids(ids), table._dtype))
+        except (TypeError, ValueError) as error:
+            raise _locate_error(error, len(converted), request, table_class, ["ids"]) from None
+    call = _native.RowCall(converted, _GET, True, 0)
+    return Request(
+        call, lambda: call.split_results(_get_found_mask(call)), partial(_describe_row, converted)
+    )
+
+
+def prepare_put_rows(
+    table_class: type[_TableBase],
+    requests: Iterable[tuple[_TableBase, ArrayLike, ArrayLike]],
+    ttl: TimeToLive,
+) -> Request[None]:
+    converted: _NativeRequests = []
+    for request in requests:
+        try:
+            table, ids, rows = request
+            if not isinstance(table, table_class):
+                raise TypeError
+            converted.append(table._convert_put(ids, rows))
+        except (TypeError, ValueError) as error:
+            fields = ["ids", "rows"]
+            raise _locate_error(error, len(converted), request, table_class, fields) from None
+    call = _native.RowCall(converted, _PUT, True, convert_time_to_live(ttl))
+    return Request(call, lambda: None, partial(_describe_row, converted))

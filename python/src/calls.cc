@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 #include "gil.h"
 
@@ -27,6 +29,25 @@ Status FindFailure(const std::vector<Item>& items) {
     if (failure == Status::kOk) failure = item.status;
   }
   return failure;
+}
+
+py::object TakeResult(PyObject* result) {
+  if (result == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(result);
+}
+
+// Returns an uninitialized NumPy array of the shape (*ids.shape, dimension).
+py::object AllocateRows(const Py_buffer& ids, size_t dimension, py::handle dtype) {
+  // An import may release the GIL, which could deadlock in a static initializer.
+  static py::handle create_array;
+  if (!create_array)
+    create_array = py::object(py::module_::import("numpy").attr("empty")).release();
+  const py::tuple shape(ids.ndim + 1);
+  for (int axis = 0; axis < ids.ndim; ++axis) shape[axis] = ids.shape[axis];
+  shape[ids.ndim] = dimension;
+  const std::array arguments = {shape.ptr(), dtype.ptr()};
+  return TakeResult(
+      PyObject_Vectorcall(create_array.ptr(), arguments.data(), arguments.size(), nullptr));
 }
 
 }  // namespace
@@ -99,45 +120,79 @@ py::bytes WriteCall::GetStatuses() const { return ListStatuses(items_); }
 
 Status WriteCall::GetFailure() const { return FindFailure(items_); }
 
-RowCall::BufferView::BufferView(py::handle object, int flags) {
+Py_buffer& RowCall::BufferView::Export(py::handle object, int flags) {
   if (PyObject_GetBuffer(object.ptr(), &view_, flags) != 0) throw py::error_already_set();
+  return view_;
 }
 
-RowCall::RowCall(Type type, TableInfo info, const py::buffer& ids,
-                 const std::optional<py::buffer>& rows, std::chrono::milliseconds time_to_live)
-    : type_(type), info_(std::move(info)), time_to_live_(time_to_live), ids_(ids, PyBUF_SIMPLE) {
-  if (rows) rows_.emplace(*rows, type == Type::kGet ? PyBUF_WRITABLE : PyBUF_SIMPLE);
-  statuses_.resize(ids_.GetElements<uint64_t>().size());
+RowCall::RowCall(const py::list& requests, const client::RowCall::Options& options)
+    : options_(options), requests_(requests.size()) {
+  for (size_t index = 0; index < requests_.size(); ++index) {
+    const py::tuple fields = requests[index];
+    Request& request = requests_[index];
+    request.info_object = fields[0];
+    request.info = &request.info_object.cast<const TableInfo&>();
+    BufferView id_view;
+    Py_buffer& ids = id_view.Export(fields[1], PyBUF_STRIDES);
+    if (ids.itemsize != sizeof(uint64_t)) throw py::type_error("ids must have 64-bit elements");
+    request.row_count = ids.len / sizeof(uint64_t);
+    const size_t first_row = ids_.size();
+    ids_.resize(first_row + request.row_count);
+    if (ids.len > 0 && PyBuffer_ToContiguous(&ids_[first_row], &ids, ids.len, 'C') != 0) {
+      throw py::error_already_set();
+    }
+    using enum client::RowCall::Type;
+    if (options.type == kDelete) continue;
+    py::object rows = fields[2];
+    if (PyObject_CheckBuffer(rows.ptr()) == 0) {
+      rows = AllocateRows(ids, request.info->schema.dimension, rows);
+    }
+    request.rows.Export(rows, options.type == kGet ? PyBUF_CONTIG : PyBUF_SIMPLE);
+  }
+  statuses_.resize(ids_.size());
 }
 
 void RowCall::Run(Connection& connection, Client::Timeout timeout, Client::Completion on_done) {
-  const Table& table = connection.GetTable(info_);
-  const auto ids = ids_.GetElements<const uint64_t>();
-  const auto rows = rows_ ? rows_->GetElements<char>() : std::span<char>();
+  std::vector<TableRows<char>> table_rows;
+  table_rows.reserve(requests_.size());
+  size_t first_row = 0;
+  for (const Request& request : requests_) {
+    table_rows.push_back(
+        {connection.GetTable(*request.info), std::span(ids_).subspan(first_row, request.row_count),
+         request.rows.GetBytes(), std::span(statuses_).subspan(first_row, request.row_count)});
+    first_row += request.row_count;
+  }
+  options_.timeout = timeout;
+  client::RowCall call(connection.GetClient(), std::span(std::as_const(table_rows)), options_);
   RunWithoutGil([&] {
     if (!on_done) {
-      failure_ = type_ == Type::kGet   ? table.GetRows(ids, rows, statuses_, timeout)
-                 : type_ == Type::kPut ? table.PutRows(ids, rows, statuses_, timeout, time_to_live_)
-                                       : table.DeleteRows(ids, statuses_, timeout);
+      failure_ = call.Execute();
       return;
     }
-    Table::Completion finish = [this, on_done = std::move(on_done)](Status failure) {
+    std::move(call).Submit([this, on_done = std::move(on_done)](Status failure) {
       failure_ = failure;
       on_done();
-    };
-    switch (type_) {
-      case Type::kGet:
-        return table.GetRowsAsync(ids, rows, statuses_, std::move(finish), timeout);
-      case Type::kPut:
-        return table.PutRowsAsync(ids, rows, statuses_, std::move(finish), timeout, time_to_live_);
-      case Type::kDelete:
-        return table.DeleteRowsAsync(ids, statuses_, std::move(finish), timeout);
-    }
+    });
   });
 }
 
 py::bytes RowCall::GetStatuses() const {
   return {reinterpret_cast<const char*>(statuses_.data()), statuses_.size()};
+}
+
+py::list RowCall::SplitResults(py::handle found) const {
+  py::list results;
+  Py_ssize_t end = 0;
+  for (const Request& request : requests_) {
+    const py::handle rows = request.rows.Get().obj;
+    const Py_ssize_t start = std::exchange(end, end + static_cast<Py_ssize_t>(request.row_count));
+    py::object mask = TakeResult(PySequence_GetSlice(found.ptr(), start, end));
+    if (request.rows.Get().ndim != 2) {
+      mask = mask.attr("reshape")(rows.attr("shape")[py::slice(0, -1, 1)]);
+    }
+    results.append(py::make_tuple(rows, mask));
+  }
+  return results;
 }
 
 }  // namespace slotkv::python

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "client/table/row_call.h"
 #include "connection.h"
 
 namespace slotkv::python {
@@ -71,38 +72,48 @@ class WriteCall final : public Call {
 
 class RowCall final : public Call {
  public:
-  enum class Type : uint8_t { kGet, kPut, kDelete };
-
-  // `ids` has aligned 64-bit elements. Both buffers are C-contiguous; a delete has no `rows`.
-  RowCall(Type type, TableInfo info, const pybind11::buffer& ids,
-          const std::optional<pybind11::buffer>& rows, std::chrono::milliseconds time_to_live);
+  // Each request is (TableInfo, ids, rows). `ids` is a buffer of 64-bit integers, which is copied.
+  // `rows` is a C-contiguous buffer, or None for a delete, or for a get the dtype of an array to
+  // allocate. Run() provides `options.timeout`.
+  RowCall(const pybind11::list& requests, const client::RowCall::Options& options);
 
   void Run(Connection& connection, Client::Timeout timeout, Client::Completion on_done) override;
   pybind11::bytes GetStatuses() const override;
   Status GetFailure() const override { return failure_; }
 
+  // Returns for each request its rows, and its part of the flat array `found` in the shape of
+  // `ids`.
+  pybind11::list SplitResults(pybind11::handle found) const;
+
  private:
   // An exported buffer, which its owner can neither resize nor free.
   class BufferView {
    public:
-    BufferView(pybind11::handle object, int flags);
+    BufferView() = default;
     BufferView(const BufferView&) = delete;
     ~BufferView() { PyBuffer_Release(&view_); }
 
-    template <typename Element>
-    std::span<Element> GetElements() const {
-      return {static_cast<Element*>(view_.buf), view_.len / sizeof(Element)};
+    // Call it at most once.
+    Py_buffer& Export(pybind11::handle object, int flags);
+    const Py_buffer& Get() const { return view_; }
+    std::span<char> GetBytes() const {
+      return {static_cast<char*>(view_.buf), static_cast<size_t>(view_.len)};
     }
 
    private:
-    Py_buffer view_;
+    Py_buffer view_{};
   };
 
-  const Type type_;
-  const TableInfo info_;
-  const std::chrono::milliseconds time_to_live_;
-  const BufferView ids_;
-  std::optional<BufferView> rows_;
+  struct Request {
+    pybind11::object info_object;
+    const TableInfo* info = nullptr;  // Owned by `info_object`.
+    size_t row_count = 0;
+    BufferView rows;
+  };
+
+  client::RowCall::Options options_;
+  std::vector<Request> requests_;
+  std::vector<uint64_t> ids_;  // Of all requests in order, like `statuses_`.
   std::vector<Status> statuses_;
   Status failure_ = Status::kOk;
 };

@@ -187,14 +187,15 @@ void DefineCalls(py::module_& module) {
       }));
 
   py::class_<RowCall, Call>(module, "RowCall")
-      .def(py::init([](const TableInfo& info, const py::buffer& ids,
-                       const std::optional<py::buffer>& rows, bool is_write,
+      .def(py::init([](const py::list& requests, uint8_t type, bool has_one_deadline,
                        int64_t time_to_live_ms) {
-        const RowCall::Type type = !is_write ? RowCall::Type::kGet
-                                   : rows    ? RowCall::Type::kPut
-                                             : RowCall::Type::kDelete;
-        return std::make_unique<RowCall>(type, info, ids, rows, milliseconds(time_to_live_ms));
-      }));
+        using enum client::RowCall::TimeoutScope;
+        const client::RowCall::Options options{.type = static_cast<client::RowCall::Type>(type),
+                                               .timeout_scope = has_one_deadline ? kCall : kBatch,
+                                               .time_to_live = milliseconds(time_to_live_ms)};
+        return std::make_unique<RowCall>(requests, options);
+      }))
+      .def("split_results", &RowCall::SplitResults);
 }
 
 void DefineScan(py::module_& module) {

@@ -15,8 +15,13 @@ template <typename T>
 class FifoQueue {
  public:
   size_t GetSize() const { return size_; }
+  size_t GetCapacity() const { return ring_.size(); }
   bool IsEmpty() const { return size_ == 0; }
   T& GetFirst() { return ring_[first_index_]; }
+  // Requires: `offset` < GetSize().
+  const T& operator[](size_t offset) const {
+    return ring_[(first_index_ + offset) & (ring_.size() - 1)];
+  }
 
   // Returns up to `max_count` of the first items: as many as are contiguous in memory.
   std::span<const T> Peek(size_t max_count) const {
@@ -64,6 +69,30 @@ class IntrusiveQueue {
 
  private:
   T* first_ = nullptr;
+  T* last_ = nullptr;
+};
+
+// Like IntrusiveQueue in half the size: the last element links to the first.
+template <typename T, T* T::*kNext>
+class CircularQueue {
+ public:
+  bool IsEmpty() const { return last_ == nullptr; }
+  T& GetFirst() const { return *(last_->*kNext); }
+  T& GetLast() const { return *last_; }
+
+  void Push(T& element) {
+    element.*kNext = IsEmpty() ? &element : std::exchange(last_->*kNext, &element);
+    last_ = &element;
+  }
+
+  T& Pop() {
+    T& first = GetFirst();
+    last_->*kNext = first.*kNext;
+    if (&first == last_) last_ = nullptr;
+    return first;
+  }
+
+ private:
   T* last_ = nullptr;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <span>
 
 #include "base/types.h"
 
@@ -14,6 +15,13 @@ inline constexpr size_t kPrefetchBatchSize = 32;
 // it since.
 enum class Access : uint8_t { kRead, kWrite };
 
+template <Access kAccess = Access::kRead>
+void PrefetchLine(const void* address) {
+  __builtin_prefetch(address, kAccess == Access::kWrite);
+  // Otherwise GCC finds that a function which only prefetches has no effect, and drops its calls.
+  asm volatile("");
+}
+
 // Requires: `size` is positive.
 template <Access kAccess = Access::kRead>
 void PrefetchBytes(const void* start, size_t size) {
@@ -21,9 +29,7 @@ void PrefetchBytes(const void* start, size_t size) {
   for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
     __builtin_prefetch(bytes + offset, kAccess == Access::kWrite);
   }
-  __builtin_prefetch(bytes + size - 1, kAccess == Access::kWrite);
-  // Otherwise GCC finds that a function which only prefetches has no effect, and drops its calls.
-  asm volatile("");
+  PrefetchLine<kAccess>(bytes + size - 1);
 }
 
 template <Access kAccess = Access::kRead, typename T>
@@ -35,6 +41,14 @@ void PrefetchObject(const T* object) {
 template <Access kAccess = Access::kRead>
 void PrefetchBuffer(const void* start, size_t size) {
   if (size > 0) PrefetchBytes<kAccess>(start, std::min(size, kKiB));
+}
+
+// For a writer that appends `size` bytes at the start of `free_space`: prefetches as many bytes for
+// the appends that follow.
+inline void PrefetchForAppend(std::span<const char> free_space, size_t size) {
+  constexpr size_t kDistanceBytes = 2 * kKiB;
+  if (free_space.size() < kDistanceBytes + kKiB) return;
+  PrefetchBuffer<Access::kWrite>(free_space.data() + kDistanceBytes, size);
 }
 
 }  // namespace slotkv

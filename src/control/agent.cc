@@ -6,14 +6,17 @@
 #include <nlohmann/json.hpp>
 
 #include "base/instrumentation.h"
-#include "control/admin.h"
+#include "control/admin/admin.h"
 #include "control/controller.h"
-#include "control/map_file.h"
-#include "control/map_relay.h"
-#include "control/map_replica.h"
-#include "control/metadata_client.h"
-#include "control/peer_monitor.h"
-#include "control/slot_rules.h"
+#include "control/membership/pair_failover.h"
+#include "control/membership/peer_monitor.h"
+#include "control/membership/registrar.h"
+#include "control/membership/rejoin_policy.h"
+#include "control/metadata/map_file.h"
+#include "control/metadata/map_relay.h"
+#include "control/metadata/map_replica.h"
+#include "control/metadata/metadata_client.h"
+#include "control/placement/slot_rules.h"
 #include "protocol/feature_level.h"
 
 namespace slotkv::control {
@@ -24,8 +27,6 @@ using protocol::SlotMap;
 using replication::kHeartbeatInterval;
 using namespace std::chrono_literals;
 
-constexpr Duration kLoadPollInterval = 1ms;
-constexpr Duration kRegistrationRetryDelay = 200ms;
 // Between requests for a map that no request is known to wait for.
 constexpr Duration kGossipInterval = 50ms;
 constexpr Duration kMapRequestRetryDelay = 10ms;
@@ -33,11 +34,6 @@ constexpr Duration kMapRequestRetryDelay = 10ms;
 constexpr Duration kMaxSaveDuration = 2s;
 constexpr Duration kShutdownTimeout = 5s;
 constexpr int kMaxStopAttemptCount = 6;
-// How long a node that is marked down must hear all of its peers before it asks to rejoin. The
-// delay doubles if the node is marked down again within kFlapPeriod.
-constexpr Duration kMinRejoinDelay = 200ms;
-constexpr Duration kMaxRejoinDelay = 3200ms;
-constexpr Duration kFlapPeriod = 30s;
 
 // Returns whether `self` is a voter of a slot that has enough other nodes to replace it.
 bool HasReplaceableVote(const SlotMap& map, Member self) {
@@ -49,10 +45,16 @@ bool HasReplaceableVote(const SlotMap& map, Member self) {
   });
 }
 
+AgentOptions AddRegistrationToken(AgentOptions options, io::EventLoop& loop) {
+  options.info.registration_token = protocol::MakeRegistrationToken(
+      protocol::kOwnFeatureLevel, static_cast<uint32_t>(loop.GetRandom()));
+  return options;
+}
+
 class AgentImpl final : public Agent, private io::PeerHandler {
  public:
   AgentImpl(const AgentOptions& options, const AgentContext& context)
-      : options_(options),
+      : options_(AddRegistrationToken(options, context.loop)),
         context_(context),
         loop_(context.loop),
         self_{.node = options.node},
@@ -61,18 +63,18 @@ class AgentImpl final : public Agent, private io::PeerHandler {
         metadata_(
             options, context, replica_, [this] { AnnounceMap(); },
             [this](absl::Status status) { Fail(status); }),
-        admin_(loop_, replica_, metadata_, monitor_, controller_),
-        registration_timer_(loop_.CreateTimer([this] { Register(); })),
+        registrar_(options_, loop_, replica_, metadata_,
+                   [this](absl::Status status) { Fail(status); }),
+        liveness_(options, context),
+        admin_(loop_, replica_, metadata_, liveness_, monitor_, controller_),
         publication_timer_(loop_.CreateTimer([this] { SaveMap(); })),
         heartbeat_timer_(loop_.CreateTimer([this] { RunHeartbeatRound(); })),
         shutdown_timer_(loop_.CreateTimer([this] { std::exchange(on_shutdown_, nullptr)(); })) {
-    options_.info.registration_token = protocol::MakeRegistrationToken(
-        protocol::kOwnFeatureLevel, static_cast<uint32_t>(loop_.GetRandom()));
     context.transport.SetHandler(*this);
     loop_.Post(loop_.GetIndex(), [this] { LoadMap(); });
   }
 
-  void Start() override { registration_timer_->Start(0s); }
+  void Start() override { registrar_.Start(); }
 
   void OnMapApplied(MapVersion version) override {
     if (IsRunning()) monitor_->OnMapApplied(version);
@@ -88,29 +90,18 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   void SubmitReports(std::vector<protocol::SlotReport> reports) override {
     if (!IsRunning()) return;
-    // A controller of release 0.1.0 drops a batch that has a type which it does not know.
-    const auto refusals = std::ranges::stable_partition(reports, [](const auto& report) {
-      return report.type != protocol::SlotReport::Type::kNoSpace;
-    });
-    if (!refusals.empty()) SendToController(SlotReportBatch{{refusals.begin(), refusals.end()}});
-    reports.erase(refusals.begin(), refusals.end());
+    pair_failover_->HandleReports(reports);
     if (!reports.empty()) SendToController(SlotReportBatch{std::move(reports)});
   }
 
   void SubmitLoad(const protocol::LoadReport& report) override {
     load_ = report;
-    if (!IsRunning() || (report.slots.empty() && !report.IsShortOfSpace() && !report.is_disk_slow))
-      return;
-    // If the slow disk is the controller's, a standby has to keep that node down.
-    std::vector<NodeId> receivers =
-        report.is_disk_slow ? ListStandbys(GetMap()) : std::vector<NodeId>();
-    if (GetMap().controller.node != kNoNode) receivers.push_back(GetMap().controller.node);
-    for (const NodeId node : receivers) {
-      if (node == self_.node) {
-        HandleMessage(self_, report);
-      } else {
-        SendMessage(context_.transport, node, report);
-      }
+    if (!IsRunning() || (report.slots.empty() && !report.IsShortOfSpace())) return;
+    const NodeId controller = GetMap().controller.node;
+    if (controller == self_.node) {
+      HandleMessage(self_, report);
+    } else if (controller != kNoNode) {
+      SendMessage(context_.transport, controller, report);
     }
   }
 
@@ -133,6 +124,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   void Fail(const absl::Status& status) {
     if (std::exchange(has_failed_, true)) return;
+    registrar_.Stop();
     if (monitor_) monitor_->SetHealthy(false);
     if (controller_) controller_->Stop();
     context_.host.OnFatalError(status);
@@ -147,29 +139,12 @@ class AgentImpl final : public Agent, private io::PeerHandler {
            (self_.incarnation == 0 || info->incarnation == self_.incarnation);
   }
 
-  void Register() {
-    if (has_failed_ || self_.incarnation != 0) return;
-    if (!replica_.IsInitialized()) return registration_timer_->Start(kLoadPollInterval);
-    metadata_.UpdateMap(
-        [this](SlotMap& map) {
-          if (self_.incarnation != 0) return absl::OkStatus();
-          protocol::NodeInfo& info = map.nodes[self_.node];
-          const bool is_draining = info.is_draining;
-          info = options_.info;
-          info.incarnation = map.version;
-          info.state = NodeState::kUp;
-          info.is_draining = is_draining;
-          if (!map.IsCurrent(map.controller)) map.controller = {self_.node, map.version};
-          return absl::OkStatus();
-        },
-        [this](auto) { registration_timer_->Start(kRegistrationRetryDelay); });
-  }
-
   // The map
 
   void LoadMap() {
     file_.Load([this](absl::StatusOr<MapPointer> map) {
       if (!map.ok()) return Fail(map.status());
+      registrar_.SetStoredMap(*map);
       replica_.Initialize(*std::move(map));
     });
   }
@@ -178,6 +153,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     if (has_failed_) return;
     if (IsRegisteredIn(GetMap())) {
       self_ = GetMap().GetCurrentMember(self_.node);
+      registrar_.Stop();
       // Deferred, so that the controller pushes a map before it stores it, and updates are batched.
       publication_timer_->StartIfInactive(0s);
       if (controller_) controller_->OnMapChanged();
@@ -222,6 +198,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     if (is_first) {
       controller_.emplace(self_, options_, context_, replica_, metadata_, *monitor_);
       controller_->OnMapChanged();
+      pair_failover_.emplace(self_, replica_, metadata_, *monitor_);
       metadata_.SchedulePoll();
       ScheduleHeartbeatRound();
     }
@@ -357,29 +334,27 @@ class AgentImpl final : public Agent, private io::PeerHandler {
       monitor_->SetHealthy(false);
     }
     monitor_->SendHeartbeats();
-    const FailureReport report{
+    FailureReport report{
         .origin = self_, .suspects = monitor_->ListSuspects(), .requests_rejoin = ShouldRejoin()};
-    if (!report.suspects.empty() || report.requests_rejoin) {
+    if (protocol::GetClusterFeatureLevel(GetMap()) >= protocol::FeatureLevel::kThirdRelease) {
+      report.health = context_.host.BuildHealthReport();
+      report.health.has_lossy_network = monitor_->HasLossyNetwork();
+    }
+    if (report != FailureReport{.origin = self_}) {
       SendToController(report);
       for (const NodeId standby : ListStandbys(GetMap())) DeliverReport(standby, report);
     }
     controller_->CheckRole();
+    pair_failover_->CheckSlots();
+    liveness_.RenewRecords(GetMap(), *monitor_);
   }
 
   bool ShouldRejoin() {
     const Instant now = loop_.GetTime();
-    const bool is_down = GetMap().nodes.at(self_.node).state == NodeState::kDown;
-    const bool was_down = std::exchange(is_marked_down_, is_down);
-    if (!is_down) return false;
-    if (!was_down) {
-      rejoin_delay_ = now < last_down_time_ + kFlapPeriod
-                          ? std::min(2 * rejoin_delay_, kMaxRejoinDelay)
-                          : kMinRejoinDelay;
-    }
-    last_down_time_ = now;
+    rejoin_policy_.RecordRound(monitor_->HearsAllPeers(), now);
+    if (!GetMap().HasState(self_.node, NodeState::kDown)) return false;
     monitor_->WatchController();
-    if (!was_down || !monitor_->HearsAllPeers()) rejoin_time_ = now + rejoin_delay_;
-    return now >= rejoin_time_ && !on_shutdown_;
+    return rejoin_policy_.MayRejoin(now) && !on_shutdown_;
   }
 
   // Shutdown
@@ -418,24 +393,23 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   std::optional<Instant> save_start_time_;  // Of the write in progress.
   bool can_save_map_ = true;
   MetadataClient metadata_;
-  // These two exist from the first publication of a map.
+  Registrar registrar_;
+  // These three exist from the first publication of a map.
   std::optional<PeerMonitor> monitor_;
   std::optional<Controller> controller_;
+  std::optional<PairFailover> pair_failover_;
+  LivenessRecords liveness_;
   AdminService admin_;
   protocol::LoadReport load_;
 
   Instant last_pull_time_ = Instant::min();
   MapVersion requested_version_ = 0;
 
-  bool is_marked_down_ = false;
-  Instant last_down_time_ = Instant::min();
-  Duration rejoin_delay_ = kMinRejoinDelay;
-  Instant rejoin_time_;
+  RejoinPolicy rejoin_policy_;
 
   Callback<void()> on_shutdown_;
   int failed_stop_count_ = 0;
 
-  std::unique_ptr<io::Timer> registration_timer_;
   std::unique_ptr<io::Timer> publication_timer_;
   std::unique_ptr<io::Timer> heartbeat_timer_;
   std::unique_ptr<io::Timer> shutdown_timer_;

@@ -10,14 +10,14 @@
 #include <string>
 #include <vector>
 
-#include "control/metadata_store.h"
-#include "io/event_loop.h"
-#include "io/file_system.h"
-#include "io/peer_transport.h"
+#include "control/metadata/metadata_store.h"
+#include "io/disk/file_system.h"
+#include "io/loop/event_loop.h"
+#include "io/peer/peer_transport.h"
 #include "protocol/load_report.h"
 #include "protocol/slot_map.h"
 #include "protocol/slot_report.h"
-#include "replication/lease_table.h"
+#include "replication/lease/lease_table.h"
 
 namespace slotkv::control {
 
@@ -26,12 +26,18 @@ class AgentHost {
  public:
   virtual ~AgentHost() = default;
 
+  // Fails if the node's data may come from another cluster than `cluster_id`, which etcd has.
+  virtual absl::Status CheckCluster(const std::string& /*cluster_id*/,
+                                    bool /*has_stored_map*/) const {
+    return absl::OkStatus();
+  }
   // This process is registered as `incarnation`. Precedes the first PublishMap().
   virtual void OnRegistered(const std::string& cluster_id, Incarnation incarnation) = 0;
   // Hands `map` to every core. Versions increase, may skip, and all name this incarnation.
   virtual void PublishMap(std::shared_ptr<const protocol::SlotMap> map) = 0;
   // Returns false while a core or the disk is stuck.
   virtual bool IsHealthy() const = 0;
+  virtual protocol::HealthReport BuildHealthReport() const = 0;
   // The process must exit, for example because a newer incarnation has registered.
   virtual void OnFatalError(const absl::Status& status) = 0;
 };

@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/instrumentation.h"
-#include "control/map_relay.h"
+#include "control/admin/cluster_status.h"
+#include "control/metadata/map_relay.h"
 
 namespace slotkv::control {
 namespace {
@@ -69,8 +70,11 @@ bool Controller::ShouldTakeRole() const {
 }
 
 void Controller::RecordReport(const FailureReport& report) {
-  detector_.RecordReport(report, loop_.GetTime());
-  if (HoldsRole()) ScheduleStep(loop_.GetTime());
+  const Instant now = loop_.GetTime();
+  detector_.RecordReport(report, now);
+  suspensions_.RecordReport(*replica_.GetMap(), report.origin, report.health, now);
+  const bool is_urgent = !report.suspects.empty() || report.requests_rejoin;
+  if (HoldsRole()) ScheduleStep(is_urgent ? now : now + kPromotionBatchDelay);
 }
 
 void Controller::RecordReport(const SlotReportBatch& batch) {
@@ -78,6 +82,7 @@ void Controller::RecordReport(const SlotReportBatch& batch) {
   const Instant now = loop_.GetTime();
   reconciler_.RecordReports(*replica_.GetMap(), batch.reports, now);
   space_balancer_.RecordReports(batch.reports, now);
+  suspensions_.RecordSlotReports(batch.reports, now);
   const bool is_urgent = std::ranges::any_of(batch.reports, [](const SlotReport& report) {
     return report.type != SlotReport::Type::kLearnerReady &&
            report.type != SlotReport::Type::kSuccessorReady &&
@@ -88,9 +93,7 @@ void Controller::RecordReport(const SlotReportBatch& batch) {
 
 void Controller::RecordLoad(Member sender, protocol::LoadReport report) {
   const Instant now = loop_.GetTime();
-  if (report.is_disk_slow) slow_disks_.RecordSlowInterval(sender, now);
   if (!HoldsRole()) return;
-  if (report.is_disk_slow) ScheduleStep(now);
   const bool is_busy = report.busy_percent >= kOverloadBusyPercent;
   loads_.RecordReport(sender.node, std::move(report), now);
   if (!is_busy || !leader_balancer_) return;
@@ -129,7 +132,7 @@ void Controller::RunStep() {
     next.nodes.at(self_.node).state = NodeState::kUp;
   }
   detector_.UpdateNodeStates(next, now);
-  slow_disks_.UpdateNodeStates(next, now);
+  const Instant review_time = suspensions_.UpdateNodeStates(next, now);
   const Instant next_step_time = reconciler_.Reconcile(next, now, RetargetSlots(next, now));
   if (const auto standbys = ListStandbys(next); !next.IsLive(self_) && !standbys.empty()) {
     SLOTKV_PROBE("control.controller_handover");
@@ -141,7 +144,7 @@ void Controller::RunStep() {
   ++statistics_.step_count;
   statistics_.total_step_duration += end_time - now;
   statistics_.longest_step_duration = std::max(statistics_.longest_step_duration, end_time - now);
-  if (!metadata_.HasChanges(next)) return ScheduleStep(next_step_time);
+  if (!metadata_.HasChanges(next)) return ScheduleStep(std::min(next_step_time, review_time));
 
   is_committing_ = true;
   metadata_.CommitMap(std::move(next), [this, base = replica_.GetMap()](absl::Status status) {
@@ -173,13 +176,14 @@ void Controller::FinishCommit(const MapPointer& base, const absl::Status& status
     return ScheduleStep(loop_.GetTime());
   }
   // The commit may have succeeded. Either way, the next step starts from what etcd holds.
-  metadata_.RefreshMap([this, base](absl::Status refresh_status) {
+  metadata_.RefreshMap([this, base,
+                        has_conflict = absl::IsAborted(status)](absl::Status refresh_status) {
     is_committing_ = false;
-    if (refresh_status.ok()) {
-      if (HoldsRole() && replica_.GetMap() != base) PushMap(*base);
-    } else {
-      const bool is_stale = metadata_.GetState() == MetadataState::kStale;
-      earliest_step_time_ = loop_.GetTime() + (is_stale ? kMaxMetadataOutage : kRetryDelay);
+    if (HoldsRole() && replica_.GetMap() != base) PushMap(*base);
+    if (!has_conflict || !refresh_status.ok()) {
+      const bool needs_operator = metadata_.GetState() == MetadataState::kStale ||
+                                  metadata_.GetState() == MetadataState::kFull;
+      earliest_step_time_ = loop_.GetTime() + (needs_operator ? kMaxMetadataOutage : kRetryDelay);
     }
     ScheduleStep(loop_.GetTime());
   });
@@ -190,9 +194,12 @@ void Controller::PushMap(const SlotMap& base) {
   for (const auto& [node, info] : replica_.GetMap()->nodes) {
     const protocol::NodeInfo* const base_info = base.FindNode(node);
     const bool has_changed_state = base_info != nullptr && base_info->state != info.state;
-    if (has_changed_state && info.state != NodeState::kStopping) {
+    const bool has_new_impairment = base_info != nullptr &&
+                                    base_info->impairment < info.impairment &&
+                                    info.impairment != protocol::Impairment::kStuckSlot;
+    if ((has_changed_state || has_new_impairment) && info.state != NodeState::kStopping) {
       spdlog::info("node {}: marked node {} {} in map version {}", self_.node, node,
-                   info.state == NodeState::kUp ? "up" : "down", replica_.GetMap()->version);
+                   DescribeNodeState(info), replica_.GetMap()->version);
     }
     // The relay tree omits a node that is down.
     if (has_changed_state && info.state == NodeState::kDown && node != self_.node) {

@@ -3,14 +3,14 @@
 // compare-and-swap on the map version.
 #pragma once
 
-#include "control/failure_detector.h"
-#include "control/leader_balancer.h"
-#include "control/load_table.h"
-#include "control/metadata_client.h"
-#include "control/peer_monitor.h"
-#include "control/reconciler.h"
-#include "control/slow_disk_policy.h"
-#include "control/space_balancer.h"
+#include "control/membership/failure_detector.h"
+#include "control/membership/peer_monitor.h"
+#include "control/membership/suspension_policy.h"
+#include "control/metadata/metadata_client.h"
+#include "control/placement/leader_balancer.h"
+#include "control/placement/load_table.h"
+#include "control/placement/reconciler.h"
+#include "control/placement/space_balancer.h"
 
 namespace slotkv::control {
 
@@ -36,6 +36,11 @@ class Controller {
 
   const ControllerStatistics& GetStatistics() const { return statistics_; }
 
+  // Returns, by node, the refused replicas that fit nowhere else. Empty without the role.
+  std::map<NodeId, size_t> CountUnplacedReplicas() const {
+    return space_balancer_.CountUnplacedReplicas(*replica_.GetMap(), loop_.GetTime());
+  }
+
   // Commits nothing more.
   void Stop() { is_stopped_ = true; }
 
@@ -56,7 +61,7 @@ class Controller {
   MetadataClient& metadata_;
   PeerMonitor& monitor_;
   FailureDetector detector_;
-  SlowDiskPolicy slow_disks_;
+  SuspensionPolicy suspensions_;
   LoadTable loads_;
   std::optional<LeaderBalancer> leader_balancer_;  // Empty if it is disabled.
   SpaceBalancer space_balancer_;

@@ -26,6 +26,12 @@ void AppendBody(std::string& output, const Heartbeat& heartbeat) {
   AppendVarint(output, static_cast<uint64_t>(heartbeat.kind));
   AppendFlag(output, heartbeat.is_controlling);
   AppendFlag(output, heartbeat.hears_controller);
+  if (heartbeat.extension) AppendFixed(output, *heartbeat.extension);
+}
+
+std::optional<Heartbeat::Extension> ReadHeartbeatExtension(ByteReader& reader) {
+  if (reader.IsAtEnd()) return std::nullopt;
+  return reader.ReadFixed<Heartbeat::Extension>();
 }
 
 Message ReadHeartbeat(ByteReader& reader) {
@@ -36,7 +42,8 @@ Message ReadHeartbeat(ByteReader& reader) {
                    .kind = static_cast<HeartbeatKind>(
                        reader.ReadVarint(static_cast<uint64_t>(HeartbeatKind::kReply))),
                    .is_controlling = ReadFlag(reader),
-                   .hears_controller = ReadFlag(reader)};
+                   .hears_controller = ReadFlag(reader),
+                   .extension = ReadHeartbeatExtension(reader)};
 }
 
 void AppendBody(std::string& output, const MapRequest& request) {
@@ -60,12 +67,36 @@ Message ReadMapUpdate(ByteReader& reader) {
   return update;
 }
 
+void AppendHealth(std::string& output, const protocol::HealthReport& health) {
+  AppendVarint(output, static_cast<uint64_t>(health.shortage));
+  AppendFlag(output, health.is_nearly_full);
+  AppendVarint(output, health.disk_latency / std::chrono::milliseconds(1));
+  protocol::AppendNodeIds(output, health.trailing_nodes);
+  AppendFlag(output, health.stuck_slot.has_value());
+  if (health.stuck_slot) AppendVarint(output, *health.stuck_slot);
+  AppendFlag(output, health.has_lossy_network);
+}
+
+protocol::HealthReport ReadHealth(ByteReader& reader) {
+  protocol::HealthReport health{
+      .shortage = static_cast<protocol::Impairment>(
+          reader.ReadVarint(static_cast<uint64_t>(protocol::kMaxImpairment))),
+      .is_nearly_full = ReadFlag(reader),
+      .disk_latency = std::chrono::milliseconds(reader.ReadVarint(UINT32_MAX))};
+  const auto nodes = protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
+  health.trailing_nodes.insert(nodes.begin(), nodes.end());
+  if (ReadFlag(reader)) health.stuck_slot = reader.ReadVarint(kSlotCount - 1);
+  health.has_lossy_network = ReadFlag(reader);
+  return health;
+}
+
 void AppendBody(std::string& output, const FailureReport& report) {
   AppendMember(output, report.origin);
   AppendFlag(output, report.requests_rejoin);
   AppendFlag(output, report.needs_relay);
   AppendVarint(output, report.suspects.size());
   for (const Member suspect : report.suspects) AppendMember(output, suspect);
+  if (report.health != protocol::HealthReport{}) AppendHealth(output, report.health);
 }
 
 Message ReadFailureReport(ByteReader& reader) {
@@ -74,6 +105,7 @@ Message ReadFailureReport(ByteReader& reader) {
                        .needs_relay = ReadFlag(reader)};
   report.suspects.resize(reader.ReadVarint(kMaxNodeCount));
   for (Member& suspect : report.suspects) suspect = ReadMember(reader);
+  if (!reader.IsAtEnd()) report.health = ReadHealth(reader);
   return report;
 }
 
@@ -113,7 +145,7 @@ protocol::RequestRates ReadRates(ByteReader& reader) {
 void AppendBody(std::string& output, const protocol::LoadReport& report) {
   AppendVarint(output, report.busy_percent);
   AppendVarint(output, report.space_percent);
-  AppendFlag(output, report.is_disk_slow);
+  AppendFlag(output, false);  // The slow disk flag of release 0.2.0.
   AppendRates(output, report.rates);
   AppendVarint(output, report.slots.size());
   for (const protocol::SlotLoad& load : report.slots) {
@@ -124,9 +156,9 @@ void AppendBody(std::string& output, const protocol::LoadReport& report) {
 
 Message ReadLoadReport(ByteReader& reader) {
   protocol::LoadReport report{.busy_percent = static_cast<uint32_t>(reader.ReadVarint(100)),
-                              .space_percent = static_cast<uint32_t>(reader.ReadVarint(100)),
-                              .is_disk_slow = ReadFlag(reader),
-                              .rates = ReadRates(reader)};
+                              .space_percent = static_cast<uint32_t>(reader.ReadVarint(100))};
+  ReadFlag(reader);
+  report.rates = ReadRates(reader);
   report.slots.resize(reader.ReadVarint(protocol::kMaxReportedSlotCount));
   for (protocol::SlotLoad& load : report.slots) {
     load = {static_cast<SlotId>(reader.ReadVarint(kSlotCount - 1)), ReadRates(reader)};

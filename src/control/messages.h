@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "io/peer_transport.h"
+#include "io/peer/peer_transport.h"
 #include "protocol/load_report.h"
 #include "protocol/slot_map_codec.h"
 #include "protocol/slot_report.h"
@@ -22,6 +22,16 @@ enum class HeartbeatKind : uint8_t {
 
 // Both a heartbeat and the reply to the receiver's latest heartbeat.
 struct Heartbeat {
+  // Release 0.2.0 refuses a heartbeat that has it.
+  struct Extension {
+    uint64_t unix_time_ms = 0;
+    uint64_t commit_offer_id = 0;  // For the receiver's entries. See replication::CommitOfferId.
+    uint32_t round_index = 0;      // Of the sender's latest round of periodic heartbeats.
+    uint32_t loss_count = 0;  // In how many of its last 32 rounds it missed one of the receiver.
+
+    bool operator==(const Extension&) const = default;
+  };
+
   Instant send_time;  // By the sender's clock.
   MapVersion map_version = 0;
   // The heartbeat that this one answers. `echo_incarnation` is zero if there is none.
@@ -30,6 +40,7 @@ struct Heartbeat {
   HeartbeatKind kind = HeartbeatKind::kPeriodic;
   bool is_controlling = false;    // The sender is the controller and can reach etcd.
   bool hears_controller = false;  // The sender has just had a reply from a working controller.
+  std::optional<Extension> extension;
 
   bool operator==(const Heartbeat&) const = default;
 };
@@ -53,6 +64,7 @@ struct FailureReport {
   std::vector<Member> suspects;
   bool requests_rejoin = false;  // `origin` is marked down, and reaches all of its peers.
   bool needs_relay = false;      // `origin` cannot reach the controller; the receiver forwards it.
+  protocol::HealthReport health;
 
   bool operator==(const FailureReport&) const = default;
 };

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "base/machine_clock.h"
 #include "base/types.h"
 #include "protocol/mutation.h"
 
@@ -30,6 +31,21 @@ enum class FrameType : uint8_t {
 // FrameHeader::flags. Of kHelloReply: the node accepts this flag. Of kGet and kGetWithExpiry: a
 // follower may answer. Of kGetRoutes: the routing table is to include the followers.
 inline constexpr uint8_t kFollowerReadsFlag = 1;
+// Of a get, write or scan: the body begins with a RequestTiming. Of kHelloReply: the node accepts
+// this flag, and a HelloExtension follows the HelloReply.
+inline constexpr uint8_t kTimingFlag = 2;
+// Of kResults: the node has nearly all of its values in memory, also those that it only follows,
+// and CPU time to spare for the cost that follower reads add to writes.
+inline constexpr uint8_t kFollowerReadyFlag = 4;
+// Of kGet and kGetWithExpiry, to a node that accepts kTimingFlag: the keys' leaders do not respond
+// to the client, so their followers should prepare to answer without them.
+inline constexpr uint8_t kLeaderlessFlag = 8;
+// FrameHeader::item_count of a kHello whose client knows kTimingFlag. Release 0.2.0 ignores that
+// field, but refuses unknown flags.
+inline constexpr uint32_t kTimingRevision = 1;
+// FrameHeader::flags of kWrite, to a node that accepts kTimingFlag: the writes yield to all other
+// requests while the node serves lookups.
+inline constexpr uint8_t kLowPriorityFlag = 128;
 
 struct FrameHeader {
   uint8_t magic = kBatchMagic;
@@ -45,6 +61,24 @@ static_assert(sizeof(FrameHeader) == 16);
 struct HelloReply {
   uint64_t unix_time_ms;
   MapVersion map_version;
+};
+
+struct HelloExtension {
+  // Returns whether a client whose GetClockId() is `client_clock_id` may send its time.
+  bool AcceptsClock(uint64_t client_clock_id) const {
+    return clock_id == 0 || (clock_id != client_clock_id && clock_id != kUnknownClockId &&
+                             client_clock_id != kUnknownClockId);
+  }
+
+  // The node's GetClockId(): a client with that clock is paused together with the node. Zero if the
+  // node cannot be paused apart from its peers.
+  uint64_t clock_id = 0;
+};
+
+struct RequestTiming {
+  // On the client's monotonic clock, after the call began and before the frame is sent. Zero: none.
+  uint64_t send_time_ns = 0;
+  uint64_t timeout_ns = 0;  // For how much longer the client waits for the results. Zero: no limit.
 };
 
 enum class ErrorCode : uint8_t {
@@ -100,6 +134,8 @@ enum class KeyStatus : uint8_t {
 
 // ResultHeader::flags of a get: its slot dominates the node's load, so followers should share it.
 inline constexpr uint8_t kHotSlotFlag = 1;
+// ResultHeader::flags of kDiskFull and kIndexFull: no other attempt of the write takes effect.
+inline constexpr uint8_t kFinalRefusalFlag = 2;
 
 struct ResultHeader {
   uint16_t item_index;

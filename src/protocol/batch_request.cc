@@ -33,10 +33,13 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
     return FrameError{ErrorCode::kMalformed,
                       fmt::format("frame type {} is not a request", static_cast<int>(header.type))};
   }
-  const bool may_use_followers = header.type == FrameType::kGet ||
-                                 header.type == FrameType::kGetWithExpiry ||
-                                 header.type == FrameType::kGetRoutes;
-  if (header.flags != 0 && (header.flags != kFollowerReadsFlag || !may_use_followers)) {
+  const bool is_get = header.type == FrameType::kGet || header.type == FrameType::kGetWithExpiry;
+  const bool may_use_followers = is_get || header.type == FrameType::kGetRoutes;
+  const int valid_flags = (may_use_followers ? kFollowerReadsFlag : 0) |
+                          (is_get ? kLeaderlessFlag : 0) |
+                          (header.type >= FrameType::kGet ? kTimingFlag : 0);
+  const int valid_write_flags = header.type == FrameType::kWrite ? kLowPriorityFlag : 0;
+  if ((header.flags & ~(valid_flags | valid_write_flags)) != 0) {
     return FrameError{ErrorCode::kMalformed,
                       fmt::format("flags {:#04x} are not valid for frame type {}", header.flags,
                                   static_cast<int>(header.type))};
@@ -56,6 +59,7 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
 
 std::optional<FrameError> CheckRequestBody(const FrameHeader& header, std::string_view body) {
   ByteReader reader(body);
+  ReadRequestTiming(header, reader);
   switch (header.type) {
     case FrameType::kGet:
     case FrameType::kGetWithExpiry:

@@ -23,6 +23,11 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header);
 // checked, since they have a status per item. Requires: `header` passed CheckRequestHeader().
 std::optional<FrameError> CheckRequestBody(const FrameHeader& header, std::string_view body);
 
+// Decodes what precedes the items of a body, or fails `reader`.
+inline RequestTiming ReadRequestTiming(const FrameHeader& header, ByteReader& reader) {
+  return (header.flags & kTimingFlag) != 0 ? reader.ReadFixed<RequestTiming>() : RequestTiming{};
+}
+
 // Decodes one item of a kGet or kGetWithExpiry frame, or fails `reader`.
 inline std::string_view ReadGetItem(ByteReader& reader) {
   return reader.ReadBytes(reader.ReadFixed<uint16_t>());

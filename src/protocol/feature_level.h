@@ -1,7 +1,7 @@
 // Tells, during a rolling upgrade, what the process of each node understands.
 //
-// Release 0.1.0 refuses a slot map with any additional field. A node therefore states its level in
-// its registration token, which that release treats as an opaque random number:
+// An older release refuses a slot map with any additional field. A node therefore states its level
+// in its registration token:
 // 28 bits of kFeatureMarker, 4 bits of FeatureLevel and 32 random bits.
 #pragma once
 
@@ -16,9 +16,10 @@ namespace slotkv::protocol {
 enum class FeatureLevel : uint8_t {
   kFirstRelease = 0,
   kSecondRelease = 1,  // Mutations with an expiry time.
+  kThirdRelease = 2,   // The messages and map fields that docs/formats marks with 0.3.0.
 };
 
-inline constexpr FeatureLevel kOwnFeatureLevel = FeatureLevel::kSecondRelease;
+inline constexpr FeatureLevel kOwnFeatureLevel = FeatureLevel::kThirdRelease;
 inline constexpr uint64_t kFeatureMarker = 0x534B56F;
 
 constexpr uint64_t MakeRegistrationToken(FeatureLevel level, uint32_t random_bits) {

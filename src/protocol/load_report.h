@@ -35,7 +35,6 @@ struct LoadReport {
 
   uint32_t busy_percent = 0;   // The mean of the serving cores, without idle polling.
   uint32_t space_percent = 0;  // The live data of the fullest partition, relative to its capacity.
-  bool is_disk_slow = false;   // An operation took longer than a client can be expected to wait.
   RequestRates rates;          // Of all slots.
   // At most kMaxReportedSlotCount, by descending cost. Slots without requests are omitted.
   std::vector<SlotLoad> slots;

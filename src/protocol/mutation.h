@@ -14,7 +14,7 @@ namespace slotkv::protocol {
 
 enum class MutationType : uint8_t { kPut = 1, kDelete = 2 };
 
-// A put's 8-byte expiry time follows the header. It needs FeatureLevel::kSecondRelease.
+// A put's 8-byte expiry time follows the header.
 inline constexpr uint8_t kExpiryFlag = 1;
 
 struct MutationHeader {
@@ -74,6 +74,11 @@ inline Mutation ReadMutation(ByteReader& reader) {
   return {header.type, key, reader.ReadBytes(header.value_size), expiry_time_ms};
 }
 
+// Returns the encoding of `mutation`. Requires: it was decoded by ReadMutation().
+inline std::string_view GetEncodedBytes(const Mutation& mutation) {
+  return {mutation.key.data() - mutation.GetKeyOffset(), mutation.GetEncodedSize()};
+}
+
 // Returns whether `mutations` is a sequence of well-formed mutations within the size limits.
 inline bool AreMutationsValid(std::string_view mutations) {
   ByteReader reader(mutations);
@@ -94,11 +99,34 @@ struct RequestId {
   bool operator==(const RequestId&) const = default;
 };
 
-// One atomic step of a slot's log. The first entry of an epoch has no mutations.
+// The outcome of an entry's request. The entry of a request that has failed is a no-op, or deletes
+// an expired key. It keeps any other attempt of the request from succeeding.
+enum class EntryType : uint8_t { kWrite = 0, kConditionFailed = 1, kDiskFull = 2, kIndexFull = 3 };
+inline constexpr size_t kEntryTypeCount = 4;
+
+inline constexpr size_t kMaxAbsorbedCount = 63;
+
+// One atomic step of a slot's log.
 struct LogEntry {
+  // Returns whether this is the first entry of its epoch.
+  bool IsEpochStart() const { return type == EntryType::kWrite && mutations.empty(); }
+  uint8_t GetAbsorbedCount() const { return absorbed_requests.size() / sizeof(RequestId); }
+  // Calls `visit(request)` for the absorbed requests, and then for the entry's own.
+  template <typename Visitor>
+  void VisitRequests(Visitor visit) const {
+    for (size_t offset = 0; offset < absorbed_requests.size(); offset += sizeof(RequestId)) {
+      visit(LoadFixed<RequestId>(absorbed_requests.data() + offset));
+    }
+    visit(request);
+  }
+
   LogPosition position;
   RequestId request;
   std::string_view mutations;  // Satisfies AreMutationsValid(); at most kMaxEntryBytes.
+  EntryType type = EntryType::kWrite;
+  // Up to kMaxAbsorbedCount encoded RequestIds of puts that `mutations` overwrite. They take effect
+  // immediately before it, and have no entries of their own.
+  std::string_view absorbed_requests;
 };
 
 }  // namespace slotkv::protocol

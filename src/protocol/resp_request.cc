@@ -142,8 +142,8 @@ size_t RespRequestParser::GetSizeBound() const {
   if (state_ == State::kInLine) return kMaxInlineCommandBytes;
   if (state_ != State::kInArray) return 1 + kMaxLengthDigits + kRespLineEnd.size();
   const size_t unseen_count = argument_count_ - argument_index_ - (argument_end_ == 0 ? 0 : 1);
-  return std::min(kMaxRequestBytes, std::max(offset_, argument_end_) +
-                                        unseen_count * (kMaxValueBytes + kMaxBulkOverheadBytes));
+  return std::min(kMaxRequestBytes,
+                  GetMinSize() + unseen_count * (kMaxValueBytes + kMaxBulkOverheadBytes));
 }
 
 void RespRequestParser::Discard() {

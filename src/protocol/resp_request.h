@@ -1,6 +1,7 @@
 // The server side of RESP: an incremental parser of commands that enforces the size limits.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -48,6 +49,10 @@ class RespRequestParser {
   bool IsIdle() const { return state_ == State::kIdle; }
   // Returns an upper bound on the size of the incomplete command.
   size_t GetSizeBound() const;
+  // Returns a lower bound on it, from the headers that have arrived.
+  size_t GetMinSize() const {
+    return state_ == State::kInArray ? std::max(offset_, argument_end_) : 0;
+  }
   // Discards the incomplete command, beginning with the next input.
   void Discard();
   // Forgets the incomplete or refused command, so that any command can be parsed next.

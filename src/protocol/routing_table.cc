@@ -5,9 +5,14 @@
 namespace slotkv::protocol {
 namespace {
 
+const Configuration& GetRoutedConfiguration(const SlotMap& map, const SlotAssignment& assignment) {
+  return map.IsLiveOrStopping(assignment.active.GetLeader()) ? assignment.active
+                                                             : assignment.GetLatestConfiguration();
+}
+
 Followers GetFollowers(const SlotMap& map, const SlotAssignment& assignment) {
   Followers followers{kNoNode, kNoNode};
-  const Configuration& configuration = assignment.GetLatestConfiguration();
+  const Configuration& configuration = GetRoutedConfiguration(map, assignment);
   size_t count = 0;
   for (const Member voter : configuration.voters) {
     if (voter != configuration.GetLeader() && map.IsLive(voter)) followers[count++] = voter.node;
@@ -37,9 +42,17 @@ NodeId ReadRoutedNode(ByteReader& reader, const RoutingTable& table) {
 
 }  // namespace
 
-NodeId GetRoutedLeader(const SlotAssignment& assignment) {
-  const NodeId leader = assignment.GetLatestConfiguration().GetLeader().node;
+NodeId GetRoutedLeader(const SlotMap& map, const SlotAssignment& assignment) {
+  const NodeId leader = GetRoutedConfiguration(map, assignment).GetLeader().node;
   return leader != kNoNode || assignment.target.empty() ? leader : assignment.target.front();
+}
+
+MapVersion GetRedirectVersion(const SlotMap& map, SlotId slot, NodeId leader) {
+  const SlotAssignment& assignment = map.GetAssignment(slot);
+  const bool is_anticipated = assignment.pending &&
+                              assignment.pending->GetLeader().node == leader &&
+                              GetRoutedLeader(map, assignment) != leader;
+  return map.version + (is_anticipated ? 1 : 0);
 }
 
 std::string EncodeRoutingTable(const SlotMap& map, bool includes_followers) {
@@ -51,7 +64,7 @@ std::string EncodeRoutingTable(const SlotMap& map, bool includes_followers) {
     AppendString(output, info.client_address);
   }
   AppendRuns(output, map, [&](const SlotAssignment& assignment) {
-    const NodeId leader = GetRoutedLeader(assignment);
+    const NodeId leader = GetRoutedLeader(map, assignment);
     return std::array{map.FindNode(leader) != nullptr ? leader : kNoNode};
   });
   if (includes_followers) {

@@ -26,8 +26,13 @@ struct RoutingTable {
 };
 
 // Returns the node to which clients should send requests: the leader of the latest configuration,
-// or the preferred leader if there is no configuration yet.
-NodeId GetRoutedLeader(const SlotAssignment& assignment);
+// or the preferred leader if there is no configuration yet. A leader that hands a slot over keeps
+// its clients until the activation, and redirects them once its successor serves reads.
+NodeId GetRoutedLeader(const SlotMap& map, const SlotAssignment& assignment);
+
+// Returns the map version for a redirect of `slot` to `leader`. A client ignores a redirect that is
+// not newer than its table, so one that anticipates an activation has the next version.
+MapVersion GetRedirectVersion(const SlotMap& map, SlotId slot, NodeId leader);
 
 // Returns the encoded RoutingTable of `map`.
 std::string EncodeRoutingTable(const SlotMap& map, bool includes_followers = false);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "protocol/health_report.h"
 
 namespace slotkv::protocol {
 
@@ -104,8 +105,9 @@ void VisitIntersections(const LeftRanges& left, const RightRanges& right, Visito
 
 enum class NodeState : uint8_t {
   kUp,
-  kDown,      // The controller judged this incarnation to have failed.
-  kStopping,  // This incarnation asked to be removed from all configurations before it exits.
+  kDown,       // The controller judged this incarnation to have failed.
+  kStopping,   // This incarnation asked to be removed from all configurations before it exits.
+  kSuspended,  // It answers heartbeats and is a learner, but is impaired and must not vote.
 };
 
 struct NodeInfo {
@@ -119,6 +121,8 @@ struct NodeInfo {
   uint16_t partition_count = 1;
   // Random. Tells a process whether a registration with an unknown outcome was its own.
   uint64_t registration_token = 0;
+  // Why the node is suspended or, if it is up, why its slots refuse puts.
+  Impairment impairment = Impairment::kNone;
 
   bool operator==(const NodeInfo&) const = default;
 };
@@ -150,11 +154,20 @@ struct SlotMap {
     return info != nullptr && info->incarnation == member.incarnation;
   }
 
-  bool IsUp(NodeId node) const {
+  bool HasState(NodeId node, NodeState state) const {
     const NodeInfo* const info = FindNode(node);
-    return info != nullptr && info->state == NodeState::kUp;
+    return info != nullptr && info->state == state;
   }
+  bool IsUp(NodeId node) const { return HasState(node, NodeState::kUp); }
+  bool IsSuspended(NodeId node) const { return HasState(node, NodeState::kSuspended); }
   bool IsLive(Member member) const { return IsCurrent(member) && IsUp(member.node); }
+  bool IsLiveOrStopping(Member member) const {
+    return IsCurrent(member) && (IsUp(member.node) || HasState(member.node, NodeState::kStopping));
+  }
+  // Returns whether `member` is current and answers heartbeats, whether or not it may vote.
+  bool IsResponsive(Member member) const {
+    return IsCurrent(member) && nodes.at(member.node).state != NodeState::kDown;
+  }
 
   // Requires: `node` is registered.
   Member GetCurrentMember(NodeId node) const { return {node, nodes.at(node).incarnation}; }

@@ -9,6 +9,9 @@ namespace slotkv::protocol {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+// One varint holds the state of a node in these low bits, and its impairment above them.
+constexpr int kNodeStateBitCount = 2;
+constexpr uint64_t kNodeStateMask = (1 << kNodeStateBitCount) - 1;
 
 struct MapDelta {
   MapStamp base;
@@ -62,7 +65,8 @@ SlotAssignment ReadAssignment(ByteReader& reader, MapVersion version) {
 void AppendNodeInfo(std::string& output, const NodeInfo& info) {
   AppendVarint(output, info.incarnation);
   AppendFixed(output, info.registration_token);
-  AppendVarint(output, static_cast<uint64_t>(info.state));
+  AppendVarint(output, static_cast<uint64_t>(info.impairment) << kNodeStateBitCount |
+                           static_cast<uint64_t>(info.state));
   AppendVarint(output, info.is_draining ? 1 : 0);
   AppendString(output, info.client_address);
   AppendString(output, info.peer_address);
@@ -75,8 +79,10 @@ NodeInfo ReadNodeInfo(ByteReader& reader, MapVersion version) {
   NodeInfo info;
   info.incarnation = reader.ReadVarint(version);
   info.registration_token = reader.ReadFixed<uint64_t>();
-  info.state =
-      static_cast<NodeState>(reader.ReadVarint(static_cast<uint64_t>(NodeState::kStopping)));
+  const uint64_t state_bits = reader.ReadVarint(
+      static_cast<uint64_t>(kMaxImpairment) << kNodeStateBitCount | kNodeStateMask);
+  info.state = static_cast<NodeState>(state_bits & kNodeStateMask);
+  info.impairment = static_cast<Impairment>(state_bits >> kNodeStateBitCount);
   info.is_draining = reader.ReadVarint(1) != 0;
   info.client_address = reader.ReadString();
   info.peer_address = reader.ReadString();

@@ -2,10 +2,12 @@
 // The peer transport's handshake carries the format version and the sender's identity.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "base/types.h"
 #include "protocol/mutation.h"
+#include "storage/space_usage.h"
 
 namespace slotkv::replication {
 
@@ -31,6 +33,25 @@ enum class MessageType : uint8_t {
   kInvalidateReply = 18,
   kRevoke = 19,   // From the leader.
   kRelease = 20,  // From a follower, which no longer reads under this grant or an earlier one.
+  // These three concern the sending core, not a slot. See stream_sender.h.
+  kStreamBlock = 21,     // StreamBlock, from the leader.
+  kDurableRange = 22,    // StreamRange, from the follower.
+  kCommittedRange = 23,  // StreamRange, from the leader.
+
+  kRepairRequest = 30,      // RepairRequest, between the leader and a voter. See record_repairer.h.
+  kRepairReply = 31,        // RepairReply.
+  kTakeoverRequest = 33,    // MessageHeader alone, from a former leader. See write_outcome.h.
+  kCacheStateRequest = 40,  // MessageHeader alone. Concerns the receiving core, not a slot.
+  kCacheStateReply = 41,    // The same. Its flags are a CacheState.
+  // See leaderless_sessions.h. Only the last of these five concerns a slot.
+  kLeaderProbe = 50,  // MessageHeader alone, from a follower.
+  kLeaderProbeReply = 51,
+  kLeaderlessRequest = 52,  // LeaderlessMessage, between two followers.
+  kLeaderlessReply = 53,
+  kForwardedEntry = 54,       // AppendMessage, between two followers.
+  kConfirmationRequest = 60,  // ConfirmationMessage. Concerns the sending core, not a slot.
+  kConfirmationReply = 61,
+  kPlacementProbe = 32,  // PlacementProbe, from the leader.
 };
 
 // MessageHeader::flags of kAppendReply.
@@ -41,6 +62,13 @@ inline constexpr uint8_t kAwaitsCommitFlag = 8;  // The follower holds uncommitt
 inline constexpr uint8_t kInvalidatedFlag = 16;  // Through `durable_sequence`. See read_lease.h.
 // MessageHeader::flags of kFetchReply and kCopyChunk: the sender now waits for the receiver.
 inline constexpr uint8_t kEndOfBatchFlag = 1;
+// MessageHeader::flags of kSeal: the old leader may go on reading. If it does, its kSealReply has
+// the flag too, and is no answer to the seal. Release 0.2.0 ignores the flag.
+inline constexpr uint8_t kSharedLeaseFlag = 1;
+// MessageHeader::flags of kCommitNotice: the first entry of `epoch` follows `committed`.
+inline constexpr uint8_t kTakeoverFlag = 1;
+// MessageHeader::flags of kSealReply: the followers may have committed more than their leader.
+inline constexpr uint8_t kCommitOfferedFlag = 2;
 // MessageHeader::flags of kPressure.
 inline constexpr uint8_t kDiskFullFlag = 1;
 inline constexpr uint8_t kIndexFullFlag = 2;
@@ -50,17 +78,25 @@ struct MessageHeader {
   MessageType type{};
   uint8_t flags = 0;
   SlotId slot = 0;
-  uint32_t reserved = 0;
+  protocol::EntryType entry_type{};  // Both are zero unless the message has an entry.
+  uint8_t absorbed_count = 0;
+  uint16_t reserved = 0;
   Epoch epoch = 0;  // The receiver applies this map version before it handles the message.
 };
 
-// The payload is the mutations of the entry at `previous_sequence` + 1.
+// The payload is the absorbed requests and the mutations of the entry at `previous_sequence` + 1.
 struct AppendMessage {
   MessageHeader header;
   LogPosition committed;  // The sender's.
   Sequence previous_sequence = 0;
   Epoch entry_epoch = 0;  // Zero for a probe, which has no entry.
   protocol::RequestId request;
+};
+
+// A probe that a learner answers only once it has reserved space for the slot.
+struct PlacementProbe {
+  AppendMessage probe;
+  storage::SpaceUsage usage;  // The leader's.
 };
 
 struct AppendReply {
@@ -72,6 +108,34 @@ struct AppendReply {
 struct CommitNotice {
   MessageHeader header;
   LogPosition committed;
+};
+
+// The payload is up to kMaxBlockEntryCount entries with consecutive indexes, each a
+// StreamEntryHeader and its payload.
+struct StreamBlock {
+  MessageHeader header;
+  uint64_t first_index = 0;
+};
+inline constexpr size_t kMaxBlockEntryCount = 32;
+
+// A compact AppendMessage.
+struct StreamEntryHeader {
+  SlotId slot = 0;
+  // From the sender's commit, which is of the same epoch, to `position`. Zero if that does not fit.
+  uint16_t commit_distance = 0;
+  uint32_t payload_bytes : 24 = 0;
+  uint32_t entry_type : 2 = 0;
+  uint32_t absorbed_count : 6 = 0;
+  LogPosition position;  // Its epoch is the sender's current one.
+  protocol::RequestId request;
+};
+
+struct StreamRange {
+  MessageHeader header;
+  Incarnation leader = 0;  // The process that has assigned the indexes.
+  uint64_t first_index = 0;
+  uint64_t end_index = 0;     // Exclusive.
+  uint64_t credit_bytes = 0;  // Of kDurableRange: the limit on uncommitted entries, or 0 for none.
 };
 
 struct SealReply {
@@ -109,12 +173,43 @@ struct CopyReply {
 struct ReadLeaseMessage {
   MessageHeader header;
   uint64_t lease_id = 0;
-  uint64_t grant_id = 0;
+  uint64_t grant_id = 0;  // kLeaseReply: the leader's Unix time in ms, or 0 from release 0.2.0.
   // kLeaseRequest: the follower's count of such requests. kGrantReply: no later entry has
   // committed. kInvalidate: the last entry to invalidate.
   Sequence sequence = 0;
   // The follower's, which tells it the IDs of its own process from those of an earlier one.
   Incarnation incarnation = 0;
+};
+
+// A reply repeats its request, with the sender's highest map version as the epoch.
+struct ConfirmationMessage {
+  MessageHeader header;
+  int64_t request_time_ns = 0;   // On the requester's clock.
+  Incarnation incarnation = 0;   // The requester's.
+  uint64_t commit_offer_id = 0;  // Of a reply: for the requester's entries. See CommitOfferId.
+};
+
+// The payload is FollowerLogs. A reply repeats its request, with kRefusedFlag if the session has
+// ended.
+struct LeaderlessMessage {
+  MessageHeader header;
+  uint64_t leader_node = 0;
+  Incarnation leader_incarnation = 0;
+  Incarnation requester = 0;
+  uint64_t session_id = 0;
+  uint64_t request_index = 0;  // From 1 in each session.
+};
+
+// The log of one slot at the sender. See follower_committer.h.
+struct FollowerLog {
+  // A refusal in a reply also ends the slot's grant.
+  bool IsRefusal() const { return last.epoch == 0; }
+
+  SlotId slot = 0;
+  std::array<uint16_t, 3> reserved{};
+  LogPosition last;  // Its epoch is the active one, and that of the committed entry.
+  Sequence commit_sequence = 0;
+  Sequence offered_sequence = 0;  // Zero without an offer.
 };
 
 static_assert(sizeof(MessageHeader) == 16 && sizeof(AppendMessage) == 64);

@@ -2,229 +2,310 @@
 // incarnation, and so is neither a leader nor a voter.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
+#include <array>
 #include <memory>
-#include <string>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "base/fifo_queue.h"
+#include "base/prefetch.h"
 #include "base/types.h"
-#include "io/peer_transport.h"
 #include "protocol/slot_map.h"
-#include "replication/read_lease.h"
-#include "replication/request_table.h"
-#include "replication/slot_queue.h"
-#include "replication/uncommitted_keys.h"
-#include "replication/write_operation.h"
+#include "replication/commit_tracker.h"
+#include "replication/leadership.h"
+#include "replication/lease/read_lease.h"
+#include "replication/single_writer.h"
+#include "replication/stream/peer.h"
+#include "replication/write/request_table.h"
+#include "replication/write/write_operation.h"
 #include "storage/partition.h"
 
 namespace slotkv::replication {
-
-// One core of another node.
-struct Peer {
-  Peer(NodeId node, io::PeerLink& link) : node(node), link(link) {}
-
-  bool HasQueuedSlots() const {
-    return !urgent_catch_up_slots.IsEmpty() || !catch_up_slots.IsEmpty() ||
-           !urgent_copy_slots.IsEmpty() || !copy_slots.IsEmpty();
-  }
-
-  NodeId node;
-  io::PeerLink& link;
-  storage::Pressure pressure;  // As last announced; void after `pressure_expiry`.
-  Instant pressure_expiry;
-  SlotQueue urgent_catch_up_slots;  // Mode::kQueued, for voters and ready learners.
-  SlotQueue catch_up_slots;         // Mode::kQueued.
-  SlotQueue urgent_copy_slots;      // Mode::kCopyQueued, and unavailable until the copy is done.
-  SlotQueue copy_slots;             // Mode::kCopyQueued.
-};
 
 using WriteQueue = IntrusiveQueue<WriteOperation, &WriteOperation::next>;
 
 inline void FinishWrite(WriteOperation& operation, protocol::KeyStatus status) {
   using protocol::KeyStatus;
   operation.status = status;
-  // A write whose condition has failed awaits a commit only to confirm that, and has no effect.
-  if (operation.conditional != nullptr && operation.conditional->has_failed) {
+  // A refused write awaits a commit only to confirm the refusal, and has no effect.
+  if (operation.status_on_commit != KeyStatus::kOk) {
     operation.status =
-        status == KeyStatus::kOk ? KeyStatus::kConditionFailed : KeyStatus::kUnavailable;
+        status == KeyStatus::kOk ? operation.status_on_commit : KeyStatus::kUnavailable;
   }
   operation.observer->OnWriteDone(operation);
 }
 
-struct OutgoingCopy {
-  enum class Phase : uint8_t { kAwaitingTurn, kScanning, kAwaitingReply, kAwaitingInstall };
-
-  // `active_count` counts the copies of a core for as long as they exist.
-  OutgoingCopy(uint64_t id, size_t& active_count) : id(id), active_count(active_count) {
-    ++active_count;
-  }
-  OutgoingCopy(const OutgoingCopy&) = delete;
-  OutgoingCopy& operator=(const OutgoingCopy&) = delete;
-  ~OutgoingCopy() { --active_count; }
-
-  uint64_t id;
-  size_t& active_count;
-  Phase phase = Phase::kAwaitingTurn;
-  storage::ScanCursor cursor;
-  uint64_t next_chunk_index = 0;
-  // The mutations committed since the last batch. They follow the next scanned values, which may be
-  // older.
-  std::vector<std::string> recent_entries;
-  size_t recent_bytes = 0;
-};
-
-// What a leader knows about one voter or learner.
-struct Progress {
-  enum class Mode : uint8_t {
-    kStreaming,   // Entries are sent as they are appended.
-    kProbing,     // `next_sequence` is unknown until the follower replies.
-    kQueued,      // Waiting for room in the link, or for a turn to read the retained log.
-    kReading,     // A read of the retained log is outstanding.
-    kCopyQueued,  // The retained log does not reach back far enough.
-    kCopying,
-  };
-  static constexpr Sequence kNotCaughtUp = UINT64_MAX;
-
-  Member member;
-  Peer* peer = nullptr;
-  bool is_voter = false;
-  Mode mode = Mode::kStreaming;
-  bool is_reported_ready = false;
-  bool has_needed_copy = false;   // At any time in this epoch.
-  uint8_t silent_tick_count = 0;  // Retry ticks since the follower last made progress.
-  Sequence next_sequence = 0;
-  Sequence durable_sequence = 0;
-  // The sequence at which sending first reached the commit position. A learner is ready once that
-  // is durable.
-  Sequence caught_up_sequence = kNotCaughtUp;
-  std::unique_ptr<OutgoingCopy> copy;
-};
-
-// A pending leader's search for the highest log of the active configuration.
-struct Adoption {
-  struct Answer {
-    Member member;
-    LogPosition last;
-    LogPosition committed;
-  };
-
-  protocol::Configuration active;
-  protocol::NodeList recovery_sources;
-  bool is_recovery_forced = false;
-  absl::InlinedVector<Answer, protocol::kReplicaCount> answers;  // At most one per node.
-  Instant start_time;
-  Instant support_expiry = Instant::min();
-  Instant earlier_lease_expiry = Instant::min();  // See SealReply::earlier_lease_ns.
-  Answer source;                                  // Whose log is being fetched.
-  bool is_source_too_far_ahead = false;
-  uint8_t silent_tick_count = 0;
-};
-
-// A leader's preparation of the preferred leader.
-struct Succession {
-  Member successor;  // Of no node if this node is preferred, or if the preferred one is not up.
-  bool replaces_leader = false;  // See SlotAssignment::IsLeaderReplacedByLearner().
-  storage::ScanCursor cursor;    // Over the cached values.
-};
-
-struct Leadership {
-  enum class Phase : uint8_t {
-    kSealing,
-    kFetching,
-    kStartingEpoch,  // The epoch's first entry is not yet durable on every voter.
-    kAwaitingActivation,
-    kServing,
-  };
-
-  bool IsReplicating() const { return phase >= Phase::kStartingEpoch; }
-
-  Phase phase = Phase::kSealing;
-  uint8_t voter_count = 0;
-  NodeId previous_leader = kNoNode;
-  LogPosition adopted;  // The last entry before this epoch.
-  // A first attempt with a higher timestamp cannot have been preceded by its own retry.
-  uint64_t max_retry_timestamp_ms = 0;
-  absl::InlinedVector<Progress, protocol::kReplicaCount - 1> followers;
-  std::unique_ptr<Adoption> adoption;  // In kSealing and kFetching.
-  Succession succession;
-  UncommittedKeys uncommitted_keys;
-};
+// Finishes the writes at the start of `writes` whose deadline has passed.
+template <typename Queue>
+void ExpireWrites(Queue& writes, Instant now, protocol::KeyStatus status) {
+  while (!writes.IsEmpty() && writes.GetFirst().deadline <= now) FinishWrite(writes.Pop(), status);
+}
 
 // See lease_handover.h. It lasts while the epoch in which it was frozen is pending.
 struct FrozenLease {
   enum class State : uint8_t {
     kNone,
     kReading,
+    kShared,    // The old leader still reads, and the successor may too.
     kPassed,    // To the successor.
     kReceived,  // From the old leader, whose commits are not all applied here yet.
   };
 
   State state = State::kNone;
   Instant expiry;
-  LogPosition committed;  // The old leader's, in kReceived.
+  LogPosition committed;          // The old leader's, in kReceived.
+  Instant seal_time;              // Before the successor sent its seal.
+  uint64_t voter_support_ns = 0;  // The most that another voter has reported for the old leader.
 };
 
+// An activation by which a process became the leader. See write_outcome.h.
+struct Takeover {
+  Epoch epoch = 0;
+  LogPosition adopted;  // The last entry before `epoch`.
+};
+
+// What a follower has told its leader in append replies, and still has to.
+class ReplyState {
+ public:
+  // Call it when the leader, or the log that the replies described, has changed.
+  void Reset() { reply_sequence_ = acknowledged_sequence_ = 0; }
+
+ private:
+  friend class Follower;
+
+  // The matched sequence at the last tick, unless the leader has probed since.
+  std::optional<Sequence> tick_sequence_;
+  Sequence reply_sequence_ = 0;         // Replies continue until it is durable. Then it is zero.
+  Sequence acknowledged_sequence_ = 0;  // The durable sequence of the last reply.
+};
+
+// The copy that a follower receives, or the latest one.
 struct IncomingCopy {
-  enum class Phase : uint8_t { kNone, kReceiving, kInstalling };
-
-  Phase phase = Phase::kNone;
-  uint8_t silent_tick_count = 0;
-  uint64_t id = 0;  // Of the latest copy in this epoch.
+  Epoch epoch = 0;
+  uint64_t id = 0;  // Increases within an epoch.
   uint64_t next_chunk_index = 0;
+  uint8_t silent_tick_count = 0;
 };
 
-struct Replica {
+// The Progress of a voter that has been sent the leader's whole log.
+struct CompactVoter {
+  PeerProcessId process;
+  uint16_t durable_sequence_bits;  // The low ones.
+};
+using CompactVoters = std::array<CompactVoter, protocol::kReplicaCount - 1>;
+
+// Its role, its condition and its commit sequence change only through its methods. Each
+// SingleWriter member is the per-slot state of one component.
+//
+// A put uses only the first cache line of a follower, and of a *compact* leader: one that serves,
+// streams to two other voters and no learner, and has no grantee, held write or due commit notice.
+// That line then caches the voters' Progress, and GetLeadership() writes it back.
+class alignas(kCacheLineBytes) Replica {
+ public:
+  static constexpr uint16_t kMaxCompactLag = UINT16_MAX;
+
   Replica(SlotId slot, storage::Partition& partition) : partition(partition), slot(slot) {}
 
   storage::SlotLogState GetLogState() const { return partition.GetLogState(slot); }
-  bool IsServing() const {
-    return leadership != nullptr && leadership->phase == Leadership::Phase::kServing;
+
+  // These describe the latest configuration, active or pending. Other epochs' messages are ignored.
+  Epoch GetEpoch() const { return epoch_; }
+  Member GetLeader() const { return leader_; }
+  Peer* GetLeaderPeer() const { return leader_peer_; }  // Null if the leader is on this node.
+  bool HasLeaderPeer() const { return has_leader_peer_; }
+  bool IsLeader() const { return is_leader_; }
+  // Returns null unless IsLeader(). The result must not be used after Compact().
+  Leadership* GetLeadership() const {
+    Expand();
+    return leadership_.get();
   }
-  // The log must not change, or be reported, while a copy is replacing it.
-  bool IsInstalling() const { return incoming_copy.phase == IncomingCopy::Phase::kInstalling; }
-  bool RequestsRemoval() const { return is_damaged || is_evicted; }
+  void PrefetchLeadership() const {
+    if (is_leader_) PrefetchBytes(leadership_.get(), Leadership::kHotBytes);
+  }
+  bool IsServing() const {
+    return is_compact_ || (is_leader_ && leadership_->GetPhase() == Leadership::Phase::kServing);
+  }
+
+  bool IsCompact() const { return is_compact_; }
+  bool CanCompact() const;
+  // `processes` are those of the followers. Requires: CanCompact().
+  void Compact(std::array<PeerProcessId, protocol::kReplicaCount - 1> processes);
+  void Expand() const {
+    if (is_compact_) WriteBackVoters();
+  }
+  // These require IsCompact().
+  const CompactVoters& GetCompactVoters() const { return voters_; }
+  // The replica must be expanded before the result exceeds kMaxCompactLag.
+  uint16_t GetLag(CompactVoter voter) const {
+    return commits.GetMatchedSequence() - voter.durable_sequence_bits;
+  }
+  // Returns whether the durable sequence of that voter has advanced.
+  bool RaiseDurableSequence(size_t voter_index, Sequence sequence) {
+    if (commits.GetMatchedSequence() - sequence >= GetLag(voters_[voter_index])) return false;
+    voters_[voter_index].durable_sequence_bits = static_cast<uint16_t>(sequence);
+    return true;
+  }
+
+  // Calls `visit(is_voter, durable_sequence)` for each follower. Requires: IsLeader().
+  template <typename Visitor>
+  void VisitDurableSequences(Visitor visit) const {
+    if (is_compact_) {
+      for (const CompactVoter voter : voters_) {
+        visit(true, commits.GetMatchedSequence() - GetLag(voter));
+      }
+      return;
+    }
+    for (const Progress& progress : leadership_->GetFollowers()) {
+      visit(progress.IsVoter(), progress.GetDurableSequence());
+    }
+  }
+  // Returns the last sequence that is durable on another voter. Requires: IsLeader().
+  Sequence GetVoterSequence() const;
+  bool HasHeldWrites() const { return !is_compact_ && !held_writes->IsEmpty(); }
+  std::span<const Grantee> GetGrantees() const {
+    return is_compact_ ? std::span<const Grantee>() : *grantees;
+  }
+
+  // Returns whether the map requires this node to keep the replica.
+  bool IsNamed() const { return is_named_; }
+  // Returns whether the active or the pending configuration has this node, in any incarnation.
+  bool IsInConfiguration() const { return is_in_configuration_; }
+  bool IsLatestVoter() const { return is_latest_voter_; }  // In any incarnation.
+  bool IsPreferredLeader() const { return is_preferred_leader_; }
+
+  bool IsDamaged() const { return is_damaged_; }
+  bool IsEvicted() const { return is_evicted_; }  // Another slot needs its space.
+  bool RequestsRemoval() const { return is_damaged_ || is_evicted_; }
+  // Returns whether the log ends before a forced recovery, or is a placeholder.
+  bool MayHaveDiverged() const { return may_have_diverged_; }
   // The contents are replaced only once no configuration relies on this node's log.
   bool NeedsCopy() const {
-    return may_have_diverged || (RequestsRemoval() && !is_in_configuration);
+    return may_have_diverged_ || (RequestsRemoval() && !is_in_configuration_);
+  }
+  // The log must not change, or be reported, while a copy is replacing it.
+  bool IsInstalling() const { return copy_phase_ == CopyPhase::kInstalling; }
+  bool IsReceivingCopy() const { return copy_phase_ == CopyPhase::kReceiving; }
+  bool HasIncomingCopy() const { return copy_phase_ != CopyPhase::kNone; }
+  bool IsFollowerOf(Member sender) const {
+    return has_leader_peer_ && !is_leader_ && PackMember(sender) == packed_leader_;
+  }
+  // A commit holds in every later epoch, so its notice need not be of the current one.
+  bool AcceptsCommitNotices() const {
+    return !may_have_diverged_ && !IsLeader() && !IsInstalling();
+  }
+  bool HasGrant() const { return has_grant_; }
+
+  // Returns the epoch of the entry at `sequence`, which must be uncommitted.
+  Epoch GetUncommittedEpoch(Sequence sequence) const {
+    return partition.GetUncommittedEntry(slot, sequence).position.epoch;
+  }
+  // Returns whether the log includes the entry at `position`, which must be committed somewhere.
+  bool HoldsCommittedPosition(LogPosition position) const;
+  // Returns the last sequence that is durable here and on another voter. Requires: IsLeader().
+  Sequence GetQuorumSequence() const;
+  // Raises the matched sequence as far as follows from the other log's holding `position`.
+  void AdvanceMatch(LogPosition position);
+  // Learns that `position` is committed. Returns whether more entries are then known to be.
+  bool RecordCommit(LogPosition position);
+
+  const RequestHistory& GetRequests() const { return requests_; }
+  void RestoreRequests(RequestHistory history) { requests_ = history; }
+  void RecordRequest(RequestTable& table, protocol::RequestId request, protocol::EntryType type) {
+    table.Record(requests_, request, type);
   }
 
+  // These call the partition's methods of the same names.
+  void BeginCopy();
+  // Discards a copy that is being received. One that is being installed completes.
+  void AbortCopy();
+  // Calls ResetContents(`history`) before `on_done`.
+  void InstallCopy(LogPosition position, RequestHistory history, Callback<void()> on_done);
+  // Replaces the log and the contents by a *placeholder*: an empty log at sequence 0 of `epoch`. It
+  // tells a cold start that this disk was not lost, and only a copy can follow it.
+  void InstallPlaceholder(Epoch epoch);
+
+  void SetPlacement(const protocol::SlotAssignment& assignment, NodeId node, bool is_named,
+                    Peer* leader_peer);
+  // Enters the epoch of the latest configuration, as its leader if that is pending and `self`
+  // leads.
+  void BeginEpoch(const protocol::SlotAssignment& assignment, Member self);
+  // Forgets what is known about the leader's log, as at the start of an epoch.
+  void ResetMatch();
+  // Call it after the partition has replaced or dropped the slot.
+  void ResetContents(RequestHistory history);
+  // Records that the leader of this epoch has sent the contents.
+  void ClearDivergence() { may_have_diverged_ = false; }
+  void RefreshDamage() { is_damaged_ = partition.IsDamaged(slot); }
+  void MarkDamaged() { is_damaged_ = true; }
+  void MarkEvicted() { is_evicted_ = true; }
+
+  Grant* GetGrant() const { return grant_.get(); }  // Null unless it is a follower.
+  // Returns the previous grant.
+  std::unique_ptr<Grant> ExchangeGrant(std::unique_ptr<Grant> grant) {
+    has_grant_ = grant != nullptr;
+    return std::exchange(grant_, std::move(grant));
+  }
+
+  // The members through `requests_` are the first cache line.
   storage::Partition& partition;
-  SlotId slot;
-  bool is_named = false;             // The map requires this node to keep the replica.
-  bool is_in_configuration = false;  // The active or the pending one, in any incarnation.
-  bool is_latest_voter = false;      // In any incarnation.
-  bool is_preferred_leader = false;
-  bool is_damaged = false;
-  bool is_evicted = false;         // Another slot needs its space.
-  bool may_have_diverged = false;  // The log ends before a forced recovery.
-  bool is_answering_fetch = false;
-  bool has_deferred_seal = false;  // It is answered once `grantees` is empty.
-  uint8_t silent_tick_count = 0;   // Retry ticks since the leader's last append.
+  // In log order. They outlive the leadership that appended them.
+  SingleWriter<CircularQueue<WriteOperation, &WriteOperation::next>, class WriteOutcomes>
+      appended_writes;
+  CommitTracker commits;
+  const SlotId slot;
 
-  // The latest configuration, active or pending. Messages of other epochs are ignored.
-  Epoch epoch = 0;
-  Member leader;
-  Peer* leader_peer = nullptr;             // Null if the leader is on this node.
-  std::unique_ptr<Leadership> leadership;  // Null unless this process is the leader.
+ private:
+  enum class CopyPhase : uint8_t { kNone, kReceiving, kInstalling };
 
-  // The log equals that of the leader (for a pending leader, of its source) through this sequence.
-  Sequence matched_sequence = 0;
-  // Known to be committed. Entries are applied up to it as they become durable here.
-  Sequence commit_sequence = 0;
-  Sequence acknowledged_sequence = 0;  // The highest durable sequence sent to the leader.
+  // Incarnations are map versions, which stay far below 2^48.
+  static uint64_t PackMember(Member member) { return member.incarnation << 16 | member.node; }
+  void WriteBackVoters() const;
 
-  std::vector<Grantee> grantees;  // They outlive the leadership that added them.
-  std::unique_ptr<Grant> grant;   // Null unless this process is a follower.
+  CopyPhase copy_phase_ : 2 = CopyPhase::kNone;
+  bool is_named_ : 1 = false;
+  bool is_in_configuration_ : 1 = false;
+  bool is_latest_voter_ : 1 = false;
+  bool is_preferred_leader_ : 1 = false;
+  bool is_damaged_ : 1 = false;
+  bool is_evicted_ : 1 = false;
+  bool may_have_diverged_ : 1 = false;
+  // Each of these three states whether a pointer below is set.
+  bool is_leader_ : 1 = false;
+  bool has_leader_peer_ : 1 = false;
+  bool has_grant_ : 1 = false;
+  mutable bool is_compact_ : 1 = false;
+  Epoch epoch_ = 0;
+  union {
+    uint64_t packed_leader_ = PackMember({});  // Unless `is_leader_`.
+    CompactVoters voters_;  // If `is_compact_`. In the order of the Leadership's followers.
+  };
+  RequestHistory requests_;
 
-  FrozenLease frozen_lease;
-  Instant earlier_lease_expiry = Instant::min();  // Of one that was passed in an earlier epoch.
+  std::unique_ptr<Leadership> leadership_;
+  Peer* leader_peer_ = nullptr;
+  Member leader_;
+  std::unique_ptr<Grant> grant_;
 
-  RequestHistory requests;
-  WriteQueue held_writes;      // Not appended.
-  WriteQueue appended_writes;  // In log order. They outlive the leadership that appended them.
-  IncomingCopy incoming_copy;
+ public:
+  // Not appended. Both this and `grantees` may change only after Expand().
+  SingleWriter<WriteQueue, class WriteAdmission> held_writes;
+  // They outlive the leadership that added them.
+  SingleWriter<std::vector<Grantee>, class Grantor> grantees;
+  ReplyState replies;
+  SingleWriter<IncomingCopy, class CopyReceiver> incoming_copy;
+
+  SingleWriter<FrozenLease, class LeaseHandover> frozen_lease;
+  // Of a lease that was passed in an earlier epoch.
+  SingleWriter<Instant, class LeaseHandover> earlier_lease_expiry{Instant::min()};
+  // The latest epoch in which this follower has offered to commit entries.
+  SingleWriter<Epoch, class FollowerCommitter> commit_offer_epoch;
+  // The latest of this process, if its epoch is not zero.
+  SingleWriter<Takeover, class WriteOutcomes> takeover;
 };
+
+inline MessageHeader MakeHeader(MessageType type, const Replica& replica, uint8_t flags = 0) {
+  return {.type = type, .flags = flags, .slot = replica.slot, .epoch = replica.GetEpoch()};
+}
 
 }  // namespace slotkv::replication

@@ -6,51 +6,40 @@
 #include <array>
 
 #include "base/prefetch.h"
-#include "replication/copy_receiver.h"
-#include "replication/copy_sender.h"
-#include "replication/eviction.h"
-#include "replication/follower.h"
-#include "replication/grantee.h"
-#include "replication/grantor.h"
-#include "replication/lease_handover.h"
-#include "replication/local_log.h"
-#include "replication/log_sender.h"
-#include "replication/message_dispatch.h"
-#include "replication/reconfiguration.h"
-#include "replication/succession.h"
-#include "replication/write_admission.h"
+#include "replication/stream/replica_prefetch.h"
 
 namespace slotkv::replication {
 namespace {
 
-// A sweep of held writes stops after this many slots that are still congested.
-constexpr size_t kMaxCongestedSlotsPerSweep = 16;
-// Slots tend to reach a step together, and each batch of reports costs a map version.
-constexpr Duration kMinReportInterval = std::chrono::milliseconds(2);
-constexpr Duration kQueuedFollowerPollInterval = std::chrono::milliseconds(1);
+// A core with outstanding writes polls at every tick, unless its process is paused.
+constexpr Duration kPauseThreshold = 5 * kRetryTickInterval;
+// After a pause, appended writes outlast their deadlines by this long to learn their outcomes.
+constexpr Duration kOutcomeTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
-Replicator::Replicator(ReplicatorOptions options, ReplicatorHost& host, const LeaseTable& leases,
+Replicator::Replicator(ReplicatorOptions options, ReplicatorHost& host, LeaseTable& leases,
                        ReadGate& read_gate)
-    : context_(std::move(options), host, leases, read_gate),
-      map_applier_(context_),
-      pressure_exchange_(context_) {}
+    : options_(std::move(options)), host_(host), leases_(leases), read_gate_(read_gate) {}
 
 void Replicator::AddRecoveredSlots(const storage::RecoveryReport& report) {
-  for (const SlotId slot : report.slots) {
-    context_.GetOrCreateReplica(slot).requests.max_timestamp_ms = report.forgotten_timestamp_ms;
+  if (report.forgotten_timestamp_ms != 0) {
+    constexpr Duration kRetryPeriod = std::chrono::seconds(4);
+    const uint64_t time_ms = host_.GetUnixTimeMs();
+    const std::chrono::milliseconds age(time_ms - std::min(time_ms, report.forgotten_timestamp_ms));
+    forgotten_retry_expiry_ =
+        std::max(forgotten_retry_expiry_, host_.GetTime() + kRetryPeriod - age);
   }
-  for (const auto& [slot, request] : report.recent_requests) {
-    if (Replica* const replica = context_.FindReplica(slot)) {
-      context_.request_table.Record(replica->requests, request);
+  for (const SlotId slot : report.slots) {
+    replicas_.GetOrCreateReplica(slot).RestoreRequests(
+        request_table_.CreateHistory(report.forgotten_timestamp_ms));
+    if (replicas_.FindReplica(slot)->partition.IsDamaged(slot)) OnDamage(slot);
+  }
+  for (const auto& [slot, type, request] : report.recent_requests) {
+    if (Replica* const replica = replicas_.FindReplica(slot)) {
+      replica->RecordRequest(request_table_, request, type);
     }
   }
-}
-
-void Replicator::ApplyMap(std::shared_ptr<const protocol::SlotMap> map) {
-  map_applier_.Enqueue(std::move(map));
-  context_.RequestPoll(Instant::min());
 }
 
 void Replicator::PreviewMessages(std::span<const std::string_view> messages) const {
@@ -58,179 +47,189 @@ void Replicator::PreviewMessages(std::span<const std::string_view> messages) con
   size_t count = 0;
   for (const std::string_view message : messages) {
     if (message.size() < sizeof(MessageHeader)) continue;
-    slots[count++] = LoadFixed<MessageHeader>(message.data()).slot % kSlotCount;
+    const auto header = LoadFixed<MessageHeader>(message.data());
+    if (header.epoch != 0) slots[count++] = header.slot % kSlotCount;
   }
-  PrefetchReplicas(context_, std::span(slots).first(count), Committers::kAll);
+  PrefetchReplicas(replicas_, std::span(slots).first(count), PrefetchScope::kCommit);
 }
 
 bool Replicator::HandleMessage(const io::PeerSender& sender, std::string_view message) {
   if (message.size() < sizeof(MessageHeader)) return true;
   const auto header = LoadFixed<MessageHeader>(message.data());
+  leaderless_sessions_.RecordMessage(sender.member);
+  if (header.type >= MessageType::kStreamBlock && header.type <= MessageType::kCommittedRange) {
+    return HandleStreamMessage(sender, header.type, message);
+  }
   if (header.type >= MessageType::kLeaseRequest && header.type <= MessageType::kRelease) {
     if (message.size() >= sizeof(ReadLeaseMessage)) {
-      DispatchReadLeaseMessage(context_, sender, LoadFixed<ReadLeaseMessage>(message.data()));
+      dispatcher_.DispatchReadLeaseMessage(sender, LoadFixed<ReadLeaseMessage>(message.data()));
     }
     return true;
   }
+  if (header.type >= MessageType::kLeaderProbe && header.type <= MessageType::kForwardedEntry) {
+    leaderless_sessions_.HandleMessage(sender, header, message);
+    return true;
+  }
+  if (header.type == MessageType::kRepairRequest || header.type == MessageType::kRepairReply) {
+    record_repairer_.HandleMessage(sender.member, header, message);
+    return true;
+  }
+  if (header.type == MessageType::kCacheStateRequest) {
+    SendCacheState(options_, host_.GetTime() >= forgotten_retry_expiry_,
+                   peers_.GetPeer({sender.member.node, sender.loop}));
+    return true;
+  }
+  if (header.type == MessageType::kCacheStateReply) {
+    peers_.GetPeer({sender.member.node, sender.loop})
+        .cache_state.RecordReply(CacheState{header.flags}, host_.GetTime());
+    return true;
+  }
   if (header.type != MessageType::kPressure) {
-    return DispatchSlotMessage(context_, sender.member, header, message);
+    return dispatcher_.DispatchSlotMessage(sender.member, header, message);
   }
   pressure_exchange_.HandleAnnouncement(sender, header);
   return true;
 }
 
+bool Replicator::HandleStreamMessage(const io::PeerSender& sender, MessageType type,
+                                     std::string_view message) {
+  Peer& peer = peers_.GetPeer({sender.member.node, sender.loop});
+  if (type == MessageType::kStreamBlock) {
+    return stream_receiver_.HandleBlock(peer, sender.member, message);
+  }
+  if (message.size() < sizeof(StreamRange)) return true;
+  const auto range = LoadFixed<StreamRange>(message.data());
+  if (type == MessageType::kDurableRange) {
+    stream_sender_.HandleDurableRange(peer, sender.member, range);
+  } else {
+    stream_receiver_.HandleCommittedRange(peer, range);
+  }
+  return true;
+}
+
 void Replicator::Poll() {
-  context_.poll_time = Instant::max();
-  const Instant now = context_.host.GetTime();
-  if (map_applier_.HasWork()) map_applier_.Continue();
-  if (std::exchange(context_.should_resume_input, false)) context_.host.ResumePeerInput();
+  poll_timer_.BeginPoll();
+  const Instant now = host_.GetTime();
+  if (now - std::exchange(last_poll_time_, now) > kPauseThreshold) resume_time_ = now;
+  poll_timer_.ResumeInputIfRequested();
 
   ContinueSweep(
-      context_.durable_sweep, now, [this](Replica& replica) { HandleDurableEntries(replica); },
-      Committers::kAwaitingDurability);
-  PollReadLeases(now);
-  ReleaseCongestedWrites(now);
-  ContinueSweep(context_.commit_notice_sweep, now, [](Replica& replica) {
-    if (replica.IsServing()) SendCommitNotices(replica);
-  });
-  ContinueSweep(context_.reconfiguration_sweep, now, [this](Replica& replica) {
-    if (replica.leadership != nullptr) AdvanceAdoption(context_, replica);
-  });
-  ContinueSweep(context_.retry_sweep, now, [this, now](Replica& replica) { Tick(replica, now); });
-  if (context_.has_queued_followers) {
-    const bool has_more = ServeQueuedFollowers(context_);
-    context_.RequestPoll(has_more ? now : now + kQueuedFollowerPollInterval);
+      core_, sweeps_.commit_sweep_, now, [this](Replica& replica) { AdvanceLog(replica); },
+      PrefetchScope::kCommit);
+  grantor_.Poll(now, [this](Replica& replica) { dispatcher_.ResumeAfterGrantees(replica); });
+  grant_holder_.PollHeldLeases(now);
+  leaderless_sessions_.Poll(now);
+  expiry_sweeper_.RetryRefusedDeletes();
+  write_admission_.Poll(now);
+  committer_.SendDueCommitNotices(now);
+  reconfigurator_.Poll(now);
+  if (sweeps_.retry_sweep_.IsAboutToStart(now)) {
+    stream_sender_.Tick();
+    stream_receiver_.Tick();
   }
-  ContinuePacedCatchUp(context_, now);
-  ContinuePacedCopy(context_, now);
-  ContinueWarmUp(context_, now);
+  ContinueSweep(core_, sweeps_.retry_sweep_, now,
+                [this, now](Replica& replica) { Tick(replica, now); });
+  stream_receiver_.Poll();
+  stream_sender_.Poll(now);
+  transfers_.Poll(now);
   expiry_sweeper_.Poll(now);
-  if (!context_.paced_catch_up_slots.IsEmpty() || !context_.paced_copy_slots.IsEmpty() ||
-      !context_.warm_up_slots.IsEmpty()) {
-    context_.RequestPoll(context_.send_pacer.GetNextTime());
-  }
-  if (context_.map != nullptr) pressure_exchange_.Update();
-  SubmitReports(now);
+  if (cluster_.HasMap()) pressure_exchange_.Update();
+  reports_.SubmitIfDue(now);
 
-  context_.RequestPoll(map_applier_.HasWork() ? now : pressure_exchange_.GetDueTime());
+  poll_timer_.RequestPoll(pressure_exchange_.GetDueTime());
 }
 
-void Replicator::PollReadLeases(Instant now) {
-  ReadLeases& leases = context_.read_leases;
-  ContinueSweep(leases.invalidation_sweep, now,
-                [this](Replica& replica) { RequestOverdueInvalidations(context_, replica); });
-  ContinueSweep(leases.grantee_timeout_sweep, now, [this](Replica& replica) {
-    if (TickGrantees(context_, replica)) ResumeAfterGrantees(context_, replica);
-  });
-  PollHeldLeases(context_, now);
-  context_.RequestPoll(leases.held_poll_time);
+void Replicator::RequestGrant(SlotId slot) {
+  leaderless_sessions_.SendClaimedRequests();
+  if (!leaderless_sessions_.HasGrant(slot)) grant_holder_.SendGrantRequest(slot);
 }
-
-void Replicator::RequestGrant(SlotId slot) { SendGrantRequest(context_, slot); }
 
 void Replicator::PreviewWrites(std::span<const SlotId> slots) {
-  PrefetchReplicas(context_, slots, Committers::kNone);
+  for (const SlotId slot : slots) append_times_.PrefetchSlot(slot);
+  PrefetchReplicas(replicas_, slots, PrefetchScope::kLog);
 }
 
 void Replicator::SubmitWrite(WriteOperation& operation, Instant now) {
-  AdmitWrite(context_, operation, now);
+  write_admission_.AdmitWrite(operation, now);
+}
+
+void Replicator::FlushWrites(Instant now) {
+  // Otherwise the poll that appends them flushes.
+  if (!write_admission_.HasDeferredPuts()) stream_sender_.FlushIfDue(now);
 }
 
 void Replicator::OnDurable(std::span<const SlotId> slots) {
-  if (context_.map == nullptr) return;
-  for (const SlotId slot : slots) context_.durable_sweep.Push(slot);
-  context_.StartSweepEarly(context_.durable_sweep);
+  if (!cluster_.HasMap()) return;
+  sweeps_.OnDurable(slots);
+  stream_receiver_.OnDurable();
 }
 
-void Replicator::HandleDurableEntries(Replica& replica) {
+void Replicator::AdvanceLog(Replica& replica) {
   if (replica.IsInstalling()) return;
-  if (replica.leadership != nullptr) {
-    AdvanceCommit(context_, replica);
-  } else if (replica.leader_peer != nullptr && !replica.NeedsCopy()) {
-    AcknowledgeDurableEntries(replica);
+  if (replica.IsLeader()) {
+    committer_.AdvanceCommit(replica);
+  } else if (replica.HasLeaderPeer() && !replica.NeedsCopy()) {
+    follower_.AcknowledgeDurableEntries(replica);
   }
   if (replica.IsServing()) return;
-  ApplyCommittedEntries(context_, replica);
-  ReadUnderReceivedLease(context_, replica);
+  local_log_.ApplyCommittedEntries(replica);
+  if (replica.IsLeader()) handover_.ReadUnderReceivedLease(replica);
 }
 
 void Replicator::OnWritable() {
-  context_.host.ResumePeerInput();
-  context_.StartSweepEarly(context_.congestion_sweep);
+  host_.ResumePeerInput();
+  write_admission_.OnWritable();
 }
 
 void Replicator::OnDamage(SlotId slot) {
-  Replica* const replica = context_.FindReplica(slot);
+  Replica* const replica = replicas_.FindReplica(slot);
   if (replica == nullptr) return;
-  if (!std::exchange(replica->is_damaged, true)) {
-    context_.stats.damaged_replica_count.Add();
-    spdlog::error("slot {} has a corrupt record on this node's disk; it will be copied from a peer",
-                  slot);
+  if (!replica->IsDamaged()) {
+    replica->MarkDamaged();
+    damaged_replica_count_.Add();
+    record_repairer_.BeginRepair(*replica);
+    spdlog::error(
+        "slot {} has a corrupt record on this node's disk; it will be repaired from a peer", slot);
   }
-  ReleaseGrant(*replica);
-  context_.ScheduleRetry(*replica);
+  GrantHolder::ReleaseGrant(*replica);
+  sweeps_.ScheduleRetry(*replica);
 }
 
-void Replicator::OnFailure(const absl::Status& status) { context_.host.OnStorageFailure(status); }
-
-template <typename Visitor>
-void Replicator::ContinueSweep(SlotSweep& sweep, Instant now, Visitor visit,
-                               Committers committers) {
-  std::array<SlotId, kPrefetchBatchSize> slots;
-  size_t count = 0;
-  for (; count < slots.size(); ++count) {
-    const std::optional<SlotId> slot = sweep.PopDue(now);
-    if (!slot) break;
-    slots[count] = *slot;
-  }
-  PrefetchReplicas(context_, std::span(slots).first(count), committers);
-  for (const SlotId slot : std::span(slots).first(count)) {
-    if (Replica* const replica = context_.FindReplica(slot)) visit(*replica);
-  }
-  context_.RequestPoll(sweep.GetDueTime());
-}
-
-void Replicator::ReleaseCongestedWrites(Instant now) {
-  size_t congested_count = 0;
-  ContinueSweep(context_.congestion_sweep, now, [&](Replica& replica) {
-    if (ReleaseHeldWrites(context_, replica) || !replica.IsServing()) return;
-    if (++congested_count == kMaxCongestedSlotsPerSweep) context_.congestion_sweep.Interrupt();
-  });
-}
+void Replicator::OnFailure(const absl::Status& status) { host_.OnStorageFailure(status); }
 
 void Replicator::Tick(Replica& replica, Instant now) {
-  bool needs_tick = ExpireWrites(replica, now);
-  needs_tick |= TickIncomingCopy(replica);
-  if (replica.leadership != nullptr) {
+  voter_health_.RecordSlotProgress(replica, now);
+  if (now >= resume_time_ + kOutcomeTimeout) WriteOutcomes::ExpireAppendedWrites(replica, now);
+  WriteAdmission::ExpireHeldWrites(replica, now);
+  outcomes_.RequestTakeoverNotice(replica);
+  bool needs_tick = !replica.held_writes->IsEmpty() || !replica.appended_writes->IsEmpty();
+  needs_tick |= CopyReceiver::TickIncomingCopy(replica);
+  if (replica.IsLeader()) {
     if (!replica.IsServing()) {
-      TickReconfiguration(context_, replica);
+      reconfigurator_.TickReconfiguration(replica);
       needs_tick = true;
     }
-    if (replica.leadership->IsReplicating()) needs_tick |= TickFollowers(context_, replica);
-    needs_tick |= TickSuccession(context_, replica);
-    replica.leadership->uncommitted_keys.FreeIndex();
-  } else if (replica.leader_peer != nullptr) {
-    needs_tick |= TickFollower(replica);
+    if (replica.GetLeadership()->IsReplicating()) needs_tick |= log_sender_.TickFollowers(replica);
+    if (replica.GetLeadership()->succession->successor != Member{}) {
+      needs_tick = true;
+      if (const Progress* const successor = successor_warmer_.TickSuccession(replica)) {
+        transfers_.QueueWarmUp(replica, *successor);
+      }
+    }
+    replica.GetLeadership()->uncommitted_keys.FreeIndex();
+  } else if (replica.HasLeaderPeer()) {
+    needs_tick |= Follower::TickFollower(replica);
   }
-  if (replica.is_evicted) TickEviction(context_, replica);
+  const bool is_repairing = replica.IsDamaged() && record_repairer_.Tick(replica);
+  if (replica.IsEvicted()) disposal_.TickEviction(replica);
   if (replica.RequestsRemoval()) {
-    if (replica.is_in_configuration) {
-      context_.Report(protocol::SlotReport::Type::kDamaged, replica, context_.self);
+    if (replica.IsInConfiguration() && !is_repairing) {
+      reports_.AddReport(protocol::SlotReport::Type::kDamaged, replica, cluster_.GetSelf());
     }
     needs_tick = true;
   }
-  if (needs_tick) context_.ScheduleRetry(replica);
-  if (!replica.is_named && context_.map != nullptr) ApplyMapToSlot(context_, replica.slot);
-}
-
-void Replicator::SubmitReports(Instant now) {
-  if (context_.reports.empty()) return;
-  if (now < next_report_time_) {
-    context_.RequestPoll(next_report_time_);
-    return;
-  }
-  next_report_time_ = now + kMinReportInterval;
-  context_.host.SubmitReports(std::exchange(context_.reports, {}));
+  if (needs_tick) sweeps_.ScheduleRetry(replica);
+  if (!replica.IsNamed() && cluster_.HasMap()) map_applier_.ApplyMapToSlot(replica.slot);
 }
 
 }  // namespace slotkv::replication

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "io/peer_transport.h"
+#include "io/peer/peer_transport.h"
 #include "protocol/slot_report.h"
 
 namespace slotkv::replication {
@@ -19,6 +19,10 @@ class ReplicatorHost {
   virtual uint64_t GetUnixTimeMs() const = 0;
   // Calls Replicator::Poll() at `time`, instead of any time requested earlier.
   virtual void SchedulePoll(Instant time) = 0;
+  // Returns the minimum time between two sends to a peer, unless a buffer is full.
+  virtual Duration GetBatchInterval() = 0;
+  // See io::Scheduler.
+  virtual bool ShouldYield() = 0;
 
   virtual io::PeerLink& GetLink(io::PeerEndpoint endpoint) = 0;
   // Delivers again the messages that Replicator::HandleMessage() has postponed.

@@ -7,6 +7,7 @@
 
 #include "base/fifo_queue.h"
 #include "base/types.h"
+#include "replication/poll_timer.h"
 
 namespace slotkv::replication {
 
@@ -15,6 +16,7 @@ class SlotQueue {
  public:
   size_t GetSize() const { return slots_.GetSize(); }
   bool IsEmpty() const { return slots_.IsEmpty(); }
+  bool Contains(SlotId slot) const { return is_queued_[slot]; }
 
   // Does nothing if `slot` is queued already.
   void Push(SlotId slot) {
@@ -39,18 +41,38 @@ class SlotQueue {
 // Slots that share one timer. When it expires, a sweep visits each slot that is queued then.
 class SlotSweep {
  public:
+  explicit SlotSweep(PollTimer& timer) : timer_(timer) {}
+
   void Push(SlotId slot) { queue_.Push(slot); }
   bool IsEmpty() const { return queue_.IsEmpty(); }
+  bool Contains(SlotId slot) const { return queue_.Contains(slot); }
 
   // Makes the next sweep start no later than `time`.
-  void LimitStartTime(Instant time) { start_time_ = std::min(start_time_, time); }
-  bool HasStartTime() const { return start_time_ != Instant::max(); }
+  void LimitStartTime(Instant time) {
+    start_time_ = std::min(start_time_, time);
+    RequestPoll();
+  }
+  // Makes the next sweep start after `delay`, unless it has a start time already.
+  void ScheduleStart(Duration delay) {
+    if (start_time_ == Instant::max()) LimitStartTime(timer_.GetTime() + delay);
+  }
+  // Also adds `slot` to it.
+  void ScheduleSlot(SlotId slot, Duration delay) {
+    Push(slot);
+    ScheduleStart(delay);
+  }
+  // Makes a sweep that has queued slots start at the next poll.
+  void StartEarly() {
+    if (!IsEmpty()) LimitStartTime(Instant::min());
+  }
+  // Requests a poll for when PopDue() next has a result.
+  void RequestPoll() { timer_.RequestPoll(remaining_count_ > 0 ? Instant::min() : start_time_); }
 
-  // Returns when PopDue() next has a result.
-  Instant GetDueTime() const { return remaining_count_ > 0 ? Instant::min() : start_time_; }
+  bool IsInProgress() const { return remaining_count_ > 0; }
+  bool IsAboutToStart(Instant now) const { return remaining_count_ == 0 && now >= start_time_; }
 
   std::optional<SlotId> PopDue(Instant now) {
-    if (remaining_count_ == 0 && now >= start_time_) {
+    if (IsAboutToStart(now)) {
       remaining_count_ = queue_.GetSize();
       start_time_ = Instant::max();
     }
@@ -59,10 +81,16 @@ class SlotSweep {
     return queue_.Pop();
   }
 
+  // Moves `slot` to the end if the next sweep would begin with it.
+  void RotatePast(SlotId slot) {
+    if (remaining_count_ == 0 && !IsEmpty() && queue_.GetFirst() == slot) queue_.Push(queue_.Pop());
+  }
+
   // Leaves the rest of the current sweep to the next one.
   void Interrupt() { remaining_count_ = 0; }
 
  private:
+  PollTimer& timer_;
   SlotQueue queue_;
   size_t remaining_count_ = 0;  // Of the current sweep.
   Instant start_time_ = Instant::max();

@@ -19,7 +19,7 @@
 #include <string>
 #include <vector>
 
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "protocol/slot_map.h"
 #include "storage/store.h"
 

@@ -2,36 +2,60 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace slotkv::server {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::milliseconds(200);
 constexpr int kMaxUnansweredChecks = 5;
 constexpr Duration kMaxDiskOperationAge = std::chrono::seconds(2);
-constexpr Duration kSlowDiskOperationAge = std::chrono::milliseconds(400);
 
 }  // namespace
 
 HealthMonitor::HealthMonitor(io::EventLoop& control_loop, std::vector<io::EventLoop*> loops,
+                             std::vector<const replication::Replicator*> replicators,
                              storage::Store& store)
     : control_loop_(control_loop),
       loops_(std::move(loops)),
+      replicators_(std::move(replicators)),
       store_(store),
       cores_(loops_.size()),
       timer_(control_loop.CreateTimer([this] { CheckCores(); })) {
   timer_->Start(kCheckInterval);
 }
 
+protocol::HealthReport HealthMonitor::BuildReport() const {
+  protocol::HealthReport report;
+  for (const CoreHealth& core : cores_) {
+    report.shortage = std::max(report.shortage, core.report.shortage);
+    report.is_nearly_full |= core.report.is_nearly_full;
+    if (core.report.stuck_slot) report.stuck_slot = core.report.stuck_slot;
+    report.trailing_nodes.insert(core.report.trailing_nodes.begin(),
+                                 core.report.trailing_nodes.end());
+  }
+  auto ages = disk_operation_ages_;
+  std::ranges::sort(ages);
+  const Duration latency = ages[ages.size() / 2];
+  if (latency * protocol::kSlowDiskRatio >= protocol::kSlowDiskLatency) {
+    report.disk_latency = latency;
+  }
+  return report;
+}
+
 void HealthMonitor::CheckCores() {
   timer_->Start(kCheckInterval);
+  disk_operation_ages_[++check_count_ % disk_operation_ages_.size()] = {};
   const bool was_healthy = std::exchange(is_healthy_, true);
   for (size_t index = 0; index < cores_.size(); ++index) {
     CoreHealth& core = cores_[index];
-    if (core.is_disk_stalled || core.unanswered_check_count >= kMaxUnansweredChecks) {
+    const bool is_disk_stalled = core.disk_operation_age > kMaxDiskOperationAge;
+    if (is_disk_stalled || core.unanswered_check_count >= kMaxUnansweredChecks) {
       is_healthy_ = false;
       if (was_healthy) {
         spdlog::warn("{} core {} has stalled; heartbeats are suspended",
-                     core.is_disk_stalled ? "disk I/O of" : "serving", index);
+                     is_disk_stalled ? "disk I/O of" : "serving", index);
       }
     }
     if (core.unanswered_check_count++ == 0) QueryCore(static_cast<LoopIndex>(index));
@@ -41,10 +65,13 @@ void HealthMonitor::CheckCores() {
 
 void HealthMonitor::QueryCore(LoopIndex core) {
   control_loop_.Post(core, [this, core] {
-    const Duration age = store_.GetScheduler(core).GetOldestOperationAge();
-    loops_[core]->Post(kControlLoop, [this, core, age] {
-      cores_[core] = {.is_disk_stalled = age > kMaxDiskOperationAge};
-      is_disk_slow_ |= age > kSlowDiskOperationAge;
+    auto health = std::make_unique<CoreHealth>(
+        CoreHealth{.disk_operation_age = store_.GetScheduler(core).GetOldestOperationAge(),
+                   .report = replicators_[core]->AssessCoreHealth()});
+    loops_[core]->Post(kControlLoop, [this, core, health = std::move(health)] {
+      Duration& max_age = disk_operation_ages_[check_count_ % disk_operation_ages_.size()];
+      max_age = std::max(max_age, health->disk_operation_age);
+      cores_[core] = std::move(*health);
     });
   });
 }

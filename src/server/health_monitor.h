@@ -1,31 +1,34 @@
 #pragma once
 
+#include <array>
 #include <memory>
-#include <utility>
 #include <vector>
 
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
+#include "protocol/health_report.h"
+#include "replication/replicator.h"
 #include "storage/store.h"
 
 namespace slotkv::server {
 
-// Detects a serving core or a disk that has stopped making progress, so that the node stops sending
-// heartbeats and its slots fail over.
+// Polls the serving cores. If a core or the disk has stopped making progress, the node stops
+// sending heartbeats and its slots fail over. The controller judges lesser faults from the report.
 // Threads: the control loop.
 class HealthMonitor {
  public:
+  // `replicators` has one element per element of `loops`.
   HealthMonitor(io::EventLoop& control_loop, std::vector<io::EventLoop*> loops,
-                storage::Store& store);
+                std::vector<const replication::Replicator*> replicators, storage::Store& store);
 
   bool IsHealthy() const { return is_healthy_; }
-  // Returns whether a disk operation has been slow since the previous call.
-  bool TakeSlowDiskFlag() { return std::exchange(is_disk_slow_, false); }
+  protocol::HealthReport BuildReport() const;
 
  private:
   struct CoreHealth {
     // Counting checks instead of time keeps a pause of the whole process from looking like a fault.
     int unanswered_check_count = 0;
-    bool is_disk_stalled = false;
+    Duration disk_operation_age{};  // Of the oldest one in the device.
+    protocol::HealthReport report;
   };
 
   void CheckCores();
@@ -33,10 +36,14 @@ class HealthMonitor {
 
   io::EventLoop& control_loop_;
   std::vector<io::EventLoop*> loops_;
+  std::vector<const replication::Replicator*> replicators_;
   storage::Store& store_;
   std::vector<CoreHealth> cores_;
   bool is_healthy_ = true;
-  bool is_disk_slow_ = false;
+  // The highest `disk_operation_age` at each of the last checks. Their median is the disk's
+  // latency, which one slow operation does not raise.
+  std::array<Duration, 9> disk_operation_ages_{};
+  size_t check_count_ = 0;
   std::unique_ptr<io::Timer> timer_;
 };
 

@@ -3,9 +3,9 @@
 #include <memory>
 #include <vector>
 
-#include "io/event_loop.h"
+#include "frontend/monitoring/slot_sampler.h"
+#include "io/loop/event_loop.h"
 #include "protocol/load_report.h"
-#include "server/frontend/slot_sampler.h"
 #include "storage/partition.h"
 
 namespace slotkv::server {

@@ -1,10 +1,11 @@
 #include "server/memory_budget.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
-#include "server/frontend/memory_budget.h"
+#include "frontend/connection/memory_limits.h"
 
 namespace slotkv::server {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 constexpr size_t kMinConnectionCount = 4096;
 constexpr size_t kMinBytesForConnectionReserve = 32 * kMiB;
 // What the process leaves unused of NodeOptions::process_overhead_bytes. It covers the reserve for
-// plaintext connections, which must not shrink the index: a full one could no longer be recovered.
+// plaintext connections.
 constexpr size_t kSpareOverheadBytes = 3 * kMiB;
 
 size_t ComputeConnectionReserve(const NodeOptions& options, size_t frontend_bytes) {
@@ -31,8 +32,7 @@ size_t ComputeConnectionReserve(const NodeOptions& options, size_t frontend_byte
 
 absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t core_count) {
   // Each core adds an io_uring, receive buffers and a stack.
-  const size_t fixed_bytes =
-      options.process_overhead_bytes * (10 + core_count) / 10 + options.handshake_bytes;
+  const size_t fixed_bytes = options.process_overhead_bytes * (10 + core_count) / 10;
   if (options.memory_bytes <= 2 * fixed_bytes) {
     return absl::InvalidArgumentError(
         fmt::format("memory is {} MiB, but a node with {} cores needs more than {} MiB",
@@ -51,11 +51,23 @@ absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t cor
   budget.link_window_bytes = std::min(link_bytes / core_count / 4, kMiB);
   // Enough for a node that holds every slot.
   const size_t replica_bytes = std::min(available_bytes / 10, 5 * kMiB);
-  const size_t excess_reserve_bytes =
-      std::max(budget.connection_reserve_bytes, kSpareOverheadBytes) - kSpareOverheadBytes;
-  budget.store_bytes = available_bytes - budget.frontend_bytes - excess_reserve_bytes - link_bytes -
-                       replica_bytes - core_count * budget.request_table_bytes;
+  budget.should_prefault_replicas = available_bytes >= 128 * kMiB;
+  budget.store_bytes = available_bytes - budget.frontend_bytes - link_bytes - replica_bytes -
+                       core_count * budget.request_table_bytes;
+  budget.request_table_bytes =
+      std::max(budget.request_table_bytes, options.min_request_table_bytes);
+  budget.tls_bytes = options.handshake_bytes + budget.connection_reserve_bytes -
+                     std::min(budget.connection_reserve_bytes, kSpareOverheadBytes);
   return budget;
+}
+
+void TakeTlsMemory(size_t bytes, storage::PartitionIndex& index) {
+  const size_t missing_bytes = bytes - index.ShrinkCapacity(bytes);
+  if (missing_bytes < kKiB) return;
+  spdlog::warn(
+      "the index of a partition cannot spare {} KiB that TLS needs, so the node may exceed its "
+      "memory limit by as much; raise memory",
+      missing_bytes / kKiB);
 }
 
 }  // namespace slotkv::server

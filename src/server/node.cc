@@ -7,9 +7,9 @@
 
 #include "base/check.h"
 #include "control/agent.h"
-#include "io/peer_transport.h"
+#include "frontend/frontend.h"
+#include "io/peer/peer_transport.h"
 #include "server/digest_service.h"
-#include "server/frontend/frontend.h"
 #include "server/health_monitor.h"
 #include "server/load_monitor.h"
 #include "server/memory_budget.h"
@@ -22,6 +22,9 @@
 
 namespace slotkv::server {
 namespace {
+
+// After its handover, a stopping node redirects clients until they have refreshed their tables.
+constexpr Duration kRedirectDuration = std::chrono::milliseconds(200);
 
 // Moves the value of `result` to `destination`, or returns its error.
 template <typename T>
@@ -49,11 +52,10 @@ class WiredNode final : public Node,
     SLOTKV_RETURN_IF_ERROR(CreateCores());
     SLOTKV_RETURN_IF_ERROR(CreateFrontend());
     CreateAgent();
-    CreateReplicationMonitor();
+    CreateCoreMonitors();
     CreateLoadMonitor();
     digest_service_ = std::make_unique<DigestService>(environment_.control_loop, environment_.loops,
                                                       *store_, identity_.partition_count);
-    health_monitor_.emplace(environment_.control_loop, environment_.loops, *store_);
     for (size_t index = 0; index < cores_.size(); ++index) {
       environment_.control_loop.Post(index, [&core = *cores_[index]] { core.Recover(); });
     }
@@ -68,40 +70,50 @@ class WiredNode final : public Node,
 
   std::string DescribeProblem(NodeCondition condition) const override {
     if (!IsHealthy()) return "a serving core or the disk has stalled";
-    if (condition == NodeCondition::kHealthy) return "";
-    if (is_shutting_down_) return "the node is shutting down";
-    if (condition == NodeCondition::kReady || !join_tracker_.GetProblem().empty()) {
-      return join_tracker_.GetProblem();
+    if (condition == NodeCondition::kLive) return "";
+    if (condition == NodeCondition::kHealthy) {
+      return map_ == nullptr ? ""
+                             : DescribeServiceProblem(*map_, options_.node, BuildHealthReport(),
+                                                      agent_->GetStatus());
     }
-    return DescribeRestartProblem(SummarizeStatus(agent_->GetStatus(), options_.node));
+    if (is_shutting_down_) return "the node is shutting down";
+    if (!join_tracker_.GetProblem().empty()) return join_tracker_.GetProblem();
+    if (!AreCachesWarm()) return "the node is reading its rows into the cache";
+    if (condition == NodeCondition::kReady) return "";
+    return DescribeRestartProblem(agent_->GetStatus());
   }
 
   std::string FormatMetrics() override { return frontend_->FormatMetrics(); }
 
+  storage::Index& GetIndex() override { return store_->GetIndex(); }
+
   void Shutdown() override {
     if (std::exchange(is_shutting_down_, true)) return;
-    agent_->PrepareShutdown([this] { Exit(absl::OkStatus()); });
+    exit_timer_ = environment_.control_loop.CreateTimer([this] { Exit(absl::OkStatus()); });
+    agent_->PrepareShutdown([this] { exit_timer_->Start(kRedirectDuration); });
   }
 
  private:
   absl::Status OpenStore() {
     io::EventLoop& loop = environment_.control_loop;
-    const NodeIdentity new_identity{.node = options_.node,
-                                    .partition_count = options_.partition_count != 0
-                                                           ? options_.partition_count
-                                                           : environment_.loops.size(),
-                                    .digest_secret = {loop.GetRandom(), loop.GetRandom()}};
+    const IdentityOptions identity_options{.node = options_.node,
+                                           .partition_count = options_.partition_count,
+                                           .core_count = environment_.loops.size(),
+                                           .store_bytes = budget_.store_bytes,
+                                           .digest_secret = {loop.GetRandom(), loop.GetRandom()}};
     SLOTKV_RETURN_IF_ERROR(
-        Assign(identity_, LoadOrCreateIdentity(environment_.file_system, new_identity)));
+        Assign(identity_, LoadOrCreateIdentity(environment_.file_system, identity_options)));
     const storage::StoreOptions store_options{
         .partition_count = identity_.partition_count,
         .memory_bytes = budget_.store_bytes,
+        .outside_memory_bytes = options_.memory_bytes - budget_.store_bytes,
         .disk_bytes = options_.disk_bytes,
+        .reserved_disk_bytes = options_.map_file_bytes,
         .digest_secret = identity_.digest_secret,
         .max_entry_bytes = options_.max_entry_bytes,
+        .max_uncommitted_bytes = options_.max_uncommitted_bytes,
         .max_extra_index_bytes = options_.max_extra_index_bytes,
-        .scrub_period = options_.scrub_period,
-        .should_pace_writes = options_.should_pace_writes};
+        .scrub_period = options_.scrub_period};
     return Assign(
         store_, storage::Store::Open(store_options, environment_.file_system, environment_.loops));
   }
@@ -118,6 +130,9 @@ class WiredNode final : public Node,
         Assign(network_, environment_.create_peer_network(
                              network_options, environment_.control_loop, environment_.loops)));
     const size_t core_count = environment_.loops.size();
+    const auto replica_memory = std::make_shared<Arena>(
+        replication::ReplicaTable::kMemoryBytes,
+        budget_.should_prefault_replicas ? Arena::Pages::kHuge : Arena::Pages::kOnDemand);
     for (io::EventLoop* const loop : environment_.loops) {
       replication::ReplicatorOptions options{.node = options_.node,
                                              .core = loop->GetIndex(),
@@ -125,14 +140,16 @@ class WiredNode final : public Node,
                                              .index = &store_->GetIndex(),
                                              .reader = &store_->GetReader(loop->GetIndex()),
                                              .request_table_bytes = budget_.request_table_bytes,
-                                             .link_window_bytes = budget_.link_window_bytes};
+                                             .link_window_bytes = budget_.link_window_bytes,
+                                             .replica_memory = replica_memory};
       options.partitions.resize(identity_.partition_count);
       for (size_t index = options.core; index < identity_.partition_count; index += core_count) {
         options.partitions[index] = &store_->GetPartition(index);
       }
       CoreListener& listener = *this;
-      cores_.push_back(std::make_unique<ServingCore>(
-          options, *loop, network_->GetTransport(options.core), leases_, read_gate_, listener));
+      cores_.push_back(std::make_unique<ServingCore>(options, *loop,
+                                                     network_->GetTransport(options.core), leases_,
+                                                     read_gate_, published_map_version_, listener));
     }
     return absl::OkStatus();
   }
@@ -146,6 +163,7 @@ class WiredNode final : public Node,
                                   .memory_bytes = budget_.frontend_bytes,
                                   .connection_reserve_bytes = budget_.connection_reserve_bytes,
                                   .slow_request_threshold = options_.slow_request_threshold,
+                                  .clock_id = options_.clock_id,
                                   .node_memory_bytes = options_.memory_bytes,
                                   .scrub_period = options_.scrub_period};
     FrontendContext context{.control_loop = environment_.control_loop,
@@ -156,6 +174,7 @@ class WiredNode final : public Node,
     for (const auto& core : cores_) {
       context.write_sinks.push_back(&core->GetWriteSink());
       context.grant_requesters.push_back(&core->GetGrantRequester());
+      context.confirmation_channels.push_back(&core->GetConfirmationExchange());
     }
     return Assign(frontend_, Frontend::Create(options, context));
   }
@@ -179,11 +198,12 @@ class WiredNode final : public Node,
                                               .host = *this});
   }
 
-  void CreateReplicationMonitor() {
-    std::vector<const replication::Context*> contexts;
-    contexts.reserve(cores_.size());
-    for (const auto& core : cores_) contexts.push_back(&core->GetReplicationContext());
-    replication_monitor_.emplace(environment_.control_loop, environment_.loops, contexts);
+  void CreateCoreMonitors() {
+    std::vector<const replication::Replicator*> replicators;
+    replicators.reserve(cores_.size());
+    for (const auto& core : cores_) replicators.push_back(&core->GetReplicator());
+    replication_monitor_.emplace(environment_.control_loop, environment_.loops, replicators);
+    health_monitor_.emplace(environment_.control_loop, environment_.loops, replicators, *store_);
   }
 
   // Followers fall behind only through a write or a new map.
@@ -207,20 +227,31 @@ class WiredNode final : public Node,
       partitions[index] = &store_->GetPartition(index).GetStats();
     }
     load_monitor_.emplace(environment_.control_loop, std::move(sources), std::move(partitions),
-                          [this](protocol::LoadReport report) {
-                            report.is_disk_slow = health_monitor_->TakeSlowDiskFlag();
+                          [this](const protocol::LoadReport& report) {
                             agent_->SubmitLoad(report);
                             UpdateReplicationMonitor();
-                            frontend_->UpdateHotSlots(report, options_.min_hot_slot_read_rate);
+                            frontend_->ApplyLoadReport(report, options_.min_hot_slot_read_rate);
                           });
   }
 
+  // A full file system must not stop the node. The next start repeats the write.
+  void HandleDirectoryWrite(const absl::Status& status) {
+    if (!status.ok() && !absl::IsResourceExhausted(status)) Exit(status);
+  }
+
+  absl::Status CheckCluster(const std::string& cluster_id, bool has_stored_map) const override {
+    return CheckClusterId(identity_, cluster_id, has_stored_map);
+  }
+
   void OnRegistered(const std::string& cluster_id, Incarnation incarnation) override {
+    HandleDirectoryWrite(StoreClusterId(environment_.file_system, identity_, cluster_id));
     network_->Start(cluster_id, incarnation);
   }
 
   void PublishMap(std::shared_ptr<const protocol::SlotMap> map) override {
+    if (map_ == nullptr) WarmCaches(*map);
     map_ = map;
+    published_map_version_.store(map->version);
     join_tracker_.ApplyMap(*map);
     frontend_->PublishMap(map);
     for (size_t index = 0; index < cores_.size(); ++index) {
@@ -228,7 +259,30 @@ class WiredNode final : public Node,
     }
   }
 
+  void WarmCaches(const protocol::SlotMap& map) {
+    const auto slots = std::make_shared<std::bitset<kSlotCount>>();
+    for (const auto& [first, last, assignment] : map.ranges) {
+      if (assignment.target.empty() || assignment.target.front() != options_.node) continue;
+      for (size_t slot = first; slot <= last; ++slot) slots->set(slot);
+    }
+    for (size_t index = 0; index < identity_.partition_count; ++index) {
+      environment_.control_loop.Post(
+          index % cores_.size(),
+          [&partition = store_->GetPartition(index), slots] { partition.WarmCache(*slots); });
+    }
+  }
+
+  bool AreCachesWarm() const {
+    for (size_t index = 0; index < identity_.partition_count; ++index) {
+      if (store_->GetPartition(index).GetStats().is_cache_warm.Get() == 0) return false;
+    }
+    return true;
+  }
+
   bool IsHealthy() const override { return health_monitor_ && health_monitor_->IsHealthy(); }
+  protocol::HealthReport BuildHealthReport() const override {
+    return health_monitor_->BuildReport();
+  }
   void OnFatalError(const absl::Status& status) override { Exit(status); }
 
   void RequestConfirmation() override { agent_->RequestConfirmation(); }
@@ -263,9 +317,15 @@ class WiredNode final : public Node,
 
   void OnPartitionRecovered() override {
     if (++recovered_partition_count_ < identity_.partition_count) return;
+    HandleDirectoryWrite(store_->FinishUpgrade());
     uint64_t key_count = 0;
     for (size_t index = 0; index < identity_.partition_count; ++index) {
-      key_count += store_->GetIndex().GetPartition(index).GetStats().key_count.Get();
+      storage::PartitionIndex& tables = store_->GetIndex().GetPartition(index);
+      key_count += tables.GetStats().key_count.Get();
+      if (const size_t bytes = budget_.tls_bytes / identity_.partition_count; bytes > 0) {
+        environment_.control_loop.Post(index % cores_.size(),
+                                       [bytes, &tables] { TakeTlsMemory(bytes, tables); });
+      }
     }
     spdlog::info("node {} recovered {} keys in {} partitions", options_.node, key_count,
                  identity_.partition_count);
@@ -276,7 +336,13 @@ class WiredNode final : public Node,
     const MapVersion previous_minimum = std::ranges::min(applied_map_versions_);
     applied_map_versions_[core] = version;
     const MapVersion minimum = std::ranges::min(applied_map_versions_);
-    if (minimum > previous_minimum) agent_->OnMapApplied(minimum);
+    if (minimum <= previous_minimum) return;
+    agent_->OnMapApplied(minimum);
+    for (size_t index = 0; index < cores_.size(); ++index) {
+      environment_.control_loop.Post(index, [&target = *cores_[index], minimum] {
+        target.GetConfirmationExchange().SetAppliedVersion(minimum);
+      });
+    }
   }
 
   void RequestMap(MapVersion version, NodeId source) override {
@@ -297,6 +363,7 @@ class WiredNode final : public Node,
   NodeIdentity identity_;
   replication::LeaseTable leases_;
   replication::ReadGate read_gate_;
+  std::atomic<MapVersion> published_map_version_{0};
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<io::PeerNetwork> network_;
   std::vector<std::unique_ptr<ServingCore>> cores_;
@@ -312,6 +379,7 @@ class WiredNode final : public Node,
   std::shared_ptr<const protocol::SlotMap> map_;  // Null until the node has registered.
   size_t recovered_partition_count_ = 0;
   std::vector<MapVersion> applied_map_versions_;  // By core.
+  std::unique_ptr<io::Timer> exit_timer_;
   bool is_shutting_down_ = false;
   bool has_exited_ = false;
 };

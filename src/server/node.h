@@ -8,13 +8,15 @@
 #include <string>
 #include <vector>
 
-#include "control/metadata_store.h"
-#include "io/event_loop.h"
-#include "io/file_system.h"
-#include "io/peer_transport.h"
+#include "control/metadata/map_file.h"
+#include "control/metadata/metadata_store.h"
+#include "frontend/auth/access_policy.h"
+#include "io/disk/file_system.h"
+#include "io/loop/event_loop.h"
+#include "io/peer/peer_transport.h"
 #include "protocol/limits.h"
-#include "replication/read_gate.h"
-#include "server/frontend/access_policy.h"
+#include "replication/lease/read_gate.h"
+#include "storage/index/index.h"
 
 namespace slotkv::server {
 
@@ -32,25 +34,28 @@ struct NodeOptions {
   std::string peer_listen_address;
   std::string peer_advertised_address;
   SecurityOptions security;
-  size_t partition_count = 0;  // Applies to a new data directory. Zero: one per core.
+  size_t partition_count = 0;  // Applies to a new data directory. Zero: one per core, up to 16.
   size_t memory_bytes = 0;     // The limit of the whole process.
   uint64_t disk_bytes = 0;
   size_t max_connection_count = 10000;
   size_t max_peer_handshake_count = io::PeerNetworkOptions().max_handshake_count;
   size_t handshake_bytes = 0;  // The part of `memory_bytes` that is for TLS handshakes.
-  replication::ReadMode read_mode = replication::ReadMode::kLease;
+  replication::ReadMode read_mode = replication::ReadMode::kClientClock;
+  uint64_t clock_id = 0;  // As in protocol::HelloExtension.
   bool allows_follower_reads = true;
   Duration repair_delay = std::chrono::minutes(5);
   Duration scrub_period = std::chrono::hours(24);
   Duration slow_request_threshold = std::chrono::milliseconds(10);
-  bool should_pace_writes = true;
   bool should_balance_leaders = true;
 
-  // Simulations lower these to run tiny nodes.
+  // Simulations change these to run tiny nodes.
   size_t max_extra_index_bytes = SIZE_MAX;   // As in storage::StoreOptions.
   uint64_t min_hot_slot_read_rate = 50'000;  // Per second.
   size_t max_entry_bytes = protocol::kMaxEntryBytes;
+  size_t max_uncommitted_bytes = SIZE_MAX;
+  size_t min_request_table_bytes = 0;  // Of each core. What it adds is outside `memory_bytes`.
   size_t process_overhead_bytes = 20 * kMiB;  // Code, stacks, libraries and the slot map.
+  uint64_t map_file_bytes = control::MapFile::kFileBytes;  // Its part of `disk_bytes`.
 };
 
 struct NodeEnvironment {
@@ -66,9 +71,10 @@ struct NodeEnvironment {
 
 // Each implies the one before it.
 enum class NodeCondition : uint8_t {
-  kHealthy,      // No core and no disk has stalled.
-  kReady,        // The node has joined its cluster and caught up, and is not shutting down.
-  kRestartable,  // Every slot has three live voters and etcd is available, so any node may stop.
+  kLive,         // No core and no disk has stalled.
+  kHealthy,      // The node does its share of the work, and refuses no request for a fault.
+  kReady,        // The node has joined its cluster, has a warm cache and is not shutting down.
+  kRestartable,  // Every slot has three live voters and its preferred leader; etcd is available.
 };
 
 class Node {
@@ -86,6 +92,8 @@ class Node {
   virtual std::string DescribeProblem(NodeCondition condition) const = 0;
   // Returns the statistics in the Prometheus text format. Threads: the control loop.
   virtual std::string FormatMetrics() = 0;
+  // For a MemoryLender. Threads: any.
+  virtual storage::Index& GetIndex() = 0;
   // Hands over leadership, then calls `on_exit` with an OK status. Threads: the control loop.
   virtual void Shutdown() = 0;
 };

@@ -3,16 +3,22 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "frontend/monitoring/host_statistics.h"
 #include "protocol/slot_map.h"
-#include "server/frontend/host_statistics.h"
 
 namespace slotkv::server {
 
 // Returns the counts in `status`, a result of control::Agent::GetStatus() on `node`.
 ClusterStatistics SummarizeStatus(const nlohmann::json& status, NodeId node);
 
-// Returns why the stop of one more node could make slots unavailable, or "" if it could not.
-std::string DescribeRestartProblem(const ClusterStatistics& cluster);
+// Returns why `node` refuses requests or has lost its votes, or "" if it does neither. `health` and
+// `status` are its own.
+std::string DescribeServiceProblem(const protocol::SlotMap& map, NodeId node,
+                                   const protocol::HealthReport& health,
+                                   const nlohmann::json& status);
+
+// Returns why the stop of one more node could make slots unavailable or slow, or else "".
+std::string DescribeRestartProblem(const nlohmann::json& status);
 
 // Tracks whether this process has joined its cluster: it is up, and no slot that lacks a voter
 // waits for it. It stays joined while it is up, also when it is later given more replicas.

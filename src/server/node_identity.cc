@@ -1,10 +1,13 @@
 #include "server/node_identity.h"
 
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/checksum.h"
+#include "storage/format/layout_file.h"
 
 namespace slotkv::server {
 namespace {
@@ -12,83 +15,132 @@ namespace {
 using nlohmann::json;
 
 using storage::DigestAlgorithm;
+using storage::MakeDirectoryError;
 
-// The versions differ only in the digest of long keys, which the segment footers store.
 constexpr int kSha256FormatVersion = 1;
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
 constexpr const char* kFileName = "identity.json";
 
-int GetFormatVersion(const NodeIdentity& identity) {
-  return identity.digest_secret.algorithm == DigestAlgorithm::kSha256 ? kSha256FormatVersion
-                                                                      : kFormatVersion;
+std::string GetAlgorithmName(DigestAlgorithm algorithm) {
+  return algorithm == DigestAlgorithm::kSha256 ? "sha256" : "siphash";
 }
 
-// A wrong version, partition count or digest secret would silently hide keys, so the file has a
-// checksum.
-uint64_t ComputeIdentityChecksum(const NodeIdentity& identity) {
+// A wrong partition count, digest algorithm or secret would silently hide keys.
+uint64_t ComputeIdentityChecksum(const NodeIdentity& identity, int version) {
   const std::array<uint64_t, 4> words{identity.node, identity.partition_count,
                                       identity.digest_secret.low_word,
                                       identity.digest_secret.high_word};
-  return ComputeChecksum(AsBytes(words), GetFormatVersion(identity) - 1);
+  std::string bytes(AsBytes(words));
+  if (identity.cluster_id) {
+    bytes += GetAlgorithmName(identity.digest_secret.algorithm) + *identity.cluster_id;
+  }
+  return ComputeChecksum(bytes, version - 1);
 }
 
-std::string EncodeIdentity(const NodeIdentity& identity) {
-  const json document{{"format_version", GetFormatVersion(identity)},
+absl::Status WriteIdentity(io::FileSystem& file_system, const NodeIdentity& identity) {
+  const json document{{"format_version", kFormatVersion},
                       {"node_id", identity.node},
+                      {"cluster_id", identity.cluster_id.value_or("")},
                       {"partition_count", identity.partition_count},
+                      {"digest_algorithm", GetAlgorithmName(identity.digest_secret.algorithm)},
                       {"digest_secret", identity.digest_secret.GetWords()},
-                      {"checksum", ComputeIdentityChecksum(identity)}};
-  return document.dump(2) + "\n";
+                      {"checksum", ComputeIdentityChecksum(identity, kFormatVersion)}};
+  return file_system.WriteSmallFile(kFileName, document.dump(2) + "\n");
 }
 
 absl::Status MakeCorruptionError(std::string_view cause) {
-  return absl::DataLossError(fmt::format(
-      "{} in the data directory is corrupt ({}); empty the directory to rebuild the node from its "
-      "peers",
-      kFileName, cause));
+  return MakeDirectoryError(fmt::format("{} is corrupt ({})", kFileName, cause));
 }
 
-absl::StatusOr<NodeIdentity> DecodeIdentity(const std::string& text) {
-  try {
-    const json document = json::parse(text);
-    const int version = document.at("format_version");
-    if (version < kSha256FormatVersion || version > kFormatVersion) {
-      return absl::FailedPreconditionError(fmt::format(
-          "the data directory has format version {}, but this release reads versions {} to {}",
-          version, kSha256FormatVersion, kFormatVersion));
-    }
-    const std::array<uint64_t, 2> words = document.at("digest_secret");
-    const auto algorithm =
-        version == kSha256FormatVersion ? DigestAlgorithm::kSha256 : DigestAlgorithm::kSipHash;
-    const NodeIdentity identity{
-        document.at("node_id"), document.at("partition_count"), {words[0], words[1], algorithm}};
-    if (document.at("checksum") != ComputeIdentityChecksum(identity)) {
-      return MakeCorruptionError("checksum mismatch");
-    }
-    return identity;
-  } catch (const json::exception& error) {
-    return MakeCorruptionError(fmt::format("JSON error {}", error.id));
+absl::StatusOr<NodeIdentity> DecodeIdentity(const std::string& text) try {
+  const json document = json::parse(text);
+  const int version = document.at("format_version");
+  if (version < kSha256FormatVersion || version > kFormatVersion) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the data directory has format version {}, but this release reads versions {} to {}",
+        version, kSha256FormatVersion, kFormatVersion));
   }
+  const bool is_sha256 = version == kFormatVersion ? document.at("digest_algorithm") ==
+                                                         GetAlgorithmName(DigestAlgorithm::kSha256)
+                                                   : version == kSha256FormatVersion;
+  const std::array<uint64_t, 2> words = document.at("digest_secret");
+  NodeIdentity identity{
+      document.at("node_id"),
+      document.at("partition_count"),
+      {words[0], words[1], is_sha256 ? DigestAlgorithm::kSha256 : DigestAlgorithm::kSipHash},
+      std::nullopt};
+  if (version == kFormatVersion) identity.cluster_id = document.at("cluster_id").get<std::string>();
+  if (document.at("checksum") != ComputeIdentityChecksum(identity, version)) {
+    return MakeCorruptionError("checksum mismatch");
+  }
+  return identity;
+} catch (const json::exception& error) {
+  return MakeCorruptionError(fmt::format("JSON error {}", error.id));
+}
+
+std::string DescribeUnusedMemory(size_t partition_count, size_t min_partition_count) {
+  return fmt::format(
+      "the setting `memory` needs {} partitions, not {}, because each uses at most 64 GiB",
+      min_partition_count, partition_count);
+}
+
+absl::StatusOr<NodeIdentity> CreateIdentity(io::FileSystem& file_system,
+                                            const IdentityOptions& options) {
+  SLOTKV_RETURN_IF_ERROR(storage::CheckFileIsNew(file_system, kFileName));
+  const size_t min_count = storage::GetMinimumPartitionCount(options.store_bytes);
+  // More partitions share fewer commits, each of which is padded (journal/resource-defaults.md).
+  constexpr size_t kMaxDefaultWriterCount = 16;
+  const size_t writer_count = std::min(options.core_count, kMaxDefaultWriterCount);
+  const size_t count =
+      options.partition_count != 0 ? options.partition_count : RoundUp(min_count, writer_count);
+  if (count < min_count) {
+    return absl::InvalidArgumentError(DescribeUnusedMemory(count, min_count) +
+                                      "; raise `partitions`, or lower `memory`");
+  }
+  NodeIdentity identity{options.node, count, options.digest_secret};
+  SLOTKV_RETURN_IF_ERROR(WriteIdentity(file_system, identity));
+  return identity;
 }
 
 }  // namespace
 
 absl::StatusOr<NodeIdentity> LoadOrCreateIdentity(io::FileSystem& file_system,
-                                                  const NodeIdentity& new_identity) {
+                                                  const IdentityOptions& options) {
   const absl::StatusOr<std::optional<std::string>> contents = file_system.ReadSmallFile(kFileName);
-  if (!contents.ok()) return contents.status();
+  SLOTKV_RETURN_IF_ERROR(contents.status());
   const std::optional<std::string>& text = *contents;
-  if (!text) {
-    SLOTKV_RETURN_IF_ERROR(file_system.WriteSmallFile(kFileName, EncodeIdentity(new_identity)));
-    return new_identity;
-  }
+  if (!text) return CreateIdentity(file_system, options);
   absl::StatusOr<NodeIdentity> identity = DecodeIdentity(*text);
-  if (identity.ok() && identity->node != new_identity.node) {
-    return absl::FailedPreconditionError(
-        fmt::format("the data directory belongs to node {}, not to node {}", identity->node,
-                    new_identity.node));
+  SLOTKV_RETURN_IF_ERROR(identity.status());
+  if (identity->node != options.node) {
+    return MakeDirectoryError(fmt::format("{} belongs to node {}, but the setting `node` is {}",
+                                          kFileName, identity->node, options.node));
+  }
+  // A directory's partition count cannot change, and its data must stay accessible.
+  if (const size_t min_count = storage::GetMinimumPartitionCount(options.store_bytes);
+      identity->partition_count < min_count) {
+    spdlog::warn("{}; to use all of it, rebuild the node from an empty data directory",
+                 DescribeUnusedMemory(identity->partition_count, min_count));
   }
   return identity;
+}
+
+absl::Status CheckClusterId(const NodeIdentity& identity, const std::string& cluster_id,
+                            bool has_stored_map) {
+  if (!identity.cluster_id) {
+    if (has_stored_map) return absl::OkStatus();
+    return MakeDirectoryError(
+        "the data directory's cluster is unknown, because slot_maps is missing or corrupt");
+  }
+  if (identity.cluster_id->empty() || identity.cluster_id == cluster_id) return absl::OkStatus();
+  return MakeDirectoryError(fmt::format("{} belongs to cluster ID {}, but etcd has cluster ID {}",
+                                        kFileName, *identity.cluster_id, cluster_id));
+}
+
+absl::Status StoreClusterId(io::FileSystem& file_system, NodeIdentity& identity,
+                            const std::string& cluster_id) {
+  if (std::exchange(identity.cluster_id, cluster_id) == cluster_id) return absl::OkStatus();
+  return WriteIdentity(file_system, identity);
 }
 
 }  // namespace slotkv::server

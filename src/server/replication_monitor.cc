@@ -8,12 +8,12 @@ static_assert(kSlotCount % kSlotsPerTask == 0);
 
 }  // namespace
 
-ReplicationMonitor::ReplicationMonitor(io::EventLoop& control_loop,
-                                       const std::vector<io::EventLoop*>& loops,
-                                       const std::vector<const replication::Context*>& contexts)
+ReplicationMonitor::ReplicationMonitor(
+    io::EventLoop& control_loop, const std::vector<io::EventLoop*>& loops,
+    const std::vector<const replication::Replicator*>& replicators)
     : control_loop_(control_loop) {
   for (size_t index = 0; index < loops.size(); ++index) {
-    cores_.push_back({*loops[index], *contexts[index]});
+    cores_.push_back({*loops[index], *replicators[index]});
   }
 }
 
@@ -33,8 +33,9 @@ ReplicationStatistics ReplicationMonitor::GetStatistics() const {
     statistics.voter_lag_entries += core.lag.voter_entries;
     statistics.learner_lag_entries += core.lag.learner_entries;
     statistics.learner_count += core.lag.learner_count;
-    statistics.damaged_replica_count += core.context.stats.damaged_replica_count.Get();
-    statistics.expired_key_count += core.context.stats.expired_key_count.Get();
+    statistics.damaged_replica_count += core.replicator.GetDamagedReplicaCount();
+    statistics.expired_key_count += core.replicator.GetExpiredKeyCount();
+    statistics.leaderless_session_count += core.replicator.GetLeaderlessSessionCount();
   }
   return statistics;
 }
@@ -42,13 +43,14 @@ ReplicationStatistics ReplicationMonitor::GetStatistics() const {
 void ReplicationMonitor::MeasureSlots(CoreState& core, size_t first_slot, Lag lag) {
   const size_t end_slot = first_slot + kSlotsPerTask;
   for (size_t slot = first_slot; slot < end_slot; ++slot) {
-    const replication::Replica* const replica = core.context.FindReplica(slot);
+    const replication::Replica* const replica = core.replicator.FindReplica(slot);
     if (replica == nullptr || !replica->IsServing()) continue;
-    for (const replication::Progress& follower : replica->leadership->followers) {
-      (follower.is_voter ? lag.voter_entries : lag.learner_entries) +=
-          replica->commit_sequence - std::min(replica->commit_sequence, follower.durable_sequence);
-      lag.learner_count += follower.is_voter ? 0 : 1;
-    }
+    const Sequence commit_sequence = replica->commits.GetCommitSequence();
+    replica->VisitDurableSequences([&](bool is_voter, Sequence sequence) {
+      (is_voter ? lag.voter_entries : lag.learner_entries) +=
+          commit_sequence - std::min(commit_sequence, sequence);
+      lag.learner_count += is_voter ? 0 : 1;
+    });
   }
   if (end_slot < kSlotCount) {
     core.loop.Post(core.loop.GetIndex(),

@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "io/event_loop.h"
-#include "replication/context.h"
-#include "server/frontend/host_statistics.h"
+#include "frontend/monitoring/host_statistics.h"
+#include "io/loop/event_loop.h"
+#include "replication/replicator.h"
 
 namespace slotkv::server {
 
@@ -12,9 +12,9 @@ namespace slotkv::server {
 // in short tasks, so the write path counts nothing. Threads: the control loop.
 class ReplicationMonitor {
  public:
-  // `contexts` has one element per element of `loops`.
+  // `replicators` has one element per element of `loops`.
   ReplicationMonitor(io::EventLoop& control_loop, const std::vector<io::EventLoop*>& loops,
-                     const std::vector<const replication::Context*>& contexts);
+                     const std::vector<const replication::Replicator*>& replicators);
 
   // Starts a measurement, unless `change_count` is as before and no follower was behind then.
   void Update(uint64_t change_count);
@@ -29,7 +29,7 @@ class ReplicationMonitor {
   };
   struct CoreState {
     io::EventLoop& loop;
-    const replication::Context& context;
+    const replication::Replicator& replicator;
     bool is_measuring = false;
     uint64_t change_count = 0;
     Lag lag;

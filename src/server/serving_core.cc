@@ -7,14 +7,21 @@
 namespace slotkv::server {
 
 ServingCore::ServingCore(const replication::ReplicatorOptions& options, io::EventLoop& loop,
-                         io::PeerTransport& transport, const replication::LeaseTable& leases,
-                         replication::ReadGate& read_gate, CoreListener& listener)
+                         io::PeerTransport& transport, replication::LeaseTable& leases,
+                         replication::ReadGate& read_gate,
+                         const std::atomic<MapVersion>& published_map_version,
+                         CoreListener& listener)
     : loop_(loop),
       transport_(transport),
       listener_(listener),
       partitions_(options.partitions),
       replicator_(options, *this, leases, read_gate),
-      poll_timer_(loop.CreateTimer([this] { replicator_.Poll(); })) {
+      confirmations_(options.node, options.core, *this, leases, published_map_version),
+      poll_timer_(loop.CreateTimer([this] { replicator_.Poll(); })),
+      map_timer_(
+          loop.CreateTimer(io::WorkClass::kReconfiguration, [this] { ContinueMapApplication(); })),
+      urgent_map_timer_(
+          loop.CreateTimer(io::WorkClass::kRead, [this] { ContinueMapApplication(); })) {
   transport.SetHandler(*this);
 }
 
@@ -30,7 +37,16 @@ void ServingCore::Recover() {
 
 void ServingCore::ApplyMap(std::shared_ptr<const protocol::SlotMap> map) {
   map_ = map;
-  replicator_.ApplyMap(std::move(map));
+  confirmations_.SetMap(map);
+  replicator_.QueueMap(std::move(map));
+  map_timer_->StartIfInactive(Duration::zero());
+}
+
+void ServingCore::ContinueMapApplication() {
+  if (replicator_.ContinueMapApplication([this] { return loop_.GetScheduler().ShouldYield(); })) {
+    // A partner that applies an activation first revokes the grant, and reads wait for this map.
+    (replicator_.HasLeaderlessSession() ? urgent_map_timer_ : map_timer_)->Start(Duration::zero());
+  }
 }
 
 void ServingCore::FinishRecovery(size_t partition_index,

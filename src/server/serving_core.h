@@ -2,8 +2,10 @@
 
 #include <memory>
 
-#include "io/event_loop.h"
-#include "io/peer_transport.h"
+#include "io/loop/event_loop.h"
+#include "io/loop/scheduler.h"
+#include "io/peer/peer_transport.h"
+#include "replication/lease/confirmation.h"
 #include "replication/replicator.h"
 
 namespace slotkv::server {
@@ -25,12 +27,14 @@ class CoreListener {
 class ServingCore final : private replication::ReplicatorHost, private io::PeerHandler {
  public:
   ServingCore(const replication::ReplicatorOptions& options, io::EventLoop& loop,
-              io::PeerTransport& transport, const replication::LeaseTable& leases,
-              replication::ReadGate& read_gate, CoreListener& listener);
+              io::PeerTransport& transport, replication::LeaseTable& leases,
+              replication::ReadGate& read_gate,
+              const std::atomic<MapVersion>& published_map_version, CoreListener& listener);
 
   replication::WriteSink& GetWriteSink() { return replicator_; }
   replication::GrantRequester& GetGrantRequester() { return replicator_; }
-  const replication::Context& GetReplicationContext() const { return replicator_.GetContext(); }
+  replication::ConfirmationExchange& GetConfirmationExchange() { return confirmations_; }
+  const replication::Replicator& GetReplicator() const { return replicator_; }
 
   // Recovers the core's partitions, and tells the listener about each.
   void Recover();
@@ -38,10 +42,13 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
 
  private:
   void FinishRecovery(size_t partition_index, absl::StatusOr<storage::RecoveryReport> report);
+  void ContinueMapApplication();
 
   Instant GetTime() const override { return loop_.GetTime(); }
   uint64_t GetUnixTimeMs() const override { return loop_.GetUnixTimeMs(); }
   void SchedulePoll(Instant time) override;
+  Duration GetBatchInterval() override { return loop_.GetScheduler().GetBatchInterval(); }
+  bool ShouldYield() override { return loop_.GetScheduler().ShouldYield(); }
   io::PeerLink& GetLink(io::PeerEndpoint endpoint) override { return transport_.GetLink(endpoint); }
   void ResumePeerInput() override { transport_.ResumeInput(); }
   void RequestMap(MapVersion version, NodeId source) override;
@@ -50,10 +57,16 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   void OnStorageFailure(const absl::Status& status) override;
 
   bool OnPeerMessage(const io::PeerSender& sender, std::string_view message) override {
-    return replicator_.HandleMessage(sender, message);
+    return confirmations_.HandleMessage(sender, message) ||
+           replicator_.HandleMessage(sender, message);
   }
   void PreviewPeerMessages(std::span<const std::string_view> messages) override {
     replicator_.PreviewMessages(messages);
+  }
+  // A confirmation waits for all earlier messages of its connection, so those inherit the priority
+  // of the reads. A failover sends several messages for each slot.
+  io::WorkClass SelectWorkClass(NodeId node) const override {
+    return replicator_.HasLeaderlessSession(node) ? io::WorkClass::kRead : io::WorkClass::kCommit;
   }
   std::optional<std::string> FindPeerAddress(NodeId node) override;
 
@@ -64,7 +77,10 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   std::shared_ptr<const protocol::SlotMap> map_;
   MapVersion requested_map_version_ = 0;
   replication::Replicator replicator_;
+  replication::ConfirmationExchange confirmations_;
   std::unique_ptr<io::Timer> poll_timer_;
+  std::unique_ptr<io::Timer> map_timer_;
+  std::unique_ptr<io::Timer> urgent_map_timer_;
 };
 
 }  // namespace slotkv::server

@@ -20,9 +20,9 @@ struct PoolMemory {
 }  // namespace
 
 DirectBufferPool::DirectBufferPool(const Geometry& geometry, const MemoryBudget& budget)
-    : batch_bytes_(geometry.max_batch_bytes),
+    : batch_bytes_(geometry.GetBatchBufferBytes()),
       // A transfer of records that are not aligned has up to two more blocks.
-      transfer_bytes_(RoundUp(budget.transfer_bytes + 2 * geometry.block_bytes, kPageBytes)) {
+      transfer_bytes_(RoundUp(budget.transfer_bytes + 2 * geometry.write_block_bytes, kPageBytes)) {
   if (budget.pool_bytes < batch_bytes_) return;
   const auto memory = std::make_shared<PoolMemory>(budget.pool_bytes);
   char* const start = memory->arena.GetBytes().data();

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "storage/direct_buffer.h"
-#include "storage/geometry.h"
+#include "storage/format/geometry.h"
 
 namespace slotkv::storage {
 

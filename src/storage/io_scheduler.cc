@@ -11,7 +11,10 @@
 #include <vector>
 
 #include "base/instrumentation.h"
-#include "io/disk_saturation_listener.h"
+#include "io/disk/depth_controller.h"
+#include "io/disk/lookup_monitor.h"
+#include "io/loop/deferred_call.h"
+#include "io/loop/scheduler.h"
 #include "storage/list_pool.h"
 
 namespace slotkv::storage {
@@ -19,9 +22,9 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 
-constexpr size_t kClassCount = 6;
-constexpr std::array kBackgroundClasses = {IoClass::kCatchUp, IoClass::kCleaning, IoClass::kScan,
-                                           IoClass::kScrub};
+constexpr size_t kClassCount = 8;
+constexpr std::array kBackgroundClasses = {IoClass::kRejoin, IoClass::kCatchUp, IoClass::kCleaning,
+                                           IoClass::kScan, IoClass::kScrub};
 
 constexpr size_t kPacedPieceBytes = 64 * kKiB;
 constexpr size_t kUnpacedPieceBytes = 256 * kKiB;
@@ -29,18 +32,24 @@ constexpr size_t kMinCostBytes = 4 * kKiB;  // A smaller operation costs the dev
 // What one background class of one core has in the device, in pieces of the full size. Small
 // operations share that many bytes, so 32 of them run in parallel even when paced.
 constexpr size_t kBackgroundPieceCount = 2;
+// For this long after a small lookup has waited for its turn, the device counts as congested.
+constexpr Duration kCongestionDuration = 100ms;
+// The transfers of all cores then have this much in the device for each lookup of that core.
+constexpr size_t kTransferBytesPerDepth = kMinCostBytes / 4;
+constexpr size_t kCongestedPieceBytes = 16 * kKiB;
+// Beside small lookups, this many bytes of large values count as one bulk lookup.
+constexpr size_t kBulkBytesPerDepth = 16 * kKiB;
+
+constexpr int kLatencyAveragingCount = 256;  // Far more lookups than those of one batch.
 
 // In bytes per second, for the whole device.
-constexpr std::array<double, kClassCount> kFloorRates = {0,         0,        32 * kMiB,
-                                                         16 * kMiB, 4 * kMiB, 4 * kMiB};
-constexpr double kMinSharedRate = 4 * kMiB;
-constexpr double kMaxSharedRate = 512 * kMiB;
-// These cancel out when 1% of lookups are slow.
-constexpr double kSlowLookupFactor = 0.905;
-constexpr double kFastLookupFactor = 1.001;
-
-constexpr Duration kLookupIdleTimeout = 250ms;
+constexpr std::array<double, kClassCount> kFloorRates = {0,         0,         0,        192 * kMiB,
+                                                         32 * kMiB, 16 * kMiB, 4 * kMiB, 4 * kMiB};
 constexpr Duration kMaxBurstDuration = 1ms;  // Makes up for late timers.
+
+constexpr std::array<Duration, 3> kReadRetryDelays = {1ms, 25ms, 225ms};
+
+bool IsLookup(IoClass io_class) { return io_class <= IoClass::kBulkLookup; }
 
 // Spaces out operations of any core.
 class RateLimiter {
@@ -62,13 +71,10 @@ class RateLimiter {
 // What the cores share. No core waits for another: it retries when an operation of its own
 // completes or when its timer expires.
 struct DeviceState {
-  DeviceLimits limits;
-  alignas(kCacheLineBytes) std::atomic<uint32_t> lookup_count{0};  // In the device.
-  std::atomic<uint32_t> lookup_core_count{0};  // The cores that have lookups in the device.
-  std::atomic<uint32_t> commit_count{0};
-  std::atomic<Instant> pacing_end_time{Instant::min()};
-  // What the background classes get on top of their floors. Concurrent updates may be lost.
-  std::atomic<double> shared_rate{kMaxSharedRate};
+  std::vector<io::LookupActivity> activities;  // By core.
+  alignas(kCacheLineBytes) std::atomic<uint32_t> commit_count{0};
+  alignas(kCacheLineBytes) std::atomic<Instant> congestion_end_time{Instant::min()};
+  std::atomic<uint32_t> congested_depth{0};  // Of the core that has set `congestion_end_time`.
   alignas(kCacheLineBytes) RateLimiter shared_limiter;
   std::array<RateLimiter, kClassCount> floor_limiters;
 };
@@ -77,8 +83,8 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
  public:
   CoreScheduler(io::EventLoop& loop, DeviceState& device)
       : loop_(loop),
-        saturation_listener_(dynamic_cast<io::DiskSaturationListener*>(&loop)),
         device_(device),
+        monitor_(device.activities, loop.GetIndex()),
         timer_(loop.CreateTimer([this] { IssueBackground(); })) {}
 
   void Read(IoClass io_class, io::FileHandle file, uint64_t offset, std::span<char> buffer,
@@ -100,6 +106,15 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
              .source = buffer.data(),
              .needs_sync = mode == io::WriteMode::kDurable,
              .on_done = std::move(on_done)});
+  }
+
+  void Sync(IoClass io_class, io::FileHandle file, io::IoCallback on_done) override {
+    loop_.Sync(file, BeginUnqueuedOperation(io_class, std::move(on_done)));
+  }
+
+  void Allocate(IoClass io_class, io::FileHandle file, uint64_t offset, uint64_t size,
+                io::IoCallback on_done) override {
+    loop_.Allocate(file, offset, size, BeginUnqueuedOperation(io_class, std::move(on_done)));
   }
 
   void SetCleaningUrgency(size_t partition_index, double urgency) override {
@@ -126,6 +141,8 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     size_t issued_bytes;
     size_t piece_count;  // In the device.
     absl::Status status;
+    size_t retry_count;
+    std::unique_ptr<io::Timer> retry_timer;
   };
   using OperationIterator = std::list<Operation>::iterator;
 
@@ -149,13 +166,28 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     Issue(io_class);
   }
 
+  io::IoCallback BeginUnqueuedOperation(IoClass io_class, io::IoCallback on_done) {
+    const auto operation = operation_pool_.AppendTo(issued_operations_);
+    *operation = {.io_class = io_class, .on_done = std::move(on_done)};
+    return BeginPiece(operation, kMinCostBytes);
+  }
+
+  void ScheduleReadRetry(OperationIterator operation) {
+    SLOTKV_PROBE("io_scheduler.read_retried");
+    operation->retry_timer = loop_.CreateTimer([this, operation] {
+      operation->status = absl::OkStatus();
+      operation->issued_bytes = 0;
+      std::list<Operation>& queue = GetState(operation->io_class).queue;
+      queue.splice(queue.end(), issued_operations_, operation);
+      Issue(operation->io_class);
+    });
+    operation->retry_timer->Start(kReadRetryDelays[operation->retry_count++]);
+  }
+
   void Issue(IoClass io_class) {
     ClassState& state = GetState(io_class);
-    if (io_class == IoClass::kLookup) {
-      while (!state.queue.empty() && MayIssueLookup()) IssuePiece(state, SIZE_MAX);
-      if (saturation_listener_ != nullptr) {
-        saturation_listener_->SetSaturatingReadCount(state.queue.empty() ? 0 : state.piece_count);
-      }
+    if (IsLookup(io_class)) {
+      IssueLookups();
     } else if (io_class == IoClass::kCommit) {
       if (!state.queue.empty()) IssuePiece(state, SIZE_MAX);
     } else {
@@ -163,32 +195,42 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     }
   }
 
-  // A core may always use its equal share, so a busy core cannot keep the whole depth to itself.
-  bool MayIssueLookup() {
-    const uint32_t depth = device_.commit_count.load(std::memory_order_relaxed) > 0
-                               ? device_.limits.lookup_depth_during_commit
-                               : device_.limits.lookup_depth;
-    const uint32_t core_count = device_.lookup_core_count.load(std::memory_order_relaxed);
-    return device_.lookup_count.load(std::memory_order_relaxed) < depth ||
-           GetState(IoClass::kLookup).piece_count * core_count < depth;
+  void IssueLookups() {
+    ClassState& small = GetState(IoClass::kLookup);
+    while (!small.queue.empty() && small.piece_count < small_depth_.GetDepth()) {
+      IssuePiece(small, SIZE_MAX);
+    }
+    ClassState& bulk = GetState(IoClass::kBulkLookup);
+    if (!bulk.queue.empty()) monitor_.SampleCores(loop_.GetTime());
+    const bool is_paced = monitor_.HasSmallLookups();
+    const uint32_t depth = GetDepthController(IoClass::kBulkLookup).GetDepth();
+    while (!bulk.queue.empty() && bulk.piece_count < depth &&
+           (!is_paced || bulk.cost_bytes < depth * kBulkBytesPerDepth)) {
+      IssuePiece(bulk, SIZE_MAX);
+    }
+    // The device can also be saturated by the queues of other cores.
+    const bool is_saturated = !small.queue.empty() || (!is_paced && !bulk.queue.empty()) ||
+                              mean_lookup_latency_ > 2 * monitor_.GetLatencyLimit();
+    loop_.GetScheduler().SetSaturatingReadCount(is_saturated ? small.piece_count + bulk.piece_count
+                                                             : 0);
   }
 
   void IssueBackground() {
     const Instant now = loop_.GetTime();
-    const bool has_lookups = now < device_.pacing_end_time.load(std::memory_order_relaxed);
-    const size_t piece_bytes = has_lookups ? kPacedPieceBytes : kUnpacedPieceBytes;
+    monitor_.SampleCores(now);
+    const bool has_lookups = monitor_.HasLookups();
     Instant retry_time = Instant::max();
     for (const IoClass io_class : kBackgroundClasses) {
       ClassState& state = GetState(io_class);
       RateLimiter& floor_limiter = device_.floor_limiters[static_cast<size_t>(io_class)];
       const bool is_paced = has_lookups && (io_class != IoClass::kCleaning || urgency_ < 1);
-      while (!state.queue.empty() && state.cost_bytes < kBackgroundPieceCount * piece_bytes) {
+      const auto [piece_bytes, window_bytes] = GetBackgroundLimits(io_class, now);
+      while (!state.queue.empty() && state.cost_bytes < window_bytes) {
         const Operation& operation = state.queue.front();
         const size_t cost_bytes =
             std::clamp(operation.size - operation.issued_bytes, kMinCostBytes, piece_bytes);
         if (is_paced && !floor_limiter.TryAcquire(now, cost_bytes, GetFloorRate(io_class)) &&
-            !device_.shared_limiter.TryAcquire(
-                now, cost_bytes, device_.shared_rate.load(std::memory_order_relaxed))) {
+            !device_.shared_limiter.TryAcquire(now, cost_bytes, monitor_.GetBackgroundRate())) {
           SLOTKV_PROBE("io_scheduler.background_paced");
           retry_time = std::min(
               {retry_time, floor_limiter.GetNextTime(), device_.shared_limiter.GetNextTime()});
@@ -200,10 +242,34 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     if (retry_time != Instant::max()) timer_->Start(std::max(retry_time, now) - now);
   }
 
+  // Returns the size of a piece of `io_class`, and the cost in flight at which it issues no more.
+  // Lookups lower their depth when the latency rises, whoever causes that. A transfer with a fixed
+  // depth would therefore take most of a saturated device (journal/rejoin-stalls.md).
+  std::pair<size_t, size_t> GetBackgroundLimits(IoClass io_class, Instant now) const {
+    if (GetWorkClass(io_class) == io::WorkClass::kTransfer &&
+        now < device_.congestion_end_time.load(std::memory_order_relaxed)) {
+      const size_t depth = device_.congested_depth.load(std::memory_order_relaxed);
+      return {kCongestedPieceBytes,
+              std::max(depth * kTransferBytesPerDepth / device_.activities.size(), kMinCostBytes)};
+    }
+    const size_t piece_bytes = monitor_.HasLookups() ? kPacedPieceBytes : kUnpacedPieceBytes;
+    return {piece_bytes, kBackgroundPieceCount * piece_bytes};
+  }
+
+  // Writes to the shared state at most once per millisecond.
+  void RecordCongestion(Instant now) {
+    const Instant end_time = now + kCongestionDuration;
+    if (end_time - 1ms < device_.congestion_end_time.load(std::memory_order_relaxed)) return;
+    device_.congested_depth.store(small_depth_.GetDepth(), std::memory_order_relaxed);
+    device_.congestion_end_time.store(end_time, std::memory_order_relaxed);
+  }
+
   // The floor of cleaning rises geometrically with its urgency.
   double GetFloorRate(IoClass io_class) const {
     const double rate = kFloorRates[static_cast<size_t>(io_class)];
-    return io_class == IoClass::kCleaning ? rate * std::pow(kMaxSharedRate / rate, urgency_) : rate;
+    return io_class == IoClass::kCleaning
+               ? rate * std::pow(io::LookupMonitor::kMaxBackgroundRate / rate, urgency_)
+               : rate;
   }
 
   // Issues the next `max_bytes` at most of the first operation in the queue.
@@ -236,11 +302,8 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     ++operation->piece_count;
     ++state.piece_count;
     state.cost_bytes += cost_bytes;
-    if (operation->io_class == IoClass::kLookup) {
-      device_.lookup_count.fetch_add(1, std::memory_order_relaxed);
-      if (state.piece_count == 1) device_.lookup_core_count.fetch_add(1, std::memory_order_relaxed);
-      device_.pacing_end_time.store(piece->start_time + kLookupIdleTimeout,
-                                    std::memory_order_relaxed);
+    if (IsLookup(operation->io_class)) {
+      monitor_.RecordLookupStart(piece->start_time, operation->io_class == IoClass::kBulkLookup);
     } else if (operation->io_class == IoClass::kCommit) {
       device_.commit_count.fetch_add(1, std::memory_order_relaxed);
     }
@@ -254,13 +317,8 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     --operation->piece_count;
     --state.piece_count;
     state.cost_bytes -= piece->cost_bytes;
-    if (io_class == IoClass::kLookup) {
-      device_.lookup_count.fetch_sub(1, std::memory_order_relaxed);
-      if (state.piece_count == 0) device_.lookup_core_count.fetch_sub(1, std::memory_order_relaxed);
-      RecordLookupLatency(loop_.GetTime() - piece->start_time);
-    } else if (io_class == IoClass::kCommit) {
-      device_.commit_count.fetch_sub(1, std::memory_order_relaxed);
-    }
+    if (operation->destination != nullptr && status.ok()) RecordRead(io_class, piece->start_time);
+    if (io_class == IoClass::kCommit) device_.commit_count.fetch_sub(1, std::memory_order_relaxed);
     piece_pool_.Recycle(pieces_, piece);
     operation->status.Update(status);
 
@@ -274,26 +332,72 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
       loop_.Sync(operation->file, BeginPiece(operation, kMinCostBytes));
       return;
     }
+    if (!operation->status.ok() && operation->destination != nullptr &&
+        operation->retry_count < kReadRetryDelays.size()) {
+      return ScheduleReadRetry(operation);
+    }
+    const io::WorkClass work_class = GetWorkClass(operation->io_class);
+    if (work_class == io::WorkClass::kRead) return RunCallback(issued_operations_, operation);
+    std::list<Operation>& queue = completed_operations_[static_cast<size_t>(work_class)];
+    queue.splice(queue.end(), issued_operations_, operation);
+    completion_call_.Schedule(work_class);
+  }
+
+  void RunCallbacks(io::WorkClass work_class) {
+    std::list<Operation>& queue = completed_operations_[static_cast<size_t>(work_class)];
+    do {
+      RunCallback(queue, queue.begin());
+    } while (!queue.empty() && !loop_.GetScheduler().ShouldYield());
+    if (!queue.empty()) completion_call_.Schedule(work_class);
+  }
+
+  void RunCallback(std::list<Operation>& list, OperationIterator operation) {
     io::IoCallback on_done = std::move(operation->on_done);
     absl::Status status = std::move(operation->status);
-    operation_pool_.Recycle(issued_operations_, operation);
+    operation_pool_.Recycle(list, operation);
     on_done(std::move(status));
   }
 
-  void RecordLookupLatency(Duration latency) {
-    const double factor =
-        latency > device_.limits.lookup_latency ? kSlowLookupFactor : kFastLookupFactor;
-    const double rate = device_.shared_rate.load(std::memory_order_relaxed) * factor;
-    device_.shared_rate.store(std::clamp(rate, kMinSharedRate, kMaxSharedRate),
-                              std::memory_order_relaxed);
+  void RecordRead(IoClass io_class, Instant start_time) {
+    const Instant now = loop_.GetTime();
+    const Duration latency = now - start_time;
+    monitor_.RecordReadLatency(latency);
+    if (!IsLookup(io_class)) return;
+    monitor_.RecordLookupLatency(latency);
+    mean_lookup_latency_ += (latency - mean_lookup_latency_) / kLatencyAveragingCount;
+    const bool is_limited = !GetState(io_class).queue.empty();
+    if (is_limited) monitor_.SampleCores(now);
+    if (is_limited && io_class == IoClass::kLookup) RecordCongestion(now);
+    GetDepthController(io_class).RecordRead(latency, GetTargetLatency(io_class), is_limited);
+  }
+
+  io::DepthController& GetDepthController(IoClass io_class) {
+    if (io_class == IoClass::kLookup) return small_depth_;
+    return monitor_.HasSmallLookups() ? paced_bulk_depth_ : bulk_depth_;
+  }
+
+  Duration GetTargetLatency(IoClass io_class) const {
+    const Duration limit = monitor_.GetLatencyLimit();
+    if (io_class == IoClass::kBulkLookup && monitor_.HasSmallLookups()) return limit / 2;
+    // The device's peak rate takes a queue in which a commit would wait for too long.
+    return device_.commit_count.load(std::memory_order_relaxed) > 0 ? 2 * limit : 4 * limit;
   }
 
   io::EventLoop& loop_;
-  io::DiskSaturationListener* saturation_listener_;  // Null for a simulated loop.
   DeviceState& device_;
+  io::LookupMonitor monitor_;
+  io::DepthController small_depth_;
+  io::DepthController bulk_depth_;
+  // Beside small lookups. A burst that fits a depth never lowers it, so this one starts low.
+  io::DepthController paced_bulk_depth_{io::DepthController::kMinDepth};
+  Duration mean_lookup_latency_{};
   std::unique_ptr<io::Timer> timer_;
   std::array<ClassState, kClassCount> classes_;
   std::list<Operation> issued_operations_;
+  // Their callbacks wait for the turn of their io::WorkClass.
+  std::array<std::list<Operation>, io::kWorkClassCount> completed_operations_;
+  io::DeferredCall completion_call_{loop_,
+                                    [this](io::WorkClass work_class) { RunCallbacks(work_class); }};
   std::list<Piece> pieces_;  // In the device, oldest first.
   ListPool<Operation> operation_pool_;
   ListPool<Piece> piece_pool_;
@@ -303,8 +407,8 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
 
 class SharedDeviceScheduler final : public DeviceScheduler {
  public:
-  SharedDeviceScheduler(std::span<io::EventLoop* const> loops, const DeviceLimits& limits)
-      : device_{.limits = limits} {
+  explicit SharedDeviceScheduler(std::span<io::EventLoop* const> loops)
+      : device_{.activities = std::vector<io::LookupActivity>(loops.size())} {
     for (io::EventLoop* const loop : loops) {
       schedulers_.push_back(std::make_unique<CoreScheduler>(*loop, device_));
     }
@@ -319,9 +423,15 @@ class SharedDeviceScheduler final : public DeviceScheduler {
 
 }  // namespace
 
-std::unique_ptr<DeviceScheduler> DeviceScheduler::Create(std::span<io::EventLoop* const> loops,
-                                                         const DeviceLimits& limits) {
-  return std::make_unique<SharedDeviceScheduler>(loops, limits);
+io::WorkClass GetWorkClass(IoClass io_class) {
+  if (IsLookup(io_class)) return io::WorkClass::kRead;
+  // Writers wait for the cleaner, which paces itself by their rate.
+  if (io_class == IoClass::kCommit || io_class == IoClass::kCleaning) return io::WorkClass::kCommit;
+  return io_class <= IoClass::kCatchUp ? io::WorkClass::kTransfer : io::WorkClass::kMaintenance;
+}
+
+std::unique_ptr<DeviceScheduler> DeviceScheduler::Create(std::span<io::EventLoop* const> loops) {
+  return std::make_unique<SharedDeviceScheduler>(loops);
 }
 
 }  // namespace slotkv::storage

@@ -4,19 +4,24 @@
 #include <memory>
 #include <span>
 
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 
 namespace slotkv::storage {
 
 // In order of priority. Each class has a floor, so none starves.
 enum class IoClass : uint8_t {
   kLookup,
+  kBulkLookup,  // Of a large batch or a large value.
   kCommit,
-  kCatchUp,   // Retained log reads and slot copies.
+  kRejoin,    // Retained log reads, and copies that a slot with two voters or a write waits for.
+  kCatchUp,   // Other copies and internal scans.
   kCleaning,  // Also footers and the pre-writing of segments.
   kScan,      // For clients.
   kScrub,
 };
+
+// Returns the class of the tasks that prepare and complete operations of `io_class`.
+io::WorkClass GetWorkClass(IoClass io_class);
 
 // The part of the device's budget that one core spends. The operations are those of io::EventLoop.
 // Those of the background classes are split into small pieces and paced by the lookup latency that
@@ -27,10 +32,15 @@ class IoScheduler {
  public:
   virtual ~IoScheduler() = default;
 
+  // Retries a failed read three times within about 250 ms, since callers treat a failure as damage.
   virtual void Read(IoClass io_class, io::FileHandle file, uint64_t offset, std::span<char> buffer,
                     io::IoCallback on_done) = 0;
   virtual void Write(IoClass io_class, io::FileHandle file, uint64_t offset,
                      std::span<const char> buffer, io::WriteMode mode, io::IoCallback on_done) = 0;
+  // These transfer no data, so they are not paced. They count for GetOldestOperationAge().
+  virtual void Sync(IoClass io_class, io::FileHandle file, io::IoCallback on_done) = 0;
+  virtual void Allocate(IoClass io_class, io::FileHandle file, uint64_t offset, uint64_t size,
+                        io::IoCallback on_done) = 0;
 
   // Sets how short of free space `partition_index` is, from 0 to 1. The highest urgency of a core's
   // partitions raises the floor of kCleaning; at 1, cleaning is not paced.
@@ -40,21 +50,10 @@ class IoScheduler {
   virtual Duration GetOldestOperationAge() const = 0;
 };
 
-// The defaults suit a device that completes about 100,000 small reads per second.
-struct DeviceLimits {
-  // The lookups of all cores in the device. More would add latency but hardly any throughput.
-  uint32_t lookup_depth = 96;
-  // Replaces `lookup_depth` while a commit is in the device, which would otherwise starve it.
-  uint32_t lookup_depth_during_commit = 48;
-  // Background I/O slows down, to its floors, while over 1% of lookups spend longer in the device.
-  Duration lookup_latency = std::chrono::microseconds(500);
-};
-
 // The schedulers of all cores and the state that they share.
 class DeviceScheduler {
  public:
-  static std::unique_ptr<DeviceScheduler> Create(std::span<io::EventLoop* const> loops,
-                                                 const DeviceLimits& limits = {});
+  static std::unique_ptr<DeviceScheduler> Create(std::span<io::EventLoop* const> loops);
   virtual ~DeviceScheduler() = default;
 
   virtual IoScheduler& GetScheduler(LoopIndex core) = 0;

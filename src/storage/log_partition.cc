@@ -4,6 +4,11 @@
 #include "base/prefetch.h"
 
 namespace slotkv::storage {
+namespace {
+
+constexpr size_t kMaxPrefetchedEntryCount = 8;  // Of one slot.
+
+}  // namespace
 
 LogPartition::LogPartition(const PartitionEnvironment& environment, io::FileSystem& file_system,
                            Duration scrub_period)
@@ -11,6 +16,7 @@ LogPartition::LogPartition(const PartitionEnvironment& environment, io::FileSyst
       file_system_(file_system),
       scrubber_(context_, segments_, slots_, reader_, scrub_period) {
   context_.poll_timer = context_.loop.CreateTimer([this] { Poll(); });
+  context_.on_corrupt_record = std::bind_front(&DamageTable::AddCorruptRecord, &damage_);
 }
 
 void LogPartition::Recover(PartitionListener& listener,
@@ -25,6 +31,8 @@ void LogPartition::Recover(PartitionListener& listener,
           context_.on_failure = [this](const absl::Status& status) {
             context_.listener->OnFailure(status);
           };
+          log_reader_.Start();
+          damage_.Start();
           cleaner_.Start();
           scrubber_.Start();
           context_.SchedulePoll();
@@ -37,14 +45,28 @@ void LogPartition::Poll() {
   if (recovery_ || context_.has_failed) return;
   cleaner_.Poll();
   writer_.Poll();
+  damage_.Poll();
+  SwitchSegmentIfRequested();
   const double growth_urgency = space_.GetGrowthUrgency();
   if (growth_urgency > 0) preparer_.PrepareSegments();
   preparer_.Poll(writer_.IsWriting());
-  sealer_.Poll(cleaner_.IsStarved() || !segments_.damaged_segments.empty());
+  sealer_.Poll(cleaner_.IsStarved() || !segments_.damaged_segments.empty() ||
+               damage_.GetCorruptReplayOrdinal() != 0);
   const double cleaning_urgency = cleaner_.IsWorking() ? space_.GetCleaningUrgency() : 0;
   context_.scheduler.SetCleaningUrgency(context_.partition_index,
                                         std::max(cleaning_urgency, growth_urgency));
   admission_.NotifyWriters();
+}
+
+void LogPartition::SwitchSegmentIfRequested() {
+  const SegmentOrdinal ordinal =
+      std::max(scrubber_.GetAwaitedOrdinal(), damage_.GetCorruptReplayOrdinal());
+  if (ordinal == 0 || segments_.unsealed_log.empty()) return;
+  // The rest of the segment is unusable until it has been cleaned.
+  if (segments_.GetOrdinal(segments_.unsealed_log.back()) == ordinal &&
+      space_.GetHeadroom() >= context_.geometry.segment_bytes) {
+    writer_.SwitchSegmentIfIdle();
+  }
 }
 
 SlotLogState LogPartition::GetLogState(SlotId slot) const {
@@ -69,31 +91,34 @@ void LogPartition::Append(SlotId slot, const protocol::LogEntry& entry) {
                context_.geometry.GetRecordLimit());
   slots_.DiscardEntries(state, sequence);
   state.AddEntry(std::move(pending));
-  writer_.QueueEntry(state);
+  writer_.QueueEntry(state, entry.mutations);
 }
 
 protocol::LogEntry LogPartition::GetUncommittedEntry(SlotId slot, Sequence sequence) const {
   const SlotState* const state = slots_.Find(slot);
   const PendingEntry* const entry = state == nullptr ? nullptr : state->FindUncommitted(sequence);
   SLOTKV_CHECK(entry != nullptr, "slot {} has no uncommitted sequence {}", slot, sequence);
-  return {entry->position, entry->request, entry->GetMutations()};
+  return entry->GetLogEntry();
 }
 
 void LogPartition::Prefetch(SlotId slot, PrefetchStage stage) const {
   const SlotState* const state = slots_.Find(slot);
   if (stage == PrefetchStage::kLogState) return PrefetchObject(state);
   if (state == nullptr || state->durable_count == 0) return;
-  const PendingEntry& first = *state->GetUncommitted().front();
   if (stage == PrefetchStage::kEntry) {
-    return PrefetchBytes(&first, sizeof(first) + kCacheLineBytes / 2);
+    PrefetchObject<Access::kWrite>(&slots_.GetRetainedChain(*state));
   }
-  if (stage == PrefetchStage::kValues) {
-    return PrefetchBuffer(first.GetMutations().data(), first.size);
+  const size_t entry_count = std::min<size_t>(state->durable_count, kMaxPrefetchedEntryCount);
+  for (const auto& entry : state->GetUncommitted().first(entry_count)) {
+    if (stage == PrefetchStage::kEntry) {
+      PrefetchBytes(entry.get(), sizeof(PendingEntry) + kCacheLineBytes / 2);
+    } else {
+      contents_.PrefetchKeys({slot}, entry->GetMutations());
+    }
   }
-  contents_.PrefetchKeys({slot}, first.GetMutations());
 }
 
-uint32_t LogPartition::CommitNextEntry(SlotId slot, bool should_cache, Instant write_time) {
+uint32_t LogPartition::CommitNextEntry(SlotId slot, CachePriority priority, Instant write_time) {
   SlotState& state = slots_.GetOrCreate(slot);
   SLOTKV_CHECK(state.durable_count > 0, "slot {} has no durable entry after sequence {}", slot,
                state.committed.sequence);
@@ -104,29 +129,40 @@ uint32_t LogPartition::CommitNextEntry(SlotId slot, bool should_cache, Instant w
   ByteReader reader(entry.GetMutations());
   for (const Location& frame : entry.placement) {
     for (uint64_t offset = frame.offset + sizeof(FrameHeader);
-         offset < frame.offset + frame.size;) {
+         offset < frame.offset + frame.size && !reader.IsAtEnd();) {
       const protocol::Mutation mutation = protocol::ReadMutation(reader);
       const Location location{offset, GetRecordSize(mutation)};
-      deleted_count += contents_.ApplyRecord({slot}, state.generation, mutation, location,
-                                             should_cache, write_time);
+      deleted_count +=
+          contents_.ApplyRecord({slot}, state.generation, mutation, location, priority, write_time);
       offset += location.size;
     }
   }
   if (is_multi_key) context_.index.EndAtomicUpdate(slot);
+  if (state.has_corrupt_records) damage_.RemoveOverwrittenRecords(state, entry.GetMutations());
 
-  if (entry.placement.size() == 1) {
-    const Location frame = entry.placement.front();
-    retained_.Add(state.retained, entry.position.sequence,
-                  {frame, segments_.GetOrdinal(context_.geometry.GetSegmentIndex(frame.offset))});
+  RetainedLog::Entry fragments;
+  for (const Location& frame : entry.placement) {
+    fragments.push_back(
+        {frame, segments_.GetOrdinal(context_.geometry.GetSegmentIndex(frame.offset))});
   }
+  retained_.Add(slots_.GetRetainedChain(state), entry.position.sequence, fragments);
   slots_.RemoveFirstEntry(state);
   writer_.QueueMark(state);
   return deleted_count;
 }
 
+void LogPartition::WarmCache(const std::bitset<kSlotCount>& serving_slots) {
+  uint64_t serving_bytes = 0;
+  for (const SlotState& state : slots_.GetStates()) {
+    if (serving_slots[state.slot]) serving_bytes += GetSpaceUsage(state.slot).slot.disk_bytes;
+  }
+  warmer_.Start(serving_slots, serving_bytes);
+}
+
 void LogPartition::BeginCopy(SlotId slot) {
   AbortCopy(slot);
   slots_.GetOrCreate(slot).copy_generation = ++segments_.header.last_generation;
+  context_.index.CreateStagingTable(slot);
 }
 
 void LogPartition::AppendToCopy(SlotId slot, std::string_view mutations) {
@@ -135,14 +171,21 @@ void LogPartition::AppendToCopy(SlotId slot, std::string_view mutations) {
 }
 
 void LogPartition::AbortCopy(SlotId slot) {
-  if (std::exchange(slots_.GetOrCreate(slot).copy_generation, 0) != 0) {
+  SlotState& state = slots_.GetOrCreate(slot);
+  if (std::exchange(state.copy_generation, 0) != 0) {
     contents_.DropTable({slot, TableKind::kStaging});
+    damage_.RemoveEndedGenerations(state);
   }
 }
 
 void LogPartition::InstallCopy(SlotId slot, LogPosition position, uint64_t max_timestamp_ms,
                                Callback<void()> on_done) {
-  writer_.QueueInstall(GetStateWithCopy(slot), position, max_timestamp_ms, std::move(on_done));
+  SlotState& state = GetStateWithCopy(slot);
+  writer_.QueueInstall(state, position, max_timestamp_ms,
+                       [this, &state, on_done = std::move(on_done)]() mutable {
+                         damage_.RemoveEndedGenerations(state);
+                         on_done();
+                       });
 }
 
 void LogPartition::DropSlot(SlotId slot) {
@@ -151,6 +194,7 @@ void LogPartition::DropSlot(SlotId slot) {
   if (state.generation == 0) return;
   slots_.ResetLog(state, 0, {});
   contents_.DropTable({slot});
+  damage_.RemoveEndedGenerations(state);
   writer_.QueueMark(state);
 }
 

@@ -2,11 +2,15 @@
 
 #include <memory>
 
-#include "storage/admission_control.h"
-#include "storage/record_source.h"
-#include "storage/recovery.h"
-#include "storage/scrubber.h"
-#include "storage/slot_reader.h"
+#include "storage/cleaner/scrubber.h"
+#include "storage/damage_table.h"
+#include "storage/log/admission_control.h"
+#include "storage/read/cache_warmer.h"
+#include "storage/read/log_reader.h"
+#include "storage/read/put_reader.h"
+#include "storage/read/record_source.h"
+#include "storage/read/slot_reader.h"
+#include "storage/recovery/recovery.h"
 
 namespace slotkv::storage {
 
@@ -24,6 +28,7 @@ class LogPartition final : public Partition, public RecordSource {
     return admission_.CheckAdmission(slot, mutations, origin);
   }
   Pressure GetPressure() const override { return admission_.GetPressure(); }
+  SpaceUsage GetSpaceUsage(SlotId slot) const override { return contents_.GetSpaceUsage(slot); }
   bool AddsKeys(SlotId slot, std::string_view mutations) const override {
     return admission_.AddsKeys(slot, mutations);
   }
@@ -31,11 +36,21 @@ class LogPartition final : public Partition, public RecordSource {
   void Append(SlotId slot, const protocol::LogEntry& entry) override;
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
   void Prefetch(SlotId slot, PrefetchStage stage) const override;
-  uint32_t CommitNextEntry(SlotId slot, bool should_cache, Instant write_time) override;
+  uint32_t CommitNextEntry(SlotId slot, CachePriority priority, Instant write_time) override;
 
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                            Callback<void(std::span<const protocol::LogEntry>)> on_done) override {
     slot_reader_.ReadRetainedEntries(slot, first_sequence, max_bytes, std::move(on_done));
+  }
+  std::optional<LogCursor> FindLogCursor(SlotId slot, Sequence sequence) const override {
+    return log_reader_.FindLogCursor(slot, sequence);
+  }
+  LogCursor GetRetainedLogCursor() const override { return log_reader_.GetRetainedLogCursor(); }
+  uint64_t CountLogBytes(LogCursor cursor) const override {
+    return log_reader_.CountLogBytes(cursor);
+  }
+  void ReadLog(LogCursor cursor, LogCallback on_done) override {
+    log_reader_.ReadLog(cursor, std::move(on_done));
   }
   void ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source, ScanCallback on_done) override {
     slot_reader_.ScanSlot(slot, cursor, source, std::move(on_done));
@@ -45,12 +60,25 @@ class LogPartition final : public Partition, public RecordSource {
     slot_reader_.QuerySlot(slot, cursor, query, std::move(on_done));
   }
   uint64_t GetScanOrderId() const override { return slot_reader_.GetScanOrderId(); }
+  void WarmCache(const std::bitset<kSlotCount>& serving_slots) override;
   void ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,
                           std::string& puts) const override {
     context_.index.ExportCachedValues(slot, cursor, max_bytes, puts);
   }
   void ImportCachedValues(SlotId slot, std::string_view puts) override {
     context_.index.ImportCachedValues(slot, puts);
+  }
+
+  bool IsDamaged(SlotId slot) const override { return damage_.IsDamaged(slot); }
+  std::span<const CorruptRecord> ListCorruptRecords(SlotId slot) const override {
+    return damage_.ListCorruptRecords(slot);
+  }
+  const CorruptRecord* FindCorruptRecord(SlotId slot, std::string_view key) const override {
+    return damage_.FindCorruptRecord(slot, key);
+  }
+  void ReadCurrentPut(SlotId slot, std::string_view key,
+                      Callback<void(std::string_view)> on_done) override {
+    storage::ReadCurrentPut(context_, segments_, reader_, slot, key, std::move(on_done));
   }
 
   void BeginCopy(SlotId slot) override;
@@ -72,6 +100,8 @@ class LogPartition final : public Partition, public RecordSource {
 
  private:
   void Poll();
+  // Ends the log's current segment early if it is due for scrubbing or has a corrupt record.
+  void SwitchSegmentIfRequested();
   SlotState& GetStateWithCopy(SlotId slot);
 
   PartitionContext context_;
@@ -79,17 +109,19 @@ class LogPartition final : public Partition, public RecordSource {
   SegmentTable segments_{context_};
   SlotTable slots_{context_, segments_};
   Contents contents_{context_, segments_};
-  RetainedLog retained_{context_.budget.retained_entry_count};
+  RetainedLog retained_{context_.budget.retained_entry_count, context_.geometry};
   SegmentPreparer preparer_{context_, segments_};
   SpaceBudget space_{context_, segments_, slots_, preparer_};
   LogWriter writer_{context_, segments_, slots_, contents_};
   LogSealer sealer_{context_, segments_, slots_, writer_, space_};
   ExtentReader reader_{context_, segments_};
   SlotReader slot_reader_{context_, segments_, slots_, retained_, reader_};
+  LogReader log_reader_{context_, segments_, slots_, retained_, reader_};
+  DamageTable damage_{context_, segments_, slots_, writer_, slot_reader_};
   Cleaner cleaner_{context_, segments_, slots_, contents_, writer_, reader_, space_};
-  AdmissionControl admission_{context_, file_system_, slots_,   contents_,
-                              writer_,  sealer_,      cleaner_, space_};
+  AdmissionControl admission_{context_, slots_, contents_, writer_, sealer_, cleaner_, space_};
   Scrubber scrubber_;
+  CacheWarmer warmer_{context_, segments_, slots_, reader_};
   std::unique_ptr<Recovery> recovery_;
 };
 

@@ -11,6 +11,7 @@
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 
+#include <bitset>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -20,7 +21,8 @@
 #include "base/types.h"
 #include "protocol/mutation.h"
 #include "storage/index/index.h"
-#include "storage/scan_query.h"
+#include "storage/read/scan_query.h"
+#include "storage/space_usage.h"
 
 namespace slotkv::storage {
 
@@ -36,7 +38,7 @@ enum class WriteOrigin : uint8_t {
   kLeader,
   kFollower,
   // A slot is unavailable until this write is accepted, so it may use the space beyond the capacity
-  // that keeps cleaning efficient.
+  // that keeps cleaning efficient, and exceed the memory limit of uncommitted entries.
   kPendingVoter,
 };
 
@@ -58,9 +60,31 @@ struct Pressure {
   bool operator==(const Pressure&) const = default;
 };
 
-// GetLogState() and Append() need the first stage, CommitNextEntry() the next two, and caching the
-// last.
-enum class PrefetchStage : uint8_t { kLogState, kEntry, kIndex, kValues };
+// GetLogState() and Append() need the first stage, and CommitNextEntry() all.
+enum class PrefetchStage : uint8_t { kLogState, kEntry, kIndex };
+
+// A live record that is unreadable. Its key stays in the index, so that it never reads as absent.
+struct CorruptRecord {
+  IndexKey key;
+  Sequence sequence = 0;  // No committed entry after this one has changed the key.
+};
+
+// A position in the partition's log, for Partition::ReadLog(). The default is its beginning.
+struct LogCursor {
+  uint64_t address = 0;
+  uint32_t batch_bytes = 0;  // The size of the group commit at `address`, or zero if unknown.
+};
+
+struct SlotEntry {
+  SlotId slot = 0;
+  protocol::LogEntry entry;
+};
+
+struct LogReadResult {
+  std::span<const SlotEntry> entries;  // Valid during the callback.
+  LogCursor next_cursor;
+  uint64_t byte_count = 0;  // The size of the read. Zero at the end of the log, or after an error.
+};
 
 class PartitionListener {
  public:
@@ -70,8 +94,7 @@ class PartitionListener {
   virtual void OnDurable(std::span<const SlotId> slots) = 0;
   // A write that got kBusy may now be admitted.
   virtual void OnWritable() = 0;
-  // A live record of `slot` is corrupt. It is kept, unreadable, until it is overwritten or the slot
-  // is replaced by a copy or dropped. Each later detection repeats the call.
+  // Partition::IsDamaged() has become true for `slot`. Each later detection repeats the call.
   virtual void OnDamage(SlotId slot) = 0;
   // A write or sync has failed. Nothing becomes durable any more.
   virtual void OnFailure(const absl::Status& status) = 0;
@@ -80,6 +103,7 @@ class PartitionListener {
 struct RecoveryReport {
   struct Request {
     SlotId slot;
+    protocol::EntryType type;
     protocol::RequestId id;
   };
 
@@ -97,6 +121,7 @@ struct PartitionStats {
   Counter live_bytes;
   Counter used_bytes;  // In segments that are not free.
   Counter capacity_bytes;
+  Counter follower_memory_bytes;  // For uncommitted entries, beyond what clients' writes can take.
   Counter appended_bytes;
   Counter padding_bytes;
   Counter cleaner_written_bytes;
@@ -107,6 +132,8 @@ struct PartitionStats {
   Counter scrub_pass_count;
   Counter cleaner_debt_bytes;  // By how much the headroom is below its target.
   Counter cleaner_urgency_percent;
+  Counter is_file_system_full;  // 1 while the file cannot grow for that reason.
+  Counter is_cache_warm;        // 1 once Partition::WarmCache() has finished.
 };
 
 class Partition {
@@ -120,9 +147,11 @@ class Partition {
 
   virtual SlotLogState GetLogState(SlotId slot) const = 0;
 
-  // Returns whether Append() or AppendToCopy() may be called now with `mutations`.
+  // Returns whether Append() or AppendToCopy() may be called now with `mutations`. The start of an
+  // epoch needs no admission, since a reconfiguration needs it to commit anything and so make room.
   virtual Admission CheckAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin) = 0;
   virtual Pressure GetPressure() const = 0;
+  virtual SpaceUsage GetSpaceUsage(SlotId slot) const = 0;
   // Returns whether `mutations` put a key that the committed contents of `slot` lack.
   virtual bool AddsKeys(SlotId slot, std::string_view mutations) const = 0;
 
@@ -143,15 +172,26 @@ class Partition {
   // keys it deleted that had not expired by `write_time`, or by now if that is earlier. The commit
   // becomes durable within about 100 ms.
   // Requires: committed.sequence < durable_sequence.
-  virtual uint32_t CommitNextEntry(SlotId slot, bool should_cache,
+  virtual uint32_t CommitNextEntry(SlotId slot, CachePriority priority,
                                    Instant write_time = Instant::max()) = 0;
 
   // Reads consecutive committed entries from `first_sequence` on: at least one, and about
   // `max_bytes` at most. They are valid during `on_done`. It gets none if the first is no longer
-  // retained, or if the slot was replaced or dropped meanwhile. An entry that exceeds one group
-  // commit (about 1 MiB on disk) is never retained.
+  // retained, or if the slot was replaced or dropped meanwhile.
   virtual void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                                    Callback<void(std::span<const protocol::LogEntry>)> on_done) = 0;
+
+  // Returns a cursor at or shortly before the entry `sequence` of `slot`, if that is retained.
+  virtual std::optional<LogCursor> FindLogCursor(SlotId slot, Sequence sequence) const = 0;
+  // Returns the same for the oldest retained entry of any slot.
+  virtual LogCursor GetRetainedLogCursor() const = 0;
+  // Returns the size of the log from `cursor` on.
+  virtual uint64_t CountLogBytes(LogCursor cursor) const = 0;
+  // Reads about 128 KiB of the log, retained or not. `on_done` gets committed entries of any slot.
+  // A slot's sequences increase, but can have gaps: an entry is omitted if it has been cleaned,
+  // precedes the recovery, spans group commits, or has the sequence of a discarded one.
+  using LogCallback = Callback<void(const LogReadResult&)>;
+  virtual void ReadLog(LogCursor cursor, LogCallback on_done) = 0;
 
   // Reads the next part of the committed contents of `slot`, as puts of at most kMaxEntryBytes in
   // total and typically 16 KiB. Each value was current at some time during the call. `on_done` gets
@@ -169,10 +209,27 @@ class Partition {
   // share. Never zero. Threads: any.
   virtual uint64_t GetScanOrderId() const = 0;
 
+  // Starts reading the recovered records into the cache, as far as it has room. Those of
+  // `serving_slots` get CachePriority::kServing. Call it once.
+  virtual void WarmCache(const std::bitset<kSlotCount>& serving_slots) = 0;
   // See the methods of PartitionIndex with these names.
   virtual void ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,
                                   std::string& puts) const = 0;
   virtual void ImportCachedValues(SlotId slot, std::string_view puts) = 0;
+
+  // Returns whether `slot`, or its unfinished copy, has a corrupt record or depends on a corrupt
+  // footer. That lasts, also across a restart, until the records are overwritten or deleted, or the
+  // slot is replaced by an intact copy or dropped.
+  virtual bool IsDamaged(SlotId slot) const = 0;
+  // Returns up to 16 corrupt records of `slot`. Any others follow once these are overwritten. Both
+  // results are valid until the next non-const call.
+  virtual std::span<const CorruptRecord> ListCorruptRecords(SlotId slot) const = 0;
+  // Returns the one of these that has `key`, or null.
+  virtual const CorruptRecord* FindCorruptRecord(SlotId slot, std::string_view key) const = 0;
+  // Reads the encoded put that is the committed state of `key` when `on_done` is called. `on_done`
+  // gets no bytes if the key is absent, has changed during the read, or has a corrupt record.
+  virtual void ReadCurrentPut(SlotId slot, std::string_view key,
+                              Callback<void(std::string_view put)> on_done) = 0;
 
   // A copy replaces a slot. Until it is installed it is invisible, also after a crash, and the
   // slot's log and contents are unchanged. BeginCopy() discards an unfinished copy.

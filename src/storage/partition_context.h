@@ -6,10 +6,12 @@
 #include <memory>
 #include <span>
 
-#include "io/event_loop.h"
+#include "base/huge_page_memory.h"
+#include "io/loop/event_loop.h"
+#include "io/loop/scheduler.h"
 #include "protocol/slot_hash.h"
 #include "storage/direct_buffer_pool.h"
-#include "storage/geometry.h"
+#include "storage/format/geometry.h"
 #include "storage/io_scheduler.h"
 #include "storage/partition.h"
 
@@ -29,21 +31,28 @@ struct PartitionEnvironment {
   Geometry geometry;
   MemoryBudget budget;
   io::FileHandle file;
-  bool should_pace_writes;
-  std::function<uint64_t()> get_lookup_count;  // Returns the total of the owner core.
 };
 
 // What all components of one partition share. Threads: the owner core only.
 struct PartitionContext : PartitionEnvironment {
   DirectBufferPool buffers{geometry, budget};
+  HugePageMemory write_memory{budget.write_memory_bytes};  // For the tables that each write visits.
   PartitionStats stats;
   PartitionListener* listener = nullptr;
   Callback<void(const absl::Status&)> on_failure;
+  std::function<void(TableId, const IndexKey&, Location)> on_corrupt_record;
   bool has_failed = false;
-  // Polls every component, so that they need not know who waits for the changes they make.
+  // Polls every component after a change of the segments or of the free space.
   std::unique_ptr<io::Timer> poll_timer;
+  bool is_progress_awaited = false;
 
   void SchedulePoll() const { poll_timer->Start(Duration::zero()); }
+  // A group commit or a step of the cleaner is too frequent to cause a poll by itself. It calls
+  // ReportProgress(), and a component that waits for one calls AwaitProgress().
+  void AwaitProgress() { is_progress_awaited = true; }
+  void ReportProgress() {
+    if (std::exchange(is_progress_awaited, false)) SchedulePoll();
+  }
 
   // Returns whether the partition can go on after a write that ended with `status`.
   bool CheckWriteStatus(const absl::Status& status) {
@@ -51,23 +60,19 @@ struct PartitionContext : PartitionEnvironment {
     return !has_failed;
   }
 
+  bool ShouldYield() const { return loop.GetScheduler().ShouldYield(); }
+
   bool OwnsSlot(SlotId slot) const {
     return protocol::GetPartitionIndex(slot, geometry.partition_count) == partition_index;
   }
 
-  // Retries a failed read, because the caller treats its failure as damage.
-  void Read(IoClass io_class, uint64_t offset, std::span<char> buffer, io::IoCallback on_done,
-            int retry_count = 2) {
-    scheduler.Read(io_class, file, offset, buffer,
-                   [=, this, on_done = std::move(on_done)](const absl::Status& status) mutable {
-                     if (status.ok() || retry_count == 0) return on_done(status);
-                     Read(io_class, offset, buffer, std::move(on_done), retry_count - 1);
-                   });
+  void Read(IoClass io_class, uint64_t offset, std::span<char> buffer, io::IoCallback on_done) {
+    scheduler.Read(io_class, file, offset, buffer, std::move(on_done));
   }
 
-  // Tells the listener that the record at `location` is corrupt, if the index still refers to it.
+  // Reports that the record at `location` is corrupt, if the index still refers to it.
   void ReportDamage(TableId table, const IndexKey& key, Location location) const {
-    if (index.Find(table, key) == location) listener->OnDamage(table.slot);
+    if (index.Find(table, key) == location) on_corrupt_record(table, key, location);
   }
 };
 

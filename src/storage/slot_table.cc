@@ -14,13 +14,18 @@ size_t GetMaxSlotCount(size_t partition_count) {
 SlotTable::SlotTable(PartitionContext& context, SegmentTable& segments)
     : context_(context),
       segments_(segments),
-      pool_(2 * context.budget.uncommitted_bytes),
-      positions_(kSlotCount) {
+      pool_(context.budget.entry_region_bytes, 2 * context.budget.uncommitted_bytes,
+            context.write_memory.GetResource()),
+      positions_(kSlotCount, context.write_memory.GetResource()),
+      states_(context.write_memory.GetResource()),
+      retained_chains_(context.write_memory.GetResource()) {
   states_.reserve(GetMaxSlotCount(context.geometry.partition_count));
+  retained_chains_.reserve(states_.capacity());
 }
 
 size_t SlotTable::GetMemoryBytes(size_t partition_count) {
-  return kSlotCount * sizeof(uint16_t) + GetMaxSlotCount(partition_count) * sizeof(SlotState);
+  return kSlotCount * sizeof(uint16_t) +
+         GetMaxSlotCount(partition_count) * (sizeof(SlotState) + sizeof(RetainedLog::Chain));
 }
 
 SlotState& SlotTable::GetOrCreate(SlotId slot) {
@@ -28,6 +33,7 @@ SlotState& SlotTable::GetOrCreate(SlotId slot) {
     SLOTKV_CHECK(context_.OwnsSlot(slot), "slot {} does not belong to partition {}", slot,
                  context_.partition_index);
     states_.push_back({.slot = slot});
+    retained_chains_.emplace_back();
     positions_[slot] = states_.size();
   }
   return states_[positions_[slot] - 1];
@@ -72,6 +78,8 @@ void SlotTable::RemoveFirstEntry(SlotState& state) {
 void SlotTable::DiscardEntries(SlotState& state, Sequence first_sequence) {
   if (state.GetLastSequence() < first_sequence) return;
   max_discarded_id_ = std::max(max_discarded_id_, state.entries.back()->id);
+  Sequence& max_sequence = max_discarded_sequences_[state.slot];
+  max_sequence = std::max(max_sequence, state.GetLastSequence());
   while (state.GetLastSequence() >= first_sequence) {
     ReleaseEntry(std::move(state.entries.back()));
     state.entries.pop_back();
@@ -81,9 +89,10 @@ void SlotTable::DiscardEntries(SlotState& state, Sequence first_sequence) {
 
 void SlotTable::ResetLog(SlotState& state, ReplicaGeneration generation, LogPosition committed) {
   DiscardEntries(state, state.committed.sequence + 1);
+  max_discarded_sequences_.erase(state.slot);
   state.generation = generation;
   state.committed = committed;
-  state.retained = {};
+  GetRetainedChain(state) = {};
 }
 
 void SlotTable::ReleaseEntry(std::unique_ptr<PendingEntry> entry) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
@@ -8,13 +9,14 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "storage/pending_entry.h"
-#include "storage/retained_log.h"
-#include "storage/segment_table.h"
+#include "storage/log/pending_entry.h"
+#include "storage/log/retained_log.h"
+#include "storage/log/segment_table.h"
 
 namespace slotkv::storage {
 
-struct SlotState {
+// Every stage of a write visits it, usually after lookups have evicted it from the CPU's cache.
+struct alignas(kCacheLineBytes) SlotState {
   SlotId slot = 0;
   bool is_mark_queued = false;
   // The kInstall frame has been formatted and is not durable yet. No frame of the old generation
@@ -22,6 +24,7 @@ struct SlotState {
   bool is_installing : 1 = false;
   // Otherwise every uncommitted entry has the epoch of `committed`, which saves a cache miss.
   bool may_have_other_epoch : 1 = false;
+  bool has_corrupt_records : 1 = false;  // In either generation. See DamageTable.
   ReplicaGeneration generation = 0;
   ReplicaGeneration copy_generation = 0;
   SegmentOrdinal mark_ordinal = 0;  // Of the segment with its newest mark.
@@ -29,7 +32,6 @@ struct SlotState {
   uint32_t durable_count = 0;  // Of uncommitted entries.
   uint32_t first_entry_index = 0;
   absl::InlinedVector<std::unique_ptr<PendingEntry>, 2> entries;  // From `first_entry_index` on.
-  RetainedLog::Chain retained;
 
   std::span<const std::unique_ptr<PendingEntry>> GetUncommitted() const {
     return std::span(entries).subspan(first_entry_index);
@@ -58,6 +60,7 @@ struct SlotState {
            (copy_generation != 0 && copy_generation < limit);
   }
 };
+static_assert(sizeof(SlotState) == kCacheLineBytes);
 
 // The logs of a partition's slots. A slot gets a state when it is first used, at a fixed address.
 class SlotTable {
@@ -76,6 +79,12 @@ class SlotTable {
     return state == nullptr ? 0 : state->generation;
   }
   std::span<SlotState> GetStates() { return states_; }
+  RetainedLog::Chain& GetRetainedChain(const SlotState& state) {
+    return retained_chains_[&state - states_.data()];
+  }
+  const RetainedLog::Chain& GetRetainedChain(const SlotState& state) const {
+    return retained_chains_[&state - states_.data()];
+  }
 
   // Returns the table that holds the keys of `entry`'s generation, or nullopt if it is gone.
   std::optional<TableId> FindTable(const FooterEntry& entry) const;
@@ -89,7 +98,8 @@ class SlotTable {
     }
     for (size_t i = first_index; i < end_index; ++i) {
       const FooterEntry& entry = entries[i];
-      if (const auto table = FindTable(entry)) context_.index.Prefetch(*table, entry.GetKey());
+      if (const auto table = FindTable(entry))
+        context_.index.Prefetch(*table, entry.GetKey(), Access::kRead);
     }
   }
 
@@ -105,6 +115,11 @@ class SlotTable {
   void DiscardEntries(SlotState& state, Sequence first_sequence);
   // No entry with a higher ID has been discarded.
   uint64_t GetMaxDiscardedId() const { return max_discarded_id_; }
+  // Since recovery, no entry of the slot's generation with a higher sequence has been discarded.
+  Sequence GetMaxDiscardedSequence(SlotId slot) const {
+    const auto entry = max_discarded_sequences_.find(slot);
+    return entry == max_discarded_sequences_.end() ? 0 : entry->second;
+  }
   // Gives the slot an empty log.
   void ResetLog(SlotState& state, ReplicaGeneration generation, LogPosition committed);
 
@@ -114,9 +129,11 @@ class SlotTable {
   PartitionContext& context_;
   SegmentTable& segments_;
   PendingEntryPool pool_;
-  std::vector<uint16_t> positions_;  // One more than each slot's index in `states_`, or zero.
-  std::vector<SlotState> states_;
+  std::pmr::vector<uint16_t> positions_;  // One more than each slot's index in `states_`, or zero.
+  std::pmr::vector<SlotState> states_;
+  std::pmr::vector<RetainedLog::Chain> retained_chains_;  // One for each of `states_`.
   uint64_t max_discarded_id_ = 0;
+  absl::flat_hash_map<SlotId, Sequence> max_discarded_sequences_;
 };
 
 }  // namespace slotkv::storage

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "storage/format/layout_file.h"
+#include "storage/index/layout.h"
 #include "storage/log_partition.h"
 
 namespace slotkv::storage {
@@ -49,26 +51,29 @@ class LogStore final : public Store {
  public:
   LogStore(const StoreOptions& options, const Geometry& geometry, io::FileSystem& file_system,
            std::span<io::EventLoop* const> loops, std::span<const io::FileHandle> files)
-      : plan_(PlanMemory(options, geometry, loops.size())),
+      : geometry_(geometry),
+        file_system_(file_system),
+        plan_(PlanMemory(options, geometry, loops.size())),
         index_(Index::Create({.partition_count = options.partition_count,
                               .core_count = loops.size(),
                               .memory_bytes = GetIndexBytes(options, plan_),
-                              .digest_secret = options.digest_secret})),
+                              .digest_secret = options.digest_secret,
+                              .file_bytes = geometry.GetFileBytes(),
+                              .max_loan_bytes = options.outside_memory_bytes + plan_.fixed_bytes})),
         segment_domain_(loops.size()),
         device_(DeviceScheduler::Create(loops)) {
     ReaderContext reader_context{.index = index_.get(),
                                  .digest_secret = options.digest_secret,
                                  .segment_domain = &segment_domain_,
                                  .core_count = loops.size(),
-                                 .sector_bytes = geometry.block_bytes,
+                                 .sector_bytes = geometry.write_block_bytes,
                                  .memory_bytes = plan_.reader_bytes};
     for (size_t i = 0; i < files.size(); ++i) {
       const LoopIndex core = i % loops.size();
       partitions_.push_back(std::make_unique<LogPartition>(
           PartitionEnvironment{i, *loops[core], device_->GetScheduler(core),
                                index_->GetPartition(i), segment_domain_, options.digest_secret,
-                               geometry, plan_.partition, files[i], options.should_pace_writes,
-                               [this, core] { return GetLookupCount(core); }},
+                               geometry, plan_.partition, files[i]},
           file_system, options.scrub_period));
       reader_context.partitions.push_back(partitions_.back().get());
     }
@@ -78,17 +83,19 @@ class LogStore final : public Store {
     }
   }
 
+  absl::Status FinishUpgrade() override {
+    if (std::exchange(geometry_.is_upgrading, 0) == 0) return absl::OkStatus();
+    return WriteLayoutFile(file_system_, geometry_);
+  }
+
   Partition& GetPartition(size_t partition_index) override { return *partitions_[partition_index]; }
   Reader& GetReader(LoopIndex core) override { return *readers_[core]; }
   Index& GetIndex() override { return *index_; }
   IoScheduler& GetScheduler(LoopIndex core) override { return device_->GetScheduler(core); }
 
  private:
-  uint64_t GetLookupCount(LoopIndex core) const {
-    const ReaderStats& stats = readers_[core]->GetStats();
-    return stats.cache_hit_count.Get() + stats.flash_lookup_count.Get() + stats.absent_count.Get();
-  }
-
+  Geometry geometry_;
+  io::FileSystem& file_system_;
   const MemoryPlan plan_;
   const std::unique_ptr<Index> index_;
   EpochDomain segment_domain_;
@@ -98,6 +105,10 @@ class LogStore final : public Store {
 };
 
 }  // namespace
+
+size_t GetMinimumPartitionCount(size_t memory_bytes) {
+  return memory_bytes / kMaxPartitionMemoryBytes + 1;
+}
 
 absl::StatusOr<std::unique_ptr<Store>> Store::Open(const StoreOptions& options,
                                                    io::FileSystem& file_system,
@@ -115,7 +126,7 @@ absl::StatusOr<std::unique_ptr<Store>> Store::Open(const StoreOptions& options,
         "partitions on {} cores",
         options.memory_bytes, min_memory_bytes, options.partition_count, loops.size()));
   }
-  SLOTKV_RETURN_IF_ERROR(SaveGeometry(*geometry, file_system));
+  SLOTKV_RETURN_IF_ERROR(WriteLayoutFile(file_system, *geometry));
   std::vector<io::FileHandle> files;
   for (size_t i = 0; i < options.partition_count; ++i) {
     const auto file = file_system.OpenFile(GetPartitionFileName(i), geometry->GetFileBytes());

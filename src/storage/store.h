@@ -6,31 +6,37 @@
 #include <memory>
 #include <span>
 
-#include "io/event_loop.h"
-#include "io/file_system.h"
+#include "io/disk/file_system.h"
+#include "io/loop/event_loop.h"
 #include "protocol/limits.h"
 #include "storage/index/index.h"
 #include "storage/io_scheduler.h"
 #include "storage/partition.h"
-#include "storage/reader.h"
+#include "storage/read/reader.h"
 
 namespace slotkv::storage {
 
 struct StoreOptions {
-  size_t partition_count = 1;    // Fixed for a data directory. Core `p % core count` owns `p`.
-  size_t memory_bytes = 0;       // For everything that the store allocates.
-  uint64_t disk_bytes = 0;       // For all partition files. May grow between restarts.
+  size_t partition_count = 1;  // Fixed for a data directory. Core `p % core count` owns `p`.
+  size_t memory_bytes = 0;     // For everything that the store allocates.
+  // The rest of the memory limit, of which the cache may borrow what is idle.
+  size_t outside_memory_bytes = 0;
+  uint64_t disk_bytes = 0;  // May grow between restarts.
+  // The part of `disk_bytes` that the partition files leave to other files, unless they need it.
+  uint64_t reserved_disk_bytes = 0;
   DigestSecret digest_secret{};  // Fixed for a data directory.
   // Segments and buffers scale with this limit. Simulations lower it to use tiny segments.
   size_t max_entry_bytes = protocol::kMaxEntryBytes;
+  // Tests lower it, so that their small entries exceed MemoryBudget::uncommitted_bytes.
+  size_t max_uncommitted_bytes = SIZE_MAX;
   // Limits the index and the cache beyond their minimum size. Simulations lower it to fill them.
   size_t max_extra_index_bytes = SIZE_MAX;
   // The time in which the scrubber verifies every live record once.
   Duration scrub_period = std::chrono::hours(24);
-  // Protects lookup latency from bulk writers. Without it, a write-heavy mix has up to twice the
-  // closed-loop throughput (journal/write-pacing.md).
-  bool should_pace_writes = true;
 };
+
+// Returns the fewest partitions that can use all of StoreOptions::memory_bytes.
+size_t GetMinimumPartitionCount(size_t memory_bytes);
 
 class Store {
  public:
@@ -40,6 +46,10 @@ class Store {
                                                      io::FileSystem& file_system,
                                                      std::span<io::EventLoop* const> loops);
   virtual ~Store() = default;
+
+  // Records that every partition has the current format, after which a file of an older one counts
+  // as foreign. Blocks once after an upgrade. Requires: every partition has recovered.
+  virtual absl::Status FinishUpgrade() { return absl::OkStatus(); }
 
   virtual Partition& GetPartition(size_t partition_index) = 0;
   virtual Reader& GetReader(LoopIndex core) = 0;

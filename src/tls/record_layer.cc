@@ -3,6 +3,8 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <utility>
+
 #include "base/check.h"
 #include "tls/openssl.h"
 
@@ -13,6 +15,8 @@ namespace {
 constexpr uint64_t kMaxRecordsPerKey = uint64_t{1} << 23;
 // Keeps one call of Decrypt() short if the records are tiny.
 constexpr size_t kMaxRecordsPerCall = 64;
+// The answers to about 150 key updates, between two calls of Encrypt().
+constexpr size_t kMaxDeferredBytes = 4 * kKiB;
 
 absl::Status MakeRecordError(std::string_view cause) {
   return absl::DataLossError(fmt::format("a TLS record is invalid: {}", cause));
@@ -56,6 +60,7 @@ void RecordLayer::Encrypt(std::string_view plaintext, Output output) {
       SSL_key_update(handle_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
     key_record_count_ = 0;
   }
+  if (!deferred_output_.empty()) output(std::exchange(deferred_output_, {}));
   output_ = &output;
   size_t size = 0;
   if (SSL_write_ex(handle_, plaintext.data(), plaintext.size(), &size) != 1) {
@@ -66,7 +71,7 @@ void RecordLayer::Encrypt(std::string_view plaintext, Output output) {
 
 void RecordLayer::EncryptFinalAlert(Output output) {
   if (failure_.ok()) SSL_shutdown(handle_);
-  output(final_alert_);
+  output(std::exchange(deferred_output_, {}));
 }
 
 // OpenSSL gets whole records only, so that it holds no buffer between calls.
@@ -95,6 +100,7 @@ absl::StatusOr<size_t> RecordLayer::Decrypt(std::string_view& input, char* desti
 
 absl::Status RecordLayer::HandleRecordWithoutData() {
   if (SSL_want_read(handle_)) {
+    if (deferred_output_.size() > kMaxDeferredBytes) return MakeRecordError("too many key updates");
     // OpenSSL would buffer the message, and SSL_write() would wait for the rest of it.
     return SSL_in_init(handle_) == 1 ? MakeRecordError("a handshake message spans records")
                                      : absl::OkStatus();
@@ -133,7 +139,7 @@ int RecordLayer::ReadBio(BIO* bio, char* destination, size_t capacity, size_t* s
 int RecordLayer::WriteBio(BIO* bio, const char* bytes, size_t size, size_t* written_size) {
   RecordLayer& layer = *static_cast<RecordLayer*>(BIO_get_data(bio));
   if (layer.output_ == nullptr) {
-    layer.final_alert_.append(bytes, size);
+    layer.deferred_output_.append(bytes, size);
   } else {
     (*layer.output_)({bytes, size});
   }

@@ -76,8 +76,9 @@ class RecordLayer {
 
   SSL* const handle_;
   std::string_view input_;          // What ReadBio() has yet to pass on, during Decrypt().
-  const Output* output_ = nullptr;  // Where WriteBio() writes, or null for `final_alert_`.
-  std::string final_alert_;
+  const Output* output_ = nullptr;  // Where WriteBio() writes, or null for `deferred_output_`.
+  std::string
+      deferred_output_;  // Answers to key updates and alerts, which precede further records.
   uint64_t key_record_count_ = 0;  // Records sent with the current key.
   bool has_input_ended_ = false;
   absl::Status failure_;

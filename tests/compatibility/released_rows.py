@@ -1,14 +1,38 @@
 """The rows of every archive in fixtures/. Changing them invalidates the existing archives."""
 
+import json
 import pathlib
+import tarfile
 
 from harness.programs import MAX_KEY_BYTES, MAX_VALUE_BYTES
 
 FIXTURE_DIRECTORY = pathlib.Path(__file__).parent / "fixtures"
+# The slot maps in the archives have these ports, which are outside the range of other tests.
+ARCHIVE_BASE_PORT = 10000
+ARCHIVE_PEER_PORTS = range(ARCHIVE_BASE_PORT + 40, ARCHIVE_BASE_PORT + 43)
 KEY_SIZES = (8, 15, 16, 17, 64, MAX_KEY_BYTES)
+EXPIRING_KEY_PREFIX = b"ttl-"
+FIRST_EXPIRY_TIME_MS = 2**42  # In the year 2109.
 
 
-def build_rows():
+def list_releases():
+    return sorted(path.name.removesuffix(".tar.xz") for path in FIXTURE_DIRECTORY.iterdir())
+
+
+def get_archive_path(release):
+    return FIXTURE_DIRECTORY / f"{release}.tar.xz"
+
+
+def extract_cluster(cluster, release):
+    """Fills the directory of `cluster` with the stopped cluster that `release` wrote."""
+    with tarfile.open(get_archive_path(release)) as archive:
+        archive.extractall(cluster.directory)
+    settings_path = cluster.directory / "cluster.json"
+    settings = json.loads(settings_path.read_text())
+    settings_path.write_text(json.dumps(settings | {"base_port": cluster.base_port}))
+
+
+def build_rows(release):
     """Returns the final value of each key, or None if the key is deleted."""
     rows = {b"": b"empty key", b"empty value": b"", b"largest value": b"v" * MAX_VALUE_BYTES}
     for index in range(1200):
@@ -17,7 +41,14 @@ def build_rows():
             KEY_SIZES[index // 7 % len(KEY_SIZES)], b"\xff"
         )
         rows[key] = None if index % 3 == 0 else f"value-{index};".encode() * (index % 100)
+        if index % 11 == 0 and release != "0.1.0":
+            rows[(EXPIRING_KEY_PREFIX + key)[:len(key)]] = rows[key]
     return rows
+
+
+def get_expiry_time_ms(key):
+    """Returns the expiry time with which `key` is written, or None."""
+    return FIRST_EXPIRY_TIME_MS + sum(key) if key.startswith(EXPIRING_KEY_PREFIX) else None
 
 
 def write_rows(client, rows):
@@ -26,9 +57,15 @@ def write_rows(client, rows):
         if value is None:
             pipeline.delete(key)
         else:
-            pipeline.set(key, value)
+            pipeline.set(key, value, pxat=get_expiry_time_ms(key))
     pipeline.execute()
 
 
 def check_rows(client, expected_rows):
-    assert {key: client.get(key) for key in expected_rows} == expected_rows
+    pipeline = client.pipeline()
+    for key in expected_rows:
+        pipeline.get(key)
+    assert dict(zip(expected_rows, pipeline.execute())) == expected_rows
+    for key, value in expected_rows.items():
+        if value is not None and get_expiry_time_ms(key):
+            assert client.pexpiretime(key) == get_expiry_time_ms(key), key

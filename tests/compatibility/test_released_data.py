@@ -1,23 +1,21 @@
 """The data of every release opens, whole."""
 
 import json
-import tarfile
 
 import pytest
 
-from released_rows import FIXTURE_DIRECTORY, build_rows, check_rows, write_rows
-
-
-@pytest.mark.parametrize(
-    "archive_path", sorted(FIXTURE_DIRECTORY.iterdir()), ids=lambda path: path.name
+from harness.programs import MAX_KEY_BYTES, MAX_VALUE_BYTES
+from released_rows import (
+    EXPIRING_KEY_PREFIX, build_rows, check_rows, extract_cluster, list_releases, write_rows
 )
-def test_released_cluster_opens_and_accepts_writes(cluster, archive_path):
-    with tarfile.open(archive_path) as archive:
-        archive.extractall(cluster.directory)
-    settings_path = cluster.directory / "cluster.json"
-    settings = json.loads(settings_path.read_text())
-    settings_path.write_text(json.dumps(settings | {"base_port": cluster.base_port}))
-    rows = build_rows()
+
+pytestmark = pytest.mark.usefixtures("closed_archive_ports")
+
+
+@pytest.mark.parametrize("release", list_releases())
+def test_released_cluster_opens_and_accepts_writes(cluster, release):
+    extract_cluster(cluster, release)
+    rows = build_rows(release)
 
     cluster.run_local("start")
     cluster.wait_until_settled()
@@ -27,6 +25,7 @@ def test_released_cluster_opens_and_accepts_writes(cluster, archive_path):
     assert list(cluster.directory.glob("*/data/*.damaged")) == []
 
     changes = {key: b"new" if rows[key] is None else None for key in list(rows)[::2]}
+    changes[EXPIRING_KEY_PREFIX.ljust(MAX_KEY_BYTES)] = b"w" * MAX_VALUE_BYTES
     write_rows(cluster.connect_to_cluster(), changes)
     cluster.run_local("stop")
     cluster.run_local("start")

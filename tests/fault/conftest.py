@@ -1,3 +1,5 @@
+import os
+
 import pytest
 
 pytest.register_assert_rewrite("experiment", "faults", "record")
@@ -33,6 +35,6 @@ def experiment(pytestconfig, cluster):
 def partitionable_experiment(experiment):
     """An experiment whose processes all run in a new network namespace."""
     if reason := find_missing_requirement():
-        pytest.skip(reason)
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(reason)
     with open_private_network() as experiment.firewall:
         yield experiment

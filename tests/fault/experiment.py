@@ -62,6 +62,14 @@ class Experiment:
         while not all(self.get_cleaned_segment_count(node) for node in self.nodes):
             self._bench.run_command("run", lookups_per_update=0, duration_seconds=1, rate=0)
 
+    def have_followers_served(self):
+        return any(self.cluster.connect_to_node(node).info()["follower_reads"]
+                   for node in self.nodes)
+
+    def run_until_followers_serve(self):
+        wait_until(lambda: self._bench.run_command("run", duration_seconds=0.5)
+                   and self.have_followers_served())
+
     def start_load(self, **recorder_settings):
         self._bench_process = self._bench.start_command(
             "run", "--allow-errors", duration_seconds=24 * 3600
@@ -210,8 +218,8 @@ class Experiment:
                 process.resume()
 
     @contextlib.contextmanager
-    def cut_links(self, links):
-        self.firewall.drop_packets(links)
+    def cut_links(self, links, condition=""):
+        self.firewall.drop_packets(links, condition)
         try:
             yield
         finally:

@@ -5,12 +5,15 @@ itself fails without any assertion about speed.
 """
 
 import contextlib
+import itertools
 import os
+import re
 import shutil
 import time
 
 from experiment import MIN_FAULT_SECONDS
-from harness.programs import KIB, wait_until
+from harness.programs import KIB, TIMEOUT_SECONDS, wait_until
+from harness.wire import fetch_replicas
 from network import CLIENTS
 
 CORRUPTION_COUNT = 32
@@ -107,13 +110,14 @@ def lose_replies(experiment):
 
 
 @mark_as_outage
-def split_cluster(experiment):
-    """Two nodes lose the others. Both sides reach etcd and the clients."""
+def split_cluster(experiment, bridge_count=0):
+    """Two nodes lose all but `bridge_count` of the others. All reach etcd and the clients."""
     endpoints, _ = experiment.get_endpoints()
     experiment.random.shuffle(endpoints)
-    links = [(first, second) for first in endpoints[:2] for second in endpoints[2:]]
+    links = [(first, second) for first in endpoints[:2] for second in endpoints[2 + bridge_count:]]
     with experiment.cut_links(links + [link[::-1] for link in links]):
         time.sleep(MIN_FAULT_SECONDS + experiment.max_fault_seconds)
+        experiment.recorder.wait_until_available()
 
 
 @contextlib.contextmanager
@@ -169,6 +173,19 @@ def overwrite_random_ranges(experiment, node, range_bytes):
             os.fsync(file.fileno())
 
 
+def corrupt_value(cluster, node, value):
+    """Overwrites `value` in the partition files of `node`, and returns its occurrence count."""
+    occurrence_count = 0
+    for path in cluster.get_data_directory(node).glob("partition-*.data"):
+        with path.open("r+b", buffering=0) as file:
+            for match in re.finditer(re.escape(value), file.read()):
+                file.seek(match.start())
+                file.write(bytes(len(value)))
+                occurrence_count += 1
+            os.fsync(file.fileno())
+    return occurrence_count
+
+
 def wait_for_scrub_pass(experiment, node):
     """Waits for a pass of the scrubber that begins after this call."""
     client = experiment.cluster.connect_to_node(node)
@@ -192,13 +209,14 @@ def corrupt_running_disk(experiment):
 
 def choose_move(experiment):
     """Returns a range of slots, its nodes with the leader first, and a node without a replica."""
-    slot_ranges = experiment.cluster.connect_to_node().execute_command("CLUSTER", "SLOTS")
-    # A range of one slot may omit followers.
-    weights = [last_slot - first_slot for first_slot, last_slot, *_ in slot_ranges]
-    first_slot, last_slot, *replicas = experiment.random.choices(slot_ranges, weights)[0]
-    nodes = [port - experiment.cluster.base_port for _, port, *_ in replicas]
+    with experiment.cluster.open_socket() as connection:
+        replicas = fetch_replicas(connection)
+    runs = itertools.groupby(range(len(replicas)), replicas.__getitem__)
+    slot_ranges = [list(slots) for _, slots in runs]
+    slots = experiment.random.choices(slot_ranges, list(map(len, slot_ranges)))[0]
+    nodes = replicas[slots[0]]
     target = experiment.random.choice(experiment.list_other_nodes(*nodes))
-    return f"{first_slot}-{last_slot}", nodes, target
+    return f"{slots[0]}-{slots[-1]}", nodes, target
 
 
 def move_slots(experiment):
@@ -224,7 +242,11 @@ def kill_party_of_migration(experiment, party):
     command = cluster.programs.start_process(
         "slotkv", "cluster", "move-slots", "--slots", slots, "--to", target, "--seed", cluster.seed
     )
-    while experiment.get_status(target)["version"] == status["version"]:
+    # The map's version also changes for other reasons than the move.
+    replica_count = status["nodes"][target]["target_replicas"]
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while experiment.get_status(target)["nodes"][target]["target_replicas"] <= replica_count:
+        assert time.monotonic() < deadline, "the move has not changed any target"
         assert command.poll() in (None, 0), command.communicate()
     time.sleep(experiment.random.uniform(0, 0.05))
     experiment.log_event(f"  slots: {experiment.get_status(target)['slots']}")

@@ -10,7 +10,7 @@ import faults
 MAX_DELAY_SECONDS = 5
 
 
-@pytest.mark.parametrize("read_mode", ["lease", "confirm"])
+@pytest.mark.parametrize("read_mode", ["client_clock", "lease", "confirm"])
 def test_random_faults(pytestconfig, partitionable_experiment, read_mode):
     experiment = partitionable_experiment
     experiment.max_fault_seconds = 6

@@ -67,15 +67,19 @@ class Firewall:
               f"ct mark set {group_id}" for group_id in NODE_GROUP_IDS),
         ])
 
-    def drop_packets(self, links):
-        """Silently drops what the source sends to the destination, for each such pair."""
+    def drop_packets(self, links, condition=""):
+        """Silently drops what the source sends to the destination, for each such pair.
+
+        `condition` is an nftables expression that selects the packets.
+        """
         rules = []
         for source, destination in links:
             for opener, listener, match in ((source, destination, "original tcp dport"),
                                             (destination, source, "reply tcp sport")):
                 if opener.group_id is not None:
                     rules += [f"add rule ip faults input ct mark {opener.group_id} "
-                              f"ct direction {match} {port} drop" for port in listener.ports]
+                              f"ct direction {match} {port} {condition} drop"
+                              for port in listener.ports]
         run_nft(rules)
 
     @contextlib.contextmanager

@@ -1,25 +1,6 @@
 """Upgrades a loaded cluster from the programs of --released-bin-directory, one node at a time."""
 
-import pytest
-import redis
-
 import faults
-
-
-def check_partly_upgraded_cluster(cluster):
-    """Upgrades node 0, which then takes conditions but no expiry time."""
-    cluster.kill_processes(0)
-    cluster.run_local("start-node", "--node", 0)
-    cluster.wait_until_settled()
-    client = cluster.connect_to_node(0)
-    key = cluster.list_keys_of_leader(0, 1, "upgrade")[0]
-    with pytest.raises(redis.ResponseError, match="expiry needs every node of the cluster"):
-        client.set(key, "value", ex=1000)
-    assert [client.set(key, "value", nx=True) for _ in range(2)] == [True, None]
-    released_key = cluster.list_keys_of_leader(1, 1, "upgrade")[0].decode()
-    for cli_key in (key.decode(), released_key):
-        result = cluster.run_cli("put", cli_key, "value", "--ttl", "1h", expected_status=1)
-        assert "need every node upgraded" in result.stderr
 
 
 def test_rolling_upgrade(pytestconfig, experiment):
@@ -30,11 +11,16 @@ def test_rolling_upgrade(pytestconfig, experiment):
     experiment.start_small_cluster(4)
     experiment.load_rows(key_count=20_000, delete_share=0.1, rate=50_000)
     experiment.start_load()
-    experiment.recorder.client_kinds = ["native", "resp", "frozen", "reader"]  # The released ones.
+
+    # Nodes of both releases fail over to each other and catch up from each other.
+    for node, path in [(0, current_path), (1, released_path), (2, current_path),
+                       (3, released_path)]:
+        environment["PATH"] = path
+        experiment.cluster.kill_processes(node)
+        experiment.start_node(node)
+        experiment.wait_until_settled()
 
     environment["PATH"] = current_path
-    check_partly_upgraded_cluster(experiment.cluster)
     experiment.run_fault(faults.restart_nodes_in_turn)
-    assert experiment.cluster.connect_to_cluster().set("upgrade", "value", ex=1000)
     experiment.run_fault(faults.kill_node)
     experiment.stop_load_and_check()

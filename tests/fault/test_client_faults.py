@@ -23,15 +23,14 @@ def check_clients(experiment, output_directory, read_mode, fault_list):
         wait_until(lambda: any(map(experiment.get_cleaned_segment_count, experiment.nodes)))
         for fault, arguments in experiment.random.sample(fault_list, len(fault_list)):
             experiment.run_fault(fault, **arguments)
-        if read_mode == "lease":
-            wait_until(lambda: any(experiment.cluster.connect_to_node(node).info()["follower_reads"]
-                                   for node in experiment.nodes))
+        wait_until(lambda: any(experiment.cluster.connect_to_node(node).info()["follower_reads"]
+                               for node in experiment.nodes))
         workload.check_history()
     finally:
         workload.stop_workers()
     experiment.cluster.run_cli("cluster", "verify")
 
 
-@pytest.mark.parametrize("read_mode", ["lease", "confirm"])
+@pytest.mark.parametrize("read_mode", ["client_clock", "lease", "confirm"])
 def test_clients_and_bulk_commands(experiment, tmp_path, read_mode):
     check_clients(experiment, tmp_path, read_mode, FAULTS)

@@ -1,10 +1,9 @@
 """A slot that loses two replicas stops until an operator accepts the risk."""
 
 import json
-import os
-import re
 import shutil
 
+from faults import corrupt_value
 from harness.bench import Bench
 from harness.programs import TIMEOUT_SECONDS, wait_until
 
@@ -52,31 +51,18 @@ def test_surviving_replica_serves_only_after_force_recover(experiment):
     cluster.run_cli("cluster", "verify")
 
 
-def corrupt_value(cluster, node, value):
-    """Overwrites each occurrence of `value` in the partition files of `node`."""
-    occurrence_count = 0
-    for path in cluster.get_data_directory(node).glob("partition-*.data"):
-        with path.open("r+b", buffering=0) as file:
-            for match in re.finditer(re.escape(value), file.read()):
-                file.seek(match.start())
-                file.write(bytes(len(value)))
-                occurrence_count += 1
-            os.fsync(file.fileno())
-    assert occurrence_count > 0
-
-
 def test_force_recover_drops_only_the_corrupt_record_of_the_last_replica(experiment):
     cluster = experiment.cluster
     experiment.start_small_cluster(3, "spin-interval=0")
-    # Node 0 follows node 1 in this slot, so it caches none of the slot's values.
-    corrupt_key = cluster.list_keys_of_leader(1, 1)[0].decode()
+    # A copy reads the value of a key of over 16 bytes from flash, even if it is cached.
+    corrupt_key = cluster.list_keys_of_leader(1, 1, "a-key-of-over-16-bytes")[0].decode()
     intact_key = f"{{{corrupt_key}}}intact"
     cluster.run_cli("put", corrupt_key, "old value")
     cluster.kill_processes(2)
     wait_until(lambda: experiment.get_status(0)["slots"]["degraded"] == SLOT_COUNT)
     cluster.run_cli("put", corrupt_key, "value to corrupt")
     cluster.run_cli("put", intact_key, "hello")
-    corrupt_value(cluster, 0, b"value to corrupt")
+    assert corrupt_value(cluster, 0, b"value to corrupt") > 0
     cluster.kill_processes(1)
     shutil.rmtree(cluster.get_data_directory(1))
     for node in (1, 2):
@@ -91,3 +77,58 @@ def test_force_recover_drops_only_the_corrupt_record_of_the_last_replica(experim
     assert cluster.run_cli("get", intact_key).stdout == b"hello"
     cluster.run_cli("get", corrupt_key, expected_status=2)
     cluster.run_cli("cluster", "verify")
+
+
+def interrupt_promotion(cluster, slot):
+    """Stops etcd and node 1 while node 3 is a pending voter of `slot`, or returns False."""
+    cluster.wait_until_settled()
+    follower, etcd = cluster.get_processes(1, 4)
+    client = cluster.connect_to_node(3)
+
+    def execute_request(**request):
+        return json.loads(client.execute_command("SLOTKV", "ADMIN", json.dumps(request)))
+
+    follower.suspend()  # The activation waits for it, until it is marked down.
+    execute_request(command="move-slots", first=slot, last=slot, to=3, **{"from": 2})
+    is_pending = False
+    while not is_pending:
+        status = execute_request(command="status")
+        if status["nodes"][1]["state"] not in ("up", "unreachable"):
+            break
+        is_pending = status["slots"]["reconfiguring"] == 1
+    if is_pending:
+        etcd.suspend()
+    else:
+        follower.resume()
+    return is_pending
+
+
+def count_witnesses(cluster):
+    """Returns how many nodes have stored their maps in etcd. See docs/formats/control.md."""
+    head = cluster.programs.run_command(
+        "etcdctl", "--endpoints", cluster.get_local_status()["etcd"][0]["address"],
+        f"--command-timeout={TIMEOUT_SECONDS}s", "get", "--print-value-only", "/slotkv/head"
+    ).stdout
+    return head[17] if head else 0
+
+
+def test_force_recover_ends_the_wait_for_a_lost_source_of_a_restore(experiment):
+    cluster = experiment.cluster
+    cluster.create(cores=1)
+    cluster.run_local("add-node")
+    etcd_command = cluster.get_processes(4)[0].cmdline()
+    slot = next(slot for slot in range(20) if interrupt_promotion(cluster, slot))
+    # If node 1 resumed, it could complete the pending configuration, which then needs no new seal.
+    cluster.kill_processes(1, 4)
+    shutil.rmtree(cluster.get_local_status()["etcd"][0]["data_directory"])
+    cluster.programs.start_process(*etcd_command)
+    experiment.start_node(1)
+    wait_until(lambda: count_witnesses(cluster) == 4)
+    cluster.kill_processes(3)
+    cluster.run_cli("cluster", "restore-metadata")
+    wait_until(lambda: cluster.get_cluster_status()["nodes"][3]["state"] == "down")
+    # Each earlier slot has moved, and so has lost its voters on nodes 1 and 3.
+    wait_until(lambda: count_recoverable_slots(cluster) == slot + 1)
+
+    cluster.run_cli("cluster", "force-recover", "--accept-data-loss")
+    cluster.run_cli("cluster", "wait-healthy")

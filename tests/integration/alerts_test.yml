@@ -12,8 +12,12 @@ tests:
       - {series: 'slotkv_cluster_slots{job="slotkv-bad",instance="bad",state="reconfiguring"}', values: 5x90}
       - {series: 'slotkv_map_version{job="slotkv-good",instance="good"}', values: 1+1x90}
       - {series: 'slotkv_map_version{job="slotkv-bad",instance="bad"}', values: 7x90}
+      - {series: 'slotkv_cluster_rack_violations{job="slotkv-good",instance="good"}', values: 1x10 0x80}
+      - {series: 'slotkv_cluster_rack_violations{job="slotkv-bad",instance="bad"}', values: 1x90}
       - {series: 'up{job="slotkv-good",instance="good"}', values: 1x90}
       - {series: 'up{job="slotkv-bad",instance="bad"}', values: 0x90}
+      - {series: 'slotkv_impaired{job="slotkv-good",instance="good",cause="slow_disk"}', values: 0x90}
+      - {series: 'slotkv_impaired{job="slotkv-bad",instance="bad",cause="slow_disk"}', values: 1x90}
       - {series: 'slotkv_healthy{job="slotkv-good",instance="good"}', values: 1x90}
       - {series: 'slotkv_healthy{job="slotkv-bad",instance="bad"}', values: 0x90}
       - {series: 'slotkv_ready{job="slotkv-good",instance="good"}', values: 0x20 1x70}
@@ -22,6 +26,8 @@ tests:
       - {series: 'slotkv_core_tasks_total{job="slotkv-bad",instance="bad",core="0"}', values: 1+9x65 1 9 1 9 1 9+9x20}
       - {series: 'slotkv_metadata_available{job="slotkv-good",instance="good"}', values: 1x90}
       - {series: 'slotkv_metadata_available{job="slotkv-bad",instance="bad"}', values: 0x90}
+      - {series: 'slotkv_metadata_at_risk{job="slotkv-good",instance="good"}', values: 0x90}
+      - {series: 'slotkv_metadata_at_risk{job="slotkv-bad",instance="bad"}', values: 1x90}
       - {series: 'slotkv_refusals_total{job="slotkv-good",instance="good",reason="disk_full"}', values: 3x90}
       - {series: 'slotkv_refusals_total{job="slotkv-bad",instance="bad",reason="disk_full"}', values: 0+1x90}
       - {series: 'slotkv_refusals_total{job="slotkv-good",instance="good",reason="overload"}', values: 0+30x90}
@@ -77,11 +83,14 @@ tests:
           - {labels: '{alertname="SlotkvSlotsUnavailable",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvSlotsDegraded",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvReconfigurationStuck",job="slotkv-bad"}', value: 1}
+          - {labels: '{alertname="SlotkvRackRuleViolated",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvNodeDown",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvNodeStalled",job="slotkv-bad"}', value: 1}
+          - {labels: '{alertname="SlotkvNodeImpaired",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvNodeNotReady",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvNodeRestarting",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvEtcdUnavailable",job="slotkv-bad"}', value: 1}
+          - {labels: '{alertname="SlotkvEtcdNotRedundant",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvWritesRefused",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvRequestsRefused",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvDiskNearlyFull",job="slotkv-bad"}', value: 1}

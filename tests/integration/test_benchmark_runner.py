@@ -9,10 +9,13 @@ import pytest
 
 from benchmarks.cases import CASES
 from benchmarks.environment import BenchmarkError, Environment, UnavailableError
+from benchmarks.failover import find_recovery_time
 from benchmarks.generator import WORKLOAD_DIRECTORY, Generator, parse_report
+from benchmarks.machine import compute_p99
 from benchmarks.measurement import Measurement
 from benchmarks.overload import TIMELINE_SECONDS, find_recovery_seconds
 from benchmarks.page_cache import keep_uncached, measure_cached_bytes
+from benchmarks.ranking_mixed import compute_ideal_hit_ratio
 from benchmarks.tables import format_table
 from harness.ports import reserve_port_block
 from harness.programs import MIB, REPOSITORY, wait_until
@@ -37,13 +40,15 @@ def get_cells(table, row_index):
     return [cell.strip() for cell in table.splitlines()[row_index].split("|")[1:-1]]
 
 
-@pytest.mark.parametrize("name", ["ranking_memory", "single_get", "overload", "generality"])
+@pytest.mark.parametrize("name", ["ranking_memory", "single_get", "overload", "generality",
+                                  "fleet_machine", "multi_table"])
 def test_case_reports_its_metric_and_removes_its_data(run_benchmarks, tmp_path, name):
     result = run_benchmarks(name, "--only=slotkv")
     assert result.returncode == 0, result.stdout + result.stderr
     measurement = json.loads((tmp_path / f"{name}.json").read_text())["measurements"][0]
     assert CASES[name].metric in measurement["metrics"]
-    assert {len(run["wrong_answers"]) for run in measurement["reports"]} == {0}
+    if name != "multi_table":  # It checks the rows itself, without slotkv-bench.
+        assert {len(run["wrong_answers"]) for run in measurement["reports"]} == {0}
     assert f"## {name}" in (tmp_path / "results.md").read_text()
     assert (tmp_path / f"{name}.png").exists() == bool(measurement["curve"])
     assert not list((tmp_path / "data").iterdir())
@@ -60,6 +65,25 @@ def test_invalid_flag_is_named(run_benchmarks, flag):
     result = run_benchmarks("single_get", flag)
     name, value = flag.split("=")
     assert result.returncode == 2 and f"{name}: '{value}' is not a positive" in result.stderr
+
+
+def test_failover_recovery_ignores_a_brief_dip():
+    timeline = list(enumerate([900, 5000, 900, 5000, 900, 900, 900, 900, 900]))
+    assert find_recovery_time(timeline) == 4
+    assert find_recovery_time(timeline[:-1]) == float("inf")
+
+
+@pytest.mark.parametrize("cached_count, batch_size", [(0, 1), (777, 1), (777, 100), (9999, 100)])
+def test_ideal_hit_ratio_matches_the_sum_over_all_keys(cached_count, batch_size):
+    weights = [rank ** -0.99 for rank in range(1, 5001)]
+    total_weight = sum(weights)
+    probabilities = [1 - (1 - weight / total_weight) ** batch_size for weight in weights]
+    assert compute_ideal_hit_ratio(len(weights), cached_count, batch_size) == pytest.approx(
+        sum(probabilities[:cached_count]) / sum(probabilities), abs=1e-4)
+
+
+def test_p99_weighs_the_values_of_all_histograms():
+    assert compute_p99([{100: 90, 900: 0.5}, {300: 8, 500: 1.5}]) == 500
 
 
 def test_every_case_has_a_workload_file():

@@ -1,5 +1,6 @@
 """A data directory serves one process, of one node, of one cluster."""
 
+import json
 import shutil
 
 from harness.programs import format_flags
@@ -47,5 +48,29 @@ def test_directory_of_another_cluster_is_refused(cluster, other_cluster):
     other_cluster.get_data_directory(2).rename(cluster.get_data_directory(2))
 
     error = cluster.run_local("start-node", "--node", 2, expected_status=1).stderr
-    assert foreign_cluster_id in error
+    assert f"slot_maps belongs to cluster ID {foreign_cluster_id}" in error
+    (cluster.get_data_directory(2) / "slot_maps").unlink()
+    error = cluster.run_local("start-node", "--node", 2, expected_status=1).stderr
+    assert f"identity.json belongs to cluster ID {foreign_cluster_id}" in error
     assert cluster.run_cli("get", "key", "--timeout", 120).stdout == b"own"
+
+
+def test_creation_resumes_after_a_crash_at_each_file(cluster):
+    cluster.create()
+    cluster.run_cli("put", "a key above sixteen bytes", "value")
+    directory = cluster.get_data_directory(2)
+    names = ["identity.json", "storage.layout", "partition-0.data", "partition-1.data", "slot_maps"]
+    for index, interrupted_name in enumerate(names):
+        cluster.kill_processes(2)
+        for name in names[index + 1:]:
+            (directory / name).unlink()
+        for path in directory.glob("*.data"):
+            path.write_bytes(b"")
+        path = directory / interrupted_name
+        if index < 2:
+            path = path.rename(directory / f"{interrupted_name}.tmp")
+        path.write_bytes(b"torn")
+        cluster.run_local("start-node", "--node", 2)
+        cluster.run_cli("cluster", "wait-healthy")
+        assert json.loads(cluster.run_cli("cluster", "verify", "--json").stdout)["key_count"] == 1
+        assert sorted(path.name for path in directory.iterdir()) == sorted(names)

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from harness.programs import TIMEOUT_SECONDS, wait_until
+from harness.programs import MIB, TIMEOUT_SECONDS, wait_until
 from harness.wire import encode_command
 
 YEAR_2100_SECONDS = 4_102_444_800
@@ -194,6 +194,10 @@ def test_random_pipelines_on_values_that_a_restart_has_left_on_flash(
     comparison = Comparison(cluster, reference, pytestconfig.getoption("--valkey-server"))
     keys = [f"{comparison.tag}{index:0{index % 20}}" for index in range(500)]
     compare_random_commands(comparison, keys, range(3000))
+    # With far more rows than its cache holds, a partition does not warm it after the restart.
+    client = cluster.connect_to_node(0)
+    for index in range(100):
+        client.set(f"{comparison.tag}filler{index}", bytes(MIB))
     cluster.kill_processes(0, 1, 2)
     cluster.run_local("start")
     cluster.wait_until_settled()

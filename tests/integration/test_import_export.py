@@ -247,3 +247,29 @@ def test_killed_drop_resumes_and_spares_other_tables(cluster, tmp_path):
     assert list(list_tables(cluster)) == ["kept"]
     assert "dropped" in get_error(cluster, "table", "drop", "dropped")
     export_table(cluster, tmp_path, "kept").assert_contents(IDS, ROWS)
+
+
+def test_repeated_drop_keeps_a_new_table_of_that_name(shared_cluster, tmp_path, table):
+    import_arrays(shared_cluster, tmp_path, table, IDS, ROWS)
+    kill_process_when(start_cli(shared_cluster, "table", "drop", table, "--max-rate=1"),
+                      lambda: list_tables(shared_cluster)[table]["state"] == "dropping")
+    import_arrays(shared_cluster, tmp_path, table, IDS, ROWS + 1)
+    output = shared_cluster.run_cli("table", "drop", table).stdout.decode()
+    assert f"deleted {len(IDS)} rows" in output and "is kept" in output
+    export_table(shared_cluster, tmp_path, table).assert_contents(IDS, ROWS + 1)
+
+
+def test_new_table_is_hidden_until_each_of_its_imports_has_finished(shared_cluster, tmp_path,
+                                                                    table):
+    files = ArrayFiles(tmp_path, "first").save_arrays(IDS[:200], ROWS[:200])
+    command = ["import", "--table", table, *files.flags]
+    kill_process_when(start_cli(shared_cluster, *command, "--max-rate=10"),
+                      lambda: get_write_position(shared_cluster) > 0)
+    other_files = ArrayFiles(tmp_path, "second").save_arrays(IDS[200:], ROWS[200:])
+    output = shared_cluster.run_cli("import", "--table", table, *other_files.flags).stdout.decode()
+    assert "stays hidden" in output and str(files.rows) in output
+    assert list_tables(shared_cluster)[table]["state"] == "importing"
+    assert "until its import has finished" in get_error(
+        shared_cluster, "export", "--table", table, *ArrayFiles(tmp_path, "early").flags)
+    shared_cluster.run_cli(*command)
+    export_table(shared_cluster, tmp_path, table).assert_contents(IDS, ROWS)

@@ -2,6 +2,7 @@
 
 import os
 
+import psutil
 import pytest
 
 from harness.cluster import DEFAULT_SETTINGS
@@ -9,8 +10,13 @@ from harness.ports import bind_port
 from harness.programs import finish_process, format_flags
 
 
+def list_affinities(process, name_prefix):
+    return [os.sched_getaffinity(thread.id) for thread in process.threads()
+            if psutil.Process(thread.id).name().startswith(name_prefix)]
+
+
 def list_pinned_cpus(process):
-    affinities = [os.sched_getaffinity(thread.id) for thread in process.threads()]
+    affinities = list_affinities(process, "loop-")
     return sorted({cpu for affinity in affinities if len(affinity) == 1 for cpu in affinity})
 
 
@@ -57,6 +63,9 @@ def test_nodes_take_the_listed_cpus_in_turn(cluster):
     assert [list_pinned_cpus(process) for process in cluster.get_processes(0, 1, 2)] == [
         [first_cpu], [second_cpu], [first_cpu]
     ]
+    spare_cpus = os.sched_getaffinity(0) - {first_cpu, second_cpu}
+    [process] = cluster.get_processes(0)
+    assert list_affinities(process, "control") == [spare_cpus or {first_cpu}]
 
 
 @pytest.mark.parametrize("port_offset", [1, 42, 80], ids=["client", "peer", "etcd"])

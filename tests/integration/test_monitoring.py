@@ -96,7 +96,7 @@ def test_invalid_http_requests_are_refused(address):
             connection.sendall(request)
             with contextlib.suppress(ConnectionResetError):
                 assert b"slotkv_" not in connection.makefile("rb").read()
-    assert fetch_path(address, "/restartable") == (200, "ok\n")
+    wait_until(lambda: fetch_path(address, "/restartable") == (200, "ok\n"))
 
 
 def test_ratio_reaches_one_when_the_disk_refuses_puts(cluster):
@@ -141,7 +141,7 @@ def test_port_conflict_names_the_key(cluster):
 
 
 def test_slow_log_has_resp_and_native_requests(cluster):
-    cluster.create(server_option="slow-request-threshold=0")
+    cluster.create(server_option="slow_request_threshold=0")
     cluster.wait_until_settled()
     client = cluster.connect_to_node(0, client_name="ranker")
     [key] = cluster.list_keys_of_leader(0, 1)

@@ -5,10 +5,12 @@ import concurrent.futures
 import pytest
 import redis
 
+from harness.bench import Bench
 from harness.programs import MAX_VALUE_BYTES, MIB, wait_until
 from harness.wire import KeyStatus, encode_command, encode_get_frame, read_results
 
 MEMORY_BYTES = 128 * MIB
+ROW = bytes(range(256)) * 2
 LARGE_VALUE = bytes(range(256)) * (MAX_VALUE_BYTES // 256)
 
 
@@ -57,6 +59,31 @@ def test_clients_that_never_read_do_not_block_others_or_grow_memory(
         connection.close()
 
 
+def test_cache_borrows_idle_reserves_and_returns_them_under_pressure(cluster):
+    def fill_cache():
+        for key in keys:
+            assert client.get(key) == value
+        return client.info()["cache_loan_bytes"]
+
+    memory_bytes = 256 * MIB
+    cluster.create(cores=1, memory=memory_bytes, disk=1024 * MIB,
+                   server_option="leader-balancing=off")
+    cluster.wait_until_settled()
+    client = cluster.connect_to_node()
+    value = LARGE_VALUE[: MIB // 4]
+    keys = cluster.list_keys_of_leader(0, 800)
+    for key in keys:
+        assert client.set(key, value)
+    wait_until(lambda: fill_cache() > 0)
+
+    connections = open_blocked_connections(cluster, keys[0], "batch", 100)
+    Bench(cluster, "durable_write", key_count=100_000).run_command("load")
+    assert cluster.get_peak_resident_bytes(0) <= memory_bytes
+    for connection in connections:
+        connection.close()
+    fill_cache()
+
+
 def test_replies_larger_than_memory_arrive_intact(cluster, key):
     reply_count = 2 * MEMORY_BYTES // len(LARGE_VALUE)
     with cluster.open_socket() as connection, connection.makefile("rb") as reader:
@@ -66,6 +93,28 @@ def test_replies_larger_than_memory_arrive_intact(cluster, key):
     with cluster.open_socket() as connection, connection.makefile("rb") as reader:
         connection.sendall(encode_get_frame([key] * reply_count))
         assert set(read_results(reader, reply_count)) == {(KeyStatus.OK, LARGE_VALUE)}
+    assert cluster.get_peak_resident_bytes(0) <= MEMORY_BYTES
+
+
+def execute_pipeline(cluster, pair_count, value):
+    """redis-py sends a whole pipeline before it reads any reply."""
+    read_key, written_key = cluster.list_keys_of_leader(0, 2)
+    pipeline = cluster.connect_to_node().pipeline(transaction=False).set(read_key, value)
+    for _ in range(pair_count):
+        pipeline.set(written_key, value).get(read_key)
+    return pipeline.execute()[1:]
+
+
+def test_long_pipeline_completes(cluster):
+    cluster.create(memory=1024 * MIB)
+    cluster.wait_until_settled()
+    assert execute_pipeline(cluster, 50_000, ROW) == [True, ROW] * 50_000
+
+
+def test_pipeline_above_the_budget_is_closed_with_a_logged_cause(cluster, key):
+    with pytest.raises(redis.ConnectionError):
+        execute_pipeline(cluster, 1000, LARGE_VALUE[:100_000])
+    assert any("does not read its replies" in log for log in cluster.read_node_logs().values())
     assert cluster.get_peak_resident_bytes(0) <= MEMORY_BYTES
 
 

@@ -73,6 +73,35 @@ def test_pipelined_commands_take_effect_in_order(shared_cluster):
     assert pipeline.execute() == expected_replies
 
 
+def test_transaction_fails_without_an_effect(shared_cluster):
+    key = shared_cluster.list_keys_of_leader(0, 1, "transaction")[0]
+    client = shared_cluster.connect_to_node(0)
+    with pytest.raises(redis.ResponseError, match="transactions are not supported"):
+        client.pipeline(transaction=True).set(key, "value").execute()
+    assert client.get(key) is None
+
+
+def test_topology_commands_show_the_same_primaries_without_replicas(shared_cluster):
+    def convert_to_dict(fields):
+        return dict(zip(fields[::2], fields[1::2]))
+
+    execute_command = shared_cluster.connect_to_node(decode_responses=True).execute_command
+    slot_ranges = [(first, last, node[2])
+                   for first, last, node in execute_command("CLUSTER", "SLOTS")]
+    shard_ranges = []
+    for shard in map(convert_to_dict, execute_command("CLUSTER", "SHARDS")):
+        (node,) = map(convert_to_dict, shard["nodes"])
+        assert node["role"] == "master"
+        shard_ranges += [(*bounds, node["id"])
+                         for bounds in convert_to_dict(shard["slots"]).items()]
+    node_ranges = []
+    for fields in map(str.split, execute_command("CLUSTER", "NODES").splitlines()):
+        assert fields[2].endswith("master")
+        for bounds in (text.split("-") for text in fields[8:]):
+            node_ranges.append((int(bounds[0]), int(bounds[-1]), fields[0]))
+    assert slot_ranges == sorted(shard_ranges) == sorted(node_ranges)
+
+
 def test_multi_key_commands_need_one_slot(shared_cluster):
     first_key, second_key = shared_cluster.list_keys_of_leader(0, 2, "multi")
     client = shared_cluster.connect_to_node(0)

@@ -315,6 +315,20 @@ def test_writers_of_large_values_share_little_memory(cluster):
     assert cluster.get_peak_resident_bytes(0) <= DEFAULT_SETTINGS["memory"]
 
 
+def test_node_with_a_full_index_starts_with_tls(cluster, authority, tmp_path):
+    config_path = tmp_path / "node.toml"
+    write_config(config_path)
+    cluster.create(memory="64MiB", disk="1792MiB", server_option=f"config={config_path}")
+    bench = Bench(cluster, "ranking_memory", key_count=250_000, value_min_bytes=24,
+                  value_max_bytes=24)
+    bench.run_command("load")
+    cluster.kill_processes(0, 1, 2)
+    settings = get_node_settings(authority, authority.issue_certificate("node"))
+    write_config(config_path, tls="optional", **settings)
+    cluster.run_local("start")
+    bench.run_command("verify")
+
+
 def test_etcd_user_and_password(cluster, tmp_path):
     ca_path = start_local_tls_cluster(cluster)
     cluster.programs.environment["SLOTKV_TLS_CA_FILE"] = str(ca_path)

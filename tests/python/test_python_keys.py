@@ -143,7 +143,7 @@ def test_examples(shared_cluster, python_environment):
 )
 def test_async_classes_have_the_same_parameters(classes):
     blocking_methods, async_methods = (
-        {name: inspect.signature(method).parameters
+        {name: str(inspect.signature(method).parameters).replace("AsyncTable", "Table")
          for name, method in inspect.getmembers(cls, inspect.isfunction) if name[0] != "_"}
         for cls in classes
     )

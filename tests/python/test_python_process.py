@@ -164,6 +164,7 @@ def test_interpreter_exits_with_calls_in_flight(start_script):
                 has_read.set()
 
         async def abandon_calls():
+            asyncio.get_running_loop().slow_callback_duration = float("inf")  # -X dev logs them.
             async_table = await slotkv.AsyncClient(seed).open_table("exiting")
             tasks = [asyncio.create_task(async_table.get_rows(range(20000))) for _ in range(10)]
             await asyncio.sleep(0)

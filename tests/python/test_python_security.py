@@ -22,6 +22,10 @@ def test_passwords_and_tls(cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("SLOTKV_PASSWORD", "trainer 8830")
     with slotkv.Client(cluster.seed, tls=tls) as trainer:
         trainer.create_table("rows", "i4", 1).put_rows([1], [[10]])
+        pickled_trainer = pickle.dumps(trainer)
+    assert b"trainer 8830" not in pickled_trainer
+    with pickle.loads(pickled_trainer) as trainer:
+        trainer.put("key", b"value")
     with slotkv.Client(cluster.seed, tls=tls, password_file=password_file) as ranker:
         pickled_table = pickle.dumps(ranker.open_table("rows"))
         assert b"ranker 5521" not in pickled_table

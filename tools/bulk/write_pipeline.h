@@ -17,19 +17,16 @@ class WritePipeline {
   using Completion = std::function<void(Status)>;
   // Starts a batch. It owns the batch's memory, and is kept until the batch is done.
   using Starter = Callback<void(Completion)>;
-  // Returns how many items of `item_bytes` may be written per second at present.
-  using RateLimit = std::function<double(size_t item_bytes)>;
 
-  // The items before `position` are written already.
-  WritePipeline(Client& client, RateLimit rate_limit, uint64_t position)
-      : client_(client), rate_limit_(std::move(rate_limit)), written_position_(position) {}
+  // The items before `position` are written already. `max_rate` is in items per second.
+  WritePipeline(Client& client, double max_rate, uint64_t position)
+      : client_(client), max_rate_(max_rate), written_position_(position) {}
   WritePipeline(const WritePipeline&) = delete;
   WritePipeline& operator=(const WritePipeline&) = delete;
   ~WritePipeline();  // Waits for the batches in flight.
 
-  // Returns how many items of `item_bytes` a batch should have, and sets the rate of the next
-  // batches. It must precede the first.
-  size_t PlanBatch(size_t item_bytes);
+  // Returns how many items of `item_bytes` a batch should have.
+  size_t PlanBatch(size_t item_bytes) const;
 
   // Waits for room, and starts a batch of `item_count` items that ends at `end_position`.
   void SubmitBatch(size_t item_count, uint64_t end_position, Starter start);
@@ -43,8 +40,13 @@ class WritePipeline {
   void WaitUntilWritten(uint64_t position = UINT64_MAX);
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  static constexpr size_t kMinBatchSize = 32;
+
   struct Batch {
     uint64_t end_position;
+    Clock::time_point start_time;
     Starter start;
     std::future<Status> status;
   };
@@ -52,8 +54,8 @@ class WritePipeline {
   void FinishOldestBatch();
 
   Client& client_;
-  const RateLimit rate_limit_;
-  double rate_ = 0;  // As of the last PlanBatch().
+  const double max_rate_;
+  size_t batch_size_ = kMinBatchSize;
   uint64_t written_position_;
   std::deque<Batch> batches_;
   RateLimiter limiter_;

@@ -5,7 +5,7 @@
 #include <random>
 #include <thread>
 
-#include "control/etcd_store.h"
+#include "control/metadata/etcd_store.h"
 #include "tools/cli/resp_connection.h"
 #include "tools/common/errors.h"
 
@@ -45,8 +45,9 @@ nlohmann::json AdminClient::GetStatus() const try {
       RespConnection(address, access, timeout).Execute({"SLOTKV", "STATUS"}));
 }
 
-std::string DescribeHealthProblem(const nlohmann::json& status) {
-  if (status.at("healthy")) return "";
+std::string DescribeReplicationProblem(const nlohmann::json& status) {
+  const auto& slots = status.at("slots");
+  if (slots.at("total") != 0 && slots.at("healthy") == slots.at("total")) return "";
   if (!status.at("registered")) {
     return fmt::format("the node has not registered; the metadata in etcd is {}",
                        status.at("metadata").get<std::string>());
@@ -54,11 +55,20 @@ std::string DescribeHealthProblem(const nlohmann::json& status) {
   if (const auto& nodes = status.at("awaited_nodes"); !nodes.empty()) {
     return fmt::format("the initial nodes {} have not registered", nodes.dump());
   }
-  const auto& slots = status.at("slots");
   return fmt::format("{} of {} slots are healthy; {} degraded, {} unavailable, {} reconfiguring",
                      slots.at("healthy").dump(), slots.at("total").dump(),
                      slots.at("degraded").dump(), slots.at("unavailable").dump(),
                      slots.at("reconfiguring").dump());
+}
+
+std::vector<std::string> ListHealthProblems(const nlohmann::json& status) {
+  if (status.at("healthy")) return {};
+  // A node of release 0.2.0 lists no problems.
+  auto problems = status.value("problems", std::vector<std::string>());
+  if (const std::string problem = DescribeReplicationProblem(status); !problem.empty()) {
+    problems.insert(problems.begin(), problem);
+  }
+  return problems;
 }
 
 std::string GenerateClusterId() {

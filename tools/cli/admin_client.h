@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "control/bootstrap.h"
-#include "control/etcd_access.h"
+#include "control/metadata/bootstrap.h"
+#include "control/metadata/etcd_access.h"
 #include "tools/common/client_access.h"
 
 namespace slotkv::tools {
@@ -24,7 +24,7 @@ using WaitCondition = std::function<std::string()>;
 // Throws an error with the last cause at `deadline`.
 void WaitUntil(Deadline deadline, const WaitCondition& condition);
 
-// Sends requests of control/admin.h to one node, each on a new connection.
+// Sends requests of control/admin/admin.h to one node, each on a new connection.
 // Throws std::system_error if the node is unreachable, and ReplyError if it refuses.
 struct AdminClient {
   std::string address;
@@ -35,8 +35,10 @@ struct AdminClient {
   nlohmann::json GetStatus() const;  // Needs no admin password.
 };
 
-// Returns why the cluster that `status` describes is not healthy, or "" if it is.
-std::string DescribeHealthProblem(const nlohmann::json& status);
+// Returns "" if every slot in `status` has three live voters, and otherwise what is missing.
+std::string DescribeReplicationProblem(const nlohmann::json& status);
+// Returns why the cluster is not healthy: any replication problem first, then the causes.
+std::vector<std::string> ListHealthProblems(const nlohmann::json& status);
 
 // Returns a new random cluster ID.
 std::string GenerateClusterId();

@@ -1,21 +1,16 @@
 #include "tools/cli/bulk_flags.h"
 
-#include <algorithm>
 #include <cmath>
-#include <memory>
 #include <system_error>
 #include <thread>
 
-#include "tools/cli/serving_monitor.h"
+#include "tools/cli/resp_connection.h"
 
 namespace slotkv::tools {
 namespace {
 
 constexpr std::chrono::seconds kSeedAttemptTimeout(2);
 constexpr std::chrono::milliseconds kSeedRetryDelay(100);
-// Per second, while the cluster serves lookups (journal/bulk-data.md).
-constexpr double kPacedKeysPerCore = 8000;
-constexpr double kPacedBytesPerCore = 4 * kMiB;
 
 // Repeats the command after network failures, until the timeout of `flags`.
 std::string ExecuteOnSeed(const BulkFlags& flags,
@@ -64,22 +59,12 @@ void BulkFlags::AddOutputFlags(CLI::App& command) {
 ClientOptions BulkFlags::MakeClientOptions() const {
   ClientOptions options = connection.LoadClientOptions(timeout_seconds);
   options.spin_duration = {};
+  options.has_low_write_priority = std::isinf(max_rate);
   return options;
 }
 
 std::string BulkFlags::FetchClusterId() const {
   return GetInfoField(ExecuteOnSeed(*this, {"INFO", "cluster"}), "cluster_id");
-}
-
-WritePipeline::RateLimit BulkFlags::MakeWriteRateLimit() const {
-  if (std::isfinite(max_rate)) return [rate = max_rate](size_t /*item_bytes*/) { return rate; };
-  const auto monitor = std::make_shared<ServingMonitor>(
-      connection.seed, ExecuteOnSeed(*this, {"CLUSTER", "NODES"}), connection.access.Load());
-  return [monitor](size_t item_bytes) {
-    if (!monitor->IsServing()) return std::numeric_limits<double>::infinity();
-    return static_cast<double>(monitor->GetCoreCount()) *
-           std::min(kPacedKeysPerCore, kPacedBytesPerCore / static_cast<double>(item_bytes + 1));
-  };
 }
 
 }  // namespace slotkv::tools

@@ -5,7 +5,6 @@
 #include <string>
 
 #include "slotkv/client.h"
-#include "tools/bulk/write_pipeline.h"
 #include "tools/cli/connection_flags.h"
 
 namespace slotkv::tools {
@@ -26,11 +25,9 @@ struct BulkFlags {
   void AddOutputFlags(CLI::App& command);
 
   ClientOptions MakeClientOptions() const;
-  // These two need the seed within the timeout, like the client's constructor. So a command calls
-  // them right after that, and then outlives its seed.
+  // Needs the seed within the timeout, like the client's constructor. So a command calls it right
+  // after that, and then outlives its seed.
   std::string FetchClusterId() const;
-  // Nodes pace scans themselves, but cannot tell a bulk write from a trainer's.
-  WritePipeline::RateLimit MakeWriteRateLimit() const;
 };
 
 }  // namespace slotkv::tools

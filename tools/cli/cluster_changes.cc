@@ -12,6 +12,7 @@ namespace slotkv::tools {
 namespace {
 
 using nlohmann::json;
+using ReplicaCounts = std::map<NodeId, size_t>;
 
 constexpr double kRequestTimeoutSeconds = 20;
 constexpr double kMoveTimeoutSeconds = 24 * 3600;
@@ -59,6 +60,15 @@ class ClusterSession {
     return reply;
   }
 
+  // Sends later requests to the controller, which alone knows the replicas that fit nowhere.
+  void SwitchToController(const json& status) {
+    for (const json& node : status.at("nodes")) {
+      if (node.at("id") == status.at("controller") && node.at("state") == "up") {
+        client_.address = node.at("address");
+      }
+    }
+  }
+
  private:
   void SwitchNode() {
     if (addresses_.empty()) return;
@@ -74,23 +84,44 @@ void PrintResult(const ClusterFlags& flags, const json& reply, const std::string
   fmt::print("{}\n", flags.is_json ? reply.dump() : text);
 }
 
-std::map<NodeId, size_t> GetTargetReplicaCounts(const json& status) {
-  std::map<NodeId, size_t> counts;
-  for (const json& node : status.at("nodes")) counts[node.at("id")] = node.at("target_replicas");
-  return counts;
+// Returns a sentence for each node that has not got its `planned_counts` of replicas, or that has
+// no room for `unplaced_counts` of them.
+std::string DescribeShortfall(const json& status, ReplicaCounts planned_counts,
+                              ReplicaCounts unplaced_counts) {
+  std::string text;
+  for (const json& node : status.at("nodes")) {
+    const NodeId id = node.at("id");
+    const size_t count = node.at("target_replicas");
+    if (count < planned_counts[id]) {
+      text += fmt::format("Node {} has {} replicas instead of the planned {}. ", id, count,
+                          planned_counts[id]);
+    } else if (node.at("draining") && count > planned_counts[id]) {
+      text += fmt::format("Node {} is not drained and keeps {} replicas. ", id, count);
+    }
+    if (unplaced_counts[id] > 0) {
+      text += fmt::format("Node {} has no room for the missing replicas of {} slots. ", id,
+                          unplaced_counts[id]);
+    }
+  }
+  return text;
 }
 
-// Waits until nothing moves in map `version` or a later one. Prints the progress to stderr.
-void WaitForMoves(const ChangeFlags& flags, ClusterSession& session, MapVersion version) {
-  if (flags.is_detached) return;
+// Waits until nothing can move any more in the map of `plan` or a later one. Prints the progress to
+// stderr. Returns how the result falls short of the plan, or "".
+std::string WaitForMoves(const ChangeFlags& flags, ClusterSession& session, const json& plan) {
   Deadline next_progress_time = std::chrono::steady_clock::now() + kProgressInterval;
-  std::map<NodeId, size_t> planned_counts;
-  std::map<NodeId, size_t> counts;
+  json status;
+  ReplicaCounts unplaced_counts;
   WaitUntil(GetDeadline(flags.timeout_seconds), [&]() -> std::string {
-    const json status = session.Execute({{"command", "status"}});
-    if (status.at("version") < version) return "the node has an old slot map";
-    counts = GetTargetReplicaCounts(status);
-    if (planned_counts.empty()) planned_counts = counts;
+    status = session.Execute({{"command", "status"}});
+    if (status.at("version") < plan.at("version")) return "the node has an old slot map";
+    session.SwitchToController(status);
+    unplaced_counts = status.value("unplaced_replicas", ReplicaCounts());
+    size_t migrating_count = status.at("slots").at("migrating");
+    for (const auto& [node, count] : unplaced_counts) {
+      migrating_count -= std::min(migrating_count, count);
+    }
+    status["slots"]["migrating"] = migrating_count;
     std::string moves = DescribeMoves(status);
     if (!moves.empty() && std::chrono::steady_clock::now() >= next_progress_time) {
       fmt::print(stderr, "{}\n", moves);
@@ -98,19 +129,20 @@ void WaitForMoves(const ChangeFlags& flags, ClusterSession& session, MapVersion 
     }
     return moves;
   });
-  for (const auto& [node, planned_count] : planned_counts) {
-    if (counts[node] >= planned_count) continue;
-    fmt::print(stderr,
-               "Node {} has {} replicas instead of the planned {}: it has no room for more, it "
-               "failed, or another command changed the plan.\n",
-               node, counts[node], planned_count);
-  }
+  return DescribeShortfall(status, plan.value("planned_replicas", ReplicaCounts()),
+                           unplaced_counts);
 }
 
 void RunMoves(const ChangeFlags& flags, const json& request) {
   ClusterSession session(flags);
   const json reply = session.Execute(request);
-  WaitForMoves(flags, session, reply.at("version"));
+  const std::string shortfall = flags.is_detached ? "" : WaitForMoves(flags, session, reply);
+  if (!shortfall.empty()) {
+    ThrowError(
+        "not all replicas were placed. {}Unless a node failed or another command changed the plan, "
+        "the cluster lacks space: add a node or raise `disk` or `memory`, and repeat the command.",
+        shortfall);
+  }
   PrintResult(flags, reply,
               fmt::format("{} {} replicas and {} leaders.", flags.is_detached ? "Moving" : "Moved",
                           reply.at("replica_moves").dump(), reply.at("leader_moves").dump()));

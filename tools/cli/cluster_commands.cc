@@ -12,12 +12,21 @@ namespace slotkv::tools {
 namespace {
 
 void PrintStatus(const nlohmann::json& status) {
-  const std::string problem = DescribeHealthProblem(status);
+  const std::string problem = fmt::to_string(fmt::join(ListHealthProblems(status), "\n  "));
   fmt::print("Cluster {}, map version {}: {}\n", status.at("cluster_id").get<std::string>(),
              status.at("version").dump(), problem.empty() ? "healthy" : problem);
+  if (const size_t slot_count = status.at("slots").value("rack_violations", size_t{0})) {
+    fmt::print(
+        "Warning: {} slots have too many voters in one rack. They move once another rack has a "
+        "node that is up and has room.\n",
+        slot_count);
+  }
   if (status.at("metadata") != "available") {
     fmt::print("The metadata in etcd is {}, so no slot can fail over.\n",
                status.at("metadata").get<std::string>());
+  }
+  if (const std::string risk = status.value("metadata_risk", ""); !risk.empty()) {
+    fmt::print("Warning: {}.\n", risk);
   }
   if (!status.at("settled") && problem.empty()) fmt::print("{}\n", DescribeMoves(status));
   constexpr const char* kRowFormat = "{:>4}  {:<21}  {:<14}  {:>8}  {:>7}  {}\n";
@@ -44,9 +53,14 @@ void RunWaitHealthy(const ClusterFlags& flags) {
   nlohmann::json status;
   WaitUntil(GetDeadline(flags.timeout_seconds), [&] {
     status = client.GetStatus();
-    return DescribeHealthProblem(status);
+    return DescribeReplicationProblem(status);
   });
-  fmt::print("{}\n", flags.is_json ? status.dump() : "The cluster is healthy.");
+  if (flags.is_json || status.at("healthy")) {
+    fmt::print("{}\n", flags.is_json ? status.dump() : "The cluster is healthy.");
+  } else {
+    fmt::print("Every slot has three live voters, but {}\n",
+               fmt::join(ListHealthProblems(status), "\n  "));
+  }
 }
 
 void AddInitCommand(CLI::App& cluster) {

@@ -1,10 +1,13 @@
 // slotkv dump and slotkv restore.
 #include <algorithm>
+#include <chrono>
 #include <map>
 #include <memory>
 #include <random>
+#include <thread>
 
-#include "client/table_format.h"
+#include "client/table/table_catalog.h"
+#include "client/table/table_format.h"
 #include "tools/bulk/dump_format.h"
 #include "tools/bulk/progress.h"
 #include "tools/bulk/scan_output.h"
@@ -81,7 +84,7 @@ using CatalogRecords = std::map<std::string, std::string>;  // By key.
 
 // Throws if the cluster has a table, other than those of the shards that equal `restored_records`.
 void CheckTablesAreRestored(Client& client, const CatalogRecords& restored_records) {
-  for (const TableInfo& info : ListTables(client)) {
+  for (const TableInfo& info : client::ListCatalogEntries(client)) {
     const auto record = restored_records.find(
         client::GetCatalogShardKey(client::GetCatalogShardIndex(info.schema.name)));
     std::string value;
@@ -168,16 +171,18 @@ void RunRestore(const DumpFlags& flags) {
     return;
   }
   Client client(flags.MakeClientOptions());
-  const WritePipeline::RateLimit rate_limit = flags.MakeWriteRateLimit();
   DumpReader reader = CheckDump(flags.path);
   WriteCheckpoint checkpoint(client, "restore", std::to_string(reader.GetDumpId()));
   const uint64_t first_index = flags.should_restart ? 0 : checkpoint.GetLoadedPosition();
   if (checkpoint.GetLoadedState() != WriteCheckpoint::State::kResumable) {
+    // A table ID contains the second of its creation, so later tables differ from the dump's.
+    std::this_thread::sleep_until(
+        std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now()));
     CheckTargetIsEmpty(client, flags.should_merge);
   } else if (!flags.should_restart) {
     fmt::print(stderr, "Resuming after {} records.\n", first_index);
   }
-  WritePipeline pipeline(client, rate_limit, first_index);
+  WritePipeline pipeline(client, flags.max_rate, first_index);
   const CatalogRecords catalog = WriteRecords(reader, first_index, pipeline, checkpoint);
   WriteCatalog(client, catalog, pipeline, checkpoint);
   checkpoint.Remove();

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/checksum.h"
+#include "client/table/table_catalog.h"
 #include "slotkv/table.h"
 #include "tools/bulk/npy_reader.h"
 #include "tools/bulk/progress.h"
@@ -105,8 +106,10 @@ void RunImport(const ImportFlags& flags) {
   const uint64_t row_count = input.rows.GetRowCount();
   const TableSchema schema{flags.table, input.rows.GetHeader().dtype, input.rows.GetDimension()};
   Client client(flags.MakeClientOptions());
-  const WritePipeline::RateLimit rate_limit = flags.MakeWriteRateLimit();
-  const Table table = CreateTable(client, schema);
+  const std::string import_name =
+      fmt::format("--ids {:?} --rows {:?}", std::filesystem::canonical(flags.ids_path).string(),
+                  std::filesystem::canonical(flags.rows_path).string());
+  const Table table = client::BeginImport(client, schema, import_name);
   WriteCheckpoint checkpoint(client, GetTaskName(flags, table), input.version);
   uint64_t row = ChooseFirstRow(flags, checkpoint);
   {
@@ -114,7 +117,7 @@ void RunImport(const ImportFlags& flags) {
       return static_cast<double>(row) / static_cast<double>(std::max<uint64_t>(row_count, 1));
     };
     Progress progress("Imported", "rows", row, get_fraction());
-    WritePipeline pipeline(client, rate_limit, row);
+    WritePipeline pipeline(client, flags.max_rate, row);
     DuplicateOrder duplicate_order;
     while (row < row_count) {
       if (checkpoint.IsSaveDue()) checkpoint.Save(pipeline.GetWrittenPosition());
@@ -135,9 +138,14 @@ void RunImport(const ImportFlags& flags) {
     }
     pipeline.WaitUntilWritten();
   }
+  const std::vector<std::string> unfinished_names =
+      client::FinishImport(client, table, import_name);
   checkpoint.Remove();
   fmt::print("Imported {} rows into table {} ({}, dimension {}).\n", row_count, schema.name,
              GetDataTypeName(schema.dtype), schema.dimension);
+  for (const std::string& name : unfinished_names) {
+    fmt::print("The table stays hidden until the import with {} has finished.\n", name);
+  }
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "tools/cli/local_cluster.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
@@ -11,6 +12,7 @@
 
 #include "tools/common/errors.h"
 #include "tools/common/files.h"
+#include "tools/common/option_values.h"
 
 namespace slotkv::tools {
 namespace {
@@ -104,7 +106,7 @@ void LocalCluster::Start(Deadline deadline) {
   for (int node = 0; node < settings.GetNodeCount(); ++node) {
     PlanNodeLaunch(node);
     conditions.emplace_back([client = CreateAdminClient(node), node] {
-      const std::string problem = DescribeHealthProblem(client.GetStatus());
+      const std::string problem = DescribeReplicationProblem(client.GetStatus());
       return problem.empty() ? "" : fmt::format("node {} reports: {}", node, problem);
     });
   }
@@ -120,7 +122,7 @@ void LocalCluster::StartNode(int node, Deadline deadline) {
   const bool has_etcd_quorum = 2 * running_member_count > std::ssize(etcd_members_);
   const auto condition = [&, client = CreateAdminClient(node)] {
     const nlohmann::json status = client.GetStatus();
-    return status.at("registered") || !has_etcd_quorum ? "" : DescribeHealthProblem(status);
+    return status.at("registered") || !has_etcd_quorum ? "" : DescribeReplicationProblem(status);
   };
   RunLaunches({condition}, deadline);
 }
@@ -174,7 +176,11 @@ Daemon& LocalCluster::GetNodeDaemon(int node) {
 void LocalCluster::PlanNodeLaunch(int node) {
   Daemon& daemon = GetNodeDaemon(node);
   if (daemon.IsRunning()) return;
-  launches_.push_back({&daemon, layout_.GetNode(node).ports, layout_.BuildNodeCommand(node)});
+  launches_.push_back({&daemon,
+                       layout_.GetNode(node).ports,
+                       layout_.BuildNodeCommand(node),
+                       {},
+                       layout_.ListOtherNodesCpus(node)});
 }
 
 void LocalCluster::RunLaunches(const std::vector<WaitCondition>& conditions, Deadline deadline) {
@@ -197,6 +203,8 @@ void LocalCluster::RunLaunches(const std::vector<WaitCondition>& conditions, Dea
     for (const Launch& launch : launches) {
       wait_for(launch.preconditions);
       started_daemons.push_back(launch.daemon);
+      const absl::Cleanup restore_cpus = [cpus = GetAvailableCpus()] { SetAvailableCpus(cpus); };
+      AvoidCpus(launch.avoided_cpus);
       launch.daemon->Start(launch.command);
     }
     wait_for(conditions);

@@ -35,6 +35,7 @@ class LocalCluster {
     std::vector<int> ports;
     std::vector<std::string> command;
     std::vector<WaitCondition> preconditions;  // Awaited before the process starts.
+    std::vector<int> avoided_cpus;
   };
 
   Daemon& GetNodeDaemon(int node);

@@ -111,6 +111,13 @@ control::EtcdAccess LocalLayout::GetEtcdAccess() const {
   return {GetTlsPath("ca.pem"), GetTlsPath("node.pem"), GetTlsPath("node.key")};
 }
 
+std::vector<int> LocalLayout::ListOtherNodesCpus(int node) const {
+  if (settings.cpus.empty()) return {};
+  std::vector<int> cpus = ParseCpuList(settings.cpus);
+  for (const int cpu : SelectCpus(settings, node)) std::erase(cpus, cpu);
+  return cpus;
+}
+
 std::vector<std::string> LocalLayout::BuildNodeCommand(int node) const {
   const ProcessLayout process = GetNode(node);
   std::vector<std::string> command = {
@@ -138,7 +145,10 @@ std::vector<std::string> LocalLayout::BuildNodeCommand(int node) const {
          "--etcd-certificate-file=" + GetTlsPath("node.pem"),
          "--etcd-key-file=" + GetTlsPath("node.key"), "--etcd-ca-file=" + GetTlsPath("ca.pem")});
   }
-  for (const std::string& option : settings.server_options) command.push_back("--" + option);
+  for (std::string option : settings.server_options) {
+    std::replace(option.begin(), std::ranges::find(option, '='), '_', '-');  // From key to flag.
+    command.push_back("--" + option);
+  }
   return command;
 }
 

@@ -13,7 +13,7 @@
 #include <string>
 #include <vector>
 
-#include "control/etcd_access.h"
+#include "control/metadata/etcd_access.h"
 
 namespace slotkv::tools {
 
@@ -71,6 +71,8 @@ struct LocalLayout {
   std::vector<std::string> GetEtcdEndpoints() const;
   control::EtcdAccess GetEtcdAccess() const;
 
+  // Returns the processors to which only nodes other than `node` are pinned.
+  std::vector<int> ListOtherNodesCpus(int node) const;
   std::vector<std::string> BuildNodeCommand(int node) const;
   std::vector<std::string> BuildEtcdCommand(int member_index) const;
 };

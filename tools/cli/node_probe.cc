@@ -98,6 +98,7 @@ NodeReport NodeProbe::QueryNode() {
       .fields = {{"connections", get_gauge("connected_clients")},
                  {"key_count", get_gauge("key_count")},
                  {"memory_bytes", get_gauge("used_memory")},
+                 {"index_ratio", GetValue(counters_, "fullest_index_percent") / 100},
                  {"disk_ratio", GetValue(counters_, "live_bytes") /
                                     std::max(GetValue(counters_, "capacity_bytes"), 1.0)},
                  {"lag_entries", get_gauge("voter_lag_entries") + get_gauge("learner_lag_entries")},

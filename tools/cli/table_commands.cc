@@ -2,6 +2,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "client/table/table_catalog.h"
 #include "slotkv/table.h"
 #include "tools/bulk/progress.h"
 #include "tools/bulk/scan_output.h"
@@ -18,16 +19,21 @@ struct TableFlags : BulkFlags {
   bool is_json = false;
 };
 
+std::string_view GetStateName(const TableInfo& info) {
+  if (info.is_importing) return "importing";
+  return info.is_dropped ? "dropping" : "live";
+}
+
 void RunList(const TableFlags& flags) {
   Client client(flags.MakeClientOptions());
-  const std::vector<TableInfo> tables = ListTables(client);
+  const std::vector<TableInfo> tables = client::ListCatalogEntries(client);
   size_t name_width = 4;
   for (const TableInfo& info : tables) name_width = std::max(name_width, info.schema.name.size());
   std::string text = fmt::format("{:{}}  DTYPE    DIMENSION  STATE\n", "NAME", name_width);
   nlohmann::json entries = nlohmann::json::array();
   for (const TableInfo& info : tables) {
     const auto& [name, dtype, dimension] = info.schema;
-    const std::string_view state = info.is_dropped ? "dropping" : "live";
+    const std::string_view state = GetStateName(info);
     text += fmt::format("{:{}}  {:7}  {:9}  {}\n", name, name_width, GetDataTypeName(dtype),
                         dimension, state);
     entries.push_back({{"name", name},
@@ -40,10 +46,9 @@ void RunList(const TableFlags& flags) {
 
 // Returns how many rows it has deleted. It needs no checkpoint, since a repeated scan passes the
 // deleted rows at no cost.
-uint64_t DeleteRows(Client& client, const TableInfo& info,
-                    const WritePipeline::RateLimit& rate_limit) {
+uint64_t DeleteRows(Client& client, const TableInfo& info, double max_rate) {
   Progress progress("Deleted", "rows");
-  WritePipeline pipeline(client, rate_limit, 0);
+  WritePipeline pipeline(client, max_rate, 0);
   uint64_t row_count = 0;
   Scanner scanner(client, {.key_prefix = info.GetKeyPrefix(),
                            .max_key_size = sizeof(RowKey),
@@ -65,7 +70,6 @@ uint64_t DeleteRows(Client& client, const TableInfo& info,
         items.push_back({.key = {(*keys)[index].data(), sizeof(RowKey)}});
       }
       row_count += items.size();
-      pipeline.PlanBatch(sizeof(RowKey));
       pipeline.SubmitItems(std::move(items), row_count, keys);
     }
     progress.Update(row_count, GetFinishedFraction(scanner));
@@ -76,13 +80,16 @@ uint64_t DeleteRows(Client& client, const TableInfo& info,
 
 void RunDrop(const TableFlags& flags) {
   Client client(flags.MakeClientOptions());
-  const WritePipeline::RateLimit rate_limit = flags.MakeWriteRateLimit();
   uint64_t row_count = 0;
   for (const TableInfo& info : DropTable(client, flags.table)) {
-    row_count += DeleteRows(client, info, rate_limit);
+    row_count += DeleteRows(client, info, flags.max_rate);
     ForgetDroppedTable(client, info);
   }
   fmt::print("Dropped table {} and deleted {} rows.\n", flags.table, row_count);
+  for (const TableInfo& info : client::ListCatalogEntries(client)) {
+    if (info.schema.name != flags.table || info.is_dropped) continue;
+    fmt::print("A new table {} was created after this drop began, and is kept.\n", flags.table);
+  }
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -121,7 +121,7 @@ class ClusterSampler {
     std::string problem;
     try {
       json status = next_status.get();
-      problem = DescribeHealthProblem(status);
+      problem = fmt::to_string(fmt::join(ListHealthProblems(status), "\n"));
       if (status.at("registered")) {
         status_ = std::move(status);
         return problem;

@@ -1,5 +1,6 @@
 #include "tools/cli/top_screen.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@ using nlohmann::json;
 using Lines = std::vector<std::string>;
 
 constexpr size_t kHotSpotRowCount = 5;
+constexpr size_t kMaxProblemLineCount = 4;
 
 std::string FormatText(const json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
@@ -50,6 +52,7 @@ constexpr Column kNodeColumns[] = {
     {"HIT", "hit_ratio", FormatPercent},
     {"BUSY", "max_busy_ratio", FormatPercent},
     {"DISK", "disk_ratio", FormatPercent},
+    {"INDEX", "index_ratio", FormatPercent},
     {"LAG", "lag_entries", FormatCount},
     {"CONNS", "connections", FormatCount},
     {"KEYS", "key_count", FormatCount},
@@ -102,25 +105,38 @@ void AppendTable(Lines& lines, std::span<const Column> columns, const json& rows
   lines.insert(lines.end(), table.begin(), table.end());
 }
 
+// Returns at least one line.
+Lines FormatHealth(const json& snapshot) {
+  Lines lines = absl::StrSplit(snapshot.at("problem").get<std::string>(), '\n', absl::SkipEmpty());
+  for (const json& node : snapshot.at("nodes")) {
+    if (const int64_t rate = node.value("refusal_rate", int64_t{0}); rate > 0) {
+      lines.push_back(fmt::format("node {} refuses {} requests/s", node.at("id").dump(), rate));
+    }
+  }
+  if (lines.empty()) return {"the cluster is healthy"};
+  lines.resize(std::min(lines.size(), kMaxProblemLineCount));
+  return lines;
+}
+
 Lines FormatSummary(const json& snapshot) {
   const json& nodes = snapshot.at("nodes");
   const auto format_total = [&](const char* field, std::string (*format)(const json&)) {
     return FormatCell(snapshot.at("total"), {"", field, format});
   };
-  const std::string problem = snapshot.at("problem");
-  return {
-      fmt::format(
-          "{} of {} nodes answer; {}",
-          std::ranges::count_if(nodes, [](const json& node) { return !node.contains("error"); }),
-          nodes.size(), problem.empty() ? "the cluster is healthy" : problem),
-      fmt::format(
-          "Reads  {}/s, p50 {}, p99 {}, cache hits {}", format_total("read_rate", FormatCount),
-          format_total("read_p50_us", FormatLatency), format_total("read_p99_us", FormatLatency),
-          format_total("hit_ratio", FormatPercent)),
-      fmt::format(
-          "Writes {}/s, p50 {}, p99 {}; refusals {}/s", format_total("write_rate", FormatCount),
-          format_total("write_p50_us", FormatLatency), format_total("write_p99_us", FormatLatency),
-          format_total("refusal_rate", FormatCount))};
+  Lines lines = FormatHealth(snapshot);
+  lines.front() = fmt::format(
+      "{} of {} nodes answer; {}",
+      std::ranges::count_if(nodes, [](const json& node) { return !node.contains("error"); }),
+      nodes.size(), lines.front());
+  lines.push_back(fmt::format(
+      "Reads  {}/s, p50 {}, p99 {}, cache hits {}", format_total("read_rate", FormatCount),
+      format_total("read_p50_us", FormatLatency), format_total("read_p99_us", FormatLatency),
+      format_total("hit_ratio", FormatPercent)));
+  lines.push_back(fmt::format(
+      "Writes {}/s, p50 {}, p99 {}; refusals {}/s", format_total("write_rate", FormatCount),
+      format_total("write_p50_us", FormatLatency), format_total("write_p99_us", FormatLatency),
+      format_total("refusal_rate", FormatCount)));
+  return lines;
 }
 
 }  // namespace

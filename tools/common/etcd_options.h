@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "control/etcd_access.h"
+#include "control/metadata/etcd_access.h"
 
 namespace slotkv::tools {
 

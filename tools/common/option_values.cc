@@ -84,6 +84,22 @@ std::vector<int> ParseCpuList(const std::string& text) {
   return cpus;
 }
 
+void SetAvailableCpus(const std::vector<int>& cpus) {
+  if (cpus.empty()) return;
+  cpu_set_t cpu_set{};
+  for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
+  // A sandbox may forbid the call, which affects only the latency.
+  sched_setaffinity(0, sizeof(cpu_set), &cpu_set);
+}
+
+void AvoidCpus(const std::vector<int>& cpus) {
+  std::vector<int> remaining_cpus = GetAvailableCpus();
+  if (std::erase_if(remaining_cpus, [&](int cpu) { return std::ranges::count(cpus, cpu) > 0; }) >
+      0) {
+    SetAvailableCpus(remaining_cpus);
+  }
+}
+
 std::vector<int> GetAvailableCpus() {
   cpu_set_t cpu_set;
   if (sched_getaffinity(0, sizeof(cpu_set), &cpu_set) != 0) ThrowSystemError("sched_getaffinity");

@@ -35,5 +35,9 @@ std::vector<int> ParseCpuList(const std::string& text);
 
 // Returns the processors on which this process may run, in ascending order.
 std::vector<int> GetAvailableCpus();
+// Confines the calling thread, and what it starts from now on, to `cpus`, unless that is empty.
+void SetAvailableCpus(const std::vector<int>& cpus);
+// Removes `cpus` from the available ones, unless none would remain.
+void AvoidCpus(const std::vector<int>& cpus);
 
 }  // namespace slotkv::tools

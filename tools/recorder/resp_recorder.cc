@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/batch_format.h"
+#include "protocol/routing_table.h"
 #include "protocol/slot_hash.h"
 #include "tools/checker/conditional_requests.h"
 
@@ -24,6 +26,40 @@ RespValue ExecuteCommand(bench::RespSession& session, const Operation& operation
   if (operation.type == OperationType::kGet) return session.Execute({"GET", operation.key})[0];
   if (!operation.value) return session.Execute({"DEL", operation.key})[0];
   return session.Execute({"SET", operation.key, *operation.value})[0];
+}
+
+// Sends one frame of the batch protocol, and returns the body of its reply.
+std::string ExchangeFrame(bench::Connection& connection, protocol::FrameHeader header,
+                          std::string_view body) {
+  header.body_size = body.size();
+  connection.GetOutput().append(AsBytes(header)).append(body);
+  const auto deadline = bench::Clock::now() + bench::ToDuration(kReplyTimeoutSeconds);
+  const auto read_bytes = [&](size_t size) {
+    while (connection.GetInput().size() < size) connection.AwaitInput(deadline);
+    std::string bytes(connection.GetInput().substr(0, size));
+    connection.Consume(size);
+    return bytes;
+  };
+  return read_bytes(LoadFixed<protocol::FrameHeader>(read_bytes(sizeof(header)).data()).body_size);
+}
+
+// Returns the address of a follower of each slot, or of its leader if it has none. Only the batch
+// protocol names followers.
+std::vector<std::string> FetchFollowerAddresses(const bench::Workload& options) {
+  bench::Connection connection(options.seeds.front(), options.access);
+  ExchangeFrame(connection, {.type = protocol::FrameType::kHello}, options.access.password);
+  const absl::StatusOr<protocol::RoutingTable> table = protocol::DecodeRoutingTable(ExchangeFrame(
+      connection, {.type = protocol::FrameType::kGetRoutes, .flags = protocol::kFollowerReadsFlag},
+      AsBytes(MapVersion{0})));
+  if (!table.ok()) throw bench::ConnectionError(table.status().ToString());
+  std::vector<std::string> addresses(kSlotCount);
+  for (size_t slot = 0; slot < kSlotCount; ++slot) {
+    const protocol::Followers& followers = table->followers.at(slot);
+    for (const NodeId node : {table->leaders[slot], followers[0], followers[1]}) {
+      if (node != kNoNode) addresses[slot] = table->addresses.at(node);
+    }
+  }
+  return addresses;
 }
 
 }  // namespace
@@ -59,14 +95,16 @@ void RespRecorder::ExecuteOperation(Operation& operation, Random& random) {
 void RespRecorder::RefreshMap(Random& random) {
   std::ranges::shuffle(connection_options_.seeds, random);
   try {
+    if (routing_ == Routing::kInitialFollower) {
+      first_addresses_ = FetchFollowerAddresses(connection_options_);
+      return;
+    }
     for (const bench::SlotRange& range : bench::DiscoverTopology(connection_options_).ranges) {
-      std::fill(
-          first_addresses_.begin() + range.first_slot,
-          first_addresses_.begin() + range.last_slot + 1,
-          routing_ == Routing::kInitialFollower ? range.addresses.back() : range.addresses.front());
+      std::fill(first_addresses_.begin() + range.first_slot,
+                first_addresses_.begin() + range.last_slot + 1, range.addresses.front());
     }
   } catch (const bench::ConnectionError&) {
-    return;  // No node is up. The next operation fails and refreshes again.
+    return;  // The next operation fails and refreshes again.
   }
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "tools/bench/resp_session.h"
+#include "benchmarks/load/resp_session.h"
 #include "tools/recorder/workload.h"
 
 namespace slotkv::recorder {

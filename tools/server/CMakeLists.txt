@@ -1,4 +1,4 @@
-slotkv_add_library(slotkv_server_config slotkv_tools_common slotkv_io slotkv_protocol CLI11::CLI11
+slotkv_add_library(slotkv_server_config slotkv_tools_common slotkv_server CLI11::CLI11
                    tomlplusplus::tomlplusplus PkgConfig::httplib)
 
 add_executable(slotkv-server main.cc)

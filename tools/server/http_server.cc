@@ -5,7 +5,7 @@
 #include <poll.h>
 
 #include "base/types.h"
-#include "io/uring_listener.h"
+#include "io/net/uring_listener.h"
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
@@ -96,21 +96,18 @@ class HttpServer::Protocol final : private httplib::Server {
   }
 };
 
-HttpServer::HttpServer(const std::string& address, const std::vector<int>& cpus, Handler handler)
+HttpServer::HttpServer(const std::string& address, Handler handler)
     : listener_(GetValueOrThrow(io::UringListener::Bind(address))),
       protocol_(std::make_unique<Protocol>(std::move(handler))) {
   fcntl(listener_.Get(), F_SETFL, 0);  // The threads block in accept4().
   listen(listener_.Get(), kMaxBacklog);
   setsockopt(listener_.Get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kDeferAcceptSeconds,
              sizeof(kDeferAcceptSeconds));
-  cpu_set_t cpu_set{};
-  for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
   while (threads_.size() < kThreadCount) {
     const pthread_t thread =
         threads_.emplace_back([this](const std::stop_token& token) { ServeConnections(token); })
             .native_handle();
     pthread_setname_np(thread, "http");
-    if (!cpus.empty()) pthread_setaffinity_np(thread, sizeof(cpu_set), &cpu_set);
   }
 }
 

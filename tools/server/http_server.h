@@ -21,8 +21,8 @@ class HttpServer {
  public:
   using Handler = std::function<HttpReply(const std::string& path)>;  // Called concurrently.
 
-  // Throws if it cannot listen on `address`. The threads run on `cpus`, or anywhere if it is empty.
-  HttpServer(const std::string& address, const std::vector<int>& cpus, Handler handler);
+  // Throws if it cannot listen on `address`.
+  HttpServer(const std::string& address, Handler handler);
   // Waits for the requests in progress.
   ~HttpServer();
 

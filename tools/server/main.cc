@@ -3,18 +3,23 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sysexits.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <exception>
 #include <future>
 
-#include "control/etcd_store.h"
-#include "io/posix_file_system.h"
-#include "io/runtime.h"
+#include "control/membership/registrar.h"
+#include "control/metadata/etcd_store.h"
+#include "io/disk/posix_file_system.h"
+#include "io/loop/runtime.h"
 #include "server/node.h"
 #include "tools/common/errors.h"
+#include "tools/common/option_values.h"
+#include "tools/server/lender_thread.h"
 #include "tools/server/monitoring_endpoints.h"
+#include "tools/server/resource_limits.h"
 #include "tools/server/server_config.h"
 
 namespace slotkv::tools {
@@ -82,7 +87,8 @@ void ReloadSecurity(const ServerConfigLoader& loader, const server::NodeOptions&
   spdlog::error("The reload failed, and changed nothing: {}", error.what());
 }
 
-void RunNode(ServerConfig config, const ServerConfigLoader& loader) {
+// Returns the exit status.
+int RunNode(ServerConfig config, const ServerConfigLoader& loader) {
   const sigset_t signals = BlockSignals();
   std::promise<absl::Status> exit_promise;
   std::future<absl::Status> exit_status = exit_promise.get_future();
@@ -100,10 +106,15 @@ void RunNode(ServerConfig config, const ServerConfigLoader& loader) {
   const auto node = GetValueOrThrow(server::Node::Create(
       config.node,
       {runtime->GetControlLoop(), {loops.begin(), loops.end()}, *file_system, *store, on_exit}));
+  // The control thread would otherwise preempt the serving thread that wakes it, for milliseconds.
+  std::vector<int> serving_cpus = config.runtime.cpus;
+  serving_cpus.resize(std::min(serving_cpus.size(), loops.size()));
+  AvoidCpus(serving_cpus);
   std::unique_ptr<HttpServer> http_server = StartMonitoringEndpoints(config, *runtime, *node);
   spdlog::info("slotkv {}: node {} listens on {} for clients and on {} for peers, with {} cores",
                SLOTKV_VERSION, config.node.node, config.node.client_listen_address,
                config.node.peer_listen_address, loops.size());
+  LenderThread lender_thread(*runtime, node->GetIndex(), config.node.memory_bytes);
   runtime->Start();
 
   bool is_shutting_down = false;
@@ -118,12 +129,19 @@ void RunNode(ServerConfig config, const ServerConfigLoader& loader) {
     spdlog::info("Received SIG{}; handing over leadership", sigabbrev_np(signal_number));
     runtime->PostFromAnyThread(kControlLoop, [&node] { node->Shutdown(); });
   }
+  lender_thread.Stop();
   http_server.reset();
   pools.Stop();
   runtime->Stop();
   LogLoopStatistics(*runtime);
-  ThrowIfError(exit_status.get());
+  const absl::Status status = exit_status.get();
+  if (control::IsRegistrationRefused(status)) {
+    fmt::print(stderr, "slotkv-server: {}\n", std::string(status.message()));
+    return EX_CONFIG;  // The systemd unit does not restart the process after this status.
+  }
+  ThrowIfError(status);
   spdlog::info("Stopped");
+  return EXIT_SUCCESS;
 }
 
 int RunProgram(int argc, char** argv) {
@@ -134,7 +152,7 @@ int RunProgram(int argc, char** argv) {
 
   CLI::App app("Runs one node of a slotkv cluster", "slotkv-server");
   app.set_version_flag("--version", SLOTKV_VERSION);
-  ServerConfigLoader loader(app);
+  ServerConfigLoader loader(app, ReadResourceLimits());
   bool is_check_only = false;
   app.add_flag("--check-config", is_check_only, "Validate the configuration and exit");
   try {
@@ -148,8 +166,7 @@ int RunProgram(int argc, char** argv) {
     }
     spdlog::set_level(config.log_level);
     ConfigureDescriptorLimit(config);
-    RunNode(std::move(config), loader);
-    return EXIT_SUCCESS;
+    return RunNode(std::move(config), loader);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
   } catch (const std::exception& error) {

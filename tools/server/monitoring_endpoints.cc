@@ -4,11 +4,11 @@
 #include <unistd.h>
 
 #include <filesystem>
-#include <fstream>
 #include <future>
 
 #include "tools/common/errors.h"
 #include "tools/common/option_values.h"
+#include "tools/server/resource_limits.h"
 
 namespace slotkv::tools {
 namespace {
@@ -24,13 +24,10 @@ std::string FormatProcessMetrics(const std::string& data_directory) {
   const auto format = [](const char* name, const char* type, const char* help, auto value) {
     return fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n{0} {3}\n", name, help, type, value);
   };
-  uint64_t virtual_page_count = 0;
-  uint64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
-  std::string text = format("process_resident_memory_bytes", "gauge", "Resident memory.",
-                            resident_page_count * getpagesize()) +
-                     format("process_cpu_seconds_total", "counter", "CPU time, with idle polling.",
-                            static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  std::string text =
+      format("process_resident_memory_bytes", "gauge", "Resident memory.", ReadResidentBytes()) +
+      format("process_cpu_seconds_total", "counter", "CPU time, with idle polling.",
+             static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(data_directory, error);
   if (error) return text;
@@ -45,11 +42,12 @@ class MonitoringEndpoints {
 
   HttpReply operator()(const std::string& path) const {
     using enum server::NodeCondition;
+    if (path == "/live") return CheckCondition(kLive);
     if (path == "/health") return CheckCondition(kHealthy);
     if (path == "/ready") return CheckCondition(kReady);
     if (path == "/restartable") return CheckCondition(kRestartable);
     if (path != "/metrics") {
-      return {kNotFound, "the paths are /metrics, /health, /ready and /restartable\n"};
+      return {kNotFound, "the paths are /metrics, /live, /health, /ready and /restartable\n"};
     }
     HttpReply reply = RunQuery([&node = node_] { return HttpReply{kOk, node.FormatMetrics()}; });
     if (reply.status == kOk) reply.text += FormatProcessMetrics(data_directory_);
@@ -88,21 +86,12 @@ class MonitoringEndpoints {
   std::shared_ptr<std::atomic<size_t>> pending_count_ = std::make_shared<std::atomic<size_t>>(0);
 };
 
-// Returns the available processors to which no serving loop is pinned.
-std::vector<int> ListSpareCpus(const io::RuntimeOptions& options) {
-  const auto pinned_cpus =
-      std::span(options.cpus).first(std::min(options.cpus.size(), options.serving_loop_count));
-  std::vector<int> cpus = GetAvailableCpus();
-  std::erase_if(cpus, [&](int cpu) { return std::ranges::count(pinned_cpus, cpu) > 0; });
-  return cpus;
-}
-
 }  // namespace
 
 std::unique_ptr<HttpServer> StartMonitoringEndpoints(const ServerConfig& config,
                                                      io::Runtime& runtime, server::Node& node) try {
   if (config.metrics_listen_address.empty()) return nullptr;
-  return std::make_unique<HttpServer>(config.metrics_listen_address, ListSpareCpus(config.runtime),
+  return std::make_unique<HttpServer>(config.metrics_listen_address,
                                       MonitoringEndpoints(config.data_directory, runtime, node));
 } catch (const std::runtime_error& error) {
   ThrowError("metrics_listen: {}", error.what());

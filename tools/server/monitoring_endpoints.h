@@ -2,15 +2,15 @@
 
 #include <memory>
 
-#include "io/runtime.h"
+#include "io/loop/runtime.h"
 #include "server/node.h"
 #include "tools/server/http_server.h"
 #include "tools/server/server_config.h"
 
 namespace slotkv::tools {
 
-// Serves /metrics, /health, /ready and /restartable on `config.metrics_listen_address`. Returns
-// null if there is no such address. Destroy the result before `runtime` stops.
+// Serves /metrics, /live, /health, /ready and /restartable on `config.metrics_listen_address`.
+// Returns null if there is no such address. Destroy the result before `runtime` stops.
 std::unique_ptr<HttpServer> StartMonitoringEndpoints(const ServerConfig& config,
                                                      io::Runtime& runtime, server::Node& node);
 

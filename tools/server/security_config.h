@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "io/handshake_pool.h"
-#include "io/runtime.h"
+#include "io/loop/runtime.h"
+#include "io/net/handshake_pool.h"
 #include "server/node.h"
 
 namespace slotkv::tools {

@@ -3,12 +3,14 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/address.h"
+#include "base/machine_clock.h"
 #include "tools/common/errors.h"
 #include "tools/common/etcd_options.h"
 #include "tools/common/files.h"
@@ -28,6 +30,8 @@ struct Key {
 };
 
 constexpr const char* kRequired = nullptr;
+// Each thread keeps a processor busy. docs/capacity.md derives how many a load needs.
+constexpr size_t kMaxDefaultCoreCount = 16;
 
 std::string NormalizeAddress(Text text) {
   return FormatAddress(GetValueOrThrow(ParseAddress(text)));
@@ -67,9 +71,12 @@ T ParseChoice(Text text, const std::map<std::string, T>& choices) {
   ThrowError("{:?} is not one of {}", text, fmt::join(names, ", "));
 }
 
-replication::ReadMode ParseReadMode(Text text) {
+std::optional<replication::ReadMode> ParseReadMode(Text text) {
   using enum replication::ReadMode;
-  return ParseChoice<replication::ReadMode>(text, {{"lease", kLease}, {"confirm", kConfirm}});
+  return ParseChoice<std::optional<replication::ReadMode>>(text, {{"auto", std::nullopt},
+                                                                  {"lease", kLease},
+                                                                  {"client_clock", kClientClock},
+                                                                  {"confirm", kConfirm}});
 }
 
 spdlog::level::level_enum ParseLogLevel(Text text) {
@@ -104,7 +111,8 @@ constexpr auto kKeys = std::to_array<Key>({
      [](Config& config, Text text) { config.data_directory = text; }},
     {"etcd", kRequired, "etcd endpoints, each HOST:PORT or a URL",
      [](Config& config, Text text) { config.etcd_endpoints = ParseEtcdEndpoints(text); }},
-    {"memory", kRequired, "Memory limit of the whole process, such as 512MiB",
+    {"memory", "",
+     "Limit of the whole process, such as 512MiB; default: 90% of the cgroup's, if any",
      [](Config& config, Text text) { config.node.memory_bytes = ParseSize(text); }},
     {"disk", kRequired, "Disk limit of the data directory, such as 4GiB",
      [](Config& config, Text text) { config.node.disk_bytes = ParseSize(text); }},
@@ -166,26 +174,27 @@ constexpr auto kKeys = std::to_array<Key>({
      SetEtcdField<&control::EtcdAccess::user>},
     {"etcd_password_file", "", "File with etcd_user's password; default: $SLOTKV_ETCD_PASSWORD",
      SetEtcdField<&control::EtcdAccess::password_file>},
-    {"cpus", "", "Processors to pin to, such as 0-3,8; default: all, or none if cores is set",
-     [](Config& config, Text text) {
-       config.runtime.cpus = ParseCpuList(text);
-       config.runtime.serving_loop_count = config.runtime.cpus.size();
-     }},
-    {"cores", "", "Number of serving threads; default: one per processor of cpus",
+    {"cpus", "", "Processors to pin to, such as 0-3,8; default: none, unless all are used",
+     [](Config& config, Text text) { config.runtime.cpus = ParseCpuList(text); }},
+    {"cores", "", "Number of serving threads; default: one per processor, at most 16 without cpus",
      [](Config& config, Text text) {
        config.runtime.serving_loop_count = ParseInteger(text, 1, kMaxCoreCount);
      }},
     {"spin_interval", "1ms", "A serving thread polls while its events are closer than this",
      [](Config& config, Text text) { config.runtime.spin_interval = ParseDuration(text, {}); }},
-    {"partitions", "", "Number of partitions of a new data directory; default: cores",
+    // Half as many partitions as cores dedicates cores to writes. Lookups then cost up to 10% less,
+    // but the peak of puts falls by a third, so it suits only loads with few puts
+    // (journal/dedicated-cores.md).
+    {"partitions", "", "Number of partitions of a new data directory; default: cores, at most 16",
      [](Config& config, Text text) {
        config.node.partition_count = ParseInteger(text, 1, kMaxCoreCount);
      }},
     {"max_connections", "10000", "Limit of client connections",
      [](Config& config,
         Text text) { config.node.max_connection_count = ParseInteger(text, 1, 1'000'000); }},
-    {"read_mode", "lease", "lease, or confirm if the clock can freeze while the machine is paused",
-     [](Config& config, Text text) { config.node.read_mode = ParseReadMode(text); }},
+    {"read_mode", "auto",
+     "auto; lease if the clock runs while the machine is paused; otherwise client_clock or confirm",
+     [](Config& config, Text text) { config.explicit_read_mode = ParseReadMode(text); }},
     {"follower_reads", "on", "on lets clients that ask for it read from followers; off does not",
      [](Config& config, Text text) {
        config.node.allows_follower_reads = ParseChoice<bool>(text, {{"on", true}, {"off", false}});
@@ -196,9 +205,9 @@ constexpr auto kKeys = std::to_array<Key>({
      [](Config& config, Text text) {
        config.node.should_balance_leaders = ParseChoice<bool>(text, {{"on", true}, {"off", false}});
      }},
-    {"write_pacing", "on", "on slows bulk writers down while there are lookups; off does not",
-     [](Config& config, Text text) {
-       config.node.should_pace_writes = ParseChoice<bool>(text, {{"on", true}, {"off", false}});
+    {"write_pacing", "on", "Has no effect; accepted for configurations of version 0.2.0",
+     [](Config&, Text text) {
+       ParseChoice<bool>(text, {{"on", true}, {"off", false}});
      }},
     {"scrub_period", "24h", "Time in which every stored record is verified once",
      [](Config& config, Text text) {
@@ -248,9 +257,21 @@ void ValidateAddresses(const Config& config) {
   }
 }
 
+void ConfigureClock(Config& config) {
+  server::NodeOptions& node = config.node;
+  // Peers that reach a node over loopback run on its machine, so they are paused together with it.
+  const bool peers_share_clock =
+      IsLoopback(GetValueOrThrow(ParseAddress(node.peer_advertised_address)));
+  node.clock_id = peers_share_clock ? 0 : GetClockId();
+  using enum replication::ReadMode;
+  node.read_mode = config.explicit_read_mode.value_or(
+      peers_share_clock || !MayRunUnderHypervisor() ? kLease : kClientClock);
+}
+
 }  // namespace
 
-ServerConfigLoader::ServerConfigLoader(CLI::App& app) {
+ServerConfigLoader::ServerConfigLoader(CLI::App& app, ResourceLimits limits)
+    : limits_(std::move(limits)) {
   app.add_option("--config", config_path_, "TOML file; the key of --peer-listen is peer_listen");
   for (const Key& key : kKeys) {
     const std::string flag = GetFlagName(key.name);
@@ -267,10 +288,6 @@ ServerConfig ServerConfigLoader::Load() const {
   if (!config_path_.empty()) values.merge(ReadConfigFile());
 
   ServerConfig config;
-  if (!values.contains("cores") && !values.contains("cpus")) {
-    config.runtime.cpus = GetAvailableCpus();
-    config.runtime.serving_loop_count = std::min<size_t>(config.runtime.cpus.size(), kMaxCoreCount);
-  }
   for (const Key& key : kKeys) {
     const auto entry = values.find(key.name);
     if (entry == values.end()) {
@@ -288,10 +305,46 @@ ServerConfig ServerConfigLoader::Load() const {
       ThrowError("{}: {}", entry->second.origin, error.what());
     }
   }
+  FitServingThreads(values, config.runtime);
+  FitMemory(config.node);
   ValidateAddresses(config);
+  ConfigureClock(config);
   ValidateEtcdOptions(config.etcd_endpoints, config.etcd_access);
   config.node.security = LoadSecurityOptions(config.security, config.node);
   return config;
+}
+
+void ServerConfigLoader::FitServingThreads(const Values& values,
+                                           io::RuntimeOptions& runtime) const {
+  const size_t max_polling_count = limits_.GetMaxPollingThreadCount();
+  size_t& core_count = runtime.serving_loop_count;
+  if (!values.contains("cores")) {
+    core_count = runtime.cpus.empty() ? std::min(limits_.cpus.size(), kMaxDefaultCoreCount)
+                                      : runtime.cpus.size();
+    core_count = std::clamp<size_t>(max_polling_count, 1, core_count);
+    // Which subset of the processors is free of interrupts and other services is unknown here.
+    if (runtime.cpus.empty() && core_count == limits_.cpus.size()) runtime.cpus = limits_.cpus;
+  }
+  if (core_count > max_polling_count && !values.contains("spin_interval")) {
+    spdlog::warn("Polling is off, because {} cores would exhaust the cgroup's quota of {} CPUs",
+                 core_count, limits_.cpu_quota.value_or(0));
+    runtime.spin_interval = {};
+  }
+}
+
+void ServerConfigLoader::FitMemory(server::NodeOptions& node) const {
+  const std::optional<uint64_t> default_bytes = limits_.GetDefaultMemoryBytes();
+  if (node.memory_bytes == 0) {
+    if (!default_bytes) {
+      ThrowError(
+          "memory is required, in the --config file or as --memory, unless a cgroup limits it");
+    }
+    node.memory_bytes = *default_bytes;
+  } else if (default_bytes && node.memory_bytes >= limits_.memory_bytes) {
+    spdlog::warn("memory is lowered from {} to {} bytes, to stay below the cgroup's limit",
+                 node.memory_bytes, *default_bytes);
+    node.memory_bytes = *default_bytes;
+  }
 }
 
 ServerConfigLoader::Values ServerConfigLoader::ReadConfigFile() const {

@@ -8,15 +8,17 @@
 #include <string>
 #include <vector>
 
-#include "control/etcd_access.h"
-#include "io/runtime.h"
+#include "control/metadata/etcd_access.h"
+#include "io/loop/runtime.h"
 #include "server/node.h"
+#include "tools/server/resource_limits.h"
 #include "tools/server/security_config.h"
 
 namespace slotkv::tools {
 
 struct ServerConfig {
   server::NodeOptions node;
+  std::optional<replication::ReadMode> explicit_read_mode;
   io::RuntimeOptions runtime;
   std::string data_directory;
   std::string metrics_listen_address;  // Empty: no HTTP.
@@ -29,7 +31,7 @@ struct ServerConfig {
 class ServerConfigLoader {
  public:
   // Adds `--config` and a flag for each key to `app`, which must not parse after this object ends.
-  explicit ServerConfigLoader(CLI::App& app);
+  ServerConfigLoader(CLI::App& app, ResourceLimits limits);
 
   // Returns the complete configuration, in which a flag overrides the file's key. Throws an error
   // that names the key and where its value came from. Requires: `app` has parsed the arguments.
@@ -43,7 +45,10 @@ class ServerConfigLoader {
   using Values = std::map<std::string, Value>;  // By key name.
 
   Values ReadConfigFile() const;
+  void FitServingThreads(const Values& values, io::RuntimeOptions& runtime) const;
+  void FitMemory(server::NodeOptions& node) const;
 
+  const ResourceLimits limits_;
   std::string config_path_;
   Values flag_values_;
 };

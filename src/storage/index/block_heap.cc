@@ -75,11 +75,29 @@ void BlockHeap::ExtendTo(BlockRef begin) {
   Free(begin);
 }
 
+void BlockHeap::RemoveLastBlock() {
+  end_ = last_block_;
+  last_block_ -= memory_.GetBlock(last_block_).preceding_granule_count;
+  cursor_ = std::min(cursor_, end_);
+}
+
+void BlockHeap::ExtendEnd(BlockRef end) {
+  const BlockRef block_ref = std::exchange(end_, end);
+  memory_.GetBlock(block_ref).preceding_granule_count =
+      block_ref == begin_ ? 0 : block_ref - last_block_;
+  SetSize(block_ref, end - block_ref);
+  Free(block_ref);
+}
+
 void BlockHeap::SetSize(BlockRef block_ref, uint32_t granule_count) {
   memory_.GetBlock(block_ref).granule_count = granule_count;
   const BlockRef successor = block_ref + granule_count;
   if (cursor_ > block_ref && cursor_ < successor) cursor_ = block_ref;
-  if (successor != end_) memory_.GetBlock(successor).preceding_granule_count = granule_count;
+  if (successor == end_) {
+    last_block_ = block_ref;
+  } else {
+    memory_.GetBlock(successor).preceding_granule_count = granule_count;
+  }
 }
 
 void BlockHeap::AddToBin(BlockRef block_ref) {

@@ -9,7 +9,8 @@ namespace slotkv::storage {
 
 // A best-fit allocator of contiguous blocks with boundary tags and segregated free lists. Adjacent
 // free blocks coalesce, so no memory is bound to a size class. Every operation takes constant time.
-// The heap's lower boundary moves, to trade memory with the tables. Threads: the owner core.
+// The heap's lower boundary moves, to trade memory with the tables, and its upper boundary with the
+// loan. Threads: the owner core.
 class BlockHeap {
  public:
   static constexpr uint32_t kMinGranuleCount = sizeof(Block) / kGranuleBytes;
@@ -30,6 +31,15 @@ class BlockHeap {
   // Moves the lower boundary down by at least kMinGranuleCount.
   void ExtendTo(BlockRef begin);
 
+  // Requires: the heap is not empty.
+  BlockRef GetLastBlock() const { return last_block_; }
+  // Moves the upper boundary to the start of the last block, which must be allocated.
+  void RemoveLastBlock();
+  // Moves the upper boundary up by at least kMinGranuleCount.
+  void ExtendEnd(BlockRef end);
+  // Moves both boundaries down to `offset`. Requires: the heap is empty.
+  void MoveEmptyHeap(BlockRef offset) { begin_ = end_ = cursor_ = offset; }
+
   // The cursor is a block, or GetEnd(). It stays valid when blocks coalesce or are removed.
   BlockRef GetCursor() const { return std::max(cursor_, begin_); }
   void SetCursor(BlockRef block_ref) { cursor_ = block_ref; }
@@ -49,6 +59,7 @@ class BlockHeap {
   PartitionMemory memory_;
   BlockRef begin_;
   BlockRef end_;
+  BlockRef last_block_ = 0;
   BlockRef cursor_ = 0;
   std::array<uint64_t, kBinCount / 64> nonempty_bins_{};
   std::array<BlockList, kBinCount> bins_;

@@ -20,13 +20,19 @@ EvictionPolicy::EvictionPolicy(PartitionMemory memory, std::span<char> history)
       ghosts_(reinterpret_cast<Ghost*>(history.data()), history.size() / sizeof(Ghost)),
       ghost_tick_bytes_(ghosts_.size()) {}
 
-void EvictionPolicy::Insert(BlockRef block_ref, uint64_t hash) {
+bool EvictionPolicy::IsGhost(uint64_t hash, size_t max_age_bytes) {
   const Ghost ghost = GetGhost(hash);
   const uint16_t age = GetGhostTime() - ghost.time;
-  const bool is_ghost =
-      ghost.fingerprint == GetFingerprint(hash) && age * ghost_tick_bytes_ <= GetBytes();
+  return ghost.fingerprint == GetFingerprint(hash) && age * ghost_tick_bytes_ <= max_age_bytes;
+}
+
+void EvictionPolicy::Insert(BlockRef block_ref, uint64_t hash, CachePriority priority) {
   Block& block = memory_.GetBlock(block_ref);
-  block.state = is_ghost ? BlockState::kMain : BlockState::kProbation;
+  if (priority == CachePriority::kStandby) {
+    block.state = BlockState::kStandby;
+  } else {
+    block.state = IsGhost(hash, GetBytes()) ? BlockState::kMain : BlockState::kProbation;
+  }
   block.hit_count.Store(0);
   GetQueue(block).PushBack(memory_, block_ref);
 }
@@ -44,13 +50,14 @@ void EvictionPolicy::Remove(BlockRef block_ref) {
 }
 
 BlockRef EvictionPolicy::GetCandidate() const {
+  if (standby_.GetFront() != 0) return standby_.GetFront();
   return probation_.GetBytes() > GetBytes() / kProbationDivisor ? probation_.GetFront()
                                                                 : main_.GetFront();
 }
 
-bool EvictionPolicy::ConfirmEviction(BlockRef candidate) {
+bool EvictionPolicy::ConfirmEviction(BlockRef candidate, size_t weight) {
   Block& block = memory_.GetBlock(candidate);
-  const uint8_t hit_count = block.hit_count.Load();
+  const uint8_t hit_count = std::min<size_t>(block.hit_count.Load() / weight, Block::kMaxHitCount);
   if (hit_count == 0) return true;
   Remove(candidate);
   block.hit_count.Store(block.state == BlockState::kMain ? hit_count - 1 : 0);
@@ -63,6 +70,10 @@ void EvictionPolicy::RecordEviction(BlockRef block_ref, uint64_t hash) {
   const Block& block = memory_.GetBlock(block_ref);
   if (block.state != BlockState::kProbation) return;
   ghost_bytes_ += block.GetBytes();
+  AddGhost(hash);
+}
+
+void EvictionPolicy::AddGhost(uint64_t hash) {
   GetGhost(hash) = {GetFingerprint(hash), GetGhostTime()};
 }
 

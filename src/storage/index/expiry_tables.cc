@@ -9,32 +9,31 @@ constexpr size_t kScanEntryCount = 128;
 
 }  // namespace
 
-uint64_t ExpiryTables::Find(TableId table_id, const IndexKey& key, uint64_t hash) const {
+uint64_t ExpiryTables::Find(TableId table_id, KeyCode code) const {
   const Table* const table = FindTable(table_id);
-  const auto position = table == nullptr ? std::nullopt : editor_.Find(*table, key, hash);
-  return position ? position->word.GetExpiryTime() : 0;
+  return table == nullptr ? 0 : editor_.Find(*table, code).word.GetExpiryTime();
 }
 
-void ExpiryTables::Set(TableId table_id, const IndexKey& key, uint64_t hash, uint64_t time_ms) {
+void ExpiryTables::Set(TableId table_id, KeyCode code, uint64_t time_ms) {
   Table& table = GetOrCreateTable(table_id);
-  const EntryWord word = EntryWord::MakeExpiryTime(key.size_code, time_ms);
-  const auto position = editor_.Find(table, key, hash);
-  if (position) {
-    memory_.StoreWord(position->entry, word);
+  const TableEditor::Position position = editor_.Find(table, code);
+  const Entry entry{code, EntryWord::MakeExpiryTime(time_ms)};
+  if (position.is_found) {
+    editor_.Replace(position, entry);
   } else {
-    editor_.Insert(table, key, hash, word);
+    editor_.Insert(table, position, entry);
   }
   if (table_id.kind != TableKind::kLive) return;
-  if (!position) stats_.expiring_key_count.Add();
+  if (!position.is_found) stats_.expiring_key_count.Add();
   Bounds& bounds = bounds_[table_id.slot];
   bounds = {std::min(bounds.earliest_ms, time_ms), std::min(bounds.scanned_earliest_ms, time_ms)};
 }
 
-void ExpiryTables::Erase(TableId table_id, const IndexKey& key, uint64_t hash) {
+void ExpiryTables::Erase(TableId table_id, KeyCode code) {
   Table& table = GetOrCreateTable(table_id);
-  const auto position = editor_.Find(table, key, hash);
-  if (!position) return;
-  editor_.Erase(table, hash, *position);
+  const TableEditor::Position position = editor_.Find(table, code);
+  if (!position.is_found) return;
+  editor_.Erase(table, position, code.hash);
   if (table_id.kind != TableKind::kLive) return;
   stats_.expiring_key_count.Subtract();
   if (table.key_count.Load() == 0) bounds_.erase(table_id.slot);
@@ -65,11 +64,8 @@ void ExpiryTables::PromoteStagingTable(SlotId slot) {
 }
 
 bool ExpiryTables::CollectGarbage() {
-  dropped_words_.clear();
-  while (!dropped_subtrees_.empty() && dropped_words_.size() < Leaf::kCapacity / 2) {
-    editor_.FreeSubtreeRoot(dropped_subtrees_, dropped_words_);
-  }
-  return !dropped_subtrees_.empty();
+  editor_.FreeSubtrees(dropped_subtrees_, dropped_words_);
+  return HasGarbage();
 }
 
 uint64_t ExpiryTables::GetEarliestExpiry(SlotId slot) const {
@@ -77,25 +73,23 @@ uint64_t ExpiryTables::GetEarliestExpiry(SlotId slot) const {
   return bounds == bounds_.end() ? kNeverExpires : bounds->second.earliest_ms;
 }
 
-void ExpiryTables::ScanExpiredKeys(SlotId slot, uint64_t time_ms, ScanCursor& cursor,
-                                   std::vector<IndexEntry>& entries) {
+std::vector<Entry> ExpiryTables::ScanExpiredKeys(SlotId slot, uint64_t time_ms,
+                                                 ScanCursor& cursor) {
   const auto found = bounds_.find(slot);
   if (found == bounds_.end()) {
     cursor.is_done = true;
-    return;
+    return {};
   }
   Bounds& bounds = found->second;
   if (cursor.next_hash == 0) bounds.scanned_earliest_ms = kNeverExpires;
-  entries.clear();
-  while (!cursor.is_done && entries.size() < kScanEntryCount) {
-    editor_.ScanLeaf(live_tables_[slot], cursor, entries);
-  }
-  std::erase_if(entries, [&](const IndexEntry& entry) {
-    const uint64_t expiry_time_ms = PackLocation(entry.location);  // The word's payload.
+  std::vector<Entry> entries = editor_.Scan(live_tables_[slot], cursor, kScanEntryCount);
+  std::erase_if(entries, [&](const Entry& entry) {
+    const uint64_t expiry_time_ms = entry.word.GetExpiryTime();
     bounds.scanned_earliest_ms = std::min(bounds.scanned_earliest_ms, expiry_time_ms);
     return expiry_time_ms > time_ms;
   });
   if (cursor.is_done) bounds.earliest_ms = bounds.scanned_earliest_ms;
+  return entries;
 }
 
 const Table* ExpiryTables::FindTable(TableId table) const {

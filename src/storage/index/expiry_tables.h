@@ -17,14 +17,14 @@ namespace slotkv::storage {
 class ExpiryTables {
  public:
   // `live_tables` has all slots of the node. Readers search them like the tables of keys.
-  ExpiryTables(PartitionMemory memory, std::span<Table> live_tables, TableEditor& editor,
+  ExpiryTables(PartitionMemory memory, std::span<Table> live_tables, TableAllocator& allocator,
                IndexStats& stats)
-      : memory_(memory), live_tables_(live_tables), editor_(editor), stats_(stats) {}
+      : live_tables_(live_tables), editor_(memory, allocator), stats_(stats) {}
 
-  // Returns zero if `key` has no entry.
-  uint64_t Find(TableId table, const IndexKey& key, uint64_t hash) const;
-  void Set(TableId table, const IndexKey& key, uint64_t hash, uint64_t time_ms);
-  void Erase(TableId table, const IndexKey& key, uint64_t hash);
+  // Returns zero if `code` has no entry.
+  uint64_t Find(TableId table, KeyCode code) const;
+  void Set(TableId table, KeyCode code, uint64_t time_ms);
+  void Erase(TableId table, KeyCode code);
 
   uint64_t GetKeyCount(SlotId slot) const {
     return live_tables_[slot].key_count.Load();
@@ -34,11 +34,14 @@ class ExpiryTables {
   void PromoteStagingTable(SlotId slot);
   // Frees a bounded part of the dropped tables. Returns whether any remains.
   bool CollectGarbage();
+  bool HasGarbage() const { return !dropped_subtrees_.empty(); }
+  void MoveBelowBoundary(SlotId slot, ScanCursor& cursor) {
+    editor_.MoveBelowBoundary(live_tables_[slot], cursor);
+  }
 
-  // See the methods of PartitionIndex with these names. The entries have no location.
+  // See the methods of PartitionIndex with these names.
   uint64_t GetEarliestExpiry(SlotId slot) const;
-  void ScanExpiredKeys(SlotId slot, uint64_t time_ms, ScanCursor& cursor,
-                       std::vector<IndexEntry>& entries);
+  std::vector<Entry> ScanExpiredKeys(SlotId slot, uint64_t time_ms, ScanCursor& cursor);
 
  private:
   // Lower bounds of the times in a live table. A complete scan makes the first one exact.
@@ -51,9 +54,8 @@ class ExpiryTables {
   const Table* FindTable(TableId table) const;
   Table& GetOrCreateTable(TableId table);
 
-  PartitionMemory memory_;
   std::span<Table> live_tables_;
-  TableEditor& editor_;
+  TableEditor editor_;
   IndexStats& stats_;
   absl::node_hash_map<SlotId, Table> staging_tables_;
   absl::flat_hash_map<SlotId, Bounds> bounds_;

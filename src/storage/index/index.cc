@@ -16,9 +16,8 @@ namespace {
 
 // Each slot's header, and apart from those the root of its table of expiry times.
 constexpr size_t kSlotHeadersBytes = kSlotCount * (sizeof(SlotHeader) + sizeof(Table));
-constexpr size_t kMinPartitionBytes = 32 * kKiB;
+constexpr size_t kMinPartitionBytes = kSlabOverheadBytes + 32 * kKiB;
 
-constexpr size_t kGroupSize = 128;  // The lookups that pass through the stages together.
 constexpr int kMaxAttemptCount = 32;
 
 class NodeIndex final : public Index {
@@ -28,17 +27,34 @@ class NodeIndex final : public Index {
         hasher_(secret_),
         partition_count_(options.partition_count),
         partition_bytes_(GetPartitionBytes(options)),
-        arena_(kSlotHeadersBytes + partition_count_ * partition_bytes_),
+        history_bytes_(EvictionPolicy::GetHistoryBytes(partition_bytes_)),
+        partition_stride_(partition_bytes_ + GetMaxLoanBytes(options, partition_bytes_)),
+        page_format_{GetEntrySize(options.file_bytes, partition_stride_),
+                     options.memory_bytes < options.min_bytes_for_large_pages ? PageSize::kSmall
+                                                                              : PageSize::kLarge},
+        arena_(kSlotHeadersBytes + partition_count_ * partition_stride_, Arena::Pages::kOnDemand),
         slots_(reinterpret_cast<SlotHeader*>(arena_.GetBytes().data())),
         expiry_tables_(reinterpret_cast<Table*>(slots_ + kSlotCount)),
         domain_(options.core_count) {
-    const size_t slot_count = RoundUp(kSlotCount, partition_count_) / partition_count_;
+    const PartitionTables::NodeState node{{slots_, kSlotCount},
+                                          {expiry_tables_, kSlotCount},
+                                          partition_count_,
+                                          page_format_,
+                                          hasher_,
+                                          domain_};
+    std::vector<std::span<char>> parts;  // Between the loan regions.
+    char* part_begin = arena_.GetBytes().data();
     for (size_t index = 0; index < partition_count_; ++index) {
-      partitions_.emplace_back(std::span(GetPartitionBase(index), partition_bytes_),
-                               std::span(slots_, kSlotCount), std::span(expiry_tables_, kSlotCount),
-                               slot_count, hasher_, domain_);
+      const std::span<char> loan = GetPartitionSpans(index).loan;
+      parts.emplace_back(std::exchange(part_begin, loan.data() + loan.size()), loan.data());
+    }
+    if (options.memory_bytes >= Arena::kHugePageBytes) Arena::FaultInPages(parts);
+    for (size_t index = 0; index < partition_count_; ++index) {
+      partitions_.emplace_back(node, index, GetPartitionSpans(index));
     }
   }
+
+  size_t GetPartitionCount() const override { return partition_count_; }
 
   PartitionIndex& GetPartition(size_t partition_index) override {
     return partitions_[partition_index];
@@ -79,12 +95,32 @@ class NodeIndex final : public Index {
            kCacheLineBytes;
   }
 
+  static size_t GetMaxLoanBytes(const IndexOptions& options, size_t partition_bytes) {
+    return std::min(options.max_loan_bytes / options.partition_count,
+                    kMaxPartitionMemoryBytes - partition_bytes) /
+           kCacheLineBytes * kCacheLineBytes;
+  }
+
+  static EntrySize GetEntrySize(uint64_t file_bytes, size_t memory_bytes) {
+    return std::max(GetMinEntrySize(EntryWord::MakeUncached({file_bytes - 1})),
+                    GetMinEntrySize(EntryWord::MakeCached(memory_bytes / kGranuleBytes, 0, false)));
+  }
+
   char* GetPartitionBase(size_t partition_index) const {
-    return arena_.GetBytes().data() + kSlotHeadersBytes + partition_index * partition_bytes_;
+    return arena_.GetBytes().data() + kSlotHeadersBytes + partition_index * partition_stride_ +
+           history_bytes_;
+  }
+
+  PartitionSpans GetPartitionSpans(size_t partition_index) const {
+    const std::span<char> bytes(GetPartitionBase(partition_index) - history_bytes_,
+                                partition_stride_);
+    return {bytes.first(history_bytes_), bytes.first(partition_bytes_).subspan(history_bytes_),
+            bytes.subspan(partition_bytes_)};
   }
 
   // Returns whether no update of `slot` has overlapped the loads since that of `version`.
   bool IsStable(SlotId slot, uint64_t version) const {
+    FenceRacyLoads();
     return (slots_[slot].version.Load() == version && version % 2 == 0) ||
            SLOTKV_PLANTED_BUG("skip_version_check");
   }
@@ -92,39 +128,37 @@ class NodeIndex final : public Index {
   // Returns false if any result is kContended.
   bool LookUpOnce(std::span<Lookup> lookups) const {
     bool is_complete = true;
-    for (size_t start = 0; start < lookups.size(); start += kGroupSize) {
-      const auto group = lookups.subspan(start, std::min(kGroupSize, lookups.size() - start));
-      std::array<Probe, kGroupSize> storage;
-      std::array<uint64_t, kGroupSize> versions;
+    for (size_t start = 0; start < lookups.size(); start += kMaxProbeCount) {
+      const auto group = lookups.subspan(start, std::min(kMaxProbeCount, lookups.size() - start));
+      std::array<Probe, kMaxProbeCount> storage;
+      std::array<uint64_t, kMaxProbeCount> versions;
       const std::span<Probe> probes(storage.data(), group.size());
-      HashKeys(group, probes);
-      ReadSlotHeaders(group, probes, versions);
+      PrefetchSlotHeaders(group, probes);
+      StartProbes(group, probes, versions);
       DescendToLeaves(probes);
-      MatchTags(probes);
+      SearchLeaves(probes, page_format_);
       is_complete &= ReadEntries(group, probes, versions);
     }
     return is_complete;
   }
 
-  void HashKeys(std::span<const Lookup> lookups, std::span<Probe> probes) const {
+  void PrefetchSlotHeaders(std::span<const Lookup> lookups, std::span<Probe> probes) const {
     for (size_t index = 0; index < lookups.size(); ++index) {
-      const Lookup& lookup = lookups[index];
-      __builtin_prefetch(&slots_[lookup.slot]);
-      const IndexKey key = MakeIndexKey(lookup.key, secret_);
-      Probe& probe = probes[index];
-      probe.SetKey(key);
-      probe.hash = hasher_.ComputeHash(key);
-      probe.memory = PartitionMemory(
-          GetPartitionBase(protocol::GetPartitionIndex(lookup.slot, partition_count_)));
+      const SlotId slot = lookups[index].slot;
+      __builtin_prefetch(&slots_[slot]);
+      probes[index].memory =
+          PartitionMemory(GetPartitionBase(protocol::GetPartitionIndex(slot, partition_count_)));
     }
   }
 
-  void ReadSlotHeaders(std::span<const Lookup> lookups, std::span<Probe> probes,
-                       std::span<uint64_t> versions) const {
+  // A root does not depend on the code, so hashing overlaps the cache misses of the roots.
+  void StartProbes(std::span<const Lookup> lookups, std::span<Probe> probes,
+                   std::span<uint64_t> versions) const {
     for (size_t index = 0; index < lookups.size(); ++index) {
       const SlotHeader& header = slots_[lookups[index].slot];
       versions[index] = header.version.Load();
       probes[index].SetChild(header.table.root.Load());
+      probes[index].code = hasher_.ComputeCode(MakeIndexKey(lookups[index].key, secret_));
     }
   }
 
@@ -132,25 +166,26 @@ class NodeIndex final : public Index {
                    std::span<const uint64_t> versions) const {
     bool is_complete = true;
     bool has_expiry = false;
+    const PageFormat page_format = page_format_;  // Unlike a member, a copy is loaded only once.
     for (size_t index = 0; index < lookups.size(); ++index) {
       Lookup& lookup = lookups[index];
       const Probe& probe = probes[index];
-      const std::optional<LeafMatch> match = probe.FindEntry();
+      const EntryWord word = probe.LoadWord(page_format);
       // Until ReadExpiryTimes(), any nonzero value marks a key that has one.
-      lookup.expiry_time_ms = match && match->word.HasExpiry() ? 1 : 0;
+      lookup.expiry_time_ms = word.HasExpiry() ? 1 : 0;
       has_expiry |= lookup.expiry_time_ms != 0;
       if (!IsStable(lookup.slot, versions[index])) {
         lookup.result = Lookup::Result::kContended;
         is_complete = false;
-      } else if (!match) {
+      } else if (!probe.search.IsFound()) {
         lookup.result = Lookup::Result::kAbsent;
-      } else if (match->word.IsCached()) {
-        Block& block = probe.memory.GetBlock(match->word.GetBlock());
+      } else if (word.IsCached()) {
+        Block& block = probe.memory.GetBlock(word.GetBlock());
         lookup.result = Lookup::Result::kCached;
-        lookup.value = {block.GetValue(), match->word.GetValueSize()};
+        lookup.value = {block.GetValue(), word.GetValueSize()};
       } else {
         lookup.result = Lookup::Result::kOnFlash;
-        lookup.location = match->word.GetLocation();
+        lookup.location = word.GetLocation();
       }
     }
     if (has_expiry) [[unlikely]]
@@ -167,13 +202,13 @@ class NodeIndex final : public Index {
                                                         : expiry_tables_[lookup.slot].root.Load());
     }
     DescendToLeaves(probes);
-    MatchTags(probes);
+    SearchLeaves(probes, page_format_.MakeExpiryFormat());
     bool is_complete = true;
     for (size_t index = 0; index < lookups.size(); ++index) {
       Lookup& lookup = lookups[index];
       if (lookup.expiry_time_ms == 0) continue;
-      const std::optional<LeafMatch> match = probes[index].FindEntry();
-      lookup.expiry_time_ms = match ? match->word.GetExpiryTime() : 0;
+      lookup.expiry_time_ms =
+          probes[index].LoadWord(page_format_.MakeExpiryFormat()).GetExpiryTime();
       if (IsStable(lookup.slot, versions[index])) continue;
       lookup.result = Lookup::Result::kContended;
       is_complete = false;
@@ -184,7 +219,10 @@ class NodeIndex final : public Index {
   DigestSecret secret_;
   KeyHasher hasher_;
   size_t partition_count_;
-  size_t partition_bytes_;
+  size_t partition_bytes_;  // Without the loan region, which the stride includes.
+  size_t history_bytes_;
+  size_t partition_stride_;
+  PageFormat page_format_;
   Arena arena_;
   SlotHeader* slots_;
   Table* expiry_tables_;

@@ -4,6 +4,8 @@
 #define OPENSSL_API_COMPAT 10101
 #include <openssl/sha.h>
 
+#include <algorithm>
+
 #include "base/sip_hash.h"
 
 namespace slotkv::storage {
@@ -21,7 +23,48 @@ std::array<uint64_t, 2> ComputeKeyDigest(std::string_view key, const DigestSecre
   return {digest[0], digest[1]};
 }
 
-// The empty key is stored inline, so its digest identifies no key.
-KeyHasher::KeyHasher(const DigestSecret& secret) : seed_(ComputeKeyDigest("", secret)[0]) {}
+// Short keys are stored inline, so the digests of the counter identify no key.
+KeyHasher::KeyHasher(const DigestSecret& secret) {
+  uint64_t counter = 0;
+  const auto derive_word = [&] { return ComputeKeyDigest(AsBytes(++counter), secret)[0]; };
+  for (auto& seeds : head_seeds_) std::ranges::generate(seeds, derive_word);
+  std::ranges::generate(round_keys_, derive_word);
+  check_multiplier_ |= derive_word();
+}
+
+IndexKey KeyHasher::DecodeKey(KeyCode code) const {
+  constexpr uint64_t kInverseMultiplier = 0xCFEE444D8B59A89B;
+  static_assert(kMixMultiplier * kInverseMultiplier == 1);
+  const uint64_t head = code.check >> 16;
+  if (head >= kFirstDigestFingerprint) return {{code.hash, code.check}, IndexKey::kOpaqueSizeCode};
+  uint64_t bits = code.hash ^ code.hash >> 32;
+  for (size_t round = round_keys_.size(); round-- > 0;) {
+    bits = bits * kInverseMultiplier ^ round_keys_[round];
+    bits ^= bits >> 32;
+  }
+  const Tail mask = HashHead(head).mask;
+  const uint64_t size = std::min<uint64_t>(head, kMaxExactKeyBytes);
+  return {{(bits - code.check * check_multiplier_) ^ mask.low_bits,
+           (head - size) << 16 | ((code.check & 0xFFFF) ^ mask.high_bits)},
+          static_cast<uint8_t>(size)};
+}
+
+bool KeyHasher::MayMatch(KeyCode code, std::string_view prefix, size_t max_size) const {
+  const uint64_t fingerprint = code.check >> 16;
+  if (max_size >= IndexKey::kDigestSizeCode &&
+      fingerprint < kFirstDigestFingerprint + kFingerprintCount) {
+    return true;
+  }
+  if (fingerprint < kFirstInlineFingerprint) return false;
+  const uint64_t first_word = MakeIndexKey(prefix.substr(0, kHeadBytes), {}).words[0];
+  for (size_t size = std::max(prefix.size(), kMaxExactKeyBytes + 1);
+       size <= max_size && size < IndexKey::kDigestSizeCode; ++size) {
+    if (prefix.size() < kHeadBytes ||
+        fingerprint == kFirstInlineFingerprint + HashHead(GetHead(first_word, size)).fingerprint) {
+      return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace slotkv::storage

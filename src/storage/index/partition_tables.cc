@@ -8,13 +8,20 @@
 namespace slotkv::storage {
 namespace {
 
-constexpr size_t kNearlyFullPercent = 90;
-constexpr size_t kFullPercent = 95;
 // Memory beyond the expected inserts, so that CanInsert() rarely has to wait for a grace period.
 constexpr size_t kMaxHeadroomBytes = 256 * kKiB;
 constexpr size_t kHeadroomDivisor = 32;
+// The part of the memory that a compaction must free, and the least.
+constexpr size_t kCompactionDivisor = 32;
+constexpr size_t kMinCompactionBytes = 64 * kKiB;
 constexpr size_t kScanEntryCount = 128;
+constexpr size_t kExportEntryCount = 32;
 constexpr int kLimitStepCount = 4;  // Per call of CollectGarbage().
+
+// Returns the part of `capacity` that leaders leave for writes in flight. Followers use half of it.
+size_t GetReserveBytes(size_t capacity) {
+  return std::min(capacity / 10, 4 * kMiB + capacity / 32);
+}
 
 }  // namespace
 
@@ -35,7 +42,7 @@ class PartitionTables::Update {
   ~Update() {
     if (is_outermost_) tables_.EndAtomicUpdate(slot_);
     tables_.stats_.key_count.Add(tables_.GetKeyCount(slot_) - key_count_);
-    tables_.stats_.index_bytes.Set(tables_.allocator_.GetUsedBytes());
+    tables_.stats_.index_bytes.Set(tables_.GetUsedBytes());
   }
 
  private:
@@ -45,121 +52,146 @@ class PartitionTables::Update {
   uint64_t key_count_;
 };
 
-PartitionTables::PartitionTables(std::span<char> bytes, std::span<SlotHeader> slots,
-                                 std::span<Table> expiry_tables, size_t slot_count,
-                                 const KeyHasher& hasher, EpochDomain& domain)
-    : memory_(bytes.data()),
-      slots_(slots),
-      slot_count_(slot_count),
-      hasher_(hasher),
-      allocator_(memory_, 2 * slot_count),
-      editor_(memory_, hasher, allocator_),
-      expiries_(memory_, expiry_tables, editor_, stats_),
-      cache_(bytes, allocator_.GetLimit(), hasher, domain, stats_),
-      prefetcher_(memory_) {
-  stats_.index_limit_bytes.Set(cache_.GetMaxTableLimit() * kNearlyFullPercent / 100);
+PartitionTables::PartitionTables(const NodeState& node, size_t partition_index,
+                                 const PartitionSpans& spans)
+    : memory_(spans.budget.data()),
+      slots_(node.slots),
+      loan_region_(spans.loan),
+      partition_index_(partition_index),
+      partition_count_(node.partition_count),
+      slot_count_(RoundUp(kSlotCount - partition_index, partition_count_) / partition_count_),
+      hasher_(node.hasher),
+      region_(spans.budget),
+      allocator_(memory_, region_, node.page_format),
+      expiry_allocator_(memory_, region_, node.page_format.MakeExpiryFormat()),
+      editor_(memory_, allocator_),
+      expiries_(memory_, node.expiry_tables, expiry_allocator_, stats_),
+      cache_(spans, region_.GetLimit(), std::bind_front(&PartitionTables::HandleEviction, this),
+             node.domain, stats_),
+      compactor_(region_, {&allocator_, &expiry_allocator_}, 2 * slot_count_,
+                 std::bind_front(&PartitionTables::MoveLeaf, this), node.domain,
+                 std::max(spans.budget.size() / kCompactionDivisor, kMinCompactionBytes)),
+      prefetcher_(std::make_unique<WritePrefetcher>(memory_, node.page_format, slots_,
+                                                    cache_.GetRecycler())) {
+  stats_.index_limit_bytes.Set(GetCapacity() - GetReserveBytes(GetCapacity()));
   AdjustTableLimit();
 }
 
-void PartitionTables::Prefetch(TableId table, const IndexKey& key) const {
-  prefetcher_.Add(GetTable(table), key, hasher_.ComputeHash(key));
+void PartitionTables::Prefetch(TableId table, const IndexKey& key, Access access) const {
+  prefetcher_->Add(table.slot, GetTable(table), key, hasher_.ComputeCode(key), access);
+}
+
+void PartitionTables::PrefetchPut(TableId table, const IndexKey& key,
+                                  std::string_view value) const {
+  prefetcher_->Add(table.slot, GetTable(table), key, hasher_.ComputeCode(key), Access::kWrite,
+                   value);
 }
 
 std::optional<Location> PartitionTables::Find(TableId table, const IndexKey& key) const {
-  const auto position = FindPosition(GetTable(table), key, hasher_.ComputeHash(key));
-  if (!position) return std::nullopt;
-  return memory_.GetLocation(position->word);
+  const auto position = FindKey(table, key).position;
+  if (!position.is_found) return std::nullopt;
+  return memory_.GetLocation(position.word);
 }
 
 std::optional<Location> PartitionTables::Set(TableId table_id, const IndexKey& key,
                                              Location location,
-                                             std::optional<std::string_view> value) {
-  const uint64_t hash = hasher_.ComputeHash(key);
-  Table& table = GetOrCreateTable(table_id);
-  const auto position = FindPosition(table, key, hash);
+                                             const std::optional<std::string_view>& value,
+                                             CachePriority priority) {
+  const auto [code, position] = FindKey(table_id, key);
   std::optional<Location> previous_location;
-  if (position) previous_location = memory_.GetLocation(position->word);
+  if (position.is_found) previous_location = memory_.GetLocation(position.word);
 
   const bool should_cache =
-      value && ((position && position->word.IsCached()) || cache_.HasRoom(value->size()));
-  const BlockRef block = should_cache ? cache_.Allocate(*value, location) : 0;
+      value && (position.word.IsCached() || cache_.HasRoom(value->size(), priority));
+  const BlockRef reused_block = value && position.word.IsCached()
+                                    ? cache_.ReuseBlock(position.word.GetBlock(), *value, location)
+                                    : 0;
+  const BlockRef block = should_cache && reused_block == 0
+                             ? cache_.Allocate(table_id.slot, key, *value, location)
+                             : reused_block;
   // The allocation may have evicted the previous value.
-  const EntryWord previous_word =
-      position ? memory_.GetEntry(position->entry).word.Load() : EntryWord{};
-  EntryWord word = EntryWord::MakeUncached(key.size_code, location);
-  if (block != 0) {
-    word = EntryWord::MakeCached(key.size_code, block, value->size(), location.has_expiry);
+  const EntryWord previous_word = position.is_found ? editor_.LoadWord(position) : EntryWord{};
+  const EntryWord word = block == 0
+                             ? EntryWord::MakeUncached(location)
+                             : EntryWord::MakeCached(block, value->size(), location.has_expiry);
+  if (block != reused_block) {
     if (previous_word.IsCached()) {
       cache_.InsertReplacement(block, previous_word.GetBlock());
     } else {
-      cache_.Insert(block, hash);
+      cache_.Insert(block, code.hash, priority);
     }
   }
 
-  if (const Update update(*this, table_id); position) {
-    memory_.StoreWord(position->entry, word);
-    if (previous_word.HasExpiry() && !location.has_expiry) expiries_.Erase(table_id, key, hash);
+  const size_t previous_used_bytes = GetUsedBytes();
+  if (const Update update(*this, table_id); position.is_found) {
+    editor_.Replace(position, {code, word});
+    if (previous_word.HasExpiry() && !location.has_expiry) expiries_.Erase(table_id, code);
   } else {
-    editor_.Insert(table, key, hash, word);
+    editor_.Insert(GetOrCreateTable(table_id), position, {code, word});
   }
 
-  if (previous_word.IsCached()) cache_.Remove(previous_word.GetBlock());
+  if (previous_word.IsCached()) cache_.Recycle(previous_word.GetBlock());
   if (should_cache || previous_word.IsCached()) cache_.Maintain();
-  CountSet(!position);
+  CountSet(GetUsedBytes() > previous_used_bytes);
   return previous_location;
 }
 
 void PartitionTables::SetExpiry(TableId table, const IndexKey& key, uint64_t time_ms) {
-  const uint64_t hash = hasher_.ComputeHash(key);
-  const auto position = editor_.Find(GetTable(table), key, hash);
-  if (!position || !position->word.HasExpiry()) return;
+  ExpectExpiringKeys();
+  const KeyCode code = hasher_.ComputeCode(key);
+  const auto position = editor_.Find(GetTable(table), code);
+  if (!position.word.HasExpiry()) return;
   {
     const Update update(*this, table);
-    expiries_.Set(table, key, hash, time_ms);
+    expiries_.Set(table, code, time_ms);
   }
-  CountSet(/*has_inserted=*/true);
+  CountSet(/*may_have_allocated=*/true);
 }
 
 void PartitionTables::ScanExpiredKeys(SlotId slot, uint64_t time_ms, ScanCursor& cursor,
                                       std::vector<IndexEntry>& entries) {
-  expiries_.ScanExpiredKeys(slot, time_ms, cursor, entries);
-  for (IndexEntry& entry : entries) entry.location = Find({slot}, entry.key).value();
+  entries.clear();
+  for (const Entry& entry : expiries_.ScanExpiredKeys(slot, time_ms, cursor)) {
+    entries.push_back(
+        MakeIndexEntry({entry.code, editor_.Find(slots_[slot].table, entry.code).word}));
+  }
 }
 
 std::optional<Location> PartitionTables::Erase(TableId table, const IndexKey& key) {
-  const uint64_t hash = hasher_.ComputeHash(key);
-  const auto position = FindPosition(GetTable(table), key, hash);
-  if (!position) return std::nullopt;
-  const Location location = memory_.GetLocation(position->word);
+  const auto [code, position] = FindKey(table, key);
+  if (!position.is_found) return std::nullopt;
+  const Location location = memory_.GetLocation(position.word);
   {
     const Update update(*this, table);
-    editor_.Erase(GetOrCreateTable(table), hash, *position);
-    if (location.has_expiry) expiries_.Erase(table, key, hash);
+    editor_.Erase(GetOrCreateTable(table), position, code.hash);
+    if (location.has_expiry) expiries_.Erase(table, code);
   }
-  if (position->word.IsCached()) {
-    cache_.Remove(position->word.GetBlock());
+  if (position.word.IsCached()) {
+    cache_.Remove(position.word.GetBlock());
     cache_.Maintain();
   }
   return location;
 }
 
 bool PartitionTables::Relocate(TableId table, const IndexKey& key, Location from, Location to) {
-  const auto position = FindPosition(GetTable(table), key, hasher_.ComputeHash(key));
-  if (!position || memory_.GetLocation(position->word) != from) return false;
+  const auto [code, position] = FindKey(table, key);
+  if (!position.is_found || memory_.GetLocation(position.word) != from) return false;
   to.has_expiry = from.has_expiry;
-  if (position->word.IsCached()) {
-    memory_.GetBlock(position->word.GetBlock()).packed_location = PackLocation(to);
+  if (position.word.IsCached()) {
+    memory_.GetBlock(position.word.GetBlock()).packed_location = PackLocation(to);
   } else {
-    memory_.StoreWord(position->entry, EntryWord::MakeUncached(key.size_code, to));
+    const Update update(*this, table);
+    editor_.Replace(position, {code, EntryWord::MakeUncached(to)});
   }
   return true;
 }
 
-// Every later store to the table is a release store, so a reader that sees one sees this version.
+// A reader that sees any later store to the table sees this version.
 void PartitionTables::BeginAtomicUpdate(SlotId slot) {
   const uint64_t version = slots_[slot].version.Load();
   SLOTKV_CHECK(version % 2 == 0, "slot {} already has an atomic update", slot);
   slots_[slot].version.Store(version + 1);
+  FenceRacyStores();
 }
 
 void PartitionTables::EndAtomicUpdate(SlotId slot) {
@@ -169,56 +201,60 @@ void PartitionTables::EndAtomicUpdate(SlotId slot) {
 }
 
 void PartitionTables::FillCache(SlotId slot, const IndexKey& key, Location location,
-                                std::string_view value) {
-  const uint64_t hash = hasher_.ComputeHash(key);
-  const auto position = FindPosition(slots_[slot].table, key, hash);
-  if (!position || position->word.IsCached() || position->word.GetLocation() != location) return;
-  if (const BlockRef block = cache_.Allocate(value, location); block != 0) {
-    cache_.Insert(block, hash);
-    memory_.StoreWord(position->entry, EntryWord::MakeCached(key.size_code, block, value.size(),
-                                                             location.has_expiry));
+                                std::string_view value, CachePriority priority) {
+  const auto [code, position] = FindKey({slot}, key);
+  if (!position.is_found || position.word.IsCached() || position.word.GetLocation() != location)
+    return;
+  if (!cache_.AdmitMiss(code.hash, value.size())) return;
+  if (const BlockRef block = cache_.Allocate(slot, key, value, location); block != 0) {
+    cache_.Insert(block, code.hash, priority);
+    const Update update(*this, {slot});
+    editor_.Replace(position,
+                    {code, EntryWord::MakeCached(block, value.size(), location.has_expiry)});
   }
   cache_.Maintain();
 }
 
+bool PartitionTables::IsCached(SlotId slot, const IndexKey& key) const {
+  return FindKey({slot}, key).position.word.IsCached();
+}
+
 void PartitionTables::Scan(TableId table, ScanCursor& cursor,
                            std::vector<IndexEntry>& entries) const {
-  const size_t end_size = entries.size() + kScanEntryCount;
-  while (!cursor.is_done && entries.size() < end_size) {
-    editor_.ScanLeaf(GetTable(table), cursor, entries);
-  }
+  const std::vector<Entry> table_entries = editor_.Scan(GetTable(table), cursor, kScanEntryCount);
+  memory_.PrefetchBlocks(table_entries);
+  for (const Entry& entry : table_entries) entries.push_back(MakeIndexEntry(entry));
 }
 
 std::optional<protocol::Mutation> PartitionTables::FindCachedPut(SlotId slot,
                                                                  const IndexKey& key) const {
-  if (key.size_code == IndexKey::kDigestSizeCode) return std::nullopt;
-  const auto position = editor_.Find(slots_[slot].table, key, hasher_.ComputeHash(key));
-  if (!position || !position->word.IsCached()) return std::nullopt;
-  return protocol::Mutation{
-      .key = AsBytes(key.words).substr(0, key.size_code),
-      .value = {memory_.GetBlock(position->word.GetBlock()).GetValue(),
-                position->word.GetValueSize()},
-      .expiry_time_ms = position->word.HasExpiry() ? FindExpiry({slot}, key) : 0};
+  if (!key.IsInline()) return std::nullopt;
+  const auto [code, position] = FindKey({slot}, key);
+  if (!position.word.IsCached()) return std::nullopt;
+  return MakePut(slot, {code, position.word});
+}
+
+bool PartitionTables::RelocateValue(const ValueHandle& handle, Location to) {
+  if (handle.block == nullptr || (handle.slot_header->version.Load() != handle.slot_version &&
+                                  !SLOTKV_PLANTED_BUG("relocate_stale_handle"))) {
+    return false;
+  }
+  handle.block->packed_location = PackLocation(to);
+  return true;
 }
 
 void PartitionTables::ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,
                                          std::string& puts) const {
-  std::vector<IndexEntry> entries;
-  editor_.ScanLeaf(slots_[slot].table, cursor, entries);
-  std::vector<std::pair<uint64_t, const IndexKey*>> keys_by_hash;
-  keys_by_hash.reserve(entries.size());
-  for (const IndexEntry& entry : entries) {
-    keys_by_hash.emplace_back(hasher_.ComputeHash(entry.key), &entry.key);
-  }
-  std::ranges::sort(keys_by_hash);
-  for (const auto& [hash, key] : keys_by_hash) {
-    const std::optional<protocol::Mutation> put = FindCachedPut(slot, *key);
-    if (!put) continue;
-    if (!puts.empty() && puts.size() + put->GetEncodedSize() > max_bytes) {
-      cursor = {.next_hash = hash};
+  const std::vector<Entry> entries = editor_.Scan(slots_[slot].table, cursor, kExportEntryCount);
+  memory_.PrefetchBlocks(entries);
+  for (const Entry& entry : entries) {
+    if (!entry.word.IsCached() || !MakeIndexEntry(entry).key.IsInline()) continue;
+    const protocol::Mutation put = MakePut(slot, entry);
+    if (!puts.empty() && puts.size() + put.GetEncodedSize() > max_bytes) {
+      cursor = {.next_hash = entry.code.hash};
       return;
     }
-    protocol::AppendMutation(puts, *put);
+    protocol::AppendMutation(puts, put);
   }
 }
 
@@ -229,9 +265,9 @@ void PartitionTables::ImportCachedValues(SlotId slot, std::string_view puts) {
     const IndexKey key = MakeIndexKey(put.key, {});
     const std::optional<Location> location = Find({slot}, key);
     if (!location) continue;
-    FillCache(slot, key, *location, put.value);
+    FillCache(slot, key, *location, put.value, CachePriority::kServing);
     // Without a hit, the next imports would push the value out of probation.
-    const EntryWord word = FindPosition(slots_[slot].table, key, hasher_.ComputeHash(key))->word;
+    const EntryWord word = FindKey({slot}, key).position.word;
     if (word.IsCached()) memory_.GetBlock(word.GetBlock()).RecordHit();
   }
 }
@@ -259,16 +295,13 @@ void PartitionTables::PromoteStagingTable(SlotId slot) {
 
 bool PartitionTables::CollectGarbage(std::vector<Location>& dropped_locations) {
   is_request_too_large_ = false;
-  dropped_words_.clear();
-  while (!dropped_subtrees_.empty() && dropped_words_.size() < Leaf::kCapacity / 2) {
-    editor_.FreeSubtreeRoot(dropped_subtrees_, dropped_words_);
-  }
+  editor_.FreeSubtrees(dropped_subtrees_, dropped_words_);
   for (const EntryWord word : dropped_words_) {
     dropped_locations.push_back(memory_.GetLocation(word));
     if (word.IsCached()) cache_.Remove(word.GetBlock());
   }
   const bool has_expiry_work = expiries_.CollectGarbage();
-  stats_.index_bytes.Set(allocator_.GetUsedBytes());
+  stats_.index_bytes.Set(GetUsedBytes());
   bool is_table_limit_short = true;
   for (int step = 0; step < kLimitStepCount && is_table_limit_short; ++step) {
     is_table_limit_short = AdjustTableLimit();
@@ -277,33 +310,101 @@ bool PartitionTables::CollectGarbage(std::vector<Location>& dropped_locations) {
   return is_table_limit_short || has_cache_work || has_expiry_work || !dropped_subtrees_.empty();
 }
 
+bool PartitionTables::NeedsCompaction() const {
+  return staging_tables_.empty() && dropped_subtrees_.empty() && !expiries_.HasGarbage() &&
+         compactor_.HasWork();
+}
+
+void PartitionTables::CompactTables() {
+  if (NeedsCompaction()) compactor_.RunStep();
+  AdjustTableLimit();
+}
+
 bool PartitionTables::CanInsert(size_t key_count) {
-  const size_t required_limit = allocator_.GetRequiredLimit(key_count);
   max_insert_count_ = std::max(max_insert_count_, key_count);
+  if (key_count > 0 && key_count <= covered_insert_count_) {
+    is_request_too_large_ = false;
+    expected_insert_count_ = std::max(expected_insert_count_, key_count);
+    return true;
+  }
+  const size_t required_limit = GetRequiredLimit(key_count);
   is_request_too_large_ = key_count > 0 && required_limit > cache_.GetMaxTableLimit();
   if (is_request_too_large_) return false;
   expected_insert_count_ = std::max(expected_insert_count_, key_count);
   AdjustTableLimit();
-  if (key_count == 0 || required_limit <= allocator_.GetLimit()) return true;
+  if (key_count == 0 || required_limit <= region_.GetLimit()) {
+    covered_insert_count_ = key_count;
+    return true;
+  }
   SLOTKV_PROBE("index.insert_waits_for_cache");
   return false;
 }
 
-IndexFill PartitionTables::GetFill() const {
-  const size_t percent = allocator_.GetUsedBytes() * 100 / cache_.GetMaxTableLimit();
-  if (percent >= kFullPercent || is_request_too_large_) return IndexFill::kFull;
-  return percent >= kNearlyFullPercent ? IndexFill::kNearlyFull : IndexFill::kNormal;
+size_t PartitionTables::ShrinkCapacity(size_t bytes) {
+  const size_t capacity = GetCapacity();
+  const size_t min_capacity = std::clamp(
+      GetRequiredLimit(expected_insert_count_) + GetReserveBytes(capacity), capacity / 2, capacity);
+  removed_capacity_bytes_ = unreleased_bytes_ =
+      std::min(bytes, capacity - min_capacity) / kCacheLineBytes * kCacheLineBytes;
+  stats_.index_limit_bytes.Set(GetCapacity() - GetReserveBytes(GetCapacity()));
+  AdjustTableLimit();
+  return removed_capacity_bytes_;
 }
 
-std::optional<TableEditor::Position> PartitionTables::FindPosition(const Table& table,
-                                                                   const IndexKey& key,
-                                                                   uint64_t hash) const {
-  prefetcher_.Prepare(hash);
-  return editor_.Find(table, key, hash);
+IndexFill PartitionTables::GetFill() const {
+  const size_t capacity = GetCapacity();
+  const size_t reserve_bytes = GetReserveBytes(capacity);
+  if (GetUsedBytes() >= capacity - reserve_bytes / 2 || is_request_too_large_)
+    return IndexFill::kFull;
+  return GetUsedBytes() >= capacity - reserve_bytes ? IndexFill::kNearlyFull : IndexFill::kNormal;
+}
+
+[[gnu::always_inline]] inline PartitionTables::KeyPosition PartitionTables::FindKey(
+    TableId table, const IndexKey& key) const {
+  const WritePrefetcher::Search* const search = prefetcher_->FindSearch(key);
+  if (search != nullptr && prefetcher_->IsCurrent(*search, table)) {
+    return {search->code,
+            editor_.MakePosition(search->leaf, search->index, search->entry, search->is_found)};
+  }
+  const KeyCode code = search != nullptr ? search->code : hasher_.ComputeCode(key);
+  return {code, editor_.Find(GetTable(table), code)};
+}
+
+IndexEntry PartitionTables::MakeIndexEntry(const Entry& entry) const {
+  return {entry.word.IsCached() ? memory_.GetBlock(entry.word.GetBlock()).GetKey()
+                                : hasher_.DecodeKey(entry.code),
+          memory_.GetLocation(entry.word)};
+}
+
+protocol::Mutation PartitionTables::MakePut(SlotId slot, const Entry& entry) const {
+  Block& block = memory_.GetBlock(entry.word.GetBlock());
+  return {.key = AsBytes(block.key_words).substr(0, block.key_size_code),
+          .value = {block.GetValue(), entry.word.GetValueSize()},
+          .expiry_time_ms = entry.word.HasExpiry() ? expiries_.Find({slot}, entry.code) : 0};
+}
+
+// The leaf may belong to a staging or a dropped table, for which the new version does no harm.
+uint64_t PartitionTables::HandleEviction(const Block& block) {
+  const KeyCode code = hasher_.ComputeCode(block.GetKey());
+  const auto position = editor_.FindInLeaf(block.leaf, code);
+  SLOTKV_CHECK(position.word.IsCached(), "a cached value of slot {} has no entry", block.slot);
+  const Update update(*this, {block.slot});
+  editor_.Replace(position, {code, EntryWord::MakeUncached(UnpackLocation(block.packed_location))});
+  return code.hash;
+}
+
+void PartitionTables::MoveLeaf(size_t table_index, ScanCursor& cursor) {
+  const SlotId slot = table_index / 2 * partition_count_ + partition_index_;
+  const Update update(*this, {slot});
+  if (table_index % 2 == 0) {
+    editor_.MoveBelowBoundary(slots_[slot].table, cursor);
+  } else {
+    expiries_.MoveBelowBoundary(slot, cursor);
+  }
 }
 
 void PartitionTables::EraseStagingTable(SlotId slot) {
-  prefetcher_.Clear();
+  prefetcher_->Clear();
   staging_tables_.erase(slot);
 }
 
@@ -317,16 +418,27 @@ Table& PartitionTables::GetOrCreateTable(TableId table) {
   return table.kind == TableKind::kLive ? slots_[table.slot].table : staging_tables_[table.slot];
 }
 
-void PartitionTables::CountSet(bool has_inserted) {
+size_t PartitionTables::GetCapacity() const {
+  return cache_.GetMaxTableLimit() - kSlabOverheadBytes - removed_capacity_bytes_;
+}
+
+size_t PartitionTables::GetRequiredLimit(size_t key_count) const {
+  const size_t table_count = slot_count_ + staging_tables_.size();
+  return region_.GetEnd() + allocator_.GetRequiredBytes(key_count, table_count) +
+         (expects_expiring_keys_ ? expiry_allocator_.GetRequiredBytes(key_count, table_count) : 0);
+}
+
+void PartitionTables::CountSet(bool may_have_allocated) {
   if (expected_insert_count_ > 0) --expected_insert_count_;
   if (max_insert_count_ > 0) --max_insert_count_;
-  if (has_inserted) AdjustTableLimit();
+  if (may_have_allocated) AdjustTableLimit();
 }
 
 bool PartitionTables::AdjustTableLimit() {
+  covered_insert_count_ = 0;
   const size_t max_limit = cache_.GetMaxTableLimit();
   const size_t headroom = std::min(kMaxHeadroomBytes, max_limit / kHeadroomDivisor);
-  const size_t required_limit = allocator_.GetRequiredLimit(expected_insert_count_);
+  const size_t required_limit = GetRequiredLimit(expected_insert_count_) + unreleased_bytes_;
   const size_t low_limit = std::min(required_limit + headroom / 2, max_limit);
   const size_t target_limit = std::min(required_limit + headroom, max_limit);
   if (cache_.GetTableLimit() < low_limit || cache_.IsRaisingTableLimit()) {
@@ -335,7 +447,10 @@ bool PartitionTables::AdjustTableLimit() {
              max_insert_count_ == expected_insert_count_) {
     cache_.LowerTableLimit(target_limit);
   }
-  allocator_.SetLimit(cache_.GetTableLimit());
+  region_.SetLimit(cache_.GetTableLimit());
+  if (unreleased_bytes_ > 0 && required_limit <= region_.GetLimit()) {
+    region_.ReleaseUnusedBytes(std::exchange(unreleased_bytes_, 0));
+  }
   return cache_.GetTableLimit() < low_limit || cache_.IsRaisingTableLimit();
 }
 

@@ -2,41 +2,39 @@
 // cache misses of a batch overlap. They tolerate stale references. Threads: any.
 #pragma once
 
+#include <array>
 #include <span>
+#include <utility>
 
 #include "base/prefetch.h"
 #include "storage/index/layout.h"
+#include "storage/index/leaf_search.h"
 
 namespace slotkv::storage {
+
+inline constexpr size_t kMaxProbeCount = 128;  // Of one batch.
 
 // The state of one search between stages. Trivial, so that an array of them needs no
 // initialization.
 struct Probe {
-  // Copies word by word: a wider load would stall on the stores that have just built `key`.
-  void SetKey(const IndexKey& key) {
-    first_key_word = key.words[0];
-    size_code = key.size_code;
-    second_key_word = key.words[1];
-  }
-
   void SetChild(ChildRef new_child) {
     child = new_child;
     __builtin_prefetch(memory.GetLine(child));
+    __builtin_prefetch(memory.GetLine(child + static_cast<uint32_t>(!IsNode(child))));
   }
 
-  // Requires: MatchTags().
-  std::optional<LeafMatch> FindEntry() const {
-    return FindInLeaf(memory, memory.GetLeaf(child), matches,
-                      {{first_key_word, second_key_word}, size_code});
+  const Leaf& GetLeaf() const { return memory.GetLeaf(child); }
+
+  // Returns the word that SearchLeaves() has found, or zero.
+  EntryWord LoadWord(PageFormat page_format) const {
+    if (!search.IsFound()) return {};
+    return memory.GetEntries(page_format).LoadWord(search.GetEntry());
   }
 
-  uint64_t first_key_word;
-  uint64_t hash;
-  uint64_t second_key_word;
-  uint64_t matches;
+  LeafSearch search;
+  KeyCode code;
   PartitionMemory memory;
   ChildRef child;
-  uint8_t size_code;
 };
 
 // Advances each `child` from the root of a table to a leaf, one level of all probes at a time.
@@ -49,22 +47,41 @@ inline void DescendToLeaves(std::span<Probe> probes) {
       const Node& node = probe.memory.GetNode(probe.child);
       // Stale references can form a cycle.
       probe.SetChild(level < Node::kMaxLevelCount
-                         ? node.children[Node::GetChildIndex(probe.hash, level)].Load()
+                         ? node.children[Node::GetChildIndex(probe.code.hash, level)].Load()
                          : 0);
       combined_children |= probe.child;
     }
   }
 }
 
-inline void MatchTags(std::span<Probe> probes) {
-  for (Probe& probe : probes) {
-    const Leaf& leaf = probe.memory.GetLeaf(probe.child);
-    probe.matches = leaf.MatchTag(probe.hash);
-    for (uint64_t matches = probe.matches; matches != 0; matches &= matches - 1) {
-      PrefetchBytes(&probe.memory.GetEntry(GetEntryRef(leaf, Leaf::GetMatchPosition(matches))),
-                    sizeof(Entry));
+// Completes each `search` in its leaf, one entry of all unfinished probes at a time.
+inline void SearchLeaves(std::span<Probe> probes, PageFormat page_format) {
+  DispatchPageFormat(page_format, [probes]<PageFormat kFormat> {
+    std::array<Probe*, kMaxProbeCount> unfinished;
+    size_t unfinished_count = 0;
+    const auto continue_if = [&](Probe& probe, bool is_unfinished) {
+      unfinished[unfinished_count] = &probe;
+      unfinished_count += static_cast<size_t>(is_unfinished);
+    };
+    const auto take_unfinished = [&] {
+      return std::span(unfinished).first(std::exchange(unfinished_count, 0));
+    };
+    for (Probe& probe : probes) {
+      const EntryArray entries = probe.memory.GetEntries(kFormat);
+      continue_if(probe, probe.search.Start(probe.GetLeaf(), entries, probe.code));
+      entries.Prefetch(probe.search.GetEntry());
     }
-  }
+    while (unfinished_count > 0) {
+      for (Probe* const probe : take_unfinished()) {
+        continue_if(*probe, !probe->search.MatchEntry(probe->memory.GetEntries(kFormat)));
+      }
+      for (Probe* const probe : take_unfinished()) {
+        const EntryArray entries = probe->memory.GetEntries(kFormat);
+        continue_if(*probe, probe->search.Advance(probe->GetLeaf(), entries));
+        entries.Prefetch(probe->search.GetEntry());
+      }
+    }
+  });
 }
 
 }  // namespace slotkv::storage

@@ -1,72 +1,135 @@
 #include "storage/index/table_allocator.h"
 
-#include <utility>
-
-#include "base/check.h"
-
 namespace slotkv::storage {
 namespace {
 
-struct TypeTraits {
-  size_t bytes;
-  // A lower bound of the mean number of inserts into a large table per allocation.
-  size_t inserts_per_allocation;
-};
-
-constexpr std::array<TypeTraits, 3> kTypeTraits = {
-    {{sizeof(Node), 32}, {sizeof(Leaf), 16}, {sizeof(Page), 6}}};
+// By ObjectType: an upper bound of the mean number of allocations per 64 inserts into a large
+// table, even at the size at which most of its leaves split.
+constexpr std::array<size_t, 3> kSmallPageAllocationRates = {4, 4, 22};
+constexpr std::array<size_t, 3> kLargePageAllocationRates = {2, 2, 7};
 
 // Covers the deviation from the mean: exceeding it has a probability below 1e-20.
-constexpr size_t kDeviationAllocationCount = 512;
-// Covers splits that leave every entry on one side and are repeated, with probability 2^-39 each.
-constexpr size_t kRepeatedSplitCount = 2;
+constexpr size_t kDeviationAllocationCount = 256;
+
+constexpr int kSortStepCount = 128;  // Each is a cache miss.
 
 }  // namespace
 
-// The link of a free list is where a racing reader takes it for a node, tags or a key.
-LineRef TableAllocator::Allocate(Type type) {
-  const size_t bytes = kTypeTraits[static_cast<size_t>(type)].bytes;
-  FreeList& list = free_lists_[static_cast<size_t>(type)];
-  used_bytes_ += bytes;
-  if (list.size == 0) {
-    SLOTKV_CHECK(end_ + bytes <= limit_,
-                 "an insert that CanInsert() did not cover exceeds {} bytes", limit_);
-    return std::exchange(end_, end_ + bytes) / kCacheLineBytes;
+TableAllocator::TableAllocator(PartitionMemory memory, SlabRegion& region, PageFormat page_format)
+    : memory_(memory),
+      region_(region),
+      page_format_(page_format),
+      pools_{{{ObjectType::kNode, sizeof(Node), sizeof(Node) / kCacheLineBytes},
+              {ObjectType::kLeaf, sizeof(Leaf), sizeof(Leaf) / kCacheLineBytes},
+              {ObjectType::kPage, page_format.GetBytes(), page_format.GetEntryCount()}}} {}
+
+ObjectRef TableAllocator::Allocate(ObjectType type) {
+  Pool& pool = pools_[static_cast<size_t>(type)];
+  used_bytes_ += pool.object_bytes;
+  if (pool.below_boundary.size == 0) {
+    if (pool.unsorted.size > 0) return Pop(type, pool.unsorted);
+    region_.ClearBoundary();
+    if (pool.above_boundary.size > 0) return Pop(type, pool.above_boundary);
+    AddSlab(pool);
   }
-  const LineRef line = list.head;
-  --list.size;
-  list.head = type == Type::kNode   ? memory_.GetNode(line).children[0].Load() & ~kNodeFlag
-              : type == Type::kLeaf ? memory_.GetLeaf(line).tags[0].Load()
-                                    : memory_.GetEntry({line, 0}).key_words[0].Load();
-  return line;
+  return Pop(type, pool.below_boundary);
 }
 
-void TableAllocator::Free(Type type, LineRef line) {
-  FreeList& list = free_lists_[static_cast<size_t>(type)];
-  used_bytes_ -= kTypeTraits[static_cast<size_t>(type)].bytes;
-  if (type == Type::kNode) {
-    memory_.GetNode(line).children[0].Store(list.head | kNodeFlag);
-  } else if (type == Type::kLeaf) {
-    memory_.GetLeaf(line).tags[0].Store(list.head);
-  } else {
-    memory_.GetEntry({line, 0}).key_words[0].Store(list.head);
-  }
-  list = {line, list.size + 1};
+void TableAllocator::Free(ObjectType type, ObjectRef object) {
+  Pool& pool = pools_[static_cast<size_t>(type)];
+  used_bytes_ -= pool.object_bytes;
+  AddFreeObject(pool, object);
 }
 
 // An insert allocates at most one object of each type. A client can make that happen once per
 // table, by counting the keys of small tables. Beyond that it depends on the keyed hash.
-size_t TableAllocator::GetRequiredLimit(size_t key_count) const {
-  size_t limit = end_;
-  for (size_t type = 0; type < kTypeTraits.size(); ++type) {
-    const size_t allocation_count =
-        kRepeatedSplitCount +
-        std::min(key_count, table_count_ + kDeviationAllocationCount +
-                                key_count / kTypeTraits[type].inserts_per_allocation);
-    limit += (allocation_count - std::min(allocation_count, free_lists_[type].size)) *
-             kTypeTraits[type].bytes;
+size_t TableAllocator::GetRequiredBytes(size_t key_count, size_t table_count) const {
+  const auto& rates = page_format_.page_size == PageSize::kSmall ? kSmallPageAllocationRates
+                                                                 : kLargePageAllocationRates;
+  size_t bytes = 0;
+#pragma GCC unroll 3
+  for (size_t type = 0; type < pools_.size(); ++type) {
+    const Pool& pool = pools_[type];
+    const size_t count =
+        std::min(key_count, table_count + kDeviationAllocationCount + key_count * rates[type] / 64);
+    const size_t free_count =
+        pool.below_boundary.size + pool.unsorted.size + pool.above_boundary.size;
+    if (count > free_count) bytes += RoundUp((count - free_count) * pool.object_bytes, kSlabBytes);
   }
-  return limit;
+  return bytes;
+}
+
+void TableAllocator::MarkFreeObjectsUnsorted() {
+  for (Pool& pool : pools_) std::swap(pool.unsorted, pool.below_boundary);
+}
+
+bool TableAllocator::SortFreeObjects() {
+  int step_count = 0;
+  for (Pool& pool : pools_) {
+    for (FreeList* const list : {&pool.unsorted, &pool.above_boundary}) {
+      if (list == &pool.above_boundary && region_.HasBoundary()) continue;
+      while (list->size > 0) {
+        if (step_count++ == kSortStepCount) return false;
+        AddFreeObject(pool, Pop(pool.type, *list));
+      }
+    }
+  }
+  return true;
+}
+
+bool TableAllocator::IsAboveBoundary(ObjectType type, ObjectRef object) const {
+  const Pool& pool = pools_[static_cast<size_t>(type)];
+  return region_.IsAboveBoundary(object / pool.refs_per_object * pool.object_bytes);
+}
+
+size_t TableAllocator::GetFreeBytesAboveBoundary() const {
+  size_t bytes = 0;
+  for (const Pool& pool : pools_) bytes += pool.above_boundary.size * pool.object_bytes;
+  return bytes;
+}
+
+void TableAllocator::DropObjectsAboveBoundary() {
+  for (Pool& pool : pools_) pool.above_boundary = {};
+}
+
+void TableAllocator::AddFreeObject(Pool& pool, ObjectRef object) {
+  Push(pool.type, IsAboveBoundary(pool.type, object) ? pool.above_boundary : pool.below_boundary,
+       object);
+}
+
+void TableAllocator::AddSlab(Pool& pool) {
+  const size_t begin = region_.AllocateSlab() * kSlabBytes;
+  for (size_t index = region_.GetEnd() / pool.object_bytes - 1; index * pool.object_bytes >= begin;
+       --index) {
+    AddFreeObject(pool, index * pool.refs_per_object);
+  }
+}
+
+// The link of a free list is where a racing reader takes it for a node, bucket bounds or a code.
+void TableAllocator::Push(ObjectType type, FreeList& list, ObjectRef object) {
+  if (type == ObjectType::kNode) {
+    for (SharedWord<ChildRef>& child : memory_.GetNode(object).children) {
+      child.Store(list.head | kNodeFlag);
+    }
+  } else if (type == ObjectType::kLeaf) {
+    StoreRacy(memory_.GetLeaf(object).bucket_bounds.data(), list.head);
+  } else {
+    memory_.GetEntries(page_format_).Store(object, {.first_word = list.head});
+  }
+  list = {object, list.size + 1};
+}
+
+ObjectRef TableAllocator::Pop(ObjectType type, FreeList& list) {
+  const ObjectRef object = list.head;
+  if (type == ObjectType::kNode) {
+    list.head = memory_.GetNode(object).children[0].Load() & ~kNodeFlag;
+  } else if (type == ObjectType::kLeaf) {
+    list.head = LoadRacy<ObjectRef>(memory_.GetLeaf(object).bucket_bounds.data());
+  } else {
+    list.head = memory_.GetEntries(page_format_).LoadCode(object).high_bits;
+  }
+  --list.size;
+  return object;
 }
 
 }  // namespace slotkv::storage

@@ -3,45 +3,66 @@
 #include <array>
 
 #include "storage/index/layout.h"
+#include "storage/index/slab_region.h"
 
 namespace slotkv::storage {
 
-// Allocates the nodes, leaves and pages of a partition's tables: from a free list per type, or else
-// from the unused memory below a limit that the caller moves. Threads: the owner core.
+enum class ObjectType : uint8_t { kNode, kLeaf, kPage };
+
+// The LineRef of a node or a leaf, or the EntryRef of any entry of a page.
+using ObjectRef = uint32_t;
+
+// Allocates the nodes, leaves and pages of the tables with one size of entry, from a free list per
+// type, which it refills a slab at a time. Threads: the owner core.
 class TableAllocator {
  public:
-  enum class Type : uint8_t { kNode, kLeaf, kPage };
+  TableAllocator(PartitionMemory memory, SlabRegion& region, PageFormat page_format);
 
-  // A null reference resolves to these bytes, which stay zero: an empty leaf or page.
-  static constexpr size_t kNullBytes = sizeof(Page);
+  // The contents of the result are unspecified. Requires: the region's limit suffices.
+  ObjectRef Allocate(ObjectType type);
+  void Free(ObjectType type, ObjectRef object);
 
-  // `table_count` is the highest number of tables that can receive keys.
-  TableAllocator(PartitionMemory memory, size_t table_count)
-      : memory_(memory), table_count_(table_count) {}
+  // Returns by how much the region may grow if `key_count` more keys are inserted into at most
+  // `table_count` tables.
+  size_t GetRequiredBytes(size_t key_count, size_t table_count) const;
 
-  // The contents of the result are unspecified. Requires: the memory below the limit suffices.
-  LineRef Allocate(Type type);
-  void Free(Type type, LineRef line);
+  // The steps of a compaction; see TableCompactor. The first requires sorted free objects.
+  void MarkFreeObjectsUnsorted();
+  // Files a bounded number of free objects by their side of the region's boundary. Returns whether
+  // all are sorted.
+  bool SortFreeObjects();
+  bool IsAboveBoundary(ObjectType type, ObjectRef object) const;
+  size_t GetFreeBytesAboveBoundary() const;
+  void DropObjectsAboveBoundary();
 
-  // Returns the lowest limit under which `key_count` more keys can be inserted.
-  size_t GetRequiredLimit(size_t key_count) const;
-
-  void SetTableCount(size_t table_count) { table_count_ = table_count; }
-  size_t GetLimit() const { return limit_; }
-  void SetLimit(size_t limit) { limit_ = limit; }
   size_t GetUsedBytes() const { return used_bytes_; }
+  PageFormat GetPageFormat() const { return page_format_; }
 
  private:
   struct FreeList {
-    LineRef head = 0;
+    ObjectRef head = 0;
     size_t size = 0;
   };
 
+  // The objects of one type. The offset of each is a multiple of its size.
+  struct Pool {
+    ObjectType type;
+    size_t object_bytes;
+    uint32_t refs_per_object;
+    FreeList below_boundary{};
+    FreeList unsorted{};
+    FreeList above_boundary{};
+  };
+
+  void AddSlab(Pool& pool);
+  void AddFreeObject(Pool& pool, ObjectRef object);
+  void Push(ObjectType type, FreeList& list, ObjectRef object);
+  ObjectRef Pop(ObjectType type, FreeList& list);
+
   PartitionMemory memory_;
-  size_t table_count_;
-  std::array<FreeList, 3> free_lists_;  // By Type.
-  size_t end_ = kNullBytes;             // Of the memory that has a type.
-  size_t limit_ = kNullBytes;
+  SlabRegion& region_;
+  const PageFormat page_format_;
+  std::array<Pool, 3> pools_;  // By ObjectType.
   size_t used_bytes_ = 0;
 };
 

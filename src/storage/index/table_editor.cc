@@ -1,35 +1,173 @@
 #include "storage/index/table_editor.h"
 
+#include <iterator>
 #include <utility>
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "storage/index/leaf_search.h"
 
 namespace slotkv::storage {
 namespace {
 
-using Type = TableAllocator::Type;
-
 // A merged leaf is far enough from full that inserts do not split it again at once.
-constexpr uint32_t kMaxMergedEntryCount = 30;
+constexpr uint32_t kMaxMergedPageCount = Leaf::kPageCount - 2;
+constexpr uint32_t kFreedEntryCount = 32;  // Per call of FreeSubtrees().
 
 // Returns the bit that tells apart the halves of a leaf of `depth`.
 constexpr uint64_t GetSplitBit(uint32_t depth) { return uint64_t{1} << (63 - depth); }
+
+// Both are for the range of the hashes that share `depth` leading bits with `hash`. The end of the
+// last range is zero.
+constexpr uint64_t GetRangeBegin(uint64_t hash, uint32_t depth) {
+  return hash & ~(UINT64_MAX >> depth);
+}
+constexpr uint64_t GetRangeEnd(uint64_t hash, uint32_t depth) {
+  return (hash | UINT64_MAX >> depth) + 1;
+}
 
 constexpr uint32_t GetLevelCount(uint32_t depth) {
   return (depth + Node::kBitCount - 1) / Node::kBitCount;
 }
 
-uint64_t GetTagAt(const Leaf& leaf, uint32_t index) {
-  return leaf.tags[index / Page::kEntryCount].Load() >> (index % Page::kEntryCount * 8) & 0xFF;
-}
-
-void SetTagAt(Leaf& leaf, uint32_t index, uint64_t tag) {
-  SharedWord<uint64_t>& tags = leaf.tags[index / Page::kEntryCount];
-  tags.Store(tags.Load() ^ (GetTagAt(leaf, index) ^ tag) << (index % Page::kEntryCount * 8));
-}
-
 }  // namespace
+
+TableEditor::Position TableEditor::FindInLeaf(LineRef leaf_ref, KeyCode code) const {
+  const Leaf& leaf = memory_.GetLeaf(leaf_ref);
+  const EntryArray entries = entries_;
+  LeafSearch search{};
+  bool has_candidate = search.Start(leaf, entries, code);
+  while (has_candidate && !search.MatchEntry(entries)) {
+    has_candidate = search.Advance(leaf, entries);
+  }
+  return MakePosition(leaf_ref, search.GetPosition(), search.GetEntry(), search.IsFound());
+}
+
+void TableEditor::Replace(const Position& position, const Entry& entry) {
+  AdoptWord(position.leaf, entry.word);
+  entries_.Store(position.entry, entries_.Encode(entry));
+}
+
+void TableEditor::Erase(Table& table, const Position& position, uint64_t hash) {
+  EditLeaf(position.leaf).Erase(position.index, hash);
+  table.key_count.Store(table.key_count.Load() - 1);
+  while (TryMergeLeaf(table, hash, position.leaf)) SLOTKV_PROBE("index.leaf_merged");
+  if (table.root.Load() == position.leaf && table.key_count.Load() == 0) {
+    table.root.Store(0);
+    allocator_.Free(ObjectType::kLeaf, position.leaf);
+  }
+}
+
+void TableEditor::Insert(Table& table, Position position, const Entry& entry) {
+  if (position.leaf == 0) {
+    position.leaf = CreateLeaf();
+    table.root.Store(position.leaf);
+  }
+  while (memory_.GetLeaf(position.leaf).IsFull(entries_)) {
+    SplitLeaf(table, entry.code.hash, position.leaf);
+    position = Find(table, entry.code);
+  }
+  AdoptWord(position.leaf, entry.word);
+  EditLeaf(position.leaf).Insert(position.index, entry);
+  table.key_count.Store(table.key_count.Load() + 1);
+}
+
+std::vector<Entry> TableEditor::Scan(const Table& table, ScanCursor& cursor,
+                                     size_t entry_count) const {
+  std::vector<Entry> entries;
+  const uint64_t first_hash = cursor.next_hash;
+  entries.reserve(entry_count + entries_.GetPageEntryCount());
+  const Leaf* prefetched_leaf = nullptr;
+  while (!cursor.is_done && entries.size() < entry_count) {
+    const Leaf& leaf = memory_.GetLeaf(FindLeaf(table, cursor.next_hash));
+    if (std::exchange(prefetched_leaf, &leaf) != &leaf) {
+      const uint32_t begin = leaf.GetBucketBegin(leaf.GetBucket(cursor.next_hash));
+      PrefetchPages(leaf, entries_, begin,
+                    std::min<size_t>(begin + entry_count, leaf.GetEntryCount()));
+    }
+    CopyBucket(leaf, cursor.next_hash, std::back_inserter(entries));
+    const bool has_more =
+        leaf.GetBucketEnd(leaf.GetBucket(cursor.next_hash)) < leaf.GetEntryCount();
+    cursor.next_hash =
+        GetRangeEnd(cursor.next_hash, leaf.depth.Load() + (has_more ? Leaf::kBucketBitCount : 0));
+    cursor.is_done = cursor.next_hash == 0;
+  }
+  // The first bucket may include a range that the scan has passed.
+  std::erase_if(entries, [&](const Entry& entry) { return entry.code.hash < first_hash; });
+  return entries;
+}
+
+void TableEditor::FreeSubtrees(std::vector<ChildRef>& subtrees, std::vector<EntryWord>& words) {
+  words.clear();
+  while (!subtrees.empty() && words.size() < kFreedEntryCount) {
+    const ChildRef root = subtrees.back();
+    subtrees.pop_back();
+    if (IsNode(root)) {
+      for (const SharedWord<ChildRef>& child : memory_.GetNode(root).children) {
+        if (subtrees.empty() || subtrees.back() != child.Load()) subtrees.push_back(child.Load());
+      }
+      allocator_.Free(ObjectType::kNode, root & ~kNodeFlag);
+      continue;
+    }
+    // The rest of the leaf stays searchable, because the cache may evict its values.
+    const Leaf& leaf = memory_.GetLeaf(root);
+    uint32_t entry_count = leaf.GetEntryCount();
+    while (entry_count > 0 && words.size() < kFreedEntryCount) {
+      words.push_back(entries_.LoadWord(leaf.GetEntry(entries_, --entry_count)));
+    }
+    EditLeaf(root).Truncate(entry_count);
+    if (entry_count == 0) {
+      allocator_.Free(ObjectType::kLeaf, root);
+    } else {
+      subtrees.push_back(root);
+    }
+  }
+}
+
+void TableEditor::MoveBelowBoundary(Table& table, ScanCursor& cursor) {
+  const uint64_t hash = cursor.next_hash;
+  const LineRef leaf = FindLeaf(table, hash);
+  const uint32_t depth = memory_.GetLeaf(leaf).depth.Load();
+  for (uint32_t level = 0; level < GetLevelCount(depth); ++level) {
+    SharedWord<ChildRef>& link = GetLink(table, hash, level);
+    link.Store(MoveNode(link.Load() & ~kNodeFlag) | kNodeFlag);
+  }
+  SetSubtree(table, hash, depth, MoveLeaf(leaf, hash));
+  cursor.next_hash = GetRangeEnd(hash, depth);
+  cursor.is_done = cursor.next_hash == 0;
+}
+
+LineRef TableEditor::MoveNode(LineRef node) {
+  if (!allocator_.IsAboveBoundary(ObjectType::kNode, node)) return node;
+  std::array<ChildRef, 1 << Node::kBitCount> children{};
+  std::ranges::transform(memory_.GetNode(node).children, children.begin(),
+                         &SharedWord<ChildRef>::Load);
+  allocator_.Free(ObjectType::kNode, node);
+  node = allocator_.Allocate(ObjectType::kNode);
+  for (size_t index = 0; index < children.size(); ++index) {
+    memory_.GetNode(node).children[index].Store(children[index]);
+  }
+  return node;
+}
+
+LineRef TableEditor::MoveLeaf(LineRef leaf_ref, uint64_t hash) {
+  const Leaf& leaf = memory_.GetLeaf(leaf_ref);
+  const auto should_move_page = [this](const SharedWord<EntryRef>& page) {
+    return allocator_.IsAboveBoundary(ObjectType::kPage, page.Load());
+  };
+  const bool should_move_leaf = allocator_.IsAboveBoundary(ObjectType::kLeaf, leaf_ref);
+  if (!should_move_leaf && std::ranges::none_of(leaf.pages, should_move_page)) return leaf_ref;
+  const uint32_t depth = leaf.depth.Load();
+  EntryBuffer buffer;
+  const std::span<const Entry> entries(buffer.data(), DetachEntries(leaf_ref, hash, buffer.data()));
+  if (should_move_leaf) {
+    allocator_.Free(ObjectType::kLeaf, leaf_ref);
+    leaf_ref = CreateLeaf();
+    UpdateBlocks(leaf_ref, entries);
+  }
+  AttachEntries(leaf_ref, depth, entries);
+  return leaf_ref;
+}
 
 LineRef TableEditor::FindLeaf(const Table& table, uint64_t hash) const {
   ChildRef child = table.root.Load();
@@ -39,128 +177,53 @@ LineRef TableEditor::FindLeaf(const Table& table, uint64_t hash) const {
   return child;
 }
 
-std::optional<TableEditor::Position> TableEditor::Find(const Table& table, const IndexKey& key,
-                                                       uint64_t hash) const {
-  const LineRef leaf_ref = FindLeaf(table, hash);
-  const Leaf& leaf = memory_.GetLeaf(leaf_ref);
-  const std::optional<LeafMatch> match = FindInLeaf(memory_, leaf, leaf.MatchTag(hash), key);
-  if (!match) return std::nullopt;
-  return Position{leaf_ref, match->position, GetEntryRef(leaf, match->position), match->word};
-}
-
-void TableEditor::Insert(Table& table, const IndexKey& key, uint64_t hash, EntryWord word) {
-  if (table.root.Load() == 0) table.root.Store(CreateLeaf(0));
-  Leaf* leaf = &memory_.GetLeaf(FindLeaf(table, hash));
-  while (leaf->entry_count == Leaf::kCapacity) {
-    SplitLeaf(table, hash, *leaf);
-    leaf = &memory_.GetLeaf(FindLeaf(table, hash));
-  }
-  AppendEntry(*leaf, {key, word}, hash);
-  table.key_count.Store(table.key_count.Load() + 1);
-}
-
-void TableEditor::Erase(Table& table, uint64_t hash, const Position& position) {
-  Leaf& leaf = memory_.GetLeaf(position.leaf);
-  const uint32_t last_index = --leaf.entry_count;
-  const EntryRef last_ref = GetEntryRef(leaf, last_index);
-  if (position.index != last_index) {
-    const Entry& last = memory_.GetEntry(last_ref);
-    StoreEntry(leaf, position.index, {last.LoadKey(), last.word.Load()},
-               GetTagAt(leaf, last_index));
-  }
-  SetTagAt(leaf, last_index, 0);
-  if (last_ref.index == 0) allocator_.Free(Type::kPage, last_ref.page);
-  table.key_count.Store(table.key_count.Load() - 1);
-
-  while (TryMergeLeaf(table, hash, position.leaf)) SLOTKV_PROBE("index.leaf_merged");
-  if (leaf.depth == 0 && leaf.entry_count == 0) {
-    table.root.Store(0);
-    allocator_.Free(Type::kLeaf, position.leaf);
-  }
-}
-
-void TableEditor::ScanLeaf(const Table& table, ScanCursor& cursor,
-                           std::vector<IndexEntry>& entries) const {
-  const Leaf& leaf = memory_.GetLeaf(FindLeaf(table, cursor.next_hash));
-  PrefetchBlocks(leaf);
-  for (uint32_t index = 0; index < leaf.entry_count; ++index) {
-    const Entry& entry = memory_.GetEntry(GetEntryRef(leaf, index));
-    const IndexKey key = entry.LoadKey();
-    // After a merge, the leaf may include a range that the scan has passed.
-    if (hasher_.ComputeHash(key) >= cursor.next_hash) {
-      entries.push_back({key, memory_.GetLocation(entry.word.Load())});
-    }
-  }
-  cursor.next_hash = (cursor.next_hash | UINT64_MAX >> leaf.depth) + 1;
-  cursor.is_done = cursor.next_hash == 0;
-}
-
-void TableEditor::FreeSubtreeRoot(std::vector<ChildRef>& subtrees, std::vector<EntryWord>& words) {
-  const ChildRef root = subtrees.back();
-  subtrees.pop_back();
-  if (IsNode(root)) {
-    for (const SharedWord<ChildRef>& child : memory_.GetNode(root).children) {
-      if (subtrees.empty() || subtrees.back() != child.Load()) subtrees.push_back(child.Load());
-    }
-    allocator_.Free(Type::kNode, root & ~kNodeFlag);
-    return;
-  }
-  std::array<DetachedEntry, Leaf::kCapacity> entries;
-  for (const DetachedEntry& entry : DetachEntries(memory_.GetLeaf(root), entries)) {
-    words.push_back(entry.word);
-  }
-  allocator_.Free(Type::kLeaf, root);
-}
-
-LineRef TableEditor::CreateLeaf(uint32_t depth) {
-  const LineRef leaf_ref = allocator_.Allocate(Type::kLeaf);
+LineRef TableEditor::CreateLeaf() {
+  const LineRef leaf_ref = allocator_.Allocate(ObjectType::kLeaf);
   Leaf& leaf = memory_.GetLeaf(leaf_ref);
-  for (SharedWord<uint64_t>& tags : leaf.tags) tags.Store(0);
-  for (SharedWord<LineRef>& page : leaf.pages) page.Store(0);
-  leaf.entry_count = 0;
-  leaf.depth = depth;
+  for (char& bound : leaf.bucket_bounds) StoreRacy<uint8_t>(&bound, 0);
+  for (SharedWord<EntryRef>& page : leaf.pages) page.Store(0);
+  leaf.depth.Store(0);
   return leaf_ref;
 }
 
-void TableEditor::StoreEntry(Leaf& leaf, uint32_t index, const DetachedEntry& entry, uint64_t tag) {
-  const EntryRef entry_ref = GetEntryRef(leaf, index);
-  Entry& destination = memory_.GetEntry(entry_ref);
-  destination.key_words[0].Store(entry.key.words[0]);
-  destination.key_words[1].Store(entry.key.words[1]);
-  memory_.StoreWord(entry_ref, entry.word);
-  SetTagAt(leaf, index, tag);
+void TableEditor::AdoptWord(LineRef leaf, EntryWord word) {
+  SLOTKV_CHECK(GetMinEntrySize(word) <= allocator_.GetPageFormat().entry_size,
+               "the word {:#x} does not fit a narrow entry", word.bits);
+  if (word.IsCached()) memory_.GetBlock(word.GetBlock()).leaf = leaf;
 }
 
-void TableEditor::AppendEntry(Leaf& leaf, const DetachedEntry& entry, uint64_t hash) {
-  const uint32_t index = leaf.entry_count++;
-  if (index % Page::kEntryCount == 0) {
-    leaf.pages[index / Page::kEntryCount].Store(allocator_.Allocate(Type::kPage));
+template <typename Iterator>
+Iterator TableEditor::CopyBucket(const Leaf& leaf, uint64_t hash, Iterator output) const {
+  const uint32_t bucket = leaf.GetBucket(hash);
+  const uint32_t end = leaf.GetBucketEnd(bucket);
+  for (uint32_t position = leaf.GetBucketBegin(bucket); position < end; ++position) {
+    const EntryRef entry = leaf.GetEntry(entries_, position);
+    *output++ = {entries_.LoadCode(entry).Unpack(hash), entries_.LoadWord(entry)};
   }
-  StoreEntry(leaf, index, entry, Leaf::GetTag(hash));
+  return output;
 }
 
-std::span<TableEditor::DetachedEntry> TableEditor::DetachEntries(
-    Leaf& leaf, std::array<DetachedEntry, Leaf::kCapacity>& entries) {
-  PrefetchBlocks(leaf);
-  const uint32_t entry_count = std::exchange(leaf.entry_count, 0);
-  for (uint32_t index = entry_count; index-- > 0;) {
-    const EntryRef entry_ref = GetEntryRef(leaf, index);
-    const Entry& entry = memory_.GetEntry(entry_ref);
-    entries[index] = {entry.LoadKey(), entry.word.Load()};
-    if (entry_ref.index == 0) allocator_.Free(Type::kPage, entry_ref.page);
+Entry* TableEditor::DetachEntries(LineRef leaf_ref, uint64_t hash, Entry* output) {
+  const Leaf& leaf = memory_.GetLeaf(leaf_ref);
+  const uint32_t depth = leaf.depth.Load();
+  PrefetchPages(leaf, entries_, 0, leaf.GetEntryCount());
+  hash = GetRangeBegin(hash, depth);
+  for (uint32_t bucket = 0; bucket < Leaf::kBucketCount; ++bucket) {
+    output = CopyBucket(leaf, hash, output);
+    hash = GetRangeEnd(hash, depth + Leaf::kBucketBitCount);
   }
-  for (SharedWord<uint64_t>& tags : leaf.tags) tags.Store(0);
-  return std::span(entries).first(entry_count);
+  EditLeaf(leaf_ref).Truncate(0);
+  return output;
 }
 
-void TableEditor::PrefetchBlocks(const Leaf& leaf) const {
-  for (uint32_t index = 0; index < leaf.entry_count; index += 2) {
-    __builtin_prefetch(&memory_.GetEntry(GetEntryRef(leaf, index)));
-  }
-  for (uint32_t index = 0; index < leaf.entry_count; ++index) {
-    const EntryWord word = memory_.GetEntry(GetEntryRef(leaf, index)).word.Load();
-    if (word.IsCached()) __builtin_prefetch(&memory_.GetBlock(word.GetBlock()).entry_page);
-  }
+void TableEditor::AttachEntries(LineRef leaf, uint32_t depth, std::span<const Entry> entries) {
+  memory_.GetLeaf(leaf).depth.Store(depth);
+  EditLeaf(leaf).Assign(entries);
+}
+
+void TableEditor::UpdateBlocks(LineRef leaf, std::span<const Entry> entries) {
+  memory_.PrefetchBlocks(entries);
+  for (const Entry& entry : entries) AdoptWord(leaf, entry.word);
 }
 
 SharedWord<ChildRef>& TableEditor::GetLink(Table& table, uint64_t hash, uint32_t level_count) {
@@ -174,51 +237,57 @@ SharedWord<ChildRef>& TableEditor::GetLink(Table& table, uint64_t hash, uint32_t
 void TableEditor::SetSubtree(Table& table, uint64_t hash, uint32_t depth, ChildRef child) {
   const uint32_t level_count = GetLevelCount(depth);
   const uint32_t link_count = 1 << (level_count * Node::kBitCount - depth);
-  SharedWord<ChildRef>& first_link = GetLink(table, hash & ~(UINT64_MAX >> depth), level_count);
+  SharedWord<ChildRef>& first_link = GetLink(table, GetRangeBegin(hash, depth), level_count);
   for (SharedWord<ChildRef>& link : std::span(&first_link, link_count)) link.Store(child);
 }
 
-void TableEditor::SplitLeaf(Table& table, uint64_t hash, Leaf& leaf) {
-  const uint32_t depth = leaf.depth++;
-  SLOTKV_CHECK(GetLevelCount(leaf.depth) <= Node::kMaxLevelCount, "{} keys have the same hash",
-               Leaf::kCapacity);
+void TableEditor::SplitLeaf(Table& table, uint64_t hash, LineRef leaf) {
+  const uint32_t depth = memory_.GetLeaf(leaf).depth.Load();
+  SLOTKV_CHECK(GetLevelCount(depth + 1) <= Node::kMaxLevelCount, "{} keys have the same hash",
+               memory_.GetLeaf(leaf).GetEntryCount());
   if (depth % Node::kBitCount == 0) {
-    SharedWord<ChildRef>& link = GetLink(table, hash, GetLevelCount(depth));
-    const LineRef node = allocator_.Allocate(Type::kNode);
-    for (SharedWord<ChildRef>& child : memory_.GetNode(node).children) child.Store(link.Load());
-    link.Store(node | kNodeFlag);
+    const LineRef node = allocator_.Allocate(ObjectType::kNode);
+    for (SharedWord<ChildRef>& child : memory_.GetNode(node).children) child.Store(leaf);
+    SetSubtree(table, hash, depth, node | kNodeFlag);
   }
   const uint64_t split_bit = GetSplitBit(depth);
-  const LineRef upper_ref = CreateLeaf(leaf.depth);
-  SetSubtree(table, hash | split_bit, leaf.depth, upper_ref);
+  const LineRef upper_leaf = CreateLeaf();
+  SetSubtree(table, hash | split_bit, depth + 1, upper_leaf);
 
-  const std::array<Leaf*, 2> halves = {&leaf, &memory_.GetLeaf(upper_ref)};
-  std::array<DetachedEntry, Leaf::kCapacity> entries;
-  for (const DetachedEntry& entry : DetachEntries(leaf, entries)) {
-    const uint64_t entry_hash = hasher_.ComputeHash(entry.key);
-    AppendEntry(*halves[(entry_hash & split_bit) != 0 ? 1 : 0], entry, entry_hash);
-  }
+  EntryBuffer entries;
+  Entry* const end = DetachEntries(leaf, hash, entries.data());
+  Entry* const middle = std::partition_point(
+      entries.data(), end, [&](const Entry& entry) { return (entry.code.hash & split_bit) == 0; });
+  AttachEntries(leaf, depth + 1, {entries.data(), middle});
+  AttachEntries(upper_leaf, depth + 1, {middle, end});
+  UpdateBlocks(upper_leaf, {middle, end});
 }
 
 bool TableEditor::TryMergeLeaf(Table& table, uint64_t hash, LineRef leaf_ref) {
-  Leaf& leaf = memory_.GetLeaf(leaf_ref);
-  if (leaf.depth == 0 || leaf.entry_count > kMaxMergedEntryCount / 2) return false;
-  const uint32_t depth = leaf.depth - 1;
-  const LineRef sibling_ref = FindLeaf(table, hash ^ GetSplitBit(depth));
-  Leaf& sibling = memory_.GetLeaf(sibling_ref);
-  if (sibling.depth != leaf.depth) return false;
-  if (leaf.entry_count + sibling.entry_count > kMaxMergedEntryCount) return false;
+  const Leaf& leaf = memory_.GetLeaf(leaf_ref);
+  const uint32_t max_entry_count = kMaxMergedPageCount * entries_.GetPageEntryCount();
+  if (leaf.depth.Load() == 0 || leaf.GetEntryCount() > max_entry_count / 2) return false;
+  const uint32_t depth = leaf.depth.Load() - 1;
+  const uint64_t sibling_hash = hash ^ GetSplitBit(depth);
+  const LineRef sibling_ref = FindLeaf(table, sibling_hash);
+  const Leaf& sibling = memory_.GetLeaf(sibling_ref);
+  if (sibling.depth.Load() != leaf.depth.Load() ||
+      leaf.GetEntryCount() + sibling.GetEntryCount() > max_entry_count) {
+    return false;
+  }
 
-  // The sibling's pages are freed first, so that a merge needs no memory.
-  std::array<DetachedEntry, Leaf::kCapacity> entries;
-  for (const DetachedEntry& entry : DetachEntries(sibling, entries)) {
-    AppendEntry(leaf, entry, hasher_.ComputeHash(entry.key));
-  }
-  allocator_.Free(Type::kLeaf, sibling_ref);
+  // The pages of both are freed first, so that a merge needs no memory.
+  EntryBuffer entries;
+  Entry* const middle = DetachEntries(leaf_ref, hash, entries.data());
+  Entry* const end = DetachEntries(sibling_ref, sibling_hash, middle);
+  UpdateBlocks(leaf_ref, {middle, end});
+  if (sibling_hash < hash) std::rotate(entries.data(), middle, end);
+  AttachEntries(leaf_ref, depth, {entries.data(), end});
+  allocator_.Free(ObjectType::kLeaf, sibling_ref);
   if (depth % Node::kBitCount == 0) {
-    allocator_.Free(Type::kNode, GetLink(table, hash, GetLevelCount(depth)).Load() & ~kNodeFlag);
+    allocator_.Free(ObjectType::kNode,
+                    GetLink(table, hash, GetLevelCount(depth)).Load() & ~kNodeFlag);
   }
-  leaf.depth = depth;
   SetSubtree(table, hash, depth, leaf_ref);
   return true;
 }

@@ -15,29 +15,33 @@ constexpr size_t kMaxReserveDivisor = 8;
 constexpr size_t kAllocationsPerSweep = 512;
 constexpr size_t kFragmentationStepBytes = 2 * kKiB;
 constexpr size_t kMaxValueDivisor = 4;     // The part of the heap that one value may take.
+constexpr size_t kRecyclerDivisor = 512;   // The part that recycled blocks may take.
 constexpr size_t kBatchBytes = 64 * kKiB;  // Of retired blocks, per examination of the readers.
 constexpr int kMaxStepCount = 16;          // Blocks per call. Each costs a few cache misses.
 constexpr int kReclaimStepCount = 4;       // Above the mean number that a change retires.
 
-uint32_t GetGranuleCount(size_t value_size) {
-  return RoundUp(sizeof(Block) + value_size, kGranuleBytes) / kGranuleBytes;
-}
+// See journal/cache-policy.md for both.
+constexpr size_t kLargeMissCost = 4;  // Of a large value, in misses of small ones.
+// Admission is stricter than retention, since a sweep evicts popular values along with the others.
+constexpr size_t kAdmissionAgeDivisor = 8;
 
 }  // namespace
 
-ValueCache::ValueCache(std::span<char> bytes, size_t table_limit, const KeyHasher& hasher,
+ValueCache::ValueCache(const PartitionSpans& spans, size_t table_limit, EvictionHandler on_eviction,
                        EpochDomain& domain, IndexStats& stats)
-    : memory_(bytes.data()),
-      hasher_(hasher),
+    : memory_(spans.budget.data()),
+      on_eviction_(std::move(on_eviction)),
       stats_(stats),
-      heap_(memory_, table_limit / kGranuleBytes,
-            (bytes.size() - EvictionPolicy::GetHistoryBytes(bytes.size())) / kGranuleBytes),
-      policy_(memory_, bytes.subspan(GetMaxTableLimit())),
+      heap_(memory_, table_limit / kGranuleBytes, spans.budget.size() / kGranuleBytes),
+      policy_(memory_, spans.history),
       grace_periods_(domain),
+      recycler_(memory_, grace_periods_, spans.budget.size() / kRecyclerDivisor),
+      budget_bytes_(spans.budget.size()),
       table_limit_(table_limit),
       pending_table_limit_(table_limit) {}
 
-BlockRef ValueCache::Allocate(std::string_view value, Location location) {
+BlockRef ValueCache::Allocate(SlotId slot, const IndexKey& key, std::string_view value,
+                              Location location) {
   if (value.size() > heap_.GetBytes() / kMaxValueDivisor) return 0;
   const uint32_t granule_count = GetGranuleCount(value.size());
   BlockRef block_ref = heap_.Allocate(granule_count);
@@ -57,27 +61,68 @@ BlockRef ValueCache::Allocate(std::string_view value, Location location) {
   }
   fragmentation_bytes_ -=
       std::min(fragmentation_bytes_, kFragmentationStepBytes / kAllocationsPerSweep);
-  Block& block = memory_.GetBlock(block_ref);
-  block.packed_location = PackLocation(location);
-  StoreBytes(block.GetValue(), value);
-  stats_.cache_bytes.Add(block.GetBytes());
-  stats_.cached_value_count.Add();
+  StoreValue(memory_.GetBlock(block_ref), slot, key, value, location);
   return block_ref;
 }
 
-void ValueCache::Insert(BlockRef block, uint64_t hash) { policy_.Insert(block, hash); }
+void ValueCache::Insert(BlockRef block, uint64_t hash, CachePriority priority) {
+  policy_.Insert(block, hash, priority);
+}
 
 void ValueCache::InsertReplacement(BlockRef block, BlockRef previous) {
   policy_.InsertReplacement(block, previous);
 }
 
+BlockRef ValueCache::ReuseBlock(BlockRef previous_ref, std::string_view value, Location location) {
+  const Block& previous = memory_.GetBlock(previous_ref);
+  const BlockRef block_ref = recycler_.Allocate({previous.state, GetGranuleCount(value.size())});
+  if (block_ref == 0) return 0;
+  SLOTKV_PROBE("cache.block_reused");
+  Block& block = memory_.GetBlock(block_ref);
+  block.hit_count.Store(previous.hit_count.Load());
+  StoreValue(block, previous.slot, previous.GetKey(), value, location);
+  return block_ref;
+}
+
 void ValueCache::Remove(BlockRef block) {
-  Dequeue(block);
+  CountRemoval(memory_.GetBlock(block));
+  policy_.Remove(block);
   Retire(block);
 }
 
-bool ValueCache::HasRoom(size_t value_size) const {
-  return policy_.GetBytes() + value_size + GetReserveBytes() * 3 / 2 < heap_.GetBytes();
+void ValueCache::Recycle(BlockRef block) {
+  if (!BlockRecycler::AcceptsSize(memory_.GetBlock(block).granule_count)) return Remove(block);
+  CountRemoval(memory_.GetBlock(block));
+  recycler_.Add(block);
+  const size_t max_bytes = heap_.GetBytes() / kRecyclerDivisor;
+  for (int step = 0;
+       step < kReclaimStepCount && (recycler_.IsFull() || recycler_.GetBytes() > max_bytes);
+       ++step) {
+    if (const BlockRef oldest = recycler_.RemoveOldest(); oldest != 0) {
+      policy_.Remove(oldest);
+      Retire(oldest);
+    }
+  }
+}
+
+bool ValueCache::HasRoom(size_t value_size, CachePriority priority) const {
+  return policy_.GetBytes(priority) + value_size + GetReserveBytes() * 3 / 2 < heap_.GetBytes();
+}
+
+bool ValueCache::AdmitMiss(uint64_t hash, size_t value_size) {
+  const size_t weight = ComputeWeight(GetGranuleCount(value_size) * kGranuleBytes);
+  if (weight == 1 || HasRoom(value_size, CachePriority::kServing)) return true;
+  const bool is_admitted =
+      policy_.IsGhost(hash, policy_.GetBytes() / kAdmissionAgeDivisor / weight);
+  policy_.AddGhost(hash);
+  return is_admitted;
+}
+
+size_t ValueCache::ComputeWeight(size_t block_bytes) const {
+  if (block_bytes < Block::kMinLargeBytes) return 1;
+  const size_t displaced_count =
+      block_bytes * stats_.cached_value_count.Get() / (stats_.cache_bytes.Get() + 1);
+  return std::clamp<size_t>(displaced_count / kLargeMissCost, 1, Block::kMaxLargeHitCount);
 }
 
 void ValueCache::Maintain() {
@@ -94,6 +139,7 @@ bool ValueCache::CollectGarbage() {
 }
 
 void ValueCache::RaiseTableLimit(size_t limit) {
+  limit = std::min(limit, heap_.GetEnd() * kGranuleBytes);  // ResizeLoan() can overshoot briefly.
   for (int step = 0; step < kMaxStepCount && heap_.GetBegin() * kGranuleBytes < limit; ++step) {
     const BlockRef first = heap_.GetBegin();
     const bool is_available_now =
@@ -102,6 +148,7 @@ void ValueCache::RaiseTableLimit(size_t limit) {
     heap_.RemoveFirstBlock();
     if (is_available_now) pending_table_limit_ = table_limit_ = heap_.GetBegin() * kGranuleBytes;
   }
+  stats_.cache_capacity_bytes.Set(heap_.GetBytes());
   if (table_limit_ == pending_table_limit_) {
     pending_table_limit_ = heap_.GetBegin() * kGranuleBytes;
     pending_table_limit_batch_ = grace_periods_.GetOpenBatch();
@@ -117,6 +164,48 @@ void ValueCache::LowerTableLimit(size_t limit) {
   SLOTKV_PROBE("cache.memory_taken_from_tables");
   heap_.ExtendTo(limit / kGranuleBytes);
   pending_table_limit_ = table_limit_ = limit;
+  stats_.cache_capacity_bytes.Set(heap_.GetBytes());
+}
+
+// Shrinking removes whole blocks. After a grace period, the heap grows back to the exact size.
+LoanStatus ValueCache::ResizeLoan(size_t bytes) {
+  const BlockRef end = (budget_bytes_ + bytes) / kGranuleBytes;
+  const auto grow_heap = [&] {
+    if (size_t{heap_.GetEnd()} + BlockHeap::kMinGranuleCount <= end) heap_.ExtendEnd(end);
+  };
+  for (int step = 0; heap_.GetEnd() > std::max(end, heap_.GetBegin()); ++step) {
+    if (step == kMaxStepCount) return LoanStatus::kEvicting;
+    const BlockRef last = heap_.GetLastBlock();
+    const bool is_free = memory_.GetBlock(last).state == BlockState::kFree;
+    ClaimBlock(last, UINT32_MAX);
+    heap_.RemoveLastBlock();
+    if (is_free) grow_heap();  // The block may be most of the heap.
+    loan_batch_ = grace_periods_.GetOpenBatch();
+  }
+  if (heap_.GetEnd() > end) {
+    // RaiseTableLimit() has taken a block that reached into the loan, where no table can be.
+    SLOTKV_PROBE("cache.loan_taken_from_tables");
+    heap_.MoveEmptyHeap(end);
+    table_limit_ = std::min(table_limit_, end * kGranuleBytes);
+    pending_table_limit_ = std::min(pending_table_limit_, end * kGranuleBytes);
+    loan_batch_ = grace_periods_.GetOpenBatch();
+  }
+  if (!grace_periods_.Poll(loan_batch_)) return LoanStatus::kAwaitingReaders;
+  grow_heap();
+  stats_.cache_capacity_bytes.Set(heap_.GetBytes());
+  stats_.loan_bytes.Set(bytes);
+  return LoanStatus::kResized;
+}
+
+void ValueCache::StoreValue(Block& block, SlotId slot, const IndexKey& key, std::string_view value,
+                            Location location) {
+  stats_.cache_bytes.Add(block.GetBytes());
+  stats_.cached_value_count.Add();
+  block.packed_location = PackLocation(location);
+  block.key_words = key.words;
+  block.slot = slot;
+  block.key_size_code = key.size_code;
+  StoreBytes(block.GetValue(), value);
 }
 
 size_t ValueCache::GetReserveBytes() const {
@@ -131,7 +220,8 @@ bool ValueCache::IsOverfull() const {
 void ValueCache::EvictByPolicy() {
   for (int step = 0; step < kMaxStepCount && IsOverfull(); ++step) {
     const BlockRef candidate = policy_.GetCandidate();
-    if (policy_.ConfirmEviction(candidate)) {
+    const Block& block = memory_.GetBlock(candidate);
+    if (block.IsRecycled() || policy_.ConfirmEviction(candidate, ComputeWeight(block.GetBytes()))) {
       Evict(candidate);
       Retire(candidate);
     }
@@ -139,18 +229,18 @@ void ValueCache::EvictByPolicy() {
 }
 
 void ValueCache::Evict(BlockRef block_ref) {
-  const Block& block = memory_.GetBlock(block_ref);
-  Entry& entry = memory_.GetEntry({block.entry_page, block.entry_index});
-  const IndexKey key = entry.LoadKey();
-  entry.word.Store(EntryWord::MakeUncached(key.size_code, UnpackLocation(block.packed_location)));
-  policy_.RecordEviction(block_ref, hasher_.ComputeHash(key));
-  Dequeue(block_ref);
-  stats_.eviction_count.Add();
+  if (const Block& block = memory_.GetBlock(block_ref); block.IsRecycled()) {
+    recycler_.Remove(block_ref);
+  } else {
+    policy_.RecordEviction(block_ref, on_eviction_(block));
+    CountRemoval(block);
+    stats_.eviction_count.Add();
+  }
+  policy_.Remove(block_ref);
 }
 
-void ValueCache::Dequeue(BlockRef block) {
-  policy_.Remove(block);
-  stats_.cache_bytes.Subtract(memory_.GetBlock(block).GetBytes());
+void ValueCache::CountRemoval(const Block& block) {
+  stats_.cache_bytes.Subtract(block.GetBytes());
   stats_.cached_value_count.Subtract();
 }
 
@@ -179,6 +269,7 @@ void ValueCache::ClaimBlock(BlockRef block, uint32_t granule_count) {
     case BlockState::kFree:
       heap_.AllocateAt(block, granule_count);
       break;
+    case BlockState::kStandby:
     case BlockState::kProbation:
     case BlockState::kMain:
       Evict(block);

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string_view>
 
 #include "storage/index/block_heap.h"
+#include "storage/index/block_recycler.h"
 #include "storage/index/eviction_policy.h"
 #include "storage/index/grace_periods.h"
-#include "storage/index/key_hasher.h"
 #include "storage/index/layout.h"
 
 namespace slotkv::storage {
@@ -17,21 +18,34 @@ namespace slotkv::storage {
 // readers. Threads: the owner core.
 class ValueCache {
  public:
-  // Manages `bytes`, the zero-filled memory of the partition, from offset `table_limit` on.
-  ValueCache(std::span<char> bytes, size_t table_limit, const KeyHasher& hasher,
+  // Makes the entry of a block's key refer to the record instead, and returns the key's hash.
+  using EvictionHandler = std::function<uint64_t(const Block&)>;
+
+  // Manages the memory of the partition from offset `table_limit` on.
+  ValueCache(const PartitionSpans& spans, size_t table_limit, EvictionHandler on_eviction,
              EpochDomain& domain, IndexStats& stats);
 
   // Copies `value` and returns its block, or null if there is no room. Making room may evict any
   // value. The caller queues the block and stores it in an entry before it calls anything else.
-  BlockRef Allocate(std::string_view value, Location location);
+  BlockRef Allocate(SlotId slot, const IndexKey& key, std::string_view value, Location location);
   // Queues an allocated block, either as a new value or in the position of a cached one.
-  void Insert(BlockRef block, uint64_t hash);
+  void Insert(BlockRef block, uint64_t hash, CachePriority priority);
   void InsertReplacement(BlockRef block, BlockRef previous);
+  // Like Allocate() and InsertReplacement(), but only from a recycled block, so it evicts nothing.
+  BlockRef ReuseBlock(BlockRef previous_ref, std::string_view value, Location location);
+  BlockRecycler& GetRecycler() { return recycler_; }
   // Removes a value that no entry refers to any more.
   void Remove(BlockRef block);
+  // Like Remove(), for an overwritten value. A later one of its size is likely to take the block.
+  void Recycle(BlockRef block);
 
-  // Returns whether a value of `value_size` bytes can be added without causing an eviction.
-  bool HasRoom(size_t value_size) const;
+  // Returns whether a value of `value_size` bytes can be added without evicting one of `priority`
+  // or above.
+  bool HasRoom(size_t value_size, CachePriority priority) const;
+
+  // Returns whether a value that was read from flash should be cached. One that would displace many
+  // others must have been missed before, and the more recently the larger it is.
+  bool AdmitMiss(uint64_t hash, size_t value_size);
 
   // Does the bounded amount of eviction and reclamation that one change pays for.
   void Maintain();
@@ -40,7 +54,8 @@ class ValueCache {
 
   // Returns the offset below which the memory belongs to the tables.
   size_t GetTableLimit() const { return table_limit_; }
-  size_t GetMaxTableLimit() const { return heap_.GetEnd() * kGranuleBytes; }
+  // After a loan, the heap can end short of the budget by less than the size of a Block.
+  size_t GetMaxTableLimit() const { return budget_bytes_ - kCacheLineBytes; }
   // Takes a bounded step toward a table limit of at least `limit`. Memory that held values is
   // handed over after a grace period. Requires: `limit` <= GetMaxTableLimit().
   void RaiseTableLimit(size_t limit);
@@ -49,13 +64,20 @@ class ValueCache {
   // Requires: !IsRaisingTableLimit(), and room for a block between `limit` and GetTableLimit().
   void LowerTableLimit(size_t limit);
 
+  // See PartitionIndex::ResizeLoan().
+  LoanStatus ResizeLoan(size_t bytes);
+
  private:
+  void StoreValue(Block& block, SlotId slot, const IndexKey& key, std::string_view value,
+                  Location location);
+  // Returns how many hits on a block count as one, given the number of values that it displaces.
+  size_t ComputeWeight(size_t block_bytes) const;
   size_t GetReserveBytes() const;
   bool IsOverfull() const;
   void EvictByPolicy();
-  // Makes the value's entry refer to its record instead, and removes it from its queue.
+  // Removes `block` from its queue. Any entry of its value then refers to the record instead.
   void Evict(BlockRef block);
-  void Dequeue(BlockRef block);
+  void CountRemoval(const Block& block);
   void Retire(BlockRef block);
   // Frees a bounded number of retired blocks. Examines the readers only if `should_poll`.
   void Reclaim(bool should_poll);
@@ -65,11 +87,12 @@ class ValueCache {
   void ContinueSweep();
 
   PartitionMemory memory_;
-  const KeyHasher& hasher_;
+  EvictionHandler on_eviction_;
   IndexStats& stats_;
   BlockHeap heap_;
   EvictionPolicy policy_;
   GracePeriods grace_periods_;
+  BlockRecycler recycler_;
   size_t fragmentation_bytes_ = 0;  // An estimate of the free memory in blocks that are too small.
   BlockList retired_;               // In batch order.
 
@@ -78,6 +101,8 @@ class ValueCache {
   BlockRef sweep_block_ = 0;
   uint32_t sweep_granule_count_ = 0;
 
+  const size_t budget_bytes_;
+  uint64_t loan_batch_ = 0;  // In which the heap last gave up memory at its end.
   size_t table_limit_;
   // The heap has given up the memory below this offset, which readers may use until the batch
   // expires.

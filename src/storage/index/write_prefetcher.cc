@@ -1,43 +1,75 @@
 #include "storage/index/write_prefetcher.h"
 
-#include <utility>
+#include "storage/index/leaf_editor.h"
+#include "storage/index/probe.h"
 
 namespace slotkv::storage {
 
-void WritePrefetcher::Add(const Table& table, const IndexKey& key, uint64_t hash) {
-  PrefetchObject<Access::kWrite>(&table);
-  tables_[count_] = &table;
-  Probe& probe = probes_[count_];
-  probe.SetKey(key);
-  probe.hash = hash;
-  probe.memory = memory_;
-  if (++count_ == kCapacity) LoadAll();
-}
+void WritePrefetcher::LoadBatch() {
+  const size_t first_index = begin_index_;
+  const auto searches = std::span(searches_).first(end_index_).subspan(begin_index_);
+  // Wrapping around early keeps the next batch contiguous.
+  if (end_index_ + kMaxBatchSize > kCapacity) end_index_ = 0;
+  begin_index_ = end_index_;
 
-void WritePrefetcher::LoadAll() {
-  const auto probes = std::span(probes_).first(std::exchange(count_, 0));
-  for (size_t index = 0; index < probes.size(); ++index) {
-    probes[index].SetChild(tables_[index]->root.Load());
+  std::array<Probe, kMaxBatchSize> storage;
+  const auto probes = std::span(storage).first(searches.size());
+  for (size_t index = 0; index < searches.size(); ++index) {
+    probes[index].code = searches[index].code;
+    probes[index].memory = memory_;
+    probes[index].SetChild(searches[index].table->root.Load());
   }
   DescendToLeaves(probes);
-  MatchTags(probes);
+  SearchLeaves(probes, page_format_);
 
-  std::array<const Block*, kCapacity> blocks;
-  size_t block_count = 0;
-  for (const Probe& probe : probes) {
-    const std::optional<LeafMatch> match = probe.FindEntry();
-    const Leaf& leaf = memory_.GetLeaf(probe.child);
-    if (!match && leaf.entry_count % Page::kEntryCount != 0) {
-      PrefetchBytes(&memory_.GetEntry(GetEntryRef(leaf, leaf.entry_count)), sizeof(Entry));
-    } else if (match && match->word.IsCached()) {
-      blocks[block_count] = &memory_.GetBlock(match->word.GetBlock());
-      PrefetchObject<Access::kWrite>(blocks[block_count++]);
+  const EntryArray entries = memory_.GetEntries(page_format_);
+  std::array<Hit, kMaxBatchSize> hits;
+  size_t hit_count = 0;
+  for (size_t index = 0; index < searches.size(); ++index) {
+    Search& search = searches[index];
+    const Probe& probe = probes[index];
+    const SlotHeader& header = slots_[search.slot];
+    const uint64_t version = header.version.Load();
+    if (search.table == &header.table && version % 2 == 0) search.version = version;
+    search.leaf = probe.child;
+    search.entry = probe.search.GetEntry();
+    search.index = probe.search.GetPosition();
+    search.is_found = probe.search.IsFound();
+    if (!search.is_found) {
+      if (search.access == Access::kWrite) PrefetchInsert(probe.GetLeaf(), entries, search.index);
+    } else if (const EntryWord word = entries.LoadWord(search.entry); word.IsCached()) {
+      hits[hit_count++] = {first_index + index, &memory_.GetBlock(word.GetBlock())};
     }
   }
-  // Replacing a cached value changes the links of its neighbors in the queue.
-  for (const Block* const block : std::span(blocks).first(block_count)) {
-    PrefetchObject<Access::kWrite>(&memory_.GetBlock(block->previous));
-    PrefetchObject<Access::kWrite>(&memory_.GetBlock(block->next));
+  LoadBlocks(std::span(hits).first(hit_count));
+  for (size_t index = 0; index < kCopyPrefetchDistance; ++index) PrefetchCopy(first_index + index);
+}
+
+// A prefetch that misses the TLB does not retire until its page is found, so such misses overlap
+// only in short loops.
+void WritePrefetcher::LoadBlocks(std::span<const Hit> hits) {
+  for (const Hit& hit : hits) PrefetchObject<Access::kWrite>(hit.block);
+  if (hits.empty() || searches_[hits.back().search_index].access == Access::kRead) return;
+  const auto make_request = [this](const Hit& hit) -> BlockRecycler::Request {
+    return {hit.block->state, GetGranuleCount(copies_[hit.search_index].source.size())};
+  };
+  for (const Hit& hit : hits) recycler_.ResetPrediction(make_request(hit));
+  std::array<const void*, 2 * kMaxBatchSize> lines;
+  size_t line_count = 0;
+  for (const Hit& hit : hits) {
+    if (const BlockRef block_ref = recycler_.PredictAllocation(make_request(hit)); block_ref != 0) {
+      Copy& copy = copies_[hit.search_index];
+      Block& block = memory_.GetBlock(block_ref);
+      lines[line_count++] = copy.destination = &block;
+      lines[line_count++] = block.GetValue() + copy.source.size() - 1;
+    } else {
+      // The block will be unlinked from its queue.
+      lines[line_count++] = &memory_.GetBlock(hit.block->previous);
+      lines[line_count++] = &memory_.GetBlock(hit.block->next);
+    }
+  }
+  for (const void* const line : std::span(lines).first(line_count)) {
+    PrefetchLine<Access::kWrite>(line);
   }
 }
 

@@ -15,6 +15,8 @@ void CheckFrame(std::string_view input) {
     return;
   }
   std::string encoded_body;
+  const RequestTiming timing = ReadRequestTiming(header, reader);
+  if ((header.flags & kTimingFlag) != 0) AppendFixed(encoded_body, timing);
   for (size_t index = 0; index < header.item_count; ++index) {
     if (is_get) {
       const std::string_view key = ReadGetItem(reader);

@@ -2,9 +2,9 @@
 // and a map must also survive the controller's step.
 #include "base/check.h"
 #include "base/checksum.h"
-#include "control/map_merge.h"
 #include "control/messages.h"
-#include "control/reconciler.h"
+#include "control/metadata/map_merge.h"
+#include "control/placement/reconciler.h"
 
 namespace slotkv::control {
 namespace {

@@ -5,7 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
-#include "io/peer_wire.h"
+#include "io/peer/peer_wire.h"
 #include "tests/simulation/world/world.h"
 #include "tests/unit/io/recording_handler.h"
 #include "tests/unit/io/recording_peer.h"

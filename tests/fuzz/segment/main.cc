@@ -3,9 +3,9 @@
 #include <string>
 
 #include "base/check.h"
-#include "storage/footer.h"
-#include "storage/log_format.h"
-#include "storage/manifest.h"
+#include "storage/format/footer.h"
+#include "storage/format/log_format.h"
+#include "storage/format/manifest.h"
 #include "tests/unit/storage/test_geometry.h"
 
 namespace slotkv::storage {
@@ -64,15 +64,15 @@ void FuzzFooterPage(std::string_view input) {
 }
 
 void FuzzManifest(std::string_view input) {
-  ParseManifest(input, kGeometry);
+  ParseManifest(input, kGeometry, kPartitionId);
   ByteReader reader(input);
   Manifest manifest{.header = reader.ReadFixed<ManifestHeader>()};
   while (manifest.entries.size() < std::min<uint64_t>(manifest.header.segment_count, 20)) {
     manifest.entries.push_back(reader.ReadFixed<ManifestEntry>());
   }
   std::string bytes(GetManifestTransferBytes(kGeometry), '\0');
-  StoreManifest(bytes, manifest, kGeometry);
-  const auto parsed = ParseManifest(bytes, kGeometry);
+  StoreManifest(bytes, manifest, kGeometry, kPartitionId);
+  const auto parsed = ParseManifest(bytes, kGeometry, kPartitionId);
   if (!parsed) return;
   SLOTKV_CHECK(parsed->entries.size() <= kGeometry.segment_count);
   for (const ManifestEntry& entry : parsed->entries) {

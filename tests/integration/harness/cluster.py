@@ -11,6 +11,7 @@ import psutil
 import redis
 import redis.crc
 
+from harness.ports import is_port_free
 from harness.programs import KIB, MIB, TIMEOUT_SECONDS, format_flags, wait_until
 
 DEFAULT_SETTINGS = {"cores": 2, "memory": 128 * MIB, "disk": 512 * MIB}
@@ -75,6 +76,14 @@ class Cluster:
         for process in processes:
             process.send_signal(signal.SIGKILL)
         wait_until(lambda: all(map(has_exited, processes)))
+
+    def start_server(self, node, command):
+        """Starts `command` without `slotkv local`, once the ports of `node` have been released."""
+        first_node = self.get_local_status()["nodes"][0]
+        ports = [int(first_node[field].split(":")[1]) + node
+                 for field in ("address", "peer_address", "metrics_address")]
+        wait_until(lambda: all(map(is_port_free, ports)))
+        return self.programs.start_process(*command)
 
     def wait_until_settled(self):
         """Waits until every slot is on its target nodes, after which leaders do not change."""

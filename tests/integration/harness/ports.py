@@ -11,6 +11,14 @@ def bind_port(port):
     return socket.create_server(("127.0.0.1", port))
 
 
+def is_port_free(port):
+    try:
+        bind_port(port).close()
+    except OSError:
+        return False
+    return True
+
+
 @contextlib.contextmanager
 def reserve_port_block(first_port, last_port, size=BLOCK_SIZE):
     """Yields the first of `size` - 1 free ports. A socket on the last port locks the block."""

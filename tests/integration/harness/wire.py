@@ -1,6 +1,7 @@
 """The two client protocols at the byte level, written from their specifications."""
 
 import enum
+import io
 import os
 import struct
 import time
@@ -8,9 +9,12 @@ import time
 FRAME_HEADER = struct.Struct("<BBBBIII")
 RESULT_HEADER = struct.Struct("<HBBI")
 BATCH_MAGIC = 0xB5
+FOLLOWER_READS_FLAG = 1
+NO_NODE = 65535
+SLOT_COUNT = 16384
 
-FrameType = enum.IntEnum("FrameType", {"HELLO": 1, "GET": 3, "WRITE": 4, "HELLO_REPLY": 129,
-                                       "RESULTS": 131, "ERROR": 132})
+FrameType = enum.IntEnum("FrameType", {"HELLO": 1, "GET_ROUTES": 2, "GET": 3, "WRITE": 4,
+                                       "HELLO_REPLY": 129, "RESULTS": 131, "ERROR": 132})
 ErrorCode = enum.IntEnum("ErrorCode", {"MALFORMED": 1, "UNSUPPORTED_VERSION": 2,
                                        "UNAUTHENTICATED": 3, "LIMIT_EXCEEDED": 4})
 KeyStatus = enum.IntEnum("KeyStatus", {"OK": 0, "NOT_FOUND": 1, "KEY_TOO_LARGE": 6,
@@ -23,9 +27,10 @@ def encode_command(*arguments):
     return b"*%d\r\n" % len(arguments) + b"".join(bulk_strings)
 
 
-def encode_frame(frame_type, body=b"", item_count=0, version=1, body_size=None):
+def encode_frame(frame_type, body=b"", item_count=0, version=1, body_size=None, flags=0):
     body_size = len(body) if body_size is None else body_size
-    return FRAME_HEADER.pack(BATCH_MAGIC, version, frame_type, 0, body_size, 1, item_count) + body
+    header = FRAME_HEADER.pack(BATCH_MAGIC, version, frame_type, flags, body_size, 1, item_count)
+    return header + body
 
 
 def encode_get_frame(keys):
@@ -33,13 +38,13 @@ def encode_get_frame(keys):
     return encode_frame(FrameType.GET, body, len(keys))
 
 
-def encode_put_item(key, value, mutation_type=1):
-    item_header = os.urandom(8) + struct.pack("<QQ", time.time_ns() // 1_000_000, 0)
+def encode_put_item(key, value, mutation_type=1, clock_lead_ms=0):
+    item_header = os.urandom(8) + struct.pack("<QQ", time.time_ns() // 1_000_000 + clock_lead_ms, 0)
     return item_header + struct.pack("<BBHI", mutation_type, 0, len(key), len(value)) + key + value
 
 
-def encode_put_frame(pairs):
-    body = b"".join(encode_put_item(key, value) for key, value in pairs)
+def encode_put_frame(pairs, **options):
+    body = b"".join(encode_put_item(key, value, **options) for key, value in pairs)
     return encode_frame(FrameType.WRITE, body, len(pairs))
 
 
@@ -48,6 +53,29 @@ def read_frame(reader):
     magic, _, frame_type, _, body_size, _, _ = FRAME_HEADER.unpack(reader.read(FRAME_HEADER.size))
     assert magic == BATCH_MAGIC
     return frame_type, reader.read(body_size)
+
+
+def read_varint(reader):
+    byte = reader.read(1)[0]
+    return byte if byte < 128 else byte - 128 + 128 * read_varint(reader)
+
+
+def fetch_replicas(connection):
+    """Returns the node IDs of each slot, the leader first, from the socket `connection`."""
+    def read_runs(node_count):
+        slots = []
+        while len(slots) < SLOT_COUNT:
+            slots += read_varint(table) * [[read_varint(table) for _ in range(node_count)]]
+        return slots
+
+    connection.sendall(encode_frame(FrameType.GET_ROUTES, bytes(8), flags=FOLLOWER_READS_FLAG))
+    table = io.BytesIO(read_frame(connection.makefile("rb"))[1])
+    read_varint(table)  # The map version.
+    for _ in range(read_varint(table)):  # The ID and the address of each node.
+        read_varint(table)
+        table.read(read_varint(table))
+    return [[node for node in leader + followers if node != NO_NODE]
+            for leader, followers in zip(read_runs(1), read_runs(2))]
 
 
 def read_error(reader):

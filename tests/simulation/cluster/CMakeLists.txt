@@ -19,19 +19,34 @@ get_directory_property(range_tests TESTS)
 add_test(NAME ClusterSimulation.IsDeterministic
          COMMAND slotkv-simulate --first-seed 1000 --seed-count 20 --check-determinism)
 
-# Each of these stops at the first seed that fails.
+# Each of these stops at the first seed that fails. The rarest bugs fail one seed in about 2,000.
 foreach(bug acknowledge_at_one_replica acknowledge_before_sync activate_stale_epoch
             condition_fails_early condition_ignores_uncommitted condition_keeps_expired_key
             expire_without_delete expiry_ignores_uncommitted read_ignores_expiry
-            scan_hides_expired_key
+            keep_impaired_voter scan_hides_expired_key
+            trust_frozen_clock ignore_client_clock confirm_before_map_applied
+            expire_by_follower_clock
+            absorb_conditional_put acknowledge_absorbed_put log_failure_as_write
             copy_misses_concurrent_writes count_restarted_voter drop_replica_early
             drop_tombstone_early merge_copy refuse_appended_write retry_without_deduplication
             scan_ignores_order seal_omits_uncommitted_entries skip_lease_check skip_lease_wait skip_sync
             commit_before_invalidation keep_grants_of_ended_lease read_invalidated_key
             skip_commit_wait_on_follower skip_read_lease_check skip_read_lease_wait
+            follower_limit_ignores_entry_size limit_pending_voter writes_outpace_catch_up
             start_epoch_on_leader_only)
   add_test(NAME ClusterSimulation.CatchesPlantedBug/${bug}
-           COMMAND slotkv-simulate --seed-count 3000 --planted-bug ${bug})
+           COMMAND slotkv-simulate --seed-count 10000 --planted-bug ${bug})
+endforeach()
+
+# The rarest of these fails one such seed in about 50.
+foreach(bug commit_on_one_offer entry_age_by_node_clock grant_ignores_own_log
+            grant_ignores_partner_log ignore_commit_offer offer_commit_after_heartbeat
+            offer_recent_entry read_after_leaderless_window read_beside_overdue_entry
+            requester_ignores_leader responder_ignores_leader skip_leaderless_window_wait
+            skip_partner_confirmation)
+  add_test(NAME ClusterSimulation.CatchesPlantedBug/${bug}
+           COMMAND slotkv-simulate --seed-count 100000 --scenario "leader outages"
+                   --planted-bug ${bug})
 endforeach()
 
 get_directory_property(tests TESTS)

@@ -23,9 +23,7 @@ AdminClient::Condition GetCondition(const nlohmann::json& status) {
   // While etcd is stale, a node's map may be outdated.
   if (!status.value("registered", false) || status.at("metadata") == "stale") return kNone;
   if (status.at("settled")) return kSettled;
-  if (status.at("healthy")) return kHealthy;
-  const nlohmann::json& slots = status.at("slots");
-  return slots.at("unavailable") == 0 && slots.at("reconfiguring") == 0 ? kAvailable : kNone;
+  return status.at("healthy") ? kHealthy : kNone;
 }
 
 }  // namespace

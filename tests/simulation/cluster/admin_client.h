@@ -14,7 +14,7 @@ namespace slotkv::simulation {
 class AdminClient {
  public:
   // Each implies the ones before it.
-  enum class Condition : uint8_t { kNone, kAvailable, kHealthy, kSettled };
+  enum class Condition : uint8_t { kNone, kHealthy, kSettled };
 
   explicit AdminClient(RunContext& context);
   ~AdminClient() { process_->Crash(); }

@@ -1,6 +1,7 @@
 #include "tests/simulation/cluster/cluster.h"
 
-#include "control/bootstrap.h"
+#include "control/metadata/bootstrap.h"
+#include "control/metadata/map_store.h"
 
 namespace slotkv::simulation {
 
@@ -20,6 +21,15 @@ Cluster::Cluster(RunContext& context) : etcd(context.world), admin(context) {
     client_machines.push_back(
         &context.world.AddMachine(fmt::format("client{}", client_machines.size())));
   }
+}
+
+bool Cluster::IsReconfiguring() {
+  control::MapPointer map;
+  control::MapStore(etcd.GetDirectClient(), "slotkv")
+      .Read(nullptr, [&](absl::StatusOr<control::StoredMap> stored) { map = stored.value().map; });
+  return std::ranges::any_of(map->ranges, [](const protocol::SlotRange& range) {
+    return range.assignment.pending.has_value();
+  });
 }
 
 }  // namespace slotkv::simulation

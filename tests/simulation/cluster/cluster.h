@@ -13,6 +13,9 @@ struct Cluster {
   // Initializes the cluster in etcd. The nodes start once the world runs.
   explicit Cluster(RunContext& context);
 
+  // Returns whether the map in etcd has a pending configuration now.
+  bool IsReconfiguring();
+
   SimulatedEtcd etcd;
   std::deque<NodeHost> hosts;  // By node.
   // Machines for a second process with the ID of one of `hosts`.

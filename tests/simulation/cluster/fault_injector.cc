@@ -13,30 +13,37 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
   static constexpr FaultType kTypes[] = {
       {"crash", kTolerable, &Self::CrashProcess},
       {"power_loss", kTolerable, &Self::LosePower},
-      {"crash_during_disk_operation", kSevere, &Self::CrashDuringDiskOperation},
+      {"crash_during_disk_operation", kTolerable, &Self::CrashDuringDiskOperation},
       {"crash_of_all_nodes", kSevere, &Self::CrashAllNodes},
       {"shutdown", kTolerable, &Self::ShutDownNode},
       {"pause", kTolerable, &Self::PauseProcess},
       {"pause_of_one_loop", kTolerable, &Self::PauseOneLoop},
       {"isolation", kTolerable, &Self::IsolateNode},
-      {"one_way_partition", kSevere, &Self::PartitionOneWay},
+      {"one_way_partition", kTolerable, &Self::PartitionOneWay},
       {"network_split", kSevere, &Self::SplitNetwork},
       {"connection_reset", kTolerable, &Self::ResetConnections},
-      {"black_hole", kSevere, &Self::BlackHoleConnections},
+      {"black_hole", kTolerable, &Self::BlackHoleConnections},
+      {"lossy_machine", kTolerable, &Self::DegradeMachineLink},
       {"lossy_network", kSevere, &Self::DegradeNetwork},
-      {"message_faults", kSevere, &Self::DisturbMessages},
+      {"machine_message_faults", kTolerable, &Self::DisturbMachineMessages},
+      {"message_faults", kSevere, &Self::DisturbAllMessages},
       {"clock_drift", kTolerable, &Self::ChangeClockRates},
       {"wall_clock_jump", kTolerable, &Self::JumpWallClock},
+      {"frozen_clock", kTolerable, &Self::FreezeMachine},
       {"etcd_outage", kTolerable, &Self::StopEtcd},
       {"lossy_etcd", kSevere, &Self::DegradeEtcd},
+      {"slow_etcd", kTolerable, &Self::DelayEtcd},
+      {"full_etcd", kTolerable, &Self::FillEtcd},
       {"etcd_data_loss", kSevere, &Self::LoseEtcdData},
-      {"stalled_disk", kSevere, &Self::StallDisk},
-      {"slow_disk", kSevere, &Self::SlowDisk},
-      {"full_file_system", kSevere, &Self::FillFileSystem},
+      {"stalled_disk", kTolerable, &Self::StallDisk},
+      {"slow_disk", kTolerable, &Self::SlowDisk},
+      {"full_file_system", kTolerable, &Self::FillFileSystem},
       {"disk_errors", kDataLoss, &Self::FailDiskOperations},
       {"empty_disk", kDataLoss, &Self::WipeDisk},
       {"old_disk", kDataLoss, &Self::RollBackDisk},
       {"corrupt_disk", kDataLoss, &Self::CorruptDisk},
+      {"corrupt_records", kDataLoss, &Self::CorruptRecords},
+      {"lost_machine", kDataLoss, &Self::LoseMachine},
       {"duplicate_node", kDataLoss, &Self::StartDuplicateNode},
       {"move_slots", kTolerable, &Self::MoveSlots},
       {"rebalance", kTolerable, &Self::RebalanceOrCancel},
@@ -45,14 +52,26 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
   return kTypes;
 }
 
-FaultInjector::FaultInjector(RunContext& context, Cluster& cluster)
+std::vector<std::string> FaultInjector::ListFaultNames() {
+  std::vector<std::string> names;
+  for (const FaultType& type : GetFaultTypes()) names.emplace_back(type.name);
+  return names;
+}
+
+FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::string_view only_fault)
     : context_(context), random_(context.random), cluster_(cluster) {
+  for (const FaultType& type : GetFaultTypes()) {
+    if (type.name == only_fault) enabled_types_.push_back(&type);
+  }
   const double probability = DrawOneOf(random_, {0.1, 0.25, 0.6});
   while (enabled_types_.empty()) {
     for (const FaultType& type : GetFaultTypes()) {
-      const bool is_allowed =
-          type.category == Category::kTolerable || !context.scenario.must_stay_available;
-      if (is_allowed && random_.DrawBool(probability)) enabled_types_.push_back(&type);
+      const bool is_required =
+          (context.scenario.has_growing_data && type.inject == &FaultInjector::FillFileSystem) ||
+          (context.scenario.has_cold_data && type.inject == &FaultInjector::CorruptRecords);
+      if (is_required || (IsAllowed(type) && random_.DrawBool(probability))) {
+        enabled_types_.push_back(&type);
+      }
     }
   }
 }
@@ -72,14 +91,16 @@ Instant FaultInjector::Stop() {
 }
 
 void FaultInjector::InjectNextFault() {
+  // The nodes may have found an earlier fault's corruption since they reported their statuses.
   if (context_.scenario.must_stay_available &&
-      !cluster_.admin.PollAllStatuses(AdminClient::Condition::kSettled, end_time_ + seconds(1))) {
+      (!cluster_.admin.PollAllStatuses(AdminClient::Condition::kSettled, end_time_ + seconds(1)) ||
+       cluster_.IsReconfiguring())) {
     return;
   }
   const FaultType& type = *enabled_types_[random_.DrawBelow(enabled_types_.size())];
+  if (!IsAllowed(type)) return;
   auto node = static_cast<NodeId>(random_.DrawBelow(cluster_.hosts.size()));
-  const Duration duration = random_.DrawDuration(
-      {{}, DrawOneOf<Duration>(random_, {milliseconds(200), seconds(2), seconds(6)})});
+  const Duration duration = DrawFaultDuration(type);
   const Instant end_time = context_.world.GetTime() + duration;
   if (type.category == Category::kDataLoss) {
     node = ClaimBadDisk(node);
@@ -90,6 +111,16 @@ void FaultInjector::InjectNextFault() {
   ++instrumentation::GetProbeCounter(fmt::format("fault.{}", type.name));
   NodeHost& host = cluster_.hosts[node];
   (this->*type.inject)({node, host, host.GetMachine(), duration});
+}
+
+Duration FaultInjector::DrawFaultDuration(const FaultType& type) {
+  if (type.inject == &FaultInjector::LoseMachine)
+    return context_.scenario.fault_period + seconds(15);
+  if (random_.DrawBool(context_.scenario.must_stay_available ? 0.3 : 0.01)) {
+    return random_.DrawDuration({seconds(15), seconds(25)});
+  }
+  return random_.DrawDuration(
+      {{}, DrawOneOf<Duration>(random_, {milliseconds(200), seconds(2), seconds(6)})});
 }
 
 NodeId FaultInjector::ClaimBadDisk(NodeId candidate) {
@@ -186,7 +217,10 @@ void FaultInjector::IsolateNode(const Fault& fault) {
 void FaultInjector::PartitionOneWay(const Fault& fault) {
   const bool is_outgoing = random_.DrawBool(0.5);
   for (size_t count = random_.DrawBetween(1, 6); count > 0; --count) {
-    Machine& other = DrawMachine();
+    // No node can detect that only a client is cut off from it.
+    Machine& other = context_.scenario.must_stay_available
+                         ? cluster_.hosts[random_.DrawBelow(cluster_.hosts.size())].GetMachine()
+                         : DrawMachine();
     PartitionUntilEnd(fault, is_outgoing ? fault.machine : other,
                       is_outgoing ? other : fault.machine, /*is_one_way=*/true);
   }
@@ -231,7 +265,14 @@ void FaultInjector::DegradeNetwork(const Fault& fault) {
   ScheduleEnd(fault, [this, &conditions] { conditions = context_.scenario.network; });
 }
 
-void FaultInjector::DisturbMessages(const Fault& fault) {
+void FaultInjector::DegradeMachineLink(const Fault& fault) {
+  NetworkConditions& conditions = context_.world.GetNetwork().GetConditions();
+  conditions.loss_probability = DrawOneOf(random_, {0.02, 0.3});
+  conditions.lossy_machine = &fault.machine;
+  ScheduleEnd(fault, [this, &conditions] { conditions = context_.scenario.network; });
+}
+
+MessageConditions FaultInjector::DrawMessageConditions() {
   const auto draw_probability = [this] { return DrawOneOf(random_, {0.0, 0.02, 0.3}); };
   const MessageConditions conditions{
       .loss_probability = draw_probability(),
@@ -239,12 +280,33 @@ void FaultInjector::DisturbMessages(const Fault& fault) {
       .delay_probability = draw_probability(),
       .delay = {{},
                 DrawOneOf<Duration>(random_, {milliseconds(5), milliseconds(200), seconds(3)})}};
-  const bool affects_all_nodes = random_.DrawBool(0.5);
+  spdlog::info("  loss {}, duplication {}, delay {} of up to {} ms", conditions.loss_probability,
+               conditions.duplication_probability, conditions.delay_probability,
+               conditions.delay.maximum / milliseconds(1));
+  return conditions;
+}
+
+void FaultInjector::DisturbMessagesUntilEnd(const Fault& fault, NodeHost& sender,
+                                            const MessageConditions& conditions) {
+  sender.GetMessageConditions() = conditions;
+  ScheduleEnd(fault, [&sender] { sender.GetMessageConditions() = {}; });
+}
+
+void FaultInjector::DisturbMachineMessages(const Fault& fault) {
+  MessageConditions conditions = DrawMessageConditions();
+  const auto direction = DrawOneOf<std::string_view>(random_, {"outgoing", "incoming", "both"});
+  spdlog::info("  direction: {}", direction);
+  if (direction != "incoming") DisturbMessagesUntilEnd(fault, fault.host, conditions);
+  if (direction == "outgoing") return;
+  conditions.receiver = fault.node;
   for (NodeHost& host : cluster_.hosts) {
-    if (!affects_all_nodes && &host != &fault.host) continue;
-    host.GetMessageConditions() = conditions;
-    ScheduleEnd(fault, [&host] { host.GetMessageConditions() = {}; });
+    if (&host != &fault.host) DisturbMessagesUntilEnd(fault, host, conditions);
   }
+}
+
+void FaultInjector::DisturbAllMessages(const Fault& fault) {
+  const MessageConditions conditions = DrawMessageConditions();
+  for (NodeHost& host : cluster_.hosts) DisturbMessagesUntilEnd(fault, host, conditions);
 }
 
 // Drift is within the assumptions, so it never ends.
@@ -266,6 +328,26 @@ void FaultInjector::JumpWallClock(const Fault& fault) {
   fault.machine.GetClock().JumpWallClock(offset);
 }
 
+// One long pause, or many that are each shorter than a lease.
+void FaultInjector::FreezeMachine(const Fault& fault) {
+  // That mode is the operator's assertion that clocks do not stop.
+  if (context_.scenario.read_mode == replication::ReadMode::kLease) return PauseProcess(fault);
+  context_.has_clock_faults = true;
+  // An isolated node goes on serving its clients, since it does not learn of its successor.
+  if (random_.DrawBool(0.5)) IsolateNode(fault);
+  const auto pause_count = DrawOneOf<int64_t>(random_, {1, 1, 20});
+  const Duration period = fault.duration / pause_count;
+  const auto schedule_call = [this, &host = fault.host](Duration delay, void (Process::*method)()) {
+    context_.world.Schedule(delay, [&host, method] {
+      if (Process* const process = host.FindProcess()) (process->*method)();
+    });
+  };
+  for (int64_t index = 0; index < pause_count; ++index) {
+    schedule_call(period * index, &Process::Freeze);
+    schedule_call(period * index + period * 9 / 10, &Process::Resume);
+  }
+}
+
 void FaultInjector::StopEtcd(const Fault& fault) {
   cluster_.etcd.GetConditions().is_available = false;
   ScheduleEnd(fault, [this] { cluster_.etcd.GetConditions().is_available = true; });
@@ -277,6 +359,17 @@ void FaultInjector::DegradeEtcd(const Fault& fault) {
                                    .reply_loss_probability = 0.2,
                                    .late_execution_probability = 0.2};
   ScheduleEnd(fault, [this] { cluster_.etcd.GetConditions() = {}; });
+}
+
+void FaultInjector::DelayEtcd(const Fault& fault) {
+  const Duration latency = random_.DrawDuration({milliseconds(135), milliseconds(800)});
+  cluster_.etcd.GetConditions().latency = {latency * 3 / 4, latency};
+  ScheduleEnd(fault, [this] { cluster_.etcd.GetConditions().latency = EtcdConditions().latency; });
+}
+
+void FaultInjector::FillEtcd(const Fault& fault) {
+  cluster_.etcd.GetConditions().is_full = true;
+  ScheduleEnd(fault, [this] { cluster_.etcd.GetConditions().is_full = false; });
 }
 
 // Empties etcd, or restores a backup from the start of the fault.
@@ -303,7 +396,7 @@ void FaultInjector::SlowDisk(const Fault& fault) {
 void FaultInjector::FillFileSystem(const Fault& fault) {
   Disk& disk = fault.machine.GetDisk();
   fault.host.AllowStorageFailure();
-  context_.may_lack_space = true;
+  context_.may_lack_space |= !context_.scenario.must_stay_available;
   disk.GetConditions().capacity_bytes = disk.GetAllocatedBytes();
   ScheduleEnd(fault, [&disk] { disk.GetConditions().capacity_bytes = UINT64_MAX; });
 }
@@ -325,6 +418,25 @@ void FaultInjector::WipeDisk(const Fault& fault) {
   fault.machine.GetDisk().Wipe();
 }
 
+// An empty machine takes its place only for the checks that follow the faults.
+void FaultInjector::LoseMachine(const Fault& fault) {
+  WipeDisk(fault);
+  const Scenario& scenario = context_.scenario;
+  if (scenario.must_stay_available && scenario.node_count > 3 && !has_drained_node_ &&
+      scenario.repair_delay < fault.duration) {
+    ExpectRepair((fault.node + 1) % scenario.node_count, context_.world.GetTime() + seconds(1));
+  }
+}
+
+void FaultInjector::ExpectRepair(NodeId observer, Instant start_time) {
+  if (cluster_.admin.PollStatus(observer, AdminClient::Condition::kHealthy, start_time)) return;
+  if (context_.world.GetTime() >= end_time_) {
+    return context_.Fail("the replicas of a lost machine were not rebuilt:" +
+                         cluster_.admin.DescribeStatuses());
+  }
+  context_.world.Schedule(milliseconds(100), [=, this] { ExpectRepair(observer, start_time); });
+}
+
 void FaultInjector::RollBackDisk(const Fault& fault) {
   ScheduleEnd(fault, [&host = fault.host, snapshot = fault.machine.GetDisk().TakeSnapshot()] {
     host.Crash(CrashKind::kProcess, {});
@@ -341,12 +453,27 @@ void FaultInjector::CorruptDisk(const Fault& fault) {
   if (random_.DrawBool(0.4)) CrashProcess(fault);
 }
 
-// The two processes supersede each other in turn, so each restarts on a disk that may be old.
+// Random sectors seldom hold a live record. Each key starts with a hash tag and its register's
+// index.
+void FaultInjector::CorruptRecords(const Fault& fault) {
+  bad_disk_time_ = Instant::max();
+  fault.host.AllowStorageFailure();
+  for (size_t count = DrawOneOf<size_t>(random_, {1, 3, 20}); count > 0; --count) {
+    fault.machine.GetDisk().CorruptOccurrences(
+        fmt::format("}}{}.", random_.DrawBelow(context_.scenario.register_count)));
+  }
+}
+
+// A process supersedes the other one only if it cannot reach it, and its disk may then be old.
 void FaultInjector::StartDuplicateNode(const Fault& fault) {
   NodeHost& duplicate = cluster_.duplicate_hosts.emplace_back(
       context_, cluster_.etcd, fault.node,
       fmt::format("duplicate{}", cluster_.duplicate_hosts.size()));
   if (random_.DrawBool(0.5)) PartitionFromEtcd(fault, fault.machine);
+  if (random_.DrawBool(0.7)) {
+    PartitionUntilEnd(fault, fault.machine, duplicate.GetMachine(), /*is_one_way=*/false);
+    IsolateNode(fault);
+  }
   ScheduleEnd(fault, [&duplicate, &host = fault.host] {
     duplicate.Crash(CrashKind::kProcess, std::chrono::hours(24));
     host.Crash(CrashKind::kProcess, {});
@@ -365,11 +492,12 @@ void FaultInjector::RebalanceOrCancel(const Fault& /*fault*/) {
                                                    : R"({"command": "cancel"})");
 }
 
-// A removed node exits, and its next process registers again.
+// A removed node exits, and joins again with an empty disk.
 void FaultInjector::DrainAndRemoveNode(const Fault& fault) {
   const auto send_request = [this, node = fault.node](std::string_view command) {
     cluster_.admin.SendRequest(fmt::format(R"({{"command": "{}", "node": {}}})", command, node));
   };
+  has_drained_node_ = true;
   send_request("drain");
   ScheduleEnd(fault, [send_request] { send_request("remove-node"); });
 }

@@ -9,11 +9,14 @@
 namespace slotkv::simulation {
 
 // Injects a random subset of the fault types at random times. Faults overlap, and each ends by
-// itself after a few seconds. Only the documented assumptions restrict them: one node at a time
+// itself within 30 s. Only the documented assumptions restrict them: one node at a time
 // has a disk that lost data, and clock rates are within 5%.
 class FaultInjector {
  public:
-  FaultInjector(RunContext& context, Cluster& cluster);
+  // Unless `only_fault` is empty, the subset has just the type with that name.
+  FaultInjector(RunContext& context, Cluster& cluster, std::string_view only_fault);
+
+  static std::vector<std::string> ListFaultNames();
 
   void Start();
   // Starts no further fault. Returns when the last one ends.
@@ -30,8 +33,8 @@ class FaultInjector {
 
   enum class Category : uint8_t {
     kTolerable,  // By itself, it may delay a request only briefly.
-    kSevere,
-    kDataLoss,  // The node's disk may lose durable data.
+    kDataLoss,   // It is tolerable, but the node's disk may lose durable data.
+    kSevere,     // It affects several machines.
   };
 
   struct FaultType {
@@ -42,7 +45,13 @@ class FaultInjector {
 
   static std::span<const FaultType> GetFaultTypes();
 
+  bool IsAllowed(const FaultType& type) const {
+    return type.category != Category::kSevere || !context_.scenario.must_stay_available;
+  }
   void InjectNextFault();
+  Duration DrawFaultDuration(const FaultType& type);
+  // Fails the run unless `observer` reports a healthy cluster between `start_time` and `end_time_`.
+  void ExpectRepair(NodeId observer, Instant start_time);
   // Returns the node whose disk may lose data now: `candidate`, unless another awaits its repair.
   NodeId ClaimBadDisk(NodeId candidate);
   void ScheduleEnd(const Fault& fault, Callback<void()> action);
@@ -50,6 +59,9 @@ class FaultInjector {
                          bool is_one_way);
   void PartitionFromEtcd(const Fault& fault, Machine& machine);
   Machine& DrawMachine();
+  MessageConditions DrawMessageConditions();
+  void DisturbMessagesUntilEnd(const Fault& fault, NodeHost& sender,
+                               const MessageConditions& conditions);
 
   void CrashProcess(const Fault& fault);
   void LosePower(const Fault& fault);
@@ -64,19 +76,26 @@ class FaultInjector {
   void ResetConnections(const Fault& fault);
   void BlackHoleConnections(const Fault& fault);
   void DegradeNetwork(const Fault& fault);
-  void DisturbMessages(const Fault& fault);
+  void DegradeMachineLink(const Fault& fault);
+  void DisturbMachineMessages(const Fault& fault);
+  void DisturbAllMessages(const Fault& fault);
   void ChangeClockRates(const Fault& fault);
   void JumpWallClock(const Fault& fault);
+  void FreezeMachine(const Fault& fault);
   void StopEtcd(const Fault& fault);
   void DegradeEtcd(const Fault& fault);
+  void DelayEtcd(const Fault& fault);
+  void FillEtcd(const Fault& fault);
   void LoseEtcdData(const Fault& fault);
   void StallDisk(const Fault& fault);
   void SlowDisk(const Fault& fault);
   void FillFileSystem(const Fault& fault);
   void FailDiskOperations(const Fault& fault);
   void WipeDisk(const Fault& fault);
+  void LoseMachine(const Fault& fault);
   void RollBackDisk(const Fault& fault);
   void CorruptDisk(const Fault& fault);
+  void CorruptRecords(const Fault& fault);
   void StartDuplicateNode(const Fault& fault);
   void MoveSlots(const Fault& fault);
   void RebalanceOrCancel(const Fault& fault);
@@ -87,6 +106,7 @@ class FaultInjector {
   Cluster& cluster_;
   std::vector<const FaultType*> enabled_types_;
   bool is_stopped_ = false;
+  bool has_drained_node_ = false;
   Instant end_time_;  // Of the last fault.
 
   std::optional<NodeId> bad_disk_node_;

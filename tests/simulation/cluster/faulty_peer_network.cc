@@ -16,13 +16,15 @@ struct FaultSource {
 
 class FaultyLink final : public io::PeerLink {
  public:
-  FaultyLink(io::PeerLink& link, const FaultSource& source)
+  FaultyLink(io::PeerLink& link, NodeId receiver, const FaultSource& source)
       : link_(link),
+        receiver_(receiver),
         source_(source),
         timer_(source.loop.CreateTimer([this] { SendDueMessages(); })) {}
 
   bool Send(std::string_view header, std::string_view payload) override {
     const MessageConditions& conditions = source_.conditions;
+    if (conditions.receiver.value_or(receiver_) != receiver_) return link_.Send(header, payload);
     if (DrawFault(conditions.loss_probability)) {
       SLOTKV_PROBE("message.lost");
       return true;
@@ -65,6 +67,7 @@ class FaultyLink final : public io::PeerLink {
   }
 
   io::PeerLink& link_;
+  const NodeId receiver_;
   const FaultSource source_;
   std::multimap<Instant, std::string> delayed_messages_;  // By the time at which they are sent.
   const std::unique_ptr<io::Timer> timer_;
@@ -77,7 +80,8 @@ class FaultyTransport final : public io::PeerTransport {
 
   void SetHandler(io::PeerHandler& handler) override { transport_.SetHandler(handler); }
   io::PeerLink& GetLink(io::PeerEndpoint endpoint) override {
-    return links_.try_emplace(endpoint, transport_.GetLink(endpoint), source_).first->second;
+    return links_.try_emplace(endpoint, transport_.GetLink(endpoint), endpoint.node, source_)
+        .first->second;
   }
   void ResumeInput() override { transport_.ResumeInput(); }
 

@@ -2,9 +2,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
-#include "io/peer_transport.h"
+#include "io/peer/peer_transport.h"
 #include "tests/simulation/world/random.h"
 
 namespace slotkv::simulation {
@@ -15,6 +16,7 @@ struct MessageConditions {
   double duplication_probability = 0;  // The duplicate is delayed.
   double delay_probability = 0;        // Later messages overtake a delayed one.
   DurationRange delay;
+  std::optional<NodeId> receiver;  // If set, the messages to other nodes are not affected.
 };
 
 // Wraps `network`, which serves the given loops. `conditions` and `random` must outlive the result.

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/instrumentation.h"
+#include "tests/simulation/cluster/fault_injector.h"
 #include "tests/simulation/cluster/seed_runner.h"
 #include "tests/simulation/cluster/simulation.h"
 
@@ -15,9 +16,9 @@ namespace {
 
 // Each returns whether every seed passed.
 
-bool ReplaySeed(uint64_t seed, bool logs_operations) {
+bool ReplaySeed(uint64_t seed, const std::string& only_fault, bool logs_operations) {
   spdlog::set_level(logs_operations ? spdlog::level::trace : spdlog::level::debug);
-  const RunResult result = RunSeed(seed);
+  const RunResult result = RunSeed(seed, only_fault);
   fmt::print("seed {}: {} operations, {} events: {}\n", seed, result.operation_count,
              result.event_count, result.failure.empty() ? "passed" : result.failure);
   return result.failure.empty();
@@ -52,10 +53,14 @@ int main(int argc, char** argv) {
   app.add_option("--workers", options.worker_count, "Processes")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
+  app.add_option("--scenario", options.scenario_pattern,
+                 "Skip the seeds whose scenario, the first line of a replay, lacks this regex");
+  app.add_option("--fault", options.only_fault, "Inject only this fault; a replay needs it too")
+      ->check(CLI::IsMember(slotkv::simulation::FaultInjector::ListFaultNames()));
   app.add_flag("--check-determinism", options.check_determinism, "Run each seed twice");
   CLI::Option* const replay =
       app.add_option("--replay", replayed_seed, "Run one seed, with logs in simulated time");
-  app.add_flag("--log-operations", logs_operations, "Also log each client operation")
+  app.add_flag("--log-operations", logs_operations, "Also log each client operation and probe")
       ->needs(replay);
   app.add_option("--planted-bug", planted_bug,
                  "Activate a SLOTKV_PLANTED_BUG, and exit with 0 only if a seed catches it");
@@ -64,8 +69,9 @@ int main(int argc, char** argv) {
   const bool expects_failure = !planted_bug.empty();
   const slotkv::instrumentation::ScopedPlantedBug bug(planted_bug);
   if (expects_failure && app.count("--max-failures") == 0) options.max_failure_count = 1;
-  const bool has_passed = replayed_seed
-                              ? slotkv::simulation::ReplaySeed(*replayed_seed, logs_operations)
-                              : slotkv::simulation::RunSeedRange(options, !expects_failure);
+  const bool has_passed =
+      replayed_seed
+          ? slotkv::simulation::ReplaySeed(*replayed_seed, options.only_fault, logs_operations)
+          : slotkv::simulation::RunSeedRange(options, !expects_failure);
   return has_passed != expects_failure ? 0 : 1;
 }

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "control/admin/cluster_status.h"
+
 namespace slotkv::simulation {
 namespace {
 
@@ -16,7 +18,6 @@ std::string DescribeConfiguration(const protocol::Configuration& configuration) 
 }
 
 void LogDifferences(const protocol::SlotMap* previous, const protocol::SlotMap& map) {
-  constexpr std::array kStateNames = {"up", "down", "stopping"};
   if (previous != nullptr && previous->controller != map.controller) {
     spdlog::debug("map {}: controller {}", map.version, map.controller.node);
   }
@@ -24,8 +25,7 @@ void LogDifferences(const protocol::SlotMap* previous, const protocol::SlotMap& 
     const protocol::NodeInfo* const previous_info = previous ? previous->FindNode(node) : nullptr;
     if (previous_info != nullptr && *previous_info == info) continue;
     spdlog::debug("map {}: node {}.{} is {}{}", map.version, node, info.incarnation,
-                  kStateNames[static_cast<size_t>(info.state)],
-                  info.is_draining ? ", draining" : "");
+                  control::DescribeNodeState(info), info.is_draining ? ", draining" : "");
   }
   for (const auto& [first, last, assignment] : map.ranges) {
     if (assignment.target.empty()) continue;
@@ -42,8 +42,9 @@ void LogDifferences(const protocol::SlotMap* previous, const protocol::SlotMap& 
 }  // namespace
 
 void MapLogger::LogChanges() {
-  if (write_count_ == etcd_.GetWriteCount() || !spdlog::should_log(spdlog::level::debug)) return;
+  if (write_count_ == etcd_.GetWriteCount()) return;
   write_count_ = etcd_.GetWriteCount();
+  if (!spdlog::should_log(spdlog::level::debug)) return;
   store_.Read(map_, [this](absl::StatusOr<control::StoredMap> stored) {
     if (!stored.ok() || stored->map == nullptr) return;
     LogDifferences(map_.get(), *stored->map);

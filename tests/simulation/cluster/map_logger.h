@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/map_store.h"
+#include "control/metadata/map_store.h"
 #include "tests/simulation/metadata/simulated_etcd.h"
 
 namespace slotkv::simulation {

@@ -15,7 +15,8 @@ using std::chrono::seconds;
 
 client::CoreOptions MakeCoreOptions(RunContext& context) {
   client::CoreOptions options{.random_seed = context.random.DrawBits(),
-                              .follower_reads = context.scenario.follower_reads};
+                              .follower_reads = context.scenario.follower_reads,
+                              .min_auto_fanout = 2};
   for (size_t node = 0; node < context.scenario.node_count; ++node) {
     options.seeds.push_back(GetClientAddress(GetNodeName(node)));
   }
@@ -92,6 +93,20 @@ NativeClient::~NativeClient() { process_->Crash(); }
 void NativeClient::StartWorkload() {
   is_workload_running_ = true;
   for (size_t count = context_.random.DrawBetween(1, 3); count > 0; --count) IssueRandomBatch();
+}
+
+void NativeClient::WriteSlotRepeatedly(SlotId slot) {
+  if (!is_workload_running_) return;
+  std::vector<Register*> registers;
+  for (Register& target :
+       std::span(history_.GetRegisters()).first(context_.scenario.register_count)) {
+    if (target.slot == slot && target.keys.size() == 1) registers.push_back(&target);
+  }
+  WriteRegisters(
+      registers, [] { return OperationType::kPut; }, kAvailabilityTimeout,
+      [this, slot](std::span<const Status>) {
+        context_.world.Schedule({}, [this, slot] { WriteSlotRepeatedly(slot); });
+      });
 }
 
 void NativeClient::GetRegisters(std::span<Register* const> registers, Duration timeout,
@@ -213,6 +228,11 @@ void NativeClient::IssueRandomBatch() {
     is_write ? WriteConditionally(*target, timeout, on_done)
              : GetRegisters({&target, 1}, timeout, on_done);
   } else if (is_write) {
+    // Concurrent puts of one key share a log entry.
+    for (int count = registers.size() == 1 && random.DrawBool(0.1) ? 3 : 0; count > 0; --count) {
+      WriteRegisters(
+          registers, [] { return OperationType::kPut; }, timeout, [](std::span<const Status>) {});
+    }
     WriteRegisters(
         registers, [&] { return history_.DrawWriteType(); }, timeout, on_done);
   } else {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <span>
 
-#include "client/core.h"
+#include "client/core/core.h"
 #include "tests/simulation/cluster/history.h"
 
 namespace slotkv::simulation {
@@ -21,9 +21,11 @@ class NativeClient final : private client::Environment {
   NativeClient(RunContext& context, History& history, Machine& machine, uint32_t id);
   ~NativeClient() override;
 
-  // Issues random batches, a few at a time, until StopWorkload().
   bool IsIdle() const { return calls_.empty(); }
+  // Issues random batches, a few at a time, until StopWorkload().
   void StartWorkload();
+  // Adds a writer of every key of `slot` that has no think time. Requires: StartWorkload().
+  void WriteSlotRepeatedly(SlotId slot);
   void StopWorkload() { is_workload_running_ = false; }
 
   // Each reads one key of each register, or writes each register. For writes, the registers must be

@@ -1,8 +1,11 @@
 #include "tests/simulation/cluster/node_host.h"
 
+#include <absl/strings/match.h>
+
 #include <functional>
 
 #include "base/check.h"
+#include "control/membership/registrar.h"
 
 namespace slotkv::simulation {
 
@@ -11,7 +14,9 @@ using std::chrono::milliseconds;
 NodeHost::NodeHost(RunContext& context, SimulatedEtcd& etcd, NodeId node, std::string machine_name)
     : context_(context),
       etcd_(etcd),
-      machine_(context.world.AddMachine(std::move(machine_name), context.scenario.sector_bytes)) {
+      // Where physical sectors have 4 KiB, two of three disks emulate sectors of 512 bytes.
+      machine_(context.world.AddMachine(std::move(machine_name),
+                                        node % 3 == 0 ? context.scenario.sector_bytes : 512)) {
   const Scenario& scenario = context.scenario;
   const size_t partition_count = context.random.DrawBetween(1, 2);
   const std::string client_address = GetClientAddress(machine_.GetName());
@@ -31,7 +36,21 @@ NodeHost::NodeHost(RunContext& context, SimulatedEtcd& etcd, NodeId node, std::s
               .max_extra_index_bytes = scenario.has_tiny_index ? 0 : SIZE_MAX,
               .min_hot_slot_read_rate = 1,
               .max_entry_bytes = kMaxEntryBytes,
-              .process_overhead_bytes = 0};
+              .process_overhead_bytes = 0,
+              .map_file_bytes = 0};
+  constexpr size_t kMinUncommittedBytes = kMaxEntryBytes / 8;
+  if (scenario.has_unequal_nodes) {
+    options_.memory_bytes *= DrawOneOf<size_t>(context.random, {1, 1, 4});
+    options_.max_uncommitted_bytes =
+        DrawOneOf<size_t>(context.random, {kMinUncommittedBytes, kMaxEntryBytes / 2, SIZE_MAX});
+  }
+  // A retry succeeds only while its ID is remembered, and a hot slot fills a tiny node's table in
+  // 0.5 s.
+  if (scenario.has_hot_slot && scenario.must_stay_available)
+    options_.min_request_table_bytes = kMiB;
+  if (scenario.has_mass_deletion) options_.max_extra_index_bytes = 512 * kKiB;
+  if (scenario.has_large_entries) options_.max_uncommitted_bytes = kMinUncommittedBytes;
+  machine_.GetDisk().GetConditions().physical_sector_bytes = scenario.sector_bytes;
   machine_.GetDisk().GetConditions().latency = scenario.disk_latency;
   context.world.Schedule(context.random.DrawDuration({{}, milliseconds(50)}),
                          [this] { Supervise(); });
@@ -50,13 +69,6 @@ void NodeHost::Shutdown(Duration downtime) {
   process_->GetControlLoop().Post(kControlLoop, [this] { node_->Shutdown(); });
 }
 
-void NodeHost::RaiseLimits() {
-  options_.disk_bytes *= 3;
-  options_.memory_bytes *= 3;
-  options_.max_extra_index_bytes = SIZE_MAX;
-  Crash(CrashKind::kProcess, {});
-}
-
 void NodeHost::Supervise() {
   if (process_ != nullptr && process_->IsCrashed()) {
     Crash(CrashKind::kProcess, exit_downtime_);
@@ -73,6 +85,11 @@ void NodeHost::StartProcess() {
                options_.partition_count);
   is_shutting_down_ = false;
   exit_downtime_ = context_.random.DrawDuration({{}, milliseconds(1500)});
+  // Tasks yield never, sometimes or always. In the last case the cores are also busy.
+  constexpr std::array<Duration, 3> kMaxTaskTimeSteps = {
+      Duration::zero(), std::chrono::microseconds(20), std::chrono::milliseconds(20)};
+  machine_.SetMaxTaskTimeStep(
+      kMaxTaskTimeSteps[machine_.GetScheduler().GetRandom().DrawBelow(kMaxTaskTimeSteps.size())]);
   process_ = machine_.StartProcess(core_count);
   metadata_store_ = etcd_.CreateClient(*process_);
   const std::span<io::EventLoop* const> loops = process_->GetServingLoops();
@@ -85,8 +102,18 @@ void NodeHost::StartProcess() {
                  .create_peer_network = std::bind_front(&NodeHost::CreatePeerNetwork, this)});
   if (node.ok()) {
     node_ = *std::move(node);
+    if (context_.scenario.has_memory_loans) StartLenders();
   } else if (!process_->IsCrashed()) {
     HandleExit(node.status());
+  }
+}
+
+void NodeHost::StartLenders() {
+  const std::span<io::EventLoop* const> loops = process_->GetServingLoops();
+  storage::Index& index = node_->GetIndex();
+  for (size_t partition = 0; partition < index.GetPartitionCount(); ++partition) {
+    lenders_.emplace_back(*loops[partition % loops.size()], index.GetPartition(partition),
+                          context_.random);
   }
 }
 
@@ -106,14 +133,20 @@ void NodeHost::HandleExit(const absl::Status& status) {
       status.ok() ? is_shutting_down_ : absl::IsAborted(status) || may_fail_storage_;
   if (!is_expected)
     context_.Fail(fmt::format("{} exited: {}", machine_.GetName(), status.ToString()));
+  // The operator adds a removed node again by emptying its data directory.
+  const bool is_removed =
+      control::IsRegistrationRefused(status) && absl::StrContains(status.message(), "was removed");
   // The node's callback is still running.
-  context_.world.Schedule({}, [this, process = process_.get()] {
-    if (process_.get() == process) Crash(CrashKind::kProcess, exit_downtime_);
+  context_.world.Schedule({}, [this, is_removed, process = process_.get()] {
+    if (process_.get() != process) return;
+    Crash(is_removed ? CrashKind::kPowerLoss : CrashKind::kProcess, exit_downtime_);
+    if (is_removed) machine_.GetDisk().Wipe();
   });
 }
 
 void NodeHost::DestroyProcess() {
   if (process_ != nullptr) process_->Crash();
+  lenders_.clear();
   node_.reset();
   metadata_store_.reset();
   process_.reset();

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "server/node.h"
 #include "tests/simulation/cluster/faulty_peer_network.h"
+#include "tests/simulation/cluster/random_lender.h"
 #include "tests/simulation/cluster/run_context.h"
 #include "tests/simulation/metadata/simulated_etcd.h"
 
@@ -25,15 +27,13 @@ class NodeHost {
   void Crash(CrashKind kind, Duration downtime);
   void Shutdown(Duration downtime);
 
-  // Restarts the node with several times its disk and memory limits.
-  void RaiseLimits();
-
   // From now on, an exit with a storage error does not fail the run.
   void AllowStorageFailure() { may_fail_storage_ = true; }
 
  private:
   void Supervise();
   void StartProcess();
+  void StartLenders();
   absl::StatusOr<std::unique_ptr<io::PeerNetwork>> CreatePeerNetwork(
       const io::PeerNetworkOptions& options, io::EventLoop& control_loop,
       std::span<io::EventLoop* const> loops);
@@ -53,6 +53,7 @@ class NodeHost {
   std::unique_ptr<Process> process_;
   std::unique_ptr<control::MetadataStore> metadata_store_;
   std::unique_ptr<server::Node> node_;
+  std::deque<RandomLender> lenders_;
 };
 
 }  // namespace slotkv::simulation

@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "protocol/resp_reply.h"
 #include "tests/simulation/cluster/run_context.h"
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <array>
+
 namespace slotkv::simulation {
 
 using std::chrono::microseconds;
@@ -19,8 +21,8 @@ Scenario DrawScenario(Random& random) {
   scenario.memory_bytes = scenario.sector_bytes == 512 ? 3500 * kKiB : 5 * kMiB;
   scenario.partition_disk_bytes =
       DrawOneOf<uint64_t>(random, {256 * kKiB, 384 * kKiB, kMiB}) * (scenario.sector_bytes / 512);
-  scenario.read_mode =
-      random.DrawBool(0.25) ? replication::ReadMode::kConfirm : replication::ReadMode::kLease;
+  using enum replication::ReadMode;
+  scenario.read_mode = DrawOneOf(random, {kLease, kClientClock, kClientClock, kConfirm});
   scenario.repair_delay =
       DrawOneOf<Duration>(random, {milliseconds(500), seconds(3), seconds(300)});
   scenario.scrub_period = DrawOneOf<Duration>(random, {seconds(5), std::chrono::hours(24)});
@@ -43,7 +45,7 @@ Scenario DrawScenario(Random& random) {
     scenario.max_value_bytes = 600;
   } else if (scenario.may_fill_index) {
     scenario.partition_disk_bytes = kMiB * (scenario.sector_bytes / 512);
-    scenario.register_count = 1000;
+    scenario.register_count = 1400;
     scenario.max_value_bytes = 16;
   }
   scenario.hot_probability = DrawOneOf(random, {0.1, 0.5, 0.9});
@@ -57,27 +59,113 @@ Scenario DrawScenario(Random& random) {
   scenario.max_fault_gap = DrawOneOf<Duration>(random, {milliseconds(500), seconds(2), seconds(4)});
   if (random.DrawBool(0.6)) {
     scenario.follower_reads =
-        random.DrawBool(0.8) ? FollowerReads::kAllSlots : FollowerReads::kHotSlots;
+        random.DrawBool(0.8) ? FollowerReads::kAllSlots : FollowerReads::kAuto;
     scenario.resp_client_count += 2;
   }
   scenario.conditional_probability = DrawOneOf(random, {0.0, 0.0, 0.3, 0.7});
+  scenario.has_only_clock_skew = scenario.follower_reads == FollowerReads::kAllSlots &&
+                                 scenario.conditional_probability > 0 && !scenario.MayFillNodes() &&
+                                 random.DrawBool(0.05);
+  scenario.has_memory_loans = random.DrawBool(0.3);
+  if (scenario.MayFillNodes() || scenario.has_only_clock_skew) return scenario;
+
+  scenario.has_growing_data =
+      scenario.must_stay_available && scenario.sector_bytes == 512 && random.DrawBool(0.1);
+  if (scenario.has_growing_data) {
+    scenario.partition_disk_bytes = 2 * kMiB;
+    scenario.memory_bytes = 8 * kMiB;
+    scenario.has_tiny_index = false;
+    scenario.register_count = 1500;
+    scenario.max_batch_size = 100;
+    scenario.max_value_bytes = 600;
+    scenario.hot_probability = 0.1;
+    scenario.write_probability = 0.8;
+    scenario.delete_probability = 0;
+    return scenario;
+  }
+  scenario.has_mass_deletion =
+      !scenario.must_stay_available && scenario.sector_bytes == 512 && random.DrawBool(0.01);
+  if (scenario.has_mass_deletion) {
+    scenario.partition_disk_bytes = 2 * kMiB;
+    scenario.memory_bytes = 8 * kMiB;
+    scenario.has_tiny_index = false;
+    scenario.register_count = 8000;
+    scenario.max_batch_size = 500;
+    scenario.max_value_bytes = 16;
+    return scenario;
+  }
+  scenario.has_cold_data = random.DrawBool(0.08);
+  if (scenario.has_cold_data) {
+    scenario.partition_disk_bytes = kMiB * (scenario.sector_bytes / 512);
+    scenario.has_tiny_index = true;
+    scenario.register_count = 300;
+    scenario.max_batch_size = 100;
+    scenario.max_value_bytes = 600;
+    scenario.hot_probability = 0.1;
+    return scenario;
+  }
+  scenario.has_hot_slot = random.DrawBool(0.03);
+  scenario.has_unequal_nodes = random.DrawBool(0.2);
+  scenario.has_large_entries = random.DrawBool(0.08);
+  if (scenario.has_large_entries) scenario.max_value_bytes = 600;
+  scenario.has_leader_outages = !scenario.has_hot_slot && !scenario.must_stay_available &&
+                                !scenario.has_unequal_nodes && !scenario.has_large_entries &&
+                                scenario.read_mode != kConfirm && random.DrawBool(0.05);
+  if (scenario.has_leader_outages) {
+    scenario.native_client_count = 3;
+    scenario.follower_reads =
+        DrawOneOf(random, {FollowerReads::kHotSlots, FollowerReads::kAllSlots});
+    // Every voter then leads a slot that has a register.
+    scenario.slot_count = kMaxUsedSlotCount;
+    scenario.register_count = 80;
+    scenario.repair_delay = milliseconds(500);
+  }
+  if (scenario.has_hot_slot || scenario.has_unequal_nodes || scenario.has_large_entries ||
+      scenario.has_leader_outages) {
+    // A write must not time out only because its partition commits one entry per round trip.
+    scenario.network.latency.maximum = microseconds(300);
+    scenario.disk_latency.maximum = microseconds(500);
+  }
+  if (scenario.has_hot_slot) {
+    scenario.slot_count = std::min<size_t>(scenario.slot_count, 2);
+    scenario.register_count = 80;
+    // These bound the number of events.
+    scenario.disk_latency = {milliseconds(4), milliseconds(10)};
+    scenario.fault_period = std::min<Duration>(scenario.fault_period, seconds(5));
+  }
   return scenario;
 }
 
 std::string DescribeScenario(const Scenario& scenario) {
-  return fmt::format(
+  constexpr std::array kReadModeNames = {"lease", "client-clock", "confirmed"};
+  std::string description = fmt::format(
       "{} nodes ({} initial), {} slots, {} KiB per partition, {}-byte sectors, {} reads, repair "
-      "after {} ms, {} registers of up to {} bytes, {} native and {} RESP clients{}{}{}{}{}{}",
+      "after {} ms, {} registers of up to {} bytes, {} native and {} RESP "
+      "clients",
       scenario.node_count, scenario.initial_node_count, scenario.slot_count,
       scenario.partition_disk_bytes / kKiB, scenario.sector_bytes,
-      scenario.read_mode == replication::ReadMode::kLease ? "lease" : "confirmed",
+      kReadModeNames[static_cast<size_t>(scenario.read_mode)],
       scenario.repair_delay / milliseconds(1), scenario.register_count, scenario.max_value_bytes,
-      scenario.native_client_count, scenario.resp_client_count,
-      scenario.follower_reads != FollowerReads::kOff ? ", follower reads" : "",
-      scenario.conditional_probability > 0 ? ", conditions and expiry" : "",
-      scenario.may_fill_disks ? ", may fill disks" : "",
-      scenario.has_tiny_index ? ", tiny index" : "", scenario.may_fill_index ? ", may fill it" : "",
-      scenario.must_stay_available ? ", must stay available" : "");
+      scenario.native_client_count, scenario.resp_client_count);
+  const std::pair<bool, const char*> features[] = {
+      {scenario.follower_reads != FollowerReads::kOff, "follower reads"},
+      {scenario.conditional_probability > 0, "conditions and expiry"},
+      {scenario.has_memory_loans, "memory loans"},
+      {scenario.has_growing_data, "growing data"},
+      {scenario.has_mass_deletion, "mass deletion"},
+      {scenario.has_cold_data, "cold data"},
+      {scenario.has_large_entries, "large entries"},
+      {scenario.has_leader_outages, "leader outages"},
+      {scenario.has_hot_slot, "a hot slot"},
+      {scenario.has_unequal_nodes, "unequal nodes"},
+      {scenario.may_fill_disks, "may fill disks"},
+      {scenario.has_tiny_index, "tiny index"},
+      {scenario.may_fill_index, "may fill it"},
+      {scenario.must_stay_available, "must stay available"}};
+  for (const auto& [is_enabled, name] : features) {
+    if (is_enabled) description += fmt::format(", {}", name);
+  }
+  return description;
 }
 
 }  // namespace slotkv::simulation

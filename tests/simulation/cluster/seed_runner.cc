@@ -8,11 +8,13 @@
 #include <array>
 #include <atomic>
 #include <cstring>
+#include <regex>
 #include <sstream>
 
 #include "base/check.h"
 #include "base/instrumentation.h"
 #include "base/types.h"
+#include "tests/simulation/cluster/run_context.h"
 #include "tests/simulation/cluster/simulation.h"
 
 namespace slotkv::simulation {
@@ -103,10 +105,12 @@ class SeedRunner {
     for (uint64_t index = 0;
          !HasFailedEnough() && (index = progress_->next_seed_index++) < options_.seed_count;) {
       const uint64_t seed = state->current_seed = options_.first_seed + index;
+      if (!std::regex_search(DescribeScenario(RunContext(seed).scenario), scenario_regex_))
+        continue;
       ++progress_->seed_count;
       alarm(kSeedTimeoutSeconds);
-      RunResult result = RunSeed(seed);
-      if (options_.check_determinism && RunSeed(seed) != result) {
+      RunResult result = RunSeed(seed, options_.only_fault);
+      if (options_.check_determinism && RunSeed(seed, options_.only_fault) != result) {
         result.failure = "a second run of the seed differs";
       }
       progress_->operation_count += result.operation_count;
@@ -129,6 +133,7 @@ class SeedRunner {
   }
 
   const SeedRunnerOptions options_;
+  const std::regex scenario_regex_{options_.scenario_pattern};
   SharedObject<Progress> progress_;
   std::map<pid_t, std::unique_ptr<SharedObject<WorkerState>>> workers_;
 };

@@ -12,6 +12,8 @@ struct SeedRunnerOptions {
   uint64_t seed_count = 100;
   size_t worker_count = 1;
   uint64_t max_failure_count = 20;  // No further seed starts after this many have failed.
+  std::string scenario_pattern;     // A regular expression for DescribeScenario().
+  std::string only_fault;           // See RunSeed().
   bool check_determinism = false;   // Runs each seed twice, and fails it if the results differ.
 };
 

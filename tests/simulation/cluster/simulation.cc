@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "tests/simulation/cluster/fault_injector.h"
+#include "tests/simulation/cluster/leader_outages.h"
 #include "tests/simulation/cluster/map_logger.h"
 #include "tests/simulation/cluster/native_client.h"
 #include "tests/simulation/cluster/resp_client.h"
@@ -17,6 +18,9 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kLivenessTimeout = seconds(30);
+constexpr Duration kHotSlotRejoinTimeout = seconds(20);
+// With several, the hot slot always has writes in flight.
+constexpr size_t kHotSlotWriterCount = 2;
 constexpr Duration kPollInterval = milliseconds(20);
 
 // Starts each log line with the simulated time, for as long as it exists.
@@ -48,12 +52,12 @@ class SimulatedLogClock {
 
 class Simulation {
  public:
-  explicit Simulation(uint64_t seed)
+  Simulation(uint64_t seed, std::string_view only_fault)
       : context_(seed),
         log_clock_(context_.world),
         history_(context_),
         cluster_(context_),
-        injector_(context_, cluster_) {
+        injector_(context_, cluster_, only_fault) {
     spdlog::info("seed {}: {}", seed, DescribeScenario(context_.scenario));
     for (uint32_t id = 0; id < cluster_.client_machines.size(); ++id) {
       Machine& machine = *cluster_.client_machines[id];
@@ -87,8 +91,16 @@ class Simulation {
     while (!context_.HasFailed() && context_.world.GetTime() < deadline) {
       if (predicate()) return true;
       static_cast<void>(context_.world.RunUntil(log_map_changes, kPollInterval));
+      if (spdlog::should_log(spdlog::level::trace)) LogProbes();
     }
     return false;
+  }
+
+  void LogProbes() {
+    for (const auto& [name, count] : instrumentation::GetProbeCounts()) {
+      const uint64_t increase = count - std::exchange(logged_probe_counts_[name], count);
+      if (increase > 0) spdlog::trace("probe {} +{}", name, increase);
+    }
   }
 
   void RunFor(Duration duration) {
@@ -105,20 +117,92 @@ class Simulation {
     }
   }
 
+  void SkewWallClocks() {
+    for (NodeHost& host : cluster_.hosts) {
+      const Duration offset = context_.random.DrawDuration({{}, milliseconds(500)});
+      spdlog::info("the wall clock of {} is {} ms ahead", host.GetMachine().GetName(),
+                   offset / milliseconds(1));
+      host.GetMachine().GetClock().JumpWallClock(offset);
+    }
+    WaitUntilSettled();
+  }
+
+  void WaitForThreeVoters(Duration timeout) {
+    const Instant start_time = context_.world.GetTime();
+    const auto is_healthy = [&] {
+      return cluster_.admin.PollAllStatuses(AdminClient::Condition::kHealthy, start_time);
+    };
+    if (!WaitUntil(is_healthy, timeout) && !context_.HasFailed()) {
+      context_.Fail("a slot did not regain three voters under load:" +
+                    cluster_.admin.DescribeStatuses());
+    }
+  }
+
+  // Requires: the faults have ended, and the workload is running.
+  void CheckConvergence() {
+    if (context_.scenario.MayFillNodes()) return;
+    WaitForThreeVoters(kLivenessTimeout);
+    if (!context_.scenario.has_hot_slot || context_.HasFailed()) return;
+    const size_t node = context_.random.DrawBelow(context_.scenario.initial_node_count);
+    spdlog::info("crash of node {} beside the hot slot", node);
+    const Duration downtime = seconds(1);
+    cluster_.hosts[node].Crash(CrashKind::kProcess, downtime);
+    RunFor(downtime);
+    WaitForThreeVoters(kHotSlotRejoinTimeout);
+  }
+
+  void StartMassDeletion() {
+    std::vector<Register*> registers;
+    for (Register& target :
+         std::span(history_.GetRegisters()).first(context_.scenario.register_count)) {
+      if (target.keys.size() == 1 && context_.random.DrawBool(0.9)) registers.push_back(&target);
+    }
+    native_clients_.front().WriteRegisters(
+        registers, [] { return OperationType::kDelete; }, kAvailabilityTimeout,
+        [](std::span<const Status>) {});
+  }
+
+  void RunLeaderOutages() {
+    std::vector<NativeClient*> clients;
+    for (NativeClient& client : native_clients_) clients.push_back(&client);
+    leader_outages_.emplace(context_, history_, cluster_, std::move(clients));
+    // A client that reads from followers retries a refused connection only once per period.
+    RunFor(3 * client::ReadRouter::kPeriod);
+    WaitUntilSettled();
+    const Instant end_time = context_.world.GetTime() + context_.scenario.fault_period;
+    while (context_.world.GetTime() < end_time && !context_.HasFailed()) {
+      leader_outages_->StartOutage();
+      WaitUntil([this] { return leader_outages_->HasOutageEnded(); }, kLivenessTimeout);
+      WaitUntilSettled();
+    }
+  }
+
   void RunWorkloadWithFaults() {
+    if (context_.scenario.has_only_clock_skew) SkewWallClocks();
     // Otherwise faults also hit the first start.
     if (context_.scenario.must_stay_available || context_.random.DrawBool(0.8)) WaitUntilSettled();
-    if (context_.scenario.MayFillNodes()) AccessAllRegisters(OperationType::kPut);
+    if (context_.scenario.StartsWithData()) AccessAllRegisters(OperationType::kPut);
+    if (context_.scenario.has_mass_deletion) StartMassDeletion();
     for (NativeClient& client : native_clients_) client.StartWorkload();
     for (RespClient& client : resp_clients_) client.StartWorkload();
+    for (size_t count = 0; context_.scenario.has_hot_slot && count < kHotSlotWriterCount; ++count) {
+      native_clients_.front().WriteSlotRepeatedly(/*slot=*/0);
+    }
     scan_workload_.emplace(context_, history_, native_clients_.back()).Start();
-    injector_.Start();
-    RunFor(context_.scenario.fault_period);
+    if (context_.scenario.has_leader_outages) {
+      RunLeaderOutages();
+    } else {
+      if (!context_.scenario.has_only_clock_skew) injector_.Start();
+      RunFor(context_.scenario.fault_period);
+    }
     RunFor(injector_.Stop() - context_.world.GetTime() + milliseconds(500));
     spdlog::info("all faults have ended");
+    CheckConvergence();
     for (NativeClient& client : native_clients_) client.StopWorkload();
     for (RespClient& client : resp_clients_) client.StopWorkload();
     scan_workload_->Stop();
+    // Every time to live ends before the final crash moves a slot to another clock.
+    if (context_.scenario.has_only_clock_skew) RunFor(seconds(4));
     // The calls that must succeed through single faults end before a power loss of all nodes.
     if (context_.scenario.must_stay_available) {
       WaitUntil([&] { return std::ranges::all_of(native_clients_, &NativeClient::IsIdle); },
@@ -126,19 +210,7 @@ class Simulation {
     }
   }
 
-  // Follows the documented procedure if a slot stays unavailable because its copy does not fit.
-  void RaiseLimitsIfUnavailable() {
-    const Instant start_time = context_.world.GetTime();
-    const auto is_available = [&] {
-      return cluster_.admin.PollAllStatuses(AdminClient::Condition::kAvailable, start_time);
-    };
-    if (WaitUntil(is_available, kLivenessTimeout) || context_.HasFailed()) return;
-    SLOTKV_PROBE("operator.limits_raised");
-    for (NodeHost& host : cluster_.hosts) host.RaiseLimits();
-  }
-
   void CheckLiveness() {
-    if (context_.scenario.MayHaveOversizedSlot()) RaiseLimitsIfUnavailable();
     AccessAllRegisters(OperationType::kGet);
     if (!context_.scenario.MayFillNodes()) {
       WaitUntilSettled();
@@ -191,11 +263,13 @@ class Simulation {
       if (is_waiting || remaining.empty()) return !is_waiting;
       is_waiting = true;
       NativeClient& client = native_clients_.front();
+      const size_t max_count = context_.scenario.max_batch_size;
+      const auto batch = std::span(remaining).first(std::min(remaining.size(), max_count));
       if (type == OperationType::kGet) {
-        client.GetRegisters(remaining, kAvailabilityTimeout, on_done);
+        client.GetRegisters(batch, kAvailabilityTimeout, on_done);
       } else {
         client.WriteRegisters(
-            remaining, [&] { return type; }, kAvailabilityTimeout, on_done);
+            batch, [&] { return type; }, kAvailabilityTimeout, on_done);
       }
       return false;
     };
@@ -212,7 +286,9 @@ class Simulation {
   History history_;
   Cluster cluster_;
   MapLogger map_logger_{cluster_.etcd};
+  std::map<std::string, uint64_t> logged_probe_counts_;
   FaultInjector injector_;
+  std::optional<LeaderOutages> leader_outages_;
   std::optional<ScanWorkload> scan_workload_;
   std::deque<NativeClient> native_clients_;
   std::deque<RespClient> resp_clients_;
@@ -220,6 +296,8 @@ class Simulation {
 
 }  // namespace
 
-RunResult RunSeed(uint64_t seed) { return Simulation(seed).Run(); }
+RunResult RunSeed(uint64_t seed, const std::string& only_fault) {
+  return Simulation(seed, only_fault).Run();
+}
 
 }  // namespace slotkv::simulation

@@ -18,6 +18,7 @@ struct RunResult {
 // Checks that every key is linearizable throughout and that, once the faults have ended, the
 // cluster becomes healthy and every key is readable and writable. Equal seeds give equal runs.
 // Sets the pattern of the default logger, so that it prints simulated time.
-RunResult RunSeed(uint64_t seed);
+// Unless `only_fault` is empty, no other type of fault is injected.
+RunResult RunSeed(uint64_t seed, const std::string& only_fault);
 
 }  // namespace slotkv::simulation

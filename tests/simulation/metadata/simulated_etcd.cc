@@ -4,14 +4,16 @@
 
 #include <list>
 
+#include "control/metadata/etcd_timeout.h"
+
 namespace slotkv::simulation {
 namespace {
 
 using control::Transaction;
 using control::TransactionResult;
 using ResultCallback = Callback<void(absl::StatusOr<TransactionResult>)>;
+using TopologyCallback = Callback<void(absl::StatusOr<control::EtcdTopology>)>;
 
-constexpr Duration kCallTimeout = std::chrono::milliseconds(250);
 constexpr size_t kMaxRequestBytes = 1536 * kKiB;
 
 }  // namespace
@@ -26,8 +28,8 @@ class SimulatedEtcd::Client final : public control::MetadataStore {
 
   void Execute(Transaction transaction, ResultCallback on_done) override {
     const std::weak_ptr<Call> call = calls_.emplace_back(
-        std::make_shared<Call>(Call{this, loop_.GetTime() + kCallTimeout, std::move(on_done)}));
-    timer_->StartIfInactive(kCallTimeout);
+        std::make_shared<Call>(Call{this, loop_.GetTime(), std::move(on_done)}));
+    ScheduleCompletion();
 
     const EtcdConditions& conditions = etcd_.conditions_;
     Random& random = etcd_.world_.GetRandom();
@@ -41,15 +43,23 @@ class SimulatedEtcd::Client final : public control::MetadataStore {
         });
   }
 
+  void ReadTopology(TopologyCallback on_done) override {
+    loop_.Post(loop_.GetIndex(), [this, on_done = std::move(on_done)]() mutable {
+      if (etcd_.IsReachable(machine_)) return on_done(etcd_.topology_);
+      on_done(absl::UnavailableError("etcd is unreachable"));
+    });
+  }
+
  private:
   struct Call {
     Client* client = nullptr;
-    Instant completion_time;  // By the client's clock.
-    ResultCallback on_done;
+    Instant request_time;    // By the client's clock.
+    ResultCallback on_done;  // Null once the call has timed out.
+    bool has_reply = false;
     absl::StatusOr<TransactionResult> result = absl::UnavailableError("the etcd call timed out");
   };
 
-  // The call has expired if it timed out or if its process has ended.
+  // The call has expired after the maximum timeout, or if its process has ended.
   static void SendReply(SimulatedEtcd& etcd, const std::weak_ptr<Call>& weak_call,
                         absl::StatusOr<TransactionResult> result) {
     Random& random = etcd.world_.GetRandom();
@@ -59,28 +69,46 @@ class SimulatedEtcd::Client final : public control::MetadataStore {
                            const std::shared_ptr<Call> call = weak_call.lock();
                            if (!call || !etcd.IsReachable(call->client->machine_)) return;
                            call->result = std::move(result);
-                           call->completion_time = Instant::min();
-                           call->client->timer_->Start(Duration::zero());
+                           call->has_reply = true;
+                           Client& client = *call->client;
+                           if (call->result.ok()) {
+                             client.timeout_.RecordReply(call->request_time,
+                                                         client.loop_.GetTime());
+                           }
+                           client.ScheduleCompletion();
                          });
   }
 
+  Instant GetCompletionTime(const Call& call) const {
+    if (call.has_reply) return call.request_time;
+    return call.request_time + (call.on_done ? timeout_.GetTimeout() : control::kMaxEtcdTimeout);
+  }
+
+  void ScheduleCompletion() {
+    if (calls_.empty()) return;
+    Instant time = Instant::max();
+    for (const auto& call : calls_) time = std::min(time, GetCompletionTime(*call));
+    timer_->Start(std::max(time - loop_.GetTime(), Duration::zero()));
+  }
+
   void CompleteCalls() {
-    const Instant now = loop_.GetTime();
-    for (auto call = calls_.begin(); call != calls_.end();) {
-      if ((*call)->completion_time > now) {
-        ++call;
-        continue;
+    const auto is_due = [&, now = loop_.GetTime()](const std::shared_ptr<Call>& call) {
+      return GetCompletionTime(*call) <= now;
+    };
+    for (const auto& call : calls_) {
+      if (call->on_done && is_due(call)) {
+        std::exchange(call->on_done, nullptr)(std::move(call->result));
       }
-      (*call)->on_done(std::move((*call)->result));
-      call = calls_.erase(call);
     }
-    if (!calls_.empty()) timer_->Start(calls_.front()->completion_time - now);
+    calls_.remove_if(is_due);
+    ScheduleCompletion();
   }
 
   SimulatedEtcd& etcd_;
   const Machine& machine_;
   io::EventLoop& loop_;
   std::unique_ptr<io::Timer> timer_;
+  control::EtcdTimeout timeout_;
   std::list<std::shared_ptr<Call>> calls_;
 };
 
@@ -91,19 +119,33 @@ class SimulatedEtcd::DirectClient final : public control::MetadataStore {
   void Execute(Transaction transaction, ResultCallback on_done) override {
     on_done(etcd_.Execute(transaction));
   }
+  void ReadTopology(TopologyCallback on_done) override { on_done(etcd_.topology_); }
 
  private:
   SimulatedEtcd& etcd_;
 };
 
 SimulatedEtcd::SimulatedEtcd(World& world)
-    : world_(world), direct_client_(std::make_unique<DirectClient>(*this)) {}
+    : world_(world), direct_client_(std::make_unique<DirectClient>(*this)) {
+  SetMemberHosts({"etcd0", "etcd1", "etcd2"});
+}
+
+void SimulatedEtcd::SetMemberHosts(const std::vector<std::string>& hosts) {
+  topology_.voters.clear();
+  for (const std::string& host : hosts) {
+    topology_.voters.push_back({.peer_urls = {host + ":2380"}, .client_urls = {host + ":2379"}});
+  }
+}
 
 std::unique_ptr<control::MetadataStore> SimulatedEtcd::CreateClient(Process& process) {
   return std::make_unique<Client>(*this, process);
 }
 
 absl::StatusOr<TransactionResult> SimulatedEtcd::Execute(const Transaction& transaction) {
+  ++transaction_count_;
+  if (conditions_.is_full && !(transaction.puts.empty() && transaction.fallback_puts.empty())) {
+    return absl::ResourceExhaustedError("database space exceeded");
+  }
   size_t request_bytes = 0;
   for (const auto& [key, value] : transaction.puts) request_bytes += key.size() + value.size();
   if (request_bytes > kMaxRequestBytes) {
@@ -122,6 +164,8 @@ absl::StatusOr<TransactionResult> SimulatedEtcd::Execute(const Transaction& tran
     }
     for (const auto& [key, value] : transaction.puts) contents_[key] = value;
     if (!transaction.puts.empty()) ++write_count_;
+  } else {
+    for (const auto& [key, value] : transaction.fallback_puts) contents_[key] = value;
   }
   for (const auto& [begin, end] : transaction.reads) {
     for (auto entry = contents_.lower_bound(begin); entry != contents_.lower_bound(end); ++entry) {

@@ -10,7 +10,7 @@
 #include <set>
 #include <string>
 
-#include "control/metadata_store.h"
+#include "control/metadata/metadata_store.h"
 #include "tests/simulation/world/world.h"
 
 namespace slotkv::simulation {
@@ -20,6 +20,7 @@ struct EtcdConditions {
   // Of a request, and again of its reply.
   DurationRange latency{std::chrono::microseconds(200), std::chrono::milliseconds(2)};
   bool is_available = true;  // While false, requests are dropped and calls time out.
+  bool is_full = false;      // At its space quota, etcd refuses every transaction that has a put.
   double request_loss_probability = 0;
   double reply_loss_probability = 0;  // The transaction executes, and the call times out.
   // The transaction executes after `late_execution_delay`, which may be after the call's timeout.
@@ -34,7 +35,7 @@ class SimulatedEtcd {
 
   explicit SimulatedEtcd(World& world);
 
-  // Returns a store for the control loop of `process`. Its calls time out after 250 ms.
+  // Returns a store for the control loop of `process`. control::EtcdTimeout times its calls out.
   std::unique_ptr<control::MetadataStore> CreateClient(Process& process);
   // Returns a store without faults, whose Execute() calls `on_done` before it returns.
   control::MetadataStore& GetDirectClient() { return *direct_client_; }
@@ -50,6 +51,10 @@ class SimulatedEtcd {
   void SetContents(Contents contents) { contents_ = std::move(contents); }
 
   uint64_t GetWriteCount() const { return write_count_; }  // Committed transactions with a put.
+  uint64_t GetTransactionCount() const { return transaction_count_; }
+
+  // Sets the hosts of the members, of which there are three by default.
+  void SetMemberHosts(const std::vector<std::string>& hosts);
 
  private:
   class Client;
@@ -65,7 +70,9 @@ class SimulatedEtcd {
   std::set<const Machine*> partitioned_machines_;
   Contents contents_;
   std::unique_ptr<control::MetadataStore> direct_client_;
+  control::EtcdTopology topology_;
   uint64_t write_count_ = 0;
+  uint64_t transaction_count_ = 0;
 };
 
 }  // namespace slotkv::simulation

@@ -3,8 +3,9 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/instrumentation.h"
-#include "storage/geometry.h"
+#include "storage/format/geometry.h"
 #include "tests/simulation/storage/test_node.h"
 
 namespace slotkv::storage {
@@ -14,17 +15,6 @@ using namespace std::chrono_literals;
 
 constexpr SlotId kSlot = 1;
 constexpr SlotId kOtherSlot = 2;
-
-// Corrupts every occurrence of `bytes` in the partition's file.
-void Corrupt(TestNode& node, std::string_view bytes) {
-  std::string contents(node.options.disk_bytes, '\0');
-  node.GetDisk().GetFiles().at(TestNode::kFileName)->Read(0, contents);
-  Require(contents.find(bytes) != std::string::npos, "the bytes are in the file");
-  for (size_t at = contents.find(bytes); at != std::string::npos;
-       at = contents.find(bytes, at + 1)) {
-    node.GetDisk().CorruptByte(TestNode::kFileName, at);
-  }
-}
 
 // A footer pads short keys with zeros, and a record does not.
 std::string GetFooterKey(std::string key) {
@@ -44,7 +34,7 @@ TEST(DamageTest, CorruptionBelowSyncedOffsetSetsFileAside) {
   node.Write(kSlot, EncodeDelete("key") + EncodeDelete("the deleted key"));
   node.Write(kSlot, EncodePut("later", "2"));
   node.Stop();
-  Corrupt(node, "the deleted key");
+  node.CorruptOccurrences("the deleted key");
 
   const auto report = node.TryStart();
   ASSERT_TRUE(report.ok());
@@ -126,11 +116,14 @@ TEST(DamageTest, UnknownFormatVersionIsErrorAndChangesNothing) {
   node.Write(kSlot, EncodePut("key", "1"));
   node.WaitForDurableCommits();
   node.Stop();
-  char& version = node.GetDisk().GetSmallFiles().at("storage.layout")[8];
-  version = 3;
+  std::string& layout = node.GetDisk().GetSmallFiles().at("storage.layout");
+  std::string future_layout = layout;
+  future_layout[8] = 4;
+  AppendFixed(future_layout, ComputeChecksum(future_layout));
+  layout.swap(future_layout);
   EXPECT_EQ(node.TryStart().status().message(),
-            "storage.layout has storage format version 3; this build reads versions up to 2");
-  version = 1;
+            "storage.layout has storage format version 4; this build reads versions up to 3");
+  layout.swap(future_layout);
   node.Restart();
   EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));
 }
@@ -159,7 +152,9 @@ class RecordDamageTest : public testing::Test {
     node_.Write(kOtherSlot, EncodePut("key", "an intact value"));
     for (int i = 0; i < 30; ++i)
       node_.Write(kOtherSlot, EncodePut("filler", std::string(900, 'f')));
-    Corrupt(node_, "the damaged value");
+    node_.WaitForDurableCommits();
+    node_.Restart();  // Empties the cache, from which the cleaner would rewrite the record.
+    node_.CorruptOccurrences("the damaged value");
   }
 
   void TearDown() override { EXPECT_EQ(node_.damaged_slots, std::set{kSlot}); }
@@ -191,11 +186,135 @@ TEST_F(RecordDamageTest, CleanerKeepsItUnreadableUntilOverwritten) {
   EXPECT_EQ(node_.Get(kSlot, "key").value(), "new");
 }
 
+TEST_F(RecordDamageTest, IsRememberedAcrossRestartsUntilOverwritten) {
+  node_.CleanSegments(60);
+  for (int i = 0; i < 2; ++i) {
+    node_.Restart();
+    EXPECT_TRUE(node_.GetPartition().IsDamaged(kSlot));
+    EXPECT_FALSE(node_.GetPartition().IsDamaged(kOtherSlot));
+    node_.world.RunFor(100ms);
+    EXPECT_NE(node_.GetPartition().FindCorruptRecord(kSlot, "key"), nullptr);
+  }
+  node_.Write(kSlot, EncodePut("other key", "new"));
+  EXPECT_TRUE(node_.GetPartition().IsDamaged(kSlot));
+  node_.Write(kSlot, EncodePut("key", "new"));
+  EXPECT_FALSE(node_.GetPartition().IsDamaged(kSlot));
+}
+
+TEST_F(RecordDamageTest, EndsWithAnIntactCopy) {
+  ASSERT_FALSE(node_.TryScan(kSlot).ok());
+  ReplaceByCopy(node_, kSlot, {{"key", "copied"}});
+  EXPECT_FALSE(node_.GetPartition().IsDamaged(kSlot));
+}
+
+TEST(DamageTest, DamageOfACopyOutlastsItsInstallation) {
+  TestNode node;
+  node.options.scrub_period = 1min;
+  node.GetPartition().BeginCopy(kSlot);
+  node.AppendToCopy(kSlot, EncodePut("key", "the damaged value"));
+  node.WaitForDurableCommits();
+  node.CorruptOccurrences("the damaged value");
+  node.world.RunFor(130s);
+  node.InstallCopy(kSlot, {1, 1000});
+  EXPECT_TRUE(node.GetPartition().IsDamaged(kSlot));
+  node.WaitForDurableCommits();
+  EXPECT_NE(node.GetPartition().FindCorruptRecord(kSlot, "key"), nullptr);
+  node.Restart();
+  EXPECT_TRUE(node.GetPartition().IsDamaged(kSlot));
+}
+
+TEST(DamageTest, ScrubReachesTheOpenSegmentAndRecoverySkipsItAfterwards) {
+  TestNode node;
+  node.options.scrub_period = 1min;
+  node.Write(kSlot, EncodePut("key", "the damaged value"));
+  node.Write(kOtherSlot, EncodePut("key", "an intact value"));
+  node.CorruptOccurrences("the damaged value");
+  node.world.RunFor(70s);
+  EXPECT_EQ(node.damaged_slots, std::set{kSlot});
+
+  const uint64_t used_bytes = node.GetPartition().GetStats().used_bytes.Get();
+  node.world.RunFor(5min);
+  EXPECT_EQ(node.GetPartition().GetStats().used_bytes.Get(), used_bytes) << "the log is idle";
+  node.Restart();
+  EXPECT_EQ(node.Get(kOtherSlot, "key").value(), "an intact value");
+}
+
+TEST(DamageTest, FailedScanStepReportsAllOfItsCorruptRecords) {
+  TestNode node;
+  for (const char* const key : {"a", "b", "c"}) node.Write(kSlot, EncodePut(key, "damaged value"));
+  node.WaitForDurableCommits();
+  node.Restart();
+  node.CorruptOccurrences("damaged value");
+  EXPECT_TRUE(absl::IsDataLoss(node.TryScan(kSlot).status()));
+  EXPECT_EQ(node.GetPartition().ListCorruptRecords(kSlot).size(), 3);
+}
+
+TEST(DamageTest, ScanContinuesAfterAFailedReadOfItsFirstRecord) {
+  TestNode node;
+  KeyValueMap expected;
+  for (const char* const key : {"a", "b", "c"})
+    node.Write(kSlot, EncodePut(key, "value"), expected);
+  node.WaitForDurableCommits();
+  node.Restart();
+  node.GetDisk().GetConditions().read_error_probability = 0.85;
+  for (int count = 0; count < 100; ++count) {
+    const absl::StatusOr<KeyValueMap> contents = node.TryScan(kSlot);
+    ASSERT_TRUE(contents.ok() ? *contents == expected : absl::IsDataLoss(contents.status()));
+  }
+}
+
+TEST(DamageTest, ScanReportsAReadErrorOfAKeyThatIsOverwrittenMeanwhile) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "1"));
+  node.GetDisk().GetConditions().read_error_probability = 1;
+  node.GetPartition().QuerySlot(kSlot, {}, {.source = ScanSource::kFlash},
+                                [](const ScanResult&) {});
+  node.world.RunFor(10ms);
+  node.Write(kSlot, EncodePut("key", "2"));
+  node.world.RunFor(1s);
+  EXPECT_EQ(node.damaged_slots, std::set{kSlot});
+  EXPECT_FALSE(node.GetPartition().IsDamaged(kSlot));
+}
+
+TEST(DamageTest, ListsMoreCorruptRecordsOnceTheFirstAreOverwritten) {
+  constexpr size_t kKeyCount = 40;
+  TestNode node;
+  node.options.scrub_period = 1min;
+  for (size_t i = 0; i < kKeyCount; ++i) {
+    node.Write(kSlot, EncodePut(std::to_string(i), "the damaged value"));
+  }
+  node.CorruptOccurrences("the damaged value");
+  node.world.RunFor(70s);
+  for (size_t i = 0; i < kKeyCount; ++i) {
+    ASSERT_TRUE(node.GetPartition().IsDamaged(kSlot));
+    node.world.RunFor(10ms);
+    const auto records = node.GetPartition().ListCorruptRecords(kSlot);
+    ASSERT_FALSE(records.empty());
+    node.Write(kSlot, EncodePut(records.front().key.GetInlineKey(), "new"));
+  }
+  node.WaitForDurableCommits();
+  node.Restart();
+  EXPECT_FALSE(node.GetPartition().IsDamaged(kSlot));
+  EXPECT_EQ(node.Scan(kSlot).size(), kKeyCount);
+}
+
+TEST(DamageTest, LookupOutlastsABriefDeviceError) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "1"));
+  double& error_probability = node.GetDisk().GetConditions().read_error_probability;
+  error_probability = 1;
+  node.world.Schedule(200ms, [&] { error_probability = 0; });
+  const uint64_t retry_count = GetProbeCount("io_scheduler.read_retried");
+  EXPECT_EQ(node.Get(kSlot, "key").value(), "1");
+  EXPECT_GT(GetProbeCount("io_scheduler.read_retried"), retry_count);
+  EXPECT_TRUE(node.damaged_slots.empty());
+}
+
 TEST(DamageTest, CorruptFooterIsFreedOnceItsSlotsAreReplaced) {
   TestNode node;
   node.Write(kSlot, EncodePut("footer key", "1"));
   for (int i = 0; i < 30; ++i) node.Write(kOtherSlot, EncodePut("filler", std::string(900, 'f')));
-  Corrupt(node, GetFooterKey("footer key"));
+  node.CorruptOccurrences(GetFooterKey("footer key"));
   node.CleanSegments(60);
   EXPECT_TRUE(node.damaged_slots.contains(kSlot) && node.damaged_slots.contains(kOtherSlot));
   EXPECT_EQ(node.Get(kSlot, "footer key").value(), "1");
@@ -215,7 +334,7 @@ void RepairSurvivorSegmentWhileCleaning() {
   node.Write(kSlot, EncodePut("footer key", "1"));
   node.Write(kOtherSlot, EncodePut("key", "1"));
   node.CleanSegments(60);
-  Corrupt(node, GetFooterKey("footer key"));
+  node.CorruptOccurrences(GetFooterKey("footer key"));
   node.world.RunFor(70s);
   EXPECT_TRUE(node.damaged_slots.contains(kOtherSlot));
 

@@ -17,7 +17,36 @@ TEST(DelayedCommitTest, DeleteCountsAKeyThatExpiredOnlyAfterTheWrite) {
   node.Append(kSlot, EncodeDelete("early") + EncodeDelete("late"));
   const Instant write_time;  // When the node's machine booted, which is before `time_ms`.
   node.world.RunFor(std::chrono::seconds(4));
-  EXPECT_EQ(node.GetPartition().CommitNextEntry(kSlot, /*should_cache=*/false, write_time), 1);
+  EXPECT_EQ(node.GetPartition().CommitNextEntry(kSlot, CachePriority::kStandby, write_time), 1);
+}
+
+// For some sizes, a carry and the marks that follow it fill whole segments.
+TEST(DelayedCommitTest, FullPartitionStopsCarryingItsStalledEntries) {
+  constexpr SlotId kUsedSlotCount = 12;
+  for (size_t value_bytes = 200; value_bytes < 700; value_bytes += 5) {
+    TestNode node;
+    node.options.disk_bytes = 256 * kKiB;
+    int count = 0;
+    const auto encode_put = [&] {
+      return EncodePut(std::to_string(count), std::string(value_bytes, 'v'));
+    };
+    const auto follow_put = [&](SlotId slot) {
+      if (node.WaitForAdmission(slot, encode_put(), WriteOrigin::kPendingVoter) !=
+          Admission::kAdmitted) {
+        return false;
+      }
+      const Sequence sequence = node.GetPartition().GetLogState(slot).last.sequence + 1;
+      node.GetPartition().Append(slot, {{1, sequence}, {}, encode_put()});
+      node.WaitForDurableCommits();
+      return true;
+    };
+    // Each slot keeps one uncommitted entry.
+    while (follow_put(count % kUsedSlotCount)) node.CommitDurableEntries(++count % kUsedSlotCount);
+    node.world.RunFor(std::chrono::seconds(1));
+    const uint64_t carry_count = GetProbeCount("storage.entry_carried");
+    node.world.RunFor(std::chrono::seconds(1));
+    EXPECT_EQ(GetProbeCount("storage.entry_carried"), carry_count) << value_bytes;
+  }
 }
 
 }  // namespace

@@ -7,36 +7,15 @@ namespace {
 
 constexpr SlotId kSlot = 3;
 
-uint64_t ReadLayoutVersion(TestNode& node) {
-  const std::string layout = node.GetFileSystem().ReadSmallFile("storage.layout").value().value();
-  return LoadFixed<uint64_t>(layout.data() + 8);
-}
-
-TEST(StorageExpiryTest, LayoutVersionRisesOnlyWithTheFirstExpiryTimeAndStays) {
+TEST(StorageExpiryTest, FirstExpiryTimeNeedsNoSpaceInTheFileSystem) {
   TestNode node;
   node.Write(kSlot, EncodePut("plain", "value"));
-  EXPECT_EQ(ReadLayoutVersion(node), 1);
+  node.WaitForDurableCommits();
+  node.GetDisk().GetConditions().capacity_bytes = node.GetDisk().GetAllocatedBytes();
   node.Write(kSlot, EncodePut("expiring", "@value"));
-  EXPECT_EQ(ReadLayoutVersion(node), 2);
-  node.options.disk_bytes *= 2;
+  node.WaitForDurableCommits();
   node.Restart();
-  EXPECT_EQ(ReadLayoutVersion(node), 2);
-}
-
-TEST(StorageExpiryTest, FullFileSystemRefusesTheFirstExpiryTimeUntilItHasSpace) {
-  TestNode node;
-  node.Write(kSlot, EncodePut("plain", "value"));
-  simulation::DiskConditions& conditions = node.GetDisk().GetConditions();
-  conditions.capacity_bytes = node.GetDisk().GetAllocatedBytes();
-  ASSERT_EQ(node.WaitForAdmission(kSlot, EncodePut("expiring", "@value")), Admission::kDiskFull);
-  EXPECT_EQ(ReadLayoutVersion(node), 1);
-  node.Write(kSlot, EncodeDelete("plain"));
-
-  conditions.capacity_bytes = UINT64_MAX;
-  node.world.RunFor(std::chrono::seconds(1));
-  node.Write(kSlot, EncodePut("expiring", "@value"));
-  EXPECT_EQ(ReadLayoutVersion(node), 2);
-  EXPECT_TRUE(node.failure.ok());
+  EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"plain", "value"}, {"expiring", "@value"}}));
 }
 
 TEST(StorageExpiryTest, LargestKeyAndValueFitWithAnExpiryTime) {
@@ -75,7 +54,7 @@ TEST(StorageExpiryTest, DeleteDoesNotCountAnExpiredKey) {
   protocol::AppendMutation(put, {.key = "expired", .expiry_time_ms = 1});
   node.Write(kSlot, put + EncodePut("live", "@value"));
   node.Append(kSlot, EncodeDelete("expired") + EncodeDelete("live"));
-  EXPECT_EQ(node.GetPartition().CommitNextEntry(kSlot, /*should_cache=*/false), 1);
+  EXPECT_EQ(node.GetPartition().CommitNextEntry(kSlot, CachePriority::kStandby), 1);
   EXPECT_TRUE(node.Scan(kSlot).empty());
 }
 

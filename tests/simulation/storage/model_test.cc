@@ -6,7 +6,8 @@
 #include <cstdlib>
 
 #include "base/instrumentation.h"
-#include "storage/pending_entry.h"
+#include "storage/format/layout_file.h"
+#include "storage/log/pending_entry.h"
 #include "tests/simulation/storage/replica_model.h"
 
 namespace slotkv::storage {
@@ -15,9 +16,22 @@ namespace {
 using simulation::CrashKind;
 using namespace std::chrono_literals;
 
+enum class DiskKind : uint8_t {
+  kNativeSectors,    // Of 512 bytes or of 4 KiB.
+  kEmulatedSectors,  // Of 512 bytes, in physical sectors of 4 KiB that tear as a whole.
+  kUpgraded,         // The same, after a run with the geometry and writes of release 0.2.0.
+  kUnalignedWrites,  // The same, but the store aligns all writes to 512 bytes.
+};
+
 class ModelRun {
  public:
-  explicit ModelRun(uint64_t seed) : random_(seed), node_(seed, sector_bytes_) {
+  ModelRun(uint64_t seed, DiskKind disk_kind)
+      : disk_kind_(disk_kind),
+        random_(seed),
+        node_(seed, disk_kind == DiskKind::kNativeSectors ? sector_bytes_ : 512) {
+    node_.GetDisk().GetConditions().physical_sector_bytes = sector_bytes_;
+    node_.GetDisk().GetConditions().reports_physical_sectors =
+        disk_kind != DiskKind::kUnalignedWrites;
     node_.options.disk_bytes = random_.DrawBetween(152, 500) * sector_bytes_;
     node_.options.scrub_period = random_.DrawBool(0.5) ? Duration(200ms) : Duration(24h);
     if (random_.DrawBool(0.3)) node_.GetDisk().GetConditions().latency.maximum = 5ms;
@@ -30,7 +44,44 @@ class ModelRun {
   void Run() {
     ScheduleCrash(/*max_operation_count=*/8);
     Recover();
-    for (int step = 0; step < 2500; ++step) {
+    if (disk_kind_ == DiskKind::kUpgraded) {
+      CreateReleasedDirectory();
+      RestartWithPhysicalSectors(512);
+      RunSteps(random_.DrawBelow(2500));
+      RestartWithPhysicalSectors(sector_bytes_);
+      // The log may still end inside an unaligned torn batch.
+      RunSteps(random_.DrawBelow(10));
+      RestartWithPhysicalSectors(sector_bytes_);
+    }
+    RunSteps(2500);
+    Recover();
+    DeleteEverything();
+  }
+
+ private:
+  // Release 0.2.0 chose pages of 4 KiB, but aligned the batch limit only to 512 bytes.
+  void CreateReleasedDirectory() {
+    node_.GetDisk().CrashAtOperation(0, CrashKind::kProcess);
+    node_.Restart();
+    Geometry geometry = LoadGeometry(node_.options, node_.GetFileSystem()).value();
+    geometry.max_batch_bytes = 512 * random_.DrawBetween(5, geometry.max_batch_bytes / 512);
+    Require(WriteLayoutFile(node_.GetFileSystem(), geometry).ok(), "the layout file is written");
+    node_.Stop();
+    node_.GetDisk().GetFiles().clear();
+  }
+
+  void RestartWithPhysicalSectors(uint32_t physical_sector_bytes) {
+    node_.Stop(CrashKind::kPowerLoss);
+    simulation::DiskConditions& conditions = node_.GetDisk().GetConditions();
+    conditions.physical_sector_bytes = physical_sector_bytes;
+    // An upgrade rewrites the layout file.
+    conditions.capacity_bytes =
+        std::max(conditions.capacity_bytes, node_.GetDisk().GetAllocatedBytes() + 4 * kKiB);
+    Recover();
+  }
+
+  void RunSteps(uint64_t step_count) {
+    for (uint64_t step = 0; step < step_count; ++step) {
       if (node_.IsCrashed()) Recover();
       const SlotId slot = random_.DrawBelow(slots_.size());
       if (!slots_[slot].is_installing) RunOperation(slot);
@@ -40,11 +91,8 @@ class ModelRun {
       if (random_.DrawBool(0.002)) stalled_slot_ = random_.DrawBelow(2 * slots_.size());
       CheckState();
     }
-    Recover();
-    DeleteEverything();
   }
 
- private:
   struct Scan {
     ScanCursor cursor;
     bool is_reading = false;
@@ -74,7 +122,10 @@ class ModelRun {
     if (choice < 920) return AdvanceCopy(slot);
     if (choice < 940) return Get(slot);
     if (choice < 970) return ContinueScan(slot);
-    if (choice < 998) return ReadRetainedEntries(slot);
+    if (choice < 998) {
+      ReadLog();
+      return ReadRetainedEntries(slot);
+    }
     if (random_.DrawBool(replace_probability_)) Drop(slot);
   }
 
@@ -126,6 +177,15 @@ class ModelRun {
     }
     protocol::LogEntry entry{.position = {slots_[slot].epoch, sequence}, .mutations = mutations};
     if (random_.DrawBool(0.7)) entry.request = {.nonce = ++last_id_, .timestamp_ms = last_id_};
+    std::string absorbed_requests;
+    if (random_.DrawBool(0.1)) {
+      entry.type = static_cast<protocol::EntryType>(random_.DrawBelow(protocol::kEntryTypeCount));
+    } else if (!mutations.empty() && random_.DrawBool(0.1)) {
+      for (size_t count = random_.DrawBelow(protocol::kMaxAbsorbedCount) + 1; count > 0; --count) {
+        AppendFixed(absorbed_requests, protocol::RequestId{++last_id_, last_id_});
+      }
+      entry.absorbed_requests = absorbed_requests;
+    }
     GetPartition().Append(slot, entry);
     replica.Append(entry);
   }
@@ -141,7 +201,9 @@ class ModelRun {
           "an uncommitted entry is the one that was appended");
       GetPartition().Prefetch(slot, PrefetchStage::kIndex);
       Require(
-          GetPartition().CommitNextEntry(slot, random_.DrawBool(0.2)) == replica.CommitNextEntry(),
+          GetPartition().CommitNextEntry(
+              slot, random_.DrawBool(0.2) ? CachePriority::kServing : CachePriority::kStandby) ==
+              replica.CommitNextEntry(),
           "a commit counts the deleted keys");
       if (auto& scan = slots_[slot].scan) {
         VisitMutations(replica.GetEntry(sequence).mutations,
@@ -249,6 +311,23 @@ class ModelRun {
         });
   }
 
+  // Continues a pass over the log, which starts again at its end.
+  void ReadLog() {
+    const auto check_entries = [this](const LogReadResult& result) {
+      log_cursor_ = result.next_cursor;
+      for (const auto& [slot, entry] : result.entries) {
+        SLOTKV_PROBE("test.log_entry_read");
+        const Slot& model = slots_[slot];
+        const ReplicaModel& replica = model.replicas.end()[model.is_installing ? -2 : -1];
+        const Sequence sequence = entry.position.sequence;
+        Check(sequence > replica.GetBaseSequence() && sequence <= replica.GetCommittedSequence() &&
+                  replica.GetEntry(sequence).Matches(entry),
+              "the entries of the log are those that were committed");
+      }
+    };
+    GetPartition().ReadLog(log_cursor_, check_entries);
+  }
+
   // For callbacks, which must not throw.
   void Check(bool condition, std::string_view description) {
     if (!condition && violation_.empty()) violation_ = description;
@@ -299,6 +378,7 @@ class ModelRun {
               "recovery lists the slots with a log");
       slots_[slot] = {.replicas = {*match}, .epoch = ++last_id_};
     }
+    if (random_.DrawBool(0.5)) GetPartition().WarmCache(random_.DrawBelow(1 << slot_count_));
     Require(node_.GetDisk().GetAllocatedBytes() <= node_.options.disk_bytes,
             "the disk limit holds");
     ScheduleCrash(max_crash_interval_);
@@ -321,8 +401,10 @@ class ModelRun {
     }
   }
 
+  const DiskKind disk_kind_;
   simulation::Random random_;
-  const uint32_t sector_bytes_ = random_.DrawBool(0.15) ? 4096 : 512;
+  const uint32_t sector_bytes_ =
+      disk_kind_ != DiskKind::kNativeSectors || random_.DrawBool(0.15) ? 4096 : 512;
   TestNode node_;
   const SlotId slot_count_ = random_.DrawBetween(1, 6);
   std::vector<Slot> slots_{slot_count_};
@@ -336,14 +418,16 @@ class ModelRun {
   std::map<SlotId, uint64_t> scan_replacement_counts_;
   size_t stalled_slot_ = 0;
   uint64_t last_id_ = 1;
+  LogCursor log_cursor_;
   std::string violation_;
 };
 
 // Returns the description of the first violation, or an empty string.
-std::string RunSeeds(uint64_t first_seed, uint64_t seed_count) {
+std::string RunSeeds(uint64_t first_seed, uint64_t seed_count,
+                     DiskKind disk_kind = DiskKind::kNativeSectors) {
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     try {
-      ModelRun(seed).Run();
+      ModelRun(seed, disk_kind).Run();
     } catch (const Violation& violation) {
       return fmt::format("seed {}: {}", seed, violation.what());
     }
@@ -357,14 +441,27 @@ uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
 }
 
 // SLOTKV_FIRST_SEED and SLOTKV_SEED_COUNT select other seeds.
+std::string RunSelectedSeeds(DiskKind disk_kind, uint64_t default_seed_count) {
+  return RunSeeds(GetEnvironmentNumber("SLOTKV_FIRST_SEED", 1),
+                  GetEnvironmentNumber("SLOTKV_SEED_COUNT", default_seed_count), disk_kind);
+}
+
+TEST(StorageModelTest, TornPhysicalSectorsHoldNoAcknowledgedData) {
+  EXPECT_EQ(RunSelectedSeeds(DiskKind::kEmulatedSectors, 50), "");
+  EXPECT_NE(RunSelectedSeeds(DiskKind::kUnalignedWrites, 50), "");
+}
+
+TEST(StorageModelTest, AlignedWritesContinueUnalignedSegments) {
+  EXPECT_EQ(RunSelectedSeeds(DiskKind::kUpgraded, 50), "");
+}
+
 TEST(StorageModelTest, MatchesSpecificationAcrossCrashes) {
-  ASSERT_EQ(RunSeeds(GetEnvironmentNumber("SLOTKV_FIRST_SEED", 1),
-                     GetEnvironmentNumber("SLOTKV_SEED_COUNT", 200)),
-            "");
+  ASSERT_EQ(RunSelectedSeeds(DiskKind::kNativeSectors, 200), "");
   for (const char* probe : {"admission.no_segment",
                             "admission.throttled",
                             "cleaner.copy_record_relocated",
                             "cleaner.expiry_kept",
+                            "cleaner.record_copied_from_cache",
                             "cleaner.release_delayed",
                             "cleaner.tombstone_budget_exceeded",
                             "cleaner.tombstone_dropped",
@@ -381,6 +478,7 @@ TEST(StorageModelTest, MatchesSpecificationAcrossCrashes) {
                             "storage.entry_carried",
                             "storage.fragment",
                             "storage.out_of_space",
+                            "test.log_entry_read",
                             "test.retained_entries_read"}) {
     EXPECT_GT(GetProbeCount(probe), 0) << probe;
     RecordProperty(probe, std::to_string(GetProbeCount(probe)));
@@ -388,9 +486,9 @@ TEST(StorageModelTest, MatchesSpecificationAcrossCrashes) {
 }
 
 TEST(StorageModelTest, CatchesPlantedBugs) {
-  for (const char* name :
-       {"skip_sync", "skip_survivor_sync", "drop_tombstone_early", "merge_copy",
-        "reuse_segment_before_manifest", "footer_omits_expiry", "cleaner_drops_expiry"}) {
+  for (const char* name : {"skip_sync", "skip_survivor_sync", "drop_tombstone_early", "merge_copy",
+                           "reuse_segment_before_manifest", "footer_omits_expiry",
+                           "cleaner_drops_expiry", "relocate_stale_handle"}) {
     const instrumentation::ScopedPlantedBug bug(name);
     EXPECT_NE(RunSeeds(1, 300), "") << name;
   }

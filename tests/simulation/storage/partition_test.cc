@@ -43,11 +43,19 @@ int FillIndex(TestNode& node, SlotId slot, std::string_view prefix) {
 
 // Leaves the index about `index_bytes`.
 void LimitIndex(TestNode& node, size_t index_bytes) {
-  node.options.disk_bytes = 8 * kMiB;
+  node.options.disk_bytes = 16 * kMiB;  // Holds a delete of each key without cleaning.
   node.options.memory_bytes = kMiB;
   while (!node.TryStart().ok()) node.options.memory_bytes += 16 * kKiB;
   node.options.memory_bytes += index_bytes;
   node.Restart();
+}
+
+void FillFollowerMemory(TestNode& node, std::string_view put, SlotId slot = kSlot) {
+  for (Sequence sequence = 1;
+       node.WaitForAdmission(slot, put, WriteOrigin::kFollower) == Admission::kAdmitted;
+       ++sequence) {
+    node.GetPartition().Append(slot, {.position = {1, sequence}, .mutations = put});
+  }
 }
 
 TEST(PartitionTest, LoneAppendTakesOneWriteAndIdlePartitionNone) {
@@ -76,7 +84,6 @@ TEST(PartitionTest, OperationsOnEverySlotShareSyncs) {
   node.Write(0, "");
   Partition& partition = node.GetPartition();
   for (SlotId slot = 1; slot < kSlotCount; ++slot) {
-    ASSERT_EQ(partition.CheckAdmission(slot, "", WriteOrigin::kLeader), Admission::kAdmitted);
     partition.Append(slot, {.position = {1, 1}});
   }
   node.WaitUntil([&] { return node.durable_sequences.size() == kSlotCount; }, "all are durable");
@@ -111,7 +118,7 @@ TEST(PartitionTest, SmallestNodeCleansLargestValues) {
   EXPECT_TRUE(node.Scan(kSlot) == expected);
 }
 
-TEST(PartitionTest, EntryLargerThanSegmentIsAtomic) {
+TEST(PartitionTest, EntryLargerThanSegmentIsAtomicAndRetained) {
   TestNode node;
   node.options = kProductionOptions;
   std::string mutations;
@@ -124,9 +131,11 @@ TEST(PartitionTest, EntryLargerThanSegmentIsAtomic) {
   EXPECT_EQ(node.GetStore().GetIndex().GetPartition(0).GetKeyCount(kSlot), 0);
   EXPECT_TRUE(node.GetPartition().GetUncommittedEntry(kSlot, 1).mutations == mutations);
   node.CommitDurableEntries(kSlot);
+  EXPECT_TRUE(ReadRetainedMutations(node, 1) == std::vector{mutations});
   node.WaitForDurableCommits();
   node.Restart();
   EXPECT_EQ(node.GetStore().GetIndex().GetPartition(0).GetKeyCount(kSlot), key_count);
+  EXPECT_TRUE(ReadRetainedMutations(node, 1) == std::vector{mutations});
 }
 
 TEST(PartitionTest, StalledSlotDoesNotBlockCleaning) {
@@ -141,15 +150,125 @@ TEST(PartitionTest, StalledSlotDoesNotBlockCleaning) {
   EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "2"}}));
 }
 
-TEST(PartitionTest, BacklogRefusesLeadersFirstAndNeverEmptyEntries) {
+TEST(PartitionTest, BacklogRefusesLeadersFirstAndAlsoNoOps) {
   TestNode node;
   const std::string put = EncodePut("key", std::string(500, 'v'));
   while (node.Append(kSlot, put) == Admission::kAdmitted) continue;
   EXPECT_EQ(node.WaitForAdmission(kSlot, put), Admission::kBacklog);
   EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kFollower), Admission::kAdmitted);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, ""), Admission::kAdmitted);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, ""), Admission::kBacklog);
   node.CommitDurableEntries(kSlot);
   EXPECT_EQ(node.WaitForAdmission(kSlot, put), Admission::kAdmitted);
+}
+
+TEST(PartitionTest, LogWhoseSegmentsArePinnedByUncommittedEntriesReportsABacklog) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "value"));
+  Partition& partition = node.GetPartition();
+  Sequence sequence = 1;
+  // The starts of epochs need no admission, so they use up every segment.
+  while (partition.GetLogState(kSlot).durable_sequence == sequence) {
+    for (int count = 0; count < 20; ++count) partition.Append(kSlot, {.position = {1, ++sequence}});
+    node.WaitForDurableCommits();
+  }
+  EXPECT_EQ(node.WaitForAdmission(kSlot, EncodeDelete("key"), WriteOrigin::kFollower),
+            Admission::kBacklog)
+      << "kBusy would pause the link that carries the commit notices";
+
+  node.CommitDurableEntries(kSlot);
+  node.WaitUntil([&] { return partition.GetLogState(kSlot).durable_sequence == sequence; },
+                 "the queued entries become durable");
+  node.CommitDurableEntries(kSlot);
+  node.Write(kSlot, EncodeDelete("key"));
+}
+
+TEST(PartitionTest, LargestEntryOfALeaderLeavesRoomForAFollower) {
+  TestNode node;
+  node.options = kProductionOptions;
+  const std::string value(protocol::kMaxEntryBytes / 2 - 16, 'v');
+  const std::string puts = EncodePut("a", value) + EncodePut("b", value);
+  ASSERT_EQ(node.Append(kSlot, puts), Admission::kAdmitted);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, puts), Admission::kBacklog);
+  EXPECT_EQ(node.WaitForAdmission(kSlot + 1, puts, WriteOrigin::kFollower), Admission::kAdmitted);
+}
+
+TEST(PartitionTest, BacklogOfAFollowerRefusesNeitherAPendingVoterNorALeader) {
+  TestNode node;
+  // Uncommitted puts also reserve index entries, which must not be what limits the leader here.
+  node.options = kProductionOptions;
+  const std::string put = EncodePut("key", std::string(500, 'v'));
+  // One slot stops at three quarters of the limit.
+  for (const SlotId slot : {kSlot + 1, kSlot + 2, kSlot + 3}) FillFollowerMemory(node, put, slot);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kFollower), Admission::kBacklog);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kPendingVoter), Admission::kAdmitted);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, put), Admission::kAdmitted);
+}
+
+TEST(PartitionTest, HotSlotLeavesMemoryToTheOtherSlotsOfAFollower) {
+  TestNode node;
+  node.options = kProductionOptions;
+  const std::string put = EncodePut("key", std::string(500, 'v'));
+  FillFollowerMemory(node, put);
+  EXPECT_EQ(node.WaitForAdmission(kSlot + 1, put, WriteOrigin::kFollower), Admission::kAdmitted);
+  node.GetPartition().Append(kSlot + 1, {.position = {1, 1}, .mutations = put});
+  EXPECT_EQ(node.GetPartition().CheckAdmission(kSlot, put, WriteOrigin::kFollower),
+            Admission::kBacklog)
+      << "kBusy would pause the hot slot's link without a timeout";
+}
+
+TEST(PartitionTest, OverwritesDoNotStarveANewKeyOfIndexReservations) {
+  TestNode node;
+  LimitIndex(node, 0);
+  const std::string overwrite = EncodePut("key", "");
+  node.Write(kSlot, overwrite);
+  while (node.Append(kSlot, overwrite) == Admission::kAdmitted) continue;
+  for (int count = 0; count < 2; ++count)
+    node.GetPartition().CommitNextEntry(kSlot, {}, Instant::max());
+  EXPECT_EQ(node.WaitForAdmission(kSlot, EncodePut("new", "")), Admission::kAdmitted);
+}
+
+TEST(PartitionTest, FollowedOverwritesDoNotStarveALeaderOfIndexReservations) {
+  TestNode node;
+  LimitIndex(node, 0);
+  const std::string overwrite = EncodePut("key", "");
+  const std::string insert = EncodePut("new", "");
+  node.Write(kSlot, overwrite);
+  const auto follow_overwrite = [&] {
+    ASSERT_EQ(node.WaitForAdmission(kSlot, overwrite, WriteOrigin::kFollower),
+              Admission::kAdmitted);
+    const Sequence sequence = node.GetPartition().GetLogState(kSlot).last.sequence + 1;
+    node.GetPartition().Append(kSlot, {{1, sequence}, {}, overwrite});
+  };
+  while (node.WaitForAdmission(kSlot, insert) == Admission::kAdmitted) follow_overwrite();
+  for (int count = 0; count < 10; ++count) follow_overwrite();
+  for (int count = 0; count < 2; ++count) {
+    node.GetPartition().CommitNextEntry(kSlot, {}, Instant::max());
+  }
+  EXPECT_EQ(node.WaitForAdmission(kSlot, insert), Admission::kAdmitted);
+}
+
+TEST(PartitionTest, FullFileSystemLeavesFreedSpaceToFollowersFirst) {
+  TestNode node;
+  node.options.disk_bytes = 8 * kMiB;
+  node.GetDisk().GetConditions().capacity_bytes = 4 * kMiB;
+  const auto encode_put = [](int number) {
+    return EncodePut(std::to_string(number), std::string(500, 'v'));
+  };
+  int count = 0;
+  while (node.TryWrite(kSlot, encode_put(count)) == Admission::kAdmitted) ++count;
+  int deleted_count = 0;
+  const auto delete_percent = [&](int percent) {
+    while (deleted_count < count * percent / 100)
+      node.Write(kSlot, EncodeDelete(std::to_string(deleted_count++)));
+  };
+  delete_percent(2);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, encode_put(0), WriteOrigin::kFollower),
+            Admission::kAdmitted);
+  while (node.TryWrite(kSlot, encode_put(count)) == Admission::kAdmitted) ++count;
+  EXPECT_EQ(node.WaitForAdmission(kSlot, encode_put(0), WriteOrigin::kFollower),
+            Admission::kAdmitted);
+  delete_percent(10);
+  EXPECT_EQ(node.TryWrite(kSlot, encode_put(0)), Admission::kAdmitted);
 }
 
 TEST(PartitionTest, FullDiskRefusesLeadersFirstAndDeletesMakeRoom) {
@@ -204,6 +323,56 @@ TEST(PartitionTest, IndexThatUncommittedPutsReserveIsFullForAPendingVoter) {
   EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kPendingVoter), Admission::kIndexFull);
 }
 
+TEST(PartitionTest, RepeatedPutsOfAFewKeysDoNotFillTheIndexOfAPendingVoter) {
+  TestNode node;
+  LimitIndex(node, 0);
+  for (Sequence sequence = 1; sequence <= 2000; ++sequence) {
+    const std::string put = EncodePut(std::to_string(sequence % 10), "");
+    ASSERT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kPendingVoter), Admission::kAdmitted);
+    node.GetPartition().Append(kSlot, {{1, sequence}, {}, put});
+  }
+}
+
+TEST(PartitionTest, RecoveryFindsInOneRoundThatTheKeysDoNotFit) {
+  TestNode node;
+  LimitIndex(node, 512 * kKiB);
+  const int count = FillIndex(node, kSlot, "a");
+  for (int i = 0; i < count; i += 50) node.Write(kSlot, EncodeDelete(fmt::format("a{}", i)));
+  node.WaitForDurableCommits();
+  const uint64_t initial_count = node.GetDisk().GetOperationCount();
+  node.Restart();
+  const uint64_t restarted_count = node.GetDisk().GetOperationCount();
+
+  node.options.memory_bytes -= 256 * kKiB;
+  EXPECT_THAT(node.TryStart().status().ToString(), HasSubstr("raise the memory limit"));
+  EXPECT_LT(node.GetDisk().GetOperationCount() - restarted_count,
+            (restarted_count - initial_count) * 5 / 4);
+}
+
+TEST(PartitionTest, RecoveryKeepsTheExpiryTimesOfKeysThatItSkipsAtFirst) {
+  TestNode node;
+  LimitIndex(node, 1024 * kKiB);
+  node.options.disk_bytes *= 3;  // The cleaner must not remove the deleted keys.
+  node.Restart();
+  int count = 0;
+  while (node.TryWrite(kSlot, EncodePut(std::to_string(count), fmt::format("@{}", count))) ==
+         Admission::kAdmitted) {
+    ++count;
+  }
+  for (int i = 0; i < count; ++i) {
+    if (i % 8 != 0) node.Write(kSlot, EncodeDelete(std::to_string(i)));
+  }
+  const KeyValueMap expected = node.Scan(kSlot);
+  node.WaitForDurableCommits();
+  node.options.memory_bytes -= 320 * kKiB;
+  const uint64_t overflow_count = GetProbeCount("recovery.index_overflow");
+  node.Restart();
+  EXPECT_GT(GetProbeCount("recovery.index_overflow"), overflow_count);
+  EXPECT_TRUE(node.Scan(kSlot) == expected);
+  EXPECT_EQ(node.GetStore().GetIndex().GetPartition(0).GetStats().expiring_key_count.Get(),
+            expected.size());
+}
+
 TEST(PartitionTest, RecoveryNeedsNoMoreIndexThanTheFinalKeys) {
   for (const SlotId second_slot : {kSlot, SlotId{9000}}) {
     TestNode node;
@@ -222,6 +391,27 @@ TEST(PartitionTest, RecoveryNeedsNoMoreIndexThanTheFinalKeys) {
     EXPECT_TRUE(node.Scan(kSlot) == expected);
     EXPECT_EQ(node.Get(second_slot, "kept").value(), "");
   }
+}
+
+TEST(PartitionTest, RecoveryNeedsOnlyTheRealSizeOfUncommittedKeys) {
+  TestNode node;
+  LimitIndex(node, 512 * kKiB);
+  node.Write(kSlot, EncodePut("0", "committed"));
+  KeyValueMap expected;
+  for (int entry = 0; entry < 4; ++entry) {
+    std::string mutations;
+    for (int id = 100 * entry; id < 100 * (entry + 1); ++id) {
+      mutations += EncodePut(std::to_string(id), expected[std::to_string(id)]);
+    }
+    ASSERT_EQ(node.Append(kSlot, mutations), Admission::kAdmitted);
+  }
+  node.options.memory_bytes -= 480 * kKiB;
+  const uint64_t trial_count = GetProbeCount("recovery.uncommitted_keys_tried");
+  node.Restart();
+  EXPECT_GT(GetProbeCount("recovery.uncommitted_keys_tried"), trial_count);
+  EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"0", "committed"}}));
+  node.CommitDurableEntries(kSlot);
+  EXPECT_TRUE(node.Scan(kSlot) == expected);
 }
 
 TEST(PartitionTest, RecentEntriesAreRetainedAcrossRestartUntilCleaned) {
@@ -261,8 +451,8 @@ TEST(PartitionTest, PartitionCountIsFixed) {
   TestNode node;
   node.Restart();
   node.options.partition_count = 2;
-  EXPECT_EQ(node.TryStart().status().message(),
-            "the data directory has 1 partitions; partition_count is 2");
+  EXPECT_THAT(node.TryStart().status().ToString(),
+              HasSubstr("storage.layout has 1 partitions, but identity.json has 2"));
 }
 
 TEST(PartitionTest, OpenNamesTheMinimumLimits) {

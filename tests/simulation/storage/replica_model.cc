@@ -23,7 +23,7 @@ void ReplicaModel::Append(const protocol::LogEntry& entry) {
   }
   durable_sequence_ = std::min(durable_sequence_, GetLastSequence());
   log_.push_back({entry.position, GetPosition(GetLastSequence()), entry.request,
-                  std::string(entry.mutations)});
+                  std::string(entry.mutations), entry.type, std::string(entry.absorbed_requests)});
 }
 
 uint32_t ReplicaModel::CommitNextEntry() {
@@ -64,20 +64,32 @@ bool ReplicaModel::AdoptRecoveredState(TestNode& node, SlotId slot, const KeyVal
 }
 
 bool ReplicaModel::AreRequestsReported(SlotId slot, const RecoveryReport& report) const {
-  Sequence sequence = base_.sequence + 1;
+  std::vector<RecoveryReport::Request> committed_requests;
+  for (Sequence sequence = base_.sequence + 1; sequence <= committed_sequence_; ++sequence) {
+    const Entry& entry = GetEntry(sequence);
+    const protocol::LogEntry requests{.request = entry.request,
+                                      .absorbed_requests = entry.absorbed_requests};
+    requests.VisitRequests([&](protocol::RequestId id) {
+      committed_requests.push_back({slot, entry.type, id});
+    });
+  }
+  auto next = committed_requests.begin();
   const auto skip_forgotten_until = [&](const protocol::RequestId& id) {
-    while (sequence <= committed_sequence_ && GetEntry(sequence).request != id &&
-           GetEntry(sequence).request.timestamp_ms <= report.forgotten_timestamp_ms) {
-      ++sequence;
+    while (next != committed_requests.end() && next->id != id &&
+           next->id.timestamp_ms <= report.forgotten_timestamp_ms) {
+      ++next;
     }
   };
   for (const RecoveryReport::Request& request : report.recent_requests) {
     if (request.slot != slot) continue;
     skip_forgotten_until(request.id);
-    if (sequence > committed_sequence_ || GetEntry(sequence++).request != request.id) return false;
+    if (next == committed_requests.end() || next->id != request.id || next->type != request.type) {
+      return false;
+    }
+    ++next;
   }
   skip_forgotten_until({.nonce = UINT64_MAX});
-  return sequence > committed_sequence_ && base_timestamp_ms_ <= report.forgotten_timestamp_ms;
+  return next == committed_requests.end() && base_timestamp_ms_ <= report.forgotten_timestamp_ms;
 }
 
 }  // namespace slotkv::storage

@@ -16,9 +16,13 @@ class ReplicaModel {
     LogPosition previous;
     protocol::RequestId request;
     std::string mutations;
+    protocol::EntryType type{};
+    std::string absorbed_requests;
 
     bool Matches(const protocol::LogEntry& entry) const {
-      return entry.position == position && entry.request == request && entry.mutations == mutations;
+      return entry.position == position && entry.request == request &&
+             entry.mutations == mutations && entry.type == type &&
+             entry.absorbed_requests == absorbed_requests;
     }
   };
 

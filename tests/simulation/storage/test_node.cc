@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
-#include "storage/pending_entry.h"
+#include "storage/log/pending_entry.h"
 
 namespace slotkv::storage {
 namespace {
@@ -113,6 +113,16 @@ Partition& TestNode::GetPartition() {
   return store_->GetPartition(0);
 }
 
+void TestNode::CorruptOccurrences(std::string_view bytes) {
+  std::string contents(options.disk_bytes, '\0');
+  GetDisk().GetFiles().at(kFileName)->Read(0, contents);
+  Require(contents.find(bytes) != std::string::npos, "the bytes are in the file");
+  for (size_t offset = contents.find(bytes); offset != std::string::npos;
+       offset = contents.find(bytes, offset + 1)) {
+    GetDisk().CorruptByte(kFileName, offset);
+  }
+}
+
 void TestNode::WaitUntil(absl::FunctionRef<bool()> predicate, std::string_view description) {
   Require(world.RunUntil([&] { return IsCrashed() || predicate(); }, kTimeout), description);
 }
@@ -158,7 +168,7 @@ void TestNode::CommitDurableEntries(SlotId slot) {
   const SlotLogState state = GetPartition().GetLogState(slot);
   for (Sequence sequence = state.committed.sequence; sequence < state.durable_sequence;
        ++sequence) {
-    GetPartition().CommitNextEntry(slot, /*should_cache=*/false);
+    GetPartition().CommitNextEntry(slot, CachePriority::kStandby);
   }
 }
 
@@ -212,16 +222,25 @@ KeyValueMap TestNode::Scan(SlotId slot) {
 
 absl::StatusOr<std::optional<std::string>> TestNode::Get(SlotId slot, std::string_view key) {
   FlashRead read;
+  std::optional<std::string> cached_value;
   {
     Reader& reader = store_->GetReader(0);
     const Reader::Scope scope(reader);
     Lookup lookup{.key = key, .slot = slot};
     reader.LookUp({&lookup, 1});
     if (lookup.result == Lookup::Result::kAbsent) return std::nullopt;
-    if (lookup.result == Lookup::Result::kCached) return std::string(lookup.value);
+    if (lookup.result == Lookup::Result::kCached) {
+      cached_value = lookup.value;
+      lookup.location = store_->GetIndex()
+                            .GetPartition(0)
+                            .Find({slot}, MakeIndexKey(key, options.digest_secret))
+                            .value();
+    }
     reader.ReadFromFlash(lookup, read, 0);
   }
   WaitUntil([&] { return read.is_done; }, "a flash read ends");
+  Require(!cached_value || !read.result.ok() || cached_value == *read.result,
+          "a cached value equals its record");
   return read.result;
 }
 

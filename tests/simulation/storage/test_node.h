@@ -55,7 +55,10 @@ class TestNode final : public PartitionListener {
   // Starts the store on first use.
   Partition& GetPartition();
   simulation::Disk& GetDisk() { return machine_.GetDisk(); }
+  io::EventLoop& GetLoop() { return *process_->GetServingLoops().front(); }
   io::FileSystem& GetFileSystem() { return process_->GetFileSystem(); }
+  // Corrupts every occurrence of `bytes` in the partition's file.
+  void CorruptOccurrences(std::string_view bytes);
 
   // The following run the world until their operation has finished or the process has crashed.
   void WaitUntil(absl::FunctionRef<bool()> predicate, std::string_view description);
@@ -77,7 +80,8 @@ class TestNode final : public PartitionListener {
   void CleanSegments(uint64_t segment_count);
   absl::StatusOr<KeyValueMap> TryScan(SlotId slot);
   KeyValueMap Scan(SlotId slot);
-  // Reads as a client does. Returns nullopt for an absent key, and kDataLoss for an unreadable one.
+  // Reads as a client does on a cache miss, and checks any cached value against the result. Returns
+  // nullopt for an absent key, and kDataLoss for an unreadable one.
   absl::StatusOr<std::optional<std::string>> Get(SlotId slot, std::string_view key);
 
   void OnDurable(std::span<const SlotId> slots) override;

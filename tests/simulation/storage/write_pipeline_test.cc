@@ -1,6 +1,7 @@
 // How the log, the preparation of segments and the cleaner share the device.
 #include <gtest/gtest.h>
 
+#include "io/loop/scheduler.h"
 #include "tests/simulation/storage/test_node.h"
 
 namespace slotkv::storage {
@@ -30,6 +31,30 @@ uint64_t CountAllocations(Duration write_interval) {
 TEST(WritePipelineTest, OnlyFastLogSkipsZeros) {
   EXPECT_EQ(CountAllocations(50ms), 0);
   EXPECT_GT(CountAllocations(0ms), 0);
+}
+
+// Returns the simulated time of five writes, each of which waits for the one before.
+Duration TimeSerialWrites(bool is_core_busy, size_t value_bytes) {
+  TestNode node;
+  node.options = kOptions;
+  node.Write(kSlot, EncodePut("key", "value"));
+  node.world.RunFor(2s);
+  node.GetDisk().GetConditions().latency = {100us, 100us};
+  io::Scheduler& scheduler = node.GetLoop().GetScheduler();
+  scheduler.UpdateTime();
+  node.world.RunFor(100ms);
+  if (is_core_busy) scheduler.FinishTask(io::WorkClass::kRead);
+  EXPECT_EQ(scheduler.GetBatchInterval() > Duration::zero(), is_core_busy);
+
+  const Instant start_time = node.world.GetTime();
+  for (int i = 0; i < 5; ++i) node.Write(kSlot, EncodePut("key", std::string(value_bytes, 'v')));
+  return node.world.GetTime() - start_time;
+}
+
+TEST(WritePipelineTest, OnlyBusyCoreDelaysSmallCommits) {
+  EXPECT_LT(TimeSerialWrites(/*is_core_busy=*/false, 100), 1ms);
+  EXPECT_GT(TimeSerialWrites(/*is_core_busy=*/true, 100), 4ms);
+  EXPECT_LT(TimeSerialWrites(/*is_core_busy=*/true, 260 * kKiB), 1ms);
 }
 
 TEST(WritePipelineTest, EntryThatIsReplacedAfterFormattingIsNotRecovered) {

@@ -13,7 +13,9 @@ class Clock {
   explicit Clock(Scheduler& scheduler) : scheduler_(scheduler) { Reboot(); }
 
   Instant GetTime() const {
+    if (is_frozen_) return local_origin_;
     const Duration elapsed = scheduler_.GetTime() - world_origin_;
+    if (rate_ == 1) return local_origin_ + elapsed;
     return local_origin_ + Duration(std::llround(static_cast<double>(elapsed.count()) * rate_));
   }
 
@@ -29,6 +31,13 @@ class Clock {
     local_origin_ = GetTime();
     world_origin_ = scheduler_.GetTime();
     rate_ = rate;
+  }
+
+  // Stops both clocks, or lets them continue from where they stopped.
+  void SetFrozen(bool is_frozen) {
+    local_origin_ = GetTime();
+    world_origin_ = scheduler_.GetTime();
+    is_frozen_ = is_frozen;
   }
 
   // Moves the wall clock in either direction. Initially the wall clocks of all machines agree.
@@ -51,6 +60,7 @@ class Clock {
  private:
   Scheduler& scheduler_;
   double rate_ = 1;
+  bool is_frozen_ = false;
   Instant world_origin_;
   Instant local_origin_;
   Duration boot_unix_time_ = std::chrono::seconds(1'800'000'000);

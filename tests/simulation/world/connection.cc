@@ -59,7 +59,9 @@ void Endpoint::Transmit(SegmentKind kind, std::string_view bytes) {
   Scheduler& scheduler = connection_.network_.events_.GetScheduler();
   Random& random = scheduler.GetRandom();
   Duration delay = random.DrawDuration(conditions.latency);
-  if (random.DrawBool(conditions.loss_probability)) {
+  const bool is_lossy =
+      conditions.lossy_machine == nullptr || connection_.HasEndpointOn(*conditions.lossy_machine);
+  if (is_lossy && random.DrawBool(conditions.loss_probability)) {
     delay += random.DrawDuration(conditions.retransmission_delay);
   }
   peer_.incoming_segments_.push_back({scheduler.GetTime() + delay, kind, std::string(bytes)});

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "io/buffered_stream.h"
+#include "io/net/buffered_stream.h"
 #include "tests/simulation/world/network.h"
 
 namespace slotkv::simulation {

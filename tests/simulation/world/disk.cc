@@ -56,6 +56,17 @@ bool Disk::CorruptRandomSector() {
   return true;
 }
 
+void Disk::CorruptOccurrences(std::string_view pattern) {
+  std::string sector(sector_bytes_, '\0');
+  for (const auto& [name, file] : files_) {
+    for (const uint64_t offset : file->ListNonZeroSectors()) {
+      file->Read(offset, sector);
+      const size_t index = sector.find(pattern);
+      if (index != std::string::npos) CorruptByte(name, offset + index);
+    }
+  }
+}
+
 std::optional<CrashKind> Disk::CountOperation() {
   if (++operation_count_ != crash_operation_count_) return std::nullopt;
   return crash_kind_;
@@ -91,7 +102,17 @@ void Disk::WriteRandomSectors(SparseFile& file, uint64_t offset, std::string_vie
 
 void Disk::LoseUnsyncedWrites() {
   for (const auto& [name, file] : files_) {
-    file->LoseUnsyncedWrites(scheduler_.GetRandom(), DrawSectorProbability());
+    Random& random = scheduler_.GetRandom();
+    const uint32_t physical_bytes = conditions_.physical_sector_bytes;
+    const std::set<uint64_t> offsets = physical_bytes > sector_bytes_ && random.DrawBool(0.5)
+                                           ? file->ListUnsyncedBlocks(physical_bytes)
+                                           : std::set<uint64_t>();
+    file->LoseUnsyncedWrites(random, DrawSectorProbability());
+    for (const uint64_t offset : offsets) {
+      if (random.DrawBool(0.5)) continue;
+      file->Write(offset, std::string(physical_bytes, random.DrawBool(0.5) ? '\0' : '?'),
+                  /*is_durable=*/true);
+    }
   }
 }
 

@@ -21,11 +21,15 @@ struct DiskConditions {
   double sync_error_probability = 0;
   // A write that would allocate more than this in total fails with kResourceExhausted.
   uint64_t capacity_bytes = UINT64_MAX;
+  // If this exceeds the sector size, the disk emulates its sectors, as a 512e drive does. A power
+  // loss can then destroy all of each physical sector that has a write which is not durable.
+  uint32_t physical_sector_bytes = 0;
+  bool reports_physical_sectors = true;
 };
 
 enum class CrashKind : uint8_t {
   kProcess,    // Completed writes stay visible, but those that were not synced are not durable.
-  kPowerLoss,  // Each sector of each write that is not durable is either old or new.
+  kPowerLoss,  // Each sector of each write that is not durable is old, new or destroyed.
 };
 
 // A copy of a disk, including which of its writes are not durable yet.
@@ -41,6 +45,11 @@ class Disk {
       : scheduler_(scheduler), sector_bytes_(sector_bytes) {}
 
   uint32_t GetSectorBytes() const { return sector_bytes_; }
+  uint32_t GetReportedPhysicalSectorBytes() const {
+    return conditions_.reports_physical_sectors
+               ? std::max(sector_bytes_, conditions_.physical_sector_bytes)
+               : sector_bytes_;
+  }
   DiskConditions& GetConditions() { return conditions_; }
 
   // No operation that starts within `duration` completes before it has elapsed.
@@ -65,6 +74,8 @@ class Disk {
   // Durably overwrites one random non-zero sector with zeros or random bytes, or inverts one of its
   // bytes. Returns false if there is no such sector.
   bool CorruptRandomSector();
+  // Calls CorruptByte() for the first occurrence of `pattern` in each sector.
+  void CorruptOccurrences(std::string_view pattern);
 
   std::map<std::string, std::shared_ptr<SparseFile>>& GetFiles() { return files_; }
   std::map<std::string, std::string>& GetSmallFiles() { return small_files_; }

@@ -27,6 +27,10 @@ class Machine {
   Network& GetNetwork() { return network_; }
   Scheduler& GetScheduler() { return scheduler_; }
 
+  // See SimulatedCpu. With the default of zero, no task yields and no loop is busy.
+  Duration GetMaxTaskTimeStep() const { return max_task_time_step_; }
+  void SetMaxTaskTimeStep(Duration step) { max_task_time_step_ = step; }
+
   // Starts a process with a control loop and `serving_loop_count` serving loops, after powering the
   // machine on if necessary. The process must be destroyed before the world.
   std::unique_ptr<Process> StartProcess(size_t serving_loop_count = 1);
@@ -48,6 +52,7 @@ class Machine {
   std::string name_;
   Clock clock_;
   Disk disk_;
+  Duration max_task_time_step_{};
   bool is_powered_on_ = true;
   std::vector<Process*> processes_;
 };

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "io/stream.h"
+#include "io/net/stream.h"
 #include "tests/simulation/world/scheduler.h"
 
 namespace slotkv::simulation {
@@ -20,6 +20,7 @@ struct NetworkConditions {
   DurationRange latency{std::chrono::microseconds(20), std::chrono::microseconds(300)};
   // A segment is lost with this probability, and arrives after `retransmission_delay`.
   double loss_probability = 0;
+  const Machine* lossy_machine = nullptr;  // If set, only its connections lose segments.
   // Also the interval at which a segment retries to cross a partition.
   DurationRange retransmission_delay{std::chrono::milliseconds(20), std::chrono::milliseconds(300)};
   // The probability of splitting a segment, and then of splitting its remainder again.

@@ -18,6 +18,7 @@ Process::Process(Machine& machine, size_t serving_loop_count)
   }
   loops_.push_back(std::make_unique<SimulatedLoop>(*this, kControlLoop));
   machine_.processes_.push_back(this);
+  machine_.GetClock().SetFrozen(false);
 }
 
 Process::~Process() {
@@ -38,7 +39,13 @@ void Process::Pause() {
   for (const auto& loop : loops_) loop->GetEvents().Pause();
 }
 
+void Process::Freeze() {
+  Pause();
+  machine_.GetClock().SetFrozen(true);
+}
+
 void Process::Resume() {
+  machine_.GetClock().SetFrozen(false);
   for (const auto& loop : loops_) loop->GetEvents().Resume();
 }
 

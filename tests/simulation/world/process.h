@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "tests/simulation/world/machine.h"
 
 namespace slotkv::simulation {
@@ -35,6 +35,8 @@ class Process {
   // Like SIGSTOP and SIGCONT: clocks run on, and the kernel still accepts connections and input.
   void Pause();
   void Resume();
+  // Like the pause of a virtual machine: its clocks stop until Resume() or the next process.
+  void Freeze();
   void PauseLoop(LoopIndex index);
   void ResumeLoop(LoopIndex index);
 

@@ -9,16 +9,24 @@ using namespace std::chrono_literals;
 void Event::Schedule(Duration delay) {
   if (group_.IsStopped()) return;
   Scheduler& scheduler = group_.GetScheduler();
-  scheduler.queue_.Insert(*this, scheduler.time_ + std::max(delay, 0ns));
+  const size_t queue_index = static_cast<size_t>(delay < 1ms) + static_cast<size_t>(delay <= 0ns);
+  scheduler.queues_[queue_index].Insert(*this, scheduler.time_ + std::max(delay, 0ns));
 }
 
 bool Scheduler::RunNextEvent(Instant deadline) {
-  if (queue_.IsEmpty() || queue_.GetFirst().deadline > deadline) {
+  // Among equal deadlines, the event with the longest delay was scheduled first.
+  const io::DeadlineQueue::Node* next = nullptr;
+  for (const io::DeadlineQueue& queue : queues_) {
+    if (!queue.IsEmpty() && (next == nullptr || queue.GetFirst().deadline < next->deadline)) {
+      next = &queue.GetFirst();
+    }
+  }
+  if (next == nullptr || next->deadline > deadline) {
     time_ = std::max(time_, deadline);
     return false;
   }
-  time_ = queue_.GetFirst().deadline;
-  auto& event = static_cast<Event&>(*queue_.GetFirst().entry);
+  time_ = next->deadline;
+  auto& event = static_cast<Event&>(*next->entry);
   event.Dequeue();
   if (event.group_.is_stopped_) return true;
   if (event.group_.is_paused_) {

@@ -1,9 +1,10 @@
 // Simulated time and the events that advance it.
 #pragma once
 
+#include <array>
 #include <list>
 
-#include "io/deadline_queue.h"
+#include "io/loop/deadline_queue.h"
 #include "tests/simulation/world/random.h"
 
 namespace slotkv::simulation {
@@ -45,7 +46,9 @@ class Scheduler {
   Random random_;
   Instant time_;
   uint64_t event_count_ = 0;
-  io::DeadlineQueue queue_;
+  // By the delay of their events: long, short and zero. Most events have no long delay, and most
+  // queued ones do, so a single heap would take a fifth of the run time.
+  std::array<io::DeadlineQueue, 3> queues_;
 };
 
 // The events of one simulated thread, which pause and stop together.

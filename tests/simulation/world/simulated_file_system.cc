@@ -14,6 +14,13 @@ void RenameEntry(Map& entries, const std::string& name, const std::string& new_n
 
 }  // namespace
 
+absl::StatusOr<std::vector<std::string>> SimulatedFileSystem::ListFiles() {
+  std::vector<std::string> names;
+  for (const auto& [name, file] : disk_.GetFiles()) names.push_back(name);
+  for (const auto& [name, contents] : disk_.GetSmallFiles()) names.push_back(name);
+  return names;
+}
+
 absl::StatusOr<io::FileHandle> SimulatedFileSystem::OpenFile(const std::string& name,
                                                              uint64_t size) {
   SLOTKV_RETURN_IF_ERROR(CheckProcessIsRunning());

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/file_system.h"
+#include "io/disk/file_system.h"
 #include "tests/simulation/world/process.h"
 
 namespace slotkv::simulation {
@@ -12,6 +12,10 @@ class SimulatedFileSystem final : public io::FileSystem {
       : process_(process), disk_(process.GetMachine().GetDisk()) {}
 
   uint32_t GetSectorBytes() const override { return disk_.GetSectorBytes(); }
+  uint32_t GetPhysicalSectorBytes() const override {
+    return disk_.GetReportedPhysicalSectorBytes();
+  }
+  absl::StatusOr<std::vector<std::string>> ListFiles() override;
   absl::StatusOr<io::FileHandle> OpenFile(const std::string& name, uint64_t size) override;
   absl::Status RenameFile(const std::string& name, const std::string& new_name) override;
   absl::StatusOr<std::optional<std::string>> ReadSmallFile(const std::string& name) override;

@@ -16,15 +16,18 @@ constexpr Duration kMinTimerDelay = 1us;
 
 class SimulatedTimer final : public io::Timer {
  public:
-  SimulatedTimer(EventGroup& events, const Clock& clock, Callback<void()> on_expiry)
-      : clock_(clock), on_expiry_(std::move(on_expiry)), event_(events, [this] { Expire(); }) {}
+  SimulatedTimer(SimulatedCpu& cpu, const Clock& clock, io::WorkClass work_class,
+                 Callback<void()> on_expiry)
+      : clock_(clock), on_expiry_(std::move(on_expiry)), job_(cpu, [this] { Expire(); }) {
+    job_.SetWorkClass(work_class);
+  }
 
   void Start(Duration delay) override {
     deadline_ = clock_.GetTime() + delay;
-    event_.Schedule(std::max(clock_.ConvertToWorldDuration(delay), kMinTimerDelay));
+    job_.Schedule(std::max(clock_.ConvertToWorldDuration(delay), kMinTimerDelay));
   }
-  void Cancel() override { event_.Dequeue(); }
-  bool IsActive() const override { return event_.IsQueued(); }
+  void Cancel() override { job_.Cancel(); }
+  bool IsActive() const override { return job_.IsScheduled(); }
 
  private:
   void Expire() {
@@ -38,17 +41,17 @@ class SimulatedTimer final : public io::Timer {
   const Clock& clock_;
   Instant deadline_;
   Callback<void()> on_expiry_;
-  Event event_;
+  SimulatedJob job_;
 };
 
 }  // namespace
 
 SimulatedLoop::Inbox::Inbox(SimulatedLoop& loop)
-    : event(loop.events_, [this, &loop] {
+    : job(loop.cpu_, [this, &loop] {
         Callback<void()> task = std::move(tasks.front());
         tasks.pop_front();
         if (!tasks.empty()) {
-          event.Schedule(loop.random_.DrawBool(0.25) ? loop.DrawTaskLatency() : 0ns);
+          job.Schedule(loop.random_.DrawBool(0.25) ? loop.DrawTaskLatency() : 0ns);
         }
         task();
       }) {}
@@ -61,8 +64,10 @@ SimulatedLoop::SimulatedLoop(Process& process, LoopIndex index)
       index_(index),
       events_(machine_.GetScheduler()) {}
 
-std::unique_ptr<io::Timer> SimulatedLoop::CreateTimer(Callback<void()> on_expiry) {
-  return std::make_unique<SimulatedTimer>(events_, machine_.GetClock(), std::move(on_expiry));
+std::unique_ptr<io::Timer> SimulatedLoop::CreateTimer(io::WorkClass work_class,
+                                                      Callback<void()> on_expiry) {
+  return std::make_unique<SimulatedTimer>(cpu_, machine_.GetClock(), work_class,
+                                          std::move(on_expiry));
 }
 
 void SimulatedLoop::Send(LoopIndex target, io::Task& task) {
@@ -79,7 +84,7 @@ void SimulatedLoop::Post(LoopIndex target, Callback<void()> function) {
   SimulatedLoop& target_loop = process_.GetSimulatedLoop(target);
   Inbox& inbox = target_loop.inboxes_.try_emplace(index_, target_loop).first->second;
   inbox.tasks.push_back(std::move(function));
-  inbox.event.ScheduleIfIdle(DrawTaskLatency());
+  inbox.job.ScheduleIfIdle(DrawTaskLatency());
 }
 
 void SimulatedLoop::Read(io::FileHandle file, uint64_t offset, std::span<char> buffer,
@@ -164,7 +169,7 @@ std::unique_ptr<io::Stream> SimulatedLoop::Connect(const std::string& address,
 }
 
 std::unique_ptr<io::Stream> SimulatedLoop::Adopt(io::Socket socket, io::StreamHandler& handler) {
-  return std::make_unique<SimulatedStream>(events_, buffer_pool_, streams_,
+  return std::make_unique<SimulatedStream>(cpu_, buffer_pool_, streams_,
                                            dynamic_cast<SimulatedSocket&>(*socket), handler);
 }
 
@@ -197,7 +202,10 @@ SparseFile& SimulatedLoop::CheckTransfer(io::FileHandle handle, uint64_t offset,
 }
 
 void SimulatedLoop::StartDiskOperation(Callback<void()> complete) {
-  events_.ScheduleOnce(disk_.DrawLatency(), std::move(complete));
+  events_.ScheduleOnce(disk_.DrawLatency(), [this, complete = std::move(complete)]() mutable {
+    GetScheduler().UpdateTime();
+    complete();
+  });
   process_.CountDiskOperation();
 }
 

@@ -4,8 +4,8 @@
 #include <list>
 #include <map>
 
-#include "io/buffer_pool.h"
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
+#include "io/net/buffer_pool.h"
 #include "tests/simulation/world/process.h"
 #include "tests/simulation/world/simulated_stream.h"
 
@@ -17,10 +17,13 @@ class SimulatedLoop final : public io::EventLoop {
 
   LoopIndex GetIndex() const override { return index_; }
   const io::LoopStatistics& GetStatistics() const override { return statistics_; }
+  io::Scheduler& GetScheduler() override { return cpu_.GetScheduler(); }
   Instant GetTime() const override { return machine_.GetClock().GetTime(); }
   uint64_t GetUnixTimeMs() const override { return machine_.GetClock().GetUnixTimeMs(); }
   uint64_t GetRandom() override { return random_.DrawBits(); }
-  std::unique_ptr<io::Timer> CreateTimer(Callback<void()> on_expiry) override;
+  using EventLoop::CreateTimer;
+  std::unique_ptr<io::Timer> CreateTimer(io::WorkClass work_class,
+                                         Callback<void()> on_expiry) override;
   void Send(LoopIndex target, io::Task& task) override;
   void Post(LoopIndex target, Callback<void()> function) override;
   void Read(io::FileHandle file, uint64_t offset, std::span<char> buffer,
@@ -48,7 +51,7 @@ class SimulatedLoop final : public io::EventLoop {
     explicit Inbox(SimulatedLoop& loop);
 
     std::deque<Callback<void()>> tasks;
-    Event event;
+    SimulatedJob job;
   };
 
   struct WriteInFlight {
@@ -73,6 +76,7 @@ class SimulatedLoop final : public io::EventLoop {
   io::BufferPool buffer_pool_;
   SimulatedStream::Registry streams_;
   EventGroup events_;
+  SimulatedCpu cpu_{machine_, events_};
   std::map<LoopIndex, Inbox> inboxes_;
   std::list<WriteInFlight> writes_in_flight_;
 };

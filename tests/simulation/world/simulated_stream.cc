@@ -2,16 +2,16 @@
 
 namespace slotkv::simulation {
 
-SimulatedStream::SimulatedStream(EventGroup& events, io::BufferPool& pool, Registry& registry,
+SimulatedStream::SimulatedStream(SimulatedCpu& cpu, io::BufferPool& pool, Registry& registry,
                                  SimulatedSocket& socket, io::StreamHandler& handler)
     : BufferedStream(pool, handler),
-      events_(events),
+      events_(cpu.GetEvents()),
       registry_(registry),
       registry_position_(registry.insert(registry.end(), this)),
-      service_event_(events, [this] { RunService(); }),
-      poll_event_(events, [this] { PollSocket(); }),
+      service_job_(cpu, [this] { RunService(); }),
+      poll_job_(cpu, [this] { PollSocket(); }),
       endpoint_(std::move(socket.endpoint)) {
-  if (endpoint_ != nullptr) endpoint_->SetObserver(&poll_event_);
+  if (endpoint_ != nullptr) endpoint_->SetObserver(&poll_job_.GetEvent());
   RestoreState(socket);
 }
 
@@ -35,7 +35,7 @@ size_t SimulatedStream::PollSendBuffer(size_t size) {
 }
 
 void SimulatedStream::ResumeReceiving() {
-  if (IsInputNeeded()) poll_event_.ScheduleIfIdle(Duration::zero());
+  if (IsInputNeeded()) poll_job_.ScheduleIfIdle(Duration::zero());
 }
 
 std::unique_ptr<io::BufferedSocket> SimulatedStream::ReleaseSocket() {
@@ -54,7 +54,7 @@ void SimulatedStream::PollSocket() {
   if (IsInputNeeded() && endpoint_->HasInput()) {
     const std::string input = endpoint_->TakeInput(GetReceiveLimit());
     if (has_failed || endpoint_->HasInput() || endpoint_->HasInputEnded()) {
-      poll_event_.Schedule(Duration::zero());
+      poll_job_.Schedule(Duration::zero());
     }
     DeliverInput(input);
   } else if (has_failed) {

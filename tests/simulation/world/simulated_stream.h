@@ -2,8 +2,9 @@
 
 #include <list>
 
-#include "io/buffered_stream.h"
+#include "io/net/buffered_stream.h"
 #include "tests/simulation/world/connection.h"
+#include "tests/simulation/world/simulated_cpu.h"
 
 namespace slotkv::simulation {
 
@@ -12,15 +13,20 @@ class SimulatedStream final : public io::BufferedStream {
   using Registry = std::list<SimulatedStream*>;
 
   // The stream is in `registry` for its lifetime. `socket` has no endpoint only if it has failed.
-  SimulatedStream(EventGroup& events, io::BufferPool& pool, Registry& registry,
+  SimulatedStream(SimulatedCpu& cpu, io::BufferPool& pool, Registry& registry,
                   SimulatedSocket& socket, io::StreamHandler& handler);
   ~SimulatedStream() override { registry_.erase(registry_position_); }
+
+  void SetWorkClass(io::WorkClass work_class) override {
+    service_job_.SetWorkClass(work_class);
+    poll_job_.SetWorkClass(work_class);
+  }
 
   // Closes the socket, as the kernel does when the process ends.
   void CloseSocket() { endpoint_ = {}; }
 
  private:
-  void ScheduleService() override { service_event_.Schedule(Duration::zero()); }
+  void ScheduleService() override { service_job_.Schedule(Duration::zero()); }
   size_t SendToSocket(std::span<iovec> pieces, size_t total_bytes) override;
   size_t PollSendBuffer(size_t size) override;
   void ResumeReceiving() override;
@@ -30,8 +36,8 @@ class SimulatedStream final : public io::BufferedStream {
   EventGroup& events_;
   Registry& registry_;
   Registry::iterator registry_position_;
-  Event service_event_;
-  Event poll_event_;
+  SimulatedJob service_job_;
+  SimulatedJob poll_job_;
   EndpointHandle endpoint_;
   bool is_send_blocked_ = false;
 };

@@ -69,6 +69,14 @@ void SparseFile::Sync(uint64_t write_count) {
   });
 }
 
+std::set<uint64_t> SparseFile::ListUnsyncedBlocks(uint32_t block_bytes) const {
+  std::set<uint64_t> offsets;
+  for (const UnsyncedSector& sector : unsynced_sectors_) {
+    offsets.insert(sector.offset - sector.offset % block_bytes);
+  }
+  return offsets;
+}
+
 void SparseFile::LoseUnsyncedWrites(Random& random, double probability) {
   for (; !unsynced_sectors_.empty(); unsynced_sectors_.pop_back()) {
     const UnsyncedSector& sector = unsynced_sectors_.back();

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -34,6 +35,8 @@ class SparseFile {
   uint64_t GetWriteCount() const { return write_count_; }
   // Makes the first `write_count` writes durable.
   void Sync(uint64_t write_count);
+  // Returns the offsets of the aligned blocks of `block_bytes` that have an unsynced write.
+  std::set<uint64_t> ListUnsyncedBlocks(uint32_t block_bytes) const;
   // Undoes each sector of each unsynced write with `probability`. The result is durable.
   void LoseUnsyncedWrites(Random& random, double probability);
 

@@ -1,4 +1,4 @@
-#include "tools/bench/driver.h"
+#include "benchmarks/load/driver.h"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
@@ -76,7 +76,7 @@ class DriverTest : public testing::Test {
 
   void Connect(Protocol protocol) {
     workload_ = {.seeds = {server_.GetAddress()}, .protocol = protocol};
-    driver_ = CreateDriver(workload_);
+    driver_ = CreateDriver(workload_, 1);
   }
 
   // Returns the values of the keys "a" and "b", with "-" for an absent one and "!" for an error.

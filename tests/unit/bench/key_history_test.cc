@@ -1,4 +1,4 @@
-#include "tools/bench/key_history.h"
+#include "benchmarks/load/key_history.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "tools/bench/key_space.h"
+#include "benchmarks/load/key_space.h"
 
 #include <gtest/gtest.h>
 
@@ -6,8 +6,8 @@
 #include <cmath>
 #include <set>
 
+#include "benchmarks/load/key_sampler.h"
 #include "protocol/slot_hash.h"
-#include "tools/bench/key_sampler.h"
 
 namespace slotkv::bench {
 namespace {

@@ -1,4 +1,4 @@
-#include "tools/bench/rate_search.h"
+#include "benchmarks/load/rate_search.h"
 
 #include <gtest/gtest.h>
 

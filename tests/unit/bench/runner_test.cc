@@ -1,4 +1,4 @@
-#include "tools/bench/runner.h"
+#include "benchmarks/load/runner.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "tools/bench/report.h"
+#include "benchmarks/load/report.h"
 
 namespace slotkv::bench {
 namespace {
@@ -84,7 +84,7 @@ class RunnerTest : public testing::Test {
  protected:
   std::unique_ptr<RunResult> Run(Activity activity, Fault fault = Fault::kNone) {
     store_.fault = fault;
-    const auto create_driver = [this](const Workload&) {
+    const auto create_driver = [this](const Workload&, size_t) {
       return std::make_unique<FakeDriver>(store_);
     };
     return RunActivity(
@@ -138,7 +138,7 @@ TEST_F(RunnerTest, BurstsMultiplyTheArrivalsOfTheirIntervals) {
   ASSERT_EQ(timeline.size(), 4);
   for (size_t index = 0; index < timeline.size(); ++index) {
     const double expected_count = index % 2 == 0 ? 2000 : 200;
-    EXPECT_NEAR(timeline[index].batch_count, expected_count, expected_count / 2) << index;
+    EXPECT_NEAR(timeline[index].size(), expected_count, expected_count / 2) << index;
   }
 }
 

@@ -1,4 +1,4 @@
-#include "tools/bench/workload.h"
+#include "benchmarks/load/workload.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>

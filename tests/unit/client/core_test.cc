@@ -1,4 +1,4 @@
-#include "client/core.h"
+#include "client/core/core.h"
 
 #include <gmock/gmock.h>
 
@@ -114,6 +114,36 @@ TEST_F(CoreTest, SendsOneFramePerNodeAndDuplicateKeysOnce) {
   EXPECT_EQ(items[3].GetValue(), "value");
 }
 
+TEST_F(CoreTest, SendsItsTimeOnlyToANodeWithAnotherClock) {
+  std::array items = {MakeGet("a")};
+  const Instant deadline = environment_.GetTime() + seconds(10);
+  SubmitGets(items, seconds(10));
+  for (const uint64_t clock_id : {GetClockId(), kUnknownClockId, GetClockId() - 1, uint64_t{0}}) {
+    EXPECT_EQ(environment_.TakeFrame("n1").value().header.item_count, protocol::kTimingRevision);
+    std::string body(AsBytes(protocol::HelloReply{kServerTimeMs, 1}));
+    std::string reply = EncodeFrame(FrameType::kHelloReply, body.append(AsBytes(clock_id)));
+    reply[offsetof(protocol::FrameHeader, flags)] = protocol::kTimingFlag;
+    Deliver("n1", reply);
+    const protocol::RequestTiming timing = FindRequest("n1").value().timing;
+    const Instant now = environment_.GetTime();
+    const bool may_share_clock = clock_id == GetClockId() || clock_id == kUnknownClockId;
+    EXPECT_EQ(Instant(Duration(timing.send_time_ns)), may_share_clock ? Instant() : now);
+    EXPECT_EQ(Duration(timing.timeout_ns), deadline - now);
+    environment_.Close("n1");
+    AdvanceTime(NodeLink::kMaxReconnectDelay);
+  }
+  EXPECT_EQ(FindRequest("n1").value().header.flags, 0)
+      << "a node of release 0.2.0 refuses the flag";
+}
+
+TEST_F(CoreTest, SendsNoExpiredWrite) {
+  std::array items = {WriteItem{"b", "value"}};
+  SubmitWrites(items, Duration::zero());
+  EXPECT_FALSE(FindRequest("n0"));
+  AdvanceTime({});
+  EXPECT_EQ(items[0].status, Status::kTimeout);
+}
+
 TEST_F(CoreTest, SendsLastValidWriteOfKey) {
   const std::string large_value(protocol::kMaxValueBytes + 1, 'v');
   const std::string large_key(protocol::kMaxKeyBytes + 1, 'k');
@@ -192,6 +222,15 @@ TEST_F(CoreTest, FollowsRedirectFromNewerMapOnly) {
   EXPECT_EQ(items[0].GetValue(), "value");
 }
 
+TEST_F(CoreTest, FollowsTheRedirectsOfSeveralNodesWithoutBackoff) {
+  std::array items = {MakeGet("a"), MakeGet("b")};
+  SubmitGets(items);
+  for (const char* const address : {"n0", "n1"}) {
+    AnswerRequest(address, KeyStatus::kMoved, AsBytes(protocol::MovedPayload{6, 2}));
+    EXPECT_TRUE(FindRequest("n2")) << address;
+  }
+}
+
 TEST_F(CoreTest, ReroutesWriteFromSilentLeaderWithSameId) {
   WriteItem item{"b", "value"};
   SubmitWrites({&item, 1});
@@ -230,6 +269,18 @@ TEST_F(CoreTest, ReconnectsAfterSilence) {
   AcceptConnection("n0");
   AnswerRequest("n0", KeyStatus::kOk, "value");
   EXPECT_EQ(items[0].GetValue(), "value");
+}
+
+TEST_F(CoreTest, KeepsConnectionToNodeThatHoldsRequestButAnswersProbes) {
+  WriteItem item{"b", "value"};
+  SubmitWrites({&item, 1});
+  const uint32_t tag = WaitForRequest("n0").header.tag;
+  for (int count = 0; count < 30; ++count) {
+    AdvanceTime(milliseconds(100));
+    ASSERT_FALSE(FindRequest("n0")) << "the write was sent again";
+  }
+  Deliver("n0", EncodeResult(tag, 0, KeyStatus::kOk, {}));
+  EXPECT_EQ(item.status, Status::kOk);
 }
 
 TEST_F(CoreTest, ReportsAnyFailureAfterUnknownAttemptAsUnknownOutcome) {
@@ -285,6 +336,29 @@ TEST_F(CoreTest, TimestampsFollowTheFastestNodesClock) {
   SubmitWrites({&item, 1});  // The handshake of "n1" reports a time that is 30 s behind "n0".
   EXPECT_GE(WaitForRequest("n1").items[0].write_header.request.timestamp_ms,
             kServerTimeMs + 30'000);
+}
+
+TEST_F(CoreTest, AllNodesGetTheTimestampsOfASlotThatIsHoursAhead) {
+  constexpr uint64_t kAcceptedTimeMs = kServerTimeMs + 7'200'000;
+  WriteItem item{"b", "value"};
+  SubmitWrites({&item, 1});
+  Deliver("n0", EncodeResult(WaitForRequest("n0").header.tag, 0, KeyStatus::kRequestIdRejected,
+                             AsBytes(kAcceptedTimeMs)));
+  AnswerRequest("n0", KeyStatus::kOk);
+  item.key = "a";
+  SubmitWrites({&item, 1});
+  EXPECT_GE(WaitForRequest("n1").items[0].write_header.request.timestamp_ms, kAcceptedTimeMs);
+}
+
+TEST_F(CoreTest, OnlyAFinalRefusalDecidesAnEarlierAttempt) {
+  for (const uint8_t flags : {uint8_t{0}, protocol::kFinalRefusalFlag}) {
+    WriteItem item{"b", "value"};
+    SubmitWrites({&item, 1});
+    AnswerRequest("n0", KeyStatus::kUnknownOutcome);
+    Deliver("n0",
+            EncodeResult(WaitForRequest("n0").header.tag, 0, KeyStatus::kDiskFull, {}, flags));
+    EXPECT_EQ(item.status, flags == 0 ? Status::kUnknownOutcome : Status::kDiskFull);
+  }
 }
 
 TEST_F(CoreTest, RetriesOverloadButNotOtherErrors) {

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "client/core.h"
+#include "client/core/core.h"
 #include "tests/unit/client/server_frames.h"
 
 namespace slotkv::client {

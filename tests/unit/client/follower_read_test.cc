@@ -3,7 +3,7 @@
 #include <deque>
 #include <set>
 
-#include "client/core.h"
+#include "client/core/core.h"
 #include "tests/unit/client/fake_environment.h"
 
 namespace slotkv::client {
@@ -22,8 +22,8 @@ constexpr NodeId kNodeCount = 3;
 std::string GetAddress(NodeId node) { return "n" + std::to_string(node); }
 
 // Each node leads a third of the slots and follows the others. Node 0 leads the key "b".
-std::string EncodeRoutesWithFollowers() {
-  protocol::SlotMap map{.version = 5};
+std::string EncodeRoutesWithFollowers(MapVersion version) {
+  protocol::SlotMap map{.version = version};
   for (NodeId node = 0; node < kNodeCount; ++node) {
     map.nodes[node] = {.incarnation = 1, .client_address = GetAddress(node)};
     protocol::SlotAssignment assignment{.active = {.epoch = 1}};
@@ -43,8 +43,11 @@ class FollowerReadClientTest : public testing::Test {
     RequestFrame frame;
   };
 
-  void StartCore(FollowerReads mode) {
-    core_.emplace(CoreOptions{.seeds = {"n0", "n1", "n2"}, .follower_reads = mode}, environment_);
+  void StartCore(FollowerReads mode, size_t min_auto_fanout = kNodeCount) {
+    core_.emplace(CoreOptions{.seeds = {"n0", "n1", "n2"},
+                              .follower_reads = mode,
+                              .min_auto_fanout = min_auto_fanout},
+                  environment_);
     AdvanceTime({});
     ASSERT_THAT(TakeRequests(), SizeIs(0));
     AdvanceTime({});
@@ -61,10 +64,19 @@ class FollowerReadClientTest : public testing::Test {
         if (frame->header.type == FrameType::kHello) {
           std::string reply = EncodeHelloReply(1);
           if (node != released_node_) reply[offsetof(protocol::FrameHeader, flags)] = 1;
+          if (accepts_timing_) {
+            reply = EncodeFrame(
+                FrameType::kHelloReply,
+                std::string(sizeof(protocol::HelloReply) + sizeof(protocol::HelloExtension), '\0'));
+            reply[offsetof(protocol::FrameHeader, flags)] =
+                kFollowerReadsFlag | protocol::kTimingFlag;
+          }
           environment_.Deliver(GetAddress(node), reply);
         } else if (frame->header.type == FrameType::kGetRoutes) {
           EXPECT_EQ(frame->header.flags, node != released_node_ ? kFollowerReadsFlag : 0);
-          environment_.Deliver(GetAddress(node), EncodeRoutesWithFollowers());
+          ++routes_request_count_;
+          if (node == silent_node_) continue;
+          environment_.Deliver(GetAddress(node), EncodeRoutesWithFollowers(map_version_));
         } else {
           requests.push_back({node, *frame});
         }
@@ -84,8 +96,10 @@ class FollowerReadClientTest : public testing::Test {
 
   void Answer(const Request& request, std::string_view payload, KeyStatus status = KeyStatus::kOk) {
     for (size_t index = 0; index < request.frame.items.size(); ++index) {
-      environment_.Deliver(GetAddress(request.node),
-                           EncodeResult(request.frame.header.tag, index, status, payload));
+      std::string result = EncodeResult(request.frame.header.tag, index, status, payload);
+      result[offsetof(protocol::FrameHeader, flags)] =
+          ready_nodes_.contains(request.node) ? protocol::kFollowerReadyFlag : 0;
+      environment_.Deliver(GetAddress(request.node), result);
     }
     AdvanceTime({});
   }
@@ -101,6 +115,19 @@ class FollowerReadClientTest : public testing::Test {
     return nodes;
   }
 
+  // Reads `key_count` keys, of which the first three have different leaders. Returns the nodes.
+  std::vector<NodeId> ReadBatch(size_t key_count) {
+    std::vector<std::string> keys = {"a", "b", "c"};
+    while (keys.size() < key_count) keys.push_back(std::to_string(keys.size()));
+    keys.resize(key_count);
+    std::vector<NodeId> nodes;
+    for (const Request& request : SubmitGets(keys)) {
+      nodes.push_back(request.node);
+      Answer(request, "value");
+    }
+    return nodes;
+  }
+
   // Repeats a get of "b" until it goes to a follower, and returns that request.
   Request SubmitGetToFollower() {
     for (int count = 0; count < 100; ++count) {
@@ -111,7 +138,12 @@ class FollowerReadClientTest : public testing::Test {
     throw std::runtime_error("100 gets went to the leader");
   }
 
+  std::set<NodeId> ready_nodes_;
   NodeId released_node_ = kNoNode;
+  NodeId silent_node_ = kNoNode;  // It answers no probe.
+  bool accepts_timing_ = false;
+  MapVersion map_version_ = 5;
+  size_t routes_request_count_ = 0;
   std::deque<std::string> strings_;
   std::vector<GetItem> items_;
   CompletionCounter completions_;
@@ -126,6 +158,46 @@ TEST_F(FollowerReadClientTest, OneNodeCoversABatchOfThreeLeaders) {
   EXPECT_EQ(requests[0].frame.header.flags, kFollowerReadsFlag);
   Answer(requests[0], "value");
   EXPECT_EQ(completions_.count, 1);
+}
+
+TEST_F(FollowerReadClientTest, AutoUsesAFollowerOnlyWhileItIsReady) {
+  StartCore(FollowerReads::kAuto);
+  ready_nodes_ = {1};
+  EXPECT_THAT(ReadBatch(3), ElementsAre(0, 1, 2));
+  for (int count = 0; count < 20; ++count) EXPECT_THAT(ReadBatch(3), ElementsAre(1));
+  ready_nodes_ = {};
+  ReadBatch(3);
+  EXPECT_THAT(SubmitGets({"a", "b", "c"}), SizeIs(3));
+  AdvanceTime(HedgePolicy::kMaxDelay);
+  EXPECT_THAT(TakeRequests(), SizeIs(0));
+}
+
+TEST_F(FollowerReadClientTest, AutoSendsSmallAndLargeBatchesToLeaders) {
+  StartCore(FollowerReads::kAuto);
+  ready_nodes_ = {0, 1, 2};
+  ReadBatch(3);
+  EXPECT_THAT(ReadBatch(2), ElementsAre(0, 2));
+  EXPECT_THAT(ReadBatch(60), SizeIs(1));
+  EXPECT_THAT(ReadBatch(61), SizeIs(3));
+}
+
+TEST_F(FollowerReadClientTest, AutoUsesOnlyLeadersInASmallCluster) {
+  StartCore(FollowerReads::kAuto, kNodeCount + 1);
+  ready_nodes_ = {0, 1, 2};
+  for (int count = 0; count < 2; ++count) EXPECT_THAT(ReadBatch(30), SizeIs(3));
+}
+
+TEST_F(FollowerReadClientTest, AutoHedgesToLeadersAndReadyFollowers) {
+  StartCore(FollowerReads::kAuto);
+  ready_nodes_ = {0, 1};
+  ReadBatch(3);
+  const NodeId late_node = SubmitGets({"a", "b", "c"}).at(0).node;
+  AdvanceTime(HedgePolicy::kInitialDelay);
+  const std::vector<Request> hedges = TakeRequests();
+  ASSERT_THAT(hedges, SizeIs(2));
+  EXPECT_EQ(hedges[0].node, 1 - late_node);
+  EXPECT_THAT(hedges[0].frame.items, SizeIs(2));
+  EXPECT_THAT(hedges[1].frame.items, SizeIs(1));
 }
 
 TEST_F(FollowerReadClientTest, OnlyAHotSlotIsSpreadAndOnlyWhileItIsHot) {
@@ -199,6 +271,102 @@ TEST_F(FollowerReadClientTest, NodeWithoutTheFeatureGetsOnlyTheSlotsThatItLeads)
   EXPECT_THAT(ReadRepeatedly("a", 100), ElementsAre(0, 1, 2));
 }
 
+class LeaderBypassTest : public FollowerReadClientTest {
+ protected:
+  void SetUp() override {
+    accepts_timing_ = true;
+    StartCore(FollowerReads::kHotSlots);
+  }
+
+  // Returns the gets that are sent within `duration`.
+  std::vector<Request> RunFor(Duration duration) {
+    std::vector<Request> requests;
+    for (; duration > Duration::zero(); duration -= milliseconds(1)) {
+      AdvanceTime(milliseconds(1));
+      std::ranges::move(TakeRequests(), std::back_inserter(requests));
+    }
+    return requests;
+  }
+
+  void Refuse(const Request& request) {
+    Answer(request, AsBytes(protocol::MovedPayload{5, 0}), KeyStatus::kMoved);
+  }
+
+  static constexpr Duration kSuspicionTime = 3 * LeaderBypass::kCheckInterval;
+};
+
+TEST_F(LeaderBypassTest, SlowLeaderThatAnswersProbesIsNotBypassed) {
+  SubmitGets({"b"});
+  EXPECT_THAT(RunFor(milliseconds(100)), SizeIs(0));
+}
+
+TEST_F(LeaderBypassTest, LeaderWithABacklogIsProbedOncePerSeveralCalls) {
+  routes_request_count_ = 0;
+  for (uint64_t index = 0; index < 2 * LeaderBypass::kCallsPerProbe; ++index) {
+    const Request request = SubmitGets({"b"}).at(0);
+    ASSERT_THAT(RunFor(2 * LeaderBypass::kCheckInterval), SizeIs(0));
+    Answer(request, "value");
+  }
+  EXPECT_EQ(routes_request_count_, 2);
+}
+
+TEST_F(LeaderBypassTest, LeaderThatAnsweredAProbeIsBypassedAfterTheProbeInterval) {
+  const Request request = SubmitGets({"b"}).at(0);
+  RunFor(kSuspicionTime);
+  Answer(request, "value");
+  RunFor(LeaderBypass::kProbeInterval);
+  silent_node_ = 0;
+  SubmitGets({"b"});
+  EXPECT_THAT(RunFor(kSuspicionTime), SizeIs(1));
+}
+
+TEST_F(LeaderBypassTest, GetsAlsoGoToAFollowerUntilTheSilentLeaderReplies) {
+  silent_node_ = 0;
+  const Request first = SubmitGets({"b"}).at(0);
+  const std::vector<Request> bypasses = RunFor(kSuspicionTime);
+  ASSERT_THAT(bypasses, SizeIs(1));
+  EXPECT_EQ(bypasses[0].node, 1);
+  EXPECT_EQ(bypasses[0].frame.header.flags, protocol::kLeaderlessFlag | protocol::kTimingFlag);
+  Answer(bypasses[0], "value");
+  EXPECT_EQ(completions_.count, 1);
+  EXPECT_THAT(SubmitGets({"b"}), SizeIs(2));
+  core_->CancelBatch(completions_);
+  Answer(first, "late");
+  EXPECT_THAT(SubmitGets({"b"}), SizeIs(1));
+}
+
+TEST_F(LeaderBypassTest, RefusedGetTriesTheOtherFollowerAndNotTheLeaderAgain) {
+  silent_node_ = 0;
+  const Request first = SubmitGets({"b"}).at(0);
+  Refuse(RunFor(kSuspicionTime).at(0));
+  const std::vector<Request> retries = RunFor(LeaderBypass::kRetryPeriod);
+  ASSERT_THAT(retries, SizeIs(1));
+  EXPECT_EQ(retries[0].node, 2);
+  Refuse(retries[0]);
+  EXPECT_THAT(RunFor(LeaderBypass::kRetryPeriod), SizeIs(0));
+  Answer(first, "value");
+  EXPECT_EQ(completions_.count, 1);
+}
+
+TEST_F(LeaderBypassTest, NewRoutingTablesSendNoGetToTheLeaderTwice) {
+  silent_node_ = 0;
+  SubmitGets({"b"});
+  RunFor(Core::kStallTime);
+  ++map_version_;
+  const std::vector<Request> requests = RunFor(seconds(1));
+  ASSERT_THAT(requests, SizeIs(1));
+  EXPECT_EQ(requests[0].node, 1);
+}
+
+TEST_F(LeaderBypassTest, GetFollowsARedirectToTheSuccessorWithoutANewRoutingTable) {
+  silent_node_ = 0;
+  SubmitGets({"b"});
+  Answer(RunFor(kSuspicionTime).at(0), AsBytes(protocol::MovedPayload{6, 2}), KeyStatus::kMoved);
+  const std::vector<Request> retries = TakeRequests();
+  ASSERT_THAT(retries, SizeIs(1));
+  EXPECT_EQ(retries[0].node, 2);
+}
+
 TEST_F(FollowerReadClientTest, GetReachesTheLeaderWhenNoHedgeIsAllowed) {
   StartCore(FollowerReads::kAllSlots);
   for (int count = 0; count < 200; ++count) {  // Hedges in vain use up the credit.
@@ -225,6 +393,18 @@ TEST(NodeCoverTest, TakesRequiredNodesAndThenThoseWithTheMostItems) {
   for (uint64_t random = 0; random < 8; ++random) {
     cover.ChooseNodes(items, 8, random, choices);
     EXPECT_THAT(choices, ElementsAre(1, 1, 2, 2, 2));
+  }
+}
+
+TEST(NodeCoverTest, PrefersDominantNodesToTheNodeWithTheMostItems) {
+  // Node 0 has the most items, but nodes 1 to 3 are needed for the others, and cover its items too.
+  const std::vector<NodeCover::Candidates> items = {{0, 1, 4}, {0, 2, 5},  {0, 3, 6},
+                                                    {1, 7, 8}, {2, 9, 10}, {3, 11, 12}};
+  NodeCover cover;
+  std::vector<uint8_t> choices;
+  for (uint64_t random = 0; random < 13; ++random) {
+    cover.ChooseNodes(items, 13, random, choices);
+    EXPECT_THAT(choices, ElementsAre(1, 1, 1, 0, 0, 0));
   }
 }
 

@@ -1,4 +1,4 @@
-#include "client/reloading_tls_context.h"
+#include "client/core/reloading_tls_context.h"
 
 #include "tests/unit/tls/test_certificates.h"
 #include "tls/handshake.h"

@@ -1,4 +1,4 @@
-#include "client/scan_codec.h"
+#include "client/core/scan_codec.h"
 
 #include <gtest/gtest.h>
 

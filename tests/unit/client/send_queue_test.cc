@@ -1,4 +1,4 @@
-#include "client/send_queue.h"
+#include "client/core/send_queue.h"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>

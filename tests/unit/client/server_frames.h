@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "protocol/batch_format.h"
+#include "protocol/batch_request.h"
 #include "protocol/routing_table.h"
 #include "protocol/scan_format.h"
 
@@ -23,6 +23,7 @@ struct RequestFrame {
   protocol::FrameHeader header;
   std::string body;
   std::vector<RequestItem> items;
+  protocol::RequestTiming timing;
 };
 
 // Removes the first frame from `input`, if it is complete.
@@ -32,7 +33,9 @@ inline std::optional<RequestFrame> TakeRequestFrame(std::string& input) {
   frame.body = input_reader.ReadBytes(frame.header.body_size);
   if (!input_reader.IsValid()) return std::nullopt;
   input.erase(0, sizeof(frame.header) + frame.body.size());
+  if (frame.header.type == protocol::FrameType::kHello) return frame;
   ByteReader reader(frame.body);
+  frame.timing = protocol::ReadRequestTiming(frame.header, reader);
   for (uint32_t index = 0; index < frame.header.item_count; ++index) {
     RequestItem& item = frame.items.emplace_back();
     if (frame.header.type == protocol::FrameType::kGet) {
@@ -90,8 +93,8 @@ inline std::string EncodeRoutes(MapVersion version, const std::vector<std::strin
 
 // Returns a frame with the result of one item.
 inline std::string EncodeResult(uint32_t tag, size_t item_index, protocol::KeyStatus status,
-                                std::string_view payload = {}) {
-  const protocol::ResultHeader header{static_cast<uint16_t>(item_index), status, 0,
+                                std::string_view payload = {}, uint8_t flags = 0) {
+  const protocol::ResultHeader header{static_cast<uint16_t>(item_index), status, flags,
                                       static_cast<uint32_t>(payload.size())};
   return EncodeFrame(protocol::FrameType::kResults, std::string(AsBytes(header)).append(payload),
                      tag, 1);

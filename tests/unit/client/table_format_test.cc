@@ -1,4 +1,4 @@
-#include "client/table_format.h"
+#include "client/table/table_format.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "control/admin_commands.h"
+#include "control/admin/admin_commands.h"
 
 #include <gmock/gmock.h>
 
@@ -74,6 +74,25 @@ TEST_F(AdminCommandsTest, ForceRecoverListsAReconfigurationOnlyIfAVoterIsLost) {
   map_.nodes[0].incarnation = 50;
   EXPECT_EQ(Execute("force-recover", R"({"confirm": true})")->at("slot_count"), kSlotCount);
   EXPECT_EQ(map_.GetAssignment(0).recovery_sources, NodeList({0, 1, 2}));
+}
+
+TEST_F(AdminCommandsTest, ForceRecoverDropsALostSourceOfHealthyVoters) {
+  protocol::SlotAssignment& assignment = map_.ranges[0].assignment;
+  assignment.pending = CreateConfiguration(20, {0, 1, 3});
+  assignment.target = {0, 1, 3};
+  assignment.recovery_sources = {1, 3};
+  map_.nodes[3].state = NodeState::kDown;
+  ASSERT_EQ(Execute("force-recover", R"({"confirm": true})").status(), absl::OkStatus());
+  EXPECT_EQ(map_.GetAssignment(0).recovery_sources, NodeList({0, 1, 2}));
+  EXPECT_EQ(map_.GetAssignment(0).pending, CreateConfiguration(map_.version, {0, 1, 2}));
+}
+
+TEST_F(AdminCommandsTest, MoveSlotsRefusesToViolateTheRackRule) {
+  for (NodeId node = 0; node < 5; ++node) AddNode(map_, node, /*rack_count=*/3);
+  EXPECT_THAT(
+      Execute("move-slots", R"({"first": 0, "last": 5, "to": 3, "from": 1})").status().ToString(),
+      HasSubstr("too many replicas in rack \"rack0\""));
+  EXPECT_TRUE(Execute("move-slots", R"({"first": 0, "last": 5, "to": 3})").ok());
 }
 
 TEST_F(AdminCommandsTest, ForceRecoverNeedsTwoLiveNodes) {

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "control/bootstrap.h"
-#include "control/cluster_status.h"
-#include "control/map_merge.h"
+#include "control/admin/cluster_status.h"
+#include "control/metadata/bootstrap.h"
+#include "control/metadata/map_merge.h"
 #include "protocol/slot_map_codec.h"
 
 namespace slotkv::control {
@@ -29,7 +29,8 @@ bool IsMapStored(simulation::Disk& disk, const SlotMap& map) {
 }  // namespace
 
 AgentProcess::AgentProcess(simulation::Machine& machine, simulation::SimulatedEtcd& etcd,
-                           NodeId node, Duration repair_delay)
+                           NodeId node, Duration repair_delay,
+                           const std::string& advertised_address)
     : process(machine.StartProcess()),
       leases(GetTime()),
       store(etcd.CreateClient(*process)),
@@ -39,10 +40,12 @@ AgentProcess::AgentProcess(simulation::Machine& machine, simulation::SimulatedEt
   network = io::PeerNetwork::Create({.node = node, .listen_address = address},
                                     process->GetControlLoop(), process->GetServingLoops())
                 .value();
-  agent =
-      Agent::Create({.node = node, .info = {.peer_address = address}, .repair_delay = repair_delay},
-                    {process->GetControlLoop(), process->GetFileSystem(),
-                     network->GetTransport(kControlLoop), *store, leases, *this});
+  agent = Agent::Create(
+      {.node = node,
+       .info = {.peer_address = advertised_address.empty() ? address : advertised_address},
+       .repair_delay = repair_delay},
+      {process->GetControlLoop(), process->GetFileSystem(), network->GetTransport(kControlLoop),
+       *store, leases, *this});
   agent->Start();
 }
 
@@ -64,7 +67,8 @@ void AgentProcess::ApplyMap() {
   std::vector<SlotReport> reports;
   for (const auto& [first, last, assignment] : map->ranges) {
     const protocol::Configuration& latest = assignment.GetLatestConfiguration();
-    if (latest.GetLeader() != self) continue;
+    if (latest.GetLeader() != self || !std::ranges::all_of(latest.voters, can_replicate_to))
+      continue;
     for (SlotId slot = first; slot <= last; ++slot) {
       if (assignment.pending) {
         reports.push_back({SlotReport::Type::kActivate, slot, latest.epoch, self});

@@ -2,10 +2,11 @@
 // it requests the activation of every configuration that it leads and reports every learner ready.
 #pragma once
 
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "control/agent.h"
-#include "control/map_store.h"
+#include "control/metadata/map_store.h"
 #include "tests/simulation/metadata/simulated_etcd.h"
 
 namespace slotkv::control {
@@ -13,12 +14,13 @@ namespace slotkv::control {
 class AgentProcess final : public AgentHost {
  public:
   AgentProcess(simulation::Machine& machine, simulation::SimulatedEtcd& etcd, NodeId node,
-               Duration repair_delay);
+               Duration repair_delay, const std::string& advertised_address = "");
   ~AgentProcess() override { process->Crash(); }
 
   void OnRegistered(const std::string& cluster_id, Incarnation incarnation) override;
   void PublishMap(MapPointer published_map) override;
   bool IsHealthy() const override { return is_healthy; }
+  protocol::HealthReport BuildHealthReport() const override { return health; }
   void OnFatalError(const absl::Status& status) override { fatal_error = status; }
 
   Instant GetTime() const { return process->GetControlLoop().GetTime(); }
@@ -32,7 +34,9 @@ class AgentProcess final : public AgentHost {
   MapPointer map;
   absl::Status fatal_error;
   bool is_healthy = true;
+  protocol::HealthReport health;
   bool applies_maps = true;
+  std::function<bool(Member)> can_replicate_to = [](Member) { return true; };
 
  private:
   void ApplyMap();

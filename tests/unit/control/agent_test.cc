@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/instrumentation.h"
-#include "control/bootstrap.h"
+#include "control/metadata/bootstrap.h"
 #include "tests/unit/control/agent_cluster.h"
 
 namespace slotkv::control {
@@ -101,6 +101,21 @@ TEST_F(AgentTest, SupportCountsOnlyOnceItsMapVersionIsApplied) {
   EXPECT_LT(GetSupportAge(0, 2), 300ms);
 }
 
+TEST_F(AgentTest, LeaseContinuesWhileTheCoresTrailTheNewestMap) {
+  AgentProcess& process = cluster_.GetProcess(0);
+  process.applies_maps = false;
+  for (int step = 0; step < 5; ++step) {
+    const MapVersion version = process.map->version;
+    const Instant change_time = process.GetTime();
+    RestartNode(2);
+    world_.RunFor(2 * kHeartbeatInterval);
+    ASSERT_GT(process.map->version, version);
+    process.agent->OnMapApplied(version);
+    ASSERT_GT(process.leases.GetReceivedSupportTime(1), change_time - 3 * kHeartbeatInterval);
+    ASSERT_GE(GetSupportAge(0, 1), 2 * kHeartbeatInterval);  // Later answers have newer versions.
+  }
+}
+
 TEST_F(AgentTest, CatchesSupportBeforeItsMapVersionIsApplied) {
   const instrumentation::ScopedPlantedBug bug("support_before_map_applied");
   cluster_.GetProcess(0).applies_maps = false;
@@ -153,20 +168,14 @@ TEST_F(AgentTest, NodeWithoutEtcdGetsMapsFromItsPeers) {
   EXPECT_LE(cluster_.etcd.GetContents().size(), 66);
 }
 
-TEST_F(AgentTest, SecondProcessOfANodeSupersedesTheFirst) {
-  AgentProcess second(world_.AddMachine("second"), cluster_.etcd, 1, 5min);
-  world_.RunFor(2s);
-  EXPECT_THAT(cluster_.GetProcess(1).fatal_error.ToString(), HasSubstr("another process"));
-  EXPECT_TRUE(cluster_.ReadMap().IsLive(second.self));
-}
-
+// The processes advertise an address at which none of them answers, so each may supersede another.
 TEST_F(AgentTest, UnknownOutcomesNeverShareAnIncarnation) {
   cluster_.etcd.GetConditions() = {.reply_loss_probability = 0.4,
                                    .late_execution_probability = 0.3};
   std::vector<std::unique_ptr<AgentProcess>> processes(20);
   for (size_t index = 0; index < processes.size(); ++index) {
     processes[index] = std::make_unique<AgentProcess>(
-        world_.AddMachine(fmt::format("duplicate{}", index)), cluster_.etcd, 3, 5min);
+        world_.AddMachine(fmt::format("duplicate{}", index)), cluster_.etcd, 3, 5min, "node0:7002");
   }
   world_.RunFor(120s);
   std::set<Incarnation> incarnations;
@@ -315,6 +324,28 @@ TEST_F(AgentTest, PeersAdmitALowerIncarnationIfTheHigherRegistrationWasLost) {
   EXPECT_TRUE(cluster_.WaitUntilSettled());
   world_.RunFor(5s);
   EXPECT_TRUE(cluster_.ListDownNodes().empty());
+}
+
+TEST(SaturatedClusterTest, MarksOnlyDeadNodesDown) {
+  constexpr NodeId kNodeCount = 12;
+  AgentCluster cluster(kNodeCount);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  // The nodes take turns, so that each runs for half of every `period`.
+  const auto starve_nodes = [&](Duration period, int period_count) {
+    for (int step = 0; step < period_count * kNodeCount; ++step) {
+      cluster.GetProcess(step % kNodeCount).process->Pause();
+      cluster.GetProcess((step + kNodeCount / 2) % kNodeCount).process->Resume();
+      cluster.world.RunFor(period / kNodeCount);
+    }
+  };
+  const MapVersion version = cluster.ReadMap().version;
+  starve_nodes(300ms, 5);
+  starve_nodes(900ms, 20);
+  EXPECT_EQ(cluster.ReadMap().version, version);
+
+  for (NodeId node = 0; node < kNodeCount; ++node) cluster.GetProcess(node).process->Resume();
+  cluster.KillNode(cluster.ReadMap().controller.node);
+  EXPECT_TRUE(cluster.WaitForMap([&](auto&) { return cluster.ListDownNodes().size() == 1; }, 3s));
 }
 
 TEST(LargeClusterTest, StartsFailsOverAndIdlesAtBoundedCost) {

@@ -1,10 +1,10 @@
 // The controller's responses to load, to a lack of space and to a fragmented map.
 #include <gmock/gmock.h>
 
-#include "control/leader_balancer.h"
-#include "control/placement.h"
-#include "control/range_merger.h"
-#include "control/space_balancer.h"
+#include "control/placement/leader_balancer.h"
+#include "control/placement/placement.h"
+#include "control/placement/range_merger.h"
+#include "control/placement/space_balancer.h"
 #include "tests/unit/control/agent_cluster.h"
 #include "tests/unit/control/test_maps.h"
 
@@ -185,7 +185,11 @@ TEST_F(SpaceBalancerTest, LearnerIsReplacedUntilNoNodeHasRoom) {
   nodes_short_of_space_ = {3};
   EXPECT_THAT(RefuseReplica(2, 1s), testing::ElementsAre(0, 1, 2));
   EXPECT_THAT(RefuseReplica(2, 1s), testing::ElementsAre(0, 1, 4));
-  EXPECT_THAT(RefuseReplica(4), testing::ElementsAre(0, 1, 4));
+  EXPECT_THAT(RefuseReplica(4), testing::ElementsAre(0, 1, 3));
+  EXPECT_THAT(balancer_.CountUnplacedReplicas(map_, now_), testing::IsEmpty());
+  EXPECT_THAT(RefuseReplica(3, 3s), testing::ElementsAre(0, 1, 3));
+  EXPECT_THAT(balancer_.CountUnplacedReplicas(map_, now_),
+              testing::ElementsAre(testing::Pair(3, 1)));
   EXPECT_THAT(map_.GetAssignment(8).target, testing::ElementsAre(0, 1, 2));
 }
 
@@ -200,6 +204,22 @@ TEST_F(SpaceBalancerTest, MigrationToAFullNodeIsUndone) {
   assignment_.target = {0, 1, 3};
   EXPECT_THAT(RefuseReplica(3), testing::ElementsAre(0, 1, 2));
   EXPECT_EQ(map_.ranges.size(), 3);
+}
+
+TEST_F(SpaceBalancerTest, RepeatedMigrationIsNotUndoneByAnEarlierRefusal) {
+  assignment_.target = {0, 1, 3};
+  const SlotMap migrating_map = map_;
+  RefuseReplica(3);
+  balancer_.ListRefusingNodes(map_, now_);
+  map_ = migrating_map;
+  EXPECT_THAT(RefuseReplica(3, 1s), testing::ElementsAre(0, 1, 3));
+}
+
+TEST_F(SpaceBalancerTest, DrainingVoterKeepsAReplicaThatFitsNowhere) {
+  map_.nodes[2].is_draining = true;
+  assignment_.target = {0, 1, 3};
+  EXPECT_THAT(RefuseReplica(3), testing::ElementsAre(0, 1, 4));
+  EXPECT_THAT(RefuseReplica(4), testing::ElementsAre(0, 1, 2));
 }
 
 TEST_F(SpaceBalancerTest, ActiveVoterKeepsItsReplica) {

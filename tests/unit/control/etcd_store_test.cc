@@ -1,5 +1,5 @@
 // The etcd client against scripted HTTP servers. The process tests run it against etcd itself.
-#include "control/etcd_store.h"
+#include "control/metadata/etcd_store.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>

@@ -205,6 +205,138 @@ TEST_P(FailoverTest, SettlesAfterRandomFaults) {
   EXPECT_THAT(cluster_.ListDownNodes(), IsEmpty());
 }
 
+// The first third of the nodes loses the others, except for any bridge node, which reaches all.
+TEST_P(FailoverTest, EverySlotHasConnectedVotersWithinFourSecondsOfAPartition) {
+  for (NodeId node = 0; node < node_count_; ++node) {
+    cluster_.GetProcess(node).can_replicate_to = [this, node](Member voter) {
+      return network_.IsReachable(cluster_.GetMachine(node), cluster_.GetMachine(voter.node));
+    };
+  }
+  for (const NodeId bridge : {kNoNode, other_}) {
+    const auto is_cut = [&](NodeId first, NodeId second) {
+      const NodeId side_size = (node_count_ + 2) / 3;
+      return first != bridge && second != bridge && (first < side_size) != (second < side_size);
+    };
+    for (NodeId first = 0; first < node_count_; ++first) {
+      for (NodeId second = 0; second < first; ++second) {
+        if (!is_cut(first, second)) continue;
+        network_.Partition(cluster_.GetMachine(first), cluster_.GetMachine(second));
+      }
+    }
+    cluster_.world.RunFor(4s);
+    for (const protocol::SlotRange& range : cluster_.ReadMap().ranges) {
+      if (range.assignment.target.empty()) continue;
+      const protocol::Configuration& active = range.assignment.active;
+      const auto reaches_leader = [&](Member voter) {
+        return !is_cut(voter.node, active.GetLeader().node);
+      };
+      EXPECT_FALSE(range.assignment.pending) << range.first;
+      EXPECT_GE(std::ranges::count_if(active.voters, reaches_leader), 2) << range.first;
+    }
+    ExpectStableMap();
+    network_.HealAll();
+    ASSERT_TRUE(cluster_.WaitUntilSettled());
+  }
+}
+
+TEST_P(FailoverTest, NodeWithAnIntermittentLinkStaysDown) {
+  for (int gap_count = 0; gap_count < 20; ++gap_count) {
+    cluster_.GetProcess(other_).is_healthy = false;
+    cluster_.world.RunFor(gap_count == 4 ? 1s : 330ms);
+    cluster_.GetProcess(other_).is_healthy = true;
+    cluster_.world.RunFor(700ms);
+    if (gap_count >= 4) {
+      ASSERT_THAT(cluster_.ListDownNodes(), ElementsAre(other_)) << gap_count;
+    }
+  }
+  EXPECT_TRUE(cluster_.WaitUntilSettled());
+}
+
+class PartitionedPairTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(cluster_.WaitUntilSettled()); }
+
+  void PartitionPairFrom(std::initializer_list<NodeId> nodes) {
+    for (const NodeId node : nodes) {
+      for (const NodeId voter : kPair) {
+        cluster_.world.GetNetwork().Partition(cluster_.GetMachine(node),
+                                              cluster_.GetMachine(voter));
+      }
+    }
+    cluster_.world.RunFor(5s);
+    ASSERT_THAT(cluster_.ListDownNodes(), testing::ElementsAreArray(kPair));
+  }
+
+  void ExpectRecoveryOnlyAfterPairStops() {
+    const nlohmann::json request = {{"command", "force-recover"}, {"confirm", true}};
+    const MapVersion version = cluster_.ReadMap().version;
+    EXPECT_THAT(cluster_.ExecuteAdmin(0, request).status().ToString(),
+                testing::HasSubstr("nodes 3, 4 are not up but still running"));
+    EXPECT_EQ(cluster_.ReadMap().version, version);
+
+    for (const NodeId node : kPair) cluster_.KillNode(node);
+    cluster_.world.RunFor(1s);
+    const absl::StatusOr<nlohmann::json> reply = cluster_.ExecuteAdmin(0, request);
+    ASSERT_EQ(reply.status(), absl::OkStatus());
+    EXPECT_GT(reply->at("slot_count"), 0);
+  }
+
+  static constexpr std::array<NodeId, 2> kPair = {3, 4};
+  AgentCluster cluster_{5};
+};
+
+TEST_F(PartitionedPairTest, ForcedRecoveryIsRefusedWhileThePairReachesEtcd) {
+  PartitionPairFrom({0, 1, 2});
+  ExpectRecoveryOnlyAfterPairStops();
+}
+
+TEST_F(PartitionedPairTest, ForcedRecoveryIsRefusedWhileABridgeNodeHearsThePair) {
+  for (const NodeId node : kPair) cluster_.etcd.Partition(cluster_.GetMachine(node));
+  PartitionPairFrom({0, 1});
+  ExpectRecoveryOnlyAfterPairStops();
+}
+
+TEST_F(PartitionedPairTest, OldLeaderRecoversItsSlotIfThePairDiesBeforeItsActivation) {
+  cluster_.repair_delay = 10s;
+  for (NodeId node = 0; node < 5; ++node) {
+    cluster_.StartNode(node);
+    ASSERT_TRUE(cluster_.WaitUntilSettled());
+  }
+  for (const NodeId node : kPair) {
+    cluster_.GetProcess(node).can_replicate_to = [](Member) { return false; };
+  }
+  // One node of the pair may be marked down first. No leader can then activate with the other.
+  for (const NodeId node : {0, 1, 2}) {
+    cluster_.GetProcess(node).can_replicate_to = [](Member member) {
+      return std::ranges::count(kPair, member.node) == 0;
+    };
+  }
+  PartitionPairFrom({0, 1, 2});
+  const auto has_pending_slot_with_live_leader = [](const protocol::SlotMap& map) {
+    return std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
+      return range.assignment.pending && map.IsLive(range.assignment.active.GetLeader());
+    });
+  };
+  ASSERT_TRUE(has_pending_slot_with_live_leader(cluster_.ReadMap()));
+
+  for (const NodeId node : kPair) cluster_.KillNode(node);
+  EXPECT_TRUE(cluster_.WaitForMap(std::not_fn(has_pending_slot_with_live_leader), 10s));
+}
+
+TEST(RejoinTest, NodesRejoinAfterTheLastPeerOfTheOnlyOtherLiveNodeHasDied) {
+  AgentCluster cluster(4);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartNode(4);  // It has no slot, so its only peers are its neighbors.
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  for (const NodeId node : {1, 2, 3}) cluster.GetProcess(node).process->Pause();
+  cluster.world.RunFor(8s);
+  ASSERT_THAT(cluster.ListDownNodes(), ElementsAre(1, 2, 3));
+  cluster.KillNode(0);
+  for (const NodeId node : {1, 2, 3}) cluster.GetProcess(node).process->Resume();
+  cluster.world.RunFor(8s);
+  EXPECT_THAT(cluster.ListDownNodes(), ElementsAre(0));
+}
+
 INSTANTIATE_TEST_SUITE_P(Clusters, FailoverTest,
                          testing::Combine(testing::Values(3, 5, 12), testing::Range(1, 4)));
 

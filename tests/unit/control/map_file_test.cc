@@ -1,4 +1,4 @@
-#include "control/map_file.h"
+#include "control/metadata/map_file.h"
 
 #include <gtest/gtest.h>
 
@@ -48,6 +48,16 @@ TEST_F(MapFileTest, TornWriteLeavesThePreviousMap) {
       StartSave(map_.version + 1);
       ASSERT_GE(RestartAndLoad(), saved_version);
     }
+  }
+}
+
+TEST_F(MapFileTest, SavesOnAFullFileSystem) {
+  EXPECT_EQ(RestartAndLoad(), 0);
+  machine_.GetDisk().GetConditions().capacity_bytes = machine_.GetDisk().GetAllocatedBytes();
+  for (const MapVersion version : {100, 101}) {
+    StartSave(version);
+    world_.RunFor(1s);
+    EXPECT_EQ(RestartAndLoad(), version);
   }
 }
 

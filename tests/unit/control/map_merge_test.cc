@@ -1,7 +1,9 @@
-#include "control/map_merge.h"
+#include "control/metadata/map_merge.h"
 
 #include <gtest/gtest.h>
 
+#include "control/placement/slot_rules.h"
+#include "protocol/slot_map_codec.h"
 #include "tests/unit/control/test_maps.h"
 
 namespace slotkv::control {
@@ -23,6 +25,39 @@ TEST(MapMergeTest, ForkWithAHigherVersionDoesNotUndoAnActivation) {
   EXPECT_TRUE(CoversMap(merged, original) && CoversMap(merged, fork));
   EXPECT_TRUE(merged.ranges == original.ranges);
   EXPECT_EQ(merged.nodes.at(2).incarnation, 105);
+}
+
+TEST(MapMergeTest, EpochOfTwoConfigurationsIsReplacedByARecoveryFromTheActiveOne) {
+  SlotMap left = CreateActiveMap(3);
+  SlotMap right = left;
+  left.version = 102;
+  left.ranges[0].assignment.active = CreateConfiguration(101, {0, 1});
+  right.version = 101;
+  right.ranges[0].assignment.pending = CreateConfiguration(101, {2, 0});
+  EXPECT_FALSE(CoversMap(left, right));
+
+  SlotMap merged = MergeMaps(right, left);
+  EXPECT_TRUE(CoversMap(merged, left) && CoversMap(merged, right));
+  EXPECT_EQ(protocol::DecodeSlotMap(protocol::EncodeSlotMap(merged)).status(), absl::OkStatus());
+  ++merged.version;
+  const protocol::SlotAssignment next = ReconcileSlot(merged, merged.GetAssignment(0), {}).value();
+  EXPECT_TRUE(next.IsRecoveryForced());
+  EXPECT_EQ(next.recovery_sources, (protocol::NodeList{0, 1}));
+  EXPECT_TRUE(next.pending == CreateConfiguration(merged.version, {0, 1}));
+}
+
+TEST(MapMergeTest, RecoveryFromAReusedActiveEpochIncludesThePendingVoters) {
+  SlotMap left = CreateActiveMap(4);
+  left.version = 103;
+  SlotMap right = left;
+  left.ranges[0].assignment.active = CreateConfiguration(101, {0, 1});
+  left.ranges[0].assignment.pending = CreateConfiguration(103, {0, 3});
+  right.ranges[0].assignment.active = CreateConfiguration(101, {2, 1});
+  right.ranges[0].assignment.pending = CreateConfiguration(102, {2, 0});
+
+  const SlotMap merged = MergeMaps(left, right);
+  EXPECT_TRUE(CoversMap(merged, left) && CoversMap(merged, right));
+  EXPECT_EQ(merged.GetAssignment(0).recovery_sources, (protocol::NodeList{0, 1, 3}));
 }
 
 TEST(MapMergeTest, IncarnationThatWasRegisteredTwiceIsSuperseded) {

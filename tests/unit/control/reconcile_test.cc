@@ -1,8 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "base/instrumentation.h"
-#include "control/reconciler.h"
-#include "control/slot_rules.h"
+#include "control/placement/rack_rule.h"
+#include "control/placement/reconciler.h"
+#include "control/placement/slot_rules.h"
 #include "protocol/feature_level.h"
 #include "tests/unit/control/test_maps.h"
 
@@ -153,12 +154,6 @@ TEST(SlotRulesTest, RestoreMakesSourcesOfThePendingFollowersThatAreWitnesses) {
   assignment.pending = CreateConfiguration(20, {0, 3, 4});
   const std::vector<NodeId> witnesses = {0, 1, 2, 3};
   AddPendingFollowersAsSources(map, witnesses);
-  EXPECT_EQ(assignment.recovery_sources, NodeList{}) << "the nodes are of release 0.1.0";
-
-  for (auto& [node, info] : map.nodes) {
-    info.registration_token = protocol::MakeRegistrationToken(protocol::kOwnFeatureLevel, node);
-  }
-  AddPendingFollowersAsSources(map, witnesses);
   EXPECT_EQ(assignment.recovery_sources, NodeList{3});
   EXPECT_FALSE(ReconcileSlot(map, assignment, {}).has_value()) << "a source need not lead";
 
@@ -228,13 +223,14 @@ TEST_F(ReconcilerTest, RemembersLaggingVotersAcrossPendingConfigurations) {
   EXPECT_TRUE(GetFirstAssignment().pending->HasNode(1));
 }
 
-TEST_F(ReconcilerTest, PromotesTheLearnersOfARangeTogether) {
+TEST_F(ReconcilerTest, PromotesTheLearnersOfARangeInWholeBatches) {
   GetFirstAssignment().active = CreateConfiguration(10, {0, 1});
   for (SlotId slot = 0; slot < kSlotCount; slot += 2) Report(kLearnerReady, slot, 10, 2);
   EXPECT_EQ(Reconcile(), now_ + kMaxPromotionDelay);
   for (SlotId slot = 1; slot < kSlotCount; slot += 2) Report(kLearnerReady, slot, 10, 2);
   Reconcile();
-  EXPECT_EQ(map_.ranges.size(), 1);
+  EXPECT_EQ(map_.ranges.size(), 2);
+  EXPECT_EQ(map_.ranges[0].GetSlotCount(), kPlannedChangeBatchSize);
   EXPECT_TRUE(GetFirstAssignment().GetLatestConfiguration().HasNode(2));
 }
 
@@ -260,6 +256,21 @@ TEST_F(ReconcilerTest, PromotesScatteredSlotsOnlyAfterTheLongerDelay) {
   EXPECT_TRUE(map_.GetAssignment(1).pending);
   reconcile_after(kMaxScatteredPromotionDelay - kMaxPromotionDelay);
   EXPECT_TRUE(map_.GetAssignment(5).pending && !map_.GetAssignment(4).pending);
+}
+
+TEST_F(ReconcilerTest, DelaysScatteredSlotsInProportionToTheirGaps) {
+  GetFirstAssignment().active = CreateConfiguration(10, {0, 1});
+  const auto count_ranges_after = [&](Duration delay) {
+    now_ += delay;
+    for (size_t slot = 1; slot < 2 * kGapsPerScatteredDelay; slot += 2) {
+      Report(kLearnerReady, slot, 10, 2);
+    }
+    Reconcile();
+    return map_.ranges.size();
+  };
+  EXPECT_EQ(count_ranges_after(0s), 1);
+  EXPECT_EQ(count_ranges_after(kMaxScatteredPromotionDelay), 1);
+  EXPECT_EQ(count_ranges_after(kMaxScatteredPromotionDelay), 2 * kGapsPerScatteredDelay + 1);
 }
 
 TEST_F(ReconcilerTest, ReadySuccessorReplacesALeavingLeaderInOneStep) {
@@ -291,6 +302,71 @@ TEST_F(ReconcilerTest, PacesLeaderTransfers) {
   for (SlotId slot = 0; slot < kSlotCount; ++slot) Report(kSuccessorReady, slot, 10, 2);
   Reconcile();
   EXPECT_TRUE(map_.GetAssignment(kLeaderTransferBatchSize).pending);
+}
+
+TEST_F(ReconcilerTest, ReturnedNodeGetsBackTheReplicasThatAreNotRebuiltYet) {
+  map_.nodes[2].state = NodeState::kDown;
+  GetFirstAssignment().active = CreateConfiguration(10, {0, 1});
+  Reconcile();
+  now_ += 60s;
+  Reconcile();
+  ASSERT_GT(map_.ranges.size(), 1);
+  GetFirstAssignment().active = CreateConfiguration(20, {0, 1, 3});
+  map_.nodes[2].state = NodeState::kUp;
+  Reconcile();
+  EXPECT_TRUE(std::ranges::is_permutation(map_.GetAssignment(0).target, NodeList{0, 1, 3}));
+  EXPECT_TRUE(
+      std::ranges::is_permutation(map_.GetAssignment(kSlotCount - 1).target, NodeList{0, 1, 2}));
+}
+
+TEST_F(ReconcilerTest, RestoresTheRackRuleOnceTheRackHasANodeWithRoom) {
+  for (NodeId node = 0; node < 4; ++node) AddNode(map_, node, /*rack_count=*/3);
+  GetFirstAssignment() = {.active = CreateConfiguration(10, {0, 1, 3}), .target = {0, 1, 3}};
+  map_.nodes[2].state = NodeState::kDown;
+  Reconcile();
+  EXPECT_TRUE(RackRule(map_).IsViolatedBy(GetFirstAssignment().target));
+  map_.nodes[2].state = NodeState::kUp;
+  reconciler_.Reconcile(map_, now_, /*full_nodes=*/{2});
+  EXPECT_EQ(GetFirstAssignment().target, NodeList({0, 1, 3}));
+  Reconcile();
+  for (const protocol::SlotRange& range : map_.ranges) {
+    EXPECT_FALSE(RackRule(map_).IsViolatedBy(range.assignment.target));
+  }
+}
+
+TEST_F(ReconcilerTest, DividesTheSlotsOfALostLeaderAmongItsFollowers) {
+  map_ = CreateActiveMap(3);
+  map_.nodes[0].state = NodeState::kDown;
+  Reconcile();
+  std::array<size_t, 3> led_slot_counts{};
+  for (const protocol::SlotRange& range : map_.ranges) {
+    led_slot_counts[range.assignment.GetLatestConfiguration().GetLeader().node] +=
+        range.GetSlotCount();
+  }
+  EXPECT_EQ(led_slot_counts[1], kSlotCount / 2);
+  EXPECT_EQ(led_slot_counts[2], kSlotCount / 2);
+}
+
+TEST_F(ReconcilerTest, HandsOverTheSlotsOfAStoppingNodeInBatchesUnlessItFails) {
+  const auto count_pending_slots = [this] {
+    size_t slot_count = 0;
+    for (const protocol::SlotRange& range : map_.ranges) {
+      if (range.assignment.pending) slot_count += range.GetSlotCount();
+    }
+    return slot_count;
+  };
+  map_.ranges = {
+      {0, kSlotCount - 1, {.active = CreateConfiguration(10, {0, 1, 2}), .target = {0, 1, 2}}}};
+  map_.nodes[0].state = NodeState::kStopping;
+  EXPECT_EQ(Reconcile(), now_ + kPlannedChangeInterval);
+  Reconcile();
+  EXPECT_EQ(count_pending_slots(), kPlannedChangeBatchSize);
+  now_ += 3 * kPlannedChangeInterval;
+  Reconcile();
+  EXPECT_EQ(count_pending_slots(), 4 * kPlannedChangeBatchSize);
+  map_.nodes[0].state = NodeState::kDown;
+  Reconcile();
+  EXPECT_EQ(count_pending_slots(), kSlotCount);
 }
 
 TEST_F(ReconcilerTest, RetargetsADownNodeAfterTheRepairDelay) {

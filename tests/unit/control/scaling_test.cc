@@ -1,9 +1,8 @@
 // The costs of the control plane by cluster size. docs/scaling.md has the command for 1,000 nodes.
 #include <gtest/gtest.h>
 
-#include "control/map_relay.h"
-#include "control/placement.h"
-#include "control/slow_disk_policy.h"
+#include "control/metadata/map_relay.h"
+#include "control/placement/placement.h"
 #include "tests/unit/control/agent_cluster.h"
 #include "tests/unit/control/test_maps.h"
 
@@ -122,54 +121,6 @@ TEST(SlowDiskTest, StoringAMapDoesNotInterruptHeartbeatsUnlessTheDiskIsStuck) {
   disk.latency = {60s, 60s};
   cluster.StartNode(2);
   EXPECT_TRUE(cluster.WaitForFailover(1, 4s));
-}
-
-class SuspensionTest : public testing::Test {
- protected:
-  void SetUp() override { ASSERT_TRUE(cluster_.WaitUntilSettled()); }
-
-  void ReportSlowDisks(const std::vector<NodeId>& nodes, int report_count) {
-    for (int index = 0; index < report_count; ++index) {
-      for (const NodeId node : nodes) {
-        cluster_.GetProcess(node).agent->SubmitLoad({.is_disk_slow = true});
-      }
-      cluster_.world.RunFor(protocol::kLoadReportInterval);
-    }
-  }
-
-  // Returns for how many more whole seconds `node` stays down.
-  int64_t MeasureDowntime(NodeId node) {
-    const Instant start_time = cluster_.world.GetTime();
-    EXPECT_TRUE(cluster_.WaitForMap([&](const SlotMap& map) { return map.IsUp(node); }, 10min));
-    return (cluster_.world.GetTime() - start_time) / 1s;
-  }
-
-  AgentCluster cluster_{3};
-};
-
-TEST_F(SuspensionTest, SlowNodeStaysDownLongerEachTimeEvenIfItWasTheController) {
-  const NodeId node = cluster_.ReadMap().controller.node;
-  for (const Duration suspension : {kMinSuspension, 2 * kMinSuspension}) {
-    ReportSlowDisks({node}, kMinSlowReportCount);
-    EXPECT_NEAR(MeasureDowntime(node), suspension / 1s - 1, 1);
-    ASSERT_TRUE(cluster_.WaitUntilSettled());
-  }
-}
-
-TEST_F(SuspensionTest, ShortOrSharedSlownessChangesNothing) {
-  const MapVersion version = cluster_.ReadMap().version;
-  ReportSlowDisks({1}, kMinSlowReportCount - 1);
-  ReportSlowDisks({}, 5);
-  ReportSlowDisks({0, 1, 2}, 10);
-  EXPECT_EQ(cluster_.ReadMap().version, version);
-}
-
-TEST_F(SuspensionTest, SuspensionEndsWhenASlotNeedsTheNode) {
-  ReportSlowDisks({1}, kMinSlowReportCount);
-  ASSERT_FALSE(cluster_.ReadMap().IsUp(1));
-  cluster_.KillNode(2);
-  EXPECT_TRUE(cluster_.WaitForFailover(2, 4s));
-  EXPECT_TRUE(cluster_.ReadMap().IsUp(1));
 }
 
 }  // namespace

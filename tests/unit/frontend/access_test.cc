@@ -1,6 +1,6 @@
 // Roles, changes of the access policy, and the limits of unauthenticated connections.
-#include "server/frontend/access_control.h"
-#include "server/frontend/command_table.h"
+#include "frontend/auth/access_control.h"
+#include "frontend/resp/command_table.h"
 #include "tests/unit/frontend/fixture.h"
 
 namespace slotkv::frontend {

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "protocol/routing_table.h"
+#include "protocol/slot_hash.h"
 #include "tests/unit/frontend/fixture.h"
 
 namespace slotkv::frontend {
@@ -70,6 +71,46 @@ TEST_F(BatchTest, EachKeyOfAGetHasItsOwnStatus) {
                                                   {6, {KeyStatus::kOk}}}));
 }
 
+TEST_F(BatchTest, SlotThatCannotCommitDoesNotWithholdOtherResults) {
+  constexpr size_t kWriteCount = 50;
+  FakeNode& node = GetNode();
+  std::deque<std::string> keys;
+  std::vector<protocol::Mutation> puts;
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    puts.push_back({MutationType::kPut, keys.emplace_back(std::to_string(index)), "v"});
+    node.paused_slots.insert(protocol::ComputeSlot(keys.back()));
+  }
+  TestClient& client = Connect();
+  TestClient& closing_client = Connect();
+  client.Send(EncodeWrites(7, puts));
+  closing_client.Send(EncodeWrites(7, puts));
+  for (size_t round = 0; round < 5; ++round) {
+    KeyResults expected;
+    for (size_t index = round; index < kWriteCount; index += 5) {
+      node.paused_slots.erase(protocol::ComputeSlot(keys[index]));
+      expected[index] = {KeyStatus::kOk};
+    }
+    EXPECT_EQ(client.ReadResults(7, expected.size()), expected);
+    closing_client.Disconnect();
+  }
+  world_.RunFor(std::chrono::seconds(1));
+  EXPECT_FALSE(client.HasInput());
+  EXPECT_EQ(GetStatistic("write_bytes_in_flight"), 0);
+}
+
+TEST_F(BatchTest, WritesOfOneKeyKeepTheirOrderAcrossOperations) {
+  const std::string large_value(100 * kKiB, 'v');
+  std::vector<protocol::Mutation> puts(100, {MutationType::kPut, "key", "v"});
+  puts[40].value = large_value;
+  for (TestClient* const client : {&Connect(), &Connect()}) {
+    GetNode().submitted_writes.clear();
+    client->Send(EncodeWrites(7, puts));
+    EXPECT_EQ(client->ReadResults(7, puts.size()).size(), puts.size());
+    EXPECT_TRUE(std::ranges::is_sorted(GetNode().submitted_writes, {},
+                                       [](const auto& write) { return write.request.nonce; }));
+  }
+}
+
 TEST_F(BatchTest, EachWriteHasItsOwnStatus) {
   FakeNode& node = GetNode();
   node.entries["old"].value = "1";
@@ -102,6 +143,20 @@ TEST_F(BatchTest, EachWriteHasItsOwnStatus) {
   EXPECT_EQ(client.ReadResults(8, 1)[0],
             (KeyResult{KeyStatus::kRequestIdRejected, std::string(AsBytes(uint64_t{42}))}));
   EXPECT_FALSE(node.submitted_writes.back().is_retry);
+}
+
+TEST_F(BatchTest, RefusalOfARetryIsFinalOnlyOnceEveryNodeIsUpgraded) {
+  GetNode().write_status = KeyStatus::kDiskFull;
+  TestClient& client = Connect();
+  const auto get_result_flags = [&](MapVersion version, protocol::FeatureLevel level) {
+    GetNode().PublishMap(version, 10000, level);
+    world_.RunFor(std::chrono::milliseconds(10));
+    client.Send(EncodeWrites(1, {{MutationType::kPut, "k", "v"}}, protocol::kRetryFlag));
+    return LoadFixed<protocol::ResultHeader>(client.ReadFrame().body.data()).flags;
+  };
+  EXPECT_EQ(get_result_flags(6, protocol::FeatureLevel::kSecondRelease), 0);
+  EXPECT_EQ(get_result_flags(7, protocol::FeatureLevel::kThirdRelease),
+            protocol::kFinalRefusalFlag);
 }
 
 TEST_F(BatchTest, CachedAndFlashResultsTakeOneFrameEach) {

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "protocol/slot_hash.h"
-#include "storage/record.h"
+#include "storage/format/record.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -23,7 +23,9 @@ void RunAfter(io::EventLoop& loop, std::vector<std::unique_ptr<io::Timer>>& time
 
 }  // namespace
 
-class FakeNode::FakeCore final : public storage::Reader, public replication::WriteSink {
+class FakeNode::FakeCore final : public storage::Reader,
+                                 public replication::WriteSink,
+                                 public replication::ConfirmationChannel {
  public:
   FakeCore(FakeNode& node, io::EventLoop& loop)
       : node_(node), loop_(loop), write_timer_(loop.CreateTimer([this] { CompleteWrites(); })) {}
@@ -33,6 +35,7 @@ class FakeNode::FakeCore final : public storage::Reader, public replication::Wri
     ++node_.lookup_call_count;
     for (Lookup& lookup : lookups) {
       const auto entry = node_.entries.find(lookup.key);
+      lookup.expiry_time_ms = entry == node_.entries.end() ? 0 : entry->second.expiry_time_ms;
       if (node_.is_contended && !IsOwner(lookup.slot)) {
         lookup.result = Lookup::Result::kContended;
       } else if (entry == node_.entries.end()) {
@@ -90,6 +93,17 @@ class FakeNode::FakeCore final : public storage::Reader, public replication::Wri
     write_timer_->StartIfInactive(node_.write_delay);
   }
 
+  void SetConfirmationHandler(Handler handler) override { on_confirmation_ = std::move(handler); }
+
+  bool SendConfirmationRequest(NodeId node, Instant now) override {
+    if (!node_.is_peer_upgraded) return false;
+    ++node_.confirmation_count;
+    if (node_.is_peer_reachable) {
+      RunAfter(loop_, timers_, 200us, [this, node, now] { on_confirmation_(node, now); });
+    }
+    return true;
+  }
+
  private:
   void BeginScope() override { SLOTKV_CHECK(!std::exchange(is_in_scope_, true)); }
   void EndScope() override { is_in_scope_ = false; }
@@ -108,6 +122,7 @@ class FakeNode::FakeCore final : public storage::Reader, public replication::Wri
     const SlotRoute route = node_.gate_.GetRoute(operation.slot);
     const bool is_held = route.kind == SlotRoute::Kind::kHold;
     if (node_.are_writes_paused || (is_held && loop_.GetTime() < operation.deadline)) return false;
+    if (node_.paused_slots.contains(operation.slot)) return false;
     operation.leader = route.nodes[0];
     operation.accepted_timestamp_ms = 42;
     operation.status = route.kind == SlotRoute::Kind::kRedirect ? KeyStatus::kMoved
@@ -131,6 +146,7 @@ class FakeNode::FakeCore final : public storage::Reader, public replication::Wri
   FakeNode& node_;
   io::EventLoop& loop_;
   bool is_in_scope_ = false;
+  Handler on_confirmation_;
   storage::ReaderStats stats_;
   std::vector<WriteOperation*> writes_;
   std::unique_ptr<io::Timer> write_timer_;
@@ -151,8 +167,10 @@ FakeNode::FakeNode(io::EventLoop& control_loop, std::span<io::EventLoop* const> 
     gate_.SetRoute(slot, SlotRoute::Kind::kServe, {kPeer, kPeer});
   }
   std::vector<replication::WriteSink*> sinks;
+  std::vector<replication::ConfirmationChannel*> channels;
   for (io::EventLoop* const loop : loops) {
     sinks.push_back(cores_.emplace_back(std::make_unique<FakeCore>(*this, *loop)).get());
+    channels.push_back(cores_.back().get());
   }
   options.node = kSelf;
   options.partition_count = loops.size();
@@ -162,7 +180,8 @@ FakeNode::FakeNode(io::EventLoop& control_loop, std::span<io::EventLoop* const> 
                                                  *this,
                                                  gate_,
                                                  *this,
-                                                 std::vector<GrantRequester*>(loops.size(), this)})
+                                                 std::vector<GrantRequester*>(loops.size(), this),
+                                                 channels})
                   .value();
 }
 
@@ -172,14 +191,16 @@ void FakeNode::SetRoute(std::string_view key, SlotRoute::Kind kind) {
   gate_.SetRoute(protocol::ComputeSlot(key), kind, {kPeer, kPeer});
 }
 
-void FakeNode::PublishMap(MapVersion version, SlotId peer_first_slot) {
+void FakeNode::PublishMap(MapVersion version, SlotId peer_first_slot,
+                          protocol::FeatureLevel level) {
   auto map = std::make_shared<protocol::SlotMap>();
   map->version = version;
   map->cluster_id = "test";
   for (const NodeId node : {kSelf, kPeer}) {
     map->nodes[node] = {.incarnation = 1,
                         .client_address = fmt::format("node{}:7000", node),
-                        .peer_address = fmt::format("node{}:7001", node)};
+                        .peer_address = fmt::format("node{}:7001", node),
+                        .registration_token = protocol::MakeRegistrationToken(level, 0)};
     protocol::SlotRange& range = map->ranges.emplace_back();
     range.first = node == kSelf ? 0 : peer_first_slot;
     range.last = node == kSelf ? peer_first_slot - 1 : kSlotCount - 1;

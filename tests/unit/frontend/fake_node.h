@@ -4,10 +4,12 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "server/frontend/frontend.h"
+#include "frontend/frontend.h"
+#include "protocol/feature_level.h"
 
 namespace slotkv::frontend {
 
@@ -22,6 +24,7 @@ class FakeNode final : private storage::Store,
     std::string value;
     bool is_on_flash = false;
     int corrupt_read_count = 0;  // This many flash reads fail.
+    uint64_t expiry_time_ms = 0;
   };
 
   // Serves all slots. There is one partition per loop. `statistics_store` provides the partitions
@@ -33,8 +36,10 @@ class FakeNode final : private storage::Store,
 
   void SetRoute(std::string_view key, replication::SlotRoute::Kind kind);
   replication::FollowerGate& GetFollowerGate() { return gate_.GetFollowerGate(); }
+  replication::AppendTimeTable& GetAppendTimes() { return gate_.GetAppendTimes(); }
   // Publishes a map in which this node leads the slots below `peer_first_slot`.
-  void PublishMap(MapVersion version, SlotId peer_first_slot);
+  void PublishMap(MapVersion version, SlotId peer_first_slot,
+                  protocol::FeatureLevel level = protocol::FeatureLevel::kFirstRelease);
 
   server::Frontend& GetFrontend() { return *frontend_; }
 
@@ -47,12 +52,16 @@ class FakeNode final : private storage::Store,
   bool is_flash_congested = false;
   bool is_contended = false;  // Lookups succeed only on the owner core.
   bool are_writes_paused = false;
+  std::set<SlotId> paused_slots;  // Their writes do not commit, although their routes serve.
+  bool is_peer_reachable = true;
+  bool is_peer_upgraded = true;  // Otherwise only heartbeats confirm reads.
   protocol::KeyStatus write_status = protocol::KeyStatus::kOk;
 
   size_t prefetched_key_count = 0;
   size_t lookup_call_count = 0;
   size_t confirmation_count = 0;
   size_t grant_request_count = 0;
+  size_t suspicion_count = 0;
   size_t queued_write_bytes = 0;
   std::vector<replication::WriteOperation> submitted_writes;  // Without their mutations.
 
@@ -65,6 +74,7 @@ class FakeNode final : private storage::Store,
   storage::IoScheduler& GetScheduler(LoopIndex core) override { return store_->GetScheduler(core); }
   void RequestConfirmation() override;
   void RequestGrant(SlotId /*slot*/) override { ++grant_request_count; }
+  void SuspectLeader(SlotId /*slot*/) override { ++suspicion_count; }
   void ExecuteAdminRequest(const std::string& request,
                            Callback<void(absl::StatusOr<std::string>)> on_done) override;
   const protocol::LoadReport& GetLoadReport() const override { return load_report; }

@@ -53,6 +53,14 @@ std::string EncodeWrites(uint32_t tag, const std::vector<protocol::Mutation>& mu
   return EncodeFrame(FrameType::kWrite, tag, mutations.size(), body);
 }
 
+std::string AddTiming(std::string frame, const protocol::RequestTiming& timing) {
+  auto header = LoadFixed<protocol::FrameHeader>(frame.data());
+  header.flags |= protocol::kTimingFlag;
+  header.body_size += sizeof(timing);
+  StoreFixed(frame.data(), header);
+  return frame.insert(sizeof(header), AsBytes(timing));
+}
+
 std::string RepeatString(std::string_view text, size_t count) {
   std::string output;
   for (; count > 0; --count) output += text;

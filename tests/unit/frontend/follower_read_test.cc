@@ -64,6 +64,30 @@ TEST_F(FollowerFrontendTest, OnlyAFlaggedFrameReadsFromAFollower) {
   EXPECT_EQ(client.ReadResults(2, 1).at(0).status, KeyStatus::kMoved);
 }
 
+TEST_F(FollowerFrontendTest, LeaderlessFrameReportsItsLeaderAndRequestsNoGrant) {
+  TestClient& client = Connect();
+  std::string frame = EncodeGets(1, {"k", "{k}2"});
+  frame[offsetof(protocol::FrameHeader, flags)] = protocol::kLeaderlessFlag;
+  client.Send(frame);
+  EXPECT_EQ(client.ReadResults(1, 2).at(0).status, KeyStatus::kMoved);
+  world_.RunFor(milliseconds(1));
+  EXPECT_EQ(GetNode().suspicion_count, 1);
+  EXPECT_EQ(GetNode().grant_request_count, 0);
+}
+
+TEST_F(FollowerFrontendTest, LateConfirmationCompletesALeaderlessReadOfAHeldSlot) {
+  FollowerGate::Lease session{.is_leaderless = true, .leader_support_time = Instant::max()};
+  GetNode().SetRoute("k", RouteKind::kHold);
+  GetGate().BeginGrant(slot_, session);
+  TestClient& client = Connect();
+  client.Send(EncodeGets(1, {"k"}));
+  world_.RunFor(3 * replication::kFollowerWaitTimeout);
+  EXPECT_EQ(GetNode().grant_request_count, 1);
+  session.expiry = Instant::max();
+  GetGate().GetSignal().NotifyChange(slot_);
+  EXPECT_EQ(client.ReadResults(1, 1).at(0), (KeyResult{KeyStatus::kOk, "v1"}));
+}
+
 TEST_F(FollowerFrontendTest, OnlyAFlaggedFrameGetsTheFollowers) {
   TestClient& client = Connect();
   const std::string request = EncodeFrame(FrameType::kGetRoutes, 1, 0, AsBytes(MapVersion{0}));
@@ -108,16 +132,53 @@ TEST_F(FollowerFrontendTest, InvalidatedKeyAwaitsOnlyTheWritesBeforeItsRead) {
   EXPECT_THAT(client.Execute({"GET", "k"}), StartsWith("-MOVED"));
 }
 
+TEST_F(FollowerFrontendTest, KeyExpiresByTheClockOfTheLeader) {
+  GetGate().BeginGrant(slot_, lease_);
+  TestClient& client = ConnectReadOnly();
+  const io::EventLoop& loop = server_process_->GetLoop(0);
+  for (const int64_t leader_lead_ms : {-60'000, 60'000}) {
+    const uint64_t leader_time_ms = loop.GetUnixTimeMs() + leader_lead_ms;
+    lease_.leader_unix_epoch = loop.GetTime() - milliseconds(leader_time_ms);
+    GetNode().entries["k"] = {.value = "v1", .expiry_time_ms = leader_time_ms + 5000};
+    EXPECT_EQ(client.Execute({"GET", "k"}), EncodeBulk("v1"));
+    EXPECT_EQ(client.Execute({"TTL", "k"}), ":5\r\n");
+    world_.RunFor(milliseconds(5000));
+    EXPECT_THAT(client.Execute({"GET", "k"}), StartsWith("-MOVED"));
+  }
+}
+
 TEST_F(FollowerFrontendTest, CorruptRecordIsRedirected) {
   GetGate().BeginGrant(slot_, lease_);
   GetNode().entries["k"] = {.value = "v1", .is_on_flash = true, .corrupt_read_count = 1};
   EXPECT_THAT(ConnectReadOnly().Execute({"GET", "k"}), StartsWith("-MOVED"));
 }
 
+TEST_F(FrontendTest, BusyNodeIsNotReadyForFollowerReadsUntilItsLoadHasHalved) {
+  TestClient& client = Connect();
+  const auto is_ready = [&](uint32_t busy_percent) {
+    GetNode().GetFrontend().ApplyLoadReport({.busy_percent = busy_percent}, 600);
+    client.Send(EncodeGets(1, {"k"}));
+    return client.ReadFrame().header.flags == protocol::kFollowerReadyFlag;
+  };
+  EXPECT_TRUE(is_ready(0));
+  EXPECT_TRUE(is_ready(49));
+  EXPECT_FALSE(is_ready(50));
+  EXPECT_FALSE(is_ready(25));
+  EXPECT_TRUE(is_ready(24));
+}
+
+TEST_F(FrontendTest, NodeWithUncachedValuesIsNotReadyForFollowerReads) {
+  TestClient& client = Connect();
+  const_cast<Counter&>(store_->GetIndex().GetPartition(1).GetStats().key_count).Add();
+  GetNode().GetFrontend().ApplyLoadReport({}, 600);
+  client.Send(EncodeGets(1, {"k"}));
+  EXPECT_EQ(client.ReadFrame().header.flags, 0);
+}
+
 TEST_F(FrontendTest, FlagsTheResultsOfAHotSlotUntilItsRateFallsBelowASixth) {
   TestClient& client = Connect();
   const auto is_flagged = [&](const std::string& key, uint32_t slot_rate, uint32_t node_rate) {
-    GetNode().GetFrontend().UpdateHotSlots(
+    GetNode().GetFrontend().ApplyLoadReport(
         {.rates = {node_rate}, .slots = {{protocol::ComputeSlot("k"), {slot_rate}}}}, 600);
     client.Send(EncodeGets(1, {key}));
     return LoadFixed<protocol::ResultHeader>(client.ReadFrame().body.data()).flags ==
@@ -131,13 +192,29 @@ TEST_F(FrontendTest, FlagsTheResultsOfAHotSlotUntilItsRateFallsBelowASixth) {
   EXPECT_FALSE(is_flagged("k", 99, 99));
 }
 
-TEST_F(FrontendTest, ConfirmModeAnswersNoReadOnAFollower) {
-  read_mode_ = replication::ReadMode::kConfirm;
+TEST_F(FrontendTest, FollowerReadWithoutAClockAwaitsALaterRenewal) {
+  read_mode_ = replication::ReadMode::kClientClock;
+  GetNode().entries["k"].value = "v1";
   GetNode().SetRoute("k", RouteKind::kRedirect);
+  const SlotId slot = protocol::ComputeSlot("k");
+  FollowerGate& gate = GetNode().GetFollowerGate();
+  FollowerGate::Lease lease;
+  const auto renew_lease = [&] {
+    lease.expiry = server_process_->GetLoop(0).GetTime() + replication::kUsableReadLeaseDuration;
+    gate.GetSignal().NotifyChange(slot);
+  };
+  gate.BeginGrant(slot, lease);
   TestClient& client = Connect();
   client.Execute({"READONLY"});
+  renew_lease();
+  client.Send("GET k\r\nMGET k\r\n");
+  world_.RunFor(milliseconds(3));
+  EXPECT_FALSE(client.HasInput());
+  EXPECT_EQ(GetNode().grant_request_count, 1);
+  renew_lease();
+  EXPECT_EQ(client.ReadReply(), EncodeBulk("v1"));
+  EXPECT_EQ(client.ReadReply(), "*1\r\n" + EncodeBulk("v1"));
   EXPECT_THAT(client.Execute({"GET", "k"}), StartsWith("-MOVED"));
-  EXPECT_EQ(GetNode().grant_request_count, 0);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Size limits, the memory budget, and the lifetime and placement of connections.
 #include <fmt/core.h>
 
+#include "base/instrumentation.h"
 #include "tests/simulation/world/connection.h"
 #include "tests/unit/frontend/fixture.h"
 
@@ -19,6 +20,35 @@ class LimitsTest : public FrontendTest {
   // The memory that the cores keep as credit, and that a few idle connections take.
   static constexpr int64_t kIdleBytes = 256 * kKiB;
 
+  // Sends `pair_count` SET and GET pairs. Like redis-py, reads nothing until the socket has taken
+  // them all.
+  TestClient& SendBlockingPipeline(size_t pair_count) {
+    GetNode().entries["row"] = {row_};
+    TestClient& client = Connect();
+    client.GetStream().PauseInput();
+    client.Send(RepeatString(EncodeCommand({"SET", "a", row_}) + "GET row\r\n", pair_count));
+    EXPECT_TRUE(world_.RunUntil([&] { return client.GetStream().GetOutputBytes() == 0; }, 30s));
+    client.GetStream().ResumeInput();
+    return client;
+  }
+
+  // Expects that batches of rows take no longer than on an idle node, for 8 s.
+  void ExpectPromptBatches() {
+    GetNode().entries[std::string(16, 'k')] = {row_};
+    for (int round = 0; round < 80; ++round) {
+      world_.RunFor(100ms);
+      const auto start_time = world_.GetTime();
+      TestClient& client = Connect();
+      client.Send(EncodeGets(1, {200, std::string(16, 'k')}) +
+                  EncodeWrites(2, {20, {MutationType::kPut, "b", row_}}));
+      EXPECT_EQ(client.ReadResults(1, 200).at(199).payload, row_);
+      EXPECT_EQ(client.ReadResults(2, 20).at(19).status, KeyStatus::kOk);
+      ASSERT_LT(world_.GetTime() - start_time, 10ms) << "round " << round;
+      client.Disconnect();
+    }
+  }
+
+  const std::string row_ = std::string(512, 'r');
   const std::string max_value_ = std::string(protocol::kMaxValueBytes, 'v');
 };
 
@@ -74,6 +104,20 @@ TEST_F(LimitsTest, MalformedCommandClosesAfterItsError) {
   EXPECT_EQ(client.ReadReply(), "+OK\r\n");
   EXPECT_EQ(client.ReadReply(), "-ERR Protocol error: invalid bulk length\r\n");
   EXPECT_TRUE(client.WaitUntilClosed());
+}
+
+TEST_F(LimitsTest, MonitorsOnlyConnectionsThatWaitForTheirClients) {
+  GetNode().entries = {{"small", {"1"}}};
+  TestClient& client = Connect();
+  const auto& monitored_count = instrumentation::GetProbeCounter("frontend.connection_monitored");
+  const uint64_t initial_count = monitored_count;
+  EXPECT_EQ(client.Execute({"GET", "small"}), EncodeBulk("1"));
+  world_.RunFor(1s);
+  EXPECT_EQ(monitored_count, initial_count);
+
+  client.Send("GET sma");
+  world_.RunFor(1s);
+  EXPECT_EQ(monitored_count, initial_count + 1);
 }
 
 TEST_F(LimitsTest, ClientThatDoesNotReadIsPausedButNotClosed) {
@@ -164,6 +208,40 @@ TEST_F(LimitsTest, ClientsThatDoNotReadLargeRepliesCauseNoRefusal) {
   }
 }
 
+TEST_F(LimitsTest, SlowReadersDoNotDelayBatchesOfRows) {
+  GetNode().entries = {{"large", {max_value_}}};
+  for (int index = 0; index < 300; ++index) {
+    TestClient& client = Connect();
+    client.GetStream().PauseInput();
+    client.Send(RepeatString(EncodeCommand({"GET", "large"}), 100));
+  }
+  ExpectPromptBatches();
+}
+
+TEST_F(LimitsTest, IncompletePutsDoNotDelayBatchesOfRows) {
+  const std::string partial = EncodeCommand({"SET", "a", max_value_}).substr(0, 20 * kKiB);
+  for (int index = 0; index < 1000; ++index) Connect().Send(partial);
+  ExpectPromptBatches();
+  EXPECT_GT(GetStatistic("overload_refusals"), 0);
+}
+
+TEST_F(LimitsTest, PipelineThatIsSentBeforeAnyReadCompletes) {
+  options_.memory_bytes = 64 * kMiB;
+  constexpr size_t kPairCount = 50000;
+  TestClient& client = SendBlockingPipeline(kPairCount);
+  for (size_t index = 0; index < kPairCount; ++index) {
+    ASSERT_EQ(client.ReadReply(), "+OK\r\n");
+    ASSERT_EQ(client.ReadReply(), EncodeBulk(row_));
+  }
+  EXPECT_LT(GetStatistic("mem_clients_normal"), kIdleBytes);
+}
+
+TEST_F(LimitsTest, PipelineAboveTheBudgetIsClosed) {
+  EXPECT_TRUE(SendBlockingPipeline(50000).WaitUntilClosed());
+  EXPECT_EQ(GetStatistic("evicted_clients"), 1);
+  EXPECT_LT(GetStatistic("mem_clients_normal"), kIdleBytes);
+}
+
 TEST_F(LimitsTest, ConcurrentLargeRequestsAllComplete) {
   std::vector<TestClient*> clients;
   for (int index = 0; index < 8; ++index) {
@@ -241,6 +319,32 @@ TEST_F(LimitsTest, FullWriteWindowDoesNotPauseReadsBehindAFewWrites) {
   EXPECT_LT(node.submitted_writes.size(), 2500) << "further writes must wait for the window";
   node.are_writes_paused = false;
   EXPECT_EQ(client.ReadResults(4, 5000).at(4999).status, KeyStatus::kOk);
+}
+
+TEST_F(LimitsTest, LowPriorityWritesAreThrottledOnlyBesideLookups) {
+  FakeNode& node = GetNode();
+  constexpr size_t kWriteCount = 200;
+  const std::string value(512, 'v');
+  TestClient& client = Connect();
+  uint32_t tag = 0;
+  const auto count_writes_in_flight = [&](size_t lookup_count, uint8_t flags) {
+    client.Send(EncodeGets(++tag, {lookup_count, "a"}));
+    client.ReadResults(tag, lookup_count);
+    node.GetFrontend().ApplyLoadReport({}, 600);
+    node.submitted_writes.clear();
+    node.are_writes_paused = true;
+    std::string frame = EncodeWrites(++tag, {kWriteCount, {MutationType::kPut, "b", value}});
+    frame[offsetof(protocol::FrameHeader, flags)] = static_cast<char>(flags);
+    client.Send(frame);
+    world_.RunFor(500ms);
+    const size_t count = node.submitted_writes.size();
+    node.are_writes_paused = false;
+    EXPECT_EQ(client.ReadResults(tag, kWriteCount).at(kWriteCount - 1).status, KeyStatus::kOk);
+    return count;
+  };
+  EXPECT_EQ(count_writes_in_flight(2000, 0), kWriteCount);
+  EXPECT_LE(count_writes_in_flight(2000, protocol::kLowPriorityFlag), 16 * kKiB / value.size());
+  EXPECT_EQ(count_writes_in_flight(10, protocol::kLowPriorityFlag), kWriteCount);
 }
 
 TEST_F(LimitsTest, LargeCachedValuesKeepTheirPositionAmongSmallOnes) {
@@ -374,7 +478,8 @@ TEST_F(LimitsTest, MovesABusyConnectionToAnIdleCore) {
   Connect().Execute({"PING"});
   TestClient& second = Connect();
   ASSERT_EQ(get_core(first), get_core(second));
-  for (int round = 0; round < 2400; ++round) {
+  server_process_->GetMachine().SetMaxTaskTimeStep(100us);
+  for (int round = 0; round < 600; ++round) {
     for (TestClient* const client : {&first, &second}) {
       ASSERT_TRUE(client->Execute({"GET", "a"}) == EncodeBulk(value));
     }

@@ -1,6 +1,6 @@
 // Latency histograms, the slow-request log, and hot keys and slots.
-#include "server/frontend/hot_key_table.h"
-#include "server/frontend/latency_histogram.h"
+#include "frontend/monitoring/hot_key_table.h"
+#include "frontend/monitoring/latency_histogram.h"
 #include "tests/unit/frontend/fixture.h"
 
 namespace slotkv::frontend {

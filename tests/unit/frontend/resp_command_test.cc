@@ -1,8 +1,8 @@
 // The reply of each RESP command.
 #include <fmt/core.h>
 
+#include "frontend/resp/topology.h"
 #include "protocol/slot_hash.h"
-#include "server/frontend/topology.h"
 #include "tests/unit/frontend/fixture.h"
 
 namespace slotkv::frontend {
@@ -73,6 +73,30 @@ TEST_F(RespCommandTest, RefusesInvalidCommandsWithoutWriting) {
   EXPECT_TRUE(GetNode().submitted_writes.empty());
 }
 
+TEST_F(RespCommandTest, RefusesEveryCommandOfATransaction) {
+  const auto format_refusal = [](std::string_view name) {
+    return fmt::format(
+        "-ERR transactions are not supported, so '{}' was not executed; send it without MULTI",
+        name);
+  };
+  RunSteps(Connect(),
+           {{"MULTI", "+OK"},
+            {"SET a 1", format_refusal("set")},
+            {"GET a", format_refusal("get")},
+            {"MULTI", "-ERR MULTI calls can not be nested"},
+            {"EXEC now", "-ERR wrong number of arguments for 'exec' command"},
+            {"CLIENT SETNAME name", format_refusal("client|setname")},
+            {"EXEC", "-EXECABORT transactions are not supported; no command was executed"},
+            {"EXEC", "-ERR EXEC without MULTI"},
+            {"MULTI", "+OK"},
+            {"DEL a", format_refusal("del")},
+            {"DISCARD", "+OK"},
+            {"DISCARD", "-ERR DISCARD without MULTI"},
+            {"CLIENT GETNAME", "$-1"},
+            {"GET a", "$-1"}});
+  EXPECT_TRUE(GetNode().submitted_writes.empty());
+}
+
 TEST_F(RespCommandTest, AnswersConnectionCommands) {
   TestClient& client = Connect();
   RunSteps(client, {{"\r\nPING", "+PONG"},
@@ -121,6 +145,8 @@ TEST_F(RespCommandTest, RequiresThePassword) {
                        {"AUTH secreT", wrong},
                        {"AUTH ''", wrong},
                        {"AUTH other secret", wrong},
+                       {"HELLO 3 AUTH default secret SETNAME 'a b'",
+                        "-ERR Client names cannot contain spaces, newlines or special characters."},
                        {"CLUSTER SLOTS", no_auth},
                        {"AUTH secret", "+OK"},
                        {"GET a", "$-1"}});
@@ -148,17 +174,15 @@ TEST_F(RespCommandTest, TopologyFollowsTheMap) {
   const std::string name = client.Execute({"CLUSTER", "MYID"}).substr(5, 40);
   EXPECT_THAT(
       client.Execute({"CLUSTER", "SLOTS"}),
-      AllOf(StartsWith("*3\r\n*3\r\n:0\r\n:0\r\n*4\r\n$5\r\nnode0\r\n:7000\r\n" + EncodeBulk(name) +
-                       "*0\r\n*4\r\n:10000\r\n:16383\r\n*4\r\n$5\r\nnode1\r\n"),
-            HasSubstr("*4\r\n:1\r\n:9999\r\n*4\r\n$5\r\nnode0\r\n:7000\r\n" + EncodeBulk(name) +
-                      "*0\r\n*4\r\n$5\r\nnode1\r\n")));
+      StartsWith("*2\r\n*3\r\n:0\r\n:9999\r\n*4\r\n$5\r\nnode0\r\n:7000\r\n" + EncodeBulk(name) +
+                 "*0\r\n*3\r\n:10000\r\n:16383\r\n*4\r\n$5\r\nnode1\r\n"));
+  EXPECT_EQ(client.Execute({"ROLE"}), "*3\r\n$6\r\nmaster\r\n:0\r\n*0\r\n");
   EXPECT_THAT(client.Execute({"CLUSTER", "NODES"}),
               HasSubstr(name + " node0:7000@7001 myself,master - 0 0 1 connected 0-9999\n"));
   EXPECT_THAT(client.Execute({"CLUSTER", "INFO"}),
               HasSubstr("cluster_state:ok\r\ncluster_slots_assigned:16384\r\n"));
   GetNode().PublishMap(6, 100);
-  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}),
-              AllOf(StartsWith("*3\r\n*3\r\n:0\r\n:0\r\n"), HasSubstr("*4\r\n:1\r\n:99\r\n")));
+  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}), StartsWith("*2\r\n*3\r\n:0\r\n:99\r\n"));
   EXPECT_THAT(client.Execute({"CLUSTER", "SHARDS"}),
               HasSubstr("slots\r\n*2\r\n:100\r\n:16383\r\n"));
 }
@@ -168,7 +192,8 @@ TEST_F(RespCommandTest, CountsOnlyTheKeysOfLedSlots) {
   for (const SlotId slot : {0, 1, kPeerFirstSlot - 1, kPeerFirstSlot + 0}) {
     storage::PartitionIndex& index = store_->GetIndex().GetPartition(slot % 2);
     ASSERT_TRUE(index.CanInsert(1));
-    index.Set({slot}, storage::MakeIndexKey("key", {}), {.offset = 4096, .size = 8}, std::nullopt);
+    index.Set({slot}, storage::MakeIndexKey("key", {}), {.offset = 4096, .size = 8}, std::nullopt,
+              storage::CachePriority::kServing);
   }
   EXPECT_EQ(client.Execute({"DBSIZE"}), ":3\r\n");
   EXPECT_THAT(

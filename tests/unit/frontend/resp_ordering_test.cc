@@ -49,6 +49,7 @@ TEST_F(RespOrderingTest, WriteDoesNotOvertakeAHeldRead) {
   FakeNode& node = GetNode();
   node.entries["a"].value = "old";
   node.leases.ClearSupportReceived(kPeer);
+  node.is_peer_reachable = false;
   TestClient& client = Connect();
   client.Send("GET a\r\nSET a new\r\n");
   world_.RunFor(1s);

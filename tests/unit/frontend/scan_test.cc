@@ -49,7 +49,7 @@ class ScanTest : public FrontendTest {
       keys.push_back(fmt::format("{}{}", kTag, index));
       EXPECT_TRUE(GetIndex().CanInsert(1));
       GetIndex().Set({slot_}, storage::MakeIndexKey(keys.back(), {}), {.offset = 4096, .size = 8},
-                     std::nullopt);
+                     std::nullopt, storage::CachePriority::kServing);
     }
     return keys;
   }

@@ -78,12 +78,69 @@ TEST_F(CacheTest, ScanDoesNotEvictValuesThatWereHit) {
   EXPECT_GT(ReadKeys(0, 10'000, 512), 0.99);
 }
 
+TEST_F(CacheTest, LargeValueDisplacesSmallOnesOnlyAfterTwoCloseMisses) {
+  constexpr uint64_t kLargeId = 60'000;
+  constexpr size_t kLargeBytes = 64 * kKiB;
+  const Counter& eviction_count = index_.GetStats().eviction_count;
+  PutKeys(0, kLargeId + 1);
+  for (const uint64_t first_id : {0, 30'000}) {
+    ReadKeys(first_id, 30'000, 512);
+    const uint64_t previous_eviction_count = eviction_count.Get();
+    ReadKeys(kLargeId, 1, kLargeBytes);
+    EXPECT_EQ(eviction_count.Get(), previous_eviction_count);
+  }
+  for (int read = 0; read < 20; ++read) ReadKeys(kLargeId, 1, kLargeBytes);
+  EXPECT_EQ(ReadKeys(kLargeId, 1, kLargeBytes), 1);
+}
+
+TEST_F(CacheTest, LargeValueStaysCachedOnlyWithHitsInProportionToItsSize) {
+  constexpr uint64_t kRowCount = 200'000;
+  constexpr uint64_t kRareId = kRowCount;
+  constexpr uint64_t kPopularId = kRowCount + 1;
+  constexpr size_t kLargeBytes = 256 * kKiB;
+  PutKeys(0, kRowCount + 2);
+  const auto read_large_values = [&](int rare_read_count) {
+    for (int read = 0; read < rare_read_count; ++read) ReadKeys(kRareId, 1, kLargeBytes);
+    for (int read = 0; read < 200; ++read) ReadKeys(kPopularId, 1, kLargeBytes);
+  };
+  read_large_values(/*rare_read_count=*/200);
+  for (uint64_t first_id = 0; first_id < kRowCount; first_id += 100) {
+    if (first_id % 10'000 == 0) read_large_values(/*rare_read_count=*/1);
+    for (int pass = 0; pass < 2; ++pass) ReadKeys(first_id, 100 / (1 + pass), 512);
+  }
+  EXPECT_EQ(index_.LookUp(0, kRareId).result, Lookup::Result::kOnFlash);
+  EXPECT_EQ(index_.LookUp(0, kPopularId).result, Lookup::Result::kCached);
+}
+
 TEST_F(CacheTest, WritesOfUnreadKeysEvictNothingThatFits) {
   PutKeys(0, 60'000);
   ReadKeys(0, 10'000, 512);
   const std::string value(512, 'v');
   for (uint64_t id = 10'000; id < 60'000; ++id) index_.Put(0, id, value);
   EXPECT_EQ(index_.GetStats().eviction_count.Get(), 0);
+}
+
+TEST_F(CacheTest, StandbyValuesTakeOnlyMemoryThatServingValuesDoNotNeed) {
+  const std::string value(512, 'v');
+  for (uint64_t id = 0; id < 40'000; ++id) index_.Put(1, id, value, CachePriority::kStandby);
+  EXPECT_GT(index_.GetStats().cached_value_count.Get(), 25'000);
+
+  for (uint64_t id = 0; id < 20'000; ++id) {
+    index_.Put(0, id, value);
+    index_.Put(1, id, value, CachePriority::kStandby);
+  }
+  // The growing index has claimed the memory of a few.
+  EXPECT_GT(ReadKeys(0, 20'000, 512), 0.97);
+}
+
+TEST_F(CacheTest, StandbyValueThatWasHitSurvivesAScan) {
+  PutKeys(10'000, 100'000);
+  const std::string value(512, 'v');
+  for (uint64_t id = 0; id < 10'000; ++id) index_.Put(0, id, value, CachePriority::kStandby);
+  EXPECT_EQ(ReadKeys(0, 5'000, 512), 1);
+  ReadKeys(10'000, 100'000, 512);
+  EXPECT_GT(ReadKeys(0, 5'000, 512), 0.99);
+  EXPECT_EQ(ReadKeys(5'000, 5'000, 512), 0);
 }
 
 TEST_F(CacheTest, AdaptsToOtherKeysOfOtherSizes) {
@@ -101,6 +158,25 @@ TEST_F(CacheTest, AdaptsToOtherKeysOfOtherSizes) {
     EXPECT_GE(hit_ratio, 0.9);
     first_id += count;
   }
+}
+
+TEST_F(CacheTest, RecycledBlocksAreReusedOnlyAfterTheirReadersLeave) {
+  constexpr uint64_t kKeyCount = 20;
+  const auto overwrite_keys = [&](char byte, int round_count) {
+    for (uint64_t step = 0; step < round_count * kKeyCount; ++step) {
+      index_.Put(0, step % kKeyCount, std::string(100 + step % 3 * 16, byte));
+    }
+  };
+  for (int round_count = 1; round_count < 12; ++round_count) {
+    overwrite_keys('a', round_count);
+    index_.GetIndex().GetEpochDomain().Enter(1);
+    std::array<std::string_view, kKeyCount> values;
+    for (uint64_t id = 0; id < kKeyCount; ++id) values[id] = index_.LookUp(0, id).value;
+    overwrite_keys('b', round_count);
+    for (const std::string_view value : values) EXPECT_EQ(value, std::string(value.size(), 'a'));
+    index_.GetIndex().GetEpochDomain().Leave(1);
+  }
+  EXPECT_EQ(index_.GetStats().cached_value_count.Get(), kKeyCount);
 }
 
 TEST_F(CacheTest, ValueStaysIntactWhileItsReaderIsInTheEpochDomain) {

@@ -18,7 +18,7 @@ constexpr uint64_t kGroupKeyCount = 8;
 constexpr uint64_t kChurnKeyCount = 12'000;
 
 // Both the location and every word of the value tell the key and the version.
-uint64_t MakeStamp(uint64_t id, uint64_t version) { return version << 16 | id; }
+uint64_t MakeStamp(uint64_t id, uint64_t version) { return version << 14 | id; }
 Location MakeStampLocation(uint64_t stamp) { return {stamp * kRecordAlignment, kRecordAlignment}; }
 
 std::string MakeValue(uint64_t stamp) {
@@ -42,7 +42,8 @@ class ConcurrencyTest : public testing::Test {
       std::this_thread::yield();
     }
     const uint64_t stamp = MakeStamp(id, version);
-    partition.Set(table, MakeTestKey(id), MakeStampLocation(stamp), MakeValue(stamp));
+    partition.Set(table, MakeTestKey(id), MakeStampLocation(stamp), MakeValue(stamp),
+                  CachePriority::kServing);
   }
 
   // Calls `on_half_done` in the middle of the atomic update.
@@ -62,13 +63,15 @@ class ConcurrencyTest : public testing::Test {
     PartitionIndex& partition = index_->GetPartition(slot);
     std::mt19937_64 random(slot);
     std::vector<Location> dropped_locations;
+    LoanShuffler loan_shuffler;
     uint64_t version = 1;
     for (uint64_t step = 0; step < 150'000 || checked_batch_count_ < 3000; ++step) {
       const uint64_t id = kGroupKeyCount + random() % kChurnKeyCount;
       if (step % 50'000 < 25'000) {
         Set({slot}, id, version);
         const uint64_t stamp = MakeStamp(id, version);
-        partition.FillCache(slot, MakeTestKey(id), MakeStampLocation(stamp), MakeValue(stamp));
+        partition.FillCache(slot, MakeTestKey(id), MakeStampLocation(stamp), MakeValue(stamp),
+                            CachePriority::kServing);
       } else {
         partition.Erase({slot}, MakeTestKey(id));
       }
@@ -77,8 +80,11 @@ class ConcurrencyTest : public testing::Test {
         committed_versions_[slot] = version;
         dropped_locations.clear();
         partition.CollectGarbage(dropped_locations);
+        loan_shuffler.RunStep(partition, random());
       }
+      partition.CompactTables();
       if (step % 50'000 == 49'999) {
+        while (partition.NeedsCompaction()) partition.CompactTables();
         UpdateGroup({slot, TableKind::kStaging}, ++version, [] {});
         partition.PromoteStagingTable(slot);
       }
@@ -95,10 +101,10 @@ class ConcurrencyTest : public testing::Test {
     const bool is_cached = lookup.result == Lookup::Result::kCached;
     const uint64_t stamp = is_cached ? LoadFixed<uint64_t>(lookup.value.data())
                                      : lookup.location.offset / kRecordAlignment;
-    if (stamp != MakeStamp(id, stamp >> 16) || (is_cached && lookup.value != MakeValue(stamp))) {
+    if (stamp != MakeStamp(id, stamp >> 14) || (is_cached && lookup.value != MakeValue(stamp))) {
       ++violation_count_;
     }
-    return stamp >> 16;
+    return stamp >> 14;
   }
 
   // Looks up the group keys and some others. Returns false if an atomic lookup gave up.
@@ -143,7 +149,10 @@ class ConcurrencyTest : public testing::Test {
   std::unique_ptr<Index> index_ = Index::Create({.partition_count = kPartitionCount,
                                                  .core_count = kReaderCount,
                                                  .memory_bytes = 2 * kMiB,
-                                                 .digest_secret = kTestSecret});
+                                                 .digest_secret = kTestSecret,
+                                                 .file_bytes = 64 * kGiB,
+                                                 .max_loan_bytes = kMiB,
+                                                 .min_bytes_for_large_pages = 0});
   std::array<std::atomic<uint64_t>, kPartitionCount> committed_versions_{};
   std::atomic<uint64_t> checked_batch_count_{0};
   std::atomic<uint64_t> violation_count_{0};
@@ -170,6 +179,7 @@ TEST_F(ConcurrencyTest, ReadersSeeNoTornStaleOrPartialUpdate) {
   EXPECT_GT(index_->GetPartition(0).GetStats().eviction_count.Get(), 0);
   const auto probe_counts = instrumentation::GetProbeCounts();
   EXPECT_TRUE(probe_counts.contains("index.leaf_merged"));
+  EXPECT_TRUE(probe_counts.contains("index.compacted"));
   EXPECT_TRUE(probe_counts.contains("cache.memory_given_to_tables"));
 }
 

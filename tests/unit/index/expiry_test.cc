@@ -11,10 +11,11 @@ constexpr SlotId kSlot = 7;
 
 void PutExpiring(TestIndex& index, TableId table, uint64_t id, uint64_t time_ms,
                  std::optional<std::string_view> value = std::nullopt) {
+  index.GetPartition().ExpectExpiringKeys();
   ASSERT_TRUE(index.Reserve(2));
   Location location = MakeLocation(id);
   location.has_expiry = true;
-  index.GetPartition().Set(table, MakeTestKey(id), location, value);
+  index.GetPartition().Set(table, MakeTestKey(id), location, value, CachePriority::kServing);
   index.GetPartition().SetExpiry(table, MakeTestKey(id), time_ms);
 }
 

@@ -20,7 +20,9 @@ class IndexModel {
       : random_(seed),
         key_count_(uint64_t{50} << (seed % 4 * 3)),
         max_value_size_(size_t{40} << (seed / 4 % 3 * 4)),
-        index_(GetMinimumIndexBytes(1) + (seed % 5) * 200 * kKiB) {}
+        uses_staging_tables_(seed < 24),
+        index_(GetMinimumIndexBytes(1) + (seed % 5) * 200 * kKiB, kMaxPartitionBytes,
+               seed % 3 == 0 ? PageSize::kSmall : PageSize::kLarge) {}
 
   void Run() {
     for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
@@ -56,13 +58,16 @@ class IndexModel {
   }
 
   void RunStep(uint64_t erase_percent) {
-    const TableId table{static_cast<SlotId>(Draw(kModelSlotCount)),
-                        Draw(5) == 0 ? TableKind::kStaging : TableKind::kLive};
+    const TableId table{
+        static_cast<SlotId>(Draw(kModelSlotCount)),
+        Draw(5) == 0 && uses_staging_tables_ ? TableKind::kStaging : TableKind::kLive};
     uint64_t id = Draw(key_count_);
     const auto existing = GetModel(table).lower_bound(id);
     const uint64_t existing_id = existing == GetModel(table).end() ? id : existing->first;
     if (Draw(2) == 0) id = existing_id;
-    GetPartition().Prefetch(table, MakeTestKey(id));
+    GetPartition().Prefetch(table, MakeTestKey(id), Access::kWrite);
+    // A later step may find this search outdated, or made for another table.
+    GetPartition().Prefetch(table, MakeTestKey(Draw(key_count_)), Access::kRead);
     if (Draw(100) < erase_percent) {
       Erase(table, existing_id);
     } else {
@@ -73,6 +78,8 @@ class IndexModel {
     if (Draw(20000) == 0) DropTable(table);
     if (Draw(20000) == 0) Promote(table.slot);
     if (Draw(20) == 0) GetPartition().CollectGarbage(index_.GetDroppedLocations());
+    if (Draw(200) == 0) loan_shuffler_.RunStep(GetPartition(), random_());
+    for (uint64_t count = Draw(4); count > 0; --count) GetPartition().CompactTables();
     if (Draw(20) == 0) CheckLookups();
     EXPECT_EQ(GetPartition().Find(table, MakeTestKey(id)), FindInModel(table, id));
     EXPECT_EQ(GetPartition().GetKeyCount(table.slot), GetModel({table.slot}).size());
@@ -84,8 +91,9 @@ class IndexModel {
     Record record{MakeLocation(++serial_), fmt::format("{:<{}}", serial_, max_value_size_)};
     record.value.resize(Draw(max_value_size_));
     const auto value = Draw(4) == 0 ? std::nullopt : std::optional<std::string_view>(record.value);
-    EXPECT_EQ(GetPartition().Set(table, MakeTestKey(id), record.location, value),
-              FindInModel(table, id));
+    EXPECT_EQ(
+        GetPartition().Set(table, MakeTestKey(id), record.location, value, CachePriority::kServing),
+        FindInModel(table, id));
     GetModel(table)[id] = std::move(record);
   }
 
@@ -142,7 +150,11 @@ class IndexModel {
     EXPECT_LT(entries.size(), 200);
     for (const IndexEntry& entry : entries) {
       const uint64_t id = ids_by_offset.at(entry.location.offset);
-      EXPECT_EQ(entry.key, MakeTestKey(id));
+      EXPECT_EQ(GetPartition().Find({0}, entry.key), entry.location);
+      if (MakeKey(id).size() <= KeyHasher::kMaxExactKeyBytes ||
+          GetPartition().FindCachedPut(0, MakeTestKey(id))) {
+        EXPECT_EQ(entry.key, MakeTestKey(id));
+      }
       EXPECT_TRUE(scanned_ids_.insert(id).second) << "key " << id << " was returned twice";
       unscanned_ids_.erase(id);
     }
@@ -174,15 +186,19 @@ class IndexModel {
     } else {
       EXPECT_EQ(lookup.result, Lookup::Result::kOnFlash);
       EXPECT_EQ(lookup.location, found->second.location);
-      GetPartition().FillCache(lookup.slot, MakeTestKey(id), MakeLocation(0), "stale");
-      GetPartition().FillCache(lookup.slot, MakeTestKey(id), lookup.location, found->second.value);
+      GetPartition().FillCache(lookup.slot, MakeTestKey(id), MakeLocation(0), "stale",
+                               CachePriority::kServing);
+      GetPartition().FillCache(lookup.slot, MakeTestKey(id), lookup.location, found->second.value,
+                               CachePriority::kServing);
     }
   }
 
   std::mt19937_64 random_;
   uint64_t key_count_;
   size_t max_value_size_;
+  bool uses_staging_tables_;  // They postpone compaction.
   TestIndex index_;
+  LoanShuffler loan_shuffler_;
   std::map<std::pair<SlotId, TableKind>, ModelTable> tables_;
   std::set<uint64_t> dropped_offsets_;
   uint64_t serial_ = 0;
@@ -195,7 +211,7 @@ class IndexModelTest : public testing::TestWithParam<int> {};
 
 TEST_P(IndexModelTest, MatchesOrderedMap) { IndexModel(GetParam()).Run(); }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, IndexModelTest, testing::Range(0, 24));
+INSTANTIATE_TEST_SUITE_P(Seeds, IndexModelTest, testing::Range(0, 32));
 
 }  // namespace
 }  // namespace slotkv::storage

@@ -25,12 +25,37 @@ inline Location MakeLocation(uint64_t serial) {
           static_cast<uint32_t>((serial * 7919 % ((1 << 18) - 1) + 1) * kRecordAlignment)};
 }
 
+// Keeps resizing a loan, and overwrites the memory that the cache has returned.
+class LoanShuffler {
+ public:
+  void RunStep(PartitionIndex& partition, uint64_t random_value) {
+    if (partition.ResizeLoan(loan_bytes_) != LoanStatus::kResized) return;
+    const std::span<char> region = partition.GetLoanRegion();
+    if (loan_bytes_ < previous_bytes_)
+      std::memset(&region[loan_bytes_], 0xFF, previous_bytes_ - loan_bytes_);
+    previous_bytes_ = loan_bytes_;
+    loan_bytes_ = random_value % 3 == 0
+                      ? 0
+                      : random_value % region.size() / kCacheLineBytes * kCacheLineBytes;
+  }
+
+ private:
+  size_t loan_bytes_ = 0;
+  size_t previous_bytes_ = 0;
+};
+
 // An index of one partition and two cores. The test's thread is the owner.
 class TestIndex {
  public:
-  explicit TestIndex(size_t memory_bytes)
+  explicit TestIndex(size_t memory_bytes, uint64_t file_bytes = kMaxPartitionBytes,
+                     PageSize page_size = PageSize::kLarge)
       : index_(Index::Create(
-            {.core_count = 2, .memory_bytes = memory_bytes, .digest_secret = kTestSecret})) {}
+            {.core_count = 2,
+             .memory_bytes = memory_bytes,
+             .digest_secret = kTestSecret,
+             .file_bytes = file_bytes,
+             .max_loan_bytes = memory_bytes,
+             .min_bytes_for_large_pages = page_size == PageSize::kLarge ? 0 : SIZE_MAX})) {}
 
   Index& GetIndex() { return *index_; }
   PartitionIndex& GetPartition() { return index_->GetPartition(0); }
@@ -53,6 +78,14 @@ class TestIndex {
     return locations;
   }
 
+  // Both require that no reader stays in the epoch domain.
+  void FinishCompaction() {
+    while (GetPartition().NeedsCompaction()) GetPartition().CompactTables();
+  }
+  void SetLoan(size_t bytes) {
+    while (GetPartition().ResizeLoan(bytes) != LoanStatus::kResized) continue;
+  }
+
   // Waits until `key_count` keys can be inserted. Returns false if the index is full.
   bool Reserve(size_t key_count) {
     while (!GetPartition().CanInsert(key_count)) {
@@ -63,16 +96,18 @@ class TestIndex {
   }
 
   // Sets the key `id` to MakeLocation(id).
-  void Put(SlotId slot, uint64_t id, std::optional<std::string_view> value = std::nullopt) {
+  void Put(SlotId slot, uint64_t id, std::optional<std::string_view> value = std::nullopt,
+           CachePriority priority = CachePriority::kServing) {
     ASSERT_TRUE(Reserve(1));
-    GetPartition().Set({slot}, MakeTestKey(id), MakeLocation(id), value);
+    GetPartition().Set({slot}, MakeTestKey(id), MakeLocation(id), value, priority);
   }
 
   // Looks up the key `id` and fills the cache on a miss. Returns whether it was a hit.
   bool Read(SlotId slot, uint64_t id, std::string_view value) {
     const Lookup lookup = LookUp(slot, id);
     if (lookup.result == Lookup::Result::kCached) return true;
-    GetPartition().FillCache(slot, MakeTestKey(id), lookup.location, value);
+    GetPartition().FillCache(slot, MakeTestKey(id), lookup.location, value,
+                             CachePriority::kServing);
     return false;
   }
 

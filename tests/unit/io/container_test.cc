@@ -3,8 +3,8 @@
 #include <array>
 #include <map>
 
-#include "io/buffer_pool.h"
-#include "io/deadline_queue.h"
+#include "io/loop/deadline_queue.h"
+#include "io/net/buffer_pool.h"
 #include "tests/simulation/world/random.h"
 
 namespace slotkv::io {

@@ -5,9 +5,9 @@
 
 #include "base/check.h"
 #include "base/file_descriptor.h"
-#include "io/posix_file_system.h"
-#include "io/resolver.h"
-#include "io/runtime.h"
+#include "io/disk/posix_file_system.h"
+#include "io/loop/runtime.h"
+#include "io/net/resolver.h"
 #include "tests/simulation/world/world.h"
 
 namespace slotkv::io {

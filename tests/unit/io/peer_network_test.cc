@@ -1,7 +1,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "io/peer_acceptor.h"
+#include "io/loop/scheduler.h"
+#include "io/peer/peer_acceptor.h"
 #include "tests/simulation/world/world.h"
 #include "tests/unit/io/loop_environment.h"
 #include "tests/unit/io/recording_handler.h"
@@ -88,6 +89,17 @@ struct TwoNodes {
 };
 
 class PeerNetworkTest : public testing::Test, public TwoNodes {};
+
+TEST_F(PeerNetworkTest, ConnectionRunsInTheClassThatTheHandlerSelects) {
+  second_machine.SetMaxTaskTimeStep(10us);
+  const Scheduler& scheduler = second->process->GetServingLoops()[0]->GetScheduler();
+  ASSERT_TRUE(SendUntilDelivered(*second, 1s));
+  EXPECT_EQ(scheduler.GetClassDuration(WorkClass::kMaintenance), 0ns);
+  second->peers[0].work_class = WorkClass::kMaintenance;
+  ASSERT_TRUE(SendUntilDelivered(*second, 1s));
+  ASSERT_TRUE(SendUntilDelivered(*second, 1s));
+  EXPECT_GT(scheduler.GetClassDuration(WorkClass::kMaintenance), 0ns);
+}
 
 TEST_F(PeerNetworkTest, BothDirectionsShareOneConnectionThatIsFreeWhenIdle) {
   const std::string largest = MakePattern(kMaxPeerMessageBytes);
@@ -185,6 +197,23 @@ TEST_F(PeerNetworkTest, ReplacesASilentConnectionAfterTwoSeconds) {
   EXPECT_EQ(network.GetConnectionCount(), 1);
 }
 
+TEST_F(PeerNetworkTest, ReplacesBothSilentConnectionsOfALinkAfterTwoSeconds) {
+  ASSERT_TRUE(first->GetLink(1).Send("dial", "") && second->GetLink(0).Send("dial", ""));
+  world.RunFor(1s);
+  ASSERT_EQ(network.GetConnectionCount(), 2);
+  network.BlackHoleConnections(first_machine);
+  EXPECT_TRUE(SendUntilDelivered(*second, 2100ms));
+}
+
+TEST_F(PeerNetworkTest, RepliesOnTheConnectionThatReplacedASilentOne) {
+  ASSERT_TRUE(SendUntilDelivered(*second, 10ms));
+  world.RunFor(1s);
+  network.BlackHoleConnections(first_machine);
+  ASSERT_TRUE(second->GetLink(0).Send("lost", ""));
+  world.RunFor(2100ms);
+  EXPECT_TRUE(SendUntilDelivered(*second, 10ms));
+}
+
 TEST_F(PeerNetworkTest, KeepsConnectionThroughOneWayTrafficAndAPauseOfTheSender) {
   for (int index = 0; index < 1000; ++index) ASSERT_TRUE(SendUntilDelivered(*second, 10ms));
   first->process->Pause();
@@ -211,6 +240,21 @@ TEST_F(PeerNetworkTest, PausedReceiverBoundsTheBacklogAndLosesNothing) {
   EXPECT_EQ(second->peers[0].messages.size(), message_count);
   EXPECT_TRUE(link.IsResponsive());
   EXPECT_EQ(first->peers[0].connected_endpoints.size(), 1);
+}
+
+TEST_F(PeerNetworkTest, PausedLinksTakeTurns) {
+  RecordingPeer& receiver = second->peers[0];
+  receiver.max_message_count = 0;
+  for (const LoopIndex loop : {0, 1}) {
+    PeerLink& link = first->network->GetTransport(loop).GetLink({1, 0});
+    for (int count = 0; count < 10; ++count) ASSERT_TRUE(link.Send(std::to_string(loop), ""));
+  }
+  world.RunFor(1s);
+  while (++receiver.max_message_count <= 10) {
+    second->network->GetTransport(0).ResumeInput();
+    world.RunFor(1ms);
+  }
+  EXPECT_EQ(std::ranges::count(receiver.messages, "0"), 5);
 }
 
 TEST_F(PeerNetworkTest, NewerIncarnationReplacesTheOlderOnEveryLoop) {

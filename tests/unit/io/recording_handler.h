@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "io/stream.h"
+#include "io/net/stream.h"
 
 namespace slotkv::io {
 

@@ -1,5 +1,5 @@
 // What only the production implementations do.
-#include "io/runtime.h"
+#include "io/loop/runtime.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
@@ -12,9 +12,9 @@
 
 #include "base/arena.h"
 #include "base/file_descriptor.h"
-#include "io/posix_file_system.h"
-#include "io/resolver.h"
-#include "io/spin_policy.h"
+#include "io/disk/posix_file_system.h"
+#include "io/loop/spin_policy.h"
+#include "io/net/resolver.h"
 #include "tests/unit/io/loop_environment.h"
 #include "tests/unit/io/recording_handler.h"
 
@@ -161,6 +161,12 @@ TEST_F(SpinPolicyTest, PollsThroughGapsInSteadyTrafficAndStopsAfterIt) {
   RecordTraffic(1000, 500us);
   EXPECT_TRUE(policy_.ShouldSpin(time_ + 10ms, false));
   EXPECT_FALSE(policy_.ShouldSpin(time_ + 20ms, false));
+}
+
+TEST_F(SpinPolicyTest, PollsBetweenInfrequentReadsAndStopsAfterThem) {
+  for (int count = 0; count < 100; ++count) policy_.RecordReads(time_ += 20ms);
+  EXPECT_TRUE(policy_.ShouldSpin(time_ + 200ms, /*has_disk_operations=*/false));
+  EXPECT_FALSE(policy_.ShouldSpin(time_ + 1s, /*has_disk_operations=*/false));
 }
 
 TEST_F(SpinPolicyTest, PollsForADiskUnlessItStalls) {

@@ -122,14 +122,14 @@ TEST_P(StreamTest, ReceiveLimitLeavesFurtherInputInTheSocket) {
   EXPECT_LE(largest_input_bytes, 1000);
 }
 
-TEST_P(StreamTest, UrgentInputOvertakesQueuedTasks) {
+TEST_P(StreamTest, ReadInputOvertakesQueuedTasks) {
   if (GetParam() == EnvironmentKind::kSimulated) GTEST_SKIP() << "Simulated tasks take no time";
   Connect();
   constexpr int kTaskCount = 100;
   int finished_task_count = 0;
   int task_count_at_input = kTaskCount;
   Run([&] {
-    server_.stream->SetUrgent(true);
+    server_.stream->SetWorkClass(WorkClass::kRead);
     server_.on_receive = [&](std::string_view input) {
       task_count_at_input = finished_task_count;
       return input.size();

@@ -1,11 +1,11 @@
-#include "io/tls_stream.h"
+#include "io/net/tls_stream.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <deque>
 
-#include "io/handshake_pool.h"
+#include "io/net/handshake_pool.h"
 #include "tests/unit/io/loop_environment.h"
 #include "tests/unit/io/recording_handler.h"
 #include "tests/unit/tls/test_certificates.h"

@@ -32,6 +32,20 @@ TEST(RoutingTableTest, RoutesToTheLatestOrPreferredLeader) {
   EXPECT_EQ(table->leaders[16383], kNoNode);
 }
 
+TEST(RoutingTableTest, RunningLeaderKeepsItsClientsUntilItRedirectsThem) {
+  SlotMap map = MakeMap();
+  map.nodes[0].incarnation = 1;
+  for (const NodeState state : {NodeState::kUp, NodeState::kStopping}) {
+    map.nodes[0].state = state;
+    EXPECT_EQ(DecodeRoutingTable(EncodeRoutingTable(map))->leaders[4096], 0);
+    EXPECT_EQ(GetRedirectVersion(map, 4096, /*leader=*/0), 300);
+    EXPECT_EQ(GetRedirectVersion(map, 4096, /*leader=*/1), 301);
+  }
+  map.nodes[0].state = NodeState::kDown;
+  EXPECT_EQ(DecodeRoutingTable(EncodeRoutingTable(map))->leaders[4096], 1);
+  EXPECT_EQ(GetRedirectVersion(map, 4096, /*leader=*/1), 300);
+}
+
 TEST(RoutingTableTest, RejectsTruncatedAndExtendedInput) {
   const std::string bytes = EncodeRoutingTable(MakeMap());
   for (size_t size = 0; size < bytes.size(); ++size) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "io/disk/depth_controller.h"
+#include "io/loop/scheduler.h"
 #include "tests/unit/reader/simulated_device.h"
 
 namespace slotkv::storage {
@@ -65,34 +67,96 @@ class IoSchedulerTest : public testing::Test {
     });
   }
 
+  // Lets the schedulers see the latency of the idle device, and then raises it sixfold.
+  void SlowDownDevice() {
+    StartReads(0, IoClass::kScrub, 1);
+    device_.GetWorld().RunFor(1ms);
+    device_.SetLatency(600us);
+  }
+
   SimulatedDevice device_;
   int completed_count_ = 0;
 };
 
 TEST_F(IoSchedulerTest, LimitsLookupDepthAndCompletesQueuedLookups) {
-  EXPECT_EQ(StartReads(0, IoClass::kLookup, 1000), DeviceLimits{}.lookup_depth);
+  EXPECT_EQ(StartReads(0, IoClass::kLookup, 1000), io::DepthController::kInitialDepth);
   EXPECT_TRUE(device_.GetWorld().RunUntil([&] { return completed_count_ == 1000; }, 1s));
 }
 
-TEST_F(IoSchedulerTest, CoresConvergeOnEqualSharesOfTheLookupDepth) {
+TEST_F(IoSchedulerTest, RaisesLookupDepthWhileLatencyDoesNotRise) {
+  for (const Duration latency : {Duration(2ms), Duration(100us)}) {
+    SimulatedDevice device;
+    device.SetLatency(latency);
+    ReadStream lookups(device, 0, IoClass::kLookup, 512, 1000);
+    device.GetWorld().RunFor(20 * latency);
+    EXPECT_GT(lookups.MeasureRate(20 * latency),
+              0.9 * io::DepthController::kMaxDepth * (1.0s / latency));
+  }
+}
+
+TEST_F(IoSchedulerTest, BulkLookupsLeaveASlowedDeviceToSmallOnes) {
+  ReadStream bulk(device_, 0, IoClass::kBulkLookup, 512, 1000);
+  SlowDownDevice();
+  EXPECT_GT(bulk.MeasureRate(12ms), 500'000);
+
+  ReadStream small(device_, 1, IoClass::kLookup, 512, 1);
+  device_.GetWorld().RunFor(50ms);
+  EXPECT_NEAR(bulk.MeasureRate(60ms), io::DepthController::kMinDepth * (1.0s / 600us), 500);
+  EXPECT_EQ(StartReads(0, IoClass::kLookup, 100), 100);
+}
+
+TEST_F(IoSchedulerTest, FirstBurstOfBulkLookupsBesideSmallOnesIsShallow) {
+  StartReads(0, IoClass::kLookup, 1);
+  EXPECT_EQ(StartReads(1, IoClass::kBulkLookup, 100), io::DepthController::kMinDepth);
+  EXPECT_TRUE(device_.GetWorld().RunUntil([&] { return completed_count_ == 101; }, 1s));
+}
+
+TEST_F(IoSchedulerTest, SlowLookupsCountAsSaturationWithoutAQueue) {
+  const io::Scheduler& scheduler = device_.GetProcess().GetServingLoops()[0]->GetScheduler();
+  ReadStream lookups(device_, 0, IoClass::kLookup, 512, 8);
+  for (const auto& [latency, is_saturated] :
+       {std::pair(100us, false), std::pair(2000us, true), std::pair(100us, false)}) {
+    device_.SetLatency(latency);
+    device_.GetWorld().RunFor(200ms);
+    EXPECT_EQ(scheduler.GetSaturatingReadCount() > 0, is_saturated);
+  }
+}
+
+TEST_F(IoSchedulerTest, DeviceThatIsAlwaysSlowGetsMoreThanTheFloors) {
   device_.SetLatency(1ms);
-  ReadStream first(device_, 0, IoClass::kLookup, 512, 500);
-  ReadStream second(device_, 1, IoClass::kLookup, 512, 500);
-  const double expected_rate = DeviceLimits{}.lookup_depth / 2.0 * 1000;
-  EXPECT_NEAR(first.MeasureRate(100ms), expected_rate, expected_rate / 20);
-  EXPECT_NEAR(second.MeasureRate(100ms), expected_rate, expected_rate / 20);
+  ReadStream lookups(device_, 0, IoClass::kLookup, 512, 8);
+  ReadStream cleaning(device_, 1, IoClass::kCleaning, 64 * kKiB, 4);
+  EXPECT_GT(cleaning.MeasureMibPerSecond(), 100);
 }
 
 TEST_F(IoSchedulerTest, CommitStartsAtOnceAndLowersLookupDepth) {
-  EXPECT_EQ(StartReads(1, IoClass::kCommit, 1), 1);
-  EXPECT_EQ(StartReads(0, IoClass::kLookup, 1000), DeviceLimits{}.lookup_depth_during_commit);
+  SlowDownDevice();
+  device_.SetLatency(2ms);
+  ReadStream lookups(device_, 0, IoClass::kLookup, 512, 1000);
+  const double rate = lookups.MeasureRate(100ms);
   EXPECT_EQ(StartReads(0, IoClass::kCommit, 3), 3);
+  ReadStream commits(device_, 1, IoClass::kCommit, 512, 1);
+  EXPECT_LT(lookups.MeasureRate(100ms), rate / 2);
 }
 
 TEST_F(IoSchedulerTest, SmallBackgroundReadsRunInParallel) {
   StartReads(0, IoClass::kLookup, 1);
   EXPECT_EQ(StartReads(1, IoClass::kCatchUp, 100), 32);
   EXPECT_TRUE(device_.GetWorld().RunUntil([&] { return completed_count_ == 101; }, 1s));
+}
+
+TEST_F(IoSchedulerTest, TransfersYieldToTheQueuedLookupsOfAnyCore) {
+  SlowDownDevice();
+  device_.SetLatency(4ms);
+  ReadStream rejoin(device_, 1, IoClass::kRejoin, 512, 100);
+  ReadStream lookups(device_, 0, IoClass::kLookup, 512, 1000);
+  device_.GetWorld().RunFor(200ms);
+  EXPECT_GE(lookups.MeasureRate(200ms), 3 * rejoin.MeasureRate(200ms));
+  EXPECT_GT(rejoin.MeasureRate(200ms), 0);
+
+  lookups.Stop();
+  device_.GetWorld().RunFor(2s);
+  EXPECT_GE(rejoin.MeasureRate(200ms), 32 * (1.0s / 4ms));
 }
 
 TEST_F(IoSchedulerTest, SplitsBackgroundWriteAndSyncsItOnce) {
@@ -153,7 +217,7 @@ TEST_F(IoSchedulerTest, PacesBackgroundByLookupLatency) {
 }
 
 TEST_F(IoSchedulerTest, EachBackgroundClassKeepsItsFloor) {
-  device_.SetLatency(600us);
+  SlowDownDevice();
   ReadStream lookups(device_, 0, IoClass::kLookup, 512, 8);
   ReadStream catch_up(device_, 0, IoClass::kCatchUp, 64 * kKiB, 4);
   ReadStream cleaning(device_, 0, IoClass::kCleaning, 64 * kKiB, 4);
@@ -164,7 +228,7 @@ TEST_F(IoSchedulerTest, EachBackgroundClassKeepsItsFloor) {
 }
 
 TEST_F(IoSchedulerTest, HighestUrgencyRaisesTheFloorOfCleaning) {
-  device_.SetLatency(600us);
+  SlowDownDevice();
   ReadStream lookups(device_, 0, IoClass::kLookup, 512, 8);
   ReadStream cleaning(device_, 1, IoClass::kCleaning, 64 * kKiB, 4);
   device_.GetWorld().RunFor(50ms);
@@ -187,6 +251,22 @@ TEST_F(IoSchedulerTest, ReportsAgeOfOldestOperationInTheDevice) {
   EXPECT_EQ(device_.GetScheduler(1).GetOldestOperationAge(), Duration::zero());
   device_.GetWorld().RunFor(1s);
   EXPECT_EQ(device_.GetScheduler(0).GetOldestOperationAge(), Duration::zero());
+}
+
+TEST_F(IoSchedulerTest, ReportsAgeOfAStalledSyncOrAllocation) {
+  device_.GetDisk().Stall(1s);
+  const auto on_done = [this](const absl::Status& status) {
+    EXPECT_TRUE(status.ok());
+    ++completed_count_;
+  };
+  device_.GetScheduler(0).Sync(IoClass::kCleaning, device_.GetFile(), on_done);
+  device_.GetScheduler(1).Allocate(IoClass::kCleaning, device_.GetFile(), 0, 4096, on_done);
+  device_.GetWorld().RunFor(300ms);
+  for (const LoopIndex core : {0, 1}) {
+    EXPECT_NEAR(device_.GetScheduler(core).GetOldestOperationAge() / 1ms, 300, 1);
+  }
+  device_.GetWorld().RunFor(1s);
+  EXPECT_EQ(completed_count_, 2);
 }
 
 }  // namespace

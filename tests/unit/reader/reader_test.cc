@@ -1,4 +1,4 @@
-#include "storage/reader.h"
+#include "storage/read/reader.h"
 
 #include <gmock/gmock.h>
 
@@ -53,7 +53,8 @@ class ReaderTest : public testing::TestWithParam<uint32_t>, RecordSource, FlashR
 
   void Map(uint64_t id, Location location) {
     ASSERT_TRUE(index_.Reserve(1));
-    index_.GetPartition().Set({kSlot}, MakeTestKey(id), location, std::nullopt);
+    index_.GetPartition().Set({kSlot}, MakeTestKey(id), location, std::nullopt,
+                              CachePriority::kServing);
   }
 
   // Looks up the key `id` and, if it is on flash, reads it into `results_[tag]`.

@@ -3,6 +3,7 @@ slotkv_add_test(replication_test slotkv_replication slotkv_index)
 foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending_epoch
             copy_misses_concurrent_writes copy_omits_request_ids count_joining_voter
             count_learner_support count_leaving_voter count_restarted_voter drop_replica_early
+            count_shared_lease_as_answer
             fill_cache_at_other_position forget_passed_lease forget_support_on_restart
             freeze_expired_lease read_before_old_commits read_without_own_support
             read_across_skipped_leader
@@ -13,6 +14,18 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             renew_expired_read_lease renew_read_lease_by_any_process skip_read_lease_check
             skip_read_lease_wait answer_for_earlier_process
             condition_fails_early condition_skips_lease_check failed_retry_not_logged
+            redirect_adopted_write refused_retry_not_logged repair_from_lagging_voter
+            repair_ignores_uncommitted
+            absorb_conditional_put absorb_duplicate acknowledge_absorbed_put copy_omits_entry_types
+            forget_absorbed_requests log_failure_as_write search_omits_absorbed_requests
+            compact_voter_of_any_process compact_with_learner
+            range_covers_earlier_entries range_of_other_process range_spans_omitted_entry
+            commit_on_one_offer grant_ignores_own_log grant_ignores_partner_log ignore_commit_offer
+            leaderless_in_any_pending_epoch offer_before_sync offer_commit_after_heartbeat
+            offer_in_pending_epoch offer_recent_entry offer_under_grant
+            pass_lease_after_commit_offer read_after_leaderless_window read_beside_overdue_entry
+            requester_ignores_leader responder_ignores_leader responder_ignores_map
+            skip_leaderless_window_wait skip_partner_confirmation
             start_epoch_on_leader_only seal_without_recovery_source)
   add_test(NAME ReplicationScenariosCatch.${bug} COMMAND replication_test --gtest_brief=1)
   set_tests_properties(ReplicationScenariosCatch.${bug} PROPERTIES

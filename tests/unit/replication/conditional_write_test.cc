@@ -73,11 +73,51 @@ TEST_F(ConditionalWriteTest, FirstAttemptCannotSucceedAfterItsRetryHasFailed) {
   EXPECT_EQ(Read(1, "x"), "plain");
 }
 
-// The scripted nodes register like those of the first release.
-TEST_F(ConditionalWriteTest, ExpiryIsRefusedWhileANodeLacksIt) {
-  EXPECT_EQ(SubmitIf(0, WriteCondition::kNone, {.key = "x", .expiry_time_ms = 5}).status,
-            KeyStatus::kUnsupported);
+TEST_F(ConditionalWriteTest, FailedRetryIsATypedEntryWithoutMutations) {
+  SubmitIf(0, WriteCondition::kIfPresent, kPut, kRequest, true);
+  RunFor(milliseconds(10));
+  const FakeDisk::Entry& entry = GetDisk(1).entries.rbegin()->second;
+  EXPECT_EQ(entry.type, protocol::EntryType::kConditionFailed);
+  EXPECT_EQ(entry.request, kRequest);
+  EXPECT_EQ(entry.mutations, "");
+}
+
+TEST_F(ConditionalWriteTest, CopyCarriesTheFailureOfARetry) {
+  SubmitIf(0, WriteCondition::kIfPresent, kPut, kRequest, true);
+  RunFor(milliseconds(10));
+  GetPartition(0).ForgetRetainedEntries();
+  SetTarget({0, 1, 3});
+  RunFor(seconds(1));
+  ASSERT_TRUE(Reconfigure({3, 0, 1}));
+  EXPECT_EQ(SubmitIf(3, WriteCondition::kIfPresent, kPut, kRequest).status,
+            KeyStatus::kConditionFailed);
+}
+
+TEST_F(ConditionalWriteTest, FailureBesideTheSecondReleaseHasItsEncodingAndOutlastsTheUpgrade) {
+  Restart(4, {}, protocol::FeatureLevel::kSecondRelease);
+  RunFor(milliseconds(100));
+  SubmitIf(0, WriteCondition::kIfPresent, kPut, kRequest, true);
+  RunFor(milliseconds(10));
+  const FakeDisk::Entry entry = GetDisk(1).entries.rbegin()->second;
+  EXPECT_EQ(entry.type, protocol::EntryType::kWrite);
+  EXPECT_EQ(entry.request.nonce, kRequest.nonce * 0x9E3779B97F4A7C17);
+  EXPECT_NE(entry.mutations, "");
+
+  Restart(4);
+  ASSERT_TRUE(Reconfigure({1, 0, 2}));
+  EXPECT_EQ(SubmitIf(1, WriteCondition::kIfPresent, kPut, kRequest).status,
+            KeyStatus::kConditionFailed);
+}
+
+TEST_F(ConditionalWriteTest, IsNotAbsorbedAndSeesTheDeferredPuts) {
+  for (const char* const value : {"1", "2"}) SubmitInBatch(0, kTestSlot, "x", value);
+  const ScriptedWrite& write = SubmitIf(0, WriteCondition::kIfAbsent, kPut);
+  SubmitInBatch(0, kTestSlot, "x", "3");
+  RunFor(milliseconds(10));
+  EXPECT_EQ(write.status, KeyStatus::kConditionFailed);
+  EXPECT_EQ(Read(0, "x"), "3");
 }
 
 }  // namespace
+
 }  // namespace slotkv::replication

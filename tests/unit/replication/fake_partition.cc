@@ -21,6 +21,7 @@ uint32_t ApplyMutations(std::map<std::string, std::string>& contents, std::strin
 }  // namespace
 
 FakePartition::FakePartition(SlotId slot, FakeDisk disk) : slot_(slot), disk_(std::move(disk)) {
+  SetCacheWarm(true);
   storage::SlotLogState& log = disk_.log;
   disk_.entries.erase(disk_.entries.upper_bound(log.durable_sequence), disk_.entries.end());
   log.last = log.durable_sequence > log.committed.sequence ? GetEntry(log.durable_sequence).position
@@ -42,6 +43,34 @@ void FakePartition::ForgetRetainedEntries() {
                       disk_.entries.upper_bound(disk_.log.committed.sequence));
 }
 
+void FakePartition::DetectCorruptRecord(std::string_view key) {
+  disk_.corrupt_records.push_back({storage::MakeIndexKey(key, {}), disk_.log.committed.sequence});
+  listener_->OnDamage(slot_);
+}
+
+void FakePartition::DetectCorruptFooter() {
+  disk_.has_corrupt_footer = is_copy_damaged_ = true;
+  listener_->OnDamage(slot_);
+}
+
+const storage::CorruptRecord* FakePartition::FindCorruptRecord(SlotId /*slot*/,
+                                                               std::string_view key) const {
+  const auto record = std::ranges::find(disk_.corrupt_records, storage::MakeIndexKey(key, {}),
+                                        &storage::CorruptRecord::key);
+  return record == disk_.corrupt_records.end() ? nullptr : &*record;
+}
+
+void FakePartition::ReadCurrentPut(SlotId /*slot*/, std::string_view key,
+                                   Callback<void(std::string_view)> on_done) {
+  callbacks_.emplace_back([this, key = std::string(key), on_done = std::move(on_done)]() mutable {
+    std::string put;
+    if (disk_.contents.contains(key) && FindCorruptRecord(slot_, key) == nullptr) {
+      protocol::AppendMutation(put, {.key = key, .value = disk_.contents.at(key)});
+    }
+    on_done(put);
+  });
+}
+
 void FakePartition::Recover(storage::PartitionListener& listener,
                             Callback<void(absl::StatusOr<storage::RecoveryReport>)> on_done) {
   listener_ = &listener;
@@ -57,6 +86,11 @@ storage::SlotLogState FakePartition::GetLogState(SlotId slot) const {
 
 storage::Admission FakePartition::CheckAdmission(SlotId /*slot*/, std::string_view mutations,
                                                  storage::WriteOrigin origin) {
+  if (is_throttled_) return storage::Admission::kBusy;
+  if (origin == storage::WriteOrigin::kFollower &&
+      disk_.log.last.sequence - disk_.log.committed.sequence >= uncommitted_limit_) {
+    return storage::Admission::kBacklog;
+  }
   const size_t reserved_count =
       origin == storage::WriteOrigin::kPendingVoter ? 0 : reserved_key_count_;
   const bool is_full =
@@ -69,7 +103,8 @@ void FakePartition::Append(SlotId /*slot*/, const protocol::LogEntry& entry) {
   const Sequence sequence = entry.position.sequence;
   SLOTKV_CHECK(sequence > log.committed.sequence && sequence <= log.last.sequence + 1);
   disk_.entries.erase(disk_.entries.lower_bound(sequence), disk_.entries.end());
-  disk_.entries[sequence] = {entry.position.epoch, entry.request, std::string(entry.mutations)};
+  disk_.entries[sequence] = {entry.position.epoch, entry.request, std::string(entry.mutations),
+                             entry.type, std::string(entry.absorbed_requests)};
   log.last = entry.position;
   log.durable_sequence = std::min(log.durable_sequence, sequence - 1);
 }
@@ -79,11 +114,15 @@ protocol::LogEntry FakePartition::GetUncommittedEntry(SlotId /*slot*/, Sequence 
   return GetEntry(sequence);
 }
 
-uint32_t FakePartition::CommitNextEntry(SlotId /*slot*/, bool /*should_cache*/,
+uint32_t FakePartition::CommitNextEntry(SlotId /*slot*/, storage::CachePriority /*priority*/,
                                         Instant /*write_time*/) {
   SLOTKV_CHECK(disk_.log.committed.sequence < disk_.log.durable_sequence);
   const protocol::LogEntry entry = GetEntry(disk_.log.committed.sequence + 1);
   disk_.log.committed = entry.position;
+  for (ByteReader reader(entry.mutations); !reader.IsAtEnd();) {
+    const storage::IndexKey key = storage::MakeIndexKey(protocol::ReadMutation(reader).key, {});
+    std::erase_if(disk_.corrupt_records, [&](const auto& record) { return record.key == key; });
+  }
   return ApplyMutations(disk_.contents, entry.mutations);
 }
 
@@ -92,8 +131,21 @@ void FakePartition::ReadRetainedEntries(
     Callback<void(std::span<const protocol::LogEntry>)> on_done) {
   callbacks_.emplace_back([this, first_sequence, on_done = std::move(on_done)]() mutable {
     std::vector<protocol::LogEntry> entries;
-    if (disk_.entries.contains(first_sequence)) entries.push_back(GetEntry(first_sequence));
+    if (first_sequence >= first_retained_sequence_ && disk_.entries.contains(first_sequence)) {
+      entries.push_back(GetEntry(first_sequence));
+    }
     on_done(entries);
+  });
+}
+
+void FakePartition::ReadLog(storage::LogCursor cursor, LogCallback on_done) {
+  callbacks_.emplace_back([this, cursor, on_done = std::move(on_done)]() mutable {
+    const auto next = disk_.entries.lower_bound(cursor.address);
+    if (next == disk_.entries.end() || next->first > disk_.log.committed.sequence) {
+      return on_done({});
+    }
+    const storage::SlotEntry entry{slot_, GetEntry(next->first)};
+    on_done({.entries = {&entry, 1}, .next_cursor = {next->first + 1}, .byte_count = 1});
   });
 }
 
@@ -107,7 +159,8 @@ void FakePartition::ScanSlot(SlotId /*slot*/, storage::ScanCursor cursor,
   absl::Status status;
   if (cursor.next_hash < scan_keys_.size()) {
     const auto entry = disk_.contents.find(scan_keys_[cursor.next_hash]);
-    if (scan_keys_[cursor.next_hash] == corrupt_key_) {
+    if (scan_keys_[cursor.next_hash] == corrupt_key_ ||
+        FindCorruptRecord(slot_, scan_keys_[cursor.next_hash]) != nullptr) {
       if (source != storage::ScanSource::kIntactFlash) status = absl::DataLossError("corrupt");
     } else if (entry != disk_.contents.end()) {
       protocol::AppendMutation(puts, {.key = entry->first, .value = entry->second});
@@ -139,14 +192,17 @@ void FakePartition::AppendToCopy(SlotId /*slot*/, std::string_view mutations) {
 void FakePartition::InstallCopy(SlotId /*slot*/, LogPosition position,
                                 uint64_t /*max_timestamp_ms*/, Callback<void()> on_done) {
   callbacks_.emplace_back([this, position, on_done = std::move(on_done)]() mutable {
-    disk_ = {.log = {position, position, position.sequence}, .contents = std::exchange(copy_, {})};
+    disk_ = {.log = {position, position, position.sequence},
+             .contents = std::exchange(copy_, {}),
+             .has_corrupt_footer = is_copy_damaged_};
     on_done();
   });
 }
 
 protocol::LogEntry FakePartition::GetEntry(Sequence sequence) const {
   const FakeDisk::Entry& entry = disk_.entries.at(sequence);
-  return {{entry.epoch, sequence}, entry.request, entry.mutations};
+  return {
+      {entry.epoch, sequence}, entry.request, entry.mutations, entry.type, entry.absorbed_requests};
 }
 
 }  // namespace slotkv::replication

@@ -1,4 +1,4 @@
-#include "replication/follower_gate.h"
+#include "replication/lease/follower_gate.h"
 
 #include <gtest/gtest.h>
 
@@ -42,7 +42,7 @@ TEST(FollowerGateTest, ConcurrentReaderSeesEveryCommitBeforeItsArrival) {
     const uint16_t version = gate.GetVersion(kSlot);
     if (!FollowerGate::IsGranted(version) || gate.IsInvalidated("k")) continue;
     const uint64_t value = applied_value;
-    if (!gate.Validate(kSlot, version, Instant())) continue;
+    if (!gate.Validate(kSlot, version, ReadTime::FromNodeClock(Instant()))) continue;
     ASSERT_GE(value, minimum_value);
     last_value = value;
   }

@@ -212,7 +212,7 @@ TEST_F(FollowerReadTest, LearnerGetsNoGrant) {
 }
 
 TEST_F(FollowerReadTest, DamagedReplicaStopsReading) {
-  GetReplicator(1).OnDamage(kTestSlot);
+  GetPartition(1).DetectCorruptFooter();
   AcquireGrant(1);
   EXPECT_EQ(ReadFromFollower(1, "k"), "unavailable");
 }

@@ -40,6 +40,33 @@ TEST_F(LeaseHandoverTest, OldLeaderReadsUntilTheSealArrivesAndItsSuccessorAfterw
   EXPECT_EQ(Read(1, "other"), "v1");
 }
 
+TEST_F(LeaseHandoverTest, OldLeaderReadsUntilItsSuccessorDoes) {
+  WithholdMessages(
+      [](NodeId, NodeId, MessageType type) { return type == MessageType::kSealReply; });
+  Propose({1, 0, 2});
+  RunFor(milliseconds(20));
+  EXPECT_EQ(Read(0, "k"), "v1");
+  EXPECT_EQ(Read(1, "k"), "unavailable");
+  DeliverWithheldMessages(MessageType::kSealReply);
+  RunFor(milliseconds(3));
+  EXPECT_EQ(Read(0, "k"), "unavailable");
+  EXPECT_EQ(Read(1, "k"), "v1");
+}
+
+TEST_F(LeaseHandoverTest, SuccessorAwaitsTheEndOfASharedLease) {
+  SetDeliveryCount([](const MessageHeader& header) {
+    return header.type == MessageType::kSeal && header.flags == 0 ? 0 : 1;
+  });
+  Propose({1, 2});
+  RunFor(milliseconds(20));
+  Isolate(0);
+  ASSERT_EQ(Read(0, "k"), "v1");
+  EXPECT_FALSE(Activate());
+  RunFor(kLeaseDuration + milliseconds(20));
+  EXPECT_EQ(Read(0, "k"), "unavailable");
+  EXPECT_TRUE(Activate());
+}
+
 TEST_F(LeaseHandoverTest, FrozenLeaseIsNotRenewed) {
   DropSeals();
   Propose({1, 0, 2});
@@ -86,6 +113,21 @@ TEST_F(LeaseHandoverTest, SuccessorAlsoNeedsTheSupportOfItsOwnVoters) {
   Propose({1, 2});
   RunFor(milliseconds(10));
   EXPECT_EQ(Read(1, "k"), "unavailable");
+}
+
+TEST_F(LeaseHandoverTest, SuccessorThatIsNoVoterDoesNotRelyOnTheOldLeaderAlone) {
+  SetTarget({0, 1, 3});
+  RunFor(seconds(1));
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  WithholdMessages([](NodeId sender, NodeId /*receiver*/, MessageType type) {
+    return type == MessageType::kSealReply && sender != 0;
+  });
+  Propose({3, 1, 2});
+  RunFor(milliseconds(10));
+  EXPECT_EQ(Read(3, "k"), "unavailable");
+  DeliverWithheldMessages(MessageType::kSealReply);
+  RunFor(milliseconds(2));
+  EXPECT_EQ(Read(3, "k"), "v2");
 }
 
 }  // namespace

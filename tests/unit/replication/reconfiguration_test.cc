@@ -307,7 +307,7 @@ TEST_F(ReconfigurationTest, SurvivorOfTwoVotersSealsAlone) {
 
 TEST_F(ReconfigurationTest, LeaderThatOutlivesBothFollowersSealsAlone) {
   for (const NodeId node : {1, 2}) Isolate(node);
-  ASSERT_TRUE(Reconfigure({0, 3}));
+  ASSERT_TRUE(Reconfigure({0, 3}, kLeaderlessWindow + seconds(1)));
   EXPECT_EQ(Read(0, "k"), "v1");
   EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
 }
@@ -327,6 +327,18 @@ TEST_F(ReconfigurationTest, ForcedRecoveryReplacesADivergedReplica) {
   RunFor(seconds(1));
   EXPECT_EQ(GetDisk(0).contents, GetDisk(2).contents);
   EXPECT_FALSE(GetDisk(0).contents.contains("lost"));
+}
+
+TEST_F(ReconfigurationTest, ReplacedNodeKeepsItsReplicaUntilTheSlotHasThreeVoters) {
+  Isolate(2);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  SetTarget({0, 1, 3});
+  Restart(2);
+  Heal();
+  RunFor(seconds(2));
+  EXPECT_FALSE(GetPartition(2).GetDisk().contents.empty());
+  ASSERT_TRUE(Reconfigure({0, 1, 3}));
+  EXPECT_TRUE(GetPartition(2).GetDisk().contents.empty());
 }
 
 TEST_F(ReconfigurationTest, HandOverSurvivesTheLossOfEachMessageType) {

@@ -8,6 +8,19 @@ namespace slotkv::replication {
 
 using std::chrono::milliseconds;
 
+namespace {
+
+// Returns the header of `message`. A stream's gets the type of the per-slot messages it stands for.
+MessageHeader GetEquivalentHeader(std::string_view message) {
+  auto header = LoadFixed<MessageHeader>(message.data());
+  if (header.type == MessageType::kStreamBlock) header.type = MessageType::kAppend;
+  if (header.type == MessageType::kDurableRange) header.type = MessageType::kAppendReply;
+  if (header.type == MessageType::kCommittedRange) header.type = MessageType::kCommitNotice;
+  return header;
+}
+
+}  // namespace
+
 class ScriptedCluster::Process final : public ReplicatorHost {
  public:
   class Link final : public io::PeerLink {
@@ -16,15 +29,16 @@ class ScriptedCluster::Process final : public ReplicatorHost {
 
     bool Send(std::string_view header, std::string_view payload) override {
       ScriptedCluster& cluster = sender_.cluster;
+      ++cluster.message_counts_[LoadFixed<MessageType>(header.data())];
       if (!cluster.AreConnected(sender_.member.node, receiver_)) return true;
-      if (cluster.is_withheld_ && cluster.is_withheld_(sender_.member.node, receiver_,
-                                                       LoadFixed<MessageType>(header.data()))) {
+      if (cluster.is_withheld_ &&
+          cluster.is_withheld_(sender_.member.node, receiver_, GetEquivalentHeader(header).type)) {
         cluster.withheld_messages_.emplace_back(
             receiver_, Message{sender_.member, std::string(header).append(payload)});
         return true;
       }
       const int count = cluster.get_delivery_count_
-                            ? cluster.get_delivery_count_(LoadFixed<MessageHeader>(header.data()))
+                            ? cluster.get_delivery_count_(GetEquivalentHeader(header))
                             : 1;
       std::deque<Message>& inbox = cluster.processes_[receiver_]->inboxes[sender_.member.node];
       inbox.insert(inbox.end(), count, {sender_.member, std::string(header).append(payload)});
@@ -45,11 +59,13 @@ class ScriptedCluster::Process final : public ReplicatorHost {
         read_gate(leases, ReadMode::kLease),
         partition(kTestSlot, std::move(disk)),
         replicator({.node = member.node,
-                    .partitions = {&partition},
+                    .partitions = {&partition, &second_partition},
                     .index = index.get(),
                     .request_table_bytes = 8 * 24},
                    *this, leases, read_gate) {
-    partition.Recover(replicator, [this](auto report) { replicator.AddRecoveredSlots(*report); });
+    for (FakePartition* const fake : {&partition, &second_partition}) {
+      fake->Recover(replicator, [this](auto report) { replicator.AddRecoveredSlots(*report); });
+    }
   }
 
   Instant GetTime() const override { return cluster.now_; }
@@ -57,6 +73,10 @@ class ScriptedCluster::Process final : public ReplicatorHost {
   void SchedulePoll(Instant time) override { poll_time = time; }
   io::PeerLink& GetLink(io::PeerEndpoint endpoint) override {
     return links.try_emplace(endpoint.node, *this, endpoint.node).first->second;
+  }
+  bool ShouldYield() override { return GetBatchInterval() > Duration::zero(); }
+  Duration GetBatchInterval() override {
+    return std::chrono::milliseconds(cluster.busy_nodes_.contains(member.node) ? 1 : 0);
   }
   void ResumePeerInput() override {}
   void RequestMap(MapVersion /*version*/, NodeId /*source*/) override {}
@@ -71,9 +91,10 @@ class ScriptedCluster::Process final : public ReplicatorHost {
   LeaseTable leases;
   ReadGate read_gate;
   FakePartition partition;
+  FakePartition second_partition{kSecondSlot, {}};
   // It stays empty.
-  std::unique_ptr<storage::Index> index =
-      storage::Index::Create({.memory_bytes = storage::GetMinimumIndexBytes(1)});
+  std::unique_ptr<storage::Index> index = storage::Index::Create(
+      {.partition_count = 2, .memory_bytes = storage::GetMinimumIndexBytes(2)});
   Replicator replicator;
   std::map<NodeId, Link> links;
   std::map<NodeId, std::deque<Message>> inboxes;  // By sender.
@@ -82,8 +103,9 @@ class ScriptedCluster::Process final : public ReplicatorHost {
   MapVersion applied_version = 0;
 };
 
-ScriptedCluster::ScriptedCluster() : processes_(kNodeCount) {
-  map_.ranges = {{kTestSlot, kTestSlot, {}}, {kTestSlot + 1, kSlotCount - 1, {}}};
+ScriptedCluster::ScriptedCluster(SlotId last_slot) : processes_(kNodeCount) {
+  map_.ranges = {{kTestSlot, last_slot, {}},
+                 {static_cast<SlotId>(last_slot + 1), kSlotCount - 1, {}}};
   for (NodeId node = 0; node < kNodeCount; ++node) Restart(node, FakeDisk{});
   SetTarget({0, 1, 2});
   SLOTKV_CHECK(Reconfigure({0, 1, 2}));
@@ -123,6 +145,13 @@ void ScriptedCluster::RestoreConfiguration(const protocol::Configuration& active
   assignment.recovery_sources = sources;
 }
 
+void ScriptedCluster::SplitAssignment() {
+  protocol::SlotRange other_slots = map_.ranges[0];
+  other_slots.first = kSecondSlot;
+  map_.ranges[0].last = kTestSlot;
+  map_.ranges.insert(map_.ranges.begin() + 1, other_slots);
+}
+
 bool ScriptedCluster::Activate() {
   const std::optional<protocol::Configuration> pending = map_.ranges[0].assignment.pending;
   if (!pending || !HasReport(protocol::SlotReport::Type::kActivate, pending->GetLeader().node)) {
@@ -144,9 +173,11 @@ bool ScriptedCluster::Reconfigure(const protocol::NodeList& voters, Duration tim
   return false;
 }
 
-void ScriptedCluster::Restart(NodeId node, std::optional<FakeDisk> disk) {
+void ScriptedCluster::Restart(NodeId node, std::optional<FakeDisk> disk,
+                              protocol::FeatureLevel level) {
   BeginMapVersion();
   map_.nodes[node].incarnation = map_.version;
+  map_.nodes[node].registration_token = protocol::MakeRegistrationToken(level, 0);
   processes_[node] = std::make_unique<Process>(*this, Member{node, map_.version},
                                                disk ? *disk : GetPartition(node).GetDisk());
 }
@@ -163,7 +194,7 @@ void ScriptedCluster::Disconnect(NodeId first, NodeId second) {
 void ScriptedCluster::DeliverWithheldMessages(MessageType type) {
   std::erase_if(withheld_messages_, [&](const auto& entry) {
     const auto& [receiver, message] = entry;
-    if (LoadFixed<MessageType>(message.bytes.data()) != type) return false;
+    if (GetEquivalentHeader(message.bytes).type != type) return false;
     processes_[receiver]->inboxes[message.sender.node].push_back(message);
     return true;
   });
@@ -171,6 +202,7 @@ void ScriptedCluster::DeliverWithheldMessages(MessageType type) {
 
 void ScriptedCluster::Heal() {
   nodes_without_polls_.clear();
+  nodes_without_heartbeats_.clear();
   is_withheld_ = nullptr;
   disconnected_pairs_.clear();
   nodes_without_maps_.clear();
@@ -180,12 +212,20 @@ void ScriptedCluster::Heal() {
 
 ScriptedWrite& ScriptedCluster::Submit(NodeId node, const std::string& key, const char* value,
                                        protocol::RequestId request, bool is_retry) {
+  ScriptedWrite& write = SubmitInBatch(node, kTestSlot, key, value, request, is_retry);
+  GetReplicator(node).FlushWrites(now_);
+  return write;
+}
+
+ScriptedWrite& ScriptedCluster::SubmitInBatch(NodeId node, SlotId slot, const std::string& key,
+                                              const char* value, protocol::RequestId request,
+                                              bool is_retry) {
   ScriptedWrite& write = writes_.emplace_back();
   protocol::AppendMutation(write.mutations,
                            value != nullptr
                                ? protocol::Mutation{protocol::MutationType::kPut, key, value}
                                : protocol::Mutation{protocol::MutationType::kDelete, key});
-  write.operation = {kTestSlot, is_retry, request, write.mutations, &write};
+  write.operation = {slot, is_retry, request, write.mutations, &write};
   GetReplicator(node).SubmitWrite(write.operation, now_);
   return write;
 }
@@ -200,7 +240,7 @@ std::optional<protocol::KeyStatus> ScriptedCluster::Write(NodeId node, const std
 }
 
 std::string ScriptedCluster::Read(NodeId node, const std::string& key) {
-  return LookUp(node, key, processes_[node]->read_gate.GetRoute(kTestSlot));
+  return LookUp(node, key, processes_[node]->read_gate.GetRoute(kTestSlot), now_);
 }
 
 std::string ScriptedCluster::ReadFromFollower(NodeId node, const std::string& key) {
@@ -211,12 +251,38 @@ std::string ScriptedCluster::ReadFromFollower(NodeId node, const std::string& ke
   const bool is_granted =
       FollowerGate::IsGranted(read_gate.GetFollowerGate().GetVersion(kTestSlot));
   return is_granted && route.kind == SlotRoute::Kind::kHold ? "invalidated"
-                                                            : LookUp(node, key, route);
+                                                            : LookUp(node, key, route, now_);
 }
 
-std::string ScriptedCluster::LookUp(NodeId node, const std::string& key, SlotRoute route) {
+std::string ScriptedCluster::ReadWithoutLeader(NodeId node, const std::string& key) {
   const ReadGate& read_gate = processes_[node]->read_gate;
-  if (route.kind != SlotRoute::Kind::kServe || !read_gate.Validate(kTestSlot, route, now_)) {
+  const Instant arrival_time = now_;
+  const std::optional<SlotRoute> route = read_gate.FindLeaderlessRoute(
+      kTestSlot, read_gate.GetRoute(kTestSlot), read_gate.GetReadTime(arrival_time));
+  if (!route) return "unavailable";
+  RunFor(milliseconds(1));
+  if (read_gate.GetFollowerGate().ClaimRenewal(kTestSlot, arrival_time)) {
+    GetReplicator(node).RequestGrant(kTestSlot);
+  }
+  RunFor(milliseconds(2));
+  return LookUp(node, key, *route, arrival_time);
+}
+
+std::string ScriptedCluster::ContinueReadWithoutLeader(NodeId node, const std::string& key,
+                                                       Instant arrival_time) {
+  const ReadGate& read_gate = processes_[node]->read_gate;
+  const std::optional<SlotRoute> route =
+      read_gate.FindLeaderlessRoute(kTestSlot, {}, read_gate.GetReadTime(arrival_time));
+  return LookUp(node, key, route.value_or(SlotRoute{}), arrival_time);
+}
+
+std::string ScriptedCluster::LookUp(NodeId node, const std::string& key, SlotRoute route,
+                                    Instant arrival_time) {
+  const ReadGate& read_gate = processes_[node]->read_gate;
+  const ReadTime time = read_gate.GetReadTime(arrival_time);
+  if (route.kind != SlotRoute::Kind::kServe || !read_gate.Validate(kTestSlot, route, time) ||
+      read_gate.IsOverdue(read_gate.GetAppendTimes().GetOldestAppendTime(kTestSlot), route, time,
+                          [](NodeId) { return false; })) {
     return "unavailable";
   }
   const auto& contents = GetPartition(node).GetDisk().contents;
@@ -229,7 +295,9 @@ bool ScriptedCluster::HasReport(protocol::SlotReport::Type type, NodeId subject)
   return std::ranges::count(reports_, expected) > 0;
 }
 
-FakePartition& ScriptedCluster::GetPartition(NodeId node) { return processes_[node]->partition; }
+FakePartition& ScriptedCluster::GetPartition(NodeId node, SlotId slot) {
+  return slot == kTestSlot ? processes_[node]->partition : processes_[node]->second_partition;
+}
 
 Replicator& ScriptedCluster::GetReplicator(NodeId node) { return processes_[node]->replicator; }
 
@@ -247,6 +315,12 @@ void ScriptedCluster::ExchangeHeartbeats(Process& sender) {
     const NodeId node = receiver->member.node;
     if (receiver.get() == &sender || !AreConnected(sender.member.node, node)) continue;
     receiver->leases.RecordSupportGiven(sender.member.node, now_);
+    receiver->leases.RecordHeartbeat(sender.member.node, now_);
+    sender.leases.RecordCommitOfferId(node, receiver->leases.GetCommitOfferId(sender.member.node),
+                                      now_);
+    if (receiver->member.incarnation <= sender.applied_version) {
+      sender.leases.RecordHeartbeatReply(node, now_);
+    }
     if (receiver->published_version <= sender.applied_version) {
       sender.leases.RecordSupportReceived(node, now_);
     }
@@ -257,7 +331,10 @@ void ScriptedCluster::Step(Process& process) {
   const NodeId node = process.member.node;
   if (process.published_version < map_.version && !nodes_without_maps_.contains(node)) {
     process.published_version = map_.version;
-    process.replicator.ApplyMap(std::make_shared<protocol::SlotMap>(map_));
+    process.replicator.QueueMap(std::make_shared<protocol::SlotMap>(map_));
+  }
+  if (!nodes_without_polls_.contains(node)) {
+    process.replicator.ContinueMapApplication([] { return false; });
   }
   if (process.poll_time <= now_ && !nodes_without_polls_.contains(node)) {
     process.poll_time = Instant::max();
@@ -270,10 +347,12 @@ void ScriptedCluster::Step(Process& process) {
     }
   }
   if (!stalled_disks_.contains(node)) {
-    process.partition.Sync();
-    process.partition.RunCallbacks();
+    for (FakePartition* const partition : {&process.partition, &process.second_partition}) {
+      partition->Sync();
+      partition->RunCallbacks();
+    }
   }
-  ExchangeHeartbeats(process);
+  if (!nodes_without_heartbeats_.contains(node)) ExchangeHeartbeats(process);
 }
 
 }  // namespace slotkv::replication

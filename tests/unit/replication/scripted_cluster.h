@@ -1,21 +1,24 @@
-// Replicators of one slot over fake disks and links. The test acts as the controller.
+// Replicators of one or two slots over fake disks and links. The test acts as the controller.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "protocol/feature_level.h"
 #include "replication/replicator.h"
 #include "tests/unit/replication/fake_partition.h"
 
 namespace slotkv::replication {
 
 inline constexpr SlotId kTestSlot = 0;
+inline constexpr SlotId kSecondSlot = 1;  // It is empty after a restart.
 
 struct ScriptedWrite final : WriteObserver {
   void OnWriteDone(WriteOperation& done) override { status = done.status; }
@@ -29,8 +32,9 @@ class ScriptedCluster {
  public:
   static constexpr NodeId kNodeCount = 5;
 
-  // Returns with nodes 0, 1 and 2 as the active voters, and node 0 serving.
-  ScriptedCluster();
+  // Returns with nodes 0, 1 and 2 as the active voters, and node 0 serving. The slots up to
+  // `last_slot` share one assignment.
+  explicit ScriptedCluster(SlotId last_slot = kTestSlot);
   ScriptedCluster(const ScriptedCluster&) = delete;
   ScriptedCluster& operator=(const ScriptedCluster&) = delete;
   ~ScriptedCluster();
@@ -39,6 +43,14 @@ class ScriptedCluster {
   void RunFor(Duration duration);
 
   // Each of these publishes a map version. The first of `voters` leads.
+  void SetNodeState(NodeId node, protocol::NodeState state) {
+    BeginMapVersion();
+    map_.nodes.at(node).state = state;
+  }
+  void SetImpairment(NodeId node, protocol::Impairment impairment) {
+    BeginMapVersion();
+    map_.nodes.at(node).impairment = impairment;
+  }
   void Propose(const protocol::NodeList& voters);
   void SetTarget(const protocol::NodeList& target);
   void ForceRecovery(const protocol::NodeList& voters, const protocol::NodeList& sources);
@@ -46,22 +58,29 @@ class ScriptedCluster {
   // activation. Requires: a pending configuration is proposed before time advances.
   void RestoreConfiguration(const protocol::Configuration& active,
                             const protocol::NodeList& sources);
+  // Makes later configurations apply to kTestSlot alone. Requires: it shares its assignment.
+  void SplitAssignment();
   // Activates the pending configuration, and returns true, if its leader has asked for that.
   bool Activate();
   // Proposes `voters`, and activates them if their leader asks within `timeout`.
   bool Reconfigure(const protocol::NodeList& voters, Duration timeout = std::chrono::seconds(2));
 
   // Starts a new incarnation, on the durable part of the node's disk or on `disk`.
-  void Restart(NodeId node, std::optional<FakeDisk> disk = {});
+  void Restart(NodeId node, std::optional<FakeDisk> disk = {},
+               protocol::FeatureLevel level = protocol::kOwnFeatureLevel);
   // Drops the messages and heartbeats between `node` and all others, and withholds maps from it.
   void Isolate(NodeId node);
   // Drops the messages and heartbeats between two nodes.
   void Disconnect(NodeId first, NodeId second);
   void WithholdMaps(NodeId node) { nodes_without_maps_.insert(node); }
+  void MakeBusy(NodeId node) { busy_nodes_.insert(node); }
   void StallDisk(NodeId node) { stalled_disks_.insert(node); }
   // Stops the timers of `node`, which still handles messages.
   void SuspendPolls(NodeId node) { nodes_without_polls_.insert(node); }
+  // `node` still answers the heartbeats of others.
+  void SuspendHeartbeats(NodeId node) { nodes_without_heartbeats_.insert(node); }
   // Sets aside each message for which `filter` returns true, in place of any earlier filter.
+  // Filters see a stream's messages as kAppend, kAppendReply and kCommitNotice.
   using MessageFilter = std::function<bool(NodeId sender, NodeId receiver, MessageType type)>;
   void WithholdMessages(MessageFilter filter) { is_withheld_ = std::move(filter); }
   void DeliverWithheldMessages(MessageType type);
@@ -74,6 +93,9 @@ class ScriptedCluster {
   // A null `value` deletes the key.
   ScriptedWrite& Submit(NodeId node, const std::string& key, const char* value,
                         protocol::RequestId request = {}, bool is_retry = false);
+  // The write shares its messages with the others that precede the next poll.
+  ScriptedWrite& SubmitInBatch(NodeId node, SlotId slot, const std::string& key, const char* value,
+                               protocol::RequestId request = {}, bool is_retry = false);
   // Submits a write and runs for long enough to commit it.
   std::optional<protocol::KeyStatus> Write(NodeId node, const std::string& key, const char* value,
                                            protocol::RequestId request = {}, bool is_retry = false);
@@ -81,13 +103,19 @@ class ScriptedCluster {
   std::string Read(NodeId node, const std::string& key);
   // The same under a grant, or "invalidated" if the read would wait for a commit.
   std::string ReadFromFollower(NodeId node, const std::string& key);
+  // The same under a leaderless grant. Runs for long enough for the partner to confirm the read.
+  std::string ReadWithoutLeader(NodeId node, const std::string& key);
+  // Looks up a further key of such a read that arrived at `arrival_time`.
+  std::string ContinueReadWithoutLeader(NodeId node, const std::string& key, Instant arrival_time);
 
   Member GetMember(NodeId node) const { return map_.GetCurrentMember(node); }
   protocol::Configuration GetActiveConfiguration() const {
     return map_.ranges[0].assignment.active;
   }
   bool HasReport(protocol::SlotReport::Type type, NodeId subject) const;
-  FakePartition& GetPartition(NodeId node);
+  // Returns how many messages of each type have been sent since the last call.
+  std::map<MessageType, int> TakeMessageCounts() { return std::exchange(message_counts_, {}); }
+  FakePartition& GetPartition(NodeId node, SlotId slot = kTestSlot);
   Replicator& GetReplicator(NodeId node);
   Instant GetTime() const { return now_; }
 
@@ -100,7 +128,7 @@ class ScriptedCluster {
 
   protocol::SlotAssignment& BeginMapVersion();
   bool AreConnected(NodeId first, NodeId second) const;
-  std::string LookUp(NodeId node, const std::string& key, SlotRoute route);
+  std::string LookUp(NodeId node, const std::string& key, SlotRoute route, Instant arrival_time);
   void ExchangeHeartbeats(Process& sender);
   void Step(Process& process);
 
@@ -112,7 +140,10 @@ class ScriptedCluster {
   std::set<std::pair<NodeId, NodeId>> disconnected_pairs_;
   std::set<NodeId> nodes_without_maps_;
   std::set<NodeId> stalled_disks_;
+  std::set<NodeId> busy_nodes_;
+  std::map<MessageType, int> message_counts_;
   std::set<NodeId> nodes_without_polls_;
+  std::set<NodeId> nodes_without_heartbeats_;
   MessageFilter is_withheld_;
   std::vector<std::pair<NodeId, Message>> withheld_messages_;  // With their receivers.
   std::function<int(const MessageHeader&)> get_delivery_count_;

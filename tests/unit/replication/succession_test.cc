@@ -3,7 +3,52 @@
 namespace slotkv::replication {
 namespace {
 
-using SuccessionTest = ScenarioFixture;
+class SuccessionTest : public ScenarioFixture {
+ protected:
+  // Each node has one row that is not cached.
+  SuccessionTest() {
+    for (NodeId node = 0; node < kNodeCount; ++node) SetCachedValue(node, std::nullopt);
+  }
+
+  void SetCachedValue(NodeId node, std::optional<std::string_view> value) {
+    storage::PartitionIndex& index = GetReplicator(node).GetOptions().index->GetPartition(0);
+    ASSERT_TRUE(index.CanInsert(1));
+    index.Set({kTestSlot}, storage::MakeIndexKey("k", {}), {.offset = 4096, .size = 8}, value,
+              storage::CachePriority::kStandby);
+  }
+};
+
+TEST_F(SuccessionTest, WarmingNodeVotesButLeadsOnlyOnceItIsWarm) {
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  GetPartition(2).SetCacheWarm(false);
+  SetTarget({2, 0, 1});
+  RunFor(milliseconds(500));
+  EXPECT_TRUE(HasReport(ReportType::kLearnerReady, 2));
+  ASSERT_TRUE(Reconfigure({0, 1, 2}));
+  RunFor(seconds(2));
+  EXPECT_FALSE(HasReport(ReportType::kSuccessorReady, 2));
+
+  GetPartition(2).SetCacheWarm(true);
+  RunFor(milliseconds(500));
+  EXPECT_TRUE(HasReport(ReportType::kSuccessorReady, 2));
+}
+
+TEST_F(SuccessionTest, RestartedNodeLeadsOnlyOnceNoRetryNeedsTheIdsThatItLost) {
+  GetReplicator(1).AddRecoveredSlots({.forgotten_timestamp_ms = 500});
+  SetTarget({1, 0, 2});
+  RunFor(seconds(3));
+  EXPECT_FALSE(HasReport(ReportType::kSuccessorReady, 1));
+  RunFor(seconds(1));
+  EXPECT_TRUE(HasReport(ReportType::kSuccessorReady, 1));
+}
+
+TEST_F(SuccessionTest, SuccessorWithAllRowsInMemoryIsSentNoValues) {
+  SetCachedValue(1, "v1");
+  SetTarget({1, 0, 2});
+  RunFor(milliseconds(500));
+  EXPECT_TRUE(HasReport(ReportType::kSuccessorReady, 1));
+  EXPECT_TRUE(GetPartition(1).GetImportedValues().empty());
+}
 
 TEST_F(SuccessionTest, PreferredVoterIsReadyOnceItHasTheCachedValues) {
   ASSERT_EQ(Write(0, "other", "v2"), KeyStatus::kOk);

@@ -27,6 +27,21 @@ TEST_F(WriteOutcomeTest, DeleteCountsExistingKeys) {
   EXPECT_EQ(second.operation.deleted_key_count, 0);
 }
 
+TEST_F(WriteOutcomeTest, ExpiredWriteIsRefusedUnlessItWasAppended) {
+  ScriptedWrite& appended_write = Submit(0, "k", "v2");
+  appended_write.operation.client_deadline = GetTime();
+  Propose({0, 1});
+  RunFor(milliseconds(50));
+  ScriptedWrite& held_write = Submit(0, "k", "v3");
+  held_write.operation.client_deadline = GetTime() + milliseconds(10);
+  RunFor(milliseconds(50));
+  ASSERT_TRUE(Activate());
+  RunFor(milliseconds(50));
+  EXPECT_EQ(appended_write.status, KeyStatus::kOk);
+  EXPECT_EQ(held_write.status, KeyStatus::kUnavailable);
+  EXPECT_EQ(Read(0, "k"), "v2");
+}
+
 TEST_F(WriteOutcomeTest, AppendedWriteIsNeverRefusedAsRetryable) {
   Isolate(0);
   const ScriptedWrite& write = Submit(0, "k", "v2");
@@ -60,6 +75,92 @@ TEST_F(WriteOutcomeTest, LeaderThatLosesItsReplicaStillLearnsItsOutcomes) {
   EXPECT_EQ(held.status, KeyStatus::kMoved);
   EXPECT_EQ(held.operation.leader, 3);
   EXPECT_EQ(Read(3, "k"), "v2");
+}
+
+TEST_F(WriteOutcomeTest, LeaderWithoutALeaseHoldsAWriteAndThenRedirectsIt) {
+  Isolate(0);
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  const LogPosition last = GetDisk(0).log.last;
+  const ScriptedWrite& write = Submit(0, "k", "v2");
+  RunFor(milliseconds(200));
+  EXPECT_EQ(GetDisk(0).log.last, last);
+  EXPECT_EQ(write.status, std::nullopt);
+  Heal();
+  RunFor(milliseconds(10));
+  EXPECT_EQ(write.status, KeyStatus::kMoved);
+}
+
+TEST_F(WriteOutcomeTest, HeldWriteIsAppendedOnceTheLeaseIsRenewed) {
+  Isolate(0);
+  RunFor(kLeaseDuration);
+  const ScriptedWrite& write = Submit(0, "k", "v2");
+  Heal();
+  RunFor(milliseconds(10));
+  EXPECT_EQ(write.status, KeyStatus::kOk);
+}
+
+TEST_F(WriteOutcomeTest, PausedLeaderLearnsItsOutcomesAfterTheirDeadline) {
+  StallDisk(0);
+  const ScriptedWrite& adopted = Submit(0, "k", "v2");
+  RunFor(milliseconds(10));
+  Isolate(0);
+  const ScriptedWrite& discarded = Submit(0, "k", "v3");
+  SuspendPolls(0);
+  // No log reaches the old leader any more, and the takeover is not the latest epoch.
+  SetTarget({1, 2, 3});
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  RunFor(kHoldTimeout);
+  ASSERT_TRUE(Reconfigure({1, 2, 3}));
+  Heal();
+  RunFor(milliseconds(20));
+  EXPECT_EQ(adopted.status, KeyStatus::kOk);
+  EXPECT_EQ(discarded.status, KeyStatus::kMoved);
+  EXPECT_EQ(discarded.operation.leader, 1);
+  EXPECT_EQ(Read(1, "k"), "v2");
+}
+
+TEST_F(WriteOutcomeTest, AdoptedWriteIsNotRedirectedWhileItAwaitsTheOldLeadersDisk) {
+  StallDisk(0);
+  const ScriptedWrite& adopted = Submit(0, "k", "v2");
+  RunFor(milliseconds(10));
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  RunFor(milliseconds(300));
+  EXPECT_EQ(adopted.status, std::nullopt);
+  Heal();
+  RunFor(milliseconds(20));
+  EXPECT_EQ(adopted.status, KeyStatus::kOk);
+}
+
+TEST_F(WriteOutcomeTest, FirstAttemptCannotSucceedAfterItsRetryFoundNoSpace) {
+  for (const NodeId node : {0, 1, 2}) GetPartition(node).SetDiskFull(true);
+  Write(0, "other", nullptr);
+  SetImpairment(0, protocol::Impairment::kDiskFull);
+  RunFor(seconds(2));
+  ASSERT_EQ(Write(0, "k", "v2", kRequest, /*is_retry=*/true), KeyStatus::kDiskFull);
+  for (const NodeId node : {0, 1, 2}) GetPartition(node).SetDiskFull(false);
+  RunFor(milliseconds(200));
+  ASSERT_TRUE(Reconfigure({1, 0, 2}));
+  EXPECT_EQ(Write(1, "k", "v2", kRequest), KeyStatus::kDiskFull);
+  EXPECT_EQ(Read(1, "k"), "v1");
+  EXPECT_EQ(Write(1, "k", "v3"), KeyStatus::kOk);
+}
+
+TEST_F(WriteOutcomeTest, DuplicateOfARefusedRetryNamesTheSameLimit) {
+  GetPartition(1).SetIndexFull(true);
+  Write(0, "other", nullptr);
+  SetImpairment(1, protocol::Impairment::kIndexFull);
+  RunFor(seconds(2));
+  ASSERT_EQ(Write(0, "new", "v", kRequest, /*is_retry=*/true), KeyStatus::kIndexFull);
+  EXPECT_EQ(Write(0, "new", "v", kRequest, /*is_retry=*/true), KeyStatus::kIndexFull);
+}
+
+TEST_F(WriteOutcomeTest, ClientsConvergeOnTimestampsThatAreHoursAhead) {
+  constexpr uint64_t kTimestampMs = 7'200'000;
+  ASSERT_EQ(Write(0, "k", "v2", {1, kTimestampMs}), KeyStatus::kOk);
+  EXPECT_EQ(GetReplicator(1).GetMaxRequestTimestampMs(), kTimestampMs);
+  const ScriptedWrite& write = Submit(0, "k", "v3", kRequest);
+  EXPECT_EQ(write.status, KeyStatus::kRequestIdRejected);
+  EXPECT_EQ(write.operation.accepted_timestamp_ms, kTimestampMs + 1);
 }
 
 TEST_F(WriteOutcomeTest, RetryAfterFailoverDoesNotRestoreAnOlderValue) {
@@ -142,7 +243,13 @@ TEST_F(WriteOutcomeTest, FullFollowerMakesTheLeaderRefusePutsButNotDeletes) {
   GetPartition(2).SetDiskFull(true);
   ASSERT_EQ(Write(0, "other", "v1"), KeyStatus::kOk);
   RunFor(seconds(2));
-  EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kDiskFull);
+  // The put waits for the controller, which could suspend the follower instead.
+  const ScriptedWrite& write = Submit(0, "k", "v2");
+  RunFor(seconds(1));
+  EXPECT_FALSE(write.status);
+  SetImpairment(2, protocol::Impairment::kDiskFull);
+  RunFor(milliseconds(100));
+  EXPECT_EQ(write.status, KeyStatus::kDiskFull);
   EXPECT_EQ(Write(0, "other", nullptr), KeyStatus::kOk);
   GetPartition(2).SetDiskFull(false);
   RunFor(milliseconds(200));

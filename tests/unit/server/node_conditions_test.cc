@@ -31,7 +31,7 @@ TEST(JoinTrackerTest, JoinsAsCurrentIncarnationAndLeavesOnlyWhenDown) {
 
   map.nodes[0].state = protocol::NodeState::kDown;
   tracker.ApplyMap(map);
-  EXPECT_EQ(tracker.GetProblem(), "the node is marked as down or stopping");
+  EXPECT_EQ(tracker.GetProblem(), "node 0 is down");
   map.nodes[0].state = protocol::NodeState::kUp;
   tracker.ApplyMap(map);
   EXPECT_EQ(tracker.GetProblem(), "16384 slots await this node as a voter");

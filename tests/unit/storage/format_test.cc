@@ -3,9 +3,9 @@
 
 #include <functional>
 
-#include "storage/footer.h"
-#include "storage/log_format.h"
-#include "storage/manifest.h"
+#include "storage/format/footer.h"
+#include "storage/format/log_format.h"
+#include "storage/format/manifest.h"
 #include "tests/unit/storage/test_geometry.h"
 
 namespace slotkv::storage {
@@ -45,9 +45,25 @@ TEST(StorageFormatTest, Frame) {
   });
 }
 
+TEST(StorageFormatTest, IncrementalChecksumIsIndependentOfTheParts) {
+  IncrementalChecksum checksum;
+  std::string bytes;
+  for (size_t size = 0; size < 3000; ++size) {
+    const size_t first_size = size * (size % 7) / 6;
+    checksum.AddBytes(std::string_view(bytes).substr(0, first_size));
+    checksum.AddBytes(std::string_view(bytes).substr(first_size));
+    ASSERT_EQ(checksum.Finish(), ComputeChecksum(bytes)) << size;
+    bytes.push_back(static_cast<char>(ComputeChecksum(bytes)));
+  }
+}
+
 TEST(StorageFormatTest, Batch) {
   std::string bytes = std::string(sizeof(BatchHeader), '\0') + "frames";
-  StoreBatchHeader(bytes.data(), 6, MakeLogAddress(3, 512), kSalt);
+  StoreBatchHeader(bytes.data(),
+                   {.frames_checksum = ComputeChecksum("frames"),
+                    .previous_end = MakeLogAddress(3, 512),
+                    .frames_bytes = 6},
+                   kSalt);
   EXPECT_EQ(ParseBatchHeader(bytes, kSalt)->previous_end, 0x300000200);
   ExpectOnlyOriginalParses(bytes, [](std::string_view input, Salt salt) {
     const auto header = ParseBatchHeader(input, salt);
@@ -93,10 +109,10 @@ TEST(StorageFormatTest, Manifest) {
   const Manifest manifest{{.version = 8, .segment_count = 2},
                           {{SegmentKind::kSurvivor, 4, 2, 512, 1}, {}}};
   std::string bytes(GetManifestTransferBytes(kGeometry), 'x');
-  StoreManifest(bytes, manifest, kGeometry);
+  StoreManifest(bytes, manifest, kGeometry, kPartitionId);
   Geometry grown = kGeometry;
   grown.segment_count *= 2;
-  EXPECT_EQ(AsBytes(ParseManifest(bytes, grown).value().entries.at(0)),
+  EXPECT_EQ(AsBytes(ParseManifest(bytes, grown, kPartitionId).value().entries.at(0)),
             AsBytes(manifest.entries[0]));
   // The geometry is the manifest's salt.
   ExpectOnlyOriginalParses(bytes.substr(0, GetManifestSize(2)),
@@ -104,7 +120,7 @@ TEST(StorageFormatTest, Manifest) {
                              Geometry geometry = kGeometry;
                              geometry.partition_count += salt.generation - kSalt.generation;
                              geometry.segment_bytes += salt.offset - kSalt.offset;
-                             return ParseManifest(input, geometry).has_value();
+                             return ParseManifest(input, geometry, kPartitionId).has_value();
                            });
 }
 

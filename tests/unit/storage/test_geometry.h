@@ -1,7 +1,7 @@
 // The parameters with which tests and fuzzers encode the storage formats.
 #pragma once
 
-#include "storage/log_format.h"
+#include "storage/format/log_format.h"
 
 namespace slotkv::storage {
 
@@ -13,6 +13,7 @@ inline constexpr Geometry kGeometry{.manifest_region_bytes = 512,
                                     .segment_count = 12,
                                     .max_record_bytes = 2048,
                                     .max_batch_bytes = 4096};
+inline constexpr PartitionId kPartitionId = 7;
 inline constexpr Salt kSalt{.generation = 5, .offset = 1024};
 
 }  // namespace slotkv::storage

@@ -52,6 +52,13 @@ class RecordLayerTest : public testing::TestWithParam<const char*> {
     ASSERT_EQ(SSL_write(server_.get(), data.data(), static_cast<int>(data.size())), data.size());
   }
 
+  void RequestKeyUpdates(int update_count) {
+    for (int index = 0; index < update_count; ++index) {
+      ASSERT_EQ(SSL_key_update(server_.get(), SSL_KEY_UPDATE_REQUESTED), 1);
+      ASSERT_EQ(SSL_do_handshake(server_.get()), 1);
+    }
+  }
+
   std::string TakeServerOutput() {
     std::string output(BIO_pending(SSL_get_wbio(server_.get())), '\0');
     BIO_read(SSL_get_wbio(server_.get()), output.data(), static_cast<int>(output.size()));
@@ -108,6 +115,24 @@ TEST_P(RecordLayerTest, FollowsAndAnswersKeyUpdates) {
               type == SSL_KEY_UPDATE_REQUESTED);
     EXPECT_EQ(ReadAtServer(), "x");
   }
+}
+
+TEST_P(RecordLayerTest, AnswersConsecutiveKeyUpdates) {
+  for (const int update_count : {2, 3, 100}) {
+    SCOPED_TRACE(update_count);
+    RequestKeyUpdates(update_count);
+    WriteAtServer("request");
+    EXPECT_EQ(ReadAtClient(TakeServerOutput()).value(), "request");
+    client_->Write("reply");
+    EXPECT_EQ(ReadAtServer(), "reply");
+  }
+}
+
+TEST_P(RecordLayerTest, HoldsBoundedOutputForAnyNumberOfKeyUpdates) {
+  RequestKeyUpdates(1000);
+  ReadAtClient(TakeServerOutput()).IgnoreError();  // Some versions of OpenSSL answer only the last.
+  client_->Write("reply");
+  EXPECT_LT(client_->GetSocketOutput().GetContents().size(), 5 * kKiB);
 }
 
 TEST_P(RecordLayerTest, DeliversNothingOfADamagedRecord) {

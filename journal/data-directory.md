@@ -1,0 +1,48 @@
+# Trusting a data directory only if it is whole
+
+## Problem
+
+A test removed `identity.json` from a stopped node. The node drew a new digest secret, recovered every key without a
+warning and led again. Its footers held digests under the old secret, so an acknowledged long key read as absent, and a
+deleted one came back on a node rebuilt from it. Reading the start-up code showed more of the same kind:
+
+- A missing or corrupt `storage.layout` was replaced by a newly chosen geometry.
+- A manifest's checksum covered only the geometry, which equal nodes share. Another node's partition file passed.
+- Only `slot_maps` named the cluster. An operator who deleted it could join another cluster's data, whose log positions
+  can equal the leader's.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| What binds the files | A new random ID; a hash of the digest secret | The hash. Every released directory already has a secret, so an interrupted upgrade computes the same ID again. |
+| Where a partition stores it | A manifest field; the seed of the manifest's checksum | The seed, plus the partition index. The layout of the manifest stays, and a foreign file takes the tested path of a damaged one. The price is a message that cannot tell foreign from corrupt. |
+| A lost small file | Set all partitions aside; refuse | Refuse. One mistake in a script can hit all three replicas, and putting the file back then loses nothing. |
+| The cluster ID | Refuse any directory with data and no map; store the ID in the identity | The identity. Otherwise a corrupt sector in `slot_maps` could need an operator. |
+| Old manifests after the upgrade | Always accept them; accept them while a flag is set | The flag, which costs a second write of the layout. Without it, any old foreign file would pass forever. Raising the version only after recovery would save that write, but release 0.2.0 would then take a half-upgraded directory for damaged. |
+
+Released manifests carry nothing that identifies their node. The upgrade therefore reads one record with a long key per
+segment and compares its digest with the footer. A file without such keys does not depend on the secret. From a node of
+the same cluster it is a valid replica; from another cluster it goes undetected. Distrusting all old files would close
+that gap, but lose the data of a cluster that is upgraded while stopped.
+
+## Full file systems
+
+`slot_maps` was sparse. When a rejoin grew the map past 4 KiB on three full file systems, no node could store it, and
+all gets stopped. The file is now allocated at start-up. Its 4 MiB count against `disk`, except where the partition
+files of an existing directory already have them. The probe of the sector size created a file at every start, and now
+opens an existing one. The two writes that end an upgrade are skipped on `ENOSPC` and repeated at the next start.
+
+## An index that does not fit
+
+Replay can hold more keys than the final state, so an overflow used to evict half of the key space for another round.
+When the final keys did not fit, that went on until one rank was left, reading all footers each time.
+
+- A key count in the manifest is stale by the unsealed log and by dropped slots, and released files lack it.
+- An estimate from a sample could refuse a node that fits, which is worse than a slow failure.
+- Chosen: the first round skips what does not fit and tracks a bounded set of the skipped keys. At its end, all keys in
+  the index and in that set are live. If they do not fit together, no order helps. A node that does fit pays one more round.
+
+With 1.45 M keys and `memory` lowered from 96 to 80 MiB, the exit took 15.4 s before and 1.4 s after. A normal recovery
+took 0.9 and 1.2 s. This is one run each at a load average near 60, and the new build had `-O1`. If late deletes free more
+room than the tracked keys need, and the rest still does not fit, the failure takes the rounds as before.

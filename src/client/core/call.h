@@ -1,0 +1,161 @@
+// One batch of gets or writes, from its submission until every item has a status.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "client/core/random_source.h"
+#include "protocol/batch_format.h"
+#include "slotkv/client.h"
+#include "slotkv/scan.h"
+
+namespace slotkv::client {
+
+// What a caller submits. It has gets, writes or scans, and only one of them.
+struct Batch {
+  std::span<GetItem> gets;
+  std::span<WriteItem> writes;
+  Duration timeout{};
+  std::span<ExpiryTime> expiry_times;  // Empty, or receives the expiry time of each get.
+  std::span<ScanItem> scans;
+  const ScanOptions* scan_options = nullptr;
+
+  size_t GetItemCount() const { return gets.size() + writes.size() + scans.size(); }
+  void SetAllStatuses(Status status) const;
+};
+
+class BatchObserver {
+ public:
+  virtual ~BatchObserver() = default;
+
+  // Every item has its status and is not accessed again. Must not call the core.
+  virtual void OnBatchDone() = 0;
+};
+
+using ItemIndex = uint32_t;
+
+// Where the gets of a call have been sent. See read_router.h.
+struct Hedge {
+  struct Attempts {
+    NodeId node = kNoNode;     // Of the latest one.
+    uint8_t untried_mask = 0;  // The replicas to which a hedge may go.
+  };
+
+  Instant time = Instant::max();  // Of the next round.
+  Duration delay{};               // Before the first round.
+  uint32_t round_count = 0;
+  bool uses_fewest_nodes = false;
+  std::vector<Attempts> attempts;  // By item.
+  std::vector<NodeId> slow_nodes;  // Those that a round has found to owe a reply.
+};
+
+// The leaderless attempts of a call, of which an item has at most one. See leader_bypass.h.
+struct Bypass {
+  // Keeps the capacity of the vectors.
+  void Reset() {
+    retry_time = Instant::max();
+    retry_count = 0;
+    refused_items.clear();
+    has_attempt.clear();
+  }
+
+  Instant retry_time = Instant::max();
+  uint32_t retry_count = 0;
+  std::vector<ItemIndex> refused_items;
+  std::vector<bool> has_attempt;  // By item, or empty. A link holds the attempt.
+};
+
+// The progress of one batch. Calls are pooled, so that their vectors keep their capacity.
+// Of the items that share a key only the last is sent, and all get its result.
+class Call {
+ public:
+  // Checks the size limits, merges duplicate keys and lists the rest in `unrouted_items`.
+  // `hash_table` is scratch space. Requires: `batch` has at most kMaxBatchKeys items.
+  void Start(const Batch& batch, std::vector<ItemIndex>& hash_table);
+
+  bool IsWrite() const { return !batch_.writes.empty(); }
+  bool IsGet() const { return !batch_.gets.empty(); }
+  bool IsScan() const { return !batch_.scans.empty(); }
+  protocol::FrameType GetFrameType() const {
+    if (IsScan()) return protocol::FrameType::kScan;
+    if (IsWrite()) return protocol::FrameType::kWrite;
+    return HasExpiryTimes() ? protocol::FrameType::kGetWithExpiry : protocol::FrameType::kGet;
+  }
+  bool HasExpiryTimes() const { return !batch_.expiry_times.empty(); }
+  bool IsFinished() const { return unfinished_count_ == 0; }
+  bool IsUnfinished(ItemIndex index) const { return items_[index].is_unfinished; }
+  size_t GetItemCount() const { return items_.size(); }
+  // Distinguishes the batches for which this object is reused.
+  uint64_t GetGeneration() const { return generation_; }
+  SlotId GetSlot(ItemIndex index) const { return items_[index].slot; }
+  size_t GetEncodedSize(ItemIndex index) const { return items_[index].encoded_size; }
+
+  // Each encodes one attempt and returns the address that follows it.
+  char* StoreGet(char* destination, ItemIndex index) const;
+  char* StoreScan(char* destination, ItemIndex index) const;
+  // `time_ms` is the client's clock, and `time_ms` + `clock_offset_ms` the server's.
+  char* StoreWrite(char* destination, ItemIndex index, uint64_t time_ms, uint64_t clock_offset_ms,
+                   RandomSource& random);
+
+  // Records that the latest attempt of the item never takes effect.
+  void RecordRefusal(ItemIndex index);
+  // Records that no attempt of the item before the latest one takes effect.
+  void CloseEarlierAttempts(ItemIndex index);
+  // Returns that of the write's latest RequestId.
+  uint64_t GetTimestampMs(ItemIndex index) const {
+    return write_states_[index].request.timestamp_ms;
+  }
+  // Makes the next RequestId of a write use `clock_offset_ms`. Returns false if it has to keep its
+  // present one, because an attempt may have taken effect.
+  bool CorrectClock(ItemIndex index, uint64_t clock_offset_ms);
+
+  void FinishWithValue(ItemIndex index, std::string_view value);
+  void FinishWithPage(ItemIndex index, std::string_view payload);
+  // Removes the expiry time from the end of `payload` and stores it. Returns false if it has none.
+  bool TakeExpiryTime(ItemIndex index, std::string_view& payload);
+  // A write that fails although an attempt may have taken effect gets kUnknownOutcome instead.
+  void Finish(ItemIndex index, Status status);
+  void FinishRemainingItems(Status status);
+
+  // For the core's use.
+  BatchObserver* observer = nullptr;
+  size_t pool_index = 0;
+  Instant start_time;
+  Instant deadline;
+  std::vector<ItemIndex> unrouted_items;  // Unfinished items that no link holds.
+  Instant retry_time;                     // When `unrouted_items` are routed again.
+  uint32_t retry_count = 0;
+  Hedge hedge;
+  Bypass bypass;
+
+ private:
+  static constexpr ItemIndex kNoItem = UINT32_MAX;
+
+  struct Item {
+    ItemIndex previous_duplicate = kNoItem;
+    uint32_t encoded_size = 0;
+    SlotId slot = 0;
+    bool is_unfinished = false;  // False also for an item that a later duplicate stands for.
+  };
+
+  struct WriteState {
+    protocol::RequestId request;
+    uint32_t open_attempt_count = 0;  // Attempts that were sent and not refused.
+    std::optional<uint64_t> clock_offset_ms;
+  };
+
+  template <typename UserItem>
+  void AddItems(std::span<UserItem> user_items, std::vector<ItemIndex>& hash_table);
+  void AddScans();
+
+  Batch batch_;
+  std::vector<Item> items_;
+  std::vector<WriteState> write_states_;  // Empty for gets.
+  size_t unfinished_count_ = 0;
+  uint64_t generation_ = 0;
+};
+
+}  // namespace slotkv::client

@@ -1,0 +1,197 @@
+#include "slotkv/client.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/secrets.h"
+#include "client/core/driver.h"
+#include "protocol/limits.h"
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kMaxIoThreadCount = 256;
+constexpr size_t kMaxSendThreadCount = 16;
+
+// Limits `timeout` to a range in which deadlines cannot overflow.
+std::chrono::microseconds ClampTimeout(std::chrono::microseconds timeout) {
+  return std::clamp<std::chrono::microseconds>(timeout, {}, std::chrono::years(10));
+}
+
+std::string ReadPassword(const ClientOptions& options) {
+  if (!options.password.empty()) throw ClientError("password and password_file are both set");
+  const absl::StatusOr<Secrets> passwords = ReadSecretFile(options.password_file);
+  if (!passwords.ok()) throw ClientError(std::string(passwords.status().message()));
+  return passwords->front();
+}
+
+}  // namespace
+
+std::string_view DescribeStatus(Status status) {
+  static_assert(protocol::kMaxKeyBytes == 1024 && protocol::kMaxValueBytes == 1048576 &&
+                protocol::kMaxBatchKeys == 65536);
+  switch (status) {
+    case Status::kOk:
+      return "The operation succeeded.";
+    case Status::kNotFound:
+      return "The key does not exist.";
+    case Status::kBufferTooSmall:
+      return "The buffer is smaller than the value.";
+    case Status::kTimeout:
+      return "The timeout expired; the operation had no effect.";
+    case Status::kUnknownOutcome:
+      return "The outcome is unknown; the write takes effect at most once.";
+    case Status::kKeyTooLarge:
+      return "The key exceeds the limit of 1024 bytes.";
+    case Status::kValueTooLarge:
+      return "The value exceeds the limit of 1048576 bytes.";
+    case Status::kBatchTooLarge:
+      return "The batch exceeds the limit of 65536 keys, or the node's request size limit.";
+    case Status::kDiskFull:
+      return "The node's disk limit (--disk) is reached; gets and deletes still work.";
+    case Status::kIndexFull:
+      return "The node's index memory (--memory) is full; gets and deletes still work.";
+    case Status::kUnauthenticated:
+      return "The node refused the password, or TLS with it failed.";
+    case Status::kProtocolError:
+      return "The node's reply does not follow slotkv's batch protocol.";
+    case Status::kCancelled:
+      return "The client was closed or the call was interrupted; the operation had no effect.";
+    case Status::kPermissionDenied:
+      return "The password is read-only; the write had no effect.";
+    case Status::kTableDropped:
+      return "The table was dropped.";
+    case Status::kRowSizeMismatch:
+      return "The stored value does not have the table's row size.";
+    case Status::kConditionFailed:
+      return "The key does not meet the condition; the write had no effect.";
+    case Status::kInvalidItem:
+      return "The item has an expiry outside 1 ms to 2^56 ms, has options that contradict each "
+             "other, or repeats the key of a conditional item in its batch.";
+    case Status::kUnsupported:
+      return "Expiry, conditions and scans need every node upgraded; the operation had no effect.";
+    case Status::kInvalidSlot:
+      return "The slot of a scan cursor exceeds the limit of 16383.";
+  }
+  return "The status is invalid.";
+}
+
+class Client::Implementation {
+ public:
+  explicit Implementation(ClientOptions options)
+      : timeout_(ClampTimeout(options.timeout)), is_interrupted_(options.is_interrupted) {
+    if (options.seeds.empty()) throw ClientError("seeds is empty; it needs at least one HOST:PORT");
+    if (options.io_thread_count > kMaxIoThreadCount) {
+      throw ClientError(fmt::format("io_thread_count is {}; the limit is {}",
+                                    options.io_thread_count, kMaxIoThreadCount));
+    }
+    if (options.send_thread_count > kMaxSendThreadCount) {
+      throw ClientError(fmt::format("send_thread_count is {}; the limit is {}",
+                                    options.send_thread_count, kMaxSendThreadCount));
+    }
+    if (!options.password_file.empty()) options.password = ReadPassword(options);
+    options.timeout = timeout_;
+    options.spin_duration = ClampTimeout(options.spin_duration);
+    do {
+      drivers_.push_back(std::make_unique<client::Driver>(options));
+    } while (drivers_.size() < options.io_thread_count);
+  }
+
+  client::Driver& SelectDriver() {
+    if (drivers_.size() == 1) return *drivers_.front();
+    return *drivers_[call_count_.fetch_add(1, std::memory_order_relaxed) % drivers_.size()];
+  }
+
+  Duration GetTimeout(Timeout timeout) const { return timeout ? ClampTimeout(*timeout) : timeout_; }
+
+  bool IsInterrupted() const { return is_interrupted_ && is_interrupted_(); }
+
+  void Stop() {
+    for (const auto& driver : drivers_) driver->Stop();
+  }
+
+ private:
+  const std::chrono::microseconds timeout_;
+  const std::function<bool()> is_interrupted_;
+  std::vector<std::unique_ptr<client::Driver>> drivers_;
+  std::atomic<size_t> call_count_{0};
+};
+
+Client::Client(const ClientOptions& options)
+    : implementation_(std::make_unique<Implementation>(options)) {}
+
+// The completions of cancelled calls may use the client, so they run while it is intact.
+Client::~Client() { Close(); }
+
+void Client::Close() { implementation_->Stop(); }
+
+bool Client::IsInterrupted() const { return implementation_->IsInterrupted(); }
+
+Status Client::Get(std::string_view key, std::string& value, Timeout timeout) {
+  GetItem item{.key = key, .value_output = &value};
+  GetBatch({&item, 1}, timeout);
+  return item.status;
+}
+
+Status Client::Put(std::string_view key, std::string_view value, Timeout timeout) {
+  WriteItem item{.key = key, .value = value};
+  WriteBatch({&item, 1}, timeout);
+  return item.status;
+}
+
+Status Client::Delete(std::string_view key, Timeout timeout) {
+  WriteItem item{.key = key};
+  WriteBatch({&item, 1}, timeout);
+  return item.status;
+}
+
+void Client::GetBatch(std::span<GetItem> items, Timeout timeout) {
+  implementation_->SelectDriver().Execute(
+      {.gets = items, .timeout = implementation_->GetTimeout(timeout)});
+}
+
+void Client::WriteBatch(std::span<WriteItem> items, Timeout timeout) {
+  implementation_->SelectDriver().Execute(
+      {.writes = items, .timeout = implementation_->GetTimeout(timeout)});
+}
+
+void Client::GetBatchWithExpiry(std::span<GetItem> items, std::span<ExpiryTime> expiry_times,
+                                Timeout timeout) {
+  if (expiry_times.size() != items.size()) {
+    throw ClientError(fmt::format("expiry_times has {} elements; expected one for each of {} items",
+                                  expiry_times.size(), items.size()));
+  }
+  implementation_->SelectDriver().Execute({.gets = items,
+                                           .timeout = implementation_->GetTimeout(timeout),
+                                           .expiry_times = expiry_times});
+}
+
+void Client::GetBatchAsync(std::span<GetItem> items, Completion on_done, Timeout timeout) {
+  implementation_->SelectDriver().Submit(
+      {.gets = items, .timeout = implementation_->GetTimeout(timeout)}, std::move(on_done));
+}
+
+void Client::WriteBatchAsync(std::span<WriteItem> items, Completion on_done, Timeout timeout) {
+  implementation_->SelectDriver().Submit(
+      {.writes = items, .timeout = implementation_->GetTimeout(timeout)}, std::move(on_done));
+}
+
+void Client::ScanBatch(const ScanOptions& options, std::span<ScanItem> items, Timeout timeout) {
+  implementation_->SelectDriver().Execute(
+      {.timeout = implementation_->GetTimeout(timeout), .scans = items, .scan_options = &options});
+}
+
+void Client::ScanBatchAsync(const ScanOptions& options, std::span<ScanItem> items,
+                            Completion on_done, Timeout timeout) {
+  implementation_->SelectDriver().Submit(
+      {.timeout = implementation_->GetTimeout(timeout), .scans = items, .scan_options = &options},
+      std::move(on_done));
+}
+
+void Client::Poll(std::chrono::microseconds max_wait) {
+  implementation_->SelectDriver().Poll(ClampTimeout(max_wait));
+}
+
+}  // namespace slotkv

@@ -1,0 +1,269 @@
+#include "client/core/core.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/instrumentation.h"
+
+namespace slotkv::client {
+
+Core::Core(const CoreOptions& options, Environment& environment)
+    : random_(options.random_seed),
+      context_{environment,
+               *this,
+               random_,
+               options.password,
+               options.follower_reads != FollowerReads::kOff,
+               options.has_low_write_priority},
+      leaders_(kSlotCount, kNoNode),
+      read_router_(options.follower_reads, options.min_auto_fanout, router_context_) {
+  for (const std::string& seed : options.seeds) seed_links_.push_back(&GetOrCreateLink(seed));
+}
+
+bool Core::Submit(const Batch& batch, BatchObserver& observer) {
+  if (is_cancelled_ || batch.GetItemCount() > protocol::kMaxBatchKeys) {
+    batch.SetAllStatuses(is_cancelled_ ? Status::kCancelled : Status::kBatchTooLarge);
+    return false;
+  }
+  if (active_call_count_ == calls_.size()) calls_.push_back(std::make_unique<Call>());
+  Call& call = *calls_[active_call_count_];
+  call.Start(batch, hash_table_);
+  if (call.IsFinished()) return false;
+
+  const Instant now = context_.environment.GetTime();
+  call.pool_index = active_call_count_++;
+  call.observer = &observer;
+  call.start_time = now;
+  call.deadline = now + batch.timeout;
+  links_to_send_.clear();
+  read_router_.RouteCall(call, now);
+  ScheduleTimer(std::min({call.deadline, now + kStallTime, call.hedge.time}));
+  if (read_router_.TakeRefreshRequest()) RefreshFollowers();
+  RouteItems(call, now);
+  leader_bypass_.RecordCall();
+  leader_bypass_.BypassLeaders(call);
+  if (call.IsGet()) ScheduleTimer(leader_bypass_.ScheduleCheck(now));
+  for (NodeLink* const link : links_to_send_) {
+    link->Send(now);
+    if (link->HasFailed()) ScheduleTimer(now);
+  }
+  return true;
+}
+
+void Core::HandleTimers() {
+  const Instant now = context_.environment.GetTime();
+  timer_time_ = Instant::max();
+  if (received_table_) InstallRoutingTable(*std::exchange(received_table_, std::nullopt), now);
+  // A caller with a short timeout never reaches kStallTime.
+  if (ExpireCalls(now, Status::kTimeout)) needs_refresh_ = true;
+  BypassSilentLeaders(now);
+
+  bool is_stalled = !HasRoutingTable() && !is_cancelled_;
+  for (size_t index = 0; index < active_call_count_; ++index) {
+    Call& call = *calls_[index];
+    if (now >= call.hedge.time) read_router_.HedgeCall(call, now);
+    ScheduleTimer(call.hedge.time);
+    if (!call.unrouted_items.empty() && now >= call.retry_time) RouteItems(call, now);
+    if (!call.unrouted_items.empty()) ScheduleTimer(call.retry_time);
+    ScheduleTimer(call.deadline);
+    if (now >= call.start_time + kStallTime) {
+      is_stalled = true;
+    } else {
+      ScheduleTimer(call.start_time + kStallTime);
+    }
+  }
+  links_to_send_.clear();
+  for (auto& [address, link] : links_) {
+    is_stalled |= link.HasFailed() && link.GetRequests().HasQueuedRequests();
+  }
+
+  if ((is_stalled || needs_refresh_) && now >= next_refresh_time_) RefreshRoutingTable(now);
+  if (is_stalled || needs_refresh_) ScheduleTimer(next_refresh_time_);
+  for (auto& [address, link] : links_) ScheduleTimer(link.HandleTimers(now));
+}
+
+void Core::Cancel() {
+  is_cancelled_ = true;
+  ExpireCalls(Instant::max(), Status::kCancelled);
+}
+
+void Core::CancelBatch(const BatchObserver& observer) {
+  for (const auto& call : std::span(calls_).first(active_call_count_)) {
+    if (call->observer == &observer) call->deadline = Instant::min();
+  }
+  ExpireCalls(Instant::min(), Status::kCancelled);
+}
+
+bool Core::AreAllSeedsRejected() const {
+  return std::ranges::all_of(seed_links_, &NodeLink::IsRejected);
+}
+
+std::string Core::DescribeSeedProblems() const {
+  return absl::StrJoin(seed_links_, "; ", [](std::string* output, const NodeLink* link) {
+    output->append(link->DescribeProblem());
+  });
+}
+
+void Core::OnCallFinished(Call& call) {
+  std::swap(calls_[call.pool_index], calls_[--active_call_count_]);
+  calls_[call.pool_index]->pool_index = call.pool_index;
+  read_router_.OnCallFinished(call);
+  call.observer->OnBatchDone();
+}
+
+void Core::OnItemReturned(Call& call, ItemIndex index) {
+  if (call.unrouted_items.empty()) ScheduleRetry(call, context_.environment.GetTime());
+  call.unrouted_items.push_back(index);
+}
+
+void Core::OnBypassRefused(Call& call, ItemIndex index, bool is_redirect) {
+  // The first attempt would wait at the old leader until the next routing table arrives.
+  if (read_router_.IsLedByFollower(call.GetSlot(index))) return OnItemReturned(call, index);
+  leader_bypass_.RecordRefusal(call, index, is_redirect, context_.environment.GetTime());
+  ScheduleTimer(call.bypass.retry_time);
+}
+
+void Core::OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) {
+  SLOTKV_PROBE("client.redirected");
+  if (payload.leader == leaders_[slot]) read_router_.OnFollowerRefused(slot);
+  if (payload.map_version <= version_) return;  // The node has yet to learn the client's map.
+  needs_refresh_ = true;
+  ScheduleTimer(next_refresh_time_);
+  if (payload.leader < links_by_node_.size() && links_by_node_[payload.leader] != nullptr) {
+    leaders_[slot] = static_cast<NodeId>(payload.leader);
+    if (context_.environment.GetTime() < call.start_time + kImmediateRedirectPeriod) {
+      call.retry_count = 0;
+    }
+  }
+}
+
+void Core::OnRoutingTable(protocol::RoutingTable table) {
+  if (table.version > (received_table_ ? received_table_->version : version_)) {
+    received_table_ = std::move(table);
+    ScheduleTimer(Instant::min());
+  }
+}
+
+void Core::OnLinkFailed() { ScheduleTimer(Instant::min()); }
+
+NodeLink& Core::GetOrCreateLink(const std::string& address) {
+  return links_.try_emplace(address, address, context_).first->second;
+}
+
+void Core::ScheduleRetry(Call& call, Instant now) {
+  call.retry_time = now + random_.DrawBackoff(call.retry_count++, kMaxRetryDelay);
+  ScheduleTimer(call.retry_time);
+}
+
+void Core::RouteItems(Call& call, Instant now) {
+  std::erase_if(call.unrouted_items, [&](ItemIndex index) {
+    if (!call.IsUnfinished(index)) return true;  // By a hedge.
+    NodeLink* const link = FindLink(leaders_[call.GetSlot(index)]);
+    if (link == nullptr) return false;
+    if (link->GetRequests().AddItem(call, index)) links_to_send_.push_back(link);
+    return true;
+  });
+  if (!call.unrouted_items.empty()) ScheduleRetry(call, now);
+}
+
+void Core::BypassSilentLeaders(Instant now) {
+  const auto active_calls = std::span(calls_).first(active_call_count_);
+  Instant oldest_get_time = now;
+  for (const auto& call : active_calls) {
+    if (call->IsGet()) oldest_get_time = std::min(oldest_get_time, call->start_time);
+  }
+  const bool has_new_suspect = leader_bypass_.CheckLinks(now, oldest_get_time);
+  for (const auto& call : active_calls) {
+    if (!call->IsGet()) continue;
+    if (has_new_suspect) leader_bypass_.BypassLeaders(*call, now);
+    if (now >= call->bypass.retry_time) leader_bypass_.RetryRefusedItems(*call);
+    ScheduleTimer(std::min(call->bypass.retry_time, leader_bypass_.ScheduleCheck(now)));
+  }
+}
+
+void Core::InstallRoutingTable(protocol::RoutingTable table, Instant now) {
+  version_ = table.version;
+  leaders_ = std::move(table.leaders);
+  read_router_.SetFollowers(std::move(table.followers), table.addresses.size());
+  links_by_node_.assign(table.addresses.empty() ? 0 : table.addresses.rbegin()->first + 1, nullptr);
+  std::set<std::string> node_addresses;
+  for (const auto& [node, address] : table.addresses) {
+    links_by_node_[node] = &GetOrCreateLink(address);
+    node_addresses.insert(address);
+  }
+  for (auto entry = links_.begin(); entry != links_.end();) {
+    NodeLink& link = entry->second;
+    link.GetRequests().RemoveLeaderlessItems();
+    // A former leader may be paused or cut off, so its items do not wait for its reply.
+    link.GetRequests().RemoveItems([&](Call& call, ItemIndex index) {
+      if (FindLink(leaders_[call.GetSlot(index)]) == &link) return false;
+      SLOTKV_PROBE("client.item_rerouted");
+      call.unrouted_items.push_back(index);
+      return true;
+    });
+    const bool is_node = node_addresses.contains(entry->first);
+    if (!is_node) link.Close();
+    const bool is_seed = std::ranges::find(seed_links_, &link) != seed_links_.end();
+    entry = is_node || is_seed ? std::next(entry) : links_.erase(entry);
+  }
+  for (size_t index = 0; index < active_call_count_; ++index) {
+    calls_[index]->retry_time = now;
+    calls_[index]->bypass.Reset();
+    leader_bypass_.BypassLeaders(*calls_[index]);
+  }
+}
+
+bool Core::ExpireCalls(Instant time, Status status) {
+  const auto is_expired = [time](const auto& call) { return call->deadline <= time; };
+  if (std::ranges::none_of(std::span(calls_).first(active_call_count_), is_expired)) return false;
+  for (auto& [address, link] : links_) {
+    link.GetRequests().RemoveItems([&](Call& call, ItemIndex) { return is_expired(&call); });
+  }
+  // OnCallFinished() moves only the last active call, which this order has already visited.
+  for (size_t index = active_call_count_; index-- > 0;) {
+    Call& call = *calls_[index];
+    if (!is_expired(&call)) continue;
+    call.FinishRemainingItems(status);
+    OnCallFinished(call);
+  }
+  return true;
+}
+
+void Core::RefreshFollowers() {
+  needs_refresh_ = true;
+  ScheduleTimer(next_refresh_time_);
+  for (NodeLink* const link : links_by_node_) {
+    if (link != nullptr && link->HasFailed()) link->RequestRoutes(version_);
+  }
+}
+
+void Core::RefreshRoutingTable(Instant now) {
+  needs_refresh_ = false;
+  next_refresh_time_ = now + random_.DrawJitter(kRefreshInterval);
+  if (!HasRoutingTable()) {
+    for (NodeLink* const link : seed_links_) link->RequestRoutes(version_);
+    return;
+  }
+  // A node that looks healthy may be cut off from the cluster, and one that failed may be back, so
+  // the choice is random and sometimes ignores health. Seeds count only if no node is preferred.
+  const bool is_unrestricted = random_.DrawNonZero() % 4 == 0;
+  NodeLink* choice = nullptr;
+  uint64_t best_score = 0;
+  const auto consider_link = [&](NodeLink* link, bool is_preferred) {
+    const uint64_t score = (random_.DrawNonZero() >> 1) | (is_preferred ? uint64_t{1} << 63 : 0);
+    if (score < best_score) return;
+    best_score = score;
+    choice = link;
+  };
+  for (NodeLink* const link : links_by_node_) {
+    if (link == nullptr) continue;
+    consider_link(link,
+                  is_unrestricted || !(link->HasFailed() || link->IsSilentSince(now - kStallTime)));
+  }
+  for (NodeLink* const link : seed_links_) consider_link(link, false);
+  choice->RequestRoutes(version_);
+}
+
+}  // namespace slotkv::client

@@ -1,0 +1,112 @@
+// The client without I/O: routing, batching, retries and deadlines.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/core/call.h"
+#include "client/core/environment.h"
+#include "client/core/leader_bypass.h"
+#include "client/core/node_link.h"
+#include "client/core/read_router.h"
+#include "protocol/routing_table.h"
+
+namespace slotkv::client {
+
+struct CoreOptions {
+  std::vector<std::string> seeds;  // Not empty.
+  std::string password;
+  uint64_t random_seed = 0;  // Must differ between all cores that write to one cluster.
+  FollowerReads follower_reads = FollowerReads::kOff;
+  size_t min_auto_fanout = ReadRouter::kMinAutoFanout;
+  bool has_low_write_priority = false;
+};
+
+// The driver delivers connection events, and calls HandleTimers() whenever GetTimerTime() has
+// passed. Any call of the core or of a ConnectionHandler can make that time earlier.
+// Threads: one at a time. Destroying a core abandons its batches without notifying their observers.
+class Core final : private LinkObserver {
+ public:
+  // While a call is older than this, the core asks other nodes for a newer routing table.
+  static constexpr Duration kStallTime = std::chrono::milliseconds(200);
+  static constexpr Duration kRefreshInterval = std::chrono::milliseconds(50);
+  // Several nodes can redirect one call, so for this long it follows redirects without a backoff.
+  static constexpr Duration kImmediateRedirectPeriod = std::chrono::milliseconds(2);
+  static constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
+
+  Core(const CoreOptions& options, Environment& environment);
+
+  // Sends `batch`, and returns true if `observer` will be notified later. Returns false if every
+  // item already has its status.
+  [[nodiscard]] bool Submit(const Batch& batch, BatchObserver& observer);
+
+  Instant GetTimerTime() const { return timer_time_; }
+  void HandleTimers();
+
+  // Finishes all present and future batches with kCancelled or kUnknownOutcome.
+  void Cancel();
+  // The same for the one batch of `observer`, if it is unfinished.
+  void CancelBatch(const BatchObserver& observer);
+
+  bool HasRoutingTable() const { return version_ > 0; }
+  // Returns whether every seed has refused the password or is not a compatible node.
+  bool AreAllSeedsRejected() const;
+  std::string DescribeSeedProblems() const;
+
+ private:
+  void OnCallFinished(Call& call) override;
+  void OnItemReturned(Call& call, ItemIndex index) override;
+  void OnBypassRefused(Call& call, ItemIndex index, bool is_redirect) override;
+  void OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) override;
+  void OnHotSlot(SlotId slot) override { read_router_.OnHotSlot(slot); }
+  void OnRoutingTable(protocol::RoutingTable table) override;
+  void OnLinkFailed() override;
+
+  NodeLink& GetOrCreateLink(const std::string& address);
+  NodeLink* FindLink(NodeId node) const {
+    return node < links_by_node_.size() ? links_by_node_[node] : nullptr;
+  }
+  void ScheduleTimer(Instant time) { timer_time_ = std::min(timer_time_, time); }
+  void ScheduleRetry(Call& call, Instant now);
+
+  // Queues the unrouted items of `call` at their leaders, and lists those in `links_to_send_`.
+  void RouteItems(Call& call, Instant now);
+  // Runs the timers of `leader_bypass_`.
+  void BypassSilentLeaders(Instant now);
+  void InstallRoutingTable(protocol::RoutingTable table, Instant now);
+  // Finishes with `status` the calls whose deadline is at most `time`. Returns whether any was.
+  bool ExpireCalls(Instant time, Status status);
+  void RefreshRoutingTable(Instant now);
+  // Looks for changes of the followers, and for failed nodes that are back.
+  void RefreshFollowers();
+
+  RandomSource random_;
+  LinkContext context_;
+  std::map<std::string, NodeLink> links_;  // By address.
+  std::vector<NodeLink*> seed_links_;
+  std::vector<NodeLink*> links_by_node_;  // Null for an ID that the routing table lacks.
+
+  MapVersion version_ = 0;
+  std::vector<NodeId> leaders_;  // By slot. Redirects from newer maps overwrite entries.
+  std::optional<protocol::RoutingTable> received_table_;
+  bool needs_refresh_ = false;
+  Instant next_refresh_time_ = Instant::min();
+
+  std::vector<std::unique_ptr<Call>> calls_;  // The active ones are first.
+  size_t active_call_count_ = 0;
+  Instant timer_time_ = Instant::min();
+  bool is_cancelled_ = false;
+
+  // Scratch space.
+  std::vector<ItemIndex> hash_table_;
+  std::vector<NodeLink*> links_to_send_;
+
+  const RouterContext router_context_{leaders_, links_by_node_, links_to_send_, random_};
+  ReadRouter read_router_;
+  LeaderBypass leader_bypass_{router_context_, read_router_};
+};
+
+}  // namespace slotkv::client

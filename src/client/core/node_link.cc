@@ -1,0 +1,381 @@
+#include "client/core/node_link.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <limits>
+
+#include "base/bytes.h"
+#include "base/instrumentation.h"
+
+namespace slotkv::client {
+namespace {
+
+using protocol::ErrorCode;
+using protocol::FrameHeader;
+using protocol::FrameType;
+using protocol::KeyStatus;
+
+constexpr size_t kMaxQuotedBytes = 200;
+
+uint64_t ToMilliseconds(Instant time) {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(time.time_since_epoch()).count();
+}
+
+std::string QuoteBytes(std::string_view bytes) {
+  return '"' + absl::CHexEscape({bytes.data(), std::min(bytes.size(), kMaxQuotedBytes)}) + '"';
+}
+
+// Returns the status of an item that cannot succeed after `status`, or nullopt.
+std::optional<Status> FindFinalStatus(KeyStatus status) {
+  switch (status) {
+    case KeyStatus::kKeyTooLarge:
+      return Status::kKeyTooLarge;
+    case KeyStatus::kValueTooLarge:
+      return Status::kValueTooLarge;
+    case KeyStatus::kDiskFull:
+      return Status::kDiskFull;
+    case KeyStatus::kIndexFull:
+      return Status::kIndexFull;
+    case KeyStatus::kConditionFailed:
+      return Status::kConditionFailed;
+    case KeyStatus::kUnsupported:
+      return Status::kUnsupported;
+    default:
+      return std::nullopt;
+  }
+}
+
+Status ConvertErrorCode(ErrorCode code) {
+  if (code == ErrorCode::kUnauthenticated || code == ErrorCode::kTlsRequired) {
+    return Status::kUnauthenticated;
+  }
+  if (code == ErrorCode::kPermissionDenied) return Status::kPermissionDenied;
+  return code == ErrorCode::kLimitExceeded ? Status::kBatchTooLarge : Status::kProtocolError;
+}
+
+}  // namespace
+
+void NodeLink::Send(Instant now) {
+  if (!HasUnsentRequests()) return;
+  if (!IsAwaitingReply()) progress_time_ = now;
+  if (connection_ == nullptr) {
+    if (now < reconnect_time_) return;
+    connection_ = context_.environment.Connect(address_, *this);
+    context_.environment.RefreshPassword(context_.password);
+    QueueControlFrame({.type = FrameType::kHello, .item_count = protocol::kTimingRevision},
+                      context_.password);
+  }
+  if (is_established_) {
+    if (routes_request_ && !is_awaiting_routes_) {
+      QueueControlFrame(
+          {.type = FrameType::kGetRoutes, .flags = GetFrameFlags(context_.uses_followers)},
+          AsBytes(*routes_request_));
+      is_awaiting_routes_ = true;
+    }
+    routes_request_.reset();
+    while (const Request* const request = requests_.TakeSendableRequest(now)) {
+      QueueRequestFrame(*request, now);
+    }
+  }
+  connection_->Flush();
+}
+
+Instant NodeLink::HandleTimers(Instant now) {
+  if (std::exchange(has_new_input_, false)) progress_time_ = now;
+  if (IsAwaitingReply() && now >= progress_time_ + kSilenceTimeout) {
+    SLOTKV_PROBE("client.silent_connection_closed");
+    Fail(fmt::format("no reply within {} s; the host is unreachable, or the port is not slotkv's",
+                     std::chrono::duration<double>(kSilenceTimeout).count()));
+  }
+  const bool is_probe_due = IsAwaitingReply() && now >= progress_time_ + kProbeDelay;
+  if (is_probe_due && is_established_ && !routes_request_) {
+    RequestRoutes(std::numeric_limits<MapVersion>::max());
+  }
+  Send(now);
+  if (IsAwaitingReply()) return progress_time_ + (is_probe_due ? kSilenceTimeout : kProbeDelay);
+  return HasUnsentRequests() ? reconnect_time_ : Instant::max();
+}
+
+void NodeLink::Close() {
+  connection_.reset();
+  is_established_ = false;
+  is_follower_ready_ = false;
+  is_slow_ = false;
+  is_awaiting_routes_ = false;
+  routes_request_.reset();
+  requests_.RequeueSentRequests();
+}
+
+std::string NodeLink::DescribeProblem() const {
+  constexpr std::string_view kNoReply =
+      "no reply; the host is unreachable, or the port is not slotkv's";
+  return fmt::format("{}: {}", address_, problem_.empty() ? kNoReply : problem_);
+}
+
+void NodeLink::QueueControlFrame(FrameHeader header, std::string_view body) {
+  header.body_size = body.size();
+  const size_t size = sizeof(header) + body.size();
+  StoreBytes(StoreFixed(connection_->ReserveOutput(size), header), body);
+  connection_->CommitOutput(size);
+}
+
+void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
+  Call& call = *request.call;
+  char* const frame = connection_->ReserveOutput(request.max_frame_bytes);
+  char* const body = frame + sizeof(FrameHeader);
+  char* end = body;
+  uint8_t flags = GetFrameFlags(request.has_follower_read);
+  if (hello_extension_) {
+    flags |= protocol::kTimingFlag | (request.is_leaderless ? protocol::kLeaderlessFlag : 0);
+    protocol::RequestTiming timing;
+    if (hello_extension_->AcceptsClock(context_.clock_id)) {
+      timing.send_time_ns = now.time_since_epoch().count();
+    }
+    timing.timeout_ns = (call.deadline - now).count();
+    end = StoreFixed(end, timing);
+    if (call.IsWrite() && context_.has_low_write_priority) flags |= protocol::kLowPriorityFlag;
+  }
+  if (call.IsWrite()) {
+    const uint64_t time_ms = ToMilliseconds(now);
+    for (const ItemIndex index : request.items) {
+      end = call.StoreWrite(end, index, time_ms, context_.clock_offset_ms, context_.random);
+    }
+  } else if (call.IsScan()) {
+    for (const ItemIndex index : request.items) end = call.StoreScan(end, index);
+  } else {
+    for (const ItemIndex index : request.items) end = call.StoreGet(end, index);
+  }
+  StoreFixed(frame, FrameHeader{.type = call.GetFrameType(),
+                                .flags = flags,
+                                .body_size = static_cast<uint32_t>(end - body),
+                                .tag = request.tag,
+                                .item_count = static_cast<uint32_t>(request.items.size())});
+  connection_->CommitOutput(end - frame);
+}
+
+size_t NodeLink::OnReceive(std::string_view input) {
+  has_new_input_ = true;
+  is_slow_ = false;
+  std::string_view rest = input;
+  while (!rest.empty()) {
+    if (static_cast<uint8_t>(rest.front()) != protocol::kBatchMagic) {
+      Reject(Status::kProtocolError,
+             fmt::format("the port is not slotkv's client port; it sent {}", QuoteBytes(rest)));
+      return 0;
+    }
+    if (rest.size() < sizeof(FrameHeader)) break;
+    const auto header = LoadFixed<FrameHeader>(rest.data());
+    const size_t frame_size = sizeof(FrameHeader) + header.body_size;
+    if (header.version != protocol::kBatchVersion) {
+      Reject(Status::kProtocolError, fmt::format("the node speaks protocol version {}, not {}",
+                                                 header.version, protocol::kBatchVersion));
+      return 0;
+    }
+    const bool is_within_limit = frame_size <= protocol::kMaxRequestBytes;
+    if (is_within_limit && rest.size() < frame_size) break;
+    if (!is_within_limit ||
+        !HandleFrame(header, rest.substr(sizeof(FrameHeader), header.body_size))) {
+      Reject(Status::kProtocolError, fmt::format("malformed reply of type {} and {} bytes",
+                                                 static_cast<int>(header.type), frame_size));
+    }
+    if (connection_ == nullptr) return 0;
+    rest.remove_prefix(frame_size);
+  }
+  if (HasUnsentRequests()) Send(context_.environment.GetTime());
+  return input.size() - rest.size();
+}
+
+void NodeLink::OnClose(std::string_view reason) { Fail(std::string(reason)); }
+
+bool NodeLink::HandleFrame(const FrameHeader& header, std::string_view body) {
+  switch (header.type) {
+    case FrameType::kResults:
+      return HandleResults(header, body);
+    case FrameType::kHelloReply:
+      return HandleHelloReply(header.flags, body);
+    case FrameType::kRoutes:
+      return HandleRoutes(body);
+    case FrameType::kError:
+      return HandleError(header.tag, body);
+    default:
+      return false;
+  }
+}
+
+bool NodeLink::HandleHelloReply(uint8_t flags, std::string_view body) {
+  ByteReader reader(body);
+  const auto reply = reader.ReadFixed<protocol::HelloReply>();
+  serves_follower_reads_ = (flags & protocol::kFollowerReadsFlag) != 0;
+  hello_extension_.reset();
+  if ((flags & protocol::kTimingFlag) != 0) {
+    hello_extension_ = reader.ReadFixed<protocol::HelloExtension>();
+  }
+  if (is_established_ || !reader.IsValid()) return false;
+  is_established_ = true;
+  is_rejected_ = false;
+  context_.clock_offset_ms =
+      std::max(context_.clock_offset_ms, ComputeClockOffset(reply.unix_time_ms));
+  return true;
+}
+
+bool NodeLink::HandleRoutes(std::string_view body) {
+  if (!std::exchange(is_awaiting_routes_, false)) return false;
+  failure_count_ = 0;
+  if (body.empty()) {
+    problem_ = "the node has no slot map; the cluster is not initialized, or etcd is unreachable";
+    return true;
+  }
+  absl::StatusOr<protocol::RoutingTable> table = protocol::DecodeRoutingTable(body);
+  if (!table.ok()) return false;
+  context_.observer.OnRoutingTable(*std::move(table));
+  return true;
+}
+
+bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
+  Request* const request = requests_.FindSentRequest(header.tag);
+  if (request == nullptr) return false;
+  failure_count_ = 0;
+  is_follower_ready_ = (header.flags & protocol::kFollowerReadyFlag) != 0;
+  ByteReader reader(body);
+  for (uint32_t count = header.item_count; count > 0; --count) {
+    const auto result = reader.ReadFixed<protocol::ResultHeader>();
+    const std::string_view payload = reader.ReadBytes(result.payload_size);
+    if (!reader.IsValid() || result.item_index >= request->items.size()) return false;
+    ItemIndex& index = request->items[result.item_index];
+    if (index == Request::kAnswered) return false;
+    if (request->IsAwaited(index)) {
+      if ((result.flags & protocol::kHotSlotFlag) != 0) {
+        context_.observer.OnHotSlot(request->call->GetSlot(index));
+      }
+      if ((result.flags & protocol::kFinalRefusalFlag) != 0)
+        request->call->CloseEarlierAttempts(index);
+      if (!HandleResult(*request, index, result.status, payload)) return false;
+    }
+    index = Request::kAnswered;
+    --request->unanswered_count;
+  }
+  if (request->unanswered_count == 0) requests_.ReleaseSentRequest(*request);
+  return reader.IsAtEnd();
+}
+
+bool NodeLink::HandleResult(const Request& request, ItemIndex index, KeyStatus status,
+                            std::string_view payload) {
+  Call& call = *request.call;
+  switch (status) {
+    case KeyStatus::kOk:
+      if (call.IsWrite()) {
+        FinishItem(call, index, Status::kOk);
+      } else if (call.IsScan()) {
+        call.FinishWithPage(index, payload);
+        if (call.IsFinished()) context_.observer.OnCallFinished(call);
+      } else {
+        if (call.HasExpiryTimes() && !call.TakeExpiryTime(index, payload)) return false;
+        call.FinishWithValue(index, payload);
+        if (call.IsFinished()) context_.observer.OnCallFinished(call);
+      }
+      return true;
+    case KeyStatus::kNotFound:
+      if (call.IsWrite() || call.IsScan()) return false;
+      FinishItem(call, index, Status::kNotFound);
+      return true;
+    case KeyStatus::kMoved:
+      if (payload.size() < sizeof(protocol::MovedPayload)) return false;
+      call.RecordRefusal(index);
+      context_.observer.OnSlotMoved(call, call.GetSlot(index),
+                                    LoadFixed<protocol::MovedPayload>(payload.data()));
+      break;
+    case KeyStatus::kUnavailable:
+      call.RecordRefusal(index);
+      break;
+    case KeyStatus::kUnknownOutcome:
+      break;
+    case KeyStatus::kRequestIdRejected:
+      if (!call.IsWrite() || payload.size() < sizeof(uint64_t)) return false;
+      SLOTKV_PROBE("client.request_id_rejected");
+      call.RecordRefusal(index);
+      AdoptAcceptedTime(LoadFixed<uint64_t>(payload.data()), call.GetTimestampMs(index));
+      if (call.CorrectClock(index, context_.clock_offset_ms)) break;
+      FinishItem(call, index, Status::kUnknownOutcome);
+      return true;
+    default: {
+      const std::optional<Status> final_status = FindFinalStatus(status);
+      if (!final_status) return false;
+      call.RecordRefusal(index);
+      FinishItem(call, index, *final_status);
+      return true;
+    }
+  }
+  ReturnItem(request, index, status == KeyStatus::kMoved);
+  return true;
+}
+
+bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
+  if (body.empty()) return false;
+  const auto code = LoadFixed<ErrorCode>(body.data());
+  Request* const request = requests_.FindSentRequest(tag);
+  if (request == nullptr) {
+    std::string problem =
+        fmt::format("the node refused the {}: {}",
+                    code == ErrorCode::kUnauthenticated ? "password" : "connection",
+                    QuoteBytes(body.substr(1)));
+    if (code == ErrorCode::kOverloaded || code == ErrorCode::kLimitExceeded) {
+      Fail(std::move(problem));
+    } else {
+      Reject(ConvertErrorCode(code), std::move(problem));
+    }
+    return true;
+  }
+  for (const ItemIndex index : request->items) {
+    if (!request->IsAwaited(index)) continue;
+    request->call->RecordRefusal(index);
+    if (code == ErrorCode::kOverloaded) {
+      ReturnItem(*request, index, /*is_redirect=*/false);
+    } else {
+      FinishItem(*request->call, index, ConvertErrorCode(code));
+    }
+  }
+  requests_.ReleaseSentRequest(*request);
+  return true;
+}
+
+uint64_t NodeLink::ComputeClockOffset(uint64_t node_time_ms) const {
+  return node_time_ms - ToMilliseconds(context_.environment.GetTime());
+}
+
+void NodeLink::AdoptAcceptedTime(uint64_t accepted_time_ms, uint64_t rejected_time_ms) {
+  const uint64_t offset_ms = ComputeClockOffset(accepted_time_ms);
+  if (offset_ms > context_.clock_offset_ms || accepted_time_ms < rejected_time_ms) {
+    context_.clock_offset_ms = offset_ms;
+  }
+}
+
+void NodeLink::ReturnItem(const Request& request, ItemIndex index, bool is_redirect) {
+  if (request.is_leaderless)
+    return context_.observer.OnBypassRefused(*request.call, index, is_redirect);
+  context_.observer.OnItemReturned(*request.call, index);
+}
+
+void NodeLink::FinishItem(Call& call, ItemIndex index, Status status) {
+  call.Finish(index, status);
+  if (call.IsFinished()) context_.observer.OnCallFinished(call);
+}
+
+void NodeLink::Fail(std::string problem) {
+  Close();
+  problem_ = std::move(problem);
+  reconnect_time_ = context_.environment.GetTime() +
+                    context_.random.DrawBackoff(failure_count_++, kMaxReconnectDelay);
+  context_.observer.OnLinkFailed();
+}
+
+void NodeLink::Reject(Status status, std::string problem) {
+  Fail(std::move(problem));
+  is_rejected_ = true;
+  requests_.RemoveItems([&](Call& call, ItemIndex index) {
+    FinishItem(call, index, status);
+    return true;
+  });
+}
+
+}  // namespace slotkv::client

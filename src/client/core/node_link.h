@@ -1,0 +1,152 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "client/core/call.h"
+#include "client/core/environment.h"
+#include "client/core/request_table.h"
+#include "protocol/batch_format.h"
+#include "protocol/routing_table.h"
+
+namespace slotkv::client {
+
+// Receives what a link cannot handle alone. No method may call or destroy a link.
+class LinkObserver {
+ public:
+  virtual ~LinkObserver() = default;
+
+  virtual void OnCallFinished(Call& call) = 0;
+  // The link no longer holds the item, which needs another attempt.
+  virtual void OnItemReturned(Call& call, ItemIndex index) = 0;
+  // A leaderless request has not answered the item. Its other attempts continue.
+  virtual void OnBypassRefused(Call& call, ItemIndex index, bool is_redirect) = 0;
+  virtual void OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) = 0;
+  virtual void OnHotSlot(SlotId slot) = 0;
+  virtual void OnRoutingTable(protocol::RoutingTable table) = 0;
+  virtual void OnLinkFailed() = 0;
+};
+
+struct LinkContext {
+  Environment& environment;
+  LinkObserver& observer;
+  RandomSource& random;
+  std::string password;
+  bool uses_followers = false;
+  bool has_low_write_priority = false;
+  // The timestamp of a new request minus the client's clock. A slot remembers the timestamps of its
+  // earlier leaders, and could not tell a retry with a lower one from a forgotten request, so this
+  // follows the highest time that any node has reported.
+  uint64_t clock_offset_ms = 0;
+  uint64_t clock_id = GetClockId();
+};
+
+// The conversation with one address: connection, handshake, requests and replies. It connects when
+// it has something to send, and sends items only after the handshake, so that a write to a node
+// that is down is known not to have taken effect.
+class NodeLink final : private ConnectionHandler {
+ public:
+  static constexpr Duration kSilenceTimeout = std::chrono::seconds(2);
+  // A node may hold a request for longer than that, so after this much silence it is sent a probe.
+  static constexpr Duration kProbeDelay = kSilenceTimeout / 4;
+  static constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(200);
+
+  NodeLink(std::string address, LinkContext& context)
+      : address_(std::move(address)), context_(context) {}
+
+  RequestTable& GetRequests() { return requests_; }
+  // Asks for a routing table that is newer than `version`, at the next Send().
+  void RequestRoutes(MapVersion version) { routes_request_ = version; }
+  // Asks for an immediate reply at the next Send(). No routing table has a higher version.
+  void RequestProbe() { routes_request_ = routes_request_.value_or(UINT64_MAX); }
+
+  // Connects if necessary, and sends as many queued requests as the limits allow.
+  void Send(Instant now);
+  // Closes a silent connection, or reconnects. Returns when it must be called again.
+  Instant HandleTimers(Instant now);
+  // Requires: the link holds no item.
+  void Close();
+
+  // Returns whether the last connection failed and no later one has served a request.
+  bool HasFailed() const { return failure_count_ > 0; }
+  // Returns whether the node has owed a reply, and sent nothing, since before `time`.
+  bool IsSilentSince(Instant time) const {
+    return IsAwaitingReply() && !has_new_input_ && progress_time_ < time;
+  }
+  // Records that the node is late with a reply. Its next input revokes that.
+  void MarkSlow() { is_slow_ = IsAwaitingReply(); }
+  bool IsResponsive() const { return !is_slow_ && !HasFailed(); }
+  // Both are true also before the first handshake.
+  bool MayServeFollowerReads() const { return serves_follower_reads_; }
+  bool MayServeLeaderlessReads() const {
+    return serves_follower_reads_ && (!is_established_ || hello_extension_.has_value());
+  }
+  // Returns whether the node's latest results had protocol::kFollowerReadyFlag.
+  bool IsFollowerReady() const { return is_follower_ready_; }
+  // Returns whether the last failure was one that a retry does not resolve.
+  bool IsRejected() const { return is_rejected_; }
+  // Returns why the node has not provided a routing table.
+  std::string DescribeProblem() const;
+
+ private:
+  size_t OnReceive(std::string_view input) override;
+  void OnClose(std::string_view reason) override;
+  void OnRefusal(std::string_view reason) override {
+    Reject(Status::kUnauthenticated, std::string(reason));
+  }
+
+  bool IsAwaitingReply() const {
+    return connection_ != nullptr &&
+           (!is_established_ || is_awaiting_routes_ || requests_.HasSentRequests());
+  }
+  bool HasUnsentRequests() const { return routes_request_ || requests_.HasQueuedRequests(); }
+
+  uint8_t GetFrameFlags(bool uses_followers) const {
+    return uses_followers && serves_follower_reads_ ? protocol::kFollowerReadsFlag : 0;
+  }
+  void QueueControlFrame(protocol::FrameHeader header, std::string_view body);
+  void QueueRequestFrame(const Request& request, Instant now);
+
+  // Each returns false if the reply is malformed.
+  bool HandleFrame(const protocol::FrameHeader& header, std::string_view body);
+  bool HandleHelloReply(uint8_t flags, std::string_view body);
+  bool HandleRoutes(std::string_view body);
+  bool HandleResults(const protocol::FrameHeader& header, std::string_view body);
+  bool HandleResult(const Request& request, ItemIndex index, protocol::KeyStatus status,
+                    std::string_view payload);
+  bool HandleError(uint32_t tag, std::string_view body);
+
+  uint64_t ComputeClockOffset(uint64_t node_time_ms) const;
+  // Lowers the clock offset only if `rejected_time_ms` was too far ahead for the node.
+  void AdoptAcceptedTime(uint64_t accepted_time_ms, uint64_t rejected_time_ms);
+  void ReturnItem(const Request& request, ItemIndex index, bool is_redirect);
+  void FinishItem(Call& call, ItemIndex index, Status status);
+  // Closes the connection. The link keeps its items for the next one.
+  void Fail(std::string problem);
+  // Closes the connection and finishes every item with `status`.
+  void Reject(Status status, std::string problem);
+
+  const std::string address_;
+  LinkContext& context_;
+  RequestTable requests_;
+  std::optional<MapVersion> routes_request_;
+
+  std::unique_ptr<Connection> connection_;
+  bool is_established_ = false;
+  bool is_awaiting_routes_ = false;
+  bool serves_follower_reads_ = true;
+  bool is_follower_ready_ = false;
+  std::optional<protocol::HelloExtension> hello_extension_;  // If the node accepts RequestTiming.
+  bool is_slow_ = false;
+  // Since the last HandleTimers(). A flag saves a clock read per reply.
+  bool has_new_input_ = false;
+  Instant progress_time_;  // When input was last noticed, or the wait for a reply began.
+
+  uint32_t failure_count_ = 0;
+  Instant reconnect_time_ = Instant::min();
+  bool is_rejected_ = false;
+  std::string problem_;
+};
+
+}  // namespace slotkv::client

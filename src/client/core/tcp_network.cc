@@ -1,0 +1,306 @@
+#include "client/core/tcp_network.h"
+
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <system_error>
+
+#include "base/address.h"
+#include "base/byte_queue.h"
+#include "base/secrets.h"
+#include "client/core/address_resolver.h"
+#include "slotkv/client.h"
+#include "tls/client_session.h"
+
+namespace slotkv::client {
+namespace {
+
+std::string DescribeErrno(int error = errno) { return std::generic_category().message(error); }
+
+bool IsErrnoTransient(int error = errno) { return error == EAGAIN || error == EINTR; }
+
+}  // namespace
+
+class TcpNetwork::TcpConnection final : public Connection {
+ public:
+  TcpConnection(TcpNetwork& network, const std::string& address, ConnectionHandler& handler)
+      : network_(network), handler_(handler), resolution_(ResolveAddress(address)) {
+    if (network.tls_context_.has_value()) {
+      tls_ = std::make_unique<tls::ClientSession>(network.tls_context_->GetContext(),
+                                                  ParseAddress(address).value_or(Address{}).host);
+    }
+    if (resolution_->is_done) {
+      ConnectToResolvedAddresses();
+    } else {
+      Watch(resolution_->done_event->Get(), EPOLLIN);
+    }
+  }
+
+  ~TcpConnection() override {
+    CloseSocket();
+    std::erase(network_.failed_connections_, this);
+    if (network_.dispatching_connection_ == this) network_.dispatching_connection_ = nullptr;
+  }
+
+  char* ReserveOutput(size_t size) override { return output_.Reserve(size).data(); }
+  void CommitOutput(size_t size) override { output_.Commit(size); }
+
+  void Flush() override {
+    if (!is_connected_) return;
+    ByteQueue& output = EncryptOutput();
+    if (output.GetContents().empty()) return;
+    network_.send_queue_.Add(socket_, output);
+    network_.has_new_output_ = true;
+  }
+
+  // Uses only fields that Flush() does not change.
+  void ReceiveInput(uint32_t events) {
+    if (is_connected_ && (events & ~EPOLLOUT) != 0) receive_result_ = ReceiveBytes();
+  }
+
+  void HandleEvents(uint32_t events) {
+    if (socket_ == nullptr) {
+      if (resolution_->is_done) ConnectToResolvedAddresses();
+      return;
+    }
+    if (!is_connected_) return SendFirstOutput();
+    if ((events & ~EPOLLOUT) != 0) {
+      network_.dispatching_connection_ = this;
+      TcpNetwork& network = network_;
+      HandleInput();
+      if (network.dispatching_connection_ == nullptr) return;
+    }
+    if ((events & EPOLLOUT) != 0 && is_connected_) {
+      network_.send_queue_.Resume(socket_);
+      network_.has_new_output_ = true;
+    }
+  }
+
+  void ReportFailure() {
+    const std::string reason = std::exchange(failure_, {});
+    is_refused_ ? handler_.OnRefusal(reason) : handler_.OnClose(reason);
+  }
+
+ private:
+  static constexpr size_t kMinReceiveBytes = 16 * kKiB;
+  static constexpr size_t kMaxReceiveBytes = 256 * kKiB;
+
+  void ConnectToResolvedAddresses() {
+    StopWatching();
+    resolution_->done_event.reset();  // Otherwise each connection would keep two descriptors.
+    next_address_ = resolution_->addresses.get();
+    HandleFailure(resolution_->error);
+  }
+
+  // Tries the host's next address, unless the present one has been reached.
+  void HandleFailure(std::string reason) {
+    CloseSocket();
+    for (; next_address_ != nullptr; reason = DescribeErrno()) {
+      const addrinfo& address = *std::exchange(next_address_, next_address_->ai_next);
+      socket_ = std::make_shared<SendQueue::Socket>(
+          FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+          this);
+      const int descriptor = socket_->GetDescriptor();
+      const int enabled = 1;
+      if (descriptor >= 0 &&
+          setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) == 0 &&
+          (connect(descriptor, address.ai_addr, address.ai_addrlen) == 0 || errno == EINPROGRESS)) {
+        Watch(descriptor, EPOLLIN | EPOLLOUT);
+        return;
+      }
+    }
+    Fail(std::move(reason));
+  }
+
+  void CloseSocket() {
+    if (std::exchange(is_connected_, false)) network_.send_queue_.Close(*socket_);
+    StopWatching();
+    socket_.reset();
+  }
+
+  void Fail(std::string reason) {
+    CloseSocket();
+    failure_ = std::move(reason);
+    network_.failed_connections_.push_back(this);
+    network_.Interrupt();
+  }
+
+  // Returns the bytes for the socket.
+  ByteQueue& EncryptOutput() {
+    if (tls_ == nullptr) return output_;
+    tls_->Write(output_.GetContents());
+    output_.Consume(output_.GetContents().size());
+    return tls_->GetSocketOutput();
+  }
+
+  // The send() also returns the error of a failed connect().
+  void SendFirstOutput() {
+    ByteQueue& queue = EncryptOutput();
+    const std::string_view output = queue.GetContents();
+    const ssize_t size = send(socket_->GetDescriptor(), output.data(), output.size(), MSG_NOSIGNAL);
+    if (size < 0) {
+      if (!IsErrnoTransient()) HandleFailure(DescribeErrno());
+      return;
+    }
+    queue.Consume(size);
+    next_address_ = nullptr;
+    is_connected_ = true;
+    Watch(socket_->GetDescriptor(), EPOLLIN);
+    Flush();
+  }
+
+  // Returns the number of new bytes, 0 at the end of input, or a negated errno.
+  ssize_t ReceiveBytes() {
+    ByteQueue& queue = tls_ != nullptr ? tls_->GetSocketInput() : input_;
+    const std::span<char> space = queue.Reserve(receive_bytes_);
+    const ssize_t size = recv(socket_->GetDescriptor(), space.data(), space.size(), 0);
+    if (size < 0) return -errno;
+    queue.Commit(size);
+    // A poll reads each connection once, so the size of a read must follow the rate of replies.
+    if (static_cast<size_t>(size) == space.size()) {
+      receive_bytes_ = std::min(2 * receive_bytes_, kMaxReceiveBytes);
+    }
+    return size;
+  }
+
+  // The handler may destroy this connection.
+  void HandleInput() {
+    if (receive_result_ > 0) {
+      if (tls_ != nullptr && !DecryptInput()) return;
+      const TcpNetwork& network = network_;
+      const size_t consumed_size = handler_.OnReceive(input_.GetContents());
+      if (network.dispatching_connection_ != nullptr) input_.Consume(consumed_size);
+    } else if (receive_result_ == 0) {
+      Fail("the other side closed the connection");
+    } else if (const int error = static_cast<int>(-receive_result_); !IsErrnoTransient(error)) {
+      Fail(DescribeErrno(error));
+    }
+  }
+
+  // Returns whether the connection works and has plaintext input.
+  bool DecryptInput() {
+    const absl::Status status = tls_->Read(input_);
+    if (!status.ok()) {
+      const std::string_view alert = tls_->GetSocketOutput().GetContents();
+      send(socket_->GetDescriptor(), alert.data(), alert.size(), MSG_NOSIGNAL);
+      is_refused_ = absl::IsUnauthenticated(status);
+      Fail(std::string(status.message()));
+    } else if (!tls_->GetSocketOutput().GetContents().empty()) {
+      Flush();
+    }
+    return socket_ != nullptr && !input_.GetContents().empty();
+  }
+
+  // Requires: no other descriptor is watched.
+  void Watch(int descriptor, uint32_t events) {
+    if (events == watched_events_) return;
+    epoll_event event{.events = events, .data = {.ptr = this}};
+    const int operation = watched_descriptor_ < 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+    if (epoll_ctl(network_.epoll_.Get(), operation, descriptor, &event) != 0) {
+      Fail(DescribeErrno());
+      return;
+    }
+    watched_descriptor_ = descriptor;
+    watched_events_ = events;
+  }
+
+  void StopWatching() {
+    if (watched_descriptor_ < 0) return;
+    epoll_ctl(network_.epoll_.Get(), EPOLL_CTL_DEL, watched_descriptor_, nullptr);
+    watched_descriptor_ = -1;
+    watched_events_ = 0;
+  }
+
+  TcpNetwork& network_;
+  ConnectionHandler& handler_;
+  const std::shared_ptr<Resolution> resolution_;
+  const addrinfo* next_address_ = nullptr;
+  std::shared_ptr<SendQueue::Socket> socket_;
+  bool is_connected_ = false;  // From then on, the send queue has the output and sets EPOLLOUT.
+  int watched_descriptor_ = -1;
+  uint32_t watched_events_ = 0;
+  size_t receive_bytes_ = kMinReceiveBytes;
+  ssize_t receive_result_ = 0;  // Of ReceiveBytes(), for the event that is being handled.
+  ByteQueue input_;
+  ByteQueue output_;
+  std::unique_ptr<tls::ClientSession> tls_;  // Null for plaintext.
+  std::string failure_;
+  bool is_refused_ = false;
+};
+
+TcpNetwork::TcpNetwork(const ClientOptions& options)
+    : password_file_(options.password_file),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      interrupt_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      send_queue_(epoll_.Get(), options.io_thread_count > 0 ? options.send_thread_count : 0) {
+  epoll_event event{.events = EPOLLIN, .data = {.ptr = nullptr}};
+  if (epoll_.Get() < 0 || interrupt_event_.Get() < 0 ||
+      epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, interrupt_event_.Get(), &event) != 0) {
+    throw ClientError(fmt::format("cannot create an epoll instance: {}", DescribeErrno()));
+  }
+  if (options.tls.has_value()) tls_context_.emplace(*options.tls);
+}
+
+// A pipe can be read only once. The last password also stays while the file is being replaced.
+void TcpNetwork::RefreshPassword(std::string& password) {
+  std::error_code ignored_error;
+  if (password_file_.empty() || !std::filesystem::is_regular_file(password_file_, ignored_error))
+    return;
+  if (const auto passwords = ReadSecretFile(password_file_); passwords.ok()) {
+    password = passwords->front();
+  }
+}
+
+std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address,
+                                                ConnectionHandler& handler) {
+  return std::make_unique<TcpConnection>(*this, address, handler);
+}
+
+void TcpNetwork::WaitForEvents(Instant spin_end, Instant end) {
+  while (true) {
+    const int count = epoll_wait(epoll_.Get(), events_.data(), static_cast<int>(events_.size()), 0);
+    event_count_ = std::max(count, 0);
+    if (count > 0) break;
+    const Instant now = GetTime();
+    if (now >= end) return;
+    if (now < spin_end) continue;
+    // The timeout of epoll_wait() is in milliseconds, and epoll_pwait2() needs Linux 5.11.
+    const auto seconds = std::chrono::duration_cast<std::chrono::seconds>(end - now);
+    const timespec timeout{seconds.count(), (end - now - seconds).count()};
+    pollfd descriptor{.fd = epoll_.Get(), .events = POLLIN};
+    ppoll(&descriptor, 1, &timeout, nullptr);
+  }
+  for (const epoll_event& event : GetEvents()) {
+    if (auto* const connection = static_cast<TcpConnection*>(event.data.ptr)) {
+      connection->ReceiveInput(event.events);
+    }
+  }
+}
+
+void TcpNetwork::DispatchEvents() {
+  for (const epoll_event& event : GetEvents()) {
+    if (auto* const connection = static_cast<TcpConnection*>(event.data.ptr)) {
+      connection->HandleEvents(event.events);
+    } else {
+      eventfd_t count = 0;
+      eventfd_read(interrupt_event_.Get(), &count);
+    }
+  }
+  event_count_ = 0;
+  while (!failed_connections_.empty()) {
+    TcpConnection* const connection = failed_connections_.back();
+    failed_connections_.pop_back();
+    connection->ReportFailure();
+  }
+}
+
+void TcpNetwork::Interrupt() { eventfd_write(interrupt_event_.Get(), 1); }
+
+}  // namespace slotkv::client

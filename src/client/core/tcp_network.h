@@ -1,0 +1,64 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "client/core/environment.h"
+#include "client/core/reloading_tls_context.h"
+#include "client/core/send_queue.h"
+#include "slotkv/client.h"
+
+namespace slotkv::client {
+
+// Non-blocking TCP connections, with or without TLS, over one epoll instance. It must outlive them.
+// Threads: one at a time, except that one thread may be in WaitForEvents() meanwhile, and any
+// number may use the send queue. From the start of WaitForEvents() to the end of DispatchEvents(),
+// only its own handler may destroy a connection.
+class TcpNetwork final : public Environment {
+ public:
+  // Throws ClientError if a TLS file is invalid, or the process is out of file descriptors.
+  explicit TcpNetwork(const ClientOptions& options);
+
+  Instant GetTime() const override { return std::chrono::steady_clock::now(); }
+  void RefreshPassword(std::string& password) override;
+  std::unique_ptr<Connection> Connect(const std::string& address,
+                                      ConnectionHandler& handler) override;
+
+  // Returns once there are events, or at `end`. Busy-polls until `spin_end`, then sleeps.
+  // Also reads the ready sockets, so that other threads need not wait for those system calls.
+  void WaitForEvents(Instant spin_end, Instant end);
+  // Calls the handlers of the connections that the last WaitForEvents() found ready.
+  void DispatchEvents();
+  // Makes the present or next WaitForEvents() return.
+  void Interrupt();
+
+  // Returns whether output was queued since the last call. If so, call SendQueue::Send().
+  bool TakeSendRequest() { return std::exchange(has_new_output_, false); }
+  SendQueue& GetSendQueue() { return send_queue_; }
+
+ private:
+  class TcpConnection;
+
+  std::span<const epoll_event> GetEvents() const { return {events_.data(), event_count_}; }
+
+  const std::string password_file_;
+  std::optional<ReloadingTlsContext> tls_context_;
+  FileDescriptor epoll_;
+  FileDescriptor interrupt_event_;
+  std::vector<TcpConnection*> failed_connections_;   // Their handlers have yet to be told.
+  TcpConnection* dispatching_connection_ = nullptr;  // Reset if its handler destroys it.
+  std::array<epoll_event, 128> events_{};  // Each points to its connection; an interrupt to null.
+  size_t event_count_ = 0;
+  SendQueue send_queue_;
+  bool has_new_output_ = false;
+};
+
+}  // namespace slotkv::client

@@ -1,0 +1,220 @@
+#include "client/table/row_call.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace slotkv::client {
+namespace {
+
+// A get of 65,536 rows in one batch costs 1.8 times as much per row. See journal/python-client.md.
+constexpr size_t kMaxBatchRowCount = 16384;
+constexpr size_t kMaxBatchRowBytes = size_t{8} << 20;
+
+bool IsFailure(Status status) { return status != Status::kOk && status != Status::kNotFound; }
+
+}  // namespace
+
+void RowCall::AddPart(const RowsToPut& request) {
+  const std::shared_ptr<TableLease>& lease = request.table.get().lease_;
+  const TableSchema& schema = lease->GetInfo().schema;
+  const auto throw_error = [&schema](const std::string& problem) {
+    throw TableError(TableError::Code::kInvalidArgument,
+                     fmt::format("table \"{}\": {}", schema.name, problem));
+  };
+  const size_t row_count = request.ids.size();
+  const size_t row_bytes = schema.GetRowBytes();
+  if (&lease->GetClient() != &client_) {
+    throw_error("the handle belongs to another client; open the table with the calling one");
+  }
+  if (options_.type != Type::kDelete && request.rows.size() != row_count * row_bytes) {
+    throw_error(fmt::format("rows has {} bytes; {} IDs need {}", request.rows.size(), row_count,
+                            row_count * row_bytes));
+  }
+  if (request.statuses.size() != row_count) {
+    throw_error(
+        fmt::format("statuses has {} elements; ids has {}", request.statuses.size(), row_count));
+  }
+  parts_.push_back({lease, request.ids, request.rows, {}, request.statuses, row_bytes});
+  unsent_count_ += row_count;
+}
+
+Status RowCall::Execute() {
+  while (PrepareNextBatch()) {
+    if (writes_.empty()) {
+      client_.GetBatch(GetReadItems(), batch_timeout_);
+    } else {
+      client_.WriteBatch(writes_, batch_timeout_);
+    }
+    if (!renewal_ && unsent_count_ > 0 && client_.IsInterrupted()) {
+      unsent_status_ = Status::kCancelled;
+    }
+  }
+  return ComputeResult();
+}
+
+void RowCall::Submit(Table::Completion on_done) && {
+  SubmitNextBatch(std::make_shared<RowCall>(std::move(*this)), std::move(on_done));
+}
+
+void RowCall::SubmitNextBatch(const std::shared_ptr<RowCall>& call, Table::Completion on_done) {
+  if (!call->PrepareNextBatch()) return on_done(call->ComputeResult());
+  auto resume = [call, on_done = std::move(on_done)]() mutable {
+    SubmitNextBatch(call, std::move(on_done));
+  };
+  if (call->writes_.empty()) {
+    call->client_.GetBatchAsync(call->GetReadItems(), std::move(resume), call->batch_timeout_);
+  } else {
+    call->client_.WriteBatchAsync(call->writes_, std::move(resume), call->batch_timeout_);
+  }
+}
+
+bool RowCall::PrepareNextBatch() {
+  const Instant now = std::chrono::steady_clock::now();
+  UpdateTimeout(now);
+  if (renewal_) {
+    FinishRenewal();
+  } else {
+    CollectResults();
+    if (!CheckLeases(now)) return true;
+  }
+  for (Part& part : parts_) part.confirmed_count = part.sent_count;
+  if (unsent_count_ == 0) return false;
+  if (unsent_status_ == Status::kOk) {
+    BuildItems();
+    return true;
+  }
+  for (const Part& part : parts_) {
+    for (size_t row = part.sent_count; row < part.ids.size(); ++row) {
+      SetStatus(part, row, unsent_status_);
+    }
+  }
+  return false;
+}
+
+void RowCall::UpdateTimeout(Instant now) {
+  if (options_.timeout_scope == TimeoutScope::kBatch || !options_.timeout) return;
+  const auto elapsed = std::chrono::floor<std::chrono::microseconds>(now - start_time_);
+  batch_timeout_ = std::max(*options_.timeout, elapsed) - elapsed;
+  if (elapsed >= *options_.timeout && unsent_status_ == Status::kOk) {
+    unsent_status_ = Status::kTimeout;
+  }
+}
+
+bool RowCall::CheckLeases(Instant now) {
+  TableLease::List expired_leases;
+  TableLease::List due_leases;
+  for (Part& part : parts_) {
+    if (part.lease_status != Status::kOk) continue;
+    part.is_in_renewal = part.lease->IsExpired(now);
+    if (part.is_in_renewal) {
+      expired_leases.push_back(part.lease);
+    } else if (part.lease->ClaimRenewal(now)) {
+      due_leases.push_back(part.lease);
+    }
+  }
+  if (!due_leases.empty()) TableLease::Renewal::RunInBackground(client_, std::move(due_leases));
+  if (expired_leases.empty()) return true;
+  renewal_ = std::make_unique<TableLease::Renewal>(std::move(expired_leases));
+  return false;
+}
+
+void RowCall::FinishRenewal() {
+  size_t index = 0;
+  for (Part& part : parts_) {
+    if (!std::exchange(part.is_in_renewal, false)) continue;
+    const Status status = renewal_->FinishLease(index++);
+    if (status == Status::kOk) continue;
+    RevokeResults(part, status);
+    if (status != Status::kTableDropped && unsent_status_ == Status::kOk) unsent_status_ = status;
+  }
+  renewal_.reset();
+}
+
+void RowCall::BuildItems() {
+  keys_.resize(std::min(unsent_count_, kMaxBatchRowCount));
+  IsGet() ? gets_.reserve(keys_.size()) : writes_.reserve(keys_.size());
+  std::span<RowKey> free_keys = keys_;
+  size_t free_bytes = kMaxBatchRowBytes;
+  for (Part& part : parts_) {
+    const size_t row_bytes = part.row_bytes;
+    const size_t row_count =
+        std::min({part.ids.size() - part.sent_count, free_keys.size(), free_bytes / row_bytes});
+    for (RowKey& row_key : free_keys.first(row_count)) {
+      const size_t row = part.sent_count++;
+      row_key = part.lease->GetInfo().EncodeKey(part.ids[row]);
+      const std::string_view key(row_key.data(), row_key.size());
+      if (IsGet()) {
+        gets_.push_back(
+            {.key = key, .buffer = part.output_rows.subspan(row * row_bytes, row_bytes)});
+      } else if (options_.type == Type::kPut) {
+        writes_.push_back({.key = key,
+                           .value = std::string_view(&part.input_rows[row * row_bytes], row_bytes),
+                           .time_to_live = options_.time_to_live});
+      } else {
+        writes_.push_back({.key = key});
+      }
+    }
+    unsent_count_ -= row_count;
+    // A later request for the same table must not overtake the remaining rows.
+    if (part.sent_count < part.ids.size()) return;
+    free_keys = free_keys.subspan(row_count);
+    free_bytes -= row_count * row_bytes;
+  }
+}
+
+void RowCall::CollectResults() {
+  const auto get_status = [this](size_t index, size_t row_bytes) {
+    if (!IsGet()) return writes_[index].status;
+    const GetItem& item = gets_[index];
+    const bool has_value = item.status == Status::kOk || item.status == Status::kBufferTooSmall;
+    return has_value && item.value_size != row_bytes ? Status::kRowSizeMismatch : item.status;
+  };
+  size_t index = 0;
+  for (const Part& part : parts_) {
+    for (size_t row = part.confirmed_count; row < part.sent_count; ++row) {
+      const Status status = get_status(index++, part.row_bytes);
+      SetStatus(part, row, status);
+      if (IsFailure(status) && unsent_status_ == Status::kOk) {
+        unsent_status_ = status == Status::kUnknownOutcome ? Status::kTimeout : status;
+      }
+    }
+  }
+  gets_.clear();
+  writes_.clear();
+}
+
+// The lease could not be renewed, so the latest batch may have used a dropped table.
+void RowCall::RevokeResults(Part& part, Status cause) {
+  part.lease_status = cause;
+  for (size_t row = part.confirmed_count; row < part.ids.size(); ++row) {
+    if (IsGet() || cause == Status::kTableDropped || row >= part.sent_count) {
+      SetStatus(part, row, cause);
+    } else if (part.statuses[row] == Status::kOk) {
+      SetStatus(part, row, Status::kUnknownOutcome);
+    }
+  }
+  unsent_count_ -= part.ids.size() - std::exchange(part.sent_count, part.ids.size());
+}
+
+void RowCall::SetStatus(const Part& part, size_t row, Status status) const {
+  part.statuses[row] = status;
+  if (status != Status::kOk && IsGet()) {
+    std::ranges::fill(part.output_rows.subspan(row * part.row_bytes, part.row_bytes), 0);
+  }
+}
+
+Status RowCall::ComputeResult() const {
+  Status result = Status::kOk;
+  for (const Part& part : parts_) {
+    for (const Status status : part.statuses) {
+      if (status == Status::kUnknownOutcome) return status;
+      if (IsFailure(status) && result == Status::kOk) result = status;
+    }
+    if (result == Status::kOk) result = part.lease_status;
+  }
+  return result;
+}
+
+}  // namespace slotkv::client

@@ -1,0 +1,82 @@
+#include "slotkv/table.h"
+
+#include "client/table/row_call.h"
+
+namespace slotkv {
+namespace {
+
+using client::RowCall;
+using client::TableLease;
+using enum RowCall::TimeoutScope;
+using enum RowCall::Type;
+
+template <typename Byte>
+RowCall CreateCall(const TableLease& lease, const TableRows<Byte>& request, RowCall::Type type,
+                   Client::Timeout timeout, std::chrono::milliseconds time_to_live = {}) {
+  return {lease.GetClient(), std::span(&request, 1), {type, kBatch, timeout, time_to_live}};
+}
+
+}  // namespace
+
+Table::Table(Client& client, TableInfo info)
+    : lease_(std::make_shared<TableLease>(client, std::move(info))) {}
+
+const TableInfo& Table::GetInfo() const { return lease_->GetInfo(); }
+
+Status Table::GetRows(std::span<const uint64_t> ids, std::span<char> rows,
+                      std::span<Status> statuses, Client::Timeout timeout) const {
+  return CreateCall(*lease_, RowsToGet{*this, ids, rows, statuses}, kGet, timeout).Execute();
+}
+
+Status Table::PutRows(std::span<const uint64_t> ids, std::span<const char> rows,
+                      std::span<Status> statuses, Client::Timeout timeout,
+                      std::chrono::milliseconds time_to_live) const {
+  return CreateCall(*lease_, RowsToPut{*this, ids, rows, statuses}, kPut, timeout, time_to_live)
+      .Execute();
+}
+
+Status Table::DeleteRows(std::span<const uint64_t> ids, std::span<Status> statuses,
+                         Client::Timeout timeout) const {
+  return CreateCall(*lease_, RowsToPut{*this, ids, {}, statuses}, kDelete, timeout).Execute();
+}
+
+void Table::GetRowsAsync(std::span<const uint64_t> ids, std::span<char> rows,
+                         std::span<Status> statuses, Completion on_done,
+                         Client::Timeout timeout) const {
+  CreateCall(*lease_, RowsToGet{*this, ids, rows, statuses}, kGet, timeout)
+      .Submit(std::move(on_done));
+}
+
+void Table::PutRowsAsync(std::span<const uint64_t> ids, std::span<const char> rows,
+                         std::span<Status> statuses, Completion on_done, Client::Timeout timeout,
+                         std::chrono::milliseconds time_to_live) const {
+  CreateCall(*lease_, RowsToPut{*this, ids, rows, statuses}, kPut, timeout, time_to_live)
+      .Submit(std::move(on_done));
+}
+
+void Table::DeleteRowsAsync(std::span<const uint64_t> ids, std::span<Status> statuses,
+                            Completion on_done, Client::Timeout timeout) const {
+  CreateCall(*lease_, RowsToPut{*this, ids, {}, statuses}, kDelete, timeout)
+      .Submit(std::move(on_done));
+}
+
+Status GetRows(Client& client, std::span<const RowsToGet> requests, Client::Timeout timeout) {
+  return RowCall(client, requests, {kGet, kCall, timeout}).Execute();
+}
+
+Status PutRows(Client& client, std::span<const RowsToPut> requests, Client::Timeout timeout,
+               std::chrono::milliseconds time_to_live) {
+  return RowCall(client, requests, {kPut, kCall, timeout, time_to_live}).Execute();
+}
+
+void GetRowsAsync(Client& client, std::span<const RowsToGet> requests, Table::Completion on_done,
+                  Client::Timeout timeout) {
+  RowCall(client, requests, {kGet, kCall, timeout}).Submit(std::move(on_done));
+}
+
+void PutRowsAsync(Client& client, std::span<const RowsToPut> requests, Table::Completion on_done,
+                  Client::Timeout timeout, std::chrono::milliseconds time_to_live) {
+  RowCall(client, requests, {kPut, kCall, timeout, time_to_live}).Submit(std::move(on_done));
+}
+
+}  // namespace slotkv

@@ -1,0 +1,65 @@
+#include "control/membership/failure_detector.h"
+
+#include "base/instrumentation.h"
+#include "replication/lease/lease_table.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::NodeState;
+
+constexpr Duration kReportLifetime = replication::kHeartbeatInterval * 5 / 2;
+
+}  // namespace
+
+void FailureDetector::RecordReport(const FailureReport& report, Instant now) {
+  Reporter& previous = reporters_[report.origin.node];
+  if (report.origin.incarnation < previous.incarnation) return;
+  if (now >= previous.expiry_time) previous.suspicion_times.clear();
+  Reporter next{.incarnation = report.origin.incarnation,
+                .expiry_time = now + kReportLifetime,
+                .requests_rejoin = report.requests_rejoin};
+  for (const Member suspect : report.suspects) {
+    next.suspicion_times[suspect] = previous.suspicion_times.emplace(suspect, now).first->second;
+  }
+  previous = std::move(next);
+}
+
+void FailureDetector::UpdateNodeStates(protocol::SlotMap& map, Instant now) {
+  std::erase_if(reporters_, [&](const auto& entry) { return now >= entry.second.expiry_time; });
+  for (const auto& [node, reporter] : reporters_) {
+    if (reporter.requests_rejoin && map.IsCurrent({node, reporter.incarnation}) &&
+        map.nodes.at(node).state == NodeState::kDown) {
+      SLOTKV_PROBE("control.node_rejoined");
+      map.nodes.at(node).state = NodeState::kUp;
+    }
+  }
+  for (NodeId node = FindFailedNode(map, now); node != kNoNode; node = FindFailedNode(map, now)) {
+    SLOTKV_PROBE("control.node_marked_down");
+    map.nodes.at(node).state = NodeState::kDown;
+  }
+}
+
+bool FailureDetector::HasRejoinRequest(Instant now) const {
+  return std::ranges::any_of(reporters_, [&](const auto& entry) {
+    return entry.second.requests_rejoin && now < entry.second.expiry_time;
+  });
+}
+
+NodeId FailureDetector::FindFailedNode(const protocol::SlotMap& map, Instant now) const {
+  std::map<NodeId, size_t> reporter_counts;
+  std::pair<size_t, NodeId> worst(0, kNoNode);
+  for (const auto& [node, reporter] : reporters_) {
+    if (!map.IsResponsive({node, reporter.incarnation})) continue;
+    for (const auto& [suspect, time] : reporter.suspicion_times) {
+      if (!map.IsResponsive(suspect)) continue;
+      const size_t count = ++reporter_counts[suspect.node];
+      if (count > 1 || now - time >= kSingleReporterDelay) {
+        worst = std::max(worst, {count, suspect.node});
+      }
+    }
+  }
+  return worst.second;
+}
+
+}  // namespace slotkv::control

@@ -1,0 +1,340 @@
+#include "control/membership/peer_monitor.h"
+
+#include <bit>
+
+#include "base/instrumentation.h"
+#include "protocol/feature_level.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::NodeState;
+using protocol::SlotMap;
+using replication::kHeartbeatInterval;
+using namespace std::chrono_literals;
+
+// An answer travels with the peer's next heartbeat, so the last one is up to two intervals old.
+constexpr Duration kFreshAnswerAge = kHeartbeatInterval * 7 / 2;
+// A node that is cut off loses all fresh answers before it suspects its first peer.
+static_assert(kFreshAnswerAge + 2 * kHeartbeatInterval < kSuspicionTimeout);
+constexpr Duration kMaxRoundGap = kHeartbeatInterval * 5 / 2;
+constexpr Duration kConnectionGracePeriod = 400ms;
+constexpr Duration kControllerWatchDuration = 5s;
+constexpr Duration kMinConfirmationInterval = 100us;
+constexpr size_t kNeighborCount = 2;  // In each direction. It is also the number of standbys.
+
+// Returns the first kNeighborCount nodes that satisfy `is_eligible`, going cyclically from `start`.
+template <typename Predicate>
+std::vector<NodeId> ListNeighbors(const SlotMap& map, NodeId start, bool is_ascending,
+                                  Predicate is_eligible) {
+  std::vector<NodeId> neighbors;
+  auto entry = map.nodes.lower_bound(start);
+  for (size_t step = 0; step < map.nodes.size() && neighbors.size() < kNeighborCount; ++step) {
+    if (entry == (is_ascending ? map.nodes.end() : map.nodes.begin())) {
+      entry = is_ascending ? map.nodes.begin() : map.nodes.end();
+    }
+    const auto& [node, info] = is_ascending ? *entry++ : *--entry;
+    if (node != start && is_eligible(info.state)) neighbors.push_back(node);
+  }
+  return neighbors;
+}
+
+// Returns, for each peer of `self`, whether it is a voter of a slot that `self` leads.
+absl::btree_map<NodeId, bool> FindPeers(const SlotMap& map, Member self) {
+  absl::btree_map<NodeId, bool> peers;
+  for (const protocol::SlotRange& range : map.ranges) {
+    const protocol::SlotAssignment& assignment = range.assignment;
+    if (!assignment.NamesNode(self.node)) continue;
+    for (const auto* configuration : {&assignment.active, &assignment.GetLatestConfiguration()}) {
+      for (const Member voter : configuration->voters) {
+        peers[voter.node] |= configuration->GetLeader() == self;
+      }
+    }
+    for (const NodeId node : assignment.target) peers.emplace(node, false);
+  }
+  const auto add_neighbors = [&](auto is_eligible) {
+    for (const bool is_ascending : {false, true}) {
+      for (const NodeId node : ListNeighbors(map, self.node, is_ascending, is_eligible)) {
+        peers.emplace(node, false);
+      }
+    }
+  };
+  add_neighbors([](NodeState state) { return state != NodeState::kDown; });
+  // If all of those have died, only a node that is marked down can show that `self` is connected.
+  add_neighbors([](NodeState) { return true; });
+  absl::erase_if(peers, [&](const auto& peer) {
+    return peer.first == self.node || !map.nodes.contains(peer.first);
+  });
+  return peers;
+}
+
+}  // namespace
+
+std::vector<NodeId> ListStandbys(const SlotMap& map) {
+  return ListNeighbors(map, map.controller.node, /*is_ascending=*/true,
+                       [](NodeState state) { return state == NodeState::kUp; });
+}
+
+PeerMonitor::PeerMonitor(Member self, const AgentContext& context)
+    : self_(self),
+      loop_(context.loop),
+      transport_(context.transport),
+      leases_(context.leases),
+      host_(context.host),
+      last_round_time_(loop_.GetTime()),
+      observation_start_time_(last_round_time_),
+      controller_watch_start_time_(last_round_time_),
+      last_confirmation_time_(last_round_time_),
+      confirmation_timer_(loop_.CreateTimer([this] { SendConfirmationRound(); })) {}
+
+void PeerMonitor::SetMap(MapPointer map) {
+  const MapPointer previous_map = std::exchange(map_, std::move(map));
+  const Instant now = loop_.GetTime();
+  if (previous_map) {
+    for (const auto& [node, info] : previous_map->nodes) {
+      if (!map_->IsCurrent({node, info.incarnation})) leases_.ClearSupportReceived(node);
+    }
+    if (previous_map->controller != map_->controller) {
+      controller_watch_start_time_ = now;
+      controller_answered_time_ = Instant::min();
+    }
+  }
+  const absl::btree_map<NodeId, bool> permanent_peers = FindPeers(*map_, self_);
+  absl::erase_if(peers_, [&](const auto& entry) {
+    return !map_->IsCurrent({entry.first, entry.second.incarnation}) ||
+           (!permanent_peers.contains(entry.first) && entry.first != map_->controller.node);
+  });
+  for (auto& [node, peer] : peers_) {
+    peer.is_permanent = permanent_peers.contains(node);
+    peer.is_follower &= peer.is_permanent;
+  }
+  for (const auto& [node, is_follower] : permanent_peers) {
+    const auto [entry, is_new] =
+        peers_.emplace(node, Peer{.incarnation = map_->nodes.at(node).incarnation,
+                                  .is_permanent = true,
+                                  .add_time = now});
+    const bool was_follower = std::exchange(entry->second.is_follower, is_follower);
+    if (is_new || (is_follower && !was_follower))
+      SendHeartbeat(node, entry->second, HeartbeatKind::kProbe);
+  }
+}
+
+void PeerMonitor::OnMapApplied(MapVersion version) {
+  applied_version_ = std::max(applied_version_, version);
+  for (auto& [node, peer] : peers_) RecordSupport(node, peer);
+}
+
+// `peer` is the current incarnation in the published map: SetMap() erases any other.
+void PeerMonitor::RecordSupport(NodeId node, Peer& peer) {
+  auto& times = peer.deferred_support_times;
+  while (!times.empty() && (times.begin()->first <= applied_version_ ||
+                            SLOTKV_PLANTED_BUG("support_before_map_applied"))) {
+    leases_.RecordSupportReceived(node, times.begin()->second);
+    times.erase(times.begin());
+  }
+}
+
+void PeerMonitor::SendHeartbeats() {
+  const Instant now = loop_.GetTime();
+  const Duration round_gap = now - std::exchange(last_round_time_, now);
+  scheduling_delay_.RecordRound(round_gap);
+  if (round_gap > kMaxRoundGap || !IsHealthy()) {
+    SLOTKV_PROBE("control.own_stall_detected");
+    observation_start_time_ = std::max(observation_start_time_, now);
+  } else if (!IsConnected()) {
+    observation_start_time_ = now + kConnectionGracePeriod;
+  }
+  if (now > controller_watch_end_time_) {
+    absl::erase_if(peers_, [](const auto& entry) { return !entry.second.is_permanent; });
+  }
+  ++round_index_;
+  for (auto& [node, peer] : peers_) {
+    peer.link_quality.RecordRound(HasJustAnswered(peer));
+    SendHeartbeat(node, peer, HeartbeatKind::kPeriodic);
+  }
+}
+
+void PeerMonitor::ProbePeer(NodeId node) {
+  if (const auto peer = peers_.find(node); peer != peers_.end()) {
+    SendHeartbeat(node, peer->second, HeartbeatKind::kProbe);
+  }
+}
+
+void PeerMonitor::RequestConfirmation() {
+  // The delay is positive, so that the round's send time is after the arrival of every read.
+  const Duration delay = last_confirmation_time_ + kMinConfirmationInterval - loop_.GetTime();
+  confirmation_timer_->StartIfInactive(std::max<Duration>(delay, 1ns));
+}
+
+void PeerMonitor::SendConfirmationRound() {
+  last_confirmation_time_ = loop_.GetTime();
+  for (auto& [node, peer] : peers_) {
+    if (peer.is_follower) SendHeartbeat(node, peer, HeartbeatKind::kProbe);
+  }
+}
+
+void PeerMonitor::SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind) {
+  const std::optional<Instant> echo_time = std::exchange(peer.unanswered_time, std::nullopt);
+  if (!IsHealthy()) return;
+  Heartbeat heartbeat{.send_time = loop_.GetTime(),
+                      .map_version = map_->version,
+                      .kind = kind,
+                      .is_controlling = is_controlling_,
+                      .hears_controller = HearsController()};
+  if (echo_time) {
+    leases_.RecordSupportGiven(node, heartbeat.send_time);
+    heartbeat.echo_incarnation = peer.incarnation;
+    heartbeat.echo_time = *echo_time;
+  }
+  const protocol::NodeInfo* const info = map_->FindNode(node);
+  if (info != nullptr && GetFeatureLevel(*info) >= protocol::FeatureLevel::kThirdRelease) {
+    heartbeat.extension = {loop_.GetUnixTimeMs(), leases_.GetCommitOfferId(node), round_index_,
+                           peer.link_quality.GetLossCount()};
+  }
+  ++sent_heartbeat_count_;
+  SendMessage(transport_, node, heartbeat);
+}
+
+void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
+  const Instant now = loop_.GetTime();
+  leases_.RecordHeartbeat(sender.node, now);
+  const auto entry = peers_.find(sender.node);
+  if (entry == peers_.end() || entry->second.incarnation != sender.incarnation) {
+    const protocol::NodeInfo* const info = map_->FindNode(sender.node);
+    const bool is_superseded = info != nullptr && info->incarnation > sender.incarnation;
+    if (is_superseded || heartbeat.kind == HeartbeatKind::kReply) return;
+    Peer peer{.incarnation = sender.incarnation, .unanswered_time = heartbeat.send_time};
+    return SendHeartbeat(sender.node, peer, HeartbeatKind::kReply);
+  }
+  Peer& peer = entry->second;
+  peer.hears_controller = heartbeat.hears_controller;
+  if (heartbeat.extension && heartbeat.kind == HeartbeatKind::kPeriodic) {
+    peer.link_quality.RecordPeriodicHeartbeat(*heartbeat.extension);
+  }
+  if (heartbeat.echo_incarnation == self_.incarnation && heartbeat.echo_time > peer.answered_time &&
+      heartbeat.echo_time <= now) {
+    peer.answered_time = heartbeat.echo_time;
+    peer.answer_version = heartbeat.map_version;
+    if (heartbeat.extension) {
+      leases_.RecordUnixTime(sender.node, heartbeat.extension->unix_time_ms, heartbeat.echo_time);
+      leases_.RecordCommitOfferId(sender.node, heartbeat.extension->commit_offer_id, now);
+    }
+    if (applied_version_ >= sender.incarnation) {
+      leases_.RecordHeartbeatReply(sender.node, heartbeat.echo_time);
+    }
+    peer.deferred_support_times[heartbeat.map_version] = heartbeat.echo_time;
+    RecordSupport(sender.node, peer);
+    if (heartbeat.is_controlling && sender == map_->controller) {
+      controller_answered_time_ = heartbeat.echo_time;
+    }
+  }
+  peer.unanswered_time = std::max(peer.unanswered_time, std::optional(heartbeat.send_time));
+  if (heartbeat.kind == HeartbeatKind::kProbe)
+    SendHeartbeat(sender.node, peer, HeartbeatKind::kReply);
+}
+
+Instant PeerMonitor::GetDetectionTime() const {
+  return loop_.GetTime() - scheduling_delay_.GetAllowance();
+}
+
+bool PeerMonitor::HasJustAnswered(const Peer& peer) const {
+  return peer.answered_time > GetDetectionTime() - kFreshAnswerAge;
+}
+
+bool PeerMonitor::IsMarkedDown(NodeId node) const {
+  return map_->nodes.at(node).state == NodeState::kDown;
+}
+
+bool PeerMonitor::IsConnected() const {
+  return std::ranges::any_of(peers_,
+                             [&](const auto& entry) { return HasJustAnswered(entry.second); });
+}
+
+bool PeerMonitor::HearsMajority() const {
+  int margin = 1;  // This node.
+  for (const auto& [node, peer] : peers_) {
+    if (HasJustAnswered(peer)) {
+      ++margin;
+    } else if (peer.is_permanent && !IsMarkedDown(node)) {
+      --margin;
+    }
+  }
+  return margin > 0;
+}
+
+bool PeerMonitor::HearsNewerMap(MapVersion version) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    return HasJustAnswered(entry.second) && entry.second.answer_version > version;
+  });
+}
+
+bool PeerMonitor::HearsAllPeers() const {
+  return IsConnected() && std::ranges::all_of(peers_, [&](const auto& entry) {
+           const auto& [node, peer] = entry;
+           return HasJustAnswered(peer) || !peer.is_permanent || IsMarkedDown(node);
+         });
+}
+
+bool PeerMonitor::HasLossyNetwork() const {
+  const size_t lossy_count = std::ranges::count_if(
+      peers_, [](const auto& entry) { return entry.second.link_quality.IsLossy(); });
+  return 2 * lossy_count > peers_.size();
+}
+
+std::vector<Member> PeerMonitor::ListSuspects() const {
+  std::vector<Member> suspects;
+  if (!IsConnected()) return suspects;
+  const Instant deadline =
+      GetDetectionTime() - kSuspicionTimeout - (HearsMajority() ? 0s : kMinorityDelay);
+  for (const auto& [node, peer] : peers_) {
+    const Instant silence_start_time =
+        std::max({peer.answered_time, observation_start_time_,
+                  peer.answered_time == Instant::min() ? peer.add_time + kConnectionGracePeriod
+                                                       : peer.add_time});
+    if (silence_start_time < deadline && peer.is_permanent && !IsMarkedDown(node)) {
+      suspects.push_back({node, peer.incarnation});
+    }
+  }
+  return suspects;
+}
+
+bool PeerMonitor::IsUnreachable(NodeId node) const {
+  const auto entry = peers_.find(node);
+  return entry != peers_.end() && !HasJustAnswered(entry->second);
+}
+
+void PeerMonitor::WatchController() {
+  const Member controller = map_->controller;
+  const Instant now = loop_.GetTime();
+  controller_watch_end_time_ = now + kControllerWatchDuration;
+  if (controller.node == self_.node || !map_->IsCurrent(controller)) return;
+  if (peers_.emplace(controller.node, Peer{.incarnation = controller.incarnation, .add_time = now})
+          .second) {
+    ProbePeer(controller.node);
+  }
+}
+
+bool PeerMonitor::HearsController() const {
+  return controller_answered_time_ > GetDetectionTime() - kFreshAnswerAge;
+}
+
+Duration PeerMonitor::GetControllerSilence() const {
+  Instant start_time =
+      std::max({controller_answered_time_, controller_watch_start_time_, observation_start_time_});
+  if (map_->IsCurrent(map_->controller)) {
+    const auto entry = peers_.find(map_->controller.node);
+    if (entry == peers_.end()) return 0s;
+    start_time = std::max(start_time, entry->second.add_time);
+  }
+  return GetDetectionTime() - start_time;
+}
+
+NodeId PeerMonitor::FindControllerRelay() const {
+  if (GetControllerSilence() < kFreshAnswerAge) return kNoNode;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.hears_controller && HasJustAnswered(peer)) return node;
+  }
+  return kNoNode;
+}
+
+}  // namespace slotkv::control

@@ -1,0 +1,24 @@
+// Judges whether etcd survives the loss of any one machine. No I/O.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace slotkv::control {
+
+struct EtcdTopology {
+  struct Voter {
+    std::vector<std::string> peer_urls;
+    std::vector<std::string> client_urls;  // Empty until the member has started once.
+  };
+
+  std::vector<Voter> voters;
+  // Other addresses of the deployment, each HOST:PORT or a URL, such as the endpoints in use.
+  std::vector<std::string> other_addresses;
+};
+
+// Returns a message that names the host whose loss ends etcd's quorum, and the remedy. Returns ""
+// if there is no such host, or if every address of `topology` is on loopback. Resolves no name.
+std::string DescribeQuorumRisk(const EtcdTopology& topology);
+
+}  // namespace slotkv::control

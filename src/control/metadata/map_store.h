@@ -1,0 +1,90 @@
+// The slot map in a MetadataStore: a head, a snapshot and the deltas that follow the snapshot.
+// Every write is a compare-and-swap on the head. A registration that loses it is queued in a key of
+// its node, so that the next commit of any node can include it.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "control/metadata/metadata_store.h"
+#include "control/metadata/registration_request.h"
+#include "protocol/slot_map.h"
+
+namespace slotkv::control {
+
+using MapPointer = std::shared_ptr<const protocol::SlotMap>;
+// As many of the queued requests as one commit can include.
+using RegistrationBatch = std::vector<RegistrationRequest>;
+
+struct StoredMap {
+  std::optional<std::string> head;  // With `map`, absent if the cluster is not initialized.
+  MapPointer map;
+  // The deltas from the reader's map to `map`. Empty if `map` came from the snapshot.
+  std::vector<std::string> deltas;
+  // Not empty while the store is fenced, which makes every Commit() fail: the nodes whose maps have
+  // been merged into `map`.
+  std::vector<NodeId> witnesses;
+  RegistrationBatch registrations;
+};
+
+// What a commit changes in the queue of registrations.
+struct RegistrationQueueChange {
+  std::span<const RegistrationRequest> removed_on_success;
+  const RegistrationRequest* added_on_conflict = nullptr;
+};
+
+// Ownership: must outlive its calls.
+class MapStore {
+ public:
+  using ReadCallback = Callback<void(absl::StatusOr<StoredMap>)>;
+  // Receives kAborted if the head had changed. After another error, the outcome is unknown.
+  using WriteCallback = Callback<void(absl::Status)>;
+  // Receives the errors of a WriteCallback, or the requests that are queued after the commit.
+  using CommitCallback = Callback<void(absl::StatusOr<RegistrationBatch>)>;
+
+  MapStore(MetadataStore& store, const std::string& cluster_name);
+
+  // Transfers only the changes since `known_map`, which may be null, if the store retains them.
+  void Read(const MapPointer& known_map, ReadCallback on_done);
+
+  // Replaces `base` by `next`. `delta` is the encoded difference between them.
+  void Commit(const protocol::SlotMap& base, const protocol::SlotMap& next, std::string delta,
+              const RegistrationQueueChange& queue_change, CommitCallback on_done);
+
+  // Succeeds if the store accepts writes. Changes no key.
+  void ProbeWrites(WriteCallback on_done);
+
+  // Replaces the contents that had `expected_head` by `map`. Fences the store unless `witnesses` is
+  // empty.
+  void Replace(std::optional<std::string> expected_head, const protocol::SlotMap& map,
+               const std::vector<NodeId>& witnesses, WriteCallback on_done);
+
+  // Returns a transaction that stores `map` if the cluster is not initialized, and reads it back.
+  Transaction BuildInitialization(const protocol::SlotMap& map) const;
+
+  // Decodes the values that a transaction read. `known_map` is the base if they lack the snapshot.
+  absl::StatusOr<StoredMap> DecodeValues(std::vector<KeyValue> values, MapPointer known_map) const;
+
+ private:
+  std::string GetDeltaKey(MapVersion base_version) const;
+  std::string GetRegistrationKey(size_t node) const;
+  KeyRange GetRegistrationRange() const;
+  std::vector<KeyRange> GetAllRanges() const;
+  // Removes the keys of the registration queue from `values`, and decodes them.
+  RegistrationBatch ExtractRegistrations(std::vector<KeyValue>& values) const;
+  Transaction BuildReplacement(std::optional<std::string> expected_head,
+                               const protocol::SlotMap& map,
+                               const std::vector<NodeId>& witnesses) const;
+
+  MetadataStore& store_;
+  std::string prefix_;
+  std::string head_key_;
+  std::string snapshot_key_;
+};
+
+}  // namespace slotkv::control

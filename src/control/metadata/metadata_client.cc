@@ -1,0 +1,324 @@
+#include "control/metadata/metadata_client.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "base/instrumentation.h"
+#include "control/metadata/map_merge.h"
+#include "control/placement/slot_rules.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::SlotMap;
+using namespace std::chrono_literals;
+
+constexpr Duration kMinPollInterval = 1s;
+constexpr Duration kPollIntervalPerNode = 25ms;  // Bounds the whole cluster's polls per second.
+// One failed call must not cost the controller its role.
+constexpr Duration kControllerRetryInterval = 100ms;
+constexpr Duration kTopologyInterval = 30s;
+constexpr Duration kMinConflictBackoff = 4ms;
+constexpr Duration kMaxConflictBackoff = 1s;
+constexpr int kMaxUpdateAttemptCount = 12;
+// A restored map skips this many versions, so that it reuses none that was lost.
+constexpr MapVersion kRestoreVersionGap = 1 << 20;
+
+std::set<NodeId> ListMissingWitnesses(const StoredMap& stored) {
+  std::set<NodeId> nodes;
+  for (const protocol::SlotRange& range : stored.map->ranges) {
+    for (const Member voter : range.assignment.active.voters) nodes.insert(voter.node);
+    for (const Member voter : range.assignment.GetLatestConfiguration().voters) {
+      nodes.insert(voter.node);
+    }
+  }
+  for (const NodeId witness : stored.witnesses) nodes.erase(witness);
+  return nodes;
+}
+
+Duration GetRandomDelay(io::EventLoop& loop, Duration max_delay) {
+  return Duration(loop.GetRandom() % max_delay.count());
+}
+
+}  // namespace
+
+Duration DrawConflictBackoff(io::EventLoop& loop, int conflict_count, Duration max_delay) {
+  const Duration backoff =
+      kMinConflictBackoff * (1 << std::min(conflict_count, kMaxUpdateAttemptCount));
+  return GetRandomDelay(loop, std::min(backoff, max_delay));
+}
+
+MetadataClient::MetadataClient(const AgentOptions& options, const AgentContext& context,
+                               MapReplica& replica, Callback<void()> on_update,
+                               StatusCallback on_fatal_error)
+    : node_(options.node),
+      cluster_name_(options.cluster_name),
+      loop_(context.loop),
+      host_(context.host),
+      replica_(replica),
+      on_update_(std::move(on_update)),
+      on_fatal_error_(std::move(on_fatal_error)),
+      metadata_store_(context.metadata_store),
+      store_(context.metadata_store, options.cluster_name),
+      poll_timer_(loop_.CreateTimer([this] { PollStore(); })),
+      update_timer_(loop_.CreateTimer([this] { StartUpdateAttempt(); })) {}
+
+void MetadataClient::SchedulePoll() {
+  const auto node_count = static_cast<int64_t>(replica_.GetMap()->nodes.size());
+  const bool is_urgent =
+      state_ == MetadataState::kUnreachable && replica_.GetMap()->controller.node == node_;
+  const Duration interval = is_urgent
+                                ? kControllerRetryInterval
+                                : std::max(kMinPollInterval, node_count * kPollIntervalPerNode);
+  poll_timer_->Start(interval / 2 + GetRandomDelay(loop_, interval));
+}
+
+void MetadataClient::PollStore() {
+  RefreshMap([this](const absl::Status& status) {
+    if (!status.ok()) return SchedulePoll();
+    ProbeWrites([this](const absl::Status& /*status*/) {
+      if (loop_.GetTime() >= next_topology_time_) CheckTopology();
+      SchedulePoll();
+    });
+  });
+}
+
+void MetadataClient::CheckTopology() {
+  metadata_store_.ReadTopology([this](absl::StatusOr<EtcdTopology> topology) {
+    if (!topology.ok()) return;
+    next_topology_time_ = loop_.GetTime() + kTopologyInterval;
+    for (const auto& [node, info] : replica_.GetMap()->nodes) {
+      topology->other_addresses.push_back(info.peer_address);
+    }
+    std::string risk = DescribeQuorumRisk(*topology);
+    if (!risk.empty() && risk != quorum_risk_) spdlog::warn("node {}: {}", node_, risk);
+    quorum_risk_ = std::move(risk);
+  });
+}
+
+Duration MetadataClient::GetOutageDuration() const {
+  return state_ == MetadataState::kAvailable ? 0s : loop_.GetTime() - outage_start_time_;
+}
+
+void MetadataClient::SetState(MetadataState state, const absl::Status& status) {
+  if (state == state_) return;
+  if (state_ == MetadataState::kAvailable) outage_start_time_ = loop_.GetTime();
+  state_ = state;
+  if (status.ok()) {
+    spdlog::info("node {}: etcd is available", node_);
+  } else {
+    spdlog::warn("node {}: {}", node_, std::string(status.message()));
+  }
+}
+
+void MetadataClient::RecordWriteResult(const absl::Status& status) {
+  has_write_failed_ = !status.ok();
+  if (status.ok()) {
+    // Only a read shows that stale contents have been restored.
+    if (state_ != MetadataState::kStale) SetState(MetadataState::kAvailable, status);
+  } else {
+    SetState(absl::IsResourceExhausted(status) ? MetadataState::kFull : MetadataState::kUnreachable,
+             status);
+  }
+}
+
+void MetadataClient::ProbeWrites(StatusCallback on_done) {
+  store_.ProbeWrites([this, on_done = std::move(on_done)](const absl::Status& status) mutable {
+    RecordWriteResult(status);
+    on_done(status);
+  });
+}
+
+void MetadataClient::RefreshMap(StatusCallback on_done) {
+  if (!replica_.IsInitialized()) {
+    return loop_.Post(loop_.GetIndex(), [on_done = std::move(on_done)]() mutable {
+      on_done(absl::UnavailableError("the node has not read its slot map yet"));
+    });
+  }
+  // `known_map` was committed before this read starts, so an intact etcd cannot be behind it.
+  const MapPointer known_map = replica_.GetMap();
+  store_.Read(known_map, [this, known_map,
+                          on_done = std::move(on_done)](absl::StatusOr<StoredMap> stored) mutable {
+    if (!stored.ok()) SetState(MetadataState::kUnreachable, stored.status());
+    const absl::Status status =
+        stored.ok() ? HandleStoredMap(known_map, *std::move(stored)) : stored.status();
+    if (status.ok() && has_write_failed_) return ProbeWrites(std::move(on_done));
+    on_done(status);
+  });
+}
+
+absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, StoredMap stored) {
+  absl::Status status = stored.map
+                            ? host_.CheckCluster(stored.map->cluster_id, known_map != nullptr)
+                            : absl::OkStatus();
+  if (!stored.map && !known_map) {
+    status = absl::FailedPreconditionError(fmt::format(
+        "cluster '{}' is not initialized in etcd; run `slotkv cluster init`", cluster_name_));
+    SetState(MetadataState::kUninitialized, status);
+  } else if (stored.map && known_map && stored.map->cluster_id != known_map->cluster_id) {
+    status = absl::FailedPreconditionError(fmt::format(
+        "slot_maps belongs to cluster ID {}, but cluster '{}' in etcd has cluster ID {}; correct "
+        "the etcd settings, or empty the data directory to join that cluster",
+        known_map->cluster_id, cluster_name_, stored.map->cluster_id));
+    on_fatal_error_(status);
+  } else if (!status.ok()) {
+    on_fatal_error_(status);
+  } else if (!stored.map || !stored.witnesses.empty() ||
+             (known_map && known_map != stored.map &&
+              (stored.map->version == known_map->version || !CoversMap(*stored.map, *known_map)))) {
+    status = absl::FailedPreconditionError(
+        "etcd has lost data or was rolled back; run `slotkv cluster restore-metadata`");
+    SetState(MetadataState::kStale, status);
+    FenceStore(known_map, std::move(stored));
+  } else {
+    if (!has_write_failed_ || state_ == MetadataState::kStale) {
+      SetState(MetadataState::kAvailable, status);
+    }
+    registrations_ = std::move(stored.registrations);
+    registrations_stamp_ = protocol::GetStamp(*stored.map);
+    replica_.AdoptMap(std::move(stored.map), std::move(stored.deltas));
+  }
+  return status;
+}
+
+// The next refresh repeats a write that fails. The compare-and-swap also makes a stale read
+// harmless, since the write then has no effect.
+void MetadataClient::FenceStore(const MapPointer& known_map, StoredMap stored) {
+  const SlotMap& own_map = known_map ? *known_map : *stored.map;
+  if (std::ranges::find(stored.witnesses, node_) == stored.witnesses.end()) {
+    stored.witnesses.push_back(node_);
+  } else if (CoversMap(*stored.map, own_map)) {
+    return;
+  }
+  SLOTKV_PROBE("control.store_fenced");
+  SlotMap merged = stored.map ? MergeMaps(own_map, *stored.map) : own_map;
+  merged.commit_id = loop_.GetRandom();
+  store_.Replace(std::move(stored.head), merged, stored.witnesses, [](auto) {});
+}
+
+// The commit of any later map may have removed the requests.
+std::span<const RegistrationRequest> MetadataClient::GetQueuedRegistrations() const {
+  if (registrations_stamp_ != protocol::GetStamp(*replica_.GetMap())) return {};
+  return registrations_;
+}
+
+SlotMap MetadataClient::CreateNextMap(const RegistrationRequest* own_request) const {
+  SlotMap next = *replica_.GetMap();
+  ++next.version;
+  // It comes first, so that a request of the node's previous process has no effect.
+  if (own_request != nullptr) ApplyRegistration(*own_request, next);
+  for (const RegistrationRequest& request : GetQueuedRegistrations()) {
+    ApplyRegistration(request, next);
+  }
+  return next;
+}
+
+bool MetadataClient::HasChanges(SlotMap& next) const {
+  --next.version;
+  const bool has_changes = next != *replica_.GetMap();
+  ++next.version;
+  return has_changes;
+}
+
+void MetadataClient::CommitMap(SlotMap next, StatusCallback on_done) {
+  CommitMap(std::move(next), nullptr, std::move(on_done));
+}
+
+void MetadataClient::CommitRegistration(const RegistrationRequest& request,
+                                        StatusCallback on_done) {
+  CommitMap(CreateNextMap(&request), &request, std::move(on_done));
+}
+
+void MetadataClient::CommitMap(SlotMap next, const RegistrationRequest* own_request,
+                               StatusCallback on_done) {
+  next.commit_id = loop_.GetRandom();
+  const SlotMap& base = *replica_.GetMap();
+  const std::string delta = protocol::EncodeMapDelta(base, next);
+  const auto map = std::make_shared<const SlotMap>(std::move(next));
+  store_.Commit(base, *map, delta, {GetQueuedRegistrations(), own_request},
+                [this, map, delta,
+                 on_done = std::move(on_done)](absl::StatusOr<RegistrationBatch> batch) mutable {
+                  const absl::Status status = batch.status();
+                  if (absl::IsAborted(status)) {
+                    SLOTKV_PROBE("control.commit_conflict");
+                    return on_done(status);
+                  }
+                  RecordWriteResult(status);
+                  if (status.ok()) {
+                    registrations_ = *std::move(batch);
+                    registrations_stamp_ = protocol::GetStamp(*map);
+                    replica_.AdoptMap(map, {delta});
+                  } else {
+                    SLOTKV_PROBE("control.commit_outcome_unknown");
+                  }
+                  on_done(status);
+                });
+}
+
+void MetadataClient::UpdateMap(MapChange change, StatusCallback on_done) {
+  updates_.push_back({std::move(change), std::move(on_done)});
+  if (updates_.size() == 1) update_timer_->Start(0s);
+}
+
+void MetadataClient::StartUpdateAttempt() {
+  RefreshMap([this](absl::Status status) {
+    if (!status.ok()) return FinishUpdateAttempt(status);
+    SlotMap next = CreateNextMap();
+    status = updates_.front().change(next);
+    if (!status.ok() || !HasChanges(next)) return FinishUpdateAttempt(status);
+    CommitMap(std::move(next), [this](absl::Status status) {
+      if (status.ok()) on_update_();
+      FinishUpdateAttempt(status);
+    });
+  });
+}
+
+void MetadataClient::FinishUpdateAttempt(const absl::Status& status) {
+  Update& update = updates_.front();
+  if (absl::IsAborted(status) && ++update.attempt_count < kMaxUpdateAttemptCount) {
+    return update_timer_->Start(
+        DrawConflictBackoff(loop_, update.attempt_count, kMaxConflictBackoff));
+  }
+  StatusCallback on_done = std::move(update.on_done);
+  updates_.pop_front();
+  if (!updates_.empty()) update_timer_->Start(0s);
+  const bool is_retryable =
+      absl::IsAborted(status) || (!status.ok() && state_ == MetadataState::kFull);
+  on_done(is_retryable ? absl::UnavailableError(status.message()) : status);
+}
+
+void MetadataClient::RestoreMetadata(bool is_forced,
+                                     Callback<void(absl::StatusOr<std::vector<NodeId>>)> on_done) {
+  store_.Read(nullptr, [this, is_forced,
+                        on_done = std::move(on_done)](absl::StatusOr<StoredMap> stored) mutable {
+    if (!stored.ok()) return on_done(stored.status());
+    if (stored->witnesses.empty()) {
+      if (state_ == MetadataState::kAvailable) return on_done(stored->witnesses);
+      return on_done(absl::UnavailableError("no node has stored its slot map in etcd yet"));
+    }
+    if (const std::set<NodeId> nodes = ListMissingWitnesses(*stored);
+        !is_forced && !nodes.empty()) {
+      return on_done(absl::UnavailableError(fmt::format(
+          "nodes {} have not stored their slot maps in etcd; start them, or force the restore, "
+          "which loses acknowledged writes if only they know the latest configuration of a slot",
+          fmt::join(nodes, ", "))));
+    }
+    SlotMap map = *stored->map;
+    map.version += kRestoreVersionGap;
+    AddPendingFollowersAsSources(map, stored->witnesses);
+    map.commit_id = loop_.GetRandom();
+    store_.Replace(stored->head, map, {},
+                   [this, witnesses = stored->witnesses,
+                    on_done = std::move(on_done)](absl::Status status) mutable {
+                     if (!status.ok()) return on_done(absl::UnavailableError(status.message()));
+                     SLOTKV_PROBE("control.metadata_restored");
+                     RefreshMap([witnesses, on_done = std::move(on_done)](auto) mutable {
+                       on_done(witnesses);
+                     });
+                   });
+  });
+}
+
+}  // namespace slotkv::control

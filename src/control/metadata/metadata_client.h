@@ -1,0 +1,103 @@
+// Keeps a MapReplica in step with etcd, and commits new maps.
+//
+// A node that finds etcd behind its own map fences etcd, so that no version number is used twice,
+// and merges its map into etcd's. So does every node that finds the fence. Nothing is committed
+// until RestoreMetadata() removes the fence. This needs neither registration nor peer connections.
+#pragma once
+
+#include "control/agent.h"
+#include "control/metadata/map_replica.h"
+#include "control/metadata/map_store.h"
+
+namespace slotkv::control {
+
+enum class MetadataState : uint8_t { kUnreachable, kUninitialized, kStale, kAvailable, kFull };
+
+// Returns a random delay that grows with `conflict_count`, up to `max_delay`.
+Duration DrawConflictBackoff(io::EventLoop& loop, int conflict_count, Duration max_delay);
+
+class MetadataClient {
+ public:
+  using StatusCallback = Callback<void(absl::Status)>;
+  // Changes a copy of the latest map, whose version has been incremented.
+  using MapChange = Callback<absl::Status(protocol::SlotMap&)>;
+
+  // Calls `on_update` after UpdateMap() has committed a change, and `on_fatal_error` if etcd
+  // belongs to another cluster than the replica's map.
+  MetadataClient(const AgentOptions& options, const AgentContext& context, MapReplica& replica,
+                 Callback<void()> on_update, StatusCallback on_fatal_error);
+
+  // After a random delay, and periodically from then on, refreshes the map and checks that etcd
+  // accepts writes and survives the loss of a machine.
+  void SchedulePoll();
+
+  MetadataState GetState() const { return state_; }
+  // Returns for how long the state has not been kAvailable.
+  Duration GetOutageDuration() const;
+  // Returns DescribeQuorumRisk() for the latest member list and the addresses of the nodes.
+  const std::string& GetQuorumRisk() const { return quorum_risk_; }
+
+  // Reads etcd into the replica. Succeeds if the state is then kAvailable.
+  void RefreshMap(StatusCallback on_done);
+
+  // Returns a copy of the replica's map with the next version and the queued registrations.
+  protocol::SlotMap CreateNextMap() const { return CreateNextMap(nullptr); }
+  // Returns whether `next`, from CreateNextMap(), differs in anything but its version.
+  bool HasChanges(protocol::SlotMap& next) const;
+  // Commits `next`, from CreateNextMap(), then gives it to the replica. The error is kAborted if
+  // another map was committed first. After any other error, the outcome is unknown.
+  void CommitMap(protocol::SlotMap next, StatusCallback on_done);
+  // Like CommitMap(), for a map that adds `request`. After kAborted, `request` is queued.
+  void CommitRegistration(const RegistrationRequest& request, StatusCallback on_done);
+
+  // Refreshes the map, applies `change` and commits the result if it differs. Retries conflicts.
+  void UpdateMap(MapChange change, StatusCallback on_done);
+
+  // Removes the fence. Unless `is_forced`, it fails if the node of any voter is not a witness.
+  // Passes the witnesses to `on_done`: none if etcd was not fenced.
+  void RestoreMetadata(bool is_forced, Callback<void(absl::StatusOr<std::vector<NodeId>>)> on_done);
+
+ private:
+  struct Update {
+    MapChange change;
+    StatusCallback on_done;
+    int attempt_count = 0;
+  };
+
+  void PollStore();
+  void CheckTopology();
+  void SetState(MetadataState state, const absl::Status& status);
+  void RecordWriteResult(const absl::Status& status);
+  void ProbeWrites(StatusCallback on_done);
+  std::span<const RegistrationRequest> GetQueuedRegistrations() const;
+  // `own_request` may be null.
+  protocol::SlotMap CreateNextMap(const RegistrationRequest* own_request) const;
+  void CommitMap(protocol::SlotMap next, const RegistrationRequest* own_request,
+                 StatusCallback on_done);
+  absl::Status HandleStoredMap(const MapPointer& known_map, StoredMap stored);
+  void FenceStore(const MapPointer& known_map, StoredMap stored);
+  void StartUpdateAttempt();
+  void FinishUpdateAttempt(const absl::Status& status);
+
+  NodeId node_;
+  std::string cluster_name_;
+  io::EventLoop& loop_;
+  const AgentHost& host_;
+  MapReplica& replica_;
+  Callback<void()> on_update_;
+  StatusCallback on_fatal_error_;
+  MetadataStore& metadata_store_;
+  MapStore store_;
+  MetadataState state_ = MetadataState::kAvailable;
+  bool has_write_failed_ = false;  // Only a write can then make the state kAvailable again.
+  Instant outage_start_time_;
+  RegistrationBatch registrations_;
+  protocol::MapStamp registrations_stamp_;  // Of the map that etcd held beside `registrations_`.
+  std::string quorum_risk_;
+  Instant next_topology_time_ = Instant::min();
+  std::unique_ptr<io::Timer> poll_timer_;
+  std::deque<Update> updates_;  // The first one is in progress.
+  std::unique_ptr<io::Timer> update_timer_;
+};
+
+}  // namespace slotkv::control

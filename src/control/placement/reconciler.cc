@@ -1,0 +1,265 @@
+#include "control/placement/reconciler.h"
+
+#include <array>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/instrumentation.h"
+#include "control/placement/placement.h"
+#include "control/placement/range_merger.h"
+#include "control/placement/slot_rules.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::SlotAssignment;
+using protocol::SlotMap;
+using protocol::SlotReport;
+
+// A replica repeats a report several times in this period, for as long as it applies.
+constexpr Duration kReportLifetime = std::chrono::seconds(1);
+
+// The slots of a lost leader are divided among its followers in aligned blocks of this size.
+constexpr size_t kSuccessionBlockSize = 512;
+
+// How many slots each node leads in their latest configurations.
+class LedSlotCounts {
+ public:
+  explicit LedSlotCounts(const SlotMap& map) {
+    for (const protocol::SlotRange& range : map.ranges) {
+      GetLeaderCount(range.assignment) += range.GetSlotCount();
+    }
+  }
+
+  std::span<const size_t> GetCounts() const { return counts_; }
+  void ReassignSlots(const SlotAssignment& previous, const SlotAssignment& next,
+                     size_t slot_count) {
+    GetLeaderCount(previous) -= slot_count;
+    GetLeaderCount(next) += slot_count;
+  }
+
+ private:
+  size_t& GetLeaderCount(const SlotAssignment& assignment) {
+    const NodeId leader = assignment.GetLatestConfiguration().GetLeader().node;
+    return counts_[std::min<size_t>(leader, kMaxNodeCount)];
+  }
+
+  std::array<size_t, kMaxNodeCount + 1> counts_{};  // The last is for slots without a leader.
+};
+
+}  // namespace
+
+void Reconciler::RecordReports(const SlotMap& map, std::span<const SlotReport> reports,
+                               Instant now) {
+  for (const SlotReport& report : reports) {
+    if (report.type == SlotReport::Type::kNoSpace) continue;
+    const SlotAssignment& assignment = map.GetAssignment(report.slot);
+    const bool is_stale = report.epoch != assignment.GetLatestConfiguration().epoch;
+    if (is_stale) SLOTKV_PROBE("control.stale_report");
+    if ((is_stale && !SLOTKV_PLANTED_BUG("activate_stale_epoch")) ||
+        !map.IsCurrent(report.subject) || !assignment.NamesNode(report.subject.node)) {
+      continue;
+    }
+    if (report.type == SlotReport::Type::kLearnerReady) {
+      reports_.erase({report.slot, SlotReport::Type::kVoterLagging, report.subject.node});
+    }
+    RecordedReport& recorded = reports_[{report.slot, report.type, report.subject.node}];
+    const Instant first_time = recorded.report == report ? recorded.first_time : now;
+    recorded = {report, assignment.active.epoch, first_time, now};
+  }
+}
+
+Instant Reconciler::Reconcile(SlotMap& map, Instant now, const std::set<NodeId>& full_nodes) {
+  if (!map.initial_nodes.empty() &&
+      std::ranges::all_of(map.initial_nodes, [&](NodeId node) { return map.FindNode(node); })) {
+    PlaceInitialSlots(map);
+  }
+  EraseObsoleteReports(map, now);
+  Instant repair_time = RepairFailedNodes(map, now, full_nodes);
+  CancelRepairsOfReturnedNodes(map);
+  RestoreRackRule(map, full_nodes);
+  repair_time = std::min(repair_time, ReplaceFailedPairs(map, now));
+  const Instant next_step_time = std::min(repair_time, ReconcileRanges(map, now));
+  // Promotions and transfers in progress usually merge their ranges by themselves.
+  if (now < next_transfer_time_) return std::min(next_step_time, next_transfer_time_);
+  if (next_step_time == repair_time && MergeRanges(map)) {
+    next_transfer_time_ = now + kLeaderTransferInterval;
+  }
+  return next_step_time;
+}
+
+// Reports outlive the pending configuration that they concern, so that its replacement does not
+// bring back a voter or a leader that was found to be lagging.
+void Reconciler::EraseObsoleteReports(const SlotMap& map, Instant now) {
+  absl::erase_if(reports_, [&](const auto& entry) {
+    const auto& [report, active_epoch, first_time, last_time] = entry.second;
+    const SlotAssignment& assignment = map.GetAssignment(report.slot);
+    // Damage outlasts an activation, or leadership would return to the damaged voter at once.
+    const bool is_superseded =
+        active_epoch != assignment.active.epoch && report.type != SlotReport::Type::kDamaged;
+    return is_superseded || !map.IsCurrent(report.subject) ||
+           (!assignment.pending && now - last_time > kReportLifetime);
+  });
+}
+
+Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now,
+                                      const std::set<NodeId>& full_nodes) {
+  std::erase_if(failure_times_, [&](const auto& entry) {
+    return !map.IsCurrent(entry.first) || map.IsLive(entry.first);
+  });
+  std::set<NodeId> expired_nodes;
+  Instant next_repair_time = Instant::max();
+  for (const auto& [node, info] : map.nodes) {
+    if (info.state == protocol::NodeState::kUp) continue;
+    const Instant failure_time =
+        failure_times_.emplace(Member{node, info.incarnation}, now).first->second;
+    if (now - failure_time >= repair_delay_) {
+      expired_nodes.insert(node);
+    } else {
+      next_repair_time = std::min(next_repair_time, failure_time + repair_delay_);
+    }
+  }
+  if (!expired_nodes.empty()) {
+    SLOTKV_PROBE("control.repair");
+    RecordRepairedSlots(map, expired_nodes);
+    EvacuateNodes(map, expired_nodes, full_nodes);
+  }
+  return next_repair_time;
+}
+
+void Reconciler::RecordRepairedSlots(const SlotMap& map, const std::set<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    const auto [entry, is_new] = repaired_slots_.try_emplace(node);
+    if (!is_new) continue;
+    for (const protocol::SlotRange& range : map.ranges) {
+      if (!protocol::ContainsNode(range.assignment.target, node)) continue;
+      for (size_t slot = range.first; slot <= range.last; ++slot) entry->second.insert(slot);
+    }
+  }
+}
+
+void Reconciler::CancelRepairsOfReturnedNodes(SlotMap& map) {
+  // An entry stays until it changes nothing, since `map` may not be committed.
+  std::erase_if(repaired_slots_, [&](const auto& entry) {
+    const auto& [node, slots] = entry;
+    const protocol::NodeInfo* const info = map.FindNode(node);
+    if (info == nullptr || info->is_draining) return true;
+    return map.IsUp(node) && !ReturnReplicas(map, node, slots);
+  });
+}
+
+Instant Reconciler::ReplaceFailedPairs(SlotMap& map, Instant now) {
+  std::map<Epoch, Instant> deadlines;
+  Instant next_deadline = Instant::max();
+  for (auto& [first, last, assignment] : map.ranges) {
+    if (!assignment.pending || !IsLeftToDownVoters(map, assignment)) continue;
+    const auto [epoch, deadline] =
+        *pair_deadlines_.emplace(assignment.pending->epoch, now + kPairActivationTimeout).first;
+    deadlines[epoch] = deadline;
+    if (now < deadline) {
+      next_deadline = std::min(next_deadline, deadline);
+      continue;
+    }
+    SlotAssignment without_pair = assignment;
+    without_pair.pending.reset();
+    if (std::optional<SlotAssignment> next = ReconcileSlot(map, without_pair, {})) {
+      SLOTKV_PROBE("control.failed_pair_replaced");
+      assignment = *std::move(next);
+    }
+  }
+  pair_deadlines_ = std::move(deadlines);
+  return next_deadline;
+}
+
+size_t Reconciler::FindDueEnd(const protocol::SlotRange& range, SlotReport::Type type, Instant now,
+                              Instant& next_step_time) const {
+  size_t prefix_end = range.first;
+  Instant prefix_time = Instant::max();
+  Instant scattered_time = Instant::max();
+  size_t run_end = range.first;
+  size_t gap_count = 0;
+  for (auto entry = reports_.lower_bound({range.first, SlotReport::Type::kActivate, 0});
+       entry != reports_.end() && entry->second.report.slot <= range.last; ++entry) {
+    const auto& [report, active_epoch, first_time, last_time] = entry->second;
+    if (report.type != type) continue;
+    if (report.slot == prefix_end) ++prefix_end;
+    if (report.slot > std::exchange(run_end, report.slot + size_t{1})) ++gap_count;
+    if (report.slot == range.first) {
+      prefix_time = std::min(prefix_time, first_time + kMaxPromotionDelay);
+    }
+    scattered_time = std::min(scattered_time, first_time + kMaxScatteredPromotionDelay);
+  }
+  scattered_time += kMaxScatteredPromotionDelay * (gap_count / kGapsPerScatteredDelay);
+  if (prefix_end > range.last || now >= scattered_time) return range.last + size_t{1};
+  if (now >= prefix_time) return prefix_end;
+  next_step_time = std::min({next_step_time, prefix_time, scattered_time});
+  return range.first;
+}
+
+size_t Reconciler::GetChangeBudget(Instant now) const {
+  if (now < next_change_time_) return 0;
+  const Duration delay = has_deferred_changes_ ? now - next_change_time_ : Duration::zero();
+  return kPlannedChangeBatchSize * (1 + delay / kPlannedChangeInterval);
+}
+
+Instant Reconciler::ReconcileRanges(SlotMap& map, Instant now) {
+  size_t change_budget = GetChangeBudget(now);
+  has_deferred_changes_ = false;
+  size_t transfer_budget = now >= next_transfer_time_ ? kLeaderTransferBatchSize : 0;
+  Instant next_step_time = Instant::max();
+  std::vector<protocol::SlotRange> ranges;
+  std::vector<SlotReport> slot_reports;
+  LedSlotCounts led_slots(map);
+  auto entry = reports_.begin();
+  const auto get_reported_slot = [&] {
+    return entry == reports_.end() ? kSlotCount : entry->second.report.slot;
+  };
+  for (const protocol::SlotRange& range : map.ranges) {
+    const size_t promotion_end =
+        FindDueEnd(range, SlotReport::Type::kLearnerReady, now, next_step_time);
+    const size_t transfer_end =
+        FindDueEnd(range, SlotReport::Type::kSuccessorReady, now, next_step_time);
+    // Each iteration handles either one slot with reports or consecutive slots without any.
+    for (size_t first = range.first; first <= range.last; first = ranges.back().last + size_t{1}) {
+      slot_reports.clear();
+      for (; get_reported_slot() == first; ++entry) {
+        const SlotReport& report = entry->second.report;
+        if (report.type != SlotReport::Type::kLearnerReady || first < promotion_end) {
+          slot_reports.push_back(report);
+        }
+      }
+      const size_t end = slot_reports.empty()
+                             ? std::min<size_t>({range.last + size_t{1}, get_reported_slot(),
+                                                 RoundUp(first + 1, kSuccessionBlockSize)})
+                             : first + 1;
+      std::optional<SlotAssignment> next =
+          ReconcileSlot(map, range.assignment, slot_reports, led_slots.GetCounts());
+      if (next && IsChangePlanned(map, range.assignment, slot_reports)) {
+        if (change_budget == 0) {
+          next.reset();
+          has_deferred_changes_ = true;
+          next_step_time = std::min(next_step_time, next_change_time_);
+        } else {
+          change_budget -= std::min(change_budget, end - first);
+          next_change_time_ = now + kPlannedChangeInterval;
+        }
+      } else if (auto transfer = next || first >= transfer_end
+                                     ? std::nullopt
+                                     : TransferLeadership(map, range.assignment, slot_reports)) {
+        if (transfer_budget == 0) {
+          next_step_time = std::min(next_step_time, next_transfer_time_);
+        } else {
+          next = std::move(transfer);
+          --transfer_budget;
+          next_transfer_time_ = now + kLeaderTransferInterval;
+        }
+      }
+      if (next) led_slots.ReassignSlots(range.assignment, *next, end - first);
+      protocol::AppendRange(ranges, first, end - 1, next ? *next : range.assignment);
+    }
+  }
+  map.ranges = std::move(ranges);
+  return next_step_time;
+}
+
+}  // namespace slotkv::control

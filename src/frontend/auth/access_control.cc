@@ -1,0 +1,121 @@
+#include "frontend/auth/access_control.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace slotkv::frontend {
+namespace {
+
+constexpr Duration kLogInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+AccessControl::AccessControl(io::EventLoop& loop, const server::ClientAccessPolicy& policy,
+                             size_t idle_bytes, size_t max_buffer_bytes)
+    : loop_(loop),
+      policy_(policy),
+      credentials_(policy),
+      idle_bytes_(idle_bytes),
+      max_buffer_bytes_(max_buffer_bytes),
+      eviction_timer_(loop.CreateTimer([this] { EvictBufferHolders(); })) {}
+
+void AccessControl::SetPolicy(const server::ClientAccessPolicy& policy) {
+  policy_ = policy;
+  credentials_ = Credentials(policy);
+}
+
+void AccessControl::ApplyPolicy(Connection& connection) {
+  ClientState& client = connection.GetClient();
+  bool is_accepted = client.transport != Transport::kPlaintext || !policy_.is_tls_required;
+  if (client.is_authenticated) {
+    const std::optional<Role> role = credentials_.FindRole(kDefaultUser, client.password_digest);
+    client.role = role.value_or(Role::kReadOnly);
+    is_accepted &= role.has_value();
+  }
+  if (!is_accepted && connection.IsOpen()) connection.CloseAfterReplies();
+}
+
+void AccessControl::AddConnection(Connection& connection) {
+  const ClientState& client = connection.GetClient();
+  CountTransport(client.transport, +1);
+  if (client.is_rejected) return;
+  ApplyPolicy(connection);
+  if (client.is_authenticated) return;
+  unauthenticated_connections_.emplace(client.id, &connection);
+  stats_.unauthenticated_connection_count.Set(unauthenticated_connections_.size());
+}
+
+void AccessControl::RemoveConnection(Connection& connection) {
+  const ClientState& client = connection.GetClient();
+  CountTransport(client.transport, -1);
+  if (!client.is_rejected) RemoveUnauthenticatedConnection(client.id);
+}
+
+void AccessControl::SetTransport(ClientState& client, Transport transport) {
+  client.transport = transport;
+  CountTransport(transport, +1);
+}
+
+bool AccessControl::Authenticate(Connection& connection, std::string_view user,
+                                 std::string_view password) {
+  ClientState& client = connection.GetClient();
+  const PasswordDigest digest = ComputePasswordDigest(password);
+  const std::optional<Role> role = credentials_.FindRole(user, digest);
+  if (!role.has_value()) {
+    stats_.authentication_failure_count.Add();
+    if (++client.authentication_failure_count >= kMaxFailureCount) connection.CloseAfterReplies();
+    return false;
+  }
+  client.is_authenticated = true;
+  client.role = *role;
+  client.password_digest = digest;
+  RemoveUnauthenticatedConnection(client.id);
+  return true;
+}
+
+void AccessControl::ReportTlsFailure(const absl::Status& status) {
+  stats_.tls_failure_count.Add();
+  if (const Instant now = loop_.GetTime(); now >= next_log_time_) {
+    next_log_time_ = now + kLogInterval;
+    spdlog::warn("TLS with a client failed: {}", std::string(status.message()));
+  }
+}
+
+void AccessControl::RecordCharge(const ClientState& client, size_t charged_bytes) {
+  if (client.is_rejected || !unauthenticated_connections_.contains(client.id)) return;
+  const size_t bytes = charged_bytes - std::min(charged_bytes, idle_bytes_);
+  total_buffer_bytes_ += bytes - std::exchange(buffer_bytes_[client.id], bytes);
+  if (bytes == 0) buffer_bytes_.erase(client.id);
+  if (total_buffer_bytes_ > max_buffer_bytes_) eviction_timer_->StartIfInactive(Duration::zero());
+}
+
+bool AccessControl::EvictOldestConnection() {
+  if (unauthenticated_connections_.empty()) return false;
+  EvictConnection(unauthenticated_connections_.begin()->first);
+  return true;
+}
+
+void AccessControl::CountTransport(Transport transport, int change) {
+  if (transport == Transport::kUnknown) return;
+  Counter& counter = transport == Transport::kTls ? stats_.tls_connection_count
+                                                  : stats_.plaintext_connection_count;
+  counter.Set(counter.Get() + change);
+}
+
+void AccessControl::RemoveUnauthenticatedConnection(uint64_t id) {
+  if (const auto entry = buffer_bytes_.extract(id)) total_buffer_bytes_ -= entry.mapped();
+  unauthenticated_connections_.erase(id);
+  stats_.unauthenticated_connection_count.Set(unauthenticated_connections_.size());
+}
+
+void AccessControl::EvictConnection(uint64_t id) {
+  stats_.evicted_unauthenticated_count.Add();
+  unauthenticated_connections_.at(id)->Close();
+}
+
+void AccessControl::EvictBufferHolders() {
+  while (total_buffer_bytes_ > max_buffer_bytes_) EvictConnection(buffer_bytes_.begin()->first);
+}
+
+}  // namespace slotkv::frontend

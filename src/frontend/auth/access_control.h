@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <memory>
+
+#include "base/counter.h"
+#include "frontend/auth/credentials.h"
+#include "frontend/connection/connection.h"
+
+namespace slotkv::frontend {
+
+// Written by one core.
+struct AccessStats {
+  Counter plaintext_connection_count;  // Those that are open now.
+  Counter tls_connection_count;
+  Counter unauthenticated_connection_count;
+  Counter authentication_failure_count;
+  Counter permission_denial_count;
+  Counter tls_failure_count;
+  Counter evicted_unauthenticated_count;
+};
+
+// Authenticates the connections of one core, and limits what the unauthenticated ones hold.
+// Threads: that core's.
+class AccessControl {
+ public:
+  // So many wrong passwords close a connection.
+  static constexpr uint8_t kMaxFailureCount = 16;
+
+  // Unauthenticated connections may together be charged `max_buffer_bytes` above `idle_bytes` each.
+  AccessControl(io::EventLoop& loop, const server::ClientAccessPolicy& policy, size_t idle_bytes,
+                size_t max_buffer_bytes);
+
+  const server::ClientAccessPolicy& GetPolicy() const { return policy_; }
+  const AccessStats& GetStats() const { return stats_; }  // Threads: all.
+
+  // The caller then passes each open connection to ApplyPolicy().
+  void SetPolicy(const server::ClientAccessPolicy& policy);
+  // Updates the connection's role, or closes it if its password or plaintext is no longer accepted.
+  void ApplyPolicy(Connection& connection);
+
+  void AddConnection(Connection& connection);
+  void RemoveConnection(Connection& connection);
+  // Requires: the transport is kUnknown.
+  void SetTransport(ClientState& client, Transport transport);
+
+  // A failure leaves the connection's role as it was.
+  bool Authenticate(Connection& connection, std::string_view user, std::string_view password);
+  // Returns whether `client` has `required_role`, and counts a denial.
+  bool CheckRole(const ClientState& client, Role required_role) {
+    if (client.role >= required_role) [[likely]]
+      return true;
+    stats_.permission_denial_count.Add();
+    return false;
+  }
+  void ReportTlsFailure(const absl::Status& status);
+
+  // Records the memory of an unauthenticated connection. Past the limit, the oldest connections
+  // that hold buffers are closed after the current events.
+  void RecordCharge(const ClientState& client, size_t charged_bytes);
+  // Closes the oldest unauthenticated connection. Returns false if there is none.
+  bool EvictOldestConnection();
+
+ private:
+  void CountTransport(Transport transport, int change);
+  void RemoveUnauthenticatedConnection(uint64_t id);
+  void EvictConnection(uint64_t id);
+  void EvictBufferHolders();
+
+  io::EventLoop& loop_;
+  server::ClientAccessPolicy policy_;
+  Credentials credentials_;
+  const size_t idle_bytes_;
+  const size_t max_buffer_bytes_;
+  // By client ID, so the oldest is first.
+  std::map<uint64_t, Connection*> unauthenticated_connections_;
+  std::map<uint64_t, size_t> buffer_bytes_;  // Of those of them that hold buffers.
+  size_t total_buffer_bytes_ = 0;
+  std::unique_ptr<io::Timer> eviction_timer_;
+  Instant next_log_time_;
+  AccessStats stats_;
+};
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,69 @@
+#include "frontend/auth/credentials.h"
+
+#include <openssl/crypto.h>
+#include <openssl/sha.h>
+
+#include "base/check.h"
+
+namespace slotkv::frontend {
+
+std::string_view GetUserName(Role role) {
+  constexpr std::array kNames = {"read-only", "read-write", "admin"};
+  return kNames[static_cast<size_t>(role)];
+}
+
+// A new request type is closed to every other role until it is listed here.
+Role GetRequiredRole(protocol::FrameType type) {
+  using enum protocol::FrameType;
+  switch (type) {
+    case kHello:
+    case kGetRoutes:
+    case kGet:
+    case kGetWithExpiry:
+    case kScan:
+      return Role::kReadOnly;
+    case kWrite:
+      return Role::kReadWrite;
+    case kHelloReply:
+    case kRoutes:
+    case kResults:
+    case kError:
+      break;
+  }
+  return Role::kAdmin;
+}
+
+PasswordDigest ComputePasswordDigest(std::string_view password) {
+  PasswordDigest digest{};
+  SLOTKV_CHECK(SHA256(reinterpret_cast<const unsigned char*>(password.data()), password.size(),
+                      digest.data()) != nullptr);
+  return digest;
+}
+
+Credentials::Credentials(const server::ClientAccessPolicy& policy) {
+  const auto add_entries = [&](const Secrets& passwords, Role configured_role, Role granted_role) {
+    for (const std::string& password : passwords) {
+      entries_.push_back({ComputePasswordDigest(password), configured_role, granted_role});
+    }
+  };
+  add_entries(policy.read_only_passwords, Role::kReadOnly, Role::kReadOnly);
+  add_entries(policy.read_write_passwords, Role::kReadWrite,
+              policy.admin_passwords.empty() ? Role::kAdmin : Role::kReadWrite);
+  add_entries(policy.admin_passwords, Role::kAdmin, Role::kAdmin);
+}
+
+std::optional<Role> Credentials::FindRole(std::string_view user,
+                                          const PasswordDigest& digest) const {
+  const Entry open_entry{digest, Role::kReadWrite, Role::kAdmin};
+  const Entry* match = entries_.empty() ? &open_entry : nullptr;
+  for (const Entry& entry : entries_) {
+    if (CRYPTO_memcmp(entry.digest.data(), digest.data(), digest.size()) == 0) match = &entry;
+  }
+  if (match != nullptr && (user == kDefaultUser || user == GetUserName(match->configured_role) ||
+                           user == GetUserName(match->granted_role))) {
+    return match->granted_role;
+  }
+  return std::nullopt;
+}
+
+}  // namespace slotkv::frontend

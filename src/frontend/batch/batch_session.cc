@@ -1,0 +1,536 @@
+#include "frontend/batch/batch_session.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "frontend/batch/frame_prefetch.h"
+#include "frontend/core.h"
+#include "protocol/feature_level.h"
+#include "protocol/routing_table.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using protocol::ErrorCode;
+using protocol::FrameHeader;
+using protocol::FrameType;
+using protocol::KeyStatus;
+using protocol::ResultHeader;
+
+// A frame of deferred results ends with the result that exceeds this size.
+constexpr size_t kMaxResultFrameBytes = 256 * kKiB;
+
+// Sets the expiry time of the mutation of `item`, and returns the rest of its options as a rule.
+replication::ConditionalWrite ApplyOptions(protocol::WriteItem& item, const io::EventLoop& loop) {
+  using Retention = replication::ConditionalWrite::Retention;
+  const protocol::ExpiryMode mode = item.options.expiry_mode;
+  item.mutation.expiry_time_ms =
+      item.options.expiry_ms + (mode == protocol::ExpiryMode::kRelative ? loop.GetUnixTimeMs() : 0);
+  return {.condition = item.options.condition,
+          .retention =
+              mode == protocol::ExpiryMode::kKeep ? Retention::kExpiryTime : Retention::kNothing,
+          .expected_value = item.expected_value};
+}
+
+}  // namespace
+
+struct BatchSession::Result {
+  std::string_view GetPayload() const {
+    if (status == KeyStatus::kMoved) return AsBytes(moved);
+    return status == KeyStatus::kRequestIdRejected ? AsBytes(accepted_timestamp_ms) : value;
+  }
+  size_t GetEncodedSize() const {
+    return sizeof(ResultHeader) + GetPayload().size() + suffix.size();
+  }
+  void AddExpiryTime(const storage::Lookup& lookup) {
+    if (status == KeyStatus::kOk) suffix = AsBytes(lookup.expiry_time_ms);
+  }
+
+  KeyStatus status;
+  std::string_view value;
+  protocol::MovedPayload moved;
+  uint64_t accepted_timestamp_ms;
+  std::string_view suffix;  // Of the payload.
+  uint8_t flags;
+};
+
+size_t BatchSession::ProcessInput(std::string_view input) {
+  ReadPath& path = core_.GetReadPath();
+  size_t offset = 0;
+  size_t prefetch_end = 0;
+  while (offset < input.size() && connection_.IsRunning()) {
+    if (remaining_bytes_ == 0) {
+      if (offset >= prefetch_end && connection_.GetClient().is_authenticated) {
+        prefetch_end =
+            offset + PrefetchSmallFrames(input.substr(offset), path.GetStage(), path.GetReader());
+      }
+      const size_t size = BeginFrame(input.substr(offset));
+      if (size == 0 && remaining_bytes_ == 0) break;
+      offset += size;
+      continue;
+    }
+    const std::string_view items = input.substr(offset, remaining_bytes_);
+    const size_t size = is_discarding_                      ? items.size()
+                        : header_.type == FrameType::kWrite ? ProcessWrites(items)
+                        : header_.type == FrameType::kScan  ? ProcessScans(items)
+                                                            : ProcessGets(items);
+    remaining_bytes_ -= size;
+    offset += size;
+  }
+  return offset;
+}
+
+void BatchSession::RefuseRequest(Refusal refusal) {
+  switch (refusal) {
+    case Refusal::kUnauthenticated:
+      return FailFrame({ErrorCode::kUnauthenticated, "authentication is required"});
+    case Refusal::kOverloaded:
+      return FailFrame({ErrorCode::kOverloaded,
+                        fmt::format("no memory is available for a frame of {} bytes; retry later",
+                                    GetRequestSizeBound())});
+    case Refusal::kTlsRequired:
+      return FailFrame({ErrorCode::kTlsRequired, "this port requires TLS"});
+    case Refusal::kTlsDisabled:
+      SLOTKV_CHECK(false, "a TLS handshake is answered in RESP");
+    case Refusal::kTooManyConnections:
+      return FailFrame(
+          {ErrorCode::kOverloaded, fmt::format("the node has reached its limit of {} connections",
+                                               core_.GetNode().max_connection_count)});
+  }
+}
+
+void BatchSession::OnOperationDone(Operation& operation) {
+  results_.Push(operation);
+  const auto entry = operation_counts_.find(operation.tag);
+  if (--entry->second > 0) {
+    const bool is_large_page =
+        operation.type == OperationType::kScan &&
+        static_cast<PendingScan&>(operation).page.size() >= kMinUndelayedPageBytes;
+    return is_large_page ? FlushResults() : core_.ScheduleFlush(connection_);
+  }
+  operation_counts_.erase(entry);
+  if (operation_counts_.empty()) operation_counts_.clear();  // Frees a large table.
+  FlushResults();
+}
+
+template <typename Visitor>
+void BatchSession::VisitResults(Operation& operation, Visitor visit) const {
+  if (operation.type != OperationType::kPut && operation.type != OperationType::kDelete) {
+    return visit(operation.item_index, GetResult(operation));
+  }
+  auto& write = static_cast<PendingWrite&>(operation);
+  VisitWriteResults(write, ~write.answered_parts, visit);
+}
+
+template <typename Visitor>
+void BatchSession::VisitWriteResults(PendingWrite& write, WritePartSet parts, Visitor visit) const {
+  for (size_t index = 0; index < write.GetPartCount(); ++index) {
+    const WritePart& part = write.GetPart(index);
+    if (parts[index]) visit(part.frame_item_index, GetWriteResult(part));
+  }
+}
+
+void BatchSession::OnWritePartsDone(PendingWrite& write, WritePartSet parts) {
+  size_t body_size = 0;
+  VisitWriteResults(write, parts,
+                    [&](size_t, const Result& result) { body_size += result.GetEncodedSize(); });
+  char* destination = BeginReply(FrameType::kResults, write.tag, parts.count(), body_size);
+  VisitWriteResults(write, parts, [&](size_t item_index, const Result& result) {
+    destination = StoreResult(destination, item_index, result);
+  });
+  CommitReply(body_size);
+}
+
+void BatchSession::FlushResults() {
+  while (!results_.IsEmpty()) {
+    const uint32_t tag = results_.GetFirst().tag;
+    size_t operation_count = 0;
+    size_t result_count = 0;
+    size_t body_size = 0;
+    for (Operation* operation = &results_.GetFirst();
+         operation != nullptr && operation->tag == tag && body_size < kMaxResultFrameBytes;
+         operation = operation->next_reply) {
+      VisitResults(*operation, [&](size_t, const Result& result) {
+        body_size += result.GetEncodedSize();
+        ++result_count;
+      });
+      ++operation_count;
+    }
+    char* destination = BeginReply(FrameType::kResults, tag, result_count, body_size);
+    for (; operation_count > 0; --operation_count) {
+      Operation& operation = results_.Pop();
+      VisitResults(operation, [&](size_t item_index, const Result& result) {
+        destination = StoreResult(destination, item_index, result);
+      });
+      connection_.ReleaseOperation(operation);
+    }
+    CommitReply(body_size);
+  }
+}
+
+void BatchSession::DiscardResults() {
+  while (!results_.IsEmpty()) connection_.ReleaseOperation(results_.Pop());
+}
+
+size_t BatchSession::BeginFrame(std::string_view input) {
+  if (input.size() < sizeof(FrameHeader) || !connection_.GetFlowControl().AdmitStep(0)) return 0;
+  header_ = LoadFixed<FrameHeader>(input.data());
+  connection_.AddWork(Connection::kItemWork);
+  if (const auto error = protocol::CheckRequestHeader(header_)) {
+    FailFrame(*error);
+    return 0;
+  }
+  if (!connection_.GetClient().is_authenticated && header_.type != FrameType::kHello) {
+    RefuseRequest(Refusal::kUnauthenticated);
+    return 0;
+  }
+  if (const Role role = GetRequiredRole(header_.type);
+      !core_.GetAccessControl().CheckRole(connection_.GetClient(), role)) {
+    FailFrame({ErrorCode::kPermissionDenied,
+               fmt::format("the request needs the {} password", GetUserName(role))});
+    return 0;
+  }
+  const size_t frame_size = GetRequestSizeBound();
+  if (input.size() < frame_size) return 0;
+  const std::string_view body = input.substr(sizeof(FrameHeader), header_.body_size);
+  if (const auto error = protocol::CheckRequestBody(header_, body)) {
+    FailFrame(*error);
+    return 0;
+  }
+  if (header_.type == FrameType::kHello) {
+    ExecuteHello(body);
+    return frame_size;
+  }
+  if (header_.type == FrameType::kGetRoutes) {
+    return ExecuteGetRoutes(LoadFixed<MapVersion>(body.data())) ? frame_size : 0;
+  }
+  connection_.GetClient().is_read_only = (header_.flags & protocol::kFollowerReadsFlag) != 0;
+  ByteReader reader(body);
+  const protocol::RequestTiming timing = protocol::ReadRequestTiming(header_, reader);
+  deadline_ = connection_.GetClient().deadline_estimator.EstimateDeadline(
+      timing, connection_.GetArrivalTime());
+  if (core_.GetLoop().GetTime() >= deadline_) {
+    SLOTKV_PROBE("frontend.frame_expired");
+    core_.GetStats().expired_batch_count.Add();
+    FailFrame({ErrorCode::kOverloaded, "timeout expired"});
+    return 0;
+  }
+  core_.GetStats().batch_count.Add();
+  connection_.GetFlowControl().SetThrottled((header_.flags & protocol::kLowPriorityFlag) != 0 &&
+                                            core_.GetNode().is_serving_lookups);
+  if (header_.item_count == 0) WriteReply(FrameType::kResults, {});
+  read_time_ = ComputeReadTime(timing);
+  remaining_bytes_ = reader.GetRemainder().size();
+  item_index_ = 0;
+  is_discarding_ = false;
+  return frame_size - remaining_bytes_;
+}
+
+replication::ReadTime BatchSession::ComputeReadTime(const protocol::RequestTiming& timing) {
+  const replication::ReadGate& gate = core_.GetNode().context.read_gate;
+  return gate.GetMode() == replication::ReadMode::kClientClock && timing.send_time_ns != 0
+             ? connection_.GetClient().clock.ConvertSendTime(timing.send_time_ns,
+                                                             connection_.GetArrivalTime())
+             : gate.GetReadTime(connection_.GetArrivalTime());
+}
+
+size_t BatchSession::ProcessGets(std::string_view items) {
+  connection_.GetFlowControl().RecordUnorderedRead();
+  ReadPath& path = core_.GetReadPath();
+  ReadStage& stage = path.GetStage();
+  for (ByteReader reader(items); !reader.IsAtEnd() && !stage.IsFull();) {
+    const std::string_view key = protocol::ReadGetItem(reader);
+    stage.AddKey(key, items.size() - reader.GetRemainder().size());
+  }
+  if ((header_.flags & protocol::kLeaderlessFlag) != 0) [[unlikely]] {
+    path.GetSuspicionReporter().ReportSuspectedLeaders({stage.lookups.data(), stage.size});
+  }
+  stage.is_bulk = header_.item_count > ReadStage::kCapacity;
+  const storage::Reader::Scope scope(path.GetReader());
+  const size_t count = path.ResolveStage(connection_, read_time_);
+  DeferKeys(count);
+  // A large value ends its stage, so only the last one is checked.
+  const bool includes_expiry = header_.type == FrameType::kGetWithExpiry;
+  const bool is_direct = !includes_expiry && count > 0 &&
+                         stage.statuses[count - 1] == ReadStatus::kReady &&
+                         stage.lookups[count - 1].value.size() >= io::Stream::kMinDirectWriteBytes;
+  if (includes_expiry) {
+    WriteStageResults<true>(count);
+  } else {
+    WriteStageResults<false>(is_direct ? count - 1 : count);
+  }
+  if (is_direct) WriteLargeValue(item_index_ + count - 1, stage.lookups[count - 1].value);
+  core_.GetStats().read_key_count.Add(count);
+  item_index_ += count;
+  stage.size = 0;
+  return count == 0 ? 0 : stage.end_offsets[count - 1];
+}
+
+size_t BatchSession::ProcessWrites(std::string_view items) {
+  WritePath& path = core_.GetWritePath();
+  absl::InlinedVector<PlainWrite, WritePath::kMaxBatchSize> writes;
+  const size_t max_memory_bytes = connection_.GetFlowControl().GetWriteGroupLimit();
+  size_t memory_bytes = 0;
+  for (ByteReader reader(items); !reader.IsAtEnd() && writes.size() < WritePath::kMaxBatchSize;) {
+    const auto [header, options, expected_value, mutation] = protocol::ReadWriteItem(reader);
+    memory_bytes += sizeof(PendingWrite) + mutation.GetEncodedSize();
+    if ((header.flags & protocol::kOptionsFlag) != 0 ||
+        mutation.key.size() > protocol::kMaxKeyBytes || memory_bytes > max_memory_bytes) {
+      break;
+    }
+    writes.push_back({protocol::GetEncodedBytes(mutation), header.request,
+                      protocol::ComputeSlot(mutation.key),
+                      static_cast<uint16_t>(item_index_ + writes.size()),
+                      (header.flags & protocol::kRetryFlag) != 0});
+  }
+  // A loop of its own overlaps the cache misses of the routes.
+  const auto is_held = [&](const PlainWrite& write) { return path.IsSlotHeld(write.slot); };
+  writes.erase(std::ranges::find_if(writes, is_held), writes.end());
+  if (writes.empty()) return ProcessSingleWrite(items);
+  if (!path.StartWrites(connection_, writes, deadline_,
+                        [this](PendingWrite& write) { AddOperation(write, item_index_); })) {
+    return 0;
+  }
+  item_index_ += writes.size();
+  return writes.back().mutation.end() - items.begin();
+}
+
+size_t BatchSession::ProcessSingleWrite(std::string_view items) {
+  ByteReader reader(items);
+  protocol::WriteItem item = protocol::ReadWriteItem(reader);
+  const protocol::Mutation& mutation = item.mutation;
+  const SlotId slot = protocol::ComputeSlot(mutation.key);
+  WritePath& path = core_.GetWritePath();
+  KeyStatus refusal = KeyStatus::kOk;
+  if (mutation.key.size() > protocol::kMaxKeyBytes) {
+    refusal = KeyStatus::kKeyTooLarge;
+  } else if (std::max(mutation.value.size(), item.expected_value.size()) >
+             protocol::kMaxValueBytes) {
+    refusal = KeyStatus::kValueTooLarge;
+  } else if (path.IsSlotHeld(slot) && !connection_.GetFlowControl().CanHoldOperation()) {
+    refusal = KeyStatus::kUnavailable;
+  }
+
+  if (refusal == KeyStatus::kOk) {
+    const bool is_put = mutation.type == protocol::MutationType::kPut;
+    std::optional<replication::ConditionalWrite> rule;
+    if ((item.header.flags & protocol::kOptionsFlag) != 0) {
+      rule = ApplyOptions(item, core_.GetLoop());
+      if (!NeedsEvaluation(*rule, mutation, core_.GetLoop())) rule.reset();
+    }
+    PendingWrite* const write =
+        path.StartWrite(connection_, {is_put ? OperationType::kPut : OperationType::kDelete, slot,
+                                      mutation.GetEncodedSize(), rule ? &*rule : nullptr});
+    if (write == nullptr) return 0;
+    write->AddMutation(mutation);
+    write->frame_item_index = item_index_;
+    write->request = item.header.request;
+    write->client_deadline = deadline_;
+    write->is_retry = (item.header.flags & protocol::kRetryFlag) != 0;
+    AddOperation(*write, item_index_);
+  } else {
+    if (!connection_.GetFlowControl().AdmitStep(0)) return 0;
+    connection_.AddWork(Connection::kItemWork);
+    StoreResult(BeginReply(FrameType::kResults, header_.tag, 1, sizeof(ResultHeader)), item_index_,
+                {refusal});
+    CommitReply(sizeof(ResultHeader));
+  }
+  ++item_index_;
+  return items.size() - reader.GetRemainder().size();
+}
+
+size_t BatchSession::ProcessScans(std::string_view items) {
+  ByteReader reader(items);
+  PendingScan* const scan =
+      core_.GetScanPath().StartItem(connection_, protocol::ReadScanItem(reader), read_time_);
+  if (scan == nullptr) return 0;
+  AddOperation(*scan, item_index_++);
+  return items.size() - reader.GetRemainder().size();
+}
+
+void BatchSession::DeferKeys(size_t count) {
+  ReadPath& path = core_.GetReadPath();
+  for (size_t index = 0; index < count; ++index) {
+    ReadStatus& status = path.GetStage().statuses[index];
+    if (!IsDeferred(status)) continue;
+    if (status == ReadStatus::kOnFlash || connection_.GetFlowControl().CanHoldOperation()) {
+      AddOperation(path.DeferKey(connection_, index, deadline_), item_index_ + index);
+    } else {
+      SLOTKV_PROBE("frontend.hold_limit_reached");
+      status = ReadStatus::kUnavailable;
+    }
+  }
+}
+
+template <bool kIncludesExpiry>
+void BatchSession::WriteStageResults(size_t count) {
+  const ReadStage& stage = core_.GetReadPath().GetStage();
+  const auto get_result = [&](size_t index) {
+    Result result =
+        GetReadResult(stage.statuses[index], stage.lookups[index], stage.routes[index].nodes[0]);
+    if (kIncludesExpiry) result.AddExpiryTime(stage.lookups[index]);
+    return result;
+  };
+  size_t result_count = 0;
+  size_t body_size = 0;
+  for (size_t index = 0; index < count; ++index) {
+    if (IsDeferred(stage.statuses[index])) continue;
+    body_size += get_result(index).GetEncodedSize();
+    ++result_count;
+  }
+  if (result_count == 0) return;
+  const HotSlots hot_slots = core_.GetNode().hot_slots.load();
+  char* destination = BeginReply(FrameType::kResults, header_.tag, result_count, body_size);
+  for (size_t index = 0; index < count; ++index) {
+    storage::PrefetchValuesAhead({stage.lookups.data(), count}, index);
+    if (IsDeferred(stage.statuses[index])) continue;
+    char* const header = destination;
+    destination = StoreResult(destination, item_index_ + index, get_result(index));
+    if (!hot_slots.IsEmpty() && hot_slots.Contains(stage.lookups[index].slot)) {
+      header[offsetof(ResultHeader, flags)] = protocol::kHotSlotFlag;
+    }
+  }
+  CommitReply(body_size);
+}
+
+void BatchSession::WriteLargeValue(size_t item_index, std::string_view value) {
+  const auto size = static_cast<uint32_t>(value.size());
+  io::Stream& stream = connection_.GetStream();
+  stream.Write(AsBytes(FrameHeader{.type = FrameType::kResults,
+                                   .body_size = static_cast<uint32_t>(sizeof(ResultHeader) + size),
+                                   .tag = header_.tag,
+                                   .item_count = 1}));
+  stream.Write(AsBytes(ResultHeader{static_cast<uint16_t>(item_index), KeyStatus::kOk, 0, size}));
+  stream.WriteDirectly(value);
+}
+
+void BatchSession::ExecuteHello(std::string_view password) {
+  if (!core_.GetAccessControl().Authenticate(connection_, kDefaultUser, password)) {
+    return WriteError({ErrorCode::kUnauthenticated, "the password is incorrect"});
+  }
+  // A retry is recognized only if its timestamp exceeds those that its slot has forgotten, which
+  // may come from a clock that was ahead.
+  const replication::WriteSink& sink =
+      *core_.GetNode().context.write_sinks[core_.GetLoop().GetIndex()];
+  const uint64_t time_ms =
+      std::max(core_.GetLoop().GetUnixTimeMs(), sink.GetMaxRequestTimestampMs() + 1);
+  const protocol::HelloReply reply{time_ms, core_.GetMap().version};
+  const bool serves_followers = core_.GetNode().context.read_gate.GetFollowerGate().IsEnabled();
+  FrameHeader header{.type = FrameType::kHelloReply,
+                     .flags = serves_followers ? protocol::kFollowerReadsFlag : uint8_t{0},
+                     .tag = header_.tag};
+  std::string body(AsBytes(reply));
+  if (header_.item_count >= protocol::kTimingRevision) {
+    header.flags |= protocol::kTimingFlag;
+    AppendFixed(body, protocol::HelloExtension{core_.GetNode().options.clock_id});
+  }
+  header.body_size = body.size();
+  connection_.GetStream().Write(AsBytes(header));
+  connection_.GetStream().Write(body);
+}
+
+bool BatchSession::ExecuteGetRoutes(MapVersion known_version) {
+  std::string_view body;
+  if (core_.GetMap().version > known_version) {
+    const std::string* const table = connection_.AdmitTopology(
+        header_.flags == protocol::kFollowerReadsFlag ? TopologyFormat::kRoutingTableWithFollowers
+                                                      : TopologyFormat::kRoutingTable);
+    if (table == nullptr) return false;
+    body = *table;
+  }
+  WriteReply(FrameType::kRoutes, body);
+  return true;
+}
+
+void BatchSession::AddOperation(Operation& operation, size_t item_index) {
+  operation.tag = header_.tag;
+  operation.item_index = item_index;
+  if (header_.type == FrameType::kGetWithExpiry)
+    operation.reply_format = ReplyFormat::kValueWithExpiry;
+  ++operation_counts_[header_.tag];
+}
+
+BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
+  if (operation.type == OperationType::kGet) {
+    const auto& read = static_cast<const PendingRead&>(operation);
+    Result result =
+        GetReadResult(read.state.status, read.lookups.front(), read.state.route.nodes[0]);
+    if (read.reply_format == ReplyFormat::kValueWithExpiry)
+      result.AddExpiryTime(read.lookups.front());
+    return result;
+  }
+  const auto& scan = static_cast<const PendingScan&>(operation);
+  if (scan.status == ReadStatus::kReady) return {KeyStatus::kOk, scan.page};
+  return GetReadResult(scan.status, {}, scan.leader);
+}
+
+inline BatchSession::Result BatchSession::GetWriteResult(const WritePart& write) const {
+  if (write.status == KeyStatus::kMoved) return GetMovedResult(write.slot, write.leader);
+  // A later leader of release 0.2.0 ignores the logged refusal, and may append an earlier attempt.
+  const bool is_final_refusal =
+      write.is_retry &&
+      (write.status == KeyStatus::kDiskFull || write.status == KeyStatus::kIndexFull) &&
+      protocol::GetClusterFeatureLevel(core_.GetMap()) >= protocol::FeatureLevel::kThirdRelease;
+  return {.status = write.status,
+          .accepted_timestamp_ms = write.accepted_timestamp_ms,
+          .flags = is_final_refusal ? protocol::kFinalRefusalFlag : uint8_t{0}};
+}
+
+inline BatchSession::Result BatchSession::GetReadResult(ReadStatus status,
+                                                        const storage::Lookup& lookup,
+                                                        NodeId leader) const {
+  if (status == ReadStatus::kReady) [[likely]] {
+    const bool is_absent = lookup.result == storage::Lookup::Result::kAbsent;
+    return {is_absent ? KeyStatus::kNotFound : KeyStatus::kOk, lookup.value};
+  }
+  if (status == ReadStatus::kMoved) return GetMovedResult(lookup.slot, leader);
+  return {status == ReadStatus::kTooLarge ? KeyStatus::kKeyTooLarge : KeyStatus::kUnavailable};
+}
+
+BatchSession::Result BatchSession::GetMovedResult(SlotId slot, NodeId leader) const {
+  return {.status = KeyStatus::kMoved,
+          .moved = {protocol::GetRedirectVersion(core_.GetMap(), slot, leader), leader}};
+}
+
+inline char* BatchSession::StoreResult(char* destination, size_t item_index, const Result& result) {
+  if (result.status == KeyStatus::kMoved) core_.GetStats().redirect_count.Add();
+  if (result.status == KeyStatus::kUnavailable) core_.GetStats().unavailable_count.Add();
+  const std::string_view payload = result.GetPayload();
+  const ResultHeader header{static_cast<uint16_t>(item_index), result.status, result.flags,
+                            static_cast<uint32_t>(payload.size() + result.suffix.size())};
+  destination = StoreBytes(StoreFixed(destination, header), payload);
+  return result.suffix.empty() ? destination : StoreBytes(destination, result.suffix);
+}
+
+char* BatchSession::BeginReply(FrameType type, uint32_t tag, size_t item_count, size_t body_size) {
+  const uint8_t flags = type == FrameType::kResults ? core_.GetNode().result_flags.load() : 0;
+  const FrameHeader header{.type = type,
+                           .flags = flags,
+                           .body_size = static_cast<uint32_t>(body_size),
+                           .tag = tag,
+                           .item_count = static_cast<uint32_t>(item_count)};
+  return StoreFixed(connection_.GetStream().ReserveOutput(sizeof(header) + body_size), header);
+}
+
+void BatchSession::CommitReply(size_t body_size) {
+  connection_.GetStream().CommitOutput(sizeof(FrameHeader) + body_size);
+}
+
+void BatchSession::WriteReply(FrameType type, std::string_view body) {
+  StoreBytes(BeginReply(type, header_.tag, 0, body.size()), body);
+  CommitReply(body.size());
+}
+
+void BatchSession::WriteError(const protocol::FrameError& error) {
+  if (error.code != ErrorCode::kOverloaded) core_.GetStats().invalid_request_count.Add();
+  WriteReply(FrameType::kError, static_cast<char>(error.code) + error.message);
+}
+
+void BatchSession::FailFrame(const protocol::FrameError& error) {
+  WriteError(error);
+  remaining_bytes_ = GetRequestSizeBound();
+  is_discarding_ = true;
+  if (error.is_fatal) connection_.CloseAfterReplies();
+}
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "frontend/connection/connection.h"
+#include "protocol/batch_request.h"
+
+namespace slotkv::frontend {
+
+// The native batch protocol. Each item completes independently of all others.
+class BatchSession final : public Session {
+ public:
+  explicit BatchSession(Connection& connection)
+      : connection_(connection), core_(connection.GetCore()) {}
+
+  size_t ProcessInput(std::string_view input) override;
+  bool IsBetweenRequests() const override { return remaining_bytes_ == 0; }
+  size_t GetRequestSizeBound() const override { return sizeof(header_) + header_.body_size; }
+  void RefuseRequest(Refusal refusal) override;
+  void OnOperationDone(Operation& operation) override;
+  void OnWritePartsDone(PendingWrite& write, WritePartSet parts) override;
+  void FlushResults() override;
+  void DiscardResults() override;
+
+ private:
+  struct Result;
+
+  // These return how many bytes of their argument are consumed.
+  size_t BeginFrame(std::string_view input);
+  size_t ProcessGets(std::string_view items);
+  size_t ProcessWrites(std::string_view items);
+  size_t ProcessSingleWrite(std::string_view items);
+  size_t ProcessScans(std::string_view items);
+
+  replication::ReadTime ComputeReadTime(const protocol::RequestTiming& timing);
+  // Defers those of the first `count` keys of the stage that need it.
+  void DeferKeys(size_t count);
+  // Answers the others in one frame.
+  template <bool kIncludesExpiry>
+  void WriteStageResults(size_t count);
+  // Sends `value` from the cache, in a frame of its own.
+  void WriteLargeValue(size_t item_index, std::string_view value);
+  void ExecuteHello(std::string_view password);
+  bool ExecuteGetRoutes(MapVersion known_version);  // Returns false if the connection has stalled.
+
+  void AddOperation(Operation& operation, size_t item_index);
+  Result GetResult(const Operation& operation) const;
+  // Both call `visit(item_index, result)`: for each unanswered item, and for each of `parts`.
+  template <typename Visitor>
+  void VisitResults(Operation& operation, Visitor visit) const;
+  template <typename Visitor>
+  void VisitWriteResults(PendingWrite& write, WritePartSet parts, Visitor visit) const;
+  Result GetWriteResult(const WritePart& write) const;
+  Result GetReadResult(ReadStatus status, const storage::Lookup& lookup, NodeId leader) const;
+  Result GetMovedResult(SlotId slot, NodeId leader) const;
+  char* StoreResult(char* destination, size_t item_index, const Result& result);
+  // Reserves a frame, and returns the address of its body.
+  char* BeginReply(protocol::FrameType type, uint32_t tag, size_t item_count, size_t body_size);
+  void CommitReply(size_t body_size);
+  void WriteReply(protocol::FrameType type, std::string_view body);
+  void WriteError(const protocol::FrameError& error);
+  // Answers the frame of `header_` with `error`, and discards it.
+  void FailFrame(const protocol::FrameError& error);
+
+  Connection& connection_;
+  Core& core_;
+  protocol::FrameHeader header_;  // Of the current frame.
+  size_t remaining_bytes_ = 0;    // Of that frame, once it is being executed or discarded.
+  size_t item_index_ = 0;
+  replication::ReadTime read_time_;  // Of the current frame.
+  Instant deadline_;                 // Of the current frame.
+  bool is_discarding_ = false;
+  absl::flat_hash_map<uint32_t, uint32_t> operation_counts_;  // Not done yet, by tag.
+  ReplyQueue results_;                                        // Done, and waiting to share a frame.
+};
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,215 @@
+#include "frontend/connection/connection.h"
+
+#include "base/instrumentation.h"
+#include "frontend/core.h"
+#include "frontend/resp/resp_session.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A rejected client that sends nothing for this long is assumed to speak RESP.
+constexpr Duration kRejectionTimeout = 200ms;
+// Closing a socket with unread input resets it, which can discard the last reply. So a closing
+// connection waits for an interval without input.
+constexpr Duration kCloseInterval = 50ms;
+// How long a closing connection waits for its client, after its last operation.
+constexpr Duration kCloseTimeout = 5s;
+
+}  // namespace
+
+Connection::Connection(Core& core, io::Socket socket, ClientState client)
+    : core_(core),
+      client_(std::move(client)),
+      stream_(io::AdoptSocket(core.GetLoop(), std::move(socket), *this)) {
+  // The first requests of many new connections can arrive together, and their cost is unknown.
+  stream_->SetWorkClass(io::WorkClass::kTransfer);
+  if (client_.is_rejected) {
+    StartTimer(kRejectionTimeout);
+  } else if (!client_.is_authenticated) {
+    StartTimer(kAuthenticationTimeout);
+  }
+  flow_.UpdateCharge();
+}
+
+const std::string* Connection::AdmitTopology(TopologyFormat format) {
+  const std::string* const reply = core_.FindTopology(format, client_.resp_version);
+  if (reply == nullptr) SetStall(Stall::kTopology);
+  if (reply == nullptr || !flow_.AdmitStep(reply->size())) return nullptr;
+  AddWork(reply->size());
+  return reply;
+}
+
+void Connection::CompleteOperation(Operation& operation) {
+  operation.is_done = true;
+  if (IsClosed()) {
+    ReleaseOperation(operation);
+  } else {
+    session_->OnOperationDone(operation);
+  }
+  flow_.OnOperationDone();
+}
+
+void Connection::CompleteWriteParts(PendingWrite& write, WritePartSet parts) {
+  if (IsClosed()) return;
+  session_->OnWritePartsDone(write, parts);
+  // The finished parts keep their memory, which should not delay the connection's other requests.
+  if (flow_.CanHoldOperation()) ChargeOperation(write, write.charged_bytes, /*is_held=*/true);
+  core_.Schedule(*this);
+}
+
+void Connection::ReleaseOperation(Operation& operation) {
+  flow_.ReleaseOperation(operation);
+  --operation_count_;
+  core_.RecycleOperation(operation);
+}
+
+void Connection::CloseAfterReplies() {
+  state_ = State::kClosing;
+  has_recent_input_ = false;
+  close_deadline_ = core_.GetLoop().GetTime() + kCloseTimeout;
+  StartTimer(kCloseInterval);
+}
+
+void Connection::Advance() {
+  if (state_ == State::kDetached) Close();
+  if (state_ == State::kOpen || state_ == State::kClosing) {
+    if (GetStall() == Stall::kBacklog || GetStall() == Stall::kMemory) FlushResults();
+    stream_->Flush();
+    flow_.Advance();
+    if (has_input_ended_ && flow_.GetBacklogBytes() == 0 && !HasOperations()) Close();
+  } else if (IsClosed()) {
+    flow_.Advance();
+  }
+  flow_.UpdateCharge();
+}
+
+void Connection::Close() {
+  if (IsClosed()) return;
+  state_ = State::kClosed;
+  flow_.CancelReservations();
+  if (session_ != nullptr) session_->DiscardResults();
+  if (timer_ != nullptr) timer_->Cancel();
+  stream_.reset();
+  flow_.UpdateCharge();
+  core_.OnConnectionClosed(*this);
+}
+
+size_t Connection::OnReceive(std::string_view input) {
+  if (state_ == State::kClosing) {
+    has_recent_input_ = true;
+    return input.size();
+  }
+  if (session_ == nullptr && !StartSession(input.front())) return IsOpen() ? 0 : input.size();
+  if (!core_.GetBalancer().IsCurrent(load_) && MoveIfUnbalanced(input.size())) return 0;
+  flow_.BeginSlice();
+  size_t consumed_bytes = 0;
+  if (client_.is_rejected) {
+    session_->RefuseRequest(Session::Refusal::kTooManyConnections);
+    CloseAfterReplies();
+  } else {
+    consumed_bytes = ProcessInput(input);
+  }
+  if (state_ == State::kClosing) consumed_bytes = input.size();
+  flow_.FinishSlice(consumed_bytes, input.size() - consumed_bytes);
+  if (GetStall() == Stall::kFlashQueue || GetStall() == Stall::kTopology) core_.AddWaiter(*this);
+  core_.GetBalancer().RecordTask(load_);
+  return consumed_bytes;
+}
+
+void Connection::OnOutputDrained() {
+  flow_.OnOutputDrained();
+  if (has_input_ended_) Advance();
+}
+
+void Connection::OnBuffersChanged() { core_.Schedule(*this); }
+
+void Connection::OnClose(const absl::Status& status) {
+  if (absl::IsUnauthenticated(status) || absl::IsDataLoss(status)) {
+    core_.GetAccessControl().ReportTlsFailure(status);
+  }
+  has_input_ended_ = true;
+  if (status.ok()) {
+    Advance();
+  } else {
+    Close();
+  }
+}
+
+size_t Connection::ProcessInput(std::string_view input) {
+  // Requests that were stalled keep their arrival time, so one confirmation covers them all.
+  size_t consumed_bytes =
+      stalled_bytes_ == 0 ? 0 : session_->ProcessInput(input.substr(0, stalled_bytes_));
+  core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/true);
+  if (IsRunning() && input.size() > stalled_bytes_) {
+    arrival_time_ = core_.GetLoop().GetTime();
+    stalled_bytes_ = input.size();
+    consumed_bytes += session_->ProcessInput(input.substr(consumed_bytes));
+    core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/false);
+  }
+  stalled_bytes_ = IsRunning() ? 0 : stalled_bytes_ - consumed_bytes;
+  if (consumed_bytes > 0) flow_.RecordConsumedInput(input.size() - consumed_bytes);
+  if (IsRunning() && consumed_bytes < input.size()) {
+    consumed_bytes += AdmitPartialRequest(input.substr(consumed_bytes));
+  }
+  return consumed_bytes;
+}
+
+size_t Connection::AdmitPartialRequest(std::string_view input) {
+  if (!client_.is_authenticated) {
+    if (input.size() <= FlowControl::kUnauthenticatedBytes) return 0;
+    session_->RefuseRequest(Session::Refusal::kUnauthenticated);
+    CloseAfterReplies();
+    return 0;
+  }
+  if (flow_.AdmitPartialRequest(input.size(), session_->GetMinRequestSize(),
+                                session_->GetRequestSizeBound()) ||
+      !IsRunning()) {
+    return 0;
+  }
+  session_->RefuseRequest(Session::Refusal::kOverloaded);
+  return session_->ProcessInput(input);
+}
+
+bool Connection::MoveIfUnbalanced(size_t input_bytes) {
+  const bool is_movable = IsRunning() && client_.is_authenticated &&
+                          input_bytes <= core_.GetLimits().small_bytes &&
+                          !stream_->HasReadAheadInput() && !HasOperations() &&
+                          flow_.GetBacklogBytes() == 0 && session_->IsBetweenRequests();
+  Core* const target = core_.GetBalancer().RestartLoad(load_, is_movable);
+  if (target == nullptr) return false;
+  SLOTKV_PROBE("frontend.connection_moved");
+  state_ = State::kMoving;
+  stream_->Detach([this, target](io::Socket socket) {
+    target->SendConnection(core_.GetLoop(), std::move(socket), std::move(client_));
+    state_ = State::kDetached;
+    core_.Schedule(*this);
+  });
+  return true;
+}
+
+void Connection::StartTimer(Duration delay) {
+  if (timer_ == nullptr) timer_ = core_.GetLoop().CreateTimer([this] { OnTimer(); });
+  timer_->Start(delay);
+}
+
+void Connection::OnTimer() {
+  if (state_ == State::kClosing) {
+    const bool is_quiet = !std::exchange(has_recent_input_, false) && flow_.GetBacklogBytes() == 0;
+    const Instant now = core_.GetLoop().GetTime();
+    if (HasOperations()) {
+      close_deadline_ = now + kCloseTimeout;
+    } else if (is_quiet || now >= close_deadline_) {
+      return Close();
+    }
+    timer_->Start(kCloseInterval);
+  } else if (state_ == State::kOpen && client_.is_rejected) {
+    RespSession(*this).RefuseRequest(Session::Refusal::kTooManyConnections);
+    CloseAfterReplies();
+  } else if (state_ == State::kOpen && !client_.is_authenticated) {
+    Close();
+  }
+}
+
+}  // namespace slotkv::frontend

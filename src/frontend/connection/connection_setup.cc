@@ -1,0 +1,48 @@
+// How a connection finds its transport and its protocol from the first bytes that it receives.
+#include "frontend/batch/batch_session.h"
+#include "frontend/connection/connection.h"
+#include "frontend/core.h"
+#include "frontend/resp/resp_session.h"
+#include "tls/record_layer.h"
+
+namespace slotkv::frontend {
+
+bool Connection::StartSession(char first_byte) {
+  AccessControl& access = core_.GetAccessControl();
+  std::optional<Session::Refusal> refusal;
+  if (client_.transport == Transport::kUnknown) {
+    const bool is_handshake = tls::StartsHandshake(first_byte);
+    if (is_handshake && access.GetPolicy().tls.IsEnabled()) {
+      access.SetTransport(client_, Transport::kTls);
+      StartTls();
+      return false;
+    }
+    access.SetTransport(client_, Transport::kPlaintext);
+    if (is_handshake) refusal = Session::Refusal::kTlsDisabled;
+    if (access.GetPolicy().is_tls_required) refusal = Session::Refusal::kTlsRequired;
+  }
+  if (static_cast<uint8_t>(first_byte) == protocol::kBatchMagic) {
+    session_ = std::make_unique<BatchSession>(*this);
+  } else {
+    session_ = std::make_unique<RespSession>(*this);
+  }
+  if (!refusal.has_value()) return true;
+  access.ReportTlsFailure(absl::UnauthenticatedError(
+      refusal == Session::Refusal::kTlsRequired ? "it sent plaintext, but tls is \"required\""
+                                                : "it began a handshake, but tls is \"off\""));
+  session_->RefuseRequest(*refusal);
+  CloseAfterReplies();
+  return false;
+}
+
+void Connection::StartTls() {
+  // The refusal of a rejected client waits for its first request, which shows its protocol.
+  if (client_.is_rejected) StartTimer(kAuthenticationTimeout);
+  stream_->Detach([this](io::Socket socket) {
+    stream_ = io::StartTls(core_.GetLoop(), std::move(socket),
+                           core_.GetAccessControl().GetPolicy().tls, /*host=*/"", *this);
+    flow_.UpdateCharge();
+  });
+}
+
+}  // namespace slotkv::frontend

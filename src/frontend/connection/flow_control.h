@@ -1,0 +1,160 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "frontend/connection/memory_semaphore.h"
+#include "frontend/execution/operation.h"
+
+namespace slotkv::frontend {
+
+class Core;
+
+// Why a connection has paused its input. The request at which it stalled stays in the stream and
+// is decoded again when the connection resumes.
+enum class Stall : uint8_t {
+  kNone,
+  kYield,        // It has used its time slice.
+  kBacklog,      // Its output and operations in flight are at their limit.
+  kMemory,       // It waits for its own replies to drain, and then for the semaphore.
+  kOperation,    // The request must follow an operation in flight.
+  kWriteWindow,  // The core's writes in flight are at their limit.
+  kFlashQueue,
+  kConfirmation,  // Its next read awaits one. The read path resumes it.
+  kTopology,      // The control loop is building the reply.
+};
+
+// Decides when one connection may receive, start requests and build replies, and charges its memory
+// to the core's semaphore. The backlog is the unsent output plus the operations in flight. The
+// methods named Admit...() stall the connection if they refuse. Threads: the connection's core.
+class FlowControl {
+ public:
+  // Work is measured in bytes copied. A slice takes about 50 us.
+  static constexpr size_t kSliceWork = 256 * kKiB;
+  // The limit on the requests and on the backlog of a client that has not authenticated.
+  static constexpr size_t kUnauthenticatedBytes = 4 * kKiB;
+
+  FlowControl(Core& core, Connection& connection);
+
+  Stall GetStall() const { return stall_; }
+  void SetStall(Stall stall) { stall_ = stall; }
+  void ResumeInput();
+  size_t GetBacklogBytes() const;
+  // Returns how much memory several writes may take if one call of AdmitWrite() covers them.
+  size_t GetWriteGroupLimit() const;
+  bool HasWrittenInLastSlice() const { return has_written_in_slice_; }
+  size_t GetMemoryBytes() const { return used_bytes_ + reserve_bytes_; }
+
+  // For sessions and the read, write and scan paths.
+
+  void AddWork(size_t work) { slice_work_ += work; }
+  // Records that a stalled write would delay reads that may overtake it.
+  void RecordUnorderedRead() { has_unordered_reads_ = true; }
+  // A throttled connection runs as maintenance and has a small backlog. The commit latency then
+  // paces its writes, and rises with the load of any of their replicas (journal/write-pacing.md).
+  void SetThrottled(bool is_throttled) { is_throttled_ = is_throttled; }
+  // Admits a step that needs `bytes` for a reply or an operation.
+  bool AdmitStep(size_t bytes);
+  bool AdmitWrite(size_t bytes);
+  // Admits a stage of reads. Returns how many bytes it may need without further admission, or 0 if
+  // the connection has stalled.
+  size_t AdmitStage();
+  // Returns whether a reply or an operation that has started may take `bytes` more.
+  bool ReserveMemory(size_t bytes);
+  // For an operation whose ReserveMemory() has failed. Calls `retry` whenever that may have changed
+  // until it returns true, which it must do if the connection is closed.
+  void AwaitMemory(Callback<bool()> retry);
+  // Returns whether one more operation may be held, without delaying other requests.
+  bool CanHoldOperation() const;
+  void ChargeOperation(Operation& operation, size_t bytes, bool is_held);
+  // Charges bytes that were added to an operation's `following_replies`, until its release.
+  void ChargeQueuedReplies(size_t bytes) { active_bytes_ += bytes; }
+  void ReleaseOperation(Operation& operation);
+
+  // For the connection. A slice is one call of its session.
+
+  size_t ComputeReceiveLimit();
+  void BeginSlice();
+  // Records that the session has consumed input, and left `remaining_bytes`.
+  void RecordConsumedInput(size_t remaining_bytes);
+  // Finds memory for an incomplete request of `min_bytes` to `max_bytes`. Returns false without a
+  // stall if the wait has timed out; the caller then refuses the request.
+  bool AdmitPartialRequest(size_t received_bytes, size_t min_bytes, size_t max_bytes);
+  // Sends the output, and pauses the input after a stall.
+  void FinishSlice(size_t consumed_bytes, size_t remaining_bytes);
+  // Resumes what no longer has to wait.
+  void Advance();
+  void OnOperationDone();
+  void OnOutputDrained();
+  void OnReadAhead();
+  // Requires: the connection is closed.
+  void CancelReservations();
+  void UpdateCharge();
+
+  // For the progress monitor.
+
+  // Returns whether the connection waits for its client or for request memory.
+  bool CheckProgress();
+  // Returns whether the client has made no progress for the monitor's timeout.
+  bool HasClientTimedOut() const;
+  bool IsOutputBlocked() const;
+  // Returns the class of the work that the slice has left.
+  io::WorkClass SelectWorkClass() const;
+  bool HoldsReserve() const { return reserve_bytes_ > 0; }
+
+ private:
+  struct Demand {
+    size_t bytes = 0;
+    MemoryPriority priority = MemoryPriority::kHigh;
+  };
+
+  bool AdmitWork();
+  // Returns whether `bytes` more would leave less than three quarters of the budget free.
+  bool IsBelowWatermark(size_t bytes) const;
+  bool AcquireStepMemory(size_t bytes);
+  // Uses the last grant or free memory. Keeps `demand` for StartWait() if neither suffices.
+  bool TryAcquire(Demand demand);
+  void StallForMemory();
+  void StartWait();
+  void CancelWait();
+  void OnGranted(MemoryGrant grant);
+  bool CanRetryMemory() const;
+  bool IsBlockedByClient() const;
+  bool NeedsMonitoring() const { return IsBlockedByClient() || is_request_waiting_; }
+  size_t GetBacklogLimit() const;
+
+  Core& core_;
+  Connection& connection_;
+  MemorySemaphore& semaphore_;
+  const MemoryLimits& limits_;
+
+  Stall stall_ = Stall::kNone;
+  bool is_in_slice_ = false;
+  bool is_throttled_ = false;
+  bool has_unordered_reads_ = false;
+  bool has_written_in_slice_ = false;
+  bool is_reader_ = false;       // Its last slice had no write and left little input.
+  bool is_socket_full_ = false;  // As of the last PollOutput(), until the output has drained.
+  bool is_reading_ahead_ = false;
+  bool is_request_waiting_ = false;  // An incomplete request is what stalls for memory.
+  bool is_monitored_ = false;
+  size_t slice_work_ = 0;
+
+  size_t input_bytes_ = 0;    // Unconsumed.
+  size_t request_bytes_ = 0;  // Reserved for the input buffer of the current request.
+  size_t active_bytes_ = 0;   // Of the operations that are not held.
+  size_t held_bytes_ = 0;
+  size_t granted_bytes_ = 0;  // Received from the semaphore, and not used yet.
+  size_t reserve_bytes_ = 0;  // What the reserve covers. Zero unless this connection holds it.
+  size_t used_bytes_ = 0;     // The rest of its memory, as of the last UpdateCharge().
+  size_t charged_bytes_ = 0;  // The same without kGuaranteedBytes.
+
+  Demand demand_;
+  std::optional<MemorySemaphore::Ticket> ticket_;
+  std::list<Callback<bool()>> waiting_operations_;
+
+  Duration time_without_progress_{};  // Counted in the monitor's intervals.
+  size_t checked_output_bytes_ = 0;   // As of the last CheckProgress().
+};
+
+}  // namespace slotkv::frontend

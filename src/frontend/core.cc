@@ -1,0 +1,166 @@
+#include "frontend/core.h"
+
+#include <algorithm>
+
+#include "io/loop/scheduler.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 250us;  // For room in the flash queue.
+// The longest time for which a result waits for the other results of its request.
+constexpr Duration kFlushDelay = 2ms;
+
+}  // namespace
+
+Core::Core(NodeState& node, io::EventLoop& loop)
+    : node_(node),
+      loop_(loop),
+      semaphore_(loop, node.client_memory, node.limits.credit_bytes),
+      access_control_(loop, node.access, node.idle_connection_bytes,
+                      node.limits.unauthenticated_bytes),
+      map_(node.map),
+      read_path_(node, loop, stats_),
+      write_path_(node, loop, stats_),
+      advance_call_(loop, [this](io::WorkClass work_class) { AdvanceConnections(work_class); }),
+      poll_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { ResumeWaiters(); })),
+      flush_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { FlushConnections(); })) {}
+
+void Core::SendConnection(io::EventLoop& sender, io::Socket socket, ClientState client) {
+  GetConnectionCounter(client).fetch_add(1);
+  sender.Post(loop_.GetIndex(),
+              [this, socket = std::move(socket), client = std::move(client)]() mutable {
+                AddConnection(std::move(socket), std::move(client));
+              });
+}
+
+void Core::SetAccessPolicy(const server::ClientAccessPolicy& policy) {
+  access_control_.SetPolicy(policy);
+  for (const auto& connection : connections_) access_control_.ApplyPolicy(*connection);
+}
+
+void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
+  map_ = std::move(map);
+  topology_ = {};
+}
+
+const std::string* Core::FindTopology(TopologyFormat format, protocol::RespVersion version) {
+  const size_t index = GetTopologyIndex(format, version);
+  if (topology_[index] == nullptr && !std::exchange(is_topology_requested_, true)) {
+    loop_.Post(kControlLoop, [this, format, version, index] {
+      std::shared_ptr<const std::string>& reply = node_.topology[index];
+      if (reply == nullptr) {
+        reply = std::make_shared<const std::string>(
+            EncodeTopology(*node_.map, node_.options.node, format, version));
+      }
+      // This follows the post of the reply's map, and precedes that of any later map.
+      node_.context.control_loop.Post(loop_.GetIndex(), [this, index, reply] {
+        topology_[index] = reply;
+        is_topology_requested_ = false;
+        ResumeWaiters();
+      });
+    });
+  }
+  return topology_[index].get();
+}
+
+ControlOperation& Core::AcquireControlOperation(Connection& connection) {
+  connection.AddOperation();
+  return control_operations_.Acquire(OperationType::kControl, connection);
+}
+
+void Core::RecycleOperation(Operation& operation) {
+  switch (operation.type) {
+    case OperationType::kControl:
+      return control_operations_.Release(static_cast<ControlOperation&>(operation));
+    case OperationType::kScan:
+      return scan_path_.Recycle(static_cast<PendingScan&>(operation));
+    case OperationType::kPut:
+    case OperationType::kDelete:
+      return write_path_.Recycle(static_cast<PendingWrite&>(operation));
+    default:
+      return read_path_.Recycle(static_cast<PendingRead&>(operation));
+  }
+}
+
+void Core::Schedule(Connection& connection) {
+  if (std::exchange(connection.GetListMembership().is_scheduled, true)) return;
+  scheduled_connections_.push_back(&connection);
+  advance_call_.Schedule(connection.GetFlowControl().HasWrittenInLastSlice()
+                             ? io::WorkClass::kCommit
+                             : io::WorkClass::kRead);
+}
+
+void Core::AddWaiter(Connection& connection) {
+  waiting_connections_.push_back(&connection);
+  poll_timer_->StartIfInactive(kPollInterval);
+}
+
+void Core::ScheduleFlush(Connection& connection) {
+  if (std::exchange(connection.GetListMembership().is_flush_scheduled, true)) return;
+  unflushed_connections_.push_back(&connection);
+  flush_timer_->StartIfInactive(kFlushDelay);
+}
+
+void Core::OnConnectionClosed(Connection& connection) {
+  GetConnectionCounter(connection.GetClient()).fetch_sub(1);
+  access_control_.RemoveConnection(connection);
+  std::erase(waiting_connections_, &connection);
+  if (connection.GetListMembership().is_flush_scheduled)
+    std::erase(unflushed_connections_, &connection);
+  write_path_.RemoveWaiter(connection);
+  Schedule(connection);
+}
+
+void Core::AddConnection(io::Socket socket, ClientState client) {
+  if (std::exchange(client.must_evict, false) && !access_control_.EvictOldestConnection()) {
+    connection_count_.fetch_sub(1);  // They have all authenticated meanwhile.
+    return;
+  }
+  connections_.push_back(std::make_unique<Connection>(*this, std::move(socket), std::move(client)));
+  connections_.back()->GetListMembership().index = connections_.size() - 1;
+  access_control_.AddConnection(*connections_.back());
+}
+
+void Core::AdvanceConnections(io::WorkClass work_class) {
+  const size_t max_count = scheduled_connections_.size();
+  size_t count = 0;
+  while (count < max_count && (count == 0 || !loop_.GetScheduler().ShouldYield())) {
+    Connection& connection = *scheduled_connections_[count++];
+    ListMembership& membership = connection.GetListMembership();
+    membership.is_scheduled = false;
+    connection.Advance();
+    if (connection.IsClosed() && !connection.HasOperations() && !membership.is_scheduled) {
+      connections_.back()->GetListMembership().index = membership.index;
+      std::swap(connections_[membership.index], connections_.back());
+      connections_.pop_back();
+    }
+  }
+  scheduled_connections_.erase(scheduled_connections_.begin(),
+                               scheduled_connections_.begin() + count);
+  if (!scheduled_connections_.empty()) advance_call_.Schedule(work_class);
+}
+
+void Core::ResumeWaiters() {
+  std::erase_if(waiting_connections_, [this](Connection* connection) {
+    const bool must_wait = connection->GetStall() == Stall::kTopology
+                               ? is_topology_requested_
+                               : read_path_.IsFlashCongested();
+    if (!must_wait) connection->Resume();
+    return !must_wait;
+  });
+  if (!waiting_connections_.empty()) poll_timer_->Start(kPollInterval);
+}
+
+void Core::FlushConnections() {
+  for (Connection* const connection : unflushed_connections_) {
+    connection->GetListMembership().is_flush_scheduled = false;
+    connection->FlushResults();
+    Schedule(*connection);
+  }
+  unflushed_connections_.clear();
+}
+
+}  // namespace slotkv::frontend

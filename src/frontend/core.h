@@ -1,0 +1,103 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "frontend/auth/access_control.h"
+#include "frontend/connection/connection.h"
+#include "frontend/connection/progress_monitor.h"
+#include "frontend/execution/read_path.h"
+#include "frontend/execution/scan_path.h"
+#include "frontend/execution/write_path.h"
+#include "frontend/monitoring/request_monitor.h"
+#include "frontend/node_state.h"
+#include "io/loop/deferred_call.h"
+#include "protocol/resp_request.h"
+
+namespace slotkv::frontend {
+
+// The part of the frontend that runs on one serving loop. Threads: that loop, unless noted.
+class alignas(kCacheLineBytes) Core {
+ public:
+  Core(NodeState& node, io::EventLoop& loop);
+
+  NodeState& GetNode() const { return node_; }
+  io::EventLoop& GetLoop() const { return loop_; }
+  const MemoryLimits& GetLimits() const { return node_.limits; }
+  const protocol::SlotMap& GetMap() const { return *map_; }
+  ReadPath& GetReadPath() { return read_path_; }
+  WritePath& GetWritePath() { return write_path_; }
+  ScanPath& GetScanPath() { return scan_path_; }
+  AccessControl& GetAccessControl() { return access_control_; }
+  RequestMonitor& GetRequestMonitor() { return request_monitor_; }
+  MemorySemaphore& GetSemaphore() { return semaphore_; }
+  ProgressMonitor& GetProgressMonitor() { return progress_monitor_; }
+  ConnectionBalancer& GetBalancer() { return balancer_; }
+  CoreStats& GetStats() { return stats_; }  // Any thread may read them.
+
+  // Scratch space, valid during one call of a session.
+  protocol::RespCommand& GetCommand() { return command_; }
+  std::string& GetReplyBuffer() { return reply_buffer_; }
+
+  // Hands a connection to this core. Threads: that of `sender`.
+  void SendConnection(io::EventLoop& sender, io::Socket socket, ClientState client);
+  size_t GetConnectionCount() const { return connection_count_.load(); }  // Threads: all.
+
+  void SetAccessPolicy(const server::ClientAccessPolicy& policy);
+  void SetMap(std::shared_ptr<const protocol::SlotMap> map);
+  // Returns the reply for the current map, or null if the control loop has yet to build it.
+  const std::string* FindTopology(TopologyFormat format, protocol::RespVersion version);
+
+  ControlOperation& AcquireControlOperation(Connection& connection);
+  void RecycleOperation(Operation& operation);
+
+  // Calls Connection::Advance() after the current events.
+  void Schedule(Connection& connection);
+  // Resumes `connection` when its stall, kFlashQueue or kTopology, has ended.
+  void AddWaiter(Connection& connection);
+  // Calls Session::FlushResults() soon.
+  void ScheduleFlush(Connection& connection);
+  void OnConnectionClosed(Connection& connection);
+
+ private:
+  std::atomic<size_t>& GetConnectionCounter(const ClientState& client) {
+    return client.is_rejected ? node_.open_rejected_count : connection_count_;
+  }
+  void AddConnection(io::Socket socket, ClientState client);
+  void AdvanceConnections(io::WorkClass work_class);
+  void ResumeWaiters();
+  void FlushConnections();
+
+  NodeState& node_;
+  io::EventLoop& loop_;
+  MemorySemaphore semaphore_;
+  ProgressMonitor progress_monitor_{*this, loop_};
+  ConnectionBalancer balancer_{*this, loop_};
+  AccessControl access_control_;
+  CoreStats stats_;
+  std::atomic<size_t> connection_count_{0};  // Includes those in transit to this core.
+  std::shared_ptr<const protocol::SlotMap> map_;
+  TopologyReplies topology_;
+  bool is_topology_requested_ = false;
+
+  ReadPath read_path_;
+  WritePath write_path_;
+  ScanPath scan_path_{*this};
+  OperationPool<ControlOperation> control_operations_{0};
+  protocol::RespCommand command_;
+  std::string reply_buffer_;
+
+  std::vector<std::unique_ptr<Connection>> connections_;
+  std::vector<Connection*> scheduled_connections_;
+  std::vector<Connection*> waiting_connections_;
+  std::vector<Connection*> unflushed_connections_;
+  io::DeferredCall advance_call_;
+  std::unique_ptr<io::Timer> poll_timer_;
+  std::unique_ptr<io::Timer> flush_timer_;
+
+  RequestMonitor request_monitor_{loop_, node_.options.slow_request_threshold,
+                                  node_.next_slow_request_id};
+};
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,114 @@
+#include "frontend/execution/follower_read.h"
+
+#include <algorithm>
+
+#include "protocol/slot_hash.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using replication::FollowerGate;
+using replication::SlotRoute;
+
+constexpr Duration kSuspicionReportInterval = std::chrono::milliseconds(1);
+
+void CallGrantRequester(NodeState& node, io::EventLoop& loop, SlotId slot) {
+  const LoopIndex owner =
+      protocol::GetOwnerCore(slot, node.options.partition_count, node.cores.size());
+  loop.Post(owner, [&requester = *node.context.grant_requesters[owner], slot] {
+    requester.RequestGrant(slot);
+  });
+}
+
+// Returns whether the grant may arrive soon.
+bool RequestGrant(NodeState& node, io::EventLoop& loop, SlotId slot, Instant now) {
+  const FollowerGate& gate = node.context.read_gate.GetFollowerGate();
+  if (gate.ClaimGrantRequest(slot, now)) CallGrantRequester(node, loop, slot);
+  return gate.MayAwaitGrant(slot, now);
+}
+
+// Returns whether the index lacks no write of the keys that had committed when `read` arrived.
+bool IsIndexCurrent(const FollowerGate& gate, PendingRead& read, uint16_t version) {
+  const SlotId slot = read.GetSlot();
+  if (std::ranges::none_of(read.lookups, [&](const storage::Lookup& lookup) {
+        return gate.IsInvalidated(lookup.key);
+      })) {
+    return true;
+  }
+  // A key that is written continuously is always invalidated, so only earlier writes are awaited.
+  std::optional<Sequence>& awaited_sequence = read.state.awaited_sequence;
+  if (!awaited_sequence) {
+    const Sequence sequence = gate.GetInvalidatedSequence(slot);
+    if (!gate.Validate(slot, version, read.state.time)) return false;
+    awaited_sequence = sequence;
+  }
+  return gate.GetAppliedSequence(slot) >= *awaited_sequence ||
+         SLOTKV_PLANTED_BUG("skip_commit_wait_on_follower");
+}
+
+}  // namespace
+
+void RequestLeaseRenewal(NodeState& node, io::EventLoop& loop, SlotId slot, Instant arrival_time) {
+  if (node.context.read_gate.GetFollowerGate().ClaimRenewal(slot, arrival_time)) {
+    SLOTKV_PROBE("frontend.follower_read_renews_lease");
+    CallGrantRequester(node, loop, slot);
+  }
+}
+
+SlotRoute RouteFollowerRead(NodeState& node, io::EventLoop& loop, PendingRead& read,
+                            SlotRoute slot_route) {
+  const FollowerGate& gate = node.context.read_gate.GetFollowerGate();
+  const PendingRead::State& state = read.state;
+  if (!gate.IsEnabled() || state.has_met_corruption || state.needs_leader) return slot_route;
+  const SlotId slot = read.GetSlot();
+  if (const auto route = node.context.read_gate.FindLeaderlessRoute(slot, slot_route, state.time)) {
+    return *route;
+  }
+  if (slot_route.kind == SlotRoute::Kind::kHold || !state.allows_follower) return slot_route;
+  const uint16_t version = gate.GetVersion(slot);
+  const bool is_covered =
+      FollowerGate::IsGranted(version) && gate.Validate(slot, version, state.time);
+  if (is_covered && IsIndexCurrent(gate, read, version)) return slot_route.ToFollowerRoute(version);
+
+  const Instant now = loop.GetTime();
+  if (now >= state.hold_time.value_or(now) + replication::kFollowerWaitTimeout) {
+    SLOTKV_PROBE("frontend.follower_read_timed_out");
+    return slot_route;
+  }
+  if (!FollowerGate::IsGranted(version)) {
+    return RequestGrant(node, loop, slot, now) ? SlotRoute{} : slot_route;
+  }
+  if (!is_covered) {
+    RequestLeaseRenewal(node, loop, slot, state.time.arrival_time);
+    return {};
+  }
+  SLOTKV_PROBE("frontend.follower_read_awaits_commit");
+  gate.RecordContention(slot);
+  return {};
+}
+
+void SuspicionReporter::ReportSuspectedLeaders(std::span<const storage::Lookup> lookups) {
+  const replication::ReadGate& gate = node_.context.read_gate;
+  const FollowerGate& follower_gate = gate.GetFollowerGate();
+  if (!follower_gate.IsEnabled()) return;
+  const Instant now = loop_.GetTime();
+  for (const storage::Lookup& lookup : lookups) {
+    const SlotId slot = lookup.slot;
+    const SlotRoute route = gate.GetRoute(slot);
+    if (route.kind != SlotRoute::Kind::kRedirect ||
+        follower_gate.IsLeaderless(slot, follower_gate.GetVersion(slot))) {
+      continue;
+    }
+    const LoopIndex owner =
+        protocol::GetOwnerCore(slot, node_.options.partition_count, node_.cores.size());
+    Instant& report_time =
+        next_report_times_.try_emplace({route.nodes[0], owner}, now).first->second;
+    if (now < report_time) continue;
+    report_time = now + kSuspicionReportInterval;
+    loop_.Post(owner, [&requester = *node_.context.grant_requesters[owner], slot] {
+      requester.SuspectLeader(slot);
+    });
+  }
+}
+
+}  // namespace slotkv::frontend

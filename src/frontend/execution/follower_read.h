@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "frontend/execution/operation.h"
+#include "frontend/node_state.h"
+
+namespace slotkv::frontend {
+
+// Returns the route for one attempt of `read` at a node whose `slot_route` is not kServe: kServe,
+// kHold while it awaits a grant or a commit, or else `slot_route`. Requests the grant if there is
+// none. Threads: that of `loop`.
+replication::SlotRoute RouteFollowerRead(NodeState& node, io::EventLoop& loop, PendingRead& read,
+                                         replication::SlotRoute slot_route);
+
+// Makes the owner core of `slot` renew the lease of its grant after `arrival_time`, unless it has.
+// Requires: the slot has had a grant. Threads: that of `loop`.
+void RequestLeaseRenewal(NodeState& node, io::EventLoop& loop, SlotId slot, Instant arrival_time);
+
+// Tells the owner cores which leaders do not respond to clients. Threads: that of `loop`.
+class SuspicionReporter {
+ public:
+  SuspicionReporter(NodeState& node, io::EventLoop& loop) : node_(node), loop_(loop) {}
+
+  // `lookups` are the keys of a request with protocol::kLeaderlessFlag.
+  void ReportSuspectedLeaders(std::span<const storage::Lookup> lookups);
+
+ private:
+  NodeState& node_;
+  io::EventLoop& loop_;
+  // By leader and owner core.
+  absl::flat_hash_map<std::pair<NodeId, LoopIndex>, Instant> next_report_times_;
+};
+
+}  // namespace slotkv::frontend

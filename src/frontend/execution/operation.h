@@ -1,0 +1,229 @@
+// Requests that do not complete during the call that starts them.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <bitset>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/fifo_queue.h"
+#include "base/prefetch.h"
+#include "base/transient_allocator.h"
+#include "io/loop/event_loop.h"
+#include "replication/lease/read_gate.h"
+#include "replication/write/write_operation.h"
+#include "storage/read/reader.h"
+
+namespace slotkv::frontend {
+
+class Connection;
+class ReadPath;
+class WritePath;
+
+enum class OperationType : uint8_t { kGet, kMultiGet, kExists, kPut, kDelete, kControl, kScan };
+
+// For the operations whose type does not decide the form of their reply.
+enum class ReplyFormat : uint8_t {
+  kDefault,
+  kBoolean,  // Whether the condition has passed.
+  kPreviousValue,
+  kValueWithExpiry,  // Batch protocol.
+  kSecondsToLive,
+  kMillisecondsToLive,
+  kExpirySeconds,
+  kExpiryMilliseconds,
+};
+
+// Belongs to the core of its connection. Only that core uses these members, even while another
+// loop works on the derived object.
+struct Operation {
+  OperationType type = OperationType::kGet;
+  bool is_held = false;  // Its memory is charged as held, not as part of the backlog.
+  bool is_done = false;
+  ReplyFormat reply_format = ReplyFormat::kDefault;
+  uint16_t item_index = 0;  // Batch protocol.
+  uint32_t tag = 0;         // Batch protocol.
+  uint32_t charged_bytes = 0;
+  uint32_t pool_index = 0;
+  Connection* connection = nullptr;
+  Operation* next_reply = nullptr;
+  std::string following_replies;  // RESP: those between this operation's and the next one's.
+};
+
+enum class ReadStatus : uint8_t {
+  kReady,    // Each lookup is kAbsent or has its value.
+  kOnFlash,  // Valid, but flash reads are needed.
+  kHeld,     // To be repeated.
+  kMoved,
+  kUnavailable,
+  kTooLarge,  // A key, or the values of an MGET.
+};
+
+// A read of one or more keys of one slot, at one instant.
+struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
+  void Run() override;
+  void OnFlashRead(uint32_t lookup_index, std::optional<std::string_view> value) override;
+  bool IsBulk() const override { return state.is_bulk; }
+
+  size_t GetMemoryBytes() const {
+    return sizeof(*this) + following_replies.capacity() + keys.capacity() + values.capacity() +
+           lookups.capacity() * sizeof(storage::Lookup);
+  }
+  SlotId GetSlot() const { return lookups.front().slot; }
+
+  struct State {
+    ReadPath* origin = nullptr;
+    ReadPath* executor = nullptr;  // The origin, or the read path of the slot's owner core.
+    ReadStatus status = ReadStatus::kHeld;
+    bool has_met_corruption = false;
+    bool has_met_expired_key = false;
+    bool has_requested_confirmation = false;
+    bool allows_follower = false;
+    bool needs_leader = false;  // It has met an expired key under a grant.
+    bool is_bulk = false;
+    replication::SlotRoute route;  // Of the last attempt. For kMoved, it names the leader.
+    uint32_t contention_count = 0;
+    uint32_t flash_read_count = 0;  // Outstanding.
+    size_t required_bytes = 0;      // For the values, as of the last attempt.
+    size_t admitted_bytes = 0;      // For the values.
+    replication::ReadTime time;
+    // Of the last attempt, if that has to wait for its slot. See ReadWaiters::Waiter.
+    std::optional<replication::SlotRoute> awaited_route;
+    // The route that the origin has validated. The owner core does not know its confirmations.
+    replication::SlotRoute validated_route;
+    uint64_t unix_time_ms = 0;  // Read once, when a key with an expiry time is first found.
+    std::optional<Instant> hold_time;
+    Instant client_deadline = Instant::max();
+    std::optional<Sequence> awaited_sequence;  // At a follower: no later entry had committed.
+  } state;
+  std::string keys;
+  std::vector<char> values;
+  absl::InlinedVector<storage::Lookup, 1> lookups;  // Refer to `keys` and `values`.
+};
+
+struct PendingWrite;
+
+// One atomic write of a PendingWrite.
+struct WritePart : replication::WriteOperation {
+  PendingWrite* parent = nullptr;
+  uint16_t frame_item_index = 0;  // Batch protocol.
+  uint8_t part_index = 0;
+};
+using WritePartSet = std::bitset<kPrefetchBatchSize>;
+
+// Writes of one request to the slots of one owner core. It is itself the first part. The first
+// PendingWrite of a batch is the task that carries the batch to the owner core, or back.
+struct PendingWrite final : Operation, io::Task, WritePart {
+  struct Rule : replication::ConditionalWrite {
+    size_t GetMemoryBytes() const {
+      return sizeof(*this) + expected_bytes.capacity() + previous_value.capacity();
+    }
+
+    std::string expected_bytes;  // Holds `expected_value`.
+  };
+
+  void Run() override;
+
+  size_t GetPartCount() const { return 1 + other_parts.size(); }
+  WritePart& GetPart(size_t index) { return index == 0 ? *this : other_parts[index - 1]; }
+
+  // Requires: it has one part, and `buffer` has room for `mutation`.
+  void AddMutation(const protocol::Mutation& mutation) {
+    mutations = {buffer.get(), protocol::StoreMutation(buffer.get() + mutations.size(), mutation)};
+  }
+  size_t GetMemoryBytes() const {
+    return sizeof(*this) + following_replies.capacity() + buffer_bytes +
+           (rule == nullptr ? 0 : rule->GetMemoryBytes());
+  }
+
+  WritePath* origin = nullptr;
+  WritePath* owner = nullptr;  // Null on the way back.
+  PendingWrite* next_in_batch = nullptr;
+  size_t window_bytes = 0;
+  Instant arrival_time;
+  size_t buffer_bytes = 0;
+  TransientAllocator::Block buffer;  // Holds `other_parts` and all mutations.
+  std::span<WritePart> other_parts;
+  WritePartSet answered_parts;  // Their results were sent ahead of the others.
+  // For the owner core.
+  struct Progress {
+    WritePartSet done_parts;
+    uint32_t list_index = 0;  // In WritePath::partial_writes_, while `has_unreported_parts`.
+    uint8_t done_count = 0;
+    bool has_unreported_parts = false;
+    bool is_report_due = false;
+  } progress;
+  std::unique_ptr<Rule> rule;  // Holds `conditional`, if this or an earlier write has used it.
+};
+
+// A RESP command that runs on the control loop.
+struct ControlOperation final : Operation {
+  size_t GetMemoryBytes() const { return sizeof(*this) + reply.capacity(); }
+
+  std::string reply;
+};
+
+// Owns all operations of one type of a core, and keeps unused ones with their buffers.
+template <typename T>
+class OperationPool {
+ public:
+  explicit OperationPool(size_t max_unused_bytes) : max_unused_bytes_(max_unused_bytes) {}
+
+  // Only the members of Operation are initialized.
+  T& Acquire(OperationType type, Connection& connection) {
+    if (unused_.empty()) {
+      operations_.push_back(std::make_unique<T>());
+      operations_.back()->pool_index = operations_.size() - 1;
+      AddUnused(*operations_.back());
+    }
+    T& operation = *unused_.back();
+    unused_.pop_back();
+    unused_bytes_ -= operation.GetMemoryBytes();
+    operation.type = type;
+    operation.reply_format = ReplyFormat::kDefault;
+    operation.is_held = operation.is_done = false;
+    operation.charged_bytes = 0;
+    operation.connection = &connection;
+    operation.next_reply = nullptr;
+    operation.following_replies.clear();
+    return operation;
+  }
+
+  // Returns what Acquire() is likely to return after `call_count` other calls, or null.
+  const T* PeekUnused(size_t call_count) const {
+    return call_count < unused_.size() ? unused_[unused_.size() - 1 - call_count] : nullptr;
+  }
+
+  size_t GetUnusedBytes() const { return unused_bytes_; }
+
+  void Release(T& operation) {
+    const size_t size = operation.GetMemoryBytes();
+    if (size <= kMaxReusedBytes && unused_bytes_ + size <= max_unused_bytes_) {
+      return AddUnused(operation);
+    }
+    const uint32_t index = operation.pool_index;
+    operations_.back()->pool_index = index;
+    std::swap(operations_[index], operations_.back());
+    operations_.pop_back();
+  }
+
+ private:
+  // A larger buffer would be wasted on the small operations that reuse it.
+  static constexpr size_t kMaxReusedBytes = 8 * kKiB;
+
+  void AddUnused(T& operation) {
+    unused_.push_back(&operation);
+    unused_bytes_ += operation.GetMemoryBytes();
+  }
+
+  size_t max_unused_bytes_;
+  size_t unused_bytes_ = 0;
+  std::vector<std::unique_ptr<T>> operations_;
+  std::vector<T*> unused_;
+};
+
+using ReplyQueue = IntrusiveQueue<Operation, &Operation::next_reply>;
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,531 @@
+#include "frontend/execution/read_path.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "frontend/core.h"
+#include "io/loop/scheduler.h"
+#include "storage/format/record.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::SlotRoute;
+using storage::Lookup;
+
+// Bounds what either protocol adds to a value.
+constexpr size_t kResultOverheadBytes = 32;
+// The retry interval grows with the time since a read was last held, between these limits.
+constexpr Duration kMinRetryInterval = 20us;
+constexpr Duration kMaxRetryInterval = 1ms;
+// After this many failed version checks, a read runs on the owner core, where they cannot fail.
+constexpr uint32_t kMaxContentionCount = 2;
+
+// Returns an upper bound on the size of the value of `lookup`.
+size_t GetValueCapacity(const Lookup& lookup) {
+  return lookup.result == Lookup::Result::kOnFlash  ? lookup.location.size
+         : lookup.result == Lookup::Result::kCached ? lookup.value.size()
+                                                    : 0;
+}
+
+// The size of a value on flash is known to within the alignment of records.
+bool ExceedsMultiGetLimit(std::span<const Lookup> lookups) {
+  size_t bytes = 0;
+  for (const Lookup& lookup : lookups) {
+    bytes += GetValueCapacity(lookup);
+    if (lookup.result == Lookup::Result::kOnFlash) {
+      bytes -= storage::GetRecordSize({.key = lookup.key});
+    }
+  }
+  return bytes > protocol::kMaxMultiGetBytes;
+}
+
+size_t GetKeyBytes(const PendingRead& read) {
+  return sizeof(read) + read.keys.size() + read.lookups.size() * sizeof(Lookup);
+}
+
+void CompleteRead(PendingRead& read) {
+  read.connection->GetCore().GetRequestMonitor().RecordRead(read);
+  read.connection->CompleteOperation(read);
+}
+
+}  // namespace
+
+void PendingRead::Run() {
+  ReadPath& path = *state.executor;
+  if (&path != state.origin) path.AttemptRead(*this);
+  path.ContinueRead(*this);
+}
+
+void PendingRead::OnFlashRead(uint32_t lookup_index, std::optional<std::string_view> value) {
+  if (value.has_value()) {
+    std::string_view& destination = lookups[lookup_index].value;
+    SLOTKV_CHECK(value->size() <= destination.size());
+    StoreBytes(values.data() + (destination.data() - values.data()), *value);
+    destination = destination.substr(0, value->size());
+  } else {
+    SLOTKV_PROBE("frontend.corrupt_record");
+    state.has_met_corruption = true;
+    state.status = ReadStatus::kHeld;
+  }
+  if (--state.flash_read_count > 0) return;
+  if (state.status == ReadStatus::kOnFlash) state.status = ReadStatus::kReady;
+  state.executor->ContinueRead(*this);
+}
+
+ReadPath::ReadPath(NodeState& node, io::EventLoop& loop, CoreStats& stats)
+    : node_(node),
+      loop_(loop),
+      stats_(stats),
+      reader_(node.context.store.GetReader(loop.GetIndex())),
+      gate_(node.context.read_gate),
+      waiters_(node, loop, stats),
+      pool_(node.limits.pool_bytes),
+      retry_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { RetryScheduledReads(); })) {}
+
+uint64_t ReadPath::GetUnixTimeMs(SlotId slot, SlotRoute route) const {
+  if (route.access != SlotRoute::Access::kFollowerRead) return loop_.GetUnixTimeMs();
+  return gate_.GetFollowerGate().GetLeaderUnixTimeMs(slot, loop_.GetTime());
+}
+
+inline ReadPath::Verdict ReadPath::DecideRead(const ReadClaim& claim,
+                                              std::span<const Lookup> lookups,
+                                              uint64_t& unix_time_ms, bool is_validated) {
+  if (claim.route.kind == SlotRoute::Kind::kRedirect) return Verdict::kMoved;
+  if (claim.route.kind == SlotRoute::Kind::kHold) return Verdict::kAwaitsSlot;
+  if (lookups.front().result == Lookup::Result::kContended) return Verdict::kContended;
+  if (!(is_validated ? gate_.IsCurrent(claim.slot, claim.route) : validator_.Validate(claim))) {
+    return Verdict::kAwaitsSlot;
+  }
+  for (const Lookup& lookup : lookups) {
+    if (lookup.expiry_time_ms == 0) [[likely]] {
+      continue;
+    }
+    if (unix_time_ms == 0) unix_time_ms = GetUnixTimeMs(claim.slot, claim.route);
+    if (lookup.IsExpired(unix_time_ms) && !SLOTKV_PLANTED_BUG("read_ignores_expiry")) {
+      return Verdict::kExpired;
+    }
+  }
+  return Verdict::kValid;
+}
+
+size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTime& time) {
+  const size_t allowance = connection.GetFlowControl().AdmitStage();
+  if (allowance == 0) return 0;
+  stage_.time = time;
+  RouteStage(connection);
+  if (StallForConfirmation(connection)) return 0;
+  const bool may_be_overdue = validator_.MayHaveOverdueEntries(time);
+  if (may_be_overdue) MarkOverdueKeys();
+  LookUpServedKeys();
+  uint64_t unix_time_ms = 0;
+  size_t total_bytes = 0;
+  size_t ready_count = 0;
+  size_t follower_count = 0;
+  size_t count = 0;
+  ReadClaim claim{.time = time};
+  while (count < stage_.size && total_bytes <= allowance) {
+    Lookup& lookup = stage_.lookups[count];
+    claim.slot = lookup.slot;
+    claim.route = stage_.routes[count];
+    uint64_t leader_time_ms = 0;  // The slots that this node follows have different leaders.
+    const Verdict verdict =
+        may_be_overdue && stage_.has_overdue_entry[count]
+            ? Verdict::kAwaitsSlot
+            : DecideRead(claim, {&lookup, 1},
+                         claim.route.IsLedElsewhere() ? leader_time_ms : unix_time_ms);
+    ReadStatus status = ReadStatus::kReady;
+    size_t bytes = kResultOverheadBytes;
+    if (lookup.key.size() > protocol::kMaxKeyBytes) {
+      status = ReadStatus::kTooLarge;
+    } else if (verdict != Verdict::kValid) {
+      // The next stage begins with this key, and stalls.
+      if (verdict == Verdict::kAwaitsSlot && count > 0 && ExpectsConfirmation(claim)) break;
+      status = verdict == Verdict::kMoved ? ReadStatus::kMoved : ReadStatus::kHeld;
+    } else if (lookup.result == Lookup::Result::kCached) {
+      bytes += lookup.value.size();
+    } else if (lookup.result == Lookup::Result::kAbsent) {
+      lookup.value = {};
+    } else if (reader_.IsCongested()) {
+      if (count == 0) connection.SetStall(Stall::kFlashQueue);
+      break;
+    } else {
+      status = ReadStatus::kOnFlash;
+      bytes += sizeof(PendingRead) + lookup.key.size() + lookup.location.size;
+    }
+    // The key that exceeds the allowance is the last of this stage, if there is memory for it.
+    if (total_bytes + bytes > allowance &&
+        !(count == 0 ? connection.GetFlowControl().AdmitStep(bytes)
+                     : connection.GetFlowControl().ReserveMemory(total_bytes + bytes))) {
+      break;
+    }
+    stage_.statuses[count++] = status;
+    ready_count += status == ReadStatus::kReady ? 1 : 0;
+    follower_count += claim.route.access == SlotRoute::Access::kFollowerRead ? 1 : 0;
+    total_bytes += bytes;
+  }
+  stats_.follower_read_count.Add(follower_count);
+  connection.AddWork(total_bytes + count * Connection::kItemWork);
+  stats_.samplers.reads.RecordRequests(count, [this](size_t index) -> size_t {
+    return stage_.statuses[index] == ReadStatus::kMoved ? kSlotCount : stage_.lookups[index].slot;
+  });
+  RequestMonitor& monitor = connection.GetCore().GetRequestMonitor();
+  monitor.AddImmediateReads(ready_count, stage_.lookups.front().key);
+  monitor.SampleReads(count, time.arrival_time, [this](size_t index) {
+    return stage_.statuses[index] == ReadStatus::kMoved ? nullptr : &stage_.lookups[index];
+  });
+  return count;
+}
+
+PendingRead& ReadPath::DeferKey(Connection& connection, size_t index, Instant deadline) {
+  const Lookup& lookup = stage_.lookups[index];
+  PendingRead& read = CreateRead(connection, OperationType::kGet, lookup.slot, {&lookup.key, 1});
+  read.state.status = stage_.statuses[index];
+  read.state.time = stage_.time;
+  read.state.is_bulk = stage_.is_bulk;
+  read.state.client_deadline = deadline;
+  if (read.state.status != ReadStatus::kOnFlash) {
+    // Otherwise its first retry finds what it waits for.
+    const SlotRoute route = gate_.GetRoute(lookup.slot);
+    if (route.kind == SlotRoute::Kind::kHold && route == stage_.routes[index]) {
+      read.state.awaited_route = route;
+    }
+    HoldRead(read);
+    return read;
+  }
+  read.lookups.front().result = lookup.result;
+  read.lookups.front().location = lookup.location;
+  read.lookups.front().expiry_time_ms = lookup.expiry_time_ms;
+  read.state.required_bytes = lookup.location.size;
+  connection.ChargeOperation(read, GetKeyBytes(read) + lookup.location.size, false);
+  FetchValues(read);
+  return read;
+}
+
+void ReadPath::RequestExpiries(size_t begin, size_t end) {
+  for (size_t index = begin; index < end; ++index) {
+    const Lookup& lookup = stage_.lookups[index];
+    if (stage_.statuses[index] != ReadStatus::kHeld || lookup.expiry_time_ms == 0) continue;
+    const LoopIndex owner =
+        protocol::GetOwnerCore(lookup.slot, node_.options.partition_count, node_.cores.size());
+    loop_.Post(owner, [sink = node_.context.write_sinks[owner], slot = lookup.slot,
+                       key = std::string(lookup.key)] {
+      const std::string_view key_view = key;
+      sink->DeleteExpiredKeys(slot, {&key_view, 1});
+    });
+  }
+}
+
+size_t ReadPath::GetReadBytes(std::span<const std::string_view> keys) {
+  size_t bytes = sizeof(PendingRead) + keys.size() * sizeof(Lookup);
+  for (const std::string_view key : keys) bytes += key.size();
+  return bytes;
+}
+
+PendingRead& ReadPath::CreateRead(Connection& connection, OperationType type, SlotId slot,
+                                  std::span<const std::string_view> keys) {
+  PendingRead& read = pool_.Acquire(type, connection);
+  connection.AddOperation();
+  read.state = {.origin = this,
+                .executor = this,
+                .allows_follower = connection.GetClient().is_read_only,
+                .is_bulk = keys.size() > ReadStage::kCapacity,
+                .time = gate_.GetReadTime(connection.GetArrivalTime())};
+  read.keys.clear();
+  for (const std::string_view key : keys) read.keys.append(key);
+  read.lookups.resize(keys.size());
+  const char* key_address = read.keys.data();
+  for (size_t index = 0; index < keys.size(); key_address += keys[index++].size()) {
+    read.lookups[index] = {.key = {key_address, keys[index].size()}, .slot = slot};
+  }
+  connection.ChargeOperation(read, GetKeyBytes(read), true);
+  return read;
+}
+
+bool ReadPath::StartRead(PendingRead& read, bool may_hold) {
+  AttemptRead(read);
+  read.connection->AddWork(read.state.required_bytes + read.lookups.size() * Connection::kItemWork);
+  ReadStatus& status = read.state.status;
+  if (status != ReadStatus::kMoved) {
+    stats_.samplers.reads.RecordRequests(read.lookups.size(),
+                                         [&](size_t) { return read.GetSlot(); });
+    read.connection->GetCore().GetRequestMonitor().SampleReads(
+        read.lookups.size(), read.state.time.arrival_time,
+        [&](size_t index) { return &read.lookups[index]; });
+  }
+  const bool must_wait = status == ReadStatus::kHeld;
+  if (must_wait && !may_hold) status = ReadStatus::kUnavailable;
+  ContinueRead(read);
+  return must_wait && may_hold;
+}
+
+void ReadPath::RouteStage(Connection& connection) {
+  const std::span<Lookup> lookups(stage_.lookups.data(), stage_.size);
+  bool serves_all_keys = true;
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    const SlotRoute route = gate_.GetRoute(lookups[index].slot);
+    stage_.routes[index] = route;
+    serves_all_keys &= route.kind == SlotRoute::Kind::kServe;
+  }
+  if (serves_all_keys) return;
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    SlotRoute& route = stage_.routes[index];
+    if (route.kind == SlotRoute::Kind::kServe) continue;
+    if (const auto leaderless_route =
+            gate_.FindLeaderlessRoute(lookups[index].slot, route, stage_.time)) {
+      route = *leaderless_route;
+    } else if (route.kind == SlotRoute::Kind::kRedirect && connection.GetClient().is_read_only) {
+      route = gate_.GetFollowerRoute(lookups[index].slot, lookups[index].key, route,
+                                     connection.GetArrivalTime());
+    }
+  }
+}
+
+bool ReadPath::ExpectsConfirmation(const ReadClaim& claim) {
+  if (claim.route.kind != SlotRoute::Kind::kServe) return false;
+  const Instant now = loop_.GetTime();
+  return now < validator_.RequestConfirmation(claim, now);
+}
+
+bool ReadPath::StallForConfirmation(Connection& connection) {
+  const auto is_unconfirmed = [this](const ReadClaim& claim) {
+    return claim.route.kind == SlotRoute::Kind::kServe && !validator_.Validate(claim);
+  };
+  const ReadClaim first_claim = GetStageClaim(0);
+  if (!is_unconfirmed(first_claim)) return false;
+  const Instant now = loop_.GetTime();
+  const Instant deadline = validator_.RequestConfirmation(first_claim, now);
+  if (now >= deadline) return false;
+  for (size_t index = 1; index < stage_.size; ++index) {
+    const ReadClaim claim = GetStageClaim(index);
+    const bool has_same_voters =
+        claim.route.HasSupporters() && claim.route.nodes == stage_.routes[index - 1].nodes;
+    if (!has_same_voters && is_unconfirmed(claim)) validator_.RequestConfirmation(claim, now);
+  }
+  connection.SetStall(Stall::kConfirmation);
+  // A connection outlives its operations.
+  Operation& placeholder = pool_.Acquire(OperationType::kGet, connection);
+  connection.AddOperation();
+  const auto resume_connection = [&connection, &placeholder] {
+    connection.ReleaseOperation(placeholder);
+    if (connection.GetStall() == Stall::kConfirmation) return connection.Resume();
+    connection.GetCore().Schedule(connection);
+  };
+  waiters_.AddWaiter({first_claim, deadline, &connection, resume_connection}, now);
+  return true;
+}
+
+void ReadPath::MarkOverdueKeys() {
+  for (size_t index = 0; index < stage_.size; ++index) {
+    stage_.has_overdue_entry[index] = validator_.HasOverdueEntry(GetStageClaim(index));
+  }
+}
+
+void ReadPath::LookUpServedKeys() {
+  const std::span<Lookup> lookups(stage_.lookups.data(), stage_.size);
+  for (size_t begin = 0; begin < lookups.size();) {
+    size_t end = begin;
+    while (end < lookups.size() && stage_.routes[end].kind == SlotRoute::Kind::kServe) ++end;
+    if (end > begin) reader_.LookUp(lookups.subspan(begin, end - begin));
+    begin = std::max(end, begin + 1);
+  }
+}
+
+void ReadPath::AttemptRead(PendingRead& read) {
+  PendingRead::State& state = read.state;
+  const SlotRoute slot_route = gate_.GetRoute(read.GetSlot());
+  SlotRoute route = slot_route;
+  if (route.IsLedElsewhere() || state.route.IsLedElsewhere()) state.unix_time_ms = 0;
+  if (route.kind != SlotRoute::Kind::kServe) {
+    route = RouteFollowerRead(node_, loop_, read, route);
+    if (route.kind == SlotRoute::Kind::kServe) stats_.follower_read_count.Add(read.lookups.size());
+  }
+  const storage::Reader::Scope scope(reader_);
+  const std::span<Lookup> lookups(read.lookups.data(), read.lookups.size());
+  const bool is_served = route.kind == SlotRoute::Kind::kServe;
+  const ReadClaim claim{read.GetSlot(), route, state.time};
+  const bool is_validated = route == state.validated_route;
+  const bool is_overdue = !is_validated && validator_.AwaitsOverdueEntry(claim);
+  if (is_served && !reader_.LookUpAtomically(lookups)) {
+    lookups.front().result = Lookup::Result::kContended;
+  }
+  Verdict verdict = is_overdue ? Verdict::kAwaitsSlot
+                               : DecideRead(claim, lookups, state.unix_time_ms, is_validated);
+  if (verdict == Verdict::kExpired && SLOTKV_PLANTED_BUG("expire_without_delete")) {
+    lookups.front().result = Lookup::Result::kAbsent;
+    verdict = Verdict::kValid;
+  }
+  state.status = ReadStatus::kHeld;
+  state.route = route;
+  if (verdict == Verdict::kMoved) {
+    state.status = ReadStatus::kMoved;
+  } else if (verdict == Verdict::kAwaitsSlot) {
+    state.awaited_route = is_served ? route : slot_route;
+    state.has_requested_confirmation |= route.HasSupporters();
+  } else if (verdict == Verdict::kContended) {
+    ++state.contention_count;
+  } else if (verdict == Verdict::kExpired) {
+    HandleExpiredKeys(read, route);
+  } else if (read.type == OperationType::kExists) {
+    state.status = ReadStatus::kReady;
+  } else if (ExceedsMultiGetLimit(lookups)) {
+    state.status = ReadStatus::kTooLarge;
+  } else {
+    state.required_bytes = 0;
+    for (const Lookup& lookup : lookups) state.required_bytes += GetValueCapacity(lookup);
+    if (state.required_bytes <= state.admitted_bytes ||
+        (state.origin == this && AdmitValues(read, state.required_bytes))) {
+      FetchValues(read);
+    }
+  }
+}
+
+// The time is not read again, so later puts with short lifetimes cannot hold the read for ever.
+void ReadPath::HandleExpiredKeys(PendingRead& read, SlotRoute route) {
+  SLOTKV_PROBE("frontend.read_awaits_expiry");
+  if (route.access == SlotRoute::Access::kFollowerRead) {
+    read.state.needs_leader = true;
+    return;
+  }
+  read.state.has_met_expired_key = true;
+  const LoopIndex core = loop_.GetIndex();
+  if (protocol::GetOwnerCore(read.GetSlot(), node_.options.partition_count, node_.cores.size()) !=
+      core) {
+    return;
+  }
+  absl::InlinedVector<std::string_view, 4> keys;
+  for (const Lookup& lookup : read.lookups) {
+    if (lookup.IsExpired(read.state.unix_time_ms)) keys.push_back(lookup.key);
+  }
+  node_.context.write_sinks[core]->DeleteExpiredKeys(read.GetSlot(), {keys.data(), keys.size()});
+}
+
+bool ReadPath::AdmitValues(PendingRead& read, size_t bytes) {
+  if (bytes <= read.state.admitted_bytes) return true;
+  if (!read.connection->GetFlowControl().ReserveMemory(bytes)) return false;
+  read.state.admitted_bytes = bytes;
+  read.connection->ChargeOperation(read, GetKeyBytes(read) + bytes, false);
+  return true;
+}
+
+void ReadPath::FetchValues(PendingRead& read) {
+  if (read.values.size() < read.state.required_bytes) read.values.resize(read.state.required_bytes);
+  char* destination = read.values.data();
+  for (size_t index = 0; index < read.lookups.size(); ++index) {
+    Lookup& lookup = read.lookups[index];
+    const size_t capacity = GetValueCapacity(lookup);
+    storage::PrefetchValuesAhead(read.lookups, index);
+    if (lookup.result == Lookup::Result::kCached) {
+      StoreBytes(destination, lookup.value);
+    } else if (lookup.result == Lookup::Result::kOnFlash) {
+      ++read.state.flash_read_count;
+      reader_.ReadFromFlash(lookup, read, index);
+    }
+    lookup.value = {destination, capacity};
+    destination += capacity;
+  }
+  read.state.status = read.state.flash_read_count > 0 ? ReadStatus::kOnFlash : ReadStatus::kReady;
+}
+
+void ReadPath::ContinueRead(PendingRead& read) {
+  PendingRead::State& state = read.state;
+  if (state.status == ReadStatus::kOnFlash) return;
+  if (state.origin != this) {
+    state.executor = state.origin;
+    loop_.Send(state.origin->loop_.GetIndex(), read);
+  } else if (IsDeferred(state.status)) {
+    HoldRead(read);
+  } else {
+    CompleteRead(read);
+  }
+}
+
+void ReadPath::HoldRead(PendingRead& read) {
+  PendingRead::State& state = read.state;
+  if (state.admitted_bytes > 0 || state.has_met_corruption) read.values = std::vector<char>();
+  state.admitted_bytes = 0;
+  read.connection->ChargeOperation(read, GetKeyBytes(read), true);
+  const Instant now = loop_.GetTime();
+  const bool is_new = !state.hold_time.has_value();
+  const Instant hold_time = state.hold_time.emplace(state.hold_time.value_or(now));
+  if (is_new) stats_.held_read_count.Add();
+  if (const std::optional<SlotRoute> route = std::exchange(state.awaited_route, std::nullopt)) {
+    const Duration timeout = route->IsLedElsewhere() && !gate_.IsLeaderless(read.GetSlot(), *route)
+                                 ? replication::kFollowerWaitTimeout
+                                 : replication::kHoldTimeout;
+    return waiters_.AddWaiter({.claim = {read.GetSlot(), *route, state.time},
+                               .deadline = std::min(hold_time + timeout, state.client_deadline),
+                               .connection = read.connection,
+                               .on_wake = [this, &read] { RetryRead(read, loop_.GetTime()); }},
+                              now);
+  }
+  if (is_new && !std::exchange(has_new_holds_, true)) retry_timer_->Start(kMinRetryInterval);
+  ScheduleRetry(read);
+}
+
+void ReadPath::ScheduleRetry(PendingRead& read) {
+  scheduled_reads_.push_back(&read);
+  retry_timer_->StartIfInactive(kMaxRetryInterval);
+}
+
+void ReadPath::RetryScheduledReads() {
+  const Instant now = loop_.GetTime();
+  if (retry_index_ == retried_reads_.size()) {
+    retried_reads_.clear();
+    retried_reads_.swap(scheduled_reads_);
+    retry_index_ = 0;
+    if (std::exchange(has_new_holds_, false)) last_hold_time_ = now;
+  }
+  while (retry_index_ < retried_reads_.size()) {
+    RetryRead(*retried_reads_[retry_index_++], now);
+    if (loop_.GetScheduler().ShouldYield()) break;
+  }
+  if (retry_index_ < retried_reads_.size()) {
+    retry_timer_->Start(0ns);
+  } else if (!scheduled_reads_.empty()) {
+    const Duration interval = has_new_holds_ ? 0ns : (now - last_hold_time_) / 4;
+    retry_timer_->Start(std::clamp(interval, kMinRetryInterval, kMaxRetryInterval));
+  }
+}
+
+void ReadPath::RetryRead(PendingRead& read, Instant now) {
+  PendingRead::State& state = read.state;
+  if (read.connection->IsClosed() || now >= state.client_deadline ||
+      now >= state.hold_time.value_or(now) + replication::kHoldTimeout) {
+    state.status = ReadStatus::kUnavailable;
+    return CompleteRead(read);
+  }
+  const LoopIndex owner =
+      protocol::GetOwnerCore(read.GetSlot(), node_.options.partition_count, node_.cores.size());
+  const bool should_forward =
+      (state.contention_count >= kMaxContentionCount || state.has_met_expired_key) &&
+      owner != loop_.GetIndex();
+  // The owner core cannot admit memory, so it gets some slack for values that have grown.
+  const size_t bytes = state.required_bytes + (should_forward ? state.required_bytes / 4 : 0);
+  if (!AdmitValues(read, bytes)) {
+    // Backpressure has no timeout. A read that met corruption keeps its timeout, because the
+    // backlog may consist of replies that are queued behind it.
+    if (state.has_met_corruption) return ScheduleRetry(read);
+    return read.connection->GetFlowControl().AwaitMemory([this, &read, bytes] {
+      if (!read.connection->IsClosed() && !AdmitValues(read, bytes)) return false;
+      RetryRead(read, read.state.hold_time.emplace(loop_.GetTime()));
+      return true;
+    });
+  }
+  if (should_forward) {
+    SLOTKV_PROBE("frontend.read_forwarded");
+    const ReadClaim claim{read.GetSlot(), gate_.GetRoute(read.GetSlot()), state.time};
+    if (claim.route.HasSupporters() && validator_.Validate(claim) &&
+        !validator_.AwaitsOverdueEntry(claim)) {
+      state.validated_route = claim.route;
+    }
+    state.executor = &node_.cores[owner]->GetReadPath();
+    loop_.Send(owner, read);
+  } else {
+    AttemptRead(read);
+    ContinueRead(read);
+  }
+}
+
+}  // namespace slotkv::frontend

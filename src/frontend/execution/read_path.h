@@ -1,0 +1,142 @@
+// The reads of both protocols, on the core that received them.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <span>
+#include <vector>
+
+#include "frontend/connection/connection.h"
+#include "frontend/execution/follower_read.h"
+#include "frontend/execution/read_waiters.h"
+#include "frontend/node_state.h"
+#include "protocol/slot_hash.h"
+
+namespace slotkv::frontend {
+
+// Independent single-key reads that are looked up together.
+struct ReadStage {
+  static constexpr size_t kCapacity = 128;
+
+  bool IsFull() const { return size == kCapacity; }
+
+  // `end_offset` is where the request for `key` ends in the input.
+  void AddKey(std::string_view key, size_t end_offset) {
+    lookups[size].key = key;
+    lookups[size].slot = protocol::ComputeSlot(key);
+    end_offsets[size++] = end_offset;
+  }
+
+  size_t size = 0;
+  bool is_bulk = false;  // Whether the keys are part of a request that exceeds one stage.
+  replication::ReadTime time;
+  std::array<storage::Lookup, kCapacity> lookups;
+  std::array<replication::SlotRoute, kCapacity> routes;
+  std::bitset<kCapacity> has_overdue_entry;  // See ReadValidator::HasOverdueEntry().
+  std::array<ReadStatus, kCapacity> statuses;
+  std::array<uint32_t, kCapacity> end_offsets;
+};
+
+// Returns whether a key of a stage needs a PendingRead.
+constexpr bool IsDeferred(ReadStatus status) {
+  return status == ReadStatus::kOnFlash || status == ReadStatus::kHeld;
+}
+
+// Threads: its core.
+class ReadPath {
+ public:
+  ReadPath(NodeState& node, io::EventLoop& loop, CoreStats& stats);
+
+  storage::Reader& GetReader() const { return reader_; }
+  ReadWaiters& GetWaiters() { return waiters_; }
+  SuspicionReporter& GetSuspicionReporter() { return suspicion_reporter_; }
+  bool IsFlashCongested() const { return reader_.IsCongested(); }
+  // The stage is empty between the calls of sessions.
+  ReadStage& GetStage() { return stage_; }
+
+  // Looks up the keys of the stage and sets their statuses; the value of an absent key is empty.
+  // Returns how many of the first keys `connection` may answer now. If none, it has stalled.
+  // Requires: a Reader::Scope, which lasts until those keys are answered or deferred.
+  size_t ResolveStage(Connection& connection, const replication::ReadTime& time);
+  // For requests without a send time.
+  size_t ResolveStage(Connection& connection) {
+    return ResolveStage(connection, gate_.GetReadTime(connection.GetArrivalTime()));
+  }
+
+  // Continues the read of key `index` of the stage. It completes after this call has returned.
+  // It is not repeated from `deadline` on. Requires: IsDeferred() of its status.
+  PendingRead& DeferKey(Connection& connection, size_t index, Instant deadline = Instant::max());
+
+  // Starts the deletes of the expired keys from `begin` to `end` of the stage, which wait behind a
+  // held read. They then share one commit, instead of holding the connection for one each.
+  void RequestExpiries(size_t begin, size_t end);
+
+  // Returns the memory that a read of `keys` needs apart from its values.
+  static size_t GetReadBytes(std::span<const std::string_view> keys);
+  // Prepares an atomic read of `keys`, which are all in `slot`.
+  PendingRead& CreateRead(Connection& connection, OperationType type, SlotId slot,
+                          std::span<const std::string_view> keys);
+  // Starts `read`, which may complete during the call. Returns whether it is held.
+  bool StartRead(PendingRead& read, bool may_hold);
+
+  // Returns the time by which the keys of `slot` expire: that of their leader.
+  uint64_t GetUnixTimeMs(SlotId slot, replication::SlotRoute route) const;
+
+  void Recycle(PendingRead& read) { pool_.Release(read); }
+
+ private:
+  friend PendingRead;
+
+  enum class Verdict : uint8_t { kValid, kMoved, kAwaitsSlot, kContended, kExpired };
+
+  // Decides whether `lookups`, which were made if the route of `claim` is kServe, may be answered.
+  // Reads the clock into `unix_time_ms` when it is first needed.
+  Verdict DecideRead(const ReadClaim& claim, std::span<const storage::Lookup> lookups,
+                     uint64_t& unix_time_ms, bool is_validated = false);
+
+  ReadClaim GetStageClaim(size_t index) const {
+    return {stage_.lookups[index].slot, stage_.routes[index], stage_.time};
+  }
+  void RouteStage(Connection& connection);
+  // Requests a confirmation. Returns whether it is about to arrive.
+  bool ExpectsConfirmation(const ReadClaim& claim);
+  // Stalls `connection` if the first key of the stage is about to get a confirmation. The requests
+  // then wait in its input, which costs no lookup and no memory per key.
+  bool StallForConfirmation(Connection& connection);
+  void MarkOverdueKeys();
+  void LookUpServedKeys();
+  // Makes one attempt on this core and sets the status of `read`.
+  void AttemptRead(PendingRead& read);
+  // Leaves `read` to the leader at a follower. On the owner core, starts the deletes that it has to
+  // await.
+  void HandleExpiredKeys(PendingRead& read, replication::SlotRoute route);
+  bool AdmitValues(PendingRead& read, size_t bytes);
+  // Copies the cached values of `read` and starts its flash reads. Requires: its Reader::Scope.
+  void FetchValues(PendingRead& read);
+  // Acts on the status of `read`: completes it, holds it, or returns it to its origin.
+  void ContinueRead(PendingRead& read);
+  void HoldRead(PendingRead& read);
+  // For a read that waits for memory, a delete, a repair or the end of contention.
+  void ScheduleRetry(PendingRead& read);
+  void RetryScheduledReads();
+  void RetryRead(PendingRead& read, Instant now);
+
+  NodeState& node_;
+  io::EventLoop& loop_;
+  CoreStats& stats_;
+  storage::Reader& reader_;
+  const replication::ReadGate& gate_;
+  ReadWaiters waiters_;
+  ReadValidator& validator_ = waiters_.GetValidator();
+  SuspicionReporter suspicion_reporter_{node_, loop_};
+  ReadStage stage_;
+  OperationPool<PendingRead> pool_;
+  std::vector<PendingRead*> scheduled_reads_;
+  std::vector<PendingRead*> retried_reads_;  // The current pass over the scheduled reads.
+  size_t retry_index_ = 0;
+  Instant last_hold_time_;
+  bool has_new_holds_ = false;
+  std::unique_ptr<io::Timer> retry_timer_;
+};
+
+}  // namespace slotkv::frontend

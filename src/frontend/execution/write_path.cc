@@ -1,0 +1,356 @@
+#include "frontend/execution/write_path.h"
+
+#include <array>
+
+#include "base/instrumentation.h"
+#include "base/prefetch.h"
+#include "frontend/core.h"
+#include "protocol/slot_hash.h"
+
+namespace slotkv::frontend {
+namespace {
+
+constexpr size_t kWriteWork = 2 * Connection::kItemWork;
+// A result waits for the other parts of its operation for one or two of these intervals.
+constexpr Duration kPartialResultInterval = std::chrono::milliseconds(4);
+
+size_t GetBufferBytes(const WriteRequest& request, size_t part_count) {
+  return (part_count - 1) * sizeof(WritePart) + request.mutation_bytes;
+}
+
+size_t EstimateMemoryBytes(const WriteRequest& request, size_t part_count) {
+  const size_t bytes = sizeof(PendingWrite) + GetBufferBytes(request, part_count);
+  if (request.rule == nullptr) return bytes;
+  return bytes + sizeof(PendingWrite::Rule) + request.rule->expected_value.size() +
+         request.reply_bytes;
+}
+
+void SetRule(PendingWrite& write, const replication::ConditionalWrite& rule) {
+  if (write.rule == nullptr) write.rule = std::make_unique<PendingWrite::Rule>();
+  write.conditional = write.rule.get();
+  *write.conditional = rule;
+  write.rule->expected_value = write.rule->expected_bytes.assign(rule.expected_value);
+}
+
+void CountFailure(CoreStats& stats, protocol::KeyStatus status) {
+  if (status == protocol::KeyStatus::kDiskFull) stats.disk_full_count.Add();
+  if (status == protocol::KeyStatus::kIndexFull) stats.index_full_count.Add();
+  if (status == protocol::KeyStatus::kUnknownOutcome) stats.unknown_outcome_count.Add();
+}
+
+}  // namespace
+
+bool NeedsEvaluation(const replication::ConditionalWrite& rule, const protocol::Mutation& mutation,
+                     const io::EventLoop& loop) {
+  return rule.condition != protocol::WriteCondition::kNone || rule.returns_value ||
+         rule.retention != replication::ConditionalWrite::Retention::kNothing ||
+         (mutation.HasExpiry() && mutation.expiry_time_ms <= loop.GetUnixTimeMs());
+}
+
+void PendingWrite::Run() {
+  if (owner != nullptr) {
+    if (owner == origin) owner->submissions_.RecordLocalDelivery();
+    owner->SubmitBatch(this);
+  } else {
+    origin->CompleteBatch(this);
+  }
+}
+
+void WritePath::Outbox::Add(LoopIndex target, PendingWrite& write) {
+  Batch& batch = batches_[target];
+  if (batch.size == 0) targets_.push_back(target);
+  if (batch.size + write.GetPartCount() > kMaxBatchSize) SendBatch(target);
+  write.next_in_batch = nullptr;
+  (batch.size == 0 ? batch.first : batch.last->next_in_batch) = &write;
+  batch.last = &write;
+  batch.size += write.GetPartCount();
+}
+
+PendingWrite* WritePath::Outbox::SendAll() {
+  PendingWrite* local_batch = nullptr;
+  for (const LoopIndex target : targets_) {
+    if (target == loop_.GetIndex() && local_batch_count_ == 0) {
+      local_batch = std::exchange(batches_[target], {}).first;
+    } else {
+      SendBatch(target);
+    }
+  }
+  targets_.clear();
+  return local_batch;
+}
+
+void WritePath::Outbox::SendBatch(LoopIndex target) {
+  if (target == loop_.GetIndex()) ++local_batch_count_;
+  loop_.Send(target, *std::exchange(batches_[target], {}).first);
+}
+
+WritePath::WritePath(NodeState& node, io::EventLoop& loop, CoreStats& stats)
+    : node_(node),
+      loop_(loop),
+      stats_(stats),
+      buffers_(node.limits.pool_bytes / 4, node.limits.pool_bytes / 4 * 3),
+      pool_(node.limits.pool_bytes / 4 * 3),
+      submissions_(loop, node.context.loops.size()),
+      results_(loop, node.context.loops.size()),
+      result_timer_(loop.CreateTimer([this] { results_.SendAll(); })),
+      partial_result_timer_(loop.CreateTimer([this] { ReportPartialWrites(); })) {}
+
+bool WritePath::IsWindowOpenFor(const Connection& connection) const {
+  return stats_.write_bytes_in_flight.Get() < node_.limits.write_window_bytes &&
+         (waiters_.empty() || waiters_.front() == &connection);
+}
+
+bool WritePath::IsSlotHeld(SlotId slot) const {
+  return node_.context.read_gate.GetRoute(slot).HoldsWrites();
+}
+
+PendingWrite* WritePath::StartWrite(Connection& connection, const WriteRequest& request) {
+  if (!connection.GetFlowControl().AdmitWrite(EstimateMemoryBytes(request, 1))) return nullptr;
+  SampleWrite(request.slot);
+  return &QueueWrite(connection, request, 1);
+}
+
+bool WritePath::StartWrites(Connection& connection, std::span<const PlainWrite> writes,
+                            Instant client_deadline,
+                            absl::FunctionRef<void(PendingWrite&)> on_start) {
+  struct Group {
+    LoopIndex owner;
+    WriteRequest request;
+    size_t part_count = 0;
+    PendingWrite* operation = nullptr;
+    uint8_t next_part_index = 0;
+    char* next_mutation = nullptr;
+  };
+  absl::InlinedVector<Group, kMaxBatchSize> groups;
+  std::array<Group*, kMaxBatchSize> write_groups;
+  for (size_t index = 0; index < writes.size(); ++index) {
+    const LoopIndex owner = GetOwnerCore(writes[index].slot);
+    Group* group = std::ranges::find(groups, owner, &Group::owner);
+    if (group == groups.end())
+      group = &groups.emplace_back(Group{owner, {.slot = writes[index].slot}});
+    group->request.mutation_bytes += writes[index].mutation.size();
+    ++group->part_count;
+    write_groups[index] = group;
+  }
+  size_t bytes = 0;
+  for (const Group& group : groups) bytes += EstimateMemoryBytes(group.request, group.part_count);
+  if (!connection.GetFlowControl().AdmitWrite(bytes)) return false;
+
+  for (Group& group : groups) {
+    group.operation = &QueueWrite(connection, group.request, group.part_count);
+    group.next_mutation = group.operation->buffer.get() + group.operation->other_parts.size_bytes();
+    on_start(*group.operation);
+  }
+  for (size_t index = 0; index < writes.size(); ++index) {
+    const PlainWrite& write = writes[index];
+    Group& group = *write_groups[index];
+    WritePart& part = group.operation->GetPart(group.next_part_index);
+    part.parent = group.operation;
+    part.part_index = group.next_part_index++;
+    part.frame_item_index = write.frame_item_index;
+    part.slot = write.slot;
+    part.is_retry = write.is_retry;
+    part.request = write.request;
+    part.client_deadline = client_deadline;
+    part.mutations = {group.next_mutation, write.mutation.size()};
+    group.next_mutation = StoreBytes(group.next_mutation, write.mutation);
+    SampleWrite(write.slot);
+  }
+  return true;
+}
+
+void WritePath::FinishSlice(Connection& connection, bool has_written) {
+  if (PendingWrite* const local_batch = submissions_.SendAll()) SubmitBatch(local_batch);
+  const bool is_waiting = connection.GetStall() == Stall::kWriteWindow;
+  if (!waiters_.empty() && waiters_.front() == &connection) {
+    if (is_waiting && !has_written) return;
+    waiters_.pop_front();
+  }
+  if (is_waiting) {
+    stats_.write_stall_count.Add();
+    waiters_.push_back(&connection);
+  }
+  ResumeFirstWaiter();
+}
+
+void WritePath::RemoveWaiter(Connection& connection) {
+  std::erase(waiters_, &connection);
+  ResumeFirstWaiter();
+}
+
+void WritePath::Recycle(PendingWrite& write) {
+  write.buffer.reset();
+  write.buffer_bytes = 0;
+  pool_.Release(write);
+  buffers_.ShrinkToLimit(pool_.GetUnusedBytes());
+}
+
+PendingWrite& WritePath::QueueWrite(Connection& connection, const WriteRequest& request,
+                                    size_t part_count) {
+  PendingWrite& write = pool_.Acquire(request.type, connection);
+  PrefetchObject<Access::kWrite>(pool_.PeekUnused(3));
+  write.buffer = buffers_.Allocate(GetBufferBytes(request, part_count));
+  write.buffer_bytes = buffers_.GetCapacity(GetBufferBytes(request, part_count));
+  write.GetPart(0) = {{.slot = request.slot}, &write};
+  write.other_parts = {reinterpret_cast<WritePart*>(write.buffer.get()), part_count - 1};
+  std::ranges::uninitialized_default_construct(write.other_parts);
+  write.answered_parts = {};
+  write.progress = {};
+  if (request.rule != nullptr) SetRule(write, *request.rule);
+
+  const size_t bytes = EstimateMemoryBytes(request, part_count);
+  connection.AddOperation();
+  connection.ChargeOperation(write, write.GetMemoryBytes() + request.reply_bytes,
+                             IsSlotHeld(request.slot));
+  connection.AddWork(part_count * kWriteWork + bytes - sizeof(PendingWrite));
+  write.window_bytes = write.is_held ? 0 : bytes;
+  stats_.write_bytes_in_flight.Add(write.window_bytes);
+  stats_.write_count.Add(part_count);
+
+  const LoopIndex owner = GetOwnerCore(request.slot);
+  write.arrival_time = connection.GetArrivalTime();
+  write.origin = this;
+  write.owner = &node_.cores[owner]->GetWritePath();
+  submissions_.Add(owner, write);
+  return write;
+}
+
+LoopIndex WritePath::GetOwnerCore(SlotId slot) const {
+  return protocol::GetOwnerCore(slot, node_.options.partition_count, node_.cores.size());
+}
+
+void WritePath::SampleWrite(SlotId slot) {
+  stats_.samplers.writes.RecordRequests(1, [&](size_t) -> size_t {
+    const replication::SlotRoute route = node_.context.read_gate.GetRoute(slot);
+    return route.kind == replication::SlotRoute::Kind::kRedirect ? kSlotCount : slot;
+  });
+}
+
+void WritePath::SubmitBatch(PendingWrite* first) {
+  // The completion of its last part can recycle an operation, so the parts are listed first.
+  std::array<WritePart*, kMaxBatchSize> parts;
+  std::array<SlotId, kMaxBatchSize> slots;
+  size_t count = 0;
+  for (PendingWrite* write = first; write != nullptr; write = write->next_in_batch) {
+    PrefetchObject<Access::kWrite>(write->next_in_batch);
+    for (size_t index = 0; index < write->GetPartCount(); ++index) {
+      WritePart& part = write->GetPart(index);
+      part.observer = this;
+      slots[count] = part.slot;
+      parts[count++] = &part;
+    }
+  }
+  const bool is_remote = first->origin != this;
+  replication::WriteSink& sink = *node_.context.write_sinks[loop_.GetIndex()];
+  sink.PreviewWrites(std::span(slots).first(count));
+  const Instant now = loop_.GetTime();
+  for (size_t index = 0; index < count; ++index) {
+    if (is_remote && index + 1 < count) {
+      PrefetchBuffer(parts[index + 1]->mutations.data(), parts[index + 1]->mutations.size());
+    }
+    sink.SubmitWrite(*parts[index], now);
+  }
+  sink.FlushWrites(now);
+}
+
+void WritePath::PrefetchWrite(const replication::WriteOperation& operation) const {
+  const auto& part = static_cast<const WritePart&>(operation);
+  if (part.part_index == 0) PrefetchObject(part.parent);
+}
+
+void WritePath::OnWriteDone(replication::WriteOperation& operation) {
+  const auto& part = static_cast<WritePart&>(operation);
+  PendingWrite& write = *part.parent;
+  PendingWrite::Progress& progress = write.progress;
+  if (++progress.done_count < write.GetPartCount()) {
+    progress.done_parts[part.part_index] = true;
+    if (std::exchange(progress.has_unreported_parts, true)) return;
+    progress.list_index = partial_writes_.size();
+    partial_writes_.push_back(&write);
+    return partial_result_timer_->StartIfInactive(kPartialResultInterval);
+  }
+  if (progress.has_unreported_parts) RemovePartialWrite(write);
+  if (write.origin == this) return CompleteWrite(write, loop_.GetTime());
+  write.owner = nullptr;
+  results_.Add(write.origin->loop_.GetIndex(), write);
+  result_timer_->StartIfInactive(Duration::zero());
+}
+
+void WritePath::RemovePartialWrite(PendingWrite& write) {
+  partial_writes_.back()->progress.list_index = write.progress.list_index;
+  partial_writes_[write.progress.list_index] = partial_writes_.back();
+  partial_writes_.pop_back();
+  write.progress.has_unreported_parts = write.progress.is_report_due = false;
+}
+
+// A slot that cannot commit must not withhold the results of other slots.
+void WritePath::ReportPartialWrites() {
+  for (size_t index = partial_writes_.size(); index-- > 0;) {
+    PendingWrite& write = *partial_writes_[index];
+    if (!std::exchange(write.progress.is_report_due, true)) continue;
+    SLOTKV_PROBE("frontend.partial_write_reported");
+    RemovePartialWrite(write);
+    auto report = [&write, parts = write.progress.done_parts] {
+      write.origin->CompleteParts(write, parts);
+    };
+    if (write.origin == this) {
+      report();
+    } else {
+      // It arrives before the finished operation, which takes the same queue.
+      loop_.Post(write.origin->loop_.GetIndex(), report);
+    }
+  }
+  if (!partial_writes_.empty()) partial_result_timer_->Start(kPartialResultInterval);
+}
+
+void WritePath::CompleteBatch(PendingWrite* first) {
+  const Instant now = loop_.GetTime();
+  while (first != nullptr) {
+    PendingWrite& write = *std::exchange(first, first->next_in_batch);
+    PrefetchObject<Access::kWrite>(first);
+    CompleteWrite(write, now);
+  }
+}
+
+void WritePath::CompleteWrite(PendingWrite& write, Instant now) {
+  Connection& connection = *write.connection;
+  stats_.write_bytes_in_flight.Subtract(write.window_bytes);
+  RecordResults(write, ~write.answered_parts, now);
+  if (write.conditional != nullptr) {
+    connection.ChargeOperation(write, write.GetMemoryBytes(), write.is_held);
+  }
+  connection.CompleteOperation(write);
+  ResumeFirstWaiter();
+}
+
+void WritePath::CompleteParts(PendingWrite& write, WritePartSet done_parts) {
+  Connection& connection = *write.connection;
+  const WritePartSet new_parts = done_parts & ~write.answered_parts;
+  const size_t freed_bytes = write.window_bytes * new_parts.count() /
+                             (write.GetPartCount() - write.answered_parts.count());
+  write.window_bytes -= freed_bytes;
+  stats_.write_bytes_in_flight.Subtract(freed_bytes);
+  write.answered_parts = done_parts;
+  RecordResults(write, new_parts, loop_.GetTime());
+  connection.CompleteWriteParts(write, new_parts);
+  ResumeFirstWaiter();
+}
+
+void WritePath::RecordResults(PendingWrite& write, WritePartSet parts, Instant now) {
+  RequestMonitor& monitor = write.connection->GetCore().GetRequestMonitor();
+  for (size_t index = 0; index < write.GetPartCount(); ++index) {
+    if (!parts[index]) continue;
+    monitor.RecordWrite(write.GetPart(index), now);
+    CountFailure(stats_, write.GetPart(index).status);
+  }
+}
+
+void WritePath::ResumeFirstWaiter() {
+  if (waiters_.empty()) return;
+  Connection& connection = *waiters_.front();
+  if (connection.GetStall() == Stall::kWriteWindow && IsWindowOpenFor(connection)) {
+    connection.Resume();
+  }
+}
+
+}  // namespace slotkv::frontend

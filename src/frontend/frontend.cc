@@ -1,0 +1,147 @@
+#include "frontend/frontend.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "frontend/connection/connection_placer.h"
+#include "frontend/core.h"
+#include "frontend/monitoring/prometheus_format.h"
+#include "io/loop/scheduler.h"
+
+namespace slotkv::frontend {
+namespace {
+
+constexpr size_t kMinMemoryBytes = 64 * kKiB;
+// Beyond this many, a connection above the limit is closed without an error.
+constexpr size_t kMaxRejectedConnectionCount = 128;
+// Per second. Health checks and the bulk commands' own lookups stay below it.
+constexpr uint64_t kMinServingLookupRate = 1000;
+
+class ClientPort final : public server::Frontend {
+ public:
+  ClientPort(const server::FrontendOptions& options, const server::FrontendContext& context)
+      : node_(options, context), loop_(context.control_loop) {}
+
+  absl::Status Listen() {
+    return loop_.Listen(node_.options.listen_address,
+                        [this](io::Socket socket) { AcceptConnection(std::move(socket)); });
+  }
+
+  void PublishMap(std::shared_ptr<const protocol::SlotMap> map) override {
+    node_.topology = {};
+    for (const auto& core : node_.cores) {
+      loop_.Post(core->GetLoop().GetIndex(), [&core = *core, map] { core.SetMap(map); });
+    }
+    node_.map = std::move(map);
+  }
+
+  void ApplyLoadReport(const protocol::LoadReport& report, uint64_t min_read_rate) override {
+    node_.hot_slots.store(node_.hot_slots.load().Update(report, min_read_rate));
+    // Follower reads raise the load, so a node that has withdrawn returns only at half the limit.
+    const bool is_busy = report.busy_percent >= (node_.result_flags != 0 ? 50 : 25);
+    node_.result_flags = !is_busy && IsFullyCached() ? protocol::kFollowerReadyFlag : 0;
+    placer_.UpdateLoads(SampleCores(), loop_.GetTime());
+    uint64_t read_key_count = 0;
+    for (const auto& core : node_.cores) read_key_count += core->GetStats().read_key_count.Get();
+    node_.is_serving_lookups =
+        read_key_count - std::exchange(reported_read_key_count_, read_key_count) >=
+        kMinServingLookupRate;
+  }
+
+  const frontend::RequestSamplers& GetSamplers(LoopIndex core) const override {
+    return node_.cores[core]->GetStats().samplers;
+  }
+
+  std::string FormatMetrics() override { return FormatPrometheusMetrics(node_); }
+
+  void SetAccessPolicy(const server::ClientAccessPolicy& policy) override {
+    node_.access = policy;
+    for (const auto& core : node_.cores) {
+      loop_.Post(core->GetLoop().GetIndex(),
+                 [&core = *core, policy] { core.SetAccessPolicy(policy); });
+    }
+  }
+
+ private:
+  bool IsFullyCached() const {
+    // With this share of misses, 1% of the batches of 100 keys wait for flash.
+    constexpr uint64_t kKeysPerUncachedKey = 10'000;
+    uint64_t key_count = 0;
+    uint64_t cached_count = 0;
+    for (size_t index = 0; index < node_.options.partition_count; ++index) {
+      const storage::IndexStats& stats =
+          node_.context.store.GetIndex().GetPartition(index).GetStats();
+      key_count += stats.key_count.Get();
+      cached_count += stats.cached_value_count.Get();
+    }
+    return cached_count >= key_count - key_count / kKeysPerUncachedKey;
+  }
+
+  std::vector<ConnectionPlacer::CoreSample> SampleCores() const {
+    std::vector<ConnectionPlacer::CoreSample> samples;
+    samples.reserve(node_.cores.size());
+    for (const auto& core : node_.cores) {
+      samples.push_back(
+          {core->GetLoop().GetScheduler().GetForegroundDuration(), core->GetConnectionCount()});
+    }
+    return samples;
+  }
+
+  void AcceptConnection(io::Socket socket) {
+    const size_t rejected_count = node_.open_rejected_count.load();
+    const bool is_full = node_.CountConnections() >= node_.max_connection_count;
+    // A connection that has not authenticated yields to a new one, which may be a real client's.
+    Core* const evicting_core = is_full ? FindCoreWithUnauthenticatedConnection() : nullptr;
+    const bool is_rejected = is_full && evicting_core == nullptr;
+    ++(is_rejected ? node_.rejected_connection_count : node_.accepted_connection_count);
+    if (is_rejected && rejected_count >= kMaxRejectedConnectionCount) return;
+    Core& core = evicting_core != nullptr
+                     ? *evicting_core
+                     : *node_.cores[placer_.SelectCore(SampleCores(), loop_.GetTime())];
+    core.SendConnection(loop_, std::move(socket),
+                        {.id = node_.accepted_connection_count,
+                         .connect_time = loop_.GetTime(),
+                         .is_rejected = is_rejected,
+                         .must_evict = evicting_core != nullptr,
+                         .is_authenticated = !node_.access.RequiresPassword()});
+  }
+
+  // Returns the core that has the most, or null. Ties rotate, so that cores evict in turn.
+  Core* FindCoreWithUnauthenticatedConnection() const {
+    Core* result = nullptr;
+    uint64_t max_count = 0;
+    for (size_t offset = 0; offset < node_.cores.size(); ++offset) {
+      Core& core = *node_.cores[(node_.accepted_connection_count + offset) % node_.cores.size()];
+      const uint64_t count =
+          core.GetAccessControl().GetStats().unauthenticated_connection_count.Get();
+      if (count <= max_count) continue;
+      max_count = count;
+      result = &core;
+    }
+    return result;
+  }
+
+  NodeState node_;
+  io::EventLoop& loop_;
+  ConnectionPlacer placer_{node_.cores.size()};
+  uint64_t reported_read_key_count_ = 0;  // As of the last ApplyLoadReport().
+};
+
+}  // namespace
+}  // namespace slotkv::frontend
+
+namespace slotkv::server {
+
+absl::StatusOr<std::unique_ptr<Frontend>> Frontend::Create(const FrontendOptions& options,
+                                                           const FrontendContext& context) {
+  if (options.memory_bytes < frontend::kMinMemoryBytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("the frontend's memory_bytes is {}; the minimum is {}", options.memory_bytes,
+                    frontend::kMinMemoryBytes));
+  }
+  auto port = std::make_unique<frontend::ClientPort>(options, context);
+  SLOTKV_RETURN_IF_ERROR(port->Listen());
+  return port;
+}
+
+}  // namespace slotkv::server

@@ -1,0 +1,82 @@
+// The commands that read and write keys.
+#include <fmt/core.h>
+
+#include <optional>
+
+#include "frontend/resp/commands.h"
+#include "frontend/resp/conditional_commands.h"
+#include "protocol/slot_hash.h"
+
+namespace slotkv::frontend {
+namespace {
+
+// Returns the slot of the keys, which are every `step`th argument after the name, or nullopt after
+// adding an error to the reply if they are in several slots.
+std::optional<SlotId> FindCommonSlot(CommandCall& call, size_t step) {
+  const SlotId slot = protocol::ComputeSlot(call.arguments[1]);
+  for (size_t index = 1 + step; index < call.arguments.size(); index += step) {
+    if (protocol::ComputeSlot(call.arguments[index]) != slot) {
+      call.reply.AddError("CROSSSLOT Keys in request don't hash to the same slot");
+      return std::nullopt;
+    }
+  }
+  return slot;
+}
+
+void StartRead(CommandCall& call, OperationType type) {
+  const std::optional<SlotId> slot = FindCommonSlot(call, 1);
+  if (slot.has_value()) call.session.StartRead(type, *slot, call.arguments.subspan(1));
+}
+
+void StartWrite(CommandCall& call, OperationType type,
+                const replication::ConditionalWrite* rule = nullptr) {
+  const bool is_put = type == OperationType::kPut;
+  const size_t step = is_put ? 2 : 1;
+  const std::optional<SlotId> slot = FindCommonSlot(call, step);
+  if (!slot.has_value()) return;
+  const Arguments items = call.arguments.subspan(1);
+  size_t bytes = items.size() / step * sizeof(protocol::MutationHeader);
+  for (const std::string_view item : items) bytes += item.size();
+  if (bytes > protocol::kMaxEntryBytes) {
+    return call.reply.AddError(
+        fmt::format("ERR an atomic write of {} bytes exceeds the limit of {} bytes", bytes,
+                    protocol::kMaxEntryBytes));
+  }
+  PendingWrite* const write = call.session.StartWrite({type, *slot, bytes, rule});
+  if (write == nullptr) return;
+  if (rule != nullptr) write->reply_format = ReplyFormat::kBoolean;
+  for (size_t index = 0; index < items.size(); index += step) {
+    write->AddMutation(
+        is_put ? protocol::Mutation{protocol::MutationType::kPut, items[index], items[index + 1]}
+               : protocol::Mutation{protocol::MutationType::kDelete, items[index]});
+  }
+}
+
+}  // namespace
+
+// Only for a GET that the session could not stage.
+void ExecuteGet(CommandCall& call) { StartRead(call, OperationType::kGet); }
+
+void ExecuteMultiGet(CommandCall& call) { StartRead(call, OperationType::kMultiGet); }
+
+void ExecuteExists(CommandCall& call) { StartRead(call, OperationType::kExists); }
+
+void ExecuteSet(CommandCall& call) {
+  if (call.arguments.size() > 3) return ExecuteSetWithOptions(call);
+  StartWrite(call, OperationType::kPut);
+}
+
+void ExecuteMultiSet(CommandCall& call) {
+  if (call.arguments.size() % 2 == 0) return call.reply.AddError(FormatArityError("mset"));
+  StartWrite(call, OperationType::kPut);
+}
+
+void ExecuteMultiSetIfAbsent(CommandCall& call) {
+  if (call.arguments.size() % 2 == 0) return call.reply.AddError(FormatArityError("msetnx"));
+  const replication::ConditionalWrite rule{protocol::WriteCondition::kIfAbsent};
+  StartWrite(call, OperationType::kPut, &rule);
+}
+
+void ExecuteDelete(CommandCall& call) { StartWrite(call, OperationType::kDelete); }
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,15 @@
+// SCAN, over the slots that the node leads.
+#pragma once
+
+#include "frontend/execution/scan_path.h"
+#include "frontend/resp/command_table.h"
+#include "protocol/resp_writer.h"
+
+namespace slotkv::frontend {
+
+void ExecuteScan(CommandCall& call);
+
+// Requires: `scan` is done and was started by ExecuteScan().
+void AddScanReply(const PendingScan& scan, protocol::RespWriter& reply);
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,188 @@
+#include "io/disk/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+#include <mutex>
+#include <vector>
+
+#include "base/check.h"
+#include "base/file_descriptor.h"
+
+namespace slotkv::io {
+namespace {
+
+constexpr mode_t kFileMode = 0600;
+
+// Returns the error in errno.
+absl::Status MakeFileError(std::string_view action, const std::filesystem::path& path) {
+  const int error = errno;
+  return absl::ErrnoToStatus(error, fmt::format("cannot {} {}", action, path.string()));
+}
+
+FileDescriptor OpenPath(const std::filesystem::path& path, int flags) {
+  return FileDescriptor(open(path.c_str(), flags | O_CLOEXEC, kFileMode));
+}
+
+absl::Status CreateDirectoryDurably(const std::filesystem::path& path, mode_t mode) {
+  if (access(path.c_str(), F_OK) == 0) return absl::OkStatus();
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  if (parent != path) {
+    SLOTKV_RETURN_IF_ERROR(CreateDirectoryDurably(parent, path.has_filename() ? 0755 : mode));
+  }
+  if (mkdir(path.c_str(), mode) != 0 && errno != EEXIST) return MakeFileError("create", path);
+  const FileDescriptor descriptor = OpenPath(parent, O_RDONLY | O_DIRECTORY);
+  return fsync(descriptor.Get()) == 0 ? absl::OkStatus() : MakeFileError("sync", parent);
+}
+
+absl::StatusOr<std::vector<std::string>> ListRegularFiles(const std::filesystem::path& directory) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    if (std::error_code ignored; entry.is_regular_file(ignored)) {
+      names.push_back(entry.path().filename());
+    }
+  }
+  if (error) return absl::ErrnoToStatus(error.value(), "cannot list " + directory.string());
+  return names;
+}
+
+// The io_uring writes of a killed process can outlive it and its lock on the directory. They keep
+// their files open, and with them the shared locks that OpenFile() took.
+absl::Status WaitForEarlierWrites(const std::filesystem::path& path) {
+  const FileDescriptor file = OpenPath(path, O_RDONLY);
+  if (file.IsValid() && flock(file.Get(), LOCK_EX) != 0) return MakeFileError("lock", path);
+  return absl::OkStatus();
+}
+
+// Creates a file only if `existing_names` is empty, because a full file system may refuse that.
+absl::StatusOr<uint32_t> ProbeSectorBytes(const std::filesystem::path& directory,
+                                          const std::vector<std::string>& existing_names) {
+  const std::filesystem::path path =
+      directory / (existing_names.empty() ? "direct-io-probe" : existing_names.front());
+  const FileDescriptor file = OpenPath(path, O_RDONLY | O_CREAT | O_DIRECT);
+  if (!file.IsValid() && errno != EINVAL) return MakeFileError("open", path);
+  if (existing_names.empty()) unlink(path.c_str());
+  struct statx status {};
+  statx(file.Get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+  // Some file systems support direct I/O without reporting its alignment.
+  const uint32_t alignment = (status.stx_mask & STATX_DIOALIGN) == 0
+                                 ? 4096
+                                 : std::max(status.stx_dio_offset_align, status.stx_dio_mem_align);
+  if (!file.IsValid() || alignment == 0 || alignment > 4096) {
+    return absl::FailedPreconditionError(
+        fmt::format("the file system of {} does not support O_DIRECT with sectors of at most 4096 "
+                    "bytes: put the data directory on ext4 or XFS",
+                    directory.string()));
+  }
+  return alignment <= 512 ? 512 : 4096;
+}
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  PosixFileSystem(std::filesystem::path path, FileDescriptor directory, uint32_t sector_bytes)
+      : path_(std::move(path)), directory_(std::move(directory)), sector_bytes_(sector_bytes) {}
+
+  uint32_t GetSectorBytes() const override { return sector_bytes_; }
+  // Many drives and hypervisors report physical sectors of 512 bytes, but have larger ones.
+  uint32_t GetPhysicalSectorBytes() const override { return 4096; }
+
+  absl::StatusOr<std::vector<std::string>> ListFiles() override { return ListRegularFiles(path_); }
+
+  absl::StatusOr<FileHandle> OpenFile(const std::string& name, uint64_t size) override {
+    const std::filesystem::path path = path_ / name;
+    FileDescriptor file = OpenPath(path, O_RDWR | O_CREAT | O_DIRECT);
+    struct stat status {};
+    if (!file.IsValid() || flock(file.Get(), LOCK_SH) != 0 || fstat(file.Get(), &status) != 0) {
+      return MakeFileError("open", path);
+    }
+    if (static_cast<uint64_t>(status.st_size) < size && ftruncate(file.Get(), size) != 0) {
+      return MakeFileError("extend", path);
+    }
+    if (fsync(file.Get()) != 0) return MakeFileError("sync", path);
+    SLOTKV_RETURN_IF_ERROR(SyncDirectory());
+    const std::lock_guard lock(mutex_);
+    return static_cast<FileHandle>(open_files_.emplace_back(std::move(file)).Get());
+  }
+
+  absl::Status RenameFile(const std::string& name, const std::string& new_name) override {
+    const std::filesystem::path path = path_ / name;
+    const std::filesystem::path new_path = path_ / new_name;
+    if (std::rename(path.c_str(), new_path.c_str()) != 0) return MakeFileError("rename", path);
+    return SyncDirectory();
+  }
+
+  absl::StatusOr<std::optional<std::string>> ReadSmallFile(const std::string& name) override {
+    const std::filesystem::path path = path_ / name;
+    const FileDescriptor file = OpenPath(path, O_RDONLY);
+    if (!file.IsValid() && errno == ENOENT) return std::nullopt;
+    if (!file.IsValid()) return MakeFileError("open", path);
+    std::string contents;
+    std::array<char, 16384> buffer;
+    while (const ssize_t size = read(file.Get(), buffer.data(), buffer.size())) {
+      if (size < 0) return MakeFileError("read", path);
+      contents.append(buffer.data(), size);
+    }
+    return contents;
+  }
+
+  absl::Status WriteSmallFile(const std::string& name, const std::string& contents) override {
+    const std::lock_guard lock(mutex_);
+    const std::string temporary_name = name + ".tmp";
+    const std::filesystem::path path = path_ / temporary_name;
+    const FileDescriptor file = OpenPath(path, O_WRONLY | O_CREAT | O_TRUNC);
+    if (!file.IsValid()) return MakeFileError("create", path);
+    for (std::string_view remainder = contents; !remainder.empty();) {
+      const ssize_t size = write(file.Get(), remainder.data(), remainder.size());
+      if (size < 0) return MakeFileError("write", path);
+      remainder.remove_prefix(size);
+    }
+    if (fsync(file.Get()) != 0) return MakeFileError("sync", path);
+    return RenameFile(temporary_name, name);
+  }
+
+ private:
+  absl::Status SyncDirectory() {
+    return fsync(directory_.Get()) == 0 ? absl::OkStatus() : MakeFileError("sync", path_);
+  }
+
+  std::filesystem::path path_;
+  FileDescriptor directory_;  // Holds the lock.
+  uint32_t sector_bytes_;
+  std::mutex mutex_;  // Guards `open_files_` and the temporary files.
+  std::vector<FileDescriptor> open_files_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<FileSystem>> OpenPosixFileSystem(const std::string& directory) {
+  SLOTKV_RETURN_IF_ERROR(CreateDirectoryDurably(directory, 0700));
+  FileDescriptor descriptor = OpenPath(directory, O_RDONLY | O_DIRECTORY);
+  if (!descriptor.IsValid()) return MakeFileError("open the data directory", directory);
+  if (flock(descriptor.Get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return MakeFileError("lock", directory);
+    return absl::FailedPreconditionError(fmt::format(
+        "the data directory {} is locked by another process: stop it or use another directory",
+        directory));
+  }
+  auto names = ListRegularFiles(directory);
+  SLOTKV_RETURN_IF_ERROR(names.status());
+  std::erase_if(*names, [&](const std::string& name) {
+    return faccessat(descriptor.Get(), name.c_str(), R_OK | W_OK, 0) != 0;  // Another user's.
+  });
+  for (const std::string& name : *names) {
+    SLOTKV_RETURN_IF_ERROR(WaitForEarlierWrites(std::filesystem::path(directory) / name));
+  }
+  const absl::StatusOr<uint32_t> sector_bytes = ProbeSectorBytes(directory, *names);
+  SLOTKV_RETURN_IF_ERROR(sector_bytes.status());
+  // An earlier process may have died between a rename and its sync.
+  if (fsync(descriptor.Get()) != 0) return MakeFileError("sync", directory);
+  return std::make_unique<PosixFileSystem>(directory, std::move(descriptor), *sector_bytes);
+}
+
+}  // namespace slotkv::io

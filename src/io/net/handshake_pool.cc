@@ -1,0 +1,90 @@
+#include "io/net/handshake_pool.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+namespace slotkv::io {
+namespace {
+
+void RunStep(HandshakeJob& job) {
+  if (job.handshake == nullptr) {
+    job.handshake = std::make_unique<tls::Handshake>(job.context, job.host);
+  }
+  std::string_view input = job.input;
+  job.result = job.handshake->Advance(input, job.output);
+  job.consumed_bytes = job.input.size() - input.size();
+  // Freeing OpenSSL's state also takes too long for a loop.
+  if (!job.result.ok() || *job.result != nullptr) job.handshake.reset();
+}
+
+}  // namespace
+
+HandshakePool::HandshakePool(size_t thread_count, size_t max_active_count, PostFunction post)
+    : max_active_count_(max_active_count), post_(std::move(post)) {
+  while (threads_.size() < thread_count) threads_.emplace_back(&HandshakePool::RunThread, this);
+}
+
+void HandshakePool::Submit(const std::shared_ptr<HandshakeJob>& job) {
+  {
+    const std::lock_guard lock(mutex_);
+    Queue& queue = job->is_active ? active_jobs_ : new_jobs_;
+    job->queue_position = queue.insert(queue.end(), job);
+  }
+  condition_.notify_one();
+}
+
+void HandshakePool::Release(HandshakeJob& job) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (const auto position = std::exchange(job.queue_position, std::nullopt)) {
+      (job.is_active ? active_jobs_ : new_jobs_).erase(*position);
+    }
+    if (std::exchange(job.is_active, false)) --active_count_;
+    if (new_jobs_.empty()) return;
+  }
+  condition_.notify_one();
+}
+
+bool HandshakePool::IsFull() {
+  const std::lock_guard lock(mutex_);
+  return active_count_ == max_active_count_ && !new_jobs_.empty();
+}
+
+void HandshakePool::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  condition_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
+}
+
+std::shared_ptr<HandshakeJob> HandshakePool::WaitForJob() {
+  std::unique_lock lock(mutex_);
+  condition_.wait(lock, [this] {
+    return is_stopping_ || !active_jobs_.empty() ||
+           (!new_jobs_.empty() && active_count_ < max_active_count_);
+  });
+  if (is_stopping_) return nullptr;
+  Queue& queue = active_jobs_.empty() ? new_jobs_ : active_jobs_;
+  std::shared_ptr<HandshakeJob> job = std::move(queue.front());
+  queue.pop_front();
+  job->queue_position.reset();
+  if (!std::exchange(job->is_active, true)) ++active_count_;
+  return job;
+}
+
+void HandshakePool::RunThread() {
+  pthread_setname_np(pthread_self(), "handshake");
+  while (std::shared_ptr<HandshakeJob> job = WaitForJob()) {
+    RunStep(*job);
+    const LoopIndex loop = job->loop;
+    post_(loop, [job = std::move(job)] {
+      if (job->on_step_done != nullptr) job->on_step_done();
+    });
+  }
+}
+
+}  // namespace slotkv::io

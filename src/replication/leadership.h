@@ -1,0 +1,121 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <memory>
+#include <span>
+
+#include "protocol/slot_map.h"
+#include "replication/single_writer.h"
+#include "replication/stream/progress.h"
+#include "replication/write/uncommitted_keys.h"
+#include "storage/partition.h"
+
+namespace slotkv::replication {
+
+// A pending leader's search for the highest log of the active configuration.
+struct Adoption {
+  struct Answer {
+    Member member;
+    LogPosition last;
+    LogPosition committed;
+  };
+
+  protocol::Configuration active;
+  protocol::Configuration pending;
+  protocol::NodeList recovery_sources;
+  bool is_recovery_forced = false;
+  absl::InlinedVector<Answer, protocol::kReplicaCount> answers;  // At most one per node.
+  Instant start_time;
+  Instant leader_answer_time;  // Of the active configuration's leader.
+  Instant support_expiry = Instant::min();
+  Instant earlier_lease_expiry = Instant::min();  // See SealReply::earlier_lease_ns.
+  Answer source;                                  // Whose log is being fetched.
+  bool has_shared_lease = false;  // The old leader reads until it gets another seal.
+  Member slow_source;             // A fetch from it has timed out.
+  bool is_source_too_far_ahead = false;
+  uint8_t silent_tick_count = 0;
+};
+
+// A leader's preparation of the preferred leader.
+struct Succession {
+  Member successor;  // Of no node if this node is preferred, or if the preferred one is not up.
+  bool replaces_leader = false;  // See SlotAssignment::IsLeaderReplacedByLearner().
+  storage::ScanCursor cursor;    // Over the cached values.
+};
+
+// The state of a replica whose process leads the latest configuration. It lasts for one epoch.
+class Leadership {
+ public:
+  // In the order in which they follow each other. Only RepeatSeal() goes back.
+  enum class Phase : uint8_t {
+    kSealing,
+    kFetching,
+    kStartingEpoch,  // The epoch's first entry is not yet durable on every voter.
+    kAwaitingActivation,
+    kServing,
+  };
+
+  // A write uses the members through `followers_`.
+  static constexpr size_t kHotBytes = 48 + (protocol::kReplicaCount - 1) * sizeof(Progress);
+
+  // Requires: `assignment` has a pending configuration.
+  explicit Leadership(const protocol::SlotAssignment& assignment);
+
+  Phase GetPhase() const { return phase_; }
+  bool IsReplicating() const { return phase_ >= Phase::kStartingEpoch; }
+  size_t GetVoterCount() const { return voter_count_; }
+  NodeId GetPreviousLeader() const { return previous_leader_; }
+  Adoption* GetAdoption() const { return adoption_.get(); }  // Null once IsReplicating().
+  // Both require IsReplicating().
+  LogPosition GetAdoptedPosition() const { return adopted_; }
+  Sequence GetEpochStartSequence() const { return adopted_.sequence + 1; }
+
+  void StartFetch(const Adoption::Answer& source);
+  void RepeatSeal();
+  // Adopts `log`, which is this node's.
+  void StartEpoch(const storage::SlotLogState& log);
+  void AwaitActivation() { phase_ = Phase::kAwaitingActivation; }
+  void Activate() { phase_ = Phase::kServing; }
+
+  std::span<Progress> GetFollowers() { return followers_; }
+  std::span<const Progress> GetFollowers() const { return followers_; }
+  // Returns null if `member` is not a follower.
+  Progress* FindProgress(Member member) {
+    const auto progress = std::ranges::find(followers_, member, &Progress::GetMember);
+    return progress == followers_.end() ? nullptr : &*progress;
+  }
+  Progress& AddFollower(const Progress& progress) { return followers_.emplace_back(progress); }
+  // Removes the followers that are not among `members`.
+  void RetainFollowers(std::span<const Member> members);
+
+  // No stream tells the followers of the commits up to the notice sequence.
+  Sequence GetNoticeSequence() const { return notice_sequence_; }
+  void RequireCommitNotice(Sequence sequence) {
+    notice_sequence_ = std::max(notice_sequence_, sequence);
+  }
+
+  // A first attempt with a higher timestamp cannot have been preceded by its own retry.
+  uint64_t GetMaxRetryTimestampMs() const { return max_retry_timestamp_ms_; }
+  void RecordRetry(uint64_t timestamp_ms) {
+    max_retry_timestamp_ms_ = std::max(max_retry_timestamp_ms_, timestamp_ms);
+  }
+
+ private:
+  Phase phase_ = Phase::kSealing;
+  uint8_t voter_count_;
+  NodeId previous_leader_;
+  LogPosition adopted_;  // The last entry before this epoch.
+  Sequence notice_sequence_ = 0;
+  uint64_t max_retry_timestamp_ms_ = 0;
+  absl::InlinedVector<Progress, protocol::kReplicaCount - 1> followers_;
+  std::unique_ptr<Adoption> adoption_ = std::make_unique<Adoption>();
+
+ public:
+  SingleWriter<LagTracker, class VoterHealth> lag;  // Of the leader's own log.
+  SingleWriter<Succession, class SuccessorWarmer> succession;
+  UncommittedKeys uncommitted_keys;
+};
+
+}  // namespace slotkv::replication

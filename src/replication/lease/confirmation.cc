@@ -1,0 +1,70 @@
+#include "replication/lease/confirmation.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/instrumentation.h"
+#include "protocol/feature_level.h"
+#include "replication/messages.h"
+
+namespace slotkv::replication {
+
+void ConfirmationExchange::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
+  map_ = std::move(map);
+  self_ = map_->GetCurrentMember(self_.node);
+}
+
+void ConfirmationExchange::SetAppliedVersion(MapVersion version) {
+  applied_version_ = version;
+  std::erase_if(deferred_replies_,
+                [this](const auto& entry) { return DeliverReply(entry.second); });
+}
+
+bool ConfirmationExchange::HandleMessage(const io::PeerSender& sender, std::string_view message) {
+  if (message.size() < sizeof(ConfirmationMessage)) return false;
+  auto confirmation = LoadFixed<ConfirmationMessage>(message.data());
+  MessageHeader& header = confirmation.header;
+  if (header.type == MessageType::kConfirmationRequest) {
+    header = {.type = MessageType::kConfirmationReply, .epoch = published_version_.load()};
+    confirmation.commit_offer_id = leases_.GetCommitOfferId(sender.member.node);
+    host_.GetLink({sender.member.node, sender.loop}).Send(AsBytes(confirmation), {});
+    return true;
+  }
+  if (header.type != MessageType::kConfirmationReply) return false;
+  // The times of an earlier process are unrelated to this one's.
+  if (confirmation.incarnation != self_.incarnation) return true;
+  leases_.RecordCommitOfferId(sender.member.node, confirmation.commit_offer_id, host_.GetTime());
+  // This node's newest map may have replaced the sender's process.
+  const Reply reply{sender.member, Instant(Duration(confirmation.request_time_ns)),
+                    std::max({header.epoch, sender.member.incarnation, published_version_.load()})};
+  if (!DeliverReply(reply)) {
+    SLOTKV_PROBE("replication.confirmation_awaits_map");
+    deferred_replies_.emplace(sender.member.node, reply);
+    host_.RequestMap(reply.required_version, sender.member.node);
+  }
+  return true;
+}
+
+bool ConfirmationExchange::SendConfirmationRequest(NodeId node, Instant now) {
+  const protocol::NodeInfo* const info = map_ == nullptr ? nullptr : map_->FindNode(node);
+  if (info == nullptr) return true;
+  if (protocol::GetFeatureLevel(*info) < protocol::FeatureLevel::kThirdRelease) return false;
+  const ConfirmationMessage request{.header = {MessageType::kConfirmationRequest},
+                                    .request_time_ns = now.time_since_epoch().count(),
+                                    .incarnation = self_.incarnation};
+  // Between nodes of equal size, replication uses the same connection.
+  const auto peer_core = static_cast<LoopIndex>(core_ % info->core_count);
+  host_.GetLink({node, peer_core}).Send(AsBytes(request), {});
+  return true;
+}
+
+bool ConfirmationExchange::DeliverReply(const Reply& reply) {
+  if (reply.required_version > applied_version_ &&
+      !SLOTKV_PLANTED_BUG("confirm_before_map_applied")) {
+    return false;
+  }
+  if (map_->IsCurrent(reply.sender)) handler_(reply.sender.node, reply.request_time);
+  return true;
+}
+
+}  // namespace slotkv::replication

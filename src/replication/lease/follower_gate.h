@@ -1,0 +1,152 @@
+#pragma once
+
+#include <atomic>
+#include <string_view>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/clock_drift.h"
+#include "base/instrumentation.h"
+#include "base/types.h"
+#include "replication/lease/change_signal.h"
+#include "replication/lease/read_time.h"
+
+namespace slotkv::replication {
+
+// Writes wait this long for a grantee that has died, and at most one renewal interval more.
+inline constexpr Duration kReadLeaseDuration = std::chrono::milliseconds(250);
+// The part of it on which a follower relies.
+inline constexpr Duration kUsableReadLeaseDuration = SubtractDriftMargin(kReadLeaseDuration);
+// A read waits this long at a follower, for a grant or a commit, before it is redirected.
+inline constexpr Duration kFollowerWaitTimeout = std::chrono::milliseconds(10);
+
+// Asks the leader of a slot for a grant. Threads: the slot's owner core.
+class GrantRequester {
+ public:
+  virtual ~GrantRequester() = default;
+
+  // If the slot has a grant, this serves a claim of FollowerGate::ClaimRenewal().
+  virtual void RequestGrant(SlotId slot) = 0;
+  // A client gets no response from the leader of `slot`. See leaderless_sessions.h.
+  virtual void SuspectLeader(SlotId slot) = 0;
+};
+
+// Decides on any core whether a lookup in a follower's index is linearizable. See read_lease.h.
+// A read calls GetVersion(), then IsInvalidated() for each key, looks the keys up, and calls
+// Validate(). That sequence writes no shared memory, apart from one flag per lease renewal.
+// Threads: the owner core of a slot calls the methods of the last group; every core the others.
+class FollowerGate {
+ public:
+  // The follower's side of the lease from one core of a leader, or of a leaderless session.
+  struct alignas(kCacheLineBytes) Lease {
+    // A leaderless session is a lease of no duration: each read needs a renewal after its arrival.
+    const bool is_leaderless = false;
+    std::atomic<Instant> expiry{Instant::min()};
+    std::atomic<bool> is_used{false};  // Since the owner last cleared it.
+    // When the latest renewal was sent, or Instant::max() while a read waits for another.
+    std::atomic<Instant> renewal_time{Instant::min()};
+    // When, on this node's monotonic clock, the leader's Unix time was zero.
+    std::atomic<Instant> leader_unix_epoch{};
+    // For a leaderless session: the send time of the last heartbeat that the leader has answered.
+    std::atomic<Instant> leader_support_time{Instant::min()};
+  };
+
+  // Identifies the keys that are invalidated together.
+  using Bucket = uint32_t;
+
+  explicit FollowerGate(bool is_enabled);
+
+  // Every other method requires this.
+  bool IsEnabled() const { return !slots_.empty(); }
+
+  // The version changes whenever a grant begins or ends.
+  uint16_t GetVersion(SlotId slot) const { return slots_[slot].version.load(); }
+  static bool IsGranted(uint16_t version) { return version % 2 == 1; }
+  // Returns whether `version` of `slot` is a grant from the other follower.
+  bool IsLeaderless(SlotId slot, uint16_t version) const {
+    return IsGranted(version) && slots_[slot].lease.load()->is_leaderless;
+  }
+  // Returns whether a read of `time` began before the leader could replace both followers.
+  // Requires: the slot has had a grant.
+  bool IsInLeaderlessWindow(SlotId slot, const ReadTime& time) const {
+    return slots_[slot].lease.load()->leader_support_time.load() > time.min_leader_support_time ||
+           SLOTKV_PLANTED_BUG("read_after_leaderless_window");
+  }
+
+  static Bucket GetBucket(std::string_view key) { return ComputeChecksum(key) % kBucketCount; }
+  // Returns whether the leader may have committed a write of `key` that is not in the index yet.
+  bool IsInvalidated(std::string_view key) const {
+    return invalidation_counts_[GetBucket(key)].load() != 0 &&
+           !SLOTKV_PLANTED_BUG("read_invalidated_key");
+  }
+
+  // Returns whether the grant of `version` covers a read of `time`.
+  // Requires: IsGranted(version).
+  // It is not inline, which keeps the validation of a leader's read small enough to be.
+  bool Validate(SlotId slot, uint16_t version, const ReadTime& time) const;
+
+  // Returns the Unix time of the slot's leader at `time`. Requires: the slot has had a grant.
+  uint64_t GetLeaderUnixTimeMs(SlotId slot, Instant time) const {
+    return (time - slots_[slot].lease.load()->leader_unix_epoch.load()) /
+           std::chrono::milliseconds(1);
+  }
+
+  // For a read of an invalidated key. While the slot is granted, the leader has committed no entry
+  // above the invalidated sequence. Once that is applied, the read may ignore later invalidations.
+  Sequence GetInvalidatedSequence(SlotId slot) const { return waits_[slot].invalidated.load(); }
+  Sequence GetAppliedSequence(SlotId slot) const { return waits_[slot].applied.load(); }
+  // Makes the owner invalidate the slot's next entries as late as possible.
+  void RecordContention(SlotId slot) const;
+
+  // For a read that the lease of its grant does not cover. A renewal that is sent after
+  // `arrival_time` confirms it. Returns whether the caller must call the slot's GrantRequester.
+  bool ClaimRenewal(SlotId slot, Instant arrival_time) const;
+  // For a read without a grant. Returns whether the caller must call the slot's GrantRequester.
+  bool ClaimGrantRequest(SlotId slot, Instant now) const;
+  // Returns whether a grant has just been requested, or ClaimGrantRequest() would succeed.
+  bool MayAwaitGrant(SlotId slot, Instant now) const;
+
+  // Of grants, refusals, renewals and applied sequences.
+  ChangeSignal& GetSignal() { return signal_; }
+
+  // `lease` must outlive every reader.
+  void BeginGrant(SlotId slot, Lease& lease);
+  void EndGrant(SlotId slot);
+  // Redirects the reads that await a grant.
+  void RecordRefusal(SlotId slot, Instant now);
+  // The calls for one bucket nest.
+  void Invalidate(Bucket bucket) { invalidation_counts_[bucket].fetch_add(1); }
+  void Revalidate(Bucket bucket) { invalidation_counts_[bucket].fetch_sub(1); }
+  void SetInvalidatedSequence(SlotId slot, Sequence sequence) {
+    waits_[slot].invalidated.store(sequence);
+  }
+  void SetAppliedSequence(SlotId slot, Sequence sequence) {
+    waits_[slot].applied.store(sequence);
+    signal_.NotifyChange(slot);
+  }
+  // Returns whether RecordContention() was called since the previous call.
+  bool TakeContention(SlotId slot);
+
+ private:
+  static constexpr size_t kBucketCount = 32768;
+
+  // What every read loads. Writes of keys do not change it.
+  struct SlotState {
+    std::atomic<Lease*> lease{nullptr};
+    std::atomic<uint16_t> version{0};
+  };
+
+  struct WaitState {
+    std::atomic<Sequence> invalidated{0};
+    std::atomic<Sequence> applied{0};
+    mutable std::atomic<Instant> request_time{Instant::min()};
+    mutable std::atomic<bool> has_contention{false};
+  };
+
+  ChangeSignal signal_;
+  std::vector<SlotState> slots_;
+  std::vector<WaitState> waits_;
+  std::vector<std::atomic<uint32_t>> invalidation_counts_;  // By bucket.
+};
+
+}  // namespace slotkv::replication

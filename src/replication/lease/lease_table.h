@@ -1,0 +1,98 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+
+#include "base/clock_drift.h"
+#include "base/types.h"
+
+namespace slotkv::replication {
+
+inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
+// A heartbeat reply supports the heartbeat's sender for this long.
+inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(750);
+// The part of it on which a leader relies.
+inline constexpr Duration kUsableLeaseDuration = SubtractDriftMargin(kLeaseDuration);
+// Followers commit an entry by themselves only this long after they have received it, and any
+// heartbeat of its leader. See follower_committer.h.
+inline constexpr Duration kFollowerCommitDelay = std::chrono::milliseconds(25);
+inline constexpr Duration kUsableFollowerCommitDelay = SubtractDriftMargin(kFollowerCommitDelay);
+// A leader's heartbeat reply lets a follower serve leaderless reads for this long.
+inline constexpr Duration kLeaderlessWindow = std::chrono::seconds(2);
+inline constexpr Duration kUsableLeaderlessWindow = SubtractDriftMargin(kLeaderlessWindow);
+
+// Changes whenever a follower offers to commit entries of one leader. Zero before the first offer.
+using CommitOfferId = uint64_t;
+
+// The support that this process has given to, and received from, each other node.
+// Threads: any loop may call the methods about commit offers. Otherwise the control loop writes,
+// and every core reads.
+class LeaseTable {
+ public:
+  // An earlier process of this node may have supported any node until `start_time`.
+  explicit LeaseTable(Instant start_time) : start_time_(start_time) {
+    for (auto& time : received_times_) time.store(Instant::min(), std::memory_order_relaxed);
+  }
+
+  // Call it before sending a heartbeat reply to `node`. The reply must carry a map version at least
+  // as high as any that has been published to the cores.
+  void RecordSupportGiven(NodeId node, Instant now) { given_times_[node].store(now); }
+
+  // Returns when all support given to `node` so far expires.
+  Instant GetGivenSupportExpiry(NodeId node) const;
+
+  // Records the reply of `node` to a heartbeat that was sent at `send_time`. Requires: the reply is
+  // from the node's current incarnation, and every core has applied the reply's map version.
+  void RecordSupportReceived(NodeId node, Instant send_time) {
+    received_times_[node].store(std::max(send_time, GetReceivedSupportTime(node)));
+  }
+
+  // Call it before publishing a map in which the incarnation of `node` has changed.
+  void ClearSupportReceived(NodeId node) { received_times_[node].store(Instant::min()); }
+
+  // Returns the send time of the latest heartbeat that `node` has answered.
+  Instant GetReceivedSupportTime(NodeId node) const { return received_times_[node].load(); }
+
+  // Call it before answering a heartbeat of `node`.
+  void RecordHeartbeat(NodeId node, Instant now) { peers_[node].heartbeat_time.store(now); }
+  // Records that the Unix time of `node` was at most `unix_time_ms` at `time`.
+  void RecordUnixTime(NodeId node, uint64_t unix_time_ms, Instant time) {
+    peers_[node].unix_epoch.store(time - std::chrono::milliseconds(unix_time_ms));
+  }
+  // Returns when, on this node's monotonic clock, the Unix time of `node` was zero.
+  Instant GetUnixEpoch(NodeId node) const { return peers_[node].unix_epoch.load(); }
+
+  // Returns whether this follower may offer to commit entries of `leader`. Every later reply to a
+  // heartbeat or a confirmation request then carries a new CommitOfferId.
+  bool BeginCommitOffer(NodeId leader, Instant now);
+  CommitOfferId GetCommitOfferId(NodeId leader) const { return peers_[leader].own_offer_id.load(); }
+  // Call it before the reply of `follower` that carries `id` counts for any read.
+  void RecordCommitOfferId(NodeId follower, CommitOfferId id, Instant now);
+  // As of its replies so far, `follower` has offered no entry that was appended after this time.
+  Instant GetCommitOfferTime(NodeId follower) const { return peers_[follower].offer_time.load(); }
+  // Like RecordSupportReceived(), but every core need only have applied the map version that
+  // registered the incarnation of `follower`.
+  void RecordHeartbeatReply(NodeId follower, Instant send_time) {
+    peers_[follower].answered_time.store(send_time);
+  }
+  // `follower` makes no further offer within kFollowerCommitDelay of this time.
+  Instant GetAnsweredTime(NodeId follower) const { return peers_[follower].answered_time.load(); }
+
+ private:
+  struct PeerState {
+    std::atomic<Instant> heartbeat_time{Instant::min()};
+    std::atomic<Instant> unix_epoch{};
+    std::atomic<CommitOfferId> own_offer_id{0};
+    std::atomic<CommitOfferId> received_offer_id{0};
+    std::atomic<Instant> offer_time{Instant::min()};
+    std::atomic<Instant> answered_time{Instant::min()};
+  };
+
+  Instant start_time_;
+  std::array<PeerState, kMaxNodeCount> peers_;
+  std::array<std::atomic<Instant>, kMaxNodeCount> given_times_{};
+  std::array<std::atomic<Instant>, kMaxNodeCount> received_times_;
+};
+
+}  // namespace slotkv::replication

@@ -1,0 +1,176 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <optional>
+
+#include "base/instrumentation.h"
+#include "base/types.h"
+#include "replication/lease/append_times.h"
+#include "replication/lease/follower_gate.h"
+#include "replication/lease/lease_table.h"
+#include "replication/lease/read_time.h"
+
+namespace slotkv::replication {
+
+// A request for a slot without a serving leader is held this long, then refused as retryable.
+inline constexpr Duration kHoldTimeout = std::chrono::seconds(3);
+
+// Which clock shows that a lease has not ended. A read that no lease covers needs a confirmation.
+enum class ReadMode : uint8_t {
+  kLease,        // The node's, which must keep running while the machine is paused.
+  kClientClock,  // Also the client's, so no lease covers a request without a send time.
+  kConfirm,      // None.
+};
+
+// What a node does with requests for one slot.
+struct alignas(8) SlotRoute {
+  enum class Kind : uint8_t { kHold, kRedirect, kServe };
+
+  // For kServe.
+  enum class Access : uint8_t {
+    kReadWrite,
+    kReadOnly,         // The leader is changing its followers.
+    kReadUntilExpiry,  // The leader is changing. The slot's own expiry replaces any support.
+    kFollowerRead,     // Never from GetRoute(). `change_count` is the grant's version.
+  };
+
+  bool HoldsWrites() const { return kind == Kind::kHold || access != Access::kReadWrite; }
+  // Returns whether `nodes` are voters whose support or confirmation validates a read.
+  bool HasSupporters() const { return kind == Kind::kServe && access <= Access::kReadOnly; }
+  bool IsLedElsewhere() const { return kind == Kind::kRedirect || access == Access::kFollowerRead; }
+  // Requires: not kServe.
+  SlotRoute ToFollowerRoute(uint16_t grant_version) const {
+    return {Kind::kServe, Access::kFollowerRead, grant_version, nodes};
+  }
+
+  Kind kind = Kind::kHold;
+  Access access = Access::kReadWrite;
+  uint16_t change_count = 0;
+  // kRedirect: the leader, twice. kServe: the voters whose support counts, possibly repeated.
+  std::array<NodeId, 2> nodes{};
+
+  bool operator==(const SlotRoute&) const = default;
+};
+
+// Decides on any core whether a lookup in the local index is linearizable. A read calls GetRoute(),
+// looks up its keys if the route is kServe, then calls Validate().
+// Threads: the owner core of a slot sets its route; every core reads.
+class ReadGate {
+ public:
+  ReadGate(const LeaseTable& leases, ReadMode mode, bool allows_follower_reads = true)
+      : leases_(leases), mode_(mode), follower_gate_(allows_follower_reads) {}
+
+  ReadMode GetMode() const { return mode_; }
+  // Returns the ReadTime of a request that has no send time.
+  ReadTime GetReadTime(Instant arrival_time) const {
+    return mode_ == ReadMode::kLease || SLOTKV_PLANTED_BUG("trust_frozen_clock")
+               ? ReadTime::FromNodeClock(arrival_time)
+               : ReadTime::WithoutClock(arrival_time);
+  }
+  const LeaseTable& GetLeases() const { return leases_; }
+  ChangeSignal& GetSignal() { return signal_; }  // Of routes.
+  FollowerGate& GetFollowerGate() { return follower_gate_; }
+  const FollowerGate& GetFollowerGate() const { return follower_gate_; }
+  AppendTimeTable& GetAppendTimes() { return append_times_; }
+  const AppendTimeTable& GetAppendTimes() const { return append_times_; }
+
+  SlotRoute GetRoute(SlotId slot) const { return routes_[slot].load(); }
+  // Returns whether `route`, from GetRoute() or GetFollowerRoute(), still holds.
+  bool IsCurrent(SlotId slot, SlotRoute route) const {
+    return route.access == SlotRoute::Access::kFollowerRead
+               ? follower_gate_.GetVersion(slot) == route.change_count
+               : GetRoute(slot) == route;
+  }
+
+  bool IsLeaderless(SlotId slot, SlotRoute route) const {
+    return route.access == SlotRoute::Access::kFollowerRead &&
+           follower_gate_.IsLeaderless(slot, route.change_count);
+  }
+  // Returns nullopt unless `slot` has a leaderless grant. Then returns kServe if that can cover a
+  // read of `time`, or else `route`, which is the result of GetRoute() and not kServe.
+  std::optional<SlotRoute> FindLeaderlessRoute(SlotId slot, SlotRoute route,
+                                               const ReadTime& time) const {
+    if (!follower_gate_.IsEnabled()) return std::nullopt;
+    const uint16_t version = follower_gate_.GetVersion(slot);
+    if (!follower_gate_.IsLeaderless(slot, version)) return std::nullopt;
+    return follower_gate_.IsInLeaderlessWindow(slot, time) ? route.ToFollowerRoute(version) : route;
+  }
+
+  // Returns the route for a read of `key` that a follower may answer: kServe, kHold if it should
+  // wait for a commit or a grant, or else `redirect`, which is the result of GetRoute().
+  SlotRoute GetFollowerRoute(SlotId slot, std::string_view key, SlotRoute redirect,
+                             Instant arrival_time) const {
+    if (!follower_gate_.IsEnabled()) return redirect;
+    const uint16_t version = follower_gate_.GetVersion(slot);
+    if (!FollowerGate::IsGranted(version)) {
+      return follower_gate_.MayAwaitGrant(slot, arrival_time) ? SlotRoute{} : redirect;
+    }
+    if (!follower_gate_.IsInvalidated(key)) return redirect.ToFollowerRoute(version);
+    follower_gate_.RecordContention(slot);
+    return {};
+  }
+
+  // Returns whether a lease covers a lookup that followed GetRoute(). If not, the caller obtains a
+  // confirmation, or holds the read and repeats it.
+  bool Validate(SlotId slot, SlotRoute route, const ReadTime& time) const {
+    if (route.access == SlotRoute::Access::kFollowerRead) {
+      return follower_gate_.Validate(slot, route.change_count, time);
+    }
+    const Instant required_time = time.GetMinRequestTime(kUsableLeaseDuration);
+    const bool is_supported =
+        route.access == SlotRoute::Access::kReadUntilExpiry
+            ? time.IsCoveredBy(expiries_[slot].load(), kUsableLeaseDuration)
+            : leases_.GetReceivedSupportTime(route.nodes[0]) > required_time ||
+                  leases_.GetReceivedSupportTime(route.nodes[1]) > required_time;
+    // Support is recorded after the route reflects its map version, so the route is read last.
+    return (is_supported || SLOTKV_PLANTED_BUG("skip_lease_check")) && GetRoute(slot) == route;
+  }
+  bool Validate(SlotId slot, SlotRoute route, Instant arrival_time) const {
+    return Validate(slot, route, GetReadTime(arrival_time));
+  }
+
+  // Returns whether the followers may have committed an entry of `append_time` before a read of
+  // `time` began at its leader. `has_confirmed(node)` tells whether `node` has confirmed the read.
+  template <typename Predicate>
+  bool IsOverdue(Instant append_time, SlotRoute route, const ReadTime& time,
+                 Predicate has_confirmed) const {
+    if (append_time > time.min_append_time || route.kind != SlotRoute::Kind::kServe ||
+        route.IsLedElsewhere() || SLOTKV_PLANTED_BUG("read_beside_overdue_entry")) {
+      return false;
+    }
+    // A commit needs the offers of both followers, so the reply of either one excludes it.
+    return std::ranges::none_of(route.nodes, [&](NodeId node) {
+      // An offer is recorded before the reply that reports it, so it is read last.
+      return (leases_.GetAnsweredTime(node) > time.min_append_time || has_confirmed(node)) &&
+             append_time > leases_.GetCommitOfferTime(node);
+    });
+  }
+
+  void SetRoute(SlotId slot, SlotRoute::Kind kind, std::array<NodeId, 2> nodes,
+                SlotRoute::Access access = SlotRoute::Access::kReadWrite) {
+    const SlotRoute route = GetRoute(slot);
+    if (route.kind == kind && route.nodes == nodes && route.access == access) return;
+    routes_[slot].store({kind, access, static_cast<uint16_t>(route.change_count + 1), nodes});
+    signal_.NotifyChange(slot);
+  }
+
+  // Serves the reads that arrive before `expiry`. Only reads of overdue entries use `followers`.
+  // Requires: `expiry` is unchanged, or the route has been another one since the previous call.
+  void SetExpiringRoute(SlotId slot, std::array<NodeId, 2> followers, Instant expiry) {
+    expiries_[slot].store(expiry);
+    SetRoute(slot, SlotRoute::Kind::kServe, followers, SlotRoute::Access::kReadUntilExpiry);
+  }
+
+ private:
+  const LeaseTable& leases_;
+  ReadMode mode_;
+  FollowerGate follower_gate_;
+  ChangeSignal signal_;
+  std::array<std::atomic<SlotRoute>, kSlotCount> routes_{};
+  std::array<std::atomic<Instant>, kSlotCount> expiries_{};
+  AppendTimeTable append_times_;
+};
+
+}  // namespace slotkv::replication

@@ -1,0 +1,48 @@
+#include "replication/lease/read_time.h"
+
+#include "base/instrumentation.h"
+
+namespace slotkv::replication {
+namespace {
+
+// Only a lease that was requested after the anchor counts, so an anchor must be older than the last
+// answered heartbeat. The drift margin grows with its age, and must not consume a follower's lease.
+constexpr Duration kLeaseAnchorInterval = std::chrono::milliseconds(400);
+// The drift margin of an older anchor exceeds every lease.
+constexpr uint64_t kMaxAnchorAgeNs = Duration(std::chrono::seconds(10)).count();
+
+}  // namespace
+
+ReadTime ClientClock::ConvertSendTime(uint64_t send_time_ns, Instant arrival_time) {
+  const ReadTime node_time = ReadTime::FromNodeClock(arrival_time);
+  if (SLOTKV_PLANTED_BUG("ignore_client_clock")) return node_time;
+  const Anchor request{send_time_ns, arrival_time};
+  ReadTime time = lease_anchors_.ConvertRequest(request, kLeaseAnchorInterval);
+  time.min_append_time = append_anchors_.ConvertRequest(request, kFollowerCommitDelay)
+                             .GetMinRequestTime(kUsableFollowerCommitDelay);
+  time.min_leader_support_time = window_anchors_.ConvertRequest(request, kUsableLeaderlessWindow)
+                                     .GetMinRequestTime(kUsableLeaderlessWindow);
+  if (SLOTKV_PLANTED_BUG("entry_age_by_node_clock")) {
+    time.min_append_time = node_time.min_append_time;
+  }
+  if (SLOTKV_PLANTED_BUG("leaderless_window_by_node_clock")) {
+    time.min_leader_support_time = node_time.min_leader_support_time;
+  }
+  return time;
+}
+
+ReadTime ClientClock::AnchorPair::ConvertRequest(Anchor request, Duration anchor_interval) {
+  const Instant arrival_time = request.arrival_time;
+  if (!next_anchor_ || arrival_time >= next_anchor_->arrival_time + anchor_interval) {
+    anchor_ = next_anchor_.value_or(request);
+    next_anchor_ = request;
+  }
+  // A `send_time_ns` before the anchor's wraps around.
+  const uint64_t age_ns = request.send_time_ns - anchor_.send_time_ns;
+  if (age_ns > kMaxAnchorAgeNs) return ReadTime::WithoutClock(arrival_time);
+  // The rate of each clock may be off by 5%.
+  const Instant max_start_time = anchor_.arrival_time + Duration(age_ns) * 10 / 9;
+  return {arrival_time, anchor_.arrival_time, std::max(max_start_time, arrival_time)};
+}
+
+}  // namespace slotkv::replication

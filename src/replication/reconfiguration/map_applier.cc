@@ -1,0 +1,213 @@
+#include "replication/reconfiguration/map_applier.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "protocol/routing_table.h"
+#include "replication/lease/grantee.h"
+
+namespace slotkv::replication {
+namespace {
+
+using protocol::SlotAssignment;
+
+// Most steps take less time than a read of the clock.
+constexpr size_t kStepsPerYieldCheck = 16;
+
+}  // namespace
+
+void MapApplier::ApplyMapToSlot(SlotId slot) {
+  const SlotAssignment& assignment = core_.cluster.GetAssignment(slot);
+  const NodeId node = core_.cluster.GetSelf().node;
+  const bool is_named =
+      SLOTKV_PLANTED_BUG("drop_replica_early")
+          ? protocol::ContainsNode(assignment.target, node) ||
+                assignment.GetLatestConfiguration().HasVoter(core_.cluster.GetSelf())
+          : assignment.NamesNode(node);
+  if (!is_named && core_.replicas.FindReplica(slot) == nullptr) {
+    UpdateRoute(slot, assignment);
+    return;
+  }
+
+  leaderless_sessions_.ApplyAssignment(slot, assignment);
+  Replica& replica = core_.replicas.GetOrCreateReplica(slot);
+  const protocol::Configuration& configuration = assignment.GetLatestConfiguration();
+  replica.SetPlacement(assignment, node, is_named,
+                       core_.peers.FindPeer(configuration.GetLeader().node, slot));
+  if (!is_named || configuration.HasVoter(core_.cluster.GetSelf())) {
+    learner_space_.CancelReservation(replica);
+  }
+  if (configuration.epoch != replica.GetEpoch()) {
+    LeaveEpoch(replica, assignment);
+    BeginEpoch(replica, assignment);
+  }
+  if (!assignment.pending) LeaseHandover::EndHandover(replica);
+  if (replica.IsLeader()) UpdateLeadership(replica, assignment);
+  UpdateRoute(slot, assignment);
+  if (read_gate_.GetRoute(slot).kind != SlotRoute::Kind::kServe) append_times_.ClearSlot(slot);
+  write_admission_.ReleaseHeldWrites(replica);
+  if (!is_named && !disposal_.IsNeededAsSpare(replica)) DropReplicaIfIdle(replica);
+}
+
+bool MapApplier::AdvanceToEpoch(SlotId slot, Epoch epoch, NodeId source) {
+  const Replica* const replica = core_.replicas.FindReplica(slot);
+  if (replica != nullptr ? epoch <= replica->GetEpoch() : !core_.replicas.OwnsSlot(slot))
+    return true;
+  if (!core_.cluster.HasMap() || epoch > core_.cluster.GetMap().version) {
+    SLOTKV_PROBE("replication.message_awaits_map");
+    core_.host.RequestMap(epoch, source);
+    return false;
+  }
+  ApplyMapToSlot(slot);
+  return true;
+}
+
+bool MapApplier::ContinueApplication(absl::FunctionRef<bool()> should_yield) {
+  if (!is_applying_) {
+    if (next_map_ == nullptr) return false;
+    BeginNextMap();
+  }
+  for (size_t step_count = 1; next_slot_ < kSlotCount; ++step_count) {
+    if (step_count % kStepsPerYieldCheck == 0 && should_yield()) return true;
+    if (next_slot_ == run_end_) {
+      BeginNextRun();
+    } else if (const auto slot = static_cast<SlotId>(next_slot_++); core_.replicas.OwnsSlot(slot)) {
+      ApplyMapToSlot(slot);
+    }
+  }
+  is_applying_ = false;
+  previous_map_.reset();
+  core_.host.OnMapApplied(core_.cluster.GetMap().version);
+  core_.poll_timer.RequestPoll(Instant::min());
+  return next_map_ != nullptr;
+}
+
+void MapApplier::BeginNextMap() {
+  previous_map_ = cluster_.ReplaceMap(std::move(next_map_), core_.options.node);
+  is_applying_ = true;
+  run_end_ = 0;
+  next_slot_ = 0;
+  core_.poll_timer.ResumeInputAtPoll();
+  core_.poll_timer.RequestPoll(Instant::min());
+
+  changed_nodes_.clear();
+  if (previous_map_ == nullptr) return;
+  for (const auto& [node, info] : core_.cluster.GetMap().nodes) {
+    const protocol::NodeInfo* const previous_info = previous_map_->FindNode(node);
+    if (previous_info == nullptr || previous_info->incarnation != info.incarnation ||
+        previous_info->state != info.state) {
+      changed_nodes_.push_back(node);
+      if (previous_map_->IsUp(node)) transfers_.RecordAbsence(node);
+    }
+  }
+}
+
+void MapApplier::BeginNextRun() {
+  run_end_ = kSlotCount;
+  const auto intersect_range = [this](const protocol::SlotMap& map) -> const SlotAssignment& {
+    const auto range =
+        std::ranges::lower_bound(map.ranges, next_slot_, {}, &protocol::SlotRange::last);
+    run_end_ = std::min(run_end_, range->last + size_t{1});
+    return range->assignment;
+  };
+  const SlotAssignment& assignment = intersect_range(core_.cluster.GetMap());
+  const bool is_unchanged = previous_map_ == nullptr
+                                ? assignment == SlotAssignment{}
+                                : assignment == intersect_range(*previous_map_);
+  if (is_unchanged && std::ranges::none_of(changed_nodes_, [&](NodeId node) {
+        return assignment.NamesNode(node);
+      })) {
+    next_slot_ = run_end_;
+  }
+}
+
+void MapApplier::BeginEpoch(Replica& replica, const SlotAssignment& assignment) {
+  replica.AbortCopy();
+  replica.BeginEpoch(assignment, core_.cluster.GetSelf());
+  if (replica.IsLeader()) reconfigurator_.BeginReconfiguration(replica, assignment);
+  outcomes_.RequestTakeoverNotice(replica);
+}
+
+void MapApplier::UpdateLeadership(Replica& replica, const SlotAssignment& assignment) {
+  log_sender_.UpdateFollowers(replica, assignment);
+  successor_warmer_.UpdateSuccessor(replica, assignment);
+  if (replica.GetLeadership()->GetPhase() == Leadership::Phase::kAwaitingActivation &&
+      !assignment.pending) {
+    reconfigurator_.Activate(replica);
+  }
+}
+
+bool MapApplier::SucceedsItself(const SlotAssignment& assignment) const {
+  return assignment.pending && assignment.pending->GetLeader() == core_.cluster.GetSelf() &&
+         (assignment.active.GetLeader() == core_.cluster.GetSelf() ||
+          SLOTKV_PLANTED_BUG("read_across_skipped_leader")) &&
+         assignment.recovery_sources.empty();
+}
+
+void MapApplier::LeaveEpoch(Replica& replica, const SlotAssignment& assignment) {
+  if (!SLOTKV_PLANTED_BUG("keep_grant_in_new_epoch")) GrantHolder::ReleaseGrant(replica);
+  grantor_.RevokeGrants(replica);
+  seal_responder_.TakeDeferredSeal(replica.slot);
+  if (handover_.LeaveEpochWithLease(replica, assignment)) return;
+  if (read_gate_.GetRoute(replica.slot).kind == SlotRoute::Kind::kServe &&
+      (!replica.IsLeader() || !SucceedsItself(assignment))) {
+    read_gate_.SetRoute(replica.slot, SlotRoute::Kind::kHold, {});
+  }
+}
+
+std::array<NodeId, 2> MapApplier::GetSupporters(const Leadership& leadership,
+                                                const SlotAssignment& assignment) const {
+  std::array<NodeId, 2> nodes{core_.cluster.GetSelf().node, core_.cluster.GetSelf().node};
+  size_t count = 0;
+  for (const Progress& progress : leadership.GetFollowers()) {
+    const bool is_active_voter = assignment.active.HasVoter(progress.GetMember()) ||
+                                 SLOTKV_PLANTED_BUG("count_joining_voter");
+    const bool is_latest_voter = progress.IsVoter() || SLOTKV_PLANTED_BUG("count_leaving_voter");
+    if (count < nodes.size() &&
+        ((is_active_voter && is_latest_voter) || SLOTKV_PLANTED_BUG("count_learner_support"))) {
+      nodes[count++] = progress.GetMember().node;
+    }
+  }
+  return nodes;
+}
+
+void MapApplier::UpdateRoute(SlotId slot, const SlotAssignment& assignment) {
+  const Replica* const replica = core_.replicas.FindReplica(slot);
+  if (replica != nullptr && replica->frozen_lease->state != FrozenLease::State::kNone) {
+    return handover_.UpdateExpiringRoute(*replica);
+  }
+  const NodeId leader = protocol::GetRoutedLeader(core_.cluster.GetMap(), assignment);
+  if (replica != nullptr && replica->IsLeader()) {
+    const auto supporters = GetSupporters(*replica->GetLeadership(), assignment);
+    const bool keeps_reading = read_gate_.GetRoute(slot).kind == SlotRoute::Kind::kServe &&
+                               supporters.front() != core_.cluster.GetSelf().node;
+    if (replica->IsServing() || keeps_reading) {
+      read_gate_.SetRoute(
+          slot, SlotRoute::Kind::kServe, supporters,
+          replica->IsServing() ? SlotRoute::Access::kReadWrite : SlotRoute::Access::kReadOnly);
+    } else {
+      read_gate_.SetRoute(slot, SlotRoute::Kind::kHold, {});
+    }
+  } else if (core_.cluster.GetMap().FindNode(leader) == nullptr ||
+             leader == core_.cluster.GetSelf().node ||
+             (replica != nullptr && assignment.pending &&
+              leader != assignment.active.GetLeader().node)) {
+    // A pending leader may not have this map yet, and would send the client back.
+    read_gate_.SetRoute(slot, SlotRoute::Kind::kHold, {});
+  } else {
+    read_gate_.SetRoute(slot, SlotRoute::Kind::kRedirect, {leader, leader});
+  }
+}
+
+void MapApplier::DropReplicaIfIdle(Replica& replica) {
+  if (replica.IsInstalling() || !replica.held_writes->IsEmpty() ||
+      !replica.appended_writes->IsEmpty()) {
+    core_.sweeps.ScheduleRetry(replica);
+    return;
+  }
+  SLOTKV_PROBE("replication.replica_dropped");
+  replica.partition.DropSlot(replica.slot);
+  core_.replicas.RemoveReplica(replica.slot);
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+
+#include "replication/cluster_view.h"
+#include "replication/core_services.h"
+#include "replication/lease/grantor.h"
+#include "replication/lease/leaderless_sessions.h"
+#include "replication/lease/lease_handover.h"
+#include "replication/lease/read_gate.h"
+#include "replication/reconfiguration/reconfiguration.h"
+#include "replication/reconfiguration/replica_disposal.h"
+#include "replication/reconfiguration/seal_responder.h"
+#include "replication/reconfiguration/space_reservations.h"
+#include "replication/stream/log_sender.h"
+#include "replication/transfer/succession.h"
+#include "replication/write/write_admission.h"
+#include "replication/write/write_outcome.h"
+
+namespace slotkv::replication {
+
+// Applies each new map to the slots that it affects, a few slots at a time.
+class MapApplier {
+ public:
+  MapApplier(const CoreServices& core, ReadGate& read_gate, ClusterView& cluster,
+             SpaceReservations& learner_space, WriteOutcomes& outcomes, ReplicaDisposal& disposal,
+             Grantor& grantor, SuccessorWarmer& successor_warmer, TransferQueue& transfers,
+             LogSender& log_sender, WriteAdmission& write_admission, LeaseHandover& handover,
+             SealResponder& seal_responder, Reconfigurator& reconfigurator,
+             AppendTimeTracker& append_times, LeaderlessSessions& leaderless_sessions)
+      : core_(core),
+        read_gate_(read_gate),
+        cluster_(cluster),
+        learner_space_(learner_space),
+        outcomes_(outcomes),
+        disposal_(disposal),
+        grantor_(grantor),
+        successor_warmer_(successor_warmer),
+        transfers_(transfers),
+        log_sender_(log_sender),
+        write_admission_(write_admission),
+        handover_(handover),
+        seal_responder_(seal_responder),
+        reconfigurator_(reconfigurator),
+        append_times_(append_times),
+        leaderless_sessions_(leaderless_sessions) {}
+
+  // Makes the replica of `slot`, and the slot's route, follow the current map. It creates the
+  // replica, changes its epoch or role, or deletes it.
+  void ApplyMapToSlot(SlotId slot);
+
+  // Applies the map to `slot` if its replica is older than `epoch`. Returns false if that map has
+  // yet to arrive from `source`.
+  bool AdvanceToEpoch(SlotId slot, Epoch epoch, NodeId source);
+
+  // Queues `map`, in place of any map whose application has not begun.
+  void Enqueue(std::shared_ptr<const protocol::SlotMap> map) { next_map_ = std::move(map); }
+
+  // Applies the queued map until `should_yield` returns true. Returns whether work remains.
+  bool ContinueApplication(absl::FunctionRef<bool()> should_yield);
+
+ private:
+  void BeginNextMap();
+  // Finds the slots from `next_slot_` that share a range in this map and one in the previous map,
+  // and skips them if they need no visit. A range grows with each activation of adjacent slots.
+  void BeginNextRun();
+  void BeginEpoch(Replica& replica, const protocol::SlotAssignment& assignment);
+  void UpdateLeadership(Replica& replica, const protocol::SlotAssignment& assignment);
+  // Returns whether a leader that serves reads can go on doing so in the pending epoch. No other
+  // process can have committed an entry, since this one leads the active configuration too.
+  bool SucceedsItself(const protocol::SlotAssignment& assignment) const;
+  // Stops the readers of the replica's epoch, unless they may continue in the new one. That
+  // precedes this node's answer to any seal.
+  void LeaveEpoch(Replica& replica, const protocol::SlotAssignment& assignment);
+  // Returns the voters whose heartbeat replies support this leader. The leader itself, which never
+  // supports itself, stands in for a missing one.
+  //
+  // A successor awaits the support that the voters of the configuration that it seals have given.
+  // That is the active one or, if it was activated without this leader's knowledge, the pending
+  // one. A supporter must therefore be a voter of both.
+  std::array<NodeId, 2> GetSupporters(const Leadership& leadership,
+                                      const protocol::SlotAssignment& assignment) const;
+  void UpdateRoute(SlotId slot, const protocol::SlotAssignment& assignment);
+  void DropReplicaIfIdle(Replica& replica);
+
+  const CoreServices core_;
+  ReadGate& read_gate_;
+  ClusterView& cluster_;
+  SpaceReservations& learner_space_;
+  WriteOutcomes& outcomes_;
+  ReplicaDisposal& disposal_;
+  Grantor& grantor_;
+  SuccessorWarmer& successor_warmer_;
+  TransferQueue& transfers_;
+  LogSender& log_sender_;
+  WriteAdmission& write_admission_;
+  LeaseHandover& handover_;
+  SealResponder& seal_responder_;
+  Reconfigurator& reconfigurator_;
+  AppendTimeTracker& append_times_;
+  LeaderlessSessions& leaderless_sessions_;
+  std::shared_ptr<const protocol::SlotMap> previous_map_;
+  std::shared_ptr<const protocol::SlotMap> next_map_;
+  bool is_applying_ = false;
+  std::vector<NodeId> changed_nodes_;
+  size_t next_slot_ = 0;
+  size_t run_end_ = 0;
+};
+
+}  // namespace slotkv::replication

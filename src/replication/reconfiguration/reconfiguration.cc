@@ -1,0 +1,343 @@
+#include "replication/reconfiguration/reconfiguration.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "replication/stream/replica_prefetch.h"
+
+namespace slotkv::replication {
+namespace {
+
+using Answer = Adoption::Answer;
+using Phase = Leadership::Phase;
+
+// A source that is silent for this many ticks may have failed, so the seal is repeated.
+constexpr uint8_t kMaxSilentFetchTicks = 5;
+// Lets slots whose waits end at almost the same time share a sweep.
+constexpr Duration kSweepDelay = std::chrono::milliseconds(5);
+
+// Returns the nodes whose logs the seal covers.
+protocol::NodeList GetSealedNodes(const Adoption& adoption) {
+  protocol::NodeList nodes = adoption.recovery_sources;
+  if (adoption.is_recovery_forced) return nodes;
+  for (const Member voter : adoption.active.voters) {
+    if (!protocol::ContainsNode(nodes, voter.node)) nodes.push_back(voter.node);
+  }
+  return nodes;
+}
+
+Answer* FindAnswer(Adoption& adoption, NodeId node) {
+  const auto answer = std::ranges::find(adoption.answers, node,
+                                        [](const Answer& answer) { return answer.member.node; });
+  return answer == adoption.answers.end() ? nullptr : &*answer;
+}
+
+bool HasOldLeaderAnswered(const Adoption& adoption) {
+  return std::ranges::count(adoption.answers, adoption.active.GetLeader(), &Answer::member) > 0;
+}
+
+// Returns whether no further entry can commit in the active epoch, and some answer holds every
+// committed one.
+bool IsSealComplete(const Adoption& adoption) {
+  const auto has_answered = [&](NodeId node) {
+    return std::ranges::any_of(adoption.answers,
+                               [node](const Answer& answer) { return answer.member.node == node; });
+  };
+  if (!std::ranges::all_of(adoption.recovery_sources, has_answered) &&
+      !SLOTKV_PLANTED_BUG("seal_without_recovery_source")) {
+    return false;
+  }
+  if (adoption.is_recovery_forced) return true;
+  // Only the leader commits, and only what is durable in its own log.
+  if (HasOldLeaderAnswered(adoption)) return true;
+  size_t answer_count = 0;
+  size_t named_count = 0;
+  size_t up_to_date_count = 0;
+  bool has_up_to_date_contents = false;  // A placeholder has none.
+  for (const Answer& answer : adoption.answers) {
+    if (!adoption.active.HasNode(answer.member.node)) continue;
+    ++answer_count;
+    named_count += static_cast<size_t>(adoption.active.HasVoter(answer.member) ||
+                                       SLOTKV_PLANTED_BUG("count_restarted_voter"));
+    if (answer.last.epoch < adoption.active.epoch) continue;
+    ++up_to_date_count;
+    has_up_to_date_contents |= answer.last.sequence > 0;
+  }
+  const size_t voter_count = adoption.active.voters.size();
+  if (named_count + 1 >= voter_count) return true;
+  if (answer_count < voter_count || up_to_date_count + 1 < voter_count ||
+      !has_up_to_date_contents) {
+    return false;
+  }
+  SLOTKV_PROBE("replication.cold_start_seal");
+  return true;
+}
+
+// Returns whether the answers of the other active voters hold every commit without `source`.
+bool IsRedundant(const Adoption& adoption, Member source) {
+  const auto is_other_voter = [&](const Answer& answer) {
+    return answer.member != source && adoption.active.HasVoter(answer.member);
+  };
+  return adoption.recovery_sources.empty() &&
+         std::ranges::count_if(adoption.answers, is_other_voter) + 1 >=
+             std::ssize(adoption.active.voters);
+}
+
+// Returns until when the old leader, or a node to which it has passed its lease, can serve reads.
+Instant GetOldLeaseExpiry(const Adoption& adoption) {
+  if (HasOldLeaderAnswered(adoption)) {
+    return SLOTKV_PLANTED_BUG("forget_passed_lease") ? Instant::min()
+                                                     : adoption.earlier_lease_expiry;
+  }
+  return SLOTKV_PLANTED_BUG("skip_lease_wait") ? Instant::min() : adoption.support_expiry;
+}
+
+// Returns whether the active followers could go on serving leaderless reads after the pending
+// configuration is activated. They stop once either has applied it, or has exited.
+bool MayFollowersKeepReading(const Adoption& adoption) {
+  if (adoption.active.voters.size() < protocol::kReplicaCount || !HasOldLeaderAnswered(adoption) ||
+      SLOTKV_PLANTED_BUG("skip_leaderless_window_wait")) {
+    return false;
+  }
+  size_t restarted_count = 0;
+  // A process with an empty disk can have replaced one that still runs on another machine.
+  bool has_kept_disk = false;
+  for (const Member follower : std::span(adoption.active.voters).subspan(1)) {
+    if (adoption.pending.HasVoter(follower)) return false;
+    for (const Answer& answer : adoption.answers) {
+      if (answer.member == follower) return false;
+      if (answer.member.node != follower.node) continue;
+      ++restarted_count;
+      has_kept_disk |= answer.last.epoch >= adoption.active.epoch;
+    }
+  }
+  return restarted_count + 1 < protocol::kReplicaCount || !has_kept_disk;
+}
+
+// Returns until when any replica can serve reads of the active epoch.
+Instant GetOldReadsEndTime(const Adoption& adoption) {
+  if (!MayFollowersKeepReading(adoption)) return GetOldLeaseExpiry(adoption);
+  SLOTKV_PROBE("replication.leaderless_window_wait");
+  return std::max(GetOldLeaseExpiry(adoption), adoption.leader_answer_time + kLeaderlessWindow);
+}
+
+}  // namespace
+
+void Reconfigurator::BeginReconfiguration(Replica& replica,
+                                          const protocol::SlotAssignment& assignment) {
+  replica.GetLeadership()->GetAdoption()->start_time = core_.host.GetTime();
+  log_sender_.UpdateFollowers(replica, assignment);
+  core_.sweeps.ScheduleRetry(replica);
+  SendSeals(replica, kSharedLeaseFlag);
+}
+
+void Reconfigurator::ResumeDeferredSeal(Replica& replica) {
+  if (!seal_responder_.TakeDeferredSeal(replica.slot) || replica.IsInstalling()) return;
+  SLOTKV_PROBE("replication.seal_deferred");
+  if (!replica.IsLeader()) {
+    if (replica.GetLeaderPeer() != nullptr) seal_responder_.HandleSeal(replica);
+  } else if (replica.GetLeadership()->GetPhase() == Phase::kSealing) {
+    SendSeals(replica);
+  }
+}
+
+void Reconfigurator::HandleSealReply(Replica& replica, Member sender, const SealReply& reply) {
+  handover_.RecordVoterSupport(replica, sender, reply);
+  if (replica.GetLeadership()->GetPhase() != Phase::kSealing) return;
+  Adoption& adoption = *replica.GetLeadership()->GetAdoption();
+  if (sender == adoption.active.GetLeader() &&
+      replica.frozen_lease->state == FrozenLease::State::kNone) {
+    handover_.ReceiveLease(replica, reply);
+  }
+  if ((reply.header.flags & kSharedLeaseFlag) != 0) {
+    adoption.has_shared_lease = true;
+  } else {
+    RecordAnswer(adoption, sender, reply);
+  }
+  // This node can use the lease once it has the answer of another voter, which may be itself.
+  if (!adoption.answers.empty() && std::exchange(adoption.has_shared_lease, false)) {
+    SendSeal(replica, adoption.active.GetLeader().node);
+  }
+  AdvanceAdoption(replica);
+}
+
+void Reconfigurator::AdvanceAdoption(Replica& replica) {
+  const Phase phase = replica.GetLeadership()->GetPhase();
+  if (phase == Phase::kFetching &&
+      !replica.GetLeadership()->GetAdoption()->is_source_too_far_ahead) {
+    ContinueFetch(replica);
+  }
+  if (phase != Phase::kSealing) return;
+  Adoption& adoption = *replica.GetLeadership()->GetAdoption();
+  if (!IsSealComplete(adoption)) return;
+  // The other voters get a few ticks to make a slow source unnecessary.
+  if (FindAnswer(adoption, adoption.slow_source.node) != nullptr &&
+      !IsRedundant(adoption, adoption.slow_source) &&
+      adoption.silent_tick_count <= kMaxSilentFetchTicks) {
+    return;
+  }
+  // Adopting only afterwards gives a live old leader time to answer, so that its writes in flight
+  // commit instead of ending with an unknown outcome.
+  if (const Instant expiry = GetOldReadsEndTime(adoption); core_.host.GetTime() < expiry) {
+    SLOTKV_PROBE("replication.lease_wait");
+    reconfiguration_sweep_.Push(replica.slot);
+    reconfiguration_sweep_.LimitStartTime(expiry + kSweepDelay);
+    return;
+  }
+  AdoptHighestLog(replica);
+}
+
+bool Reconfigurator::HandleFetchReply(Replica& replica, Member sender, const AppendMessage& message,
+                                      std::string_view payload) {
+  if (replica.GetLeadership()->GetPhase() != Phase::kFetching) return true;
+  Adoption& adoption = *replica.GetLeadership()->GetAdoption();
+  if (sender != adoption.source.member || adoption.is_source_too_far_ahead) return true;
+  // The link of a source that has been suspended or marked down may deliver only a few entries.
+  if (core_.cluster.GetMap().IsLive(sender)) adoption.silent_tick_count = 0;
+  if (message.entry_epoch == 0) {
+    ReportLeaderLagging(replica);
+    return true;
+  }
+  const Sequence previously_matched = replica.commits.GetMatchedSequence();
+  if (local_log_.AcceptEntry(replica, message, payload) == AcceptResult::kPostponed) return false;
+  if (replica.commits.GetMatchedSequence() > previously_matched &&
+      ((message.header.flags & kEndOfBatchFlag) != 0 ||
+       replica.commits.GetMatchedSequence() >= adoption.source.last.sequence)) {
+    ContinueFetch(replica);
+  }
+  handover_.ReadUnderReceivedLease(replica);
+  return true;
+}
+
+void Reconfigurator::Activate(Replica& replica) {
+  SLOTKV_PROBE("replication.activated");
+  Leadership& leadership = *replica.GetLeadership();
+  leadership.Activate();
+  replica.commits.LearnCommit(leadership.GetEpochStartSequence());
+  committer_.AdvanceCommit(replica);
+  leadership.RecordRetry(replica.GetRequests().max_timestamp_ms);
+  outcomes_.AnnounceTakeover(replica);
+}
+
+void Reconfigurator::TickReconfiguration(Replica& replica) {
+  Leadership& leadership = *replica.GetLeadership();
+  if (leadership.GetPhase() == Phase::kAwaitingActivation) {
+    core_.reports.AddReport(protocol::SlotReport::Type::kActivate, replica,
+                            core_.cluster.GetSelf());
+  }
+  Adoption* const adoption = leadership.GetAdoption();
+  if (adoption == nullptr || adoption->silent_tick_count++ == 0) return;
+  if (leadership.GetPhase() == Phase::kFetching &&
+      adoption->silent_tick_count > kMaxSilentFetchTicks) {
+    SLOTKV_PROBE("replication.seal_repeated");
+    leadership.RepeatSeal();
+  }
+  if (leadership.GetPhase() == Phase::kSealing) {
+    SendSeals(replica);
+  } else if (adoption->is_source_too_far_ahead) {
+    ReportLeaderLagging(replica);
+  } else {
+    ContinueFetch(replica);
+  }
+}
+
+void Reconfigurator::Poll(Instant now) {
+  ContinueSweep(core_, reconfiguration_sweep_, now, [this](Replica& replica) {
+    if (replica.IsLeader()) AdvanceAdoption(replica);
+  });
+}
+
+void Reconfigurator::RecordAnswer(Adoption& adoption, Member member, const SealReply& reply) {
+  if (!protocol::ContainsNode(GetSealedNodes(adoption), member.node)) return;
+  const Answer answer{member, reply.last, reply.committed};
+  if (Answer* const known = FindAnswer(adoption, member.node)) {
+    // The voter's support is renewed by heartbeats that no longer count, so a repeated answer must
+    // not extend the wait.
+    if (known->member == member || adoption.active.HasVoter(known->member)) return;
+    *known = answer;
+  } else {
+    adoption.answers.push_back(answer);
+  }
+  const auto get_expiry = [&](uint64_t remaining_ns) {
+    return core_.host.GetTime() +
+           Duration(std::min<uint64_t>(remaining_ns, kLeaseDuration.count()));
+  };
+  adoption.support_expiry =
+      std::max(adoption.support_expiry, get_expiry(reply.remaining_support_ns));
+  if (member == adoption.active.GetLeader()) {
+    adoption.earlier_lease_expiry = get_expiry(reply.earlier_lease_ns);
+    adoption.leader_answer_time = core_.host.GetTime();
+  }
+}
+
+void Reconfigurator::SendSeals(Replica& replica, uint8_t flags) {
+  Adoption& adoption = *replica.GetLeadership()->GetAdoption();
+  if (seal_responder_.DeferSealIfGranted(replica) || replica.IsInstalling()) return;
+  RecordAnswer(adoption, core_.cluster.GetSelf(),
+               seal_responder_.MakeSealReply(replica, adoption.active.GetLeader().node));
+  // A leader that succeeds itself and keeps a follower needs no other answer.
+  if (!HasOldLeaderAnswered(adoption) || !IsSealComplete(adoption) ||
+      MayFollowersKeepReading(adoption)) {
+    for (const NodeId node : GetSealedNodes(adoption)) {
+      if (FindAnswer(adoption, node) == nullptr) SendSeal(replica, node, flags);
+    }
+  }
+  AdvanceAdoption(replica);
+}
+
+void Reconfigurator::SendSeal(const Replica& replica, NodeId node, uint8_t flags) {
+  if (Peer* const peer = core_.peers.FindPeer(node, replica.slot)) {
+    SendMessage(*peer, MakeHeader(MessageType::kSeal, replica, flags));
+  }
+}
+
+void Reconfigurator::StartEpoch(Replica& replica) {
+  Leadership& leadership = *replica.GetLeadership();
+  leadership.StartEpoch(replica.GetLogState());
+  log_sender_.AppendAndSend(replica, {}, core_.host.GetTime());
+}
+
+void Reconfigurator::ContinueFetch(Replica& replica) {
+  const Answer& source = replica.GetLeadership()->GetAdoption()->source;
+  if (replica.commits.GetMatchedSequence() >= source.last.sequence) {
+    StartEpoch(replica);
+  } else if (Peer* const peer = core_.peers.FindPeer(source.member.node, replica.slot)) {
+    SendMessage(*peer, FetchRequest{MakeHeader(MessageType::kFetch, replica),
+                                    replica.commits.GetMatchedSequence() + 1});
+  }
+}
+
+void Reconfigurator::ReportLeaderLagging(Replica& replica) {
+  SLOTKV_PROBE("replication.leader_lagging");
+  Adoption& adoption = *replica.GetLeadership()->GetAdoption();
+  adoption.is_source_too_far_ahead = true;
+  core_.reports.AddReport(protocol::SlotReport::Type::kLeaderLagging, replica,
+                          adoption.source.member);
+}
+
+void Reconfigurator::AdoptHighestLog(Replica& replica) {
+  Adoption& adoption = *replica.GetLeadership()->GetAdoption();
+  const auto highest = std::ranges::max_element(adoption.answers, {}, [&](const Answer& answer) {
+    const bool is_avoided =
+        answer.member == adoption.slow_source && IsRedundant(adoption, answer.member);
+    return answer.last.sequence == 0 || is_avoided ? LogPosition{} : answer.last;
+  });
+  // A log above every answer is a prefix of a later leader's log, so it holds all commits too.
+  if (highest == adoption.answers.end() ||
+      (highest->last <= replica.GetLogState().last && !replica.MayHaveDiverged())) {
+    StartEpoch(replica);
+    return;
+  }
+  SLOTKV_PROBE("replication.fetch_started");
+  replica.GetLeadership()->StartFetch(*highest);
+  if (replica.MayHaveDiverged()) {
+    ReportLeaderLagging(replica);
+    return;
+  }
+  replica.ResetMatch();
+  replica.AdvanceMatch(highest->last);
+  local_log_.LearnCommit(replica, highest->committed);
+  ContinueFetch(replica);
+}
+
+}  // namespace slotkv::replication

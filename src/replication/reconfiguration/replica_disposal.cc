@@ -1,0 +1,130 @@
+#include "replication/reconfiguration/replica_disposal.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "replication/write/write_outcome.h"
+
+namespace slotkv::replication {
+namespace {
+
+// Exceeds the time after which a leader repeats a refused entry or copy.
+constexpr Duration kSpaceReservationPeriod = std::chrono::seconds(1);
+
+// Returns whether `slot` is served by live voters, so that no forced recovery is in prospect.
+bool IsSlotStable(const protocol::SlotMap& map, SlotId slot) {
+  const protocol::SlotAssignment& assignment = map.GetAssignment(slot);
+  return !assignment.pending && std::ranges::all_of(assignment.active.voters, [&](Member voter) {
+    return map.IsLive(voter);
+  });
+}
+
+bool IsFullyReplicated(const protocol::SlotMap& map, SlotId slot) {
+  const size_t live_count = std::ranges::count_if(map.GetAssignment(slot).active.voters,
+                                                  [&](Member voter) { return map.IsLive(voter); });
+  return live_count == protocol::kReplicaCount;
+}
+
+bool HasDownNode(const protocol::SlotMap& map, const protocol::Configuration& configuration) {
+  return std::ranges::any_of(configuration.voters, [&](Member voter) {
+    return map.HasState(voter.node, protocol::NodeState::kDown);
+  });
+}
+
+void DropContents(Replica& replica) {
+  replica.AbortCopy();
+  replica.partition.DropSlot(replica.slot);
+  replica.ResetContents({});
+  WriteOutcomes::AbandonAppendedWrites(replica);
+}
+
+}  // namespace
+
+bool ReplicaDisposal::IsNeededAsSpare(const Replica& replica) const {
+  return replica.GetLogState().last.sequence > 0 && !replica.NeedsCopy() &&
+         !IsFullyReplicated(core_.cluster.GetMap(), replica.slot);
+}
+
+bool ReplicaDisposal::IsBlockingActivation(const Replica& replica) const {
+  const auto& pending = core_.cluster.GetAssignment(replica.slot).pending;
+  // The controller can drop one of three voters instead. It replaces one of two by a learner.
+  return pending && (pending->voters.size() < protocol::kReplicaCount || replica.IsLeader());
+}
+
+bool ReplicaDisposal::MustYieldSpace(const Replica& replica) const {
+  if (replica.IsInConfiguration()) return false;
+  const auto expiry =
+      space_reservation_expiries_.find(core_.replicas.GetPartitionIndex(replica.slot));
+  return expiry != space_reservation_expiries_.end() && core_.host.GetTime() < expiry->second &&
+         !IsBlockingActivation(replica);
+}
+
+void ReplicaDisposal::EvictAnotherReplica(const Replica& blocked) {
+  space_reservation_expiries_[core_.replicas.GetPartitionIndex(blocked.slot)] =
+      core_.host.GetTime() + kSpaceReservationPeriod;
+  Replica* victim = nullptr;
+  for (Replica* const replica : core_.replicas.ListBySlot()) {
+    if (replica == nullptr || &replica->partition != &blocked.partition) continue;
+    if (victim != nullptr && replica->IsInConfiguration()) continue;
+    if (!IsEvictable(*replica)) continue;
+    victim = replica;
+    if (!victim->IsInConfiguration()) break;
+  }
+  if (victim == nullptr) return;
+  if (victim->IsInConfiguration()) SLOTKV_PROBE("replication.third_voter_evicted");
+  victim->MarkEvicted();
+  core_.sweeps.ScheduleRetry(*victim);
+}
+
+void ReplicaDisposal::DropIfUnconfigured(Replica& replica) {
+  // The map can be newer than the replica's state. An even newer one cannot have been activated
+  // with this node as a voter, since that needs its acknowledgement in the new epoch.
+  const protocol::SlotAssignment& assignment = core_.cluster.GetAssignment(replica.slot);
+  const NodeId node = core_.cluster.GetSelf().node;
+  if (replica.IsInConfiguration() || replica.IsInstalling() || assignment.active.HasNode(node) ||
+      assignment.GetLatestConfiguration().HasNode(node) ||
+      protocol::ContainsNode(assignment.recovery_sources, node)) {
+    return;
+  }
+  SLOTKV_PROBE("replication.learner_dropped_for_space");
+  if (replica.GetLogState().last.sequence > 0) learner_space_.RecordDroppedContents(replica);
+  DropContents(replica);
+}
+
+void ReplicaDisposal::DropOutdatedContents(Replica& replica, LogPosition committed) {
+  DropIfUnconfigured(replica);
+  const protocol::SlotAssignment& assignment = core_.cluster.GetAssignment(replica.slot);
+  if (!assignment.GetLatestConfiguration().HasVoter(core_.cluster.GetSelf())) return;
+  // If a voter that is down is lost, the drop would leave all earlier writes on one disk.
+  if (HasDownNode(core_.cluster.GetMap(), assignment.active)) return;
+  // If this log lacks `committed`, the other active voters hold every commit, and this node has not
+  // acknowledged the start of the pending epoch.
+  if (!IsBlockingActivation(replica) || assignment.pending->epoch != replica.GetEpoch() ||
+      !assignment.recovery_sources.empty() || replica.GetLogState().last.sequence == 0 ||
+      replica.partition.GetPressure() == storage::Pressure{} ||
+      replica.HoldsCommittedPosition(committed) || CanFreeOtherReplica(replica)) {
+    return;
+  }
+  SLOTKV_PROBE("replication.outdated_voter_dropped_for_space");
+  stop_reads_(replica.slot);
+  WriteOutcomes::AbandonAppendedWrites(replica);
+  replica.InstallPlaceholder(std::min(replica.GetLogState().last.epoch, assignment.active.epoch));
+}
+
+void ReplicaDisposal::TickEviction(Replica& replica) {
+  if (IsSlotStable(core_.cluster.GetMap(), replica.slot)) DropIfUnconfigured(replica);
+}
+
+bool ReplicaDisposal::IsEvictable(const Replica& replica) const {
+  if (replica.IsEvicted() || !IsSlotStable(core_.cluster.GetMap(), replica.slot)) return false;
+  if (!replica.IsInConfiguration()) return replica.GetLogState().last.sequence > 0;
+  return IsFullyReplicated(core_.cluster.GetMap(), replica.slot);
+}
+
+bool ReplicaDisposal::CanFreeOtherReplica(const Replica& blocked) const {
+  return std::ranges::any_of(core_.replicas.ListBySlot(), [&](const Replica* replica) {
+    return replica != nullptr && &replica->partition == &blocked.partition && IsEvictable(*replica);
+  });
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,149 @@
+#include "replication/replica.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/instrumentation.h"
+
+namespace slotkv::replication {
+
+void Replica::SetPlacement(const protocol::SlotAssignment& assignment, NodeId node, bool is_named,
+                           Peer* leader_peer) {
+  is_named_ = is_named;
+  is_preferred_leader_ = !assignment.target.empty() && assignment.target.front() == node;
+  is_latest_voter_ = assignment.GetLatestConfiguration().HasNode(node);
+  is_in_configuration_ = is_latest_voter_ || assignment.active.HasNode(node);
+  leader_peer_ = leader_peer;
+  has_leader_peer_ = leader_peer != nullptr;
+}
+
+void Replica::BeginEpoch(const protocol::SlotAssignment& assignment, Member self) {
+  const protocol::Configuration& configuration = assignment.GetLatestConfiguration();
+  epoch_ = configuration.epoch;
+  leader_ = configuration.GetLeader();
+  packed_leader_ = PackMember(leader_);
+  is_compact_ = false;
+  is_leader_ = assignment.pending && leader_ == self;
+  leadership_ = is_leader_ ? std::make_unique<Leadership>(assignment) : nullptr;
+  const bool is_recovery_source = assignment.IsRecoveryForced() &&
+                                  protocol::ContainsNode(assignment.recovery_sources, self.node);
+  if (is_recovery_source && GetLogState().last.sequence == 0 && !IsInstalling()) {
+    partition.DropSlot(slot);
+  }
+  ResetMatch();
+  const LogPosition last = GetLogState().last;
+  may_have_diverged_ = last.sequence == 0
+                           ? last.epoch > 0
+                           : last.epoch < assignment.recovery_epoch && !is_recovery_source;
+}
+
+bool Replica::CanCompact() const {
+  const Sequence last_sequence = commits.GetMatchedSequence();
+  const auto is_streamed_voter = [&](const Progress& progress) {
+    return (progress.IsVoter() || SLOTKV_PLANTED_BUG("compact_with_learner")) &&
+           progress.CanStream(last_sequence + 1) &&
+           last_sequence - progress.GetDurableSequence() < kMaxCompactLag;
+  };
+  return !is_compact_ && IsServing() && held_writes->IsEmpty() && grantees->empty() &&
+         leadership_->GetNoticeSequence() <= commits.GetCommitSequence() &&
+         leadership_->GetFollowers().size() == protocol::kReplicaCount - 1 &&
+         std::ranges::all_of(leadership_->GetFollowers(), is_streamed_voter);
+}
+
+void Replica::Compact(std::array<PeerProcessId, protocol::kReplicaCount - 1> processes) {
+  CompactVoters voters;
+  for (size_t index = 0; index < voters.size(); ++index) {
+    const Sequence sequence = leadership_->GetFollowers()[index].GetDurableSequence();
+    voters[index] = {processes[index], static_cast<uint16_t>(sequence)};
+  }
+  voters_ = voters;
+  is_compact_ = true;
+}
+
+void Replica::WriteBackVoters() const {
+  SLOTKV_CHECK(held_writes->IsEmpty() && grantees->empty(),
+               "slot {} has gained a held write or a grantee without Expand()", slot);
+  is_compact_ = false;
+  for (size_t index = 0; index < voters_.size(); ++index) {
+    Progress& progress = leadership_->GetFollowers()[index];
+    progress.StartStreaming(commits.GetMatchedSequence() + 1);
+    progress.RaiseDurableSequence(commits.GetMatchedSequence() - GetLag(voters_[index]));
+  }
+}
+
+Sequence Replica::GetVoterSequence() const {
+  Sequence max_sequence = 0;
+  VisitDurableSequences([&](bool is_voter, Sequence sequence) {
+    if (is_voter) max_sequence = std::max(max_sequence, sequence);
+  });
+  return max_sequence;
+}
+
+void Replica::ResetMatch() {
+  commits.ResetMatch(GetLogState(), epoch_);
+  replies.Reset();
+}
+
+void Replica::ResetContents(RequestHistory history) {
+  Expand();
+  requests_ = history;
+  commits = {};
+  ResetMatch();
+  RefreshDamage();
+  is_evicted_ = false;
+}
+
+bool Replica::HoldsCommittedPosition(LogPosition position) const {
+  const storage::SlotLogState log = GetLogState();
+  return position.sequence <= log.committed.sequence ||
+         (position.sequence <= log.last.sequence &&
+          GetUncommittedEpoch(position.sequence) == position.epoch);
+}
+
+void Replica::AdvanceMatch(LogPosition position) {
+  if (position.sequence <= commits.GetMatchedSequence()) return;
+  // Two logs that hold entries of one epoch are equal up to the earlier of these entries.
+  const Sequence sequence = std::min(position.sequence, GetLogState().last.sequence);
+  if (sequence > commits.GetMatchedSequence() && GetUncommittedEpoch(sequence) == position.epoch) {
+    commits.RecordMatch(sequence);
+  }
+}
+
+bool Replica::RecordCommit(LogPosition position) {
+  AdvanceMatch(position);
+  return commits.LearnCommit(position.sequence);
+}
+
+Sequence Replica::GetQuorumSequence() const {
+  return std::min(GetLogState().durable_sequence, GetVoterSequence());
+}
+
+void Replica::BeginCopy() {
+  partition.BeginCopy(slot);
+  copy_phase_ = CopyPhase::kReceiving;
+}
+
+void Replica::AbortCopy() {
+  if (!IsReceivingCopy()) return;
+  SLOTKV_PROBE("replication.incoming_copy_aborted");
+  partition.AbortCopy(slot);
+  copy_phase_ = CopyPhase::kNone;
+}
+
+void Replica::InstallCopy(LogPosition position, RequestHistory history, Callback<void()> on_done) {
+  copy_phase_ = CopyPhase::kInstalling;
+  partition.InstallCopy(slot, position, history.max_timestamp_ms,
+                        [this, history, on_done = std::move(on_done)]() mutable {
+                          copy_phase_ = CopyPhase::kNone;
+                          ResetContents(history);
+                          on_done();
+                        });
+}
+
+void Replica::InstallPlaceholder(Epoch epoch) {
+  may_have_diverged_ = true;
+  BeginCopy();
+  InstallCopy({epoch, 0}, {}, [this] { may_have_diverged_ = true; });
+}
+
+}  // namespace slotkv::replication

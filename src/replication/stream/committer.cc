@@ -1,0 +1,82 @@
+#include "replication/stream/committer.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "replication/stream/follower_messages.h"
+#include "replication/stream/replica_prefetch.h"
+
+namespace slotkv::replication {
+namespace {
+
+using Phase = Leadership::Phase;
+using ReportType = protocol::SlotReport::Type;
+
+}  // namespace
+
+void Committer::AdvanceCommit(Replica& replica) {
+  if (!replica.IsServing()) {
+    if (replica.GetLeadership()->GetPhase() == Phase::kStartingEpoch) {
+      RequestActivationIfDurable(replica);
+    }
+    return;
+  }
+
+  const storage::SlotLogState log = replica.GetLogState();
+  const Sequence voter_sequence = replica.GetVoterSequence();
+  replica.commits.CommitQuorum(log.durable_sequence, voter_sequence, replica.GetGrantees());
+  if (log.durable_sequence < voter_sequence) core_.sweeps.AwaitDurability(replica);
+  const bool has_grantees = !replica.GetGrantees().empty();
+  if (has_grantees) grantor_.RequestInvalidations(replica);
+  if (replica.commits.GetCommitSequence() <= log.committed.sequence) return;
+
+  append_times_.PrefetchSlot(replica.slot);
+  local_log_.ApplyCommittedEntries(replica);
+  append_times_.RecordApplied(replica.slot,
+                              std::min(replica.commits.GetCommitSequence(), log.durable_sequence),
+                              log.last.sequence);
+  stream_sender_.OnCommit();
+  if (replica.IsCompact() ||
+      (!has_grantees && log.committed.sequence >= replica.GetLeadership()->GetNoticeSequence())) {
+    return;
+  }
+  commit_notice_sweep_.ScheduleSlot(replica.slot, kCommitNoticeDelay);
+  // Reads may be waiting at a grantee.
+  if (has_grantees) commit_notice_sweep_.StartEarly();
+}
+
+void Committer::SendDueCommitNotices(Instant now) {
+  ContinueSweep(core_, commit_notice_sweep_, now, [](const Replica& replica) {
+    if (!replica.IsServing()) return;
+    for (const Progress& progress : replica.GetLeadership()->GetFollowers()) {
+      if (progress.GetMode() == Progress::Mode::kStreaming) {
+        SendCommitNotice(replica, progress.GetPeer());
+      }
+    }
+  });
+}
+
+void Committer::RequestActivationIfDurable(Replica& replica) {
+  Leadership& leadership = *replica.GetLeadership();
+  const Sequence start_sequence = leadership.GetEpochStartSequence();
+  if (replica.GetLogState().durable_sequence < start_sequence) {
+    return core_.sweeps.AwaitDurability(replica);
+  }
+  const size_t durable_count =
+      1 + std::ranges::count_if(leadership.GetFollowers(), [&](const Progress& progress) {
+        return progress.IsVoter() && progress.GetDurableSequence() >= start_sequence;
+      });
+  if (durable_count <
+      (SLOTKV_PLANTED_BUG("start_epoch_on_leader_only") ? 1 : leadership.GetVoterCount())) {
+    return;
+  }
+  leadership.AwaitActivation();
+  if (SLOTKV_PLANTED_BUG("commit_in_pending_epoch") &&
+      leadership.GetAdoptedPosition().sequence > 0) {
+    replica.commits.LearnCommit(start_sequence);
+    local_log_.ApplyCommittedEntries(replica);
+  }
+  core_.reports.AddReport(ReportType::kActivate, replica, core_.cluster.GetSelf());
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,84 @@
+#include "replication/stream/local_log.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "replication/entry_codec.h"
+#include "replication/lease/grantee.h"
+#include "replication/lease/read_gate.h"
+#include "replication/transfer/copy_sender.h"
+
+namespace slotkv::replication {
+namespace {
+
+void KeepForOutgoingCopies(const Leadership& leadership, std::string_view mutations) {
+  for (const Progress& progress : leadership.GetFollowers()) {
+    if (CopySender* const copy = progress.GetCopy()) copy->BufferMutations(mutations);
+  }
+}
+
+}  // namespace
+
+void LocalLog::LearnCommit(Replica& replica, LogPosition position) {
+  if (replica.RecordCommit(position)) ApplyCommittedEntries(replica);
+}
+
+void LocalLog::ApplyCommittedEntries(Replica& replica) {
+  const storage::SlotLogState log = replica.GetLogState();
+  const Sequence last_sequence =
+      std::min(replica.commits.GetCommitSequence(), log.durable_sequence);
+  if (last_sequence < replica.commits.GetCommitSequence()) core_.sweeps.AwaitDurability(replica);
+  const bool is_leader = replica.IsLeader();
+  const auto priority = is_leader || replica.IsPreferredLeader() || replica.HasGrant()
+                            ? storage::CachePriority::kServing
+                            : storage::CachePriority::kStandby;
+  for (Sequence sequence = log.committed.sequence + 1; sequence <= last_sequence; ++sequence) {
+    const protocol::LogEntry entry = replica.partition.GetUncommittedEntry(replica.slot, sequence);
+    entry.VisitRequests([&](protocol::RequestId request) {
+      if (SLOTKV_PLANTED_BUG("forget_absorbed_requests") && request != entry.request) return;
+      replica.RecordRequest(request_table_, request, entry.type);
+    });
+    if (is_leader && !replica.IsCompact()) {
+      KeepForOutgoingCopies(*replica.GetLeadership(), entry.mutations);
+    }
+    // A paused leader applies its writes long after another has committed them. A key that has
+    // expired since then still counts as deleted.
+    const Instant write_time = replica.appended_writes->IsEmpty()
+                                   ? Instant::max()
+                                   : replica.appended_writes->GetFirst().deadline - kHoldTimeout;
+    const uint32_t deleted_key_count =
+        replica.partition.CommitNextEntry(replica.slot, priority, write_time);
+    outcomes_.FinishAppendedWrites(replica, entry.position, deleted_key_count);
+  }
+  if (replica.HasGrant()) GrantHolder::RevalidateAppliedEntries(replica);
+}
+
+AcceptResult LocalLog::AcceptEntry(Replica& replica, const AppendMessage& message,
+                                   std::string_view payload) {
+  LearnCommit(replica, message.committed);
+  if (message.previous_sequence > replica.commits.GetMatchedSequence()) return AcceptResult::kGap;
+  if (message.entry_epoch == 0 ||
+      message.previous_sequence < replica.commits.GetMatchedSequence()) {
+    return AcceptResult::kAlreadyHeld;
+  }
+
+  const protocol::LogEntry entry = DecodeEntry(message, payload);
+  const LogPosition position = entry.position;
+  AcceptResult result = AcceptResult::kAlreadyHeld;
+  const bool has_sequence = position.sequence <= replica.GetLogState().last.sequence;
+  // An equal entry must stay: it, or one after it, may be part of a commit's quorum.
+  if (!has_sequence || replica.GetUncommittedEpoch(position.sequence) != position.epoch) {
+    const bool is_committed = position.sequence <= message.committed.sequence;
+    result = entry.IsEpochStart()
+                 ? AcceptResult::kAppended
+                 : follower_admission_.AdmitReplicatedWrite(replica, entry.mutations, is_committed);
+    if (result != AcceptResult::kAppended) return result;
+    if (has_sequence) SLOTKV_PROBE("replication.suffix_replaced");
+    replica.partition.Append(replica.slot, entry);
+  }
+  replica.commits.RecordMatch(position.sequence);
+  LearnCommit(replica, message.committed);
+  return result;
+}
+
+}  // namespace slotkv::replication

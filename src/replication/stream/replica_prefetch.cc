@@ -1,0 +1,45 @@
+#include "replication/stream/replica_prefetch.h"
+
+#include <array>
+
+namespace slotkv::replication {
+
+void PrefetchReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
+                      PrefetchScope scope) {
+  using Stage = storage::PrefetchStage;
+  if (slots.size() < 2) return;
+  std::array<const Replica*, kPrefetchBatchSize> found;
+  size_t count = 0;
+  for (const SlotId slot : slots) {
+    found[count] = table.FindReplica(slot);
+    if (found[count] == nullptr) continue;
+    PrefetchLine<Access::kWrite>(found[count++]);
+    if (scope != PrefetchScope::kReplica) table.GetPartition(slot).Prefetch(slot, Stage::kLogState);
+  }
+  const std::span<const Replica*> replicas = std::span(found).first(count);
+  const auto needs_all_state = [scope](const Replica* replica) {
+    return scope == PrefetchScope::kAllState || replica->HasGrant() ||
+           (replica->IsLeader() && !replica->IsCompact());
+  };
+  for (const Replica* const replica : replicas) {
+    if (needs_all_state(replica)) PrefetchObject(replica);
+  }
+  for (const Replica* const replica : replicas) {
+    if (needs_all_state(replica)) replica->PrefetchLeadership();
+  }
+  if (scope != PrefetchScope::kCommit) return;
+  for (const Replica* const replica : replicas) {
+    replica->partition.Prefetch(replica->slot, Stage::kEntry);
+    if (!replica->appended_writes->IsEmpty()) PrefetchObject(&replica->appended_writes->GetLast());
+  }
+  for (const Replica* const replica : replicas) {
+    replica->partition.Prefetch(replica->slot, Stage::kIndex);
+  }
+  for (const Replica* const replica : replicas) {
+    if (replica->appended_writes->IsEmpty()) continue;
+    const WriteOperation& write = replica->appended_writes->GetLast();
+    write.observer->PrefetchWrite(write);
+  }
+}
+
+}  // namespace slotkv::replication

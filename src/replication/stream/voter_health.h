@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/health_report.h"
+#include "replication/core_services.h"
+#include "replication/replica.h"
+
+namespace slotkv::replication {
+
+// One core's evidence for control::SuspensionPolicy: which logs trail, and whether it is full.
+class VoterHealth {
+ public:
+  explicit VoterHealth(const CoreServices& core) : core_(core) {}
+
+  // Records the nodes whose logs of `replica` trail, and whether a write is about to time out. Call
+  // it at the start of each retry tick.
+  void RecordSlotProgress(Replica& replica, Instant now);
+  // Records that a partition of this core has no room for a client's put.
+  void RecordRefusal(storage::Admission refusal);
+
+  // Returns whether the writes of the slots in which `node` votes are paused. Under saturating
+  // writes, the slowest of three healthy voters would otherwise lag by all that its sockets buffer,
+  // and be suspended. One with less than about a third of the others' speed still is.
+  bool ShouldHoldWrites(NodeId node) {
+    if (node != lagging_voter_) return false;
+    if (core_.host.GetTime() >= pause_end_time_) lagging_voter_ = kNoNode;
+    return lagging_voter_ != kNoNode;
+  }
+
+  // Returns whether a put for which a voter of `slot` has no room is refused. Otherwise it is held,
+  // because the controller has yet to decide whether it suspends that voter.
+  bool IsShortageConfirmed(SlotId slot) const;
+
+  // Returns the core's part of its node's report, without the disk latency.
+  protocol::HealthReport AssessCoreHealth() const;
+
+ private:
+  void RecordTrailingNodes(Replica& replica, Instant now);
+  void PauseWritesIfLagging(const Progress& voter, bool was_lagging, Instant now);
+
+  const CoreServices core_;
+  std::map<NodeId, Instant> trailing_times_;  // When each node was last found to trail.
+  // When each node last made an entry durable that it had lacked for a tick or more.
+  std::map<NodeId, Instant> late_progress_times_;
+  NodeId lagging_voter_ = kNoNode;  // For which writes are paused.
+  Instant pause_end_time_ = Instant::min();
+  storage::Admission last_refusal_ = storage::Admission::kAdmitted;
+  Instant last_refusal_time_;
+  SlotId stuck_slot_ = 0;       // The latest in which a write has timed out.
+  LogPosition stuck_position_;  // Its commit position at that time.
+  Instant stuck_time_ = Instant::min();
+};
+
+}  // namespace slotkv::replication

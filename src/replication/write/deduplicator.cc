@@ -1,0 +1,100 @@
+#include "replication/write/deduplicator.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "replication/write/second_release_entry.h"
+
+namespace slotkv::replication {
+namespace {
+
+using Action = WriteDecision::Action;
+
+// Clients take their timestamps from the nodes and follow the highest. This rejects only one that
+// no clock can have produced, and that would bring the others close to an overflow.
+constexpr uint64_t kMaxTimestampLeadMs = std::chrono::milliseconds(std::chrono::years(100)).count();
+// A search for a retry has to reach this much further back than the retry's age.
+constexpr uint64_t kMaxTimestampLagMs = 1000;
+// A first attempt may also have been in transit for this long while later requests committed.
+constexpr uint64_t kMaxTransitTimeMs = 30'000;
+
+std::optional<protocol::EntryType> FindUncommittedOutcome(const Replica& replica,
+                                                          protocol::RequestId request) {
+  const RequestMatcher matcher(request);
+  const storage::SlotLogState log = replica.GetLogState();
+  std::optional<protocol::EntryType> outcome;
+  for (Sequence sequence = log.last.sequence; sequence > log.committed.sequence && !outcome;
+       --sequence) {
+    const protocol::LogEntry entry = replica.partition.GetUncommittedEntry(replica.slot, sequence);
+    entry.VisitRequests([&](protocol::RequestId logged) {
+      if (SLOTKV_PLANTED_BUG("search_omits_absorbed_requests") && logged != entry.request) return;
+      if (!outcome && logged.timestamp_ms == request.timestamp_ms) {
+        outcome = matcher.MatchEntry(logged.nonce, entry.type);
+      }
+    });
+  }
+  return outcome;
+}
+
+}  // namespace
+
+bool Deduplicator::IsNewRequest(const Replica& replica, const WriteOperation& operation) const {
+  // A first attempt can be delayed in the network until after its own retry.
+  return operation.request.nonce == 0 ||
+         (!operation.is_retry &&
+          operation.request.timestamp_ms >
+              GetRetryBoundMs(replica, operation.request.timestamp_ms) &&
+          IsTimestampAccepted(replica, operation));
+}
+
+WriteDecision Deduplicator::Deduplicate(const Replica& replica, WriteOperation& operation) const {
+  if (IsNewRequest(replica, operation)) return {Action::kAppend};
+  if (!IsTimestampAccepted(replica, operation)) return RejectRequestId(replica, operation);
+  if (const auto outcome = FindUncommittedOutcome(replica, operation.request)) {
+    SLOTKV_PROBE("replication.duplicate_of_uncommitted");
+    return {Action::kAwaitLastEntry, GetEntryStatus(*outcome)};
+  }
+  const auto [outcome, may_be_forgotten] =
+      request_table_.Search(replica.GetRequests(), operation.request);
+  if (may_be_forgotten) return RejectRequestId(replica, operation);
+  if (!outcome) return {Action::kAppend};
+  SLOTKV_PROBE("replication.duplicate_of_committed");
+  if (*outcome != protocol::EntryType::kWrite) SLOTKV_PROBE("replication.duplicate_of_refusal");
+  return {Action::kFinish, GetEntryStatus(*outcome)};
+}
+
+void Deduplicator::RecordCompaction(const Replica& replica) {
+  compact_retry_bound_ms_ =
+      std::max(compact_retry_bound_ms_, replica.GetLeadership()->GetMaxRetryTimestampMs());
+}
+
+uint64_t Deduplicator::GetRetryBoundMs(const Replica& replica, uint64_t timestamp_ms) const {
+  return replica.IsCompact() && timestamp_ms > compact_retry_bound_ms_
+             ? compact_retry_bound_ms_
+             : replica.GetLeadership()->GetMaxRetryTimestampMs();
+}
+
+bool Deduplicator::IsTimestampAccepted(const Replica& replica,
+                                       const WriteOperation& operation) const {
+  const uint64_t timestamp_ms = operation.request.timestamp_ms;
+  const uint64_t max_timestamp_ms = replica.GetRequests().max_timestamp_ms;
+  if (timestamp_ms > max_timestamp_ms + kMaxTimestampLeadMs &&
+      timestamp_ms > host_.GetUnixTimeMs() + kMaxTimestampLeadMs) {
+    return false;
+  }
+  // A client whose timestamps are behind those of other requests must correct them at its first
+  // attempt, since a retry could not be told from a forgotten request.
+  return operation.is_retry ||
+         (timestamp_ms + kMaxTimestampLagMs >= GetRetryBoundMs(replica, timestamp_ms) &&
+          timestamp_ms + kMaxTransitTimeMs >= max_timestamp_ms);
+}
+
+WriteDecision Deduplicator::RejectRequestId(const Replica& replica,
+                                            WriteOperation& operation) const {
+  SLOTKV_PROBE("replication.request_id_rejected");
+  operation.accepted_timestamp_ms =
+      std::max(host_.GetUnixTimeMs(), replica.GetRequests().max_timestamp_ms + 1);
+  return {Action::kFinish, protocol::KeyStatus::kRequestIdRejected};
+}
+
+}  // namespace slotkv::replication

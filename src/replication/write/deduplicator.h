@@ -1,0 +1,36 @@
+#pragma once
+
+#include "replication/replica.h"
+#include "replication/replicator_host.h"
+#include "replication/write/request_table.h"
+#include "replication/write/write_decision.h"
+
+namespace slotkv::replication {
+
+// Finds the other attempts of a write in its slot's log (journal/write-deduplication.md).
+// Each method requires that `replica` is serving.
+class Deduplicator {
+ public:
+  Deduplicator(const ReplicatorHost& host, const RequestTable& request_table)
+      : host_(host), request_table_(request_table) {}
+
+  // Returns whether Deduplicate() would return kAppend without searching.
+  bool IsNewRequest(const Replica& replica, const WriteOperation& operation) const;
+  // Returns kAppend unless another attempt of the write is, or may be, in the log.
+  WriteDecision Deduplicate(const Replica& replica, WriteOperation& operation) const;
+
+  // Call it before `replica` becomes compact.
+  void RecordCompaction(const Replica& replica);
+
+ private:
+  // Returns Leadership::GetMaxRetryTimestampMs(), or an upper bound below `timestamp_ms`.
+  uint64_t GetRetryBoundMs(const Replica& replica, uint64_t timestamp_ms) const;
+  bool IsTimestampAccepted(const Replica& replica, const WriteOperation& operation) const;
+  WriteDecision RejectRequestId(const Replica& replica, WriteOperation& operation) const;
+
+  const ReplicatorHost& host_;
+  const RequestTable& request_table_;
+  uint64_t compact_retry_bound_ms_ = 0;  // For all compact replicas.
+};
+
+}  // namespace slotkv::replication

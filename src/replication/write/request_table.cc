@@ -1,0 +1,84 @@
+#include "replication/write/request_table.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/bytes.h"
+#include "base/instrumentation.h"
+#include "replication/write/second_release_entry.h"
+
+namespace slotkv::replication {
+namespace {
+
+constexpr size_t kMaxExportedRequests = 4096;
+
+}  // namespace
+
+RequestTable::RequestTable(size_t memory_bytes)
+    : entries_(std::max<size_t>(memory_bytes / sizeof(Entry), 1)) {}
+
+RequestHistory RequestTable::CreateHistory(uint64_t forgotten_timestamp_ms) {
+  max_timestamp_ms_ = std::max(max_timestamp_ms_, forgotten_timestamp_ms);
+  return {.max_timestamp_ms = forgotten_timestamp_ms};
+}
+
+void RequestTable::Record(RequestHistory& history, protocol::RequestId request,
+                          protocol::EntryType type) {
+  if (request.nonce == 0) return;
+  entries_[next_index_ % entries_.size()] = {request.nonce, type, history.newest_index,
+                                             history.max_timestamp_ms};
+  history = {next_index_++, std::max(history.max_timestamp_ms, request.timestamp_ms)};
+  max_timestamp_ms_ = std::max(max_timestamp_ms_, request.timestamp_ms);
+}
+
+RequestTable::SearchResult RequestTable::Search(RequestHistory history,
+                                                protocol::RequestId request) const {
+  const RequestMatcher matcher(request);
+  while (request.timestamp_ms <= history.max_timestamp_ms) {
+    const Entry* const entry = FindNewestEntry(history);
+    if (entry == nullptr) return {.may_be_forgotten = true};
+    if (const auto outcome = matcher.MatchEntry(entry->nonce, entry->type)) return {outcome};
+    history = entry->GetPrevious();
+  }
+  return {};
+}
+
+std::string RequestTable::Export(RequestHistory history) const {
+  std::vector<protocol::RequestId> requests;
+  while (requests.size() < kMaxExportedRequests) {
+    const Entry* const entry = FindNewestEntry(history);
+    if (entry == nullptr) break;
+    requests.push_back({entry->nonce, history.max_timestamp_ms});
+    if (entry->type != protocol::EntryType::kWrite &&
+        !SLOTKV_PLANTED_BUG("copy_omits_entry_types")) {
+      requests.push_back({.timestamp_ms = static_cast<uint64_t>(entry->type)});
+    }
+    history = entry->GetPrevious();
+  }
+  std::string bytes(AsBytes(history.max_timestamp_ms));
+  for (const auto& request : std::views::reverse(requests)) AppendFixed(bytes, request);
+  return bytes;
+}
+
+bool RequestTable::IsValidExport(std::string_view bytes) {
+  return bytes.size() % sizeof(protocol::RequestId) == sizeof(uint64_t);
+}
+
+RequestHistory RequestTable::Import(std::string_view bytes) {
+  ByteReader reader(bytes);
+  RequestHistory history = CreateHistory(reader.ReadFixed<uint64_t>());
+  for (uint64_t type = 0; !reader.IsAtEnd();) {
+    const auto request = reader.ReadFixed<protocol::RequestId>();
+    Record(history, request, static_cast<protocol::EntryType>(type % protocol::kEntryTypeCount));
+    type = request.nonce == 0 ? request.timestamp_ms : 0;
+  }
+  return history;
+}
+
+const RequestTable::Entry* RequestTable::FindNewestEntry(RequestHistory history) const {
+  const uint64_t index = history.newest_index;
+  if (index == 0 || index + entries_.size() < next_index_) return nullptr;
+  return &entries_[index % entries_.size()];
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/mutation.h"
+
+namespace slotkv::replication {
+
+// Refers to the committed requests of one slot, as the head of a list in a RequestTable.
+struct RequestHistory {
+  uint64_t newest_index = 0;  // Zero if no request is remembered.
+  // The highest timestamp of all these requests, including those that were forgotten.
+  uint64_t max_timestamp_ms = 0;
+};
+
+// Remembers the most recently committed request IDs of one core's slots, in a ring that overwrites
+// its oldest entry. Recording is a sequential store. A search walks one slot's list backwards until
+// all remaining requests are older than the requested one, so only retries pay for it.
+class RequestTable {
+ public:
+  struct SearchResult {
+    std::optional<protocol::EntryType> outcome;  // nullopt if the request was not found.
+    bool may_be_forgotten = false;
+  };
+
+  explicit RequestTable(size_t memory_bytes);
+
+  // Returns a history that has forgotten all its requests, whose highest timestamp is given.
+  RequestHistory CreateHistory(uint64_t forgotten_timestamp_ms);
+  // Returns the highest timestamp of all histories.
+  uint64_t GetMaxTimestampMs() const { return max_timestamp_ms_; }
+
+  // Adds `request` to `history`, unless its nonce is zero.
+  void Record(RequestHistory& history, protocol::RequestId request, protocol::EntryType type);
+
+  SearchResult Search(RequestHistory history, protocol::RequestId request) const;
+
+  // Encodes the newest requests of `history` for another replica: the highest timestamp of the
+  // omitted ones, then RequestIds from oldest to newest. One with a zero nonce has the EntryType of
+  // the next as its timestamp; without it, the type is kWrite.
+  std::string Export(RequestHistory history) const;
+
+  static bool IsValidExport(std::string_view bytes);
+  RequestHistory Import(std::string_view bytes);  // Requires: IsValidExport(bytes).
+
+ private:
+  struct Entry {
+    RequestHistory GetPrevious() const { return {previous_index, previous_max_timestamp_ms}; }
+
+    uint64_t nonce = 0;
+    protocol::EntryType type : 8 {};
+    uint64_t previous_index : 56 = 0;
+    uint64_t previous_max_timestamp_ms = 0;
+  };
+
+  // Returns the newest entry of `history`, or null if it has none or the ring overwrote it.
+  const Entry* FindNewestEntry(RequestHistory history) const;
+
+  std::vector<Entry> entries_;
+  uint64_t next_index_ = 1;
+  uint64_t max_timestamp_ms_ = 0;
+};
+
+}  // namespace slotkv::replication

@@ -1,0 +1,333 @@
+#include "replication/write/write_admission.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/checksum.h"
+#include "base/instrumentation.h"
+#include "replication/stream/replica_prefetch.h"
+#include "replication/write/second_release_entry.h"
+#include "replication/write/write_outcome.h"
+
+namespace slotkv::replication {
+namespace {
+
+using protocol::KeyStatus;
+using Action = WriteDecision::Action;
+
+// A sweep of held writes stops after this many slots that are still congested.
+constexpr size_t kMaxCongestedSlotsPerSweep = 16;
+
+// Returns nullopt unless `operation` is one put without a condition.
+std::optional<std::string_view> GetPlainPutKey(const WriteOperation& operation) {
+  ByteReader reader(operation.mutations);
+  const protocol::Mutation mutation = protocol::ReadMutation(reader);
+  if (mutation.type != protocol::MutationType::kPut || !reader.IsAtEnd() ||
+      (operation.conditional != nullptr && !SLOTKV_PLANTED_BUG("absorb_conditional_put"))) {
+    return std::nullopt;
+  }
+  return mutation.key;
+}
+
+bool HasPut(std::string_view mutations) {
+  for (ByteReader reader(mutations); !reader.IsAtEnd();) {
+    if (protocol::ReadMutation(reader).type == protocol::MutationType::kPut) return true;
+  }
+  return false;
+}
+
+bool IsRefusal(storage::Admission admission) {
+  return admission == storage::Admission::kDiskFull || admission == storage::Admission::kIndexFull;
+}
+
+}  // namespace
+
+void WriteAdmission::AdmitWrite(WriteOperation& operation, Instant now) {
+  operation.deadline = now + kHoldTimeout;
+  operation.deleted_key_count = 0;
+  operation.status_on_commit = KeyStatus::kOk;
+  Replica* replica = core_.replicas.FindReplica(operation.slot);
+  if (replica != nullptr && !replica->HasHeldWrites() && DetectHotKey(*replica, operation)) {
+    deferral_sweep_.Push(operation.slot);
+    deferral_sweep_.LimitStartTime(stream_sender_.GetEarliestFlushTime());
+  } else if (replica == nullptr || !replica->HasHeldWrites()) {
+    const WriteDecision decision = DecideWrite(replica, operation, now);
+    if (decision.action != Action::kHold) {
+      ExecuteDecision(replica, operation, decision, now);
+      if (decision.action == Action::kAppend) CompactIfPossible(*replica);
+      return;
+    }
+  }
+  replica = &core_.replicas.GetOrCreateReplica(operation.slot);
+  replica->Expand();
+  replica->held_writes.GetMutable().Push(operation);
+  core_.sweeps.ScheduleRetry(*replica);
+}
+
+bool WriteAdmission::ReleaseHeldWrites(Replica& replica) {
+  for (size_t count = 1; !replica.held_writes->IsEmpty(); ++count) {
+    if (count % kYieldStepSize == 0 && core_.host.ShouldYield()) {
+      deferral_sweep_.Push(replica.slot);
+      deferral_sweep_.StartEarly();
+      break;
+    }
+    const Instant now = core_.host.GetTime();
+    if (const PutRun run = FindPutRun(replica, now); run.absorbed_count > 0) {
+      const Action action = DecideWrite(&replica, *run.last, now).action;
+      if (action == Action::kHold) return false;
+      if (action == Action::kAppend) {
+        AppendPutRun(replica, run, now);
+        continue;
+      }
+    }
+    const WriteDecision decision = DecideWrite(&replica, replica.held_writes->GetFirst(), now);
+    if (decision.action == Action::kHold) return false;
+    ExecuteDecision(&replica, replica.held_writes.GetMutable().Pop(), decision, now);
+  }
+  return true;
+}
+
+bool WriteAdmission::AppendIfAdmitted(Replica& replica, std::string_view mutations) {
+  if (CheckAdmission(replica, mutations) != storage::Admission::kAdmitted) return false;
+  log_sender_.AppendAndSend(replica, {.mutations = mutations}, core_.host.GetTime());
+  return true;
+}
+
+void WriteAdmission::Poll(Instant now) {
+  ContinueSweep(core_, deferral_sweep_, now,
+                [this](Replica& replica) { ReleaseHeldWrites(replica); });
+  ReleaseCongestedWrites(now);
+}
+
+void WriteAdmission::ReleaseCongestedWrites(Instant now) {
+  absl::InlinedVector<SlotId, kPrefetchBatchSize> congested_slots;
+  size_t served_count = 0;  // Of those, through the last one that has released a write.
+  ContinueSweep(core_, congestion_sweep_, now, [&](Replica& replica) {
+    if (replica.held_writes->IsEmpty()) return;
+    const WriteOperation* const first_write = &replica.held_writes->GetFirst();
+    if (ReleaseHeldWrites(replica) || !replica.IsServing()) return;
+    congested_slots.push_back(replica.slot);
+    if (&replica.held_writes->GetFirst() != first_write) served_count = congested_slots.size();
+    if (congested_slots.size() == kMaxCongestedSlotsPerSweep) congestion_sweep_.Interrupt();
+  });
+  // Otherwise the same slot would take all the room that each commit frees.
+  for (const SlotId slot : std::span(congested_slots).first(served_count)) {
+    congestion_sweep_.RotatePast(slot);
+  }
+}
+
+storage::Admission WriteAdmission::CheckVoter(const Replica& replica, Peer& peer,
+                                              std::string_view mutations) const {
+  if (*peer.pressure != storage::Pressure{} && core_.host.GetTime() < peer.pressure->expiry) {
+    if (peer.pressure->is_disk_full && HasPut(mutations)) {
+      return peer.pressure->is_repairing ? storage::Admission::kBusy
+                                         : storage::Admission::kDiskFull;
+    }
+    if (peer.pressure->is_index_full && replica.partition.AddsKeys(replica.slot, mutations)) {
+      return storage::Admission::kIndexFull;
+    }
+  }
+  if (voter_health_.ShouldHoldWrites(peer.endpoint.node)) return storage::Admission::kBusy;
+  const bool is_congested =
+      (peer.link.GetBacklogBytes() > peer.link_window_bytes || !stream_sender_.HasCredit(peer)) &&
+      peer.link.IsResponsive();
+  return is_congested ? storage::Admission::kBusy : storage::Admission::kAdmitted;
+}
+
+storage::Admission WriteAdmission::CheckVoters(const Replica& replica, std::string_view mutations) {
+  storage::Admission admission = storage::Admission::kAdmitted;
+  const auto is_admitted_by = [&](Peer& peer) {
+    admission = CheckVoter(replica, peer, mutations);
+    return admission == storage::Admission::kAdmitted;
+  };
+  if (replica.IsCompact()) {
+    for (const CompactVoter voter : replica.GetCompactVoters()) {
+      if (!is_admitted_by(*core_.peers.GetProcess(voter.process).peer)) break;
+    }
+    return admission;
+  }
+  for (const Progress& progress : replica.GetLeadership()->GetFollowers()) {
+    if (progress.IsCatchingUp() && transfers_.ShouldHoldWrites(replica, progress)) {
+      return storage::Admission::kBusy;
+    }
+    if (progress.IsVoter() && !is_admitted_by(progress.GetPeer())) break;
+  }
+  return admission;
+}
+
+storage::Admission WriteAdmission::CheckAdmission(Replica& replica, std::string_view mutations) {
+  storage::Admission admission = CheckVoters(replica, mutations);
+  if (admission == storage::Admission::kAdmitted) {
+    admission =
+        replica.partition.CheckAdmission(replica.slot, mutations, storage::WriteOrigin::kLeader);
+    if (!IsRefusal(admission)) return admission;
+    voter_health_.RecordRefusal(admission);
+  }
+  return IsRefusal(admission) && !voter_health_.IsShortageConfirmed(replica.slot)
+             ? storage::Admission::kBusy
+             : admission;
+}
+
+WriteDecision WriteAdmission::HoldAndPoll(const Replica& replica) {
+  congestion_sweep_.ScheduleSlot(replica.slot, kCongestionPollInterval);
+  return {Action::kHold};
+}
+
+WriteDecision WriteAdmission::DecideCondition(Replica& replica, WriteOperation& operation,
+                                              SlotRoute route) {
+  using Verdict = ConditionEvaluator::Verdict;
+  const auto [verdict, mutations] = evaluator_.Evaluate(replica, operation);
+  if (verdict == Verdict::kAwaitsValue) return {Action::kHold};
+  if (verdict == Verdict::kReaderCongested) return HoldAndPoll(replica);
+  if (verdict == Verdict::kUnreadable) return {Action::kFinish, KeyStatus::kUnavailable};
+  if (verdict == Verdict::kPassed) return {Action::kAppend, KeyStatus::kOk, mutations};
+  if (!mutations.empty()) return {Action::kAppend, KeyStatus::kConditionFailed, mutations};
+  const bool has_lease = read_gate_.Validate(replica.slot, route, core_.host.GetTime()) ||
+                         SLOTKV_PLANTED_BUG("condition_skips_lease_check");
+  if (!has_lease || (operation.is_retry && !SLOTKV_PLANTED_BUG("failed_retry_not_logged"))) {
+    SLOTKV_PROBE("replication.failed_condition_logged");
+    return {Action::kAppend, KeyStatus::kConditionFailed};
+  }
+  const storage::SlotLogState log = replica.GetLogState();
+  const bool is_committed =
+      log.last == log.committed || SLOTKV_PLANTED_BUG("condition_fails_early");
+  return {is_committed ? Action::kFinish : Action::kAwaitLastEntry, KeyStatus::kConditionFailed};
+}
+
+WriteDecision WriteAdmission::RefuseForSpace(Replica& replica, const WriteOperation& operation,
+                                             KeyStatus status) {
+  if (!operation.is_retry || SLOTKV_PLANTED_BUG("refused_retry_not_logged")) {
+    return {Action::kFinish, status};
+  }
+  if (CheckAdmission(replica, {}) != storage::Admission::kAdmitted) {
+    return HoldAndPoll(replica);
+  }
+  SLOTKV_PROBE("replication.refused_retry_logged");
+  return {Action::kAppend, status};
+}
+
+WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& operation,
+                                          Instant now) {
+  if (now >= operation.client_deadline) return {Action::kFinish, KeyStatus::kUnavailable};
+  const SlotRoute route = read_gate_.GetRoute(operation.slot);
+  if (route.kind == SlotRoute::Kind::kRedirect) {
+    operation.leader = route.nodes[0];
+    return {Action::kFinish, KeyStatus::kMoved};
+  }
+  if (route.HoldsWrites()) return {Action::kHold};
+  // This node may have been replaced. The voters would refuse its entry, but the write could not be
+  // redirected until it has learned that.
+  if (!read_gate_.Validate(operation.slot, route, ReadTime::FromNodeClock(now)) &&
+      !SLOTKV_PLANTED_BUG("condition_skips_lease_check")) {
+    SLOTKV_PROBE("replication.write_held_without_lease");
+    return HoldAndPoll(*replica);
+  }
+
+  WriteDecision decision = deduplicator_.Deduplicate(*replica, operation);
+  if (decision.action != Action::kAppend) return decision;
+  decision.mutations = operation.mutations;
+  if (operation.conditional != nullptr) {
+    decision = DecideCondition(*replica, operation, route);
+    if (decision.action != Action::kAppend) return decision;
+  }
+  switch (CheckAdmission(*replica, decision.mutations)) {
+    case storage::Admission::kAdmitted:
+      return decision;
+    case storage::Admission::kDiskFull:
+      return RefuseForSpace(*replica, operation, KeyStatus::kDiskFull);
+    case storage::Admission::kIndexFull:
+      return RefuseForSpace(*replica, operation, KeyStatus::kIndexFull);
+    case storage::Admission::kBusy:
+    case storage::Admission::kBacklog:
+      break;
+  }
+  SLOTKV_PROBE("replication.write_held_for_congestion");
+  return HoldAndPoll(*replica);
+}
+
+void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation,
+                                     WriteDecision decision, Instant now) {
+  if (decision.action == Action::kFinish) {
+    FinishWrite(operation, decision.status);
+    return;
+  }
+  if (operation.is_retry) replica->GetLeadership()->RecordRetry(operation.request.timestamp_ms);
+  protocol::LogEntry entry{.request = operation.request, .mutations = decision.mutations};
+  if (decision.status != KeyStatus::kOk && !SLOTKV_PLANTED_BUG("log_failure_as_write")) {
+    entry.type = GetEntryType(decision.status);
+    if (!core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
+      entry = EncodeForSecondRelease(entry, operation.slot);
+    }
+  }
+  operation.position = decision.action == Action::kAppend
+                           ? log_sender_.AppendAndSend(*replica, entry, now)
+                           : replica->GetLogState().last;
+  operation.status_on_commit = decision.status;
+  if (operation.conditional != nullptr) evaluator_.ReleaseResult();
+  WriteOutcomes::AwaitCommit(*replica, operation);
+  // The tick frees the index of the uncommitted keys.
+  if (operation.conditional != nullptr || decision.action != Action::kAppend) {
+    core_.sweeps.ScheduleRetry(*replica);
+  }
+}
+
+void WriteAdmission::CompactIfPossible(Replica& replica) {
+  if (replica.IsCompact() || !replica.CanCompact()) return;
+  deduplicator_.RecordCompaction(replica);
+  log_sender_.CompactReplica(replica);
+}
+
+bool WriteAdmission::DetectHotKey(const Replica& replica, const WriteOperation& operation) {
+  const std::optional<std::string_view> key = GetPlainPutKey(operation);
+  if (!key || operation.is_retry) return false;
+  const auto hash = static_cast<uint16_t>(ComputeChecksum(*key));
+  return std::exchange(last_key_hashes_[replica.slot % last_key_hashes_.size()], hash) == hash &&
+         !replica.appended_writes->IsEmpty() &&
+         core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease);
+}
+
+WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instant now) const {
+  PutRun run{&replica.held_writes->GetFirst()};
+  const std::optional<std::string_view> key = GetPlainPutKey(*run.last);
+  const auto is_in_run = [&](const WriteOperation* write) {
+    return write != nullptr && GetPlainPutKey(*write) == key && now < write->client_deadline &&
+           ((!write->is_retry && deduplicator_.IsNewRequest(replica, *write)) ||
+            SLOTKV_PLANTED_BUG("absorb_duplicate"));
+  };
+  if (!key || !replica.IsServing() || !is_in_run(run.last) ||
+      !core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
+    return run;
+  }
+  while (run.absorbed_count < protocol::kMaxAbsorbedCount && is_in_run(run.last->next)) {
+    run = {run.last->next, run.absorbed_count + 1};
+  }
+  return run;
+}
+
+void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, Instant now) {
+  SLOTKV_PROBE("replication.puts_absorbed");
+  std::array<char, protocol::kMaxAbsorbedCount * sizeof(protocol::RequestId)> requests;
+  char* end = requests.data();
+  for (const WriteOperation* write = &replica.held_writes->GetFirst(); write != run.last;
+       write = write->next) {
+    if (write->request.nonce != 0) end = StoreFixed(end, write->request);
+  }
+  const LogPosition position =
+      log_sender_.AppendAndSend(replica,
+                                {.request = run.last->request,
+                                 .mutations = run.last->mutations,
+                                 .absorbed_requests = {requests.data(), end}},
+                                now);
+  for (size_t index = 0; index <= run.absorbed_count; ++index) {
+    WriteOperation& write = replica.held_writes.GetMutable().Pop();
+    write.position = position;
+    if (SLOTKV_PLANTED_BUG("acknowledge_absorbed_put") && index < run.absorbed_count) {
+      FinishWrite(write, KeyStatus::kOk);
+    } else {
+      WriteOutcomes::AwaitCommit(replica, write);
+    }
+  }
+  core_.sweeps.ScheduleRetry(replica);
+}
+
+}  // namespace slotkv::replication

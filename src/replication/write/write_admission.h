@@ -1,0 +1,103 @@
+#pragma once
+
+#include <array>
+
+#include "replication/core_services.h"
+#include "replication/lease/read_gate.h"
+#include "replication/stream/log_sender.h"
+#include "replication/stream/voter_health.h"
+#include "replication/transfer/transfer_queue.h"
+#include "replication/write/condition_evaluator.h"
+#include "replication/write/deduplicator.h"
+
+namespace slotkv::replication {
+
+// Decides whether a client's write is appended, held, deduplicated, redirected or refused.
+//
+// The puts of a hot key are *deferred* until the streams are flushed, and then share one entry that
+// has the last value and all request IDs (journal/put-absorption.md).
+class WriteAdmission {
+ public:
+  WriteAdmission(const CoreServices& core, ReadGate& read_gate, const RequestTable& request_table,
+                 VoterHealth& voter_health, StreamSender& stream_sender, TransferQueue& transfers,
+                 LogSender& log_sender)
+      : core_(core),
+        read_gate_(read_gate),
+        deduplicator_(core.host, request_table),
+        voter_health_(voter_health),
+        stream_sender_(stream_sender),
+        transfers_(transfers),
+        log_sender_(log_sender) {}
+
+  void AdmitWrite(WriteOperation& operation, Instant now);
+
+  // Retries the held writes of `replica` in order. Returns false if one still has to wait. If the
+  // task should yield, the next poll continues.
+  bool ReleaseHeldWrites(Replica& replica);
+
+  // Appends `mutations` that no client awaits, ahead of any held writes, unless the log has no
+  // room. Returns whether the entry was appended. Requires: the replica is serving.
+  bool AppendIfAdmitted(Replica& replica, std::string_view mutations);
+
+  // Releases the deferred puts and retries the writes that are held for congestion, if that is due.
+  void Poll(Instant now);
+  bool HasDeferredPuts() const { return !deferral_sweep_.IsEmpty(); }
+  // Call it when a partition may have room again.
+  void OnWritable() { congestion_sweep_.StartEarly(); }
+  // Refuses the held writes whose deadline has passed.
+  static void ExpireHeldWrites(Replica& replica, Instant now) {
+    ExpireWrites(replica.held_writes.GetMutable(), now, protocol::KeyStatus::kUnavailable);
+  }
+
+ private:
+  // Held puts of one key that directly follow each other, of which the last absorbs the others.
+  struct PutRun {
+    WriteOperation* last;
+    size_t absorbed_count = 0;
+  };
+
+  // Returns the reason for which a voter would have to refuse `mutations`. A write that only the
+  // leader can append would never commit, and would block the deletes behind it.
+  storage::Admission CheckVoters(const Replica& replica, std::string_view mutations);
+  storage::Admission CheckVoter(const Replica& replica, Peer& peer,
+                                std::string_view mutations) const;
+  storage::Admission CheckAdmission(Replica& replica, std::string_view mutations);
+  WriteDecision HoldAndPoll(const Replica& replica);
+  // A failed condition is a read of the end of the log. It needs the lease, and the commit of what
+  // precedes it; without the lease, an entry of its own proves that this node still leads. The
+  // failure of a retry is always logged, so that an earlier attempt that is still in transit cannot
+  // succeed.
+  WriteDecision DecideCondition(Replica& replica, WriteOperation& operation, SlotRoute route);
+  // The refusal of a retry is logged, so that an earlier attempt that is still in transit cannot
+  // take effect, and the client knows the outcome of the whole write.
+  WriteDecision RefuseForSpace(Replica& replica, const WriteOperation& operation,
+                               protocol::KeyStatus status);
+  // `replica` is null if this node has no state for the slot.
+  WriteDecision DecideWrite(Replica* replica, WriteOperation& operation, Instant now);
+  // Requires: `decision` is not kHold.
+  void ExecuteDecision(Replica* replica, WriteOperation& operation, WriteDecision decision,
+                       Instant now);
+  // Returns whether `operation` probably repeats the slot's last put, which is still in flight.
+  bool DetectHotKey(const Replica& replica, const WriteOperation& operation);
+  // Requires: no caller holds a reference into the Leadership of `replica`.
+  void CompactIfPossible(Replica& replica);
+  // Returns the longest run that starts with the first held write of `replica`.
+  PutRun FindPutRun(const Replica& replica, Instant now) const;
+  void AppendPutRun(Replica& replica, PutRun run, Instant now);
+  void ReleaseCongestedWrites(Instant now);
+
+  const CoreServices core_;
+  ReadGate& read_gate_;
+  Deduplicator deduplicator_;
+  VoterHealth& voter_health_;
+  StreamSender& stream_sender_;
+  TransferQueue& transfers_;
+  LogSender& log_sender_;
+  ConditionEvaluator evaluator_{core_, [this](Replica& replica) { ReleaseHeldWrites(replica); }};
+  SlotSweep congestion_sweep_{core_.poll_timer};  // Serving leaders that hold writes.
+  SlotSweep deferral_sweep_{core_.poll_timer};    // Replicas whose held writes are ready.
+  // A hash of the key that was last put, by the low bits of its slot.
+  std::array<uint16_t, 1024> last_key_hashes_{};
+};
+
+}  // namespace slotkv::replication

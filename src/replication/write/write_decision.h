@@ -1,0 +1,37 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "protocol/batch_format.h"
+#include "protocol/mutation.h"
+
+namespace slotkv::replication {
+
+// What to do with a write now.
+struct WriteDecision {
+  enum class Action : uint8_t { kHold, kFinish, kAppend, kAwaitLastEntry };
+
+  Action action;
+  // Unless for kFinish, it is reported after the commit.
+  protocol::KeyStatus status = protocol::KeyStatus::kOk;
+  std::string_view mutations;  // For kAppend.
+};
+
+// The status of a request, by the type of its entry.
+inline constexpr std::array<protocol::KeyStatus, protocol::kEntryTypeCount> kEntryStatuses = {
+    protocol::KeyStatus::kOk, protocol::KeyStatus::kConditionFailed, protocol::KeyStatus::kDiskFull,
+    protocol::KeyStatus::kIndexFull};
+
+inline protocol::KeyStatus GetEntryStatus(protocol::EntryType type) {
+  return kEntryStatuses[static_cast<size_t>(type)];
+}
+
+// Requires: `status` is in kEntryStatuses.
+inline protocol::EntryType GetEntryType(protocol::KeyStatus status) {
+  return static_cast<protocol::EntryType>(std::ranges::find(kEntryStatuses, status) -
+                                          kEntryStatuses.begin());
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "base/types.h"
+#include "protocol/batch_format.h"
+#include "protocol/mutation.h"
+#include "replication/write/conditional_write.h"
+
+namespace slotkv::replication {
+
+struct WriteOperation;
+
+class WriteObserver {
+ public:
+  virtual ~WriteObserver() = default;
+
+  // Optional. Announces a likely call of OnWriteDone().
+  virtual void PrefetchWrite(const WriteOperation& /*operation*/) const {}
+  // Called exactly once per operation, on the owner core, possibly before SubmitWrite() returns.
+  // It must not submit another write.
+  virtual void OnWriteDone(WriteOperation& operation) = 0;
+};
+
+// One atomic write to one slot. The submitter keeps it and its mutations alive until it is done.
+struct WriteOperation {
+  SlotId slot = 0;
+  bool is_retry = false;
+  protocol::RequestId request;
+  // Valid, not empty, and at most kMaxEntryBytes. Only a single one may have an expiry time.
+  std::string_view mutations;
+  WriteObserver* observer = nullptr;
+  ConditionalWrite* conditional = nullptr;
+  Instant client_deadline = Instant::max();  // From then on it is refused instead of appended.
+
+  // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull,
+  // kIndexFull or kConditionFailed. For a retry, kDiskFull and kIndexFull also decide
+  // every other attempt.
+  protocol::KeyStatus status = protocol::KeyStatus::kOk;
+  NodeId leader = kNoNode;             // For kMoved.
+  uint32_t deleted_key_count = 0;      // For kOk, unless the write was deduplicated.
+  uint64_t accepted_timestamp_ms = 0;  // For kRequestIdRejected.
+
+  // For the replicator's use.
+  WriteOperation* next = nullptr;
+  protocol::KeyStatus status_on_commit = protocol::KeyStatus::kOk;
+  LogPosition position;  // Of the entry whose commit it awaits.
+  Instant deadline;
+};
+
+// Accepts the writes to the slots that one core owns. Threads: that core.
+class WriteSink {
+ public:
+  virtual ~WriteSink() = default;
+
+  // Optional. Prefetches for up to kPrefetchBatchSize writes that are about to be submitted.
+  virtual void PreviewWrites(std::span<const SlotId> /*slots*/) {}
+
+  // Writes to one slot are appended in the order of submission. A write is held while its slot is
+  // being reconfigured, its leader has no lease or the log is congested, for at most kHoldTimeout.
+  // `now` is a recent time.
+  virtual void SubmitWrite(WriteOperation& operation, Instant now) = 0;
+  // Optional. Sends a batch of submitted writes to the followers ahead of the core's other work.
+  virtual void FlushWrites(Instant /*now*/) {}
+
+  // Returns the highest timestamp of the requests that the core's slots remember or have forgotten.
+  virtual uint64_t GetMaxRequestTimestampMs() const { return 0; }
+
+  // Starts to delete those of `keys` that have expired, if that is possible now. The caller looks
+  // them up again later, and repeats the call until they are gone.
+  virtual void DeleteExpiredKeys(SlotId slot, std::span<const std::string_view> keys) = 0;
+};
+
+}  // namespace slotkv::replication

@@ -1,0 +1,68 @@
+#include "storage/cleaner/scrubber.h"
+
+namespace slotkv::storage {
+namespace {
+
+constexpr Duration kSealPollInterval = std::chrono::milliseconds(10);
+// An uncommitted entry or a lack of space can delay a seal indefinitely.
+constexpr Duration kSealTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+Scrubber::Scrubber(PartitionContext& context, SegmentTable& segments, SlotTable& slots,
+                   ExtentReader& reader, Duration period)
+    : context_(context),
+      segments_(segments),
+      period_(period),
+      timer_(context.loop.CreateTimer(io::WorkClass::kMaintenance, [this] { Step(); })),
+      walker_(context, segments, slots, reader, IoClass::kScrub,
+              [this](std::span<const SegmentWalker::Item> items) { HandleRead(items); }) {}
+
+void Scrubber::Start() {
+  // A node that restarts more often than once per period still covers all segments over time.
+  cursor_ = context_.loop.GetRandom() % context_.geometry.segment_count;
+  Schedule(1);
+}
+
+void Scrubber::AdvanceCursor() {
+  if (visited_segment_count_ >= segments_.GetCount()) {
+    visited_segment_count_ = 0;
+    context_.stats.scrub_pass_count.Add();
+  }
+  ++visited_segment_count_;
+  cursor_ = (cursor_ + 1) % segments_.GetCount();
+  if (visited_segment_count_ > 1 || segments_.unsealed_log.empty()) return;
+
+  // One seal per pass covers all earlier records. A seal at each open segment would follow the log.
+  for (const SegmentIndex index : segments_.unsealed_log) {
+    if (segments_[index].record_count > 0) awaited_ordinal_ = segments_.GetOrdinal(index);
+  }
+  seal_deadline_ = context_.loop.GetTime() + kSealTimeout;
+}
+
+void Scrubber::Step() {
+  if (walker_.IsDone() && segments_.GetCount() > 0) {
+    if (awaited_ordinal_ == 0) AdvanceCursor();
+    if (awaited_ordinal_ != 0 && context_.loop.GetTime() < seal_deadline_ &&
+        segments_.GetOrdinal(segments_.unsealed_log.front()) <= awaited_ordinal_) {
+      context_.SchedulePoll();
+      return timer_->Start(kSealPollInterval);
+    }
+    awaited_ordinal_ = 0;
+    if (segments_[cursor_].entry.HasFooter()) walker_.Start(cursor_);
+  }
+  if (walker_.IsDone()) return Schedule(1);
+  if (const auto fraction = walker_.Step()) Schedule(*fraction);
+}
+
+void Scrubber::HandleRead(std::span<const SegmentWalker::Item> items) {
+  for (const auto& item : items) context_.stats.scrubbed_bytes.Add(item.entry.record_bytes);
+  if (!timer_->IsActive()) Schedule(walker_.IsFooterDamaged() ? 1 : 0);
+}
+
+void Scrubber::Schedule(double segment_fraction) {
+  const auto segment_count = std::max(segments_.GetCount(), kReservedSegmentCount);
+  timer_->Start(std::chrono::duration_cast<Duration>(period_ * segment_fraction / segment_count));
+}
+
+}  // namespace slotkv::storage

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/cleaner/segment_walker.h"
+
+namespace slotkv::storage {
+
+// Verifies every footer and every live record once per period, at an even rate, so that damage is
+// repaired while the other replicas are still intact. It finds the records through the footer,
+// so each pass begins by having the log segments that hold records sealed.
+class Scrubber {
+ public:
+  Scrubber(PartitionContext& context, SegmentTable& segments, SlotTable& slots,
+           ExtentReader& reader, Duration period);
+
+  void Start();
+
+  // Returns the ordinal of the log segment whose seal the scrubber awaits, or zero.
+  SegmentOrdinal GetAwaitedOrdinal() const { return awaited_ordinal_; }
+
+ private:
+  void Step();
+  void AdvanceCursor();
+  void HandleRead(std::span<const SegmentWalker::Item> items);
+  // Schedules the next step after one that covered `segment_fraction` of a segment.
+  void Schedule(double segment_fraction);
+
+  PartitionContext& context_;
+  SegmentTable& segments_;
+  const Duration period_;
+  const std::unique_ptr<io::Timer> timer_;
+  SegmentWalker walker_;
+  uint64_t cursor_ = 0;                 // The segment that is being verified.
+  uint64_t visited_segment_count_ = 0;  // In the current pass.
+  SegmentOrdinal awaited_ordinal_ = 0;
+  Instant seal_deadline_;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,68 @@
+// The manifest says which segments of a partition's file are valid.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "storage/format/geometry.h"
+#include "storage/format/log_format.h"
+
+namespace slotkv::storage {
+
+enum class SegmentKind : uint32_t {
+  kFree = 0,
+  kUnsealedLog = 1,  // Its footer does not count yet.
+  kSealedLog = 2,
+  kSurvivor = 3,  // Written by the cleaner.
+};
+
+struct ManifestEntry {
+  SegmentKind kind = SegmentKind::kFree;
+  SegmentOrdinal ordinal = 0;
+  SegmentOrdinal birth = 0;  // The lowest stamp of its footer pages.
+  uint32_t body_bytes = 0;
+  uint32_t page_count = 0;
+
+  bool HasFooter() const {
+    return kind == SegmentKind::kSealedLog || kind == SegmentKind::kSurvivor;
+  }
+};
+
+struct ManifestHeader {
+  uint64_t version = 0;        // Increases with each write.
+  LogAddress durable_end = 0;  // A log that ends before this address is damaged.
+  // At least the request timestamps in the log segments below `replay_ordinal`.
+  uint64_t forgotten_timestamp_ms = 0;
+  uint32_t salt = 0;  // Random. The upper half of every SegmentGeneration.
+  SegmentOrdinal last_ordinal = 0;
+  // The log segments from this one on state the generation and the commit position of every slot.
+  SegmentOrdinal replay_ordinal = 0;
+  ReplicaGeneration last_generation = 0;
+  uint64_t segment_count = 0;  // Those that have been pre-written.
+};
+static_assert(sizeof(ManifestEntry) == 20 && sizeof(ManifestHeader) == 48);
+
+struct Manifest {
+  ManifestHeader header;
+  std::vector<ManifestEntry> entries;
+};
+
+constexpr uint64_t GetManifestSize(uint64_t segment_count) {
+  return sizeof(uint64_t) + sizeof(ManifestHeader) + segment_count * sizeof(ManifestEntry);
+}
+
+// Every write has the size of the largest manifest, so that only the first can run out of space.
+inline uint64_t GetManifestTransferBytes(const Geometry& geometry) {
+  return RoundUp(GetManifestSize(geometry.segment_count), geometry.write_block_bytes);
+}
+
+// Fills `destination`, which has GetManifestTransferBytes() bytes.
+void StoreManifest(std::span<char> destination, const Manifest& manifest, const Geometry& geometry,
+                   PartitionId partition_id);
+// Returns nullopt unless the manifest is intact and was stored with `geometry` and `partition_id`.
+std::optional<Manifest> ParseManifest(std::string_view bytes, const Geometry& geometry,
+                                      PartitionId partition_id);
+
+}  // namespace slotkv::storage

@@ -1,0 +1,71 @@
+#include "storage/index/table_compactor.h"
+
+#include "base/instrumentation.h"
+
+namespace slotkv::storage {
+namespace {
+
+constexpr size_t kSlackDivisor = 16;  // The part of the used memory that stays free.
+constexpr int kLeavesPerStep = 8;
+
+}  // namespace
+
+void TableCompactor::RunStep() {
+  if (phase_ != Phase::kIdle && !region_.HasBoundary()) return RecordFailure();
+  if (!std::ranges::all_of(allocators_, &TableAllocator::SortFreeObjects)) return;
+  switch (phase_) {
+    case Phase::kIdle:
+      boundary_ = ChooseBoundary();
+      region_.SetBoundary(boundary_);
+      for (TableAllocator* const allocator : allocators_) allocator->MarkFreeObjectsUnsorted();
+      table_index_ = 0;
+      cursor_ = {};
+      phase_ = Phase::kMoving;
+      return;
+    case Phase::kMoving:
+      return MoveLeaves();
+    case Phase::kAwaitingReaders:
+      if (!grace_periods_.Poll(reader_batch_)) return;
+      SLOTKV_PROBE("index.compacted");
+      for (TableAllocator* const allocator : allocators_) allocator->DropObjectsAboveBoundary();
+      region_.TruncateAtBoundary();
+      retry_boundary_ = 0;
+      phase_ = Phase::kIdle;
+      return;
+  }
+}
+
+size_t TableCompactor::ChooseBoundary() const {
+  const size_t used_bytes = GetUsedBytes();
+  const bool is_retry = used_bytes + min_gain_bytes_ > failure_used_bytes_;
+  return RoundUp(std::max({used_bytes + used_bytes / kSlackDivisor + kSlabOverheadBytes,
+                           region_.GetMinBoundary(), is_retry ? retry_boundary_ : 0}),
+                 kSlabBytes);
+}
+
+void TableCompactor::MoveLeaves() {
+  for (int step = 0; step < kLeavesPerStep && table_index_ < table_count_; ++step) {
+    move_leaf_(table_index_, cursor_);
+    if (!cursor_.is_done) continue;
+    ++table_index_;
+    cursor_ = {};
+  }
+  if (table_index_ < table_count_) return;
+  // A staging or a dropped table may still have objects there.
+  if (allocators_[0]->GetFreeBytesAboveBoundary() + allocators_[1]->GetFreeBytesAboveBoundary() !=
+      region_.GetEnd() - boundary_) {
+    return RecordFailure();
+  }
+  reader_batch_ = grace_periods_.GetOpenBatch();
+  phase_ = Phase::kAwaitingReaders;
+}
+
+void TableCompactor::RecordFailure() {
+  SLOTKV_PROBE("index.compaction_failed");
+  region_.ClearBoundary();
+  failure_used_bytes_ = GetUsedBytes();
+  retry_boundary_ = boundary_ + (region_.GetEnd() - boundary_) / 4;
+  phase_ = Phase::kIdle;
+}
+
+}  // namespace slotkv::storage

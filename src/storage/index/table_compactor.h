@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "storage/index/grace_periods.h"
+#include "storage/index/table_allocator.h"
+
+namespace slotkv::storage {
+
+// Shrinks a SlabRegion after many keys have been removed, so that the cache can have the memory.
+// It chooses a boundary, sorts the free objects by their side of it, and moves every object in use
+// below it. If that leaves all slabs above the boundary free, it cuts them off after a grace
+// period. Threads: the owner core.
+class TableCompactor {
+ public:
+  // Calls TableEditor::MoveBelowBoundary() for one of the partition's live tables.
+  using MoveFunction = std::function<void(size_t table_index, ScanCursor& cursor)>;
+
+  // A compaction must free `min_gain_bytes`.
+  TableCompactor(SlabRegion& region, std::array<TableAllocator*, 2> allocators, size_t table_count,
+                 MoveFunction move_leaf, EpochDomain& domain, size_t min_gain_bytes)
+      : region_(region),
+        allocators_(allocators),
+        table_count_(table_count),
+        move_leaf_(std::move(move_leaf)),
+        grace_periods_(domain),
+        min_gain_bytes_(min_gain_bytes) {}
+
+  bool HasWork() const {
+    return phase_ != Phase::kIdle || ChooseBoundary() + min_gain_bytes_ <= region_.GetEnd();
+  }
+  // Does a bounded amount of work. Requires: HasWork().
+  void RunStep();
+
+ private:
+  enum class Phase : uint8_t { kIdle, kMoving, kAwaitingReaders };
+
+  size_t GetUsedBytes() const {
+    return allocators_[0]->GetUsedBytes() + allocators_[1]->GetUsedBytes();
+  }
+  size_t ChooseBoundary() const;
+  void MoveLeaves();
+  void RecordFailure();
+
+  SlabRegion& region_;
+  const std::array<TableAllocator*, 2> allocators_;
+  const size_t table_count_;
+  const MoveFunction move_leaf_;
+  GracePeriods grace_periods_;
+  const size_t min_gain_bytes_;
+
+  Phase phase_ = Phase::kIdle;
+  size_t boundary_ = 0;
+  size_t table_index_ = 0;
+  ScanCursor cursor_;
+  uint64_t reader_batch_ = 0;
+  // The slabs below a boundary may have too few objects of one type. The next attempt then takes a
+  // higher one, unless the tables have shrunk further.
+  size_t failure_used_bytes_ = 0;
+  size_t retry_boundary_ = 0;
+};
+
+}  // namespace slotkv::storage

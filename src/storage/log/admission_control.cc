@@ -1,0 +1,228 @@
+#include "storage/log/admission_control.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/instrumentation.h"
+
+namespace slotkv::storage {
+namespace {
+
+// Most waits end with a poll for another reason. This one covers the rest.
+constexpr Duration kRetryDelay = std::chrono::milliseconds(2);
+
+bool MayRemoveKeys(const SlotState& state) {
+  return state.copy_generation != 0 ||
+         std::ranges::any_of(state.GetUncommitted(), [](const auto& entry) {
+           return entry->counts.record_count != entry->counts.put_count;
+         });
+}
+
+}  // namespace
+
+AdmissionControl::AdmissionControl(PartitionContext& context, SlotTable& slots, Contents& contents,
+                                   const LogWriter& writer, const LogSealer& sealer,
+                                   const Cleaner& cleaner, SpaceBudget& space)
+    : context_(context),
+      slots_(slots),
+      contents_(contents),
+      writer_(writer),
+      sealer_(sealer),
+      cleaner_(cleaner),
+      space_(space),
+      retry_timer_(context.loop.CreateTimer([this] { context_.SchedulePoll(); })) {
+  context.stats.follower_memory_bytes.Set(context.budget.follower_uncommitted_bytes -
+                                          context.budget.uncommitted_bytes);
+}
+
+Admission AdmissionControl::CheckAdmission(SlotId slot, std::string_view mutations,
+                                           WriteOrigin origin) {
+  const Admission admission = Decide(slot, mutations, origin);
+  if (admission == Admission::kBusy) {
+    has_waiting_writer_ = true;
+    context_.AwaitProgress();
+    retry_timer_->StartIfInactive(kRetryDelay);
+  }
+  return admission;
+}
+
+Pressure AdmissionControl::GetPressure() const {
+  const bool lacks_segments = !space_.CanGrow() && cleaner_.IsStarved() &&
+                              space_.GetHeadroom() + space_.GetUncommittedReserve() < 0;
+  const bool is_at_capacity = space_.IsAtCapacity(WriteOrigin::kLeader);
+  return {.is_disk_full = lacks_segments || is_at_capacity,
+          .is_index_full = context_.index.GetFill() != IndexFill::kNormal,
+          .is_repairing = lacks_segments && !is_at_capacity && cleaner_.HasDamagedSegments()};
+}
+
+void AdmissionControl::NotifyWriters() {
+  if (!std::exchange(has_waiting_writer_, false)) return;
+  retry_timer_->Cancel();
+  context_.listener->OnWritable();
+}
+
+Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, WriteOrigin origin) {
+  PendingEntryPool& pool = slots_.GetPool();
+  const bool is_leader = origin == WriteOrigin::kLeader;
+  pool.SetLeaderOrigin(is_leader);
+  pool.SetIndexReservation(true);
+  // A faster node's entries can keep the pool full, and must not starve this node's own writes.
+  const bool is_within_own_share =
+      is_leader && pool.GetLeaderMemoryBytes() < context_.budget.uncommitted_bytes / 4;
+  if (pool.GetMemoryBytes() >= GetMemoryLimit(origin) && !is_within_own_share) {
+    return GetBacklogResult();
+  }
+  if (origin == WriteOrigin::kFollower && MustYieldMemory(slot, mutations)) {
+    // The other slots may keep the writer busy.
+    const SlotState& state = *slots_.Find(slot);
+    return state.durable_count < state.GetUncommitted().size() ? GetBacklogResult()
+                                                               : Admission::kBacklog;
+  }
+  const MutationCounts counts = CountMutations(mutations);
+  if (counts.has_expiry) context_.index.ExpectExpiringKeys();
+  if (counts.put_count > 0) {
+    if (space_.IsAtCapacity(origin)) {
+      return contents_.IsCollecting() ? Admission::kBusy : Admission::kDiskFull;
+    }
+    const Admission admission = CheckIndex(slot, mutations, counts.put_count, origin);
+    if (admission != Admission::kAdmitted) return admission;
+  }
+  return CheckHeadroom(counts, origin);
+}
+
+// Why these limits cannot deadlock, whatever the entry sizes and the other nodes' limits:
+// 1. A pending voter is never refused. Every pending configuration of live nodes therefore gets its
+//    whole log on each voter, is activated, and commits that log.
+// 2. Any other entry that a follower holds is on two voters, or is committed already. It is freed
+//    without a further admission anywhere, and so is a part of a copy. An entry that a later leader
+//    did not adopt is replaced, and its replacement is admitted like a pending voter's entry.
+// 3. Only the entries that a node admits as a leader await an admission elsewhere. They take less
+//    than the followers' limit, so once those of 1 and 2 are freed, a follower's entry is admitted.
+size_t AdmissionControl::GetMemoryLimit(WriteOrigin origin) const {
+  if (origin == WriteOrigin::kLeader) return context_.budget.uncommitted_bytes;
+  if (origin == WriteOrigin::kPendingVoter && !SLOTKV_PLANTED_BUG("limit_pending_voter")) {
+    return SIZE_MAX;
+  }
+  return SLOTKV_PLANTED_BUG("follower_limit_ignores_entry_size")
+             ? 2 * context_.budget.uncommitted_bytes
+             : context_.budget.follower_uncommitted_bytes;
+}
+
+// A hot slot would refill the pool after each commit, so the last quarter of the followers' limit
+// is for slots that hold less than a quarter. The size of `mutations` stands for that of their
+// entries.
+bool AdmissionControl::MustYieldMemory(SlotId slot, std::string_view mutations) const {
+  const size_t quarter_bytes = GetMemoryLimit(WriteOrigin::kFollower) / 4;
+  if (slots_.GetPool().GetMemoryBytes() < 3 * quarter_bytes) return false;
+  const SlotState* const state = slots_.Find(slot);
+  return state != nullptr &&
+         state->GetUncommitted().size() * GetEntryMemoryBytes(mutations.size()) >= quarter_bytes;
+}
+
+Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, size_t put_count,
+                                       WriteOrigin origin) {
+  // Every uncommitted put counts as a new key, so the usual case needs no lookup.
+  PartitionIndex& index = context_.index;
+  // A leader's own puts take at most a quarter of the room, or those of each node could keep the
+  // others' from committing. The puts that it follows count once, or a hot slot would starve it.
+  PendingEntryPool& pool = slots_.GetPool();
+  const size_t reserved_count =
+      pool.GetPutCount() + (origin == WriteOrigin::kLeader ? 3 * pool.GetLeaderPutCount() : 0);
+  const IndexFill limit =
+      origin == WriteOrigin::kLeader ? IndexFill::kNearlyFull : IndexFill::kFull;
+  if (index.CanInsert(reserved_count + put_count) && index.GetFill() < limit) {
+    return Admission::kAdmitted;
+  }
+  SLOTKV_PROBE("admission.index_lookup");
+  size_t absent_count = contents_.CountAbsentKeys({slot}, mutations);
+  const SlotState* const state = slots_.Find(slot);
+  if (state != nullptr && state->copy_generation != 0) {
+    absent_count =
+        std::max(absent_count, contents_.CountAbsentKeys({slot, TableKind::kStaging}, mutations));
+  }
+  // The last call of CanInsert() decides GetFill(), so it must not count the reservations.
+  const bool fits_with_reservations = index.CanInsert(reserved_count + absent_count);
+  const bool is_limited_by_reservations = index.GetFill() == IndexFill::kFull;
+  index.CanInsert(absent_count);
+  // While new keys wait for reservations to end, clients' overwrites must not keep renewing them.
+  const bool may_starve_inserts =
+      origin == WriteOrigin::kLeader && is_limited_by_reservations && index.GetFill() < limit;
+  if (absent_count == 0 && !may_starve_inserts) {
+    // A followed hot slot would otherwise keep all of the room reserved.
+    pool.SetIndexReservation(state == nullptr || MayRemoveKeys(*state) ||
+                             CountMutations(mutations).has_expiry);
+    return Admission::kAdmitted;
+  }
+  if (index.GetFill() >= limit) {
+    return contents_.IsCollecting() ? Admission::kBusy : Admission::kIndexFull;
+  }
+  if (fits_with_reservations) return Admission::kAdmitted;
+  if (is_limited_by_reservations) {
+    // The reservations may be those of the slot's own entries, which await the activation.
+    const Admission admission = GetBacklogResult();
+    if (admission != Admission::kBacklog || origin != WriteOrigin::kPendingVoter) return admission;
+    if (state != nullptr) ReleaseNeedlessReservations(*state);
+    return pool.GetPutCount() < reserved_count ? Admission::kBusy : Admission::kIndexFull;
+  }
+  contents_.ScheduleCollection();
+  return Admission::kBusy;
+}
+
+void AdmissionControl::ReleaseNeedlessReservations(const SlotState& state) {
+  absl::flat_hash_map<std::string_view, bool> is_present;  // After the entries visited so far.
+  for (const auto& entry : state.GetUncommitted()) {
+    bool may_add_key = entry->counts.has_expiry;
+    VisitMutations(entry->GetMutations(), [&](const protocol::Mutation& mutation) {
+      const auto [position, is_first] = is_present.try_emplace(mutation.key);
+      if (is_first) {
+        const IndexKey key = MakeIndexKey(mutation.key, context_.digest_secret);
+        position->second = context_.index.Find({state.slot}, key).has_value();
+      }
+      const bool is_put = mutation.type == protocol::MutationType::kPut;
+      may_add_key |= !std::exchange(position->second, is_put) && is_put;
+    });
+    if (!may_add_key) slots_.GetPool().ReleaseIndexReservation(*entry);
+  }
+}
+
+Admission AdmissionControl::CheckHeadroom(const MutationCounts& counts, WriteOrigin origin) {
+  const auto size = static_cast<int64_t>(counts.GetLogBytes());
+  const bool has_puts = counts.put_count > 0;
+  int64_t required_bytes = size;
+  if (!has_puts) {
+    required_bytes -= space_.GetDeleteReserve();
+  } else if (origin != WriteOrigin::kLeader) {
+    required_bytes -= space_.GetDeleteReserve() / 4;
+  }
+  const int64_t headroom = space_.GetHeadroom();
+  if (headroom >= required_bytes) {
+    if (!has_puts || !cleaner_.IsWorking() || space_.ConsumeCredit(size))
+      return Admission::kAdmitted;
+    SLOTKV_PROBE("admission.throttled");
+    return Admission::kBusy;
+  }
+  if (IsSpaceExpected()) {
+    space_.Demand(required_bytes);
+    return Admission::kBusy;
+  }
+  SLOTKV_PROBE("admission.no_segment");
+  // Only a delete can create garbage now, so one at a time may exceed the reserve.
+  if (!has_puts)
+    return space_.GetUncommittedReserve() == 0 ? Admission::kAdmitted : GetBacklogResult();
+  if (headroom + space_.GetUncommittedReserve() >= required_bytes) return GetBacklogResult();
+  // A follower must refuse, so that it drops the contents that keep those segments in use.
+  if (origin == WriteOrigin::kLeader && cleaner_.HasDamagedSegments()) return Admission::kBusy;
+  return Admission::kDiskFull;
+}
+
+Admission AdmissionControl::GetBacklogResult() const {
+  // Durable entries can pin the only segment that the cleaner could free for the queued items.
+  const bool awaits_commits = writer_.IsIdle() || (writer_.AwaitsSegment() && !IsSpaceExpected());
+  return awaits_commits ? Admission::kBacklog : Admission::kBusy;
+}
+
+bool AdmissionControl::IsSpaceExpected() const {
+  return space_.CanGrow() || !cleaner_.IsStarved() || sealer_.IsWorking() ||
+         contents_.IsCollecting() || context_.poll_timer->IsActive();
+}
+
+}  // namespace slotkv::storage

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/cleaner/cleaner.h"
+#include "storage/log/log_sealer.h"
+
+namespace slotkv::storage {
+
+// Decides whether a write may be appended, so that nothing can fail once it has been. The public
+// methods other than NotifyWriters() are those of Partition.
+class AdmissionControl {
+ public:
+  AdmissionControl(PartitionContext& context, SlotTable& slots, Contents& contents,
+                   const LogWriter& writer, const LogSealer& sealer, const Cleaner& cleaner,
+                   SpaceBudget& space);
+
+  Admission CheckAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin);
+  Pressure GetPressure() const;
+  bool AddsKeys(SlotId slot, std::string_view mutations) const {
+    return contents_.CountAbsentKeys({slot}, mutations) > 0;
+  }
+
+  // Calls OnWritable() if a write has got kBusy since the last call.
+  void NotifyWriters();
+
+ private:
+  Admission Decide(SlotId slot, std::string_view mutations, WriteOrigin origin);
+  // Returns the memory of uncommitted entries at which `origin` is refused.
+  size_t GetMemoryLimit(WriteOrigin origin) const;
+  bool MustYieldMemory(SlotId slot, std::string_view mutations) const;
+  Admission CheckIndex(SlotId slot, std::string_view mutations, size_t put_count,
+                       WriteOrigin origin);
+  // Ends the index reservations of the uncommitted entries that add no key.
+  void ReleaseNeedlessReservations(const SlotState& state);
+  Admission CheckHeadroom(const MutationCounts& counts, WriteOrigin origin);
+  // Returns the result for a write that has to wait for uncommitted entries.
+  Admission GetBacklogResult() const;
+  bool IsSpaceExpected() const;
+
+  PartitionContext& context_;
+  SlotTable& slots_;
+  Contents& contents_;
+  const LogWriter& writer_;
+  const LogSealer& sealer_;
+  const Cleaner& cleaner_;
+  SpaceBudget& space_;
+  const std::unique_ptr<io::Timer> retry_timer_;
+  bool has_waiting_writer_ = false;
+};
+
+}  // namespace slotkv::storage

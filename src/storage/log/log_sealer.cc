@@ -1,0 +1,117 @@
+#include "storage/log/log_sealer.h"
+
+namespace slotkv::storage {
+namespace {
+
+constexpr size_t kSlotCountPerStep = 256;
+
+}  // namespace
+
+void LogSealer::Poll(bool is_space_short) {
+  if (next_state_index_) QueueMarks();
+  if (is_advancing_) return;
+  const size_t window_size = GetWindowSize(is_space_short);
+  if (CanSeal()) {
+    if (const auto& footer = segments_[segments_.unsealed_log.front()].footer) {
+      footer->Flush();
+      if (footer->IsWriting()) return;
+    }
+    return Advance(/*should_seal=*/true, window_size);
+  }
+  CarryStalledEntries(is_space_short);
+  if (segments_.sealed_log.size() > window_size) Advance(/*should_seal=*/false, window_size);
+}
+
+bool LogSealer::CanSeal() const {
+  return segments_.unsealed_log.size() > 1 &&
+         segments_[segments_.unsealed_log.front()].uncommitted_fragment_count == 0;
+}
+
+size_t LogSealer::GetWindowSize(bool is_space_short) const {
+  const Geometry& geometry = context_.geometry;
+  // An idle slot's mark is rewritten once per window. Marks alone must not keep the log moving.
+  const size_t marks_bytes = slots_.GetStates().size() * sizeof(SlotMark);
+  const size_t min_size = 4 * marks_bytes / geometry.segment_bytes;
+  if (is_space_short) return min_size;
+  const size_t economical_size =
+      std::min<size_t>(32 * marks_bytes / geometry.segment_bytes, geometry.segment_count / 32);
+  return std::max({min_size, economical_size, size_t{2}});
+}
+
+void LogSealer::CarryStalledEntries(bool is_space_short) {
+  if (segments_.unsealed_log.empty() || writer_.IsCarrying()) return;
+  const SegmentOrdinal last_ordinal = segments_.GetOrdinal(segments_.unsealed_log.back());
+  if (std::exchange(has_started_carry_, false)) carry_end_ordinal_ = last_ordinal;
+  // A carry that cannot finish would block the empty entries that end the stall.
+  if (segments_.unsealed_log.size() < 2 || !space_.HasRoomForCarry()) return;
+  // Entries in the newest segments are most likely about to commit.
+  const ptrdiff_t recent_count = is_space_short ? 1 : 2;
+  // Carried entries fill less than three times their size, so carrying cannot go on by itself. When
+  // space is short, marks and empty entries would use up the space for the carry while it waits
+  // that long, so each new segment allows one.
+  const bool is_urgent = is_space_short && last_ordinal > carry_end_ordinal_;
+  const uint64_t tolerated_bytes = (is_urgent ? 1 : 3) * slots_.GetPool().GetLogBytes();
+  if (segments_.unsealed_log.size() <=
+      recent_count + tolerated_bytes / context_.geometry.segment_bytes)
+    return;
+  const SegmentOrdinal recent_ordinal =
+      segments_.GetOrdinal(segments_.unsealed_log.end()[-recent_count]);
+  for (SlotState& state : slots_.GetStates()) {
+    const auto entries = state.GetUncommitted();
+    if (entries.empty() || !entries.front()->is_formatted) continue;
+    const uint64_t offset = entries.front()->placement.front().offset;
+    if (segments_.GetOrdinal(context_.geometry.GetSegmentIndex(offset)) < recent_ordinal) {
+      writer_.QueueCarry(state);
+      has_started_carry_ = true;
+    }
+  }
+}
+
+void LogSealer::Advance(bool should_seal, size_t window_size) {
+  const size_t sealed_count = segments_.sealed_log.size() + should_seal;
+  const size_t first_index = sealed_count - std::min(sealed_count, window_size);
+  replay_ordinal_ =
+      segments_.GetOrdinal(first_index < segments_.sealed_log.size()
+                               ? segments_.sealed_log[first_index]
+                               : segments_.unsealed_log[first_index - segments_.sealed_log.size()]);
+  is_advancing_ = true;
+  should_seal_ = should_seal;
+  next_state_index_ = 0;
+  QueueMarks();
+}
+
+void LogSealer::QueueMarks() {
+  const std::span<SlotState> states = slots_.GetStates();
+  for (size_t& index = *next_state_index_; index < states.size();) {
+    SlotState& state = states[index++];
+    if (state.generation != 0 && state.mark_ordinal < replay_ordinal_) writer_.QueueMark(state);
+    if (index % kSlotCountPerStep == 0 && context_.ShouldYield()) return context_.SchedulePoll();
+  }
+  next_state_index_.reset();
+  // The footer lists commits, so their marks must be durable before it counts.
+  writer_.FlushMarks([this] { FinishAdvance(); });
+}
+
+// These changes become durable with the next manifest, on which every use of them waits.
+void LogSealer::FinishAdvance() {
+  if (should_seal_) {
+    Segment& segment = segments_[segments_.unsealed_log.front()];
+    segment.entry.kind = SegmentKind::kSealedLog;
+    segment.entry.page_count = segment.footer ? segment.footer->GetPageCount() : 0;
+    segment.footer.reset();
+    segments_.sealed_log.push_back(segments_.unsealed_log.front());
+    segments_.unsealed_log.pop_front();
+  }
+  ManifestHeader& header = segments_.header;
+  header.replay_ordinal = replay_ordinal_;
+  auto& window = segments_.sealed_log;
+  for (; !window.empty() && segments_.GetOrdinal(window.front()) < replay_ordinal_;
+       window.pop_front()) {
+    header.forgotten_timestamp_ms =
+        std::max(header.forgotten_timestamp_ms, segments_[window.front()].max_timestamp_ms);
+  }
+  is_advancing_ = false;
+  context_.SchedulePoll();
+}
+
+}  // namespace slotkv::storage

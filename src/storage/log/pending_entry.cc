@@ -1,0 +1,87 @@
+#include "storage/log/pending_entry.h"
+
+#include "storage/format/footer.h"
+
+namespace slotkv::storage {
+namespace {
+
+// The allocation's header, and the references from the slot and the log writer.
+constexpr size_t kEntryOverheadBytes = 64;
+
+}  // namespace
+
+size_t GetEntryMemoryBytes(size_t mutation_bytes) {
+  return kEntryOverheadBytes +
+         TransientAllocator::RoundUpToSizeClass(sizeof(PendingEntry) + mutation_bytes);
+}
+
+uint64_t MutationCounts::GetLogBytes() const {
+  return sizeof(FrameHeader) + sizeof(SlotMark) + records_bytes +
+         uint64_t{record_count} * sizeof(FooterEntry);
+}
+
+MutationCounts CountMutations(std::string_view mutations) {
+  MutationCounts counts;
+  for (ByteReader reader(mutations); !reader.IsAtEnd();) {
+    const protocol::Mutation mutation = protocol::ReadMutation(reader);
+    counts.record_count += CountFooterEntries(mutation);
+    if (mutation.type == protocol::MutationType::kPut)
+      counts.put_count += CountFooterEntries(mutation);
+    counts.has_expiry |= mutation.HasExpiry();
+    counts.records_bytes += GetRecordSize(mutation);
+    counts.max_record_bytes = std::max(counts.max_record_bytes, GetRecordSize(mutation));
+  }
+  return counts;
+}
+
+void PendingEntry::operator delete(PendingEntry* entry, std::destroying_delete_t) {
+  const TransientAllocator::Block block(
+      reinterpret_cast<char*>(entry),
+      {entry->allocator, sizeof(PendingEntry) + entry->GetPayloadBytes()});
+  entry->~PendingEntry();
+}
+
+std::unique_ptr<PendingEntry> PendingEntryPool::Acquire(const protocol::LogEntry& source) {
+  const auto size = static_cast<uint32_t>(source.mutations.size());
+  const size_t payload_bytes = size + source.absorbed_requests.size();
+  char* const memory = allocator_.Allocate(sizeof(PendingEntry) + payload_bytes).release();
+  std::unique_ptr<PendingEntry> entry(
+      ::new (memory) PendingEntry{.allocator = &allocator_,
+                                  .position = source.position,
+                                  .request = source.request,
+                                  .id = ++last_id_,
+                                  .counts = CountMutations(source.mutations),
+                                  .size = size,
+                                  .type = source.type,
+                                  .absorbed_count = source.GetAbsorbedCount(),
+                                  .is_from_leader = is_leader_origin_ && !source.IsEpochStart()});
+  StoreBytes(StoreBytes(memory + sizeof(PendingEntry), source.mutations), source.absorbed_requests);
+  entry->counts.records_bytes += source.absorbed_requests.size();
+
+  const size_t allocated_bytes = GetEntryMemoryBytes(payload_bytes);
+  if (entry->is_from_leader) leader_bytes_ += allocated_bytes;
+  if (!source.IsEpochStart()) used_bytes_ += allocated_bytes;
+  log_bytes_ += entry->counts.GetLogBytes();
+  entry->reserves_index = std::exchange(reserves_index_, true);
+  const size_t put_count = entry->reserves_index ? entry->counts.put_count : 0;
+  put_count_ += put_count;
+  if (entry->is_from_leader) leader_put_count_ += put_count;
+  allocator_.ShrinkToLimit(used_bytes_);
+  return entry;
+}
+
+void PendingEntryPool::Release(std::unique_ptr<PendingEntry> entry) {
+  const size_t allocated_bytes = GetEntryMemoryBytes(entry->GetPayloadBytes());
+  if (entry->is_from_leader) leader_bytes_ -= allocated_bytes;
+  if (!entry->GetLogEntry().IsEpochStart()) used_bytes_ -= allocated_bytes;
+  log_bytes_ -= entry->counts.GetLogBytes();
+  ReleaseIndexReservation(*entry);
+}
+
+void PendingEntryPool::ReleaseIndexReservation(PendingEntry& entry) {
+  if (!std::exchange(entry.reserves_index, false)) return;
+  put_count_ -= entry.counts.put_count;
+  if (entry.is_from_leader) leader_put_count_ -= entry.counts.put_count;
+}
+
+}  // namespace slotkv::storage

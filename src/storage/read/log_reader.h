@@ -1,0 +1,56 @@
+#pragma once
+
+#include "storage/read/extent_reader.h"
+#include "storage/slot_table.h"
+
+namespace slotkv::storage {
+
+// Reads the committed entries of all slots sequentially, in the order in which they were written.
+// It needs no memory per entry, so it reaches back as far as the cleaner has left the log.
+class LogReader {
+ public:
+  LogReader(const PartitionContext& context, const SegmentTable& segments, const SlotTable& slots,
+            const RetainedLog& retained, ExtentReader& reader)
+      : context_(context),
+        segments_(segments),
+        slots_(slots),
+        retained_(retained),
+        reader_(reader) {}
+
+  // Call it after recovery. The recovered log is never read, since its discarded entries are
+  // unknown.
+  void Start();
+
+  // See the methods of Partition with these names.
+  std::optional<LogCursor> FindLogCursor(SlotId slot, Sequence sequence) const;
+  LogCursor GetRetainedLogCursor() const {
+    return {MakeLogAddress(retained_.GetOldestOrdinal(), 0)};
+  }
+  uint64_t CountLogBytes(LogCursor cursor) const;
+  void ReadLog(LogCursor cursor, Partition::LogCallback on_done);
+
+ private:
+  struct Read {
+    LogCursor cursor;
+    Partition::LogCallback on_done;
+    uint64_t offset = 0;  // Of the cursor, in the file.
+  };
+
+  // Returns how many durable bytes of the log the segment `index` has from `cursor` on.
+  uint32_t CountRemainingBytes(SegmentIndex index, LogCursor cursor) const;
+  std::vector<Location> SelectLocations(Read& read) const;
+  void FinishRead(Read& read, std::span<char> bytes) const;
+  // Moves the mutations of each committed entry of `frames` together, and appends it to `entries`.
+  void CollectEntries(std::span<char> frames, Salt salt, std::vector<SlotEntry>& entries) const;
+  // Returns whether the frame with `mark` is a whole entry of its slot's committed log.
+  bool IsCommittedEntry(const SlotMark& mark) const;
+
+  const PartitionContext& context_;
+  const SegmentTable& segments_;
+  const SlotTable& slots_;
+  const RetainedLog& retained_;
+  ExtentReader& reader_;
+  LogAddress start_address_ = 0;
+};
+
+}  // namespace slotkv::storage

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <optional>
+#include <vector>
+
+#include "storage/direct_buffer.h"
+#include "storage/log/segment_table.h"
+
+namespace slotkv::storage {
+
+// Reads the batches of consecutive log segments at recovery, and tells a torn tail from damage.
+// Each batch names the end of the one before it, so an intact header after a gap proves damage.
+class LogScanner {
+ public:
+  struct Batch {
+    SegmentIndex segment;
+    uint32_t offset;  // In the segment.
+    uint32_t size;    // With the header and the padding.
+    std::string_view frames;
+  };
+
+  // Searches all of each unsealed segment if `should_find_end`, and otherwise only the size that
+  // its manifest entry states. Calls `on_read` whenever a read has completed.
+  LogScanner(PartitionContext& context, const SegmentTable& segments, bool should_find_end,
+             Callback<void()> on_read);
+
+  // Returns the next batch, which is valid until the next call. Returns nullopt if a read is in
+  // progress or the scan is done.
+  std::optional<Batch> ReadNextBatch();
+  bool IsDone() const { return !is_reading_ && (!status_.ok() || position_ == indexes_.size()); }
+  const absl::Status& GetStatus() const { return status_; }
+
+  // Returns the end of the last intact batch, or the start of the scan.
+  LogAddress GetEnd() const { return end_; }
+  // Returns the file offset of the last intact header, if its batch is incomplete.
+  std::optional<uint64_t> GetTornOffset() const { return torn_offset_; }
+
+ private:
+  uint32_t GetLimit(SegmentIndex index) const;
+  void FillBuffer(SegmentIndex index);
+
+  PartitionContext& context_;
+  const SegmentTable& segments_;
+  const bool should_find_end_;
+  Callback<void()> on_read_;
+  std::vector<SegmentIndex> indexes_;
+  const DirectBuffer buffer_;
+
+  size_t position_ = 0;        // In `indexes_`.
+  uint32_t offset_ = 0;        // In that segment.
+  std::string_view buffered_;  // The bytes from there on.
+  bool is_reading_ = false;
+  bool has_batch_ = false;
+  LogAddress end_ = 0;
+  std::optional<uint64_t> torn_offset_;
+  absl::Status status_;
+};
+
+}  // namespace slotkv::storage

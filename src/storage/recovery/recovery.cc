@@ -1,0 +1,264 @@
+#include "storage/recovery/recovery.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "storage/format/layout_file.h"
+
+namespace slotkv::storage {
+namespace {
+
+constexpr Duration kWaitDelay = std::chrono::microseconds(200);
+
+absl::Status CreateBatchError(const Geometry& geometry, const LogScanner::Batch& batch) {
+  return absl::DataLossError(fmt::format("the batch at offset {} is malformed",
+                                         geometry.GetSegmentOffset(batch.segment) + batch.offset));
+}
+
+}  // namespace
+
+Recovery::Recovery(PartitionContext& context, io::FileSystem& file_system, SegmentTable& segments,
+                   SlotTable& slots, Contents& contents, RetainedLog& retained)
+    : context_(context),
+      file_system_(file_system),
+      segments_(segments),
+      slots_(slots),
+      contents_(contents),
+      timer_(context.loop.CreateTimer([this] { Resume(); })),
+      buffer_(GetManifestTransferBytes(context.geometry)),
+      replay_(context, segments, slots, contents, retained),
+      loader_(context, slots, contents) {}
+
+void Recovery::Start(DoneCallback on_done) {
+  on_done_ = std::move(on_done);
+  context_.on_failure = [this](const absl::Status& status) { Finish(status); };
+  // The previous process may have left writes that are visible but not durable.
+  context_.scheduler.Sync(IoClass::kCommit, context_.file, [this](const absl::Status& status) {
+    if (context_.CheckWriteStatus(status)) ReadManifest(0);
+  });
+}
+
+void Recovery::Enter(Phase phase) {
+  phase_ = phase;
+  ScheduleResume();
+}
+
+void Recovery::ScheduleResume() { timer_->Start(Duration::zero()); }
+
+void Recovery::Resume() {
+  if (phase_ != nullptr) (this->*phase_)();
+}
+
+void Recovery::Wait() { timer_->Start(kWaitDelay); }
+
+void Recovery::ReadManifest(uint32_t copy) {
+  const auto on_read = [this, copy](const absl::Status& status) {
+    if (status.ok()) manifests_[copy] = ParseOwnManifest(buffer_.GetView());
+    if (copy == 0) return ReadManifest(1);
+    is_second_manifest_blank_ =
+        status.ok() && buffer_.GetView().find_first_not_of('\0') == std::string_view::npos;
+    LoadManifest();
+  };
+  context_.Read(IoClass::kCommit, copy * context_.geometry.manifest_region_bytes, buffer_.GetSpan(),
+                on_read);
+}
+
+std::optional<Manifest> Recovery::ParseOwnManifest(std::string_view bytes) {
+  const Geometry& geometry = context_.geometry;
+  auto manifest = ParseManifest(bytes, geometry, geometry.GetPartitionId(context_.partition_index));
+  if (manifest || geometry.is_upgrading == 0) return manifest;
+  digest_verifier_.emplace(context_, segments_);
+  return ParseManifest(bytes, geometry, kNoPartitionId);
+}
+
+void Recovery::LoadManifest() {
+  const auto& [first, second] = manifests_;
+  if (!first && !second) {
+    // The second copy is written only after the first is durable.
+    if (is_second_manifest_blank_) return CreatePartition();
+    return HandleDamage(absl::DataLossError(
+        "its manifests are corrupt, or belong to another partition or data directory"));
+  }
+  if (!first || !second) SLOTKV_PROBE("recovery.manifest_copy_invalid");
+  const uint32_t newest = !first || (second && second->header.version > first->header.version);
+  segments_.Load(*manifests_[newest], /*first_copy=*/1 - newest);
+  for (const SegmentIndex index : segments_.unsealed_log) segments_[index].entry.body_bytes = 0;
+  scanner_.emplace(context_, segments_, /*should_find_end=*/true, [this] { ScheduleResume(); });
+  Enter(&Recovery::AnalyzeLog);
+}
+
+void Recovery::AnalyzeLog() {
+  while (const auto batch = scanner_->ReadNextBatch()) {
+    if (!replay_.Analyze(*batch)) return HandleDamage(CreateBatchError(context_.geometry, *batch));
+  }
+  if (!scanner_->IsDone()) return;
+  if (!scanner_->GetStatus().ok()) return HandleDamage(scanner_->GetStatus());
+  LogAddress& durable_end = segments_.header.durable_end;
+  if (scanner_->GetEnd() < durable_end) {
+    return HandleDamage(absl::DataLossError(
+        fmt::format("the log ends at address {:#x}, but was durable up to {:#x}",
+                    scanner_->GetEnd(), durable_end)));
+  }
+  durable_end = scanner_->GetEnd();
+  torn_offset_ = scanner_->GetTornOffset();
+  auto& unsealed = segments_.unsealed_log;
+  for (; unsealed.size() > 1 && segments_[unsealed.back()].entry.body_bytes == 0;
+       unsealed.pop_back()) {
+    segments_.spare_log.push_front(unsealed.back());
+  }
+  loader_.Start();
+  StartRound();
+}
+
+void Recovery::StartRound() {
+  scanner_.reset();
+  log_footers_.emplace(context_, segments_, SegmentKind::kSealedLog, [this] { ScheduleResume(); });
+  survivor_footers_.emplace(context_, segments_, SegmentKind::kSurvivor,
+                            [this] { ScheduleResume(); });
+  Enter(&Recovery::ReplayFooters);
+}
+
+void Recovery::ReplayFooters() {
+  while (IsLoaderDone(loader_.Load())) {
+    FooterStream::Page* const log_page = log_footers_->PeekPage();
+    FooterStream::Page* const survivor_page = survivor_footers_->PeekPage();
+    for (const FooterStream* stream : {&*log_footers_, &*survivor_footers_}) {
+      if (stream->GetStatus().ok()) continue;
+      // A later round reads only what the first has verified.
+      if (!loader_.IsFirstRound()) return Finish(stream->GetStatus());
+      return HandleDamage(stream->GetStatus());
+    }
+    if ((!log_page && !log_footers_->IsDone()) ||
+        (!survivor_page && !survivor_footers_->IsDone())) {
+      return;
+    }
+    if (!log_page && !survivor_page) {
+      if (!digest_verifier_) return StartLogReplay();
+      phase_ = nullptr;
+      return digest_verifier_->VerifySamples([this](const absl::Status& status) {
+        return status.ok() ? StartLogReplay() : HandleDamage(status);
+      });
+    }
+    const bool is_survivor_next =
+        survivor_page && (!log_page || survivor_page->stamp <= log_page->stamp);
+    FooterStream::Page& page = is_survivor_next ? *survivor_page : *log_page;
+    if (loader_.IsFirstRound()) {
+      for (const FooterEntry& entry : page.entries) segments_.CountFooterEntry(page.segment, entry);
+      if (digest_verifier_) digest_verifier_->SampleEntries(page.segment, page.entries);
+    }
+    loader_.SetEntries(page.segment, page.entries);
+    (is_survivor_next ? survivor_footers_ : log_footers_)->PopPage();
+  }
+}
+
+void Recovery::StartLogReplay() {
+  scanner_.emplace(context_, segments_, /*should_find_end=*/false, [this] { ScheduleResume(); });
+  Enter(&Recovery::ReplayLog);
+}
+
+void Recovery::ReplayLog() {
+  while (IsLoaderDone(loader_.Load())) {
+    const auto batch = scanner_->ReadNextBatch();
+    if (!batch) {
+      if (!scanner_->IsDone()) return;
+      if (!scanner_->GetStatus().ok()) return Finish(scanner_->GetStatus());
+      if (scanner_->GetEnd() != segments_.header.durable_end) {
+        return Finish(absl::DataLossError("two reads of the log gave different results"));
+      }
+      return loader_.StartNextRound() ? StartRound() : Enter(&Recovery::ReserveIndexMemory);
+    }
+    changes_.clear();
+    if ((!segments_[batch->segment].entry.HasFooter() &&
+         !replay_.CollectChanges(*batch, changes_)) ||
+        (loader_.IsFirstRound() && !replay_.RestoreLogs(*batch))) {
+      return Finish(CreateBatchError(context_.geometry, *batch));
+    }
+    if (loader_.IsFirstRound()) {
+      for (const FooterEntry& entry : changes_) segments_.AddLogFooterEntry(batch->segment, entry);
+    }
+    loader_.SetEntries(batch->segment, changes_);
+  }
+}
+
+void Recovery::ReserveIndexMemory() {
+  // The LivenessMap is not valid while a dropped table refers to a record that was loaded again.
+  if (contents_.IsCollecting()) return Wait();
+  if (IsLoaderDone(loader_.ReserveUncommittedKeys())) CutTornTail();
+}
+
+bool Recovery::IsLoaderDone(IndexLoader::Result result) {
+  if (result == IndexLoader::Result::kWaiting) Wait();
+  if (result == IndexLoader::Result::kOverflow) {
+    Finish(absl::ResourceExhaustedError(
+        fmt::format("the index of partition {} is full at {} keys, before all are loaded; raise "
+                    "the memory limit (`memory`), or undo a change of `cores` or of the TLS "
+                    "settings, which take their memory from the index",
+                    context_.partition_index, context_.index.GetStats().key_count.Get())));
+  }
+  return result == IndexLoader::Result::kDone;
+}
+
+// Without its header, no later write can complete a torn batch. A header of format version 1 or 2
+// stays if it shares a physical sector with acknowledged data. That sector is never written again,
+// and the next one gets another header, so that batch cannot be completed either.
+void Recovery::CutTornTail() {
+  phase_ = nullptr;
+  const uint32_t write_block_bytes = context_.geometry.write_block_bytes;
+  if (!torn_offset_ || *torn_offset_ % write_block_bytes != 0) return Commit();
+  SLOTKV_PROBE("recovery.torn_tail");
+  buffer_ = DirectBuffer::CreateZeroed(write_block_bytes);
+  context_.scheduler.Write(IoClass::kCommit, context_.file, *torn_offset_, buffer_.GetSpan(),
+                           io::WriteMode::kDurable, [this](const absl::Status& status) {
+                             if (context_.CheckWriteStatus(status)) Commit();
+                           });
+}
+
+void Recovery::Commit() {
+  segments_.Commit([this] {
+    if (damage_.ok()) return Finish(replay_.CreateReport());
+    Finish(RecoveryReport{.damage = damage_});
+  });
+}
+
+void Recovery::HandleDamage(const absl::Status& damage) {
+  SLOTKV_PROBE("recovery.damage");
+  damage_ = absl::DataLossError(fmt::format(
+      "{}: {}", GetPartitionFileName(context_.partition_index), std::string(damage.message())));
+  for (SlotState& state : slots_.GetStates()) {
+    state = {.slot = state.slot};
+    contents_.DropTable({state.slot});
+  }
+  Enter(&Recovery::SetFileAside);
+}
+
+void Recovery::SetFileAside() {
+  if (contents_.IsCollecting() ||
+      (log_footers_ && (log_footers_->IsReading() || survivor_footers_->IsReading()))) {
+    return Wait();
+  }
+  phase_ = nullptr;
+  const std::string name = GetPartitionFileName(context_.partition_index);
+  if (const auto status = file_system_.RenameFile(name, name + ".damaged"); !status.ok()) {
+    return Finish(status);
+  }
+  const auto file = file_system_.OpenFile(name, context_.geometry.GetFileBytes());
+  if (!file.ok()) return Finish(file.status());
+  context_.file = *file;
+  CreatePartition();
+}
+
+void Recovery::CreatePartition() {
+  segments_.Load({.header = {.salt = static_cast<uint32_t>(context_.loop.GetRandom())}},
+                 /*first_copy=*/0);
+  Commit();
+}
+
+void Recovery::Finish(absl::StatusOr<RecoveryReport> result) {
+  phase_ = nullptr;
+  context_.has_failed = !result.ok();
+  std::exchange(on_done_, nullptr)(std::move(result));
+}
+
+}  // namespace slotkv::storage

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "storage/log/footer_stream.h"
+#include "storage/recovery/digest_verifier.h"
+#include "storage/recovery/index_loader.h"
+#include "storage/recovery/log_replay.h"
+
+namespace slotkv::storage {
+
+// Rebuilds a partition from its file: reads the manifest, analyzes the replay window, merges the
+// footers of the log and of the survivors by stamp, and replays the unsealed segments. It changes
+// nothing that a later recovery depends on, so it can be interrupted at any point.
+class Recovery {
+ public:
+  using DoneCallback = Callback<void(absl::StatusOr<RecoveryReport>)>;
+
+  Recovery(PartitionContext& context, io::FileSystem& file_system, SegmentTable& segments,
+           SlotTable& slots, Contents& contents, RetainedLog& retained);
+
+  // `on_done` may destroy this object if it gets a report. After an error, I/O may be in flight.
+  void Start(DoneCallback on_done);
+
+ private:
+  using Phase = void (Recovery::*)();
+
+  // Enters `phase`, which is called again after each read and each Wait() until it enters another.
+  void Enter(Phase phase);
+  void ScheduleResume();
+  void Resume();
+  void Wait();
+
+  void ReadManifest(uint32_t copy);
+  std::optional<Manifest> ParseOwnManifest(std::string_view bytes);
+  void LoadManifest();
+  void AnalyzeLog();
+  void StartRound();
+  void ReplayFooters();
+  void StartLogReplay();
+  void ReplayLog();
+  void ReserveIndexMemory();
+  // Waits or fails unless `result` is kDone.
+  bool IsLoaderDone(IndexLoader::Result result);
+  void CutTornTail();
+  void Commit();
+
+  void HandleDamage(const absl::Status& damage);
+  void SetFileAside();
+  void CreatePartition();
+  void Finish(absl::StatusOr<RecoveryReport> result);
+
+  PartitionContext& context_;
+  io::FileSystem& file_system_;
+  SegmentTable& segments_;
+  SlotTable& slots_;
+  Contents& contents_;
+  const std::unique_ptr<io::Timer> timer_;
+  DoneCallback on_done_;
+  Phase phase_ = nullptr;
+
+  DirectBuffer buffer_;
+  std::array<std::optional<Manifest>, 2> manifests_;
+  bool is_second_manifest_blank_ = false;
+  std::optional<DigestVerifier> digest_verifier_;  // Only if a manifest has no PartitionId.
+  LogReplay replay_;
+  IndexLoader loader_;
+  std::optional<LogScanner> scanner_;
+  std::optional<FooterStream> log_footers_;
+  std::optional<FooterStream> survivor_footers_;
+  std::vector<FooterEntry> changes_;
+  std::optional<uint64_t> torn_offset_;
+  absl::Status damage_;
+};
+
+}  // namespace slotkv::storage

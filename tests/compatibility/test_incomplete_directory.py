@@ -1,0 +1,180 @@
+"""A node with a missing, truncated, stale or foreign file refuses to start, or answers correctly.
+
+The clusters come from the archives, whose sealed segments hold the digests of long keys.
+"""
+
+import os
+import shutil
+import subprocess
+import tarfile
+
+import pytest
+
+from harness.programs import MIB
+from released_rows import build_rows, check_rows, extract_cluster, get_archive_path, write_rows
+
+pytestmark = pytest.mark.usefixtures("closed_archive_ports")
+
+NODE = 2
+STARTS = "the node starts"
+SETS_ASIDE = "the node starts after it has renamed partition-0.data"
+
+# For each file and fault: STARTS, SETS_ASIDE, or a part of the error message.
+OUTCOMES = {
+    "identity.json": {
+        "missing": "identity.json is missing",
+        "truncated": "identity.json is corrupt",
+        "other node": "belongs to node 1",
+        "other cluster": "come from different data directories",
+        "stale": STARTS,
+    },
+    "storage.layout": {
+        "missing": "storage.layout is missing",
+        "truncated": "storage.layout is corrupt",
+        "other node": "come from different data directories",
+        "other cluster": "come from different data directories",
+        "stale": STARTS,
+    },
+    "partition-0.data": {
+        "other node": SETS_ASIDE,
+        "swapped": SETS_ASIDE,
+        "other cluster": SETS_ASIDE,
+        "before upgrade": SETS_ASIDE,
+        "stale": STARTS,
+        "truncated": STARTS,
+        "missing": STARTS,
+    },
+    "slot_map*": {
+        "missing": STARTS,
+        "truncated": STARTS,
+        "other node": STARTS,
+        "other cluster": "slot_maps belongs to cluster ID",
+        "stale": STARTS,
+    },
+}
+# The files of releases 0.1.0 and 0.2.0 do not name their data directory.
+OUTCOMES_AT_UPGRADE = {
+    ("identity.json", "missing"): "identity.json is missing",
+    ("identity.json", "truncated"): "identity.json is corrupt",
+    ("identity.json", "other node"): "belongs to node 1",
+    ("identity.json", "other cluster"): SETS_ASIDE,
+    ("storage.layout", "missing"): "storage.layout is missing",
+    ("storage.layout", "truncated"): "storage.layout is corrupt",
+    ("storage.layout", "other cluster"): STARTS,
+    ("partition-0.data", "missing"): STARTS,
+    ("partition-0.data", "truncated"): SETS_ASIDE,
+    ("partition-0.data", "other node"): SETS_ASIDE,
+    ("partition-0.data", "other cluster"): SETS_ASIDE,
+    ("partition-0.data", "swapped"): SETS_ASIDE,
+    ("slot_map*", "missing"): "slot_maps is missing or corrupt",
+    ("slot_map*", "truncated"): "slot_maps is missing or corrupt",
+    ("slot_map*", "other cluster"): "slot_maps belongs to cluster ID",
+}
+
+
+def copy_sparsely(source, destination):
+    subprocess.run(["cp", "-aT", "--sparse=always", source, destination], check=True)
+    return destination
+
+
+def replace_directory(directory, source):
+    shutil.rmtree(directory)
+    copy_sparsely(source, directory)
+
+
+def extract_data_directory(release, node, output_directory):
+    prefix = f"node-{node}/data"
+    with tarfile.open(get_archive_path(release)) as archive:
+        members = (member for member in archive if member.name.startswith(prefix))
+        archive.extractall(output_directory, members)
+    return output_directory / prefix
+
+
+def apply_fault(directory, file_pattern, fault, source_directories):
+    (path,) = directory.glob(file_pattern)
+    if fault == "missing":
+        path.unlink()
+    elif fault == "truncated":
+        os.truncate(path, path.stat().st_size // 2 if path.suffix == ".data" else 40)
+    elif fault == "swapped":
+        temporary_path = path.rename(directory / "swapped")
+        (directory / "partition-1.data").rename(path)
+        temporary_path.rename(directory / "partition-1.data")
+    else:
+        path.unlink()
+        (source,) = source_directories[fault].glob(file_pattern)
+        copy_sparsely(source, directory / source.name)
+
+
+def check_start(cluster, expected_outcome, expected_rows):
+    """Starts NODE, checks the outcome, and leaves the node stopped. Returns whether it started."""
+    if expected_outcome not in (STARTS, SETS_ASIDE):
+        cluster.run_local("start-node", "--node", NODE, expected_status=1)
+        error = (cluster.directory / f"node-{NODE}/log").read_text().splitlines()[-1]
+        assert expected_outcome in error and "empty the data directory" in error
+        return False
+    cluster.run_local("start-node", "--node", NODE)
+    cluster.run_cli("cluster", "wait-healthy")
+    cluster.wait_until_settled()
+    cluster.list_keys_of_leader(NODE, 1)
+    check_rows(cluster.connect_to_cluster(), expected_rows)
+    cluster.run_cli("cluster", "verify")
+    cluster.kill_processes(NODE)
+    directory = cluster.get_data_directory(NODE)
+    assert expected_outcome == STARTS or (directory / "partition-0.data.damaged").exists()
+    for path in directory.glob("*.damaged"):
+        path.unlink()
+    return True
+
+
+@pytest.mark.parametrize("file_pattern", OUTCOMES)
+def test_fault_in_current_format(cluster, other_cluster, tmp_path, file_pattern):
+    rows = build_rows("0.2.0")
+    other_cluster.create(memory=64 * MIB, disk=128 * MIB)
+    write_rows(other_cluster.connect_to_cluster(), dict.fromkeys(rows, b"foreign"))
+    other_cluster.kill_processes(0, 1, 2)
+    extract_cluster(cluster, "0.2.0")
+    directory = cluster.get_data_directory(NODE)
+    sources = {
+        "other node": cluster.get_data_directory(1),
+        "other cluster": other_cluster.get_data_directory(NODE),
+        "before upgrade": copy_sparsely(directory, tmp_path / "before upgrade"),
+    }
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    # Only the upgrade changes the identity and the layout.
+    sources["stale"] = sources["before upgrade"]
+    if file_pattern == "partition-0.data":
+        sources["stale"] = copy_sparsely(directory, tmp_path / "stale")
+    changes = {key: b"new" if rows[key] is None else None for key in list(rows)[::4]}
+    write_rows(cluster.connect_to_cluster(), changes)
+    cluster.kill_processes(NODE)
+
+    for fault, expected_outcome in OUTCOMES[file_pattern].items():
+        print(fault)
+        (path,) = directory.glob(file_pattern)
+        intact_path = copy_sparsely(path, tmp_path / "intact")
+        apply_fault(directory, file_pattern, fault, sources)
+        if not check_start(cluster, expected_outcome, rows | changes):
+            intact_path.replace(path)
+    shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("release, other_release", [("0.1.0", "0.2.0"), ("0.2.0", "0.1.0")])
+def test_fault_in_released_format(cluster, tmp_path, release, other_release):
+    extract_cluster(cluster, release)
+    directory = cluster.get_data_directory(NODE)
+    released_directory = copy_sparsely(directory, tmp_path / "released")
+    sources = {
+        "other node": copy_sparsely(cluster.get_data_directory(1), tmp_path / "other node"),
+        "other cluster": extract_data_directory(other_release, NODE, tmp_path),
+    }
+    cluster.run_local("start")
+    cluster.kill_processes(NODE)
+
+    for (file_pattern, fault), expected_outcome in OUTCOMES_AT_UPGRADE.items():
+        print(file_pattern, fault)
+        replace_directory(directory, released_directory)
+        apply_fault(directory, file_pattern, fault, sources)
+        check_start(cluster, expected_outcome, build_rows(release))
+    shutil.rmtree(tmp_path)

@@ -1,0 +1,168 @@
+// Reads on a node whose clock can stop, as that of a paused virtual machine does.
+#include "protocol/slot_hash.h"
+#include "tests/unit/frontend/fixture.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::FrameType;
+using protocol::KeyStatus;
+using testing::StartsWith;
+
+class FrozenClockTest : public FrontendTest {
+ protected:
+  FrozenClockTest() { read_mode_ = replication::ReadMode::kClientClock; }
+
+  // Reads an absent key through a frame that carries the client's time.
+  KeyStatus GetWithSendTime(TestClient& client) {
+    const protocol::RequestTiming timing{
+        static_cast<uint64_t>(client_process_->GetLoop(0).GetTime().time_since_epoch().count())};
+    client.Send(AddTiming(EncodeGets(1, {"k"}), timing));
+    return client.ReadResults(1, 1).at(0).status;
+  }
+
+  // The answer to a heartbeat is up to two intervals old.
+  void ReadWithHeartbeats(TestClient& client, int read_count, Duration interval) {
+    for (; read_count > 0; --read_count) {
+      world_.RunFor(interval);
+      GetNode().leases.RecordSupportReceived(
+          kPeer, server_process_->GetLoop(0).GetTime() - 2 * replication::kHeartbeatInterval);
+      ASSERT_EQ(GetWithSendTime(client), KeyStatus::kNotFound);
+    }
+  }
+
+  void FreezeIsolatedNode(Duration duration) {
+    GetNode().is_peer_reachable = false;
+    server_process_->Freeze();
+    world_.RunFor(duration);
+    server_process_->Resume();
+  }
+};
+
+TEST_F(FrozenClockTest, OnlyTheFirstReadsOfAConnectionNeedAConfirmation) {
+  TestClient& client = Connect();
+  ReadWithHeartbeats(client, 100, 250ms);
+  ReadWithHeartbeats(client, 1000, 1ms);
+  ReadWithHeartbeats(client, 10, 3s);
+  EXPECT_EQ(GetNode().confirmation_count, 1);
+  EXPECT_EQ(GetStatistic("read_confirmations"), 1);
+}
+
+TEST_F(FrozenClockTest, MoveToAnotherCoreNeedsNoConfirmation) {
+  TestClient& first = Connect();
+  ReadWithHeartbeats(first, 1, 1ms);
+  Connect().Execute({"PING"});
+  TestClient& second = Connect();
+  for (TestClient* const client : {&first, &second}) ReadWithHeartbeats(*client, 10, 250ms);
+  const auto confirmation_count = GetNode().confirmation_count;
+  server_process_->GetMachine().SetMaxTaskTimeStep(100us);
+  for (int round = 0; round < 400; ++round) {
+    for (TestClient* const client : {&first, &second}) ReadWithHeartbeats(*client, 1, 200us);
+  }
+  EXPECT_GE(GetStatistic("moved_clients"), 1);
+  EXPECT_EQ(GetNode().confirmation_count, confirmation_count);
+}
+
+TEST_F(FrozenClockTest, NoProtocolReadsUnderALeaseThatEndedDuringAPause) {
+  TestClient& client = Connect();
+  ReadWithHeartbeats(client, 10, 100ms);
+  FreezeIsolatedNode(replication::kLeaseDuration - 2 * replication::kHeartbeatInterval);
+  TestClient& released_client = Connect();
+  released_client.Send(EncodeGets(1, {"k"}));
+  std::vector<TestClient*> resp_clients;
+  for (const char* const command : {"GET k\r\n", "MGET k\r\n", "SCAN 0\r\n"}) {
+    resp_clients.emplace_back(&Connect())->Send(command);
+  }
+  EXPECT_EQ(GetWithSendTime(client), KeyStatus::kUnavailable);
+  EXPECT_EQ(released_client.ReadResults(1, 1).at(0).status, KeyStatus::kUnavailable);
+  for (TestClient* const other : resp_clients)
+    EXPECT_THAT(other->ReadReply(), StartsWith("-TRYAGAIN"));
+}
+
+TEST_F(FrozenClockTest, ConnectionThatBeginsAfterAPauseDoesNotUseAnEarlierLease) {
+  ReadWithHeartbeats(Connect(), 10, 100ms);
+  FreezeIsolatedNode(10s);
+  EXPECT_EQ(GetWithSendTime(Connect()), KeyStatus::kUnavailable);
+}
+
+TEST_F(FrozenClockTest, DriftOfALongConnectionHidesNoPause) {
+  server_process_->GetMachine().GetClock().SetRate(1.05);
+  client_process_->GetMachine().GetClock().SetRate(0.95);
+  TestClient& client = Connect();
+  ReadWithHeartbeats(client, 1000, 300ms);
+  FreezeIsolatedNode(replication::kLeaseDuration - 2 * replication::kHeartbeatInterval);
+  EXPECT_EQ(GetWithSendTime(client), KeyStatus::kUnavailable);
+}
+
+TEST_F(FrozenClockTest, EntryBecomesOverdueDuringAPauseThatTheLeaseOutlasts) {
+  replication::AppendTimeTracker append_times(GetNode().GetAppendTimes());
+  TestClient& client = Connect();
+  ReadWithHeartbeats(client, 200, 5ms);
+  const auto confirmation_count = GetNode().confirmation_count;
+  append_times.RecordAppend(protocol::ComputeSlot("k"), 1, server_process_->GetLoop(0).GetTime());
+  ReadWithHeartbeats(client, 2, 5ms);
+  EXPECT_EQ(GetStatistic("read_confirmations"), confirmation_count);
+  FreezeIsolatedNode(replication::kFollowerCommitDelay);
+  EXPECT_EQ(GetWithSendTime(client), KeyStatus::kUnavailable);
+}
+
+TEST_F(FrozenClockTest, LeaderlessWindowEndsDuringAPause) {
+  replication::FollowerGate::Lease lease{.is_leaderless = true, .expiry = Instant::max()};
+  TestClient& client = Connect();
+  ReadWithHeartbeats(client, 10, 100ms);
+  lease.leader_support_time = server_process_->GetLoop(0).GetTime();
+  GetNode().SetRoute("k", RouteKind::kRedirect);
+  GetNode().GetFollowerGate().BeginGrant(protocol::ComputeSlot("k"), lease);
+  ReadWithHeartbeats(client, 10, 100ms);
+  FreezeIsolatedNode(replication::kLeaderlessWindow / 2);
+  EXPECT_EQ(GetWithSendTime(client), KeyStatus::kMoved);
+}
+
+TEST_F(FrozenClockTest, ShortPausesAddUp) {
+  TestClient& client = Connect();
+  ReadWithHeartbeats(client, 10, 100ms);
+  const Instant lease_end_time =
+      world_.GetTime() + replication::kLeaseDuration - 2 * replication::kHeartbeatInterval;
+  for (Instant start_time; GetWithSendTime(client) == KeyStatus::kNotFound;) {
+    ASSERT_LT(start_time, lease_end_time);
+    FreezeIsolatedNode(5ms);
+    start_time = world_.GetTime();
+  }
+}
+
+TEST_F(FrozenClockTest, HeartbeatsConfirmReadsWhileTheVoterRunsAnEarlierRelease) {
+  GetNode().is_peer_upgraded = false;
+  TestClient& client = Connect();
+  for (int count = 0; count < 100; ++count) EXPECT_EQ(client.Execute({"GET", "k"}), "$-1\r\n");
+  EXPECT_GE(GetNode().confirmation_count, 100);
+  EXPECT_EQ(GetStatistic("held_reads"), 0);
+}
+
+TEST_F(FrozenClockTest, ConnectionThatClosesWhileItAwaitsAConfirmationIsFreed) {
+  GetNode().is_peer_reachable = false;
+  TestClient& client = Connect();
+  client.Send("GET k\r\n");
+  world_.RunFor(5ms);
+  client.Disconnect();
+  world_.RunFor(2 * replication::kHoldTimeout);
+  EXPECT_EQ(GetStatistic("connected_clients"), 1);
+}
+
+TEST_F(FrontendTest, HeldReadsAreWokenByTheirRouteAndNotPolled) {
+  GetNode().SetRoute("k", RouteKind::kHold);
+  TestClient& client = Connect();
+  client.Send(EncodeGets(1, {10, "k"}));
+  world_.RunFor(10ms);
+  const uint64_t event_count = world_.GetEventCount();
+  world_.RunFor(2040ms);
+  EXPECT_LT(world_.GetEventCount() - event_count, 100);
+
+  const Instant change_time = world_.GetTime();
+  GetNode().SetRoute("k", RouteKind::kServe);
+  EXPECT_EQ(client.ReadResults(1, 10).at(9).status, KeyStatus::kNotFound);
+  EXPECT_LT(world_.GetTime() - change_time, 2ms);
+}
+
+}  // namespace
+}  // namespace slotkv::frontend

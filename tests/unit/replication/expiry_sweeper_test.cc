@@ -1,0 +1,30 @@
+#include "tests/unit/replication/scenario_fixture.h"
+
+namespace slotkv::replication {
+namespace {
+
+using ExpirySweeperTest = ScenarioFixture;
+
+TEST_F(ExpirySweeperTest, DeleteOfAnExpiredKeyPrecedesTheWritesThatCongestionHolds) {
+  GetPartition(0).SetThrottled(true);
+  const ScriptedWrite& write = Submit(0, "other", "v1");
+  const std::string_view key = "k";
+  storage::PartitionIndex& index = GetReplicator(0).GetOptions().index->GetPartition(0);
+  index.ExpectExpiringKeys();
+  ASSERT_TRUE(index.CanInsert(2));
+  index.Set({kTestSlot}, storage::MakeIndexKey(key, {}),
+            {.offset = 4096, .size = 8, .has_expiry = true}, std::nullopt,
+            storage::CachePriority::kStandby);
+  index.SetExpiry({kTestSlot}, storage::MakeIndexKey(key, {}), /*time_ms=*/1);
+  GetReplicator(0).DeleteExpiredKeys(kTestSlot, {&key, 1});
+  RunFor(milliseconds(20));
+
+  GetPartition(0).SetThrottled(false);
+  RunFor(milliseconds(20));
+  EXPECT_FALSE(GetDisk(0).contents.contains("k"));
+  EXPECT_EQ(write.status, KeyStatus::kOk);
+  EXPECT_EQ(write.operation.position, GetDisk(0).log.last);
+}
+
+}  // namespace
+}  // namespace slotkv::replication

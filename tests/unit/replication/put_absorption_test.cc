@@ -1,0 +1,112 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/replication/scenario_fixture.h"
+
+namespace slotkv::replication {
+namespace {
+
+using testing::Each;
+using testing::Field;
+
+class PutAbsorptionTest : public ScenarioFixture {
+ protected:
+  static protocol::RequestId MakeRequest(uint64_t index) { return {index, 1000}; }
+
+  // Puts the values "1" to `count` in "k", with the requests of those indexes.
+  std::vector<const ScriptedWrite*> SubmitPuts(size_t count) {
+    std::vector<const ScriptedWrite*> writes;
+    for (size_t index = 1; index <= count; ++index) {
+      writes.push_back(
+          &SubmitInBatch(0, kTestSlot, "k", std::to_string(index).c_str(), MakeRequest(index)));
+    }
+    return writes;
+  }
+
+  static auto AllHaveStatus(std::optional<KeyStatus> status) {
+    return Each(Field(&ScriptedWrite::status, status));
+  }
+
+  Sequence GetLastSequence() { return GetDisk(0).log.last.sequence; }
+};
+
+TEST_F(PutAbsorptionTest, ConcurrentPutsShareEntriesAndTheLastValueWins) {
+  const Sequence start_sequence = GetLastSequence();
+  const size_t count = 1 + 2 * (protocol::kMaxAbsorbedCount + 1);
+  const auto writes = SubmitPuts(count);
+  RunFor(milliseconds(10));
+  EXPECT_THAT(writes, AllHaveStatus(KeyStatus::kOk));
+  EXPECT_EQ(GetLastSequence(), start_sequence + 3);
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_EQ(GetDisk(node).contents.at("k"), std::to_string(count));
+  }
+}
+
+TEST_F(PutAbsorptionTest, PutsDoNotPassAnotherWriteOfTheirSlot) {
+  const Sequence start_sequence = GetLastSequence();
+  for (const char* const key : {"k", "k", "other", "k"}) SubmitInBatch(0, kTestSlot, key, "v");
+  const ScriptedWrite& deletion = SubmitInBatch(0, kTestSlot, "k", nullptr);
+  SubmitInBatch(0, kTestSlot, "k", "v");
+  RunFor(milliseconds(10));
+  EXPECT_EQ(GetLastSequence(), start_sequence + 6);
+  EXPECT_EQ(deletion.operation.deleted_key_count, 1);
+}
+
+TEST_F(PutAbsorptionTest, NoPutIsAcknowledgedIfTheEntryIsDiscarded) {
+  Isolate(0);
+  const auto writes = SubmitPuts(4);
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  EXPECT_THAT(writes, AllHaveStatus(std::nullopt));
+  Heal();
+  RunFor(milliseconds(300));
+  EXPECT_THAT(writes, AllHaveStatus(KeyStatus::kMoved));
+  EXPECT_EQ(Write(1, "k", "2", MakeRequest(2), true), KeyStatus::kOk);
+  EXPECT_EQ(Read(1, "k"), "2");
+}
+
+TEST_F(PutAbsorptionTest, RetryOfAnUncommittedAbsorbedPutHasNoEffect) {
+  StallDisk(0);
+  SubmitPuts(4);
+  RunFor(milliseconds(5));
+  const ScriptedWrite& retry = Submit(0, "k", "2", MakeRequest(2), true);
+  Heal();
+  RunFor(milliseconds(10));
+  EXPECT_EQ(retry.status, KeyStatus::kOk);
+  EXPECT_EQ(Read(0, "k"), "4");
+}
+
+TEST_F(PutAbsorptionTest, LaterLeadersKnowTheAbsorbedRequestsFromTheStreamOrAReplay) {
+  Disconnect(0, 2);
+  SubmitPuts(4);
+  RunFor(milliseconds(10));
+  Heal();
+  RunFor(seconds(1));
+  for (const protocol::NodeList& voters : {protocol::NodeList{1, 0, 2}, {2, 0, 1}}) {
+    ASSERT_TRUE(Reconfigure(voters));
+    EXPECT_EQ(Write(voters[0], "k", "2", MakeRequest(2), true), KeyStatus::kOk);
+    EXPECT_EQ(Read(voters[0], "k"), "4");
+  }
+}
+
+TEST_F(PutAbsorptionTest, RequestWhoseRetryWasRefusedIsNotAbsorbed) {
+  GetPartition(0).SetKeyLimit(0);
+  SetImpairment(0, protocol::Impairment::kDiskFull);
+  RunFor(milliseconds(100));
+  ASSERT_EQ(Write(0, "k", "2", MakeRequest(2), true), KeyStatus::kDiskFull);
+  GetPartition(0).SetKeyLimit(SIZE_MAX);
+  const auto writes = SubmitPuts(3);
+  RunFor(milliseconds(10));
+  EXPECT_EQ(writes[1]->status, KeyStatus::kDiskFull);
+  EXPECT_EQ(Read(0, "k"), "3");
+}
+
+TEST_F(PutAbsorptionTest, EachPutHasAnEntryBesideTheSecondRelease) {
+  Restart(4, {}, protocol::FeatureLevel::kSecondRelease);
+  RunFor(milliseconds(100));
+  const Sequence start_sequence = GetLastSequence();
+  SubmitPuts(4);
+  RunFor(milliseconds(10));
+  EXPECT_EQ(GetLastSequence(), start_sequence + 4);
+}
+
+}  // namespace
+}  // namespace slotkv::replication

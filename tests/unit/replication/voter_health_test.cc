@@ -1,0 +1,48 @@
+#include "tests/unit/replication/scenario_fixture.h"
+
+namespace slotkv::replication {
+namespace {
+
+class VoterHealthTest : public ScenarioFixture {
+ protected:
+  // Submits a write every 10 ms for `duration`. Returns how many were not committed in that time.
+  int CountDelayedWrites(Duration duration) {
+    int count = 0;
+    for (const Instant end = GetTime() + duration; GetTime() < end;) {
+      count += Write(0, "k", "v2") == KeyStatus::kOk ? 0 : 1;
+    }
+    return count;
+  }
+};
+
+TEST_F(VoterHealthTest, WritersPauseBrieflyForAVoterThatLagsButProgresses) {
+  int delayed_count = 0;
+  for (int round = 0; round < 6; ++round) {
+    StallDisk(2);
+    delayed_count += CountDelayedWrites(milliseconds(590));
+    Heal();
+    delayed_count += CountDelayedWrites(milliseconds(10));
+  }
+  EXPECT_GT(delayed_count, 0);
+  EXPECT_LE(delayed_count, 6 * 60 / 2);
+  EXPECT_TRUE(GetReplicator(0).AssessCoreHealth().trailing_nodes.empty());
+}
+
+TEST_F(VoterHealthTest, WritersDoNotPauseForAVoterThatHasStopped) {
+  StallDisk(2);
+  EXPECT_EQ(CountDelayedWrites(seconds(2)), 0);
+  EXPECT_TRUE(GetReplicator(0).AssessCoreHealth().trailing_nodes.contains(2));
+}
+
+TEST_F(VoterHealthTest, SlotIsNoLongerStuckOnceItCommitsAgain) {
+  StallDisk(0);
+  Submit(0, "k", "v2");
+  RunFor(kHoldTimeout + seconds(1));
+  EXPECT_EQ(GetReplicator(0).AssessCoreHealth().stuck_slot, kTestSlot);
+  Heal();
+  RunFor(milliseconds(10));
+  EXPECT_EQ(GetReplicator(0).AssessCoreHealth().stuck_slot, std::nullopt);
+}
+
+}  // namespace
+}  // namespace slotkv::replication

@@ -1,0 +1,46 @@
+#include "server/node_identity.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/simulation/world/world.h"
+
+namespace slotkv::server {
+namespace {
+
+using testing::HasSubstr;
+
+class NodeIdentityTest : public testing::Test {
+ protected:
+  simulation::World world_{1};
+  std::unique_ptr<simulation::Process> process_ = world_.AddMachine("node").StartProcess();
+  io::FileSystem& file_system_ = process_->GetFileSystem();
+  IdentityOptions options_{.node = 1, .core_count = 2, .store_bytes = 150 * kGiB};
+};
+
+TEST_F(NodeIdentityTest, NewDirectoryGetsEnoughPartitionsForItsMemory) {
+  options_.partition_count = 2;
+  EXPECT_THAT(LoadOrCreateIdentity(file_system_, options_).status().ToString(),
+              HasSubstr("needs 3 partitions, not 2"));
+  options_.partition_count = 0;
+  EXPECT_EQ(LoadOrCreateIdentity(file_system_, options_).value().partition_count, 4);
+  options_.store_bytes *= 2;
+  EXPECT_EQ(LoadOrCreateIdentity(file_system_, options_).value().partition_count, 4);
+}
+
+TEST_F(NodeIdentityTest, ManyCoresGetSixteenPartitionsByDefault) {
+  options_.core_count = 62;
+  EXPECT_EQ(LoadOrCreateIdentity(file_system_, options_).value().partition_count, 16);
+}
+
+TEST_F(NodeIdentityTest, DirectoryAcceptsOnlyItsFirstCluster) {
+  NodeIdentity identity = LoadOrCreateIdentity(file_system_, options_).value();
+  EXPECT_TRUE(CheckClusterId(identity, "second", /*has_stored_map=*/false).ok());
+  ASSERT_TRUE(StoreClusterId(file_system_, identity, "first").ok());
+  identity = LoadOrCreateIdentity(file_system_, options_).value();
+  EXPECT_TRUE(CheckClusterId(identity, "first", /*has_stored_map=*/false).ok());
+  EXPECT_FALSE(CheckClusterId(identity, "second", /*has_stored_map=*/true).ok());
+}
+
+}  // namespace
+}  // namespace slotkv::server
