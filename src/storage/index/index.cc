@@ -1,5 +1,6 @@
 #include "storage/index/index.h"
 
+#include <bitset>
 #include <deque>
 
 #include "base/arena.h"
@@ -64,11 +65,15 @@ class NodeIndex final : public Index {
 
   void LookUp(std::span<Lookup> lookups) const override {
     if (LookUpOnce(lookups)) return;
+    // A repeated lookup sees a later state, so the later lookups of its slot are repeated too.
+    std::bitset<kMaxProbeCount> repeated_slots;  // By their low bits.
     for (Lookup& lookup : lookups) {
-      for (int attempt = 1;
-           attempt < kMaxAttemptCount && lookup.result == Lookup::Result::kContended; ++attempt) {
+      auto is_repeated = repeated_slots[lookup.slot % repeated_slots.size()];
+      if (!is_repeated && lookup.result != Lookup::Result::kContended) continue;
+      is_repeated = true;
+      for (int attempt = 1; attempt < kMaxAttemptCount; ++attempt) {
         SLOTKV_PROBE("index.lookup_retried");
-        LookUpOnce({&lookup, 1});
+        if (LookUpOnce({&lookup, 1})) break;
       }
     }
   }
