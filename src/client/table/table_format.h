@@ -6,13 +6,14 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/catalog_key.h"
 #include "slotkv/table.h"
 
 namespace slotkv::client {
 
-inline constexpr std::string_view kCatalogKeyPrefix = "slotkv:tables:";
-inline constexpr size_t kCatalogShardCount = 1024;
-inline constexpr size_t kMaxCatalogShardBytes = 16384;
+using protocol::kCatalogKeyPrefix;
+using protocol::kCatalogShardCount;
+using protocol::kMaxCatalogShardBytes;
 
 // Each throws TableError.
 void ValidateTableName(std::string_view name);
