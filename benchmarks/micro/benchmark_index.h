@@ -77,7 +77,7 @@ class BenchmarkIndex {
     index_->LookUp({&lookup, 1});
     if (lookup.result == Lookup::Result::kCached) {
       SLOTKV_CHECK(LoadFixed<uint64_t>(lookup.value.data()) == id);
-      RecordCacheHit(lookup.value.data());
+      RecordCacheHit(lookup.value);
       return true;
     }
     SLOTKV_CHECK(lookup.result == Lookup::Result::kOnFlash);

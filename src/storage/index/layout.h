@@ -120,9 +120,11 @@ struct Block {
   bool IsRecycled() const { return key_size_code == kRecycledSizeCode; }
 
   // Concurrent hits may count as one. A hit on a hot value writes nothing.
-  void RecordHit() {
+  // The caller provides `value_size`: a sweep changes `granule_count` while readers use the block.
+  void RecordHit(size_t value_size) {
     const uint8_t count = hit_count.Load();
-    const uint8_t max_count = GetBytes() < kMinLargeBytes ? kMaxHitCount : kMaxLargeHitCount;
+    const bool is_large = RoundUp(sizeof(Block) + value_size, kGranuleBytes) >= kMinLargeBytes;
+    const uint8_t max_count = is_large ? kMaxLargeHitCount : kMaxHitCount;
     if (count < max_count) hit_count.Store(count + 1);
   }
 
@@ -155,7 +157,9 @@ inline Block& GetBlockOfValue(const char* value) {
 
 // Tells the eviction policy that a value which Index::LookUp() found in the cache was used.
 // Requires: the value is still valid. Threads: any.
-inline void RecordCacheHit(const char* value) { GetBlockOfValue(value).RecordHit(); }
+inline void RecordCacheHit(std::string_view value) {
+  GetBlockOfValue(value.data()).RecordHit(value.size());
+}
 
 // Resolves references. Does not own the memory.
 class PartitionMemory {

@@ -268,7 +268,7 @@ void PartitionTables::ImportCachedValues(SlotId slot, std::string_view puts) {
     FillCache(slot, key, *location, put.value, CachePriority::kServing);
     // Without a hit, the next imports would push the value out of probation.
     const EntryWord word = FindKey({slot}, key).position.word;
-    if (word.IsCached()) memory_.GetBlock(word.GetBlock()).RecordHit();
+    if (word.IsCached()) memory_.GetBlock(word.GetBlock()).RecordHit(put.value.size());
   }
 }
 

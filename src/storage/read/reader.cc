@@ -182,7 +182,7 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
   void CountResults(std::span<const Lookup> lookups) {
     const size_t first_hit_count = hit_values_.size();
     for (const Lookup& lookup : lookups) {
-      if (lookup.result == Lookup::Result::kCached) hit_values_.push_back(lookup.value.data());
+      if (lookup.result == Lookup::Result::kCached) hit_values_.push_back(lookup.value);
     }
     const size_t hit_count = hit_values_.size() - first_hit_count;
     stats_.cache_hit_count.Add(hit_count);
@@ -301,7 +301,7 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
   ReaderContext context_;
   EpochDomain& index_domain_;
   uint64_t scope_epoch_ = 0;             // Of the segment domain.
-  std::vector<const char*> hit_values_;  // Of the current Scope.
+  std::vector<std::string_view> hit_values_;  // Of the current Scope.
   size_t congestion_count_;
   size_t waiter_count_ = 0;
   BufferPool buffers_;

@@ -126,8 +126,7 @@ class ConcurrencyTest : public testing::Test {
     const bool has_results = !is_atomic || index_->LookUpAtomically(lookups);
     for (size_t index = 0; has_results && index < keys.size(); ++index) {
       const uint64_t version = GetCheckedVersion(get_id(index), lookups[index]);
-      if (lookups[index].result == Lookup::Result::kCached)
-        RecordCacheHit(lookups[index].value.data());
+      if (lookups[index].result == Lookup::Result::kCached) RecordCacheHit(lookups[index].value);
       if (index < kGroupKeyCount && version != 0 && version < committed_version) ++violation_count_;
       if (is_atomic && version != GetCheckedVersion(0, lookups[0])) ++violation_count_;
     }
@@ -192,6 +191,46 @@ TEST_F(ConcurrencyTest, CatchesSkippedVersionCheck) {
   const instrumentation::ScopedPlantedBug bug("skip_version_check");
   ReadDuringPausedUpdate();
   EXPECT_GT(violation_count_, 0);
+}
+
+// A sweep merges the blocks that it evicts into the first one, which a reader may still be using.
+TEST(SweepTest, ReaderIsUnaffectedByTheSweepOfItsBlock) {
+  const std::string small_value(1000, 's');
+  const std::string large_value(2 * Block::kMinLargeBytes, 'l');
+  constexpr uint64_t kKeyCount = 2000;
+  TestIndex index(kMiB);
+  for (uint64_t id = 0; id < kKeyCount; ++id) index.Put(0, id, small_value);
+
+  size_t merged_count = 0;
+  for (uint64_t large_id = 500; large_id < 516; ++large_id) {
+    index.CollectAllGarbage();
+    index.GetIndex().GetEpochDomain().Enter(1);
+    std::vector<std::string_view> values;
+    for (uint64_t id = 0; id < kKeyCount; ++id) {
+      const Lookup lookup = index.LookUp(0, id);
+      if (lookup.value.size() == small_value.size()) values.push_back(lookup.value);
+    }
+    const auto use_values = [&] {
+      for (const std::string_view value : values) {
+        for (int count = 0; count <= Block::kMaxHitCount; ++count) RecordCacheHit(value);
+        ASSERT_TRUE(value == small_value);
+      }
+    };
+    {
+      // Nothing orders the two threads, so ThreadSanitizer reports any field that both access.
+      const std::jthread reader(use_values);
+      index.Put(0, large_id, large_value);
+      for (int count = 0; count < 4; ++count) index.Put(0, large_id);  // The sweep continues.
+    }
+    use_values();
+    for (const std::string_view value : values) {
+      const Block& block = GetBlockOfValue(value.data());
+      if (block.GetBytes() >= Block::kMinLargeBytes) ++merged_count;
+      ASSERT_LE(block.hit_count.Load(), Block::kMaxHitCount);
+    }
+    index.GetIndex().GetEpochDomain().Leave(1);
+  }
+  EXPECT_GT(merged_count, 0);
 }
 
 }  // namespace

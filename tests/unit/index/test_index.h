@@ -66,7 +66,7 @@ class TestIndex {
     const std::string key = MakeKey(id);
     Lookup lookup{.key = key, .slot = slot};
     index_->LookUp({&lookup, 1});
-    if (lookup.result == Lookup::Result::kCached) RecordCacheHit(lookup.value.data());
+    if (lookup.result == Lookup::Result::kCached) RecordCacheHit(lookup.value);
     lookup.key = {};
     return lookup;
   }
