@@ -79,10 +79,10 @@ test-packages: package
 	@$(INSTALL) test
 	scripts/check_packages.sh $(PYTEST_FLAGS)
 
-# Needs npm and micromamba, which fetch the clients and Valkey.
+# Needs npm and micromamba, which fetch the clients, Valkey and NumPy 2.
 test-clients:
 	@$(INSTALL) build test
-	$(call BUILD,test) --target $(SMOKE_PROGRAMS)
+	$(call BUILD,test) --target $(SMOKE_PROGRAMS) slotkv_python
 	npm install --prefix build/clients --no-package-lock --no-audit --no-fund --ignore-scripts \
 		ioredis5@npm:ioredis@5 ioredis6@npm:ioredis@6 node-redis4@npm:redis@4 \
 		node-redis5@npm:redis@5 @valkey/valkey-glide@2
@@ -91,6 +91,11 @@ test-clients:
 	/usr/bin/python3 -m pytest tests/clients tests/integration/test_differential.py \
 		--basetemp=build/test/clients --valkey-server=$(CURDIR)/build/valkey/bin/valkey-server \
 		$(PYTEST_FLAGS)
+	micromamba create --yes --quiet --prefix $(CURDIR)/build/numpy2 --channel conda-forge \
+		python=3.11 'numpy>=2' psutil pytest pytest-xdist redis-py
+	build/numpy2/bin/python -m pytest tests/python/test_python_arguments.py \
+		tests/python/test_python_tables.py tests/python/test_python_multi_table.py \
+		--numprocesses=3 --dist=loadgroup --basetemp=build/test/numpy2 $(PYTEST_FLAGS)
 
 clean:
 	rm -rf build

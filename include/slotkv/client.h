@@ -39,6 +39,8 @@ enum class Status : uint8_t {
   kInvalidItem,
   kUnsupported,  // A node of the cluster must be upgraded first.
   kInvalidSlot,
+  kWrongCluster,  // The call timed out, and only nodes of another cluster answer.
+  kWrongProcess,  // The client was created before a fork(), and this is the child.
 };
 
 // Returns a sentence that describes `status` and names the limit, if any.
@@ -122,6 +124,8 @@ struct ClientOptions {
   // For bulk loads: a node that serves lookups runs this client's writes a few at a time, and after
   // other clients' requests. Later requests of this client to that node wait behind them.
   bool has_low_write_priority = false;
+  // The only cluster that the client uses. Empty: that of the seeds, which must agree.
+  std::string cluster_id;
 };
 
 class ClientError : public std::runtime_error {
@@ -149,6 +153,9 @@ class Client {
   // Completes outstanding and later calls with kCancelled or kUnknownOutcome, and ends the
   // background threads. Must not be called by a completion.
   void Close();
+
+  // Empty if the client started on nodes of release 0.2.0, which do not report it.
+  const std::string& GetClusterId() const;
 
   // Returns the result of ClientOptions::is_interrupted, for operations that make several calls.
   bool IsInterrupted() const;

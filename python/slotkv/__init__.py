@@ -23,6 +23,7 @@ from slotkv.errors import (
     TableNotFoundError,
     UnknownOutcomeError,
     UnsupportedError,
+    WrongClusterError,
 )
 from slotkv.table import AsyncTable, Table
 
@@ -51,4 +52,5 @@ __all__ = [
     "TlsOptions",
     "UnknownOutcomeError",
     "UnsupportedError",
+    "WrongClusterError",
 ]

@@ -1,6 +1,8 @@
 """Converts what callers pass as IDs and rows to the arrays that the native module takes."""
 
+import array
 import operator
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -20,40 +22,96 @@ def _convert_id(value: Any) -> int:
     return row_id % 2**64
 
 
+def _is_typed(value: object) -> bool:
+    """Returns whether `value` has a dtype of its own, unlike Python's numbers and their lists."""
+    return hasattr(value, "dtype") or isinstance(value, (memoryview, array.array))
+
+
+def _iterate_elements(values: Any) -> Iterator[Any]:
+    """Yields the elements of the nested lists `values`, except in lists of only int or float."""
+    if not isinstance(values, (list, tuple)):
+        yield values
+    elif not set(map(type, values)) <= {int, float}:
+        for value in values:
+            yield from _iterate_elements(value)
+
+
 def _convert_to_array(values: ArrayLike, parameter: str) -> NDArray[Any]:
-    array = np.asanyarray(values)
-    if type(array) is np.ndarray:
-        return array
-    if np.ma.is_masked(array):  # type: ignore[no-untyped-call]
-        raise ValueError(f"{parameter} has masked elements; remove or fill them")
-    return np.asarray(array)
+    for element in _iterate_elements(values):
+        if isinstance(element, np.ma.MaskedArray) and np.any(element.mask):
+            raise ValueError(f"{parameter} has masked elements; remove or fill them")
+    return np.asarray(values)
 
 
 def convert_ids(ids: ArrayLike) -> NDArray[Any]:
     """Returns an array of 64-bit integers in native byte order that has the shape of `ids`."""
-    array = ids if type(ids) is np.ndarray else _convert_to_array(ids, "ids")
-    if array.dtype in _ID_DTYPES:
-        return array
-    if array.dtype.kind in "iu":
-        return array.astype(np.int64 if array.dtype.kind == "i" else np.uint64)
-    if array.size > 0 and array.dtype.kind != "O" and hasattr(ids, "dtype"):
-        raise TypeError(f"ids must have an integer dtype, not {array.dtype}")
+    if type(ids) is np.ndarray:
+        values = ids
+    else:
+        values = _convert_to_array(ids, "ids")
+        # Beside integers, NumPy would take booleans for 0 and 1.
+        for element in _iterate_elements(ids) if values.dtype.kind in "iu" else ():
+            if not isinstance(element, np.integer) and np.asarray(element).dtype.kind == "b":
+                raise TypeError("ids must be integers in an array or list, not bool")
+    if values.dtype in _ID_DTYPES:
+        return values
+    if values.dtype.kind in "iu":
+        return values.astype(np.int64 if values.dtype.kind == "i" else np.uint64)
+    if values.size > 0 and values.dtype.kind != "O" and hasattr(ids, "dtype"):
+        raise TypeError(f"ids must have an integer dtype, not {values.dtype}")
     # NumPy infers float64 for an empty list, and for integers that only int64 and uint64 together
     # can represent.
     elements = np.array(ids, object)
-    return np.array([_convert_id(value) for value in elements.flat], np.uint64).reshape(array.shape)
+    return np.array([_convert_id(item) for item in elements.flat], np.uint64).reshape(values.shape)
 
 
-def _convert_numbers(array: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
-    """Converts Python numbers, which have no dtype of their own. Only a float may be rounded."""
-    if array.dtype.kind in ("iuf" if dtype.kind == "f" else "iu"):
-        with np.errstate(over="ignore"):
-            converted = array.astype(dtype)
-        if dtype.kind == "f":
-            is_in_range = np.array_equal(np.isinf(converted), np.isinf(array))
-        else:
-            is_in_range = np.array_equal(converted, array)
-        if is_in_range:
+def _check_dtype(actual: np.dtype[Any], expected: np.dtype[Any]) -> None:
+    if actual != expected and actual.newbyteorder() != expected:
+        raise SchemaMismatchError(
+            f"rows has dtype {actual} and the table has {expected}; "
+            f"to convert, pass rows.astype('{expected}')"
+        )
+
+
+def _convert_to_floats(
+    rows: ArrayLike, values: NDArray[Any], dtype: np.dtype[Any]
+) -> NDArray[Any] | None:
+    with np.errstate(over="ignore"):
+        converted = values.astype(dtype)
+    if not np.array_equal(np.isinf(converted), np.isinf(values)):
+        return None
+    # Smaller integers are exact.
+    is_large = np.abs(converted) >= 2.0 ** (np.finfo(dtype).nmant + 1)
+    if is_large.any():
+        for given, stored in zip(np.array(rows, object)[is_large], converted[is_large]):
+            if isinstance(given, (int, np.integer)) and int(given) != int(stored):
+                return None
+    return converted
+
+
+def _convert_to_integers(
+    rows: ArrayLike, values: NDArray[Any], dtype: np.dtype[Any]
+) -> NDArray[Any] | None:
+    # NumPy also infers float64 for integers that only int64 and uint64 together can represent.
+    if values.dtype.kind == "f":
+        elements = np.array(rows, object).ravel()
+        if not all(isinstance(element, (int, np.integer)) for element in elements):
+            return None
+        values = np.array([int(element) for element in elements], object).reshape(values.shape)
+    limits = np.iinfo(dtype)
+    if values.size > 0 and not limits.min <= int(values.min()) <= int(values.max()) <= limits.max:
+        return None
+    return values.astype(dtype)
+
+
+def _convert_numbers(rows: ArrayLike, values: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
+    """Converts the list `rows`, which NumPy reads as `values`. Only a float may be rounded."""
+    for element in _iterate_elements(rows):
+        if _is_typed(element) and np.ndim(element) > 0:
+            _check_dtype(np.asarray(element).dtype, dtype)
+    if values.dtype.kind in "iuf":
+        convert = _convert_to_floats if dtype.kind == "f" else _convert_to_integers
+        if (converted := convert(rows, values, dtype)) is not None:
             return converted
     raise SchemaMismatchError(f"rows has values that the table's dtype {dtype} cannot represent")
 
@@ -62,19 +120,15 @@ def convert_rows(
     rows: ArrayLike, dtype: np.dtype[Any], shape: tuple[int, ...], should_copy: bool
 ) -> NDArray[Any]:
     """Returns `rows` as a C-contiguous array, if it has `dtype` in any byte order and `shape`."""
-    array = _convert_to_array(rows, "rows")
-    if not hasattr(rows, "dtype"):
-        if array.size == 0 and 0 in shape:
+    values = _convert_to_array(rows, "rows")
+    if not _is_typed(rows):
+        if values.size == 0 and 0 in shape:
             return np.empty(shape, dtype)
-        array = _convert_numbers(array, dtype)
-    if array.dtype != dtype and array.dtype.newbyteorder() != dtype:
-        raise SchemaMismatchError(
-            f"rows has dtype {array.dtype} and the table has {dtype}; "
-            f"to convert, pass rows.astype('{dtype}')"
-        )
-    if array.shape != shape:
-        raise SchemaMismatchError(f"rows has shape {array.shape}; ids and the table need {shape}")
-    return array.astype(dtype, "C", copy=should_copy)
+        values = _convert_numbers(rows, values, dtype)
+    _check_dtype(values.dtype, dtype)
+    if values.shape != shape:
+        raise SchemaMismatchError(f"rows has shape {values.shape}; ids and the table need {shape}")
+    return values.astype(dtype, "C", copy=should_copy)
 
 
 def check_output(out: NDArray[Any], dtype: np.dtype[Any], shape: tuple[int, ...]) -> None:

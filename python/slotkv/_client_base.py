@@ -22,6 +22,8 @@ ValueAndExpiry = tuple[bytes | None, datetime.datetime | None]
 
 _UNIX_EPOCH = datetime.datetime.fromtimestamp(0, datetime.timezone.utc)
 _MILLISECOND = datetime.timedelta(milliseconds=1)
+_MAX_TIME = datetime.datetime.max.replace(tzinfo=datetime.timezone.utc)
+_MAX_TIME_MS = (_MAX_TIME - _UNIX_EPOCH) // _MILLISECOND
 
 
 class ClientBase:
@@ -77,13 +79,20 @@ class ClientBase:
         )
         self._session = Session(connection_arguments, float(spin_duration))
         if self._should_connect_at_once:
-            self._session.get_connection()
+            try:
+                self._session.get_connection()
+            except BaseException:
+                self._session.close()  # After an interrupt, the attempt is still running.
+                raise
 
     def _get_with_expiry(self, key: Bytes, timeout: float | None) -> ValueAndExpiry:
-        status, value, expiry_ms = self._session.get_connection().get_with_expiry(key, timeout)
+        connection, remaining = self._session.wait_for_connection(timeout)
+        status, value, expiry_ms = connection.get_with_expiry(key, remaining)
         if status == Status.NOT_FOUND:
             return None, None
         _requests.check_status(status)
+        if expiry_ms > _MAX_TIME_MS:
+            return value, _MAX_TIME
         return value, _UNIX_EPOCH + expiry_ms * _MILLISECOND if expiry_ms else None
 
     def _scan_pages(
@@ -91,7 +100,7 @@ class ClientBase:
     ) -> Iterator[list[tuple[bytes, bytes]]]:
         scan = _native.Scan(prefix, max_key_size, includes_values)
         while not scan.is_done():
-            status, entries = scan.read_entries(self._session.get_connection(), timeout)
+            status, entries = scan.read_entries(*self._session.wait_for_connection(timeout))
             _requests.check_status(status)
             yield entries
 

@@ -1,8 +1,8 @@
 """Resolves the futures of native calls on their event loops."""
 
 import asyncio
-import os
 import time
+from typing import Any
 
 from slotkv import _native
 
@@ -13,6 +13,7 @@ class Dispatcher:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
         self._queue = _native.CompletionQueue()
+        self._finished_entries: list[tuple[Any, _native.Call, _native.Connection]] = []
         self._pending_count = 0
         self._spin_end_time = 0.0
         self._is_spinning = False
@@ -35,7 +36,9 @@ class Dispatcher:
 
     def discard_finished_calls(self) -> bool:
         """For any one thread, once the loop is closed. Returns whether no call is left."""
-        self._pending_count -= len(self._queue.drain())
+        self._queue.drain(self._finished_entries)
+        self._pending_count -= len(self._finished_entries)
+        self._finished_entries.clear()
         return self._pending_count == 0
 
     def _prevent_sleep(self) -> None:
@@ -48,24 +51,33 @@ class Dispatcher:
             self._loop.call_soon(self._prevent_sleep)
 
     def _resolve_futures(self) -> None:
-        for future, _, _ in self._queue.drain():
-            self._pending_count -= 1
-            if not future.cancelled():
-                future.set_result(None)
+        entries = self._finished_entries
+        try:
+            self._queue.drain(entries)
+            for future, _, _ in entries:
+                if not future.done():
+                    future.set_result(None)
+            self._pending_count -= len(entries)
+            entries.clear()
+        except BaseException:
+            # A signal handler has raised it, and the loop may run again.
+            self._loop.call_soon(self._resolve_futures)
+            raise
 
 
-_dispatchers: dict[asyncio.AbstractEventLoop, Dispatcher] = {}
-os.register_at_fork(after_in_child=_dispatchers.clear)
+# By fork count: a child shares the event descriptors of its parent's dispatchers.
+_dispatchers: dict[int, dict[asyncio.AbstractEventLoop, Dispatcher]] = {}
 
 
 def get_dispatcher() -> Dispatcher:
     """Returns the dispatcher of the running loop."""
     loop = asyncio.get_running_loop()
-    if loop not in _dispatchers:
-        for other_loop in list(_dispatchers):
+    dispatchers = _dispatchers.setdefault(_native.get_fork_count(), {})
+    if loop not in dispatchers:
+        for other_loop in list(dispatchers):
             # Removing it first keeps other threads away from it.
-            dispatcher = _dispatchers.pop(other_loop, None) if other_loop.is_closed() else None
+            dispatcher = dispatchers.pop(other_loop, None) if other_loop.is_closed() else None
             if dispatcher is not None and not dispatcher.discard_finished_calls():
-                _dispatchers[other_loop] = dispatcher
-        _dispatchers[loop] = Dispatcher(loop)
-    return _dispatchers[loop]
+                dispatchers[other_loop] = dispatcher
+        dispatchers[loop] = Dispatcher(loop)
+    return dispatchers[loop]

@@ -42,8 +42,8 @@ class Request(Generic[Result]):
             return self._build_result()
         statuses = np.frombuffer(self.call.get_statuses(), np.uint8)
         message = _native.describe_status(failure)
-        if len(statuses) > 1:
-            indexes = np.flatnonzero(statuses == failure)
+        indexes = np.flatnonzero(statuses == failure)  # A table without rows can fail too.
+        if len(statuses) > 1 and len(indexes) > 0:
             first_item = self._describe_item(indexes[0])
             message += f" ({len(indexes)} of {len(statuses)} items, first at {first_item})"
         error = create_request_error(failure, message)
@@ -65,10 +65,19 @@ def convert_time_to_live(ttl: TimeToLive) -> int:
     """Returns `ttl` in milliseconds, or 0 for None."""
     if ttl is None:
         return 0
-    seconds = ttl.total_seconds() if isinstance(ttl, datetime.timedelta) else ttl
+    seconds: Any = ttl.total_seconds() if isinstance(ttl, datetime.timedelta) else ttl
+    if isinstance(seconds, (np.generic, np.ndarray)):  # Its own dtype would wrap or round.
+        if seconds.dtype.kind not in "iuf":
+            raise TypeError(f"ttl must be seconds or a datetime.timedelta, not {seconds.dtype}")
+        seconds = seconds.item()
     if not 0 < seconds < 1e12:
         raise ValueError(f"ttl is {ttl!r}; it must be more than 0 and less than 1e12 seconds")
-    return math.ceil(seconds * 1000)
+    return math.ceil(float(seconds * 1000))
+
+
+def copy_bytes(value: Bytes) -> Bytes:
+    """Returns `value`, or an immutable copy if the caller could change it."""
+    return bytes(value) if isinstance(value, (bytearray, memoryview)) else value
 
 
 def _check_key_collection(keys: Iterable[Any]) -> None:

@@ -1,19 +1,22 @@
 """Owns the native connection of a client, and runs requests on it."""
 
 import asyncio
+import concurrent.futures
+import contextlib
 import dataclasses
 import os
 import threading
-import weakref
+import time
 from collections.abc import AsyncIterator, Iterator
 from typing import Any
 
 from slotkv import _native
 from slotkv._dispatcher import get_dispatcher
 from slotkv._requests import Request, Result
-from slotkv.errors import ClientClosedError
+from slotkv.errors import ClientClosedError, RequestError, Status, create_request_error
 
 Path = str | os.PathLike[str]
+ConnectionAndTimeout = tuple[_native.Connection, float | None]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -30,70 +33,155 @@ class TlsOptions:
     """The name that each node's certificate must have. By default, the host of its address."""
 
 
-class Session:
-    """Connects at its first use in each process. A pickle of it holds only the options.
+class _ProcessState:
+    """What a session has in one process. A forked child must not use its parent's."""
 
-    The password None stands for $SLOTKV_PASSWORD, which is read again after unpickling.
+    def __init__(self) -> None:
+        self.lock = threading.RLock()  # A signal handler may use the client.
+        # The latest attempt to connect. All calls that need a connection wait for the same one.
+        self.attempt: concurrent.futures.Future[_native.Connection] | None = None
+        self.attempted_connection: _native.Connection | None = None
+        self.connection: _native.Connection | None = None
+
+
+class Session:
+    """Connects at its first use in each process, and always to the same cluster.
+
+    A pickle of it holds only the options and the cluster's ID. The password None stands for
+    $SLOTKV_PASSWORD, which is read again after unpickling.
     """
 
-    def __init__(self, connection_arguments: tuple[Any, ...], spin_duration: float) -> None:
+    def __init__(
+        self, connection_arguments: tuple[Any, ...], spin_duration: float, cluster_id: bytes = b""
+    ) -> None:
         self._spin_duration = spin_duration
         self._connection_arguments = connection_arguments
+        self._cluster_id = cluster_id
         self._environment_password = os.environb.get(b"SLOTKV_PASSWORD", b"")
         self._is_closed = False
-        self.forget_connection()
-        _sessions.add(self)
+        self._states: dict[int, _ProcessState] = {}  # By fork count.
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Session, (self._connection_arguments, self._spin_duration)
-
-    def forget_connection(self) -> None:
-        self._connection: _native.Connection | None = None
-        self._connect_lock = threading.RLock()  # A signal handler may use the client.
+        return Session, (self._connection_arguments, self._spin_duration, self._cluster_id)
 
     def get_connection(self) -> _native.Connection:
-        with self._connect_lock:
-            if self._connection is None and not self._is_closed:
-                seeds, password, *options = self._connection_arguments
-                if password is None:
-                    password = self._environment_password
-                self._connection = _native.Connection(seeds, password, *options)
-            connection = self._connection
-            if self._is_closed or connection is None:
-                self._connection = None
-                raise ClientClosedError("The client is closed.")
-            return connection
+        return self.wait_for_connection(None)[0]
+
+    def wait_for_connection(self, timeout: float | None) -> ConnectionAndTimeout:
+        """Returns the connection, and what is left of `timeout`."""
+        state = self._get_state()
+        if (connection := state.connection) is not None:
+            return connection, timeout
+        start_time = time.monotonic()
+        attempt = self._join_attempt(state, timeout)
+        with contextlib.suppress(concurrent.futures.TimeoutError):
+            attempt.exception(None if timeout is None else min(timeout, threading.TIMEOUT_MAX))
+        return self._finish_wait(attempt, timeout, start_time)
+
+    async def wait_for_connection_async(self, timeout: float | None) -> ConnectionAndTimeout:
+        state = self._get_state()
+        if (connection := state.connection) is not None:
+            return connection, timeout
+        start_time = time.monotonic()
+        attempt = self._join_attempt(state, timeout)
+        future = asyncio.wrap_future(attempt)
+        try:
+            await asyncio.wait([future], timeout=timeout)
+        finally:
+            if not future.cancel():
+                future.exception()  # Otherwise asyncio logs it as never retrieved.
+        return self._finish_wait(attempt, timeout, start_time)
 
     def close(self) -> None:
-        self._is_closed = True
-        connection, self._connection = self._connection, None
+        state = self._get_state()
+        with state.lock:
+            self._is_closed = True
+            connection = state.attempted_connection
+            state.attempt = state.attempted_connection = state.connection = None
         if connection is not None:
             connection.close()
 
     def execute(self, request: Request[Result], timeout: float | None) -> Result:
-        request.call.execute(self._connection or self.get_connection(), timeout)
+        try:
+            connection, timeout = self.wait_for_connection(timeout)
+        except RequestError as error:
+            request.call.fail(error.status)
+        else:
+            request.call.execute(connection, timeout)
         return request.get_result()
 
     async def execute_async(self, request: Request[Result], timeout: float | None) -> Result:
-        connection = self._connection
-        if connection is None:
-            connection = await asyncio.to_thread(self.get_connection)
-        await get_dispatcher().submit_call(request.call, connection, timeout, self._spin_duration)
+        try:
+            connection, timeout = await self.wait_for_connection_async(timeout)
+        except RequestError as error:
+            request.call.fail(error.status)
+        else:
+            dispatcher = get_dispatcher()
+            await dispatcher.submit_call(request.call, connection, timeout, self._spin_duration)
         return request.get_result()
+
+    def _get_state(self) -> _ProcessState:
+        fork_count = _native.get_fork_count()
+        return self._states.get(fork_count) or self._states.setdefault(fork_count, _ProcessState())
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise ClientClosedError("The client is closed.")
+
+    def _join_attempt(
+        self, state: _ProcessState, timeout: float | None
+    ) -> "concurrent.futures.Future[_native.Connection]":
+        """Returns the attempt to connect, and starts one unless it is running or has succeeded."""
+        if timeout is not None and not timeout >= 0:
+            raise ValueError(f"timeout is {timeout}; it must not be negative")
+        with state.lock:
+            self._check_open()
+            attempt = state.attempt
+            if attempt is None or (attempt.done() and attempt.exception() is not None):
+                seeds, password, *options = self._connection_arguments
+                if password is None:
+                    password = self._environment_password
+                options.append(self._cluster_id)
+                connection = _native.Connection(seeds, password, *options)
+                attempt = concurrent.futures.Future()
+                attempt.set_running_or_notify_cancel()  # So that no waiter can cancel it.
+                state.attempted_connection = connection
+                arguments = (connection, attempt)
+                threading.Thread(target=self._connect, args=arguments, daemon=True).start()
+                state.attempt = attempt
+            return attempt
+
+    def _connect(
+        self,
+        connection: _native.Connection,
+        attempt: "concurrent.futures.Future[_native.Connection]",
+    ) -> None:
+        try:
+            connection.connect()
+        except Exception as error:
+            attempt.set_exception(error)
+            return
+        self._cluster_id = connection.get_cluster_id()
+        attempt.set_result(connection)
+
+    def _finish_wait(
+        self,
+        attempt: "concurrent.futures.Future[_native.Connection]",
+        timeout: float | None,
+        start_time: float,
+    ) -> ConnectionAndTimeout:
+        state = self._get_state()
+        with state.lock:
+            self._check_open()
+            if not attempt.done():
+                raise create_request_error(Status.TIMEOUT, _native.describe_status(Status.TIMEOUT))
+            connection = state.connection = attempt.result()
+        if timeout is not None:
+            timeout = max(0.0, timeout - (time.monotonic() - start_time))
+        return connection, timeout
 
 
 async def iterate_in_thread(iterator: Iterator[Result]) -> AsyncIterator[Result]:
     """Advances a blocking iterator, which never yields None, outside the event loop."""
     while (element := await asyncio.to_thread(lambda: next(iterator, None))) is not None:
         yield element
-
-
-_sessions: "weakref.WeakSet[Session]" = weakref.WeakSet()
-
-
-def _reset_after_fork() -> None:
-    for session in _sessions:
-        session.forget_connection()
-
-
-os.register_at_fork(after_in_child=_reset_after_fork)

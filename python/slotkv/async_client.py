@@ -21,7 +21,7 @@ class AsyncClient(ClientBase):
     _should_connect_at_once = False
 
     async def __aenter__(self) -> "AsyncClient":
-        await asyncio.to_thread(self._session.get_connection)
+        await self._session.wait_for_connection_async(None)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
@@ -39,7 +39,9 @@ class AsyncClient(ClientBase):
         return await self._session.execute_async(_requests.prepare_get_many(keys), timeout)
 
     async def get_with_expiry(self, key: Bytes, *, timeout: float | None = None) -> ValueAndExpiry:
-        return await asyncio.to_thread(self._get_with_expiry, key, timeout)
+        key = _requests.copy_bytes(key)
+        _, remaining = await self._session.wait_for_connection_async(timeout)
+        return await asyncio.to_thread(self._get_with_expiry, key, remaining)
 
     async def put(
         self,
@@ -72,6 +74,7 @@ class AsyncClient(ClientBase):
     async def scan(
         self, prefix: Bytes = b"", *, timeout: float | None = None
     ) -> AsyncIterator[tuple[bytes, bytes]]:
+        prefix = _requests.copy_bytes(prefix)
         pages = self._scan_pages(prefix, _requests.MAX_KEY_BYTES, True, timeout)
         async for entries in iterate_in_thread(pages):
             for entry in entries:
@@ -80,6 +83,7 @@ class AsyncClient(ClientBase):
     async def scan_keys(
         self, prefix: Bytes = b"", *, timeout: float | None = None
     ) -> AsyncIterator[bytes]:
+        prefix = _requests.copy_bytes(prefix)
         pages = self._scan_pages(prefix, _requests.MAX_KEY_BYTES, False, timeout)
         async for entries in iterate_in_thread(pages):
             for key, _ in entries:

@@ -30,6 +30,8 @@ class Status(enum.IntEnum):
     INVALID_ITEM = 17
     UNSUPPORTED = 18
     INVALID_SLOT = 19
+    WRONG_CLUSTER = 20
+    WRONG_PROCESS = 21
 
 
 class Error(Exception):
@@ -109,6 +111,10 @@ class RowSizeError(RequestError):
     """The value of a row's key does not have the table's row size."""
 
 
+class WrongClusterError(RequestTimeoutError):
+    """The timeout expired, and only nodes of another cluster answer at the client's addresses."""
+
+
 _ERROR_CLASSES: dict[int, type[RequestError]] = {
     Status.TIMEOUT: RequestTimeoutError,
     Status.UNKNOWN_OUTCOME: UnknownOutcomeError,
@@ -125,6 +131,7 @@ _ERROR_CLASSES: dict[int, type[RequestError]] = {
     Status.CANCELLED: ClientClosedError,
     Status.TABLE_DROPPED: TableDroppedError,
     Status.ROW_SIZE_MISMATCH: RowSizeError,
+    Status.WRONG_CLUSTER: WrongClusterError,
 }
 
 

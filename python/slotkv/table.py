@@ -58,16 +58,16 @@ class _TableBase:
         shape = (*id_array.shape, self._dimension)
         if out is not None:
             _arrays.check_output(out, self._dtype, shape)
-        if out is None or self._is_async or not out.flags.c_contiguous:
-            rows = np.empty(shape, self._dtype)
-        else:
-            rows = out
-        call = _native.RowCall([(self._info, id_array, rows)], _GET, False, 0)
+        output: NDArray[Any] | np.dtype[Any] = self._dtype
+        if out is not None and not self._is_async and out.flags.c_contiguous:
+            output = out
+        call = _native.RowCall([(self._info, id_array, output)], _GET, False, 0)
 
         def build_result() -> RowsAndMask:
+            [(rows, found)] = call.split_results(_get_found_mask(call))
             if out is not None and out is not rows:
                 out[...] = rows
-            return rows if out is None else out, _get_found_mask(call).reshape(id_array.shape)
+            return rows if out is None else out, found
 
         return Request(call, build_result)
 
@@ -90,7 +90,8 @@ class _TableBase:
     def _scan_rows(self, timeout: float | None) -> Iterator[IdsAndRows]:
         scan = _native.Scan(self._info.key_prefix, ROW_KEY_BYTES, True)
         while not scan.is_done():
-            status, ids, rows = scan.read_rows(self._session.get_connection(), timeout, self._info)
+            connection, remaining = self._session.wait_for_connection(timeout)
+            status, ids, rows = scan.read_rows(connection, remaining, self._info)
             check_status(status)
             if ids:
                 row_array = np.frombuffer(rows, self._dtype).reshape(-1, self._dimension)

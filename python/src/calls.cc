@@ -36,12 +36,12 @@ py::object TakeResult(PyObject* result) {
   return py::reinterpret_steal<py::object>(result);
 }
 
-// Returns an uninitialized NumPy array of the shape (*ids.shape, dimension).
+// Returns a NumPy array of zeros with the shape (*ids.shape, dimension).
 py::object AllocateRows(const Py_buffer& ids, size_t dimension, py::handle dtype) {
   // An import may release the GIL, which could deadlock in a static initializer.
   static py::handle create_array;
   if (!create_array)
-    create_array = py::object(py::module_::import("numpy").attr("empty")).release();
+    create_array = py::object(py::module_::import("numpy").attr("zeros")).release();
   const py::tuple shape(ids.ndim + 1);
   for (int axis = 0; axis < ids.ndim; ++axis) shape[axis] = ids.shape[axis];
   shape[ids.ndim] = dimension;
@@ -85,6 +85,10 @@ void GetCall::Run(Connection& connection, Client::Timeout timeout, Client::Compl
   });
 }
 
+void GetCall::Fail(Status status) {
+  for (auto& item : items_) item.status = status;
+}
+
 py::bytes GetCall::GetStatuses() const { return ListStatuses(items_); }
 
 Status GetCall::GetFailure() const { return FindFailure(items_); }
@@ -116,6 +120,10 @@ void WriteCall::Run(Connection& connection, Client::Timeout timeout, Client::Com
   });
 }
 
+void WriteCall::Fail(Status status) {
+  for (auto& item : items_) item.status = status;
+}
+
 py::bytes WriteCall::GetStatuses() const { return ListStatuses(items_); }
 
 Status WriteCall::GetFailure() const { return FindFailure(items_); }
@@ -127,6 +135,7 @@ Py_buffer& RowCall::BufferView::Export(py::handle object, int flags) {
 
 RowCall::RowCall(const py::list& requests, const client::RowCall::Options& options)
     : options_(options), requests_(requests.size()) {
+  options_.is_output_zeroed = true;
   for (size_t index = 0; index < requests_.size(); ++index) {
     const py::tuple fields = requests[index];
     Request& request = requests_[index];
@@ -146,6 +155,8 @@ RowCall::RowCall(const py::list& requests, const client::RowCall::Options& optio
     py::object rows = fields[2];
     if (PyObject_CheckBuffer(rows.ptr()) == 0) {
       rows = AllocateRows(ids, request.info->schema.dimension, rows);
+    } else {
+      options_.is_output_zeroed = false;
     }
     request.rows.Export(rows, options.type == kGet ? PyBUF_CONTIG : PyBUF_SIMPLE);
   }
@@ -174,6 +185,13 @@ void RowCall::Run(Connection& connection, Client::Timeout timeout, Client::Compl
       on_done();
     });
   });
+}
+
+void RowCall::Fail(Status status) {
+  failure_ = status;
+  std::ranges::fill(statuses_, status);
+  if (options_.type != client::RowCall::Type::kGet || options_.is_output_zeroed) return;
+  for (const Request& request : requests_) std::ranges::fill(request.rows.GetBytes(), 0);
 }
 
 py::bytes RowCall::GetStatuses() const {

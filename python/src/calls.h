@@ -19,6 +19,8 @@ class Call {
 
   // Blocks if `on_done` is empty. Otherwise the call must outlive the invocation of `on_done`.
   virtual void Run(Connection& connection, Client::Timeout timeout, Client::Completion on_done) = 0;
+  // Instead of Run(): gives every item `status`.
+  virtual void Fail(Status status) = 0;
 
   // Returns the status of each item, one byte each.
   virtual pybind11::bytes GetStatuses() const = 0;
@@ -42,6 +44,7 @@ class GetCall final : public Call {
   explicit GetCall(const pybind11::iterable& keys);
 
   void Run(Connection& connection, Client::Timeout timeout, Client::Completion on_done) override;
+  void Fail(Status status) override;
   pybind11::bytes GetStatuses() const override;
   Status GetFailure() const override;
 
@@ -62,6 +65,7 @@ class WriteCall final : public Call {
             WriteItem prototype, pybind11::handle expected_value);
 
   void Run(Connection& connection, Client::Timeout timeout, Client::Completion on_done) override;
+  void Fail(Status status) override;
   pybind11::bytes GetStatuses() const override;
   Status GetFailure() const override;
 
@@ -78,6 +82,7 @@ class RowCall final : public Call {
   RowCall(const pybind11::list& requests, const client::RowCall::Options& options);
 
   void Run(Connection& connection, Client::Timeout timeout, Client::Completion on_done) override;
+  void Fail(Status status) override;
   pybind11::bytes GetStatuses() const override;
   Status GetFailure() const override { return failure_; }
 

@@ -1,13 +1,14 @@
 #include "completion_queue.h"
 
 #include <sys/eventfd.h>
-#include <unistd.h>
+
+#include "client/core/fork_count.h"
 
 namespace slotkv::python {
 
 namespace py = pybind11;
 
-CompletionQueue::CompletionQueue() : process_id_(getpid()) {
+CompletionQueue::CompletionQueue() : fork_count_(client::GetForkCount()) {
   state_->event = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (state_->event.Get() < 0) {
     PyErr_SetFromErrno(PyExc_OSError);
@@ -17,7 +18,7 @@ CompletionQueue::CompletionQueue() : process_id_(getpid()) {
 
 CompletionQueue::~CompletionQueue() {
   // A forked child shares the event with its parent, and may have inherited the mutex locked.
-  if (getpid() == process_id_) Drain();
+  if (client::GetForkCount() == fork_count_) Drain(py::list());
 }
 
 Client::Completion CompletionQueue::CreateCompletion(py::object entry) {
@@ -30,15 +31,13 @@ Client::Completion CompletionQueue::CreateCompletion(py::object entry) {
   };
 }
 
-py::list CompletionQueue::Drain() {
+void CompletionQueue::Drain(py::list output) {
   eventfd_t count = 0;
   eventfd_read(state_->event.Get(), &count);
   std::unique_lock lock(state_->mutex);
   const std::vector<PyObject*> entries = std::exchange(state_->entries, {});
   lock.unlock();
-  py::list list;
-  for (PyObject* const entry : entries) list.append(py::reinterpret_steal<py::object>(entry));
-  return list;
+  for (PyObject* const entry : entries) output.append(py::reinterpret_steal<py::object>(entry));
 }
 
 }  // namespace slotkv::python

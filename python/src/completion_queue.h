@@ -26,7 +26,8 @@ class CompletionQueue {
   // then nothing frees `entry`, not even the interpreter's exit.
   Client::Completion CreateCompletion(pybind11::object entry);
 
-  pybind11::list Drain();
+  // Moves the entries to `output`. An exception from a signal handler could lose a returned list.
+  void Drain(pybind11::list output);
 
  private:
   struct State {
@@ -35,7 +36,7 @@ class CompletionQueue {
     std::vector<PyObject*> entries;  // Owned references.
   };
 
-  const pid_t process_id_;
+  const uint64_t fork_count_;
   const std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 

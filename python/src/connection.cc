@@ -1,20 +1,20 @@
 #include "connection.h"
 
-#include <unistd.h>
-
 #include "gil.h"
 
 namespace slotkv::python {
 
-Connection::Connection(ClientOptions options) : process_id_(getpid()) {
-  options.is_interrupted = CheckSignals;
-  RunWithoutGil([&] { client_ = std::make_unique<Client>(options); });
+void Connection::Connect() {
+  options_.is_interrupted = [this] { return is_closed_ || CheckSignals(); };
+  std::unique_ptr<Client> client;
+  RunWithoutGil([&] { client = std::make_unique<Client>(options_); });
+  client_ = std::move(client);
+  if (is_closed_) Close();
 }
 
-Connection::~Connection() {
-  // A forked child lacks the client's threads, may have inherited its mutex locked, and shares its
-  // epoll instance with the parent. So it leaks the client.
-  if (getpid() != process_id_) std::ignore = client_.release();
+void Connection::Close() {
+  is_closed_ = true;
+  if (Client* const client = client_.get()) RunWithoutGil([client] { client->Close(); });
 }
 
 const Table& Connection::GetTable(const TableInfo& info) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <sys/types.h>
-
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -14,15 +13,20 @@ namespace slotkv::python {
 // Threads: every method requires the GIL.
 class Connection {
  public:
-  explicit Connection(ClientOptions options);
-  ~Connection();
+  explicit Connection(ClientOptions options) : options_(std::move(options)) {}
+
+  // Call it once. It must have returned before any method but Close() is called.
+  void Connect();
+  // Also interrupts Connect() and the waits of catalog calls.
+  void Close();
 
   Client& GetClient() { return *client_; }
   // The handles are kept, so that all Python objects of a table share one lease.
   const Table& GetTable(const TableInfo& info);
 
  private:
-  const pid_t process_id_;
+  ClientOptions options_;
+  std::atomic<bool> is_closed_{false};
   std::unique_ptr<Client> client_;
   std::map<uint64_t, Table> tables_;  // By table ID.
 };

@@ -8,12 +8,17 @@
 namespace slotkv::python {
 namespace {
 
+// PyGILState_GetThisThreadState() returns null late in finalization, which would abort the process.
+thread_local PyThreadState* saved_thread_state = nullptr;
+
+void ReleaseGil() { saved_thread_state = PyEval_SaveThread(); }
+
 // During finalization, Python ends a daemon thread that asks for the GIL by unwinding its stack.
 // That would destroy Python objects without the GIL or abort the process, so the thread blocks
 // instead.
 void AcquireGil() noexcept {
   try {
-    PyEval_RestoreThread(PyGILState_GetThisThreadState());
+    PyEval_RestoreThread(saved_thread_state);
   } catch (...) {
     while (true) pause();
   }
@@ -23,7 +28,7 @@ void AcquireGil() noexcept {
 
 void RunWithoutGil(absl::FunctionRef<void()> function) {
   std::exception_ptr exception;
-  PyEval_SaveThread();
+  ReleaseGil();
   try {
     function();
   } catch (...) {
@@ -37,7 +42,7 @@ void RunWithoutGil(absl::FunctionRef<void()> function) {
 bool CheckSignals() {
   AcquireGil();
   const bool has_error = PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;
-  PyEval_SaveThread();
+  ReleaseGil();
   return has_error;
 }
 

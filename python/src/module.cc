@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "calls.h"
+#include "client/core/fork_count.h"
 #include "completion_queue.h"
 #include "connection.h"
 #include "gil.h"
@@ -86,19 +87,21 @@ void DefineTableInfo(py::module_& module) {
       .def_readonly("is_dropped", &TableInfo::is_dropped);
 }
 
-std::unique_ptr<Connection> Connect(std::vector<std::string> seeds, std::string password,
-                                    std::string password_file,
-                                    std::optional<std::array<std::string, 4>> tls, double timeout,
-                                    size_t io_thread_count, double spin_duration,
-                                    std::optional<uint8_t> follower_reads,
-                                    size_t send_thread_count) {
+std::unique_ptr<Connection> CreateConnection(std::vector<std::string> seeds, std::string password,
+                                             std::string password_file,
+                                             std::optional<std::array<std::string, 4>> tls,
+                                             double timeout, size_t io_thread_count,
+                                             double spin_duration,
+                                             std::optional<uint8_t> follower_reads,
+                                             size_t send_thread_count, std::string cluster_id) {
   ClientOptions options{.seeds = std::move(seeds),
                         .password = std::move(password),
                         .timeout = ConvertSeconds(timeout, "timeout"),
                         .io_thread_count = io_thread_count,
                         .spin_duration = ConvertSeconds(spin_duration, "spin_duration"),
                         .password_file = std::move(password_file),
-                        .send_thread_count = send_thread_count};
+                        .send_thread_count = send_thread_count,
+                        .cluster_id = std::move(cluster_id)};
   if (tls) options.tls = {(*tls)[0], (*tls)[1], (*tls)[2], (*tls)[3]};
   if (follower_reads) options.follower_reads = static_cast<FollowerReads>(*follower_reads);
   return std::make_unique<Connection>(std::move(options));
@@ -120,8 +123,11 @@ py::tuple GetWithExpiry(Connection& connection, py::handle key, std::optional<do
 
 void DefineConnection(py::module_& module) {
   py::class_<Connection>(module, "Connection")
-      .def(py::init(&Connect))
-      .def("close", [](Connection& self) { RunWithoutGil([&] { self.GetClient().Close(); }); })
+      .def(py::init(&CreateConnection))
+      .def("connect", &Connection::Connect)
+      .def("close", &Connection::Close)
+      .def("get_cluster_id",
+           [](Connection& self) { return py::bytes(self.GetClient().GetClusterId()); })
       .def("get_with_expiry", &GetWithExpiry)
       .def("open_table",
            [](Connection& self, const std::string& name) {
@@ -165,6 +171,7 @@ void DefineCalls(py::module_& module) {
                  connection.cast<Connection&>(), timeout,
                  queue.CreateCompletion(py::make_tuple(future, self, connection)));
            })
+      .def("fail", [](Call& self, uint8_t status) { self.Fail(static_cast<Status>(status)); })
       .def("get_statuses", &Call::GetStatuses)
       .def("get_failure", [](const Call& self) { return static_cast<int>(self.GetFailure()); });
 
@@ -221,6 +228,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("VERSION") = SLOTKV_VERSION;
   module.def("describe_status",
              [](uint8_t status) { return DescribeStatus(static_cast<Status>(status)); });
+  module.def("get_fork_count", &client::GetForkCount);
   py::register_local_exception_translator(TranslateException);
   DefineTableInfo(module);
   DefineConnection(module);

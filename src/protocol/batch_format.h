@@ -32,7 +32,7 @@ enum class FrameType : uint8_t {
 // follower may answer. Of kGetRoutes: the routing table is to include the followers.
 inline constexpr uint8_t kFollowerReadsFlag = 1;
 // Of a get, write or scan: the body begins with a RequestTiming. Of kHelloReply: the node accepts
-// this flag, and a HelloExtension follows the HelloReply.
+// this flag, and a HelloExtension and the cluster's ID follow the HelloReply.
 inline constexpr uint8_t kTimingFlag = 2;
 // Of kResults: the node has nearly all of its values in memory, also those that it only follows,
 // and CPU time to spare for the cost that follower reads add to writes.
@@ -40,6 +40,8 @@ inline constexpr uint8_t kFollowerReadyFlag = 4;
 // Of kGet and kGetWithExpiry, to a node that accepts kTimingFlag: the keys' leaders do not respond
 // to the client, so their followers should prepare to answer without them.
 inline constexpr uint8_t kLeaderlessFlag = 8;
+// Of kHelloReply with kTimingFlag: every node of the cluster reports the cluster's ID.
+inline constexpr uint8_t kAllNodesIdentifiedFlag = 16;
 // FrameHeader::item_count of a kHello whose client knows kTimingFlag. Release 0.2.0 ignores that
 // field, but refuses unknown flags.
 inline constexpr uint32_t kTimingRevision = 1;

@@ -7,6 +7,7 @@
 
 #include "base/secrets.h"
 #include "client/core/driver.h"
+#include "client/core/fork_count.h"
 #include "protocol/limits.h"
 
 namespace slotkv {
@@ -74,6 +75,12 @@ std::string_view DescribeStatus(Status status) {
       return "Expiry, conditions and scans need every node upgraded; the operation had no effect.";
     case Status::kInvalidSlot:
       return "The slot of a scan cursor exceeds the limit of 16383.";
+    case Status::kWrongCluster:
+      return "The client's cluster does not answer, and its addresses have nodes of another "
+             "cluster; the operation had no effect. If it was replaced, create a new client.";
+    case Status::kWrongProcess:
+      return "The client was created before a fork(); the child must create its own. The operation "
+             "had no effect.";
   }
   return "The status is invalid.";
 }
@@ -96,23 +103,54 @@ class Client::Implementation {
     options.spin_duration = ClampTimeout(options.spin_duration);
     do {
       drivers_.push_back(std::make_unique<client::Driver>(options));
+      options.cluster_id = drivers_.back()->GetClusterId();
     } while (drivers_.size() < options.io_thread_count);
+    cluster_id_ = options.cluster_id;
   }
 
-  client::Driver& SelectDriver() {
-    if (drivers_.size() == 1) return *drivers_.front();
-    return *drivers_[call_count_.fetch_add(1, std::memory_order_relaxed) % drivers_.size()];
+  ~Implementation() {
+    if (!IsInForkedChild()) return;
+    for (auto& driver : drivers_) std::ignore = driver.release();
   }
+
+  void Execute(const client::Batch& batch) {
+    if (IsInForkedChild()) return batch.SetAllStatuses(Status::kWrongProcess);
+    SelectDriver().Execute(batch);
+  }
+
+  void Submit(const client::Batch& batch, Completion on_done) {
+    if (!IsInForkedChild()) return SelectDriver().Submit(batch, std::move(on_done));
+    batch.SetAllStatuses(Status::kWrongProcess);
+    if (on_done) on_done();
+  }
+
+  void Poll(Duration max_wait) {
+    if (!IsInForkedChild()) SelectDriver().Poll(max_wait);
+  }
+
+  const std::string& GetClusterId() const { return cluster_id_; }
 
   Duration GetTimeout(Timeout timeout) const { return timeout ? ClampTimeout(*timeout) : timeout_; }
 
   bool IsInterrupted() const { return is_interrupted_ && is_interrupted_(); }
 
   void Stop() {
+    if (IsInForkedChild()) return;
     for (const auto& driver : drivers_) driver->Stop();
   }
 
  private:
+  // A child lacks the drivers' threads, may have inherited their mutexes locked, and shares their
+  // sockets and epoll instances with the parent. So it neither uses nor destroys them.
+  bool IsInForkedChild() const { return client::GetForkCount() != fork_count_; }
+
+  client::Driver& SelectDriver() {
+    if (drivers_.size() == 1) return *drivers_.front();
+    return *drivers_[call_count_.fetch_add(1, std::memory_order_relaxed) % drivers_.size()];
+  }
+
+  const uint64_t fork_count_ = client::GetForkCount();
+  std::string cluster_id_;
   const std::chrono::microseconds timeout_;
   const std::function<bool()> is_interrupted_;
   std::vector<std::unique_ptr<client::Driver>> drivers_;
@@ -126,6 +164,8 @@ Client::Client(const ClientOptions& options)
 Client::~Client() { Close(); }
 
 void Client::Close() { implementation_->Stop(); }
+
+const std::string& Client::GetClusterId() const { return implementation_->GetClusterId(); }
 
 bool Client::IsInterrupted() const { return implementation_->IsInterrupted(); }
 
@@ -148,13 +188,11 @@ Status Client::Delete(std::string_view key, Timeout timeout) {
 }
 
 void Client::GetBatch(std::span<GetItem> items, Timeout timeout) {
-  implementation_->SelectDriver().Execute(
-      {.gets = items, .timeout = implementation_->GetTimeout(timeout)});
+  implementation_->Execute({.gets = items, .timeout = implementation_->GetTimeout(timeout)});
 }
 
 void Client::WriteBatch(std::span<WriteItem> items, Timeout timeout) {
-  implementation_->SelectDriver().Execute(
-      {.writes = items, .timeout = implementation_->GetTimeout(timeout)});
+  implementation_->Execute({.writes = items, .timeout = implementation_->GetTimeout(timeout)});
 }
 
 void Client::GetBatchWithExpiry(std::span<GetItem> items, std::span<ExpiryTime> expiry_times,
@@ -163,35 +201,35 @@ void Client::GetBatchWithExpiry(std::span<GetItem> items, std::span<ExpiryTime> 
     throw ClientError(fmt::format("expiry_times has {} elements; expected one for each of {} items",
                                   expiry_times.size(), items.size()));
   }
-  implementation_->SelectDriver().Execute({.gets = items,
-                                           .timeout = implementation_->GetTimeout(timeout),
-                                           .expiry_times = expiry_times});
+  implementation_->Execute({.gets = items,
+                            .timeout = implementation_->GetTimeout(timeout),
+                            .expiry_times = expiry_times});
 }
 
 void Client::GetBatchAsync(std::span<GetItem> items, Completion on_done, Timeout timeout) {
-  implementation_->SelectDriver().Submit(
-      {.gets = items, .timeout = implementation_->GetTimeout(timeout)}, std::move(on_done));
+  implementation_->Submit({.gets = items, .timeout = implementation_->GetTimeout(timeout)},
+                          std::move(on_done));
 }
 
 void Client::WriteBatchAsync(std::span<WriteItem> items, Completion on_done, Timeout timeout) {
-  implementation_->SelectDriver().Submit(
-      {.writes = items, .timeout = implementation_->GetTimeout(timeout)}, std::move(on_done));
+  implementation_->Submit({.writes = items, .timeout = implementation_->GetTimeout(timeout)},
+                          std::move(on_done));
 }
 
 void Client::ScanBatch(const ScanOptions& options, std::span<ScanItem> items, Timeout timeout) {
-  implementation_->SelectDriver().Execute(
+  implementation_->Execute(
       {.timeout = implementation_->GetTimeout(timeout), .scans = items, .scan_options = &options});
 }
 
 void Client::ScanBatchAsync(const ScanOptions& options, std::span<ScanItem> items,
                             Completion on_done, Timeout timeout) {
-  implementation_->SelectDriver().Submit(
+  implementation_->Submit(
       {.timeout = implementation_->GetTimeout(timeout), .scans = items, .scan_options = &options},
       std::move(on_done));
 }
 
 void Client::Poll(std::chrono::microseconds max_wait) {
-  implementation_->SelectDriver().Poll(ClampTimeout(max_wait));
+  implementation_->Poll(ClampTimeout(max_wait));
 }
 
 }  // namespace slotkv

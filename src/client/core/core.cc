@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "base/instrumentation.h"
@@ -16,7 +17,10 @@ Core::Core(const CoreOptions& options, Environment& environment)
                random_,
                options.password,
                options.follower_reads != FollowerReads::kOff,
-               options.has_low_write_priority},
+               options.has_low_write_priority,
+               options.cluster_id},
+      is_cluster_chosen_by_seeds_(options.cluster_id.empty()),
+      max_seed_wait_(options.max_seed_wait),
       leaders_(kSlotCount, kNoNode),
       read_router_(options.follower_reads, options.min_auto_fanout, router_context_) {
   for (const std::string& seed : options.seeds) seed_links_.push_back(&GetOrCreateLink(seed));
@@ -55,7 +59,9 @@ bool Core::Submit(const Batch& batch, BatchObserver& observer) {
 void Core::HandleTimers() {
   const Instant now = context_.environment.GetTime();
   timer_time_ = Instant::max();
-  if (received_table_) InstallRoutingTable(*std::exchange(received_table_, std::nullopt), now);
+  if (received_table_ && !AwaitSeeds(now)) {
+    InstallRoutingTable(*std::exchange(received_table_, std::nullopt), now);
+  }
   // A caller with a short timeout never reaches kStallTime.
   if (ExpireCalls(now, Status::kTimeout)) needs_refresh_ = true;
   BypassSilentLeaders(now);
@@ -100,8 +106,15 @@ bool Core::AreAllSeedsRejected() const {
   return std::ranges::all_of(seed_links_, &NodeLink::IsRejected);
 }
 
+bool Core::HasConflictingSeeds() const {
+  return is_cluster_chosen_by_seeds_ &&
+         std::ranges::any_of(seed_links_, &NodeLink::IsOfOtherCluster);
+}
+
 std::string Core::DescribeSeedProblems() const {
-  return absl::StrJoin(seed_links_, "; ", [](std::string* output, const NodeLink* link) {
+  std::vector<NodeLink*> links = seed_links_;
+  if (HasConflictingSeeds()) std::erase_if(links, std::not_fn(&NodeLink::IsOfOtherCluster));
+  return absl::StrJoin(links, "; ", [](std::string* output, const NodeLink* link) {
     output->append(link->DescribeProblem());
   });
 }
@@ -142,8 +155,9 @@ void Core::OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& pa
 void Core::OnRoutingTable(protocol::RoutingTable table) {
   if (table.version > (received_table_ ? received_table_->version : version_)) {
     received_table_ = std::move(table);
-    ScheduleTimer(Instant::min());
   }
+  // AwaitSeeds() also waits for seeds whose table is not newer.
+  if (received_table_) ScheduleTimer(Instant::min());
 }
 
 void Core::OnLinkFailed() { ScheduleTimer(Instant::min()); }
@@ -183,6 +197,27 @@ void Core::BypassSilentLeaders(Instant now) {
   }
 }
 
+bool Core::AwaitSeeds(Instant now) {
+  if (HasRoutingTable() || !is_cluster_chosen_by_seeds_ || GetClusterId().empty()) return false;
+  if (HasConflictingSeeds()) return true;
+  if (!seed_wait_end_) seed_wait_end_ = now + max_seed_wait_;
+  const auto has_answered = [](const NodeLink* link) {
+    return link->IsEstablished() || link->HasFailed();
+  };
+  if (now >= *seed_wait_end_ || std::ranges::all_of(seed_links_, has_answered)) return false;
+  ScheduleTimer(*seed_wait_end_);
+  return true;
+}
+
+bool Core::IsClusterReplaced() const {
+  bool has_other_cluster = false;
+  for (const auto& [address, link] : links_) {
+    if (!link.HasFailed()) return false;
+    has_other_cluster |= link.IsOfOtherCluster();
+  }
+  return has_other_cluster;
+}
+
 void Core::InstallRoutingTable(protocol::RoutingTable table, Instant now) {
   version_ = table.version;
   leaders_ = std::move(table.leaders);
@@ -218,6 +253,7 @@ void Core::InstallRoutingTable(protocol::RoutingTable table, Instant now) {
 bool Core::ExpireCalls(Instant time, Status status) {
   const auto is_expired = [time](const auto& call) { return call->deadline <= time; };
   if (std::ranges::none_of(std::span(calls_).first(active_call_count_), is_expired)) return false;
+  if (status == Status::kTimeout && IsClusterReplaced()) status = Status::kWrongCluster;
   for (auto& [address, link] : links_) {
     link.GetRequests().RemoveItems([&](Call& call, ItemIndex) { return is_expired(&call); });
   }

@@ -23,6 +23,9 @@ struct CoreOptions {
   FollowerReads follower_reads = FollowerReads::kOff;
   size_t min_auto_fanout = ReadRouter::kMinAutoFanout;
   bool has_low_write_priority = false;
+  std::string cluster_id;  // Empty: that of the seeds.
+  // Once one seed has answered, how long the others get to report a different cluster.
+  Duration max_seed_wait = std::chrono::milliseconds(200);
 };
 
 // The driver delivers connection events, and calls HandleTimers() whenever GetTimerTime() has
@@ -54,7 +57,12 @@ class Core final : private LinkObserver {
   bool HasRoutingTable() const { return version_ > 0; }
   // Returns whether every seed has refused the password or is not a compatible node.
   bool AreAllSeedsRejected() const;
+  // Returns whether the seeds are of several clusters, none of which the options name.
+  bool HasConflictingSeeds() const;
   std::string DescribeSeedProblems() const;
+  const std::string& GetClusterId() const { return context_.cluster_id; }
+  // Returns whether a handshake is in progress. It needs events even if no batch is running.
+  bool IsConnecting() const { return context_.connecting_link_count > 0; }
 
  private:
   void OnCallFinished(Call& call) override;
@@ -76,6 +84,10 @@ class Core final : private LinkObserver {
   void RouteItems(Call& call, Instant now);
   // Runs the timers of `leader_bypass_`.
   void BypassSilentLeaders(Instant now);
+  // Returns whether the first routing table has to wait, because a seed may be of another cluster.
+  bool AwaitSeeds(Instant now);
+  // Returns whether every address has failed, and some because another cluster has taken them.
+  bool IsClusterReplaced() const;
   void InstallRoutingTable(protocol::RoutingTable table, Instant now);
   // Finishes with `status` the calls whose deadline is at most `time`. Returns whether any was.
   bool ExpireCalls(Instant time, Status status);
@@ -89,6 +101,9 @@ class Core final : private LinkObserver {
   std::vector<NodeLink*> seed_links_;
   std::vector<NodeLink*> links_by_node_;  // Null for an ID that the routing table lacks.
 
+  const bool is_cluster_chosen_by_seeds_;
+  const Duration max_seed_wait_;
+  std::optional<Instant> seed_wait_end_;
   MapVersion version_ = 0;
   std::vector<NodeId> leaders_;  // By slot. Redirects from newer maps overwrite entries.
   std::optional<protocol::RoutingTable> received_table_;

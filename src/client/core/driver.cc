@@ -14,6 +14,17 @@ uint64_t DrawRandomSeed() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
+CoreOptions MakeCoreOptions(const ClientOptions& options) {
+  CoreOptions result{.seeds = options.seeds,
+                     .password = options.password,
+                     .random_seed = DrawRandomSeed(),
+                     .follower_reads = options.follower_reads,
+                     .has_low_write_priority = options.has_low_write_priority,
+                     .cluster_id = options.cluster_id};
+  result.max_seed_wait = std::min<Duration>(result.max_seed_wait, options.timeout / 4);
+  return result;
+}
+
 // An exception from a completion would unwind another caller whose batch is still in flight.
 void InvokeCompletion(Client::Completion on_done) noexcept {
   if (on_done) on_done();
@@ -40,16 +51,15 @@ Driver::Driver(const ClientOptions& options)
     : spin_duration_(options.spin_duration),
       is_interrupted_(options.is_interrupted),
       network_(options),
-      core_({.seeds = options.seeds,
-             .password = options.password,
-             .random_seed = DrawRandomSeed(),
-             .follower_reads = options.follower_reads,
-             .has_low_write_priority = options.has_low_write_priority},
-            network_) {
+      core_(MakeCoreOptions(options), network_) {
   const Instant deadline = network_.GetTime() + options.timeout;
   Instant check_time = GetInterruptCheckTime();
   Lock lock(mutex_);
   while (!core_.HasRoutingTable()) {
+    if (core_.HasConflictingSeeds()) {
+      throw ClientError(
+          fmt::format("the seeds belong to different clusters: {}", core_.DescribeSeedProblems()));
+    }
     if (core_.AreAllSeedsRejected() || network_.GetTime() >= deadline ||
         CheckInterrupt(lock, check_time)) {
       throw ClientError(fmt::format("cannot fetch the slot map: {}", core_.DescribeSeedProblems()));
@@ -59,6 +69,11 @@ Driver::Driver(const ClientOptions& options)
   if (options.io_thread_count > 0) {
     background_thread_ = std::thread(&Driver::RunBackgroundThread, this);
   }
+}
+
+std::string Driver::GetClusterId() {
+  const Lock lock(mutex_);
+  return core_.GetClusterId();
 }
 
 void Driver::Execute(const Batch& batch) {
@@ -190,7 +205,7 @@ void Driver::HandOverPolling() {
   const auto waiter = std::ranges::find(waiters_, false, &Waiter::is_batch_done);
   if (waiter != waiters_.end()) {
     (*waiter)->Signal();
-  } else if (!running_batches_.empty()) {
+  } else if (NeedsBackgroundPoller()) {
     background_waiter_.Signal();
   }
 }
@@ -222,7 +237,7 @@ void Driver::RunCompletions(Lock& lock) {
 void Driver::RunBackgroundThread() {
   Lock lock(mutex_);
   while (!is_stopping_) {
-    if (!has_poller_ && !running_batches_.empty()) {
+    if (!has_poller_ && NeedsBackgroundPoller()) {
       PollOnce(lock, Instant::max());
     } else {
       HandOverPolling();

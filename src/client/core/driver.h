@@ -17,13 +17,15 @@ namespace slotkv::client {
 //
 // A submitting thread sends its own requests, unless they go to many nodes (see SendQueue). One
 // thread at a time is the poller, which receives replies for all. A synchronous caller takes that
-// role if it is free; the background thread takes it only while asynchronous batches are running.
+// role if it is free; the background thread takes it only during asynchronous batches and
+// handshakes.
 class Driver {
  public:
   // Fetches the routing table, or throws ClientError.
   explicit Driver(const ClientOptions& options);
   ~Driver() { Stop(); }
 
+  std::string GetClusterId();
   void Execute(const Batch& batch);
   void Submit(const Batch& batch, Client::Completion on_done);
   void Poll(Duration max_wait);
@@ -65,6 +67,7 @@ class Driver {
   void WaitForSignal(Lock& lock, Waiter& waiter, Instant end);
   // Like WaitForSignal(), but the poller signals `waiter` also when it leaves.
   void WaitForPoller(Lock& lock, Waiter& waiter, Instant end);
+  bool NeedsBackgroundPoller() const { return !running_batches_.empty() || core_.IsConnecting(); }
   // Wakes a thread to take the poller role, if the role is free and needed.
   void HandOverPolling();
   // Returns the time at which a thread that starts to wait now first calls `is_interrupted_`.

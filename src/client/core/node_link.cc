@@ -17,6 +17,8 @@ using protocol::FrameType;
 using protocol::KeyStatus;
 
 constexpr size_t kMaxQuotedBytes = 200;
+constexpr std::string_view kNoSlotMap =
+    "the node has no slot map; the cluster is not initialized, or etcd is unreachable";
 
 uint64_t ToMilliseconds(Instant time) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(time.time_since_epoch()).count();
@@ -62,6 +64,7 @@ void NodeLink::Send(Instant now) {
   if (connection_ == nullptr) {
     if (now < reconnect_time_) return;
     connection_ = context_.environment.Connect(address_, *this);
+    ++context_.connecting_link_count;
     context_.environment.RefreshPassword(context_.password);
     QueueControlFrame({.type = FrameType::kHello, .item_count = protocol::kTimingRevision},
                       context_.password);
@@ -83,21 +86,28 @@ void NodeLink::Send(Instant now) {
 
 Instant NodeLink::HandleTimers(Instant now) {
   if (std::exchange(has_new_input_, false)) progress_time_ = now;
-  if (IsAwaitingReply() && now >= progress_time_ + kSilenceTimeout) {
+  const Duration timeout = GetSilenceTimeout(now);
+  if (IsAwaitingReply() && now >= progress_time_ + timeout) {
     SLOTKV_PROBE("client.silent_connection_closed");
+    if (HasLargeSentRequests()) {
+      slow_link_timeout_ = std::min(2 * timeout, kMaxSlowLinkTimeout);
+      slow_link_end_ = now + kSlowLinkPeriod;
+    }
     Fail(fmt::format("no reply within {} s; the host is unreachable, or the port is not slotkv's",
-                     std::chrono::duration<double>(kSilenceTimeout).count()));
+                     std::chrono::duration<double>(timeout).count()));
   }
   const bool is_probe_due = IsAwaitingReply() && now >= progress_time_ + kProbeDelay;
   if (is_probe_due && is_established_ && !routes_request_) {
     RequestRoutes(std::numeric_limits<MapVersion>::max());
   }
   Send(now);
-  if (IsAwaitingReply()) return progress_time_ + (is_probe_due ? kSilenceTimeout : kProbeDelay);
+  if (IsAwaitingReply())
+    return progress_time_ + (is_probe_due ? GetSilenceTimeout(now) : kProbeDelay);
   return HasUnsentRequests() ? reconnect_time_ : Instant::max();
 }
 
 void NodeLink::Close() {
+  if (connection_ != nullptr && !is_established_) --context_.connecting_link_count;
   connection_.reset();
   is_established_ = false;
   is_follower_ready_ = false;
@@ -212,8 +222,18 @@ bool NodeLink::HandleHelloReply(uint8_t flags, std::string_view body) {
     hello_extension_ = reader.ReadFixed<protocol::HelloExtension>();
   }
   if (is_established_ || !reader.IsValid()) return false;
+  if (reply.map_version == 0) {
+    // Its cluster is not known yet, and it could later serve another one over this connection.
+    Fail(std::string(kNoSlotMap));
+    return true;
+  }
+  const size_t id_offset = sizeof(reply) + sizeof(protocol::HelloExtension);
+  if (!CheckClusterId(hello_extension_ ? body.substr(id_offset) : std::string_view())) return true;
+  context_.requires_cluster_id |= (flags & protocol::kAllNodesIdentifiedFlag) != 0;
+  --context_.connecting_link_count;
   is_established_ = true;
   is_rejected_ = false;
+  is_of_other_cluster_ = false;
   context_.clock_offset_ms =
       std::max(context_.clock_offset_ms, ComputeClockOffset(reply.unix_time_ms));
   return true;
@@ -223,7 +243,7 @@ bool NodeLink::HandleRoutes(std::string_view body) {
   if (!std::exchange(is_awaiting_routes_, false)) return false;
   failure_count_ = 0;
   if (body.empty()) {
-    problem_ = "the node has no slot map; the cluster is not initialized, or etcd is unreachable";
+    problem_ = kNoSlotMap;
     return true;
   }
   absl::StatusOr<protocol::RoutingTable> table = protocol::DecodeRoutingTable(body);
@@ -339,6 +359,20 @@ bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
   return true;
 }
 
+bool NodeLink::CheckClusterId(std::string_view cluster_id) {
+  if (context_.cluster_id.empty()) context_.cluster_id = cluster_id;
+  if (cluster_id == context_.cluster_id || (cluster_id.empty() && !context_.requires_cluster_id)) {
+    return true;
+  }
+  Fail(fmt::format(
+      "the node belongs to {}, not to cluster {}",
+      cluster_id.empty() ? "a cluster of an older release" : "cluster " + QuoteBytes(cluster_id),
+      QuoteBytes(context_.cluster_id)));
+  is_rejected_ = true;
+  is_of_other_cluster_ = true;
+  return false;
+}
+
 uint64_t NodeLink::ComputeClockOffset(uint64_t node_time_ms) const {
   return node_time_ms - ToMilliseconds(context_.environment.GetTime());
 }
@@ -364,6 +398,7 @@ void NodeLink::FinishItem(Call& call, ItemIndex index, Status status) {
 void NodeLink::Fail(std::string problem) {
   Close();
   problem_ = std::move(problem);
+  is_of_other_cluster_ = false;
   reconnect_time_ = context_.environment.GetTime() +
                     context_.random.DrawBackoff(failure_count_++, kMaxReconnectDelay);
   context_.observer.OnLinkFailed();

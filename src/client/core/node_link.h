@@ -35,6 +35,10 @@ struct LinkContext {
   std::string password;
   bool uses_followers = false;
   bool has_low_write_priority = false;
+  // The first that a node has reported, unless the options have one. Others' nodes are not used.
+  std::string cluster_id;
+  bool requires_cluster_id = false;  // A node that reports none is not of this cluster.
+  size_t connecting_link_count = 0;  // Links with a connection whose handshake is incomplete.
   // The timestamp of a new request minus the client's clock. A slot remembers the timestamps of its
   // earlier leaders, and could not tell a retry with a lower one from a forgotten request, so this
   // follows the highest time that any node has reported.
@@ -50,6 +54,11 @@ class NodeLink final : private ConnectionHandler {
   static constexpr Duration kSilenceTimeout = std::chrono::seconds(2);
   // A node may hold a request for longer than that, so after this much silence it is sent a probe.
   static constexpr Duration kProbeDelay = kSilenceTimeout / 4;
+  // A node is silent until it has a whole request. After a timeout with at least this many bytes
+  // unanswered the link may be slow, so for kSlowLinkPeriod such requests get twice the time.
+  static constexpr size_t kMinSlowRequestBytes = 64 * kKiB;
+  static constexpr Duration kMaxSlowLinkTimeout = std::chrono::seconds(256);
+  static constexpr Duration kSlowLinkPeriod = std::chrono::minutes(10);
   static constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(200);
 
   NodeLink(std::string address, LinkContext& context)
@@ -86,6 +95,9 @@ class NodeLink final : private ConnectionHandler {
   bool IsFollowerReady() const { return is_follower_ready_; }
   // Returns whether the last failure was one that a retry does not resolve.
   bool IsRejected() const { return is_rejected_; }
+  // Returns whether the last failure was a handshake with a node of another cluster.
+  bool IsOfOtherCluster() const { return is_of_other_cluster_; }
+  bool IsEstablished() const { return is_established_; }
   // Returns why the node has not provided a routing table.
   std::string DescribeProblem() const;
 
@@ -99,6 +111,10 @@ class NodeLink final : private ConnectionHandler {
   bool IsAwaitingReply() const {
     return connection_ != nullptr &&
            (!is_established_ || is_awaiting_routes_ || requests_.HasSentRequests());
+  }
+  bool HasLargeSentRequests() const { return requests_.GetSentBytes() >= kMinSlowRequestBytes; }
+  Duration GetSilenceTimeout(Instant now) const {
+    return HasLargeSentRequests() && now < slow_link_end_ ? slow_link_timeout_ : kSilenceTimeout;
   }
   bool HasUnsentRequests() const { return routes_request_ || requests_.HasQueuedRequests(); }
 
@@ -117,6 +133,8 @@ class NodeLink final : private ConnectionHandler {
                     std::string_view payload);
   bool HandleError(uint32_t tag, std::string_view body);
 
+  // Fails the link, and returns false, unless the node is of the client's cluster.
+  bool CheckClusterId(std::string_view cluster_id);
   uint64_t ComputeClockOffset(uint64_t node_time_ms) const;
   // Lowers the clock offset only if `rejected_time_ms` was too far ahead for the node.
   void AdoptAcceptedTime(uint64_t accepted_time_ms, uint64_t rejected_time_ms);
@@ -143,9 +161,13 @@ class NodeLink final : private ConnectionHandler {
   bool has_new_input_ = false;
   Instant progress_time_;  // When input was last noticed, or the wait for a reply began.
 
+  Duration slow_link_timeout_ = kSilenceTimeout;
+  Instant slow_link_end_ = Instant::min();
+
   uint32_t failure_count_ = 0;
   Instant reconnect_time_ = Instant::min();
   bool is_rejected_ = false;
+  bool is_of_other_cluster_ = false;
   std::string problem_;
 };
 

@@ -80,6 +80,7 @@ class RequestTable {
 
   bool HasQueuedRequests() const { return !queued_.empty(); }
   bool HasSentRequests() const { return !sent_.empty(); }
+  size_t GetSentBytes() const { return sent_bytes_; }
 
  private:
   using RequestList = std::list<Request>;

@@ -31,7 +31,10 @@ bool IsErrnoTransient(int error = errno) { return error == EAGAIN || error == EI
 class TcpNetwork::TcpConnection final : public Connection {
  public:
   TcpConnection(TcpNetwork& network, const std::string& address, ConnectionHandler& handler)
-      : network_(network), handler_(handler), resolution_(ResolveAddress(address)) {
+      : network_(network),
+        handler_(handler),
+        resolution_(ResolveAddress(address)),
+        attempt_index_(network.attempt_counts_[address]++) {
     if (network.tls_context_.has_value()) {
       tls_ = std::make_unique<tls::ClientSession>(network.tls_context_->GetContext(),
                                                   ParseAddress(address).value_or(Address{}).host);
@@ -95,15 +98,25 @@ class TcpNetwork::TcpConnection final : public Connection {
   void ConnectToResolvedAddresses() {
     StopWatching();
     resolution_->done_event.reset();  // Otherwise each connection would keep two descriptors.
-    next_address_ = resolution_->addresses.get();
+    for (const addrinfo* entry = resolution_->addresses.get(); entry != nullptr;
+         entry = entry->ai_next) {
+      untried_addresses_.push_back(entry);
+    }
+    // An address can accept connections and never answer, so each attempt starts at the next one.
+    if (const size_t count = untried_addresses_.size(); count > 0) {
+      std::ranges::rotate(
+          untried_addresses_,
+          std::next(untried_addresses_.begin(), static_cast<ptrdiff_t>(attempt_index_ % count)));
+    }
     HandleFailure(resolution_->error);
   }
 
   // Tries the host's next address, unless the present one has been reached.
   void HandleFailure(std::string reason) {
     CloseSocket();
-    for (; next_address_ != nullptr; reason = DescribeErrno()) {
-      const addrinfo& address = *std::exchange(next_address_, next_address_->ai_next);
+    for (; !untried_addresses_.empty(); reason = DescribeErrno()) {
+      const addrinfo& address = *untried_addresses_.front();
+      untried_addresses_.erase(untried_addresses_.begin());
       socket_ = std::make_shared<SendQueue::Socket>(
           FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
           this);
@@ -150,7 +163,7 @@ class TcpNetwork::TcpConnection final : public Connection {
       return;
     }
     queue.Consume(size);
-    next_address_ = nullptr;
+    untried_addresses_.clear();
     is_connected_ = true;
     Watch(socket_->GetDescriptor(), EPOLLIN);
     Flush();
@@ -221,7 +234,8 @@ class TcpNetwork::TcpConnection final : public Connection {
   TcpNetwork& network_;
   ConnectionHandler& handler_;
   const std::shared_ptr<Resolution> resolution_;
-  const addrinfo* next_address_ = nullptr;
+  const size_t attempt_index_;
+  std::vector<const addrinfo*> untried_addresses_;
   std::shared_ptr<SendQueue::Socket> socket_;
   bool is_connected_ = false;  // From then on, the send queue has the output and sets EPOLLOUT.
   int watched_descriptor_ = -1;

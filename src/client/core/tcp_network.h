@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -51,6 +52,7 @@ class TcpNetwork final : public Environment {
 
   const std::string password_file_;
   std::optional<ReloadingTlsContext> tls_context_;
+  std::map<std::string, size_t> attempt_counts_;  // Of connections, by address.
   FileDescriptor epoll_;
   FileDescriptor interrupt_event_;
   std::vector<TcpConnection*> failed_connections_;   // Their handlers have yet to be told.

@@ -200,7 +200,8 @@ void RowCall::RevokeResults(Part& part, Status cause) {
 
 void RowCall::SetStatus(const Part& part, size_t row, Status status) const {
   part.statuses[row] = status;
-  if (status != Status::kOk && IsGet()) {
+  const bool is_zeroed = options_.is_output_zeroed && row >= part.sent_count;
+  if (status != Status::kOk && IsGet() && !is_zeroed) {
     std::ranges::fill(part.output_rows.subspan(row * part.row_bytes, part.row_bytes), 0);
   }
 }

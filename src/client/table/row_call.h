@@ -23,6 +23,8 @@ class RowCall {
     TimeoutScope timeout_scope = TimeoutScope::kBatch;
     Client::Timeout timeout;  // nullopt: the client's default, for each batch.
     std::chrono::milliseconds time_to_live{};
+    // The rows of a get are zeros already. Writing gigabytes of them would delay a failed call.
+    bool is_output_zeroed = false;
   };
 
   // Throws TableError if a table belongs to another client or a span has the wrong size.

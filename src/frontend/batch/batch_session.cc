@@ -423,6 +423,10 @@ void BatchSession::ExecuteHello(std::string_view password) {
   if (header_.item_count >= protocol::kTimingRevision) {
     header.flags |= protocol::kTimingFlag;
     AppendFixed(body, protocol::HelloExtension{core_.GetNode().options.clock_id});
+    body += core_.GetMap().cluster_id;
+    if (protocol::GetClusterFeatureLevel(core_.GetMap()) >= protocol::FeatureLevel::kThirdRelease) {
+      header.flags |= protocol::kAllNodesIdentifiedFlag;
+    }
   }
   header.body_size = body.size();
   connection_.GetStream().Write(AsBytes(header));

@@ -300,7 +300,7 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
   LoopIndex core_;
   ReaderContext context_;
   EpochDomain& index_domain_;
-  uint64_t scope_epoch_ = 0;             // Of the segment domain.
+  uint64_t scope_epoch_ = 0;                  // Of the segment domain.
   std::vector<std::string_view> hit_values_;  // Of the current Scope.
   size_t congestion_count_;
   size_t waiter_count_ = 0;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <filesystem>
@@ -251,6 +252,40 @@ TEST_P(ClientFanoutTest, ConcurrentBatchesReadTheirWritesWhileConnectionsClose) 
 }
 
 INSTANTIATE_TEST_SUITE_P(SendThreadCounts, ClientFanoutTest, testing::Values(0, 1, 3));
+
+TEST(ClientTest, CallsOfAForkedChildFailAndLeaveTheParentUnaffected) {
+  ScriptedServer server;
+  Client client(server.MakeClientOptions());
+  ASSERT_EQ(client.Put("key", "parent"), Status::kOk);
+  const pid_t child = fork();
+  if (child == 0) {
+    WriteItem item{.key = "key", .value = "child"};
+    bool is_done = false;
+    client.WriteBatchAsync({&item, 1}, [&is_done] { is_done = true; });
+    const bool has_failed = is_done && item.status == Status::kWrongProcess &&
+                            client.Put("key", "child") == Status::kWrongProcess;
+    client.Poll();
+    client.Close();
+    _exit(has_failed ? 0 : 1);
+  }
+  int wait_status = -1;
+  ASSERT_EQ(waitpid(child, &wait_status, 0), child);
+  EXPECT_EQ(wait_status, 0);
+  std::string value;
+  EXPECT_EQ(client.Get("key", value), Status::kOk);
+  EXPECT_EQ(value, "parent");
+}
+
+TEST(ClientTest, HandshakeContinuesAfterItsCallHasTimedOut) {
+  ScriptedServer server(/*is_listening=*/true, "localhost");
+  Client client(server.MakeClientOptions());
+  EXPECT_EQ(client.Put("key", "value", seconds(0)), Status::kTimeout);
+  const auto deadline = std::chrono::steady_clock::now() + seconds(60);
+  while (server.GetHelloCount() < 2) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(milliseconds(1));
+  }
+}
 
 }  // namespace
 }  // namespace slotkv::client

@@ -410,5 +410,25 @@ TEST(CoreBootstrapTest, ExplainsWhyEachSeedFailed) {
   EXPECT_THAT(core.DescribeSeedProblems(), HasSubstr("protocol version 7, not 1"));
 }
 
+TEST_F(CoreTest, LargeWriteOnASlowLinkGetsMoreTimeAfterEachSilence) {
+  const std::string value(kMiB, 'v');
+  std::array items = {WriteItem{"b", value}};
+  SubmitWrites(items, seconds(60));
+  constexpr Duration kTransferTime = seconds(7);
+  constexpr Duration kStep = std::chrono::microseconds(20);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    const uint32_t tag = WaitForRequest("n0").header.tag;
+    Duration elapsed{};
+    // A reconnection follows a backoff, so each step sees a closed connection.
+    for (; elapsed < kTransferTime && environment_.IsConnected("n0"); elapsed += kStep) {
+      AdvanceTime(kStep);
+    }
+    ASSERT_EQ(elapsed >= kTransferTime, attempt == 2);
+    if (attempt == 2) Deliver("n0", EncodeResult(tag, 0, KeyStatus::kOk));
+  }
+  EXPECT_EQ(completions_.count, 1);
+  EXPECT_EQ(items[0].status, Status::kOk);
+}
+
 }  // namespace
 }  // namespace slotkv::client

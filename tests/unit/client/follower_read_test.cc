@@ -65,9 +65,9 @@ class FollowerReadClientTest : public testing::Test {
           std::string reply = EncodeHelloReply(1);
           if (node != released_node_) reply[offsetof(protocol::FrameHeader, flags)] = 1;
           if (accepts_timing_) {
-            reply = EncodeFrame(
-                FrameType::kHelloReply,
-                std::string(sizeof(protocol::HelloReply) + sizeof(protocol::HelloExtension), '\0'));
+            reply = EncodeFrame(FrameType::kHelloReply,
+                                std::string(AsBytes(protocol::HelloReply{0, 1}))
+                                    .append(sizeof(protocol::HelloExtension), '\0'));
             reply[offsetof(protocol::FrameHeader, flags)] =
                 kFollowerReadsFlag | protocol::kTimingFlag;
           }

@@ -54,6 +54,7 @@ class ScriptedServer {
     for (const ScriptedServer& server : servers)
       addresses_.push_back(server.GetAddress("127.0.0.1"));
   }
+  int GetHelloCount() const { return hello_count_; }
   void SetReplyDelay(Duration delay) { reply_delay_ = delay; }
 
  private:
@@ -83,6 +84,7 @@ class ScriptedServer {
     const std::lock_guard lock(mutex_);
     const uint32_t tag = frame.header.tag;
     if (frame.header.type == protocol::FrameType::kHello) {
+      ++hello_count_;
       output += frame.body == "secret"
                     ? EncodeHelloReply(1)
                     : EncodeError(tag, protocol::ErrorCode::kUnauthenticated, "wrong password");
@@ -117,6 +119,7 @@ class ScriptedServer {
   FileDescriptor listener_;
   uint16_t port_ = 0;
   std::atomic<Duration> reply_delay_{};
+  std::atomic<int> hello_count_{0};
   std::mutex mutex_;
   std::vector<std::string> addresses_;
   std::map<std::string, std::optional<std::string>> values_;

@@ -1,0 +1,130 @@
+"""Connecting late, after a fork and beside another cluster; interrupts and exit."""
+
+import asyncio
+import concurrent.futures
+import os
+import pickle
+import shutil
+import socket
+
+import numpy as np
+import pytest
+import slotkv
+from harness.programs import finish_process, wait_until
+
+
+def test_children_of_a_fork_without_python_hooks_get_their_own_replies(start_script):
+    process = start_script("""
+        import ctypes, os
+        table = slotkv.Client(seed, timeout=120).create_table("forked_from_c", "i8", 1)
+        table.put_rows(range(400), [[index] for index in range(400)])
+        for child in range(4):
+            if ctypes.PyDLL(None).fork() == 0:
+                for index in range(child * 100, child * 100 + 100):
+                    assert table.get_rows(index)[0] == index
+                os._exit(0)
+        assert [os.wait()[1] for _ in range(4)] == [0] * 4
+        assert table.get_rows(7)[0] == 7
+    """)
+    assert finish_process(process).stderr == ""
+
+
+def test_client_and_its_pickle_do_not_follow_a_replaced_cluster(cluster):
+    cluster.create()
+    client = slotkv.Client(cluster.seed, password="", timeout=120)
+    client.put_many({f"key-{index}": "value" for index in range(100)})
+    pickled_client = pickle.dumps(client)
+    cluster.stop_and_check_logs()
+    shutil.rmtree(cluster.directory)
+    cluster.create()
+
+    def get_failure():
+        with pytest.raises(slotkv.RequestTimeoutError) as raised:
+            client.get("key-1", timeout=1)
+        return raised.value
+
+    wait_until(lambda: isinstance(get_failure(), slotkv.WrongClusterError))
+    with pytest.raises(slotkv.WrongClusterError):
+        client.put("key", "value", timeout=1)
+    with pytest.raises(slotkv.ConnectError, match="belongs to cluster"):
+        pickle.loads(pickled_client).put("key", "value")
+    assert list(slotkv.Client(cluster.seed, password="", timeout=120).scan()) == []
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace requires root")
+def test_seed_name_is_tried_at_its_other_addresses(shared_cluster, tmp_path):
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text("::1 nodes.test\n127.0.0.1 nodes.test\n")
+    port = shared_cluster.base_port
+    # The resolver prefers the IPv6 address, which accepts connections and never answers.
+    with socket.create_server(("::1", port), family=socket.AF_INET6):
+        shared_cluster.programs.run_command(
+            "unshare", "--mount", "sh", "-c",
+            f'mount --bind "$0" /etc/hosts && slotkv put key value --seed nodes.test:{port}',
+            hosts_path,
+        )
+
+
+def test_calls_that_have_to_connect_end_by_their_timeout(shared_cluster, pause_nodes):
+    client = slotkv.Client(shared_cluster.seed, password="", timeout=3600)
+    table = pickle.loads(pickle.dumps(client.create_table("lazy", "float32", 4)))
+    async_client = slotkv.AsyncClient(shared_cluster.seed, password="", timeout=3600)
+    with pause_nodes():
+        out = np.ones((2, 4), np.float32)
+        with pytest.raises(slotkv.RequestTimeoutError) as raised:
+            table.get_rows([1, 2], out=out, timeout=0.01)
+        assert raised.value.statuses.tolist() == [slotkv.Status.TIMEOUT] * 2
+        assert not out.any() and not raised.value.partial_result[1].any()
+        for call in (async_client.get, async_client.get_with_expiry):
+            with pytest.raises(slotkv.RequestTimeoutError):
+                asyncio.run(call("key", timeout=0.01))
+    assert not table.get_rows(1)[1]
+    assert asyncio.run(async_client.get("absent")) is None
+
+
+def test_close_ends_calls_that_wait_for_the_connection(shared_cluster, pause_nodes):
+    client = slotkv.Client(shared_cluster.seed, password="", timeout=3600)
+    client = pickle.loads(pickle.dumps(client))
+    with pause_nodes(), concurrent.futures.ThreadPoolExecutor() as executor:
+        calls = [executor.submit(client.get, "key") for _ in range(3)]
+        assert not concurrent.futures.wait(calls, timeout=0.1).done
+        client.close()
+        assert all(isinstance(call.exception(), slotkv.ClientClosedError) for call in calls)
+
+
+def test_interrupt_while_futures_are_resolved_loses_none(shared_cluster):
+    class InterruptedFuture(asyncio.Future):
+        remaining_interrupt_count = 1
+
+        def set_result(self, result):
+            if InterruptedFuture.remaining_interrupt_count > 0:
+                InterruptedFuture.remaining_interrupt_count -= 1
+                raise KeyboardInterrupt
+            super().set_result(result)
+
+    loop = asyncio.new_event_loop()
+    client = slotkv.AsyncClient(shared_cluster.seed, password="", timeout=120)
+    loop.run_until_complete(client.get("absent"))
+    loop.create_future = lambda: InterruptedFuture(loop=loop)
+    tasks = [loop.create_task(client.get("absent")) for _ in range(100)]
+    with pytest.raises(KeyboardInterrupt):
+        loop.run_forever()
+    assert not loop.run_until_complete(asyncio.wait(tasks, timeout=120))[1]
+    loop.close()
+
+
+def test_daemon_thread_that_waits_during_finalization_does_not_abort(start_script, pause_nodes):
+    process = start_script("""
+        import ctypes, threading, time
+        client = slotkv.Client(seed, timeout=3600)
+        print(flush=True)
+        input()
+        threading.Thread(target=client.get, args=["key"], daemon=True).start()
+        time.sleep(0.1)
+        # The process sleeps for 0.3 s after the interpreter has ended.
+        libc = ctypes.CDLL(None)
+        libc.__cxa_atexit(libc.usleep, ctypes.c_void_p(300_000), None)
+    """)
+    process.stdout.readline()
+    with pause_nodes():
+        assert finish_process(process, b"\n").stderr == ""
