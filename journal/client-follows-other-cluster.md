@@ -1,0 +1,44 @@
+# A client read from and wrote to another cluster
+
+## Found by
+
+Three independent model testers, of the clients, the control plane and the bulk commands, on release 0.2.0.
+
+## How it showed
+
+A node of cluster B took an address that a client of cluster A still had in its map. With equal passwords every call
+succeeded: 1,856 of 2,505 acknowledged puts were not in A, and gets returned B's values. A client whose cluster had been
+replaced only timed out, with no cause.
+
+## Cause
+
+The batch protocol had no cluster ID. The client accepted any node, and any routing table with a higher version.
+
+## Fix
+
+The reply to `kHello` carries the cluster's ID. The client keeps the first one, and fails the link to any other node
+before it sends an item or asks for routes. A Python session keeps the ID across forks and in its pickle. If every
+address has failed and one has a foreign node, a call that times out gets `kWrongCluster`.
+
+Four holes in the obvious version needed rules of their own:
+
+- A node without a map has no ID yet, and could later serve any cluster over the same connection. The client reconnects instead.
+- Nodes of 0.2.0 report no ID and must work during an upgrade. A flag says that all nodes report one; from then on a node without an ID is foreign.
+- With an outdated seed, the first answer would decide the cluster by a race. The client waits up to 200 ms for the other seeds, and refuses if they disagree. Waiting for all of them would let one silent seed delay each start by 2 s.
+- Each I/O thread has its own core. The first one's ID is given to the others.
+
+Failing a call as soon as its leader's address is foreign was rejected: the cluster usually fails over within a second,
+and the call then succeeds.
+
+What remains: a client that has seen only 0.2.0 nodes has no ID to compare, and an outdated seed that is the only one to
+answer is believed unless `cluster_id` is set.
+
+## Cost
+
+The handshake is longer by the ID. A client with a silent seed starts 200 ms later. A client of a replaced cluster has
+to be created again, and so has a pickled one.
+
+## Test
+
+`ClusterIdTest.*`, and `test_client_and_its_pickle_do_not_follow_a_replaced_cluster`. The fixture of `LeaderBypassTest`
+answered the handshake with map version 0, which no serving node does; it now sends version 1.
