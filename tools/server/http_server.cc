@@ -3,6 +3,9 @@
 #include <httplib.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/eventfd.h>
+
+#include <atomic>
 
 #include "base/types.h"
 #include "io/net/uring_listener.h"
@@ -14,57 +17,44 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kThreadCount = 4;
+constexpr size_t kHandlerThreadCount = 4;
+constexpr size_t kMaxConnectionCount = 64;
 constexpr size_t kMaxRequestBytes = 8 * kKiB;
 constexpr int kMaxBacklog = 128;
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kConnectionTimeout = 5s;
-constexpr Duration kAcceptRetryDelay = 100ms;
-// The kernel keeps a connection that has sent nothing away from the threads for this long.
+constexpr Duration kPollInterval = 100ms;  // For timeouts, and after a failed accept4().
+// The kernel keeps a connection that has sent nothing away from the process for this long.
 constexpr int kDeferAcceptSeconds = 10;
+constexpr std::string_view kLineEnd = "\r\n";
+constexpr std::string_view kRequestEnd = "\r\n\r\n";
 
-// cpp-httplib's own stream limits neither the size of the headers nor the time for all of them.
-class BoundedStream final : public httplib::Stream {
+// Gives cpp-httplib a request from memory, and collects its response.
+class MemoryStream final : public httplib::Stream {
  public:
-  explicit BoundedStream(int descriptor) : descriptor_(descriptor) {}
+  MemoryStream(std::string_view input, std::string& output) : input_(input), output_(output) {}
 
-  bool is_readable() const override { return WaitForEvent(POLLIN, kRequestTimeout); }
-  bool is_writable() const override { return WaitForEvent(POLLOUT, kConnectionTimeout); }
+  bool is_readable() const override { return true; }
+  bool is_writable() const override { return true; }
 
   ssize_t read(char* destination, size_t size) override {
-    if (read_offset_ == received_bytes_) {
-      if (received_bytes_ == buffer_.size() || !is_readable()) return -1;
-      const ssize_t result =
-          recv(descriptor_, &buffer_[received_bytes_], buffer_.size() - received_bytes_, 0);
-      if (result <= 0) return result;
-      received_bytes_ += result;
-    }
-    size = std::string_view(buffer_.data(), received_bytes_).copy(destination, size, read_offset_);
-    read_offset_ += size;
+    size = input_.copy(destination, size);
+    input_.remove_prefix(size);
     return static_cast<ssize_t>(size);
   }
 
   ssize_t write(const char* source, size_t size) override {
-    return is_writable() ? send(descriptor_, source, size, MSG_NOSIGNAL) : -1;
+    output_.append(source, size);
+    return static_cast<ssize_t>(size);
   }
 
   void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
   void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
-  socket_t socket() const override { return descriptor_; }
+  socket_t socket() const override { return INVALID_SOCKET; }
 
  private:
-  // `timeout` counts from the start of the connection.
-  bool WaitForEvent(int16_t event, Duration timeout) const {
-    const auto remaining_ms = static_cast<int>((start_time_ + timeout - Clock::now()) / 1ms);
-    pollfd entry{descriptor_, event};
-    return remaining_ms > 0 && poll(&entry, 1, remaining_ms) > 0;
-  }
-
-  int descriptor_;
-  Clock::time_point start_time_ = Clock::now();
-  std::array<char, kMaxRequestBytes> buffer_{};
-  size_t received_bytes_ = 0;
-  size_t read_offset_ = 0;
+  std::string_view input_;
+  std::string& output_;
 };
 
 }  // namespace
@@ -85,46 +75,131 @@ class HttpServer::Protocol final : private httplib::Server {
     });
   }
 
-  void ServeConnection(int descriptor) {
-    BoundedStream stream(descriptor);
+  // The library sees no header: it parses `Range` with a recursive regular expression, and
+  // compression and ranges would multiply the work of a reply. An incomplete `request` gets 400.
+  std::string BuildResponse(std::string_view request) {
+    std::string input(request.substr(0, request.find(kLineEnd)));
+    input += request.find(kRequestEnd) == std::string_view::npos ? kLineEnd : kRequestEnd;
+    std::string response;
+    MemoryStream stream(input, response);
     bool is_closed = false;
-    process_request(stream, /*close_connection=*/true, is_closed, [](httplib::Request& request) {
-      // Compression and ranges would let a request multiply the work and memory of its reply.
-      request.headers.erase("Accept-Encoding");
-      request.ranges.clear();
-    });
+    process_request(stream, /*close_connection=*/true, is_closed, nullptr);
+    return response;
   }
 };
 
+struct HttpServer::Connection {
+  enum class State : uint8_t { kReceiving, kHandling, kSending, kDone };
+
+  // Both end the current state if they can.
+  void ReceiveRequest();
+  void SendResponse();
+
+  FileDescriptor descriptor;
+  Clock::time_point start_time = Clock::now();
+  std::atomic<State> state{State::kReceiving};
+  std::string bytes;  // The request, then the unsent response. During kHandling, a handler's.
+};
+
+void HttpServer::Connection::ReceiveRequest() {
+  std::array<char, kMaxRequestBytes> buffer;
+  const ssize_t size = recv(descriptor.Get(), buffer.data(), buffer.size() - bytes.size(), 0);
+  const bool has_ended = size == 0 || (size < 0 && errno != EAGAIN);
+  if (size > 0) bytes.append(buffer.data(), size);
+  if (bytes.find(kRequestEnd) != std::string::npos || bytes.size() == kMaxRequestBytes) {
+    state = State::kHandling;
+  } else if (has_ended || Clock::now() >= start_time + kRequestTimeout) {
+    state = State::kDone;
+  }
+}
+
+void HttpServer::Connection::SendResponse() {
+  const ssize_t size = send(descriptor.Get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const bool has_failed = size < 0 && errno != EAGAIN;
+  if (size > 0) bytes.erase(0, size);
+  if (bytes.empty() || has_failed || Clock::now() >= start_time + kConnectionTimeout) {
+    state = State::kDone;
+  }
+}
+
 HttpServer::HttpServer(const std::string& address, Handler handler)
     : listener_(GetValueOrThrow(io::UringListener::Bind(address))),
+      wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
       protocol_(std::make_unique<Protocol>(std::move(handler))) {
-  fcntl(listener_.Get(), F_SETFL, 0);  // The threads block in accept4().
+  if (!wake_event_.IsValid()) throw std::system_error(errno, std::system_category(), "eventfd");
   listen(listener_.Get(), kMaxBacklog);
   setsockopt(listener_.Get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kDeferAcceptSeconds,
              sizeof(kDeferAcceptSeconds));
-  while (threads_.size() < kThreadCount) {
-    const pthread_t thread =
-        threads_.emplace_back([this](const std::stop_token& token) { ServeConnections(token); })
-            .native_handle();
-    pthread_setname_np(thread, "http");
+  threads_.emplace_back([this](const std::stop_token& token) { PollConnections(token); });
+  for (size_t index = 0; index < kHandlerThreadCount; ++index) {
+    threads_.emplace_back([this](const std::stop_token& token) { HandleRequests(token); });
   }
+  for (std::jthread& thread : threads_) pthread_setname_np(thread.native_handle(), "http");
 }
 
 HttpServer::~HttpServer() {
   for (std::jthread& thread : threads_) thread.request_stop();
-  shutdown(listener_.Get(), SHUT_RDWR);
+  eventfd_write(wake_event_.Get(), 1);
 }
 
-void HttpServer::ServeConnections(const std::stop_token& stop_token) {
+void HttpServer::PollConnections(const std::stop_token& stop_token) {
+  using State = Connection::State;
+  std::vector<pollfd> entries;
+  bool can_accept = true;
   while (!stop_token.stop_requested()) {
-    const FileDescriptor connection(
-        accept4(listener_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (connection.IsValid()) {
-      protocol_->ServeConnection(connection.Get());
-    } else if (!stop_token.stop_requested()) {
-      std::this_thread::sleep_for(kAcceptRetryDelay);
+    entries.assign({{wake_event_.Get(), POLLIN}});
+    if (can_accept) entries.push_back({listener_.Get(), POLLIN});
+    for (const Connection& connection : connections_) {
+      const State state = connection.state;
+      if (state == State::kReceiving) entries.push_back({connection.descriptor.Get(), POLLIN});
+      if (state == State::kSending) entries.push_back({connection.descriptor.Get(), POLLOUT});
     }
+    const bool is_idle = can_accept && connections_.empty();
+    poll(entries.data(), entries.size(), is_idle ? -1 : static_cast<int>(kPollInterval / 1ms));
+    eventfd_t event_count = 0;
+    eventfd_read(wake_event_.Get(), &event_count);
+    for (Connection& connection : connections_) AdvanceConnection(connection);
+    connections_.remove_if([](const Connection& entry) { return entry.state == State::kDone; });
+    can_accept = AcceptConnection();
+  }
+}
+
+bool HttpServer::AcceptConnection() {
+  // A new connection replaces the oldest one that waits for its client.
+  const bool is_full = connections_.size() == kMaxConnectionCount;
+  const auto oldest = std::ranges::find_if(connections_, [](const Connection& connection) {
+    return connection.state != Connection::State::kHandling;
+  });
+  if (is_full && oldest == connections_.end()) return false;
+  FileDescriptor descriptor(
+      accept4(listener_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!descriptor.IsValid()) return errno == EAGAIN;
+  if (is_full) connections_.erase(oldest);
+  connections_.emplace_back().descriptor = std::move(descriptor);
+  AdvanceConnection(connections_.back());
+  return true;
+}
+
+void HttpServer::AdvanceConnection(Connection& connection) {
+  if (connection.state == Connection::State::kSending) return connection.SendResponse();
+  if (connection.state != Connection::State::kReceiving) return;
+  connection.ReceiveRequest();
+  if (connection.state != Connection::State::kHandling) return;
+  const std::scoped_lock lock(mutex_);
+  requests_.push_back(&connection);
+  request_condition_.notify_one();
+}
+
+void HttpServer::HandleRequests(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    if (!request_condition_.wait(lock, stop_token, [this] { return !requests_.empty(); })) return;
+    Connection& connection = *requests_.front();
+    requests_.pop_front();
+    lock.unlock();
+    connection.bytes = protocol_->BuildResponse(connection.bytes);
+    connection.state = Connection::State::kSending;
+    eventfd_write(wake_event_.Get(), 1);
   }
 }
 
