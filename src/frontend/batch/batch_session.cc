@@ -24,8 +24,8 @@ constexpr size_t kMaxResultFrameBytes = 256 * kKiB;
 replication::ConditionalWrite ApplyOptions(protocol::WriteItem& item, const io::EventLoop& loop) {
   using Retention = replication::ConditionalWrite::Retention;
   const protocol::ExpiryMode mode = item.options.expiry_mode;
-  item.mutation.expiry_time_ms =
-      item.options.expiry_ms + (mode == protocol::ExpiryMode::kRelative ? loop.GetUnixTimeMs() : 0);
+  const uint64_t base_ms = mode == protocol::ExpiryMode::kRelative ? loop.GetUnixTimeMs() : 0;
+  item.mutation.expiry_time_ms = std::min(base_ms + item.options.expiry_ms, protocol::kMaxExpiryMs);
   return {.condition = item.options.condition,
           .retention =
               mode == protocol::ExpiryMode::kKeep ? Retention::kExpiryTime : Retention::kNothing,
@@ -284,7 +284,9 @@ size_t BatchSession::ProcessWrites(std::string_view items) {
                       (header.flags & protocol::kRetryFlag) != 0});
   }
   // A loop of its own overlaps the cache misses of the routes.
-  const auto is_held = [&](const PlainWrite& write) { return path.IsSlotHeld(write.slot); };
+  const auto is_held = [&](const PlainWrite& write) {
+    return path.IsSlotHeld(write.slot) || connection_.GetSlotOrder().IsFenced(write.slot);
+  };
   writes.erase(std::ranges::find_if(writes, is_held), writes.end());
   if (writes.empty()) return ProcessSingleWrite(items);
   if (!path.StartWrites(connection_, writes, deadline_,
@@ -301,17 +303,22 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
   const protocol::Mutation& mutation = item.mutation;
   const SlotId slot = protocol::ComputeSlot(mutation.key);
   WritePath& path = core_.GetWritePath();
-  KeyStatus refusal = KeyStatus::kOk;
+  SlotOrder& order = connection_.GetSlotOrder();
+  Result refusal{KeyStatus::kOk};
   if (mutation.key.size() > protocol::kMaxKeyBytes) {
-    refusal = KeyStatus::kKeyTooLarge;
+    refusal.status = KeyStatus::kKeyTooLarge;
   } else if (std::max(mutation.value.size(), item.expected_value.size()) >
              protocol::kMaxValueBytes) {
-    refusal = KeyStatus::kValueTooLarge;
+    refusal.status = KeyStatus::kValueTooLarge;
+  } else if (const std::optional<SlotRefusal> fence = order.CheckFences(slot, nullptr)) {
+    refusal = fence->status == KeyStatus::kMoved ? GetMovedResult(slot, fence->leader)
+                                                 : Result{fence->status};
   } else if (path.IsSlotHeld(slot) && !connection_.GetFlowControl().CanHoldOperation()) {
-    refusal = KeyStatus::kUnavailable;
+    refusal.status = KeyStatus::kUnavailable;
+    order.AddFence(slot, refusal.status);
   }
 
-  if (refusal == KeyStatus::kOk) {
+  if (refusal.status == KeyStatus::kOk) {
     const bool is_put = mutation.type == protocol::MutationType::kPut;
     std::optional<replication::ConditionalWrite> rule;
     if ((item.header.flags & protocol::kOptionsFlag) != 0) {
@@ -331,9 +338,9 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
   } else {
     if (!connection_.GetFlowControl().AdmitStep(0)) return 0;
     connection_.AddWork(Connection::kItemWork);
-    StoreResult(BeginReply(FrameType::kResults, header_.tag, 1, sizeof(ResultHeader)), item_index_,
-                {refusal});
-    CommitReply(sizeof(ResultHeader));
+    const size_t body_size = refusal.GetEncodedSize();
+    StoreResult(BeginReply(FrameType::kResults, header_.tag, 1, body_size), item_index_, refusal);
+    CommitReply(body_size);
   }
   ++item_index_;
   return items.size() - reader.GetRemainder().size();

@@ -144,6 +144,9 @@ size_t Connection::ProcessInput(std::string_view input) {
   core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/true);
   if (IsRunning() && input.size() > stalled_bytes_) {
     arrival_time_ = core_.GetLoop().GetTime();
+    if (is_awaiting_input_) drain_time_ = arrival_time_;
+    min_arrival_time_ = drain_time_;
+    if (!stream_->HasPendingInput()) drain_time_ = arrival_time_;
     stalled_bytes_ = input.size();
     consumed_bytes += session_->ProcessInput(input.substr(consumed_bytes));
     core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/false);
@@ -153,6 +156,7 @@ size_t Connection::ProcessInput(std::string_view input) {
   if (IsRunning() && consumed_bytes < input.size()) {
     consumed_bytes += AdmitPartialRequest(input.substr(consumed_bytes));
   }
+  is_awaiting_input_ = IsRunning() && consumed_bytes == input.size() && !stream_->HasPendingInput();
   return consumed_bytes;
 }
 
@@ -168,15 +172,15 @@ size_t Connection::AdmitPartialRequest(std::string_view input) {
       !IsRunning()) {
     return 0;
   }
-  session_->RefuseRequest(Session::Refusal::kOverloaded);
+  session_->RefuseForMemory(input);
   return session_->ProcessInput(input);
 }
 
 bool Connection::MoveIfUnbalanced(size_t input_bytes) {
-  const bool is_movable = IsRunning() && client_.is_authenticated &&
-                          input_bytes <= core_.GetLimits().small_bytes &&
-                          !stream_->HasReadAheadInput() && !HasOperations() &&
-                          flow_.GetBacklogBytes() == 0 && session_->IsBetweenRequests();
+  const bool is_movable =
+      IsRunning() && client_.is_authenticated && input_bytes <= core_.GetLimits().small_bytes &&
+      !stream_->HasReadAheadInput() && !HasOperations() && !order_.HasFences() &&
+      flow_.GetBacklogBytes() == 0 && session_->IsBetweenRequests();
   Core* const target = core_.GetBalancer().RestartLoad(load_, is_movable);
   if (target == nullptr) return false;
   SLOTKV_PROBE("frontend.connection_moved");

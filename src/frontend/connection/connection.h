@@ -8,6 +8,7 @@
 #include "frontend/connection/connection_balancer.h"
 #include "frontend/connection/flow_control.h"
 #include "frontend/connection/session.h"
+#include "frontend/connection/slot_order.h"
 #include "frontend/resp/topology.h"
 #include "io/loop/event_loop.h"
 #include "protocol/resp_writer.h"
@@ -31,6 +32,7 @@ struct ClientState {
   uint8_t authentication_failure_count = 0;
   PasswordDigest password_digest{};
   bool is_read_only = false;
+  bool has_pipelined = false;      // It has sent a command before the reply to an earlier one.
   bool is_in_transaction = false;  // Between MULTI and EXEC or DISCARD.
   protocol::RespVersion resp_version = protocol::RespVersion::kResp2;
   std::string name;
@@ -60,10 +62,15 @@ class Connection final : private io::StreamHandler {
   ClientState& GetClient() { return client_; }
   io::Stream& GetStream() const { return *stream_; }
   FlowControl& GetFlowControl() { return flow_; }
+  SlotOrder& GetSlotOrder() { return order_; }
   bool IsOpen() const { return state_ == State::kOpen; }
   bool IsClosed() const { return state_ == State::kClosed; }
   // Returns a time that was read after the current request was received.
   Instant GetArrivalTime() const { return arrival_time_; }
+  // Returns when the socket was last known to lack the current request.
+  Instant GetMinArrivalTime() const { return min_arrival_time_; }
+  // Returns whether every request that has arrived has started.
+  bool IsAwaitingInput() const { return is_awaiting_input_; }
 
   // For sessions and the read, write and scan paths.
 
@@ -124,12 +131,16 @@ class Connection final : private io::StreamHandler {
   State state_ = State::kOpen;
   bool has_input_ended_ = false;
   bool has_recent_input_ = false;  // While closing.
+  bool is_awaiting_input_ = true;
   FlowControl flow_{core_, *this};
+  SlotOrder order_{*this};
   std::unique_ptr<Session> session_;  // Null until the first byte shows the protocol.
   std::unique_ptr<io::Stream> stream_;
   std::unique_ptr<io::Timer> timer_;  // Limits authentication and closing.
 
   Instant arrival_time_;
+  Instant min_arrival_time_;
+  Instant drain_time_;  // Of the latest receive that has emptied the socket.
   Instant close_deadline_;
   size_t stalled_bytes_ = 0;  // The prefix of the unconsumed input that `arrival_time_` covers.
   size_t operation_count_ = 0;

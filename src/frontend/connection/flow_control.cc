@@ -259,6 +259,7 @@ void FlowControl::UpdateCharge() {
     output_bytes = stream.GetOutputBytes();
     bytes +=
         std::max(stream.GetMemoryBytes(), std::max(input_bytes_, request_bytes_) + output_bytes);
+    bytes += connection_.GetSlotOrder().GetMemoryBytes();
     fixed_bytes = kConnectionBytes;
     // One task checks all monitored connections, so one that was answered at once stays out.
     if (!is_in_slice_ && !is_monitored_ && NeedsMonitoring()) {

@@ -44,7 +44,7 @@ struct Operation {
   bool is_done = false;
   ReplyFormat reply_format = ReplyFormat::kDefault;
   uint16_t item_index = 0;  // Batch protocol.
-  uint32_t tag = 0;         // Batch protocol.
+  uint32_t tag = 0;         // Batch protocol. In RESP, the fingerprint of the command.
   uint32_t charged_bytes = 0;
   uint32_t pool_index = 0;
   Connection* connection = nullptr;
@@ -58,7 +58,8 @@ enum class ReadStatus : uint8_t {
   kHeld,     // To be repeated.
   kMoved,
   kUnavailable,
-  kTooLarge,  // A key, or the values of an MGET.
+  kTooLarge,   // A key, or the values of an MGET.
+  kOvertaken,  // RESP: it has failed, and a retry would see a later write of its connection.
 };
 
 // A read of one or more keys of one slot, at one instant.
@@ -104,10 +105,23 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
 };
 
 struct PendingWrite;
+struct WritePart;
+
+// The writes in flight of one connection to one slot. Once one is interrupted, the later ones are
+// cancelled, unless they are appended already.
+struct WriteChain {
+  uint32_t write_count = 0;  // Threads: the connection's core. The others: the owner core.
+  protocol::KeyStatus refusal = protocol::KeyStatus::kOk;  // For the cancelled writes.
+  NodeId leader = kNoNode;                                 // For kMoved.
+  WritePart* last = nullptr;
+};
 
 // One atomic write of a PendingWrite.
 struct WritePart : replication::WriteOperation {
   PendingWrite* parent = nullptr;
+  WriteChain* chain = nullptr;
+  WritePart* predecessor = nullptr;  // In `chain`. Threads: the owner core.
+  WritePart* successor = nullptr;
   uint16_t frame_item_index = 0;  // Batch protocol.
   uint8_t part_index = 0;
 };

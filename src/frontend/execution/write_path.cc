@@ -10,6 +10,8 @@
 namespace slotkv::frontend {
 namespace {
 
+using protocol::KeyStatus;
+
 constexpr size_t kWriteWork = 2 * Connection::kItemWork;
 // A result waits for the other parts of its operation for one or two of these intervals.
 constexpr Duration kPartialResultInterval = std::chrono::milliseconds(4);
@@ -36,6 +38,40 @@ void CountFailure(CoreStats& stats, protocol::KeyStatus status) {
   if (status == protocol::KeyStatus::kDiskFull) stats.disk_full_count.Add();
   if (status == protocol::KeyStatus::kIndexFull) stats.index_full_count.Add();
   if (status == protocol::KeyStatus::kUnknownOutcome) stats.unknown_outcome_count.Add();
+}
+
+// The replicator refuses a held write whose deadline has passed.
+void CancelWrite(WritePart& write) { write.client_deadline = Instant::min(); }
+bool IsCancelled(const WritePart& write) { return write.client_deadline == Instant::min(); }
+
+void JoinChain(WritePart& write) {
+  write.predecessor = std::exchange(write.chain->last, &write);
+  if (write.predecessor != nullptr) write.predecessor->successor = &write;
+  if (write.chain->refusal != KeyStatus::kOk) CancelWrite(write);
+}
+
+void LeaveChain(WritePart& write) {
+  WriteChain& chain = *write.chain;
+  (write.successor == nullptr ? chain.last : write.successor->predecessor) = write.predecessor;
+  if (write.predecessor != nullptr) write.predecessor->successor = write.successor;
+  if (!IsInterruption(write.status)) return;
+  if (!IsCancelled(write)) {
+    chain.refusal = write.status == KeyStatus::kMoved ? write.status : KeyStatus::kUnavailable;
+    chain.leader = write.leader;
+    for (WritePart* later = write.successor; later != nullptr; later = later->successor) {
+      if (IsCancelled(*later)) break;
+      SLOTKV_PROBE("frontend.write_cancelled");
+      CancelWrite(*later);
+    }
+  } else if (write.status != KeyStatus::kUnknownOutcome) {
+    write.status = chain.refusal;
+    write.leader = chain.leader;
+  }
+  // A condition has timed out in the log, and its retry would follow a write that may yet commit.
+  if (write.status_on_commit == KeyStatus::kConditionFailed && write.successor != nullptr &&
+      write.successor->position != LogPosition{} && write.status == KeyStatus::kUnavailable) {
+    write.status = KeyStatus::kUnknownOutcome;
+  }
 }
 
 }  // namespace
@@ -107,7 +143,9 @@ bool WritePath::IsSlotHeld(SlotId slot) const {
 PendingWrite* WritePath::StartWrite(Connection& connection, const WriteRequest& request) {
   if (!connection.GetFlowControl().AdmitWrite(EstimateMemoryBytes(request, 1))) return nullptr;
   SampleWrite(request.slot);
-  return &QueueWrite(connection, request, 1);
+  PendingWrite& write = QueueWrite(connection, request, 1);
+  connection.GetSlotOrder().AddWrite(write);
+  return &write;
 }
 
 bool WritePath::StartWrites(Connection& connection, std::span<const PlainWrite> writes,
@@ -154,6 +192,7 @@ bool WritePath::StartWrites(Connection& connection, std::span<const PlainWrite> 
     part.client_deadline = client_deadline;
     part.mutations = {group.next_mutation, write.mutation.size()};
     group.next_mutation = StoreBytes(group.next_mutation, write.mutation);
+    connection.GetSlotOrder().AddWrite(part);
     SampleWrite(write.slot);
   }
   return true;
@@ -248,7 +287,14 @@ void WritePath::SubmitBatch(PendingWrite* first) {
     if (is_remote && index + 1 < count) {
       PrefetchBuffer(parts[index + 1]->mutations.data(), parts[index + 1]->mutations.size());
     }
-    sink.SubmitWrite(*parts[index], now);
+    WritePart& part = *parts[index];
+    JoinChain(part);
+    if (IsCancelled(part)) {
+      part.status = KeyStatus::kUnavailable;
+      OnWriteDone(part);
+    } else {
+      sink.SubmitWrite(part, now);
+    }
   }
   sink.FlushWrites(now);
 }
@@ -259,7 +305,8 @@ void WritePath::PrefetchWrite(const replication::WriteOperation& operation) cons
 }
 
 void WritePath::OnWriteDone(replication::WriteOperation& operation) {
-  const auto& part = static_cast<WritePart&>(operation);
+  auto& part = static_cast<WritePart&>(operation);
+  LeaveChain(part);
   PendingWrite& write = *part.parent;
   PendingWrite::Progress& progress = write.progress;
   if (++progress.done_count < write.GetPartCount()) {
@@ -338,10 +385,14 @@ void WritePath::CompleteParts(PendingWrite& write, WritePartSet done_parts) {
 
 void WritePath::RecordResults(PendingWrite& write, WritePartSet parts, Instant now) {
   RequestMonitor& monitor = write.connection->GetCore().GetRequestMonitor();
+  SlotOrder& order = write.connection->GetSlotOrder();
   for (size_t index = 0; index < write.GetPartCount(); ++index) {
     if (!parts[index]) continue;
-    monitor.RecordWrite(write.GetPart(index), now);
-    CountFailure(stats_, write.GetPart(index).status);
+    const WritePart& part = write.GetPart(index);
+    monitor.RecordWrite(part, now);
+    CountFailure(stats_, part.status);
+    order.RemoveWrite(part);
+    if (IsInterruption(part.status)) order.AddFence(part.slot, part.status, write.tag);
   }
 }
 

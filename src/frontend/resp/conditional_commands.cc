@@ -61,7 +61,7 @@ std::optional<uint64_t> ParseExpiryTime(CommandCall& call, std::string_view text
     return std::nullopt;
   }
   if (!format.is_absolute) time_ms += static_cast<int64_t>(GetUnixTimeMs(call));
-  return std::max<int64_t>(time_ms, 1);
+  return std::clamp<int64_t>(time_ms, 1, protocol::kMaxExpiryMs);
 }
 
 std::optional<TimeFormat> FindTimeFormat(std::string_view option) {

@@ -1,7 +1,9 @@
 #include "frontend/resp/resp_session.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
+#include "base/checksum.h"
 #include "frontend/core.h"
 #include "frontend/resp/command_prefetch.h"
 #include "frontend/resp/conditional_commands.h"
@@ -54,8 +56,34 @@ void SendLookups(io::Stream& stream, std::span<const storage::Lookup> lookups,
   stream.Write(protocol::kRespLineEnd);
 }
 
+// Requires: `status` is a redirect, a refusal or kHeld.
+KeyStatus ToKeyStatus(ReadStatus status) {
+  return status == ReadStatus::kMoved ? KeyStatus::kMoved : KeyStatus::kUnavailable;
+}
+
 bool IsWrite(const Operation& operation) {
   return operation.type == OperationType::kPut || operation.type == OperationType::kDelete;
+}
+
+// Identifies a command that the client repeats. A long value is left out, because a refused command
+// may be incomplete. Requires: a name and a key.
+uint32_t ComputeFingerprint(Arguments arguments) {
+  constexpr size_t kMaxHashedValueBytes = 240;
+  uint64_t hash = 0;
+  for (const char letter : arguments[0]) hash = 31 * hash + absl::ascii_tolower(letter);
+  hash = ComputeChecksum(arguments[1], hash);
+  const bool has_short_value = arguments.size() > 2 && arguments[2].size() <= kMaxHashedValueBytes;
+  return has_short_value ? ComputeChecksum(arguments[2], hash) : hash;
+}
+
+// Returns whether a write to the slot of `read` has started after it.
+bool HasLaterWrite(const PendingRead& read) {
+  for (const Operation* later = read.next_reply; later != nullptr; later = later->next_reply) {
+    if (IsWrite(*later) && static_cast<const PendingWrite*>(later)->slot == read.GetSlot()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -65,6 +93,7 @@ size_t RespSession::ProcessInput(std::string_view input) {
   const ReadStage& stage = core_.GetReadPath().GetStage();
   size_t offset = 0;  // The staged commands begin here.
   size_t prefetch_end = 0;
+  connection_.GetClient().has_pipelined |= !operations_.IsEmpty();
   while (offset < input.size() && connection_.IsRunning()) {
     if (barrier_ != nullptr) {
       connection_.SetStall(Stall::kOperation);
@@ -85,6 +114,7 @@ size_t RespSession::ProcessInput(std::string_view input) {
       if (is_staged) stage_end += command.size;
     }
     if (stage.size > 0) {
+      connection_.GetClient().has_pipelined |= stage.end_offsets[0] < input.size();
       offset = ExecuteStage(offset);
       if (is_staged || offset < stage_end || barrier_ != nullptr) {
         parser_.Reset();
@@ -103,6 +133,8 @@ size_t RespSession::ProcessInput(std::string_view input) {
         continue;
       }
       if (!connection_.GetFlowControl().AdmitStep(0)) break;
+      is_command_alone_ = command.size == input.size();
+      connection_.GetClient().has_pipelined |= !is_command_alone_;
       if (!command.arguments.empty()) ExecuteCommand(command.arguments);
       if (connection_.GetStall() != Stall::kNone) break;
       connection_.AddWork(Connection::kItemWork);
@@ -138,29 +170,45 @@ void RespSession::RefuseRequest(Refusal refusal) {
   parser_.Discard();
 }
 
+void RespSession::RefuseForMemory(std::string_view input) {
+  protocol::RespCommand& command = core_.GetCommand();
+  protocol::RespRequestParser(GetKeyLayout).Parse(input, command);
+  if (command.arguments.size() > 1) {
+    order_.AddFence(protocol::ComputeSlot(command.arguments[1]), KeyStatus::kUnavailable,
+                    ComputeFingerprint(command.arguments));
+  } else if (input.front() != '*') {
+    order_.AddFence(SlotOrder::kAllSlots, KeyStatus::kUnavailable);
+  }
+  // The client is still sending, so its next command may precede its read of the refusal.
+  connection_.GetClient().has_pipelined = true;
+  RefuseRequest(Refusal::kOverloaded);
+}
+
 void RespSession::OnOperationDone(Operation& operation) {
   if (barrier_ == &operation) barrier_ = nullptr;
-  if (IsWrite(operation)) {
-    const auto entry = write_counts_.find(static_cast<PendingWrite&>(operation).slot);
-    if (--entry->second == 0) write_counts_.erase(entry);
-    if (write_counts_.empty()) write_counts_.clear();  // Frees a large table.
-  } else if (operation.type != OperationType::kControl && operation.type != OperationType::kScan) {
-    PendingRead::State& state = static_cast<PendingRead&>(operation).state;
-    const bool has_successor =
-        operation.next_reply != nullptr || !operation.following_replies.empty();
-    if (state.status == ReadStatus::kUnavailable) {
-      timed_out_arrival_time_ = state.time.arrival_time;
-    } else if (state.status == ReadStatus::kReady && state.has_met_corruption && has_successor) {
-      // Its lookup was repeated after later commands had started, so it may be out of order.
-      SLOTKV_PROBE("frontend.repeated_read_refused");
-      state.status = ReadStatus::kUnavailable;
-    }
+  if (!IsWrite(operation) && operation.type != OperationType::kControl &&
+      operation.type != OperationType::kScan) {
+    FinishRead(static_cast<PendingRead&>(operation));
   }
   while (!operations_.IsEmpty() && operations_.GetFirst().is_done) {
     Operation& first = operations_.Pop();
     SendReply(first);
     if (!first.following_replies.empty()) connection_.GetStream().Write(first.following_replies);
     connection_.ReleaseOperation(first);
+    order_.RecordAnsweredOperation();
+  }
+}
+
+void RespSession::FinishRead(PendingRead& read) {
+  PendingRead::State& state = read.state;
+  if (state.status == ReadStatus::kUnavailable) timed_out_arrival_time_ = state.time.arrival_time;
+  if (state.has_met_corruption && (read.next_reply != nullptr || !read.following_replies.empty())) {
+    // Its lookup was repeated after later commands had started, so it may be out of order.
+    SLOTKV_PROBE("frontend.repeated_read_refused");
+    state.status = HasLaterWrite(read) ? ReadStatus::kOvertaken : ReadStatus::kUnavailable;
+  }
+  if (state.status == ReadStatus::kMoved || state.status == ReadStatus::kUnavailable) {
+    order_.AddFence(read.GetSlot(), ToKeyStatus(state.status), read.tag);
   }
 }
 
@@ -173,29 +221,33 @@ void RespSession::DiscardResults() {
 
 void RespSession::StartRead(OperationType type, SlotId slot, Arguments keys, ReplyFormat format) {
   ReadPath& path = core_.GetReadPath();
-  if (!AdmitRead(slot) || !connection_.GetFlowControl().AdmitStep(ReadPath::GetReadBytes(keys)))
+  if (order_.HasWrites(slot)) return connection_.SetStall(Stall::kOperation);
+  if (!PassFences(slot, /*is_write=*/false) ||
+      !connection_.GetFlowControl().AdmitStep(ReadPath::GetReadBytes(keys))) {
     return;
+  }
   if (path.IsFlashCongested() && connection_.HasOperations()) {
     return connection_.SetStall(Stall::kFlashQueue);
   }
   core_.GetStats().read_key_count.Add(keys.size());
   PendingRead& read = path.CreateRead(connection_, type, slot, keys);
   read.reply_format = format;
-  operations_.Push(read);
+  QueueOperation(read, ComputeFingerprint(core_.GetCommand().arguments));
   if (path.StartRead(read, !HasTimedOut())) barrier_ = &read;
 }
 
 PendingWrite* RespSession::StartWrite(const WriteRequest& request) {
   WritePath& path = core_.GetWritePath();
+  if (!PassFences(request.slot, /*is_write=*/true)) return nullptr;
   if (path.IsSlotHeld(request.slot) && !connection_.GetFlowControl().CanHoldOperation()) {
     connection_.SetStall(Stall::kOperation);
     return nullptr;
   }
+  const size_t largest_write_bytes = std::max(GetLargestWriteBytes(), request.mutation_bytes);
   PendingWrite* const write = path.StartWrite(connection_, request);
   if (write != nullptr) {
-    operations_.Push(*write);
-    largest_write_bytes_ = std::max(GetLargestWriteBytes(), request.mutation_bytes);
-    ++write_counts_[request.slot];
+    QueueOperation(*write, ComputeFingerprint(core_.GetCommand().arguments));
+    largest_write_bytes_ = largest_write_bytes;
   }
   return write;
 }
@@ -220,7 +272,7 @@ void RespSession::StartControlOperation(ControlFunction function) {
 }
 
 void RespSession::AddBarrier(Operation& operation) {
-  operations_.Push(operation);
+  QueueOperation(operation, /*fingerprint=*/0);
   barrier_ = &operation;
 }
 
@@ -242,9 +294,8 @@ inline bool RespSession::StageKey(std::string_view key, size_t end_offset) {
   if (!client.is_authenticated || client.is_in_transaction) return false;
   ReadStage& stage = core_.GetReadPath().GetStage();
   stage.AddKey(key, end_offset);
-  if (write_counts_.empty() || !write_counts_.contains(stage.lookups[stage.size - 1].slot)) {
-    return true;
-  }
+  const SlotId slot = stage.lookups[stage.size - 1].slot;
+  if (!order_.HasWrites(slot) && !order_.IsFenced(slot)) return true;
   --stage.size;
   return false;
 }
@@ -257,7 +308,7 @@ size_t RespSession::ExecuteStage(size_t begin_offset) {
                   (!operations_.IsEmpty() && operations_.GetLast().type == OperationType::kGet &&
                    static_cast<PendingRead&>(operations_.GetLast()).IsBulk());
   const storage::Reader::Scope scope(path.GetReader());
-  const size_t count = path.ResolveStage(connection_);
+  size_t count = path.ResolveStage(connection_);
   size_t index = 0;
   while (index < count && barrier_ == nullptr) {
     const ReadStatus status = stage.statuses[index];
@@ -265,11 +316,20 @@ size_t RespSession::ExecuteStage(size_t begin_offset) {
       index = WriteStagedValues(index, count);
       continue;
     }
+    const uint32_t fingerprint =
+        ComputeFingerprint(std::array<std::string_view, 2>{"get", stage.lookups[index].key});
+    const SlotId slot = stage.lookups[index].slot;
     if (IsDeferred(status) && (status == ReadStatus::kOnFlash || !HasTimedOut())) {
-      operations_.Push(path.DeferKey(connection_, index));
+      QueueOperation(path.DeferKey(connection_, index), fingerprint);
       if (status != ReadStatus::kOnFlash) barrier_ = &operations_.GetLast();
+    } else if (status == ReadStatus::kTooLarge) {
+      WriteError(FormatReadError(status, slot, kNoNode));
     } else {
-      WriteError(FormatReadError(status, stage.lookups[index].slot, stage.routes[index].nodes[0]));
+      RefuseCommand(slot, {ToKeyStatus(status), stage.routes[index].nodes[0]}, fingerprint);
+      // The stage ends before a key that the fence applies to.
+      for (size_t later = index + 1; later < count; ++later) {
+        if (stage.lookups[later].slot == slot && stage.statuses[later] != status) count = later;
+      }
     }
     ++index;
   }
@@ -328,10 +388,30 @@ void RespSession::ExecuteCommand(Arguments arguments) {
   FinishReply();
 }
 
-bool RespSession::AdmitRead(SlotId slot) {
-  if (!write_counts_.contains(slot)) return true;
-  connection_.SetStall(Stall::kOperation);
+bool RespSession::PassFences(SlotId slot, bool is_write) {
+  if (!order_.IsFenced(slot)) return true;
+  const SlotOrder::Command command{ComputeFingerprint(core_.GetCommand().arguments),
+                                   is_command_alone_};
+  const std::optional<SlotRefusal> refusal = order_.CheckFences(slot, &command);
+  if (!refusal.has_value()) return true;
+  // Only a refusal that the command would also get without the fence extends it.
+  if (refusal->status == KeyStatus::kMoved && (is_write || !connection_.GetClient().is_read_only)) {
+    RefuseCommand(slot, *refusal, command.fingerprint);
+  } else {
+    WriteError(FormatSlotError(refusal->status, slot, refusal->leader));
+  }
   return false;
+}
+
+void RespSession::RefuseCommand(SlotId slot, SlotRefusal refusal, uint32_t fingerprint) {
+  order_.AddFence(slot, refusal.status, fingerprint);
+  WriteError(FormatSlotError(refusal.status, slot, refusal.leader));
+}
+
+void RespSession::QueueOperation(Operation& operation, uint32_t fingerprint) {
+  operation.tag = fingerprint;
+  operations_.Push(operation);
+  order_.RecordQueuedOperation();
 }
 
 RespWriter RespSession::BeginReply() {
@@ -397,8 +477,10 @@ std::string RespSession::FormatReadError(ReadStatus status, SlotId slot, NodeId 
     return fmt::format("ERR the values of this MGET exceed the limit of {} bytes",
                        protocol::kMaxMultiGetBytes);
   }
-  return FormatSlotError(status == ReadStatus::kMoved ? KeyStatus::kMoved : KeyStatus::kUnavailable,
-                         slot, leader);
+  if (status == ReadStatus::kOvertaken) {
+    return "ERR the value was unreadable, and a later write of this connection has started";
+  }
+  return FormatSlotError(ToKeyStatus(status), slot, leader);
 }
 
 std::string RespSession::FormatSlotError(KeyStatus status, SlotId slot, NodeId leader) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <optional>
 
 #include "frontend/connection/connection.h"
@@ -13,7 +11,8 @@ namespace slotkv::frontend {
 
 // RESP. Commands start in order, and their replies are sent in order. Writes and flash reads
 // overlap. A read starts only after the earlier writes to its slot have completed, and nothing
-// starts while a read is held, so no command overtakes an earlier one on the same slot.
+// starts while a read is held, so no command overtakes an earlier one on the same slot. SlotOrder
+// extends that to the commands that the client has to repeat.
 class RespSession final : public Session {
  public:
   // Runs on the control loop, adds the reply to its first argument, and then calls its second.
@@ -27,6 +26,7 @@ class RespSession final : public Session {
   size_t GetRequestSizeBound() const override { return parser_.GetSizeBound(); }
   size_t GetMinRequestSize() const override { return parser_.GetMinSize(); }
   void RefuseRequest(Refusal refusal) override;
+  void RefuseForMemory(std::string_view input) override;
   void OnOperationDone(Operation& operation) override;
   void DiscardResults() override;
 
@@ -35,10 +35,11 @@ class RespSession final : public Session {
   Connection& GetConnection() const { return connection_; }
   void StartRead(OperationType type, SlotId slot, Arguments keys,
                  ReplyFormat format = ReplyFormat::kDefault);
-  // The caller fills the buffer of the write. Returns null if the connection has stalled.
+  // The caller fills the buffer of the write. Returns null if the connection has stalled, or the
+  // write is refused.
   PendingWrite* StartWrite(const WriteRequest& request);
   // Returns an upper bound on the size of this connection's writes in flight.
-  size_t GetLargestWriteBytes() const { return write_counts_.empty() ? 0 : largest_write_bytes_; }
+  size_t GetLargestWriteBytes() const { return order_.HasWrites() ? largest_write_bytes_ : 0; }
   // Returns whether all earlier commands have their replies.
   bool AdmitSerialCommand();
   // Runs `function` after all earlier commands and before all later ones.
@@ -58,8 +59,12 @@ class RespSession final : public Session {
   // Writes the run of available values that begins at key `begin`. Returns where it ends.
   size_t WriteStagedValues(size_t begin, size_t count);
   void ExecuteCommand(Arguments arguments);
-  // Stalls the connection and returns false if a read of `slot` must wait.
-  bool AdmitRead(SlotId slot);
+  // Returns false after answering the current command, if `slot` is fenced.
+  bool PassFences(SlotId slot, bool is_write);
+  // Answers a command that has had no effect, and fences its slot.
+  void RefuseCommand(SlotId slot, SlotRefusal refusal, uint32_t fingerprint);
+  void QueueOperation(Operation& operation, uint32_t fingerprint);
+  void FinishRead(PendingRead& read);
   bool HasTimedOut() const { return timed_out_arrival_time_ == connection_.GetArrivalTime(); }
 
   // Returns a writer to the core's reply buffer, which FinishReply() writes and empties.
@@ -74,8 +79,9 @@ class RespSession final : public Session {
   Core& core_;
   protocol::RespRequestParser parser_{GetKeyLayout};
   ReplyQueue operations_;
-  const Operation* barrier_ = nullptr;                  // No later command starts until it is done.
-  absl::flat_hash_map<SlotId, uint32_t> write_counts_;  // In flight, by slot.
+  const Operation* barrier_ = nullptr;  // No later command starts until it is done.
+  SlotOrder& order_ = connection_.GetSlotOrder();
+  bool is_command_alone_ = false;  // See SlotOrder::Command.
   size_t largest_write_bytes_ = 0;
   // Commands that arrived together share one hold timeout.
   std::optional<Instant> timed_out_arrival_time_;

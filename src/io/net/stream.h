@@ -69,6 +69,8 @@ class Stream {
   virtual size_t GetMemoryBytes() const = 0;
   // Returns whether the stream holds input that it has not delivered: the start of a TLS record.
   virtual bool HasUndeliveredInput() const { return false; }
+  // Returns whether more input is known to follow what the stream has delivered.
+  virtual bool HasPendingInput() const { return HasReadAheadInput(); }
 
   // Sets the class of the tasks that deliver input and send output. The default is kCommit.
   virtual void SetWorkClass(WorkClass work_class) = 0;

@@ -57,6 +57,9 @@ class TlsStream final : public BufferedStream, private StreamHandler {
            (records_ == nullptr ? kTlsStreamBytes - RecordLayer::kMemoryBytes : kTlsStreamBytes);
   }
   bool HasUndeliveredInput() const override { return has_undelivered_input_; }
+  bool HasPendingInput() const override {
+    return has_undelivered_input_ || HasReadAheadInput() || transport_->HasPendingInput();
+  }
 
   void SetWorkClass(WorkClass work_class) override {
     BufferedStream::SetWorkClass(work_class);

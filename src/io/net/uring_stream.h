@@ -43,6 +43,8 @@ class UringStream final : public BufferedStream, Job, CompletionHandler {
   UringStream(StreamContext& context, StreamHandler& handler);
   ~UringStream() override { CancelPoll(); }
 
+  bool HasPendingInput() const override { return is_readable_ || HasReadAheadInput(); }
+
   void Adopt(KernelSocket& socket);
   void Connect(const absl::StatusOr<SocketAddress>& address);
   // Returns a reference for calling Connect() later. It expires when the stream is destroyed.

@@ -123,10 +123,11 @@ class FakeNode::FakeCore final : public storage::Reader,
     const bool is_held = route.kind == SlotRoute::Kind::kHold;
     if (node_.are_writes_paused || (is_held && loop_.GetTime() < operation.deadline)) return false;
     if (node_.paused_slots.contains(operation.slot)) return false;
+    const bool is_cancelled = operation.client_deadline == Instant::min();
     operation.leader = route.nodes[0];
     operation.accepted_timestamp_ms = 42;
     operation.status = route.kind == SlotRoute::Kind::kRedirect ? KeyStatus::kMoved
-                       : is_held                                ? KeyStatus::kUnavailable
+                       : is_held || is_cancelled                ? KeyStatus::kUnavailable
                                                                 : node_.write_status;
     for (ByteReader reader(operation.mutations);
          operation.status == KeyStatus::kOk && !reader.IsAtEnd();) {

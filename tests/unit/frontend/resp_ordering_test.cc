@@ -90,7 +90,8 @@ TEST_F(RespOrderingTest, RepeatedReadNeverSeesALaterWrite) {
   GetNode().flash_delay = 10ms;
   TestClient& client = Connect();
   client.Send("GET a\r\nSET a new\r\n");
-  EXPECT_THAT(client.ReadReply(), StartsWith("-TRYAGAIN"));
+  // A client would repeat the read after TRYAGAIN, and so see the write.
+  EXPECT_THAT(client.ReadReply(), StartsWith("-ERR the value was unreadable"));
   EXPECT_EQ(client.ReadReply(), "+OK\r\n");
 }
 

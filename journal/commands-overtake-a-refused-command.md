@@ -1,0 +1,49 @@
+# Later commands overtook a redirected or refused one
+
+**Found by** three independent model testers, of clocks, of the Redis protocol and of recorded histories.
+
+**Symptom.** A redis-py pipeline of `SET`, `GET` and `DEL` succeeded and left the key present. It happened when a node became the
+leader in the middle of the pipeline, and when a large `SET` got `TRYAGAIN` for memory. After `UNKNOWNOUTCOME`, a replaced leader
+also answered the pipeline's `GET` with the old value, although the write had committed elsewhere.
+
+**Cause.** The node decided each command by itself, and clients retry only the refused ones, which then run last. A refused
+*read* has the same defect: the retry of `GET` in `GET`, `DEL` finds nothing.
+
+**Fix.** `SlotOrder` has two parts, because a later request can be in two places.
+
+| The later request | Mechanism |
+|---|---|
+| Is on the owner core, or on its way | The connection's writes to a slot form a `WriteChain`. An interrupted write cancels its successors by expiring their deadlines, so the replicator needed no change. |
+| Has not started | A fence on the connection's core refuses it. |
+
+All of them get the same kind of error where possible. ioredis retries `MOVED` at once and `TRYAGAIN` after 100 ms, so `MOVED`
+behind `TRYAGAIN` would reorder them again. `DISKFULL`, `OOM` and limit errors set no fence, since no client retries them.
+
+Two refusals can come after a later write has started, and are therefore not retryable any more. A read whose record proves
+corrupt gets `ERR`. A failed condition that times out in the log, with a successor appended behind it, gets `UNKNOWNOUTCOME`.
+
+**When a fence ends.** RESP does not mark the end of a pipeline, and TCP does not tell whether the client has read a reply, so no
+rule is exact. These were considered and rejected:
+
+| Rule | Defect |
+|---|---|
+| When input and output have drained | redis-py sends a pipeline in pieces of 6 kB, and the node is often faster. A shared ioredis connection may never drain. |
+| Only after a fixed time | redis-py uses up its 16 attempts in 0.4 s. |
+| Only at the retry of the refused command | After `MOVED`, the retry usually goes to another node. |
+| Close the connection | Clients then resend writes that have taken effect. |
+
+A fence ends with a command that was not in the socket when the refusal was sent, if that command repeats the refused one, or
+comes 500 ms later, or the connection has never pipelined. A new command that the fence refuses passes at its own first retry. A
+fence also ends after 10 s, for a socket that never drains. What remains is a client that stalls for over 500 ms inside a pipeline
+without reading, while the slot becomes available.
+
+In the batch protocol, a fence covers only what the node had received. The native client orders no overlapping calls, and a
+longer fence would delay the other threads that share its connection.
+
+A connection can have a fence for each slot. Their memory is charged, and they merge into one for all slots if the budget runs out.
+
+**Cost.** One hash table entry per slot with writes in flight, now also in the batch protocol, and 24 bytes per write. After a
+refusal, a pipelining client can get `TRYAGAIN` for that slot for 500 ms more.
+
+**Tests.** `tests/unit/frontend/slot_order_test.cc`, `test_follower_serves_no_read_behind_a_redirected_write`, and
+`tests/clients/test_pipeline_order.py` with redis-py and ioredis.

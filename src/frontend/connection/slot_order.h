@@ -1,0 +1,89 @@
+// Keeps the requests of one connection in order within each slot, also when one is refused.
+// See journal/commands-overtake-a-refused-command.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <memory>
+#include <optional>
+
+#include "frontend/execution/operation.h"
+
+namespace slotkv::frontend {
+
+struct SlotRefusal {
+  protocol::KeyStatus status = protocol::KeyStatus::kUnavailable;  // Or kMoved.
+  NodeId leader = kNoNode;
+};
+
+// Returns whether a client repeats a request that has ended with `status`, or reads its result.
+constexpr bool IsInterruption(protocol::KeyStatus status) {
+  return status == protocol::KeyStatus::kMoved || status == protocol::KeyStatus::kUnavailable ||
+         status == protocol::KeyStatus::kUnknownOutcome;
+}
+
+// A client retries a refused request, so the later requests for that slot must be refused too. A
+// WriteChain cancels those that have started. A *fence* refuses the others, until a request arrives
+// that the client has sent after it read the refusal. Threads: the connection's core.
+class SlotOrder {
+ public:
+  // What a RESP session knows about a command that meets a fence.
+  struct Command {
+    uint32_t fingerprint = 0;
+    bool is_alone = false;  // No other command was received with it.
+  };
+
+  // Stands for a request whose slot is unknown.
+  static constexpr SlotId kAllSlots = kSlotCount;
+
+  explicit SlotOrder(Connection& connection) : connection_(connection) {}
+
+  bool HasWrites() const { return !chains_.empty(); }
+  bool HasWrites(SlotId slot) const { return HasWrites() && chains_.contains(slot); }
+  void AddWrite(WritePart& write);
+  void RemoveWrite(const WritePart& write);
+
+  bool HasFences() const { return !fences_.empty(); }
+  bool IsFenced(SlotId slot) const {
+    return HasFences() && (fences_.contains(slot) || fences_.contains(kAllSlots));
+  }
+  // Requires: IsInterruption(`status`).
+  void AddFence(SlotId slot, protocol::KeyStatus status, uint32_t fingerprint = 0);
+  // Returns the answer to a request for `slot`, or nullopt if it may start. `command` is null in
+  // the batch protocol.
+  std::optional<SlotRefusal> CheckFences(SlotId slot, const Command* command);
+
+  // A RESP reply is sent only after those of all earlier operations.
+  void RecordQueuedOperation() { ++queued_count_; }
+  void RecordAnsweredOperation();
+
+  size_t GetMemoryBytes() const;
+
+ private:
+  struct Fence {
+    Instant reply_time;          // No earlier than when the refusal was sent, once it has been.
+    Instant latest_time;         // When `latest_fingerprint` was set.
+    uint64_t awaited_count = 0;  // The refusal is sent when `answered_count_` reaches this.
+    uint32_t fingerprint = 0;    // Of the refused command.
+    uint32_t latest_fingerprint =
+        0;  // Of the first command of the latest input that it has refused.
+    bool is_sent = false;
+    bool allows_redirect = false;
+  };
+
+  // Returns whether the refusal of `fence` has been sent, and sets its `reply_time` if so.
+  bool UpdateReplyTime(Fence& fence) const;
+  bool CanPass(SlotId slot, Fence& fence, const Command* command) const;
+  void RemoveExpiredFences();
+
+  Connection& connection_;
+  absl::node_hash_map<SlotId, WriteChain> chains_;
+  absl::flat_hash_map<SlotId, Fence> fences_;
+  std::unique_ptr<io::Timer> timer_;
+  uint64_t queued_count_ = 0;
+  uint64_t answered_count_ = 0;
+  Instant answer_time_;  // Of the latest operation that was answered while a fence existed.
+};
+
+}  // namespace slotkv::frontend

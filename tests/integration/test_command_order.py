@@ -1,0 +1,73 @@
+"""The commands of one connection take effect in order within a slot."""
+
+import concurrent.futures
+import itertools
+import threading
+import time
+
+import redis
+import redis.crc
+
+from harness.programs import wait_until
+from harness.wire import encode_command, fetch_replicas
+
+READ_SECONDS = 3
+
+
+def test_pipelined_gets_never_return_an_older_value(cluster):
+    cluster.create()
+    cluster.wait_until_settled()
+    [key] = cluster.list_keys_of_leader(0, 1)
+    assert cluster.connect_to_node().set(key, 0)
+    has_ended = threading.Event()
+
+    def raise_counter():
+        counter = itertools.count(1)
+        with cluster.open_socket() as connection, connection.makefile("rb") as reader:
+            while not has_ended.is_set():
+                connection.sendall(b"".join(
+                    encode_command(b"SET", key, b"%d" % next(counter), b"XX") for _ in range(200)))
+                assert reader.read(5 * 200) == b"+OK\r\n" * 200
+
+    def read_counter():
+        request = encode_command(b"GET", key) * 128 + encode_command(b"PING")
+        deadline = time.monotonic() + READ_SECONDS
+        with cluster.open_socket() as connection:
+            while time.monotonic() < deadline:
+                connection.sendall(request)
+                replies = b""
+                while not replies.endswith(b"+PONG\r\n"):
+                    chunk = connection.recv(65536)
+                    assert chunk
+                    replies += chunk
+                values = list(map(int, replies.split()[1:-1:2]))
+                assert len(values) == 128 and values == sorted(values)
+
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        writer = executor.submit(raise_counter)
+        try:
+            # The connections go to both cores, of which only one owns the slot.
+            for reader in [executor.submit(read_counter) for _ in range(3)]:
+                reader.result()
+        finally:
+            has_ended.set()
+        writer.result()
+
+
+def test_follower_serves_no_read_behind_a_redirected_write(cluster):
+    cluster.create()
+    cluster.wait_until_settled()
+    with cluster.open_socket() as connection:
+        follower = fetch_replicas(connection)[redis.crc.key_slot(b"key")][1]
+    assert cluster.connect_to_cluster().set("key", "old")
+    with cluster.open_socket(follower) as connection, connection.makefile("rb") as reader:
+        def is_served():
+            connection.sendall(b"GET key\r\n")
+            return reader.readline() == b"$3\r\n" and reader.readline() == b"old\r\n"
+
+        connection.sendall(b"READONLY\r\n")
+        assert reader.readline() == b"+OK\r\n"
+        wait_until(is_served)
+        connection.sendall(b"SET key new\r\nGET key\r\nEXISTS key\r\n")
+        assert [reader.readline().split()[0] for _ in range(3)] == [b"-MOVED"] * 3
+        wait_until(is_served)
