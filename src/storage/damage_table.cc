@@ -1,5 +1,7 @@
 #include "storage/damage_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "storage/cleaner/victim_selector.h"
@@ -58,7 +60,7 @@ const CorruptRecord* DamageTable::FindCorruptRecord(SlotId slot, std::string_vie
   return record == records.end() ? nullptr : &*record;
 }
 
-void DamageTable::AddCorruptRecord(TableId table, const IndexKey& key, Location location) {
+void DamageTable::AddCorruptRecord(TableId table, const IndexKey& key) {
   SlotState& state = slots_.GetOrCreate(table.slot);
   const bool is_live = table.kind == TableKind::kLive;
   Damage& damage = damages_[{table.slot, is_live ? state.generation : state.copy_generation}];
@@ -75,15 +77,21 @@ void DamageTable::AddCorruptRecord(TableId table, const IndexKey& key, Location 
   }
   if (!state.has_corrupt_records) writer_.QueueMark(state);
   state.has_corrupt_records = true;
-
-  const SegmentIndex segment = context_.geometry.GetSegmentIndex(location.offset);
-  // A survivor segment is listed as free until the cleaner's pass ends.
-  if (segments_[segment].entry.kind != SegmentKind::kFree &&
-      !IsOutsideReplayWindow(segments_, segment)) {
-    corrupt_replay_ordinal_ = std::max(corrupt_replay_ordinal_, segments_.GetOrdinal(segment));
-    context_.SchedulePoll();
-  }
   context_.listener->OnDamage(table.slot);
+}
+
+void DamageTable::AddCorruptBytes(uint64_t offset) {
+  const SegmentIndex segment = context_.geometry.GetSegmentIndex(offset);
+  // A survivor segment is listed as free until the cleaner's pass ends.
+  if (segments_[segment].entry.kind == SegmentKind::kFree ||
+      IsOutsideReplayWindow(segments_, segment) ||
+      segments_.GetOrdinal(segment) <= corrupt_replay_ordinal_) {
+    return;
+  }
+  spdlog::warn("the log of partition {} is corrupt near offset {}; recovery will skip that segment",
+               context_.partition_index, offset);
+  corrupt_replay_ordinal_ = segments_.GetOrdinal(segment);
+  context_.SchedulePoll();
 }
 
 void DamageTable::RemoveOverwrittenRecords(SlotState& state, std::string_view mutations) {

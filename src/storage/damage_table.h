@@ -33,12 +33,14 @@ class DamageTable {
   std::span<const CorruptRecord> ListCorruptRecords(SlotId slot) const;
   const CorruptRecord* FindCorruptRecord(SlotId slot, std::string_view key) const;
 
-  // Returns the ordinal of the newest segment of the replay window with a corrupt record, or zero.
+  // Returns the ordinal of the newest segment of the replay window with corrupt bytes, or zero.
   // Recovery discards the whole partition until that segment has left the window.
   SegmentOrdinal GetCorruptReplayOrdinal() const { return corrupt_replay_ordinal_; }
 
-  // Requires: `table` maps `key` to `location`.
-  void AddCorruptRecord(TableId table, const IndexKey& key, Location location);
+  // Requires: `table` has `key`.
+  void AddCorruptRecord(TableId table, const IndexKey& key);
+  // Has the replay window move past the segment of the file offset `offset`.
+  void AddCorruptBytes(uint64_t offset);
   // Removes the records that the commit of `mutations` overwrites or deletes.
   void RemoveOverwrittenRecords(SlotState& state, std::string_view mutations);
   // Call it after either generation of `state` has ended.

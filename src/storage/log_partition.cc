@@ -17,6 +17,7 @@ LogPartition::LogPartition(const PartitionEnvironment& environment, io::FileSyst
       scrubber_(context_, segments_, slots_, reader_, scrub_period) {
   context_.poll_timer = context_.loop.CreateTimer([this] { Poll(); });
   context_.on_corrupt_record = std::bind_front(&DamageTable::AddCorruptRecord, &damage_);
+  context_.on_corrupt_bytes = std::bind_front(&DamageTable::AddCorruptBytes, &damage_);
 }
 
 void LogPartition::Recover(PartitionListener& listener,
@@ -62,9 +63,12 @@ void LogPartition::SwitchSegmentIfRequested() {
   const SegmentOrdinal ordinal =
       std::max(scrubber_.GetAwaitedOrdinal(), damage_.GetCorruptReplayOrdinal());
   if (ordinal == 0 || segments_.unsealed_log.empty()) return;
-  // The rest of the segment is unusable until it has been cleaned.
+  // The rest of the segment is unusable until it has been cleaned. Corruption may borrow the
+  // reserve for that, because a restart would otherwise discard the partition.
+  const int64_t borrowed_bytes =
+      ordinal == damage_.GetCorruptReplayOrdinal() ? space_.GetDeleteReserve() : 0;
   if (segments_.GetOrdinal(segments_.unsealed_log.back()) == ordinal &&
-      space_.GetHeadroom() >= context_.geometry.segment_bytes) {
+      space_.GetHeadroom() + borrowed_bytes >= context_.geometry.segment_bytes) {
     writer_.SwitchSegmentIfIdle();
   }
 }
@@ -123,6 +127,8 @@ uint32_t LogPartition::CommitNextEntry(SlotId slot, CachePriority priority, Inst
   SLOTKV_CHECK(state.durable_count > 0, "slot {} has no durable entry after sequence {}", slot,
                state.committed.sequence);
   const PendingEntry& entry = *state.GetUncommitted().front();
+  const bool has_deletes = entry.counts.record_count != entry.counts.put_count;
+  const uint64_t index_bytes = context_.index.GetStats().index_bytes.Get();
   const bool is_multi_key = entry.counts.record_count > 1;
   if (is_multi_key) context_.index.BeginAtomicUpdate(slot);
   uint32_t deleted_count = 0;
@@ -148,6 +154,9 @@ uint32_t LogPartition::CommitNextEntry(SlotId slot, CachePriority priority, Inst
   retained_.Add(slots_.GetRetainedChain(state), entry.position.sequence, fragments);
   slots_.RemoveFirstEntry(state);
   writer_.QueueMark(state);
+  if (has_deletes || context_.index.GetStats().index_bytes.Get() < index_bytes) {
+    writer_.OrderMarksBeforeItems();
+  }
   return deleted_count;
 }
 
@@ -196,6 +205,7 @@ void LogPartition::DropSlot(SlotId slot) {
   contents_.DropTable({slot});
   damage_.RemoveEndedGenerations(state);
   writer_.QueueMark(state);
+  writer_.OrderMarksBeforeItems();
 }
 
 SlotState& LogPartition::GetStateWithCopy(SlotId slot) {

@@ -100,7 +100,7 @@ class LogPartition final : public Partition, public RecordSource {
 
  private:
   void Poll();
-  // Ends the log's current segment early if it is due for scrubbing or has a corrupt record.
+  // Ends the log's current segment early if it is due for scrubbing or has corrupt bytes.
   void SwitchSegmentIfRequested();
   SlotState& GetStateWithCopy(SlotId slot);
 

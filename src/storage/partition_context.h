@@ -40,7 +40,9 @@ struct PartitionContext : PartitionEnvironment {
   PartitionStats stats;
   PartitionListener* listener = nullptr;
   Callback<void(const absl::Status&)> on_failure;
-  std::function<void(TableId, const IndexKey&, Location)> on_corrupt_record;
+  std::function<void(TableId, const IndexKey&)> on_corrupt_record;
+  // Gets a file offset at which any bytes of a segment that is in use have failed verification.
+  std::function<void(uint64_t)> on_corrupt_bytes;
   bool has_failed = false;
   // Polls every component after a change of the segments or of the free space.
   std::unique_ptr<io::Timer> poll_timer;
@@ -70,9 +72,10 @@ struct PartitionContext : PartitionEnvironment {
     scheduler.Read(io_class, file, offset, buffer, std::move(on_done));
   }
 
-  // Reports that the record at `location` is corrupt, if the index still refers to it.
+  // Reports that the record at `location` is corrupt. It damages `table` if that refers to it.
   void ReportDamage(TableId table, const IndexKey& key, Location location) const {
-    if (index.Find(table, key) == location) on_corrupt_record(table, key, location);
+    on_corrupt_bytes(location.offset);
+    if (index.Find(table, key) == location) on_corrupt_record(table, key);
   }
 };
 

@@ -9,7 +9,8 @@
 
 namespace slotkv::io {
 
-// A file that is open for direct I/O on every loop of the node until its FileSystem is destroyed.
+// A file that is open for direct I/O on every loop of the node until it is closed or its FileSystem
+// is destroyed.
 enum class FileHandle : int {};
 
 // The files of one data directory. Every method blocks, so serving cores call none once they serve.
@@ -29,6 +30,9 @@ class FileSystem {
   // Opens `name`, after durably creating it or extending it to `size` bytes if necessary. The file
   // is sparse: bytes that were never written use no disk space and read as zero.
   virtual absl::StatusOr<FileHandle> OpenFile(const std::string& name, uint64_t size) = 0;
+
+  // Requires: no operation on `file` is in flight.
+  virtual void CloseFile(FileHandle file) = 0;
 
   // Durably renames a file, replacing `new_name`. Open handles keep referring to the same contents.
   virtual absl::Status RenameFile(const std::string& name, const std::string& new_name) = 0;

@@ -110,6 +110,13 @@ class PosixFileSystem final : public FileSystem {
     return static_cast<FileHandle>(open_files_.emplace_back(std::move(file)).Get());
   }
 
+  void CloseFile(FileHandle file) override {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(open_files_, [&](const FileDescriptor& descriptor) {
+      return descriptor.Get() == static_cast<int>(file);
+    });
+  }
+
   absl::Status RenameFile(const std::string& name, const std::string& new_name) override {
     const std::filesystem::path path = path_ / name;
     const std::filesystem::path new_path = path_ / new_name;

@@ -204,7 +204,7 @@ void Cleaner::CommitPass() {
   writer_.FlushMarks([this] {
     survivors_.Publish();
     std::erase_if(victims_, [](const Victim& victim) { return !victim.should_free; });
-    for (const Victim& victim : victims_) segments_[victim.index].entry = {};
+    for (const Victim& victim : victims_) segments_[victim.index].entry.kind = SegmentKind::kFree;
     const auto finish = [this] {
       reader_token_ = context_.segment_domain.Advance();
       phase_ = Phase::kReleasing;

@@ -1,5 +1,7 @@
 #include "storage/cleaner/scrubber.h"
 
+#include <algorithm>
+
 namespace slotkv::storage {
 namespace {
 
@@ -28,6 +30,7 @@ void Scrubber::AdvanceCursor() {
   if (visited_segment_count_ >= segments_.GetCount()) {
     visited_segment_count_ = 0;
     context_.stats.scrub_pass_count.Add();
+    segments_.Commit([] {});
   }
   ++visited_segment_count_;
   cursor_ = (cursor_ + 1) % segments_.GetCount();
@@ -40,8 +43,22 @@ void Scrubber::AdvanceCursor() {
   seal_deadline_ = context_.loop.GetTime() + kSealTimeout;
 }
 
+bool Scrubber::VerifyNextBatch() {
+  if (scanner_->IsReading()) return false;
+  if (scanned_ordinal_ < segments_.header.replay_ordinal) return true;
+  if (scanner_->ReadNextBatch()) timer_->Start(Duration::zero());
+  if (!scanner_->IsDone()) return false;
+  const LogAddress body_end = MakeLogAddress(scanned_ordinal_, segments_[cursor_].entry.body_bytes);
+  if (!scanner_->GetStatus().ok() ||
+      RoundUp(scanner_->GetEnd(), context_.geometry.write_block_bytes) < body_end) {
+    context_.on_corrupt_bytes(context_.geometry.GetSegmentOffset(cursor_) +
+                              static_cast<uint32_t>(scanner_->GetEnd()));
+  }
+  return true;
+}
+
 void Scrubber::Step() {
-  if (walker_.IsDone() && segments_.GetCount() > 0) {
+  if (!scanner_ && walker_.IsDone() && segments_.GetCount() > 0) {
     if (awaited_ordinal_ == 0) AdvanceCursor();
     if (awaited_ordinal_ != 0 && context_.loop.GetTime() < seal_deadline_ &&
         segments_.GetOrdinal(segments_.unsealed_log.front()) <= awaited_ordinal_) {
@@ -50,7 +67,16 @@ void Scrubber::Step() {
     }
     awaited_ordinal_ = 0;
     if (segments_[cursor_].entry.HasFooter()) walker_.Start(cursor_);
+    if (std::ranges::count(segments_.ListReplayWindow(), cursor_) > 0) {
+      scanned_ordinal_ = segments_.GetOrdinal(cursor_);
+      scanner_.emplace(context_, segments_,
+                       LogScanner::Options{.indexes = {static_cast<SegmentIndex>(cursor_)},
+                                           .io_class = IoClass::kScrub},
+                       [this] { timer_->Start(Duration::zero()); });
+    }
   }
+  if (scanner_ && !VerifyNextBatch()) return;
+  scanner_.reset();
   if (walker_.IsDone()) return Schedule(1);
   if (const auto fraction = walker_.Step()) Schedule(*fraction);
 }

@@ -87,7 +87,8 @@ std::vector<Location> SegmentWalker::SelectPages() {
 void SegmentWalker::ParsePages(std::span<const std::span<char>> pages) {
   if (!CheckSegment()) return;
   for (const std::span<char> page : pages) {
-    const Salt salt = segments_.GetSalt(context_.geometry.GetPageOffset(segment_, next_page_++));
+    const Salt salt{segments_.GetFooterGeneration(segment_),
+                    context_.geometry.GetPageOffset(segment_, next_page_++)};
     if (!ParseFooterPage({page.data(), page.size()}, context_.geometry, salt, next_entries_)) {
       return ReportFooterDamage();
     }

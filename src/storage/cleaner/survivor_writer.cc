@@ -16,7 +16,14 @@ void SurvivorWriter::Resume() {
       newest = index;
     }
   }
-  if (newest) Open(*newest);
+  if (!newest) return;
+  // Only a corrupt footer leaves no free segment. The cleaner then needs this one to make progress.
+  if (segments_.GetFreeCount() == 0) return Open(*newest);
+  // The unused middle may have valid records and pages of an interrupted pass, which a lost write
+  // would expose. It counts as garbage from now on.
+  ManifestEntry& entry = segments_[*newest].entry;
+  entry.body_bytes =
+      context_.geometry.segment_bytes - entry.page_count * context_.geometry.page_bytes;
 }
 
 bool SurvivorWriter::HasSpace(SegmentIndex victim, uint64_t kept_bytes) const {
@@ -40,7 +47,7 @@ void SurvivorWriter::Open(SegmentIndex index) {
   outputs_.push_back(
       {index, body_bytes,
        std::make_unique<FooterWriter>(context_, IoClass::kCleaning, index,
-                                      segments_.GetGeneration(index), entry.page_count)});
+                                      segments_.GetFooterGeneration(index), entry.page_count)});
 }
 
 void SurvivorWriter::Add(const SegmentWalker::Item& item) {
@@ -174,11 +181,10 @@ bool SurvivorWriter::RelocateKeys() {
 void SurvivorWriter::Publish() {
   for (const Output& output : outputs_) {
     ManifestEntry& entry = segments_[output.index].entry;
-    entry = {.kind = SegmentKind::kSurvivor,
-             .ordinal = segments_.GetOrdinal(output.index),
-             .birth = entry.kind == SegmentKind::kSurvivor ? entry.birth : stamp_,
-             .body_bytes = output.body_bytes,
-             .page_count = output.footer->GetPageCount()};
+    if (entry.kind != SegmentKind::kSurvivor) entry.birth = stamp_;
+    entry.kind = SegmentKind::kSurvivor;
+    entry.body_bytes = output.body_bytes;
+    entry.page_count = output.footer->GetPageCount();
   }
   if (outputs_.size() > 1) outputs_.erase(outputs_.begin(), outputs_.end() - 1);
 }

@@ -18,7 +18,7 @@ class SurvivorWriter {
                  Contents& contents)
       : context_(context), segments_(segments), slots_(slots), contents_(contents) {}
 
-  // Continues the newest survivor segment of a recovered partition.
+  // Closes the newest survivor segment of a recovered partition, unless no segment is free.
   void Resume();
   bool IsOpen(SegmentIndex index) const {
     return !outputs_.empty() && outputs_.back().index == index;

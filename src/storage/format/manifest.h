@@ -11,19 +11,24 @@
 
 namespace slotkv::storage {
 
-enum class SegmentKind : uint32_t {
+enum class SegmentKind : uint8_t {
   kFree = 0,
   kUnsealedLog = 1,  // Its footer does not count yet.
   kSealedLog = 2,
   kSurvivor = 3,  // Written by the cleaner.
 };
 
+// An ordinal can be used twice, after a crash or a rollback of the manifest, and recovery rewrites
+// the footer of an unsealed segment. The two nonces keep the earlier bytes from passing a checksum.
+// Both are zero in format versions 1 and 2.
 struct ManifestEntry {
-  SegmentKind kind = SegmentKind::kFree;
+  SegmentKind kind : 8 = SegmentKind::kFree;
+  uint32_t nonce : 24 = 0;  // Random for each process that allocates segments.
   SegmentOrdinal ordinal = 0;
   SegmentOrdinal birth = 0;  // The lowest stamp of its footer pages.
   uint32_t body_bytes = 0;
-  uint32_t page_count = 0;
+  uint16_t page_count = 0;
+  uint16_t footer_nonce = 0;  // Changes with each recovery of an unsealed segment.
 
   bool HasFooter() const {
     return kind == SegmentKind::kSealedLog || kind == SegmentKind::kSurvivor;
@@ -35,7 +40,7 @@ struct ManifestHeader {
   LogAddress durable_end = 0;  // A log that ends before this address is damaged.
   // At least the request timestamps in the log segments below `replay_ordinal`.
   uint64_t forgotten_timestamp_ms = 0;
-  uint32_t salt = 0;  // Random. The upper half of every SegmentGeneration.
+  uint32_t salt = 0;  // Random. A part of every SegmentGeneration.
   SegmentOrdinal last_ordinal = 0;
   // The log segments from this one on state the generation and the commit position of every slot.
   SegmentOrdinal replay_ordinal = 0;

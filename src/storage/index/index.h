@@ -202,6 +202,10 @@ class PartitionIndex {
   // Drops the live table of `slot` and makes its staging table live, atomically for readers.
   virtual void PromoteStagingTable(SlotId slot) = 0;
 
+  // Empties every table at once, and lets any type of object use their memory. For recovery.
+  // Requires: no reader, cached value, expiry time, staging table or dropped table exists.
+  virtual void Clear() = 0;
+
   // Does a bounded amount of deferred work: frees dropped tables, appending their entries'
   // locations to `dropped_locations`, and reclaims memory. Returns whether work remains.
   virtual bool CollectGarbage(std::vector<Location>& dropped_locations) = 0;
@@ -215,6 +219,8 @@ class PartitionIndex {
   // `key_count` keys cannot fit at all, GetFill() is kFull until the next call of either method.
   virtual bool CanInsert(size_t key_count) = 0;
   virtual IndexFill GetFill() const = 0;
+  // Returns an upper bound of the keys that fit.
+  virtual size_t GetMaxKeyCount() const = 0;
   // Lowers the capacity by up to `bytes`, and returns by how much: at most by half, and only until
   // the present keys make the index nearly full. The memory goes back to the kernel as soon as no
   // cached value is in it. Requires: no earlier call.
@@ -260,8 +266,8 @@ class Index {
   // A core must be inside this domain from before a lookup until it has copied the cached values.
   virtual EpochDomain& GetEpochDomain() = 0;
 
-  // Looks up each key in the live tables, as a staged, prefetched batch. Takes no lock.
-  // Threads: any core.
+  // Looks up each key in the live tables, as a staged, prefetched batch. Takes no lock. No lookup
+  // sees an earlier state of its slot than a preceding one. Threads: any core.
   virtual void LookUp(std::span<Lookup> lookups) const = 0;
 
   // Like LookUp(), for keys of one slot, which it reads at one instant. Returns false, with

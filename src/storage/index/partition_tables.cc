@@ -293,6 +293,21 @@ void PartitionTables::PromoteStagingTable(SlotId slot) {
   EraseStagingTable(slot);
 }
 
+void PartitionTables::Clear() {
+  for (size_t slot = partition_index_; slot < kSlotCount; slot += partition_count_) {
+    DropTable({static_cast<SlotId>(slot)});
+  }
+  dropped_subtrees_.clear();
+  prefetcher_->Clear();
+  compactor_.Cancel();
+  allocator_.Clear();
+  expiry_allocator_.Clear();
+  region_.Clear();
+  stats_.index_bytes.Set(0);
+  is_request_too_large_ = false;
+  AdjustTableLimit();
+}
+
 bool PartitionTables::CollectGarbage(std::vector<Location>& dropped_locations) {
   is_request_too_large_ = false;
   editor_.FreeSubtrees(dropped_subtrees_, dropped_words_);

@@ -70,12 +70,16 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
   }
   void DropTable(TableId table) override;
   void PromoteStagingTable(SlotId slot) override;
+  void Clear() override;
   bool CollectGarbage(std::vector<Location>& dropped_locations) override;
   bool NeedsCompaction() const override;
   void CompactTables() override;
   bool CanInsert(size_t key_count) override;
   size_t ShrinkCapacity(size_t bytes) override;
   IndexFill GetFill() const override;
+  size_t GetMaxKeyCount() const override {
+    return cache_.GetMaxTableLimit() / static_cast<size_t>(allocator_.GetPageFormat().entry_size);
+  }
   std::span<char> GetLoanRegion() const override { return loan_region_; }
   LoanStatus ResizeLoan(size_t bytes) override { return cache_.ResizeLoan(bytes); }
   uint64_t GetKeyCount(SlotId slot) const override { return slots_[slot].table.key_count.Load(); }

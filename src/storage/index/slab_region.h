@@ -23,6 +23,11 @@ class SlabRegion {
 
   // Returns the index of a new slab. Requires: the memory below the limit suffices.
   size_t AllocateSlab();
+  // Frees every slab. Requires: no call of ReleaseUnusedBytes().
+  void Clear() {
+    slab_count_ = 1;
+    ClearBoundary();
+  }
   // Gives the whole slabs in `bytes` of the unused memory back to the kernel, for good.
   // Requires: the memory below the limit suffices.
   void ReleaseUnusedBytes(size_t bytes);

@@ -41,6 +41,11 @@ void TableAllocator::Free(ObjectType type, ObjectRef object) {
   AddFreeObject(pool, object);
 }
 
+void TableAllocator::Clear() {
+  for (Pool& pool : pools_) pool = {pool.type, pool.object_bytes, pool.refs_per_object};
+  used_bytes_ = 0;
+}
+
 // An insert allocates at most one object of each type. A client can make that happen once per
 // table, by counting the keys of small tables. Beyond that it depends on the keyed hash.
 size_t TableAllocator::GetRequiredBytes(size_t key_count, size_t table_count) const {

@@ -21,6 +21,8 @@ class TableAllocator {
   // The contents of the result are unspecified. Requires: the region's limit suffices.
   ObjectRef Allocate(ObjectType type);
   void Free(ObjectType type, ObjectRef object);
+  // Forgets every object, whether it is free or not.
+  void Clear();
 
   // Returns by how much the region may grow if `key_count` more keys are inserted into at most
   // `table_count` tables.

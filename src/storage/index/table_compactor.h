@@ -32,6 +32,11 @@ class TableCompactor {
   }
   // Does a bounded amount of work. Requires: HasWork().
   void RunStep();
+  // Requires: the region is about to be cleared.
+  void Cancel() {
+    phase_ = Phase::kIdle;
+    retry_boundary_ = 0;
+  }
 
  private:
   enum class Phase : uint8_t { kIdle, kMoving, kAwaitingReaders };

@@ -32,7 +32,8 @@ FooterStream::Page* FooterStream::PeekPage() {
   const std::string_view bytes = chunk.buffer.GetView().substr(
       (chunk.end_page - chunk.next_page) * geometry.page_bytes, geometry.page_bytes);
   page_.entries.clear();
-  const auto stamp = ParseFooterPage(bytes, geometry, segments_.GetSalt(offset), page_.entries);
+  const auto stamp = ParseFooterPage(
+      bytes, geometry, {segments_.GetFooterGeneration(chunk.segment), offset}, page_.entries);
   if (!stamp) {
     status_ = absl::DataLossError(fmt::format("the footer page at offset {} is corrupt", offset));
     return nullptr;

@@ -42,9 +42,9 @@ void LogWriter::Poll() {
   // The last free segment is the cleaner's.
   if (segments_.spare_log.empty() && segments_.GetFreeCount() > 1) {
     const SegmentIndex index = segments_.Allocate();
-    const SegmentOrdinal ordinal = segments_.GetOrdinal(index);
-    segments_[index].entry = {
-        .kind = SegmentKind::kUnsealedLog, .ordinal = ordinal, .birth = ordinal};
+    ManifestEntry& entry = segments_[index].entry;
+    entry.kind = SegmentKind::kUnsealedLog;
+    entry.birth = entry.ordinal;
     segments_.spare_log.push_back(index);
     is_registering_spare_ = true;
     is_waiting_for_spare_ = false;
@@ -70,13 +70,15 @@ void LogWriter::QueueEntry(SlotState& state, std::string_view mutations) {
 }
 
 bool LogWriter::FormatAtOnce(SlotState& state, PendingEntry& entry, std::string_view mutations) {
+  const uint64_t due_mark_count = std::max(due_mark_count_, ordered_mark_count_);
   const size_t due_mark_bytes =
-      HasDueMark() ? (due_mark_count_ - formatted_mark_count_) * sizeof(SlotMark) : 0;
+      (due_mark_count - std::min(due_mark_count, formatted_mark_count_)) * sizeof(SlotMark);
   if (entry.size > kMaxImmediateEntryBytes || !queue_.IsEmpty() ||
       !batch_.HasRoom(sizeof(FrameHeader) + entry.counts.records_bytes + due_mark_bytes,
                       entry.counts.record_count)) {
     return false;
   }
+  due_mark_count_ = due_mark_count;
   if (is_writing_) SLOTKV_PROBE("storage.entry_formatted_during_write");
   batch_.BeginFrame();
   VisitMutations(mutations,
@@ -171,6 +173,7 @@ void LogWriter::FormatBatch() {
   CompleteFlushes();
   if (is_writing_ || context_.has_failed || segments_.unsealed_log.empty()) return;
   if (batch_.IsEmpty()) batch_.Begin();
+  if (HasWork()) due_mark_count_ = std::max(due_mark_count_, ordered_mark_count_);
   for (size_t frame_count = 0; HasWork(); ++frame_count) {
     // A mark takes less time than a read of the clock.
     const bool should_check_time = !HasDueMark() || frame_count % kPrefetchedFrameCount == 0;

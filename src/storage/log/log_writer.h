@@ -39,6 +39,9 @@ class LogWriter {
 
   // Writes a mark for `state` into the padding of a batch, or else after a delay.
   void QueueMark(SlotState& state);
+  // Makes the marks that have been queued durable no later than any item that is queued from now
+  // on. Recovery would otherwise need index memory for both the removed keys and the new ones.
+  void OrderMarksBeforeItems() { ordered_mark_count_ = queued_mark_count_; }
   // Calls `on_done` once the marks that have been queued are durable.
   void FlushMarks(Callback<void()> on_done);
 
@@ -154,6 +157,7 @@ class LogWriter {
   FifoQueue<SlotState*> marks_;
   uint64_t queued_mark_count_ = 0;
   uint64_t due_mark_count_ = 0;
+  uint64_t ordered_mark_count_ = 0;  // These become due with the next item.
   uint64_t formatted_mark_count_ = 0;
   uint64_t durable_mark_count_ = 0;
   std::deque<Flush> flushes_;

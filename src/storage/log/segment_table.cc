@@ -7,7 +7,7 @@ namespace slotkv::storage {
 SegmentTable::SegmentTable(PartitionContext& context)
     : context_(context),
       entry_charge_(context.geometry.page_bytes / GetEntriesPerPage(context.geometry) + 1),
-      ordinals_(context.geometry.segment_count),
+      generations_(context.geometry.segment_count),
       live_bytes_(context.geometry.segment_count),
       liveness_map_(context.geometry.GetFileBytes(), context.budget.liveness_bytes,
                     context.write_memory.GetResource()),
@@ -18,6 +18,7 @@ SegmentTable::SegmentTable(PartitionContext& context)
 void SegmentTable::Load(const Manifest& manifest, uint32_t first_copy) {
   header = manifest.header;
   first_copy_ = first_copy;
+  nonce_ = static_cast<uint32_t>(context_.loop.GetRandom());
   segments_.clear();
   std::ranges::fill(live_bytes_, 0);
   free_.clear();
@@ -27,12 +28,13 @@ void SegmentTable::Load(const Manifest& manifest, uint32_t first_copy) {
   context_.stats.tombstone_count.Set(0);
   for (const ManifestEntry& entry : manifest.entries) {
     const SegmentIndex index = segments_.size();
-    segments_.push_back({.entry = entry});
-    ordinals_[index].store(entry.ordinal, std::memory_order_release);
+    segments_.push_back({.entry = entry.kind == SegmentKind::kFree ? ManifestEntry{} : entry});
+    StoreGeneration(index);
     if (entry.kind == SegmentKind::kFree) {
       free_.push_back(index);
     } else if (entry.kind == SegmentKind::kUnsealedLog) {
       unsealed_log.push_back(index);
+      segments_[index].entry.footer_nonce += 1 + (nonce_ >> 24);
     } else if (entry.kind == SegmentKind::kSealedLog && entry.ordinal >= header.replay_ordinal) {
       sealed_log.push_back(index);
     }
@@ -41,6 +43,12 @@ void SegmentTable::Load(const Manifest& manifest, uint32_t first_copy) {
   std::ranges::sort(sealed_log, {}, get_ordinal);
   std::ranges::sort(unsealed_log, {}, get_ordinal);
   UpdateUsedBytes();
+}
+
+std::vector<SegmentIndex> SegmentTable::ListReplayWindow() const {
+  std::vector<SegmentIndex> indexes(sealed_log.begin(), sealed_log.end());
+  indexes.insert(indexes.end(), unsealed_log.begin(), unsealed_log.end());
+  return indexes;
 }
 
 void SegmentTable::Commit(Callback<void()> on_done) {
@@ -89,8 +97,8 @@ void SegmentTable::AddLogFooterEntry(SegmentIndex index, const FooterEntry& entr
   Segment& segment = segments_[index];
   if (!segment.footer) {
     // Not paced: the space of the whole log is reclaimed only after its footers are durable.
-    segment.footer =
-        std::make_unique<FooterWriter>(context_, IoClass::kCommit, index, GetGeneration(index), 0);
+    segment.footer = std::make_unique<FooterWriter>(context_, IoClass::kCommit, index,
+                                                    GetFooterGeneration(index), 0);
   }
   segment.footer->Add(entry, segment.entry.ordinal);
   CountFooterEntry(index, entry);
@@ -104,18 +112,30 @@ void SegmentTable::AddSegment() {
 SegmentIndex SegmentTable::Allocate() {
   const SegmentIndex index = free_.front();
   free_.pop_front();
-  ordinals_[index].store(++header.last_ordinal, std::memory_order_release);
+  segments_[index].entry.ordinal = ++header.last_ordinal;
+  RenewNonce(index);
   UpdateUsedBytes();
   return index;
+}
+
+void SegmentTable::RenewNonce(SegmentIndex index) {
+  segments_[index].entry.nonce = nonce_;
+  StoreGeneration(index);
 }
 
 void SegmentTable::Release(SegmentIndex index) {
   context_.stats.tombstone_count.Subtract(segments_[index].tombstone_count);
   segments_[index] = {};
   std::erase(damaged_segments, index);
-  ordinals_[index].store(0, std::memory_order_release);
+  StoreGeneration(index);
   free_.push_back(index);
   UpdateUsedBytes();
+}
+
+void SegmentTable::StoreGeneration(SegmentIndex index) {
+  const ManifestEntry& entry = segments_[index].entry;
+  generations_[index].store(uint64_t{header.salt ^ entry.nonce} << 32 | entry.ordinal,
+                            std::memory_order_release);
 }
 
 void SegmentTable::UpdateUsedBytes() {

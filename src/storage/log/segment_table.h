@@ -54,12 +54,18 @@ class SegmentTable {
   SegmentIndex GetCount() const { return segments_.size(); }
   size_t GetFreeCount() const { return free_.size(); }
 
+  // Returns the log segments whose bodies recovery reads, oldest first.
+  std::vector<SegmentIndex> ListReplayWindow() const;
+
   // Returns zero for a free segment.
   SegmentOrdinal GetOrdinal(SegmentIndex index) const {
-    return ordinals_[index].load(std::memory_order_acquire);
+    return static_cast<SegmentOrdinal>(GetGeneration(index));
   }
   SegmentGeneration GetGeneration(SegmentIndex index) const {
-    return uint64_t{header.salt} << 32 | GetOrdinal(index);
+    return generations_[index].load(std::memory_order_acquire);
+  }
+  SegmentGeneration GetFooterGeneration(SegmentIndex index) const {
+    return GetGeneration(index) ^ uint64_t { segments_[index].entry.footer_nonce } << 48;
   }
   Salt GetSalt(uint64_t offset) const {
     return {GetGeneration(context_.geometry.GetSegmentIndex(offset)), offset};
@@ -79,8 +85,11 @@ class SegmentTable {
 
   // Adds the next segment of the file, which has been prepared, as a free one.
   void AddSegment();
-  // Gives a free segment a new ordinal. Its `entry` stays free. Requires: GetFreeCount() > 0.
+  // Gives the `entry` of a free segment a new ordinal and nonce. Its kind stays kFree.
+  // Requires: GetFreeCount() > 0.
   SegmentIndex Allocate();
+  // Invalidates the bytes that earlier processes have written to `index`.
+  void RenewNonce(SegmentIndex index);
   // Requires: a durable manifest lists `index` as free, and nothing refers to it.
   void Release(SegmentIndex index);
 
@@ -96,11 +105,13 @@ class SegmentTable {
   void StartCommit();
   void WriteCopy(uint32_t written_count);
   void UpdateUsedBytes();
+  void StoreGeneration(SegmentIndex index);
 
   PartitionContext& context_;
   const uint32_t entry_charge_;
   std::vector<Segment> segments_;
-  std::vector<std::atomic<SegmentOrdinal>> ordinals_;
+  std::vector<std::atomic<SegmentGeneration>> generations_;
+  uint32_t nonce_ = 0;  // Of the segments that this process allocates.
   std::vector<uint32_t> live_bytes_;
   LivenessMap liveness_map_;
   uint64_t gap_bytes_ = 0;

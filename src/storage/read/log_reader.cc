@@ -86,6 +86,8 @@ void LogReader::FinishRead(Read& read, std::span<char> bytes) const {
     if (header && GetBatchFrames(remainder, *header)) {
       CollectEntries(bytes.subspan(offset + sizeof(BatchHeader), header->frames_bytes),
                      salt.Advance(sizeof(BatchHeader)), entries);
+    } else if (header) {
+      context_.on_corrupt_bytes(salt.offset);
     }
     offset += std::min<size_t>(size, remainder.size());
   }

@@ -107,12 +107,17 @@ void SlotReader::Finish(RetainedRead& read, std::span<const std::span<char>> fra
     const Salt salt = segments_.GetSalt(read.frames[i].offset);
     std::string_view bytes(frames[i].data(), frames[i].size());
     const auto frame = ConsumeFrame(bytes, salt);
-    if (!frame || frame->header.mark.slot != read.slot ||
-        frame->header.mark.position.sequence != read.first_sequence + entries.size()) {
+    // No checksum covers a frame whose type reads as kMark.
+    const bool is_expected =
+        frame && bytes.empty() && frame->header.mark.type <= FrameType::kCarriedEntry &&
+        frame->header.mark.slot == read.slot &&
+        frame->header.mark.position.sequence == read.first_sequence + entries.size();
+    std::optional<std::string_view> mutations =
+        is_expected ? ExtractMutations(*frame, frames[i].data(), salt) : std::nullopt;
+    if (!mutations) {
+      context_.on_corrupt_bytes(salt.offset);
       break;
     }
-    std::optional<std::string_view> mutations = ExtractMutations(*frame, frames[i].data(), salt);
-    if (!mutations) break;
     const uint8_t flags = frame->header.mark.flags & (kFirstFragment | kLastFragment);
     if (flags != (kFirstFragment | kLastFragment)) {
       SLOTKV_PROBE("storage.retained_fragment_read");

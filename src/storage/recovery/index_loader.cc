@@ -1,12 +1,15 @@
 #include "storage/recovery/index_loader.h"
 
+#include <tuple>
+
 #include "base/instrumentation.h"
 
 namespace slotkv::storage {
 namespace {
 
 // The skipped keys use the memory that uncommitted entries have while the partition serves.
-constexpr size_t kBytesPerSkippedKey = 64;
+constexpr size_t kBytesPerSkippedKey = 16;
+constexpr size_t kScanCountPerStep = 1024;
 
 }  // namespace
 
@@ -17,6 +20,7 @@ void IndexLoader::Start() {
 
 void IndexLoader::SetEntries(SegmentIndex segment, std::vector<FooterEntry>& entries) {
   segment_offset_ = context_.geometry.GetSegmentOffset(segment);
+  first_entry_number_ += entries_.size();
   entries_.swap(entries);
   next_index_ = 0;
   if (std::ranges::any_of(entries_, &FooterEntry::IsExpiryTime))
@@ -24,82 +28,101 @@ void IndexLoader::SetEntries(SegmentIndex segment, std::vector<FooterEntry>& ent
 }
 
 IndexLoader::Result IndexLoader::Load() {
-  if (!is_first_round_) {
-    if (const Result result = InsertSkippedKeys(); result != Result::kDone) return result;
+  if (should_clear_) {
+    if (const Result result = ClearIndex(); result != Result::kDone) return result;
   }
   while (next_index_ < entries_.size()) {
     size_t group_size = std::min(kPrefetchGroupSize, entries_.size() - next_index_);
     if (!context_.index.CanInsert(group_size)) {
       group_size = 1;
-      if (NeedsMemory(entries_[next_index_]) && !context_.index.CanInsert(1)) {
+      if (NeedsMemory() && !context_.index.CanInsert(1)) {
         if (ShouldWait()) return Result::kWaiting;
-        if (end_rank_ - first_rank_ == 1) return Result::kOverflow;
-        if (is_first_round_) {
-          SkipEntry(entries_[next_index_++]);
-        } else {
-          EvictUpperHalf();
-        }
+        if (!SkipEntry()) return Result::kOverflow;
         continue;
       }
     }
-    ApplyEntries(std::span(entries_).subspan(next_index_, group_size));
-    next_index_ += group_size;
+    ApplyEntries(group_size);
   }
   return Result::kDone;
 }
 
-bool IndexLoader::NeedsMemory(const FooterEntry& entry) const {
-  if (entry.IsTombstone() || !ShouldLoad(entry)) return false;
-  return entry.IsExpiryTime() ? context_.index.FindExpiry({entry.slot}, entry.GetKey()) == 0
-                              : !context_.index.Find({entry.slot}, entry.GetKey());
+IndexLoader::Result IndexLoader::ClearIndex() {
+  PartitionIndex& index = context_.index;
+  if (is_selected_.empty()) {  // The index has the keys of the first round.
+    if (index.GetStats().key_count.Get() + skipped_keys_.size() > index.GetMaxKeyCount()) {
+      return Result::kOverflow;
+    }
+    skipped_keys_ = {};
+    is_selected_.resize(first_entry_number_ + entries_.size() + 1);
+    for (const SlotState& state : slots_.GetStates()) contents_.DropTable({state.slot});
+  }
+  if (contents_.IsCollecting()) return Result::kWaiting;
+  std::vector<IndexEntry> entries;
+  for (size_t scan_count = 0; unrecorded_state_count_ > 0; ++scan_count) {
+    if (scan_count == kScanCountPerStep) return Result::kWaiting;
+    entries.clear();
+    index.Scan({slots_.GetStates()[unrecorded_state_count_ - 1].slot}, cursor_, entries);
+    for (const IndexEntry& entry : entries) {
+      is_selected_[entry.location.offset / kRecordAlignment] = true;
+    }
+    if (!cursor_.is_done) continue;
+    cursor_ = {};
+    --unrecorded_state_count_;
+  }
+  index.Clear();
+  should_clear_ = false;
+  first_entry_number_ = next_index_ = 0;
+  entries_.clear();
+  return Result::kDone;
 }
 
-void IndexLoader::ApplyEntries(std::span<const FooterEntry> entries) {
+bool IndexLoader::NeedsMemory() const {
+  const FooterEntry& entry = entries_[next_index_];
+  if (entry.IsTombstone() || !ShouldLoad(next_index_)) return false;
+  const std::optional<Location> location = context_.index.Find({entry.slot}, entry.GetKey());
+  if (!entry.IsExpiryTime()) return !location;
+  return location && location->has_expiry &&
+         context_.index.FindExpiry({entry.slot}, entry.GetKey()) == 0;
+}
+
+void IndexLoader::ApplyEntries(size_t count) {
   PartitionIndex& index = context_.index;
-  absl::InlinedVector<const FooterEntry*, kPrefetchGroupSize> selected;
-  for (const FooterEntry& entry : entries) {
-    if (!ShouldLoad(entry)) continue;
-    selected.push_back(&entry);
-    index.Prefetch({entry.slot}, entry.GetKey(), Access::kWrite);
+  absl::InlinedVector<size_t, kPrefetchGroupSize> selected;
+  for (const size_t end_index = next_index_ + count; next_index_ < end_index; ++next_index_) {
+    if (!ShouldLoad(next_index_)) continue;
+    selected.push_back(next_index_);
+    index.Prefetch({entries_[next_index_].slot}, entries_[next_index_].GetKey(), Access::kWrite);
   }
-  for (const FooterEntry* const entry : selected) {
-    const TableId table{entry->slot};
-    if (entry->IsExpiryTime()) {
-      if (has_skipped_entries_ && !index.Find(table, entry->GetKey())) continue;
-      index.SetExpiry(table, entry->GetKey(), entry->GetExpiryTime());
+  for (const size_t entry_index : selected) {
+    const FooterEntry& entry = entries_[entry_index];
+    const TableId table{entry.slot};
+    if (entry.IsExpiryTime()) {
+      index.SetExpiry(table, entry.GetKey(), entry.GetExpiryTime());
       continue;
     }
-    if (has_skipped_entries_) {
-      skipped_keys_.erase(SlotKey{entry->slot, entry->key_words, entry->key_size_code});
-    }
-    if (entry->IsTombstone()) {
-      contents_.Erase(table, entry->GetKey());
+    if (!skipped_keys_.empty()) skipped_keys_.erase(HashSlotKey(entry));
+    if (round_ == Round::kSelection && entry.IsTombstone()) {
+      index.Erase(table, entry.GetKey());
+    } else if (round_ == Round::kSelection) {
+      const Location number{(first_entry_number_ + entry_index) * kRecordAlignment,
+                            kRecordAlignment};
+      index.Set(table, entry.GetKey(), number, std::nullopt, {});
+    } else if (entry.IsTombstone()) {
+      contents_.Erase(table, entry.GetKey());
     } else {
-      contents_.Set(table, entry->GetKey(), entry->GetLocation(segment_offset_), std::nullopt);
+      contents_.Set(table, entry.GetKey(), entry.GetLocation(segment_offset_), std::nullopt);
     }
   }
 }
 
-void IndexLoader::SkipEntry(const FooterEntry& entry) {
-  has_skipped_entries_ = true;
-  if (entry.IsExpiryTime() ||
-      skipped_keys_.size() * kBytesPerSkippedKey >= context_.budget.uncommitted_bytes) {
-    return;
+bool IndexLoader::SkipEntry() {
+  const FooterEntry& entry = entries_[next_index_++];
+  has_overflowed_ = true;
+  if (round_ == Round::kFirst && !entry.IsExpiryTime() &&
+      skipped_keys_.size() * kBytesPerSkippedKey < context_.budget.uncommitted_bytes) {
+    skipped_keys_.insert(HashSlotKey(entry));
   }
-  // The next round corrects the location, and sets any expiry time.
-  const Location location = entry.GetLocation(segment_offset_);
-  skipped_keys_[{entry.slot, entry.key_words, entry.key_size_code}] = {location.offset,
-                                                                       location.size};
-}
-
-IndexLoader::Result IndexLoader::InsertSkippedKeys() {
-  for (auto position = skipped_keys_.begin(); position != skipped_keys_.end();) {
-    if (!context_.index.CanInsert(1)) return ShouldWait() ? Result::kWaiting : Result::kOverflow;
-    const auto& [slot, key_words, key_size_code] = position->first;
-    contents_.Set({slot}, {key_words, key_size_code}, position->second, std::nullopt);
-    skipped_keys_.erase(position++);
-  }
-  return Result::kDone;
+  return round_ != Round::kFinal && rank_count_ > 1;
 }
 
 IndexLoader::Result IndexLoader::ReserveUncommittedKeys() {
@@ -161,43 +184,46 @@ bool IndexLoader::ShouldWait() {
 }
 
 bool IndexLoader::StartNextRound() {
-  is_first_round_ = false;
-  if (std::exchange(has_skipped_entries_, false)) return true;
-  first_rank_ = std::exchange(end_rank_, kRankCount);
-  return first_rank_ < kRankCount;
+  const bool has_overflowed = std::exchange(has_overflowed_, false);
+  if (round_ != Round::kSelection) {
+    return (has_overflowed || context_.index.GetFill() == IndexFill::kFull) && StartSelection();
+  }
+  if (has_overflowed) {
+    rank_count_ /= 2;
+  } else {
+    unrecorded_state_count_ = slots_.GetStates().size();
+    first_rank_ += rank_count_;
+    if (first_rank_ == kRankCount) round_ = Round::kFinal;
+  }
+  should_clear_ = true;
+  return true;
 }
 
-uint64_t IndexLoader::GetRank(SlotId slot, const IndexKey& key) const {
-  return uint64_t{slot} << kHashBits | hasher_.ComputeHash(key) >> (64 - kHashBits);
+bool IndexLoader::StartSelection() {
+  if (round_ != Round::kFirst) return false;
+  SLOTKV_PROBE("recovery.index_overflow");
+  round_ = Round::kSelection;
+  should_clear_ = true;
+  return true;
 }
 
-bool IndexLoader::ShouldLoad(const FooterEntry& entry) const {
+uint64_t IndexLoader::HashSlotKey(const FooterEntry& entry) const {
+  return hasher_.ComputeHash(entry.GetKey()) + entry.slot;
+}
+
+bool IndexLoader::ShouldLoad(size_t index) const {
+  const FooterEntry& entry = entries_[index];
   const ReplicaGeneration generation = generations_[entry.slot];
   if (generation == 0 || (entry.generation != generation && !SLOTKV_PLANTED_BUG("merge_copy"))) {
     return false;
   }
-  if (end_rank_ - first_rank_ == kRankCount) return true;
-  const uint64_t rank = GetRank(entry.slot, entry.GetKey());
-  return rank >= first_rank_ && rank < end_rank_;
-}
-
-void IndexLoader::EvictUpperHalf() {
-  SLOTKV_PROBE("recovery.index_overflow");
-  end_rank_ = (first_rank_ + end_rank_) / 2;
-  for (const SlotState& state : slots_.GetStates()) {
-    const uint64_t slot_rank = uint64_t{state.slot} << kHashBits;
-    if (context_.index.GetKeyCount(state.slot) == 0) continue;
-    if (slot_rank >= end_rank_) {
-      contents_.DropTable({state.slot});
-    } else if (state.slot == end_rank_ >> kHashBits) {
-      std::vector<IndexEntry> entries;
-      for (ScanCursor cursor{(end_rank_ - slot_rank) << (64 - kHashBits)}; !cursor.is_done;) {
-        entries.clear();
-        context_.index.Scan({state.slot}, cursor, entries);
-        for (const IndexEntry& entry : entries) contents_.Erase({state.slot}, entry.key);
-      }
-    }
+  if (round_ == Round::kFirst) return true;
+  if (round_ == Round::kFinal) {
+    // The time of an earlier put finds no key.
+    return entry.IsExpiryTime() || is_selected_.at(first_entry_number_ + index);
   }
+  return !has_overflowed_ && !entry.IsExpiryTime() &&
+         HashSlotKey(entry) % kRankCount - first_rank_ < rank_count_;
 }
 
 }  // namespace slotkv::storage

@@ -2,17 +2,19 @@
 
 #include <fmt/core.h>
 
+#include "base/instrumentation.h"
+
 namespace slotkv::storage {
 
-LogScanner::LogScanner(PartitionContext& context, const SegmentTable& segments,
-                       bool should_find_end, Callback<void()> on_read)
+LogScanner::LogScanner(PartitionContext& context, const SegmentTable& segments, Options options,
+                       Callback<void()> on_read)
     : context_(context),
       segments_(segments),
-      should_find_end_(should_find_end),
+      should_find_end_(options.should_find_end),
+      io_class_(options.io_class),
       on_read_(std::move(on_read)),
-      indexes_(segments.sealed_log.begin(), segments.sealed_log.end()),
+      indexes_(std::move(options.indexes)),
       buffer_(context.geometry.max_batch_bytes) {
-  indexes_.insert(indexes_.end(), segments.unsealed_log.begin(), segments.unsealed_log.end());
   if (!indexes_.empty()) end_ = MakeLogAddress(segments.GetOrdinal(indexes_.front()), 0);
 }
 
@@ -51,10 +53,9 @@ std::optional<LogScanner::Batch> LogScanner::ReadNextBatch() {
         batch.size = size;
         batch.frames = *frames;
         has_batch_ = true;
-        torn_offset_.reset();
         end_ = MakeLogAddress(ordinal, offset_ + size);
       } else {
-        torn_offset_ = salt.offset;
+        SLOTKV_PROBE("recovery.torn_tail");
       }
     }
     offset_ += batch.size;
@@ -75,7 +76,7 @@ void LogScanner::FillBuffer(SegmentIndex index) {
       buffer_.GetSpan().first(std::min<size_t>(buffer_.size(), GetLimit(index) - offset_));
   buffered_ = {bytes.data(), bytes.size()};
   is_reading_ = true;
-  context_.Read(IoClass::kCommit, context_.geometry.GetSegmentOffset(index) + offset_, bytes,
+  context_.Read(io_class_, context_.geometry.GetSegmentOffset(index) + offset_, bytes,
                 [this](const absl::Status& status) {
                   status_ = status;
                   is_reading_ = false;

@@ -10,7 +10,7 @@
 
 namespace slotkv::storage {
 
-// Reads the batches of consecutive log segments at recovery, and tells a torn tail from damage.
+// Reads the batches of consecutive log segments, and tells a torn tail from damage.
 // Each batch names the end of the one before it, so an intact header after a gap proves damage.
 class LogScanner {
  public:
@@ -21,21 +21,26 @@ class LogScanner {
     std::string_view frames;
   };
 
-  // Searches all of each unsealed segment if `should_find_end`, and otherwise only the size that
-  // its manifest entry states. Calls `on_read` whenever a read has completed.
-  LogScanner(PartitionContext& context, const SegmentTable& segments, bool should_find_end,
+  struct Options {
+    std::vector<SegmentIndex> indexes;  // They must stay in use while ReadNextBatch() is called.
+    // Searches all of each unsealed segment, instead of the size that its manifest entry states.
+    bool should_find_end = false;
+    IoClass io_class = IoClass::kCommit;
+  };
+
+  // Calls `on_read` whenever a read has completed. Must not be destroyed while IsReading().
+  LogScanner(PartitionContext& context, const SegmentTable& segments, Options options,
              Callback<void()> on_read);
 
   // Returns the next batch, which is valid until the next call. Returns nullopt if a read is in
   // progress or the scan is done.
   std::optional<Batch> ReadNextBatch();
+  bool IsReading() const { return is_reading_; }
   bool IsDone() const { return !is_reading_ && (!status_.ok() || position_ == indexes_.size()); }
   const absl::Status& GetStatus() const { return status_; }
 
   // Returns the end of the last intact batch, or the start of the scan.
   LogAddress GetEnd() const { return end_; }
-  // Returns the file offset of the last intact header, if its batch is incomplete.
-  std::optional<uint64_t> GetTornOffset() const { return torn_offset_; }
 
  private:
   uint32_t GetLimit(SegmentIndex index) const;
@@ -44,8 +49,9 @@ class LogScanner {
   PartitionContext& context_;
   const SegmentTable& segments_;
   const bool should_find_end_;
+  const IoClass io_class_;
   Callback<void()> on_read_;
-  std::vector<SegmentIndex> indexes_;
+  const std::vector<SegmentIndex> indexes_;
   const DirectBuffer buffer_;
 
   size_t position_ = 0;        // In `indexes_`.
@@ -54,7 +60,6 @@ class LogScanner {
   bool is_reading_ = false;
   bool has_batch_ = false;
   LogAddress end_ = 0;
-  std::optional<uint64_t> torn_offset_;
   absl::Status status_;
 };
 

@@ -17,6 +17,14 @@ absl::Status CreateBatchError(const Geometry& geometry, const LogScanner::Batch&
                                          geometry.GetSegmentOffset(batch.segment) + batch.offset));
 }
 
+bool IsBlank(std::string_view bytes) { return bytes.find_first_not_of('\0') == bytes.npos; }
+
+// Tells the manifest of a file with another geometry from a torn first manifest, which lists none.
+bool ListsSegments(std::string_view manifest_bytes) {
+  const auto header = LoadFixed<ManifestHeader>(manifest_bytes.data() + sizeof(uint64_t));
+  return header.segment_count > 0 && header.segment_count <= UINT32_MAX;
+}
+
 }  // namespace
 
 Recovery::Recovery(PartitionContext& context, io::FileSystem& file_system, SegmentTable& segments,
@@ -56,10 +64,10 @@ void Recovery::Wait() { timer_->Start(kWaitDelay); }
 void Recovery::ReadManifest(uint32_t copy) {
   const auto on_read = [this, copy](const absl::Status& status) {
     if (status.ok()) manifests_[copy] = ParseOwnManifest(buffer_.GetView());
-    if (copy == 0) return ReadManifest(1);
-    is_second_manifest_blank_ =
-        status.ok() && buffer_.GetView().find_first_not_of('\0') == std::string_view::npos;
-    LoadManifest();
+    // The second copy is written only after the first is durable.
+    may_be_new_ &=
+        status.ok() && (copy == 0 ? !ListsSegments(buffer_.GetView()) : IsBlank(buffer_.GetView()));
+    return copy == 0 ? ReadManifest(1) : LoadManifest();
   };
   context_.Read(IoClass::kCommit, copy * context_.geometry.manifest_region_bytes, buffer_.GetSpan(),
                 on_read);
@@ -75,18 +83,31 @@ std::optional<Manifest> Recovery::ParseOwnManifest(std::string_view bytes) {
 
 void Recovery::LoadManifest() {
   const auto& [first, second] = manifests_;
-  if (!first && !second) {
-    // The second copy is written only after the first is durable.
-    if (is_second_manifest_blank_) return CreatePartition();
-    return HandleDamage(absl::DataLossError(
-        "its manifests are corrupt, or belong to another partition or data directory"));
-  }
+  if (!first && !second) return CreatePartitionIfBlank();
   if (!first || !second) SLOTKV_PROBE("recovery.manifest_copy_invalid");
   const uint32_t newest = !first || (second && second->header.version > first->header.version);
   segments_.Load(*manifests_[newest], /*first_copy=*/1 - newest);
   for (const SegmentIndex index : segments_.unsealed_log) segments_[index].entry.body_bytes = 0;
-  scanner_.emplace(context_, segments_, /*should_find_end=*/true, [this] { ScheduleResume(); });
+  StartScanner(/*should_find_end=*/true);
   Enter(&Recovery::AnalyzeLog);
+}
+
+void Recovery::CreatePartitionIfBlank() {
+  context_.Read(
+      IoClass::kCommit, context_.geometry.GetSegmentOffset(0), buffer_.GetSpan(),
+      [this](const absl::Status& status) {
+        if (may_be_new_ && status.ok() && IsBlank(buffer_.GetView())) {
+          return CreatePartition();
+        }
+        HandleDamage(absl::DataLossError(
+            "its manifests are corrupt, or belong to another partition or data directory"));
+      });
+}
+
+void Recovery::StartScanner(bool should_find_end) {
+  scanner_.emplace(context_, segments_,
+                   LogScanner::Options{segments_.ListReplayWindow(), should_find_end},
+                   [this] { ScheduleResume(); });
 }
 
 void Recovery::AnalyzeLog() {
@@ -102,11 +123,11 @@ void Recovery::AnalyzeLog() {
                     scanner_->GetEnd(), durable_end)));
   }
   durable_end = scanner_->GetEnd();
-  torn_offset_ = scanner_->GetTornOffset();
   auto& unsealed = segments_.unsealed_log;
   for (; unsealed.size() > 1 && segments_[unsealed.back()].entry.body_bytes == 0;
        unsealed.pop_back()) {
     segments_.spare_log.push_front(unsealed.back());
+    segments_.RenewNonce(unsealed.back());  // It may begin with a torn batch.
   }
   loader_.Start();
   StartRound();
@@ -154,7 +175,7 @@ void Recovery::ReplayFooters() {
 }
 
 void Recovery::StartLogReplay() {
-  scanner_.emplace(context_, segments_, /*should_find_end=*/false, [this] { ScheduleResume(); });
+  StartScanner(/*should_find_end=*/false);
   Enter(&Recovery::ReplayLog);
 }
 
@@ -183,9 +204,10 @@ void Recovery::ReplayLog() {
 }
 
 void Recovery::ReserveIndexMemory() {
-  // The LivenessMap is not valid while a dropped table refers to a record that was loaded again.
   if (contents_.IsCollecting()) return Wait();
-  if (IsLoaderDone(loader_.ReserveUncommittedKeys())) CutTornTail();
+  const IndexLoader::Result result = loader_.ReserveUncommittedKeys();
+  if (result == IndexLoader::Result::kOverflow && loader_.StartSelection()) return StartRound();
+  if (IsLoaderDone(result)) CutTornTail();
 }
 
 bool Recovery::IsLoaderDone(IndexLoader::Result result) {
@@ -200,16 +222,22 @@ bool Recovery::IsLoaderDone(IndexLoader::Result result) {
   return result == IndexLoader::Result::kDone;
 }
 
-// Without its header, no later write can complete a torn batch. A header of format version 1 or 2
-// stays if it shares a physical sector with acknowledged data. That sector is never written again,
-// and the next one gets another header, so that batch cannot be completed either.
+// Zeroes whatever a torn batch may have left, since a later write could complete it, or be lost and
+// expose its records. A header of format version 1 or 2 stays if it shares a physical sector with
+// acknowledged data. That sector is never written again, and the next one gets another header.
 void Recovery::CutTornTail() {
   phase_ = nullptr;
-  const uint32_t write_block_bytes = context_.geometry.write_block_bytes;
-  if (!torn_offset_ || *torn_offset_ % write_block_bytes != 0) return Commit();
-  SLOTKV_PROBE("recovery.torn_tail");
-  buffer_ = DirectBuffer::CreateZeroed(write_block_bytes);
-  context_.scheduler.Write(IoClass::kCommit, context_.file, *torn_offset_, buffer_.GetSpan(),
+  if (segments_.unsealed_log.empty()) return Commit();
+  const Geometry& geometry = context_.geometry;
+  const SegmentIndex index = segments_.unsealed_log.back();
+  const uint64_t begin = RoundUp(segments_[index].entry.body_bytes, geometry.write_block_bytes);
+  const uint64_t end =
+      geometry.segment_bytes - GetFooterBytes(geometry, segments_[index].record_count);
+  if (begin >= end) return Commit();
+  buffer_ =
+      DirectBuffer::CreateZeroed(std::min<uint64_t>(end - begin, geometry.GetBatchBufferBytes()));
+  context_.scheduler.Write(IoClass::kCommit, context_.file,
+                           geometry.GetSegmentOffset(index) + begin, buffer_.GetSpan(),
                            io::WriteMode::kDurable, [this](const absl::Status& status) {
                              if (context_.CheckWriteStatus(status)) Commit();
                            });
@@ -245,7 +273,8 @@ void Recovery::SetFileAside() {
   }
   const auto file = file_system_.OpenFile(name, context_.geometry.GetFileBytes());
   if (!file.ok()) return Finish(file.status());
-  context_.file = *file;
+  // An open file would keep its disk space after the operator has deleted it.
+  file_system_.CloseFile(std::exchange(context_.file, *file));
   CreatePartition();
 }
 

@@ -36,6 +36,8 @@ class Recovery {
   void ReadManifest(uint32_t copy);
   std::optional<Manifest> ParseOwnManifest(std::string_view bytes);
   void LoadManifest();
+  void CreatePartitionIfBlank();
+  void StartScanner(bool should_find_end);
   void AnalyzeLog();
   void StartRound();
   void ReplayFooters();
@@ -63,7 +65,7 @@ class Recovery {
 
   DirectBuffer buffer_;
   std::array<std::optional<Manifest>, 2> manifests_;
-  bool is_second_manifest_blank_ = false;
+  bool may_be_new_ = true;  // The manifests do not show that the file has been used.
   std::optional<DigestVerifier> digest_verifier_;  // Only if a manifest has no PartitionId.
   LogReplay replay_;
   IndexLoader loader_;
@@ -71,7 +73,6 @@ class Recovery {
   std::optional<FooterStream> log_footers_;
   std::optional<FooterStream> survivor_footers_;
   std::vector<FooterEntry> changes_;
-  std::optional<uint64_t> torn_offset_;
   absl::Status damage_;
 };
 

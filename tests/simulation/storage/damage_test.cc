@@ -239,6 +239,42 @@ TEST(DamageTest, ScrubReachesTheOpenSegmentAndRecoverySkipsItAfterwards) {
   EXPECT_EQ(node.Get(kOtherSlot, "key").value(), "an intact value");
 }
 
+TEST(DamageTest, NoSectorThatWasCorruptDuringAScrubDiscardsThePartition) {
+  TestNode node;
+  node.options.scrub_period = 1min;
+  for (int i = 0; i < 20; ++i) node.Write(kOtherSlot, EncodePut("key", std::to_string(i)));
+  node.Write(kOtherSlot, EncodeDelete("key"));
+  node.world.RunFor(70s);
+  node.Append(kSlot, "");
+  node.Restart();
+  const simulation::DiskSnapshot snapshot = node.TakeSnapshot();
+  const std::string& layout = snapshot.small_files.at("storage.layout");
+  const uint64_t second_offset = LoadFixed<Geometry>(layout.data() + 16).manifest_region_bytes;
+  for (const uint64_t offset : snapshot.files.at(TestNode::kFileName).ListNonZeroSectors()) {
+    node.RestoreSnapshot(snapshot);
+    node.Restart();
+    node.CommitDurableEntries(kSlot);
+    node.GetDisk().CorruptByte(TestNode::kFileName, offset + 40);
+    node.world.RunFor(130s);
+    if (!node.damaged_slots.empty()) continue;  // A corrupt footer awaits copies.
+    if (offset == 0) node.GetDisk().CorruptByte(TestNode::kFileName, second_offset);
+    ASSERT_TRUE(node.TryStart().value().damage.ok()) << offset;
+    ASSERT_EQ(node.GetPartition().GetLogState(kOtherSlot).committed.sequence, 21) << offset;
+  }
+}
+
+TEST(DamageTest, RecoverySkipsAFrameThatCatchUpHasFoundCorrupt) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "the damaged value"));
+  node.Write(kSlot, EncodePut("key", "new"));
+  node.CorruptOccurrences("the damaged value");
+  node.GetPartition().ReadRetainedEntries(kSlot, 1, kMiB,
+                                          [](std::span<const protocol::LogEntry>) {});
+  node.world.RunFor(1s);
+  node.Restart();
+  EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "new"}}));
+}
+
 TEST(DamageTest, FailedScanStepReportsAllOfItsCorruptRecords) {
   TestNode node;
   for (const char* const key : {"a", "b", "c"}) node.Write(kSlot, EncodePut(key, "damaged value"));

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "storage/format/log_format.h"
+#include "storage/log/pending_entry.h"
 #include "tests/simulation/storage/test_node.h"
 
 namespace slotkv::storage {
@@ -391,6 +393,74 @@ TEST(PartitionTest, RecoveryNeedsNoMoreIndexThanTheFinalKeys) {
     EXPECT_TRUE(node.Scan(kSlot) == expected);
     EXPECT_EQ(node.Get(second_slot, "kept").value(), "");
   }
+}
+
+TEST(PartitionTest, FullIndexRecoversAfterItsKeysHaveBeenReplaced) {
+  // The keys per slot cover every phase of the splitting of leaves.
+  for (const SlotId slot_count : {1, 90, 110, 130, 160, 400, 2000}) {
+    SCOPED_TRACE(slot_count);
+    TestNode node;
+    LimitIndex(node, 256 * kKiB);
+    node.options.disk_bytes *= 2;  // The cleaner must not remove the deleted keys.
+    node.Restart();
+    const auto encode_keys = [](SlotId slot, int round, bool is_put) {
+      std::string mutations;
+      for (int number = 5 * round; number < 5 * (round + 1); ++number) {
+        const std::string key = fmt::format("{}:{}", slot, number);
+        mutations += is_put ? EncodePut(key, "") : EncodeDelete(key);
+      }
+      return mutations;
+    };
+    // An earlier fill with other slots splits more leaves than the final keys need.
+    const auto fill_slots = [&](SlotId first_slot, SlotId count) {
+      for (int index = 0;; ++index) {
+        const SlotId slot = first_slot + index % count;
+        const std::string puts = encode_keys(slot, index / count, true);
+        if (node.WaitForAdmission(slot, puts, WriteOrigin::kFollower) != Admission::kAdmitted) {
+          return index;
+        }
+        const Sequence sequence = node.GetPartition().GetLogState(slot).last.sequence + 1;
+        node.GetPartition().Append(slot, {{1, sequence}, {}, puts});
+        node.WaitUntil([&] { return node.durable_sequences[slot] == sequence; }, "durability");
+        node.CommitDurableEntries(slot);
+      }
+    };
+    for (int index = fill_slots(4000, 1) - 1; index >= 0; --index) {
+      node.Write(4000, encode_keys(4000, index, false));
+    }
+    node.world.RunFor(1min);  // The index is compacted.
+    const int entry_count = fill_slots(0, slot_count);
+    node.WaitForDurableCommits();
+    node.Restart();
+    EXPECT_EQ(node.GetStore().GetIndex().GetPartition(0).GetStats().key_count.Get(),
+              5 * entry_count);
+  }
+}
+
+TEST(PartitionTest, RecoveryNeedsNoIndexForKeysThatWereDeletedJustBeforeACrash) {
+  TestNode node;
+  // The log stays in one segment, because a seal makes the marks durable.
+  node.options = {
+      .memory_bytes = 64 * kMiB, .disk_bytes = 4 * kGiB, .max_extra_index_bytes = 512 * kKiB};
+  const int count = FillIndex(node, kSlot, "a");
+  node.WaitForDurableCommits();
+  node.GetDisk().GetConditions().latency = {10us, 10us};
+  std::string deletes;
+  for (int i = 0; i < count / 2; ++i) deletes += EncodeDelete(fmt::format("a{}", i));
+  node.Write(kSlot, deletes);
+  constexpr int kEntryCount = 400;
+  for (int entry = 0; entry < kEntryCount; ++entry) {
+    // Each batch fills whole sectors, so it has no padding for a mark.
+    std::string puts;
+    for (int i = 0; i < 27; ++i) puts += EncodePut(fmt::format("b{}:{}", entry, i), "");
+    const size_t batch_bytes =
+        sizeof(BatchHeader) + sizeof(FrameHeader) + CountMutations(puts).records_bytes + 16;
+    node.Write(kSlot,
+               puts + EncodePut("", std::string(RoundUp(batch_bytes, 512) - batch_bytes, 'v')));
+  }
+  node.Restart();
+  node.CommitDurableEntries(kSlot);
+  EXPECT_EQ(node.Scan(kSlot).size(), count - count / 2 + 27 * kEntryCount + 1);
 }
 
 TEST(PartitionTest, RecoveryNeedsOnlyTheRealSizeOfUncommittedKeys) {

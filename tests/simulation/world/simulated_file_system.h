@@ -17,6 +17,9 @@ class SimulatedFileSystem final : public io::FileSystem {
   }
   absl::StatusOr<std::vector<std::string>> ListFiles() override;
   absl::StatusOr<io::FileHandle> OpenFile(const std::string& name, uint64_t size) override;
+  void CloseFile(io::FileHandle file) override {
+    open_files_.at(static_cast<size_t>(file)).reset();
+  }
   absl::Status RenameFile(const std::string& name, const std::string& new_name) override;
   absl::StatusOr<std::optional<std::string>> ReadSmallFile(const std::string& name) override;
   absl::Status WriteSmallFile(const std::string& name, const std::string& contents) override;

@@ -107,7 +107,7 @@ TEST(StorageFormatTest, FooterPageRejectsEntriesOutOfRange) {
 
 TEST(StorageFormatTest, Manifest) {
   const Manifest manifest{{.version = 8, .segment_count = 2},
-                          {{SegmentKind::kSurvivor, 4, 2, 512, 1}, {}}};
+                          {{SegmentKind::kSurvivor, 9, 4, 2, 512, 1, 3}, {}}};
   std::string bytes(GetManifestTransferBytes(kGeometry), 'x');
   StoreManifest(bytes, manifest, kGeometry, kPartitionId);
   Geometry grown = kGeometry;
