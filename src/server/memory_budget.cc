@@ -12,7 +12,7 @@ namespace {
 
 // Every client connects to every node, so even a small node must accept those of a large fleet.
 constexpr size_t kMinConnectionCount = 4096;
-constexpr size_t kMinBytesForConnectionReserve = 32 * kMiB;
+constexpr size_t kMinBytesForConnectionReserve = 16 * kMiB;
 // What the process leaves unused of NodeOptions::process_overhead_bytes. It covers the reserve for
 // plaintext connections.
 constexpr size_t kSpareOverheadBytes = 3 * kMiB;
