@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <ctime>
 
@@ -67,6 +68,15 @@ Context::Context(Side side, ContextOptions options)
 }
 
 Context::~Context() { SSL_CTX_free(handle_); }
+
+bool Context::NamesHost(const std::string& host) const {
+  constexpr int kNotAnIpAddress = -2;
+  X509* const certificate = SSL_CTX_get0_certificate(handle_);
+  const int result = X509_check_ip_asc(certificate, host.c_str(), 0);
+  if (result != kNotAnIpAddress) return result == 1;
+  return X509_check_host(certificate, host.data(), host.size(),
+                         X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS, nullptr) == 1;
+}
 
 absl::Status Context::LoadAuthorities() {
   if (options_.ca_file.empty()) {

@@ -39,6 +39,9 @@ class Context {
   SSL_CTX* GetHandle() const { return handle_; }
   // Returns the Unix time in seconds at which the certificate expires, or 0 if there is none.
   int64_t GetExpiryTime() const { return expiry_time_; }
+  // Returns whether clients accept the certificate for `host`, a name or an IP address.
+  // Requires: the context has a certificate.
+  bool NamesHost(const std::string& host) const;
 
  private:
   absl::Status LoadAuthorities();

@@ -302,17 +302,27 @@ def test_writers_of_large_values_share_little_memory(cluster):
 
     def write_and_read(index):
         client = cluster.connect_to_cluster(ssl=True, ssl_ca_certs=ca_path)
-        for _ in range(3):
-            value = os.urandom(MAX_VALUE_BYTES // 2)
-            with contextlib.suppress(redis.exceptions.ClusterError):  # Too many TRYAGAIN replies.
-                client.set(f"key-{index}", value)
-                assert client.get(f"key-{index}") == value
-                return True
-        return False
+        value = os.urandom(MAX_VALUE_BYTES // 2)
+        client.set(f"key-{index}", value)
+        return client.get(f"key-{index}") == value
 
     with concurrent.futures.ThreadPoolExecutor(32) as executor:
         assert all(executor.map(write_and_read, range(64)))
     assert cluster.get_peak_resident_bytes(0) <= DEFAULT_SETTINGS["memory"]
+
+
+def test_certificate_must_name_the_host_of_advertise(programs, authority, tmp_path):
+    config_path = tmp_path / "node.toml"
+    settings = get_node_settings(authority, authority.issue_certificate("node")) | {
+        "node": 0, "data_directory": tmp_path / "data", "etcd": "127.0.0.1:1",
+        "listen": "127.0.0.2:1", "peer_listen": "127.0.0.1:2", "disk": "1GiB", "memory": "1GiB",
+        "cores": 1,
+    }
+    command = ["slotkv-server", "--config", config_path, "--check-config"]
+    write_config(config_path, **settings)
+    assert "is not valid for 127.0.0.2" in programs.get_error(*command)
+    authority.issue_certificate("node", hosts="IP:127.0.0.1,IP:127.0.0.2")
+    programs.run_command(*command)
 
 
 def test_node_with_a_full_index_starts_with_tls(cluster, authority, tmp_path):

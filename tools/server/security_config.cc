@@ -86,6 +86,17 @@ void LoadPeerTls(const SecurityConfig& config, const server::NodeOptions& node,
              config.tls_certificate_file, std::string(status.message()));
 }
 
+void CheckClientHost(const SecurityConfig& config, const server::NodeOptions& node,
+                     const io::TlsEndpoint& endpoint) {
+  const std::string host = GetValueOrThrow(ParseAddress(node.client_advertised_address)).host;
+  if (!config.peer_tls_server_name.empty() || endpoint.context->NamesHost(host)) return;
+  ThrowError(
+      "clients would refuse {}, which is not valid for {}, the host of advertise; if clients "
+      "verify a "
+      "shared server_name instead, set peer_tls_server_name to it",
+      config.tls_certificate_file, host);
+}
+
 }  // namespace
 
 server::SecurityOptions LoadSecurityOptions(const SecurityConfig& config,
@@ -104,6 +115,7 @@ server::SecurityOptions LoadSecurityOptions(const SecurityConfig& config,
   const TlsMode peer_mode = ResolveTlsMode("peer_tls", config.peer_tls, config);
   security.peers.is_tls_required = peer_mode == TlsMode::kRequired;
   if (peer_mode != TlsMode::kOff) LoadPeerTls(config, node, security.peers);
+  if (client_mode != TlsMode::kOff) CheckClientHost(config, node, security.clients.tls);
   return security;
 }
 
