@@ -8,6 +8,8 @@ run_fuzzer() {
   local name=${2##*/}
   local directory=build/fuzz/runs/$name
   mkdir -p "$directory/corpus"
+  # Inputs that once failed are part of the corpus, so every run replays them.
+  find "tests/fuzz/${name#fuzz_}" -name '*.input' -exec cp -t "$directory/corpus" {} +
   if "$2" -max_total_time="$1" -timeout=60 -artifact_prefix="$directory/" "$directory/corpus" \
     >"$directory/log" 2>&1; then
     echo "$name: $(tail -n 1 "$directory/log")"
