@@ -57,6 +57,7 @@ struct ScanItem {
 struct ScanState {
   size_t started_slot_count = 0;
   std::vector<ScanCursor> cursors;  // Of the slots that are started and not finished.
+  size_t late_cursor_count = 0;     // The first of those, whose pages missed the last timeout.
 };
 
 // Scans all slots, 128 at a time. The client must outlive it. Threads: one at a time.
@@ -73,8 +74,9 @@ class Scanner {
   bool IsDone() const { return GetFinishedSlotCount() >= ScanCursor::kSlotCount; }
   size_t GetFinishedSlotCount() const { return state_.started_slot_count - state_.cursors.size(); }
 
-  // Reads the next page of each slot in progress. After a failure there are no pages, the scan has
-  // not advanced, and the call can be repeated.
+  // Reads the next page of each slot in progress. At the timeout it returns the pages that have
+  // arrived, if any, and leaves the others to the next call. After a failure there are no pages,
+  // the scan has not advanced, and the call can be repeated.
   Status ReadPages(Client::Timeout timeout = {});
   // Valid until the next ReadPages().
   std::span<const ScanItem> GetPages() const { return pages_; }

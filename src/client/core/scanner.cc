@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "base/types.h"
 #include "slotkv/scan.h"
 
@@ -18,23 +20,37 @@ Scanner::Scanner(Client& client, ScanOptions options, ScanState state)
 
 Status Scanner::ReadPages(Client::Timeout timeout) {
   std::vector<ScanCursor>& cursors = state_.cursors;
-  while (cursors.size() < kConcurrentSlotCount && state_.started_slot_count < kSlotCount) {
+  const size_t late_count = std::min(state_.late_cursor_count, cursors.size());
+  while (late_count == 0 && cursors.size() < kConcurrentSlotCount &&
+         state_.started_slot_count < kSlotCount) {
     cursors.push_back(
         {static_cast<SlotId>(state_.started_slot_count++ * kSlotStride % kSlotCount)});
   }
-  pages_.resize(cursors.size());
-  for (size_t index = 0; index < cursors.size(); ++index) pages_[index].cursor = cursors[index];
+  // Late slots are read alone, so that the next call fails if they are unavailable.
+  pages_.resize(late_count > 0 ? late_count : cursors.size());
+  for (size_t index = 0; index < pages_.size(); ++index) pages_[index].cursor = cursors[index];
   client_.ScanBatch(options_, pages_, timeout);
-  for (const ScanItem& page : pages_) {
-    const Status status = page.status;
+  const bool has_page = std::ranges::count(pages_, Status::kOk, &ScanItem::status) > 0;
+  std::vector<ScanCursor> next_cursors;
+  for (size_t index = 0; index < pages_.size(); ++index) {
+    const Status status = pages_[index].status;
     if (status == Status::kOk) continue;
-    pages_.clear();
-    return status;
+    if (status != Status::kTimeout || !has_page) {
+      pages_.clear();
+      return status;
+    }
+    next_cursors.push_back(cursors[index]);
   }
-  cursors.clear();
-  for (const ScanItem& page : pages_) {
-    if (!page.is_last_page) cursors.push_back(page.cursor);
+  state_.late_cursor_count = next_cursors.size();
+  for (size_t index = 0; index < cursors.size(); ++index) {
+    if (index >= pages_.size()) {
+      next_cursors.push_back(cursors[index]);
+    } else if (pages_[index].status == Status::kOk && !pages_[index].is_last_page) {
+      next_cursors.push_back(pages_[index].cursor);
+    }
   }
+  cursors = std::move(next_cursors);
+  std::erase_if(pages_, [](const ScanItem& page) { return page.status != Status::kOk; });
   return Status::kOk;
 }
 

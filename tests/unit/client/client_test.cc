@@ -11,6 +11,7 @@
 #include <future>
 #include <mutex>
 #include <numeric>
+#include <set>
 #include <thread>
 
 #include "client/core/tcp_network.h"
@@ -285,6 +286,27 @@ TEST(ClientTest, HandshakeContinuesAfterItsCallHasTimedOut) {
     ASSERT_LT(std::chrono::steady_clock::now(), deadline);
     std::this_thread::sleep_for(milliseconds(1));
   }
+}
+
+TEST(ClientTest, ScannerKeepsThePagesThatArriveBeforeTheTimeout) {
+  ScriptedServer server;
+  Client client(server.MakeClientOptions());
+  Scanner scanner(client, {});
+  std::set<std::string> keys;
+  const auto read_pages = [&](Client::Timeout timeout) {
+    const Status status = scanner.ReadPages(timeout);
+    for (const ScanItem& page : scanner.GetPages()) {
+      EXPECT_TRUE(keys.emplace(page.entries.at(0).key).second);
+    }
+    return status;
+  };
+  server.SetSilentSlot(0);
+  ASSERT_EQ(read_pages(seconds(5)), Status::kOk);
+  EXPECT_EQ(keys.size(), 127);
+  EXPECT_EQ(read_pages(milliseconds(1)), Status::kTimeout);
+  server.SetSilentSlot(-1);
+  while (!scanner.IsDone()) ASSERT_EQ(read_pages({}), Status::kOk);
+  EXPECT_EQ(keys.size(), 2 * kSlotCount);
 }
 
 }  // namespace

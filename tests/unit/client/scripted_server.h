@@ -54,6 +54,8 @@ class ScriptedServer {
     for (const ScriptedServer& server : servers)
       addresses_.push_back(server.GetAddress("127.0.0.1"));
   }
+  // Scans of `slot` get no answer. -1: none.
+  void SetSilentSlot(int slot) { silent_slot_ = slot; }
   int GetHelloCount() const { return hello_count_; }
   void SetReplyDelay(Duration delay) { reply_delay_ = delay; }
 
@@ -98,6 +100,7 @@ class ScriptedServer {
       const RequestItem& item = frame.items[index];
       if (item.key == "silent") continue;
       if (frame.header.type == protocol::FrameType::kScan) {
+        if (item.scan_header.slot == silent_slot_) continue;
         output += EncodeResult(tag, index, protocol::KeyStatus::kOk, EncodeScanPage(item));
         continue;
       }
@@ -120,6 +123,7 @@ class ScriptedServer {
   uint16_t port_ = 0;
   std::atomic<Duration> reply_delay_{};
   std::atomic<int> hello_count_{0};
+  std::atomic<int> silent_slot_{-1};
   std::mutex mutex_;
   std::vector<std::string> addresses_;
   std::map<std::string, std::optional<std::string>> values_;
