@@ -11,6 +11,8 @@ namespace {
 // A get of 65,536 rows in one batch costs 1.8 times as much per row. See journal/python-client.md.
 constexpr size_t kMaxBatchRowCount = 16384;
 constexpr size_t kMaxBatchRowBytes = size_t{8} << 20;
+// The renewal that confirms a batch gets at least this part of the call's timeout.
+constexpr int kRenewalTimeDivisor = 10;
 
 bool IsFailure(Status status) { return status != Status::kOk && status != Status::kNotFound; }
 
@@ -116,6 +118,11 @@ bool RowCall::CheckLeases(Instant now) {
   }
   if (!due_leases.empty()) TableLease::Renewal::RunInBackground(client_, std::move(due_leases));
   if (expired_leases.empty()) return true;
+  // One late row can use up the call's time. Without the renewal, the answered rows would fail too.
+  const auto has_results = [](const Part& part) { return part.sent_count > part.confirmed_count; };
+  if (batch_timeout_ && options_.timeout && std::ranges::any_of(parts_, has_results)) {
+    batch_timeout_ = std::max(*batch_timeout_, *options_.timeout / kRenewalTimeDivisor);
+  }
   renewal_ = std::make_unique<TableLease::Renewal>(std::move(expired_leases));
   return false;
 }

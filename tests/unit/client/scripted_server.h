@@ -54,6 +54,10 @@ class ScriptedServer {
     for (const ScriptedServer& server : servers)
       addresses_.push_back(server.GetAddress("127.0.0.1"));
   }
+  void SetSilentKey(std::string_view key) {
+    const std::lock_guard lock(mutex_);
+    silent_key_ = key;
+  }
   // Scans of `slot` get no answer. -1: none.
   void SetSilentSlot(int slot) { silent_slot_ = slot; }
   int GetHelloCount() const { return hello_count_; }
@@ -98,7 +102,7 @@ class ScriptedServer {
     }
     for (size_t index = 0; index < frame.items.size(); ++index) {
       const RequestItem& item = frame.items[index];
-      if (item.key == "silent") continue;
+      if (item.key == silent_key_) continue;
       if (frame.header.type == protocol::FrameType::kScan) {
         if (item.scan_header.slot == silent_slot_) continue;
         output += EncodeResult(tag, index, protocol::KeyStatus::kOk, EncodeScanPage(item));
@@ -125,6 +129,7 @@ class ScriptedServer {
   std::atomic<int> hello_count_{0};
   std::atomic<int> silent_slot_{-1};
   std::mutex mutex_;
+  std::string silent_key_ = "silent";
   std::vector<std::string> addresses_;
   std::map<std::string, std::optional<std::string>> values_;
   std::jthread accept_thread_;

@@ -77,5 +77,15 @@ TEST_F(MultiTableTest, OneDeadlineCoversTheCatalogReadAndTheRows) {
   EXPECT_THAT(user_rows_, testing::Each(0));
 }
 
+TEST_F(MultiTableTest, AnsweredRowsKeepTheirResultsAtATimeoutThatOutlastsTheLease) {
+  ASSERT_EQ(users_.PutRows(ids_, user_rows_, user_statuses_), Status::kOk);
+  const RowKey late_key = users_.GetInfo().EncodeKey(ids_[1]);
+  server_.SetSilentKey({late_key.data(), late_key.size()});
+  const RowsToGet request{users_, ids_, user_rows_, user_statuses_};
+  EXPECT_EQ(GetRows(client_, {&request, 1}, std::chrono::seconds(20)), Status::kTimeout);
+  EXPECT_THAT(user_statuses_, ElementsAre(Status::kOk, Status::kTimeout));
+  EXPECT_THAT(user_rows_, ElementsAre('a', 0));
+}
+
 }  // namespace
 }  // namespace slotkv::client
