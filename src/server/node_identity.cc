@@ -45,7 +45,7 @@ absl::Status WriteIdentity(io::FileSystem& file_system, const NodeIdentity& iden
                       {"digest_algorithm", GetAlgorithmName(identity.digest_secret.algorithm)},
                       {"digest_secret", identity.digest_secret.GetWords()},
                       {"checksum", ComputeIdentityChecksum(identity, kFormatVersion)}};
-  return file_system.WriteSmallFile(kFileName, document.dump(2) + "\n");
+  return storage::UpdateFileAndCopy(file_system, kFileName, document.dump(2) + "\n");
 }
 
 absl::Status MakeCorruptionError(std::string_view cause) {
@@ -106,7 +106,7 @@ absl::StatusOr<NodeIdentity> CreateIdentity(io::FileSystem& file_system,
 
 absl::StatusOr<NodeIdentity> LoadOrCreateIdentity(io::FileSystem& file_system,
                                                   const IdentityOptions& options) {
-  const absl::StatusOr<std::optional<std::string>> contents = file_system.ReadSmallFile(kFileName);
+  const auto contents = storage::ReadFileOrCopy(file_system, kFileName);
   SLOTKV_RETURN_IF_ERROR(contents.status());
   const std::optional<std::string>& text = *contents;
   if (!text) return CreateIdentity(file_system, options);
@@ -116,7 +116,21 @@ absl::StatusOr<NodeIdentity> LoadOrCreateIdentity(io::FileSystem& file_system,
     return MakeDirectoryError(fmt::format("{} belongs to node {}, but the setting `node` is {}",
                                           kFileName, identity->node, options.node));
   }
+  // A first start that was refused has left nothing that depends on the identity.
+  const bool has_other_count =
+      options.partition_count != 0 && options.partition_count != identity->partition_count;
+  if (has_other_count && identity->cluster_id == "" &&
+      storage::CheckFileIsNew(file_system, kFileName).ok()) {
+    return CreateIdentity(file_system, options);
+  }
+  SLOTKV_RETURN_IF_ERROR(storage::UpdateFileAndCopy(file_system, kFileName, *text));
   // A directory's partition count cannot change, and its data must stay accessible.
+  if (has_other_count) {
+    spdlog::warn(
+        "the setting `partitions` is {}, but the data directory keeps its {}; to change them, "
+        "rebuild the node from an empty data directory",
+        options.partition_count, identity->partition_count);
+  }
   if (const size_t min_count = storage::GetMinimumPartitionCount(options.store_bytes);
       identity->partition_count < min_count) {
     spdlog::warn("{}; to use all of it, rebuild the node from an empty data directory",

@@ -46,7 +46,7 @@ enum class Admission : uint8_t {
   kAdmitted,
   kBusy,       // Local I/O or cleaning will make room; OnWritable() follows.
   kBacklog,    // Uncommitted entries exhaust their memory; only commits make room.
-  kDiskFull,   // Live data is at the limit. Not returned for deletes and empty entries.
+  kDiskFull,   // Not returned for an entry without puts, unless it exceeds 1/4 of a segment.
   kIndexFull,  // Returned only if a put has a key that is not in the index.
 };
 

@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <span>
@@ -31,6 +32,7 @@ struct PartitionEnvironment {
   Geometry geometry;
   MemoryBudget budget;
   io::FileHandle file;
+  const std::atomic<bool>& is_size_stored;  // The layout file has `geometry.segment_count`.
 };
 
 // What all components of one partition share. Threads: the owner core only.

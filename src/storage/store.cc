@@ -50,9 +50,11 @@ size_t FindMinimumMemory(StoreOptions options, const Geometry& geometry, size_t 
 class LogStore final : public Store {
  public:
   LogStore(const StoreOptions& options, const Geometry& geometry, io::FileSystem& file_system,
-           std::span<io::EventLoop* const> loops, std::span<const io::FileHandle> files)
+           std::span<io::EventLoop* const> loops, std::span<const io::FileHandle> files,
+           bool is_size_stored)
       : geometry_(geometry),
         file_system_(file_system),
+        is_size_stored_(is_size_stored),
         plan_(PlanMemory(options, geometry, loops.size())),
         index_(Index::Create({.partition_count = options.partition_count,
                               .core_count = loops.size(),
@@ -73,7 +75,7 @@ class LogStore final : public Store {
       partitions_.push_back(std::make_unique<LogPartition>(
           PartitionEnvironment{i, *loops[core], device_->GetScheduler(core),
                                index_->GetPartition(i), segment_domain_, options.digest_secret,
-                               geometry, plan_.partition, files[i]},
+                               geometry, plan_.partition, files[i], is_size_stored_},
           file_system, options.scrub_period));
       reader_context.partitions.push_back(partitions_.back().get());
     }
@@ -84,8 +86,14 @@ class LogStore final : public Store {
   }
 
   absl::Status FinishUpgrade() override {
-    if (std::exchange(geometry_.is_upgrading, 0) == 0) return absl::OkStatus();
-    return WriteLayoutFile(file_system_, geometry_);
+    if (std::exchange(geometry_.is_upgrading, 0) == 0 && is_size_stored_) return absl::OkStatus();
+    absl::Status status = WriteLayoutFile(file_system_, geometry_);
+    if (!status.ok() && !is_size_stored_) {
+      return absl::FailedPreconditionError(
+          fmt::format("cannot store the new disk limit: {}", std::string(status.message())));
+    }
+    is_size_stored_ = true;
+    return status;
   }
 
   Partition& GetPartition(size_t partition_index) override { return *partitions_[partition_index]; }
@@ -96,6 +104,7 @@ class LogStore final : public Store {
  private:
   Geometry geometry_;
   io::FileSystem& file_system_;
+  std::atomic<bool> is_size_stored_;
   const MemoryPlan plan_;
   const std::unique_ptr<Index> index_;
   EpochDomain segment_domain_;
@@ -126,14 +135,20 @@ absl::StatusOr<std::unique_ptr<Store>> Store::Open(const StoreOptions& options,
         "partitions on {} cores",
         options.memory_bytes, min_memory_bytes, options.partition_count, loops.size()));
   }
-  SLOTKV_RETURN_IF_ERROR(WriteLayoutFile(file_system, *geometry));
+  // A larger disk limit cannot be undone, so it is stored only once recovery has succeeded.
+  const auto stored = ReadLayoutFile(file_system, geometry->directory_id);
+  SLOTKV_RETURN_IF_ERROR(stored.status());
+  Geometry initial_geometry = *geometry;
+  initial_geometry.segment_count = stored->value_or(*geometry).segment_count;
+  SLOTKV_RETURN_IF_ERROR(WriteLayoutFile(file_system, initial_geometry));
   std::vector<io::FileHandle> files;
   for (size_t i = 0; i < options.partition_count; ++i) {
     const auto file = file_system.OpenFile(GetPartitionFileName(i), geometry->GetFileBytes());
     SLOTKV_RETURN_IF_ERROR(file.status());
     files.push_back(*file);
   }
-  return std::make_unique<LogStore>(options, *geometry, file_system, loops, files);
+  return std::make_unique<LogStore>(options, *geometry, file_system, loops, files,
+                                    initial_geometry.segment_count == geometry->segment_count);
 }
 
 }  // namespace slotkv::storage

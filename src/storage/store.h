@@ -48,7 +48,8 @@ class Store {
   virtual ~Store() = default;
 
   // Records that every partition has the current format, after which a file of an older one counts
-  // as foreign. Blocks once after an upgrade. Requires: every partition has recovered.
+  // as foreign, and stores a raised disk limit, before which no file grows. Blocks only if either
+  // is new. Requires: every partition has recovered.
   virtual absl::Status FinishUpgrade() { return absl::OkStatus(); }
 
   virtual Partition& GetPartition(size_t partition_index) = 0;

@@ -1,6 +1,11 @@
 """The data of every release opens, whole."""
 
+import contextlib
+import itertools
 import json
+import os
+import shutil
+import subprocess
 
 import pytest
 
@@ -30,3 +35,38 @@ def test_released_cluster_opens_and_accepts_writes(cluster, release):
     cluster.run_local("stop")
     cluster.run_local("start")
     check_rows(cluster.connect_to_cluster(), rows | changes)
+
+
+def fill_file_system(directory):
+    """Allocates files until not even one block is left."""
+    subprocess.run(["sync", "--file-system", directory], check=True)
+    for index in itertools.count():
+        with open(directory / f"filler-{index}", "wb") as file:
+            with contextlib.suppress(OSError):
+                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free + 1)
+            if os.fstat(file.fileno()).st_blocks == 0:
+                return
+
+
+def test_upgrade_needs_no_free_space(cluster, tmp_path):
+    extract_cluster(cluster, "0.2.0")
+    directory = cluster.get_data_directory(2)
+    source_directory = directory.rename(directory.with_name("released"))
+    directory.mkdir()
+    # A tmpfs would do, but has larger sectors than the archived directory.
+    result = subprocess.run(
+        ["sh", "-c", 'mkfs.ext4 -q -m0 -b4096 "$0" 200M && mount -o loop "$0" "$1"',
+         tmp_path / "image", directory], capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        pytest.skip(f"cannot mount a file system: {result.stderr}")
+    try:
+        for path in source_directory.iterdir():
+            shutil.copyfile(path, directory / path.name)
+        fill_file_system(directory)
+        cluster.run_local("start")
+        cluster.wait_until_settled()
+        check_rows(cluster.connect_to_cluster(), build_rows("0.2.0"))
+        cluster.run_cli("cluster", "verify")
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+        (tmp_path / "image").unlink()

@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from harness.programs import format_flags
+from harness.programs import MIB, format_flags
 
 
 def swap_directories(first_directory, second_directory):
@@ -73,4 +73,26 @@ def test_creation_resumes_after_a_crash_at_each_file(cluster):
         cluster.run_local("start-node", "--node", 2)
         cluster.run_cli("cluster", "wait-healthy")
         assert json.loads(cluster.run_cli("cluster", "verify", "--json").stdout)["key_count"] == 1
-        assert sorted(path.name for path in directory.iterdir()) == sorted(names)
+        copy_names = [f"{name}.copy" for name in names[:2]]
+        assert sorted(path.name for path in directory.iterdir()) == sorted(names + copy_names)
+
+
+def test_damaged_file_is_closed(cluster):
+    cluster.create()
+    cluster.kill_processes(2)
+    directory = cluster.get_data_directory(2)
+    (directory / "partition-0.data").write_bytes(b"x" * MIB)
+    cluster.run_local("start-node", "--node", 2)
+    cluster.run_cli("cluster", "wait-healthy")
+    assert (directory / "partition-0.data.damaged").exists()
+    open_paths = [file.path for file in cluster.get_processes(2)[0].open_files()]
+    assert [path for path in open_paths if "partition-0" in path] == [
+        str(directory.resolve() / "partition-0.data")
+    ]
+
+
+def test_check_config_refuses_a_smaller_disk(cluster):
+    cluster.create(disk=256 * MIB)
+    command = [*cluster.get_processes(0)[0].cmdline(), "--check-config"]
+    cluster.programs.run_command(*command)
+    assert "cannot shrink" in cluster.programs.get_error(*command, "--disk", 200 * MIB)

@@ -8,9 +8,13 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
 
 #include "base/address.h"
 #include "base/machine_clock.h"
+#include "storage/format/layout_file.h"
 #include "tools/common/errors.h"
 #include "tools/common/etcd_options.h"
 #include "tools/common/files.h"
@@ -257,6 +261,18 @@ void ValidateAddresses(const Config& config) {
   }
 }
 
+// It reads the layout without locking the directory, so that a running node can be checked.
+void ValidateDiskLimit(const Config& config) {
+  std::ifstream file(std::filesystem::path(config.data_directory) / storage::kLayoutFileName);
+  std::ostringstream bytes;
+  bytes << file.rdbuf();
+  const auto geometry = storage::DecodeLayout(bytes.str());
+  if (!geometry.ok()) return;  // The directory is new, or the start reports its damage.
+  ThrowIfError(storage::CheckDiskLimit(
+      {.disk_bytes = config.node.disk_bytes, .reserved_disk_bytes = config.node.map_file_bytes},
+      *geometry));
+}
+
 void ConfigureClock(Config& config) {
   server::NodeOptions& node = config.node;
   // Peers that reach a node over loopback run on its machine, so they are paused together with it.
@@ -308,6 +324,7 @@ ServerConfig ServerConfigLoader::Load() const {
   FitServingThreads(values, config.runtime);
   FitMemory(config.node);
   ValidateAddresses(config);
+  ValidateDiskLimit(config);
   ConfigureClock(config);
   ValidateEtcdOptions(config.etcd_endpoints, config.etcd_access);
   config.node.security = LoadSecurityOptions(config.security, config.node);

@@ -40,7 +40,8 @@ class FileSystem {
   // Returns the contents of a small file, or nullopt if it does not exist.
   virtual absl::StatusOr<std::optional<std::string>> ReadSmallFile(const std::string& name) = 0;
 
-  // Atomically and durably replaces the contents of a small file.
+  // Atomically and durably replaces the contents of a small file. Without free space it may
+  // overwrite a file of one sector in place, which a power loss meanwhile can corrupt.
   virtual absl::Status WriteSmallFile(const std::string& name, const std::string& contents) = 0;
 };
 

@@ -18,6 +18,7 @@ namespace slotkv::io {
 namespace {
 
 constexpr mode_t kFileMode = 0600;
+constexpr size_t kMinSectorBytes = 512;
 
 // Returns the error in errno.
 absl::Status MakeFileError(std::string_view action, const std::filesystem::path& path) {
@@ -27,6 +28,17 @@ absl::Status MakeFileError(std::string_view action, const std::filesystem::path&
 
 FileDescriptor OpenPath(const std::filesystem::path& path, int flags) {
   return FileDescriptor(open(path.c_str(), flags | O_CLOEXEC, kFileMode));
+}
+
+absl::Status WriteAndSync(const std::filesystem::path& path, int flags, std::string_view contents) {
+  const FileDescriptor file = OpenPath(path, O_WRONLY | flags);
+  if (!file.IsValid()) return MakeFileError("create", path);
+  while (!contents.empty()) {
+    const ssize_t size = write(file.Get(), contents.data(), contents.size());
+    if (size < 0) return MakeFileError("write", path);
+    contents.remove_prefix(size);
+  }
+  return fsync(file.Get()) == 0 ? absl::OkStatus() : MakeFileError("sync", path);
 }
 
 absl::Status CreateDirectoryDurably(const std::filesystem::path& path, mode_t mode) {
@@ -141,16 +153,16 @@ class PosixFileSystem final : public FileSystem {
   absl::Status WriteSmallFile(const std::string& name, const std::string& contents) override {
     const std::lock_guard lock(mutex_);
     const std::string temporary_name = name + ".tmp";
-    const std::filesystem::path path = path_ / temporary_name;
-    const FileDescriptor file = OpenPath(path, O_WRONLY | O_CREAT | O_TRUNC);
-    if (!file.IsValid()) return MakeFileError("create", path);
-    for (std::string_view remainder = contents; !remainder.empty();) {
-      const ssize_t size = write(file.Get(), remainder.data(), remainder.size());
-      if (size < 0) return MakeFileError("write", path);
-      remainder.remove_prefix(size);
+    absl::Status status = WriteAndSync(path_ / temporary_name, O_CREAT | O_TRUNC, contents);
+    if (status.ok()) return RenameFile(temporary_name, name);
+    unlink((path_ / temporary_name).c_str());
+    // On a full file system, contents that fit in one sector can still replace shorter ones.
+    std::error_code error;
+    if (!absl::IsResourceExhausted(status) || contents.size() > kMinSectorBytes ||
+        std::filesystem::file_size(path_ / name, error) > contents.size()) {
+      return status;
     }
-    if (fsync(file.Get()) != 0) return MakeFileError("sync", path);
-    return RenameFile(temporary_name, name);
+    return WriteAndSync(path_ / name, 0, contents);
   }
 
  private:

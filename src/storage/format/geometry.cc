@@ -124,6 +124,11 @@ absl::StatusOr<Geometry> LoadGeometry(const StoreOptions& options, io::FileSyste
   return geometry;
 }
 
+absl::Status CheckDiskLimit(StoreOptions options, Geometry geometry) {
+  options.partition_count = geometry.partition_count;
+  return SetSegmentCount(options, geometry);
+}
+
 MemoryBudget ComputeMemoryBudget(const StoreOptions& options, const Geometry& geometry) {
   const size_t memory_bytes = options.memory_bytes / options.partition_count;
   MemoryBudget budget;

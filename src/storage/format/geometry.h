@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/bytes.h"
@@ -51,10 +52,14 @@ struct Geometry {
   }
   // The padding of two cleaner passes. Cleaning a survivor segment does not reclaim this much.
   uint32_t GetUnreclaimableBytes() const { return 2 * (write_block_bytes + page_bytes); }
-  // A record that does not fit at the end of a segment leaves a gap. Its probability is
-  // `record_bytes` / `segment_bytes`, and its mean size half the record. Negligible ones are zero.
+  // A record that does not fit at the end of a segment leaves a gap. Among records of all sizes,
+  // its probability is `record_bytes` / `segment_bytes`, and its mean size half the record. Records
+  // of one size can leave more. Negligible gaps are zero.
   uint64_t GetExpectedGapBytes(uint64_t record_bytes) const {
-    return record_bytes < segment_bytes / 64 ? 0 : record_bytes * record_bytes / segment_bytes / 2;
+    if (record_bytes < segment_bytes / 64) return 0;
+    const uint64_t body_bytes = segment_bytes - 2 * page_bytes;
+    return std::max(record_bytes * record_bytes / segment_bytes / 2,
+                    body_bytes % record_bytes / (body_bytes / record_bytes));
   }
   // `max_record_bytes` does not count an expiry time. The padding of a batch has room for it.
   uint32_t GetRecordLimit() const { return max_record_bytes + sizeof(uint64_t); }
@@ -72,6 +77,9 @@ inline constexpr uint32_t kReservedSegmentCount = 6;
 // device, or chooses one for a new directory. Fails if the directory's files do not belong
 // together.
 absl::StatusOr<Geometry> LoadGeometry(const StoreOptions& options, io::FileSystem& file_system);
+
+// Fails if the existing files of `geometry` cannot have the disk limit of `options`.
+absl::Status CheckDiskLimit(StoreOptions options, Geometry geometry);
 
 // What one partition may allocate outside the index.
 struct MemoryBudget {

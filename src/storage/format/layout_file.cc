@@ -1,6 +1,7 @@
 #include "storage/format/layout_file.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "base/check.h"
 #include "base/checksum.h"
@@ -13,6 +14,7 @@ constexpr uint64_t kFormatVersion = 3;
 constexpr size_t kHeaderBytes = kMagic.size() + sizeof(kFormatVersion);
 constexpr std::string_view kPartitionFilePrefix = "partition-";
 constexpr std::string_view kPartitionFileSuffix = ".data";
+constexpr const char* kCopySuffix = ".copy";
 
 std::string EncodeLayout(uint64_t version, std::string_view fields) {
   std::string bytes(kMagic);
@@ -48,21 +50,35 @@ absl::Status CheckFileIsNew(io::FileSystem& file_system, std::string_view name) 
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::optional<Geometry>> ReadLayoutFile(io::FileSystem& file_system,
-                                                       uint64_t directory_id) {
-  const auto contents = file_system.ReadSmallFile(kLayoutFileName);
-  SLOTKV_RETURN_IF_ERROR(contents.status());
-  const std::optional<std::string>& bytes = *contents;
-  if (!bytes) {
-    SLOTKV_RETURN_IF_ERROR(CheckFileIsNew(file_system, kLayoutFileName));
-    return std::nullopt;
-  }
-  ByteReader reader(*bytes);
+absl::StatusOr<std::optional<std::string>> ReadFileOrCopy(io::FileSystem& file_system,
+                                                          const std::string& name) {
+  auto contents = file_system.ReadSmallFile(name);
+  if (contents.ok()) return contents;
+  auto copy = file_system.ReadSmallFile(name + kCopySuffix);
+  if (!copy.ok() || !copy->has_value()) return contents;
+  spdlog::warn("{}; using its copy", std::string(contents.status().message()));
+  return copy;
+}
+
+absl::Status UpdateFileAndCopy(io::FileSystem& file_system, const std::string& name,
+                               const std::string& contents) {
+  const auto update_file = [&](const std::string& file_name) {
+    const auto stored = file_system.ReadSmallFile(file_name);
+    return stored.ok() && *stored == contents ? absl::OkStatus()
+                                              : file_system.WriteSmallFile(file_name, contents);
+  };
+  SLOTKV_RETURN_IF_ERROR(update_file(name));
+  const absl::Status status = update_file(name + kCopySuffix);
+  return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
+}
+
+absl::StatusOr<Geometry> DecodeLayout(std::string_view bytes) {
+  ByteReader reader(bytes);
   reader.ReadBytes(kMagic.size());
   const auto version = reader.ReadFixed<uint64_t>();
   std::string fields(
-      reader.ReadBytes(bytes->size() - std::min(bytes->size(), kHeaderBytes + sizeof(uint64_t))));
-  if (EncodeLayout(version, fields) != *bytes) {
+      reader.ReadBytes(bytes.size() - std::min(bytes.size(), kHeaderBytes + sizeof(uint64_t))));
+  if (EncodeLayout(version, fields) != bytes) {
     return MakeDirectoryError(fmt::format("{} is corrupt", kLayoutFileName));
   }
   if (version > kFormatVersion) {
@@ -72,22 +88,34 @@ absl::StatusOr<std::optional<Geometry>> ReadLayoutFile(io::FileSystem& file_syst
   }
   fields.resize(sizeof(Geometry));
   auto geometry = LoadFixed<Geometry>(fields.data());
-  if (version < kFormatVersion) {
-    geometry.is_upgrading = 1;
-    geometry.directory_id = directory_id;
-  }
-  if (geometry.directory_id != directory_id) {
-    return MakeDirectoryError(
-        fmt::format("{} and identity.json come from different data directories", kLayoutFileName));
-  }
+  if (version < kFormatVersion) geometry.is_upgrading = 1;
   return geometry;
 }
 
+absl::StatusOr<std::optional<Geometry>> ReadLayoutFile(io::FileSystem& file_system,
+                                                       uint64_t directory_id) {
+  const auto contents = ReadFileOrCopy(file_system, kLayoutFileName);
+  SLOTKV_RETURN_IF_ERROR(contents.status());
+  const std::optional<std::string>& bytes = *contents;
+  if (!bytes) {
+    SLOTKV_RETURN_IF_ERROR(CheckFileIsNew(file_system, kLayoutFileName));
+    return std::nullopt;
+  }
+  absl::StatusOr<Geometry> geometry = DecodeLayout(*bytes);
+  SLOTKV_RETURN_IF_ERROR(geometry.status());
+  if (geometry->is_upgrading != 0 && geometry->directory_id == 0) {
+    geometry->directory_id = directory_id;
+  }
+  if (geometry->directory_id != directory_id) {
+    return MakeDirectoryError(
+        fmt::format("{} and identity.json come from different data directories", kLayoutFileName));
+  }
+  return *geometry;
+}
+
 absl::Status WriteLayoutFile(io::FileSystem& file_system, const Geometry& geometry) {
-  const auto stored = file_system.ReadSmallFile(kLayoutFileName);
-  SLOTKV_RETURN_IF_ERROR(stored.status());
-  const std::string bytes = EncodeLayout(kFormatVersion, AsBytes(geometry));
-  return *stored == bytes ? absl::OkStatus() : file_system.WriteSmallFile(kLayoutFileName, bytes);
+  return UpdateFileAndCopy(file_system, kLayoutFileName,
+                           EncodeLayout(kFormatVersion, AsBytes(geometry)));
 }
 
 }  // namespace slotkv::storage

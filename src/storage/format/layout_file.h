@@ -19,10 +19,20 @@ absl::Status MakeDirectoryError(std::string_view problem);
 // lost.
 absl::Status CheckFileIsNew(io::FileSystem& file_system, std::string_view name);
 
+// The files that a start depends on have a second copy, for the case that a sector is unreadable.
+// Returns the contents of the small file `name`, or those of its copy if the read fails.
+absl::StatusOr<std::optional<std::string>> ReadFileOrCopy(io::FileSystem& file_system,
+                                                          const std::string& name);
+// Writes those of the two files that lack `contents`. A lack of space for the copy is no error,
+// so that a restart succeeds on a full file system.
+absl::Status UpdateFileAndCopy(io::FileSystem& file_system, const std::string& name,
+                               const std::string& contents);
+
+// Before format version 3, the result has no `directory_id`.
+absl::StatusOr<Geometry> DecodeLayout(std::string_view bytes);
 // Returns nullopt for a new data directory. Fails unless the file belongs to `directory_id`.
 absl::StatusOr<std::optional<Geometry>> ReadLayoutFile(io::FileSystem& file_system,
                                                        uint64_t directory_id);
-// Writes nothing if the file is up to date, so that a restart succeeds on a full file system.
 absl::Status WriteLayoutFile(io::FileSystem& file_system, const Geometry& geometry);
 
 }  // namespace slotkv::storage

@@ -188,7 +188,7 @@ class PartitionIndex {
   // Like Relocate(), without a search. Returns false if `handle` refers to no value any more.
   virtual bool RelocateValue(const ValueHandle& handle, Location to) = 0;
   // Appends the next cached puts of `slot` to `puts` and advances `cursor`. It examines a few
-  // hundred entries at most, and exceeds `max_bytes` only with a single value.
+  // hundred entries at most, and exceeds `max_bytes` only with the values of one hash.
   virtual void ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t max_bytes,
                                   std::string& puts) const = 0;
   // Caches exported values as if each had been read twice. Requires: they are the current values.

@@ -247,10 +247,12 @@ void PartitionTables::ExportCachedValues(SlotId slot, ScanCursor& cursor, size_t
                                          std::string& puts) const {
   const std::vector<Entry> entries = editor_.Scan(slots_[slot].table, cursor, kExportEntryCount);
   memory_.PrefetchBlocks(entries);
+  std::optional<uint64_t> previous_hash;  // A cursor cannot point between equal hashes.
   for (const Entry& entry : entries) {
     if (!entry.word.IsCached() || !MakeIndexEntry(entry).key.IsInline()) continue;
     const protocol::Mutation put = MakePut(slot, entry);
-    if (!puts.empty() && puts.size() + put.GetEncodedSize() > max_bytes) {
+    if (std::exchange(previous_hash, entry.code.hash) != entry.code.hash && !puts.empty() &&
+        puts.size() + put.GetEncodedSize() > max_bytes) {
       cursor = {.next_hash = entry.code.hash};
       return;
     }

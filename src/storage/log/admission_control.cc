@@ -3,12 +3,14 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/instrumentation.h"
+#include "protocol/catalog_key.h"
 
 namespace slotkv::storage {
 namespace {
 
 // Most waits end with a poll for another reason. This one covers the rest.
 constexpr Duration kRetryDelay = std::chrono::milliseconds(2);
+constexpr size_t kPutCountPerCacheStep = 16;
 
 bool MayRemoveKeys(const SlotState& state) {
   return state.copy_generation != 0 ||
@@ -20,7 +22,7 @@ bool MayRemoveKeys(const SlotState& state) {
 }  // namespace
 
 AdmissionControl::AdmissionControl(PartitionContext& context, SlotTable& slots, Contents& contents,
-                                   const LogWriter& writer, const LogSealer& sealer,
+                                   LogWriter& writer, const LogSealer& sealer,
                                    const Cleaner& cleaner, SpaceBudget& space)
     : context_(context),
       slots_(slots),
@@ -46,12 +48,22 @@ Admission AdmissionControl::CheckAdmission(SlotId slot, std::string_view mutatio
 }
 
 Pressure AdmissionControl::GetPressure() const {
-  const bool lacks_segments = !space_.CanGrow() && cleaner_.IsStarved() &&
-                              space_.GetHeadroom() + space_.GetUncommittedReserve() < 0;
+  const bool lacks_segments = LacksSegments();
   const bool is_at_capacity = space_.IsAtCapacity(WriteOrigin::kLeader);
   return {.is_disk_full = lacks_segments || is_at_capacity,
           .is_index_full = context_.index.GetFill() != IndexFill::kNormal,
           .is_repairing = lacks_segments && !is_at_capacity && cleaner_.HasDamagedSegments()};
+}
+
+void AdmissionControl::UpdateCapacityStatistic() const {
+  const bool is_limit_reached = LacksSegments() && !cleaner_.HasDamagedSegments();
+  context_.stats.capacity_bytes.Set(std::min(
+      space_.GetLeaderCapacity(), is_limit_reached ? context_.stats.live_bytes.Get() : UINT64_MAX));
+}
+
+bool AdmissionControl::LacksSegments() const {
+  return !space_.CanGrow() && cleaner_.IsStarved() &&
+         space_.GetHeadroom() + space_.GetUncommittedReserve() < 0;
 }
 
 void AdmissionControl::NotifyWriters() {
@@ -79,14 +91,16 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
   }
   const MutationCounts counts = CountMutations(mutations);
   if (counts.has_expiry) context_.index.ExpectExpiringKeys();
+  const auto size = static_cast<int64_t>(counts.GetLogBytes());
+  const bool has_puts = counts.put_count > 0 && !protocol::IsCatalogUpdate(mutations);
+  if (has_puts && space_.IsAtCapacity(origin, size)) {
+    return contents_.IsCollecting() ? Admission::kBusy : Admission::kDiskFull;
+  }
   if (counts.put_count > 0) {
-    if (space_.IsAtCapacity(origin)) {
-      return contents_.IsCollecting() ? Admission::kBusy : Admission::kDiskFull;
-    }
     const Admission admission = CheckIndex(slot, mutations, counts.put_count, origin);
     if (admission != Admission::kAdmitted) return admission;
   }
-  return CheckHeadroom(counts, origin);
+  return CheckHeadroom(size, has_puts, origin);
 }
 
 // Why these limits cannot deadlock, whatever the entry sizes and the other nodes' limits:
@@ -129,9 +143,12 @@ Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, 
       pool.GetPutCount() + (origin == WriteOrigin::kLeader ? 3 * pool.GetLeaderPutCount() : 0);
   const IndexFill limit =
       origin == WriteOrigin::kLeader ? IndexFill::kNearlyFull : IndexFill::kFull;
-  if (index.CanInsert(reserved_count + put_count) && index.GetFill() < limit) {
-    return Admission::kAdmitted;
+  bool has_room = index.CanInsert(reserved_count + put_count);
+  // Each call takes a few blocks from the cache. A large entry must not wait for as many timers.
+  for (size_t step = 0; !has_room && step < put_count / kPutCountPerCacheStep; ++step) {
+    has_room = index.CanInsert(reserved_count + put_count);
   }
+  if (has_room && index.GetFill() < limit) return Admission::kAdmitted;
   SLOTKV_PROBE("admission.index_lookup");
   size_t absent_count = contents_.CountAbsentKeys({slot}, mutations);
   const SlotState* const state = slots_.Find(slot);
@@ -184,17 +201,18 @@ void AdmissionControl::ReleaseNeedlessReservations(const SlotState& state) {
   }
 }
 
-Admission AdmissionControl::CheckHeadroom(const MutationCounts& counts, WriteOrigin origin) {
-  const auto size = static_cast<int64_t>(counts.GetLogBytes());
-  const bool has_puts = counts.put_count > 0;
+Admission AdmissionControl::CheckHeadroom(int64_t size, bool has_puts, WriteOrigin origin) {
   int64_t required_bytes = size;
+  // Other leaders may admit as much at the same time, and a follower's margin is one segment.
+  if (origin == WriteOrigin::kLeader) {
+    required_bytes += std::max<int64_t>(size - context_.geometry.segment_bytes, 0);
+  }
   if (!has_puts) {
     required_bytes -= space_.GetDeleteReserve();
   } else if (origin != WriteOrigin::kLeader) {
     required_bytes -= space_.GetDeleteReserve() / 4;
   }
-  const int64_t headroom = space_.GetHeadroom();
-  if (headroom >= required_bytes) {
+  if (space_.GetHeadroom() >= required_bytes) {
     if (!has_puts || !cleaner_.IsWorking() || space_.ConsumeCredit(size))
       return Admission::kAdmitted;
     SLOTKV_PROBE("admission.throttled");
@@ -205,10 +223,33 @@ Admission AdmissionControl::CheckHeadroom(const MutationCounts& counts, WriteOri
     return Admission::kBusy;
   }
   SLOTKV_PROBE("admission.no_segment");
-  // Only a delete can create garbage now, so one at a time may exceed the reserve.
-  if (!has_puts)
+  return CheckReserves(size, required_bytes, has_puts, origin);
+}
+
+Admission AdmissionControl::CheckReserves(int64_t size, int64_t required_bytes, bool has_puts,
+                                          WriteOrigin origin) {
+  // Only a delete can create garbage now, so one at a time may exceed the reserve. A large one
+  // might not fit, and would block every later entry.
+  const bool is_large = space_.IsLarge(size);
+  if (!has_puts && !is_large) {
     return space_.GetUncommittedReserve() == 0 ? Admission::kAdmitted : GetBacklogResult();
-  if (headroom + space_.GetUncommittedReserve() >= required_bytes) return GetBacklogResult();
+  }
+  const int64_t committed_headroom = space_.GetHeadroom() + space_.GetUncommittedReserve();
+  if (is_large) {
+    // This node's uncommitted entries may await the same decision of the entry's leader, so the
+    // entry takes the space for carrying them, and half of the reserve for deletes.
+    if (origin != WriteOrigin::kLeader && writer_.IsIdle() &&
+        committed_headroom + space_.GetDeleteReserve() / (has_puts ? 2 : 1) >= size) {
+      SLOTKV_PROBE("admission.large_entry_in_reserve");
+      return Admission::kAdmitted;
+    }
+    if (origin != WriteOrigin::kLeader && !writer_.IsIdle()) return GetBacklogResult();
+    if (space_.HasGarbageInCurrentSegment()) {
+      writer_.SwitchSegmentIfIdle();
+      return Admission::kBusy;
+    }
+  }
+  if (committed_headroom >= required_bytes) return GetBacklogResult();
   // A follower must refuse, so that it drops the contents that keep those segments in use.
   if (origin == WriteOrigin::kLeader && cleaner_.HasDamagedSegments()) return Admission::kBusy;
   return Admission::kDiskFull;

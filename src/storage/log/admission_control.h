@@ -8,11 +8,11 @@
 namespace slotkv::storage {
 
 // Decides whether a write may be appended, so that nothing can fail once it has been. The public
-// methods other than NotifyWriters() are those of Partition.
+// methods without a comment are those of Partition.
 class AdmissionControl {
  public:
   AdmissionControl(PartitionContext& context, SlotTable& slots, Contents& contents,
-                   const LogWriter& writer, const LogSealer& sealer, const Cleaner& cleaner,
+                   LogWriter& writer, const LogSealer& sealer, const Cleaner& cleaner,
                    SpaceBudget& space);
 
   Admission CheckAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin);
@@ -23,6 +23,8 @@ class AdmissionControl {
 
   // Calls OnWritable() if a write has got kBusy since the last call.
   void NotifyWriters();
+  // Sets PartitionStats::capacity_bytes to the live bytes at which a leader is refused.
+  void UpdateCapacityStatistic() const;
 
  private:
   Admission Decide(SlotId slot, std::string_view mutations, WriteOrigin origin);
@@ -33,15 +35,19 @@ class AdmissionControl {
                        WriteOrigin origin);
   // Ends the index reservations of the uncommitted entries that add no key.
   void ReleaseNeedlessReservations(const SlotState& state);
-  Admission CheckHeadroom(const MutationCounts& counts, WriteOrigin origin);
+  // `size` is in log bytes. Unless `has_puts`, the entry may use the reserve for deletes.
+  Admission CheckHeadroom(int64_t size, bool has_puts, WriteOrigin origin);
+  // Decides for an entry that lacks `required_bytes` of headroom, which no work in progress frees.
+  Admission CheckReserves(int64_t size, int64_t required_bytes, bool has_puts, WriteOrigin origin);
   // Returns the result for a write that has to wait for uncommitted entries.
   Admission GetBacklogResult() const;
   bool IsSpaceExpected() const;
+  bool LacksSegments() const;
 
   PartitionContext& context_;
   SlotTable& slots_;
   Contents& contents_;
-  const LogWriter& writer_;
+  LogWriter& writer_;
   const LogSealer& sealer_;
   const Cleaner& cleaner_;
   SpaceBudget& space_;

@@ -8,6 +8,7 @@ namespace slotkv::storage {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+constexpr Duration kLayoutPollInterval = std::chrono::milliseconds(10);
 
 // The log is fast if it takes MemoryBudget::transfer_bytes in this time: 62 MiB/s in production.
 constexpr Duration kFastTransferDuration = std::chrono::milliseconds(2);
@@ -17,12 +18,14 @@ constexpr size_t kTransfersPerAllocation = 64;
 }  // namespace
 
 SegmentPreparer::SegmentPreparer(PartitionContext& context, SegmentTable& segments)
-    : context_(context),
-      segments_(segments),
-      retry_timer_(context.loop.CreateTimer([this] { WriteZeros(); })) {}
+    : context_(context), segments_(segments), retry_timer_(context.loop.CreateTimer([this] {
+        return phase_ == Phase::kIdle ? context_.SchedulePoll() : WriteZeros();
+      })) {}
 
 void SegmentPreparer::PrepareSegments() {
   if (phase_ != Phase::kIdle || GetRemainingCount() == 0) return;
+  if (!context_.is_size_stored) return retry_timer_->StartIfInactive(kLayoutPollInterval);
+  retry_timer_->Cancel();
   phase_ = Phase::kWaitingForCallback;
   MeasureLogRate();
   if (is_log_fast_) return AllocateSegments();

@@ -37,13 +37,24 @@ SpaceBudget::SpaceBudget(PartitionContext& context, SegmentTable& segments, Slot
   context.stats.capacity_bytes.Set(leader_capacity_);
 }
 
-bool SpaceBudget::IsAtCapacity(WriteOrigin origin) const {
+bool SpaceBudget::IsAtCapacity(WriteOrigin origin, int64_t size) const {
   if (origin == WriteOrigin::kPendingVoter) return false;
+  const uint64_t used_bytes = context_.stats.live_bytes.Get() + slots_.GetPool().GetLogBytes();
   // The gaps are an estimate, so a follower is refused only once they have really used up its
   // segments. Its margin thus grows with the records that several leaders may admit at once.
-  return context_.stats.live_bytes.Get() + slots_.GetPool().GetLogBytes() >=
-         (origin == WriteOrigin::kLeader ? GetLeaderCapacity()
-                                         : follower_capacity_ + segments_.GetGapBytes());
+  const uint64_t follower_limit = follower_capacity_ + segments_.GetGapBytes();
+  if (origin == WriteOrigin::kFollower) return used_bytes >= follower_limit;
+  return used_bytes >= GetLeaderCapacity() ||
+         (IsLarge(size) && used_bytes + size >= follower_limit);
+}
+
+bool SpaceBudget::HasGarbageInCurrentSegment() const {
+  if (segments_.unsealed_log.empty() || segments_.spare_log.empty()) return false;
+  const SegmentIndex index = segments_.unsealed_log.back();
+  const Segment& segment = segments_[index];
+  // Marks alone do not count, because the next segment gets them again.
+  return segment.record_count > 0 && segment.uncommitted_fragment_count == 0 &&
+         IsLarge(int64_t{segment.entry.body_bytes} - segments_.GetLiveBytes(index));
 }
 
 // In a full file system, the margins for the cleaner and for followers must fit in the present

@@ -13,8 +13,14 @@ class SpaceBudget {
   SpaceBudget(PartitionContext& context, SegmentTable& segments, SlotTable& slots,
               const SegmentPreparer& preparer);
 
-  // Returns whether live and uncommitted data have reached the limit for `origin`.
-  bool IsAtCapacity(WriteOrigin origin) const;
+  // Returns whether live and uncommitted data have reached the limit for `origin`. For a leader,
+  // also whether they would reach that of a follower with a large entry of `size` log bytes.
+  bool IsAtCapacity(WriteOrigin origin, int64_t size = 0) const;
+  uint64_t GetLeaderCapacity() const;
+  // Returns whether an entry of `size` log bytes can exceed the margins of admission.
+  bool IsLarge(int64_t size) const { return size > context_.geometry.segment_bytes / 4; }
+  // Returns whether ending the log's current segment is possible, and lets the cleaner free space.
+  bool HasGarbageInCurrentSegment() const;
 
   // Returns how much more the log can take before only deletes and empty entries may be written.
   // Only prepared segments count, since the file system may fill up at any time.
@@ -46,7 +52,6 @@ class SpaceBudget {
   bool ConsumeCredit(int64_t size);
 
  private:
-  uint64_t GetLeaderCapacity() const;
   double GetUrgency(int64_t expected_bytes, int64_t target_headroom);
 
   PartitionContext& context_;

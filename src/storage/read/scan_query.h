@@ -28,8 +28,9 @@ struct ScanQuery {
   uint64_t expired_by_ms = 0;
   std::string_view key_prefix;  // Must stay valid until the result.
   size_t max_key_size = protocol::kMaxKeyBytes;
-  size_t max_entry_count = SIZE_MAX;  // Of the entries that may match. Above zero.
-  size_t max_put_bytes = SIZE_MAX;    // Never exceeded.
+  // Of the entries that may match. Above zero. Only keys with equal hashes exceed it.
+  size_t max_entry_count = SIZE_MAX;
+  size_t max_put_bytes = SIZE_MAX;  // Never exceeded.
 };
 
 struct ScanResult {
@@ -37,7 +38,7 @@ struct ScanResult {
   std::string_view puts;  // Valid during the callback.
   ScanCursor next_cursor;
   size_t entry_count = 0;  // Examined, whether or not they matched.
-  // If `max_put_bytes` ended the step, an upper bound on the size of the next put.
+  // If `max_put_bytes` ended the step, an upper bound on the size of the puts of the next hash.
   size_t next_put_bytes = 0;
 };
 

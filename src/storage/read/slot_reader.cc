@@ -157,19 +157,32 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
                              context_.geometry.max_record_bytes);
   size_t total_bytes = 0;
   size_t put_bytes = 0;
-  // Returns false if `entry` is left for the next step.
-  const auto add_entry = [&](const IndexEntry& entry) {
+  const auto get_put_size = [&](size_t size) {
+    return query.includes_values ? size : std::min(size, kMaxKeyPutBytes);
+  };
+  // Returns false if `hashes[position]` is left for the next step. A cursor cannot point between
+  // equal hashes, so the first of those decides for all.
+  const auto add_entry = [&](size_t position) {
+    const uint64_t hash = hashes[position].first;
+    const IndexEntry& entry = candidates[hashes[position].second];
     const std::optional<protocol::Mutation> put = FindPutInMemory(scan, entry);
     const size_t size = put ? put->GetEncodedSize() : entry.location.size;
-    const size_t put_size = query.includes_values ? size : std::min(size, kMaxKeyPutBytes);
-    if (put_size > query.max_put_bytes - put_bytes) {
-      result.next_put_bytes = put_size;
-      return false;
-    }
+    const size_t put_size = get_put_size(size);
     const size_t record_size = put ? GetRecordSize(*put) : size;
-    if ((total_bytes > 0 && total_bytes + record_size > max_bytes) ||
-        (!put && !quota.Consume(size))) {
-      return false;
+    if (position == 0 || hash != previous_hash) {
+      if (result.entry_count >= query.max_entry_count) return false;
+      size_t colliding_bytes = 0;
+      while (++position < hashes.size() && hashes[position].first == hash) {
+        colliding_bytes += get_put_size(candidates[hashes[position].second].location.size);
+      }
+      if (put_size + colliding_bytes > query.max_put_bytes - put_bytes) {
+        result.next_put_bytes = put_size + colliding_bytes;
+        return false;
+      }
+      if ((total_bytes > 0 && total_bytes + record_size + colliding_bytes > max_bytes) ||
+          (!put && !quota.Consume(size))) {
+        return false;
+      }
     }
     total_bytes += record_size;
     put_bytes += put_size;
@@ -180,8 +193,9 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
     }
     return true;
   };
-  for (const auto& [hash, index] : hashes) {
-    if (result.entry_count == query.max_entry_count || !add_entry(candidates[index])) {
+  for (size_t position = 0; position < hashes.size(); ++position) {
+    const uint64_t hash = hashes[position].first;
+    if (!add_entry(position)) {
       result.next_cursor = {result.entry_count == 0 ? previous_hash
                                                     : FindSeparator(previous_hash, hash)};
       break;

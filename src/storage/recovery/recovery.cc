@@ -88,8 +88,21 @@ void Recovery::LoadManifest() {
   const uint32_t newest = !first || (second && second->header.version > first->header.version);
   segments_.Load(*manifests_[newest], /*first_copy=*/1 - newest);
   for (const SegmentIndex index : segments_.unsealed_log) segments_[index].entry.body_bytes = 0;
-  StartScanner(/*should_find_end=*/true);
-  Enter(&Recovery::AnalyzeLog);
+  AllocateSegments();
+}
+
+// A copy of the file can have holes in its prepared segments, and a later write to one must not run
+// out of space. A failure is ignored: the space may not be needed, or the call not be supported.
+void Recovery::AllocateSegments() {
+  const Geometry& geometry = context_.geometry;
+  const auto start_analysis = [this](const absl::Status&) {
+    StartScanner(/*should_find_end=*/true);
+    Enter(&Recovery::AnalyzeLog);
+  };
+  if (segments_.GetCount() == 0) return start_analysis(absl::OkStatus());
+  context_.scheduler.Allocate(IoClass::kCommit, context_.file, geometry.GetSegmentOffset(0),
+                              uint64_t{segments_.GetCount()} * geometry.segment_bytes,
+                              start_analysis);
 }
 
 void Recovery::CreatePartitionIfBlank() {

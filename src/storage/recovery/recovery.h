@@ -37,6 +37,7 @@ class Recovery {
   std::optional<Manifest> ParseOwnManifest(std::string_view bytes);
   void LoadManifest();
   void CreatePartitionIfBlank();
+  void AllocateSegments();
   void StartScanner(bool should_find_end);
   void AnalyzeLog();
   void StartRound();

@@ -128,6 +128,16 @@ TEST(DamageTest, UnknownFormatVersionIsErrorAndChangesNothing) {
   EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));
 }
 
+TEST(DamageTest, UnreadableLayoutIsRestoredFromItsCopy) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "1"));
+  node.WaitForDurableCommits();
+  node.GetDisk().GetConditions().unreadable_small_file = "storage.layout";
+  node.Restart();
+  EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));
+  EXPECT_EQ(node.GetDisk().GetConditions().unreadable_small_file, "");
+}
+
 TEST(DamageTest, TransientReadErrorsAreNotDamage) {
   TestNode node;
   node.Write(kSlot, EncodePut("key", "1"));

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/format/log_format.h"
+#include "storage/index/key_hasher.h"
 #include "storage/log/pending_entry.h"
 #include "tests/simulation/storage/test_node.h"
 
@@ -291,6 +292,141 @@ TEST(PartitionTest, FullDiskRefusesLeadersFirstAndDeletesMakeRoom) {
   for (int i = 0; i < count * 2 / 5; ++i) node.Write(kSlot, encode_put(count + i));
 }
 
+// Puts values of `value_bytes` under the keys 0, 1, ... until that is refused. Returns their count.
+int FillDisk(TestNode& node, size_t value_bytes) {
+  const std::string value(value_bytes, 'v');
+  int count = 0;
+  while (node.TryWrite(kSlot, EncodePut(std::to_string(count), value)) == Admission::kAdmitted) {
+    ++count;
+  }
+  return count;
+}
+
+std::string EncodeLongKeys(int count, bool is_put) {
+  std::string mutations;
+  for (int number = 0; number < count; ++number) {
+    const std::string key = fmt::format("{:024}", number);
+    mutations += is_put ? EncodePut(key, "") : EncodeDelete(key);
+  }
+  return mutations;
+}
+
+TEST(PartitionTest, LargeDeleteOnAFullDiskBecomesDurableOrIsRefused) {
+  for (const WriteOrigin origin : {WriteOrigin::kLeader, WriteOrigin::kFollower}) {
+    TestNode node;
+    node.options = kProductionOptions;
+    int count = FillDisk(node, 710000);
+    // A follower's disk can be fuller than a leader's.
+    for (const std::string put = EncodePut("last", std::string(710000, 'v'));
+         node.WaitForAdmission(kSlot + count, put, origin) == Admission::kAdmitted; ++count) {
+      node.GetPartition().Append(kSlot + count, {{1, 1}, {}, put});
+      node.WaitUntil([&] { return node.durable_sequences[kSlot + count] == 1; }, "durability");
+      node.CommitDurableEntries(kSlot + count);
+    }
+    for (const int key_count : {20000, 65536, 20000, 65536, 20000}) {
+      const std::string deletes = EncodeLongKeys(key_count, false);
+      const Admission admission = node.WaitForAdmission(0, deletes, origin);
+      if (admission == Admission::kDiskFull && key_count == 65536) continue;
+      ASSERT_EQ(admission, Admission::kAdmitted);
+      const Sequence sequence = node.GetPartition().GetLogState(0).last.sequence + 1;
+      node.GetPartition().Append(0, {{1, sequence}, {}, deletes});
+      node.WaitUntil([&] { return node.durable_sequences[0] == sequence; }, "a delete is durable");
+      node.CommitDurableEntries(0);
+    }
+    node.Write(kSlot, EncodeDelete("0"));
+  }
+}
+
+TEST(PartitionTest, LeaderThatAdmitsALargeEntryCanFollowAnother) {
+  const std::string puts = EncodeLongKeys(65536, true);
+  for (const size_t value_bytes : {20000, 710000}) {
+    TestNode node;
+    node.options = {.memory_bytes = 128 * kMiB, .disk_bytes = 64 * kMiB};
+    FillDisk(node, value_bytes);
+    for (int number = 0; node.Append(0, puts) != Admission::kAdmitted; ++number) {
+      node.Write(kSlot, EncodeDelete(std::to_string(number)));
+    }
+    EXPECT_EQ(node.WaitForAdmission(kSlot + 1, puts, WriteOrigin::kFollower), Admission::kAdmitted)
+        << value_bytes;
+  }
+}
+
+TEST(PartitionTest, LiveBytesReachTheCapacityWhenPutsAreRefused) {
+  for (const size_t value_bytes : {60000, 530000, 710000, 1 << 20}) {
+    for (const uint64_t file_system_bytes : {UINT64_MAX, 256 * kMiB}) {
+      TestNode node;
+      node.options = {.memory_bytes = 64 * kMiB, .disk_bytes = 512 * kMiB};
+      node.GetDisk().GetConditions().capacity_bytes = file_system_bytes;
+      FillDisk(node, value_bytes);
+      const PartitionStats& stats = node.GetPartition().GetStats();
+      EXPECT_GE(stats.live_bytes.Get() * 100 / stats.capacity_bytes.Get(), 98) << value_bytes;
+    }
+  }
+}
+
+TEST(PartitionTest, FullDiskAdmitsAnUpdateOfTheTableCatalog) {
+  TestNode node;
+  FillDisk(node, 500);
+  EXPECT_EQ(node.TryWrite(kSlot, EncodePut("slotkv:tables:7", std::string(900, 'v'))),
+            Admission::kAdmitted);
+}
+
+TEST(PartitionTest, LargeEntryTakesIndexMemoryFromTheCacheAtOnce) {
+  TestNode node;
+  node.options = {.memory_bytes = 64 * kMiB, .disk_bytes = kGiB};
+  for (SlotId slot = 1; slot <= 80; ++slot) {
+    node.Append(slot, EncodeLongKeys(10000, true));
+    node.GetPartition().CommitNextEntry(slot, CachePriority::kServing);
+  }
+  const std::string puts = EncodeLongKeys(65536, true);
+  int attempt_count = 1;
+  for (;
+       node.GetPartition().CheckAdmission(0, puts, WriteOrigin::kLeader) != Admission::kAdmitted &&
+       attempt_count < 20;
+       ++attempt_count) {
+    node.world.RunFor(2ms);
+  }
+  EXPECT_LT(attempt_count, 20);
+}
+
+TEST(PartitionTest, CursorsPassKeysWithEqualHashes) {
+  TestNode node;
+  const KeyHasher hasher(node.options.digest_secret);
+  KeyValueMap expected;
+  for (uint64_t index = 0; index < 9; ++index) {
+    // The upper bits of the check are the size of a short key.
+    const IndexKey key = hasher.DecodeKey({.hash = index / 3 << 60, .check = 10 << 16 | index});
+    node.Write(kSlot, EncodePut(key.GetInlineKey(), std::string(600, 'v')), expected);
+  }
+  const auto expect_each_key_once = [&](auto read_step) {
+    std::string puts;
+    ScanCursor cursor;
+    for (int step = 0; step < 20 && !cursor.is_done; ++step) puts += read_step(cursor);
+    KeyValueMap contents;
+    ApplyMutations(puts, contents);
+    EXPECT_EQ(contents, expected);
+    EXPECT_EQ(CountMutations(puts).put_count, expected.size());
+  };
+  for (const ScanQuery& query : {ScanQuery{.max_entry_count = 1}, ScanQuery{.max_put_bytes = 2600},
+                                 ScanQuery{.source = ScanSource::kFlash}}) {
+    expect_each_key_once([&](ScanCursor& cursor) {
+      std::optional<std::string> puts;
+      node.GetPartition().QuerySlot(kSlot, cursor, query, [&](const ScanResult& result) {
+        EXPECT_LE(result.puts.size(), query.max_put_bytes);
+        puts = result.puts;
+        cursor = result.next_cursor;
+      });
+      node.WaitUntil([&] { return puts.has_value(); }, "a step of a scan ends");
+      return puts.value();
+    });
+  }
+  expect_each_key_once([&](ScanCursor& cursor) {
+    std::string puts;
+    node.GetPartition().ExportCachedValues(kSlot, cursor, 1000, puts);
+    return puts;
+  });
+}
+
 TEST(PartitionTest, FullIndexRefusesOnlyNewKeys) {
   TestNode node;
   LimitIndex(node, 256 * kKiB);
@@ -515,6 +651,41 @@ TEST(PartitionTest, DiskLimitCanGrowButNotShrink) {
   EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));
   node.options.disk_bytes /= 2;
   EXPECT_THAT(node.TryStart().status().ToString(), HasSubstr("cannot shrink"));
+}
+
+TEST(PartitionTest, FailedStartDoesNotStoreARaisedDiskLimit) {
+  TestNode node;
+  LimitIndex(node, 256 * kKiB);
+  const int count = FillIndex(node, kSlot, "a");
+  node.WaitForDurableCommits();
+  const StoreOptions options = node.options;
+  node.options.memory_bytes -= 128 * kKiB;
+  node.options.disk_bytes += kMiB;
+  EXPECT_THAT(node.TryStart().status().ToString(), HasSubstr("raise the memory limit"));
+  node.options = options;
+  node.Restart();
+  EXPECT_EQ(node.Scan(kSlot).size(), count);
+}
+
+TEST(PartitionTest, SparseCopyKeepsWorkingOnAFullFileSystem) {
+  TestNode node;
+  node.options.disk_bytes = 16 * kMiB;
+  node.Write(kSlot, EncodePut("key", "value"));
+  simulation::DiskSnapshot snapshot = node.TakeSnapshot();
+  simulation::SparseFile& file = snapshot.files.at(TestNode::kFileName);
+  simulation::SparseFile copy(512);
+  copy.Extend(file.GetSize());
+  for (const uint64_t offset : file.ListNonZeroSectors()) {
+    std::string sector(512, '\0');
+    file.Read(offset, sector);
+    copy.Write(offset, sector, /*is_durable=*/true);
+  }
+  file = copy;
+  node.RestoreSnapshot(snapshot);
+  node.Restart();
+  node.GetDisk().GetConditions().capacity_bytes = node.GetDisk().GetAllocatedBytes();
+  for (int count = 0; count < 500; ++count) node.Write(kSlot, EncodeDelete("key"));
+  EXPECT_TRUE(node.failure.ok());
 }
 
 TEST(PartitionTest, PartitionCountIsFixed) {

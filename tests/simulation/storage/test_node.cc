@@ -74,6 +74,9 @@ absl::StatusOr<RecoveryReport> TestNode::TryStart() {
     store_ = *std::move(store);
     GetPartition().Recover(*this, [&](auto result) { report = std::move(result); });
     WaitUntil([&] { return report.has_value(); }, "recovery ends");
+    if (report && report->ok()) {
+      if (const absl::Status status = store_->FinishUpgrade(); !status.ok()) report = status;
+    }
   }
   if (IsCrashed()) return absl::AbortedError("the process crashed");
   return *report;

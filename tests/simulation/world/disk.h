@@ -17,6 +17,7 @@ namespace slotkv::simulation {
 struct DiskConditions {
   DurationRange latency{std::chrono::microseconds(50), std::chrono::microseconds(500)};
   double read_error_probability = 0;
+  std::string unreadable_small_file;   // Its reads fail until it is written.
   double write_error_probability = 0;  // A failed write may still change any of its sectors.
   double sync_error_probability = 0;
   // A write that would allocate more than this in total fails with kResourceExhausted.

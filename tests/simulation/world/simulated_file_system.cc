@@ -44,6 +44,7 @@ absl::Status SimulatedFileSystem::RenameFile(const std::string& name, const std:
 absl::StatusOr<std::optional<std::string>> SimulatedFileSystem::ReadSmallFile(
     const std::string& name) {
   SLOTKV_RETURN_IF_ERROR(disk_.DrawError(disk_.GetConditions().read_error_probability));
+  if (name == disk_.GetConditions().unreadable_small_file) return disk_.DrawError(1);
   const auto position = disk_.GetSmallFiles().find(name);
   if (position == disk_.GetSmallFiles().end()) return std::nullopt;
   return position->second;
@@ -55,7 +56,11 @@ absl::Status SimulatedFileSystem::WriteSmallFile(const std::string& name,
   if (disk_.GetAllocatedBytes() + contents.size() > disk_.GetConditions().capacity_bytes) {
     return absl::ResourceExhaustedError("No space left on device");
   }
-  return ChangeAtomically([&] { disk_.GetSmallFiles()[name] = contents; });
+  return ChangeAtomically([&] {
+    disk_.GetSmallFiles()[name] = contents;
+    std::string& unreadable_name = disk_.GetConditions().unreadable_small_file;
+    if (name == unreadable_name) unreadable_name.clear();
+  });
 }
 
 absl::Status SimulatedFileSystem::CheckProcessIsRunning() const {

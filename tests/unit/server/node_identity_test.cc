@@ -33,6 +33,23 @@ TEST_F(NodeIdentityTest, ManyCoresGetSixteenPartitionsByDefault) {
   EXPECT_EQ(LoadOrCreateIdentity(file_system_, options_).value().partition_count, 16);
 }
 
+TEST_F(NodeIdentityTest, PartitionCountIsFixedOnlyOnceALayoutExists) {
+  ASSERT_TRUE(LoadOrCreateIdentity(file_system_, options_).ok());
+  options_.partition_count = 3;
+  EXPECT_EQ(LoadOrCreateIdentity(file_system_, options_).value().partition_count, 3);
+  ASSERT_TRUE(file_system_.WriteSmallFile("storage.layout", "").ok());
+  options_.partition_count = 5;
+  EXPECT_EQ(LoadOrCreateIdentity(file_system_, options_).value().partition_count, 3);
+}
+
+TEST_F(NodeIdentityTest, UnreadableFileIsRestoredFromItsCopy) {
+  NodeIdentity identity = LoadOrCreateIdentity(file_system_, options_).value();
+  ASSERT_TRUE(StoreClusterId(file_system_, identity, "first").ok());
+  process_->GetMachine().GetDisk().GetConditions().unreadable_small_file = "identity.json";
+  EXPECT_EQ(LoadOrCreateIdentity(file_system_, options_).value().cluster_id, "first");
+  EXPECT_TRUE(file_system_.ReadSmallFile("identity.json").ok());
+}
+
 TEST_F(NodeIdentityTest, DirectoryAcceptsOnlyItsFirstCluster) {
   NodeIdentity identity = LoadOrCreateIdentity(file_system_, options_).value();
   EXPECT_TRUE(CheckClusterId(identity, "second", /*has_stored_map=*/false).ok());
