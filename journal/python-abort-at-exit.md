@@ -23,5 +23,6 @@ None.
 
 ## Test
 
-`test_daemon_thread_that_waits_during_finalization_does_not_abort` makes the window certain: an exit handler of the C
-library sleeps for 0.3 s after the interpreter has ended.
+`test_daemon_thread_that_waits_during_finalization_does_not_abort`. Its first version only kept the process alive after
+the interpreter had ended, and passed without the fix: the thread's check for signals, every 50 ms, came earlier in
+finalization, which is safe. A signal handler now puts the thread to sleep until finalization is over.

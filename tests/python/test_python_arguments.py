@@ -1,7 +1,9 @@
 """What is stored is what the caller gave, or the call is refused."""
 
 import asyncio
+import concurrent.futures
 import datetime
+import threading
 
 import numpy as np
 import pytest
@@ -72,11 +74,16 @@ def test_async_calls_copy_a_mutable_key_when_they_start(shared_cluster, client):
 
     async def reuse_key():
         async_client = slotkv.AsyncClient(shared_cluster.seed, password="", timeout=120)
+        executor = concurrent.futures.ThreadPoolExecutor(1)
+        asyncio.get_running_loop().set_default_executor(executor)
+        is_key_changed = threading.Event()
+        executor.submit(is_key_changed.wait)
         key = bytearray(b"copied-a")
         tasks = [asyncio.create_task(async_client.get_with_expiry(key)),
                  asyncio.create_task(read_first_key(async_client, key))]
         await asyncio.sleep(0)
         key[-1:] = b"b"
+        is_key_changed.set()
         return await asyncio.gather(*tasks)
 
     assert asyncio.run(reuse_key()) == [(b"a", None), [b"copied-a"]]

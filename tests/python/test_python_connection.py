@@ -115,15 +115,19 @@ def test_interrupt_while_futures_are_resolved_loses_none(shared_cluster):
 
 def test_daemon_thread_that_waits_during_finalization_does_not_abort(start_script, pause_nodes):
     process = start_script("""
-        import ctypes, threading, time
+        import ctypes, signal, threading, time
         client = slotkv.Client(seed, timeout=3600)
         print(flush=True)
         input()
-        threading.Thread(target=client.get, args=["key"], daemon=True).start()
+        thread = threading.Thread(target=client.get, args=["key"], daemon=True)
+        thread.start()
         time.sleep(0.1)
-        # The process sleeps for 0.3 s after the interpreter has ended.
+        # The thread sleeps for 1 s, the number of SIGHUP, while the interpreter ends. The process
+        # then lives for 2 s more.
         libc = ctypes.CDLL(None)
-        libc.__cxa_atexit(libc.usleep, ctypes.c_void_p(300_000), None)
+        libc.signal(int(signal.SIGHUP), libc.sleep)
+        libc.__cxa_atexit(libc.sleep, ctypes.c_void_p(2), None)
+        signal.pthread_kill(thread.ident, signal.SIGHUP)
     """)
     process.stdout.readline()
     with pause_nodes():
