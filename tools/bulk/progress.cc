@@ -38,7 +38,8 @@ void Progress::Update(uint64_t count, double fraction) {
     line += fmt::format(", {} remaining",
                         absl::FormatDuration(absl::Ceil(remaining_time, absl::Seconds(1))));
   }
-  fmt::print(stderr, "{}{}{}", is_terminal_ ? kEraseLine : "", line, is_terminal_ ? "" : "\n");
+  // Unlike fmt::print(), this does not throw if standard error is full.
+  std::fputs((is_terminal_ ? std::string(kEraseLine) + line : line + "\n").c_str(), stderr);
 }
 
 }  // namespace slotkv::tools

@@ -3,8 +3,33 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 #include <exception>
+#include <span>
+#include <string_view>
 
 #include "tools/cli/commands.h"
+#include "tools/common/errors.h"
+#include "tools/common/files.h"
+
+namespace {
+
+// CLI11 takes "++" for the end of a subcommand, so `put KEY ++` would store standard input.
+void RefuseSubcommandTerminator(std::span<char*> arguments) {
+  std::string_view previous_argument;
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument == "++" && previous_argument != "--if-equal") {
+      slotkv::tools::ThrowError("the argument ++ must follow --, as in: slotkv put -- KEY ++");
+    }
+    previous_argument = argument;
+  }
+}
+
+int ReportError(const std::exception& error, int exit_code) {
+  std::fputs(fmt::format("slotkv: {}\n", error.what()).c_str(), stderr);
+  return exit_code;
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   CLI::App app("Runs, administers and queries slotkv clusters", "slotkv");
@@ -19,18 +44,19 @@ int main(int argc, char** argv) {
   slotkv::tools::AddTableCommands(app);
   slotkv::tools::AddTopCommand(app);
   try {
+    slotkv::tools::ReserveStandardDescriptors();
+    RefuseSubcommandTerminator(std::span(argv, argc));
     app.parse(argc, argv);
+    if (std::fflush(stdout) != 0)
+      slotkv::tools::ThrowSystemError("cannot write to standard output");
     return 0;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : slotkv::tools::kFailureExitCode;
   } catch (const slotkv::tools::KeyNotFoundError& error) {
-    fmt::print(stderr, "slotkv: {}\n", error.what());
-    return slotkv::tools::kNotFoundExitCode;
+    return ReportError(error, slotkv::tools::kNotFoundExitCode);
   } catch (const slotkv::tools::ConditionFailedError& error) {
-    fmt::print(stderr, "slotkv: {}\n", error.what());
-    return slotkv::tools::kConditionFailedExitCode;
+    return ReportError(error, slotkv::tools::kConditionFailedExitCode);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "slotkv: {}\n", error.what());
-    return slotkv::tools::kFailureExitCode;
+    return ReportError(error, slotkv::tools::kFailureExitCode);
   }
 }
