@@ -73,13 +73,12 @@ void RowCall::SubmitNextBatch(const std::shared_ptr<RowCall>& call, Table::Compl
 }
 
 bool RowCall::PrepareNextBatch() {
-  const Instant now = std::chrono::steady_clock::now();
-  UpdateTimeout(now);
+  UpdateTimeout(std::chrono::steady_clock::now());
   if (renewal_) {
     FinishRenewal();
   } else {
     CollectResults();
-    if (!CheckLeases(now)) return true;
+    if (!CheckLeases(TableLease::ReadClock())) return true;
   }
   for (Part& part : parts_) part.confirmed_count = part.sent_count;
   if (unsent_count_ == 0) return false;

@@ -1,13 +1,13 @@
 #include "client/table/table_lease.h"
 
+#include <ctime>
+
 #include "client/table/table_format.h"
 
 namespace slotkv::client {
 
 TableLease::Renewal::Renewal(List leases)
-    : leases_(std::move(leases)),
-      start_time_(std::chrono::steady_clock::now()),
-      records_(leases_.size()) {
+    : leases_(std::move(leases)), start_time_(ReadClock()), records_(leases_.size()) {
   for (size_t index = 0; index < leases_.size(); ++index) {
     items_.push_back({.key = leases_[index]->catalog_key_, .value_output = &records_[index]});
   }
@@ -42,6 +42,12 @@ void TableLease::Renewal::RunInBackground(Client& client, List leases) {
         }
       },
       kDuration);
+}
+
+Instant TableLease::ReadClock() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Instant(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
 TableLease::TableLease(Client& client, TableInfo info)

@@ -46,6 +46,10 @@ class TableLease {
   Client& GetClient() const { return client_; }
   const TableInfo& GetInfo() const { return info_; }
 
+  // Reads CLOCK_BOOTTIME, which unlike the steady clock advances while the machine is suspended.
+  static Instant ReadClock();
+
+  // For both, `now` is from ReadClock().
   bool IsExpired(Instant now) const { return now >= confirmation_time_.load() + kDuration; }
   // Returns true if a background renewal is due and none is running. The caller must start it.
   bool ClaimRenewal(Instant now) {
