@@ -65,6 +65,17 @@ using ExpiryTime = std::chrono::sys_time<std::chrono::milliseconds>;
 // What a write requires of its key. The check and the write are one atomic step.
 enum class Condition : uint8_t { kNone, kIfAbsent, kIfPresent, kIfEqual };
 
+// Identifies one write, also across clients and processes. The attempts that share an ID must be
+// the same write, which takes effect at most once. See Client::CreateWriteId().
+struct WriteId {
+  uint64_t nonce = 0;  // Random. Zero: the client chooses the ID.
+  uint64_t timestamp_ms = 0;
+  // Whether an earlier call may have sent this ID. The status is then that of the write, or
+  // kUnknownOutcome if the slot no longer remembers the IDs of that time. Otherwise an ID that has
+  // become too old gets kInvalidItem.
+  bool is_repeated = false;
+};
+
 struct WriteItem {
   std::string_view key;
   std::optional<std::string_view> value;  // nullopt deletes the key, whether or not it exists.
@@ -75,6 +86,7 @@ struct WriteItem {
   std::chrono::milliseconds time_to_live{0};
   ExpiryTime expiry_time{};           // A time in the past deletes the key.
   std::string_view expected_value{};  // For Condition::kIfEqual.
+  WriteId id{};
 };
 
 // All files are in PEM format. A new connection uses their present contents.
@@ -159,6 +171,9 @@ class Client {
 
   // Returns the result of ClientOptions::is_interrupted, for operations that make several calls.
   bool IsInterrupted() const;
+
+  // Returns a new ID with the nodes' present time. Use it within about a second.
+  WriteId CreateWriteId();
 
   Status Get(std::string_view key, std::string& value, Timeout timeout = {});
   Status Put(std::string_view key, std::string_view value, Timeout timeout = {});

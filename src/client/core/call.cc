@@ -98,7 +98,12 @@ void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
   ++generation_;
   retry_count = 0;
   bypass.Reset();
-  write_states_.assign(batch.writes.size(), {});
+  write_states_.clear();
+  for (const WriteItem& item : batch.writes) {
+    write_states_.push_back(
+        {.request = {item.id.nonce, item.id.timestamp_ms},
+         .open_attempt_count = item.id.nonce != 0 && item.id.is_repeated ? 1U : 0U});
+  }
   if (IsWrite()) {
     AddItems(batch.writes, hash_table);
   } else if (IsScan()) {
@@ -168,7 +173,7 @@ char* Call::StoreWrite(char* destination, ItemIndex index, uint64_t time_ms,
       state.open_attempt_count++ > 0 && !SLOTKV_PLANTED_BUG("retry_without_deduplication");
   if (is_retry) {
     SLOTKV_PROBE("client.write_retried_after_unknown_outcome");
-  } else {
+  } else if (batch_.writes[index].id.nonce == 0) {
     state.request = {.nonce = random.DrawNonZero(),
                      .timestamp_ms = time_ms + state.clock_offset_ms.value_or(clock_offset_ms)};
   }
@@ -192,7 +197,7 @@ void Call::CloseEarlierAttempts(ItemIndex index) {
 
 bool Call::CorrectClock(ItemIndex index, uint64_t clock_offset_ms) {
   write_states_[index].clock_offset_ms = clock_offset_ms;
-  return write_states_[index].open_attempt_count == 0;
+  return write_states_[index].open_attempt_count == 0 && batch_.writes[index].id.nonce == 0;
 }
 
 void Call::FinishWithValue(ItemIndex index, std::string_view value) {

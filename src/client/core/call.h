@@ -109,7 +109,7 @@ class Call {
     return write_states_[index].request.timestamp_ms;
   }
   // Makes the next RequestId of a write use `clock_offset_ms`. Returns false if it has to keep its
-  // present one, because an attempt may have taken effect.
+  // present one, because an attempt may have taken effect or the caller has chosen it.
   bool CorrectClock(ItemIndex index, uint64_t clock_offset_ms);
 
   void FinishWithValue(ItemIndex index, std::string_view value);

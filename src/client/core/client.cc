@@ -128,6 +128,8 @@ class Client::Implementation {
     if (!IsInForkedChild()) SelectDriver().Poll(max_wait);
   }
 
+  WriteId CreateWriteId() { return IsInForkedChild() ? WriteId{} : SelectDriver().CreateWriteId(); }
+
   const std::string& GetClusterId() const { return cluster_id_; }
 
   Duration GetTimeout(Timeout timeout) const { return timeout ? ClampTimeout(*timeout) : timeout_; }
@@ -168,6 +170,8 @@ void Client::Close() { implementation_->Stop(); }
 const std::string& Client::GetClusterId() const { return implementation_->GetClusterId(); }
 
 bool Client::IsInterrupted() const { return implementation_->IsInterrupted(); }
+
+WriteId Client::CreateWriteId() { return implementation_->CreateWriteId(); }
 
 Status Client::Get(std::string_view key, std::string& value, Timeout timeout) {
   GetItem item{.key = key, .value_output = &value};

@@ -56,6 +56,12 @@ bool Core::Submit(const Batch& batch, BatchObserver& observer) {
   return true;
 }
 
+WriteId Core::CreateWriteId() {
+  const uint64_t time_ms =
+      context_.environment.GetTime().time_since_epoch() / std::chrono::milliseconds(1);
+  return {.nonce = random_.DrawNonZero(), .timestamp_ms = time_ms + context_.clock_offset_ms};
+}
+
 void Core::HandleTimers() {
   const Instant now = context_.environment.GetTime();
   timer_time_ = Instant::max();

@@ -46,6 +46,8 @@ class Core final : private LinkObserver {
   // item already has its status.
   [[nodiscard]] bool Submit(const Batch& batch, BatchObserver& observer);
 
+  WriteId CreateWriteId();
+
   Instant GetTimerTime() const { return timer_time_; }
   void HandleTimers();
 

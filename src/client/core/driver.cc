@@ -128,6 +128,11 @@ void Driver::Poll(Duration max_wait) {
   HandOverPolling();
 }
 
+WriteId Driver::CreateWriteId() {
+  const Lock lock(mutex_);
+  return core_.CreateWriteId();
+}
+
 void Driver::Stop() {
   Lock lock(mutex_);
   is_stopping_ = true;

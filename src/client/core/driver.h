@@ -29,6 +29,7 @@ class Driver {
   void Execute(const Batch& batch);
   void Submit(const Batch& batch, Client::Completion on_done);
   void Poll(Duration max_wait);
+  WriteId CreateWriteId();
 
   // Ends the background threads and cancels all present and future batches.
   void Stop();

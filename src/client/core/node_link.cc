@@ -316,7 +316,7 @@ bool NodeLink::HandleResult(const Request& request, ItemIndex index, KeyStatus s
       call.RecordRefusal(index);
       AdoptAcceptedTime(LoadFixed<uint64_t>(payload.data()), call.GetTimestampMs(index));
       if (call.CorrectClock(index, context_.clock_offset_ms)) break;
-      FinishItem(call, index, Status::kUnknownOutcome);
+      FinishItem(call, index, Status::kInvalidItem);  // Or kUnknownOutcome; see Call::Finish().
       return true;
     default: {
       const std::optional<Status> final_status = FindFinalStatus(status);

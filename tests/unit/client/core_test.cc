@@ -319,6 +319,22 @@ TEST_F(CoreTest, ReplacesRejectedIdAndCorrectsClock) {
   EXPECT_EQ(WaitForRequest("n0").items[0].write_header.request.timestamp_ms, kAcceptedTimeMs + 7);
 }
 
+TEST_F(CoreTest, NeverReplacesTheCallersWriteId) {
+  for (const bool is_repeated : {false, true}) {
+    WriteItem item{.key = "b", .id = core_.CreateWriteId()};
+    item.id.is_repeated = is_repeated;
+    SubmitWrites({&item, 1});
+    for (const KeyStatus status : {KeyStatus::kUnavailable, KeyStatus::kRequestIdRejected}) {
+      const RequestFrame frame = WaitForRequest("n0");
+      const protocol::WriteItemHeader& header = frame.items[0].write_header;
+      EXPECT_EQ(header.request, (protocol::RequestId{item.id.nonce, item.id.timestamp_ms}));
+      EXPECT_EQ(header.flags, is_repeated ? protocol::kRetryFlag : 0);
+      Deliver("n0", EncodeResult(frame.header.tag, 0, status, AsBytes(kServerTimeMs)));
+    }
+    EXPECT_EQ(item.status, is_repeated ? Status::kUnknownOutcome : Status::kInvalidItem);
+  }
+}
+
 TEST_F(CoreTest, TimestampsDoNotGoBackWithTheNodesClock) {
   WriteItem item{"b", "value"};
   SubmitWrites({&item, 1});
