@@ -26,8 +26,8 @@ A key of the target still outlived its rows in one case. The catalog's records l
 interrupted restore showed tables. After `table drop` of those, the repeated restore skipped their records and reported
 success with 614 of 3,200 rows and several tables missing. It also replaced the catalog entry of a table that had been
 created meanwhile. Comparing the skipped catalog records at a resume would miss one that was written after the last
-checkpoint. So a restore writes the catalog last, checks first that no other table exists, and resets its checkpoint to
-zero before that write. An interruption in those milliseconds repeats the whole restore.
+checkpoint. So a restore's tables are hidden until the end, and its checkpoint has a hash of their IDs: see
+[restore-reuses-table-ids.md](restore-reuses-table-ids.md).
 
 ## Repeated IDs
 

@@ -34,8 +34,8 @@ would make a collision, and so wrong rows, merely unlikely. The counter jumps to
 restore can roll it back while the rows of a later table remain.
 
 Two clusters give one name the same ID within one second. A test that imports, dumps, starts a restore and imports into the target
-hit that in about one of six runs: the restore took the new table for its own, and mixed the rows. A restore now begins at the next
-full second. A random first counter would also cover unequal clocks, but only for a shard's first table, and only by chance.
+hit that in about one of six runs: the restore took the new table for its own, and mixed the rows. See
+[restore-reuses-table-ids.md](restore-reuses-table-ids.md).
 
 ## Stale handles
 
@@ -72,7 +72,8 @@ A reader that polled a new table during an import of 400,000 rows got 1,915 batc
 |---|---|
 | A third state, or format version 2 | A 0.2.0 client refuses the whole shard. With 26 tables in use, one import in 40 would stop old rankers. |
 | The entry in a second key until the end | Publishing changes two keys, and a concurrent create could take the name meanwhile. |
-| `+ID dropped` | Chosen. A 0.2.0 client parses the number and ignores the table. If it rewrites the shard, the entry is really dropped and the import fails, which loses nothing. |
+| `+ID dropped` | A 0.2.0 client ignores the table, but [loses the `+`](old-client-discards-import.md) when it rewrites the shard. |
+| `dropped`, with a flag in the ID | Chosen. |
 
 My first design published the table when any import ended. Imports of several files into one table may run at once, so the
 first to end would have exposed the others' missing rows. A key now lists the unfinished imports. An import that begins after

@@ -6,9 +6,9 @@ import json
 import numpy
 import redis.crc
 
-from harness.bulk import (ArrayFiles, export_table, get_write_position, import_arrays,
-                          kill_process_when, list_tables, make_rows, read_values, start_cli,
-                          write_values)
+from harness.bulk import (ArrayFiles, export_table, get_error, get_write_position,
+                          import_arrays, kill_process_when, list_tables, make_rows, read_values,
+                          start_cli, write_values)
 from harness.programs import MAX_KEY_BYTES, MAX_VALUE_BYTES, finish_process, wait_until
 
 HEADER_BYTES = 32
@@ -19,10 +19,6 @@ def create_clusters(source, target):
     target.create(nodes=4, cores=1)
     source.wait_until_settled()
     target.wait_until_settled()
-
-
-def get_error(cluster, *arguments):
-    return cluster.run_cli(*arguments, expected_status=1).stderr
 
 
 def list_unfinished_slots(checkpoint_path):
@@ -167,7 +163,7 @@ def test_slots_that_restart_on_another_node_have_each_row_once(cluster, other_cl
         target = (find_leader(cluster, slot) + 1) % 3
         cluster.run_cli("cluster", "move-slots", "--slots", slot, "--to", target)
     for command in commands.values():
-        result = cluster.run_cli(*command)
+        result = cluster.run_cli(*command, "--resume")
         assert "Resuming after" in result.stderr
     files.assert_contents(ids, rows)
     assert int(result.stdout.split()[1]) > len(ids) + 1, "no slot has restarted"
@@ -210,7 +206,11 @@ def test_resumed_restore_is_complete_after_every_listed_table_was_dropped(
                     for name in list_tables(other_cluster)]:
         finish_process(process)
     assert "Resuming after" in other_cluster.run_cli("restore", path).stderr
-    assert read_values(other_cluster) == read_values(cluster)
+    # The dropped IDs are not reused, so the keys differ from the source's.
+    assert len(read_values(other_cluster)) == len(read_values(cluster))
+    assert list_tables(other_cluster) == list_tables(cluster)
+    for name in names:
+        export_table(other_cluster, tmp_path, name).assert_contents(ids, rows)
 
 
 def test_resumed_restore_does_not_replace_a_new_table(cluster, other_cluster, tmp_path):
@@ -221,6 +221,9 @@ def test_resumed_restore_does_not_replace_a_new_table(cluster, other_cluster, tm
     cluster.run_cli("dump", path)
     kill_process_when(start_cli(other_cluster, "restore", path, "--max-rate=100"),
                       lambda: get_write_position(other_cluster) > 0)
+    assert "being written by another command" in get_error(
+        other_cluster, "import", "--table", "items", *ArrayFiles(tmp_path, "input").flags)
+    other_cluster.run_cli("table", "drop", "items")
     import_arrays(other_cluster, tmp_path, "items", ids + 5000, rows)
     assert "has the table items" in get_error(other_cluster, "restore", path)
     export_table(other_cluster, tmp_path, "items").assert_contents(ids + 5000, rows)

@@ -10,8 +10,8 @@ import subprocess
 import numpy
 import pytest
 
-from harness.bulk import (ArrayFiles, export_table, get_write_position, import_arrays,
-                          kill_process_when, list_tables, make_rows, start_cli)
+from harness.bulk import (ArrayFiles, export_table, get_error, get_write_position,
+                          import_arrays, kill_process_when, list_tables, make_rows, start_cli)
 
 IDS = numpy.arange(300) * 7
 ROWS = make_rows(len(IDS), 70)
@@ -32,10 +32,6 @@ def encode_archive(save):
     output = io.BytesIO()
     save(output, rows=ROWS)
     return output.getvalue()
-
-
-def get_error(cluster, *arguments):
-    return cluster.run_cli(*arguments, expected_status=1).stderr
 
 
 @pytest.mark.parametrize("dtype, order, version, id_dtype, id_shape", [
@@ -169,7 +165,7 @@ def test_killed_export_leaves_no_array_and_resumes(shared_cluster, tmp_path, tab
     assert files.rows.read_text() == "old" and not files.ids.exists()
     with pytest.raises(ValueError):
         numpy.load(f"{files.rows}.partial")
-    assert "Resuming after" in shared_cluster.run_cli(*command).stderr
+    assert "Resuming after" in shared_cluster.run_cli(*command, "--resume").stderr
     files.assert_contents(IDS, ROWS)
     assert sorted(tmp_path.glob("output*")) == [files.ids, files.rows]
 
@@ -186,7 +182,7 @@ def test_export_discards_an_unusable_checkpoint(shared_cluster, tmp_path, table,
     command = ["export", "--table", table, *files.flags]
     kill_process_when(start_cli(shared_cluster, *command, "--max-rate=5"), files.checkpoint.exists)
     change(files)
-    assert expected_cause in shared_cluster.run_cli(*command).stderr
+    assert expected_cause in shared_cluster.run_cli(*command, "--resume").stderr
     files.assert_contents(IDS, ROWS)
 
 

@@ -46,7 +46,7 @@ std::string EncodeDumpBlockHeader(uint64_t dump_id, uint64_t offset, DumpBlockTy
 void AppendDumpRecord(std::string& payload, const ScanEntry& entry) {
   AppendString(payload, entry.key);
   AppendString(payload, entry.value);
-  // The longest time to live ends later than the latest expiry time that a write may state.
+  // Release 0.2.0 let a time to live end after the latest expiry time that a write may state.
   AppendVarint(payload, std::min<uint64_t>(entry.expiry_time.time_since_epoch().count(),
                                            protocol::kMaxExpiryMs));
 }
@@ -82,18 +82,22 @@ uint64_t ReadDumpId(const File& file) {
 }
 
 DumpReader::DumpReader(const std::filesystem::path& path,
-                       const std::function<void(uint64_t, uint64_t)>& on_progress)
+                       const std::function<void(uint64_t, uint64_t)>& on_progress,
+                       const std::function<void(const ScanEntry&, uint64_t)>& on_record)
     : file_(path, O_RDONLY), dump_id_(ReadDumpId(file_)) {
   const uint64_t file_size = file_.GetSize();
   DumpBlock block;
   while (ReadRecords(block)) {
-    record_count_ += block.entries.size();
+    for (const ScanEntry& entry : block.entries) {
+      if (on_record) on_record(entry, record_count_);
+      ++record_count_;
+    }
     on_progress(offset_, file_size);
   }
   ParseTrailer({block.payload.data(), block.payload.size()});
   if (offset_ != file_size)
     ThrowDamage(file_, fmt::format("bytes follow its end at byte {}", offset_));
-  offset_ = kDumpHeaderBytes;
+  Rewind();
 }
 
 bool DumpReader::ReadRecords(DumpBlock& block) {

@@ -39,8 +39,11 @@ struct DumpBlock {
 class DumpReader {
  public:
   // Reads and checks the whole file, and calls `on_progress` with each offset that it has reached.
-  DumpReader(const std::filesystem::path& path,
-             const std::function<void(uint64_t offset, uint64_t file_size)>& on_progress);
+  // It calls `on_record`, if set, with each record and its index.
+  DumpReader(
+      const std::filesystem::path& path,
+      const std::function<void(uint64_t offset, uint64_t file_size)>& on_progress,
+      const std::function<void(const ScanEntry& entry, uint64_t index)>& on_record = nullptr);
 
   uint64_t GetDumpId() const { return dump_id_; }
   uint64_t GetRecordCount() const { return record_count_; }  // With the superseded ones.
@@ -48,6 +51,7 @@ class DumpReader {
 
   // Reads and checks the next block of records. Returns false after the last one.
   bool ReadRecords(DumpBlock& block);
+  void Rewind() { offset_ = kDumpHeaderBytes; }
 
  private:
   // Reads the block at `offset_` and advances past it.

@@ -1,9 +1,15 @@
 #include "tools/bulk/file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/types.h"
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
@@ -27,6 +33,22 @@ File::File(std::filesystem::path path, int flags)
   }
 }
 
+File File::OpenLocked(const std::filesystem::path& path) {
+  while (true) {
+    File file(path, O_RDWR | O_CREAT);
+    if (flock(file.descriptor_.Get(), LOCK_EX | LOCK_NB) != 0) {
+      if (errno == EWOULDBLOCK) ThrowError("another process is writing {}", path.string());
+      ThrowSystemError("cannot lock {}", path.string());
+    }
+    // The previous holder of the lock may have renamed the file since it was opened.
+    struct stat attributes {};
+    if (stat(path.c_str(), &attributes) == 0 &&
+        attributes.st_ino == GetAttributes(file.descriptor_, path).st_ino) {
+      return file;
+    }
+  }
+}
+
 uint64_t File::GetSize() const { return GetAttributes(descriptor_, path_).st_size; }
 
 // Unlike the modification time, the change time cannot be set back.
@@ -34,6 +56,24 @@ std::string File::GetVersion() const {
   const struct stat attributes = GetAttributes(descriptor_, path_);
   return fmt::format("{}/{}/{}.{}", attributes.st_ino, attributes.st_size,
                      attributes.st_ctim.tv_sec, attributes.st_ctim.tv_nsec);
+}
+
+// Linux updates the change time when a store faults. Writeback makes the next store to each page
+// fault, and tmpfs has no writeback.
+uint64_t File::TrackMappedWrites() const {
+  struct statfs file_system {};
+  if (fstatfs(descriptor_.Get(), &file_system) != 0) {
+    ThrowSystemError("cannot stat the file system of {}", path_.string());
+  }
+  if (file_system.f_type != TMPFS_MAGIC && file_system.f_type != RAMFS_MAGIC) {
+    if (fdatasync(descriptor_.Get()) == 0 || errno == EINVAL || errno == EROFS) return 0;
+    ThrowSystemError("cannot sync {}", path_.string());
+  }
+  uint64_t checksum = 0;
+  for (uint64_t offset = 0, size = GetSize(); offset < size; offset += kMiB) {
+    checksum = ComputeChecksum(Read(offset, std::min<uint64_t>(kMiB, size - offset)), checksum);
+  }
+  return checksum;
 }
 
 void File::Read(uint64_t offset, std::span<char> buffer) const {
@@ -71,14 +111,7 @@ void File::Sync() {
   if (fdatasync(descriptor_.Get()) != 0) ThrowSystemError("cannot sync {}", path_.string());
 }
 
-void File::Lock() {
-  if (flock(descriptor_.Get(), LOCK_EX | LOCK_NB) == 0) return;
-  if (errno == EWOULDBLOCK) ThrowError("another process is writing {}", path_.string());
-  ThrowSystemError("cannot lock {}", path_.string());
-}
-
 void File::Rename(const std::filesystem::path& path) {
-  Sync();
   std::filesystem::rename(path_, path);
   path_ = path;
   SyncParentDirectory(path);

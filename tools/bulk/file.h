@@ -15,11 +15,17 @@ class File {
  public:
   // `flags` are those of open(2). Refuses anything but a regular file.
   File(std::filesystem::path path, int flags);
+  // Opens or creates `path` for writing, with a lock that lasts as long as the result. Throws if
+  // another process holds the lock.
+  static File OpenLocked(const std::filesystem::path& path);
 
   const std::filesystem::path& GetPath() const { return path_; }
   uint64_t GetSize() const;
-  // Returns a text that changes whenever the file is modified or replaced.
+  // Returns a text that changes whenever the file is replaced, or modified by a system call.
   std::string GetVersion() const;
+  // Makes GetVersion() also reflect later stores through a memory mapping. Where the file system
+  // cannot, it returns a checksum of the contents, and otherwise zero.
+  uint64_t TrackMappedWrites() const;
 
   // Transfers all bytes or throws.
   void Read(uint64_t offset, std::span<char> buffer) const;
@@ -27,9 +33,7 @@ class File {
   void Write(uint64_t offset, std::string_view bytes);
   void Truncate(uint64_t size);
   void Sync();
-  // Throws if another process holds the lock, which lasts as long as this object.
-  void Lock();
-  // Durably renames the file, replacing `path`.
+  // Durably renames the file, replacing `path`. Requires: its contents are synced.
   void Rename(const std::filesystem::path& path);
 
  private:

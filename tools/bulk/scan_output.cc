@@ -1,5 +1,6 @@
 #include "tools/bulk/scan_output.h"
 
+#include <absl/time/clock.h>
 #include <fcntl.h>
 
 #include <nlohmann/json.hpp>
@@ -22,9 +23,9 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 using std::chrono::steady_clock;
 
-constexpr int kCheckpointVersion = 1;
+constexpr int kCheckpointVersion = 2;
 constexpr std::chrono::seconds kCheckpointInterval(1);
-// A job that runs daily must not mix yesterday's values into today's output.
+// A daily job that passes --resume must not mix yesterday's values into today's output.
 constexpr std::chrono::hours kMaxCheckpointAge(12);
 constexpr size_t kTailBytes = 4 * kKiB;
 
@@ -36,34 +37,42 @@ uint64_t ComputeTailChecksum(const File& file, uint64_t size) {
   return ComputeChecksum(file.Read(size - tail_size, tail_size));
 }
 
+// Returns whether `file` begins with the bytes that `description` of a checkpoint describes.
+bool MatchesDescription(const File& file, const json& description) {
+  const auto [size, checksum] = description.get<std::array<uint64_t, 2>>();
+  return file.GetSize() >= size && ComputeTailChecksum(file, size) == checksum;
+}
+
 }  // namespace
 
 double GetFinishedFraction(const Scanner& scanner) {
   return static_cast<double>(scanner.GetFinishedSlotCount()) / kSlotCount;
 }
 
-void ReadPagesOrThrow(Scanner& scanner) {
+void ReadPagesOrThrow(Scanner& scanner, std::string_view advice) {
   const Status status = scanner.ReadPages();
   if (status == Status::kOk) return;
-  ThrowError("a scan failed: {} Repeat the command to resume.", DescribeStatus(status));
+  ThrowError("a scan failed: {} {}", DescribeStatus(status), advice);
 }
 
 ScanOutput::ScanOutput(Options options)
     : options_(std::move(options)),
-      checkpoint_path_(AppendSuffix(options_.paths.front(), ".checkpoint")) {
-  CheckPathsAreFree();
-  for (const fs::path& path : options_.paths) {
-    files_.emplace_back(AppendSuffix(path, ".partial"), O_RDWR | O_CREAT).Lock();
-  }
-  if (!options_.should_restart && fs::exists(checkpoint_path_)) {
+      checkpoint_path_(AppendSuffix(options_.paths.front(), ".checkpoint")),
+      start_time_(absl::FormatTime("%Y-%m-%d %H:%M:%S UTC", absl::Now(), absl::UTCTimeZone())) {
+  // A refused command creates no partial file. With a checkpoint, a path may be its own output.
+  if (!fs::exists(checkpoint_path_)) CheckPathsAreFree();
+  LockPartialFiles();
+  if (fs::exists(checkpoint_path_)) {
     const std::optional<std::string> problem = LoadCheckpoint();
     if (!problem) {
-      fmt::print(stderr, "Resuming after {} records.\n", record_count_);
+      fmt::print(stderr, "Resuming after {} records. Writes since {} may be missing.\n",
+                 record_count_, start_time_);
       return;
     }
     fmt::print(stderr, "Starting from the beginning: {} {}.\n", checkpoint_path_.string(),
                *problem);
   }
+  CheckPathsAreFree();
   RemoveCheckpoint();
   for (File& file : files_) file.Truncate(0);
 }
@@ -75,7 +84,7 @@ void ScanOutput::RunScan(Client& client, const ScanOptions& scan_options, std::s
   RateLimiter limiter;
   auto checkpoint_time = steady_clock::now() + kCheckpointInterval;
   while (!scanner.IsDone()) {
-    ReadPagesOrThrow(scanner);
+    ReadPagesOrThrow(scanner, "To continue, repeat the command with --resume.");
     const uint64_t previous_count = record_count_;
     for (const ScanItem& page : scanner.GetPages()) {
       if (page.has_restarted) superseded_.restart_indexes[page.cursor.slot] = record_count_;
@@ -83,29 +92,46 @@ void ScanOutput::RunScan(Client& client, const ScanOptions& scan_options, std::s
     }
     flush();
     progress.Update(record_count_, GetFinishedFraction(scanner));
-    if (steady_clock::now() >= checkpoint_time) {
+    if (steady_clock::now() >= checkpoint_time || scanner.IsDone()) {
       state_ = scanner.GetState();
       SaveCheckpoint();
       checkpoint_time = steady_clock::now() + kCheckpointInterval;
     }
     limiter.WaitForTurn(record_count_ - previous_count, options_.max_rate);
   }
-  // An interruption during the longest remaining step can still be resumed.
-  for (File& file : files_) file.Sync();
-  RemoveCheckpoint();
 }
 
 void ScanOutput::Publish() {
   CheckPathsAreFree();
-  for (const fs::path& path : std::span(options_.paths).subspan(1)) {
-    if (fs::remove(path)) SyncParentDirectory(path);
+  if (files_.size() == 1) {
+    files_.front().Sync();
+  } else {
+    SaveCheckpoint(/*is_publishing=*/true);
+    File(checkpoint_path_, O_RDONLY).Sync();
+    for (const File& file : files_) SyncParentDirectory(file.GetPath());
   }
-  for (size_t index = 0; index < files_.size(); ++index)
-    files_[index].Rename(options_.paths[index]);
+  RenameFiles(0);
 }
 
-void ScanOutput::CheckPathsAreFree() const {
+void ScanOutput::LockPartialFiles() {
+  files_.clear();
   for (const fs::path& path : options_.paths) {
+    files_.push_back(File::OpenLocked(AppendSuffix(path, ".partial")));
+  }
+}
+
+void ScanOutput::RenameFiles(size_t first_index) {
+  for (const fs::path& path : std::span(options_.paths).subspan(first_index + 1)) {
+    if (fs::remove(path)) SyncParentDirectory(path);
+  }
+  for (size_t index = first_index; index < files_.size(); ++index) {
+    files_[index].Rename(options_.paths[index]);
+  }
+  RemoveCheckpoint();
+}
+
+void ScanOutput::CheckPathsAreFree(size_t first_index) const {
+  for (const fs::path& path : std::span(options_.paths).subspan(first_index)) {
     const fs::file_status status = fs::symlink_status(path);
     if (path.filename().empty() || path == "-" ||
         (fs::exists(status) && !fs::is_regular_file(status))) {
@@ -118,39 +144,72 @@ void ScanOutput::CheckPathsAreFree() const {
   }
 }
 
-std::optional<std::string> ScanOutput::LoadCheckpoint() {
+std::optional<std::string> ScanOutput::LoadCheckpoint() try {
+  const json document = json::parse(ReadFile(checkpoint_path_));
+  const json& checkpoint = document.at("checkpoint");
+  if (document.at("version") != kCheckpointVersion ||
+      document.at("checksum") != ComputeChecksum(checkpoint.dump())) {
+    return "is damaged or has another format version";
+  }
+  if (checkpoint.at("source") != options_.source) return "is of another cluster or table";
+  std::optional<std::string> problem =
+      checkpoint.at("is_publishing") ? ResumeRenames(checkpoint) : ResumeScan(checkpoint);
+  if (problem) return problem;
+  checkpoint.at("start_time").get_to(start_time_);
+  checkpoint.at("start_records").get_to(options_.start_records);
+  checkpoint.at("scan").get_to(state_);
+  checkpoint.at("record_count").get_to(record_count_);
+  checkpoint.at("restart_indexes").get_to(superseded_.restart_indexes);
+  return std::nullopt;
+} catch (const json::exception&) {
+  return "is damaged";
+}
+
+std::optional<std::string> ScanOutput::ResumeScan(const json& checkpoint) {
+  if (!options_.should_resume) return "is of an interrupted run, and --resume was not passed";
   if (fs::last_write_time(checkpoint_path_) <
       fs::file_time_type::clock::now() - kMaxCheckpointAge) {
     return fmt::format("is older than {} hours", kMaxCheckpointAge.count());
   }
-  try {
-    const json document = json::parse(ReadFile(checkpoint_path_));
-    const json& checkpoint = document.at("checkpoint");
-    if (document.at("version") != kCheckpointVersion ||
-        document.at("checksum") != ComputeChecksum(checkpoint.dump())) {
-      return "is damaged or has another format version";
+  CheckPathsAreFree();
+  for (size_t index = 0; index < files_.size(); ++index) {
+    const json& description = checkpoint.at("files").at(index);
+    if (!MatchesDescription(files_[index], description)) {
+      return fmt::format("does not describe {}", files_[index].GetPath().string());
     }
-    if (checkpoint.at("source") != options_.source) return "is of another cluster or table";
-    for (size_t index = 0; index < files_.size(); ++index) {
-      const auto [size, checksum] = checkpoint.at("files").at(index).get<std::array<uint64_t, 2>>();
-      File& file = files_[index];
-      if (file.GetSize() < size || ComputeTailChecksum(file, size) != checksum) {
-        return fmt::format("does not describe {}", file.GetPath().string());
-      }
-      file.Truncate(size);
-    }
-    checkpoint.at("scan").get_to(state_);
-    checkpoint.at("record_count").get_to(record_count_);
-    checkpoint.at("restart_indexes").get_to(superseded_.restart_indexes);
-  } catch (const json::exception&) {
-    return "is damaged";
+    files_[index].Truncate(description.at(0));
   }
   return std::nullopt;
 }
 
-// After a power loss, the checkpoint may be an earlier one or damaged, and both are safe.
-void ScanOutput::SaveCheckpoint() {
+std::optional<std::string> ScanOutput::ResumeRenames(const json& checkpoint) {
+  size_t renamed_count = 0;
+  for (size_t index = 0; index < files_.size(); ++index) {
+    const json& description = checkpoint.at("files").at(index);
+    if (MatchesDescription(files_[index], description)) continue;
+    const fs::path& path = options_.paths[index];
+    if (index != renamed_count++ || renamed_count == files_.size() || !fs::exists(path) ||
+        !MatchesDescription(File(path, O_RDONLY), description)) {
+      return fmt::format("does not describe {}", files_[index].GetPath().string());
+    }
+  }
+  CheckPathsAreFree(renamed_count);
+  RenameFiles(renamed_count);
+  for (const File& file : std::span(files_).first(renamed_count)) fs::remove(file.GetPath());
+  is_published_ = options_.should_resume;
+  if (is_published_) return std::nullopt;
+  // The paths now hold this command's own earlier output.
+  options_.should_overwrite = true;
+  LockPartialFiles();
+  return "is of an interrupted run, whose files were published first";
+}
+
+// After a power loss, the checkpoint of a scan may be an earlier one or damaged, and both are safe.
+void ScanOutput::SaveCheckpoint(bool is_publishing) {
   json checkpoint = {{"source", options_.source},
+                     {"start_time", start_time_},
+                     {"start_records", options_.start_records},
+                     {"is_publishing", is_publishing},
                      {"scan", state_},
                      {"record_count", record_count_},
                      {"restart_indexes", superseded_.restart_indexes}};

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,51 +14,67 @@
 namespace slotkv::tools {
 
 double GetFinishedFraction(const Scanner& scanner);
-// Calls Scanner::ReadPages(), and throws if it fails.
-void ReadPagesOrThrow(Scanner& scanner);
+// Calls Scanner::ReadPages(), and throws if it fails. The error ends with `advice`.
+void ReadPagesOrThrow(Scanner& scanner, std::string_view advice = "Repeat the command to resume.");
 
 // The files that a scan of the whole cluster is written to, and the checkpoint from which it
 // resumes. Each file is PATH.partial until Publish(); the checkpoint is the first PATH.checkpoint.
 // Every method throws an error that names the cause.
 class ScanOutput {
  public:
+  using Records = std::map<std::string, std::string>;  // By key.
+
   struct Options {
     std::vector<std::filesystem::path> paths;
-    std::string source;  // Identifies what is scanned. Another source's checkpoint is discarded.
+    std::string source;     // Identifies what is scanned. Another source's checkpoint is discarded.
+    Records start_records;  // Read before this run. A resumed run gets those of the first.
     bool should_overwrite = false;
-    bool should_restart = false;
+    bool should_resume = false;
     double max_rate = 0;  // In records per second.
   };
 
   // Returns whether `entry` has become a record of the output.
   using EntryWriter = std::function<bool(const ScanEntry& entry)>;
 
-  // Locks the partial files, and cuts them to the checkpoint, or to nothing if there is none.
+  // Locks the partial files, and completes an interrupted Publish(). Cuts the files to the
+  // checkpoint if it resumes, and otherwise to nothing.
   explicit ScanOutput(Options options);
 
+  // Returns whether the constructor has published the resumed output, so that no work remains.
+  bool IsPublished() const { return is_published_; }
+  const Records& GetStartRecords() const { return options_.start_records; }
   File& GetFile(size_t index) { return files_[index]; }
   // Both include the records that preceded an interruption.
   uint64_t GetRecordCount() const { return record_count_; }
   const SupersededRecords& GetSupersededRecords() const { return superseded_; }
 
-  // Scans to the end. `flush` appends to the files whatever `write_entry` has buffered. Afterwards
-  // there is no checkpoint, so the caller may rewrite the files.
+  // Scans to the end. `flush` appends to the files whatever `write_entry` has buffered.
   void RunScan(Client& client, const ScanOptions& scan_options, std::string_view unit,
                const EntryWriter& write_entry, const std::function<void()>& flush);
 
-  // Gives the files their names. Old and new files never exist side by side.
+  // Call it before modifying what the scan has written.
+  void RemoveCheckpoint();
+
+  // Syncs the files and gives them their names. Old and new files never exist side by side.
   void Publish();
 
  private:
-  void CheckPathsAreFree() const;
-  // Returns why the checkpoint cannot be used, or else applies it.
-  std::optional<std::string> LoadCheckpoint();
-  void SaveCheckpoint();
-  void RemoveCheckpoint();
+  void LockPartialFiles();
+  // Both apply to the files from `first_index` on.
+  void CheckPathsAreFree(size_t first_index = 0) const;
+  void RenameFiles(size_t first_index);
 
-  const Options options_;
+  // Each returns why the checkpoint cannot be used, or else applies it.
+  std::optional<std::string> LoadCheckpoint();
+  std::optional<std::string> ResumeScan(const nlohmann::json& checkpoint);
+  std::optional<std::string> ResumeRenames(const nlohmann::json& checkpoint);
+  void SaveCheckpoint(bool is_publishing = false);
+
+  Options options_;
   const std::filesystem::path checkpoint_path_;
   std::vector<File> files_;
+  std::string start_time_;  // Of the first run.
+  bool is_published_ = false;
   ScanState state_;
   uint64_t record_count_ = 0;
   SupersededRecords superseded_;

@@ -1,47 +1,96 @@
 #include "tools/bulk/write_checkpoint.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
 
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr std::string_view kFormatVersion = "2";
 constexpr std::chrono::milliseconds kSaveInterval(500);
 constexpr std::chrono::hours kTimeToLive(24);
 
-void CheckStatus(Status status, std::string_view verb) {
-  if (status != Status::kOk)
-    ThrowError("cannot {} the checkpoint: {}", verb, DescribeStatus(status));
+// The version, the input's version and the run's ID precede the numbers of the state.
+constexpr size_t kHeaderFieldCount = 3;
+
+std::optional<WriteCheckpoint::State> DecodeState(const std::vector<std::string>& fields) {
+  if (fields.size() < kHeaderFieldCount + 3 || fields.size() % 3 != 0 ||
+      fields.front() != kFormatVersion) {
+    return std::nullopt;
+  }
+  std::vector<uint64_t> numbers(fields.size() - kHeaderFieldCount);
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    if (!absl::SimpleAtoi(fields[kHeaderFieldCount + index], &numbers[index])) return std::nullopt;
+  }
+  WriteCheckpoint::State state{.target_version = numbers[0],
+                               .written_position = numbers.back(),
+                               .unlogged_position = numbers[1]};
+  for (size_t index = 2; index + 1 < numbers.size(); index += 3) {
+    state.ranges.push_back({numbers[index], numbers[index + 1], numbers[index + 2]});
+  }
+  if (!std::ranges::is_sorted(state.ranges, {}, &WriteCheckpoint::Range::end_position)) {
+    return std::nullopt;
+  }
+  return state;
 }
 
 }  // namespace
 
 WriteCheckpoint::WriteCheckpoint(Client& client, std::string_view task_name,
-                                 std::string_view input_version)
+                                 std::string input_version, bool should_restart)
     : client_(client),
       key_(fmt::format("{}{}", kCheckpointKeyPrefix, task_name)),
-      value_prefix_(fmt::format("{} {} ", kFormatVersion, input_version)) {
+      input_version_(std::move(input_version)),
+      run_id_(client.CreateWriteId().nonce) {
   std::string value;
   const Status status = client.Get(key_, value);
   if (status == Status::kNotFound) return;
-  CheckStatus(status, "read");
-  uint64_t position = 0;
-  const bool is_resumable = value.starts_with(value_prefix_) &&
-                            absl::SimpleAtoi(value.substr(value_prefix_.size()), &position);
-  loaded_state_ = is_resumable ? State::kResumable : State::kOfOtherInput;
-  if (is_resumable) loaded_position_ = position;
+  if (status != Status::kOk) ThrowError("cannot read the checkpoint: {}", DescribeStatus(status));
+  value_ = value;
+  const std::vector<std::string> fields = absl::StrSplit(value, ' ');
+  if (const std::optional<State> state = DecodeState(fields)) {
+    (fields[1] == input_version_ ? state_ : state_of_other_input_) = state;
+  } else if (!should_restart) {
+    ThrowError(
+        "the checkpoint {} is of another release; finish the interrupted command with that "
+        "release, or pass --restart to write everything again",
+        key_);
+  }
 }
 
-void WriteCheckpoint::Save(uint64_t position) {
-  const std::string value = value_prefix_ + std::to_string(position);
-  WriteItem item{.key = key_, .value = value, .time_to_live = kTimeToLive};
-  client_.WriteBatch({&item, 1});
-  CheckStatus(item.status, "write");
+void WriteCheckpoint::Save(State state) {
+  std::string value = fmt::format("{} {} {} {} {}", kFormatVersion, input_version_, run_id_,
+                                  state.target_version, state.unlogged_position);
+  for (const Range& range : state.ranges) {
+    value += fmt::format(" {} {} {}", range.end_position, range.nonce_seed, range.timestamp_ms);
+  }
+  Replace(fmt::format("{} {}", value, state.written_position));
+  state_ = std::move(state);
   save_time_ = std::chrono::steady_clock::now() + kSaveInterval;
 }
 
-void WriteCheckpoint::Remove() { CheckStatus(client_.Delete(key_), "delete"); }
+void WriteCheckpoint::Remove() { Replace(std::nullopt); }
+
+void WriteCheckpoint::Replace(std::optional<std::string> new_value) {
+  WriteItem item{.key = key_, .condition = value_ ? Condition::kIfEqual : Condition::kIfAbsent};
+  if (value_) item.expected_value = *value_;
+  if (new_value) {
+    item.value = *new_value;
+    item.time_to_live = kTimeToLive;
+  }
+  client_.WriteBatch({&item, 1});
+  if (item.status == Status::kConditionFailed) {
+    ThrowError("another run has taken over the checkpoint {}, or it has expired; this run stops",
+               key_);
+  }
+  if (item.status != Status::kOk) {
+    ThrowError("cannot write the checkpoint: {}", DescribeStatus(item.status));
+  }
+  value_ = std::move(new_value);
+}
 
 }  // namespace slotkv::tools

@@ -2,8 +2,10 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "slotkv/client.h"
 
@@ -12,30 +14,58 @@ namespace slotkv::tools {
 // The keys of all checkpoints begin with it.
 inline constexpr std::string_view kCheckpointKeyPrefix = "slotkv:checkpoint:";
 
-// How far an import or a restore has come. It is a key of the target cluster, so it cannot outlive
-// the writes that it describes, or be mistaken for that of another cluster. It expires a day after
-// its last update. Every method throws if the cluster fails.
+// How far an import or a restore has come, and the ID of each write that may be in flight. It is a
+// key of the target cluster, so it cannot outlive the writes that it describes, or be mistaken for
+// that of another cluster. It expires a day after its last update. See docs/formats/dump.md.
+//
+// The run that has saved it last owns it. Every method throws if the cluster fails, and each write
+// throws if another run has written since this one has.
 class WriteCheckpoint {
  public:
-  enum class State : uint8_t { kAbsent, kOfOtherInput, kResumable };
+  // The positions from the end of the previous range, up to `end_position`.
+  struct Range {
+    uint64_t end_position = 0;
+    uint64_t nonce_seed = 0;
+    uint64_t timestamp_ms = 0;
+  };
 
-  // Loads the checkpoint of `task_name`. `input_version` identifies the contents of its input.
-  WriteCheckpoint(Client& client, std::string_view task_name, std::string_view input_version);
+  struct State {
+    // Identifies the tables of a restore. It is zero until the target has been checked.
+    uint64_t target_version = 0;
+    uint64_t written_position = 0;  // The items before it are durable.
+    // An item before it may have been written with another ID than that of its range.
+    uint64_t unlogged_position = 0;
+    std::vector<Range> ranges;  // No item after them has been sent.
 
-  State GetLoadedState() const { return loaded_state_; }
-  uint64_t GetLoadedPosition() const { return loaded_position_; }  // Zero unless kResumable.
+    uint64_t GetReservedPosition() const {
+      return ranges.empty() ? written_position : ranges.back().end_position;
+    }
+  };
+
+  // Loads the checkpoint of `task_name`. `input_version` identifies the contents of its input. One
+  // of another format version is an error, unless `should_restart`.
+  WriteCheckpoint(Client& client, std::string_view task_name, std::string input_version,
+                  bool should_restart);
+
+  // Returns the loaded state if it is of this input, and then the saved one.
+  const std::optional<State>& GetState() const { return state_; }
+  // Returns the loaded state if it is of another input.
+  const std::optional<State>& GetStateOfOtherInput() const { return state_of_other_input_; }
 
   bool IsSaveDue() const { return std::chrono::steady_clock::now() >= save_time_; }
-  // Requires: the items before `position` are durable.
-  void Save(uint64_t position);
+  void Save(State state);
   void Remove();
 
  private:
+  void Replace(std::optional<std::string> new_value);
+
   Client& client_;
   const std::string key_;
-  const std::string value_prefix_;
-  State loaded_state_ = State::kAbsent;
-  uint64_t loaded_position_ = 0;
+  const std::string input_version_;
+  const uint64_t run_id_;
+  std::optional<std::string> value_;  // As it was last read or written.
+  std::optional<State> state_;
+  std::optional<State> state_of_other_input_;
   std::chrono::steady_clock::time_point save_time_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/types.h"
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
@@ -17,9 +18,13 @@ constexpr std::chrono::milliseconds kMaxBatchLatency(250);
 
 }  // namespace
 
+void ThrowWriteFailure(Status status) {
+  ThrowError("a write failed: {} Repeat the command to resume.", DescribeStatus(status));
+}
+
 WritePipeline::~WritePipeline() {
   for (const Batch& batch : batches_) {
-    if (batch.status.valid()) batch.status.wait();
+    batch.completion.wait();
   }
 }
 
@@ -28,27 +33,17 @@ size_t WritePipeline::PlanBatch(size_t item_bytes) const {
   return std::max<size_t>(1, std::min(size, kMaxBatchBytes / std::max<size_t>(item_bytes, 1)));
 }
 
-void WritePipeline::SubmitBatch(size_t item_count, uint64_t end_position, Starter start) {
+void WritePipeline::WaitForRoom(size_t item_count) {
   limiter_.WaitForTurn(item_count, max_rate_);
   while (batches_.size() >= kMaxBatchCount) FinishOldestBatch();
-  Batch& batch = batches_.emplace_back(Batch{end_position, Clock::now(), std::move(start)});
-  const auto promise = std::make_shared<std::promise<Status>>();
-  batch.status = promise->get_future();
-  batch.start([promise](Status status) { promise->set_value(status); });
 }
 
 void WritePipeline::SubmitItems(std::vector<WriteItem> items, uint64_t end_position,
                                 std::shared_ptr<const void> storage) {
-  const size_t item_count = items.size();
-  SubmitBatch(
-      item_count, end_position,
-      [this, items = std::move(items), storage = std::move(storage)](Completion on_done) mutable {
-        client_.WriteBatchAsync(items, [&items, on_done = std::move(on_done)] {
-          const auto failure = std::ranges::find_if(
-              items, [](const WriteItem& item) { return item.status != Status::kOk; });
-          on_done(failure == items.end() ? Status::kOk : failure->status);
-        });
-      });
+  const auto promise = std::make_shared<std::promise<void>>();
+  Batch& batch = batches_.emplace_back(Batch{end_position, Clock::now(), std::move(items),
+                                             std::move(storage), promise->get_future()});
+  client_.WriteBatchAsync(batch.items, [promise] { promise->set_value(); });
 }
 
 void WritePipeline::WaitUntilWritten(uint64_t position) {
@@ -56,14 +51,18 @@ void WritePipeline::WaitUntilWritten(uint64_t position) {
 }
 
 void WritePipeline::FinishOldestBatch() {
-  const Status status = batches_.front().status.get();
-  if (status != Status::kOk) {
-    ThrowError("a write failed: {} Repeat the command to resume.", DescribeStatus(status));
+  const Batch& batch = batches_.front();
+  batch.completion.wait();
+  const auto failure = std::ranges::find_if(
+      batch.items, [](const WriteItem& item) { return item.status != Status::kOk; });
+  if (failure != batch.items.end()) {
+    if (!on_failure_) ThrowWriteFailure(failure->status);
+    on_failure_(batch.items, batch.end_position);
   }
-  const bool is_slow = Clock::now() - batches_.front().start_time > kMaxBatchLatency;
+  const bool is_slow = Clock::now() - batch.start_time > kMaxBatchLatency;
   batch_size_ =
       std::clamp(is_slow ? batch_size_ / 2 : batch_size_ * 2, kMinBatchSize, kMaxBatchSize);
-  written_position_ = batches_.front().end_position;
+  written_position_ = batch.end_position;
   batches_.pop_front();
 }
 

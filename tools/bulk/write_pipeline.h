@@ -3,24 +3,31 @@
 #include <deque>
 #include <functional>
 #include <future>
+#include <memory>
+#include <span>
+#include <vector>
 
-#include "base/types.h"
 #include "slotkv/client.h"
 #include "tools/bulk/rate_limiter.h"
 
 namespace slotkv::tools {
 
+[[noreturn]] void ThrowWriteFailure(Status status);
+
 // Keeps several batches of a bulk write in flight. A position counts the items of the input.
 // A method that waits throws if a batch has failed.
 class WritePipeline {
  public:
-  using Completion = std::function<void(Status)>;
-  // Starts a batch. It owns the batch's memory, and is kept until the batch is done.
-  using Starter = Callback<void(Completion)>;
+  // Receives a finished batch that has an item without kOk. It completes those items, or throws.
+  using FailureHandler = std::function<void(std::span<const WriteItem>, uint64_t end_position)>;
 
   // The items before `position` are written already. `max_rate` is in items per second.
-  WritePipeline(Client& client, double max_rate, uint64_t position)
-      : client_(client), max_rate_(max_rate), written_position_(position) {}
+  WritePipeline(Client& client, double max_rate, uint64_t position,
+                FailureHandler on_failure = nullptr)
+      : client_(client),
+        max_rate_(max_rate),
+        on_failure_(std::move(on_failure)),
+        written_position_(position) {}
   WritePipeline(const WritePipeline&) = delete;
   WritePipeline& operator=(const WritePipeline&) = delete;
   ~WritePipeline();  // Waits for the batches in flight.
@@ -28,9 +35,9 @@ class WritePipeline {
   // Returns how many items of `item_bytes` a batch should have.
   size_t PlanBatch(size_t item_bytes) const;
 
-  // Waits for room, and starts a batch of `item_count` items that ends at `end_position`.
-  void SubmitBatch(size_t item_count, uint64_t end_position, Starter start);
-  // Like SubmitBatch(). `storage` owns the memory that `items` refer to.
+  // Waits until a batch of `item_count` items may start. Call it before each SubmitItems().
+  void WaitForRoom(size_t item_count);
+  // Starts a batch that ends at `end_position`. `storage` owns the memory that `items` refer to.
   void SubmitItems(std::vector<WriteItem> items, uint64_t end_position,
                    std::shared_ptr<const void> storage);
 
@@ -47,14 +54,16 @@ class WritePipeline {
   struct Batch {
     uint64_t end_position;
     Clock::time_point start_time;
-    Starter start;
-    std::future<Status> status;
+    std::vector<WriteItem> items;
+    std::shared_ptr<const void> storage;
+    std::future<void> completion;
   };
 
   void FinishOldestBatch();
 
   Client& client_;
   const double max_rate_;
+  const FailureHandler on_failure_;
   size_t batch_size_ = kMinBatchSize;
   uint64_t written_position_;
   std::deque<Batch> batches_;

@@ -49,16 +49,29 @@ void BulkFlags::AddRateFlags(CLI::App& command) {
 void BulkFlags::AddResumeFlags(CLI::App& command) {
   AddRateFlags(command);
   command.add_flag("--restart", should_restart, "Do not resume an interrupted run");
+  command.add_flag("--overwrite", should_overwrite,
+                   "Resume even if that may write the last keys of the interrupted run twice");
 }
 
 void BulkFlags::AddOutputFlags(CLI::App& command) {
-  AddResumeFlags(command);
+  AddRateFlags(command);
+  CLI::Option* const resume =
+      command.add_flag("--resume", should_resume,
+                       "Continue an interrupted run; writes since its start may be missing");
+  command.add_flag("--restart", should_restart, "Start from the beginning, which is the default")
+      ->excludes(resume);
   command.add_flag("--overwrite", should_overwrite, "Replace existing files, once all is written");
 }
 
 ClientOptions BulkFlags::MakeClientOptions() const {
   ClientOptions options = connection.LoadClientOptions(timeout_seconds);
   options.spin_duration = {};
+  return options;
+}
+
+ClientOptions BulkFlags::MakeWriterOptions(std::string cluster_id) const {
+  ClientOptions options = MakeClientOptions();
+  options.cluster_id = std::move(cluster_id);
   options.has_low_write_priority = std::isinf(max_rate);
   return options;
 }

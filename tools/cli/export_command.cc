@@ -60,11 +60,12 @@ class OutputArray {
 };
 
 // Replaces each superseded row by one from the end. Returns how many rows remain.
-uint64_t RemoveSupersededRows(const ScanOutput& output, const TableInfo& info, OutputArray& ids,
+uint64_t RemoveSupersededRows(ScanOutput& output, const TableInfo& info, OutputArray& ids,
                               OutputArray& rows) {
   const SupersededRecords& superseded = output.GetSupersededRecords();
   uint64_t row_count = output.GetRecordCount();
   if (superseded.restart_indexes.empty()) return row_count;
+  output.RemoveCheckpoint();
   const auto is_superseded = [&](const char* id, uint64_t row) {
     return superseded.Contains(AsBytes(info.EncodeKey(LoadFixed<uint64_t>(id))), row);
   };
@@ -94,8 +95,12 @@ void RunExport(const ExportFlags& flags) {
   ScanOutput output({.paths = {flags.rows_path, flags.ids_path},
                      .source = fmt::format("{} table_id:{}", cluster_id, info.table_id),
                      .should_overwrite = flags.should_overwrite,
-                     .should_restart = flags.should_restart,
+                     .should_resume = flags.should_resume,
                      .max_rate = flags.max_rate});
+  if (output.IsPublished()) {
+    fmt::print("Published the files of the interrupted export of table {}.\n", flags.table);
+    return;
+  }
   const size_t row_bytes = info.schema.GetRowBytes();
   OutputArray rows(output.GetFile(0), row_bytes);
   OutputArray ids(output.GetFile(1), sizeof(uint64_t));

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/bytes.h"
 #include "base/checksum.h"
 #include "client/table/table_catalog.h"
 #include "slotkv/table.h"
 #include "tools/bulk/npy_reader.h"
 #include "tools/bulk/progress.h"
-#include "tools/bulk/write_checkpoint.h"
-#include "tools/bulk/write_pipeline.h"
+#include "tools/bulk/resumable_writer.h"
 #include "tools/cli/bulk_flags.h"
 #include "tools/cli/commands.h"
 #include "tools/common/errors.h"
@@ -43,35 +43,52 @@ class ImportInput {
     }
   }
 
+  // Identifies the contents. It contains no space.
+  std::string GetVersion() const { return fmt::format("{}+{}", attributes_, checksums_); }
+
   void CheckUnchanged() const {
-    if (GetVersion() == version) return;
-    ThrowError("{} or {} changed during the import; repeat the command to import them anew",
-               ids.GetFile().GetPath().string(), rows.GetFile().GetPath().string());
+    if (ReadAttributes() != attributes_) ThrowChanged();
+  }
+  // Also finds a store through a memory mapping in tmpfs, by reading the files.
+  void CheckContentsUnchanged() const {
+    if (TrackMappedWrites() != checksums_) ThrowChanged();
+    CheckUnchanged();
   }
 
   NpyReader ids;
   NpyReader rows;
-  const std::string version = GetVersion();
 
  private:
-  std::string GetVersion() const {
+  std::string ReadAttributes() const {
     return ids.GetFile().GetVersion() + "+" + rows.GetFile().GetVersion();
   }
+  std::string TrackMappedWrites() const {
+    return fmt::format("{:x}/{:x}", ids.GetFile().TrackMappedWrites(),
+                       rows.GetFile().TrackMappedWrites());
+  }
+  [[noreturn]] void ThrowChanged() const {
+    ThrowError("{} or {} changed during the import; repeat the command to import them anew",
+               ids.GetFile().GetPath().string(), rows.GetFile().GetPath().string());
+  }
+
+  // In this order, so that a store between the two is noticed.
+  const std::string attributes_ = ReadAttributes();
+  const std::string checksums_ = TrackMappedWrites();
 };
 
 // Makes the last row of a repeated ID win, which the client ensures only within one batch.
 class DuplicateOrder {
  public:
   // Waits for each batch in flight that has one of `ids`, and records the batch of `ids`.
-  void AdmitBatch(std::span<const uint64_t> ids, uint64_t end_row, WritePipeline& pipeline) {
+  void AdmitBatch(std::span<const uint64_t> ids, uint64_t end_row, ResumableWriter& writer) {
     for (const uint64_t id : ids) {
       const auto [entry, is_new] = end_rows_.try_emplace(id, end_row);
       if (!is_new && entry->second != end_row) {
-        pipeline.WaitUntilWritten(std::exchange(entry->second, end_row));
+        writer.WaitUntilWritten(std::exchange(entry->second, end_row));
       }
     }
     if (end_rows_.size() < kPruningSize) return;
-    absl::erase_if(end_rows_, [written_row = pipeline.GetWrittenPosition()](const auto& entry) {
+    absl::erase_if(end_rows_, [written_row = writer.GetWrittenPosition()](const auto& entry) {
       return entry.second <= written_row;
     });
   }
@@ -82,23 +99,62 @@ class DuplicateOrder {
   absl::flat_hash_map<uint64_t, uint64_t> end_rows_;  // Of the last batch that had each ID.
 };
 
-// Imports of different files into one table can run at once, each with its checkpoint.
-std::string GetTaskName(const ImportFlags& flags, const Table& table) {
-  const std::string paths = std::filesystem::canonical(flags.ids_path).string() + '\0' +
-                            std::filesystem::canonical(flags.rows_path).string();
-  return fmt::format("import:{}:{:016x}", table.GetInfo().table_id, ComputeChecksum(paths));
+// Tells the imports of one table apart, which can run at once. Machines may have different files
+// at one path, so the name includes a checksum of a sample of the IDs.
+std::string ComputeImportName(const ImportInput& input) {
+  constexpr uint64_t kSampleCount = 64;
+  const File& file = input.ids.GetFile();
+  const uint64_t size = file.GetSize();
+  uint64_t checksum = size;
+  for (uint64_t index = 0; index < kSampleCount; ++index) {
+    const uint64_t offset = size * index / kSampleCount;
+    checksum =
+        ComputeChecksum(file.Read(offset, std::min<uint64_t>(4 * kKiB, size - offset)), checksum);
+  }
+  return fmt::format("--ids {:?} --rows {:?} (checksum of the IDs: {:016x})",
+                     std::filesystem::canonical(file.GetPath()).string(),
+                     std::filesystem::canonical(input.rows.GetFile().GetPath()).string(), checksum);
 }
 
-uint64_t ChooseFirstRow(const ImportFlags& flags, const WriteCheckpoint& checkpoint) {
-  if (flags.should_restart) return 0;
-  if (checkpoint.GetLoadedState() == WriteCheckpoint::State::kOfOtherInput) {
-    fmt::print(stderr,
-               "Starting from the beginning: the files have changed since the interrupted "
-               "import, whose rows remain in the table.\n");
-  } else if (checkpoint.GetLoadedState() == WriteCheckpoint::State::kResumable) {
-    fmt::print(stderr, "Resuming after {} rows.\n", checkpoint.GetLoadedPosition());
+// Writes the rows from the position of `writer` to `end_row`.
+void WriteRows(ImportInput& input, const TableInfo& info, ResumableWriter& writer,
+               uint64_t end_row) {
+  struct Storage {
+    std::vector<RowKey> keys;
+    std::vector<char> rows;
+  };
+  const size_t row_bytes = info.schema.GetRowBytes();
+  uint64_t row = writer.GetWrittenPosition();
+  const auto get_fraction = [&] {
+    return static_cast<double>(row) / static_cast<double>(std::max<uint64_t>(end_row, 1));
+  };
+  Progress progress("Imported", "rows", row, get_fraction());
+  DuplicateOrder duplicate_order;
+  while (row < end_row) {
+    const bool is_repeated = row < writer.GetRepeatedPosition();
+    const size_t size =
+        std::min(is_repeated ? writer.GetRepeatedPosition() - row : writer.PlanBatch(row_bytes),
+                 end_row - row);
+    std::vector<uint64_t> ids(size);
+    const auto storage = std::make_shared<Storage>(
+        Storage{std::vector<RowKey>(size), std::vector<char>(size * row_bytes)});
+    input.ids.ReadIds(row, ids);
+    input.rows.ReadRows(row, storage->rows);
+    input.CheckUnchanged();
+    ResumableWriter::Batch batch;
+    for (size_t index = 0; index < size; ++index) {
+      storage->keys[index] = info.EncodeKey(ids[index]);
+      batch.items.push_back(
+          {.key = AsBytes(storage->keys[index]),
+           .value = std::string_view(&storage->rows[index * row_bytes], row_bytes)});
+      batch.positions.push_back(row++);
+    }
+    duplicate_order.AdmitBatch(ids, row, writer);
+    writer.SubmitBatch(std::move(batch), row, storage);
+    // Otherwise each interruption would enlarge the next run's first batch.
+    if (is_repeated) writer.WaitUntilWritten(row);
+    progress.Update(row, get_fraction());
   }
-  return checkpoint.GetLoadedPosition();
 }
 
 void RunImport(const ImportFlags& flags) {
@@ -106,38 +162,35 @@ void RunImport(const ImportFlags& flags) {
   const uint64_t row_count = input.rows.GetRowCount();
   const TableSchema schema{flags.table, input.rows.GetHeader().dtype, input.rows.GetDimension()};
   Client client(flags.MakeClientOptions());
-  const std::string import_name =
-      fmt::format("--ids {:?} --rows {:?}", std::filesystem::canonical(flags.ids_path).string(),
-                  std::filesystem::canonical(flags.rows_path).string());
+  Client row_client(flags.MakeWriterOptions(client.GetClusterId()));
+  const std::string import_name = ComputeImportName(input);
   const Table table = client::BeginImport(client, schema, import_name);
-  WriteCheckpoint checkpoint(client, GetTaskName(flags, table), input.version);
-  uint64_t row = ChooseFirstRow(flags, checkpoint);
-  {
-    const auto get_fraction = [&] {
-      return static_cast<double>(row) / static_cast<double>(std::max<uint64_t>(row_count, 1));
-    };
-    Progress progress("Imported", "rows", row, get_fraction());
-    WritePipeline pipeline(client, flags.max_rate, row);
-    DuplicateOrder duplicate_order;
-    while (row < row_count) {
-      if (checkpoint.IsSaveDue()) checkpoint.Save(pipeline.GetWrittenPosition());
-      const size_t size = std::min(pipeline.PlanBatch(schema.GetRowBytes()), row_count - row);
-      std::vector<uint64_t> ids(size);
-      std::vector<char> rows(size * schema.GetRowBytes());
-      input.ids.ReadIds(row, ids);
-      input.rows.ReadRows(row, rows);
-      input.CheckUnchanged();
-      row += size;
-      duplicate_order.AdmitBatch(ids, row, pipeline);
-      pipeline.SubmitBatch(size, row,
-                           [&table, ids = std::move(ids), rows = std::move(rows),
-                            statuses = std::vector<Status>(size)](auto on_done) mutable {
-                             table.PutRowsAsync(ids, rows, statuses, std::move(on_done));
-                           });
-      progress.Update(row, get_fraction());
-    }
-    pipeline.WaitUntilWritten();
+  const TableInfo& info = table.GetInfo();
+  WriteCheckpoint checkpoint(
+      client, fmt::format("import:{}:{:016x}", info.table_id, ComputeChecksum(import_name)),
+      input.GetVersion(), flags.should_restart);
+  if (checkpoint.GetStateOfOtherInput() && !flags.should_restart) {
+    fmt::print(stderr,
+               "Starting from the beginning: the files have changed since the interrupted "
+               "import, whose rows remain in the table.\n");
+  } else if (checkpoint.GetState() && !flags.should_restart) {
+    fmt::print(stderr, "Resuming after {} rows.\n", checkpoint.GetState()->written_position);
   }
+  checkpoint.Save(checkpoint.GetState().value_or(WriteCheckpoint::State{}));
+  const ResumableWriter::Options options{
+      .max_rate = flags.max_rate,
+      .may_write_twice = info.is_importing || flags.should_overwrite || flags.should_restart,
+      .check_target = [&] { CheckTableExists(table); }};
+  if (flags.should_restart) {
+    // This makes the nodes discard the writes that a paused run has yet to send.
+    ResumableWriter writer(row_client, checkpoint, options);
+    WriteRows(input, info, writer, std::min(writer.GetRepeatedPosition(), row_count));
+    writer.Finish(0);
+  }
+  ResumableWriter writer(row_client, checkpoint, options);
+  WriteRows(input, info, writer, row_count);
+  writer.Finish(row_count);
+  input.CheckContentsUnchanged();
   const std::vector<std::string> unfinished_names =
       client::FinishImport(client, table, import_name);
   checkpoint.Remove();

@@ -70,6 +70,7 @@ uint64_t DeleteRows(Client& client, const TableInfo& info, double max_rate) {
         items.push_back({.key = {(*keys)[index].data(), sizeof(RowKey)}});
       }
       row_count += items.size();
+      pipeline.WaitForRoom(items.size());
       pipeline.SubmitItems(std::move(items), row_count, keys);
     }
     progress.Update(row_count, GetFinishedFraction(scanner));
@@ -79,11 +80,15 @@ uint64_t DeleteRows(Client& client, const TableInfo& info, double max_rate) {
 }
 
 void RunDrop(const TableFlags& flags) {
-  Client client(flags.MakeClientOptions());
+  Client client(flags.MakeWriterOptions());
   uint64_t row_count = 0;
   for (const TableInfo& info : DropTable(client, flags.table)) {
-    row_count += DeleteRows(client, info, flags.max_rate);
-    ForgetDroppedTable(client, info);
+    try {
+      row_count += DeleteRows(client, info, flags.max_rate);
+      ForgetDroppedTable(client, info);
+    } catch (const std::runtime_error& error) {
+      ThrowError("table {} is dropped, but rows may remain: {}", flags.table, error.what());
+    }
   }
   fmt::print("Dropped table {} and deleted {} rows.\n", flags.table, row_count);
   for (const TableInfo& info : client::ListCatalogEntries(client)) {

@@ -6,17 +6,21 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <thread>
 
 #include "client/table/table_format.h"
 #include "client/table/table_lease.h"
+#include "slotkv/scan.h"
 #include "slotkv/table.h"
 
 namespace slotkv {
 namespace {
 
 using client::CatalogShard;
+
+constexpr std::string_view kRestoreNamePrefix = "restore of dump ";
 
 [[noreturn]] void ThrowRequestFailed(std::string_view key, Status status) {
   throw TableError(TableError::Code::kRequestFailed,
@@ -79,18 +83,22 @@ class ShardTransaction {
   KeyTransaction transaction_;
 };
 
-std::string GetImportListKey(const TableInfo& info) {
-  return fmt::format("{}imports:{}", client::kCatalogKeyPrefix, info.table_id);
-}
-
 // Adds `import_name` to the unfinished imports of a table, or removes it. Returns those that
 // remain.
 std::vector<std::string> UpdateUnfinishedImports(Client& client, const TableInfo& info,
                                                  std::string_view import_name, bool is_finished) {
   while (true) {
-    KeyTransaction transaction(client, GetImportListKey(info));
+    KeyTransaction transaction(client, client::GetImportListKey(info.table_id));
     std::set<std::string> names = absl::StrSplit(transaction.GetValue(), '\n', absl::SkipEmpty());
     names.erase(std::string(import_name));
+    if (!names.empty() && (import_name.starts_with(kRestoreNamePrefix) ||
+                           names.begin()->starts_with(kRestoreNamePrefix))) {
+      throw TableError(
+          TableError::Code::kInvalidArgument,
+          fmt::format("the cluster has the table {}, which is being written by another "
+                      "command ({}); finish that command, or drop the table",
+                      info.schema.name, *names.begin()));
+    }
     if (!is_finished) names.emplace(import_name);
     if (transaction.Commit(absl::StrJoin(names, "\n"))) return {names.begin(), names.end()};
   }
@@ -110,6 +118,22 @@ void WaitForLeaseExpiry(const Client& client) {
   }
 }
 
+// A drop cannot be undone, and cannot delete the rows while a node of release 0.1.0 leads a slot.
+// This reads one page of a sample of the slots. Other failures are left to the scan of the rows.
+void CheckScansAreSupported(Client& client, const TableInfo& info) {
+  constexpr size_t kSlotStride = 61;
+  std::vector<ScanItem> items(kSlotCount / kSlotStride);
+  for (size_t index = 0; index < items.size(); ++index)
+    items[index].cursor.slot = index * kSlotStride;
+  client.ScanBatch({.key_prefix = info.GetKeyPrefix(), .max_key_size = 0, .includes_values = false},
+                   items, std::chrono::seconds(1));
+  if (std::ranges::find(items, Status::kUnsupported, &ScanItem::status) == items.end()) return;
+  throw TableError(TableError::Code::kRequestFailed,
+                   fmt::format("cannot drop table \"{}\": {}", info.schema.name,
+                               DescribeStatus(Status::kUnsupported)),
+                   Status::kUnsupported);
+}
+
 void CheckSchema(const TableSchema& actual, const TableSchema& expected) {
   if (actual == expected) return;
   throw TableError(
@@ -123,8 +147,10 @@ uint64_t GetUnixSeconds() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
 }
 
-// Returns the entry of `schema.name` that is not dropped, and adds one if there is none.
-TableInfo FindOrAddEntry(Client& client, const TableSchema& schema, bool is_importing) {
+// Returns the entry of `schema.name` that is not dropped, and adds one if there is none. If
+// `add_entry` is set, it appends that entry to the shard.
+TableInfo FindOrAddEntry(Client& client, const TableSchema& schema, bool is_importing,
+                         const std::function<TableInfo&(CatalogShard&)>& add_entry = nullptr) {
   client::ValidateSchema(schema);
   while (true) {
     ShardTransaction transaction(client, schema.name);
@@ -134,7 +160,8 @@ TableInfo FindOrAddEntry(Client& client, const TableSchema& schema, bool is_impo
     }
     // A drop may be in progress, and one name must never have two working tables.
     if (!transaction.shard.ListDroppedTables(schema.name).empty()) WaitForLeaseExpiry(client);
-    TableInfo& info = transaction.shard.AddTable(schema, GetUnixSeconds());
+    TableInfo& info = add_entry ? add_entry(transaction.shard)
+                                : transaction.shard.AddTable(schema, GetUnixSeconds());
     info.is_importing = is_importing;
     if (transaction.Commit()) return info;
   }
@@ -169,9 +196,44 @@ Table CreateTable(Client& client, const TableSchema& schema) {
 }
 
 Table client::BeginImport(Client& client, const TableSchema& schema, std::string_view import_name) {
+  ValidateSchema(schema);
+  const ShardTransaction transaction(client, schema.name);
+  for (const TableInfo& info : transaction.shard.ListDroppedTables(schema.name)) {
+    if (KeyTransaction(client, GetImportListKey(info.table_id)).GetValue().empty()) continue;
+    throw TableError(
+        TableError::Code::kInvalidArgument,
+        fmt::format("table \"{0}\" was dropped during its import, or replaced by a client of "
+                    "release 0.2.0; run `slotkv table drop {0}`, and repeat each of its imports",
+                    schema.name));
+  }
   const TableInfo info = FindOrAddEntry(client, schema, /*is_importing=*/true);
   if (info.is_importing) UpdateUnfinishedImports(client, info, import_name, /*is_finished=*/false);
   return {client, info};
+}
+
+std::string client::GetRestoreName(uint64_t dump_id) {
+  return fmt::format("{}{:016x}", kRestoreNamePrefix, dump_id);
+}
+
+Table client::BeginRestore(Client& client, const TableInfo& dumped, uint64_t dumped_sequence,
+                           bool may_keep_id, std::string_view restore_name) {
+  const auto add_entry = [&](CatalogShard& shard) -> TableInfo& {
+    const uint64_t sequence = dumped.table_id / kCatalogShardCount;
+    const bool keeps_id = may_keep_id && sequence > shard.last_sequence;
+    shard.last_sequence = keeps_id ? sequence - 1 : std::max(shard.last_sequence, dumped_sequence);
+    return shard.AddTable(dumped.schema, keeps_id ? 0 : GetUnixSeconds());
+  };
+  const TableInfo info = FindOrAddEntry(client, dumped.schema, /*is_importing=*/true, add_entry);
+  if (info.is_importing) UpdateUnfinishedImports(client, info, restore_name, /*is_finished=*/false);
+  return {client, info};
+}
+
+void client::ReserveTableIds(Client& client, size_t shard_index, uint64_t last_sequence) {
+  while (true) {
+    ShardTransaction transaction(client, shard_index);
+    transaction.shard.last_sequence = std::max(transaction.shard.last_sequence, last_sequence);
+    if (transaction.Commit()) return;
+  }
 }
 
 std::vector<std::string> client::FinishImport(Client& client, const Table& table,
@@ -196,7 +258,11 @@ std::vector<TableInfo> ListTables(Client& client) {
   return tables;
 }
 
-std::vector<TableInfo> client::ListCatalogEntries(Client& client) {
+CatalogShard client::ReadCatalogShard(Client& client, size_t shard_index) {
+  return ShardTransaction(client, shard_index).shard;
+}
+
+client::Catalog client::ReadCatalog(Client& client) {
   std::vector<std::string> keys(client::kCatalogShardCount);
   std::vector<GetItem> items(keys.size());
   for (size_t index = 0; index < keys.size(); ++index) {
@@ -204,12 +270,20 @@ std::vector<TableInfo> client::ListCatalogEntries(Client& client) {
     items[index].key = keys[index];
   }
   client.GetBatch(items);  // Without buffers, it only finds the shards that exist.
-  std::vector<TableInfo> tables;
+  Catalog catalog;
   for (size_t index = 0; index < keys.size(); ++index) {
     const Status status = items[index].status;
     if (status == Status::kNotFound || status == Status::kOk) continue;
     if (status != Status::kBufferTooSmall) ThrowRequestFailed(keys[index], status);
-    std::ranges::move(ShardTransaction(client, index).shard.tables, std::back_inserter(tables));
+    catalog[index] = ReadCatalogShard(client, index);
+  }
+  return catalog;
+}
+
+std::vector<TableInfo> client::ListCatalogEntries(Client& client) {
+  std::vector<TableInfo> tables;
+  for (auto& [index, shard] : ReadCatalog(client)) {
+    std::ranges::move(shard.tables, std::back_inserter(tables));
   }
   std::ranges::sort(
       tables, {}, [](const TableInfo& info) { return std::tie(info.schema.name, info.table_id); });
@@ -224,10 +298,12 @@ std::vector<TableInfo> DropTable(Client& client, std::string_view name) {
     if (dropped_tables.empty()) {
       TableInfo* const info = transaction.shard.FindCurrentTable(name);
       if (info == nullptr) ThrowNotFound(name);
+      CheckScansAreSupported(client, *info);
       info->is_dropped = true;
       info->is_importing = false;
       if (!transaction.Commit()) continue;
       dropped_tables.push_back(*info);
+      KeyTransaction(client, client::GetImportListKey(info->table_id)).Commit({});
     }
     WaitForLeaseExpiry(client);
     return dropped_tables;
@@ -238,7 +314,7 @@ void ForgetDroppedTable(Client& client, const TableInfo& info) {
   const auto is_forgotten = [&](const TableInfo& entry) {
     return entry.is_dropped && entry.table_id == info.table_id;
   };
-  if (info.is_dropped) KeyTransaction(client, GetImportListKey(info)).Commit({});
+  if (info.is_dropped) KeyTransaction(client, client::GetImportListKey(info.table_id)).Commit({});
   while (true) {
     ShardTransaction transaction(client, info.schema.name);
     if (std::erase_if(transaction.shard.tables, is_forgotten) == 0 || transaction.Commit()) return;

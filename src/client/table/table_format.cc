@@ -35,6 +35,10 @@ constexpr std::array<DataTypeInfo, 11> kDataTypes = {{{"float16", 2},
 constexpr size_t kKeyPrefixBytes = 6;
 constexpr size_t kMaxNameBytes = 128;
 constexpr uint64_t kSequenceLimit = uint64_t{1} << 31;
+// Added to the ID in the entry of an importing table. Release 0.2.0 refuses a third state, but
+// preserves this bit, which is not part of a key, when it rewrites the shard.
+constexpr uint64_t kImportingFlag = uint64_t{1} << (7 * kKeyPrefixBytes);
+constexpr std::string_view kImportListKeyPrefix = "slotkv:tables:imports:";
 constexpr std::string_view kCatalogMagic = "slotkv-tables";
 constexpr std::string_view kCatalogVersion = "1";
 
@@ -59,6 +63,12 @@ void StoreDigits(char* destination, uint64_t value) {
   }
 }
 
+uint64_t LoadDigits(std::string_view digits) {
+  uint64_t value = 0;
+  for (const char digit : digits) value = value << 7 | (digit & 0x7F);
+  return value;
+}
+
 std::string QuoteText(std::string_view text) {
   return fmt::format("\"{}\"", absl::CHexEscape(std::string(text.substr(0, 2 * kMaxNameBytes))));
 }
@@ -77,7 +87,8 @@ TableInfo DecodeEntry(const std::string& line) {
     ThrowMalformedLine(line);
   }
   info.schema.name = fields[0];
-  info.is_importing = fields[3].starts_with('+');
+  info.is_importing = (info.table_id & kImportingFlag) != 0;
+  info.table_id &= ~kImportingFlag;
   info.is_dropped = fields[4] == "dropped" && !info.is_importing;
   try {
     info.schema.dtype = ParseDataType(fields[1]);
@@ -118,9 +129,7 @@ RowKey TableInfo::EncodeKey(uint64_t row_id) const {
 
 std::optional<uint64_t> TableInfo::DecodeKey(std::string_view key) const {
   if (key.size() != sizeof(RowKey)) return std::nullopt;
-  uint64_t mixed_id = 0;
-  for (const char digit : key.substr(kKeyPrefixBytes)) mixed_id = mixed_id << 7 | (digit & 0x7F);
-  const uint64_t row_id = MixBits(mixed_id, kUnmixMultiplier);
+  const uint64_t row_id = MixBits(LoadDigits(key.substr(kKeyPrefixBytes)), kUnmixMultiplier);
   if (!std::ranges::equal(EncodeKey(row_id), key)) return std::nullopt;
   return row_id;
 }
@@ -148,12 +157,27 @@ void ValidateSchema(const TableSchema& schema) {
   }
 }
 
+std::optional<uint64_t> DecodeTableId(std::string_view key) {
+  if (key.size() != sizeof(RowKey)) return std::nullopt;
+  const TableInfo info{.table_id = LoadDigits(key.substr(0, kKeyPrefixBytes))};
+  if (!info.DecodeKey(key)) return std::nullopt;
+  return info.table_id;
+}
+
 size_t GetCatalogShardIndex(std::string_view table_name) {
   return protocol::ComputeSlot(table_name) % kCatalogShardCount;
 }
 
 std::string GetCatalogShardKey(size_t shard_index) {
   return fmt::format("{}{}", kCatalogKeyPrefix, shard_index);
+}
+
+std::string GetImportListKey(uint64_t table_id) {
+  return fmt::format("{}{}", kImportListKeyPrefix, table_id);
+}
+
+bool IsCatalogKey(std::string_view key) {
+  return protocol::ParseCatalogShardKey(key) || key.starts_with(kImportListKeyPrefix);
 }
 
 CatalogShard CatalogShard::Decode(std::string_view record) {
@@ -171,7 +195,14 @@ CatalogShard CatalogShard::Decode(std::string_view record) {
     ThrowMalformedLine(lines.front());
   }
   for (const std::string& line : std::span(lines).subspan(1)) {
-    shard.tables.push_back(DecodeEntry(line));
+    TableInfo info = DecodeEntry(line);
+    // Release 0.2.0 takes an importing table for a dropped one, and may have reused its name.
+    TableInfo* const earlier = shard.FindCurrentTable(info.schema.name);
+    if (earlier != nullptr && earlier->is_importing) {
+      earlier->is_importing = false;
+      earlier->is_dropped = true;
+    }
+    shard.tables.push_back(std::move(info));
   }
   return shard;
 }
@@ -179,10 +210,9 @@ CatalogShard CatalogShard::Decode(std::string_view record) {
 std::string CatalogShard::Encode() const {
   std::string record = fmt::format("{} {} {}", kCatalogMagic, kCatalogVersion, last_sequence);
   for (const TableInfo& info : tables) {
-    // Release 0.2.0 refuses a third state. It reads this form as a dropped table.
     record +=
-        fmt::format("\n{} {} {} {}{} {}", info.schema.name, GetDataTypeName(info.schema.dtype),
-                    info.schema.dimension, info.is_importing ? "+" : "", info.table_id,
+        fmt::format("\n{} {} {} {} {}", info.schema.name, GetDataTypeName(info.schema.dtype),
+                    info.schema.dimension, info.table_id | (info.is_importing ? kImportingFlag : 0),
                     info.is_dropped || info.is_importing ? "dropped" : "live");
   }
   return record;

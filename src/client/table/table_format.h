@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,8 +21,14 @@ using protocol::kMaxCatalogShardBytes;
 void ValidateTableName(std::string_view name);
 void ValidateSchema(const TableSchema& schema);
 
+// Returns the table ID of `key`, or nullopt unless it has the form of a row key.
+std::optional<uint64_t> DecodeTableId(std::string_view key);
+
 size_t GetCatalogShardIndex(std::string_view table_name);
 std::string GetCatalogShardKey(size_t shard_index);
+std::string GetImportListKey(uint64_t table_id);
+// Returns whether `key` is that of a shard or of a list of unfinished imports.
+bool IsCatalogKey(std::string_view key);
 
 // The entries of the tables whose names have one shard index. It is the value of one key.
 struct CatalogShard {
@@ -31,12 +39,14 @@ struct CatalogShard {
   // Returns the entry of `name` that is not dropped, or null.
   TableInfo* FindCurrentTable(std::string_view name);
   std::vector<TableInfo> ListDroppedTables(std::string_view name) const;
-  // Appends an entry with a new table ID. `unix_seconds` keeps the IDs distinct also from those of
-  // another cluster, or of a state that a restore has overwritten.
+  // Appends an entry with an ID that this shard has never had. `unix_seconds` skips the IDs of a
+  // state that a restore of release 0.2.0 has overwritten.
   TableInfo& AddTable(const TableSchema& schema, uint64_t unix_seconds);
 
   uint64_t last_sequence = 0;  // The part of the latest table ID that is not the shard index.
   std::vector<TableInfo> tables;
 };
+
+using Catalog = std::map<size_t, CatalogShard>;  // By shard index.
 
 }  // namespace slotkv::client

@@ -1,10 +1,11 @@
 """Helpers for the tests of scans and of the bulk commands."""
 
 import json
+import signal
 
 import numpy
 
-from harness.programs import wait_until
+from harness.programs import finish_process, wait_until
 
 CHECKPOINT_PATTERN = "slotkv:checkpoint:*"
 
@@ -80,6 +81,24 @@ def kill_process_when(process, condition):
     assert process.poll() is None, process.communicate()
     process.kill()
     process.communicate()
+
+
+def pause_process_when(process, condition):
+    """Sends SIGSTOP once `condition` holds, which must be before `process` ends."""
+    wait_until(lambda: process.poll() is not None or condition())
+    assert process.poll() is None, process.communicate()
+    process.send_signal(signal.SIGSTOP)
+    return process
+
+
+def continue_process(process, **expectations):
+    """Sends SIGCONT. See finish_process()."""
+    process.send_signal(signal.SIGCONT)
+    return finish_process(process, **expectations)
+
+
+def get_error(cluster, *arguments):
+    return cluster.run_cli(*arguments, expected_status=1).stderr
 
 
 def get_write_position(cluster):

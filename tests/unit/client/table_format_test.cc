@@ -73,6 +73,27 @@ TEST(TableFormatTest, FullShardFitsItsBufferAndRefusesMoreTables) {
   EXPECT_THAT([&] { shard.AddTable(schema, 0); }, ThrowsMessage<TableError>(HasSubstr("90")));
 }
 
+TEST(TableFormatTest, DecodesTableIdOfRowKeysOnly) {
+  const TableInfo info{.table_id = 743056607346};
+  EXPECT_EQ(DecodeTableId(EncodeKey(info, UINT64_MAX)), info.table_id);
+  EXPECT_EQ(DecodeTableId("0123456789abcdef"), std::nullopt);
+  EXPECT_EQ(DecodeTableId(info.GetKeyPrefix()), std::nullopt);
+}
+
+// Release 0.2.0 parses the numbers of each entry and prints them again.
+TEST(TableFormatTest, ImportingStateIsPartOfTheIdsValue) {
+  CatalogShard shard;
+  shard.tables = {{.schema = {"items", DataType::kInt8, 1}, .table_id = 5, .is_importing = true}};
+  const std::string record = "slotkv-tables 1 0\nitems int8 1 4398046511109 dropped";
+  EXPECT_EQ(shard.Encode(), record);
+  EXPECT_EQ(CatalogShard::Decode(record).tables, shard.tables);
+  EXPECT_EQ(TableInfo{.table_id = 4398046511109}.GetKeyPrefix(), shard.tables[0].GetKeyPrefix());
+
+  shard = CatalogShard::Decode(record + "\nitems int8 1 1029 live");
+  EXPECT_EQ(shard.FindCurrentTable("items")->table_id, 1029);
+  EXPECT_EQ(shard.ListDroppedTables("items").at(0).table_id, 5);
+}
+
 TEST(TableFormatTest, RefusesInvalidRecords) {
   EXPECT_THAT([] { CatalogShard::Decode("slotkv-tables 2"); },
               ThrowsMessage<TableError>(HasSubstr("format version \"2\"")));

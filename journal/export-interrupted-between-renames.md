@@ -1,0 +1,17 @@
+# An export that was killed while it renamed its files left no usable pair
+
+**Found by** an independent model tester of the data tools, who killed it at each sync.
+
+**Symptom.** The old IDs were deleted before the new files were synced. Without `--overwrite`, the repeated command was refused because the rows existed.
+
+**Cause.** Two files cannot be renamed atomically, and the checkpoint was already gone.
+
+**Fix.** Both files are synced first, and a durable checkpoint records that only the renames remain. The next run completes them. Without
+`--resume` it then exports again, and may replace that output of its own. The checkpoint of a scan now also lasts until the end, so a
+late failure does not repeat the scan.
+
+**Remainder.** Between the renames the IDs file is absent, though complete as `PATH.partial`. Keeping the old one would pair it with the new rows.
+
+**Cost.** Three more syncs.
+
+**Test.** `test_export_completes_after_a_failure_between_its_renames` in `tests/integration/test_bulk_files.py`.

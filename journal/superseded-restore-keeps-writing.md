@@ -1,0 +1,24 @@
+# A paused restore kept writing, and two restores mixed their rows
+
+**Found by** an independent model tester of the data tools.
+
+**Symptoms.** A restore was paused and repeated, and clients started. When the first process continued, it reverted 34,000 of
+50,000 puts. Two restores of different dumps that started together both exited 0, with a mixed table.
+
+**Cause.** The checkpoint was written unconditionally, and nothing tied the check for an empty target to the first write.
+
+**Rejected.** A lease that the successor waits out. The client's I/O thread sends its queued batches as soon as the process
+continues, before the command can look at a clock, and a deadline that short would fail the command in every long failover.
+
+**Fix.** Each save is a compare-and-set with a run ID, and no item is sent before a save has recorded its request ID. So a
+superseded run sends nothing new. The successor, also with `--restart`, first completes the recorded items
+[under the same IDs](resumed-write-reverts-newer-writes.md), so the nodes discard the late attempts. This needs no clock. A restore
+checks the target again after it has claimed the checkpoint. An import uses the same code.
+
+**Remainder.** A successor with another input cannot repeat those items. If the paused run continues within its `--timeout`, the up to eight
+batches that it had submitted still take effect, once.
+
+**Cost.** A second scan of the empty target.
+
+**Tests.** `test_superseded_runs_stop` and `test_concurrent_restores_of_different_dumps_do_not_mix` in
+`tests/integration/test_bulk_ownership.py`.

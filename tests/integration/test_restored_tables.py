@@ -1,0 +1,135 @@
+"""The tables of a dump are whole, and a restore reuses no table ID and deletes nothing."""
+
+import numpy
+import pytest
+import slotkv
+
+from harness.bulk import (ArrayFiles, continue_process, export_table, get_error,
+                          get_write_position, import_arrays, kill_process_when, list_tables,
+                          make_rows, pause_process_when, read_values, start_cli, write_values)
+from harness.programs import finish_process, wait_until
+
+IDS = numpy.arange(3000)
+ROWS = make_rows(len(IDS), 4)
+
+
+@pytest.fixture(autouse=True)
+def create_cluster(cluster):
+    cluster.create()
+    cluster.wait_until_settled()
+
+
+def connect(cluster):
+    return slotkv.Client(cluster.seed, password="", timeout=120)
+
+
+def count_rows(cluster):
+    return sum(not key.startswith(b"slotkv:") for key in read_values(cluster))
+
+
+def test_nothing_of_a_dropped_table_applies_to_the_restored_one(cluster, tmp_path):
+    path = tmp_path / "all.dump"
+    import_arrays(cluster, tmp_path, "items", IDS, ROWS)
+    cluster.run_cli("dump", path)
+    import_arrays(cluster, tmp_path, "items", IDS, ROWS + 1)
+    output_files = ArrayFiles(tmp_path, "resumed")
+    export = ["export", "--table", "items", *output_files.flags]
+    kill_process_when(start_cli(cluster, *export, "--max-rate=50"), output_files.checkpoint.exists)
+    input_files = ArrayFiles(tmp_path, "newer").save_arrays(IDS, ROWS + 2)
+    newer_import = ["import", "--table", "items", *input_files.flags]
+    kill_process_when(start_cli(cluster, *newer_import, "--max-rate=50"),
+                      lambda: get_write_position(cluster) > 0)
+    with connect(cluster) as client:
+        old_table = client.open_table("items")
+        drop = pause_process_when(start_cli(cluster, "table", "drop", "items", "--max-rate=100"),
+                                  lambda: list_tables(cluster)["items"]["state"] == "dropping")
+        cluster.run_cli("table", "drop", "items")
+        cluster.run_cli("restore", path)
+        with pytest.raises(slotkv.TableDroppedError):
+            old_table.put_rows(IDS, ROWS + 3)
+    continue_process(drop)
+    cluster.run_cli(*export, "--resume")
+    output_files.assert_contents(IDS, ROWS)
+    cluster.run_cli(*newer_import)
+    export_table(cluster, tmp_path, "items").assert_contents(IDS, ROWS + 2)
+
+
+def test_table_of_another_cluster_with_an_equal_id_is_another_table(
+        cluster, other_cluster, tmp_path):
+    other_cluster.create()
+    path = tmp_path / "all.dump"
+    import_arrays(cluster, tmp_path, "items", IDS, ROWS)
+    cluster.run_cli("dump", path)
+    with connect(cluster) as source_client, connect(other_cluster) as client:
+        # The catalog that the target would have after a creation at the same time.
+        client.put_many(dict(source_client.scan(b"slotkv:tables:")))
+        old_table = client.open_table("items")
+        client.drop_table("items")
+        other_cluster.run_cli("restore", path)
+        with pytest.raises(slotkv.TableDroppedError):
+            old_table.put_rows(IDS, ROWS + 1)
+    export_table(other_cluster, tmp_path, "items").assert_contents(IDS, ROWS)
+
+
+def test_rows_of_an_aborted_restore_are_listed_dropped_and_never_adopted(
+        cluster, other_cluster, tmp_path):
+    other_cluster.create()
+    old_path, new_path = tmp_path / "old.dump", tmp_path / "new.dump"
+    import_arrays(cluster, tmp_path, "items", IDS, ROWS)
+    cluster.run_cli("dump", old_path)
+    old_rows = {key: value for key, value in read_values(cluster).items() if key[0] >= 0x80}
+    with connect(cluster) as client:
+        client.open_table("items").delete_rows(IDS[1:])
+    cluster.run_cli("dump", new_path)
+    kill_process_when(start_cli(other_cluster, "restore", old_path, "--max-rate=50"),
+                      lambda: get_write_position(other_cluster) > 0)
+    assert list_tables(other_cluster)["items"]["state"] == "importing"
+    assert "has the table items" in get_error(other_cluster, "restore", new_path, "--merge")
+    other_cluster.run_cli("table", "drop", "items")
+    assert count_rows(other_cluster) == 0
+
+    # An aborted restore of release 0.2.0 leaves rows, and no catalog.
+    with connect(other_cluster) as client:
+        client.delete_many(list(client.scan_keys()))
+        client.put_many(old_rows)
+    other_cluster.run_cli("restore", new_path, "--merge")
+    export_table(other_cluster, tmp_path, "items").assert_contents(IDS[:1], ROWS[:1])
+
+
+def test_dump_omits_the_tables_that_change_during_it(cluster, other_cluster, tmp_path):
+    other_cluster.create()
+    path = tmp_path / "all.dump"
+    for name in ("kept", "dropped", "replaced"):
+        import_arrays(cluster, tmp_path, name, IDS, ROWS)
+    # It has the form of a row key, and is no row.
+    binary_key = b"\x81" * 6 + b"\x80" * 10
+    write_values(cluster, {binary_key: b"value"})
+    kill_process_when(start_cli(cluster, "dump", path, "--max-rate=100"),
+                      (tmp_path / "all.dump.checkpoint").exists)
+    for drop in [start_cli(cluster, "table", "drop", name) for name in ("dropped", "replaced")]:
+        finish_process(drop)
+    for name in ("created", "replaced"):
+        import_arrays(cluster, tmp_path, name, IDS, ROWS)
+    messages = cluster.run_cli("dump", path, "--resume").stderr
+    assert [name for name in ("kept", "dropped", "replaced", "created")
+            if f"Omitting table {name}:" not in messages] == ["kept"]
+    other_cluster.run_cli("restore", path)
+    assert list(list_tables(other_cluster)) == ["kept"]
+    export_table(other_cluster, tmp_path, "kept").assert_contents(IDS, ROWS)
+    assert count_rows(other_cluster) == len(IDS) + 1
+    assert read_values(other_cluster)[binary_key] == b"value"
+
+
+def test_merge_keeps_the_keys_whose_records_have_expired(cluster, tmp_path):
+    path = tmp_path / "all.dump"
+    client = cluster.connect_to_cluster()
+
+    def dump_expiring_keys():
+        write_values(cluster, dict.fromkeys([b"rewritten", b"absent"], b"old"), px=3000)
+        return b"Dumped 2 records" in cluster.run_cli("dump", path, "--overwrite").stdout
+
+    wait_until(dump_expiring_keys)
+    wait_until(lambda: not client.exists(b"rewritten") and not client.exists(b"absent"))
+    client.set(b"rewritten", b"new")
+    assert "2 records have expired" in cluster.run_cli("restore", path, "--merge").stderr
+    assert read_values(cluster) == {b"rewritten": b"new"}

@@ -1,0 +1,250 @@
+#include "tools/bulk/dump_restorer.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/bytes.h"
+#include "base/checksum.h"
+#include "client/table/table_catalog.h"
+#include "tools/bulk/progress.h"
+#include "tools/bulk/scan_output.h"
+#include "tools/common/errors.h"
+
+namespace slotkv::tools {
+namespace {
+
+using State = WriteCheckpoint::State;
+
+// The target has passed the checks, and this restore may have created some of its tables.
+constexpr uint64_t kCheckedTargetVersion = 1;
+
+// The catalog keeps its keys after the last table has been dropped.
+bool IsBookkeepingKey(std::string_view key) {
+  return key.starts_with(kCheckpointKeyPrefix) || client::IsCatalogKey(key);
+}
+
+// Returns a key of the cluster that matches `options` and is not for bookkeeping, or nullopt.
+std::optional<std::string> FindKey(Client& client, const ScanOptions& options) {
+  for (Scanner scanner(client, options); !scanner.IsDone();) {
+    ReadPagesOrThrow(scanner);
+    for (const ScanItem& page : scanner.GetPages()) {
+      const auto entry = std::ranges::find_if_not(page.entries, IsBookkeepingKey, &ScanEntry::key);
+      if (entry != page.entries.end()) return std::string(entry->key);
+    }
+  }
+  return std::nullopt;
+}
+
+bool HasRows(Client& client, const TableInfo& info) {
+  return FindKey(client, {.key_prefix = info.GetKeyPrefix(),
+                          .max_key_size = sizeof(RowKey),
+                          .includes_values = false})
+      .has_value();
+}
+
+[[noreturn]] void ThrowTableExists(const TableInfo& info) {
+  ThrowError("the cluster has the table {}, which this restore has not created; drop it first",
+             info.schema.name);
+}
+
+void CheckTargetIsEmpty(Client& client, bool should_merge) {
+  const std::vector<TableInfo> tables = client::ListCatalogEntries(client);
+  if (!tables.empty()) ThrowTableExists(tables.front());
+  if (should_merge) return;
+  if (const std::optional<std::string> key = FindKey(client, {.includes_values = false})) {
+    ThrowError("the cluster is not empty: it has the key {:?}; pass --merge to write over its keys",
+               *key);
+  }
+}
+
+// Returns the later of this machine's and the nodes' time.
+ExpiryTime EstimateTime(Client& client) {
+  return std::max(ExpiryTime(std::chrono::milliseconds(client.CreateWriteId().timestamp_ms)),
+                  std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()));
+}
+
+}  // namespace
+
+DumpRestorer::DumpRestorer(const std::filesystem::path& path) {
+  Progress progress("Checked", "MiB");
+  std::map<std::string, std::pair<uint64_t, std::string>> shard_records;  // With their indexes.
+  std::set<uint64_t> table_ids;
+  reader_.emplace(
+      path,
+      [&](uint64_t offset, uint64_t file_size) {
+        progress.Update(offset / kMiB,
+                        static_cast<double>(offset) / static_cast<double>(file_size));
+      },
+      [&](const ScanEntry& entry, uint64_t index) {
+        if (protocol::ParseCatalogShardKey(entry.key)) {
+          shard_records[std::string(entry.key)] = {index, std::string(entry.value)};
+        } else if (const std::optional<uint64_t> table_id = client::DecodeTableId(entry.key)) {
+          if (!has_other_keys_) table_ids.insert(*table_id);
+        } else {
+          has_other_keys_ = true;
+        }
+      });
+  for (const auto& [key, record] : shard_records) {
+    if (reader_->GetSupersededRecords().Contains(key, record.first)) continue;
+    client::CatalogShard shard = client::CatalogShard::Decode(record.second);
+    // In this order, each table of a shard can keep its ID.
+    std::ranges::sort(shard.tables, {}, &TableInfo::table_id);
+    for (const TableInfo& info : shard.tables) {
+      targets_[info.table_id] = nullptr;
+      table_ids.erase(info.table_id);
+    }
+    catalog_[protocol::ParseCatalogShardKey(key).value()] = std::move(shard);
+  }
+  has_other_keys_ |= !table_ids.empty();
+}
+
+void DumpRestorer::Restore(Client& client, Client& record_client, const Options& options) {
+  WriteCheckpoint checkpoint(client, "restore", std::to_string(reader_->GetDumpId()),
+                             options.should_restart);
+  ClaimTarget(client, checkpoint, options);
+  PrepareTables(client, checkpoint, options);
+  if (options.should_restart) {
+    WriteRecords(client, record_client, checkpoint, options, /*is_restart=*/true);
+    checkpoint.Save({.target_version = checkpoint.GetState()->target_version});
+  }
+  expired_count_ = 0;
+  WriteRecords(client, record_client, checkpoint, options, /*is_restart=*/false);
+  for (const Table& table : tables_) client::FinishImport(client, table, GetRestoreName());
+  checkpoint.Remove();
+  if (expired_count_ > 0) {
+    fmt::print(stderr, "{} records have expired since the dump, and have replaced no key.\n",
+               expired_count_);
+  }
+}
+
+void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
+                               const Options& options) {
+  if (checkpoint.GetState() && checkpoint.GetState()->target_version != 0) {
+    if (!options.should_restart) {
+      fmt::print(stderr, "Resuming after {} records.\n", checkpoint.GetState()->written_position);
+    }
+    checkpoint.Save(*checkpoint.GetState());
+    return;
+  }
+  // A restore that is refused must not take over the checkpoint of another.
+  CheckTargetIsEmpty(client, options.should_merge);
+  const std::optional<State>& other_state = checkpoint.GetStateOfOtherInput();
+  if (other_state && !other_state->ranges.empty() && other_state->written_position == 0 &&
+      !options.should_merge && !options.should_restart) {
+    ThrowError(
+        "a restore of another dump has begun to write to this cluster; if it has ended, pass "
+        "--restart");
+  }
+  checkpoint.Save({});
+  // Another restore may have run from start to end since the checkpoint was loaded.
+  CheckTargetIsEmpty(client, options.should_merge);
+  checkpoint.Save({.target_version = kCheckedTargetVersion});
+}
+
+void DumpRestorer::PrepareTables(Client& client, WriteCheckpoint& checkpoint,
+                                 const Options& options) {
+  State state = *checkpoint.GetState();
+  std::vector<uint64_t> dumped_ids;
+  uint64_t target_version = 0;
+  for (const auto& [index, shard] : catalog_) {
+    for (const TableInfo& dumped : shard.tables) {
+      if (dumped.is_dropped || dumped.is_importing) continue;
+      if (checkpoint.IsSaveDue()) checkpoint.Save(state);
+      // An aborted restore of release 0.2.0 leaves rows that have no table.
+      const bool may_keep_id = !options.should_merge || !HasRows(client, dumped);
+      tables_.push_back(
+          client::BeginRestore(client, dumped, shard.last_sequence, may_keep_id, GetRestoreName()));
+      dumped_ids.push_back(dumped.table_id);
+      target_version = ComputeChecksum(AsBytes(tables_.back().GetInfo().table_id), target_version);
+    }
+    client::ReserveTableIds(client, index, shard.last_sequence);
+  }
+  target_version = std::max(target_version, kCheckedTargetVersion + 1);
+  for (size_t index = 0; index < tables_.size(); ++index) {
+    const TableInfo& info = tables_[index].GetInfo();
+    if (info.is_importing) {
+      targets_[dumped_ids[index]] = &info;
+    } else if (target_version != state.target_version) {
+      ThrowTableExists(info);
+    }
+  }
+  if (target_version != state.target_version && state.written_position >= GetFirstRowPosition()) {
+    state = {.written_position = GetFirstRowPosition()};
+  }
+  state.target_version = target_version;
+  checkpoint.Save(std::move(state));
+}
+
+void DumpRestorer::WriteRecords(Client& client, Client& record_client, WriteCheckpoint& checkpoint,
+                                const Options& options, bool is_restart) {
+  for (const bool is_row_pass : {false, true}) {
+    const uint64_t end_position = is_row_pass ? GetEndPosition() : GetFirstRowPosition();
+    if (checkpoint.GetState()->written_position >= end_position) continue;
+    ResumableWriter writer(
+        record_client, checkpoint,
+        {.max_rate = options.max_rate,
+         .may_write_twice = is_row_pass || options.should_overwrite || options.should_restart,
+         .check_target = [this] { std::ranges::for_each(tables_, CheckTableExists); }});
+    WritePass(client, writer, is_row_pass,
+              is_restart ? std::min(end_position, writer.GetRepeatedPosition()) : end_position);
+    writer.Finish(is_restart ? 0 : end_position);
+    if (is_restart) return;
+  }
+}
+
+void DumpRestorer::WritePass(Client& client, ResumableWriter& writer, bool is_row_pass,
+                             uint64_t end_position) {
+  const uint64_t base_position = is_row_pass ? GetFirstRowPosition() : 0;
+  const uint64_t first_index = writer.GetWrittenPosition() - base_position;
+  const auto get_fraction = [&](uint64_t index) {
+    return static_cast<double>(index) / static_cast<double>(GetRecordCount());
+  };
+  Progress progress(is_row_pass ? "Restored the rows of" : "Restored the keys of", "records",
+                    first_index, get_fraction(first_index));
+  reader_->Rewind();
+  uint64_t index = 0;
+  for (auto block = std::make_shared<DumpBlock>();
+       base_position + index < end_position && reader_->ReadRecords(*block);
+       block = std::make_shared<DumpBlock>()) {
+    const size_t mean_item_bytes =
+        block->payload.size() / std::max<size_t>(block->entries.size(), 1);
+    size_t batch_size = writer.PlanBatch(mean_item_bytes);
+    ExpiryTime now = EstimateTime(client);
+    ResumableWriter::Batch batch;
+    for (const ScanEntry& entry : block->entries) {
+      const std::optional<uint64_t> table_id = client::DecodeTableId(entry.key);
+      const auto target = table_id ? targets_.find(*table_id) : targets_.end();
+      const bool is_row = target != targets_.end();
+      if (index >= first_index && base_position + index < end_position && is_row == is_row_pass &&
+          (is_row ? target->second != nullptr : !IsBookkeepingKey(entry.key)) &&
+          !reader_->GetSupersededRecords().Contains(entry.key, index)) {
+        if (is_row) {
+          const auto key = block->payload.begin() + (entry.key.data() - block->payload.data());
+          std::ranges::copy(target->second->GetKeyPrefix(), key);
+        }
+        // A put with a time in the past deletes its key. Skipping it would trust `now`.
+        const bool is_expired = entry.expiry_time != ExpiryTime{} && entry.expiry_time <= now;
+        expired_count_ += is_expired ? 1 : 0;
+        batch.items.push_back({.key = entry.key,
+                               .value = entry.value,
+                               .condition = is_expired ? Condition::kIfAbsent : Condition::kNone,
+                               .expiry_time = entry.expiry_time});
+        batch.positions.push_back(base_position + index);
+      }
+      ++index;
+      const bool is_last = &entry == &block->entries.back();
+      if (batch.items.size() < (is_last ? 1 : batch_size)) continue;
+      const uint64_t batch_end_position = batch.positions.back() + 1;
+      writer.SubmitBatch(std::exchange(batch, {}), batch_end_position, block);
+      batch_size = writer.PlanBatch(mean_item_bytes);
+      now = EstimateTime(client);
+    }
+    if (index > first_index) progress.Update(index, get_fraction(index));
+  }
+}
+
+std::string DumpRestorer::GetRestoreName() const {
+  return client::GetRestoreName(reader_->GetDumpId());
+}
+
+}  // namespace slotkv::tools

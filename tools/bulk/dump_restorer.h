@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "client/table/table_format.h"
+#include "tools/bulk/dump_format.h"
+#include "tools/bulk/resumable_writer.h"
+
+namespace slotkv::tools {
+
+// Writes a dump to a cluster. It creates the tables as hidden ones, writes the other keys in one
+// pass over the file and the rows in a second, and then makes the tables live. The checkpoint's
+// position counts the records of both passes. Every method throws an error that names the cause.
+class DumpRestorer {
+ public:
+  struct Options {
+    double max_rate = 0;  // In records per second.
+    bool should_merge = false;
+    bool should_restart = false;
+    bool should_overwrite = false;  // See ResumableWriter::Options::may_write_twice.
+  };
+
+  // Reads and checks the whole file.
+  explicit DumpRestorer(const std::filesystem::path& path);
+
+  uint64_t GetRecordCount() const { return reader_->GetRecordCount(); }
+
+  // Only the keys and rows are written with `record_client`.
+  void Restore(Client& client, Client& record_client, const Options& options);
+
+ private:
+  // Makes this run the owner of `checkpoint`, once the cluster has passed the checks.
+  void ClaimTarget(Client& client, WriteCheckpoint& checkpoint, const Options& options);
+  // Finds or creates the tables. Resets `checkpoint` to their first row if one of them is new.
+  void PrepareTables(Client& client, WriteCheckpoint& checkpoint, const Options& options);
+  // Continues from `checkpoint` to the end. If `is_restart`, it only completes the writes that an
+  // earlier run may have in flight.
+  void WriteRecords(Client& client, Client& record_client, WriteCheckpoint& checkpoint,
+                    const Options& options, bool is_restart);
+  void WritePass(Client& client, ResumableWriter& writer, bool is_row_pass, uint64_t end_position);
+
+  std::string GetRestoreName() const;
+  // A pass that has nothing to write has no positions.
+  uint64_t GetFirstRowPosition() const { return has_other_keys_ ? GetRecordCount() : 0; }
+  uint64_t GetEndPosition() const {
+    return GetFirstRowPosition() + (tables_.empty() ? 0 : GetRecordCount());
+  }
+
+  std::optional<DumpReader> reader_;
+  client::Catalog catalog_;  // Of the dump.
+  bool has_other_keys_ = false;
+  // By each table ID of `catalog_`: its table in the cluster, or null if the rows are skipped.
+  absl::flat_hash_map<uint64_t, const TableInfo*> targets_;
+  std::vector<Table> tables_;
+  uint64_t expired_count_ = 0;
+};
+
+}  // namespace slotkv::tools

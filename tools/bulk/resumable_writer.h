@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "slotkv/table.h"
+#include "tools/bulk/write_checkpoint.h"
+#include "tools/bulk/write_pipeline.h"
+
+namespace slotkv::tools {
+
+// Throws if `table` was dropped. It reads the catalog about once per second.
+void CheckTableExists(const Table& table);
+
+// Writes the items of an input from a checkpoint's position on, each at most once over all runs.
+//
+// The checkpoint records each item's WriteId before the item is sent. A resumed run repeats the
+// recorded items with those IDs, so the nodes apply only the ones that are missing, and discard the
+// late attempts of a run that was paused. Such a run cannot record further IDs.
+class ResumableWriter {
+ public:
+  struct Options {
+    double max_rate = 0;  // In items per second.
+    // Whether to write an item again if the nodes no longer know that it is missing.
+    bool may_write_twice = false;
+    std::function<void()> check_target;  // Runs before each save, and throws to stop the run.
+  };
+
+  // Items in the order of the input, and the position of each.
+  struct Batch {
+    std::vector<WriteItem> items;
+    std::vector<uint64_t> positions;
+  };
+
+  // Requires: `checkpoint` has a state, and belongs to another client, whose requests do not queue
+  // behind those of `client`.
+  ResumableWriter(Client& client, WriteCheckpoint& checkpoint, Options options);
+
+  // Returns the end of the items that an earlier run may have sent. Those of them that repeat a key
+  // must be in one batch.
+  uint64_t GetRepeatedPosition() const { return repeated_position_; }
+  uint64_t GetWrittenPosition() const { return pipeline_.GetWrittenPosition(); }
+  size_t PlanBatch(size_t item_bytes) const { return pipeline_.PlanBatch(item_bytes); }
+  void WaitUntilWritten(uint64_t position) { pipeline_.WaitUntilWritten(position); }
+
+  // `storage` owns the memory that the items refer to.
+  void SubmitBatch(Batch batch, uint64_t end_position, std::shared_ptr<const void> storage);
+  // Waits for all batches, and saves a checkpoint from which the next writer starts at `position`.
+  void Finish(uint64_t position);
+
+ private:
+  // Saves a checkpoint that has IDs for the positions up to `end_position`.
+  void ReserveIds(uint64_t end_position);
+  WriteId GetId(uint64_t position) const;
+  void CompleteItems(std::span<const WriteItem> items, uint64_t end_position);
+  // Throws unless the key of each of `items` has that item's value.
+  void CheckValuesAreStored(std::span<const WriteItem> items);
+
+  Client& client_;
+  WriteCheckpoint& checkpoint_;
+  const Options options_;
+  const uint64_t repeated_position_;
+  const uint64_t unlogged_position_;  // Of the earlier runs.
+  uint64_t submitted_position_;
+  WritePipeline pipeline_;
+};
+
+}  // namespace slotkv::tools
