@@ -121,12 +121,12 @@ def test_daemon_thread_that_waits_during_finalization_does_not_abort(start_scrip
         input()
         thread = threading.Thread(target=client.get, args=["key"], daemon=True)
         thread.start()
-        time.sleep(0.1)
         # The thread sleeps for 1 s, the number of SIGHUP, while the interpreter ends. The process
         # then lives for 2 s more.
         libc = ctypes.CDLL(None)
         libc.signal(int(signal.SIGHUP), libc.sleep)
         libc.__cxa_atexit(libc.sleep, ctypes.c_void_p(2), None)
+        time.sleep(0.125)  # Between two of the thread's checks for signals.
         signal.pthread_kill(thread.ident, signal.SIGHUP)
     """)
     process.stdout.readline()
