@@ -110,6 +110,9 @@ inline constexpr size_t kMaxAbsorbedCount = 63;
 struct LogEntry {
   // Returns whether this is the first entry of its epoch.
   bool IsEpochStart() const { return type == EntryType::kWrite && mutations.empty(); }
+  // Returns the epoch of the preceding entry, or zero if that is unknown. The first entry of an
+  // epoch has it in place of a timestamp, unless release 0.2.0 has appended it.
+  Epoch GetPreviousEpoch() const { return IsEpochStart() ? request.timestamp_ms : position.epoch; }
   uint8_t GetAbsorbedCount() const { return absorbed_requests.size() / sizeof(RequestId); }
   // Calls `visit(request)` for the absorbed requests, and then for the entry's own.
   template <typename Visitor>

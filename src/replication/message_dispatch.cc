@@ -79,6 +79,15 @@ bool MessageDispatcher::DispatchSlotMessage(Member sender, const MessageHeader& 
     SLOTKV_PROBE("replication.message_fenced");
     return true;
   }
+  if (header.type == MessageType::kHolderRequest) {
+    const auto request = reader.ReadFixed<HolderRequest>();
+    if (reader.IsValid()) disposal_.HandleHolderRequest(*replica, sender.node, request.last);
+    return true;
+  }
+  if (header.type == MessageType::kHolderReply) {
+    disposal_.RecordHolder(*replica, sender.node);
+    return true;
+  }
   if (replica->IsLeader()) {
     return DispatchToLeader(*replica, sender, header.type, reader);
   }

@@ -28,7 +28,8 @@ class MessageDispatcher {
                     LocalLog& local_log, Committer& committer, SuccessorWarmer& successor_warmer,
                     TransferQueue& transfers, LogSender& log_sender, Follower& follower,
                     CopyReceiver& copy_receiver, SealResponder& seal_responder,
-                    Reconfigurator& reconfigurator, MapApplier& map_applier)
+                    Reconfigurator& reconfigurator, MapApplier& map_applier,
+                    ReplicaDisposal& disposal)
       : core_(core),
         learner_space_(learner_space),
         outcomes_(outcomes),
@@ -43,7 +44,8 @@ class MessageDispatcher {
         copy_receiver_(copy_receiver),
         seal_responder_(seal_responder),
         reconfigurator_(reconfigurator),
-        map_applier_(map_applier) {}
+        map_applier_(map_applier),
+        disposal_(disposal) {}
 
   // Validates, fences and handles a peer's message about one slot. A malformed or outdated message
   // is ignored. Returns false to postpone the message.
@@ -74,6 +76,7 @@ class MessageDispatcher {
   SealResponder& seal_responder_;
   Reconfigurator& reconfigurator_;
   MapApplier& map_applier_;
+  ReplicaDisposal& disposal_;
 };
 
 }  // namespace slotkv::replication

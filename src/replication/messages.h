@@ -41,6 +41,8 @@ enum class MessageType : uint8_t {
   kRepairRequest = 30,      // RepairRequest, between the leader and a voter. See record_repairer.h.
   kRepairReply = 31,        // RepairReply.
   kTakeoverRequest = 33,    // MessageHeader alone, from a former leader. See write_outcome.h.
+  kHolderRequest = 34,      // HolderRequest, between two followers. See replica_disposal.h.
+  kHolderReply = 35,        // MessageHeader alone.
   kCacheStateRequest = 40,  // MessageHeader alone. Concerns the receiving core, not a slot.
   kCacheStateReply = 41,    // The same. Its flags are a CacheState.
   // See leaderless_sessions.h. Only the last of these five concerns a slot.
@@ -146,6 +148,11 @@ struct SealReply {
   // See lease_handover.h. Only the leader of the active configuration sets these.
   uint64_t passed_lease_ns = 0;   // For how long the receiver may serve reads at `committed`.
   uint64_t earlier_lease_ns = 0;  // For how long an earlier pending leader may.
+};
+
+struct HolderRequest {
+  MessageHeader header;
+  LogPosition last;  // Of the log that the sender is about to drop.
 };
 
 struct FetchRequest {

@@ -32,9 +32,26 @@ void Replica::BeginEpoch(const protocol::SlotAssignment& assignment, Member self
   }
   ResetMatch();
   const LogPosition last = GetLogState().last;
-  may_have_diverged_ = last.sequence == 0
-                           ? last.epoch > 0
-                           : last.epoch < assignment.recovery_epoch && !is_recovery_source;
+  may_have_diverged_ = last.sequence == 0 ? last.epoch > 0 : last.epoch < assignment.recovery_epoch;
+  // A recovery after a reused epoch has only sources in whose logs that epoch is unambiguous.
+  awaits_proof_ = may_have_diverged_ && is_recovery_source && last.sequence > 0;
+}
+
+void Replica::CompareWithLeaderLog(LogPosition position) {
+  const LogPosition committed = GetLogState().committed;
+  if (position.epoch == committed.epoch || committed.sequence == 0) {
+    if (awaits_proof_ && position.sequence >= committed.sequence) ClearDivergence();
+    return;
+  }
+  // The epochs of a log never decrease.
+  const bool is_conflict = position.epoch > committed.epoch
+                               ? position.sequence <= committed.sequence
+                               : position.sequence >= committed.sequence;
+  if (is_conflict && position.sequence > 0) {
+    if (!may_have_diverged_) SLOTKV_PROBE("replication.committed_entry_conflicts");
+    may_have_diverged_ = true;
+    awaits_proof_ = false;
+  }
 }
 
 bool Replica::CanCompact() const {
@@ -142,6 +159,7 @@ void Replica::InstallCopy(LogPosition position, RequestHistory history, Callback
 
 void Replica::InstallPlaceholder(Epoch epoch) {
   may_have_diverged_ = true;
+  awaits_proof_ = false;
   BeginCopy();
   InstallCopy({epoch, 0}, {}, [this] { may_have_diverged_ = true; });
 }

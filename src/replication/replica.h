@@ -177,7 +177,8 @@ class alignas(kCacheLineBytes) Replica {
   bool IsDamaged() const { return is_damaged_; }
   bool IsEvicted() const { return is_evicted_; }  // Another slot needs its space.
   bool RequestsRemoval() const { return is_damaged_ || is_evicted_; }
-  // Returns whether the log ends before a forced recovery, or is a placeholder.
+  // Returns whether the log is a placeholder, conflicts with the leader's, or ends before a forced
+  // recovery and has not been proved to match.
   bool MayHaveDiverged() const { return may_have_diverged_; }
   // The contents are replaced only once no configuration relies on this node's log.
   bool NeedsCopy() const {
@@ -234,8 +235,11 @@ class alignas(kCacheLineBytes) Replica {
   void ResetMatch();
   // Call it after the partition has replaced or dropped the slot.
   void ResetContents(RequestHistory history);
-  // Records that the leader of this epoch has sent the contents.
-  void ClearDivergence() { may_have_diverged_ = false; }
+  // Updates MayHaveDiverged(), given that the log of the leader (for a pending leader, of its
+  // source) has an entry at `position`.
+  void CompareWithLeaderLog(LogPosition position);
+  // Records that the committed entries are a prefix of the log of this epoch's leader.
+  void ClearDivergence() { may_have_diverged_ = awaits_proof_ = false; }
   void RefreshDamage() { is_damaged_ = partition.IsDamaged(slot); }
   void MarkDamaged() { is_damaged_ = true; }
   void MarkEvicted() { is_evicted_ = true; }
@@ -270,6 +274,7 @@ class alignas(kCacheLineBytes) Replica {
   bool is_damaged_ : 1 = false;
   bool is_evicted_ : 1 = false;
   bool may_have_diverged_ : 1 = false;
+  bool awaits_proof_ : 1 = false;  // A match of the committed entries ends `may_have_diverged_`.
   // Each of these three states whether a pointer below is set.
   bool is_leader_ : 1 = false;
   bool has_leader_peer_ : 1 = false;

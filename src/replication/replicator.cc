@@ -23,21 +23,22 @@ Replicator::Replicator(ReplicatorOptions options, ReplicatorHost& host, LeaseTab
     : options_(std::move(options)), host_(host), leases_(leases), read_gate_(read_gate) {}
 
 void Replicator::AddRecoveredSlots(const storage::RecoveryReport& report) {
+  const uint64_t time_ms = host_.GetUnixTimeMs();
   if (report.forgotten_timestamp_ms != 0) {
     constexpr Duration kRetryPeriod = std::chrono::seconds(4);
-    const uint64_t time_ms = host_.GetUnixTimeMs();
     const std::chrono::milliseconds age(time_ms - std::min(time_ms, report.forgotten_timestamp_ms));
     forgotten_retry_expiry_ =
         std::max(forgotten_retry_expiry_, host_.GetTime() + kRetryPeriod - age);
   }
   for (const SlotId slot : report.slots) {
     replicas_.GetOrCreateReplica(slot).RestoreRequests(
-        request_table_.CreateHistory(report.forgotten_timestamp_ms));
+        request_table_.CreateHistory(RepairTimestamp(report.forgotten_timestamp_ms, time_ms)));
     if (replicas_.FindReplica(slot)->partition.IsDamaged(slot)) OnDamage(slot);
   }
   for (const auto& [slot, type, request] : report.recent_requests) {
     if (Replica* const replica = replicas_.FindReplica(slot)) {
-      replica->RecordRequest(request_table_, request, type);
+      replica->RecordRequest(request_table_,
+                             {request.nonce, RepairTimestamp(request.timestamp_ms, time_ms)}, type);
     }
   }
 }

@@ -69,7 +69,8 @@ class Replicator final : public WriteSink,
   const ReplicatorOptions& GetOptions() const { return options_; }
   const Replica* FindReplica(SlotId slot) const { return replicas_.FindReplica(slot); }
   protocol::HealthReport AssessCoreHealth() const { return voter_health_.AssessCoreHealth(); }
-  // Threads: any, for all three.
+  // Threads: any, for all four.
+  const ClusterClock& GetClusterClock() const { return leases_.GetClusterClock(); }
   uint64_t GetLeaderlessSessionCount() const { return leaderless_sessions_.GetSessionCount(); }
   uint64_t GetDamagedReplicaCount() const { return damaged_replica_count_.Get(); }
   uint64_t GetExpiredKeyCount() const { return expiry_sweeper_.GetExpiredKeyCount(); }
@@ -155,10 +156,10 @@ class Replicator final : public WriteSink,
                           transfers_,      log_sender_,     write_admission_, handover_,
                           seal_responder_, reconfigurator_, append_times_,    leaderless_sessions_};
   StreamReceiver stream_receiver_{core_, stream_sender_, follower_, map_applier_};
-  MessageDispatcher dispatcher_{core_,           learner_space_,  outcomes_,   grant_holder_,
-                                grantor_,        local_log_,      committer_,  successor_warmer_,
-                                transfers_,      log_sender_,     follower_,   copy_receiver_,
-                                seal_responder_, reconfigurator_, map_applier_};
+  MessageDispatcher dispatcher_{core_,           learner_space_,  outcomes_,    grant_holder_,
+                                grantor_,        local_log_,      committer_,   successor_warmer_,
+                                transfers_,      log_sender_,     follower_,    copy_receiver_,
+                                seal_responder_, reconfigurator_, map_applier_, disposal_};
 
   Counter damaged_replica_count_;
   Instant last_poll_time_;

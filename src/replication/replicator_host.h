@@ -16,7 +16,10 @@ class ReplicatorHost {
   virtual ~ReplicatorHost() = default;
 
   virtual Instant GetTime() const = 0;
+  // These three describe the ClusterClock. No key expires by a time that is not verified.
   virtual uint64_t GetUnixTimeMs() const = 0;
+  virtual bool IsUnixTimeVerified() const { return true; }
+  virtual Duration GetWallClockError() const { return {}; }
   // Calls Replicator::Poll() at `time`, instead of any time requested earlier.
   virtual void SchedulePoll(Instant time) = 0;
   // Returns the minimum time between two sends to a peer, unless a buffer is full.

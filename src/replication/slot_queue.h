@@ -86,8 +86,11 @@ class SlotSweep {
     if (remaining_count_ == 0 && !IsEmpty() && queue_.GetFirst() == slot) queue_.Push(queue_.Pop());
   }
 
-  // Leaves the rest of the current sweep to the next one.
-  void Interrupt() { remaining_count_ = 0; }
+  // Leaves the rest of the current sweep to the next one, which starts within `delay`.
+  void Interrupt(Duration delay) {
+    remaining_count_ = 0;
+    ScheduleStart(delay);
+  }
 
  private:
   PollTimer& timer_;

@@ -18,6 +18,12 @@ constexpr size_t kMaxConcurrentScans = 16;
 
 void DigestService::Execute(const json& request, const protocol::SlotMap& map, Member self,
                             ReplyCallback on_done) {
+  if (request.value("positions", json()) == true) {
+    control_loop_.Post(0, [this, self, on_done = std::move(on_done)]() mutable {
+      CollectPositions(0, {{"node", self.node}, {"positions", json::array()}}, std::move(on_done));
+    });
+    return;
+  }
   const absl::Status status = on_done_ != nullptr
                                   ? absl::UnavailableError("another digest request is running")
                                   : ParseRequest(request, map, self);
@@ -80,6 +86,21 @@ void DigestService::SendReply() {
          {"is_readable", digest.is_readable}});
   }
   std::exchange(on_done_, nullptr)(json{{"replicas", replicas}}.dump());
+}
+
+void DigestService::CollectPositions(LoopIndex core, json reply, ReplyCallback on_done) {
+  json& positions = reply["positions"];
+  for (SlotId slot = 0; slot < kSlotCount; ++slot) {
+    if (GetOwner(slot) != core) continue;
+    const LogPosition last = GetPartition(slot).GetLogState(slot).last;
+    if (last.sequence > 0) positions.push_back({slot, last.epoch, last.sequence});
+  }
+  const LoopIndex next = core + size_t{1} < loops_.size() ? core + 1 : kControlLoop;
+  loops_[core]->Post(
+      next, [this, next, reply = std::move(reply), on_done = std::move(on_done)]() mutable {
+        if (next == kControlLoop) return on_done(reply.dump());
+        CollectPositions(next, std::move(reply), std::move(on_done));
+      });
 }
 
 void DigestService::Scan(SlotDigest& digest, storage::ScanCursor cursor) {

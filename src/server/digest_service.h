@@ -10,6 +10,13 @@
 //    "is_readable": true}  False if a record is corrupt or the replica was replaced meanwhile.
 //
 // A hash of the key selects a bucket, whose digest is the sum of the checksums of its records.
+//
+// `slotkv cluster force-recover` finds the holders of each slot, named by the map or not, with
+//
+//   {"command": "digest", "positions": true}
+//
+// The reply is {"node": ID, "positions": [[SLOT, EPOCH, SEQUENCE], ...]}, with the last position of
+// each log that is not empty.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -40,7 +47,7 @@ class DigestService {
         store_(store),
         partition_count_(partition_count) {}
 
-  // Calls `on_done` later. Refuses a request as unavailable while another is running.
+  // Calls `on_done` later. Refuses a request for digests as unavailable while another is running.
   void Execute(const nlohmann::json& request, const protocol::SlotMap& map, Member self,
                ReplyCallback on_done);
 
@@ -60,7 +67,9 @@ class DigestService {
   void StartScans();
   void SendReply();
 
-  // These two run on the owner core.
+  // These three run on the owner core.
+  // Adds the positions of the slots of `core` and of the later cores to `reply`, and sends that.
+  void CollectPositions(LoopIndex core, nlohmann::json reply, ReplyCallback on_done);
   void Scan(SlotDigest& digest, storage::ScanCursor cursor);
   storage::Partition& GetPartition(SlotId slot);
 

@@ -1,10 +1,13 @@
 #include "server/replication_monitor.h"
 
+#include <spdlog/spdlog.h>
+
 namespace slotkv::server {
 namespace {
 
 constexpr size_t kSlotsPerTask = 128;
 static_assert(kSlotCount % kSlotsPerTask == 0);
+constexpr Duration kClockLogInterval = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -17,7 +20,27 @@ ReplicationMonitor::ReplicationMonitor(
   }
 }
 
+Duration ReplicationMonitor::GetWallClockError() const {
+  return cores_.front().replicator.GetClusterClock().ReadTime(control_loop_).error;
+}
+
+void ReplicationMonitor::LogWallClockError() {
+  const std::chrono::duration<double> error = GetWallClockError();
+  if (error.count() == 0) {
+    if (std::exchange(next_clock_log_time_, Instant::min()) != Instant::min()) {
+      spdlog::info("the wall clock agrees with those of the peers again");
+    }
+  } else if (const Instant now = control_loop_.GetTime(); now >= next_clock_log_time_) {
+    next_clock_log_time_ = now + kClockLogInterval;
+    spdlog::error(
+        "the wall clock is {:.1f} s {} those of the peers, and is not used for expiry; check the "
+        "time synchronization of this machine",
+        std::abs(error.count()), error.count() > 0 ? "ahead of" : "behind");
+  }
+}
+
 void ReplicationMonitor::Update(uint64_t change_count) {
+  LogWallClockError();
   for (CoreState& core : cores_) {
     const bool was_behind = core.lag.voter_entries + core.lag.learner_count > 0;
     if (core.is_measuring || (core.change_count == change_count && !was_behind)) continue;

@@ -16,7 +16,8 @@ class ReplicationMonitor {
   ReplicationMonitor(io::EventLoop& control_loop, const std::vector<io::EventLoop*>& loops,
                      const std::vector<const replication::Replicator*>& replicators);
 
-  // Starts a measurement, unless `change_count` is as before and no follower was behind then.
+  // Logs any error of the wall clock. Starts a measurement, unless `change_count` is as before and
+  // no follower was behind then.
   void Update(uint64_t change_count);
   // The lag is that of the last completed measurement.
   ReplicationStatistics GetStatistics() const;
@@ -35,11 +36,14 @@ class ReplicationMonitor {
     Lag lag;
   };
 
+  Duration GetWallClockError() const;
+  void LogWallClockError();
   // Adds the slots from `first_slot` on to `lag`. Threads: the loop of `core`.
   static void MeasureSlots(CoreState& core, size_t first_slot, Lag lag);
 
   io::EventLoop& control_loop_;
   std::vector<CoreState> cores_;
+  Instant next_clock_log_time_ = Instant::min();  // The minimum while the wall clock is right.
 };
 
 }  // namespace slotkv::server

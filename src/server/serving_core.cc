@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/feature_level.h"
+
 namespace slotkv::server {
 
 ServingCore::ServingCore(const replication::ReplicatorOptions& options, io::EventLoop& loop,
@@ -12,6 +14,7 @@ ServingCore::ServingCore(const replication::ReplicatorOptions& options, io::Even
                          const std::atomic<MapVersion>& published_map_version,
                          CoreListener& listener)
     : loop_(loop),
+      clock_(leases.GetClusterClock()),
       transport_(transport),
       listener_(listener),
       partitions_(options.partitions),
@@ -61,6 +64,15 @@ void ServingCore::FinishRecovery(size_t partition_index,
   }
   replicator_.AddRecoveredSlots(*report);
   loop_.Post(kControlLoop, [this] { listener_.OnPartitionRecovered(); });
+}
+
+bool ServingCore::IsUnixTimeVerified() const {
+  using State = replication::ClusterClock::State;
+  const State state = clock_.ReadTime(loop_).state;
+  // The heartbeats of release 0.2.0 have no time.
+  return state == State::kVerified ||
+         (state == State::kUnchecked && map_ != nullptr &&
+          protocol::GetClusterFeatureLevel(*map_) < protocol::FeatureLevel::kThirdRelease);
 }
 
 void ServingCore::SchedulePoll(Instant time) {

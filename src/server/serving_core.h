@@ -45,7 +45,9 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   void ContinueMapApplication();
 
   Instant GetTime() const override { return loop_.GetTime(); }
-  uint64_t GetUnixTimeMs() const override { return loop_.GetUnixTimeMs(); }
+  uint64_t GetUnixTimeMs() const override { return clock_.ReadTime(loop_).unix_time_ms; }
+  bool IsUnixTimeVerified() const override;
+  Duration GetWallClockError() const override { return clock_.ReadTime(loop_).error; }
   void SchedulePoll(Instant time) override;
   Duration GetBatchInterval() override { return loop_.GetScheduler().GetBatchInterval(); }
   bool ShouldYield() override { return loop_.GetScheduler().ShouldYield(); }
@@ -71,6 +73,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   std::optional<std::string> FindPeerAddress(NodeId node) override;
 
   io::EventLoop& loop_;
+  const replication::ClusterClock& clock_;
   io::PeerTransport& transport_;
   CoreListener& listener_;
   std::vector<storage::Partition*> partitions_;

@@ -10,6 +10,15 @@ Instant LeaseTable::GetGivenSupportExpiry(NodeId node) const {
   return std::max(start_time_, given_time) + kLeaseDuration;
 }
 
+void LeaseTable::RecordUnixTime(NodeId node, uint64_t unix_time_ms, Instant time) {
+  peers_[node].unix_epoch.store(time - std::chrono::milliseconds(unix_time_ms));
+  // A heartbeat that a pause or a partition has delayed does not tell the present time.
+  const Instant now = peers_[node].heartbeat_time.load();
+  if (time <= now && now - time < kLeaseDuration) {
+    cluster_clock_.RecordSample(node, unix_time_ms, now);
+  }
+}
+
 bool LeaseTable::BeginCommitOffer(NodeId leader, Instant now) {
   PeerState& peer = peers_[leader];
   const auto is_leader_silent = [&] {

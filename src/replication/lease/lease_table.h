@@ -6,6 +6,7 @@
 
 #include "base/clock_drift.h"
 #include "base/types.h"
+#include "replication/lease/cluster_clock.h"
 
 namespace slotkv::replication {
 
@@ -56,10 +57,10 @@ class LeaseTable {
 
   // Call it before answering a heartbeat of `node`.
   void RecordHeartbeat(NodeId node, Instant now) { peers_[node].heartbeat_time.store(now); }
-  // Records that the Unix time of `node` was at most `unix_time_ms` at `time`.
-  void RecordUnixTime(NodeId node, uint64_t unix_time_ms, Instant time) {
-    peers_[node].unix_epoch.store(time - std::chrono::milliseconds(unix_time_ms));
-  }
+  // Records that the Unix time of `node` was at most `unix_time_ms` at `time`, as the heartbeat of
+  // the last RecordHeartbeat() states.
+  void RecordUnixTime(NodeId node, uint64_t unix_time_ms, Instant time);
+  const ClusterClock& GetClusterClock() const { return cluster_clock_; }
   // Returns when, on this node's monotonic clock, the Unix time of `node` was zero.
   Instant GetUnixEpoch(NodeId node) const { return peers_[node].unix_epoch.load(); }
 
@@ -90,6 +91,7 @@ class LeaseTable {
   };
 
   Instant start_time_;
+  ClusterClock cluster_clock_;
   std::array<PeerState, kMaxNodeCount> peers_;
   std::array<std::atomic<Instant>, kMaxNodeCount> given_times_{};
   std::array<std::atomic<Instant>, kMaxNodeCount> received_times_;

@@ -70,6 +70,11 @@ class ReadGate {
                : ReadTime::WithoutClock(arrival_time);
   }
   const LeaseTable& GetLeases() const { return leases_; }
+  // Returns the time of the ClusterClock.
+  template <typename Loop>
+  uint64_t GetUnixTimeMs(const Loop& loop) const {
+    return leases_.GetClusterClock().ReadTime(loop).unix_time_ms;
+  }
   ChangeSignal& GetSignal() { return signal_; }  // Of routes.
   FollowerGate& GetFollowerGate() { return follower_gate_; }
   const FollowerGate& GetFollowerGate() const { return follower_gate_; }

@@ -83,6 +83,18 @@ bool IsRedundant(const Adoption& adoption, Member source) {
              std::ssize(adoption.active.voters);
 }
 
+// Returns whether `answer` continues an earlier forced recovery that was never activated, and lacks
+// commits that another source has.
+bool LacksRecoverableCommits(const Adoption& adoption, const Answer& answer) {
+  const Epoch active_epoch = adoption.active.epoch;
+  return adoption.is_recovery_forced && answer.last.epoch > active_epoch &&
+         answer.committed.epoch <= active_epoch &&
+         std::ranges::any_of(adoption.answers, [&](const Answer& other) {
+           return other.committed.epoch == active_epoch &&
+                  other.committed.sequence >= answer.last.sequence;
+         });
+}
+
 // Returns until when the old leader, or a node to which it has passed its lease, can serve reads.
 Instant GetOldLeaseExpiry(const Adoption& adoption) {
   if (HasOldLeaderAnswered(adoption)) {
@@ -194,7 +206,8 @@ bool Reconfigurator::HandleFetchReply(Replica& replica, Member sender, const App
   if (sender != adoption.source.member || adoption.is_source_too_far_ahead) return true;
   // The link of a source that has been suspended or marked down may deliver only a few entries.
   if (core_.cluster.GetMap().IsLive(sender)) adoption.silent_tick_count = 0;
-  if (message.entry_epoch == 0) {
+  LocalLog::CompareLogs(replica, message, payload);
+  if (message.entry_epoch == 0 || replica.MayHaveDiverged()) {
     ReportLeaderLagging(replica);
     return true;
   }
@@ -294,7 +307,9 @@ void Reconfigurator::SendSeal(const Replica& replica, NodeId node, uint8_t flags
 void Reconfigurator::StartEpoch(Replica& replica) {
   Leadership& leadership = *replica.GetLeadership();
   leadership.StartEpoch(replica.GetLogState());
-  log_sender_.AppendAndSend(replica, {}, core_.host.GetTime());
+  log_sender_.AppendAndSend(replica,
+                            {.request = {.timestamp_ms = leadership.GetAdoptedPosition().epoch}},
+                            core_.host.GetTime());
 }
 
 void Reconfigurator::ContinueFetch(Replica& replica) {
@@ -319,17 +334,26 @@ void Reconfigurator::AdoptHighestLog(Replica& replica) {
   Adoption& adoption = *replica.GetLeadership()->GetAdoption();
   const auto highest = std::ranges::max_element(adoption.answers, {}, [&](const Answer& answer) {
     const bool is_avoided =
-        answer.member == adoption.slow_source && IsRedundant(adoption, answer.member);
+        (answer.member == adoption.slow_source && IsRedundant(adoption, answer.member)) ||
+        LacksRecoverableCommits(adoption, answer);
     return answer.last.sequence == 0 || is_avoided ? LogPosition{} : answer.last;
   });
+  if (highest == adoption.answers.end()) return StartEpoch(replica);
+  const storage::SlotLogState log = replica.GetLogState();
+  if (adoption.is_recovery_forced && highest->last == log.last && log.last.sequence > 0) {
+    replica.ClearDivergence();
+    // The commit position in its first append proves the other sources' logs, which saves copies.
+    for (const Answer& answer : adoption.answers) local_log_.LearnCommit(replica, answer.committed);
+  }
   // A log above every answer is a prefix of a later leader's log, so it holds all commits too.
-  if (highest == adoption.answers.end() ||
-      (highest->last <= replica.GetLogState().last && !replica.MayHaveDiverged())) {
-    StartEpoch(replica);
-    return;
+  if (highest->last <= log.last && !replica.MayHaveDiverged() &&
+      !LacksRecoverableCommits(adoption, {.last = log.last, .committed = log.committed})) {
+    return StartEpoch(replica);
   }
   SLOTKV_PROBE("replication.fetch_started");
   replica.GetLeadership()->StartFetch(*highest);
+  replica.CompareWithLeaderLog(highest->committed);
+  replica.CompareWithLeaderLog(highest->last);
   if (replica.MayHaveDiverged()) {
     ReportLeaderLagging(replica);
     return;

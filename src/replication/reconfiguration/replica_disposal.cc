@@ -41,8 +41,11 @@ void DropContents(Replica& replica) {
 }  // namespace
 
 bool ReplicaDisposal::IsNeededAsSpare(const Replica& replica) const {
-  return replica.GetLogState().last.sequence > 0 && !replica.NeedsCopy() &&
-         !IsFullyReplicated(core_.cluster.GetMap(), replica.slot);
+  const LogPosition last = replica.GetLogState().last;
+  const protocol::SlotAssignment& assignment = core_.cluster.GetAssignment(replica.slot);
+  return last.sequence > 0 &&
+         (!IsFullyReplicated(core_.cluster.GetMap(), replica.slot) ||
+          assignment.active.epoch < last.epoch || !assignment.recovery_sources.empty());
 }
 
 bool ReplicaDisposal::IsBlockingActivation(const Replica& replica) const {
@@ -102,13 +105,52 @@ void ReplicaDisposal::DropOutdatedContents(Replica& replica, LogPosition committ
   if (!IsBlockingActivation(replica) || assignment.pending->epoch != replica.GetEpoch() ||
       !assignment.recovery_sources.empty() || replica.GetLogState().last.sequence == 0 ||
       replica.partition.GetPressure() == storage::Pressure{} ||
-      replica.HoldsCommittedPosition(committed) || CanFreeOtherReplica(replica)) {
+      replica.HoldsCommittedPosition(committed) || CanFreeOtherReplica(replica) ||
+      !ConfirmOtherHolders(replica)) {
     return;
   }
   SLOTKV_PROBE("replication.outdated_voter_dropped_for_space");
   stop_reads_(replica.slot);
   WriteOutcomes::AbandonAppendedWrites(replica);
   replica.InstallPlaceholder(std::min(replica.GetLogState().last.epoch, assignment.active.epoch));
+}
+
+void ReplicaDisposal::HandleHolderRequest(const Replica& replica, NodeId requester,
+                                          LogPosition last) const {
+  const LogPosition own_last = replica.GetLogState().last;
+  const Epoch active_epoch = core_.cluster.GetAssignment(replica.slot).active.epoch;
+  Peer* const peer = core_.peers.FindPeer(requester, replica.slot);
+  if (peer != nullptr && own_last.sequence > 0 && !replica.MayHaveDiverged() &&
+      (own_last.epoch >= active_epoch || own_last >= last)) {
+    SendMessage(*peer, MakeHeader(MessageType::kHolderReply, replica));
+  }
+}
+
+void ReplicaDisposal::RecordHolder(const Replica& replica, NodeId holder) {
+  protocol::NodeList& holders = GetConfirmedHolders(replica);
+  if (!protocol::ContainsNode(holders, holder)) holders.push_back(holder);
+}
+
+protocol::NodeList& ReplicaDisposal::GetConfirmedHolders(const Replica& replica) {
+  ConfirmedHolders& holders = confirmed_holders_[replica.slot];
+  if (std::exchange(holders.epoch, replica.GetEpoch()) != replica.GetEpoch()) holders.nodes.clear();
+  return holders.nodes;
+}
+
+bool ReplicaDisposal::ConfirmOtherHolders(const Replica& replica) {
+  bool are_all_confirmed = true;
+  for (const Member voter : core_.cluster.GetAssignment(replica.slot).active.voters) {
+    if (voter.node == core_.cluster.GetSelf().node || voter.node == replica.GetLeader().node ||
+        protocol::ContainsNode(GetConfirmedHolders(replica), voter.node)) {
+      continue;
+    }
+    are_all_confirmed = false;
+    if (Peer* const peer = core_.peers.FindPeer(voter.node, replica.slot)) {
+      SendMessage(*peer, HolderRequest{MakeHeader(MessageType::kHolderRequest, replica),
+                                       replica.GetLogState().last});
+    }
+  }
+  return are_all_confirmed;
 }
 
 void ReplicaDisposal::TickEviction(Replica& replica) {

@@ -16,8 +16,8 @@ class ReplicaDisposal {
                   Callback<void(SlotId)> stop_reads)
       : core_(core), learner_space_(learner_space), stop_reads_(std::move(stop_reads)) {}
 
-  // Returns whether this node keeps `replica` although the map does not name it: the replica is
-  // intact, and its slot has fewer than three live voters.
+  // Returns whether this node keeps `replica` although the map does not name it. Even a damaged one
+  // may be the last, until its slot has three live voters in the epoch of its log or a later one.
   bool IsNeededAsSpare(const Replica& replica) const;
 
   // Returns whether the slot's activation may depend on the writes that `replica` receives now.
@@ -35,13 +35,28 @@ class ReplicaDisposal {
 
   // Makes room for a copy, after `replica` has refused data for lack of space. `committed` is the
   // leader's position. A voter drops its contents only as the last resort for an unavailable slot,
-  // and only if no active voter is down. It keeps a placeholder.
+  // and only once every other active voter has confirmed that it holds data. It keeps a
+  // placeholder.
   void DropOutdatedContents(Replica& replica, LogPosition committed);
+  // Confirms to `requester`, whose log ends at `last`, that `replica` can take the place of that
+  // log.
+  void HandleHolderRequest(const Replica& replica, NodeId requester, LogPosition last) const;
+  // Records that `holder` has confirmed this in the current epoch of `replica`.
+  void RecordHolder(const Replica& replica, NodeId holder);
 
   // Requires: `replica.IsEvicted()`.
   void TickEviction(Replica& replica);
 
  private:
+  struct ConfirmedHolders {
+    Epoch epoch = 0;
+    protocol::NodeList nodes;
+  };
+
+  // Returns whether all active voters but this node and the leader are confirmed holders. Sends a
+  // request to each that is not.
+  bool ConfirmOtherHolders(const Replica& replica);
+  protocol::NodeList& GetConfirmedHolders(const Replica& replica);
   bool IsEvictable(const Replica& replica) const;
   bool CanFreeOtherReplica(const Replica& blocked) const;
 
@@ -50,6 +65,7 @@ class ReplicaDisposal {
   Callback<void(SlotId)> stop_reads_;
   // By partition index. Until then, its free space is kept for the slots that await activation.
   std::map<size_t, Instant> space_reservation_expiries_;
+  std::map<SlotId, ConfirmedHolders> confirmed_holders_;
 };
 
 }  // namespace slotkv::replication

@@ -106,6 +106,7 @@ void Follower::ReplyIfMoreIsDurable(Replica& replica) {
 
 AcceptResult Follower::AcceptLeaderEntry(Replica& replica, const AppendMessage& message,
                                          std::string_view payload) {
+  LocalLog::CompareLogs(replica, message, payload);
   if (replica.NeedsCopy()) return AcceptResult::kGap;
   return local_log_.AcceptEntry(replica, message, payload);
 }

@@ -43,14 +43,33 @@ void LocalLog::ApplyCommittedEntries(Replica& replica) {
     }
     // A paused leader applies its writes long after another has committed them. A key that has
     // expired since then still counts as deleted.
-    const Instant write_time = replica.appended_writes->IsEmpty()
-                                   ? Instant::max()
-                                   : replica.appended_writes->GetFirst().deadline - kHoldTimeout;
+    Instant write_time = Instant::max();
+    if (!replica.appended_writes->IsEmpty()) {
+      write_time = replica.appended_writes->GetFirst().deadline - kHoldTimeout;
+      // The partition compares expiry times with this node's wall clock.
+      if (entry.mutations.starts_with(static_cast<char>(protocol::MutationType::kDelete))) {
+        write_time -= std::max(core_.host.GetWallClockError(), Duration::zero());
+      }
+    }
     const uint32_t deleted_key_count =
         replica.partition.CommitNextEntry(replica.slot, priority, write_time);
     outcomes_.FinishAppendedWrites(replica, entry.position, deleted_key_count);
   }
   if (replica.HasGrant()) GrantHolder::RevalidateAppliedEntries(replica);
+}
+
+void LocalLog::CompareLogs(Replica& replica, const AppendMessage& message,
+                           std::string_view payload) {
+  if (!replica.MayHaveDiverged() && replica.GetLogState().last.epoch == replica.GetEpoch()) return;
+  replica.CompareWithLeaderLog(message.committed);
+  if (message.entry_epoch != 0) {
+    const protocol::LogEntry entry = DecodeEntry(message, payload);
+    replica.CompareWithLeaderLog(entry.position);
+    if (const Epoch epoch = entry.GetPreviousEpoch(); epoch != 0) {
+      replica.CompareWithLeaderLog({epoch, message.previous_sequence});
+    }
+  }
+  if (replica.MayHaveDiverged()) GrantHolder::ReleaseGrant(replica);
 }
 
 AcceptResult LocalLog::AcceptEntry(Replica& replica, const AppendMessage& message,

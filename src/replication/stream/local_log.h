@@ -29,6 +29,9 @@ class LocalLog {
   AcceptResult AcceptEntry(Replica& replica, const AppendMessage& message,
                            std::string_view payload);
 
+  // Calls Replica::CompareWithLeaderLog() with each position that `message` states.
+  static void CompareLogs(Replica& replica, const AppendMessage& message, std::string_view payload);
+
  private:
   const CoreServices core_;
   RequestTable& request_table_;

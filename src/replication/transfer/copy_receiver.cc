@@ -87,7 +87,7 @@ void CopyReceiver::InstallCopy(Replica& replica, const CopyChunk& end,
     SendCopyReply(replica, end);
     return;
   }
-  RequestHistory requests = request_table_.Import(exported_requests);
+  RequestHistory requests = request_table_.Import(exported_requests, core_.host.GetUnixTimeMs());
   if (SLOTKV_PLANTED_BUG("copy_omits_request_ids")) requests = {};
   replica.InstallCopy(end.committed, requests, [this, end] { FinishInstallation(end); });
 }

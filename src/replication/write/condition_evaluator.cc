@@ -26,8 +26,8 @@ bool IsMet(ExpiryCondition condition, uint64_t old_time_ms, uint64_t new_time_ms
 
 }  // namespace
 
-ConditionEvaluator::Result ConditionEvaluator::Evaluate(Replica& replica,
-                                                        WriteOperation& operation) {
+ConditionEvaluator::Result ConditionEvaluator::Evaluate(
+    Replica& replica, WriteOperation& operation, absl::FunctionRef<bool()> is_log_congested) {
   ConditionalWrite& write = *operation.conditional;
   if (write.flash_tag != 0) return {Verdict::kAwaitsValue};
   ByteReader reader(operation.mutations);
@@ -38,7 +38,7 @@ ConditionEvaluator::Result ConditionEvaluator::Evaluate(Replica& replica,
   const bool may_pass =
       IsMet(write.condition, state.is_present) &&
       IsMet(write.expiry_condition, state.expiry_time_ms, mutation.expiry_time_ms);
-  if (mutation.HasExpiry() && mutation.expiry_time_ms <= core_.host.GetUnixTimeMs()) {
+  if (HasExpired(mutation.expiry_time_ms)) {
     mutation = {MutationType::kDelete, mutation.key};
   }
   const bool is_put = mutation.type == MutationType::kPut;
@@ -46,12 +46,17 @@ ConditionEvaluator::Result ConditionEvaluator::Evaluate(Replica& replica,
                            (may_pass && is_put && write.retention == Retention::kValue);
   if (state.is_present && !state.value && needs_value) {
     if (flash_value_.operation != &operation) {
-      if (core_.options.reader->IsCongested()) return {Verdict::kReaderCongested};
+      // A write that is held after the read has to repeat it.
+      if (is_log_congested()) return {Verdict::kCongested};
       StartFlashRead(replica, write, mutation.key);
       return {Verdict::kAwaitsValue};
     }
     if (!flash_value_.value) return {Verdict::kUnreadable};
     state.value = flash_value_.value;
+  }
+  if (write.returns_value && state.is_present &&
+      !operation.observer->ReservePreviousValue(operation, state.value->size())) {
+    return {Verdict::kCongested};
   }
   write.has_previous_value = write.returns_value && state.is_present;
   if (write.has_previous_value) write.previous_value = *state.value;
@@ -77,6 +82,11 @@ void ConditionEvaluator::ReleaseResult() {
   if (result_.capacity() > kMaxRetainedResultBytes) std::string().swap(result_);
 }
 
+bool ConditionEvaluator::HasExpired(uint64_t expiry_time_ms) const {
+  return expiry_time_ms != 0 && expiry_time_ms <= core_.host.GetUnixTimeMs() &&
+         core_.host.IsUnixTimeVerified();
+}
+
 ConditionEvaluator::KeyState ConditionEvaluator::FindKeyState(Replica& replica,
                                                               std::string_view key) const {
   const std::optional<Mutation> uncommitted =
@@ -95,7 +105,7 @@ ConditionEvaluator::KeyState ConditionEvaluator::FindKeyState(Replica& replica,
     state = {true, false, lookup.expiry_time_ms};
     if (lookup.result == storage::Lookup::Result::kCached) state.value = lookup.value;
   }
-  if (state.expiry_time_ms == 0 || state.expiry_time_ms > core_.host.GetUnixTimeMs()) return state;
+  if (!HasExpired(state.expiry_time_ms)) return state;
   return {.is_expired = true};
 }
 

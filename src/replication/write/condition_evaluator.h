@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -16,7 +18,7 @@ namespace slotkv::replication {
 // Threads: the owner core.
 class ConditionEvaluator final : private storage::FlashReadHandler {
  public:
-  enum class Verdict : uint8_t { kPassed, kFailed, kAwaitsValue, kReaderCongested, kUnreadable };
+  enum class Verdict : uint8_t { kPassed, kFailed, kAwaitsValue, kCongested, kUnreadable };
 
   struct Result {
     Verdict verdict;
@@ -30,7 +32,8 @@ class ConditionEvaluator final : private storage::FlashReadHandler {
       : core_(core), on_value_read_(std::move(on_value_read)) {}
 
   // Requires: `replica` is serving, and no earlier write of it is held.
-  Result Evaluate(Replica& replica, WriteOperation& operation);
+  Result Evaluate(Replica& replica, WriteOperation& operation,
+                  absl::FunctionRef<bool()> is_log_congested);
   // Frees the mutations of the last result, if they are large.
   void ReleaseResult();
 
@@ -49,6 +52,7 @@ class ConditionEvaluator final : private storage::FlashReadHandler {
     std::optional<std::string_view> value;
   };
 
+  bool HasExpired(uint64_t expiry_time_ms) const;
   KeyState FindKeyState(Replica& replica, std::string_view key) const;
   Result EvaluateSeveralKeys(Replica& replica, const WriteOperation& operation) const;
   void StartFlashRead(const Replica& replica, ConditionalWrite& write, std::string_view key);

@@ -10,9 +10,10 @@ namespace {
 
 using Action = WriteDecision::Action;
 
-// Clients take their timestamps from the nodes and follow the highest. This rejects only one that
-// no clock can have produced, and that would bring the others close to an overflow.
-constexpr uint64_t kMaxTimestampLeadMs = std::chrono::milliseconds(std::chrono::years(100)).count();
+// A timestamp that leads the others makes the searches for their retries reach that much further.
+constexpr uint64_t kMaxTimestampLeadMs = 5000;
+// A rejected retry has an unknown outcome, so only one that no clock can have produced is rejected.
+constexpr uint64_t kMaxRetryLeadMs = std::chrono::milliseconds(std::chrono::years(100)).count();
 // A search for a retry has to reach this much further back than the retry's age.
 constexpr uint64_t kMaxTimestampLagMs = 1000;
 // A first attempt may also have been in transit for this long while later requests committed.
@@ -74,14 +75,18 @@ uint64_t Deduplicator::GetRetryBoundMs(const Replica& replica, uint64_t timestam
              : replica.GetLeadership()->GetMaxRetryTimestampMs();
 }
 
+bool Deduplicator::IsTimestampTooHigh(const WriteOperation& operation) const {
+  const uint64_t timestamp_ms = operation.request.timestamp_ms;
+  return timestamp_ms > request_table_.GetMaxTimestampMs() + kMaxTimestampLeadMs &&
+         timestamp_ms >
+             host_.GetUnixTimeMs() + (operation.is_retry ? kMaxRetryLeadMs : kMaxTimestampLeadMs);
+}
+
 bool Deduplicator::IsTimestampAccepted(const Replica& replica,
                                        const WriteOperation& operation) const {
   const uint64_t timestamp_ms = operation.request.timestamp_ms;
   const uint64_t max_timestamp_ms = replica.GetRequests().max_timestamp_ms;
-  if (timestamp_ms > max_timestamp_ms + kMaxTimestampLeadMs &&
-      timestamp_ms > host_.GetUnixTimeMs() + kMaxTimestampLeadMs) {
-    return false;
-  }
+  if (IsTimestampTooHigh(operation)) return false;
   // A client whose timestamps are behind those of other requests must correct them at its first
   // attempt, since a retry could not be told from a forgotten request.
   return operation.is_retry ||
@@ -92,8 +97,11 @@ bool Deduplicator::IsTimestampAccepted(const Replica& replica,
 WriteDecision Deduplicator::RejectRequestId(const Replica& replica,
                                             WriteOperation& operation) const {
   SLOTKV_PROBE("replication.request_id_rejected");
-  operation.accepted_timestamp_ms =
-      std::max(host_.GetUnixTimeMs(), replica.GetRequests().max_timestamp_ms + 1);
+  // A client that sets its clock back must stay ahead of the other slots too.
+  const uint64_t max_timestamp_ms = IsTimestampTooHigh(operation)
+                                        ? request_table_.GetMaxTimestampMs()
+                                        : replica.GetRequests().max_timestamp_ms;
+  operation.accepted_timestamp_ms = std::max(host_.GetUnixTimeMs(), max_timestamp_ms + 1);
   return {Action::kFinish, protocol::KeyStatus::kRequestIdRejected};
 }
 

@@ -25,6 +25,7 @@ class Deduplicator {
  private:
   // Returns Leadership::GetMaxRetryTimestampMs(), or an upper bound below `timestamp_ms`.
   uint64_t GetRetryBoundMs(const Replica& replica, uint64_t timestamp_ms) const;
+  bool IsTimestampTooHigh(const WriteOperation& operation) const;
   bool IsTimestampAccepted(const Replica& replica, const WriteOperation& operation) const;
   WriteDecision RejectRequestId(const Replica& replica, WriteOperation& operation) const;
 

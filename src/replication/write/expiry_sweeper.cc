@@ -35,7 +35,7 @@ void ExpirySweeper::Poll(Instant now) {
   if (is_reading_ || !HasExpiringKeys()) return;
   if (now < next_step_time_) return core_.poll_timer.RequestPoll(next_step_time_);
   const uint64_t time_ms = core_.host.GetUnixTimeMs();
-  if (!FindDueSlot(time_ms)) {
+  if (!FindDueSlot(core_.host.IsUnixTimeVerified() ? time_ms : 0)) {
     next_step_time_ = now + (slot_ == kSlotCount ? kRoundInterval : kStepDelay);
     slot_ %= kSlotCount;
     return core_.poll_timer.RequestPoll(next_step_time_);
@@ -49,7 +49,7 @@ void ExpirySweeper::Poll(Instant now) {
 
 void ExpirySweeper::DeleteExpiredKeys(SlotId slot, std::span<const std::string_view> keys) {
   Replica* const replica = FindWritableReplica(slot);
-  if (replica == nullptr) return;
+  if (replica == nullptr || !core_.host.IsUnixTimeVerified()) return;
   const uint64_t time_ms = core_.host.GetUnixTimeMs();
   deletes_.clear();
   size_t key_count = 0;

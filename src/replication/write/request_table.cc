@@ -14,6 +14,11 @@ constexpr size_t kMaxExportedRequests = 4096;
 
 }  // namespace
 
+uint64_t RepairTimestamp(uint64_t timestamp_ms, uint64_t unix_time_ms) {
+  constexpr uint64_t kSecondReleaseLeadMs = 3'600'000;
+  return timestamp_ms > INT64_MAX ? unix_time_ms + kSecondReleaseLeadMs : timestamp_ms;
+}
+
 RequestTable::RequestTable(size_t memory_bytes)
     : entries_(std::max<size_t>(memory_bytes / sizeof(Entry), 1)) {}
 
@@ -64,12 +69,14 @@ bool RequestTable::IsValidExport(std::string_view bytes) {
   return bytes.size() % sizeof(protocol::RequestId) == sizeof(uint64_t);
 }
 
-RequestHistory RequestTable::Import(std::string_view bytes) {
+RequestHistory RequestTable::Import(std::string_view bytes, uint64_t unix_time_ms) {
   ByteReader reader(bytes);
-  RequestHistory history = CreateHistory(reader.ReadFixed<uint64_t>());
+  RequestHistory history =
+      CreateHistory(RepairTimestamp(reader.ReadFixed<uint64_t>(), unix_time_ms));
   for (uint64_t type = 0; !reader.IsAtEnd();) {
     const auto request = reader.ReadFixed<protocol::RequestId>();
-    Record(history, request, static_cast<protocol::EntryType>(type % protocol::kEntryTypeCount));
+    Record(history, {request.nonce, RepairTimestamp(request.timestamp_ms, unix_time_ms)},
+           static_cast<protocol::EntryType>(type % protocol::kEntryTypeCount));
     type = request.nonce == 0 ? request.timestamp_ms : 0;
   }
   return history;

@@ -16,6 +16,11 @@ struct RequestHistory {
   uint64_t max_timestamp_ms = 0;
 };
 
+// Release 0.2.0 could store a timestamp that no request can exceed. Returns an upper bound of the
+// timestamps that it accepted by `unix_time_ms` in place of such a one, and otherwise
+// `timestamp_ms`.
+uint64_t RepairTimestamp(uint64_t timestamp_ms, uint64_t unix_time_ms);
+
 // Remembers the most recently committed request IDs of one core's slots, in a ring that overwrites
 // its oldest entry. Recording is a sequential store. A search walks one slot's list backwards until
 // all remaining requests are older than the requested one, so only retries pay for it.
@@ -44,7 +49,8 @@ class RequestTable {
   std::string Export(RequestHistory history) const;
 
   static bool IsValidExport(std::string_view bytes);
-  RequestHistory Import(std::string_view bytes);  // Requires: IsValidExport(bytes).
+  // Requires: IsValidExport(bytes). `unix_time_ms` is for RepairTimestamp().
+  RequestHistory Import(std::string_view bytes, uint64_t unix_time_ms);
 
  private:
   struct Entry {

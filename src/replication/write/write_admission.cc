@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
+#include "protocol/catalog_key.h"
 #include "replication/stream/replica_prefetch.h"
 #include "replication/write/second_release_entry.h"
 #include "replication/write/write_outcome.h"
@@ -17,6 +18,8 @@ using Action = WriteDecision::Action;
 
 // A sweep of held writes stops after this many slots that are still congested.
 constexpr size_t kMaxCongestedSlotsPerSweep = 16;
+// However long a write was held, it has an unknown outcome only this long after its append.
+constexpr Duration kMinCommitTimeout = std::chrono::seconds(2);
 
 // Returns nullopt unless `operation` is one put without a condition.
 std::optional<std::string_view> GetPlainPutKey(const WriteOperation& operation) {
@@ -29,11 +32,20 @@ std::optional<std::string_view> GetPlainPutKey(const WriteOperation& operation) 
   return mutation.key;
 }
 
+bool HasExpiryTime(const WriteOperation& operation) {
+  return LoadFixed<protocol::MutationHeader>(operation.mutations.data()).flags != 0;
+}
+
 bool HasPut(std::string_view mutations) {
   for (ByteReader reader(mutations); !reader.IsAtEnd();) {
     if (protocol::ReadMutation(reader).type == protocol::MutationType::kPut) return true;
   }
   return false;
+}
+
+void AwaitCommit(Replica& replica, WriteOperation& operation, Instant now) {
+  operation.deadline = std::max(operation.deadline, now + kMinCommitTimeout);
+  WriteOutcomes::AwaitCommit(replica, operation);
 }
 
 bool IsRefusal(storage::Admission admission) {
@@ -46,6 +58,14 @@ void WriteAdmission::AdmitWrite(WriteOperation& operation, Instant now) {
   operation.deadline = now + kHoldTimeout;
   operation.deleted_key_count = 0;
   operation.status_on_commit = KeyStatus::kOk;
+  // Nothing checks the timestamp of a write without deduplication, so it must not be stored.
+  if (operation.request.nonce == 0) operation.request = {};
+  // Its expiry time may come from a wrong clock, so it is refused when its turn comes.
+  if (HasExpiryTime(operation) && !core_.host.IsUnixTimeVerified() &&
+      read_gate_.GetRoute(operation.slot).kind != SlotRoute::Kind::kRedirect) {
+    SLOTKV_PROBE("replication.expiry_time_refused");
+    operation.client_deadline = now;
+  }
   Replica* replica = core_.replicas.FindReplica(operation.slot);
   if (replica != nullptr && !replica->HasHeldWrites() && DetectHotKey(*replica, operation)) {
     deferral_sweep_.Push(operation.slot);
@@ -108,7 +128,9 @@ void WriteAdmission::ReleaseCongestedWrites(Instant now) {
     if (ReleaseHeldWrites(replica) || !replica.IsServing()) return;
     congested_slots.push_back(replica.slot);
     if (&replica.held_writes->GetFirst() != first_write) served_count = congested_slots.size();
-    if (congested_slots.size() == kMaxCongestedSlotsPerSweep) congestion_sweep_.Interrupt();
+    if (congested_slots.size() == kMaxCongestedSlotsPerSweep) {
+      congestion_sweep_.Interrupt(kCongestionPollInterval);
+    }
   });
   // Otherwise the same slot would take all the room that each commit frees.
   for (const SlotId slot : std::span(congested_slots).first(served_count)) {
@@ -119,7 +141,7 @@ void WriteAdmission::ReleaseCongestedWrites(Instant now) {
 storage::Admission WriteAdmission::CheckVoter(const Replica& replica, Peer& peer,
                                               std::string_view mutations) const {
   if (*peer.pressure != storage::Pressure{} && core_.host.GetTime() < peer.pressure->expiry) {
-    if (peer.pressure->is_disk_full && HasPut(mutations)) {
+    if (peer.pressure->is_disk_full && HasPut(mutations) && !protocol::IsCatalogUpdate(mutations)) {
       return peer.pressure->is_repairing ? storage::Admission::kBusy
                                          : storage::Admission::kDiskFull;
     }
@@ -176,9 +198,11 @@ WriteDecision WriteAdmission::HoldAndPoll(const Replica& replica) {
 WriteDecision WriteAdmission::DecideCondition(Replica& replica, WriteOperation& operation,
                                               SlotRoute route) {
   using Verdict = ConditionEvaluator::Verdict;
-  const auto [verdict, mutations] = evaluator_.Evaluate(replica, operation);
+  const auto [verdict, mutations] = evaluator_.Evaluate(replica, operation, [&] {
+    return CheckAdmission(replica, {}) != storage::Admission::kAdmitted;
+  });
   if (verdict == Verdict::kAwaitsValue) return {Action::kHold};
-  if (verdict == Verdict::kReaderCongested) return HoldAndPoll(replica);
+  if (verdict == Verdict::kCongested) return HoldAndPoll(replica);
   if (verdict == Verdict::kUnreadable) return {Action::kFinish, KeyStatus::kUnavailable};
   if (verdict == Verdict::kPassed) return {Action::kAppend, KeyStatus::kOk, mutations};
   if (!mutations.empty()) return {Action::kAppend, KeyStatus::kConditionFailed, mutations};
@@ -255,6 +279,9 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation
   protocol::LogEntry entry{.request = operation.request, .mutations = decision.mutations};
   if (decision.status != KeyStatus::kOk && !SLOTKV_PLANTED_BUG("log_failure_as_write")) {
     entry.type = GetEntryType(decision.status);
+    // If this attempt times out, it is refused as retryable. The next one is then a first attempt
+    // again, for which nothing searches, so a retry must not take this failure for its outcome.
+    if (!operation.is_retry) entry.request = {};
     if (!core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
       entry = EncodeForSecondRelease(entry, operation.slot);
     }
@@ -264,7 +291,7 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation
                            : replica->GetLogState().last;
   operation.status_on_commit = decision.status;
   if (operation.conditional != nullptr) evaluator_.ReleaseResult();
-  WriteOutcomes::AwaitCommit(*replica, operation);
+  AwaitCommit(*replica, operation, now);
   // The tick frees the index of the uncommitted keys.
   if (operation.conditional != nullptr || decision.action != Action::kAppend) {
     core_.sweeps.ScheduleRetry(*replica);
@@ -324,7 +351,7 @@ void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, Instant now) {
     if (SLOTKV_PLANTED_BUG("acknowledge_absorbed_put") && index < run.absorbed_count) {
       FinishWrite(write, KeyStatus::kOk);
     } else {
-      WriteOutcomes::AwaitCommit(replica, write);
+      AwaitCommit(replica, write, now);
     }
   }
   core_.sweeps.ScheduleRetry(replica);

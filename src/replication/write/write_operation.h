@@ -18,6 +18,8 @@ class WriteObserver {
 
   // Optional. Announces a likely call of OnWriteDone().
   virtual void PrefetchWrite(const WriteOperation& /*operation*/) const {}
+  // Optional. Returns whether the result of `operation` may hold a value of `size` bytes now.
+  virtual bool ReservePreviousValue(WriteOperation& /*operation*/, size_t /*size*/) { return true; }
   // Called exactly once per operation, on the owner core, possibly before SubmitWrite() returns.
   // It must not submit another write.
   virtual void OnWriteDone(WriteOperation& operation) = 0;

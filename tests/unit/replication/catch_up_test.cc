@@ -351,6 +351,19 @@ TEST_F(FullVoterTest, DropsItsContentsForTheCopyThatAnActivationAwaits) {
   EXPECT_EQ(GetDisk(2).contents, contents_);
 }
 
+TEST_F(FullVoterTest, KeepsItsContentsWhileAnotherVoterHasAnEmptyDisk) {
+  const auto old_contents = GetDisk(2).contents;
+  Restart(1, FakeDisk{});
+  WithholdMessages(
+      [](NodeId sender, NodeId receiver, MessageType) { return sender == 0 && receiver == 1; });
+  RunFor(seconds(5));
+  EXPECT_EQ(GetDisk(2).contents, old_contents);
+  Heal();
+  RunFor(seconds(5));
+  EXPECT_EQ(GetDisk(1).contents, contents_);
+  EXPECT_TRUE(Activate());
+}
+
 TEST_F(FullVoterTest, PlaceholderLetsAColdStartTolerateOneEmptyDisk) {
   RestartWithEmptyDisks({0});
   EXPECT_FALSE(Reconfigure({2, 1}));

@@ -73,6 +73,31 @@ TEST_F(ConditionalWriteTest, FirstAttemptCannotSucceedAfterItsRetryHasFailed) {
   EXPECT_EQ(Read(1, "x"), "plain");
 }
 
+TEST_F(ConditionalWriteTest, RetryDoesNotReportTheFailureOfARefusedAttempt) {
+  // Only the delete of an expired key makes a leader with a lease log the failure.
+  const storage::IndexKey key = storage::MakeIndexKey("x", {});
+  storage::PartitionIndex& index = GetReplicator(0).GetOptions().index->GetPartition(0);
+  index.ExpectExpiringKeys();
+  ASSERT_TRUE(index.CanInsert(2));
+  index.Set({kTestSlot}, key, {.offset = 4096, .size = 8, .has_expiry = true}, std::nullopt,
+            storage::CachePriority::kStandby);
+  index.SetExpiry({kTestSlot}, key, /*time_ms=*/1);
+  StallDisk(0);
+  const ScriptedWrite& refused = SubmitIf(0, WriteCondition::kIfPresent, kPut, kRequest);
+  RunFor(kHoldTimeout + milliseconds(200));
+  ASSERT_EQ(refused.status, KeyStatus::kUnavailable);
+  Heal();
+  RunFor(milliseconds(10));
+
+  // The second attempt is again a first one, and is overtaken by its retry.
+  Submit(0, "x", "plain");
+  const ScriptedWrite& retry = SubmitIf(0, WriteCondition::kIfPresent, kPut, kRequest, true);
+  SubmitIf(0, WriteCondition::kIfPresent, kPut, kRequest);
+  RunFor(milliseconds(10));
+  EXPECT_EQ(retry.status, KeyStatus::kOk);
+  EXPECT_EQ(Read(0, "x"), "conditional");
+}
+
 TEST_F(ConditionalWriteTest, FailedRetryIsATypedEntryWithoutMutations) {
   SubmitIf(0, WriteCondition::kIfPresent, kPut, kRequest, true);
   RunFor(milliseconds(10));

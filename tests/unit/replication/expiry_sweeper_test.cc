@@ -1,3 +1,4 @@
+#include "tests/unit/replication/mock_host.h"
 #include "tests/unit/replication/scenario_fixture.h"
 
 namespace slotkv::replication {
@@ -24,6 +25,17 @@ TEST_F(ExpirySweeperTest, DeleteOfAnExpiredKeyPrecedesTheWritesThatCongestionHol
   EXPECT_FALSE(GetDisk(0).contents.contains("k"));
   EXPECT_EQ(write.status, KeyStatus::kOk);
   EXPECT_EQ(write.operation.position, GetDisk(0).log.last);
+}
+
+TEST(SlotSweepTest, InterruptedSweepIsResumed) {
+  testing::NiceMock<MockHost> host;
+  PollTimer timer(host);
+  SlotSweep sweep(timer);
+  for (const SlotId slot : {1, 2}) sweep.ScheduleSlot(slot, {});
+  ASSERT_EQ(sweep.PopDue({}), 1);
+  sweep.Interrupt(milliseconds(1));
+  EXPECT_EQ(sweep.PopDue({}), std::nullopt);
+  EXPECT_EQ(sweep.PopDue(Instant(milliseconds(1))), 2);
 }
 
 }  // namespace

@@ -272,6 +272,11 @@ TEST_F(LeaderlessReadTest, FollowerStopsReadingBeforeItDropsItsContents) {
   ASSERT_EQ(Write(0, "other", "v1"), KeyStatus::kOk);
   GetPartition(2).SetKeyLimit(1);
   GetPartition(2).SetDiskFull(true);
+  Heal();
+  SuspendHeartbeats(0);
+  WithholdMessages([](NodeId sender, NodeId receiver, MessageType type) {
+    return sender == 0 && receiver == 2 && type != MessageType::kHolderReply;
+  });
   Propose({1, 2});
   RunFor(milliseconds(500));
   ASSERT_TRUE(GetDisk(2).contents.empty());

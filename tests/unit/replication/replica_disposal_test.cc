@@ -115,6 +115,7 @@ TEST_F(ReplicaDisposalTest, VoterDropsItsContentsOnlyIfTheyLackACommitAndBlockTh
   EXPECT_FALSE(is_dropped_at(2)) << "the activation does not wait for node 0";
   assignment.pending = MakeConfiguration({1, 0});
   assignment.active = MakeConfiguration({1, 2, 0});
+  disposal_.RecordHolder(replica, 2);
   EXPECT_TRUE(is_dropped_at(2));
 }
 

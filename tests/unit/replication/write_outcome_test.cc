@@ -156,7 +156,7 @@ TEST_F(WriteOutcomeTest, DuplicateOfARefusedRetryNamesTheSameLimit) {
 
 TEST_F(WriteOutcomeTest, ClientsConvergeOnTimestampsThatAreHoursAhead) {
   constexpr uint64_t kTimestampMs = 7'200'000;
-  ASSERT_EQ(Write(0, "k", "v2", {1, kTimestampMs}), KeyStatus::kOk);
+  ASSERT_EQ(Write(0, "k", "v2", {1, kTimestampMs}, /*is_retry=*/true), KeyStatus::kOk);
   EXPECT_EQ(GetReplicator(1).GetMaxRequestTimestampMs(), kTimestampMs);
   const ScriptedWrite& write = Submit(0, "k", "v3", kRequest);
   EXPECT_EQ(write.status, KeyStatus::kRequestIdRejected);
@@ -215,7 +215,7 @@ TEST_F(WriteOutcomeTest, RetryBeyondTheWindowIsRejected) {
 }
 
 TEST_F(WriteOutcomeTest, FirstAttemptFarBehindAnEarlierLeadersClockIsRejected) {
-  ASSERT_EQ(Write(0, "k", "v2", {1, 60'000}), KeyStatus::kOk);
+  ASSERT_EQ(Write(0, "k", "v2", {1, 60'000}, /*is_retry=*/true), KeyStatus::kOk);
   ASSERT_TRUE(Reconfigure({1, 0, 2}));
   const ScriptedWrite& write = Submit(1, "k", "v3", {2, 10'000});
   EXPECT_EQ(write.status, KeyStatus::kRequestIdRejected);
@@ -225,6 +225,43 @@ TEST_F(WriteOutcomeTest, FirstAttemptFarBehindAnEarlierLeadersClockIsRejected) {
 
 TEST_F(WriteOutcomeTest, TimestampFarInTheFutureIsRejected) {
   EXPECT_EQ(Write(0, "k", "v2", {1, UINT64_MAX}), KeyStatus::kRequestIdRejected);
+}
+
+TEST_F(WriteOutcomeTest, FirstAttemptOfAFastClockIsRejected) {
+  const ScriptedWrite& write = Submit(0, "k", "v2", {1, 3'000'000});
+  EXPECT_EQ(write.status, KeyStatus::kRequestIdRejected);
+  EXPECT_EQ(write.operation.accepted_timestamp_ms, 1000);
+  EXPECT_EQ(Write(0, "k", "v2", {2, 1000}), KeyStatus::kOk);
+}
+
+TEST_F(WriteOutcomeTest, TimestampWithoutANonceIsNotStored) {
+  ASSERT_EQ(Write(0, "k", "v2", {0, UINT64_MAX}, /*is_retry=*/true), KeyStatus::kOk);
+  EXPECT_EQ(GetDisk(1).entries.rbegin()->second.request, protocol::RequestId{});
+  EXPECT_EQ(Write(0, "k", "v3", kRequest), KeyStatus::kOk);
+}
+
+TEST_F(WriteOutcomeTest, StoredTimestampThatNoRequestCanExceedIsRepaired) {
+  Restart(1);
+  GetReplicator(1).AddRecoveredSlots({.slots = {kTestSlot}, .forgotten_timestamp_ms = UINT64_MAX});
+  ASSERT_TRUE(Reconfigure({1, 0, 2}));
+  const ScriptedWrite& write = Submit(1, "k", "v2", kRequest);
+  ASSERT_EQ(write.status, KeyStatus::kRequestIdRejected);
+  EXPECT_EQ(Write(1, "k", "v2", {2, write.operation.accepted_timestamp_ms}), KeyStatus::kOk);
+
+  RequestTable table(kKiB);
+  EXPECT_EQ(table.Import(AsBytes(uint64_t{UINT64_MAX}), 1000).max_timestamp_ms, 3'601'000);
+}
+
+TEST_F(WriteOutcomeTest, WriteThatWasHeldUntilItsDeadlineHasTimeToCommit) {
+  GetPartition(0).SetThrottled(true);
+  const ScriptedWrite& write = Submit(0, "k", "v2");
+  RunFor(kHoldTimeout - milliseconds(10));
+  StallDisk(0);
+  GetPartition(0).SetThrottled(false);
+  RunFor(milliseconds(500));
+  Heal();
+  RunFor(milliseconds(10));
+  EXPECT_EQ(write.status, KeyStatus::kOk);
 }
 
 TEST_F(WriteOutcomeTest, PutWaitsForAFollowerThatDamagedSegmentsHaveFilled) {
