@@ -267,6 +267,7 @@ bool Core::ExpireCalls(Instant time, Status status) {
   for (size_t index = active_call_count_; index-- > 0;) {
     Call& call = *calls_[index];
     if (!is_expired(&call)) continue;
+    if (call.IsGet() && status == Status::kTimeout) leader_bypass_.RecordGetTimeout();
     call.FinishRemainingItems(status);
     OnCallFinished(call);
   }

@@ -1,6 +1,7 @@
 #include "client/core/leader_bypass.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/instrumentation.h"
 
@@ -18,6 +19,7 @@ bool LeaderBypass::CheckLinks(Instant now, Instant oldest_get_time) {
   has_suspects_ = false;
   bool has_new_suspect = false;
   const Instant late_time = now - kCheckInterval / 2;
+  const bool has_late_get = std::exchange(has_timed_out_get_, false) || oldest_get_time < late_time;
   for (size_t node = 0; node < nodes_.size(); ++node) {
     NodeLink* const link = context_.links[node];
     NodeState& state = nodes_[node];
@@ -31,7 +33,7 @@ bool LeaderBypass::CheckLinks(Instant now, Instant oldest_get_time) {
     state.suspicion_time = Instant::max();
     if (now < state.next_probe_time && call_count_ < state.next_probe_call_count) continue;
     // A node that is merely slow with its commits or flash reads answers the probe at once.
-    if (link != nullptr && oldest_get_time < late_time && link->IsSilentSince(late_time)) {
+    if (link != nullptr && has_late_get && link->IsSilentSince(late_time)) {
       state = {.probe_time = now,
                .next_probe_time = now + kProbeInterval,
                .next_probe_call_count = call_count_ + kCallsPerProbe};

@@ -27,6 +27,8 @@ class LeaderBypass {
       : context_(context), router_(router) {}
 
   void RecordCall() { ++call_count_; }
+  // A get with a short timeout ends before it is late, so its timeout counts instead.
+  void RecordGetTimeout() { has_timed_out_get_ = true; }
   // Call it while a get is unfinished. Returns when CheckLinks() is due.
   Instant ScheduleCheck(Instant now);
   // Probes silent links, if the check is due and the get that began at `oldest_get_time` is late.
@@ -56,8 +58,9 @@ class LeaderBypass {
   const ReadRouter& router_;
   Instant check_time_ = Instant::max();
   uint64_t call_count_ = 0;
-  bool has_suspects_ = false;     // As of the last check.
-  std::vector<NodeState> nodes_;  // By node ID.
+  bool has_timed_out_get_ = false;  // Since the last check.
+  bool has_suspects_ = false;       // As of the last check.
+  std::vector<NodeState> nodes_;    // By node ID.
 };
 
 }  // namespace slotkv::client

@@ -85,12 +85,13 @@ class FollowerReadClientTest : public testing::Test {
     return requests;
   }
 
-  std::vector<Request> SubmitGets(const std::vector<std::string>& keys) {
+  std::vector<Request> SubmitGets(const std::vector<std::string>& keys,
+                                  Duration timeout = seconds(10)) {
     items_.clear();
     for (const std::string& key : keys) {
       items_.push_back({strings_.emplace_back(key), strings_.emplace_back(8, '-')});
     }
-    EXPECT_TRUE(core_->Submit({.gets = items_, .timeout = seconds(10)}, completions_));
+    EXPECT_TRUE(core_->Submit({.gets = items_, .timeout = timeout}, completions_));
     return TakeRequests();
   }
 
@@ -333,6 +334,15 @@ TEST_F(LeaderBypassTest, GetsAlsoGoToAFollowerUntilTheSilentLeaderReplies) {
   core_->CancelBatch(completions_);
   Answer(first, "late");
   EXPECT_THAT(SubmitGets({"b"}), SizeIs(1));
+}
+
+TEST_F(LeaderBypassTest, GetsWithAShortTimeoutBypassASilentLeader) {
+  silent_node_ = 0;
+  for (Duration elapsed{}; elapsed < kSuspicionTime; elapsed += milliseconds(1)) {
+    SubmitGets({"b"}, milliseconds(1));
+    RunFor(milliseconds(1));
+  }
+  EXPECT_THAT(SubmitGets({"b"}, milliseconds(1)), SizeIs(2));
 }
 
 TEST_F(LeaderBypassTest, RefusedGetTriesTheOtherFollowerAndNotTheLeaderAgain) {
