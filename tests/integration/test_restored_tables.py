@@ -133,3 +133,14 @@ def test_merge_keeps_the_keys_whose_records_have_expired(cluster, tmp_path):
     client.set(b"rewritten", b"new")
     assert "2 records have expired" in cluster.run_cli("restore", path, "--merge").stderr
     assert read_values(cluster) == {b"rewritten": b"new"}
+
+
+def test_largest_time_to_live_survives_a_restore(cluster, tmp_path):
+    client = cluster.connect_to_cluster()
+    client.set(b"key", b"value", px=2**56 - 1)
+    node = client.get_redis_connection(client.get_node_from_key(b"key"))
+    expiry_time = node.execute_command("PEXPIRETIME", b"key")
+    cluster.run_cli("dump", tmp_path / "all.dump")
+    client.delete(b"key")
+    cluster.run_cli("restore", tmp_path / "all.dump")
+    assert node.execute_command("PEXPIRETIME", b"key") == expiry_time

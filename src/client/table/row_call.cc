@@ -132,6 +132,10 @@ void RowCall::FinishRenewal() {
     if (!std::exchange(part.is_in_renewal, false)) continue;
     const Status status = renewal_->FinishLease(index++);
     if (status == Status::kOk) continue;
+    if (status == Status::kTableDropped && options_.type == Type::kPut &&
+        renewal_->IsTableUnused(index - 1)) {
+      DeleteUnconfirmedRows(part);
+    }
     RevokeResults(part, status);
     if (status != Status::kTableDropped && unsent_status_ == Status::kOk) unsent_status_ = status;
   }
@@ -189,6 +193,21 @@ void RowCall::CollectResults() {
   }
   gets_.clear();
   writes_.clear();
+}
+
+// The puts of the latest batch may have arrived after the drop's scan.
+void RowCall::DeleteUnconfirmedRows(const Part& part) {
+  struct Deletes {
+    std::vector<RowKey> keys;
+    std::vector<WriteItem> items;
+  };
+  const auto deletes = std::make_shared<Deletes>();
+  for (size_t row = part.confirmed_count; row < part.sent_count; ++row) {
+    deletes->keys.push_back(part.lease->GetInfo().EncodeKey(part.ids[row]));
+  }
+  for (const RowKey& key : deletes->keys)
+    deletes->items.push_back({.key = {key.data(), key.size()}});
+  client_.WriteBatchAsync(deletes->items, [deletes] {});
 }
 
 // The lease could not be renewed, so the latest batch may have used a dropped table.

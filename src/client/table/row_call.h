@@ -72,6 +72,7 @@ class RowCall {
   void FinishRenewal();
   void BuildItems();
   void CollectResults();
+  void DeleteUnconfirmedRows(const Part& part);
   void RevokeResults(Part& part, Status cause);
   void SetStatus(const Part& part, size_t row, Status status) const;
   Status ComputeResult() const;

@@ -119,7 +119,7 @@ void WaitForLeaseExpiry(const Client& client) {
 }
 
 // A drop cannot be undone, and cannot delete the rows while a node of release 0.1.0 leads a slot.
-// This reads one page of a sample of the slots. Other failures are left to the scan of the rows.
+// This reads one page of a sample of the slots. A slot that is unavailable may be back in time.
 void CheckScansAreSupported(Client& client, const TableInfo& info) {
   constexpr size_t kSlotStride = 61;
   std::vector<ScanItem> items(kSlotCount / kSlotStride);
@@ -127,11 +127,23 @@ void CheckScansAreSupported(Client& client, const TableInfo& info) {
     items[index].cursor.slot = index * kSlotStride;
   client.ScanBatch({.key_prefix = info.GetKeyPrefix(), .max_key_size = 0, .includes_values = false},
                    items, std::chrono::seconds(1));
-  if (std::ranges::find(items, Status::kUnsupported, &ScanItem::status) == items.end()) return;
-  throw TableError(TableError::Code::kRequestFailed,
-                   fmt::format("cannot drop table \"{}\": {}", info.schema.name,
-                               DescribeStatus(Status::kUnsupported)),
-                   Status::kUnsupported);
+  for (const ScanItem& item : items) {
+    if (item.status == Status::kOk || item.status == Status::kTimeout) continue;
+    throw TableError(TableError::Code::kRequestFailed,
+                     fmt::format("table \"{}\" was not dropped, because a scan failed: {}",
+                                 info.schema.name, DescribeStatus(item.status)),
+                     item.status);
+  }
+}
+
+// A put that does not see this mark has arrived before the scan of the rows. Any other put deletes
+// its rows itself.
+void MarkTablesAsUnused(Client& client, std::string_view name, std::span<const TableInfo> tables) {
+  while (true) {
+    ShardTransaction transaction(client, name);
+    for (const TableInfo& info : tables) transaction.shard.unused_table_ids.insert(info.table_id);
+    if (transaction.Commit()) return;
+  }
 }
 
 void CheckSchema(const TableSchema& actual, const TableSchema& expected) {
@@ -159,7 +171,12 @@ TableInfo FindOrAddEntry(Client& client, const TableSchema& schema, bool is_impo
       return *info;
     }
     // A drop may be in progress, and one name must never have two working tables.
-    if (!transaction.shard.ListDroppedTables(schema.name).empty()) WaitForLeaseExpiry(client);
+    const auto may_have_handles = [&](const TableInfo& info) {
+      return !transaction.shard.unused_table_ids.contains(info.table_id);
+    };
+    if (std::ranges::any_of(transaction.shard.ListDroppedTables(schema.name), may_have_handles)) {
+      WaitForLeaseExpiry(client);
+    }
     TableInfo& info = add_entry ? add_entry(transaction.shard)
                                 : transaction.shard.AddTable(schema, GetUnixSeconds());
     info.is_importing = is_importing;
@@ -306,6 +323,7 @@ std::vector<TableInfo> DropTable(Client& client, std::string_view name) {
       KeyTransaction(client, client::GetImportListKey(info->table_id)).Commit({});
     }
     WaitForLeaseExpiry(client);
+    MarkTablesAsUnused(client, name, dropped_tables);
     return dropped_tables;
   }
 }

@@ -38,6 +38,7 @@ constexpr uint64_t kSequenceLimit = uint64_t{1} << 31;
 // Added to the ID in the entry of an importing table. Release 0.2.0 refuses a third state, but
 // preserves this bit, which is not part of a key, when it rewrites the shard.
 constexpr uint64_t kImportingFlag = uint64_t{1} << (7 * kKeyPrefixBytes);
+constexpr uint64_t kNoHandlesFlag = 2 * kImportingFlag;  // See CatalogShard::unused_table_ids.
 constexpr std::string_view kImportListKeyPrefix = "slotkv:tables:imports:";
 constexpr std::string_view kCatalogMagic = "slotkv-tables";
 constexpr std::string_view kCatalogVersion = "1";
@@ -196,6 +197,10 @@ CatalogShard CatalogShard::Decode(std::string_view record) {
   }
   for (const std::string& line : std::span(lines).subspan(1)) {
     TableInfo info = DecodeEntry(line);
+    if ((info.table_id & kNoHandlesFlag) != 0) {
+      info.table_id -= kNoHandlesFlag;
+      shard.unused_table_ids.insert(info.table_id);
+    }
     // Release 0.2.0 takes an importing table for a dropped one, and may have reused its name.
     TableInfo* const earlier = shard.FindCurrentTable(info.schema.name);
     if (earlier != nullptr && earlier->is_importing) {
@@ -210,10 +215,11 @@ CatalogShard CatalogShard::Decode(std::string_view record) {
 std::string CatalogShard::Encode() const {
   std::string record = fmt::format("{} {} {}", kCatalogMagic, kCatalogVersion, last_sequence);
   for (const TableInfo& info : tables) {
-    record +=
-        fmt::format("\n{} {} {} {} {}", info.schema.name, GetDataTypeName(info.schema.dtype),
-                    info.schema.dimension, info.table_id | (info.is_importing ? kImportingFlag : 0),
-                    info.is_dropped || info.is_importing ? "dropped" : "live");
+    const uint64_t flags = (info.is_importing ? kImportingFlag : 0) |
+                           (unused_table_ids.contains(info.table_id) ? kNoHandlesFlag : 0);
+    record += fmt::format("\n{} {} {} {} {}", info.schema.name, GetDataTypeName(info.schema.dtype),
+                          info.schema.dimension, info.table_id | flags,
+                          info.is_dropped || info.is_importing ? "dropped" : "live");
   }
   return record;
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -45,6 +46,8 @@ struct CatalogShard {
 
   uint64_t last_sequence = 0;  // The part of the latest table ID that is not the shard index.
   std::vector<TableInfo> tables;
+  // Of the dropped entries whose handles have all expired, so that their rows may be deleted.
+  std::set<uint64_t> unused_table_ids;
 };
 
 using Catalog = std::map<size_t, CatalogShard>;  // By shard index.

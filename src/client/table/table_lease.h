@@ -30,6 +30,9 @@ class TableLease {
     std::span<GetItem> GetItems() { return items_; }
     // Returns kOk, kTableDropped, or the cause of the failure.
     Status FinishLease(size_t index);
+    // Returns whether no handle of the table works any more. Requires: FinishLease() has returned
+    // kTableDropped.
+    bool IsTableUnused(size_t index) const;
 
     // Requires: ClaimRenewal() has returned true for each of `leases`, which belong to `client`.
     static void RunInBackground(Client& client, List leases);

@@ -61,6 +61,7 @@ class ScriptedServer {
   // Scans of `slot` get no answer. -1: none.
   void SetSilentSlot(int slot) { silent_slot_ = slot; }
   int GetHelloCount() const { return hello_count_; }
+  void RefuseScans() { refuses_scans_ = true; }
   void SetReplyDelay(Duration delay) { reply_delay_ = delay; }
 
  private:
@@ -105,7 +106,9 @@ class ScriptedServer {
       if (item.key == silent_key_) continue;
       if (frame.header.type == protocol::FrameType::kScan) {
         if (item.scan_header.slot == silent_slot_) continue;
-        output += EncodeResult(tag, index, protocol::KeyStatus::kOk, EncodeScanPage(item));
+        output += refuses_scans_
+                      ? EncodeResult(tag, index, protocol::KeyStatus::kUnsupported)
+                      : EncodeResult(tag, index, protocol::KeyStatus::kOk, EncodeScanPage(item));
         continue;
       }
       std::optional<std::string>& value = values_[item.key];
@@ -128,6 +131,7 @@ class ScriptedServer {
   std::atomic<Duration> reply_delay_{};
   std::atomic<int> hello_count_{0};
   std::atomic<int> silent_slot_{-1};
+  std::atomic<bool> refuses_scans_{false};
   std::mutex mutex_;
   std::string silent_key_ = "silent";
   std::vector<std::string> addresses_;

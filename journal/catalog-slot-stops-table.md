@@ -1,0 +1,22 @@
+# One unavailable catalog slot fails a whole table (open)
+
+**Found by** a review of the documents, which admit it.
+
+**Symptom.** If the slot of a table's catalog shard is unavailable for more than 4 s, which takes two failed voters or a partition, every call of that
+table fails, also for rows of healthy slots. No answer is wrong.
+
+**Cause.** A handle needs a lease from that shard.
+
+**Why it is not fixed.** Take a handle that cannot reach the shard. In one execution nothing else happens. In another, a client of 0.2.0 can reach it, drops the
+table and creates a new one. Until its deletes arrive, it has written only that shard, so the handle gets the same replies from every other slot in both. It must fail in the
+second, and so also in the first. Two designs were worked out and rejected for that reason:
+
+| Design | Problem |
+|---|---|
+| Copies of the entry in two more slots, which a drop deletes first | An old client's drop leaves them, and a handle would go on using the dropped table |
+| Tombstones in two more slots, whose absence extends a running lease | An old client's drop writes none |
+
+Either is safe with a new catalog version that 0.2.0 refuses, which would stop every old client of the shard's tables. A longer lease only moves the
+limit, and old drops do not wait for it.
+
+**Test.** `test_table_serves_healthy_slots_without_its_catalog_slot` in `tests/integration/test_known_issues_bulk.py`, expected to fail.

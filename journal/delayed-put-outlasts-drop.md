@@ -1,0 +1,21 @@
+# A put that outlasted a drop left its row behind
+
+**Found by** a review of the documents, which admitted it.
+
+**Symptom.** The row took space for good, and every dump had it, although no table could read it.
+
+**Cause.** The put arrived after the drop had scanned its slot.
+
+**Rejected.** Deleting the row whenever a put finds its table dropped. For up to 5 s other handles still work, and would read the row as absent.
+
+My first fix let a put delete its rows once the entry was removed, and scanned again after the removal. Its tests were written when I saw that it
+brought an older bug back: a drop that is killed in the second scan has no entry, so its repetition drops a new table of that name.
+
+**Fix.** After its wait, and before its scan, a drop sets a flag in the entry. A put that finds the flag, or no entry, deletes its own rows. One that does not has
+arrived before the scan.
+
+**Remainder.** A client that dies before its delete, a client of 0.2.0, and the last batches of a paused import or restore still leave rows.
+
+**Cost.** One more write of the shard per drop.
+
+**Tests.** `TableLeaseTest.Put*`, and `test_drop_marks_the_entry_before_it_deletes_rows` in `tests/integration/test_table_drop.py`.

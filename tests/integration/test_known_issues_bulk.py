@@ -1,0 +1,31 @@
+"""Open bugs of tables and of the bulk commands."""
+
+import time
+
+import numpy
+import pytest
+import redis.crc
+import slotkv
+
+from harness.wire import fetch_replicas
+
+LEASE_SECONDS = 5
+
+
+@pytest.mark.xfail(strict=False, reason="a handle needs a lease from the slot of its catalog shard")
+def test_table_serves_healthy_slots_without_its_catalog_slot(cluster):
+    cluster.create(nodes=5, cores=1)
+    cluster.wait_until_settled()
+    shard_key = b"slotkv:tables:%d" % (redis.crc.key_slot(b"items") % 1024)
+    with slotkv.Client(cluster.seed, password="") as client:
+        table = client.create_table("items", "int8", 1)
+        ids = numpy.arange(100)
+        table.put_rows(ids, numpy.ones((len(ids), 1), "int8"))
+        with cluster.open_socket() as connection:
+            voters = fetch_replicas(connection)[redis.crc.key_slot(shard_key)]
+        cluster.kill_processes(*voters[:2])
+        time.sleep(LEASE_SECONDS)
+        try:
+            table.get_rows(ids, timeout=2)
+        except slotkv.Error as error:
+            assert error.partial_result[1].any()
