@@ -2,10 +2,15 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace slotkv::io {
 namespace {
+
+constexpr Duration kMinContendedTimeout = std::chrono::milliseconds(25);
+// After this long without a stalled handshake, the contended timeout has its maximum again.
+constexpr Duration kStallHistoryDuration = std::chrono::seconds(5);
 
 void RunStep(HandshakeJob& job) {
   if (job.handshake == nullptr) {
@@ -51,6 +56,18 @@ bool HandshakePool::IsFull() {
   return active_count_ == max_active_count_ && !new_jobs_.empty();
 }
 
+Duration HandshakePool::GetContendedTimeout(Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (now >= stall_time_ + kStallHistoryDuration) contended_timeout_ = kMaxContendedTimeout;
+  return contended_timeout_;
+}
+
+void HandshakePool::RecordStall(Instant now) {
+  const std::lock_guard lock(mutex_);
+  stall_time_ = now;
+  contended_timeout_ = std::max(contended_timeout_ * 9 / 10, kMinContendedTimeout);
+}
+
 void HandshakePool::Stop() {
   {
     const std::lock_guard lock(mutex_);
@@ -80,6 +97,10 @@ void HandshakePool::RunThread() {
   pthread_setname_np(pthread_self(), "handshake");
   while (std::shared_ptr<HandshakeJob> job = WaitForJob()) {
     RunStep(*job);
+    if (job->result.ok() && *job->result != nullptr) {
+      const std::lock_guard lock(mutex_);
+      contended_timeout_ = std::min(contended_timeout_ * 5 / 4, kMaxContendedTimeout);
+    }
     const LoopIndex loop = job->loop;
     post_(loop, [job = std::move(job)] {
       if (job->on_step_done != nullptr) job->on_step_done();

@@ -56,10 +56,16 @@ class HandshakePool {
   void Release(HandshakeJob& job);
   // Returns whether a job waits because the limit of active jobs is reached.
   bool IsFull();
+  // Returns how long an active job may wait for its peer while the pool is full. It falls while
+  // more handshakes stall than complete, so that the queue of new jobs keeps moving.
+  Duration GetContendedTimeout(Instant now);
+  void RecordStall(Instant now);
   // Joins the threads. Later steps never complete.
   void Stop();
 
  private:
+  static constexpr Duration kMaxContendedTimeout = std::chrono::milliseconds(500);
+
   using Queue = std::list<std::shared_ptr<HandshakeJob>>;
 
   std::shared_ptr<HandshakeJob> WaitForJob();  // Returns null after Stop().
@@ -72,6 +78,8 @@ class HandshakePool {
   Queue active_jobs_;  // Those that have a step to run.
   Queue new_jobs_;
   size_t active_count_ = 0;
+  Duration contended_timeout_ = kMaxContendedTimeout;
+  Instant stall_time_;  // Of the latest RecordStall().
   bool is_stopping_ = false;
   std::vector<std::thread> threads_;
 };

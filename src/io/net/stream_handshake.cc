@@ -1,11 +1,12 @@
 #include "io/net/stream_handshake.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace slotkv::io {
 namespace {
 
-constexpr std::chrono::milliseconds kTickInterval{250};
+constexpr Duration kTickInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -71,7 +72,7 @@ void StreamHandshake::StartStep(std::string_view input) {
 void StreamHandshake::FinishStep() {
   is_step_running_ = false;
   if (!failure_.ok()) return;
-  if (!first_answer_time_.has_value()) first_answer_time_ = loop_.GetTime();
+  if (!first_answer_time_.has_value()) ScheduleTick(first_answer_time_.emplace(loop_.GetTime()));
   if (!job_->output.empty()) stream_.Write(job_->output);
   std::string().swap(job_->input);
   std::string().swap(job_->output);
@@ -79,15 +80,23 @@ void StreamHandshake::FinishStep() {
   stream_.ResumeInput();
 }
 
+void StreamHandshake::ScheduleTick(Instant now) {
+  timer_->Start(first_answer_time_.has_value()
+                    ? std::min(kTickInterval, pool_.GetContendedTimeout(now))
+                    : kTickInterval);
+}
+
 void StreamHandshake::Tick() {
   const Instant now = loop_.GetTime();
-  const bool is_slow = first_answer_time_.has_value() && !is_step_running_ &&
-                       now >= *first_answer_time_ + kContendedTimeout;
-  if (now >= deadline_ || (is_slow && pool_.IsFull())) {
+  const bool is_stalled = failure_.ok() && first_answer_time_.has_value() && !is_step_running_ &&
+                          now >= *first_answer_time_ + pool_.GetContendedTimeout(now) &&
+                          pool_.IsFull();
+  if (is_stalled) pool_.RecordStall(now);
+  if (now >= deadline_ || is_stalled) {
     Fail(absl::DeadlineExceededError("the TLS handshake timed out"));
   }
   if (!failure_.ok()) return ReportFailure();
-  timer_->Start(kTickInterval);
+  ScheduleTick(now);
 }
 
 void StreamHandshake::Fail(absl::Status failure) {

@@ -14,8 +14,6 @@ namespace slotkv::io {
 class StreamHandshake {
  public:
   static constexpr std::chrono::seconds kTimeout{5};
-  // The time for the other side's answers, if other handshakes wait for the pool.
-  static constexpr std::chrono::milliseconds kContendedTimeout{500};
 
   // `on_failure` is called once at most, and must not destroy this object.
   StreamHandshake(EventLoop& loop, Stream& stream, const TlsEndpoint& endpoint, std::string host,
@@ -31,6 +29,7 @@ class StreamHandshake {
  private:
   void StartStep(std::string_view input);
   void FinishStep();
+  void ScheduleTick(Instant now);
   void Tick();
   // The failure is reported at the next tick, or when the other side has closed the connection.
   // Closing it with unread input would reset it, and the other side could miss the alert.

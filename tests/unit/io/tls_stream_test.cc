@@ -201,5 +201,20 @@ TEST_F(TlsStreamTest, AbandonedHandshakesYieldToOthers) {
   RunOnLoop([&] { EXPECT_TRUE(servers_[0].HasFailed() || servers_[1].HasFailed()); });
 }
 
+TEST_F(TlsStreamTest, StalledHandshakesShortenTheContendedTimeout) {
+  tls::ClientSession session(client_endpoint_.context, "localhost");
+  for (size_t index = 0; index < 15 * kMaxActiveCount; ++index) {
+    ConnectPlaintext(session.GetSocketOutput().GetContents());
+  }
+  Duration timeout = Duration::max();
+  EXPECT_TRUE(WaitUntil([&] {
+    timeout = std::min(timeout, server_pool_.GetContendedTimeout(GetLoop().GetTime()));
+    return timeout < 400ms;
+  }));
+  Instant now;
+  RunOnLoop([&] { now = GetLoop().GetTime(); });
+  EXPECT_EQ(server_pool_.GetContendedTimeout(now + 1h), 500ms);
+}
+
 }  // namespace
 }  // namespace slotkv::io

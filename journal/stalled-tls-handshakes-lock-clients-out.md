@@ -1,0 +1,19 @@
+# Stalled TLS handshakes kept new clients out
+
+**Found by** an independent model tester of the input guards.
+
+**Symptom.** 400 connections that sent a ClientHello and nothing more kept every new client from connecting to a node of 256 MiB.
+
+**Cause.** A stalled handshake kept one of 32 slots for 500 to 750 ms, so the FIFO queue advanced by 50 per second, and its delay
+exceeded the client's timeout.
+
+**Fix.** The time that a handshake may wait for its peer, while others wait for a slot, now adapts. Each stall lowers it by a
+tenth, down to 25 ms. Each completed handshake raises it by a quarter, up to 500 ms, and 5 s without a stall restore that.
+
+Serving the newest job first was rejected, because the attacker's reconnections are usually the newest. A timeout that depends on
+the queue's length was too, because it would fail real clients when a fleet reconnects at once.
+
+**Cost.** During such an attack, a client with a round trip above 25 ms may need several attempts. An attacker who also exceeds
+the rate at which the threads compute handshakes still delays clients.
+
+**Test.** `TlsStreamTest.StalledHandshakesShortenTheContendedTimeout`.
