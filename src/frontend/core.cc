@@ -9,7 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollInterval = 250us;  // For room in the flash queue.
+constexpr Duration kPollInterval = 250us;  // For room in the flash and control queues.
+// Bounds the memory of their replies, which is not known in advance.
+constexpr size_t kMaxControlOperationCount = 8;
 // The longest time for which a result waits for the other results of its request.
 constexpr Duration kFlushDelay = 2ms;
 
@@ -43,7 +45,24 @@ void Core::SetAccessPolicy(const server::ClientAccessPolicy& policy) {
 
 void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
   map_ = std::move(map);
+  map_time_ = loop_.GetTime();
+  led_slots_ = nullptr;
   topology_ = {};
+}
+
+const std::shared_ptr<const LedSlots>& Core::GetLedSlots() {
+  if (led_slots_ == nullptr) led_slots_ = std::make_shared<LedSlots>(*map_, node_.options.node);
+  return led_slots_;
+}
+
+bool Core::IsIsolated() {
+  const Instant min_time = loop_.GetTime() - replication::kHoldTimeout;
+  const replication::LeaseTable& leases = node_.context.read_gate.GetLeases();
+  const auto has_supported = [&](const auto& entry) {
+    return leases.GetReceivedSupportTime(entry.first) > min_time;
+  };
+  return map_time_ <= min_time && std::ranges::none_of(map_->nodes, has_supported) &&
+         GetLedSlots()->slots.any();
 }
 
 const std::string* Core::FindTopology(TopologyFormat format, protocol::RespVersion version) {
@@ -66,14 +85,24 @@ const std::string* Core::FindTopology(TopologyFormat format, protocol::RespVersi
   return topology_[index].get();
 }
 
-ControlOperation& Core::AcquireControlOperation(Connection& connection) {
+ControlOperation* Core::AcquireControlOperation(Connection& connection, bool is_administrative) {
+  if (control_operation_counts_[is_administrative] == kMaxControlOperationCount) {
+    connection.SetStall(Stall::kControlQueue);
+    control_waiters_[is_administrative].push_back(&connection);
+    poll_timer_->StartIfInactive(kPollInterval);
+    return nullptr;
+  }
+  ++control_operation_counts_[is_administrative];
   connection.AddOperation();
-  return control_operations_.Acquire(OperationType::kControl, connection);
+  ControlOperation& operation = control_operations_.Acquire(OperationType::kControl, connection);
+  operation.is_administrative = is_administrative;
+  return &operation;
 }
 
 void Core::RecycleOperation(Operation& operation) {
   switch (operation.type) {
     case OperationType::kControl:
+      --control_operation_counts_[static_cast<ControlOperation&>(operation).is_administrative];
       return control_operations_.Release(static_cast<ControlOperation&>(operation));
     case OperationType::kScan:
       return scan_path_.Recycle(static_cast<PendingScan&>(operation));
@@ -108,6 +137,7 @@ void Core::OnConnectionClosed(Connection& connection) {
   GetConnectionCounter(connection.GetClient()).fetch_sub(1);
   access_control_.RemoveConnection(connection);
   std::erase(waiting_connections_, &connection);
+  for (auto& waiters : control_waiters_) std::erase(waiters, &connection);
   if (connection.GetListMembership().is_flush_scheduled)
     std::erase(unflushed_connections_, &connection);
   write_path_.RemoveWaiter(connection);
@@ -151,7 +181,21 @@ void Core::ResumeWaiters() {
     if (!must_wait) connection->Resume();
     return !must_wait;
   });
-  if (!waiting_connections_.empty()) poll_timer_->Start(kPollInterval);
+  if (ResumeControlWaiters() || !waiting_connections_.empty()) poll_timer_->Start(kPollInterval);
+}
+
+bool Core::ResumeControlWaiters() {
+  bool has_waiters = false;
+  for (size_t index = 0; index < control_waiters_.size(); ++index) {
+    std::deque<Connection*>& waiters = control_waiters_[index];
+    for (size_t count = control_operation_counts_[index];
+         count < kMaxControlOperationCount && !waiters.empty(); ++count) {
+      waiters.front()->Resume();
+      waiters.pop_front();
+    }
+    has_waiters |= !waiters.empty();
+  }
+  return has_waiters;
 }
 
 void Core::FlushConnections() {

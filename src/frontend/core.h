@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -12,6 +13,7 @@
 #include "frontend/execution/write_path.h"
 #include "frontend/monitoring/request_monitor.h"
 #include "frontend/node_state.h"
+#include "frontend/resp/led_slots.h"
 #include "io/loop/deferred_call.h"
 #include "protocol/resp_request.h"
 
@@ -46,10 +48,16 @@ class alignas(kCacheLineBytes) Core {
 
   void SetAccessPolicy(const server::ClientAccessPolicy& policy);
   void SetMap(std::shared_ptr<const protocol::SlotMap> map);
+  const std::shared_ptr<const LedSlots>& GetLedSlots();  // Of the current map.
+  // Returns whether the node leads slots by its map, but has had neither support nor a new map for
+  // kHoldTimeout. It has then probably been replaced, and its map would mislead clients.
+  bool IsIsolated();
   // Returns the reply for the current map, or null if the control loop has yet to build it.
   const std::string* FindTopology(TopologyFormat format, protocol::RespVersion version);
 
-  ControlOperation& AcquireControlOperation(Connection& connection);
+  // Returns null if the connection has stalled. An administration request can take seconds, so
+  // those have a limit of their own.
+  ControlOperation* AcquireControlOperation(Connection& connection, bool is_administrative);
   void RecycleOperation(Operation& operation);
 
   // Calls Connection::Advance() after the current events.
@@ -67,6 +75,8 @@ class alignas(kCacheLineBytes) Core {
   void AddConnection(io::Socket socket, ClientState client);
   void AdvanceConnections(io::WorkClass work_class);
   void ResumeWaiters();
+  // Returns whether any connection still waits.
+  bool ResumeControlWaiters();
   void FlushConnections();
 
   NodeState& node_;
@@ -78,6 +88,8 @@ class alignas(kCacheLineBytes) Core {
   CoreStats stats_;
   std::atomic<size_t> connection_count_{0};  // Includes those in transit to this core.
   std::shared_ptr<const protocol::SlotMap> map_;
+  Instant map_time_;
+  std::shared_ptr<const LedSlots> led_slots_;  // Built on demand.
   TopologyReplies topology_;
   bool is_topology_requested_ = false;
 
@@ -85,12 +97,14 @@ class alignas(kCacheLineBytes) Core {
   WritePath write_path_;
   ScanPath scan_path_{*this};
   OperationPool<ControlOperation> control_operations_{0};
+  std::array<size_t, 2> control_operation_counts_{};  // By `is_administrative`.
   protocol::RespCommand command_;
   std::string reply_buffer_;
 
   std::vector<std::unique_ptr<Connection>> connections_;
   std::vector<Connection*> scheduled_connections_;
   std::vector<Connection*> waiting_connections_;
+  std::array<std::deque<Connection*>, 2> control_waiters_;  // By `is_administrative`.
   std::vector<Connection*> unflushed_connections_;
   io::DeferredCall advance_call_;
   std::unique_ptr<io::Timer> poll_timer_;

@@ -16,6 +16,9 @@ constexpr size_t kMinMemoryBytes = 64 * kKiB;
 constexpr size_t kMaxRejectedConnectionCount = 128;
 // Per second. Health checks and the bulk commands' own lookups stay below it.
 constexpr uint64_t kMinServingLookupRate = 1000;
+constexpr Duration kStopPollInterval = std::chrono::milliseconds(2);
+// Every write ends within it, unless its core is stuck.
+constexpr Duration kStopTimeout = replication::kHoldTimeout + std::chrono::milliseconds(500);
 
 class ClientPort final : public server::Frontend {
  public:
@@ -62,7 +65,25 @@ class ClientPort final : public server::Frontend {
     }
   }
 
+  void StopWrites(Callback<void()> on_done) override {
+    on_writes_stopped_ = std::move(on_done);
+    stop_deadline_ = loop_.GetTime() + kStopTimeout;
+    stop_timer_ = loop_.CreateTimer([this] { PollWritesInFlight(); });
+    for (const auto& core : node_.cores) {
+      loop_.Post(core->GetLoop().GetIndex(), [&core = *core] { core.GetWritePath().StopWrites(); });
+    }
+    stop_timer_->Start(kStopPollInterval);
+  }
+
  private:
+  void PollWritesInFlight() {
+    const auto is_drained = [](const auto& core) { return core->GetWritePath().IsDrained(); };
+    if (std::ranges::all_of(node_.cores, is_drained) || loop_.GetTime() >= stop_deadline_) {
+      return on_writes_stopped_();
+    }
+    stop_timer_->Start(kStopPollInterval);
+  }
+
   bool IsFullyCached() const {
     // With this share of misses, 1% of the batches of 100 keys wait for flash.
     constexpr uint64_t kKeysPerUncachedKey = 10'000;
@@ -125,6 +146,9 @@ class ClientPort final : public server::Frontend {
   io::EventLoop& loop_;
   ConnectionPlacer placer_{node_.cores.size()};
   uint64_t reported_read_key_count_ = 0;  // As of the last ApplyLoadReport().
+  Callback<void()> on_writes_stopped_;
+  Instant stop_deadline_;
+  std::unique_ptr<io::Timer> stop_timer_;
 };
 
 }  // namespace

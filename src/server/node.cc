@@ -90,7 +90,8 @@ class WiredNode final : public Node,
   void Shutdown() override {
     if (std::exchange(is_shutting_down_, true)) return;
     exit_timer_ = environment_.control_loop.CreateTimer([this] { Exit(absl::OkStatus()); });
-    agent_->PrepareShutdown([this] { exit_timer_->Start(kRedirectDuration); });
+    agent_->PrepareShutdown(
+        [this] { frontend_->StopWrites([this] { exit_timer_->Start(kRedirectDuration); }); });
   }
 
  private:

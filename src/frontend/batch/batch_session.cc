@@ -285,7 +285,8 @@ size_t BatchSession::ProcessWrites(std::string_view items) {
   }
   // A loop of its own overlaps the cache misses of the routes.
   const auto is_held = [&](const PlainWrite& write) {
-    return path.IsSlotHeld(write.slot) || connection_.GetSlotOrder().IsFenced(write.slot);
+    return path.IsSlotHeld(write.slot, connection_) ||
+           connection_.GetSlotOrder().IsFenced(write.slot);
   };
   writes.erase(std::ranges::find_if(writes, is_held), writes.end());
   if (writes.empty()) return ProcessSingleWrite(items);
@@ -313,7 +314,8 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
   } else if (const std::optional<SlotRefusal> fence = order.CheckFences(slot, nullptr)) {
     refusal = fence->status == KeyStatus::kMoved ? GetMovedResult(slot, fence->leader)
                                                  : Result{fence->status};
-  } else if (path.IsSlotHeld(slot) && !connection_.GetFlowControl().CanHoldOperation()) {
+  } else if (path.IsSlotHeld(slot, connection_) &&
+             !connection_.GetFlowControl().CanHoldOperation()) {
     refusal.status = KeyStatus::kUnavailable;
     order.AddFence(slot, refusal.status);
   }
@@ -325,9 +327,10 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
       rule = ApplyOptions(item, core_.GetLoop());
       if (!NeedsEvaluation(*rule, mutation, core_.GetLoop())) rule.reset();
     }
-    PendingWrite* const write =
-        path.StartWrite(connection_, {is_put ? OperationType::kPut : OperationType::kDelete, slot,
-                                      mutation.GetEncodedSize(), rule ? &*rule : nullptr});
+    WriteRequest request{is_put ? OperationType::kPut : OperationType::kDelete, slot,
+                         mutation.GetEncodedSize(), rule ? &*rule : nullptr};
+    EstimateValue(core_, mutation.key, /*min_value_bytes=*/0, request);
+    PendingWrite* const write = path.StartWrite(connection_, request);
     if (write == nullptr) return 0;
     write->AddMutation(mutation);
     write->frame_item_index = item_index_;

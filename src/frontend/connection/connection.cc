@@ -14,7 +14,7 @@ constexpr Duration kRejectionTimeout = 200ms;
 // Closing a socket with unread input resets it, which can discard the last reply. So a closing
 // connection waits for an interval without input.
 constexpr Duration kCloseInterval = 50ms;
-// How long a closing connection waits for its client, after its last operation.
+// How long a closing connection waits for its client, after its last reply.
 constexpr Duration kCloseTimeout = 5s;
 
 }  // namespace
@@ -70,6 +70,9 @@ void Connection::CloseAfterReplies() {
   has_recent_input_ = false;
   close_deadline_ = core_.GetLoop().GetTime() + kCloseTimeout;
   StartTimer(kCloseInterval);
+  // It will start no write, so it must not keep its turn.
+  if (GetStall() == Stall::kWriteWindow) Resume();
+  core_.GetWritePath().RemoveWaiter(*this);
 }
 
 void Connection::Advance() {
@@ -202,7 +205,9 @@ void Connection::OnTimer() {
   if (state_ == State::kClosing) {
     const bool is_quiet = !std::exchange(has_recent_input_, false) && flow_.GetBacklogBytes() == 0;
     const Instant now = core_.GetLoop().GetTime();
-    if (HasOperations()) {
+    // A client may read slowly. If it holds scarce memory, the progress monitor closes it.
+    if (HasOperations() ||
+        (client_.is_authenticated && !client_.is_rejected && flow_.GetBacklogBytes() > 0)) {
       close_deadline_ = now + kCloseTimeout;
     } else if (is_quiet || now >= close_deadline_) {
       return Close();

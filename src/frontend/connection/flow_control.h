@@ -22,6 +22,7 @@ enum class Stall : uint8_t {
   kFlashQueue,
   kConfirmation,  // Its next read awaits one. The read path resumes it.
   kTopology,      // The control loop is building the reply.
+  kControlQueue,  // The core has too many operations on the control loop.
 };
 
 // Decides when one connection may receive, start requests and build replies, and charges its memory

@@ -136,6 +136,8 @@ struct PendingWrite final : Operation, io::Task, WritePart {
     }
 
     std::string expected_bytes;  // Holds `expected_value`.
+    size_t reserved_bytes = 0;   // For `previous_value`.
+    size_t extra_bytes = 0;      // The part of them that the owner core has added.
   };
 
   void Run() override;
@@ -157,6 +159,7 @@ struct PendingWrite final : Operation, io::Task, WritePart {
   PendingWrite* next_in_batch = nullptr;
   size_t window_bytes = 0;
   Instant arrival_time;
+  bool is_stopped = false;  // It has started after WritePath::StopWrites().
   size_t buffer_bytes = 0;
   TransientAllocator::Block buffer;  // Holds `other_parts` and all mutations.
   std::span<WritePart> other_parts;
@@ -176,6 +179,7 @@ struct PendingWrite final : Operation, io::Task, WritePart {
 struct ControlOperation final : Operation {
   size_t GetMemoryBytes() const { return sizeof(*this) + reply.capacity(); }
 
+  bool is_administrative = false;
   std::string reply;
 };
 

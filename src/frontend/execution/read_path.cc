@@ -29,14 +29,17 @@ size_t GetValueCapacity(const Lookup& lookup) {
                                                     : 0;
 }
 
-// The size of a value on flash is known to within the alignment of records.
+// The size of a value on flash is known to within the alignment of records, so a lower bound
+// counts.
 bool ExceedsMultiGetLimit(std::span<const Lookup> lookups) {
   size_t bytes = 0;
   for (const Lookup& lookup : lookups) {
-    bytes += GetValueCapacity(lookup);
+    size_t overhead_bytes = 0;
     if (lookup.result == Lookup::Result::kOnFlash) {
-      bytes -= storage::GetRecordSize({.key = lookup.key});
+      const protocol::Mutation put{.key = lookup.key, .expiry_time_ms = lookup.expiry_time_ms};
+      overhead_bytes = sizeof(uint64_t) + put.GetEncodedSize() + storage::kRecordAlignment - 1;
     }
+    bytes += GetValueCapacity(lookup) - std::min(GetValueCapacity(lookup), overhead_bytes);
   }
   return bytes > protocol::kMaxMultiGetBytes;
 }
@@ -47,6 +50,8 @@ size_t GetKeyBytes(const PendingRead& read) {
 
 void CompleteRead(PendingRead& read) {
   read.connection->GetCore().GetRequestMonitor().RecordRead(read);
+  // A result that waits for earlier replies counts against the backlog, which limits such results.
+  read.connection->ChargeOperation(read, read.charged_bytes, /*is_held=*/false);
   read.connection->CompleteOperation(read);
 }
 
@@ -70,7 +75,12 @@ void PendingRead::OnFlashRead(uint32_t lookup_index, std::optional<std::string_v
     state.status = ReadStatus::kHeld;
   }
   if (--state.flash_read_count > 0) return;
-  if (state.status == ReadStatus::kOnFlash) state.status = ReadStatus::kReady;
+  if (state.status == ReadStatus::kOnFlash) {
+    size_t value_bytes = 0;
+    for (const Lookup& lookup : lookups) value_bytes += lookup.value.size();
+    state.status =
+        value_bytes > protocol::kMaxMultiGetBytes ? ReadStatus::kTooLarge : ReadStatus::kReady;
+  }
   state.executor->ContinueRead(*this);
 }
 

@@ -5,7 +5,6 @@
 #include "base/instrumentation.h"
 #include "frontend/core.h"
 #include "io/loop/scheduler.h"
-#include "protocol/routing_table.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -43,29 +42,53 @@ void ReleasePage(PendingScan& scan) {
 }
 
 void FinishSlot(PendingScan& scan) {
-  const bool has_next_slot = scan.request.spans_slots && scan.slot + size_t{1} < kSlotCount;
+  const bool has_next_slot =
+      scan.request.led_slots != nullptr && scan.slot + size_t{1} < kSlotCount;
   if (has_next_slot) ++scan.slot;
   scan.cursor = {.is_done = !has_next_slot};
 }
 
-// Appends the matching `puts` to the page. Returns false if any has expired: a client may see such
-// a key as absent only once its delete has committed, so the step is repeated. Threads: the owner
-// core.
-bool AppendPuts(PendingScan& scan, std::string_view puts, replication::WriteSink& sink) {
+void DiscardStep(PendingScan& scan) {
+  SLOTKV_PROBE("frontend.scan_step_discarded");
+  scan.page.resize(scan.step_offset);
+  scan.expired_puts = std::string();
+}
+
+// Appends the matching `puts` to the page, or to `expired_puts`.
+void AppendPuts(PendingScan& scan, std::string_view puts) {
   const std::optional<protocol::GlobPattern>& pattern = scan.request.pattern;
-  std::vector<std::string_view> expired_keys;
   for (ByteReader reader(puts); !reader.IsAtEnd();) {
     const protocol::Mutation put = protocol::ReadMutation(reader);
     if (pattern && !pattern->Matches(put.key)) continue;
     if (put.HasExpiry() && put.expiry_time_ms <= scan.unix_time_ms) {
-      expired_keys.push_back(put.key);
+      if (SLOTKV_PLANTED_BUG("scan_hides_expired_key")) continue;
+      protocol::AppendMutation(scan.expired_puts, {.key = put.key});
     } else {
       protocol::AppendMutation(scan.page, put);
     }
   }
-  if (expired_keys.empty() || SLOTKV_PLANTED_BUG("scan_hides_expired_key")) return true;
-  sink.DeleteExpiredKeys(scan.slot, expired_keys);
-  return false;
+}
+
+// A client may see an expired key as absent only once its delete has committed. Requests the
+// missing deletes, and fails the step if a key was written again instead. Threads: the owner core.
+void ReturnStep(PendingScan& scan) {
+  const NodeState& node = scan.origin->GetNode();
+  std::vector<std::string_view> expired_keys;
+  for (ByteReader reader(scan.expired_puts); !reader.IsAtEnd();) {
+    storage::Lookup lookup{.key = protocol::ReadMutation(reader).key, .slot = scan.slot};
+    node.context.store.GetIndex().LookUp({&lookup, 1});
+    if (lookup.result == storage::Lookup::Result::kAbsent) continue;
+    if (!lookup.IsExpired(scan.unix_time_ms)) scan.step.status = absl::UnavailableError("");
+    expired_keys.push_back(lookup.key);
+  }
+  const LoopIndex owner = GetOwnerCore(node, scan.slot);
+  if (expired_keys.empty()) {
+    scan.expired_puts = std::string();
+  } else {
+    node.context.write_sinks[owner]->DeleteExpiredKeys(scan.slot, expired_keys);
+  }
+  scan.is_on_owner = false;
+  node.context.loops[owner]->Send(scan.origin->GetLoop().GetIndex(), scan);
 }
 
 // Threads: the owner core.
@@ -81,21 +104,17 @@ void ExecuteStep(PendingScan& scan) {
           request.max_entry_count - std::min(scan.entry_count, request.max_entry_count - 1),
       .max_put_bytes = scan.admitted_bytes - scan.page.size()};
   node.context.store.GetPartition(GetPartitionIndex(node, scan.slot))
-      .QuerySlot(scan.slot, scan.cursor, query, [&scan, &node](const storage::ScanResult& result) {
-        const LoopIndex owner = GetOwnerCore(node, scan.slot);
+      .QuerySlot(scan.slot, scan.cursor, query, [&scan](const storage::ScanResult& result) {
         scan.step = result;
-        if (!AppendPuts(scan, result.puts, *node.context.write_sinks[owner])) {
-          scan.step.status = absl::UnavailableError("");
-        }
-        scan.is_on_owner = false;
-        node.context.loops[owner]->Send(scan.origin->GetLoop().GetIndex(), scan);
+        AppendPuts(scan, result.puts);
+        ReturnStep(scan);
       });
 }
 
 }  // namespace
 
 void PendingScan::Run() {
-  if (is_on_owner) return ExecuteStep(*this);
+  if (is_on_owner) return expired_puts.empty() ? ExecuteStep(*this) : ReturnStep(*this);
   origin->GetScanPath().FinishStep(*this);
 }
 
@@ -172,12 +191,16 @@ void ScanPath::DispatchScans() {
 
 void ScanPath::AdvanceScan(PendingScan& scan, Instant now) {
   if (scan.connection->IsClosed() || now >= scan.deadline) {
+    if (!scan.expired_puts.empty()) DiscardStep(scan);
     return CompleteScan(scan, HasProgressed(scan) ? ReadStatus::kReady : ReadStatus::kUnavailable);
   }
+  if (!scan.expired_puts.empty()) return SendToOwner(scan);
   NodeState& node = core_.GetNode();
   for (size_t count = 0; count < kMaxSlotsPerAdvance; ++count) {
     scan.route = gate_.GetRoute(scan.slot);
-    if (scan.route.kind == SlotRoute::Kind::kServe) {
+    if (scan.request.led_slots != nullptr && !scan.request.led_slots->slots[scan.slot]) {
+      // Clients ask another node for this slot.
+    } else if (scan.route.kind == SlotRoute::Kind::kServe) {
       const bool is_overdue = core_.GetReadPath().GetWaiters().GetValidator().AwaitsOverdueEntry(
           {scan.slot, scan.route, scan.time});
       const uint64_t key_count = node.context.store.GetIndex()
@@ -185,9 +208,9 @@ void ScanPath::AdvanceScan(PendingScan& scan, Instant now) {
                                      .GetKeyCount(scan.slot);
       if (is_overdue || !ValidateScan(scan)) return SuspendScan(scan, /*awaits_slot=*/true);
       if (key_count > 0) return StartStep(scan);
-    } else if (AwaitsSlot(scan)) {
+    } else if (scan.route.kind == SlotRoute::Kind::kHold) {
       return SuspendScan(scan, /*awaits_slot=*/true);
-    } else if (!scan.request.spans_slots) {
+    } else {
       scan.leader = scan.route.nodes.front();
       return CompleteScan(scan, HasProgressed(scan) ? ReadStatus::kReady : ReadStatus::kMoved);
     }
@@ -195,17 +218,6 @@ void ScanPath::AdvanceScan(PendingScan& scan, Instant now) {
     if (scan.cursor.is_done) return CompleteScan(scan, ReadStatus::kReady);
   }
   continuing_scans_.Push(&scan);
-}
-
-bool ScanPath::AwaitsSlot(const PendingScan& scan) const {
-  if (scan.route.kind != SlotRoute::Kind::kHold) return false;
-  const protocol::SlotMap& map = core_.GetMap();
-  if (!scan.request.spans_slots || map.version == 0) return true;
-  const protocol::SlotAssignment& assignment = map.GetAssignment(scan.slot);
-  const NodeId self = core_.GetNode().options.node;
-  return assignment.active.GetLeader().node == self ||
-         assignment.GetLatestConfiguration().GetLeader().node == self ||
-         protocol::GetRoutedLeader(map, assignment) == self;
 }
 
 bool ScanPath::AdmitPage(PendingScan& scan) {
@@ -234,8 +246,12 @@ void ScanPath::AwaitPageMemory(PendingScan& scan) {
 
 void ScanPath::StartStep(PendingScan& scan) {
   if (!AdmitPage(scan)) return AwaitPageMemory(scan);
-  ++step_count_;
   scan.step_offset = scan.page.size();
+  SendToOwner(scan);
+}
+
+void ScanPath::SendToOwner(PendingScan& scan) {
+  ++step_count_;
   scan.is_on_owner = true;
   core_.GetLoop().Send(GetOwnerCore(core_.GetNode(), scan.slot), scan);
 }
@@ -246,10 +262,10 @@ void ScanPath::FinishStep(PendingScan& scan) {
   // The slot may have been dropped, and so have looked empty. A corrupt record is being repaired.
   const bool is_valid = ValidateScan(scan) || SLOTKV_PLANTED_BUG("scan_skips_validation");
   if (!is_valid || !scan.step.status.ok()) {
-    SLOTKV_PROBE("frontend.scan_step_discarded");
-    scan.page.resize(scan.step_offset);
+    DiscardStep(scan);
     return SuspendScan(scan);
   }
+  if (!scan.expired_puts.empty()) return ScheduleRetry(scan);
   scan.cursor = scan.step.next_cursor;
   scan.entry_count += scan.step.entry_count;
   if (scan.cursor.is_done) FinishSlot(scan);
@@ -277,6 +293,10 @@ void ScanPath::SuspendScan(PendingScan& scan, bool awaits_slot) {
          .on_wake = [this, &scan] { QueueScan(scan); }},
         core_.GetLoop().GetTime());
   }
+  ScheduleRetry(scan);
+}
+
+void ScanPath::ScheduleRetry(PendingScan& scan) {
   held_scans_.Push(&scan);
   retry_timer_->StartIfInactive(kRetryInterval);
 }

@@ -8,6 +8,7 @@
 
 #include "base/fifo_queue.h"
 #include "frontend/execution/operation.h"
+#include "frontend/resp/led_slots.h"
 #include "protocol/glob_pattern.h"
 #include "protocol/scan_format.h"
 #include "replication/lease/read_gate.h"
@@ -24,8 +25,8 @@ struct ScanRequest {
   SlotId slot = 0;
   uint64_t next_hash = 0;
   bool has_restarted = false;
-  // Continues with the later slots that the node leads, and skips the others.
-  bool spans_slots = false;
+  // If not null, the scan continues with each later slot of these, and skips the others.
+  std::shared_ptr<const LedSlots> led_slots;
   // How many leading bits of a hash the protocol's cursor holds. A page advances them.
   int cursor_hash_bits = 64;
   bool includes_values = false;
@@ -40,7 +41,7 @@ struct PendingScan final : Operation, io::Task {
   void Run() override;
 
   size_t GetMemoryBytes() const {
-    return sizeof(*this) + request.key_prefix.size() + page.capacity() +
+    return sizeof(*this) + request.key_prefix.size() + page.capacity() + expired_puts.size() +
            (request.pattern ? request.pattern->GetMemoryBytes() : 0);
   }
   std::string_view GetPuts() const {
@@ -60,6 +61,8 @@ struct PendingScan final : Operation, io::Task {
   replication::SlotRoute route;  // As of before the step.
   storage::ScanResult step;      // Without its puts, which begin at `step_offset` in `page`.
   size_t step_offset = 0;
+  std::string
+      expired_puts;  // Without values. `step` counts only once their deletes have committed.
   size_t entry_count = 0;
   size_t admitted_bytes = 0;  // For `page`. Zero while the scan waits for its turn or is held.
   size_t required_bytes = 0;
@@ -91,16 +94,16 @@ class ScanPath {
   // Moves `scan` to the next slot that has keys, and starts a step there, or else completes, holds
   // or requeues it.
   void AdvanceScan(PendingScan& scan, Instant now);
-  // Returns whether `scan` must wait for its slot, which this node does not serve at present.
-  bool AwaitsSlot(const PendingScan& scan) const;
   bool AdmitPage(PendingScan& scan);
   void AwaitPageMemory(PendingScan& scan);
   void StartStep(PendingScan& scan);
+  void SendToOwner(PendingScan& scan);
   void FinishStep(PendingScan& scan);
   bool ValidateScan(const PendingScan& scan) const;
   // Completes `scan` if it has progressed. Otherwise retries it later: if it `awaits_slot`, once
   // its route has changed or is confirmed.
   void SuspendScan(PendingScan& scan, bool awaits_slot = false);
+  void ScheduleRetry(PendingScan& scan);
   void QueueScan(PendingScan& scan);
   void CompleteScan(PendingScan& scan, ReadStatus status);
 

@@ -13,6 +13,8 @@ namespace {
 using protocol::KeyStatus;
 
 constexpr size_t kWriteWork = 2 * Connection::kItemWork;
+// A slot's writes read flash one at a time, so a window must hold few enough to finish in time.
+constexpr size_t kFlashReadWindowBytes = 8 * kKiB;
 // A result waits for the other parts of its operation for one or two of these intervals.
 constexpr Duration kPartialResultInterval = std::chrono::milliseconds(4);
 
@@ -83,6 +85,28 @@ bool NeedsEvaluation(const replication::ConditionalWrite& rule, const protocol::
          (mutation.HasExpiry() && mutation.expiry_time_ms <= loop.GetUnixTimeMs());
 }
 
+void EstimateValue(Core& core, std::string_view key, size_t min_value_bytes,
+                   WriteRequest& request) {
+  const replication::ConditionalWrite* const rule = request.rule;
+  if (rule == nullptr) return;
+  const bool is_rewritten = rule->retention == replication::ConditionalWrite::Retention::kValue;
+  if (!is_rewritten && !rule->returns_value &&
+      rule->condition != protocol::WriteCondition::kIfEqual) {
+    return;
+  }
+  const storage::Reader::Scope scope(core.GetReadPath().GetReader());
+  storage::Lookup lookup{.key = key, .slot = request.slot};
+  core.GetNode().context.store.GetIndex().LookUp({&lookup, 1});
+  const size_t bytes =
+      lookup.result == storage::Lookup::Result::kContended
+          ? protocol::kMaxValueBytes
+          : std::max<size_t>({lookup.value.size(), lookup.location.size, min_value_bytes});
+  request.reply_bytes = rule->returns_value ? bytes : 0;
+  request.evaluation_bytes =
+      (is_rewritten && !rule->returns_value ? bytes : 0) +
+      (lookup.result == storage::Lookup::Result::kOnFlash ? kFlashReadWindowBytes : 0);
+}
+
 void PendingWrite::Run() {
   if (owner != nullptr) {
     if (owner == origin) owner->submissions_.RecordLocalDelivery();
@@ -136,8 +160,13 @@ bool WritePath::IsWindowOpenFor(const Connection& connection) const {
          (waiters_.empty() || waiters_.front() == &connection);
 }
 
-bool WritePath::IsSlotHeld(SlotId slot) const {
-  return node_.context.read_gate.GetRoute(slot).HoldsWrites();
+bool WritePath::IsSlotHeld(SlotId slot, const Connection& connection) const {
+  const replication::ReadGate& gate = node_.context.read_gate;
+  const replication::SlotRoute route = gate.GetRoute(slot);
+  return route.HoldsWrites() ||
+         (route.HasSupporters() &&
+          !gate.Validate(slot, route,
+                         replication::ReadTime::FromNodeClock(connection.GetArrivalTime())));
 }
 
 PendingWrite* WritePath::StartWrite(Connection& connection, const WriteRequest& request) {
@@ -217,7 +246,13 @@ void WritePath::RemoveWaiter(Connection& connection) {
   ResumeFirstWaiter();
 }
 
+void WritePath::StopWrites() {
+  is_stopped_ = true;
+  is_drained_ = operation_count_ == 0;
+}
+
 void WritePath::Recycle(PendingWrite& write) {
+  if (!write.is_stopped && --operation_count_ == 0 && is_stopped_) is_drained_ = true;
   write.buffer.reset();
   write.buffer_bytes = 0;
   pool_.Release(write);
@@ -240,14 +275,16 @@ PendingWrite& WritePath::QueueWrite(Connection& connection, const WriteRequest& 
   const size_t bytes = EstimateMemoryBytes(request, part_count);
   connection.AddOperation();
   connection.ChargeOperation(write, write.GetMemoryBytes() + request.reply_bytes,
-                             IsSlotHeld(request.slot));
+                             IsSlotHeld(request.slot, connection));
   connection.AddWork(part_count * kWriteWork + bytes - sizeof(PendingWrite));
-  write.window_bytes = write.is_held ? 0 : bytes;
+  write.window_bytes = write.is_held ? 0 : bytes + request.evaluation_bytes;
   stats_.write_bytes_in_flight.Add(write.window_bytes);
   stats_.write_count.Add(part_count);
 
   const LoopIndex owner = GetOwnerCore(request.slot);
   write.arrival_time = connection.GetArrivalTime();
+  operation_count_ += is_stopped_ ? 0 : 1;
+  write.is_stopped = is_stopped_;
   write.origin = this;
   write.owner = &node_.cores[owner]->GetWritePath();
   submissions_.Add(owner, write);
@@ -289,8 +326,11 @@ void WritePath::SubmitBatch(PendingWrite* first) {
     }
     WritePart& part = *parts[index];
     JoinChain(part);
-    if (IsCancelled(part)) {
-      part.status = KeyStatus::kUnavailable;
+    if (IsCancelled(part) || part.parent->is_stopped) {
+      const replication::SlotRoute route = node_.context.read_gate.GetRoute(part.slot);
+      const bool is_moved = route.kind == replication::SlotRoute::Kind::kRedirect;
+      part.status = is_moved ? KeyStatus::kMoved : KeyStatus::kUnavailable;
+      part.leader = route.nodes[0];
       OnWriteDone(part);
     } else {
       sink.SubmitWrite(part, now);

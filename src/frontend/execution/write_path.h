@@ -17,6 +17,7 @@ struct WriteRequest {
   size_t mutation_bytes = 0;
   const replication::ConditionalWrite* rule = nullptr;  // It is copied.
   size_t reply_bytes = 0;                               // An estimate, if it returns a value.
+  size_t evaluation_bytes = 0;  // What reading the key's value adds to its share of the window.
 };
 
 // An unconditional write of one key, to a slot that is not held.
@@ -32,6 +33,10 @@ struct PlainWrite {
 bool NeedsEvaluation(const replication::ConditionalWrite& rule, const protocol::Mutation& mutation,
                      const io::EventLoop& loop);
 
+// Sets the sizes of `request` that depend on the value that it is likely to find for `key`, which
+// has at least `min_value_bytes`.
+void EstimateValue(Core& core, std::string_view key, size_t min_value_bytes, WriteRequest& request);
+
 // Threads: its core.
 class WritePath final : private replication::WriteObserver {
  public:
@@ -45,7 +50,7 @@ class WritePath final : private replication::WriteObserver {
   bool IsWindowOpenFor(const Connection& connection) const;
   // Returns whether the owner core is likely to hold a write to `slot`. Such a write does not count
   // against the window, so that it cannot delay the writes to other slots.
-  bool IsSlotHeld(SlotId slot) const;
+  bool IsSlotHeld(SlotId slot, const Connection& connection) const;
 
   // Queues a write to which the caller adds `mutation_bytes` of mutations during this slice.
   // Returns null if the connection has stalled.
@@ -57,6 +62,11 @@ class WritePath final : private replication::WriteObserver {
   // Sends the queued writes, and gives the turn to the next connection.
   void FinishSlice(Connection& connection, bool has_written);
   void RemoveWaiter(Connection& connection);
+
+  // Refuses all later writes of this core's connections.
+  void StopWrites();
+  // Returns whether StopWrites() was called, and all earlier writes are answered. Threads: all.
+  bool IsDrained() const { return is_drained_.load(); }
 
   void Recycle(PendingWrite& write);
 
@@ -118,6 +128,9 @@ class WritePath final : private replication::WriteObserver {
   std::vector<PendingWrite*> partial_writes_;
   std::unique_ptr<io::Timer> partial_result_timer_;
   std::deque<Connection*> waiters_;
+  size_t operation_count_ = 0;  // Of this core's connections, without the stopped ones.
+  bool is_stopped_ = false;
+  std::atomic<bool> is_drained_{false};
 };
 
 }  // namespace slotkv::frontend

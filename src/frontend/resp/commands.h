@@ -43,11 +43,11 @@ void ExecuteClusterMyId(CommandCall& call);
 void ExecuteClusterKeySlot(CommandCall& call);
 void ExecuteStatus(CommandCall& call);
 void ExecuteAdmin(CommandCall& call);
+void ReplyWithTopology(CommandCall& call, TopologyFormat format);
 
 template <TopologyFormat kFormat>
 void ExecuteTopology(CommandCall& call) {
-  const std::string* const reply = call.session.GetConnection().AdmitTopology(kFormat);
-  if (reply != nullptr) call.session.WriteReply(*reply);
+  ReplyWithTopology(call, kFormat);
 }
 
 }  // namespace slotkv::frontend

@@ -153,29 +153,18 @@ std::optional<replication::ExpiryCondition> ParseExpiryCondition(CommandCall& ca
   return std::nullopt;
 }
 
-// Returns the size of the value that a write to `key` is likely to find.
-size_t EstimateValueBytes(const RespSession& session, SlotId slot, std::string_view key) {
-  Core& core = session.GetConnection().GetCore();
-  const storage::Reader::Scope scope(core.GetReadPath().GetReader());
-  storage::Lookup lookup{.key = key, .slot = slot};
-  core.GetNode().context.store.GetIndex().LookUp({&lookup, 1});
-  const size_t bytes = lookup.result == storage::Lookup::Result::kContended
-                           ? protocol::kMaxValueBytes
-                           : std::max<size_t>(lookup.value.size(), lookup.location.size);
-  return std::max(bytes, session.GetLargestWriteBytes());
-}
-
 void StartWrite(CommandCall& call, const Mutation& mutation, const ConditionalWrite& rule,
                 ReplyFormat format) {
   const SlotId slot = protocol::ComputeSlot(mutation.key);
-  const WriteRequest request{
+  WriteRequest request{
       .type = mutation.type == MutationType::kPut ? OperationType::kPut : OperationType::kDelete,
       .slot = slot,
       .mutation_bytes = mutation.GetEncodedSize(),
       .rule = NeedsEvaluation(rule, mutation, call.session.GetConnection().GetCore().GetLoop())
                   ? &rule
-                  : nullptr,
-      .reply_bytes = rule.returns_value ? EstimateValueBytes(call.session, slot, mutation.key) : 0};
+                  : nullptr};
+  EstimateValue(call.session.GetConnection().GetCore(), mutation.key,
+                call.session.GetLargestWriteBytes(), request);
   PendingWrite* const write = call.session.StartWrite(request);
   if (write == nullptr) return;
   write->reply_format = rule.returns_value ? ReplyFormat::kPreviousValue : format;

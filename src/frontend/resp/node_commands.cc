@@ -16,7 +16,7 @@ using protocol::RespWriter;
 
 // Bounds the arguments of INFO and CONFIG GET.
 constexpr size_t kMaxNameBytes = 64;
-constexpr size_t kMaxAdminRequestBytes = 16 * kKiB;
+constexpr size_t kMaxAdminRequestBytes = 512 * kKiB;
 
 NodeState& GetNode(CommandCall& call) { return call.session.GetConnection().GetCore().GetNode(); }
 
@@ -31,11 +31,11 @@ std::vector<std::string> CopyNames(Arguments arguments, size_t first_index) {
 }
 
 void StartAdminRequest(CommandCall& call, std::string_view request) {
-  call.session.StartControlOperation([&host = GetNode(call).context.host,
-                                      request = std::string(request)](RespWriter reply,
-                                                                      Callback<void()> on_done) {
-    host.ExecuteAdminRequest(
-        request, [reply, on_done = std::move(on_done)](absl::StatusOr<std::string> result) mutable {
+  call.session.StartControlOperation(
+      [&host = GetNode(call).context.host, request = std::string(request)](
+          RespWriter reply, Callback<void()> on_done) {
+        host.ExecuteAdminRequest(request, [reply, on_done = std::move(on_done)](
+                                              absl::StatusOr<std::string> result) mutable {
           if (result.ok()) {
             reply.AddBulkString(*result);
           } else {
@@ -45,7 +45,8 @@ void StartAdminRequest(CommandCall& call, std::string_view request) {
           }
           on_done();
         });
-  });
+      },
+      /*is_administrative=*/true);
 }
 
 }  // namespace
@@ -67,6 +68,9 @@ void ExecuteRole(CommandCall& call) {
 }
 
 void ExecuteDatabaseSize(CommandCall& call) {
+  if (call.session.GetConnection().GetCore().GetMap().version == 0) {
+    return call.reply.AddError(kNoMapError);
+  }
   call.session.StartControlOperation(
       [&node = GetNode(call)](RespWriter reply, Callback<void()> on_done) {
         reply.AddInteger(CountLedKeys(node));
@@ -102,8 +106,22 @@ void ExecuteConfigGet(CommandCall& call) {
   for (const auto& [name, value] : parameters) call.reply.AddField(name, value);
 }
 
+void ReplyWithTopology(CommandCall& call, TopologyFormat format) {
+  Connection& connection = call.session.GetConnection();
+  Core& core = connection.GetCore();
+  if (core.IsIsolated()) {
+    if (format != TopologyFormat::kInfo) return call.reply.AddError(kIsolationError);
+    format = TopologyFormat::kIsolatedInfo;
+  } else if (core.GetMap().version == 0 && format != TopologyFormat::kInfo) {
+    return call.reply.AddError(kNoMapError);
+  }
+  const std::string* const reply = connection.AdmitTopology(format);
+  if (reply != nullptr) call.session.WriteReply(*reply);
+}
+
 void ExecuteClusterMyId(CommandCall& call) {
   const Core& core = call.session.GetConnection().GetCore();
+  if (core.GetMap().version == 0) return call.reply.AddError(kNoMapError);
   call.reply.AddBulkString(FormatNodeName(core.GetMap(), core.GetNode().options.node));
 }
 

@@ -186,8 +186,13 @@ void RespSession::RefuseForMemory(std::string_view input) {
 
 void RespSession::OnOperationDone(Operation& operation) {
   if (barrier_ == &operation) barrier_ = nullptr;
-  if (!IsWrite(operation) && operation.type != OperationType::kControl &&
-      operation.type != OperationType::kScan) {
+  if (IsWrite(operation)) {
+    const auto& write = static_cast<PendingWrite&>(operation);
+    if (IsInterruption(write.status) &&
+        core_.GetLoop().GetTime() >= write.arrival_time + replication::kHoldTimeout) {
+      timed_out_arrival_time_ = write.arrival_time;
+    }
+  } else if (operation.type != OperationType::kControl && operation.type != OperationType::kScan) {
     FinishRead(static_cast<PendingRead&>(operation));
   }
   while (!operations_.IsEmpty() && operations_.GetFirst().is_done) {
@@ -226,20 +231,25 @@ void RespSession::StartRead(OperationType type, SlotId slot, Arguments keys, Rep
       !connection_.GetFlowControl().AdmitStep(ReadPath::GetReadBytes(keys))) {
     return;
   }
-  if (path.IsFlashCongested() && connection_.HasOperations()) {
+  if (type != OperationType::kExists && path.IsFlashCongested()) {
     return connection_.SetStall(Stall::kFlashQueue);
   }
   core_.GetStats().read_key_count.Add(keys.size());
   PendingRead& read = path.CreateRead(connection_, type, slot, keys);
   read.reply_format = format;
   QueueOperation(read, ComputeFingerprint(core_.GetCommand().arguments));
-  if (path.StartRead(read, !HasTimedOut())) barrier_ = &read;
+  if (path.StartRead(read, !HasTimedOut(slot, /*is_write=*/false))) barrier_ = &read;
 }
 
 PendingWrite* RespSession::StartWrite(const WriteRequest& request) {
   WritePath& path = core_.GetWritePath();
   if (!PassFences(request.slot, /*is_write=*/true)) return nullptr;
-  if (path.IsSlotHeld(request.slot) && !connection_.GetFlowControl().CanHoldOperation()) {
+  if (HasTimedOut(request.slot, /*is_write=*/true)) {
+    RefuseCommand(request.slot, {}, ComputeFingerprint(core_.GetCommand().arguments));
+    return nullptr;
+  }
+  if (path.IsSlotHeld(request.slot, connection_) &&
+      !connection_.GetFlowControl().CanHoldOperation()) {
     connection_.SetStall(Stall::kOperation);
     return nullptr;
   }
@@ -257,9 +267,11 @@ bool RespSession::AdmitSerialCommand() {
   return operations_.IsEmpty();
 }
 
-void RespSession::StartControlOperation(ControlFunction function) {
+void RespSession::StartControlOperation(ControlFunction function, bool is_administrative) {
   if (!AdmitSerialCommand()) return;
-  ControlOperation& operation = core_.AcquireControlOperation(connection_);
+  ControlOperation* const acquired = core_.AcquireControlOperation(connection_, is_administrative);
+  if (acquired == nullptr) return;
+  ControlOperation& operation = *acquired;
   AddBarrier(operation);
   core_.GetLoop().Post(kControlLoop, [&core = core_, &operation, function = std::move(function),
                                       version = connection_.GetClient().resp_version]() mutable {
@@ -319,7 +331,8 @@ size_t RespSession::ExecuteStage(size_t begin_offset) {
     const uint32_t fingerprint =
         ComputeFingerprint(std::array<std::string_view, 2>{"get", stage.lookups[index].key});
     const SlotId slot = stage.lookups[index].slot;
-    if (IsDeferred(status) && (status == ReadStatus::kOnFlash || !HasTimedOut())) {
+    if (IsDeferred(status) &&
+        (status == ReadStatus::kOnFlash || !HasTimedOut(slot, /*is_write=*/false))) {
       QueueOperation(path.DeferKey(connection_, index), fingerprint);
       if (status != ReadStatus::kOnFlash) barrier_ = &operations_.GetLast();
     } else if (status == ReadStatus::kTooLarge) {
@@ -388,6 +401,20 @@ void RespSession::ExecuteCommand(Arguments arguments) {
   FinishReply();
 }
 
+bool RespSession::HasTimedOut(SlotId slot, bool is_write) const {
+  if (!timed_out_arrival_time_ || connection_.GetMinArrivalTime() > *timed_out_arrival_time_) {
+    return false;
+  }
+  const replication::ReadGate& gate = core_.GetNode().context.read_gate;
+  const replication::SlotRoute route = gate.GetRoute(slot);
+  if (route.kind == replication::SlotRoute::Kind::kRedirect) return false;
+  if (is_write ? route.HoldsWrites() : route.kind == replication::SlotRoute::Kind::kHold)
+    return true;
+  const Instant now = core_.GetLoop().GetTime();
+  return !gate.Validate(slot, route, replication::ReadTime::FromNodeClock(now)) ||
+         gate.GetAppendTimes().GetOldestAppendTime(slot) <= now - replication::kHoldTimeout;
+}
+
 bool RespSession::PassFences(SlotId slot, bool is_write) {
   if (!order_.IsFenced(slot)) return true;
   const SlotOrder::Command command{ComputeFingerprint(core_.GetCommand().arguments),
@@ -453,7 +480,12 @@ void RespSession::SendReply(const Operation& operation) {
       AddWriteReply(write, writer);
     }
   } else if (operation.type == OperationType::kScan) {
-    AddScanReply(static_cast<const PendingScan&>(operation), writer);
+    const auto& scan = static_cast<const PendingScan&>(operation);
+    if (scan.status == ReadStatus::kUnavailable) {
+      writer.AddError(FormatReadError(scan.status, scan.slot, kNoNode));
+    } else {
+      AddScanReply(scan, writer);
+    }
   } else if (const auto& read = static_cast<const PendingRead&>(operation);
              read.state.status != ReadStatus::kReady) {
     writer.AddError(FormatReadError(read.state.status, read.GetSlot(), read.state.route.nodes[0]));
@@ -499,6 +531,7 @@ std::string RespSession::FormatSlotError(KeyStatus status, SlotId slot, NodeId l
       return "OOM the index has reached the node's memory limit; nothing was written";
     default:
       core_.GetStats().unavailable_count.Add();
+      if (core_.IsIsolated()) return std::string(kIsolationError);
       return protocol::GetRoutedLeader(map, map.GetAssignment(slot)) == kNoNode
                  ? "CLUSTERDOWN Hash slot not served"
                  : fmt::format("TRYAGAIN slot {} is temporarily unavailable", slot);

@@ -43,7 +43,7 @@ class RespSession final : public Session {
   // Returns whether all earlier commands have their replies.
   bool AdmitSerialCommand();
   // Runs `function` after all earlier commands and before all later ones.
-  void StartControlOperation(ControlFunction function);
+  void StartControlOperation(ControlFunction function, bool is_administrative = false);
   // Takes over `operation`, which has started. No later command starts until it is done.
   void AddBarrier(Operation& operation);
   // Adds an encoded reply after those of all earlier commands.
@@ -65,7 +65,8 @@ class RespSession final : public Session {
   void RefuseCommand(SlotId slot, SlotRefusal refusal, uint32_t fingerprint);
   void QueueOperation(Operation& operation, uint32_t fingerprint);
   void FinishRead(PendingRead& read);
-  bool HasTimedOut() const { return timed_out_arrival_time_ == connection_.GetArrivalTime(); }
+  // Returns whether a command would wait for `slot`, although it arrived with one that timed out.
+  bool HasTimedOut(SlotId slot, bool is_write) const;
 
   // Returns a writer to the core's reply buffer, which FinishReply() writes and empties.
   protocol::RespWriter BeginReply();

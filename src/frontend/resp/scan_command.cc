@@ -12,30 +12,38 @@
 namespace slotkv::frontend {
 namespace {
 
-// From its lowest bit, a cursor holds the slot, a tag of the node's key order, and the leading bits
-// of the next hash. That is 53 bits, since some JavaScript clients keep a cursor in a double.
+// From its lowest bit, a cursor holds the slot, a tag of the node's key order and of the slots that
+// it leads, and the leading bits of the next hash. That is 53 bits, since some JavaScript clients
+// keep a cursor in a double.
 constexpr int kSlotBits = 14;
-constexpr int kOrderTagBits = 9;
-constexpr int kHashBits = 30;
-constexpr uint64_t kOrderTagMask = (1 << kOrderTagBits) - 1;
+constexpr int kTagBits = 15;
+constexpr int kHashBits = 24;
+constexpr uint64_t kTagMask = (1 << kTagBits) - 1;
+// Clients ask each node once, so none would return the keys of a slot that has changed its leader.
+constexpr std::string_view kLeaderChangeError =
+    "ERR the slots of this node have changed during the scan; repeat the scan on every node";
 constexpr size_t kDefaultCount = 10;
 constexpr int64_t kMaxCount = 2048;  // Bounds the task that encodes a reply.
 
 constexpr std::array<std::string_view, 5> kAbsentTypes = {"list", "set", "zset", "hash", "stream"};
 
 // Never zero, so that only the end of a scan has the cursor 0.
-uint64_t GetOrderTag(uint64_t order_id) { return order_id % kOrderTagMask + 1; }
-
-uint64_t EncodeCursor(SlotId slot, protocol::ScanPosition position) {
-  const uint64_t hash_bits = position.next_hash >> (64 - kHashBits);
-  return (hash_bits << kOrderTagBits | GetOrderTag(position.order_id)) << kSlotBits | slot;
+uint64_t ComputeTag(uint64_t order_id, const LedSlots& led_slots) {
+  return (order_id ^ led_slots.hash) % kTagMask + 1;
 }
 
-// A cursor of another key order restarts its slot.
-void DecodeCursor(uint64_t cursor, uint64_t order_id, ScanRequest& request) {
+uint64_t EncodeCursor(const PendingScan& scan, protocol::ScanPosition position) {
+  const uint64_t hash_bits = position.next_hash >> (64 - kHashBits);
+  const uint64_t tag = ComputeTag(position.order_id, *scan.request.led_slots);
+  return (hash_bits << kTagBits | tag) << kSlotBits | scan.slot;
+}
+
+// Returns false if the cursor is of another key order, or of another set of slots.
+bool DecodeCursor(uint64_t cursor, uint64_t order_id, ScanRequest& request) {
   request.slot = cursor % kSlotCount;
-  if ((cursor >> kSlotBits & kOrderTagMask) != GetOrderTag(order_id)) return;
-  request.next_hash = cursor >> (kSlotBits + kOrderTagBits) << (64 - kHashBits);
+  request.next_hash = cursor >> (kSlotBits + kTagBits) << (64 - kHashBits);
+  return cursor < kSlotCount ||
+         (cursor >> kSlotBits & kTagMask) == ComputeTag(order_id, *request.led_slots);
 }
 
 template <typename Integer>
@@ -91,7 +99,9 @@ void ExecuteScan(CommandCall& call) {
   if (!call.session.AdmitSerialCommand()) return;
 
   Connection& connection = call.session.GetConnection();
-  ScanRequest request{.spans_slots = true,
+  Core& core = connection.GetCore();
+  if (core.GetMap().version == 0) return call.reply.AddError(kNoMapError);
+  ScanRequest request{.led_slots = core.GetLedSlots(),
                       .cursor_hash_bits = kHashBits,
                       .max_entry_count = static_cast<size_t>(std::min(options.count, kMaxCount))};
   if (options.pattern) {
@@ -100,23 +110,22 @@ void ExecuteScan(CommandCall& call) {
     request.key_prefix = pattern->GetLiteralPrefix();
     request.pattern = *std::move(pattern);
   }
-  ScanPath& path = connection.GetCore().GetScanPath();
-  DecodeCursor(cursor, path.GetOrderId(), request);
+  ScanPath& path = core.GetScanPath();
+  if (!DecodeCursor(cursor, path.GetOrderId(), request)) {
+    return call.reply.AddError(kLeaderChangeError);
+  }
   PendingScan* const scan = path.StartScan(connection, std::move(request));
   if (scan != nullptr) call.session.AddBarrier(*scan);
 }
 
 void AddScanReply(const PendingScan& scan, protocol::RespWriter& reply) {
-  if (scan.status != ReadStatus::kReady) {
-    return reply.AddError(fmt::format("TRYAGAIN slot {} is temporarily unavailable", scan.slot));
-  }
+  if (scan.status == ReadStatus::kMoved) return reply.AddError(kLeaderChangeError);
   size_t key_count = 0;
   for (ByteReader reader(scan.GetPuts()); !reader.IsAtEnd(); ++key_count) {
     protocol::ReadMutation(reader);
   }
   const auto header = LoadFixed<protocol::ScanPageHeader>(scan.page.data());
-  BeginReply(reply, scan.cursor.is_done ? 0 : EncodeCursor(scan.slot, header.next_position),
-             key_count);
+  BeginReply(reply, scan.cursor.is_done ? 0 : EncodeCursor(scan, header.next_position), key_count);
   for (ByteReader reader(scan.GetPuts()); !reader.IsAtEnd();) {
     reply.AddBulkString(protocol::ReadMutation(reader).key);
   }

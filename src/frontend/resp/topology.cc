@@ -112,7 +112,7 @@ std::string FormatNodes(const SlotMap& map, NodeId self) {
   return text;
 }
 
-std::string FormatClusterInfo(const SlotMap& map, NodeId self) {
+std::string FormatClusterInfo(const SlotMap& map, NodeId self, bool is_isolated) {
   const RangesByLeader groups = GroupRangesByLeader(map);
   size_t assigned_count = 0;
   size_t failed_count = 0;
@@ -129,8 +129,8 @@ std::string FormatClusterInfo(const SlotMap& map, NodeId self) {
       "cluster_state:{}\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\n"
       "cluster_slots_pfail:0\r\ncluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\n"
       "cluster_size:{}\r\ncluster_current_epoch:{}\r\ncluster_my_epoch:{}\r\n",
-      assigned_count > failed_count ? "ok" : "fail", assigned_count, assigned_count - failed_count,
-      failed_count, map.nodes.size(), groups.size(), map.version,
+      assigned_count > failed_count && !is_isolated ? "ok" : "fail", assigned_count,
+      assigned_count - failed_count, failed_count, map.nodes.size(), groups.size(), map.version,
       self_info == nullptr ? 0 : self_info->incarnation);
 }
 
@@ -148,8 +148,9 @@ std::string EncodeTopology(const SlotMap& map, NodeId self, TopologyFormat forma
   if (format == TopologyFormat::kShards) {
     WriteShards(map, writer);
   } else {
-    writer.AddText(format == TopologyFormat::kNodes ? FormatNodes(map, self)
-                                                    : FormatClusterInfo(map, self));
+    writer.AddText(format == TopologyFormat::kNodes
+                       ? FormatNodes(map, self)
+                       : FormatClusterInfo(map, self, format == TopologyFormat::kIsolatedInfo));
   }
   return output;
 }

@@ -15,11 +15,17 @@
 
 namespace slotkv::frontend {
 
+// After CLUSTERDOWN, stock clients load the map from another node.
+inline constexpr std::string_view kNoMapError = "CLUSTERDOWN this node has no slot map yet";
+inline constexpr std::string_view kIsolationError =
+    "CLUSTERDOWN this node has lost contact with its peers";
+
 enum class TopologyFormat : uint8_t {
   kSlots,
   kShards,
   kNodes,
   kInfo,
+  kIsolatedInfo,  // See Core::IsIsolated().
   kRoutingTable,
   kRoutingTableWithFollowers,
   kCount

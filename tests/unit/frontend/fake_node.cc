@@ -42,8 +42,9 @@ class FakeNode::FakeCore final : public storage::Reader,
         lookup.result = Lookup::Result::kAbsent;
       } else if (entry->second.is_on_flash) {
         lookup.result = Lookup::Result::kOnFlash;
-        lookup.location.size =
-            storage::GetRecordSize({.key = lookup.key, .value = entry->second.value});
+        lookup.location.size = storage::GetRecordSize({.key = lookup.key,
+                                                       .value = entry->second.value,
+                                                       .expiry_time_ms = lookup.expiry_time_ms});
       } else {
         lookup.result = Lookup::Result::kCached;
         lookup.value = entry->second.value;
@@ -72,6 +73,7 @@ class FakeNode::FakeCore final : public storage::Reader,
     }
     const Duration delay =
         node_.flash_delay + Duration(loop_.GetRandom() % node_.flash_delay.count());
+    ++node_.flash_read_count;
     RunAfter(loop_, timers_, delay, [&handler, tag, value = std::move(value)]() mutable {
       handler.OnFlashRead(tag, std::exchange(value, std::nullopt));
     });
@@ -81,7 +83,10 @@ class FakeNode::FakeCore final : public storage::Reader,
   const storage::ReaderStats& GetStats() const override { return stats_; }
 
   void DeleteExpiredKeys(SlotId /*slot*/, std::span<const std::string_view> keys) override {
-    for (const std::string_view key : keys) node_.entries.erase(std::string(key));
+    for (const std::string_view key : keys) {
+      node_.entries.erase(std::string(key));
+      node_.expired_keys.emplace(key);
+    }
   }
 
   void SubmitWrite(WriteOperation& operation, Instant now) override {
@@ -221,6 +226,7 @@ void FakeNode::RequestConfirmation() {
 
 void FakeNode::ExecuteAdminRequest(const std::string& request,
                                    Callback<void(absl::StatusOr<std::string>)> on_done) {
+  ++admin_request_count;
   RunAfter(control_loop_, timers_, 10ms, [request, on_done = std::move(on_done)]() mutable {
     if (request == "invalid") return on_done(absl::InvalidArgumentError("line 1\r\nline 2"));
     if (request == "unavailable") return on_done(absl::UnavailableError("etcd is unreachable"));

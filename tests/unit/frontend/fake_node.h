@@ -59,10 +59,13 @@ class FakeNode final : private storage::Store,
 
   size_t prefetched_key_count = 0;
   size_t lookup_call_count = 0;
+  size_t flash_read_count = 0;
+  size_t admin_request_count = 0;
   size_t confirmation_count = 0;
   size_t grant_request_count = 0;
   size_t suspicion_count = 0;
   size_t queued_write_bytes = 0;
+  std::set<std::string> expired_keys;                         // Their deletes have been requested.
   std::vector<replication::WriteOperation> submitted_writes;  // Without their mutations.
 
  private:

@@ -77,7 +77,7 @@ TEST_F(FrozenClockTest, NoProtocolReadsUnderALeaseThatEndedDuringAPause) {
   EXPECT_EQ(GetWithSendTime(client), KeyStatus::kUnavailable);
   EXPECT_EQ(released_client.ReadResults(1, 1).at(0).status, KeyStatus::kUnavailable);
   for (TestClient* const other : resp_clients)
-    EXPECT_THAT(other->ReadReply(), StartsWith("-TRYAGAIN"));
+    EXPECT_THAT(other->ReadReply(), StartsWith("-CLUSTERDOWN this node has lost contact"));
 }
 
 TEST_F(FrozenClockTest, ConnectionThatBeginsAfterAPauseDoesNotUseAnEarlierLease) {

@@ -1,6 +1,8 @@
 // Scans of keys of up to 16 bytes, which need only the index of the fixture's store.
 #include <fmt/core.h>
 
+#include <sstream>
+
 #include "base/instrumentation.h"
 #include "protocol/scan_format.h"
 #include "protocol/slot_hash.h"
@@ -105,9 +107,49 @@ TEST_F(ScanTest, RedirectsOrSkipsTheSlotOfAnotherLeader) {
   AddKeys(1);
   EXPECT_EQ(Connect().Execute({"SCAN", "0"}), "*2\r\n$1\r\n0\r\n*1\r\n$4\r\n{b}0\r\n");
   GetNode().SetRoute(kTag, RouteKind::kRedirect);
+  GetNode().PublishMap(6, slot_);
   EXPECT_EQ(Connect().Execute({"SCAN", "0"}), "*2\r\n$1\r\n0\r\n*0\r\n");
   client_.Send(EncodeScan(slot_));
   EXPECT_EQ(ReadPage(client_).status, KeyStatus::kMoved);
+}
+
+TEST_F(ScanTest, FailsIfASlotOfItsMapHasAnotherLeader) {
+  AddKeys(1);
+  GetNode().SetRoute(kTag, RouteKind::kRedirect);
+  EXPECT_THAT(client_.Execute({"SCAN", std::to_string(slot_)}), HasSubstr("repeat the scan"));
+}
+
+TEST_F(ScanTest, FailsIfTheNodeGainsOrLosesASlotBetweenPages) {
+  AddKeys(100);
+  std::istringstream reply(client_.Execute({"SCAN", "0", "COUNT", "1"}));
+  std::string cursor;
+  reply >> cursor >> cursor >> cursor;
+  for (const SlotId peer_first_slot : {kPeerFirstSlot - 1, kPeerFirstSlot + 1}) {
+    GetNode().PublishMap(6, peer_first_slot);
+    EXPECT_THAT(client_.Execute({"SCAN", cursor}), HasSubstr("repeat the scan"));
+  }
+  GetNode().PublishMap(7, kPeerFirstSlot);
+  EXPECT_THAT(client_.Execute({"SCAN", cursor}), StartsWith("*2"));
+}
+
+TEST_F(ScanTest, AdvancesOnceTheExpiredKeysOfAStepAreDeleted) {
+  GetIndex().ExpectExpiringKeys();
+  for (const std::string& key : AddKeys(100)) {
+    EXPECT_TRUE(GetIndex().CanInsert(1));
+    GetIndex().Set({slot_}, storage::MakeIndexKey(key, {}), {4096, 8, /*has_expiry=*/true},
+                   std::nullopt, storage::CachePriority::kServing);
+    GetIndex().SetExpiry({slot_}, storage::MakeIndexKey(key, {}), 1);
+  }
+  client_.Send("SCAN 0 COUNT 10\r\n");
+  world_.RunFor(50ms);
+  EXPECT_FALSE(client_.HasInput());
+  EXPECT_EQ(GetNode().expired_keys.size(), 10);
+  for (const std::string& key : GetNode().expired_keys) {
+    GetIndex().Erase({slot_}, storage::MakeIndexKey(key, {}));
+  }
+  world_.RunFor(50ms);
+  ASSERT_TRUE(client_.HasInput());
+  EXPECT_THAT(client_.ReadReply(), testing::MatchesRegex(".2\r\n.[0-9]+\r\n[1-9][0-9]*\r\n.0\r\n"));
 }
 
 TEST_F(ScanTest, HoldsASlotWithoutDelayingGets) {

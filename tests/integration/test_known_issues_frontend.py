@@ -1,0 +1,48 @@
+"""Open bugs of the client port."""
+
+import pytest
+import redis.crc
+
+from harness.programs import MIB, wait_until
+from harness.wire import encode_command
+
+
+@pytest.mark.xfail(strict=False, reason="RESP has no request ID by which to recognize a resend")
+def test_resent_write_does_not_revive_a_deleted_key(cluster):
+    cluster.create()
+    cluster.wait_until_settled()
+    [key] = cluster.list_keys_of_leader(0, 1)
+    other_client = cluster.connect_to_node()
+    with cluster.open_socket() as connection:  # It breaks before the reply is read.
+        connection.sendall(encode_command(b"SET", key, b"value"))
+        wait_until(lambda: other_client.exists(key))
+    assert other_client.delete(key) == 1
+    assert cluster.connect_to_node().set(key, "value")  # The resend of a stock client.
+    assert not other_client.exists(key)
+
+
+@pytest.mark.xfail(strict=False, reason="a node cannot know that another node was scanned earlier")
+def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster):
+    cluster.create()
+    cluster.wait_until_settled()
+    [key] = cluster.list_keys_of_leader(1, 1)
+    assert cluster.connect_to_node(1).set(key, "value")
+    keys = list(cluster.connect_to_node(0).scan_iter())
+    cluster.run_cli("cluster", "move-slots", "--slots", redis.crc.key_slot(key), "--to", 0)
+    cluster.wait_until_settled()
+    for node in (1, 2):
+        keys += cluster.connect_to_node(node).scan_iter()
+    assert keys == [key]
+
+
+@pytest.mark.xfail(strict=False, reason="the command needs 21 MiB, and the reserve has 3 MiB")
+def test_maximal_mget_stays_within_memory(cluster):
+    cluster.create(memory=64 * MIB)
+    cluster.wait_until_settled()
+    [tag] = cluster.list_keys_of_leader(0, 1)
+    keys = [(b"{%s}%d" % (tag, index)).ljust(56, b"k") for index in range(65_536)]
+    client = cluster.connect_to_node()
+    for begin in range(0, len(keys), 4096):
+        assert client.mset(dict.fromkeys(keys[begin:begin + 4096], b"v" * 64))
+    assert client.mget(keys) == [b"v" * 64] * len(keys)
+    assert cluster.get_peak_resident_bytes(0) <= 64 * MIB

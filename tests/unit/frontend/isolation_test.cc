@@ -1,0 +1,187 @@
+// One slot, one client or one stopping node must not delay or mislead the others.
+#include <fmt/core.h>
+
+#include "protocol/slot_hash.h"
+#include "tests/unit/frontend/fixture.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class IsolationTest : public FrontendTest {
+ protected:
+  IsolationTest() { world_.GetNetwork().GetConditions().fragmentation_probability = 0; }
+
+  Duration GetElapsedTime() { return world_.GetTime().time_since_epoch(); }
+};
+
+TEST_F(IsolationTest, NodeWithoutAMapDescribesNoCluster) {
+  GetNode().PublishMap(0, kPeerFirstSlot);
+  TestClient& client = Connect();
+  client.Send(
+      "CLUSTER SLOTS\r\nCLUSTER SHARDS\r\nCLUSTER NODES\r\nCLUSTER MYID\r\nDBSIZE\r\nSCAN 0\r\n");
+  for (int index = 0; index < 6; ++index) {
+    EXPECT_EQ(client.ReadReply(), "-CLUSTERDOWN this node has no slot map yet\r\n");
+  }
+}
+
+TEST_F(IsolationTest, LeaderWithoutSupportMakesClientsAskAnotherNode) {
+  FakeNode& node = GetNode();
+  node.leases.ClearSupportReceived(kPeer);
+  node.is_peer_reachable = false;
+  TestClient& client = Connect();
+  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}), StartsWith("*"));
+  EXPECT_THAT(client.Execute({"GET", "b"}), StartsWith("-CLUSTERDOWN"));
+  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}), StartsWith("-CLUSTERDOWN"));
+  EXPECT_THAT(client.Execute({"CLUSTER", "INFO"}), HasSubstr("cluster_state:fail"));
+  node.leases.RecordSupportReceived(kPeer, Instant::max());
+  EXPECT_THAT(client.Execute({"CLUSTER", "INFO"}), HasSubstr("cluster_state:ok"));
+}
+
+TEST_F(IsolationTest, WritesAndReadsOfUnavailableSlotsShareOneTimeout) {
+  std::string commands;
+  for (const char* const key : {"a", "b", "c", "d"}) {
+    GetNode().SetRoute(key, RouteKind::kHold);
+    commands += RepeatString(fmt::format("SET {0} 1\r\nGET {0}\r\n", key), 2);
+  }
+  TestClient& client = Connect();
+  client.Send(commands + "SET healthy 1\r\n");
+  for (int index = 0; index < 16; ++index) EXPECT_THAT(client.ReadReply(), StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(client.ReadReply(), "+OK\r\n");
+  EXPECT_LT(GetElapsedTime(), 4s);
+}
+
+TEST_F(IsolationTest, TimeoutOfOneSlotRefusesNoReadOfAHealthyOne) {
+  GetNode().SetRoute("a", RouteKind::kHold);
+  GetNode().entries = {{"b", {.value = "1", .expiry_time_ms = 1}},
+                       {"c", {.value = "1", .expiry_time_ms = 1}}};
+  TestClient& client = Connect();
+  client.Send("GET a\r\nGET b\r\nEXISTS c\r\n");
+  EXPECT_THAT(client.ReadReply(), StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(client.ReadReply(), "$-1\r\n");
+  EXPECT_EQ(client.ReadReply(), ":0\r\n");
+}
+
+TEST_F(IsolationTest, ResultsBehindAHeldWriteAreLimitedPerConnection) {
+  GetNode().SetRoute("a", RouteKind::kHold);
+  Connect().Send("SET a 1\r\n" + RepeatString("EXISTS b\r\n", 50'000));
+  world_.RunFor(1s);
+  EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") / 4);
+}
+
+TEST_F(IsolationTest, WritesOfALeaderWithoutSupportLeaveTheWindowOpen) {
+  GetNode().leases.ClearSupportReceived(kPeer);
+  GetNode().are_writes_paused = true;
+  Connect().Send(RepeatString("SET a 1\r\n", 100));
+  world_.RunFor(100ms);
+  EXPECT_EQ(GetNode().submitted_writes.size(), 100);
+  EXPECT_EQ(GetStatistic("write_bytes_in_flight"), 0);
+}
+
+TEST_F(IsolationTest, MultiGetWaitsForTheFlashQueue) {
+  FakeNode& node = GetNode();
+  node.entries["a"] = {.value = "1", .is_on_flash = true};
+  node.is_flash_congested = true;
+  TestClient& client = Connect();
+  client.Send("MGET a a\r\n");
+  world_.RunFor(100ms);
+  EXPECT_EQ(node.flash_read_count, 0);
+  node.is_flash_congested = false;
+  EXPECT_THAT(client.ReadReply(), StartsWith("*2"));
+}
+
+TEST_F(IsolationTest, MultiGetLimitIsExactForValuesOnFlash) {
+  const std::string value(protocol::kMaxMultiGetBytes / 8, 'v');
+  const auto expiry_time_ms = protocol::kMaxExpiryMs;
+  GetNode().entries = {{"{t}a", {value, true, 0, expiry_time_ms}}, {"{t}b", {"1", true}}};
+  std::vector<std::string> command(9, "{t}a");
+  command.front() = "MGET";
+  TestClient& client = Connect();
+  EXPECT_THAT(client.Execute(command).substr(0, 80), StartsWith("*8"));
+  command.emplace_back("{t}b");
+  EXPECT_THAT(client.Execute(command).substr(0, 80), HasSubstr("exceed the limit"));
+}
+
+TEST_F(IsolationTest, ControlOperationsTakeTurns) {
+  std::vector<TestClient*> clients;
+  for (int index = 0; index < 100; ++index) clients.push_back(&Connect());
+  for (TestClient* const client : clients) client->Send("SLOTKV STATUS\r\n");
+  world_.RunFor(9ms);
+  EXPECT_EQ(GetNode().admin_request_count, 16);
+  for (TestClient* const client : clients) EXPECT_THAT(client->ReadReply(), HasSubstr("reply to"));
+}
+
+TEST_F(IsolationTest, QuitWaitsForAClientThatReadsSlowly) {
+  world_.GetNetwork().GetConditions().socket_buffer_bytes = 4 * kKiB;
+  TestClient& client = Connect();
+  client.GetStream().PauseInput();
+  client.Send("ECHO " + std::string(40 * kKiB, 'e') + "\r\nQUIT\r\n");
+  world_.RunFor(20s);
+  client.GetStream().ResumeInput();
+  EXPECT_EQ(client.ReadReply(), EncodeBulk(std::string(40 * kKiB, 'e')));
+  EXPECT_EQ(client.ReadReply(), "+OK\r\n");
+  EXPECT_TRUE(client.WaitUntilClosed());
+}
+
+TEST_F(IsolationTest, StoppingNodeAnswersEarlierWritesAndRefusesLaterOnes) {
+  FakeNode& node = GetNode();
+  node.are_writes_paused = true;
+  TestClient& client = Connect();
+  client.Send("SET a 1\r\n");
+  world_.RunFor(10ms);
+  bool has_stopped = false;
+  node.GetFrontend().StopWrites([&] { has_stopped = true; });
+  world_.RunFor(1s);
+  EXPECT_THAT(Connect().Execute({"SET", "b", "1"}), StartsWith("-TRYAGAIN"));
+  EXPECT_FALSE(has_stopped);
+  node.are_writes_paused = false;
+  EXPECT_EQ(client.ReadReply(), "+OK\r\n");
+  EXPECT_TRUE(world_.RunUntil([&] { return has_stopped; }, 10ms));
+  EXPECT_EQ(node.submitted_writes.size(), 1);
+}
+
+TEST_F(IsolationTest, RevokedWriterGivesUpItsTurn) {
+  options_.access.read_write_passwords = {"old", "new"};
+  FakeNode& node = GetNode();
+  node.are_writes_paused = true;
+  std::vector<TestClient*> clients;
+  for (const char* const password : {"old", "old", "new", "new"}) {
+    EXPECT_EQ(clients.emplace_back(&Connect())->Execute({"AUTH", password}), "+OK\r\n");
+  }
+  // Each core gets one connection of each password. The window is smaller than this value.
+  const std::string write = EncodeCommand({"SET", "a", std::string(400 * kKiB, 'v')});
+  for (TestClient* const client : {clients[2], clients[3]}) client->Send(write);
+  world_.RunFor(100ms);
+  for (TestClient* const client : {clients[0], clients[1]}) client->Send("SET b 1\r\n");
+  world_.RunFor(100ms);
+  for (TestClient* const client : {clients[2], clients[3]}) client->Send("SET c 1\r\n");
+  world_.RunFor(100ms);
+  options_.access.read_write_passwords = {"new"};
+  node.GetFrontend().SetAccessPolicy(options_.access);
+  world_.RunFor(1ms);
+  node.are_writes_paused = false;
+  const Duration start_time = GetElapsedTime();
+  for (TestClient* const client : {clients[2], clients[3], clients[2], clients[3]}) {
+    EXPECT_EQ(client->ReadReply(), "+OK\r\n");
+  }
+  EXPECT_LT(GetElapsedTime() - start_time, 10ms);
+}
+
+TEST_F(IsolationTest, ExpiryChangesCountTheirValuesAgainstTheWindow) {
+  FakeNode& node = GetNode();
+  const SlotId slot = protocol::ComputeSlot("a");
+  store_->GetIndex().GetPartition(slot % 2).Set({slot}, storage::MakeIndexKey("a", {}),
+                                                {.offset = 4096, .size = 64 * kKiB}, std::nullopt,
+                                                storage::CachePriority::kServing);
+  node.are_writes_paused = true;
+  Connect().Send(RepeatString("EXPIRE a 100\r\n", 200));
+  world_.RunFor(100ms);
+  EXPECT_GT(node.submitted_writes.size(), 0);
+  EXPECT_LT(node.submitted_writes.size(), 10);
+}
+
+}  // namespace
+}  // namespace slotkv::frontend
