@@ -120,6 +120,11 @@ groups:
           or (slotkv_damaged_replicas_total > 0 and slotkv_uptime_seconds < 3600)
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} returned corrupt data"}
+      - alert: SlotkvWallClockWrong
+        expr: slotkv_wall_clock_wrong == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The wall clock of {{ $labels.instance }} disagrees with its peers"}
       - alert: SlotkvScrubOverdue
         expr: slotkv_uptime_seconds > 2 * slotkv_scrub_period_seconds * (slotkv_scrub_passes_total + 1)
         for: 1h

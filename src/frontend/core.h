@@ -26,6 +26,8 @@ class alignas(kCacheLineBytes) Core {
 
   NodeState& GetNode() const { return node_; }
   io::EventLoop& GetLoop() const { return loop_; }
+  // Returns the time by which keys expire. See replication::ClusterClock.
+  uint64_t GetUnixTimeMs() const { return node_.context.read_gate.GetUnixTimeMs(loop_); }
   const MemoryLimits& GetLimits() const { return node_.limits; }
   const protocol::SlotMap& GetMap() const { return *map_; }
   ReadPath& GetReadPath() { return read_path_; }

@@ -51,7 +51,7 @@ void ReplicationMonitor::Update(uint64_t change_count) {
 }
 
 ReplicationStatistics ReplicationMonitor::GetStatistics() const {
-  ReplicationStatistics statistics;
+  ReplicationStatistics statistics{.has_wrong_clock = GetWallClockError() == Duration{} ? 0U : 1U};
   for (const CoreState& core : cores_) {
     statistics.voter_lag_entries += core.lag.voter_entries;
     statistics.learner_lag_entries += core.lag.learner_entries;

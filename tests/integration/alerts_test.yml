@@ -64,6 +64,8 @@ tests:
       - {series: 'slotkv_cleaner_urgency_ratio{job="slotkv-bad",instance="bad"}', values: 0.6x90}
       - {series: 'slotkv_replication_lag_entries{job="slotkv-good",instance="good",role="voter"}', values: 900x90}
       - {series: 'slotkv_replication_lag_entries{job="slotkv-bad",instance="bad",role="voter"}', values: 200000x90}
+      - {series: 'slotkv_wall_clock_wrong{job="slotkv-good",instance="good"}', values: 0x90}
+      - {series: 'slotkv_wall_clock_wrong{job="slotkv-bad",instance="bad"}', values: 1x90}
       - {series: 'slotkv_damaged_replicas_total{job="slotkv-good",instance="good"}', values: 2x90}
       - {series: 'slotkv_damaged_replicas_total{job="slotkv-bad",instance="bad"}', values: 0x60 1x30}
       - {series: 'slotkv_uptime_seconds{job="slotkv-good",instance="good"}', values: 9000+60x90}
@@ -103,6 +105,7 @@ tests:
           - {labels: '{alertname="SlotkvCleanerBehind",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvReplicationLag",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvCorruptionFound",job="slotkv-bad"}', value: 1}
+          - {labels: '{alertname="SlotkvWallClockWrong",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvScrubOverdue",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvCertificateExpiring",job="slotkv-bad"}', value: 1}
           - {labels: '{alertname="SlotkvAccessFailures",job="slotkv-bad"}', value: 1}

@@ -21,10 +21,10 @@ using protocol::ResultHeader;
 constexpr size_t kMaxResultFrameBytes = 256 * kKiB;
 
 // Sets the expiry time of the mutation of `item`, and returns the rest of its options as a rule.
-replication::ConditionalWrite ApplyOptions(protocol::WriteItem& item, const io::EventLoop& loop) {
+replication::ConditionalWrite ApplyOptions(protocol::WriteItem& item, const Core& core) {
   using Retention = replication::ConditionalWrite::Retention;
   const protocol::ExpiryMode mode = item.options.expiry_mode;
-  const uint64_t base_ms = mode == protocol::ExpiryMode::kRelative ? loop.GetUnixTimeMs() : 0;
+  const uint64_t base_ms = mode == protocol::ExpiryMode::kRelative ? core.GetUnixTimeMs() : 0;
   item.mutation.expiry_time_ms = std::min(base_ms + item.options.expiry_ms, protocol::kMaxExpiryMs);
   return {.condition = item.options.condition,
           .retention =
@@ -324,8 +324,8 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
     const bool is_put = mutation.type == protocol::MutationType::kPut;
     std::optional<replication::ConditionalWrite> rule;
     if ((item.header.flags & protocol::kOptionsFlag) != 0) {
-      rule = ApplyOptions(item, core_.GetLoop());
-      if (!NeedsEvaluation(*rule, mutation, core_.GetLoop())) rule.reset();
+      rule = ApplyOptions(item, core_);
+      if (!NeedsEvaluation(*rule, mutation, core_)) rule.reset();
     }
     WriteRequest request{is_put ? OperationType::kPut : OperationType::kDelete, slot,
                          mutation.GetEncodedSize(), rule ? &*rule : nullptr};
@@ -422,8 +422,7 @@ void BatchSession::ExecuteHello(std::string_view password) {
   // may come from a clock that was ahead.
   const replication::WriteSink& sink =
       *core_.GetNode().context.write_sinks[core_.GetLoop().GetIndex()];
-  const uint64_t time_ms =
-      std::max(core_.GetLoop().GetUnixTimeMs(), sink.GetMaxRequestTimestampMs() + 1);
+  const uint64_t time_ms = std::max(core_.GetUnixTimeMs(), sink.GetMaxRequestTimestampMs() + 1);
   const protocol::HelloReply reply{time_ms, core_.GetMap().version};
   const bool serves_followers = core_.GetNode().context.read_gate.GetFollowerGate().IsEnabled();
   FrameHeader header{.type = FrameType::kHelloReply,

@@ -95,7 +95,7 @@ ReadPath::ReadPath(NodeState& node, io::EventLoop& loop, CoreStats& stats)
       retry_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { RetryScheduledReads(); })) {}
 
 uint64_t ReadPath::GetUnixTimeMs(SlotId slot, SlotRoute route) const {
-  if (route.access != SlotRoute::Access::kFollowerRead) return loop_.GetUnixTimeMs();
+  if (route.access != SlotRoute::Access::kFollowerRead) return gate_.GetUnixTimeMs(loop_);
   return gate_.GetFollowerGate().GetLeaderUnixTimeMs(slot, loop_.GetTime());
 }
 

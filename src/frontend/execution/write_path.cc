@@ -79,10 +79,10 @@ void LeaveChain(WritePart& write) {
 }  // namespace
 
 bool NeedsEvaluation(const replication::ConditionalWrite& rule, const protocol::Mutation& mutation,
-                     const io::EventLoop& loop) {
+                     const Core& core) {
   return rule.condition != protocol::WriteCondition::kNone || rule.returns_value ||
          rule.retention != replication::ConditionalWrite::Retention::kNothing ||
-         (mutation.HasExpiry() && mutation.expiry_time_ms <= loop.GetUnixTimeMs());
+         (mutation.HasExpiry() && mutation.expiry_time_ms <= core.GetUnixTimeMs());
 }
 
 void EstimateValue(Core& core, std::string_view key, size_t min_value_bytes,

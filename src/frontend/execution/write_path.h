@@ -31,7 +31,7 @@ struct PlainWrite {
 
 // Returns whether the leader must evaluate `rule`, instead of appending `mutation` as it is.
 bool NeedsEvaluation(const replication::ConditionalWrite& rule, const protocol::Mutation& mutation,
-                     const io::EventLoop& loop);
+                     const Core& core);
 
 // Sets the sizes of `request` that depend on the value that it is likely to find for `key`, which
 // has at least `min_value_bytes`.

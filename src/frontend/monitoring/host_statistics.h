@@ -11,6 +11,7 @@ struct ReplicationStatistics {
   uint64_t voter_lag_entries = 0;
   uint64_t learner_lag_entries = 0;
   uint64_t learner_count = 0;
+  uint64_t has_wrong_clock = 0;  // 1 while this node's wall clock disagrees with its peers'.
   // Since the start.
   uint64_t damaged_replica_count = 0;
   uint64_t expired_key_count = 0;

@@ -27,7 +27,7 @@ struct Options {
 };
 
 uint64_t GetUnixTimeMs(const CommandCall& call) {
-  return call.session.GetConnection().GetCore().GetLoop().GetUnixTimeMs();
+  return call.session.GetConnection().GetCore().GetUnixTimeMs();
 }
 
 // Like Redis, accepts only the shortest decimal form.
@@ -160,9 +160,8 @@ void StartWrite(CommandCall& call, const Mutation& mutation, const ConditionalWr
       .type = mutation.type == MutationType::kPut ? OperationType::kPut : OperationType::kDelete,
       .slot = slot,
       .mutation_bytes = mutation.GetEncodedSize(),
-      .rule = NeedsEvaluation(rule, mutation, call.session.GetConnection().GetCore().GetLoop())
-                  ? &rule
-                  : nullptr};
+      .rule = NeedsEvaluation(rule, mutation, call.session.GetConnection().GetCore()) ? &rule
+                                                                                      : nullptr};
   EstimateValue(call.session.GetConnection().GetCore(), mutation.key,
                 call.session.GetLargestWriteBytes(), request);
   PendingWrite* const write = call.session.StartWrite(request);
