@@ -14,5 +14,5 @@ read one value at a time. Both protocols share the estimate. An interrupted swee
 
 **Cost.** One index lookup on the receiving core for a write that needs its key's value.
 
-**Tests.** `IsolationTest.ExpiryChangesCountTheirValuesAgainstTheWindow` and `test_expire_of_rows_on_flash_succeeds` in
-`tests/integration/test_request_limits.py`.
+**Tests.** `IsolationTest.ExpiryChangesCountTheirValuesAgainstTheWindow`. The lost wake-up has no test of its own, because the smaller
+window now hides it.

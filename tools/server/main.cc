@@ -16,6 +16,7 @@
 #include "io/loop/runtime.h"
 #include "server/node.h"
 #include "tools/common/errors.h"
+#include "tools/common/files.h"
 #include "tools/common/option_values.h"
 #include "tools/server/lender_thread.h"
 #include "tools/server/monitoring_endpoints.h"
@@ -156,6 +157,7 @@ int RunProgram(int argc, char** argv) {
   bool is_check_only = false;
   app.add_flag("--check-config", is_check_only, "Validate the configuration and exit");
   try {
+    ReserveStandardDescriptors();
     app.parse(argc, argv);
     ServerConfig config = loader.Load();
     if (is_check_only) {

@@ -24,6 +24,7 @@ enum class Transport : uint8_t { kUnknown, kPlaintext, kTls };
 struct ClientState {
   uint64_t id = 0;
   Instant connect_time;
+  Instant map_time;  // The client is taken to have loaded the slot map no earlier than this.
   bool is_rejected = false;  // It exceeds the connection limit, and only gets an error.
   bool must_evict = false;   // It exceeds the limit until its core closes an unauthenticated one.
   bool is_authenticated = false;

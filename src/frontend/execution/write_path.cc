@@ -15,6 +15,8 @@ using protocol::KeyStatus;
 constexpr size_t kWriteWork = 2 * Connection::kItemWork;
 // A slot's writes read flash one at a time, so a window must hold few enough to finish in time.
 constexpr size_t kFlashReadWindowBytes = 8 * kKiB;
+// A returned value may exceed its estimate by this much without a reservation.
+constexpr size_t kUnreservedValueBytes = 256;
 // A result waits for the other parts of its operation for one or two of these intervals.
 constexpr Duration kPartialResultInterval = std::chrono::milliseconds(4);
 
@@ -270,7 +272,11 @@ PendingWrite& WritePath::QueueWrite(Connection& connection, const WriteRequest& 
   std::ranges::uninitialized_default_construct(write.other_parts);
   write.answered_parts = {};
   write.progress = {};
-  if (request.rule != nullptr) SetRule(write, *request.rule);
+  if (request.rule != nullptr) {
+    SetRule(write, *request.rule);
+    write.rule->reserved_bytes = request.reply_bytes;
+    write.rule->extra_bytes = 0;
+  }
 
   const size_t bytes = EstimateMemoryBytes(request, part_count);
   connection.AddOperation();
@@ -344,6 +350,23 @@ void WritePath::PrefetchWrite(const replication::WriteOperation& operation) cons
   if (part.part_index == 0) PrefetchObject(part.parent);
 }
 
+// The estimate of the receiving core misses another connection's uncommitted write.
+bool WritePath::ReservePreviousValue(replication::WriteOperation& operation, size_t size) {
+  PendingWrite::Rule& rule = *static_cast<WritePart&>(operation).parent->rule;
+  if (size <= rule.reserved_bytes + kUnreservedValueBytes) return true;
+  const size_t bytes = size - rule.reserved_bytes;
+  MemorySemaphore& semaphore = node_.cores[loop_.GetIndex()]->GetSemaphore();
+  const bool is_small = size <= node_.limits.small_bytes;
+  if (!semaphore.CanAcquire(bytes, is_small ? MemoryPriority::kHigh : MemoryPriority::kLow)) {
+    SLOTKV_PROBE("frontend.previous_value_awaits_memory");
+    return false;
+  }
+  semaphore.ChargeBytes(static_cast<int64_t>(bytes));
+  rule.reserved_bytes = size;
+  rule.extra_bytes += bytes;
+  return true;
+}
+
 void WritePath::OnWriteDone(replication::WriteOperation& operation) {
   auto& part = static_cast<WritePart&>(operation);
   LeaveChain(part);
@@ -405,6 +428,7 @@ void WritePath::CompleteWrite(PendingWrite& write, Instant now) {
   RecordResults(write, ~write.answered_parts, now);
   if (write.conditional != nullptr) {
     connection.ChargeOperation(write, write.GetMemoryBytes(), write.is_held);
+    connection.GetCore().GetSemaphore().ChargeBytes(-static_cast<int64_t>(write.rule->extra_bytes));
   }
   connection.CompleteOperation(write);
   ResumeFirstWaiter();

@@ -106,6 +106,7 @@ class WritePath final : private replication::WriteObserver {
 
   void SubmitBatch(PendingWrite* first);  // On the owner core.
   void PrefetchWrite(const replication::WriteOperation& operation) const override;
+  bool ReservePreviousValue(replication::WriteOperation& operation, size_t size) override;
   void OnWriteDone(replication::WriteOperation& operation) override;
   void RemovePartialWrite(PendingWrite& write);
   void ReportPartialWrites();

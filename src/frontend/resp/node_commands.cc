@@ -116,7 +116,9 @@ void ReplyWithTopology(CommandCall& call, TopologyFormat format) {
     return call.reply.AddError(kNoMapError);
   }
   const std::string* const reply = connection.AdmitTopology(format);
-  if (reply != nullptr) call.session.WriteReply(*reply);
+  if (reply == nullptr) return;
+  if (format != TopologyFormat::kInfo) connection.GetClient().map_time = core.GetLoop().GetTime();
+  call.session.WriteReply(*reply);
 }
 
 void ExecuteClusterMyId(CommandCall& call) {

@@ -101,6 +101,14 @@ void ExecuteScan(CommandCall& call) {
   Connection& connection = call.session.GetConnection();
   Core& core = connection.GetCore();
   if (core.GetMap().version == 0) return call.reply.AddError(kNoMapError);
+  // No redirect would tell the client about a node that its map lacks.
+  if (Instant& map_time = connection.GetClient().map_time;
+      cursor == 0 && map_time < core.GetNewLeaderTime()) {
+    map_time = core.GetLoop().GetTime();
+    return call.reply.AddError(
+        "CLUSTERDOWN another node has begun to lead slots; reload the slot map and repeat the "
+        "scan");
+  }
   ScanRequest request{.led_slots = core.GetLedSlots(),
                       .cursor_hash_bits = kHashBits,
                       .max_entry_count = static_cast<size_t>(std::min(options.count, kMaxCount))};

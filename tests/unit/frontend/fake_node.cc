@@ -123,11 +123,26 @@ class FakeNode::FakeCore final : public storage::Reader,
     if (!writes_.empty()) write_timer_->Start(1ms);
   }
 
+  // Returns false if the write has to wait for memory.
+  bool ReturnPreviousValue(WriteOperation& operation) {
+    if (operation.conditional == nullptr || !operation.conditional->returns_value) return true;
+    ByteReader reader(operation.mutations);
+    const auto entry = node_.entries.find(protocol::ReadMutation(reader).key);
+    if (entry == node_.entries.end()) return true;
+    const std::string& value = entry->second.value;
+    if (!operation.observer->ReservePreviousValue(operation, value.size())) return false;
+    operation.conditional->has_previous_value = true;
+    operation.conditional->previous_value = value;
+    node_.returned_value_bytes += value.size();
+    return true;
+  }
+
   bool CompleteWrite(WriteOperation& operation) {
     const SlotRoute route = node_.gate_.GetRoute(operation.slot);
     const bool is_held = route.kind == SlotRoute::Kind::kHold;
     if (node_.are_writes_paused || (is_held && loop_.GetTime() < operation.deadline)) return false;
     if (node_.paused_slots.contains(operation.slot)) return false;
+    if (!ReturnPreviousValue(operation)) return false;
     const bool is_cancelled = operation.client_deadline == Instant::min();
     operation.leader = route.nodes[0];
     operation.accepted_timestamp_ms = 42;
@@ -207,6 +222,7 @@ void FakeNode::PublishMap(MapVersion version, SlotId peer_first_slot,
                         .client_address = fmt::format("node{}:7000", node),
                         .peer_address = fmt::format("node{}:7001", node),
                         .registration_token = protocol::MakeRegistrationToken(level, 0)};
+    if (node == kPeer && peer_first_slot == kSlotCount) continue;
     protocol::SlotRange& range = map->ranges.emplace_back();
     range.first = node == kSelf ? 0 : peer_first_slot;
     range.last = node == kSelf ? peer_first_slot - 1 : kSlotCount - 1;

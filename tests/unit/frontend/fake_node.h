@@ -65,6 +65,7 @@ class FakeNode final : private storage::Store,
   size_t grant_request_count = 0;
   size_t suspicion_count = 0;
   size_t queued_write_bytes = 0;
+  size_t returned_value_bytes = 0;
   std::set<std::string> expired_keys;                         // Their deletes have been requested.
   std::vector<replication::WriteOperation> submitted_writes;  // Without their mutations.
 

@@ -170,6 +170,24 @@ TEST_F(IsolationTest, RevokedWriterGivesUpItsTurn) {
   EXPECT_LT(GetElapsedTime() - start_time, 10ms);
 }
 
+// The index of the fixture's store lacks the keys, as it does for an uncommitted write.
+TEST_F(IsolationTest, ValuesAboveTheirEstimateWaitForMemory) {
+  const std::string value(100 * kKiB, 'v');
+  world_.GetNetwork().GetConditions().socket_buffer_bytes = 4 * kKiB;
+  TestClient& client = Connect();
+  client.GetStream().PauseInput();
+  for (int index = 0; index < 100; ++index) {
+    GetNode().entries[fmt::format("{{t}}{}", index)] = {value};
+    client.Send(fmt::format("GETDEL {{t}}{}\r\n", index));
+  }
+  world_.RunFor(100ms);
+  EXPECT_GT(GetNode().returned_value_bytes, 0);
+  EXPECT_LT(GetNode().returned_value_bytes, options_.memory_bytes / 2);
+  client.GetStream().ResumeInput();
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(client.ReadReply() == EncodeBulk(value));
+  EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") / 8);
+}
+
 TEST_F(IsolationTest, ExpiryChangesCountTheirValuesAgainstTheWindow) {
   FakeNode& node = GetNode();
   const SlotId slot = protocol::ComputeSlot("a");
