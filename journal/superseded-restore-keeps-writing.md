@@ -15,10 +15,13 @@ superseded run sends nothing new. The successor, also with `--restart`, first co
 [under the same IDs](resumed-write-reverts-newer-writes.md), so the nodes discard the late attempts. This needs no clock. A restore
 checks the target again after it has claimed the checkpoint. An import uses the same code.
 
-**Remainder.** A successor with another input cannot repeat those items. If the paused run continues within its `--timeout`, the up to eight
-batches that it had submitted still take effect, once.
+I first left an import of changed files unfenced, believing that it could not repeat the old items. The test that was to document this showed the
+paused run overwriting the new rows. But the checkpoint's key depends on the IDs, so the successor sends its own rows under the old request IDs.
 
-**Cost.** A second scan of the empty target.
+A restore of another dump has other keys, so it waits until the earlier run's `--timeout` has passed since its last range, and only then claims the
+checkpoint. That wait does not cover a suspended machine, whose timeouts stand still.
 
-**Tests.** `test_superseded_runs_stop` and `test_concurrent_restores_of_different_dumps_do_not_mix` in
+**Cost.** A second scan of the empty target. A restore that follows an aborted one of another dump waits for up to 65 s.
+
+**Tests.** `test_superseded_runs_stop`, `test_submitted_batches_*` (two) and `test_concurrent_restores_of_different_dumps_do_not_mix` in
 `tests/integration/test_bulk_ownership.py`.

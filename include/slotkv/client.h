@@ -65,8 +65,8 @@ using ExpiryTime = std::chrono::sys_time<std::chrono::milliseconds>;
 // What a write requires of its key. The check and the write are one atomic step.
 enum class Condition : uint8_t { kNone, kIfAbsent, kIfPresent, kIfEqual };
 
-// Identifies one write, also across clients and processes. The attempts that share an ID must be
-// the same write, which takes effect at most once. See Client::CreateWriteId().
+// Identifies one write, also across clients and processes. The attempts that share an ID must have
+// the same key, and at most one of them takes effect. See Client::CreateWriteId().
 struct WriteId {
   uint64_t nonce = 0;  // Random. Zero: the client chooses the ID.
   uint64_t timestamp_ms = 0;

@@ -5,7 +5,8 @@ import pytest
 import slotkv
 
 from harness.bulk import (ArrayFiles, continue_process, get_error, get_write_position,
-                          import_arrays, kill_process_when, pause_process_when, start_cli)
+                          import_arrays, kill_process_when, pause_process_when,
+                          pause_with_unwritten_batches, start_cli)
 
 ROW_COUNT = 20_000
 IDS = numpy.arange(ROW_COUNT)
@@ -118,6 +119,29 @@ def test_superseded_runs_stop(cluster, client, tmp_path, flags):
     expected_rows = change_written_rows(table)
     assert "another run has taken over" in continue_process(process, expected_status=1).stderr
     numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
+
+
+@pytest.mark.parametrize("is_input_changed", [False, True])
+def test_submitted_batches_of_a_superseded_import_have_no_effect(cluster, client, tmp_path,
+                                                                 is_input_changed):
+    table, command = prepare_import(client, tmp_path)
+    process = pause_with_unwritten_batches(cluster, *command)
+    if is_input_changed:
+        ArrayFiles(tmp_path, "ones").save_arrays(IDS, ONES + 5)
+    cluster.run_cli(*command, "--overwrite")
+    expected_rows = change_written_rows(table)
+    continue_process(process, expected_status=1)
+    numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
+
+
+def test_submitted_batches_of_a_restore_do_not_overwrite_another_dump(cluster, client, tmp_path):
+    first_command, second_command = (
+        prepare_restore(cluster, client, tmp_path / value.decode(), value)
+        for value in (b"first", b"second"))
+    process = pause_with_unwritten_batches(cluster, *first_command, "--timeout=10")
+    cluster.run_cli(*second_command, "--merge")
+    continue_process(process, expected_status=1)
+    assert set(client.get_many(KEYS)) == {b"second"}
 
 
 def test_concurrent_restores_of_different_dumps_do_not_mix(cluster, client, tmp_path):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "base/bytes.h"
 #include "base/checksum.h"
@@ -61,6 +62,22 @@ void CheckTargetIsEmpty(Client& client, bool should_merge) {
 ExpiryTime EstimateTime(Client& client) {
   return std::max(ExpiryTime(std::chrono::milliseconds(client.CreateWriteId().timestamp_ms)),
                   std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()));
+}
+
+// A restore of another dump may be paused with writes that no later run can repeat. Waits until
+// they have timed out. If that restore continues meanwhile, it changes its checkpoint.
+void WaitForWriteTimeout(Client& client, const State& state) {
+  if (state.ranges.empty() || state.key_timeout_ms == 0) return;
+  // It covers the time from a range's timestamp to its last batch, and a write that a node holds.
+  constexpr int64_t kMarginMs = 5000;
+  const auto age_ms =
+      static_cast<int64_t>(client.CreateWriteId().timestamp_ms - state.ranges.back().timestamp_ms);
+  const int64_t wait_ms =
+      static_cast<int64_t>(state.key_timeout_ms) + kMarginMs - std::max<int64_t>(age_ms, 0);
+  if (wait_ms <= 0) return;
+  fmt::print(stderr, "Waiting {} s until the writes of a restore of another dump have timed out.\n",
+             (wait_ms + 999) / 1000);
+  std::this_thread::sleep_for(std::chrono::milliseconds(wait_ms));
 }
 
 }  // namespace
@@ -135,6 +152,7 @@ void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
         "a restore of another dump has begun to write to this cluster; if it has ended, pass "
         "--restart");
   }
+  if (other_state) WaitForWriteTimeout(client, *other_state);
   checkpoint.Save({});
   // Another restore may have run from start to end since the checkpoint was loaded.
   CheckTargetIsEmpty(client, options.should_merge);
@@ -180,6 +198,11 @@ void DumpRestorer::WriteRecords(Client& client, Client& record_client, WriteChec
   for (const bool is_row_pass : {false, true}) {
     const uint64_t end_position = is_row_pass ? GetEndPosition() : GetFirstRowPosition();
     if (checkpoint.GetState()->written_position >= end_position) continue;
+    if (!is_row_pass) {
+      State state = *checkpoint.GetState();
+      state.key_timeout_ms = std::max(state.key_timeout_ms, options.timeout_ms);
+      checkpoint.Save(std::move(state));
+    }
     ResumableWriter writer(
         record_client, checkpoint,
         {.max_rate = options.max_rate,

@@ -19,7 +19,8 @@ namespace slotkv::tools {
 class DumpRestorer {
  public:
   struct Options {
-    double max_rate = 0;  // In records per second.
+    double max_rate = 0;      // In records per second.
+    uint64_t timeout_ms = 0;  // Of each write.
     bool should_merge = false;
     bool should_restart = false;
     bool should_overwrite = false;  // See ResumableWriter::Options::may_write_twice.

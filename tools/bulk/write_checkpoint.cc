@@ -18,7 +18,7 @@ constexpr std::chrono::hours kTimeToLive(24);
 constexpr size_t kHeaderFieldCount = 3;
 
 std::optional<WriteCheckpoint::State> DecodeState(const std::vector<std::string>& fields) {
-  if (fields.size() < kHeaderFieldCount + 3 || fields.size() % 3 != 0 ||
+  if (fields.size() < kHeaderFieldCount + 4 || fields.size() % 3 != 1 ||
       fields.front() != kFormatVersion) {
     return std::nullopt;
   }
@@ -28,8 +28,9 @@ std::optional<WriteCheckpoint::State> DecodeState(const std::vector<std::string>
   }
   WriteCheckpoint::State state{.target_version = numbers[0],
                                .written_position = numbers.back(),
-                               .unlogged_position = numbers[1]};
-  for (size_t index = 2; index + 1 < numbers.size(); index += 3) {
+                               .unlogged_position = numbers[1],
+                               .key_timeout_ms = numbers[2]};
+  for (size_t index = 3; index + 1 < numbers.size(); index += 3) {
     state.ranges.push_back({numbers[index], numbers[index + 1], numbers[index + 2]});
   }
   if (!std::ranges::is_sorted(state.ranges, {}, &WriteCheckpoint::Range::end_position)) {
@@ -63,8 +64,9 @@ WriteCheckpoint::WriteCheckpoint(Client& client, std::string_view task_name,
 }
 
 void WriteCheckpoint::Save(State state) {
-  std::string value = fmt::format("{} {} {} {} {}", kFormatVersion, input_version_, run_id_,
-                                  state.target_version, state.unlogged_position);
+  std::string value =
+      fmt::format("{} {} {} {} {} {}", kFormatVersion, input_version_, run_id_,
+                  state.target_version, state.unlogged_position, state.key_timeout_ms);
   for (const Range& range : state.ranges) {
     value += fmt::format(" {} {} {}", range.end_position, range.nonce_seed, range.timestamp_ms);
   }

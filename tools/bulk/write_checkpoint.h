@@ -31,10 +31,13 @@ class WriteCheckpoint {
 
   struct State {
     // Identifies the tables of a restore. It is zero until the target has been checked.
+    // For an import, 1 means that it must start from the beginning after `ranges`.
     uint64_t target_version = 0;
     uint64_t written_position = 0;  // The items before it are durable.
     // An item before it may have been written with another ID than that of its range.
     uint64_t unlogged_position = 0;
+    // How long after its submission the client may still send a key outside a table. For a restore.
+    uint64_t key_timeout_ms = 0;
     std::vector<Range> ranges;  // No item after them has been sent.
 
     uint64_t GetReservedPosition() const {

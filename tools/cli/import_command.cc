@@ -116,6 +116,24 @@ std::string ComputeImportName(const ImportInput& input) {
                      std::filesystem::canonical(input.rows.GetFile().GetPath()).string(), checksum);
 }
 
+// Takes `checkpoint` over. Returns whether the rows before its position must be written again.
+bool ClaimCheckpoint(WriteCheckpoint& checkpoint, bool should_restart) {
+  const std::optional<WriteCheckpoint::State>& other_state = checkpoint.GetStateOfOtherInput();
+  WriteCheckpoint::State state =
+      checkpoint.GetState().value_or(other_state.value_or(WriteCheckpoint::State{}));
+  const bool is_restart = should_restart || other_state || state.target_version != 0;
+  if (other_state && !should_restart) {
+    fmt::print(stderr,
+               "Starting from the beginning: the files have changed since the interrupted "
+               "import, whose rows remain in the table.\n");
+  } else if (checkpoint.GetState() && !is_restart) {
+    fmt::print(stderr, "Resuming after {} rows.\n", state.written_position);
+  }
+  state.target_version = is_restart ? 1 : 0;
+  checkpoint.Save(std::move(state));
+  return is_restart;
+}
+
 // Writes the rows from the position of `writer` to `end_row`.
 void WriteRows(ImportInput& input, const TableInfo& info, ResumableWriter& writer,
                uint64_t end_row) {
@@ -169,23 +187,18 @@ void RunImport(const ImportFlags& flags) {
   WriteCheckpoint checkpoint(
       client, fmt::format("import:{}:{:016x}", info.table_id, ComputeChecksum(import_name)),
       input.GetVersion(), flags.should_restart);
-  if (checkpoint.GetStateOfOtherInput() && !flags.should_restart) {
-    fmt::print(stderr,
-               "Starting from the beginning: the files have changed since the interrupted "
-               "import, whose rows remain in the table.\n");
-  } else if (checkpoint.GetState() && !flags.should_restart) {
-    fmt::print(stderr, "Resuming after {} rows.\n", checkpoint.GetState()->written_position);
-  }
-  checkpoint.Save(checkpoint.GetState().value_or(WriteCheckpoint::State{}));
+  const bool is_restart = ClaimCheckpoint(checkpoint, flags.should_restart);
   const ResumableWriter::Options options{
       .max_rate = flags.max_rate,
-      .may_write_twice = info.is_importing || flags.should_overwrite || flags.should_restart,
+      .may_write_twice = info.is_importing || flags.should_overwrite || is_restart,
       .check_target = [&] { CheckTableExists(table); }};
-  if (flags.should_restart) {
-    // This makes the nodes discard the writes that a paused run has yet to send.
+  if (is_restart) {
+    // This makes the nodes discard the writes that a paused run has yet to send. Even if the rows
+    // have changed, they are for the same keys, since the checkpoint's key depends on the IDs.
     ResumableWriter writer(row_client, checkpoint, options);
     WriteRows(input, info, writer, std::min(writer.GetRepeatedPosition(), row_count));
     writer.Finish(0);
+    checkpoint.Save({});
   }
   ResumableWriter writer(row_client, checkpoint, options);
   WriteRows(input, info, writer, row_count);

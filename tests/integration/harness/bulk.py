@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 
 import numpy
 
@@ -88,6 +89,17 @@ def pause_process_when(process, condition):
     wait_until(lambda: process.poll() is not None or condition())
     assert process.poll() is None, process.communicate()
     process.send_signal(signal.SIGSTOP)
+    return process
+
+
+def pause_with_unwritten_batches(cluster, *command):
+    """Returns a paused import or restore whose client will send batches again when it continues."""
+    process = start_cli(cluster, *command, "--max-rate=400")
+    wait_until(lambda: get_write_position(cluster) > 0)
+    cluster.kill_processes(1, 2)
+    time.sleep(0.5)  # For the command to submit batches, which cannot commit.
+    process.send_signal(signal.SIGSTOP)
+    cluster.run_local("start")
     return process
 
 
