@@ -66,7 +66,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
         registrar_(options_, loop_, replica_, metadata_,
                    [this](absl::Status status) { Fail(status); }),
         liveness_(options, context),
-        admin_(loop_, replica_, metadata_, liveness_, monitor_, controller_),
+        admin_(options.node, loop_, replica_, metadata_, liveness_, monitor_, controller_),
         publication_timer_(loop_.CreateTimer([this] { SaveMap(); })),
         heartbeat_timer_(loop_.CreateTimer([this] { RunHeartbeatRound(); })),
         shutdown_timer_(loop_.CreateTimer([this] { std::exchange(on_shutdown_, nullptr)(); })) {
@@ -145,6 +145,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     file_.Load([this](absl::StatusOr<MapPointer> map) {
       if (!map.ok()) return Fail(map.status());
       registrar_.SetStoredMap(*map);
+      metadata_.SetWitness(file_.IsWitness());
       replica_.Initialize(*std::move(map));
     });
   }
@@ -172,6 +173,12 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   void SaveMap() {
     if (has_failed_ || save_start_time_) return;
     save_start_time_ = loop_.GetTime();
+    if (!file_.IsWitness() && std::ranges::any_of(GetMap().ranges, [&](const auto& range) {
+          return range.assignment.active.HasVoter(self_);
+        })) {
+      file_.MarkAsWitness();
+      metadata_.SetWitness(true);
+    }
     file_.Save(GetMap(), [this, map = replica_.GetMap()](const absl::Status& status) {
       save_start_time_.reset();
       if (!has_failed_) FinishSave(map, status);
@@ -194,6 +201,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
       context_.host.OnRegistered(map->cluster_id, self_.incarnation);
       monitor_.emplace(self_, context_);
     }
+    monitor_->SetWitness(file_.IsWitness());
     monitor_->SetMap(map);
     if (is_first) {
       controller_.emplace(self_, options_, context_, replica_, metadata_, *monitor_);
@@ -333,6 +341,8 @@ class AgentImpl final : public Agent, private io::PeerHandler {
       SLOTKV_PROBE("control.map_save_stalled");
       monitor_->SetHealthy(false);
     }
+    monitor_->UpdateMapConfirmation(metadata_.GetContinuityStartTime(),
+                                    metadata_.GetLastOutageTime());
     monitor_->SendHeartbeats();
     FailureReport report{
         .origin = self_, .suspects = monitor_->ListSuspects(), .requests_rejoin = ShouldRejoin()};

@@ -5,6 +5,7 @@
 #include "base/instrumentation.h"
 #include "control/admin/cluster_status.h"
 #include "control/metadata/map_relay.h"
+#include "control/placement/slot_rules.h"
 
 namespace slotkv::control {
 namespace {
@@ -46,7 +47,8 @@ void Controller::CheckRole() {
 
 void Controller::OnMapChanged() {
   CheckRole();
-  if (HoldsRole()) ScheduleStep(loop_.GetTime());
+  if (!HoldsRole()) return reconciler_.ForgetFailures();
+  ScheduleStep(loop_.GetTime());
 }
 
 bool Controller::ShouldTakeRole() const {
@@ -61,7 +63,8 @@ bool Controller::ShouldTakeRole() const {
   const NodeState state = map.nodes.at(self_.node).state;
   const bool hears_majority = monitor_.HearsMajority();
   // Otherwise, the two sides of a partition would take the role from each other indefinitely.
-  if (state == NodeState::kStopping || (state == NodeState::kDown && !hears_majority)) return false;
+  const bool needs_majority = state == NodeState::kDown || !monitor_.IsDataNode();
+  if (state == NodeState::kStopping || (needs_majority && !hears_majority)) return false;
   const std::vector<NodeId> standbys = ListStandbys(map);
   auto rank = std::ranges::find(standbys, self_.node) - standbys.begin();
   if (rank == std::ssize(standbys)) rank += self_.node % kNonStandbyRankCount;
@@ -133,7 +136,13 @@ void Controller::RunStep() {
   }
   detector_.UpdateNodeStates(next, now);
   const Instant review_time = suspensions_.UpdateNodeStates(next, now);
-  const Instant next_step_time = reconciler_.Reconcile(next, now, RetargetSlots(next, now));
+  Instant next_step_time = now + kRetryDelay;
+  if (monitor_.IsMapConfirmed()) {
+    AddFollowersOfFailedLeadersAsSources(next, metadata_.GetOutageVersion());
+    next_step_time = reconciler_.Reconcile(next, now, RetargetSlots(next, now));
+  } else {
+    SLOTKV_PROBE("control.map_unconfirmed");
+  }
   if (const auto standbys = ListStandbys(next); !next.IsLive(self_) && !standbys.empty()) {
     SLOTKV_PROBE("control.controller_handover");
     next.controller = next.GetCurrentMember(standbys.front());
@@ -181,8 +190,8 @@ void Controller::FinishCommit(const MapPointer& base, const absl::Status& status
     is_committing_ = false;
     if (HoldsRole() && replica_.GetMap() != base) PushMap(*base);
     if (!has_conflict || !refresh_status.ok()) {
-      const bool needs_operator = metadata_.GetState() == MetadataState::kStale ||
-                                  metadata_.GetState() == MetadataState::kFull;
+      const bool needs_operator =
+          metadata_.HasWrongContents() || metadata_.GetState() == MetadataState::kFull;
       earliest_step_time_ = loop_.GetTime() + (needs_operator ? kMaxMetadataOutage : kRetryDelay);
     }
     ScheduleStep(loop_.GetTime());

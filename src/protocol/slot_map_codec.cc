@@ -4,11 +4,15 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "protocol/feature_level.h"
 
 namespace slotkv::protocol {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+// Both have the same layout. Earlier releases cannot read the second, and so cannot register in a
+// cluster whose nodes have all been upgraded.
+constexpr uint8_t kMixedFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 // One varint holds the state of a node in these low bits, and its impairment above them.
 constexpr int kNodeStateBitCount = 2;
 constexpr uint64_t kNodeStateMask = (1 << kNodeStateBitCount) - 1;
@@ -141,9 +145,11 @@ absl::StatusOr<MapDelta> DecodeMapDelta(std::string_view bytes) {
     return absl::InvalidArgumentError("slot map has an invalid checksum");
   }
   ByteReader reader(body);
-  if (const auto format_version = reader.ReadFixed<uint8_t>(); format_version != kFormatVersion) {
-    return absl::InvalidArgumentError(fmt::format(
-        "slot map has format version {}; this build reads {}", format_version, kFormatVersion));
+  if (const auto format_version = reader.ReadFixed<uint8_t>();
+      format_version != kFormatVersion && format_version != kMixedFormatVersion) {
+    return absl::InvalidArgumentError(
+        fmt::format("slot map has format version {}; this build reads {} and {}", format_version,
+                    kMixedFormatVersion, kFormatVersion));
   }
   MapDelta delta{.base = reader.ReadFixed<MapStamp>()};
   SlotMap& changes = delta.changes;
@@ -203,7 +209,9 @@ SlotMap CreateEmptyMap() { return {.ranges = {{.first = 0, .last = kSlotCount - 
 
 std::string EncodeMapDelta(const SlotMap& base, const SlotMap& next) {
   std::string output;
-  AppendFixed(output, kFormatVersion);
+  const bool is_upgraded =
+      !next.nodes.empty() && GetClusterFeatureLevel(next) >= FeatureLevel::kThirdRelease;
+  AppendFixed(output, is_upgraded ? kFormatVersion : kMixedFormatVersion);
   AppendFixed(output, GetStamp(base));
   AppendFixed(output, GetStamp(next));
   AppendString(output, next.cluster_id);

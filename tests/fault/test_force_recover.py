@@ -17,6 +17,13 @@ def count_recoverable_slots(cluster):
     return json.loads(process.communicate()[0])["slot_count"]
 
 
+def recover_slots(cluster, stopped_nodes, *flags, **options):
+    return cluster.run_cli(
+        "cluster", "force-recover", "--accept-data-loss", "--stopped-nodes", stopped_nodes, *flags,
+        **options
+    )
+
+
 def test_surviving_replica_serves_only_after_force_recover(experiment):
     cluster = experiment.cluster
     experiment.start_small_cluster(3, "spin-interval=0")
@@ -44,7 +51,7 @@ def test_surviving_replica_serves_only_after_force_recover(experiment):
         cluster.run_cli("get", key, "--timeout", 2, expected_status=1)
     assert count_recoverable_slots(cluster) == expected_slot_count
 
-    cluster.run_cli("cluster", "force-recover", "--accept-data-loss")
+    recover_slots(cluster, "1,2")
     experiment.wait_until_settled()
     assert [cluster.run_cli("get", key).stdout for key in keys] == [b"hello"] * len(keys)
     bench.run_command("verify")
@@ -72,7 +79,7 @@ def test_force_recover_drops_only_the_corrupt_record_of_the_last_replica(experim
     cluster.run_cli("get", corrupt_key, "--timeout", 2, expected_status=1)
     assert count_recoverable_slots(cluster) == 1
 
-    cluster.run_cli("cluster", "force-recover", "--accept-data-loss")
+    recover_slots(cluster, "1")
     experiment.wait_until_settled()
     assert cluster.run_cli("get", intact_key).stdout == b"hello"
     cluster.run_cli("get", corrupt_key, expected_status=2)
@@ -130,5 +137,5 @@ def test_force_recover_ends_the_wait_for_a_lost_source_of_a_restore(experiment):
     # Each earlier slot has moved, and so has lost its voters on nodes 1 and 3.
     wait_until(lambda: count_recoverable_slots(cluster) == slot + 1)
 
-    cluster.run_cli("cluster", "force-recover", "--accept-data-loss")
+    recover_slots(cluster, "1,3")
     cluster.run_cli("cluster", "wait-healthy")

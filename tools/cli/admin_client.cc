@@ -10,6 +10,34 @@
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
+namespace {
+
+nlohmann::json SendRequest(RespConnection& connection, const nlohmann::json& request) {
+  return nlohmann::json::parse(connection.Execute({"SLOTKV", "ADMIN", request.dump()}));
+}
+
+// SLOTKV STATUS is the second choice, because a node without roles does not know it.
+nlohmann::json ReadStatus(RespConnection& connection) try {
+  return SendRequest(connection, {{"command", "status"}});
+} catch (const ReplyError& error) {
+  if (!std::string_view(error.what()).starts_with("NOPERM")) throw;
+  return nlohmann::json::parse(connection.Execute({"SLOTKV", "STATUS"}));
+}
+
+// Returns the status of the node at `connection`, unless it is not of the cluster of `client`.
+nlohmann::json ReadOwnStatus(const AdminClient& client, RespConnection& connection) {
+  nlohmann::json status = ReadStatus(connection);
+  const std::string cluster_id = status.at("cluster_id");
+  if (client.cluster_id.empty()) client.cluster_id = cluster_id;
+  if (cluster_id != client.cluster_id) {
+    throw std::system_error(std::make_error_code(std::errc::host_unreachable),
+                            fmt::format("{} answers for cluster ID \"{}\", not for {}",
+                                        client.address, cluster_id, client.cluster_id));
+  }
+  return status;
+}
+
+}  // namespace
 
 Deadline GetDeadline(double timeout_seconds) {
   return std::chrono::steady_clock::now() +
@@ -33,16 +61,13 @@ void WaitUntil(Deadline deadline, const WaitCondition& condition) {
 
 nlohmann::json AdminClient::Execute(const nlohmann::json& request) const {
   RespConnection connection(address, access, timeout);
-  return nlohmann::json::parse(connection.Execute({"SLOTKV", "ADMIN", request.dump()}));
+  ReadOwnStatus(*this, connection);
+  return SendRequest(connection, request);
 }
 
-// SLOTKV STATUS is the second choice, because a node without roles does not know it.
-nlohmann::json AdminClient::GetStatus() const try {
-  return Execute({{"command", "status"}});
-} catch (const ReplyError& error) {
-  if (!std::string_view(error.what()).starts_with("NOPERM")) throw;
-  return nlohmann::json::parse(
-      RespConnection(address, access, timeout).Execute({"SLOTKV", "STATUS"}));
+nlohmann::json AdminClient::GetStatus() const {
+  RespConnection connection(address, access, timeout);
+  return ReadOwnStatus(*this, connection);
 }
 
 std::string DescribeReplicationProblem(const nlohmann::json& status) {
@@ -59,6 +84,15 @@ std::string DescribeReplicationProblem(const nlohmann::json& status) {
                      slots.at("healthy").dump(), slots.at("total").dump(),
                      slots.at("degraded").dump(), slots.at("unavailable").dump(),
                      slots.at("reconfiguring").dump());
+}
+
+std::string DescribeAvailabilityProblem(const nlohmann::json& status) {
+  if (std::string problem = DescribeReplicationProblem(status); !problem.empty()) return problem;
+  if (status.at("metadata") != "available") {
+    return fmt::format("the metadata in etcd is {}", status.at("metadata").get<std::string>());
+  }
+  const auto conflicts = status.value("address_conflicts", std::vector<std::string>());
+  return conflicts.empty() ? "" : conflicts.front();
 }
 
 std::vector<std::string> ListHealthProblems(const nlohmann::json& status) {

@@ -25,11 +25,13 @@ using WaitCondition = std::function<std::string()>;
 void WaitUntil(Deadline deadline, const WaitCondition& condition);
 
 // Sends requests of control/admin/admin.h to one node, each on a new connection.
-// Throws std::system_error if the node is unreachable, and ReplyError if it refuses.
+// Throws std::system_error if the node is unreachable or belongs to another cluster than the first
+// node that answered, and ReplyError if it refuses.
 struct AdminClient {
   std::string address;
   ClientAccess access;
   std::chrono::seconds timeout{10};
+  mutable std::string cluster_id;  // Empty until a status has named one.
 
   nlohmann::json Execute(const nlohmann::json& request) const;
   nlohmann::json GetStatus() const;  // Needs no admin password.
@@ -37,6 +39,8 @@ struct AdminClient {
 
 // Returns "" if every slot in `status` has three live voters, and otherwise what is missing.
 std::string DescribeReplicationProblem(const nlohmann::json& status);
+// Also requires that etcd is available, without which `status` may be outdated.
+std::string DescribeAvailabilityProblem(const nlohmann::json& status);
 // Returns why the cluster is not healthy: any replication problem first, then the causes.
 std::vector<std::string> ListHealthProblems(const nlohmann::json& status);
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bitset>
+#include <future>
 #include <map>
 #include <set>
 
@@ -16,12 +18,15 @@ using ReplicaCounts = std::map<NodeId, size_t>;
 
 constexpr double kRequestTimeoutSeconds = 20;
 constexpr double kMoveTimeoutSeconds = 24 * 3600;
+constexpr auto kProbeTimeout = std::chrono::seconds(3);
 constexpr auto kProgressInterval = std::chrono::seconds(1);
 
 struct ChangeFlags : ClusterFlags {
   bool is_detached = false;
   bool is_cancel = false;
   bool is_confirmed = false;
+  bool accepts_empty_slots = false;
+  std::vector<NodeId> stopped_nodes;
   NodeId node = kNoNode;
   NodeId replaced_node = kNoNode;
   std::vector<SlotId> slots;  // The first and, optionally, the last.
@@ -32,9 +37,8 @@ class ClusterSession {
  public:
   // Avoids `excluded_node`, which exits before it could confirm its own removal.
   explicit ClusterSession(const ClusterFlags& flags, NodeId excluded_node = kNoNode)
-      : client_(flags.CreateClient()) {
-    const json status = client_.GetStatus();
-    for (const json& node : status.at("nodes")) {
+      : client_(flags.CreateClient()), initial_status_(client_.GetStatus()) {
+    for (const json& node : initial_status_.at("nodes")) {
       if (node.at("state") == "up" && node.at("id") != excluded_node) {
         addresses_.push_back(node.at("address"));
       }
@@ -44,10 +48,11 @@ class ClusterSession {
 
   // Retries until `timeout_seconds` while the node or etcd is unavailable.
   json Execute(const json& request, double timeout_seconds = kRequestTimeoutSeconds) {
+    const bool is_status = request.at("command") == "status";
     json reply;
     WaitUntil(GetDeadline(timeout_seconds), [&]() -> std::string {
       try {
-        reply = client_.Execute(request);
+        reply = is_status ? client_.GetStatus() : client_.Execute(request);
         return "";
       } catch (const ReplyError& error) {
         if (!std::string_view(error.what()).starts_with("TRYAGAIN")) throw;
@@ -58,6 +63,15 @@ class ClusterSession {
       }
     });
     return reply;
+  }
+
+  const json& GetInitialStatus() const { return initial_status_; }
+
+  // Returns a client of `node`, an element of the status's nodes.
+  AdminClient CreateClient(const json& node) const {
+    AdminClient client = client_;
+    client.address = node.at("address");
+    return client;
   }
 
   // Sends later requests to the controller, which alone knows the replicas that fit nowhere.
@@ -77,6 +91,7 @@ class ClusterSession {
   }
 
   AdminClient client_;
+  json initial_status_;
   std::vector<std::string> addresses_;
 };
 
@@ -85,13 +100,19 @@ void PrintResult(const ClusterFlags& flags, const json& reply, const std::string
 }
 
 // Returns a sentence for each node that has not got its `planned_counts` of replicas, or that has
-// no room for `unplaced_counts` of them.
-std::string DescribeShortfall(const json& status, ReplicaCounts planned_counts,
-                              ReplicaCounts unplaced_counts) {
+// no room for `unplaced_counts` of them. `initial_status` is from before the plan.
+std::string DescribeShortfall(const json& initial_status, const json& status,
+                              ReplicaCounts planned_counts, ReplicaCounts unplaced_counts) {
+  std::set<NodeId> initially_up_nodes;
+  for (const json& node : initial_status.at("nodes")) {
+    if (node.at("state") == "up") initially_up_nodes.insert(node.at("id").get<NodeId>());
+  }
   std::string text;
   for (const json& node : status.at("nodes")) {
     const NodeId id = node.at("id");
-    const size_t count = node.at("target_replicas");
+    // A node that has failed meanwhile is still a target, but receives nothing.
+    const bool has_failed = initially_up_nodes.contains(id) && node.at("state") != "up";
+    const size_t count = node.at(has_failed ? "replicas" : "target_replicas");
     if (count < planned_counts[id]) {
       text += fmt::format("Node {} has {} replicas instead of the planned {}. ", id, count,
                           planned_counts[id]);
@@ -129,8 +150,8 @@ std::string WaitForMoves(const ChangeFlags& flags, ClusterSession& session, cons
     }
     return moves;
   });
-  return DescribeShortfall(status, plan.value("planned_replicas", ReplicaCounts()),
-                           unplaced_counts);
+  return DescribeShortfall(session.GetInitialStatus(), status,
+                           plan.value("planned_replicas", ReplicaCounts()), unplaced_counts);
 }
 
 void RunMoves(const ChangeFlags& flags, const json& request) {
@@ -143,8 +164,10 @@ void RunMoves(const ChangeFlags& flags, const json& request) {
         "the cluster lacks space: add a node or raise `disk` or `memory`, and repeat the command.",
         shortfall);
   }
+  const char* const verb = flags.is_detached ? "Moving" : "Moved";
   PrintResult(flags, reply,
-              fmt::format("{} {} replicas and {} leaders.", flags.is_detached ? "Moving" : "Moved",
+              fmt::format("{} {} replicas and {} leaders.",
+                          flags.is_cancel ? "Cancelled the moves of" : verb,
                           reply.at("replica_moves").dump(), reply.at("leader_moves").dump()));
 }
 
@@ -187,21 +210,115 @@ std::string SummarizeRecovery(const json& ranges) {
   return text;
 }
 
-void RunForceRecover(const ChangeFlags& flags) {
-  const json reply = ClusterSession(flags).Execute(
-      {{"command", "force-recover"}, {"confirm", flags.is_confirmed}});
-  const size_t slot_count = reply.at("slot_count");
-  if (slot_count == 0) {
-    return PrintResult(flags, reply,
-                       "No slot is stopped by voters that are marked down or have restarted. Nodes "
-                       "are marked down only while at least two others run.");
+// Returns the field "holders" of a request that recovers `ranges`.
+json FindHolders(const ClusterSession& session, const json& status, const json& ranges) {
+  std::bitset<kSlotCount> slots;
+  for (const json& range : ranges) {
+    for (size_t slot = range.at("first"); slot <= range.at("last"); ++slot) slots.set(slot);
   }
+  std::vector<std::array<size_t, 3>> holders;
+  for (const json& node : status.at("nodes")) {
+    if (node.at("state") != "up") continue;
+    const size_t id = node.at("id");
+    json reply;
+    try {
+      reply = session.CreateClient(node).Execute({{"command", "digest"}, {"positions", true}});
+    } catch (const ReplyError& error) {
+      ThrowError("node {} does not list its replicas; upgrade or stop it: {}", id, error.what());
+    }
+    if (reply.at("node") != id) {
+      ThrowError("node {} answers at the address of node {}", reply.at("node").dump(), id);
+    }
+    std::set<size_t> held_slots;
+    for (const json& position : reply.at("positions"))
+      held_slots.insert(position.at(0).get<size_t>());
+    for (const size_t slot : held_slots) {
+      if (!slots.test(slot)) continue;
+      if (holders.empty() || holders.back()[0] != id || holders.back()[2] + 1 != slot) {
+        holders.push_back({id, slot, slot});
+      }
+      holders.back()[2] = slot;
+    }
+  }
+  return holders;
+}
+
+// Returns whether `node` answers `client`, or accepts its connection as a paused process does.
+bool IsNodeRunning(AdminClient client, NodeId node) {
+  client.timeout = kProbeTimeout;
+  bool has_connected = false;
+  try {
+    ClientAccess access = client.access;
+    access.password.clear();
+    const RespConnection connection(client.address, access, client.timeout);
+    has_connected = true;
+    return client.GetStatus().value("node", node) == node;
+  } catch (const std::system_error& error) {
+    return has_connected && error.code() == std::errc::timed_out;
+  } catch (const std::exception&) {
+    return false;  // The name does not resolve, or another program has the address.
+  }
+}
+
+// This machine may reach a lost voter that the other nodes and etcd do not.
+void RefuseRunningVoters(const ClusterSession& session, const json& status,
+                         const std::set<NodeId>& lost_nodes) {
+  std::map<NodeId, std::future<bool>> probes;
+  for (const json& node : status.at("nodes")) {
+    const NodeId id = node.at("id");
+    if (node.at("state") == "up" || !lost_nodes.contains(id)) continue;
+    probes[id] = std::async(std::launch::async, IsNodeRunning, session.CreateClient(node), id);
+  }
+  std::vector<NodeId> running_nodes;
+  for (auto& [node, is_running] : probes) {
+    if (is_running.get()) running_nodes.push_back(node);
+  }
+  if (running_nodes.empty()) return;
+  ThrowError(
+      "nodes {} are not up but still running or paused, since they accept connections; let them "
+      "rejoin, or stop them to discard their writes",
+      fmt::join(running_nodes, ", "));
+}
+
+void RunForceRecover(const ChangeFlags& flags) {
+  ClusterSession session(flags);
+  json request = {{"command", "force-recover"}};
+  const json plan = session.Execute(request);
+  if (plan.at("slot_count") == 0) {
+    return PrintResult(flags, plan,
+                       "No slot is stopped by voters that are marked down or have restarted. Nodes "
+                       "are marked down only while at least two others run, one with replicas.");
+  }
+  std::set<NodeId> lost_nodes;
+  for (const json& range : plan.at("ranges")) {
+    lost_nodes.merge(range.at("lost_voters").get<std::set<NodeId>>());
+  }
+  const json status = session.Execute({{"command", "status"}});
+  if (flags.is_confirmed) RefuseRunningVoters(session, status, lost_nodes);
+  request.update({{"holders", FindHolders(session, status, plan.at("ranges"))},
+                  {"confirm", flags.is_confirmed},
+                  {"stopped_nodes", flags.stopped_nodes},
+                  {"accept_empty", flags.accepts_empty_slots}});
+  const json reply = session.Execute(request);
+  const size_t empty_count = reply.at("empty_slot_count");
+  const size_t skipped_count = flags.accepts_empty_slots ? 0 : empty_count;
+  const size_t slot_count = reply.at("slot_count").get<size_t>() - skipped_count;
   std::string text = SummarizeRecovery(reply.at("ranges"));
+  if (empty_count > 0) text += fmt::format("No node that is up holds {} slots.\n", empty_count);
   text += fmt::format("Warning: {}.", reply.at("warning").get<std::string>());
   if (flags.is_confirmed) text += fmt::format("\nRecovering {} slots.", slot_count);
   PrintResult(flags, reply, text);
   if (!flags.is_confirmed) {
-    ThrowError("nothing was changed; pass --accept-data-loss to recover {} slots", slot_count);
+    ThrowError(
+        "nothing was changed; once the lost voters have stopped, pass --accept-data-loss "
+        "--stopped-nodes {} to recover {} slots",
+        fmt::join(lost_nodes, ","), slot_count);
+  }
+  if (skipped_count > 0) {
+    ThrowError(
+        "{} slots were not recovered, because no node that is up holds them; start a node that "
+        "does, or pass --accept-empty-slots to give up all of their keys",
+        skipped_count);
   }
 }
 
@@ -272,6 +389,13 @@ void AddClusterChangeCommands(CLI::App& cluster) {
       RunForceRecover);
   recover.add_flag("--accept-data-loss", recover_flags.is_confirmed,
                    "Recover the slots; without it, only report them");
+  recover
+      .add_option("--stopped-nodes", recover_flags.stopped_nodes,
+                  "ID,...: assert that the lost voters on these nodes have stopped")
+      ->delimiter(',')
+      ->check(CLI::Range(size_t{0}, kMaxNodeCount - 1));
+  recover.add_flag("--accept-empty-slots", recover_flags.accepts_empty_slots,
+                   "Also recover the slots that no running node holds, without any key");
 
   auto [restore, restore_flags] = AddClusterCommand<ChangeFlags>(
       cluster, "restore-metadata", "Rebuild etcd's lost or outdated contents from the nodes",

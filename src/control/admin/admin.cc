@@ -11,11 +11,13 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxRequestBytes = kKiB;
+constexpr size_t kMaxRequestBytes = 512 * kKiB;
+// Copying a JSON value is recursive.
+constexpr int kMaxRequestDepth = 4;
 constexpr size_t kMaxConcurrentRequestCount = 64;
 // In the order of MetadataState.
-constexpr std::array kMetadataStateNames = {"unreachable", "uninitialized", "stale", "available",
-                                            "full"};
+constexpr std::array kMetadataStateNames = {"unreachable", "uninitialized", "stale",
+                                            "available",   "full",          "foreign"};
 
 std::string FormatJson(const json& value) {
   return value.dump(-1, ' ', /*ensure_ascii=*/true, json::error_handler_t::replace);
@@ -26,14 +28,23 @@ absl::StatusOr<json> ParseRequest(const std::string& text) {
     return absl::InvalidArgumentError(
         fmt::format("the request has {} bytes; the limit is {}", text.size(), kMaxRequestBytes));
   }
-  json request = json::parse(text, nullptr, /*allow_exceptions=*/false);
+  int max_depth = 0;
+  const auto limit_depth = [&](int depth, json::parse_event_t /*event*/, const json& /*value*/) {
+    max_depth = std::max(max_depth, depth);
+    return max_depth <= kMaxRequestDepth;
+  };
+  json request = json::parse(text, limit_depth, /*allow_exceptions=*/false);
+  if (max_depth > kMaxRequestDepth) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the request is nested {} levels deep; the limit is {}", max_depth, kMaxRequestDepth));
+  }
   if (!request.is_object() || !request["command"].is_string()) {
     return absl::InvalidArgumentError(
         "the request must be a JSON object with a string \"command\"");
   }
   const auto& command = request["command"].get_ref<const std::string&>();
   if (command != "status" && command != "restore-metadata" && FindMapCommand(command) == nullptr) {
-    return absl::InvalidArgumentError(fmt::format("unknown command {}", FormatJson(command)));
+    return absl::InvalidArgumentError(fmt::format("unknown command {:.80}", FormatJson(command)));
   }
   return request;
 }
@@ -141,8 +152,20 @@ json AdminService::BuildStatus() const {
   // A process that has not registered has heard from no node.
   json status = DescribeCluster(
       *map, [&](NodeId node) { return !monitor_ || monitor_->IsUnreachable(node); });
+  if (monitor_ && !monitor_->IsMapConfirmed()) {
+    status["problems"].push_back(fmt::format(
+        "node {} hears too few nodes with data to confirm its slot map, so it reconfigures no slot",
+        node_));
+  }
+  status["node"] = node_;
   status["registered"] = monitor_.has_value();
   status["metadata"] = kMetadataStateNames[static_cast<size_t>(metadata_.GetState())];
+  status["connected"] = monitor_ && monitor_->IsConnected();
+  if (metadata_.GetState() != MetadataState::kAvailable) {
+    status["healthy"] = false;
+    status["problems"].push_back(fmt::format("the metadata in etcd is {}, so no slot can fail over",
+                                             status["metadata"].get<std::string>()));
+  }
   status["metadata_risk"] = metadata_.GetQuorumRisk();
   if (controller_) {
     status["unplaced_replicas"] = controller_->CountUnplacedReplicas();

@@ -2,11 +2,14 @@
 //
 // {"command": "status"} replies with
 //   {"cluster_id": "...", "version": 12, "controller": 0 or null,
-//    "healthy": true,    Every slot is healthy, and no node is impaired.
+//    "healthy": true,    Every slot is healthy, no node is impaired, and etcd is available.
 //    "problems": ["node 2 is down"],
+//    "address_conflicts": [],  The problems of nodes that share a client address.
 //    "settled": true,    Every slot is healthy, and every replica and leader is on its target node.
-//    "registered": true, The node that answers has registered.
-//    "metadata": "available", "unreachable", "uninitialized", "stale" or "full",
+//    "node": 0,          The node that answers.
+//    "registered": true, It has registered.
+//    "connected": true,  It hears a peer.
+//    "metadata": "available", "unreachable", "uninitialized", "stale", "full" or "foreign",
 //    "metadata_risk": "",  Not empty if the loss of one host ends the quorum of etcd.
 //    "control": {...},   The costs of the node that answers; see docs/scaling.md.
 //    "unplaced_replicas": [[2, 310]],  [node, replicas that fit nowhere]; only on the controller.
@@ -32,9 +35,13 @@
 //   {"command": "drain", "node": 3}
 //   {"command": "remove-node", "node": 3}   Requires: no slot names the node.
 //
-// {"command": "force-recover", "confirm": false} changes nothing unless "confirm" is true. Replies
-//   {"version": 13, "confirmed": false, "slot_count": 20, "warning": "...",
-//    "ranges": [{"first": 0, "last": 19, "lost_voters": [1, 2], "sources": [0]}]}
+// {"command": "force-recover", "confirm": false, "holders": [[node, first slot, last slot], ...],
+//  "stopped_nodes": [1, 2], "accept_empty": false} changes nothing unless "confirm" is true.
+// "holders" tells which nodes have a log of which slots (see server/digest_service.h). A slot
+// without a holder is recovered only with "accept_empty". "stopped_nodes" asserts that the lost
+// voters on these nodes have stopped, and must include all of them. Replies
+//   {"version": 13, "confirmed": false, "slot_count": 20, "empty_slot_count": 0, "warning": "...",
+//    "ranges": [{"first": 0, "last": 19, "lost_voters": [1, 2], "sources": [0], "empty": false}]}
 // A confirmed request takes a few seconds, and fails if a lost voter turns out to be running.
 //
 // {"command": "restore-metadata", "force": false} replaces etcd's stale contents by the newest map
@@ -61,10 +68,12 @@ class AdminService {
   using ReplyCallback = Callback<void(absl::StatusOr<std::string>)>;
 
   // `monitor` and `controller` are empty until the node has registered.
-  AdminService(io::EventLoop& loop, const MapReplica& replica, MetadataClient& metadata,
-               LivenessRecords& liveness, const std::optional<PeerMonitor>& monitor,
+  AdminService(NodeId node, io::EventLoop& loop, const MapReplica& replica,
+               MetadataClient& metadata, LivenessRecords& liveness,
+               const std::optional<PeerMonitor>& monitor,
                const std::optional<Controller>& controller)
-      : loop_(loop),
+      : node_(node),
+        loop_(loop),
         replica_(replica),
         metadata_(metadata),
         liveness_(liveness),
@@ -86,6 +95,7 @@ class AdminService {
   void ConfirmRecovery(const nlohmann::json& request, JsonCallback on_done);
   void RestoreMetadata(bool is_forced, JsonCallback on_done);
 
+  NodeId node_;
   io::EventLoop& loop_;
   const MapReplica& replica_;
   MetadataClient& metadata_;

@@ -1,6 +1,6 @@
 #include "control/admin/admin_commands.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/check.h"
 #include "control/placement/placement.h"
@@ -195,9 +195,10 @@ absl::StatusOr<json> RunTargetCommand(const json& request, SlotMap& map) {
 // is corrupt. The map does not distinguish that from a failover in progress, which loses nothing by
 // a forced recovery, since every live voter is a source.
 bool NeedsRecovery(const SlotMap& map, const SlotAssignment& assignment) {
+  const auto& voters = assignment.active.voters;
   const bool is_replacing_voter =
-      assignment.pending && !std::ranges::all_of(assignment.active.voters,
-                                                 [&](Member voter) { return map.IsLive(voter); });
+      (assignment.pending || voters.size() < protocol::kReplicaCount) &&
+      !std::ranges::all_of(voters, [&](Member voter) { return map.IsLive(voter); });
   return is_replacing_voter || HasLostQuorum(map, assignment) ||
          !assignment.recovery_sources.empty();
 }
@@ -225,41 +226,119 @@ void EvacuateLostNodes(SlotMap& map) {
   EvacuateNodes(map, lost_nodes);
 }
 
+// Returns, by slot, the nodes that are up and hold it according to `request`.
+absl::StatusOr<std::vector<NodeList>> GetHolders(const json& request, const SlotMap& map) try {
+  std::vector<NodeList> holders(kSlotCount);
+  size_t replica_count = 0;
+  for (const auto [node, first, last] :
+       request.value("holders", std::vector<std::array<size_t, 3>>())) {
+    replica_count += last - first + 1;
+    if (node >= kMaxNodeCount || first > last || last >= kSlotCount ||
+        replica_count > kSlotCount * protocol::kMaxRecoverySourceCount) {
+      return absl::InvalidArgumentError(fmt::format(
+          "\"holders\" has too many slots, or the invalid entry [{}, {}, {}]", node, first, last));
+    }
+    for (size_t slot = first; slot <= last && map.IsUp(node); ++slot) holders[slot].push_back(node);
+  }
+  return holders;
+} catch (const json::exception&) {
+  return absl::InvalidArgumentError("\"holders\" must list triples of a node and two slots");
+}
+
+void SplitRangesByHolders(SlotMap& map, const std::vector<NodeList>& holders) {
+  std::vector<SlotRange> ranges;
+  for (const SlotRange& range : map.ranges) {
+    ranges.push_back(range);
+    for (size_t slot = range.first + size_t{1}; slot <= range.last; ++slot) {
+      if (holders[slot] == holders[slot - 1]) continue;
+      ranges.back().last = slot - 1;
+      ranges.push_back({static_cast<SlotId>(slot), range.last, range.assignment});
+    }
+  }
+  map.ranges = std::move(ranges);
+}
+
+// Returns whether an earlier request has forced a recovery that can still end with the slot's data.
+bool IsRecoveryInProgress(const SlotMap& map, const SlotAssignment& assignment,
+                          const NodeList& holders) {
+  const NodeList& sources = assignment.recovery_sources;
+  return assignment.IsRecoveryForced() && assignment.pending &&
+         std::ranges::all_of(sources, [&](NodeId node) { return map.IsUp(node); }) &&
+         std::ranges::find_first_of(sources, holders) != sources.end();
+}
+
+// `old_assignment` has the learners from before the evacuation. The map need not name a holder.
+NodeList ListSources(const SlotMap& map, const SlotAssignment& old_assignment,
+                     const SlotAssignment& assignment, const NodeList& holders) {
+  SlotAssignment result{.recovery_sources = ListLiveHolders(map, old_assignment)};
+  for (const NodeId node : holders) AddRecoverySource(result, node);
+  return result.recovery_sources.empty() ? ListLiveHolders(map, assignment)
+                                         : result.recovery_sources;
+}
+
+// No node can tell a dead voter from one that is cut off from it and still serves its clients.
+absl::Status CheckStoppedNodes(const json& request, const std::set<NodeId>& lost_nodes) {
+  const json stopped_nodes = request.value("stopped_nodes", json::array());
+  const auto is_listed = [&](NodeId node) {
+    return std::find(stopped_nodes.begin(), stopped_nodes.end(), node) != stopped_nodes.end();
+  };
+  if (std::ranges::all_of(lost_nodes, is_listed)) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "lost voters that are only cut off keep acknowledging writes, which a recovery discards; "
+      "make sure that their processes or machines have stopped, and pass --stopped-nodes {}",
+      fmt::join(lost_nodes, ",")));
+}
+
 absl::StatusOr<json> RecoverSlots(const json& request, SlotMap& map) {
+  const absl::StatusOr<std::vector<NodeList>> holders_by_slot = GetHolders(request, map);
+  SLOTKV_RETURN_IF_ERROR(holders_by_slot.status());
+  const bool accepts_empty = request.value("accept_empty", json()) == true;
   SlotMap next = map;
   EvacuateLostNodes(next);
+  SplitRangesByHolders(next, *holders_by_slot);
   json ranges = json::array();
   size_t slot_count = 0;
+  size_t empty_slot_count = 0;
+  std::set<NodeId> lost_nodes;
   SLOTKV_RETURN_IF_ERROR(ChangeAssignments(next, 0, kSlotCount - 1, [&](SlotRange& range) {
-    if (!NeedsRecovery(map, range.assignment)) return absl::OkStatus();
-    const NodeList lost_voters = ListLostVoters(map, range.assignment);
-    // The old target includes learners that have part of the log. A new target node has nothing.
-    NodeList sources = ListLiveHolders(map, map.GetAssignment(range.first));
-    if (sources.empty()) sources = ListLiveHolders(map, range.assignment);
-    const std::optional<SlotAssignment> recovered = ForceRecovery(map, range.assignment, sources);
+    SlotAssignment& assignment = range.assignment;
+    if (!NeedsRecovery(map, assignment)) return absl::OkStatus();
+    const NodeList lost_voters = ListLostVoters(map, assignment);
+    const NodeList& holders = (*holders_by_slot)[range.first];
+    const std::optional<SlotAssignment> recovered =
+        IsRecoveryInProgress(map, assignment, holders)
+            ? assignment
+            : ForceRecovery(map, assignment,
+                            ListSources(map, map.GetAssignment(range.first), assignment, holders));
     if (!recovered) {
       return absl::FailedPreconditionError(fmt::format(
           "slot {} needs 2 nodes that are up; start a node first, on an empty disk if necessary",
           range.first));
     }
-    range.assignment = *recovered;
+    if (!holders.empty() || accepts_empty) assignment = *recovered;
     slot_count += range.GetSlotCount();
+    if (holders.empty()) empty_slot_count += range.GetSlotCount();
+    lost_nodes.insert(lost_voters.begin(), lost_voters.end());
     ranges.push_back({{"first", range.first},
                       {"last", range.last},
                       {"lost_voters", lost_voters},
-                      {"sources", sources}});
+                      {"sources", recovered->recovery_sources},
+                      {"empty", holders.empty()}});
     return absl::OkStatus();
   }));
   const bool is_confirmed = request.value("confirm", json()) == true;
-  if (is_confirmed) map = std::move(next);
+  if (is_confirmed) {
+    SLOTKV_RETURN_IF_ERROR(CheckStoppedNodes(request, lost_nodes));
+    map = std::move(next);
+  }
   return json{{"confirmed", is_confirmed},
               {"slot_count", slot_count},
+              {"empty_slot_count", empty_slot_count},
               {"ranges", std::move(ranges)},
               {"warning",
                "each slot continues from the most recent log of its sources: acknowledged writes "
-               "that only its lost voters hold are lost, keys that they deleted can reappear, keys "
-               "whose only record is corrupt are deleted, and a slot that no source holds becomes "
-               "empty"}};
+               "that only its lost voters hold are lost, keys that they deleted can reappear, and "
+               "keys whose only record is corrupt are deleted"}};
 }
 
 }  // namespace

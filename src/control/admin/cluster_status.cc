@@ -109,9 +109,12 @@ std::vector<std::string> ListProblems(const SlotMap& map,
                                       const std::set<NodeId>& unreachable_nodes) {
   std::vector<std::string> problems;
   std::map<NodeId, NodeCounts> counts = CountSlotsByNode(map);
+  const std::map<NodeId, std::string> address_conflicts = ListAddressConflicts(map);
   for (const auto& [node, info] : map.nodes) {
     if (std::string problem = DescribeNodeProblem(node, info); !problem.empty()) {
       problems.push_back(std::move(problem));
+    } else if (address_conflicts.contains(node)) {
+      problems.push_back(address_conflicts.at(node));
     } else if (unreachable_nodes.contains(node)) {
       problems.push_back(fmt::format("node {} is unreachable", node));
     } else if (const NodeCounts& count = counts[node]; count.replicas < count.target_replicas) {
@@ -175,6 +178,25 @@ std::string DescribeNodeProblem(NodeId node, const protocol::NodeInfo& info) {
   return info.state == NodeState::kUp ? "" : fmt::format("node {} {}", node, condition);
 }
 
+std::map<NodeId, std::string> ListAddressConflicts(const SlotMap& map) {
+  std::map<std::string_view, std::vector<NodeId>> nodes_by_address;
+  for (const auto& [node, info] : map.nodes) {
+    if (map.IsUp(node) && !info.client_address.empty()) {
+      nodes_by_address[info.client_address].push_back(node);
+    }
+  }
+  std::map<NodeId, std::string> conflicts;
+  for (const auto& [address, nodes] : nodes_by_address) {
+    if (nodes.size() == 1) continue;
+    for (const NodeId node : nodes) {
+      conflicts[node] =
+          fmt::format("node {} shares its address {} with node {}; correct `advertise`", node,
+                      address, node == nodes.front() ? nodes.back() : nodes.front());
+    }
+  }
+  return conflicts;
+}
+
 json DescribeCluster(const SlotMap& map, absl::FunctionRef<bool(NodeId)> is_unreachable) {
   std::set<NodeId> unreachable_nodes;
   for (const auto& [node, info] : map.nodes) {
@@ -187,10 +209,13 @@ json DescribeCluster(const SlotMap& map, absl::FunctionRef<bool(NodeId)> is_unre
   const bool has_impaired_node = std::ranges::any_of(map.nodes, [](const auto& entry) {
     return entry.second.impairment != protocol::Impairment::kNone;
   });
+  std::vector<std::string> address_conflicts;
+  for (const auto& [node, text] : ListAddressConflicts(map)) address_conflicts.push_back(text);
   return {{"cluster_id", map.cluster_id},
           {"version", map.version},
           {"controller", map.controller.node == kNoNode ? json() : json(map.controller.node)},
-          {"healthy", is_replicated && !has_impaired_node},
+          {"healthy", is_replicated && !has_impaired_node && address_conflicts.empty()},
+          {"address_conflicts", address_conflicts},
           {"problems", ListProblems(map, unreachable_nodes)},
           {"settled", is_replicated && slots["migrating"] + slots["awaiting_leader_transfer"] == 0},
           {"awaited_nodes", awaited_nodes},

@@ -19,4 +19,7 @@ std::string DescribeNodeProblem(NodeId node, const protocol::NodeInfo& info);
 nlohmann::json DescribeCluster(const protocol::SlotMap& map,
                                absl::FunctionRef<bool(NodeId)> is_unreachable);
 
+// Returns a sentence for each node that is up and has the client address of another such node.
+std::map<NodeId, std::string> ListAddressConflicts(const protocol::SlotMap& map);
+
 }  // namespace slotkv::control

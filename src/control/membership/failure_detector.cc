@@ -1,6 +1,7 @@
 #include "control/membership/failure_detector.h"
 
 #include "base/instrumentation.h"
+#include "control/membership/data_nodes.h"
 #include "replication/lease/lease_table.h"
 
 namespace slotkv::control {
@@ -47,12 +48,23 @@ bool FailureDetector::HasRejoinRequest(Instant now) const {
 }
 
 NodeId FailureDetector::FindFailedNode(const protocol::SlotMap& map, Instant now) const {
+  if (reporters_.empty()) return kNoNode;
+  const DataNodes data_nodes(map);
+  // A reporter that is marked down counts here, since it may be the only one left with replicas.
+  std::set<Member> data_node_suspects;
+  for (const auto& [node, reporter] : reporters_) {
+    if (!data_nodes.HasVoterOrTarget(node)) continue;
+    for (const auto& [suspect, time] : reporter.suspicion_times) data_node_suspects.insert(suspect);
+  }
   std::map<NodeId, size_t> reporter_counts;
   std::pair<size_t, NodeId> worst(0, kNoNode);
   for (const auto& [node, reporter] : reporters_) {
     if (!map.IsResponsive({node, reporter.incarnation})) continue;
     for (const auto& [suspect, time] : reporter.suspicion_times) {
-      if (!map.IsResponsive(suspect)) continue;
+      if (!map.IsResponsive(suspect) ||
+          (data_nodes.HasVoterOrTarget(suspect.node) && !data_node_suspects.contains(suspect))) {
+        continue;
+      }
       const size_t count = ++reporter_counts[suspect.node];
       if (count > 1 || now - time >= kSingleReporterDelay) {
         worst = std::max(worst, {count, suspect.node});

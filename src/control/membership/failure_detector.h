@@ -3,6 +3,7 @@
 // A report says that round trips between two nodes fail, not which of the two is at fault. The
 // detector marks down the node with the most reporters and discards that node's own reports, until
 // every pair of live peers is connected. A node stays down until it reaches all of its peers again.
+// A node without replicas can only second the suspicion of a node with replicas.
 #pragma once
 
 #include <map>

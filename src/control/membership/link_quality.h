@@ -23,11 +23,11 @@ class LinkQuality {
     peer_loss_count_ = extension.loss_count;
   }
 
-  uint32_t GetLossCount() const { return std::popcount(loss_rounds_); }
+  uint16_t GetLossCount() const { return std::popcount(loss_rounds_); }
 
   bool IsLossy() const {
     const uint32_t gap_count = std::popcount(late_rounds_ & ~(late_rounds_ >> 1));
-    return std::max({gap_count, GetLossCount(), peer_loss_count_}) >= kMinLossyCount;
+    return std::max<uint32_t>({gap_count, GetLossCount(), peer_loss_count_}) >= kMinLossyCount;
   }
 
  private:

@@ -122,7 +122,8 @@ void PairFailover::CommitChange(Callback<void(SlotMap&)> change) {
   metadata_.UpdateMap(
       [this, change = std::move(change)](SlotMap& next) mutable {
         // A map that no peer confirms as the newest could match an etcd that was rolled back.
-        if (monitor_.IsConnected() && !monitor_.HearsNewerMap(replica_.GetMap()->version)) {
+        if (monitor_.IsConnected() && monitor_.IsMapConfirmed() &&
+            !monitor_.HearsNewerMap(replica_.GetMap()->version)) {
           change(next);
         }
         return absl::OkStatus();

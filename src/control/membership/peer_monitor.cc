@@ -21,6 +21,7 @@ constexpr Duration kMaxRoundGap = kHeartbeatInterval * 5 / 2;
 constexpr Duration kConnectionGracePeriod = 400ms;
 constexpr Duration kControllerWatchDuration = 5s;
 constexpr Duration kMinConfirmationInterval = 100us;
+constexpr Duration kMaxConfirmationAge = 1s;  // Of the map.
 constexpr size_t kNeighborCount = 2;  // In each direction. It is also the number of standbys.
 
 // Returns the first kNeighborCount nodes that satisfy `is_eligible`, going cyclically from `start`.
@@ -33,14 +34,15 @@ std::vector<NodeId> ListNeighbors(const SlotMap& map, NodeId start, bool is_asce
     if (entry == (is_ascending ? map.nodes.end() : map.nodes.begin())) {
       entry = is_ascending ? map.nodes.begin() : map.nodes.end();
     }
-    const auto& [node, info] = is_ascending ? *entry++ : *--entry;
-    if (node != start && is_eligible(info.state)) neighbors.push_back(node);
+    const NodeId node = (is_ascending ? *entry++ : *--entry).first;
+    if (node != start && is_eligible(node)) neighbors.push_back(node);
   }
   return neighbors;
 }
 
 // Returns, for each peer of `self`, whether it is a voter of a slot that `self` leads.
-absl::btree_map<NodeId, bool> FindPeers(const SlotMap& map, Member self) {
+absl::btree_map<NodeId, bool> FindPeers(const SlotMap& map, const DataNodes& data_nodes,
+                                        Member self) {
   absl::btree_map<NodeId, bool> peers;
   for (const protocol::SlotRange& range : map.ranges) {
     const protocol::SlotAssignment& assignment = range.assignment;
@@ -59,9 +61,12 @@ absl::btree_map<NodeId, bool> FindPeers(const SlotMap& map, Member self) {
       }
     }
   };
-  add_neighbors([](NodeState state) { return state != NodeState::kDown; });
+  add_neighbors([&](NodeId node) { return !map.HasState(node, NodeState::kDown); });
+  add_neighbors([&](NodeId node) {
+    return data_nodes.HasVoter(node) && !map.HasState(node, NodeState::kDown);
+  });
   // If all of those have died, only a node that is marked down can show that `self` is connected.
-  add_neighbors([](NodeState) { return true; });
+  add_neighbors([](NodeId) { return true; });
   absl::erase_if(peers, [&](const auto& peer) {
     return peer.first == self.node || !map.nodes.contains(peer.first);
   });
@@ -72,7 +77,7 @@ absl::btree_map<NodeId, bool> FindPeers(const SlotMap& map, Member self) {
 
 std::vector<NodeId> ListStandbys(const SlotMap& map) {
   return ListNeighbors(map, map.controller.node, /*is_ascending=*/true,
-                       [](NodeState state) { return state == NodeState::kUp; });
+                       [&](NodeId node) { return map.IsUp(node); });
 }
 
 PeerMonitor::PeerMonitor(Member self, const AgentContext& context)
@@ -99,7 +104,8 @@ void PeerMonitor::SetMap(MapPointer map) {
       controller_answered_time_ = Instant::min();
     }
   }
-  const absl::btree_map<NodeId, bool> permanent_peers = FindPeers(*map_, self_);
+  data_nodes_ = DataNodes(*map_);
+  const absl::btree_map<NodeId, bool> permanent_peers = FindPeers(*map_, data_nodes_, self_);
   absl::erase_if(peers_, [&](const auto& entry) {
     return !map_->IsCurrent({entry.first, entry.second.incarnation}) ||
            (!permanent_peers.contains(entry.first) && entry.first != map_->controller.node);
@@ -188,8 +194,13 @@ void PeerMonitor::SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind) {
   }
   const protocol::NodeInfo* const info = map_->FindNode(node);
   if (info != nullptr && GetFeatureLevel(*info) >= protocol::FeatureLevel::kThirdRelease) {
-    heartbeat.extension = {loop_.GetUnixTimeMs(), leases_.GetCommitOfferId(node), round_index_,
-                           peer.link_quality.GetLossCount()};
+    heartbeat.extension = {
+        .unix_time_ms = loop_.GetUnixTimeMs(),
+        .commit_offer_id = leases_.GetCommitOfferId(node),
+        .round_index = round_index_,
+        .loss_count = peer.link_quality.GetLossCount(),
+        .is_witness = static_cast<uint8_t>(is_witness_),
+        .has_confirmed_map = static_cast<uint8_t>(heartbeat.send_time < map_confirmation_expiry_)};
   }
   ++sent_heartbeat_count_;
   SendMessage(transport_, node, heartbeat);
@@ -208,6 +219,8 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
   }
   Peer& peer = entry->second;
   peer.hears_controller = heartbeat.hears_controller;
+  peer.is_witness = !heartbeat.extension || heartbeat.extension->is_witness != 0;
+  peer.has_confirmed_map = heartbeat.extension && heartbeat.extension->has_confirmed_map != 0;
   if (heartbeat.extension && heartbeat.kind == HeartbeatKind::kPeriodic) {
     peer.link_quality.RecordPeriodicHeartbeat(*heartbeat.extension);
   }
@@ -246,13 +259,16 @@ bool PeerMonitor::IsMarkedDown(NodeId node) const {
 }
 
 bool PeerMonitor::IsConnected() const {
-  return std::ranges::any_of(peers_,
-                             [&](const auto& entry) { return HasJustAnswered(entry.second); });
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const auto& [node, peer] = entry;
+    return HasJustAnswered(peer) && (IsDataNode() || IsDataNode(node, peer.is_witness));
+  });
 }
 
 bool PeerMonitor::HearsMajority() const {
-  int margin = 1;  // This node.
+  int margin = IsDataNode() ? 1 : 0;
   for (const auto& [node, peer] : peers_) {
+    if (!IsDataNode(node, peer.is_witness)) continue;
     if (HasJustAnswered(peer)) {
       ++margin;
     } else if (peer.is_permanent && !IsMarkedDown(node)) {
@@ -260,6 +276,49 @@ bool PeerMonitor::HearsMajority() const {
     }
   }
   return margin > 0;
+}
+
+bool PeerMonitor::HearsEnoughWitnesses() const {
+  int margin = 0;
+  if (IsDataNode()) margin = is_witness_ ? 1 : -1;
+  bool hears_all = true;
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.is_permanent || !data_nodes_.HasVoterOrTarget(node)) continue;
+    hears_all &= HasJustAnswered(peer);
+    if (HasJustAnswered(peer) && peer.is_witness) {
+      ++margin;
+    } else if (data_nodes_.HasVoter(node)) {
+      --margin;
+    }
+  }
+  return IsConnected() && (margin > 0 || hears_all);
+}
+
+// A forced recovery is the operator's statement that the silent nodes are lost.
+void PeerMonitor::UpdateMapConfirmation(Instant continuity_start_time, Instant last_outage_time) {
+  const Instant now = loop_.GetTime();
+  const auto is_forced = [](const auto& range) { return range.assignment.IsRecoveryForced(); };
+  if (HearsEnoughWitnesses() || std::ranges::any_of(map_->ranges, is_forced)) {
+    map_confirmation_time_ = now;
+  }
+  // A lone witness can be replaced within one failover, so even a brief outage may hide that.
+  const bool hears_witness = std::ranges::any_of(peers_, [&](const auto& entry) {
+    const auto& [node, peer] = entry;
+    return HasJustAnswered(peer) && peer.is_witness && data_nodes_.HasVoterOrTarget(node);
+  });
+  if (!is_witness_ || !hears_witness) {
+    continuity_start_time = std::max(continuity_start_time, last_outage_time);
+  }
+  // The expiry ends the confirmation during a pause of this process.
+  map_confirmation_expiry_ =
+      map_confirmation_time_ >= continuity_start_time ? now + kMaxConfirmationAge : Instant::min();
+}
+
+bool PeerMonitor::IsMapConfirmed() const {
+  return loop_.GetTime() < map_confirmation_expiry_ || HearsEnoughWitnesses() ||
+         std::ranges::any_of(peers_, [&](const auto& entry) {
+           return HasJustAnswered(entry.second) && entry.second.has_confirmed_map;
+         });
 }
 
 bool PeerMonitor::HearsNewerMap(MapVersion version) const {

@@ -2,11 +2,15 @@
 //
 // The peers of a node are the nodes with which it shares a slot, and its neighbors in the order of
 // node IDs. It also watches the controller while it has something to report.
+//
+// Only data nodes count towards a majority: those that an active configuration names, and the
+// witnesses among the targets. New nodes that reach only each other therefore decide nothing.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
 #include "control/agent.h"
+#include "control/membership/data_nodes.h"
 #include "control/membership/link_quality.h"
 #include "control/membership/scheduling_delay.h"
 #include "control/messages.h"
@@ -35,6 +39,10 @@ class PeerMonitor {
   // While `is_healthy` is false, or the host is unhealthy, no heartbeat is sent or answered.
   void SetHealthy(bool is_healthy) { is_healthy_ = is_healthy; }
   void SetControlling(bool is_controlling) { is_controlling_ = is_controlling; }
+  // A witness has been a voter with its present data directory, and has kept its maps since.
+  void SetWitness(bool is_witness) { is_witness_ = is_witness; }
+  // Call it once in every heartbeat interval. MetadataClient defines the arguments.
+  void UpdateMapConfirmation(Instant continuity_start_time, Instant last_outage_time);
 
   // Call it once in every heartbeat interval.
   void SendHeartbeats();
@@ -43,9 +51,13 @@ class PeerMonitor {
   void RequestConfirmation();
   void HandleHeartbeat(Member sender, const Heartbeat& heartbeat);
 
-  // Returns whether any peer has just answered.
+  bool IsDataNode() const { return IsDataNode(self_.node, is_witness_); }
+  // Returns whether a peer has just answered, and that peer or this node is a data node.
   bool IsConnected() const;
   bool HearsMajority() const;
+  // Returns whether the map may be the base of a new configuration. Otherwise etcd may have been
+  // rolled back to a map whose successors only silent nodes have stored.
+  bool IsMapConfirmed() const;
   // Returns whether a peer has just answered with a map version above `version`.
   bool HearsNewerMap(MapVersion version) const;
   // Returns whether every peer that is not marked down has just answered.
@@ -75,6 +87,8 @@ class PeerMonitor {
     bool is_permanent = false;  // False for a controller that is watched only temporarily.
     bool is_follower = false;   // It is a voter of a slot that this node leads.
     bool hears_controller = false;
+    bool is_witness = false;
+    bool has_confirmed_map = false;
     LinkQuality link_quality;
     Instant add_time;
     Instant answered_time = Instant::min();  // The send time of the last heartbeat it answered.
@@ -89,6 +103,11 @@ class PeerMonitor {
   // Returns the time up to which silence counts. Leases never use it.
   Instant GetDetectionTime() const;
   bool HasJustAnswered(const Peer& peer) const;
+  bool IsDataNode(NodeId node, bool is_witness) const {
+    return data_nodes_.HasVoter(node) || (is_witness && data_nodes_.HasVoterOrTarget(node));
+  }
+  // Returns whether this node hears most data nodes as witnesses, or all nodes that have replicas.
+  bool HearsEnoughWitnesses() const;
   bool IsMarkedDown(NodeId node) const;
   bool HearsController() const;
   void SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind);
@@ -101,11 +120,15 @@ class PeerMonitor {
   replication::LeaseTable& leases_;
   AgentHost& host_;
   MapPointer map_;
+  DataNodes data_nodes_;  // Of `map_`.
   MapVersion applied_version_ = 0;
   absl::btree_map<NodeId, Peer> peers_;
   uint64_t sent_heartbeat_count_ = 0;
   bool is_healthy_ = true;
   bool is_controlling_ = false;
+  bool is_witness_ = false;
+  Instant map_confirmation_time_ = Instant::min();
+  Instant map_confirmation_expiry_ = Instant::min();
   uint32_t round_index_ = 0;
   Instant last_round_time_;
   SchedulingDelay scheduling_delay_;

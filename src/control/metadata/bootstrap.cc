@@ -46,7 +46,7 @@ absl::Status CheckInitialization(const MapStore& map_store, const BootstrapOptio
   if (stored->map && stored->map->cluster_id == options.cluster_id) return absl::OkStatus();
   return absl::AlreadyExistsError(
       fmt::format("cluster '{}' is already initialized{}", options.cluster_name,
-                  stored->witnesses.empty() ? "" : "; its metadata needs restore-metadata"));
+                  stored->fence.witnesses.empty() ? "" : "; its metadata needs restore-metadata"));
 }
 
 void StoreFirstMap(MetadataStore& store, const BootstrapOptions& options,

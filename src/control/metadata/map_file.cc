@@ -15,6 +15,8 @@ constexpr size_t kRegionCount = 2;
 // More than etcd accepts in one request.
 constexpr size_t kRegionBytes = MapFile::kFileBytes / kRegionCount;
 using SnapshotSize = uint32_t;
+// The size, and the byte after the snapshot, which is zero on a witness.
+constexpr size_t kFramingBytes = sizeof(SnapshotSize) + 1;
 
 }  // namespace
 
@@ -32,8 +34,11 @@ void MapFile::Load(LoadCallback on_done) {
 absl::Status MapFile::Open() {
   const absl::StatusOr<std::optional<std::string>> snapshot =
       file_system_.ReadSmallFile(kSingleMapFileName);
-  SLOTKV_RETURN_IF_ERROR(snapshot.status());
-  if (snapshot->has_value()) KeepIfNewest(**snapshot);
+  if (!snapshot.ok()) {
+    spdlog::warn("ignoring {}: {}", kSingleMapFileName, std::string(snapshot.status().message()));
+  } else if (snapshot->has_value()) {
+    is_witness_ = KeepIfNewest(**snapshot);
+  }
   const absl::StatusOr<io::FileHandle> file = file_system_.OpenFile(kFileName, kFileBytes);
   if (file.ok()) file_ = *file;
   return file.status();
@@ -42,18 +47,29 @@ absl::Status MapFile::Open() {
 void MapFile::ReadRegion(size_t index, size_t size, LoadCallback on_done) {
   if (index == kRegionCount) {
     buffer_ = {};
+    if (unreadable_region_index_) {
+      // That region may hold the newest map. Writing it repairs its sectors.
+      is_witness_ = false;
+      next_region_index_ = *unreadable_region_index_;
+    }
     return on_done(std::move(loaded_map_));
   }
   AllocateBuffer(size);
   loop_.Read(file_, index * kRegionBytes, buffer_.GetSpan(),
              [this, index, on_done = std::move(on_done)](absl::Status status) mutable {
-               if (!status.ok()) return on_done(status);
+               if (!status.ok()) {
+                 spdlog::warn("ignoring region {} of {}: {}", index, kFileName,
+                              std::string(status.message()));
+                 unreadable_region_index_ = index;
+                 return ReadRegion(index + 1, sizeof(SnapshotSize), std::move(on_done));
+               }
                const size_t snapshot_size = LoadFixed<SnapshotSize>(buffer_.data());
-               const size_t end = std::min(sizeof(SnapshotSize) + snapshot_size, kRegionBytes);
+               const size_t end = std::min(kFramingBytes + snapshot_size, kRegionBytes);
                if (end > buffer_.size()) return ReadRegion(index, end, std::move(on_done));
                if (snapshot_size > 0 &&
                    KeepIfNewest(buffer_.GetView().substr(sizeof(SnapshotSize), snapshot_size))) {
                  next_region_index_ = 1 - index;
+                 is_witness_ = buffer_.data()[end - 1] == 0;
                }
                ReadRegion(index + 1, sizeof(SnapshotSize), std::move(on_done));
              });
@@ -73,14 +89,15 @@ bool MapFile::KeepIfNewest(std::string_view snapshot) {
 
 void MapFile::Save(const protocol::SlotMap& map, io::IoCallback on_done) {
   const std::string snapshot = protocol::EncodeSlotMap(map);
-  if (sizeof(SnapshotSize) + snapshot.size() > kRegionBytes) {
-    return on_done(absl::ResourceExhaustedError(
-        fmt::format("the slot map has {} bytes; the limit is {}", snapshot.size(),
-                    kRegionBytes - sizeof(SnapshotSize))));
+  if (kFramingBytes + snapshot.size() > kRegionBytes) {
+    return on_done(
+        absl::ResourceExhaustedError(fmt::format("the slot map has {} bytes; the limit is {}",
+                                                 snapshot.size(), kRegionBytes - kFramingBytes)));
   }
-  AllocateBuffer(sizeof(SnapshotSize) + snapshot.size());
+  AllocateBuffer(kFramingBytes + snapshot.size());
   StoreFixed(buffer_.data(), static_cast<SnapshotSize>(snapshot.size()));
   StoreBytes(buffer_.data() + sizeof(SnapshotSize), snapshot);
+  buffer_.data()[sizeof(SnapshotSize) + snapshot.size()] = is_witness_ ? 0 : 1;
   loop_.Write(file_, next_region_index_ * kRegionBytes, buffer_.GetSpan(), io::WriteMode::kDurable,
               [this, on_done = std::move(on_done)](absl::Status status) mutable {
                 buffer_ = {};

@@ -54,6 +54,25 @@ bool CoversNode(const NodeInfo& info, const NodeInfo& other) {
           info.registration_token == other.registration_token);
 }
 
+Epoch GetLastActivation(const SlotMap& map) {
+  Epoch epoch = 0;
+  for (const SlotRange& range : map.ranges) epoch = std::max(epoch, range.assignment.active.epoch);
+  return epoch;
+}
+
+// `main` has a later activation than the other fork of `merged`, which has registered nodes in an
+// old map. Only `main` knows of the later drains and removals.
+void KeepMembership(const SlotMap& main, SlotMap& merged) {
+  std::erase_if(merged.nodes, [&](const auto& entry) {
+    return !main.nodes.contains(entry.first) &&
+           std::ranges::none_of(merged.ranges, [&](const SlotRange& range) {
+             return range.assignment.NamesNode(entry.first);
+           });
+  });
+  for (const auto& [node, info] : main.nodes) merged.nodes.at(node).is_draining = info.is_draining;
+  if (!merged.nodes.contains(merged.controller.node)) merged.controller = main.controller;
+}
+
 }  // namespace
 
 bool CoversMap(const SlotMap& map, const SlotMap& other) {
@@ -105,6 +124,10 @@ SlotMap MergeMaps(const SlotMap& left, const SlotMap& right) {
         }
         protocol::AppendRange(merged.ranges, first, last, assignment);
       });
+  if (const auto order = GetLastActivation(newer) <=> GetLastActivation(older);
+      std::is_neq(order)) {
+    KeepMembership(std::is_gt(order) ? newer : older, merged);
+  }
   return merged;
 }
 

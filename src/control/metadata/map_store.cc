@@ -16,11 +16,12 @@ constexpr uint8_t kHeadFormatVersion = 1;
 constexpr MapVersion kSnapshotInterval = 64;
 constexpr size_t kMaxStoredDeltaBytes = 32 * kKiB;
 
-std::string EncodeHead(const SlotMap& map, const std::vector<NodeId>& witnesses) {
+std::string EncodeHead(const SlotMap& map, const Fence& fence) {
   std::string head;
   AppendFixed(head, kHeadFormatVersion);
   AppendFixed(head, protocol::GetStamp(map));
-  protocol::AppendNodeIds(head, witnesses);
+  protocol::AppendNodeIds(head, fence.witnesses);
+  if (!fence.empty_nodes.empty()) protocol::AppendNodeIds(head, fence.empty_nodes);
   return head;
 }
 
@@ -77,7 +78,10 @@ absl::StatusOr<StoredMap> MapStore::DecodeValues(std::vector<KeyValue> values,
   ByteReader reader(stored.head.emplace(std::move(values.front().value)));
   const auto format_version = reader.ReadFixed<uint8_t>();
   const auto stamp = reader.ReadFixed<protocol::MapStamp>();
-  stored.witnesses = protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
+  stored.fence.witnesses = protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
+  if (!reader.IsAtEnd()) {
+    stored.fence.empty_nodes = protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
+  }
   if (!reader.IsValid() || format_version != kHeadFormatVersion) {
     return absl::DataLossError(
         fmt::format("etcd key {} does not have format version {}", head_key_, kHeadFormatVersion));
@@ -152,9 +156,19 @@ void MapStore::ProbeWrites(WriteCallback on_done) {
 }
 
 void MapStore::Replace(std::optional<std::string> expected_head, const SlotMap& map,
-                       const std::vector<NodeId>& witnesses, WriteCallback on_done) {
+                       const Fence& fence, WriteCallback on_done) {
+  ExecuteWrite(BuildReplacement(std::move(expected_head), map, fence), std::move(on_done));
+}
+
+void MapStore::ReplaceFence(const StoredMap& stored, const Fence& fence, WriteCallback on_done) {
+  ExecuteWrite({.conditions = {{head_key_, stored.head}},
+                .puts = {{head_key_, EncodeHead(*stored.map, fence)}}},
+               std::move(on_done));
+}
+
+void MapStore::ExecuteWrite(Transaction transaction, WriteCallback on_done) {
   store_.Execute(
-      BuildReplacement(std::move(expected_head), map, witnesses),
+      std::move(transaction),
       [on_done = std::move(on_done)](const absl::StatusOr<TransactionResult>& result) mutable {
         on_done(GetWriteStatus(result));
       });
@@ -167,11 +181,11 @@ Transaction MapStore::BuildInitialization(const SlotMap& map) const {
 }
 
 Transaction MapStore::BuildReplacement(std::optional<std::string> expected_head, const SlotMap& map,
-                                       const std::vector<NodeId>& witnesses) const {
-  return {.conditions = {{head_key_, std::move(expected_head)}},
-          .deletes = {{GetDeltaKey(0), GetDeltaKey(UINT64_MAX)}},
-          .puts = {{head_key_, EncodeHead(map, witnesses)},
-                   {snapshot_key_, protocol::EncodeSlotMap(map)}}};
+                                       const Fence& fence) const {
+  return {
+      .conditions = {{head_key_, std::move(expected_head)}},
+      .deletes = {{GetDeltaKey(0), GetDeltaKey(UINT64_MAX)}},
+      .puts = {{head_key_, EncodeHead(map, fence)}, {snapshot_key_, protocol::EncodeSlotMap(map)}}};
 }
 
 }  // namespace slotkv::control

@@ -21,14 +21,19 @@ using MapPointer = std::shared_ptr<const protocol::SlotMap>;
 // As many of the queued requests as one commit can include.
 using RegistrationBatch = std::vector<RegistrationRequest>;
 
+// The store is fenced while it lists witnesses, which makes every Commit() fail.
+struct Fence {
+  std::vector<NodeId> witnesses;  // The nodes whose maps have been merged into the store's.
+  // Those of them that are no evidence, because they may have lost their maps. See MapFile.
+  std::vector<NodeId> empty_nodes;
+};
+
 struct StoredMap {
   std::optional<std::string> head;  // With `map`, absent if the cluster is not initialized.
   MapPointer map;
   // The deltas from the reader's map to `map`. Empty if `map` came from the snapshot.
   std::vector<std::string> deltas;
-  // Not empty while the store is fenced, which makes every Commit() fail: the nodes whose maps have
-  // been merged into `map`.
-  std::vector<NodeId> witnesses;
+  Fence fence;
   RegistrationBatch registrations;
 };
 
@@ -59,10 +64,11 @@ class MapStore {
   // Succeeds if the store accepts writes. Changes no key.
   void ProbeWrites(WriteCallback on_done);
 
-  // Replaces the contents that had `expected_head` by `map`. Fences the store unless `witnesses` is
-  // empty.
+  // Replaces the contents that had `expected_head` by `map` and `fence`.
   void Replace(std::optional<std::string> expected_head, const protocol::SlotMap& map,
-               const std::vector<NodeId>& witnesses, WriteCallback on_done);
+               const Fence& fence, WriteCallback on_done);
+  // Writes only the head. Requires: `stored` is fenced.
+  void ReplaceFence(const StoredMap& stored, const Fence& fence, WriteCallback on_done);
 
   // Returns a transaction that stores `map` if the cluster is not initialized, and reads it back.
   Transaction BuildInitialization(const protocol::SlotMap& map) const;
@@ -78,8 +84,8 @@ class MapStore {
   // Removes the keys of the registration queue from `values`, and decodes them.
   RegistrationBatch ExtractRegistrations(std::vector<KeyValue>& values) const;
   Transaction BuildReplacement(std::optional<std::string> expected_head,
-                               const protocol::SlotMap& map,
-                               const std::vector<NodeId>& witnesses) const;
+                               const protocol::SlotMap& map, const Fence& fence) const;
+  void ExecuteWrite(Transaction transaction, WriteCallback on_done);
 
   MetadataStore& store_;
   std::string prefix_;

@@ -19,6 +19,8 @@ constexpr Duration kMinPollInterval = 1s;
 constexpr Duration kPollIntervalPerNode = 25ms;  // Bounds the whole cluster's polls per second.
 // One failed call must not cost the controller its role.
 constexpr Duration kControllerRetryInterval = 100ms;
+// Less time than it takes to lose etcd after a failover and to restore it from a backup.
+constexpr Duration kMaxReadDelay = 3s;
 constexpr Duration kTopologyInterval = 30s;
 constexpr Duration kMinConflictBackoff = 4ms;
 constexpr Duration kMaxConflictBackoff = 1s;
@@ -34,7 +36,12 @@ std::set<NodeId> ListMissingWitnesses(const StoredMap& stored) {
       nodes.insert(voter.node);
     }
   }
-  for (const NodeId witness : stored.witnesses) nodes.erase(witness);
+  // A voter may have formed later configurations with any node, and lost its record of them.
+  if (std::ranges::any_of(stored.fence.empty_nodes,
+                          [&](NodeId node) { return nodes.contains(node); })) {
+    for (const auto& [node, info] : stored.map->nodes) nodes.insert(node);
+  }
+  for (const NodeId witness : stored.fence.witnesses) nodes.erase(witness);
   return nodes;
 }
 
@@ -65,13 +72,34 @@ MetadataClient::MetadataClient(const AgentOptions& options, const AgentContext& 
       poll_timer_(loop_.CreateTimer([this] { PollStore(); })),
       update_timer_(loop_.CreateTimer([this] { StartUpdateAttempt(); })) {}
 
+Duration MetadataClient::GetPollInterval() const {
+  const size_t node_count = replica_.GetMap() ? replica_.GetMap()->nodes.size() : 0;
+  return std::max(kMinPollInterval, static_cast<int64_t>(node_count) * kPollIntervalPerNode);
+}
+
+Duration MetadataClient::GetMaxReadGap() const { return GetPollInterval() * 3 / 2 + kMaxReadDelay; }
+
+void MetadataClient::RecordRead() {
+  const Instant now = loop_.GetTime();
+  if (std::exchange(last_read_time_, now) >= now - GetMaxReadGap()) return;
+  first_read_time_ = now;
+  is_fence_fresh_ = false;
+}
+
+Instant MetadataClient::GetContinuityStartTime() const {
+  const Instant min_time = loop_.GetTime() - GetMaxReadGap();
+  return last_read_time_ >= min_time ? first_read_time_ - GetMaxReadGap() : min_time;
+}
+
+MapVersion MetadataClient::GetOutageVersion() const {
+  return state_ == MetadataState::kAvailable ? outage_version_ : replica_.GetMap()->version;
+}
+
 void MetadataClient::SchedulePoll() {
-  const auto node_count = static_cast<int64_t>(replica_.GetMap()->nodes.size());
+  is_polling_ = true;
   const bool is_urgent =
       state_ == MetadataState::kUnreachable && replica_.GetMap()->controller.node == node_;
-  const Duration interval = is_urgent
-                                ? kControllerRetryInterval
-                                : std::max(kMinPollInterval, node_count * kPollIntervalPerNode);
+  const Duration interval = is_urgent ? kControllerRetryInterval : GetPollInterval();
   poll_timer_->Start(interval / 2 + GetRandomDelay(loop_, interval));
 }
 
@@ -105,6 +133,8 @@ Duration MetadataClient::GetOutageDuration() const {
 void MetadataClient::SetState(MetadataState state, const absl::Status& status) {
   if (state == state_) return;
   if (state_ == MetadataState::kAvailable) outage_start_time_ = loop_.GetTime();
+  if (replica_.GetMap()) outage_version_ = replica_.GetMap()->version;
+  outage_end_time_ = loop_.GetTime();
   state_ = state;
   if (status.ok()) {
     spdlog::info("node {}: etcd is available", node_);
@@ -117,7 +147,7 @@ void MetadataClient::RecordWriteResult(const absl::Status& status) {
   has_write_failed_ = !status.ok();
   if (status.ok()) {
     // Only a read shows that stale contents have been restored.
-    if (state_ != MetadataState::kStale) SetState(MetadataState::kAvailable, status);
+    if (!HasWrongContents()) SetState(MetadataState::kAvailable, status);
   } else {
     SetState(absl::IsResourceExhausted(status) ? MetadataState::kFull : MetadataState::kUnreachable,
              status);
@@ -150,10 +180,14 @@ void MetadataClient::RefreshMap(StatusCallback on_done) {
 }
 
 absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, StoredMap stored) {
+  const bool follows_outage = outage_version_ == 0 || state_ != MetadataState::kAvailable;
+  RecordRead();
+  is_fence_fresh_ &= !stored.fence.witnesses.empty();
   absl::Status status = stored.map
                             ? host_.CheckCluster(stored.map->cluster_id, known_map != nullptr)
                             : absl::OkStatus();
-  if (!stored.map && !known_map) {
+  // A map whose slots were never placed protects no data, and may come from a mistaken `init`.
+  if (!stored.map && (!known_map || !known_map->initial_nodes.empty())) {
     status = absl::FailedPreconditionError(fmt::format(
         "cluster '{}' is not initialized in etcd; run `slotkv cluster init`", cluster_name_));
     SetState(MetadataState::kUninitialized, status);
@@ -162,10 +196,12 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
         "slot_maps belongs to cluster ID {}, but cluster '{}' in etcd has cluster ID {}; correct "
         "the etcd settings, or empty the data directory to join that cluster",
         known_map->cluster_id, cluster_name_, stored.map->cluster_id));
-    on_fatal_error_(status);
+    is_fence_fresh_ = false;
+    SetState(MetadataState::kForeign, status);
+    if (!is_polling_ || !known_map->initial_nodes.empty()) on_fatal_error_(status);
   } else if (!status.ok()) {
     on_fatal_error_(status);
-  } else if (!stored.map || !stored.witnesses.empty() ||
+  } else if (!stored.map || !stored.fence.witnesses.empty() ||
              (known_map && known_map != stored.map &&
               (stored.map->version == known_map->version || !CoversMap(*stored.map, *known_map)))) {
     status = absl::FailedPreconditionError(
@@ -173,12 +209,13 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
     SetState(MetadataState::kStale, status);
     FenceStore(known_map, std::move(stored));
   } else {
-    if (!has_write_failed_ || state_ == MetadataState::kStale) {
+    if (!has_write_failed_ || HasWrongContents()) {
       SetState(MetadataState::kAvailable, status);
     }
     registrations_ = std::move(stored.registrations);
     registrations_stamp_ = protocol::GetStamp(*stored.map);
     replica_.AdoptMap(std::move(stored.map), std::move(stored.deltas));
+    if (follows_outage) outage_version_ = replica_.GetMap()->version;
   }
   return status;
 }
@@ -187,15 +224,20 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
 // harmless, since the write then has no effect.
 void MetadataClient::FenceStore(const MapPointer& known_map, StoredMap stored) {
   const SlotMap& own_map = known_map ? *known_map : *stored.map;
-  if (std::ranges::find(stored.witnesses, node_) == stored.witnesses.end()) {
-    stored.witnesses.push_back(node_);
-  } else if (CoversMap(*stored.map, own_map)) {
-    return;
-  }
+  const bool is_covered = !stored.fence.witnesses.empty() && CoversMap(*stored.map, own_map);
+  const bool is_listed = std::ranges::count(stored.fence.witnesses, node_) > 0;
+  if (is_fence_fresh_ && is_listed && is_covered) return;
+  // The lists may come from a backup of an earlier fence. Running nodes add themselves again.
+  is_fence_fresh_ &= !is_listed;
+  Fence fence = is_fence_fresh_ ? stored.fence : Fence{};
+  fence.witnesses.push_back(node_);
+  if (!is_witness_) fence.empty_nodes.push_back(node_);
   SLOTKV_PROBE("control.store_fenced");
+  auto on_done = [this](const absl::Status& status) { is_fence_fresh_ |= status.ok(); };
+  if (is_covered) return store_.ReplaceFence(stored, fence, on_done);
   SlotMap merged = stored.map ? MergeMaps(own_map, *stored.map) : own_map;
   merged.commit_id = loop_.GetRandom();
-  store_.Replace(std::move(stored.head), merged, stored.witnesses, [](auto) {});
+  store_.Replace(std::move(stored.head), merged, fence, on_done);
 }
 
 // The commit of any later map may have removed the requests.
@@ -294,9 +336,18 @@ void MetadataClient::RestoreMetadata(bool is_forced,
   store_.Read(nullptr, [this, is_forced,
                         on_done = std::move(on_done)](absl::StatusOr<StoredMap> stored) mutable {
     if (!stored.ok()) return on_done(stored.status());
-    if (stored->witnesses.empty()) {
-      if (state_ == MetadataState::kAvailable) return on_done(stored->witnesses);
+    if (state_ == MetadataState::kForeign) {
+      return on_done(absl::FailedPreconditionError(
+          fmt::format("etcd holds another cluster; stop its nodes, and delete the keys under /{}/",
+                      cluster_name_)));
+    }
+    if (stored->fence.witnesses.empty()) {
+      if (state_ == MetadataState::kAvailable) return on_done(stored->fence.witnesses);
       return on_done(absl::UnavailableError("no node has stored its slot map in etcd yet"));
+    }
+    RecordRead();
+    if (!is_fence_fresh_) {
+      return on_done(absl::UnavailableError("this node has not stored its slot map in etcd yet"));
     }
     if (const std::set<NodeId> nodes = ListMissingWitnesses(*stored);
         !is_forced && !nodes.empty()) {
@@ -307,10 +358,10 @@ void MetadataClient::RestoreMetadata(bool is_forced,
     }
     SlotMap map = *stored->map;
     map.version += kRestoreVersionGap;
-    AddPendingFollowersAsSources(map, stored->witnesses);
+    AddPendingFollowersAsSources(map, stored->fence.witnesses);
     map.commit_id = loop_.GetRandom();
     store_.Replace(stored->head, map, {},
-                   [this, witnesses = stored->witnesses,
+                   [this, witnesses = stored->fence.witnesses,
                     on_done = std::move(on_done)](absl::Status status) mutable {
                      if (!status.ok()) return on_done(absl::UnavailableError(status.message()));
                      SLOTKV_PROBE("control.metadata_restored");

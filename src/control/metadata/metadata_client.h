@@ -11,7 +11,14 @@
 
 namespace slotkv::control {
 
-enum class MetadataState : uint8_t { kUnreachable, kUninitialized, kStale, kAvailable, kFull };
+enum class MetadataState : uint8_t {
+  kUnreachable,
+  kUninitialized,
+  kStale,
+  kAvailable,
+  kFull,
+  kForeign
+};
 
 // Returns a random delay that grows with `conflict_count`, up to `max_delay`.
 Duration DrawConflictBackoff(io::EventLoop& loop, int conflict_count, Duration max_delay);
@@ -23,7 +30,7 @@ class MetadataClient {
   using MapChange = Callback<absl::Status(protocol::SlotMap&)>;
 
   // Calls `on_update` after UpdateMap() has committed a change, and `on_fatal_error` if etcd
-  // belongs to another cluster than the replica's map.
+  // belongs to another cluster than the replica's map before the first SchedulePoll().
   MetadataClient(const AgentOptions& options, const AgentContext& context, MapReplica& replica,
                  Callback<void()> on_update, StatusCallback on_fatal_error);
 
@@ -31,9 +38,24 @@ class MetadataClient {
   // accepts writes and survives the loss of a machine.
   void SchedulePoll();
 
+  // See MapFile::IsWitness().
+  void SetWitness(bool is_witness) { is_witness_ = is_witness; }
+
   MetadataState GetState() const { return state_; }
+  bool HasWrongContents() const {
+    return state_ == MetadataState::kStale || state_ == MetadataState::kForeign;
+  }
   // Returns for how long the state has not been kAvailable.
   Duration GetOutageDuration() const;
+  // Returns since when this node has had no gap in its reads of etcd that could hide a failover and
+  // a rollback. The result is a few seconds in the past at the latest.
+  Instant GetContinuityStartTime() const;
+  // Returns the latest time at which the state was not kAvailable.
+  Instant GetLastOutageTime() const {
+    return state_ == MetadataState::kAvailable ? outage_end_time_ : loop_.GetTime();
+  }
+  // Returns the map version at the end of the latest outage of etcd, or at this process's start.
+  MapVersion GetOutageVersion() const;
   // Returns DescribeQuorumRisk() for the latest member list and the addresses of the nodes.
   const std::string& GetQuorumRisk() const { return quorum_risk_; }
 
@@ -53,7 +75,8 @@ class MetadataClient {
   // Refreshes the map, applies `change` and commits the result if it differs. Retries conflicts.
   void UpdateMap(MapChange change, StatusCallback on_done);
 
-  // Removes the fence. Unless `is_forced`, it fails if the node of any voter is not a witness.
+  // Removes the fence. Unless `is_forced`, it fails if the node of any voter is not a witness,
+  // or any node at all if a voter's node may have lost its map.
   // Passes the witnesses to `on_done`: none if etcd was not fenced.
   void RestoreMetadata(bool is_forced, Callback<void(absl::StatusOr<std::vector<NodeId>>)> on_done);
 
@@ -64,6 +87,9 @@ class MetadataClient {
     int attempt_count = 0;
   };
 
+  Duration GetPollInterval() const;
+  Duration GetMaxReadGap() const;
+  void RecordRead();
   void PollStore();
   void CheckTopology();
   void SetState(MetadataState state, const absl::Status& status);
@@ -91,6 +117,14 @@ class MetadataClient {
   MetadataState state_ = MetadataState::kAvailable;
   bool has_write_failed_ = false;  // Only a write can then make the state kAvailable again.
   Instant outage_start_time_;
+  Instant outage_end_time_ = Instant::min();
+  MapVersion outage_version_ = 0;
+  Instant last_read_time_ = Instant::min();
+  Instant first_read_time_;  // Of the reads since the last gap.
+  bool is_witness_ = false;
+  bool is_polling_ = false;
+  // This process has reset the fence's lists, and has seen no other state of etcd and no gap since.
+  bool is_fence_fresh_ = false;
   RegistrationBatch registrations_;
   protocol::MapStamp registrations_stamp_;  // Of the map that etcd held beside `registrations_`.
   std::string quorum_risk_;

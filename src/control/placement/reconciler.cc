@@ -47,6 +47,16 @@ class LedSlotCounts {
   std::array<size_t, kMaxNodeCount + 1> counts_{};  // The last is for slots without a leader.
 };
 
+// Returns whether a slot that lacks a voter has `node` as a learner.
+bool IsAwaitedAsVoter(const SlotMap& map, NodeId node) {
+  return std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
+    const protocol::Configuration& active = range.assignment.active;
+    return protocol::ContainsNode(range.assignment.target, node) &&
+           !active.HasVoter(map.GetCurrentMember(node)) &&
+           (active.voters.size() < protocol::kReplicaCount || active.HasNode(node));
+  });
+}
+
 }  // namespace
 
 void Reconciler::RecordReports(const SlotMap& map, std::span<const SlotReport> reports,
@@ -104,15 +114,16 @@ void Reconciler::EraseObsoleteReports(const SlotMap& map, Instant now) {
 
 Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now,
                                       const std::set<NodeId>& full_nodes) {
-  std::erase_if(failure_times_, [&](const auto& entry) {
-    return !map.IsCurrent(entry.first) || map.IsLive(entry.first);
+  std::erase_if(failures_, [&](const auto& entry) {
+    const NodeId node = entry.first;
+    return !map.nodes.contains(node) ||
+           (map.IsUp(node) && !repaired_slots_.contains(node) && !IsAwaitedAsVoter(map, node));
   });
   std::set<NodeId> expired_nodes;
   Instant next_repair_time = Instant::max();
   for (const auto& [node, info] : map.nodes) {
     if (info.state == protocol::NodeState::kUp) continue;
-    const Instant failure_time =
-        failure_times_.emplace(Member{node, info.incarnation}, now).first->second;
+    const Instant failure_time = failures_.emplace(node, Failure{now}).first->second.start_time;
     if (now - failure_time >= repair_delay_) {
       expired_nodes.insert(node);
     } else {
@@ -129,6 +140,10 @@ Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now,
 
 void Reconciler::RecordRepairedSlots(const SlotMap& map, const std::set<NodeId>& nodes) {
   for (const NodeId node : nodes) {
+    if (failures_.at(node).has_returned) {
+      repaired_slots_.erase(node);
+      continue;
+    }
     const auto [entry, is_new] = repaired_slots_.try_emplace(node);
     if (!is_new) continue;
     for (const protocol::SlotRange& range : map.ranges) {
@@ -144,7 +159,9 @@ void Reconciler::CancelRepairsOfReturnedNodes(SlotMap& map) {
     const auto& [node, slots] = entry;
     const protocol::NodeInfo* const info = map.FindNode(node);
     if (info == nullptr || info->is_draining) return true;
-    return map.IsUp(node) && !ReturnReplicas(map, node, slots);
+    if (!map.IsUp(node)) return false;
+    failures_.at(node).has_returned = true;
+    return !ReturnReplicas(map, node, slots);
   });
 }
 

@@ -36,7 +36,8 @@ inline constexpr Duration kPairActivationTimeout = std::chrono::seconds(8);
 
 class Reconciler {
  public:
-  // A node that is not up for `repair_delay` has its replicas retargeted.
+  // A node that is not up, and has not regained its votes since it failed `repair_delay` ago, has
+  // its replicas retargeted.
   explicit Reconciler(Duration repair_delay) : repair_delay_(repair_delay) {}
 
   // Remembers the reports that concern the latest configurations in `map`.
@@ -49,12 +50,23 @@ class Reconciler {
   // A repair avoids `full_nodes`.
   Instant Reconcile(protocol::SlotMap& map, Instant now, const std::set<NodeId>& full_nodes = {});
 
+  // Call it while another node is the controller, since this one then misses nodes' recoveries.
+  void ForgetFailures() {
+    failures_.clear();
+    repaired_slots_.clear();
+  }
+
  private:
   struct RecordedReport {
     protocol::SlotReport report;
     Epoch active_epoch = 0;  // When it was recorded.
     Instant first_time;
     Instant last_time;
+  };
+
+  struct Failure {
+    Instant start_time;
+    bool has_returned = false;  // After its repair began. Only the first return cancels the repair.
   };
 
   void EraseObsoleteReports(const protocol::SlotMap& map, Instant now);
@@ -78,7 +90,7 @@ class Reconciler {
 
   Duration repair_delay_;
   absl::btree_map<std::tuple<SlotId, protocol::SlotReport::Type, NodeId>, RecordedReport> reports_;
-  std::map<Member, Instant> failure_times_;
+  std::map<NodeId, Failure> failures_;
   std::map<Epoch, Instant> pair_deadlines_;
   std::map<NodeId, std::set<SlotId>> repaired_slots_;  // Those of each node before its repair.
   Instant next_transfer_time_ = Instant::min();

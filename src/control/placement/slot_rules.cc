@@ -81,7 +81,7 @@ class VoterSelection {
           !IsReported(ReportType::kLearnerReady, learner)) {
         continue;
       }
-      if (next_.voters.size() == kReplicaCount) RemoveVoterOutsideTarget();
+      if (next_.voters.size() == kReplicaCount) RemoveVoterOutsideTarget(node);
       AddVoter(learner, kReplicaCount);
     }
   }
@@ -169,15 +169,20 @@ class VoterSelection {
     }
   }
 
-  // Removes a follower if possible, and the leader only if an active voter remains to succeed it.
-  void RemoveVoterOutsideTarget() {
+  // Prefers a voter in the rack of `learner`, then a follower. Removes the leader only if an active
+  // voter remains to succeed it.
+  void RemoveVoterOutsideTarget(NodeId learner) {
     const auto active_count = std::ranges::count_if(
         next_.voters, [&](Member voter) { return assignment_.active.HasVoter(voter); });
     if (active_count <= 1) return;
-    for (size_t index = next_.voters.size(); index-- > 0;) {
-      if (!ContainsNode(assignment_.target, next_.voters[index].node)) {
-        next_.voters.erase(next_.voters.begin() + index);
-        return;
+    for (const bool needs_same_rack : {true, false}) {
+      for (size_t index = next_.voters.size(); index-- > 0;) {
+        const NodeId node = next_.voters[index].node;
+        if (!ContainsNode(assignment_.target, node) &&
+            (!needs_same_rack || map_.nodes.at(node).rack == map_.nodes.at(learner).rack)) {
+          next_.voters.erase(next_.voters.begin() + index);
+          return;
+        }
       }
     }
   }
@@ -196,6 +201,14 @@ bool IsActivationRequested(const Configuration& pending, std::span<const SlotRep
            ((report.epoch == pending.epoch && report.subject == pending.GetLeader()) ||
             SLOTKV_PLANTED_BUG("activate_stale_epoch"));
   });
+}
+
+template <typename Predicate>
+void AddPendingFollowers(SlotAssignment& assignment, Predicate is_available) {
+  if (!assignment.pending || assignment.IsRecoveryForced()) return;
+  for (const Member follower : std::span(assignment.pending->voters).subspan(1)) {
+    if (is_available(follower.node)) AddRecoverySource(assignment, follower.node);
+  }
 }
 
 }  // namespace
@@ -294,12 +307,16 @@ void AddRecoverySource(SlotAssignment& assignment, NodeId node) {
 
 void AddPendingFollowersAsSources(SlotMap& map, std::span<const NodeId> witnesses) {
   for (protocol::SlotRange& range : map.ranges) {
-    SlotAssignment& assignment = range.assignment;
-    if (!assignment.pending || assignment.IsRecoveryForced()) continue;
-    for (const Member follower : std::span(assignment.pending->voters).subspan(1)) {
-      if (std::ranges::count(witnesses, follower.node) > 0) {
-        AddRecoverySource(assignment, follower.node);
-      }
+    AddPendingFollowers(range.assignment,
+                        [&](NodeId node) { return std::ranges::count(witnesses, node) > 0; });
+  }
+}
+
+void AddFollowersOfFailedLeadersAsSources(SlotMap& map, Epoch max_epoch) {
+  for (auto& [first, last, assignment] : map.ranges) {
+    if (assignment.pending && assignment.pending->epoch <= max_epoch &&
+        !map.IsResponsive(assignment.pending->GetLeader())) {
+      AddPendingFollowers(assignment, [&](NodeId node) { return map.IsUp(node); });
     }
   }
 }

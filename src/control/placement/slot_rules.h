@@ -57,4 +57,8 @@ void AddRecoverySource(protocol::SlotAssignment& assignment, NodeId node);
 // commits is then on one of its followers, so their logs are included in the slot's next seals.
 void AddPendingFollowersAsSources(protocol::SlotMap& map, std::span<const NodeId> witnesses);
 
+// Does the same for each pending configuration up to `max_epoch` whose leader has failed, with the
+// followers that are up. No node notices a rollback of etcd to just before an activation.
+void AddFollowersOfFailedLeadersAsSources(protocol::SlotMap& map, Epoch max_epoch);
+
 }  // namespace slotkv::control

@@ -12,6 +12,9 @@ using protocol::NodeList;
 using protocol::NodeState;
 using testing::HasSubstr;
 
+constexpr char kConfirmation[] =
+    R"({"confirm": true, "stopped_nodes": [0, 1, 3], "holders": [[2, 0, 16383]]})";
+
 class AdminCommandsTest : public testing::Test {
  protected:
   absl::StatusOr<json> Execute(const char* command, const char* request = "{}") {
@@ -51,7 +54,7 @@ TEST_F(AdminCommandsTest, ErrorsNameTheValueAndTheLimit) {
 }
 
 TEST_F(AdminCommandsTest, ForceRecoverNeedsConfirmation) {
-  EXPECT_EQ(Execute("force-recover", R"({"confirm": true})")->at("slot_count"), 0);
+  EXPECT_EQ(Execute("force-recover", kConfirmation)->at("slot_count"), 0);
   map_.nodes[0].state = map_.nodes[1].state = NodeState::kDown;
   const protocol::SlotMap before = map_;
   const json plan = Execute("force-recover").value();
@@ -59,7 +62,7 @@ TEST_F(AdminCommandsTest, ForceRecoverNeedsConfirmation) {
   EXPECT_EQ(plan["ranges"][0]["lost_voters"], json({0, 1}));
   EXPECT_TRUE(map_ == before);
 
-  ASSERT_TRUE(Execute("force-recover", R"({"confirm": true})").ok());
+  ASSERT_TRUE(Execute("force-recover", kConfirmation).ok());
   for (const protocol::SlotRange& range : map_.ranges) {
     EXPECT_EQ(range.assignment.recovery_sources, NodeList{2});
     EXPECT_EQ(range.assignment.recovery_epoch, map_.version);
@@ -72,7 +75,7 @@ TEST_F(AdminCommandsTest, ForceRecoverListsAReconfigurationOnlyIfAVoterIsLost) {
   map_.ranges[0].assignment.pending = CreateConfiguration(20, {1, 2});
   EXPECT_EQ(Execute("force-recover")->at("slot_count"), 0);
   map_.nodes[0].incarnation = 50;
-  EXPECT_EQ(Execute("force-recover", R"({"confirm": true})")->at("slot_count"), kSlotCount);
+  EXPECT_EQ(Execute("force-recover", kConfirmation)->at("slot_count"), kSlotCount);
   EXPECT_EQ(map_.GetAssignment(0).recovery_sources, NodeList({0, 1, 2}));
 }
 
@@ -82,9 +85,49 @@ TEST_F(AdminCommandsTest, ForceRecoverDropsALostSourceOfHealthyVoters) {
   assignment.target = {0, 1, 3};
   assignment.recovery_sources = {1, 3};
   map_.nodes[3].state = NodeState::kDown;
-  ASSERT_EQ(Execute("force-recover", R"({"confirm": true})").status(), absl::OkStatus());
+  ASSERT_EQ(Execute("force-recover", kConfirmation).status(), absl::OkStatus());
   EXPECT_EQ(map_.GetAssignment(0).recovery_sources, NodeList({0, 1, 2}));
   EXPECT_EQ(map_.GetAssignment(0).pending, CreateConfiguration(map_.version, {0, 1, 2}));
+}
+
+TEST_F(AdminCommandsTest, ForceRecoverNeedsEveryLostVoterToBeDeclaredStopped) {
+  map_.nodes[0].state = NodeState::kDown;
+  map_.nodes[1].incarnation = 50;
+  EXPECT_THAT(
+      Execute("force-recover", R"({"confirm": true, "stopped_nodes": [0]})").status().ToString(),
+      HasSubstr("--stopped-nodes 0,1"));
+}
+
+TEST_F(AdminCommandsTest, ForceRecoverUsesUnnamedHoldersAndEmptiesNoSlotUnasked) {
+  for (const NodeId node : {0, 1, 2}) map_.nodes[node].state = NodeState::kDown;
+  AddNode(map_, 5);
+  json request = {{"confirm", true}, {"stopped_nodes", {0, 1, 2}}, {"holders", {{4, 10, 19}}}};
+  EXPECT_EQ(Execute("force-recover", request.dump().c_str())->at("empty_slot_count"),
+            kSlotCount - 10);
+  for (const SlotId slot : {10, 19})
+    EXPECT_EQ(map_.GetAssignment(slot).recovery_sources, NodeList{4});
+  for (const SlotId slot : {9, 20}) EXPECT_FALSE(map_.GetAssignment(slot).IsRecoveryForced());
+
+  request["accept_empty"] = true;
+  ASSERT_TRUE(Execute("force-recover", request.dump().c_str()).ok());
+  EXPECT_TRUE(map_.GetAssignment(20).IsRecoveryForced());
+}
+
+TEST_F(AdminCommandsTest, RepeatedForceRecoverKeepsARecoveryWhoseSourcesAreUp) {
+  map_.nodes[0].state = map_.nodes[1].state = NodeState::kDown;
+  ASSERT_TRUE(Execute("force-recover", kConfirmation).ok());
+  const protocol::SlotAssignment first_recovery = map_.GetAssignment(0);
+  ++map_.version;
+  map_.nodes[0] = {.incarnation = map_.version};
+  ASSERT_TRUE(Execute("force-recover", kConfirmation).ok());
+  EXPECT_EQ(map_.GetAssignment(0), first_recovery);
+}
+
+TEST_F(AdminCommandsTest, ForceRecoverRefusesInvalidHolders) {
+  for (const char* request : {R"({"holders": 1})", R"({"holders": [[0, 1]]})",
+                              R"({"holders": [[0, 2, 1]]})", R"({"holders": [[0, 0, 16384]]})"}) {
+    EXPECT_TRUE(absl::IsInvalidArgument(Execute("force-recover", request).status())) << request;
+  }
 }
 
 TEST_F(AdminCommandsTest, MoveSlotsRefusesToViolateTheRackRule) {

@@ -268,7 +268,10 @@ class PartitionedPairTest : public testing::Test {
   }
 
   void ExpectRecoveryOnlyAfterPairStops() {
-    const nlohmann::json request = {{"command", "force-recover"}, {"confirm", true}};
+    const nlohmann::json request = {{"command", "force-recover"},
+                                    {"confirm", true},
+                                    {"stopped_nodes", kPair},
+                                    {"accept_empty", true}};
     const MapVersion version = cluster_.ReadMap().version;
     EXPECT_THAT(cluster_.ExecuteAdmin(0, request).status().ToString(),
                 testing::HasSubstr("nodes 3, 4 are not up but still running"));

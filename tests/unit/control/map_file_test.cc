@@ -51,6 +51,23 @@ TEST_F(MapFileTest, TornWriteLeavesThePreviousMap) {
   }
 }
 
+TEST_F(MapFileTest, UnreadableRegionsAreIgnoredAndEndTheWitnessRole) {
+  EXPECT_EQ(RestartAndLoad(), 0);
+  file_->MarkAsWitness();
+  StartSave(100);
+  world_.RunFor(1s);
+  EXPECT_EQ(RestartAndLoad(), 100);
+  EXPECT_TRUE(file_->IsWitness());
+
+  machine_.GetDisk().GetConditions().read_error_probability = 1;
+  EXPECT_EQ(RestartAndLoad(), 0);
+  machine_.GetDisk().GetConditions().read_error_probability = 0;
+  StartSave(101);
+  world_.RunFor(1s);
+  EXPECT_EQ(RestartAndLoad(), 101);
+  EXPECT_FALSE(file_->IsWitness());
+}
+
 TEST_F(MapFileTest, SavesOnAFullFileSystem) {
   EXPECT_EQ(RestartAndLoad(), 0);
   machine_.GetDisk().GetConditions().capacity_bytes = machine_.GetDisk().GetAllocatedBytes();

@@ -60,6 +60,24 @@ TEST(MapMergeTest, RecoveryFromAReusedActiveEpochIncludesThePendingVoters) {
   EXPECT_EQ(merged.GetAssignment(0).recovery_sources, (protocol::NodeList{0, 1, 3}));
 }
 
+TEST(MapMergeTest, RegistrationInAnOldMapUndoesNoRemovalOrDrain) {
+  for (const MapVersion fork_version : {101, 200}) {
+    SlotMap fork = CreateActiveMap(5);
+    SlotMap original = fork;
+    original.version = 150;
+    original.ranges[0].assignment = {.active = CreateConfiguration(140, {0, 1, 3}),
+                                     .target = {0, 1, 3}};
+    original.nodes.erase(2);
+    original.nodes[4].is_draining = true;
+    fork.version = fork.nodes[4].incarnation = fork_version;
+
+    const SlotMap merged = MergeMaps(original, fork);
+    EXPECT_TRUE(CoversMap(merged, original) && CoversMap(merged, fork));
+    EXPECT_FALSE(merged.nodes.contains(2));
+    EXPECT_TRUE(merged.nodes.at(4).is_draining);
+  }
+}
+
 TEST(MapMergeTest, IncarnationThatWasRegisteredTwiceIsSuperseded) {
   const SlotMap left = CreateActiveMap(3);
   SlotMap right = left;

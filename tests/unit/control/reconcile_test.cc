@@ -369,6 +369,28 @@ TEST_F(ReconcilerTest, HandsOverTheSlotsOfAStoppingNodeInBatchesUnlessItFails) {
   EXPECT_EQ(count_pending_slots(), kSlotCount);
 }
 
+TEST_F(ReconcilerTest, RetargetsANodeThatRestartsInALoop) {
+  for (int restart_count = 0; restart_count < 10; ++restart_count) {
+    map_.nodes[1].state = NodeState::kDown;
+    Reconcile();
+    now_ += 10s;
+    map_.nodes[1].state = NodeState::kUp;
+    map_.nodes[1].incarnation = map_.version;
+    Reconcile();
+  }
+  for (const protocol::SlotRange& range : map_.ranges) {
+    EXPECT_TRUE(std::ranges::is_permutation(range.assignment.target, NodeList{0, 2, 3}));
+  }
+}
+
+TEST_F(ReconcilerTest, PromotedLearnerReplacesTheLeavingVoterOfItsRack) {
+  for (NodeId node = 0; node < 6; ++node) AddNode(map_, node, /*rack_count=*/3);
+  GetFirstAssignment().target = {0, 4, 5};
+  const SlotReport report{kLearnerReady, 0, 10, {4, 1}};
+  EXPECT_EQ(ReconcileSlot(map_, GetFirstAssignment(), {&report, 1})->pending,
+            CreateConfiguration(map_.version, {0, 2, 4}));
+}
+
 TEST_F(ReconcilerTest, RetargetsADownNodeAfterTheRepairDelay) {
   map_.nodes[1].state = NodeState::kDown;
   EXPECT_EQ(Reconcile(), now_ + 60s);

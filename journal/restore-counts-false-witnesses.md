@@ -1,0 +1,16 @@
+# `restore-metadata` counted empty nodes and old lists as witnesses
+
+**Found by** an independent model tester of recovery, twice. An unforced restore exited 0 without the only node that knew the newest
+configuration, and every key rolled back.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A voter came back empty | It listed itself as a witness of a map that it had never stored. | The fence lists such nodes separately. If one is a voter, the restore waits for every node, since any may have been its partner later. |
+| etcd was restored from a backup of an earlier fence | The list of witnesses was part of the backup. | A process resets the list when it first meets a fence, and after any gap in its reads. Running nodes add themselves again. Only a process that has done so executes the restore. |
+
+Resetting only if a listed node has a newer map would miss the case in which the stale nodes saw nothing since the first fence. Each reset
+makes all nodes write again, so a node whose map adds nothing now writes only the head key, not the snapshot.
+
+**Cost.** A node counts only if it was running when the last node arrived. With an empty voter, a dead spare node needs `--force`.
+
+**Tests.** `LostMetadataTest.EmptyVoterMakesTheRestoreAwaitEveryNode`, `LostMetadataTest.WitnessesInABackupOfAnEarlierFenceDoNotCount`.

@@ -1,0 +1,31 @@
+// The nodes that a slot map gives replicas. No I/O.
+#pragma once
+
+#include <bitset>
+
+#include "protocol/slot_map.h"
+
+namespace slotkv::control {
+
+class DataNodes {
+ public:
+  DataNodes() = default;
+  explicit DataNodes(const protocol::SlotMap& map) {
+    for (const protocol::SlotRange& range : map.ranges) {
+      for (const Member voter : range.assignment.active.voters) voters_.set(voter.node);
+      for (const NodeId node : range.assignment.target) targets_.set(node);
+    }
+    if (voters_.none()) voters_.set();
+  }
+
+  // Returns whether an active configuration names `node`, in any incarnation. Before the cluster's
+  // first activation, this holds for every node.
+  bool HasVoter(NodeId node) const { return voters_[node]; }
+  bool HasVoterOrTarget(NodeId node) const { return voters_[node] || targets_[node]; }
+
+ private:
+  std::bitset<kMaxNodeCount> voters_;
+  std::bitset<kMaxNodeCount> targets_;
+};
+
+}  // namespace slotkv::control
