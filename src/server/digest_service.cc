@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/checksum.h"
+#include "protocol/feature_level.h"
 #include "protocol/slot_hash.h"
 
 namespace slotkv::server {
@@ -13,6 +14,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxConcurrentScans = 16;
+constexpr size_t kMaxRecordsPerListedBucket = 256;  // On average.
 
 }  // namespace
 
@@ -44,12 +46,20 @@ absl::Status DigestService::ParseRequest(const json& request, const protocol::Sl
       "at most {} buckets in total",
       kMaxSlotCount, kMaxTotalBucketCount));
   std::vector<std::pair<size_t, size_t>> pairs;
+  std::set<std::pair<size_t, size_t>> listed_buckets;
   try {
     request.at("slots").get_to(pairs);
+    if (request.contains("listed_buckets")) request.at("listed_buckets").get_to(listed_buckets);
   } catch (const json::exception&) {
     return error;
   }
   if (pairs.size() > kMaxSlotCount) return error;
+  if (listed_buckets.size() > kMaxListedBucketCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("\"listed_buckets\" has {} entries; the limit is {}", listed_buckets.size(),
+                    kMaxListedBucketCount));
+  }
+  covers_expiry_times_ = GetClusterFeatureLevel(map) >= protocol::FeatureLevel::kThirdRelease;
   slots_.clear();
   size_t remaining_bucket_count = kMaxTotalBucketCount;
   for (const auto& [slot, bucket_count] : pairs) {
@@ -59,6 +69,11 @@ absl::Status DigestService::ParseRequest(const json& request, const protocol::Sl
     remaining_bucket_count -= bucket_count;
     if (map.GetAssignment(slot).active.HasVoter(self)) {
       slots_.push_back({static_cast<SlotId>(slot), std::vector<uint64_t>(bucket_count)});
+      for (auto entry = listed_buckets.lower_bound({slot, 0});
+           entry != listed_buckets.end() && entry->first == slot;
+           entry = listed_buckets.erase(entry)) {
+        slots_.back().listed_buckets.insert(entry->second);
+      }
     }
   }
   return absl::OkStatus();
@@ -84,6 +99,10 @@ void DigestService::SendReply() {
          {"digests", digest.digests},
          {"sequence", digest.is_unchanged ? json(digest.start_position.sequence) : json()},
          {"is_readable", digest.is_readable}});
+    if (digest.listed_buckets.empty()) continue;
+    const bool is_complete =
+        digest.records.size() < digest.listed_buckets.size() * kMaxRecordsPerListedBucket;
+    replicas.back()["records"] = is_complete ? json(digest.records) : json();
   }
   std::exchange(on_done_, nullptr)(json{{"replicas", replicas}}.dump());
 }
@@ -103,16 +122,25 @@ void DigestService::CollectPositions(LoopIndex core, json reply, ReplyCallback o
       });
 }
 
+void DigestService::AddRecord(SlotDigest& digest, const protocol::Mutation& put) const {
+  const uint64_t key_hash = ComputeChecksum(put.key);
+  const uint64_t checksum =
+      ComputeChecksum(put.value, key_hash + (covers_expiry_times_ ? put.expiry_time_ms : 0));
+  const size_t bucket = key_hash % digest.digests.size();
+  digest.digests[bucket] += checksum;
+  if (digest.listed_buckets.contains(bucket) &&
+      digest.records.size() < digest.listed_buckets.size() * kMaxRecordsPerListedBucket) {
+    digest.records.emplace_back(key_hash, checksum);
+  }
+}
+
 void DigestService::Scan(SlotDigest& digest, storage::ScanCursor cursor) {
   GetPartition(digest.slot)
       .ScanSlot(digest.slot, cursor, storage::ScanSource::kFlash,
                 [this, &digest](const absl::Status& status, std::string_view puts,
                                 storage::ScanCursor next_cursor) {
                   for (ByteReader reader(puts); !reader.IsAtEnd(); ++digest.key_count) {
-                    const protocol::Mutation put = protocol::ReadMutation(reader);
-                    const uint64_t key_hash = ComputeChecksum(put.key);
-                    digest.digests[key_hash % digest.digests.size()] +=
-                        ComputeChecksum(put.value, key_hash);
+                    AddRecord(digest, protocol::ReadMutation(reader));
                   }
                   if (status.ok() && !next_cursor.is_done) return Scan(digest, next_cursor);
                   digest.is_readable = status.ok();

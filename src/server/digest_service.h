@@ -10,6 +10,9 @@
 //    "is_readable": true}  False if a record is corrupt or the replica was replaced meanwhile.
 //
 // A hash of the key selects a bucket, whose digest is the sum of the checksums of its records.
+// These cover the expiry times once every node runs release 0.3.0. If the request has
+// "listed_buckets": [[SLOT, BUCKET], ...], each object also has the records of those buckets, as
+// "records": [[KEY_HASH, CHECKSUM], ...], or null if they are too many.
 //
 // `slotkv cluster force-recover` finds the holders of each slot, named by the map or not, with
 //
@@ -23,10 +26,12 @@
 
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "io/loop/event_loop.h"
+#include "protocol/mutation.h"
 #include "protocol/slot_map.h"
 #include "storage/store.h"
 
@@ -39,6 +44,7 @@ class DigestService {
 
   static constexpr size_t kMaxSlotCount = 256;
   static constexpr size_t kMaxTotalBucketCount = 16384;
+  static constexpr size_t kMaxListedBucketCount = 1024;
 
   DigestService(io::EventLoop& control_loop, std::vector<io::EventLoop*> loops,
                 storage::Store& store, size_t partition_count)
@@ -56,6 +62,8 @@ class DigestService {
   struct SlotDigest {
     SlotId slot = 0;
     std::vector<uint64_t> digests;
+    std::set<size_t> listed_buckets;
+    std::vector<std::pair<uint64_t, uint64_t>> records;  // Of `listed_buckets`.
     uint64_t key_count = 0;
     LogPosition start_position;
     bool is_unchanged = false;
@@ -64,6 +72,7 @@ class DigestService {
 
   absl::Status ParseRequest(const nlohmann::json& request, const protocol::SlotMap& map,
                             Member self);
+  void AddRecord(SlotDigest& digest, const protocol::Mutation& put) const;
   void StartScans();
   void SendReply();
 
@@ -82,6 +91,7 @@ class DigestService {
 
   ReplyCallback on_done_;  // Null between requests.
   std::vector<SlotDigest> slots_;
+  bool covers_expiry_times_ = false;
   size_t started_count_ = 0;
   size_t finished_count_ = 0;
 };

@@ -9,6 +9,8 @@
 namespace slotkv::server {
 namespace {
 
+constexpr char kMetadataProblem[] = "etcd is unavailable, so no slot can fail over";
+
 size_t CountAwaitingSlots(const protocol::SlotMap& map, Member self) {
   size_t slot_count = map.initial_slot_count;
   for (const auto& range : map.ranges) {
@@ -79,12 +81,25 @@ std::string DescribeServiceProblem(const protocol::SlotMap& map, NodeId node,
       return fmt::format("writes to slot {} time out on node {}", *health.stuck_slot, node);
     }
   }
-  return control::DescribeNodeProblem(node, info);
+  if (std::string problem = control::DescribeNodeProblem(node, info); !problem.empty()) {
+    return problem;
+  }
+  return status.at("metadata") == "available" ? control::ListAddressConflicts(map)[node]
+                                              : kMetadataProblem;
+}
+
+std::string DescribeReadinessProblem(const protocol::SlotMap& map, NodeId node,
+                                     const nlohmann::json& status) {
+  return status.at("connected") ? control::ListAddressConflicts(map)[node]
+                                : fmt::format("node {} hears no peer", node);
 }
 
 std::string DescribeRestartProblem(const nlohmann::json& status) {
   const ClusterStatistics cluster = SummarizeStatus(status, kNoNode);
-  if (cluster.is_metadata_available == 0) return "etcd is unavailable, so no slot can fail over";
+  if (cluster.is_metadata_available == 0) return kMetadataProblem;
+  if (const auto& conflicts = status.at("address_conflicts"); !conflicts.empty()) {
+    return conflicts.front();
+  }
   const uint64_t slot_count = cluster.degraded_slot_count + cluster.unavailable_slot_count +
                               cluster.reconfiguring_slot_count;
   if (slot_count > 0) return fmt::format("{} slots are not healthy", slot_count);

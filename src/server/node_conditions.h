@@ -17,6 +17,10 @@ std::string DescribeServiceProblem(const protocol::SlotMap& map, NodeId node,
                                    const protocol::HealthReport& health,
                                    const nlohmann::json& status);
 
+// Returns why `node`, which has joined, cannot serve clients, or else "". `status` is its own.
+std::string DescribeReadinessProblem(const protocol::SlotMap& map, NodeId node,
+                                     const nlohmann::json& status);
+
 // Returns why the stop of one more node could make slots unavailable or slow, or else "".
 std::string DescribeRestartProblem(const nlohmann::json& status);
 

@@ -1,5 +1,6 @@
 """`slotkv cluster verify`, against a real cluster and against nodes whose replicas differ."""
 import contextlib
+import itertools
 import json
 import socketserver
 import threading
@@ -19,18 +20,23 @@ def serve_fake_nodes(get_replica):
 
     class Handler(socketserver.StreamRequestHandler):
         def handle(self):
-            request = json.loads([self.rfile.readline() for _ in range(7)][-1])
+            while line := [self.rfile.readline() for _ in range(7)][-1]:
+                body = json.dumps(self.build_reply(json.loads(line))).encode()
+                self.wfile.write(b"$%d\r\n%b\r\n" % (len(body), body))
+
+        def build_reply(self, request):
             if request["command"] == "status":
-                reply = {"nodes": [{"address": address, "state": "up"} for address in addresses]}
-            else:
-                reply = {"replicas": []}
-                for slot, bucket_count in request["slots"]:
-                    digest, sequence = get_replica(servers.index(self.server), slot)
-                    reply["replicas"].append({
-                        "slot": slot, "key_count": 2, "is_readable": True, "sequence": sequence,
-                        "digests": [digest] + [0] * (bucket_count - 1)})
-            body = json.dumps(reply).encode()
-            self.wfile.write(b"$%d\r\n%b\r\n" % (len(body), body))
+                return {"cluster_id": "fake",
+                        "nodes": [{"address": address, "state": "up"} for address in addresses]}
+            replicas = []
+            for slot, bucket_count in request["slots"]:
+                digest, sequence = get_replica(servers.index(self.server), slot)
+                replicas.append({
+                    "slot": slot, "key_count": 2, "is_readable": True, "sequence": sequence,
+                    "digests": [digest] + [0] * (bucket_count - 1)})
+                if [slot, 0] in request["listed_buckets"]:
+                    replicas[-1]["records"] = [[0, digest]]
+            return {"replicas": replicas}
 
     with contextlib.ExitStack() as stack:
         servers = [stack.enter_context(socketserver.TCPServer(("127.0.0.1", 0), Handler))
@@ -67,6 +73,33 @@ def test_digest_depends_on_keys_and_values_only(shared_cluster):
         connection.set(key, value)
         digests.append(request_digests(connection, [[slot, 1]])[0]["digests"])
     assert digests[0] == digests[2] != digests[1]
+
+
+def test_digest_covers_the_expiry_time_and_lists_records(shared_cluster):
+    key = shared_cluster.list_keys_of_leader(0, 1, "expiring")[0]
+    connection = shared_cluster.connect_to_node(0)
+    slot = shared_cluster.connect_to_cluster().keyslot(key)
+    request = json.dumps({"command": "digest", "slots": [[slot, 1]], "listed_buckets": [[slot, 0]]})
+    digests = set()
+    for seconds in (None, 1000, 2000):
+        connection.set(key, "value", ex=seconds)
+        [replica] = json.loads(connection.execute_command("SLOTKV", "ADMIN", request))["replicas"]
+        assert [checksum for _, checksum in replica["records"]] == replica["digests"]
+        digests.update(replica["digests"])
+    assert len(digests) == 3
+
+
+@pytest.mark.parametrize("stuck_node, expected_status", [(None, 0), (1, 1)])
+def test_key_is_excused_only_if_every_replica_rewrites_it(programs, stuck_node, expected_status):
+    counter = itertools.count(2)
+
+    def get_replica(node, slot):
+        return (next(counter) if slot == 77 and node != stuck_node else 1), None
+
+    with serve_fake_nodes(get_replica) as address:
+        result = programs.run_command("slotkv", "cluster", "verify", "--json", "--seed", address,
+                                      expected_status=expected_status)
+    assert json.loads(result.stdout).get("rewritten_key_count", 0) == 1 - expected_status
 
 
 @pytest.mark.parametrize("slots", [None, [[16384, 1]], [[0, 0]], [[0, -1]], [[0, 1]] * 257])

@@ -21,7 +21,8 @@ void PrintStatus(const nlohmann::json& status) {
         "node that is up and has room.\n",
         slot_count);
   }
-  if (status.at("metadata") != "available") {
+  // A node of release 0.2.0 does not list this as a problem.
+  if (status.at("metadata") != "available" && !status.contains("problems")) {
     fmt::print("The metadata in etcd is {}, so no slot can fail over.\n",
                status.at("metadata").get<std::string>());
   }
@@ -53,7 +54,7 @@ void RunWaitHealthy(const ClusterFlags& flags) {
   nlohmann::json status;
   WaitUntil(GetDeadline(flags.timeout_seconds), [&] {
     status = client.GetStatus();
-    return DescribeReplicationProblem(status);
+    return DescribeAvailabilityProblem(status);
   });
   if (flags.is_json || status.at("healthy")) {
     fmt::print("{}\n", flags.is_json ? status.dump() : "The cluster is healthy.");

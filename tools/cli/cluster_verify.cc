@@ -1,13 +1,15 @@
 // `slotkv cluster verify`: compares digests of the replicas' contents (server/digest_service.h).
 //
 // Replicas cannot be scanned at one instant while they are written. A slot whose digests disagree
-// is therefore scanned again in many buckets, and each bucket has to agree in only one pass.
+// is therefore scanned again in many buckets, and each bucket has to agree in only one pass. The
+// buckets that remain are compared key by key, except for keys that all replicas have rewritten.
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <future>
 #include <map>
+#include <optional>
 #include <thread>
 
 #include "server/digest_service.h"
@@ -21,18 +23,56 @@ using nlohmann::json;
 using server::DigestService;
 
 constexpr int kMaxPassCount = 6;
+constexpr int kFirstListingPassIndex = 2;
 constexpr auto kPassInterval = std::chrono::milliseconds(200);
 // Limits a request to a few minutes of background reads.
 constexpr size_t kMaxKeysPerRequest = 4'000'000;
+
+// By key hash, the checksum on each replica in the order of their nodes. Zero if it is absent.
+using RecordTable = std::map<uint64_t, std::array<uint64_t, protocol::kReplicaCount>>;
 
 struct SlotState {
   enum class Verdict : uint8_t { kUnverified, kEqual, kDifferent };
 
   Verdict verdict = Verdict::kUnverified;
   size_t key_count = 0;
-  std::vector<bool> has_agreed = {false};  // By bucket.
+  std::vector<bool> has_agreed = {false};       // By bucket.
+  std::optional<RecordTable> disputed_records;  // As they were first listed.
+  size_t rewritten_key_count = 0;
+
+  std::vector<size_t> ListDisputedBuckets() const {
+    std::vector<size_t> buckets;
+    for (size_t bucket = 0; bucket < has_agreed.size(); ++bucket) {
+      if (!has_agreed[bucket]) buckets.push_back(bucket);
+    }
+    return buckets;
+  }
 };
 using Verdict = SlotState::Verdict;
+
+// Returns whether each key of the disputed buckets has agreed once, or has changed on every
+// replica.
+bool CompareRecords(const std::vector<json>& replicas, SlotState& state) {
+  RecordTable records;
+  for (size_t index = 0; index < protocol::kReplicaCount; ++index) {
+    const json entries = replicas[index].value("records", json());
+    if (entries.is_null()) return false;
+    for (const json& entry : entries) records[entry.at(0).get<uint64_t>()][index] = entry.at(1);
+  }
+  if (!state.disputed_records) state.disputed_records = records;
+  std::erase_if(*state.disputed_records, [&](const auto& entry) {
+    const auto& [key_hash, first_checksums] = entry;
+    const auto& checksums = records[key_hash];
+    if (state.has_agreed[key_hash % state.has_agreed.size()] ||
+        std::ranges::count(checksums, checksums.front()) == protocol::kReplicaCount) {
+      return true;
+    }
+    const bool is_rewritten = std::ranges::equal(checksums, first_checksums, std::not_equal_to());
+    state.rewritten_key_count += is_rewritten ? 1 : 0;
+    return is_rewritten;
+  });
+  return state.disputed_records->empty();
+}
 
 // Updates `state` from one pass's answers of the slot's voters.
 void CompareReplicas(const std::vector<json>& replicas, SlotState& state) {
@@ -57,7 +97,7 @@ void CompareReplicas(const std::vector<json>& replicas, SlotState& state) {
       return;
     }
   }
-  if (std::ranges::count(state.has_agreed, false) == 0) {
+  if (std::ranges::count(state.has_agreed, false) == 0 || CompareRecords(replicas, state)) {
     state.verdict = Verdict::kEqual;
   } else if (state.has_agreed.size() == 1) {
     state.has_agreed.resize(
@@ -67,21 +107,30 @@ void CompareReplicas(const std::vector<json>& replicas, SlotState& state) {
 
 class Verification {
  public:
-  explicit Verification(const ClusterFlags& flags) : flags_(flags), slots_(kSlotCount) {}
+  explicit Verification(const ClusterFlags& flags)
+      : seed_(flags.CreateClient()), slots_(kSlotCount) {}
 
   // Scans the slots that have no verdict yet.
   void RunPass(int pass_index) {
     ListNodes();
     for (size_t slot = 0; slot < kSlotCount;) {
       json requested = json::array();
+      json listed_buckets = json::array();
       size_t bucket_count = 0;
       for (; slot < kSlotCount && requested.size() < max_request_slot_count_; ++slot) {
         if (slots_[slot].verdict != Verdict::kUnverified) continue;
         bucket_count += slots_[slot].has_agreed.size();
         if (bucket_count > DigestService::kMaxTotalBucketCount) break;
+        std::vector<size_t> buckets = slots_[slot].ListDisputedBuckets();
+        if (pass_index < kFirstListingPassIndex || slots_[slot].has_agreed.size() == 1 ||
+            buckets.size() > DigestService::kMaxListedBucketCount) {
+          buckets.clear();
+        }
+        if (listed_buckets.size() + buckets.size() > DigestService::kMaxListedBucketCount) break;
+        for (const size_t bucket : buckets) listed_buckets.push_back({slot, bucket});
         requested.push_back({slot, slots_[slot].has_agreed.size()});
       }
-      if (!requested.empty()) CompareSlots(requested);
+      if (!requested.empty()) CompareSlots(requested, listed_buckets);
       if (isatty(STDERR_FILENO) != 0) {
         fmt::print(stderr, "pass {}: slot {} of {}\r", pass_index + 1, slot, kSlotCount);
       }
@@ -96,16 +145,20 @@ class Verification {
     return slots;
   }
 
-  size_t GetKeyCount() const {
+  size_t CountKeys(size_t SlotState::*field) const {
     size_t key_count = 0;
-    for (const SlotState& state : slots_) key_count += state.key_count;
+    for (const SlotState& state : slots_) key_count += state.*field;
     return key_count;
   }
 
  private:
   void ListNodes() {
-    AdminClient client = flags_.CreateClient();
-    const json status = client.GetStatus();
+    const json status = seed_.GetStatus();
+    for (const std::string& conflict :
+         status.value("address_conflicts", std::vector<std::string>())) {
+      throw std::runtime_error(conflict);
+    }
+    AdminClient client = seed_;
     client.timeout = std::chrono::hours(1);
     nodes_.clear();
     for (const json& node : status.at("nodes")) {
@@ -114,8 +167,9 @@ class Verification {
     }
   }
 
-  void CompareSlots(const json& requested) {
-    const json request{{"command", "digest"}, {"slots", requested}};
+  void CompareSlots(const json& requested, const json& listed_buckets) {
+    const json request{
+        {"command", "digest"}, {"slots", requested}, {"listed_buckets", listed_buckets}};
     std::vector<std::future<json>> replies;
     replies.reserve(nodes_.size());
     for (const AdminClient& node : nodes_) {
@@ -137,7 +191,7 @@ class Verification {
         std::clamp<size_t>(kMaxKeysPerRequest / max_key_count, 1, DigestService::kMaxSlotCount);
   }
 
-  const ClusterFlags& flags_;
+  AdminClient seed_;
   std::vector<AdminClient> nodes_;
   std::vector<SlotState> slots_;
   size_t max_request_slot_count_ = 1;
@@ -160,15 +214,21 @@ void RunVerify(const ClusterFlags& flags) {
   const std::vector<size_t> different = verification.ListSlots(Verdict::kDifferent);
   const std::vector<size_t> unverified = verification.ListSlots(Verdict::kUnverified);
   const bool is_equal = different.empty() && unverified.empty();
+  const size_t key_count = verification.CountKeys(&SlotState::key_count);
+  const size_t rewritten_count = verification.CountKeys(&SlotState::rewritten_key_count);
   if (flags.is_json) {
-    fmt::print("{}\n", json{{"equal", is_equal},
-                            {"key_count", verification.GetKeyCount()},
-                            {"different_slots", different},
-                            {"unverified_slots", unverified}}
-                           .dump());
+    json report{{"equal", is_equal},
+                {"key_count", key_count},
+                {"different_slots", different},
+                {"unverified_slots", unverified}};
+    if (rewritten_count > 0) report["rewritten_key_count"] = rewritten_count;
+    fmt::print("{}\n", report.dump());
   } else if (is_equal) {
-    fmt::print("The three replicas of every slot are equal: {} keys.\n",
-               verification.GetKeyCount());
+    fmt::print("The three replicas of every slot are equal: {} keys.\n", key_count);
+    if (rewritten_count > 0) {
+      fmt::print("{} of them were not compared, because every replica rewrote them meanwhile.\n",
+                 rewritten_count);
+    }
   }
   if (!different.empty()) {
     throw std::runtime_error("the replicas differ in " + DescribeSlots(different));

@@ -106,7 +106,14 @@ void LocalCluster::Start(Deadline deadline) {
   for (int node = 0; node < settings.GetNodeCount(); ++node) {
     PlanNodeLaunch(node);
     conditions.emplace_back([client = CreateAdminClient(node), node] {
-      const std::string problem = DescribeReplicationProblem(client.GetStatus());
+      const nlohmann::json status = client.GetStatus();
+      // `restore-metadata` needs the etcd that has lost data to keep running.
+      const bool is_stale = status.at("metadata") == "stale";
+      const std::string problem =
+          is_stale ? DescribeReplicationProblem(status) : DescribeAvailabilityProblem(status);
+      if (problem.empty() && is_stale && node == 0) {
+        fmt::print(stderr, "etcd has lost data; run `slotkv cluster restore-metadata`\n");
+      }
       return problem.empty() ? "" : fmt::format("node {} reports: {}", node, problem);
     });
   }

@@ -68,6 +68,7 @@ class ClusterSampler {
         selected_node_(flags.node),
         status_address_(flags.connection.seed),
         status_(FetchStatus()) {
+    cluster_id_ = status_.at("cluster_id");
     if (selected_node_ && ListNodes().empty()) {
       ThrowError("--node {} is not in the cluster", *selected_node_);
     }
@@ -105,7 +106,7 @@ class ClusterSampler {
 
  private:
   json FetchStatus() const {
-    return AdminClient{status_address_, access_, NodeProbe::kTimeout}.GetStatus();
+    return AdminClient{status_address_, access_, NodeProbe::kTimeout, cluster_id_}.GetStatus();
   }
 
   std::vector<json> ListNodes() const {
@@ -138,6 +139,7 @@ class ClusterSampler {
 
   const ClientAccess access_;
   const std::optional<int> selected_node_;
+  std::string cluster_id_;
   std::string status_address_;
   json status_;
   std::map<std::pair<int, std::string>, NodeProbe> probes_;  // By node and address.

@@ -1,0 +1,117 @@
+"""The cluster commands and health checks report success only when they know of it."""
+
+import json
+import pathlib
+import shutil
+
+from harness.monitoring import fetch_path, get_metrics_address
+from harness.programs import finish_process, wait_until
+
+SLOT_COUNT = 16384
+ETCD_INDEX = 3
+
+
+def get_node_states(cluster):
+    return [node["state"] for node in cluster.get_cluster_status()["nodes"]]
+
+
+def fetch_check(cluster, node, path):
+    return fetch_path(get_metrics_address(cluster, node), path)
+
+
+def test_cluster_without_etcd_is_not_healthy(cluster):
+    cluster.create(cores=1)
+    cluster.kill_processes(ETCD_INDEX)
+    result = cluster.run_cli("cluster", "wait-healthy", "--timeout", 1, expected_status=1)
+    assert "etcd is unreachable" in result.stderr
+    assert not cluster.get_cluster_status()["healthy"]
+    assert fetch_check(cluster, 0, "/health")[0] == 503
+
+    etcd_directory = pathlib.Path(cluster.get_local_status()["etcd"][0]["data_directory"])
+    shutil.rmtree(etcd_directory / "member")
+    (etcd_directory / "member").touch()
+    assert "etcd" in cluster.run_local("start", expected_status=1).stderr
+
+
+def test_nodes_with_one_address_are_not_healthy(cluster):
+    cluster.create(cores=1)
+    command = cluster.get_processes(2)[0].cmdline()
+    cluster.kill_processes(2)
+    cluster.start_server(2, [*command, f"--advertise={cluster.get_address(1)}"])
+    wait_until(lambda: (status := cluster.get_cluster_status())["address_conflicts"]
+               and status["slots"]["healthy"] == SLOT_COUNT)
+    cluster.run_cli("cluster", "wait-healthy", "--timeout", 1, expected_status=1)
+    assert "shares its address" in cluster.run_cli("cluster", "verify", expected_status=1).stderr
+
+
+def test_drain_fails_if_a_receiver_dies(cluster):
+    cluster.create(cores=1)
+    cluster.run_local("add-node")
+    cluster.kill_processes(2)
+    wait_until(lambda: get_node_states(cluster)[2] == "down")
+    # Without its leaders' second voter no copy commits, so the drain cannot end before the kill.
+    [voter] = cluster.get_processes(1)
+    voter.suspend()
+    drain = cluster.programs.start_process(
+        "slotkv", "cluster", "drain", "--node", 2, "--seed", cluster.seed)
+    wait_until(lambda: cluster.get_cluster_status()["nodes"][2]["draining"])
+    cluster.kill_processes(3)
+    voter.resume()
+    assert "Node 3 has" in finish_process(drain, expected_status=1).stderr
+
+
+def test_commands_ignore_another_cluster_at_the_address_of_a_node(cluster, other_cluster):
+    cluster.create(cores=1)
+    other_cluster.create(cores=1)
+    other_cluster.run_local("add-node")
+    cluster.run_local("add-node")
+    command = cluster.get_processes(0)[0].cmdline()
+    cluster.kill_processes(0)
+    cluster.start_server(0, [*command, f"--advertise={other_cluster.seed}"])
+    cluster.seed = cluster.get_address(1)
+    wait_until(lambda: cluster.get_cluster_status()["nodes"][0]["address"] == other_cluster.seed)
+    cluster.run_cli("cluster", "wait-healthy")
+
+    cluster.run_cli("cluster", "remove-node", "--node", 3)  # It starts at the first other node.
+    assert len(other_cluster.get_cluster_status()["nodes"]) == 4
+    wait_until(lambda: len(cluster.get_cluster_status()["nodes"]) == 3)
+    assert "cluster ID" in cluster.run_cli("cluster", "verify", expected_status=1).stderr
+
+
+def test_force_recover_needs_stopped_voters_and_a_holder(cluster):
+    cluster.create(cores=1)
+    cluster.run_local("add-node")
+    cluster.run_cli("put", "key", "hello")
+    cluster.run_cli("cluster", "verify")
+    cluster.kill_processes(2)
+    wait_until(lambda: cluster.get_cluster_status()["slots"]["degraded"] == SLOT_COUNT)
+    cluster.seed = cluster.get_address(3)
+    for voter in cluster.get_processes(0, 1):
+        voter.suspend()
+    # Node 2 returns empty, and its directory is kept for later.
+    data_directory = cluster.get_data_directory(2)
+    saved_directory = data_directory.rename(data_directory.with_name("saved"))
+    cluster.run_local("start-node", "--node", 2)
+    cluster.kill_processes(0)
+    shutil.rmtree(cluster.get_data_directory(0))
+    cluster.run_local("start-node", "--node", 0)
+    wait_until(lambda: get_node_states(cluster) == ["up", "down", "up", "up"])
+
+    def recover_slots(*flags, expected_status=1):
+        return cluster.run_cli("cluster", "force-recover", "--accept-data-loss", "--json", *flags,
+                               expected_status=expected_status)
+
+    assert "nodes 1 are not up but still running" in recover_slots("--stopped-nodes=0,1").stderr
+    cluster.kill_processes(1)
+    assert "--stopped-nodes 0,1" in recover_slots().stderr
+    assert json.loads(recover_slots("--stopped-nodes=0,1").stdout)["empty_slot_count"] == SLOT_COUNT
+    cluster.run_cli("get", "key", "--timeout", 1, expected_status=1)
+
+    cluster.kill_processes(2)
+    shutil.rmtree(data_directory)
+    saved_directory.rename(data_directory)
+    cluster.run_local("start-node", "--node", 2)
+    wait_until(lambda: get_node_states(cluster) == ["up", "down", "up", "up"])
+    recover_slots("--stopped-nodes=0,1", expected_status=0)
+    cluster.run_cli("cluster", "wait-healthy")
+    assert cluster.run_cli("get", "key").stdout == b"hello"
