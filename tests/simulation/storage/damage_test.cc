@@ -233,6 +233,22 @@ TEST(DamageTest, DamageOfACopyOutlastsItsInstallation) {
   EXPECT_TRUE(node.GetPartition().IsDamaged(kSlot));
 }
 
+TEST(DamageTest, CorruptRecordOfACopyKeepsItsExpiryTime) {
+  TestNode node;
+  const std::string value = "@the damaged value";
+  node.Write(kSlot, EncodePut("key", "@an earlier value"));
+  node.GetPartition().BeginCopy(kSlot);
+  node.AppendToCopy(kSlot, EncodePut("key", value));
+  node.WaitForDurableCommits();
+  node.CorruptOccurrences(value);
+  node.CleanSegments(60);
+  node.InstallCopy(kSlot, {1, 1000});
+  node.Restart();
+  const IndexKey key = MakeIndexKey("key", {});
+  EXPECT_EQ(node.GetStore().GetIndex().GetPartition(0).FindExpiry({kSlot}, key),
+            DeriveExpiryTime(value));
+}
+
 TEST(DamageTest, ScrubReachesTheOpenSegmentAndRecoverySkipsItAfterwards) {
   TestNode node;
   node.options.scrub_period = 1min;
