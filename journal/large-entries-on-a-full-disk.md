@@ -21,6 +21,6 @@ segment. The model test has never exhausted it, with segments of 6 KiB.
 **What remains.** A leader knows its voters' space only as a flag. If both followers are within two segments of their limit and the
 leader is not, such an entry waits until deletes in other slots have made room.
 
-**Cost.** A maximal `MSET` is refused about 4 MiB before a partition with 2 MiB segments is full.
+**Cost.** A maximal `MSET` is refused about 6 MiB before a partition with 2 MiB segments is full.
 
 **Tests.** `PartitionTest.LargeDeleteOnAFullDiskBecomesDurableOrIsRefused` and `LeaderThatAdmitsALargeEntryCanFollowAnother`.

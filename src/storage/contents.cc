@@ -117,6 +117,8 @@ SpaceUsage Contents::GetSpaceUsage(SlotId slot) const {
 void Contents::Set(TableId table, const IndexKey& key, Location location,
                    const std::optional<std::string_view>& value, CachePriority priority) {
   const auto previous = context_.index.Set(table, key, location, value, priority);
+  if (previous && previous->has_expiry && !location.has_expiry)
+    ScheduleCompaction(kCompactionDelay);
   const uint64_t freed_bytes = previous ? SubtractLiveBytes(*previous) : 0;
   const uint64_t added_bytes = AddLiveBytes(location);
   // An update of the same size, which is the usual write, needs no access to `table_bytes_`.

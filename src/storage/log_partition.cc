@@ -56,6 +56,7 @@ void LogPartition::Poll() {
   const double cleaning_urgency = cleaner_.IsWorking() ? space_.GetCleaningUrgency() : 0;
   context_.scheduler.SetCleaningUrgency(context_.partition_index,
                                         std::max(cleaning_urgency, growth_urgency));
+  space_.MeasureGaps();
   admission_.UpdateCapacityStatistic();
   admission_.NotifyWriters();
 }

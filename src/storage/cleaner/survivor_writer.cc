@@ -87,7 +87,8 @@ void SurvivorWriter::Add(const SegmentWalker::Item& item) {
     add_to_footer(entry.MakeExpiryEntry(
         item.mutation
             ? item.mutation->expiry_time_ms  // Only the index knows that of a corrupt one.
-            : context_.index.FindExpiry(slots_.FindTable(entry).value_or(TableId{entry.slot}), entry.GetKey())));
+            : context_.index.FindExpiry(slots_.FindTable(entry).value_or(TableId{entry.slot}),
+                                        entry.GetKey())));
   }
   context_.stats.cleaner_written_bytes.Add(segments_.GetCharge(entry.GetLocation(0)));
 }

@@ -62,8 +62,9 @@ PartitionTables::PartitionTables(const NodeState& node, size_t partition_index,
       slot_count_(RoundUp(kSlotCount - partition_index, partition_count_) / partition_count_),
       hasher_(node.hasher),
       region_(spans.budget),
-      allocator_(memory_, region_, node.page_format),
-      expiry_allocator_(memory_, region_, node.page_format.MakeExpiryFormat()),
+      allocator_(memory_, region_, node.page_format, 0),
+      expiry_allocator_(memory_, region_, node.page_format.MakeExpiryFormat(),
+                        TableAllocator::kTypeCount),
       editor_(memory_, allocator_),
       expiries_(memory_, node.expiry_tables, expiry_allocator_, stats_),
       cache_(spans, region_.GetLimit(), std::bind_front(&PartitionTables::HandleEviction, this),
@@ -441,8 +442,9 @@ size_t PartitionTables::GetCapacity() const {
 
 size_t PartitionTables::GetRequiredLimit(size_t key_count) const {
   const size_t table_count = slot_count_ + staging_tables_.size();
-  return region_.GetEnd() + allocator_.GetRequiredBytes(key_count, table_count) +
-         (expects_expiring_keys_ ? expiry_allocator_.GetRequiredBytes(key_count, table_count) : 0);
+  return region_.GetEndAfterAllocation(
+      allocator_.GetRequiredBytes(key_count, table_count) +
+      (expects_expiring_keys_ ? expiry_allocator_.GetRequiredBytes(key_count, table_count) : 0));
 }
 
 void PartitionTables::CountSet(bool may_have_allocated) {

@@ -12,13 +12,17 @@ constexpr std::array<size_t, 3> kLargePageAllocationRates = {2, 2, 7};
 constexpr size_t kDeviationAllocationCount = 256;
 
 constexpr int kSortStepCount = 128;  // Each is a cache miss.
+// Each pool keeps this part of the used memory free, for the inserts during a compaction.
+constexpr size_t kSurplusSlackDivisor = 128;
 
 }  // namespace
 
-TableAllocator::TableAllocator(PartitionMemory memory, SlabRegion& region, PageFormat page_format)
+TableAllocator::TableAllocator(PartitionMemory memory, SlabRegion& region, PageFormat page_format,
+                               PoolId first_pool_id)
     : memory_(memory),
       region_(region),
       page_format_(page_format),
+      first_pool_id_(first_pool_id),
       pools_{{{ObjectType::kNode, sizeof(Node), sizeof(Node) / kCacheLineBytes},
               {ObjectType::kLeaf, sizeof(Leaf), sizeof(Leaf) / kCacheLineBytes},
               {ObjectType::kPage, page_format.GetBytes(), page_format.GetEntryCount()}}} {}
@@ -28,7 +32,7 @@ ObjectRef TableAllocator::Allocate(ObjectType type) {
   used_bytes_ += pool.object_bytes;
   if (pool.below_boundary.size == 0) {
     if (pool.unsorted.size > 0) return Pop(type, pool.unsorted);
-    region_.ClearBoundary();
+    if (region_.HasBoundary(GetPoolId(type))) region_.ClearBoundary();
     if (pool.above_boundary.size > 0) return Pop(type, pool.above_boundary);
     AddSlab(pool);
   }
@@ -57,8 +61,7 @@ size_t TableAllocator::GetRequiredBytes(size_t key_count, size_t table_count) co
     const Pool& pool = pools_[type];
     const size_t count =
         std::min(key_count, table_count + kDeviationAllocationCount + key_count * rates[type] / 64);
-    const size_t free_count =
-        pool.below_boundary.size + pool.unsorted.size + pool.above_boundary.size;
+    const size_t free_count = pool.GetFreeCount();
     if (count > free_count) bytes += RoundUp((count - free_count) * pool.object_bytes, kSlabBytes);
   }
   return bytes;
@@ -84,7 +87,8 @@ bool TableAllocator::SortFreeObjects() {
 
 bool TableAllocator::IsAboveBoundary(ObjectType type, ObjectRef object) const {
   const Pool& pool = pools_[static_cast<size_t>(type)];
-  return region_.IsAboveBoundary(object / pool.refs_per_object * pool.object_bytes);
+  return region_.IsAboveBoundary(GetPoolId(type),
+                                 object / pool.refs_per_object * pool.object_bytes);
 }
 
 size_t TableAllocator::GetFreeBytesAboveBoundary() const {
@@ -97,15 +101,34 @@ void TableAllocator::DropObjectsAboveBoundary() {
   for (Pool& pool : pools_) pool.above_boundary = {};
 }
 
+size_t TableAllocator::GetSurplusBytes() const {
+  size_t bytes = 0;
+  for (const Pool& pool : pools_) bytes += CountSurplusSlabs(pool) * kSlabBytes;
+  return bytes;
+}
+
+void TableAllocator::SetBoundariesBelowSurplus() {
+  for (const Pool& pool : pools_) {
+    const size_t slab_count = CountSurplusSlabs(pool);
+    if (slab_count > 0) region_.SetBoundaryBelowLastSlabs(GetPoolId(pool.type), slab_count);
+  }
+}
+
+size_t TableAllocator::CountSurplusSlabs(const Pool& pool) const {
+  const size_t free_bytes = pool.GetFreeCount() * pool.object_bytes;
+  return (free_bytes - std::min(free_bytes, used_bytes_ / kSurplusSlackDivisor + kSlabBytes)) /
+         kSlabBytes;
+}
+
 void TableAllocator::AddFreeObject(Pool& pool, ObjectRef object) {
   Push(pool.type, IsAboveBoundary(pool.type, object) ? pool.above_boundary : pool.below_boundary,
        object);
 }
 
 void TableAllocator::AddSlab(Pool& pool) {
-  const size_t begin = region_.AllocateSlab() * kSlabBytes;
-  for (size_t index = region_.GetEnd() / pool.object_bytes - 1; index * pool.object_bytes >= begin;
-       --index) {
+  const size_t begin = region_.AllocateSlab(GetPoolId(pool.type)) * kSlabBytes;
+  for (size_t index = (begin + kSlabBytes) / pool.object_bytes - 1;
+       index * pool.object_bytes >= begin; --index) {
     AddFreeObject(pool, index * pool.refs_per_object);
   }
 }

@@ -16,7 +16,11 @@ using ObjectRef = uint32_t;
 // type, which it refills a slab at a time. Threads: the owner core.
 class TableAllocator {
  public:
-  TableAllocator(PartitionMemory memory, SlabRegion& region, PageFormat page_format);
+  static constexpr PoolId kTypeCount = 3;
+
+  // Its pools have kTypeCount IDs from `first_pool_id` on.
+  TableAllocator(PartitionMemory memory, SlabRegion& region, PageFormat page_format,
+                 PoolId first_pool_id);
 
   // The contents of the result are unspecified. Requires: the region's limit suffices.
   ObjectRef Allocate(ObjectType type);
@@ -36,6 +40,9 @@ class TableAllocator {
   bool IsAboveBoundary(ObjectType type, ObjectRef object) const;
   size_t GetFreeBytesAboveBoundary() const;
   void DropObjectsAboveBoundary();
+  // The surplus is the slabs that the pools could do without, if their objects were moved together.
+  size_t GetSurplusBytes() const;
+  void SetBoundariesBelowSurplus();
 
   size_t GetUsedBytes() const { return used_bytes_; }
   PageFormat GetPageFormat() const { return page_format_; }
@@ -48,6 +55,10 @@ class TableAllocator {
 
   // The objects of one type. The offset of each is a multiple of its size.
   struct Pool {
+    size_t GetFreeCount() const {
+      return below_boundary.size + unsorted.size + above_boundary.size;
+    }
+
     ObjectType type;
     size_t object_bytes;
     uint32_t refs_per_object;
@@ -56,6 +67,8 @@ class TableAllocator {
     FreeList above_boundary{};
   };
 
+  PoolId GetPoolId(ObjectType type) const { return first_pool_id_ + static_cast<PoolId>(type); }
+  size_t CountSurplusSlabs(const Pool& pool) const;
   void AddSlab(Pool& pool);
   void AddFreeObject(Pool& pool, ObjectRef object);
   void Push(ObjectType type, FreeList& list, ObjectRef object);
@@ -64,7 +77,8 @@ class TableAllocator {
   PartitionMemory memory_;
   SlabRegion& region_;
   const PageFormat page_format_;
-  std::array<Pool, 3> pools_;  // By ObjectType.
+  const PoolId first_pool_id_;
+  std::array<Pool, kTypeCount> pools_;  // By ObjectType.
   size_t used_bytes_ = 0;
 };
 

@@ -15,8 +15,7 @@ void TableCompactor::RunStep() {
   if (!std::ranges::all_of(allocators_, &TableAllocator::SortFreeObjects)) return;
   switch (phase_) {
     case Phase::kIdle:
-      boundary_ = ChooseBoundary();
-      region_.SetBoundary(boundary_);
+      SetBoundaries();
       for (TableAllocator* const allocator : allocators_) allocator->MarkFreeObjectsUnsorted();
       table_index_ = 0;
       cursor_ = {};
@@ -28,10 +27,22 @@ void TableCompactor::RunStep() {
       if (!grace_periods_.Poll(reader_batch_)) return;
       SLOTKV_PROBE("index.compacted");
       for (TableAllocator* const allocator : allocators_) allocator->DropObjectsAboveBoundary();
-      region_.TruncateAtBoundary();
-      retry_boundary_ = 0;
+      region_.FreeSlabsAboveBoundary();
+      if (boundary_ != 0) retry_boundary_ = 0;
+      failure_surplus_bytes_ = 0;
       phase_ = Phase::kIdle;
       return;
+  }
+}
+
+void TableCompactor::SetBoundaries() {
+  if (ShouldFreeSurplus()) {
+    SLOTKV_PROBE("index.surplus_freed");
+    boundary_ = 0;
+    for (TableAllocator* const allocator : allocators_) allocator->SetBoundariesBelowSurplus();
+  } else {
+    boundary_ = ChooseBoundary();
+    region_.SetBoundary(boundary_);
   }
 }
 
@@ -53,7 +64,7 @@ void TableCompactor::MoveLeaves() {
   if (table_index_ < table_count_) return;
   // A staging or a dropped table may still have objects there.
   if (allocators_[0]->GetFreeBytesAboveBoundary() + allocators_[1]->GetFreeBytesAboveBoundary() !=
-      region_.GetEnd() - boundary_) {
+      region_.CountBytesAboveBoundary()) {
     return RecordFailure();
   }
   reader_batch_ = grace_periods_.GetOpenBatch();
@@ -63,9 +74,14 @@ void TableCompactor::MoveLeaves() {
 void TableCompactor::RecordFailure() {
   SLOTKV_PROBE("index.compaction_failed");
   region_.ClearBoundary();
+  phase_ = Phase::kIdle;
+  if (boundary_ == 0) {
+    failure_surplus_bytes_ = GetSurplusBytes();
+    return;
+  }
+  failure_surplus_bytes_ = 0;
   failure_used_bytes_ = GetUsedBytes();
   retry_boundary_ = boundary_ + (region_.GetEnd() - boundary_) / 4;
-  phase_ = Phase::kIdle;
 }
 
 }  // namespace slotkv::storage

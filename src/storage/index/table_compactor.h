@@ -11,7 +11,8 @@ namespace slotkv::storage {
 // Shrinks a SlabRegion after many keys have been removed, so that the cache can have the memory.
 // It chooses a boundary, sorts the free objects by their side of it, and moves every object in use
 // below it. If that leaves all slabs above the boundary free, it cuts them off after a grace
-// period. Threads: the owner core.
+// period. If it fails, some pools may lack the slabs that others have in surplus. The same steps,
+// with a boundary for each pool, then free those for any pool. Threads: the owner core.
 class TableCompactor {
  public:
   // Calls TableEditor::MoveBelowBoundary() for one of the partition's live tables.
@@ -28,7 +29,8 @@ class TableCompactor {
         min_gain_bytes_(min_gain_bytes) {}
 
   bool HasWork() const {
-    return phase_ != Phase::kIdle || ChooseBoundary() + min_gain_bytes_ <= region_.GetEnd();
+    return phase_ != Phase::kIdle || ChooseBoundary() + min_gain_bytes_ <= region_.GetEnd() ||
+           ShouldFreeSurplus();
   }
   // Does a bounded amount of work. Requires: HasWork().
   void RunStep();
@@ -44,7 +46,14 @@ class TableCompactor {
   size_t GetUsedBytes() const {
     return allocators_[0]->GetUsedBytes() + allocators_[1]->GetUsedBytes();
   }
+  size_t GetSurplusBytes() const {
+    return allocators_[0]->GetSurplusBytes() + allocators_[1]->GetSurplusBytes();
+  }
+  bool ShouldFreeSurplus() const {
+    return retry_boundary_ != 0 && GetSurplusBytes() >= failure_surplus_bytes_ + min_gain_bytes_;
+  }
   size_t ChooseBoundary() const;
+  void SetBoundaries();
   void MoveLeaves();
   void RecordFailure();
 
@@ -56,7 +65,7 @@ class TableCompactor {
   const size_t min_gain_bytes_;
 
   Phase phase_ = Phase::kIdle;
-  size_t boundary_ = 0;
+  size_t boundary_ = 0;  // Zero while the pools' surplus is being freed.
   size_t table_index_ = 0;
   ScanCursor cursor_;
   uint64_t reader_batch_ = 0;
@@ -64,6 +73,7 @@ class TableCompactor {
   // higher one, unless the tables have shrunk further.
   size_t failure_used_bytes_ = 0;
   size_t retry_boundary_ = 0;
+  size_t failure_surplus_bytes_ = 0;  // When an attempt to free it has failed.
 };
 
 }  // namespace slotkv::storage

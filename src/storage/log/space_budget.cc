@@ -43,9 +43,15 @@ bool SpaceBudget::IsAtCapacity(WriteOrigin origin, int64_t size) const {
   // The gaps are an estimate, so a follower is refused only once they have really used up its
   // segments. Its margin thus grows with the records that several leaders may admit at once.
   const uint64_t follower_limit = follower_capacity_ + segments_.GetGapBytes();
-  if (origin == WriteOrigin::kFollower) return used_bytes >= follower_limit;
+  // A leader leaves room for the large entries of two others, and a follower grants them the rest.
+  const uint64_t large_bytes = IsLarge(size) ? size : 0;
+  const uint64_t margin_bytes =
+      std::min<uint64_t>(2 * large_bytes, context_.geometry.segment_bytes);
+  if (origin == WriteOrigin::kFollower) {
+    return used_bytes >= follower_limit + 2 * large_bytes - margin_bytes;
+  }
   return used_bytes >= GetLeaderCapacity() ||
-         (IsLarge(size) && used_bytes + size >= follower_limit);
+         used_bytes + large_bytes + margin_bytes >= follower_limit;
 }
 
 bool SpaceBudget::HasGarbageInCurrentSegment() const {
@@ -60,9 +66,24 @@ bool SpaceBudget::HasGarbageInCurrentSegment() const {
 // In a full file system, the margins for the cleaner and for followers must fit in the present
 // file.
 uint64_t SpaceBudget::GetLeaderCapacity() const {
-  if (context_.stats.is_file_system_full.Get() == 0) return leader_capacity_;
-  return ComputeLeaderCapacity(context_.geometry,
+  const uint64_t overcharged_bytes =
+      segments_.GetGapBytes() - std::min(segments_.GetGapBytes(), measured_gap_bytes_);
+  if (context_.stats.is_file_system_full.Get() == 0) return leader_capacity_ + overcharged_bytes;
+  return overcharged_bytes +
+         ComputeLeaderCapacity(context_.geometry,
                                std::max<uint32_t>(segments_.GetCount(), kReservedSegmentCount + 1));
+}
+
+void SpaceBudget::MeasureGaps() {
+  measured_gap_bytes_ = 0;
+  if (segments_.GetGapBytes() == 0) return;
+  const Geometry& geometry = context_.geometry;
+  for (SegmentIndex index = 0; index < segments_.GetCount(); ++index) {
+    const ManifestEntry& entry = segments_[index].entry;
+    if (!entry.HasFooter()) continue;
+    measured_gap_bytes_ +=
+        geometry.segment_bytes - entry.body_bytes - entry.page_count * geometry.page_bytes;
+  }
 }
 
 int64_t SpaceBudget::GetHeadroom() const {

@@ -364,6 +364,12 @@ TEST(PartitionTest, LiveBytesReachTheCapacityWhenPutsAreRefused) {
   }
 }
 
+TEST(PartitionTest, LargeValuesThatLeaveNoGapsFillTheDisk) {
+  TestNode node;
+  node.options = {.memory_bytes = 64 * kMiB, .disk_bytes = 512 * kMiB};
+  EXPECT_GT(FillDisk(node, kMiB), 512 * 90 / 100);
+}
+
 TEST(PartitionTest, FullDiskAdmitsAnUpdateOfTheTableCatalog) {
   TestNode node;
   FillDisk(node, 500);

@@ -98,6 +98,39 @@ TEST(IndexMemoryTest, CacheGetsTheMemoryOfRemovedKeys) {
   }
 }
 
+TEST(IndexMemoryTest, NewKeysGetTheMemoryOfRemovedExpiryTimes) {
+  for (const uint64_t kept_time_interval : {3, 1'000'000}) {
+    TestIndex index(kMemoryBytes, /*file_bytes=*/64 * kGiB);
+    PartitionIndex& partition = index.GetPartition();
+    partition.ExpectExpiringKeys();
+    const auto get_slot = [](uint64_t id) -> SlotId { return id % 100; };
+    const auto put_key = [&](uint64_t id, bool has_expiry) {
+      partition.Set({get_slot(id)}, MakeTestKey(id),
+                    {id * kRecordAlignment, kRecordAlignment, has_expiry}, std::nullopt, {});
+      partition.SetExpiry({get_slot(id)}, MakeTestKey(id), id + 1);
+    };
+    const auto has_room = [&] {
+      return index.Reserve(2) && partition.GetFill() == IndexFill::kNormal;
+    };
+    uint64_t key_count = 0;
+    while (has_room()) put_key(key_count++, true);
+    const uint64_t expiring_key_count = key_count;
+    for (uint64_t id = 0; id < key_count; ++id) put_key(id, id % kept_time_interval == 0);
+    // Compactions run beside the inserts.
+    for (; has_room(); ++key_count) {
+      put_key(key_count, false);
+      if (partition.NeedsCompaction()) partition.CompactTables();
+    }
+    EXPECT_EQ(partition.GetFill(), IndexFill::kNearlyFull);
+    for (uint64_t id = 0; id < key_count; ++id) {
+      const Lookup lookup = index.LookUp(get_slot(id), id);
+      ASSERT_EQ(lookup.location.offset, id * kRecordAlignment);
+      const bool has_expiry = id < expiring_key_count && id % kept_time_interval == 0;
+      ASSERT_EQ(lookup.expiry_time_ms, has_expiry ? id + 1 : 0);
+    }
+  }
+}
+
 TEST(IndexMemoryTest, LoanGrowsOnlyTheCacheAndIsReturnedAfterItsReaders) {
   TestIndex index(kMemoryBytes);
   index.SetLoan(4 * kMiB);
