@@ -114,6 +114,7 @@ class Leadership {
 
  public:
   SingleWriter<LagTracker, class VoterHealth> lag;  // Of the leader's own log.
+  SingleWriter<LagTracker, class VoterHealth> acknowledgement_lag;
   SingleWriter<Succession, class SuccessorWarmer> succession;
   UncommittedKeys uncommitted_keys;
 };

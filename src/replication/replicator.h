@@ -118,7 +118,7 @@ class Replicator final : public WriteSink,
   // Each component calls only those above it.
   RequestTable request_table_{options_.request_table_bytes};
   SpaceReservations learner_space_{core_};
-  VoterHealth voter_health_{core_};
+  VoterHealth voter_health_{core_, leases_};
   PressureExchange pressure_exchange_{core_};
   WriteOutcomes outcomes_{core_, read_gate_};
   ReplicaDisposal disposal_{core_, learner_space_,

@@ -11,6 +11,10 @@ namespace {
 // A grantee's acknowledgement of a durable entry usually invalidates it too. A commit waits at most
 // this long for that, before the grantee is asked with a message of its own.
 constexpr Duration kInvalidationDelay = std::chrono::milliseconds(2);
+// The holder sends the second renewal only if the reply to the first came before its lease ended.
+constexpr uint64_t kProbationRenewalCount = 2;
+// A lease that is requested this soon after another has ended probably replaces one that failed.
+constexpr Duration kProbationPeriod = std::chrono::seconds(5);
 
 Grantee* FindGrantee(std::vector<Grantee>& grantees, Member member) {
   const auto grantee = std::ranges::find(grantees, member, &Grantee::member);
@@ -54,7 +58,15 @@ bool RenewLease(GivenLease& lease, Member sender, const ReadLeaseMessage& reques
              (sender != lease.holder && is_valid)) {
     return false;
   }
-  lease = {sender, request.lease_id, now + kReadLeaseDuration};
+  GivenLease next{sender, request.lease_id, now + kReadLeaseDuration};
+  if (sender == lease.holder && request.lease_id == lease.id) {
+    next.renewal_count = lease.renewal_count + 1;
+    next.is_on_probation = lease.is_on_probation && next.renewal_count < kProbationRenewalCount;
+  } else if (sender == lease.holder) {
+    next.is_on_probation =
+        lease.renewal_count < kProbationRenewalCount || now < lease.expiry + kProbationPeriod;
+  }
+  lease = next;
   return true;
 }
 
@@ -185,7 +197,7 @@ const Grantee* Grantor::AddGrantee(const io::PeerSender& sender, const ReadLease
   Replica* const replica = core_.replicas.FindReplica(request.header.slot);
   const auto lease = given_leases_.find({sender.member.node, sender.loop});
   if (replica == nullptr || !replica->IsServing() || replica->GetEpoch() != request.header.epoch ||
-      lease == given_leases_.end()) {
+      lease == given_leases_.end() || lease->second.is_on_probation) {
     return nullptr;
   }
   // A seal need not include a learner, which could therefore read on.

@@ -170,6 +170,11 @@ LeaderlessSessions::RequesterSession* LeaderlessSessions::GetOrStartSession(cons
   RequesterSession& session =
       requester_sessions_.try_emplace({group.leader.node, partner.endpoint}, core_.poll_timer)
           .first->second;
+  // No message of a process that has been replaced would end its session.
+  if (session.group.leader.incarnation < group.leader.incarnation ||
+      session.group.partner.incarnation < group.partner.incarnation) {
+    EndSession(session);
+  }
   if (!std::exchange(session.is_active, true)) {
     SLOTKV_PROBE("replication.leaderless_session_started");
     session_count_.Add();

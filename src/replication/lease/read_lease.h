@@ -31,6 +31,9 @@ struct GivenLease {
   Member holder;
   uint64_t id = 0;  // Increases with each lease that the holder requests.
   Instant expiry = Instant::min();
+  uint64_t renewal_count = 0;
+  // The holder's previous lease may have failed, so this one has no grants until it is renewed.
+  bool is_on_probation = false;
 };
 
 // A follower that may read a slot.

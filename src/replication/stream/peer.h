@@ -30,6 +30,7 @@ struct StreamWindows {
 
 struct OutgoingStream : StreamWindows {
   size_t credit_bytes = SIZE_MAX;
+  uint64_t acknowledgement_count = 0;  // Of kDurableRange messages.
 };
 
 struct IncomingStream : StreamWindows {

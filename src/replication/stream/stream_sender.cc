@@ -82,6 +82,7 @@ void StreamSender::HandleDurableRange(Peer& peer, Member sender, const StreamRan
       !SLOTKV_PLANTED_BUG("range_of_other_process")) {
     return;
   }
+  ++peer.outgoing.GetMutable().acknowledgement_count;
   if (range.credit_bytes != 0) peer.outgoing.GetMutable().credit_bytes = range.credit_bytes;
   const auto record_acknowledgement = [&](Replica& replica, LogPosition position) {
     if (replica.GetEpoch() == position.epoch && replica.IsLeader() &&

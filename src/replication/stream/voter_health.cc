@@ -20,6 +20,10 @@ constexpr Duration kPauseDuration = kRetryTickInterval * 5 / 4;  // Until the ne
 // They do not pause for one that has made no late entry durable for this long. It may have failed.
 constexpr Duration kLateProgressLifetime = (kPauseLagTickCount + 1) * kRetryTickInterval;
 
+// Each exceeds the time after which a node that answers no heartbeat is marked down.
+constexpr Duration kVoterOutageTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kLearnerOutageTimeout = std::chrono::seconds(3);
+
 // Returns the highest sequence that is durable on any two voters.
 Sequence GetMedianDurableSequence(const Leadership& leadership, Sequence leader_sequence) {
   Sequence highest = leader_sequence;
@@ -78,6 +82,57 @@ void VoterHealth::RecordTrailingNodes(Replica& replica, Instant now) {
   }
 }
 
+Duration VoterHealth::MeasureLinkOutage(const Peer& peer, Instant now) {
+  if (peer.link.IsResponsive()) {
+    link_outages_.erase(peer.endpoint);
+    return {};
+  }
+  LinkOutage& outage = link_outages_[peer.endpoint];
+  if (std::exchange(outage.observation_time, now) < now - kEvidenceLifetime) {
+    outage.start_time = now;
+  }
+  return now - outage.start_time;
+}
+
+void VoterHealth::RecordUnreachableFollowers(const Replica& replica, Instant now) {
+  const Leadership& leadership = *replica.GetLeadership();
+  for (const Progress& progress : leadership.GetFollowers()) {
+    const Member member = progress.GetMember();
+    // The trailing of an active voter shows in its lag.
+    if ((progress.IsVoter() && replica.IsServing()) || !core_.cluster.GetMap().IsResponsive(member)) {
+      continue;
+    }
+    const Duration outage = MeasureLinkOutage(progress.GetPeer(), now);
+    if (!progress.IsVoter()) {
+      if (outage >= kLearnerOutageTimeout) trailing_times_[member.node] = now;
+    } else if (outage >= kVoterOutageTimeout &&
+               progress.GetDurableSequence() < leadership.GetEpochStartSequence()) {
+      SLOTKV_PROBE("replication.unreachable_voter_blocks_activation");
+      core_.reports.AddReport(protocol::SlotReport::Type::kVoterLagging, replica, member);
+    }
+  }
+}
+
+void VoterHealth::RecordUnacknowledgedLeader(Replica& replica, Instant now) {
+  Leadership& leadership = *replica.GetLeadership();
+  bool is_unacknowledged = replica.GetVoterSequence() < replica.GetLogState().durable_sequence;
+  // The acknowledgements of other slots count too, so that a saturated leader is not reported.
+  uint64_t progress_count = replica.GetVoterSequence();
+  for (const Progress& progress : leadership.GetFollowers()) {
+    if (!progress.IsVoter()) continue;
+    is_unacknowledged &=
+        leases_.GetReceivedSupportTime(progress.GetMember().node) > now - kUsableLeaseDuration;
+    progress_count += progress.GetPeer().outgoing->acknowledgement_count;
+  }
+  LagTracker& tracker = leadership.acknowledgement_lag.GetMutable();
+  if (!is_unacknowledged) {
+    tracker = {};
+  } else if (tracker.Tick(progress_count, progress_count + 1)) {
+    SLOTKV_PROBE("replication.leader_unacknowledged");
+    trailing_times_[core_.cluster.GetSelf().node] = now;
+  }
+}
+
 void VoterHealth::PauseWritesIfLagging(const Progress& voter, bool was_lagging, Instant now) {
   const NodeId node = voter.GetMember().node;
   if (was_lagging && voter.GetLagTickCount() == 0) late_progress_times_[node] = now;
@@ -95,6 +150,10 @@ void VoterHealth::PauseWritesIfLagging(const Progress& voter, bool was_lagging, 
 void VoterHealth::RecordSlotProgress(Replica& replica, Instant now) {
   if (replica.IsServing() || IsStartingPlannedEpoch(core_.cluster, replica)) {
     RecordTrailingNodes(replica, now);
+  }
+  if (replica.IsServing()) RecordUnacknowledgedLeader(replica, now);
+  if (replica.IsLeader() && replica.GetLeadership()->IsReplicating()) {
+    RecordUnreachableFollowers(replica, now);
   }
   const auto is_overdue = [now](const auto& writes) {
     return !writes.IsEmpty() && writes.GetFirst().deadline <= now;

@@ -4,6 +4,7 @@
 
 #include "protocol/health_report.h"
 #include "replication/core_services.h"
+#include "replication/lease/lease_table.h"
 #include "replication/replica.h"
 
 namespace slotkv::replication {
@@ -11,7 +12,7 @@ namespace slotkv::replication {
 // One core's evidence for control::SuspensionPolicy: which logs trail, and whether it is full.
 class VoterHealth {
  public:
-  explicit VoterHealth(const CoreServices& core) : core_(core) {}
+  VoterHealth(const CoreServices& core, const LeaseTable& leases) : core_(core), leases_(leases) {}
 
   // Records the nodes whose logs of `replica` trail, and whether a write is about to time out. Call
   // it at the start of each retry tick.
@@ -36,13 +37,25 @@ class VoterHealth {
   protocol::HealthReport AssessCoreHealth() const;
 
  private:
+  struct LinkOutage {
+    Instant start_time;
+    Instant observation_time = Instant::min();
+  };
+
   void RecordTrailingNodes(Replica& replica, Instant now);
+  // The next two detect a node whose heartbeats arrive while its replication does not.
+  void RecordUnreachableFollowers(const Replica& replica, Instant now);
+  void RecordUnacknowledgedLeader(Replica& replica, Instant now);
+  // Returns for how long every call has found the link to `peer` unresponsive.
+  Duration MeasureLinkOutage(const Peer& peer, Instant now);
   void PauseWritesIfLagging(const Progress& voter, bool was_lagging, Instant now);
 
   const CoreServices core_;
+  const LeaseTable& leases_;
   std::map<NodeId, Instant> trailing_times_;  // When each node was last found to trail.
   // When each node last made an entry durable that it had lacked for a tick or more.
   std::map<NodeId, Instant> late_progress_times_;
+  std::map<io::PeerEndpoint, LinkOutage> link_outages_;
   NodeId lagging_voter_ = kNoNode;  // For which writes are paused.
   Instant pause_end_time_ = Instant::min();
   storage::Admission last_refusal_ = storage::Admission::kAdmitted;

@@ -394,6 +394,20 @@ TEST_F(CatchUpTest, FetchFromASuspendedLeaderWithALossyLinkIsAbandoned) {
   EXPECT_EQ(Read(1, "k"), "v1");
 }
 
+TEST_F(CatchUpTest, SuccessorFetchesFromTheOtherVoterWhatAStoppingLeaderDoesNotRetain) {
+  Disconnect(0, 1);
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  Disconnect(0, 2);
+  Submit(0, "uncommitted", "v1");
+  GetPartition(0).ForgetRetainedEntries();
+  SetNodeState(0, protocol::NodeState::kStopping);
+  Propose({1, 2});
+  Heal();
+  RunFor(milliseconds(1500));
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(Read(1, "k"), "v2");
+}
+
 TEST_F(CatchUpTest, LearnerCatchesUpWithAPendingLeaderThatAFullVoterBlocks) {
   Isolate(2);
   ASSERT_TRUE(Reconfigure({0, 1}));

@@ -109,6 +109,22 @@ TEST_F(FollowerReadTest, WriteAwaitsTheLeaseOfAnIsolatedGranteeAndNoReconfigurat
   EXPECT_EQ(Write(0, "k", "v3"), KeyStatus::kOk);
 }
 
+TEST_F(FollowerReadTest, FollowerThatMissesItsRepliesDelaysOnlyOneWrite) {
+  WithholdMessages([](NodeId, NodeId receiver, MessageType) { return receiver == 1; });
+  WaitForWrite(Submit(0, "k", "v2"));
+  for (int count = 0; count < 3; ++count) {
+    RunFor(seconds(2));
+    AcquireGrant(1);
+    EXPECT_EQ(Write(0, "k", "v3"), KeyStatus::kOk);
+  }
+  Heal();
+  for (int count = 0; count < 20; ++count) {
+    RunFor(milliseconds(100));
+    AcquireGrant(1);
+  }
+  EXPECT_EQ(ReadFromFollower(1, "k"), "v3");
+}
+
 TEST_F(FollowerReadTest, LeaseExpiresWhileTheOwnerCoreIsPaused) {
   Isolate(1);
   SuspendPolls(1);

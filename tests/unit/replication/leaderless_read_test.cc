@@ -219,6 +219,19 @@ TEST_F(LeaderlessReadTest, LeaderReplacesBothFollowersOnlyAfterTheirReadsHaveEnd
   EXPECT_EQ(ReadWithoutLeader(1, "k"), "unavailable");
 }
 
+TEST_F(LeaderlessReadTest, SessionForARestartedLeaderDoesNotBlockTheNextOne) {
+  Isolate(0);
+  SuspectLeaderAt(1);
+  Restart(0);
+  Heal();
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  ASSERT_TRUE(Reconfigure({0, 1, 2}));
+  RunFor(seconds(5));
+  Isolate(0);
+  SuspectLeaderAt(1);
+  EXPECT_EQ(ReadWithoutLeader(1, "k"), "v1");
+}
+
 TEST_F(LeaderlessReadTest, LeaderDoesNotWaitForFollowersThatHaveBothRestarted) {
   for (const NodeId node : {1, 2}) Restart(node);
   EXPECT_TRUE(Reconfigure({0, 1}, milliseconds(500)));

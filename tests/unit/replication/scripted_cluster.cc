@@ -30,7 +30,7 @@ class ScriptedCluster::Process final : public ReplicatorHost {
     bool Send(std::string_view header, std::string_view payload) override {
       ScriptedCluster& cluster = sender_.cluster;
       ++cluster.message_counts_[LoadFixed<MessageType>(header.data())];
-      if (!cluster.AreConnected(sender_.member.node, receiver_)) return true;
+      if (!cluster.AreConnected(sender_.member.node, receiver_) || !IsResponsive()) return true;
       if (cluster.is_withheld_ &&
           cluster.is_withheld_(sender_.member.node, receiver_, GetEquivalentHeader(header).type)) {
         cluster.withheld_messages_.emplace_back(
@@ -45,7 +45,9 @@ class ScriptedCluster::Process final : public ReplicatorHost {
       return true;
     }
     size_t GetBacklogBytes() const override { return 0; }
-    bool IsResponsive() const override { return true; }
+    bool IsResponsive() const override {
+      return !sender_.cluster.nodes_without_links_.contains(receiver_);
+    }
 
    private:
     Process& sender_;
@@ -202,6 +204,7 @@ void ScriptedCluster::DeliverWithheldMessages(MessageType type) {
 
 void ScriptedCluster::Heal() {
   nodes_without_polls_.clear();
+  nodes_without_links_.clear();
   nodes_without_heartbeats_.clear();
   is_withheld_ = nullptr;
   disconnected_pairs_.clear();

@@ -72,6 +72,8 @@ class ScriptedCluster {
   void Isolate(NodeId node);
   // Drops the messages and heartbeats between two nodes.
   void Disconnect(NodeId first, NodeId second);
+  // Drops the messages to `node`, but no heartbeat.
+  void CloseLinksTo(NodeId node) { nodes_without_links_.insert(node); }
   void WithholdMaps(NodeId node) { nodes_without_maps_.insert(node); }
   void MakeBusy(NodeId node) { busy_nodes_.insert(node); }
   void StallDisk(NodeId node) { stalled_disks_.insert(node); }
@@ -143,6 +145,7 @@ class ScriptedCluster {
   std::set<NodeId> busy_nodes_;
   std::map<MessageType, int> message_counts_;
   std::set<NodeId> nodes_without_polls_;
+  std::set<NodeId> nodes_without_links_;
   std::set<NodeId> nodes_without_heartbeats_;
   MessageFilter is_withheld_;
   std::vector<std::pair<NodeId, Message>> withheld_messages_;  // With their receivers.

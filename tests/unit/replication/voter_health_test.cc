@@ -44,5 +44,34 @@ TEST_F(VoterHealthTest, SlotIsNoLongerStuckOnceItCommitsAgain) {
   EXPECT_EQ(GetReplicator(0).AssessCoreHealth().stuck_slot, std::nullopt);
 }
 
+TEST_F(VoterHealthTest, LeaderWhoseEntriesReachNoVoterReportsItselfWhileItHearsThem) {
+  for (const NodeId node : {1, 2}) CloseLinksTo(node);
+  Submit(0, "k", "v2");
+  RunFor(milliseconds(800));
+  EXPECT_TRUE(GetReplicator(0).AssessCoreHealth().trailing_nodes.empty());
+  RunFor(milliseconds(700));
+  EXPECT_EQ(GetReplicator(0).AssessCoreHealth().trailing_nodes, std::set<NodeId>{0});
+  Disconnect(0, 1);
+  RunFor(seconds(2));
+  EXPECT_TRUE(GetReplicator(0).AssessCoreHealth().trailing_nodes.empty());
+}
+
+TEST_F(VoterHealthTest, UnreachableLearnerTrails) {
+  CloseLinksTo(2);
+  Restart(2);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  RunFor(seconds(2));
+  EXPECT_TRUE(GetReplicator(0).AssessCoreHealth().trailing_nodes.empty());
+  RunFor(seconds(2));
+  EXPECT_EQ(GetReplicator(0).AssessCoreHealth().trailing_nodes, std::set<NodeId>{2});
+}
+
+TEST_F(VoterHealthTest, UnreachableSubstituteIsReportedInAFailover) {
+  SetNodeState(2, protocol::NodeState::kDown);
+  CloseLinksTo(3);
+  EXPECT_FALSE(Reconfigure({0, 3}));
+  EXPECT_TRUE(HasReport(ReportType::kVoterLagging, 3));
+}
+
 }  // namespace
 }  // namespace slotkv::replication
