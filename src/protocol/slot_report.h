@@ -18,8 +18,9 @@ struct SlotReport {
     // The pending leader cannot obtain the highest log from the retained entries of `subject`.
     // Publish a pending configuration that `subject` leads.
     kLeaderLagging = 4,
-    // The voter `subject` holds a corrupt record, or needs its space for an unavailable slot.
-    // Remove it if two other voters remain, and do not let it lead.
+    // The voter `subject` holds a corrupt record or an entry that no other voter has room for, or
+    // needs its space for an unavailable slot. Remove it if two other voters remain, and do not let
+    // it lead.
     kDamaged = 5,
     // The preferred leader `subject` has caught up and has the active leader's cached values.
     kSuccessorReady = 6,

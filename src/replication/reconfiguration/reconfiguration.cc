@@ -204,6 +204,7 @@ bool Reconfigurator::HandleFetchReply(Replica& replica, Member sender, const App
   if (replica.GetLeadership()->GetPhase() != Phase::kFetching) return true;
   Adoption& adoption = *replica.GetLeadership()->GetAdoption();
   if (sender != adoption.source.member || adoption.is_source_too_far_ahead) return true;
+  const uint8_t silent_tick_count = adoption.silent_tick_count;
   // The link of a source that has been suspended or marked down may deliver only a few entries.
   if (core_.cluster.GetMap().IsLive(sender)) adoption.silent_tick_count = 0;
   LocalLog::CompareLogs(replica, message, payload);
@@ -212,7 +213,13 @@ bool Reconfigurator::HandleFetchReply(Replica& replica, Member sender, const App
     return true;
   }
   const Sequence previously_matched = replica.commits.GetMatchedSequence();
-  if (local_log_.AcceptEntry(replica, message, payload) == AcceptResult::kPostponed) return false;
+  const AcceptResult result = local_log_.AcceptEntry(replica, message, payload);
+  if (result == AcceptResult::kPostponed) return false;
+  // An uncommitted entry that does not fit ends in a timeout, after which the source is avoided.
+  if ((result == AcceptResult::kRefused || result == AcceptResult::kGap) &&
+      previously_matched >= message.committed.sequence) {
+    adoption.silent_tick_count = silent_tick_count;
+  }
   if (replica.commits.GetMatchedSequence() > previously_matched &&
       ((message.header.flags & kEndOfBatchFlag) != 0 ||
        replica.commits.GetMatchedSequence() >= adoption.source.last.sequence)) {

@@ -30,6 +30,15 @@ bool IsBehindQuorum(const Progress& progress) {
   return progress.GetMode() == Mode::kStreaming && progress.GetLagTickCount() > 0;
 }
 
+// Returns whether every other voter keeps refusing the first uncommitted entry.
+bool IsRefusedByAllVoters(const Replica& replica) {
+  constexpr uint32_t kMinRefusalCount = 10;  // An entry is sent again at about every tick.
+  return replica.GetVoterSequence() <= replica.commits.GetCommitSequence() &&
+         std::ranges::all_of(replica.GetLeadership()->GetFollowers(), [](const Progress& progress) {
+           return !progress.IsVoter() || progress.GetRefusalCount() >= kMinRefusalCount;
+         });
+}
+
 }  // namespace
 
 void LogSender::UpdateFollowers(Replica& replica, const protocol::SlotAssignment& assignment) {
@@ -114,6 +123,15 @@ void LogSender::HandleAppendReply(Replica& replica, Progress& progress, const Ap
     if ((flags & kRefusedFlag) != 0 && progress.IsVoter() && !replica.IsServing()) {
       SLOTKV_PROBE("replication.full_voter_blocks_activation");
       core_.reports.AddReport(ReportType::kVoterLagging, replica, progress.GetMember());
+    }
+    if ((flags & kRefusedFlag) != 0 && progress.IsVoter() && replica.IsServing()) {
+      progress.CountRefusal();
+      // The deletes that would make room wait behind that entry. Only another leader can discard
+      // it.
+      if (IsRefusedByAllVoters(replica)) {
+        SLOTKV_PROBE("replication.leader_resigns_for_refused_entry");
+        core_.reports.AddReport(ReportType::kDamaged, replica, core_.cluster.GetSelf());
+      }
     }
     // A follower that has progressed since its last refusal may lack only the commit position,
     // which was queued behind the refused entry. The probe carries it.

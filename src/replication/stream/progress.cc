@@ -50,6 +50,7 @@ void Progress::AbortTransfer() {
 bool Progress::RaiseDurableSequence(Sequence sequence) {
   if (sequence <= durable_sequence_) return false;
   durable_sequence_ = sequence;
+  refusal_count_ = 0;
   ResetTimeout();
   return true;
 }

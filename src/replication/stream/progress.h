@@ -81,6 +81,9 @@ class Progress {
   bool RecordRefusal(Sequence matched_sequence) {
     return std::exchange(refused_sequence_, matched_sequence) < matched_sequence;
   }
+  // Returns how many entries the follower has refused since the durable sequence last advanced.
+  uint32_t GetRefusalCount() const { return refusal_count_; }
+  void CountRefusal() { ++refusal_count_; }
   // Counts a retry tick. Returns whether the follower has made no progress since the previous one.
   bool TickTimeout() { return std::exchange(has_waited_one_tick_, true); }
   void ResetTimeout() { has_waited_one_tick_ = false; }
@@ -106,6 +109,7 @@ class Progress {
   LagTracker lag_;
   Sequence caught_up_sequence_ = kNotCaughtUp;
   Sequence refused_sequence_ = 0;
+  uint32_t refusal_count_ = 0;
   Transfer* transfer_ = nullptr;
   CopySender* copy_ = nullptr;
 };

@@ -99,7 +99,8 @@ void VoterHealth::RecordUnreachableFollowers(const Replica& replica, Instant now
   for (const Progress& progress : leadership.GetFollowers()) {
     const Member member = progress.GetMember();
     // The trailing of an active voter shows in its lag.
-    if ((progress.IsVoter() && replica.IsServing()) || !core_.cluster.GetMap().IsResponsive(member)) {
+    if ((progress.IsVoter() && replica.IsServing()) ||
+        !core_.cluster.GetMap().IsResponsive(member)) {
       continue;
     }
     const Duration outage = MeasureLinkOutage(progress.GetPeer(), now);

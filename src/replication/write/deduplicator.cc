@@ -18,26 +18,69 @@ constexpr uint64_t kMaxRetryLeadMs = std::chrono::milliseconds(std::chrono::year
 constexpr uint64_t kMaxTimestampLagMs = 1000;
 // A first attempt may also have been in transit for this long while later requests committed.
 constexpr uint64_t kMaxTransitTimeMs = 30'000;
+// The indexes are outside the memory budget. Rebuilding them this often bounds their size.
+constexpr Duration kIndexLifetime = std::chrono::seconds(1);
 
-std::optional<protocol::EntryType> FindUncommittedOutcome(const Replica& replica,
-                                                          protocol::RequestId request) {
-  const RequestMatcher matcher(request);
+// Calls `visit(nonce, sequence, type)` for each request of the entries after `previous_sequence`.
+template <typename Visitor>
+void VisitUncommittedRequests(const Replica& replica, Sequence previous_sequence, Visitor visit) {
   const storage::SlotLogState log = replica.GetLogState();
-  std::optional<protocol::EntryType> outcome;
-  for (Sequence sequence = log.last.sequence; sequence > log.committed.sequence && !outcome;
-       --sequence) {
+  for (Sequence sequence = std::max(previous_sequence, log.committed.sequence) + 1;
+       sequence <= log.last.sequence; ++sequence) {
     const protocol::LogEntry entry = replica.partition.GetUncommittedEntry(replica.slot, sequence);
     entry.VisitRequests([&](protocol::RequestId logged) {
       if (SLOTKV_PLANTED_BUG("search_omits_absorbed_requests") && logged != entry.request) return;
-      if (!outcome && logged.timestamp_ms == request.timestamp_ms) {
-        outcome = matcher.MatchEntry(logged.nonce, entry.type);
-      }
+      visit(logged.nonce, sequence, entry.type);
     });
   }
-  return outcome;
 }
 
 }  // namespace
+
+Deduplicator::SlotIndexes& Deduplicator::GetIndexes(const Replica& replica) {
+  if (indexes_.empty()) index_expiry_ = host_.GetTime() + kIndexLifetime;
+  SlotIndexes& indexes = indexes_[replica.slot];
+  if (indexes.epoch != replica.GetEpoch()) {
+    SLOTKV_PROBE("replication.nonce_index_built");
+    indexes = {.epoch = replica.GetEpoch()};
+  }
+  return indexes;
+}
+
+Instant Deduplicator::FreeIndexes(Instant now) {
+  if (now >= index_expiry_) {
+    indexes_ = decltype(indexes_)();
+    index_expiry_ = Instant::max();
+  }
+  return index_expiry_;
+}
+
+std::optional<protocol::EntryType> Deduplicator::FindUncommittedOutcome(
+    const Replica& replica, protocol::RequestId request) {
+  const RequestMatcher matcher(request);
+  const storage::SlotLogState log = replica.GetLogState();
+  if (log.last.sequence - log.committed.sequence <= kMaxLinearSearchLength) {
+    std::optional<protocol::EntryType> outcome;
+    VisitUncommittedRequests(replica, 0, [&](uint64_t nonce, Sequence, protocol::EntryType type) {
+      if (const auto match = matcher.MatchEntry(nonce, type)) outcome = match;
+    });
+    return outcome;
+  }
+  SlotIndexes& indexes = GetIndexes(replica);
+  VisitUncommittedRequests(replica, std::exchange(indexes.last_sequence, log.last.sequence),
+                           [&](uint64_t nonce, Sequence sequence, protocol::EntryType type) {
+                             indexes.uncommitted.Add(nonce, {sequence, type});
+                           });
+  const std::optional<NonceIndex::Outcome> outcome = indexes.uncommitted.Find(matcher);
+  if (!outcome || outcome->order <= log.committed.sequence) return std::nullopt;
+  return outcome->type;
+}
+
+RequestTable::SearchResult Deduplicator::FindCommittedOutcome(const Replica& replica,
+                                                              protocol::RequestId request) {
+  if (const auto result = request_table_.Search(replica.GetRequests(), request)) return *result;
+  return request_table_.Search(replica.GetRequests(), request, GetIndexes(replica).committed);
+}
 
 bool Deduplicator::IsNewRequest(const Replica& replica, const WriteOperation& operation) const {
   // A first attempt can be delayed in the network until after its own retry.
@@ -48,15 +91,14 @@ bool Deduplicator::IsNewRequest(const Replica& replica, const WriteOperation& op
           IsTimestampAccepted(replica, operation));
 }
 
-WriteDecision Deduplicator::Deduplicate(const Replica& replica, WriteOperation& operation) const {
+WriteDecision Deduplicator::Deduplicate(const Replica& replica, WriteOperation& operation) {
   if (IsNewRequest(replica, operation)) return {Action::kAppend};
   if (!IsTimestampAccepted(replica, operation)) return RejectRequestId(replica, operation);
   if (const auto outcome = FindUncommittedOutcome(replica, operation.request)) {
     SLOTKV_PROBE("replication.duplicate_of_uncommitted");
     return {Action::kAwaitLastEntry, GetEntryStatus(*outcome)};
   }
-  const auto [outcome, may_be_forgotten] =
-      request_table_.Search(replica.GetRequests(), operation.request);
+  const auto [outcome, may_be_forgotten] = FindCommittedOutcome(replica, operation.request);
   if (may_be_forgotten) return RejectRequestId(replica, operation);
   if (!outcome) return {Action::kAppend};
   SLOTKV_PROBE("replication.duplicate_of_committed");

@@ -17,12 +17,27 @@ class Deduplicator {
   // Returns whether Deduplicate() would return kAppend without searching.
   bool IsNewRequest(const Replica& replica, const WriteOperation& operation) const;
   // Returns kAppend unless another attempt of the write is, or may be, in the log.
-  WriteDecision Deduplicate(const Replica& replica, WriteOperation& operation) const;
+  WriteDecision Deduplicate(const Replica& replica, WriteOperation& operation);
+  // Frees the indexes of long searches if that is due. Returns when to call it again.
+  Instant FreeIndexes(Instant now);
 
   // Call it before `replica` becomes compact.
   void RecordCompaction(const Replica& replica);
 
  private:
+  // Valid for one epoch, in which a leader's log only grows.
+  struct SlotIndexes {
+    Epoch epoch = 0;
+    NonceIndex uncommitted;      // Ordered by sequence.
+    Sequence last_sequence = 0;  // Of `uncommitted`.
+    RequestTable::SearchIndex committed;
+  };
+
+  SlotIndexes& GetIndexes(const Replica& replica);
+  std::optional<protocol::EntryType> FindUncommittedOutcome(const Replica& replica,
+                                                            protocol::RequestId request);
+  RequestTable::SearchResult FindCommittedOutcome(const Replica& replica,
+                                                  protocol::RequestId request);
   // Returns Leadership::GetMaxRetryTimestampMs(), or an upper bound below `timestamp_ms`.
   uint64_t GetRetryBoundMs(const Replica& replica, uint64_t timestamp_ms) const;
   bool IsTimestampTooHigh(const WriteOperation& operation) const;
@@ -31,6 +46,8 @@ class Deduplicator {
 
   const ReplicatorHost& host_;
   const RequestTable& request_table_;
+  absl::flat_hash_map<SlotId, SlotIndexes> indexes_;
+  Instant index_expiry_ = Instant::max();
   uint64_t compact_retry_bound_ms_ = 0;  // For all compact replicas.
 };
 

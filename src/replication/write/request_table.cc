@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/instrumentation.h"
@@ -36,16 +37,38 @@ void RequestTable::Record(RequestHistory& history, protocol::RequestId request,
   max_timestamp_ms_ = std::max(max_timestamp_ms_, request.timestamp_ms);
 }
 
-RequestTable::SearchResult RequestTable::Search(RequestHistory history,
-                                                protocol::RequestId request) const {
+std::optional<RequestTable::SearchResult> RequestTable::Search(RequestHistory history,
+                                                               protocol::RequestId request) const {
   const RequestMatcher matcher(request);
-  while (request.timestamp_ms <= history.max_timestamp_ms) {
+  for (size_t length = 0; request.timestamp_ms <= history.max_timestamp_ms; ++length) {
+    if (length == kMaxLinearSearchLength) return std::nullopt;
     const Entry* const entry = FindNewestEntry(history);
-    if (entry == nullptr) return {.may_be_forgotten = true};
-    if (const auto outcome = matcher.MatchEntry(entry->nonce, entry->type)) return {outcome};
+    if (entry == nullptr) return SearchResult{.may_be_forgotten = true};
+    if (const auto outcome = matcher.MatchEntry(entry->nonce, entry->type))
+      return SearchResult{outcome};
     history = entry->GetPrevious();
   }
-  return {};
+  return SearchResult{};
+}
+
+RequestTable::SearchResult RequestTable::Search(RequestHistory history, protocol::RequestId request,
+                                                SearchIndex& index) const {
+  const auto add_newest_entry = [&](RequestHistory& rest) {
+    const Entry* const entry = FindNewestEntry(rest);
+    if (entry == nullptr) return false;
+    index.nonces.Add(entry->nonce, {rest.newest_index, entry->type});
+    rest = entry->GetPrevious();
+    return true;
+  };
+  const uint64_t indexed_end = std::exchange(index.newest_index, history.newest_index);
+  while (indexed_end != 0 && history.newest_index > indexed_end && add_newest_entry(history)) {
+  }
+  // The index is new, or the ring has overwritten requests that it lacks.
+  if (indexed_end == 0 || history.newest_index > indexed_end) index.older = history;
+  while (request.timestamp_ms <= index.older.max_timestamp_ms && add_newest_entry(index.older)) {
+  }
+  if (const auto outcome = index.nonces.Find(RequestMatcher(request))) return {outcome->type};
+  return {.may_be_forgotten = request.timestamp_ms <= index.older.max_timestamp_ms};
 }
 
 std::string RequestTable::Export(RequestHistory history) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/mutation.h"
+#include "replication/write/nonce_index.h"
 
 namespace slotkv::replication {
 
@@ -31,6 +32,13 @@ class RequestTable {
     bool may_be_forgotten = false;
   };
 
+  // Covers the requests of one history after `older`, through `newest_index`.
+  struct SearchIndex {
+    NonceIndex nonces;
+    uint64_t newest_index = 0;
+    RequestHistory older;
+  };
+
   explicit RequestTable(size_t memory_bytes);
 
   // Returns a history that has forgotten all its requests, whose highest timestamp is given.
@@ -41,7 +49,12 @@ class RequestTable {
   // Adds `request` to `history`, unless its nonce is zero.
   void Record(RequestHistory& history, protocol::RequestId request, protocol::EntryType type);
 
-  SearchResult Search(RequestHistory history, protocol::RequestId request) const;
+  // Returns nullopt if the walk would exceed kMaxLinearSearchLength.
+  std::optional<SearchResult> Search(RequestHistory history, protocol::RequestId request) const;
+  // Extends `index` as far as the search needs. Requires: `index` is new, or `history` has only
+  // grown since the previous call with it.
+  SearchResult Search(RequestHistory history, protocol::RequestId request,
+                      SearchIndex& index) const;
 
   // Encodes the newest requests of `history` for another replica: the highest timestamp of the
   // omitted ones, then RequestIds from oldest to newest. One with a zero nonce has the EntryType of

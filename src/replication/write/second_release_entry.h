@@ -17,6 +17,7 @@ class RequestMatcher {
  public:
   explicit RequestMatcher(protocol::RequestId request);
 
+  const auto& GetNonces() const { return nonces_; }
   // Returns the request's outcome if an entry of `type` with `nonce` records it.
   std::optional<protocol::EntryType> MatchEntry(uint64_t nonce, protocol::EntryType type) const {
     if (nonce == nonces_[0]) return type;

@@ -117,6 +117,7 @@ void WriteAdmission::Poll(Instant now) {
   ContinueSweep(core_, deferral_sweep_, now,
                 [this](Replica& replica) { ReleaseHeldWrites(replica); });
   ReleaseCongestedWrites(now);
+  core_.poll_timer.RequestPoll(deduplicator_.FreeIndexes(now));
 }
 
 void WriteAdmission::ReleaseCongestedWrites(Instant now) {

@@ -293,5 +293,61 @@ TEST_F(WriteOutcomeTest, FullFollowerMakesTheLeaderRefusePutsButNotDeletes) {
   EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
 }
 
+TEST_F(WriteOutcomeTest, EntryThatTheOnlyOtherVoterRefusesIsDiscardedByThatVoter) {
+  Isolate(2);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  GetPartition(1).SetKeyLimit(1);
+  const ScriptedWrite& write = Submit(0, "other", "v1");
+  for (int count = 0; count < 25 && !HasReport(ReportType::kDamaged, 0); ++count) {
+    RunFor(milliseconds(100));
+  }
+  ASSERT_TRUE(HasReport(ReportType::kDamaged, 0));
+  ASSERT_TRUE(Reconfigure({1, 0}));
+  EXPECT_EQ(write.status, KeyStatus::kMoved);
+  EXPECT_EQ(Read(1, "k"), "v1");
+  EXPECT_EQ(Read(1, "other"), "absent");
+}
+
+TEST_F(WriteOutcomeTest, RetriesAreFoundAmongManyUncommittedEntries) {
+  constexpr uint64_t kWriteCount = 3 * kMaxLinearSearchLength;
+  StallDisk(0);
+  const Sequence first_sequence = GetDisk(0).log.last.sequence;
+  for (const uint64_t count : {kWriteCount - 1, kWriteCount, kWriteCount}) {
+    for (uint64_t nonce = 1; nonce <= count; ++nonce) {
+      Submit(0, "k", "v2", {nonce, 1000}, /*is_retry=*/true);
+    }
+  }
+  EXPECT_EQ(GetDisk(0).log.last.sequence, first_sequence + kWriteCount);
+}
+
+TEST(RequestTableTest, IndexedSearchFollowsAGrowingHistoryAndKnowsWhatWasForgotten) {
+  constexpr uint64_t kCapacity = 1000;
+  RequestTable table(kCapacity * 24);
+  RequestHistory history;
+  RequestTable::SearchIndex index;
+  uint64_t count = 0;
+  const auto record_requests = [&](uint64_t total_count) {
+    while (count < total_count) {
+      ++count;
+      table.Record(history, {count, count}, protocol::EntryType::kDiskFull);
+    }
+  };
+  const auto search = [&](uint64_t nonce, uint64_t timestamp_ms) {
+    return table.Search(history, {nonce, timestamp_ms}, index);
+  };
+  record_requests(500);
+  EXPECT_FALSE(table.Search(history, {400, 400}).has_value());
+  EXPECT_EQ(search(400, 400).outcome, protocol::EntryType::kDiskFull);
+  record_requests(900);
+  for (const uint64_t nonce : {900, 501, 500, 1}) EXPECT_TRUE(search(nonce, nonce).outcome);
+  EXPECT_FALSE(search(9999, 1).outcome);
+  EXPECT_FALSE(search(9999, 1).may_be_forgotten);
+
+  record_requests(900 + 2 * kCapacity);
+  EXPECT_TRUE(search(1000, 1000).may_be_forgotten);
+  EXPECT_TRUE(search(2000, 2000).outcome);
+  EXPECT_FALSE(search(9999, 2000).may_be_forgotten);
+}
+
 }  // namespace
 }  // namespace slotkv::replication
