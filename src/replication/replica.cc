@@ -96,8 +96,16 @@ Sequence Replica::GetVoterSequence() const {
   return max_sequence;
 }
 
+bool Replica::MayBeOfForkedEpoch(Sequence sequence) const {
+  const storage::SlotLogState log = GetLogState();
+  return log.last == LogPosition{epoch_, sequence} && sequence > commits.GetCommitSequence() &&
+         sequence > log.committed.sequence &&
+         partition.GetUncommittedEntry(slot, sequence).IsEpochStart();
+}
+
 void Replica::ResetMatch() {
-  commits.ResetMatch(GetLogState(), epoch_);
+  const storage::SlotLogState log = GetLogState();
+  commits.ResetMatch(log, MayBeOfForkedEpoch(log.last.sequence) ? 0 : epoch_);
   replies.Reset();
 }
 
@@ -114,14 +122,17 @@ bool Replica::HoldsCommittedPosition(LogPosition position) const {
   const storage::SlotLogState log = GetLogState();
   return position.sequence <= log.committed.sequence ||
          (position.sequence <= log.last.sequence &&
-          GetUncommittedEpoch(position.sequence) == position.epoch);
+          GetUncommittedEpoch(position.sequence) == position.epoch &&
+          (position.sequence <= commits.GetMatchedSequence() ||
+           !MayBeOfForkedEpoch(position.sequence)));
 }
 
 void Replica::AdvanceMatch(LogPosition position) {
   if (position.sequence <= commits.GetMatchedSequence()) return;
   // Two logs that hold entries of one epoch are equal up to the earlier of these entries.
   const Sequence sequence = std::min(position.sequence, GetLogState().last.sequence);
-  if (sequence > commits.GetMatchedSequence() && GetUncommittedEpoch(sequence) == position.epoch) {
+  if (sequence > commits.GetMatchedSequence() && GetUncommittedEpoch(sequence) == position.epoch &&
+      !MayBeOfForkedEpoch(sequence)) {
     commits.RecordMatch(sequence);
   }
 }

@@ -265,6 +265,10 @@ class alignas(kCacheLineBytes) Replica {
   // Incarnations are map versions, which stay far below 2^48.
   static uint64_t PackMember(Member member) { return member.incarnation << 16 | member.node; }
   void WriteBackVoters() const;
+  // Returns whether the log ends at `sequence`, with the uncommitted first entry of the current
+  // epoch. An etcd that was rolled back can have given that epoch to another leader too, so the
+  // entry proves no match.
+  bool MayBeOfForkedEpoch(Sequence sequence) const;
 
   CopyPhase copy_phase_ : 2 = CopyPhase::kNone;
   bool is_named_ : 1 = false;

@@ -27,3 +27,10 @@ def test_corrupt_record_of_the_last_replica_leaves_its_other_keys_readable(exper
 
     wait_until(lambda: experiment.get_status(0)["slots"]["healthy"] >= SLOT_COUNT - 1)
     assert cluster.run_cli("get", intact_key, "--timeout", 5).stdout == b"hello"
+
+
+@pytest.mark.xfail(strict=False, reason="an entry does not name the leader that appended it")
+def test_reused_epoch_leaves_no_conflicting_entry(programs):
+    programs.run_command(
+        "replication_test", "--gtest_also_run_disabled_tests", "--gtest_filter=ReusedEpochTest.*"
+    )

@@ -135,5 +135,38 @@ TEST_F(ForcedRecoveryTest, UnnamedReplicaOutlastsAMapOfAnEarlierEpoch) {
   EXPECT_FALSE(GetDisk(3).contents.empty());
 }
 
+// Node 2 has followed another leader of the active epoch, which a rolled-back etcd had named.
+class ReusedEpochTest : public ScenarioFixture {
+ protected:
+  void SetUp() override {
+    ScenarioFixture::SetUp();
+    Isolate(2);
+    forked_disk_ = GetDisk(2);
+    ASSERT_TRUE(Reconfigure({0, 1}));
+    for (const char* const value : {"v2", "v3"}) ASSERT_EQ(Write(0, "k", value), KeyStatus::kOk);
+    storage::SlotLogState& log = forked_disk_.log;
+    FakeDisk::Entry& discarded = forked_disk_.entries[++log.durable_sequence];
+    discarded.epoch = log.last.epoch;
+    protocol::AppendMutation(discarded.mutations, {.key = "discarded", .value = "v1"});
+    forked_disk_.entries[++log.durable_sequence].epoch = GetActiveConfiguration().epoch;
+    Heal();
+  }
+
+  FakeDisk forked_disk_;
+};
+
+TEST_F(ReusedEpochTest, FirstEntryOfTheOtherLeaderProvesNoMatch) {
+  Restart(2, forked_disk_);
+  RunFor(seconds(1));
+  EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
+}
+
+// An open bug, which test_known_issues_replication.py runs.
+TEST_F(ReusedEpochTest, DISABLED_FirstEntryOfTheOtherLeaderProvesNoMatchInTheNextEpoch) {
+  Restart(2, forked_disk_);
+  ASSERT_TRUE(Reconfigure({0, 2}));
+  EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
+}
+
 }  // namespace
 }  // namespace slotkv::replication
