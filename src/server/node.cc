@@ -79,8 +79,10 @@ class WiredNode final : public Node,
     if (is_shutting_down_) return "the node is shutting down";
     if (!join_tracker_.GetProblem().empty()) return join_tracker_.GetProblem();
     if (!AreCachesWarm()) return "the node is reading its rows into the cache";
-    if (condition == NodeCondition::kReady) return "";
-    return DescribeRestartProblem(agent_->GetStatus());
+    const nlohmann::json status = agent_->GetStatus();
+    std::string problem = DescribeReadinessProblem(*map_, options_.node, status);
+    if (!problem.empty() || condition == NodeCondition::kReady) return problem;
+    return DescribeRestartProblem(status);
   }
 
   std::string FormatMetrics() override { return frontend_->FormatMetrics(); }
