@@ -117,8 +117,6 @@ SpaceUsage Contents::GetSpaceUsage(SlotId slot) const {
 void Contents::Set(TableId table, const IndexKey& key, Location location,
                    const std::optional<std::string_view>& value, CachePriority priority) {
   const auto previous = context_.index.Set(table, key, location, value, priority);
-  if (previous && previous->has_expiry && !location.has_expiry)
-    ScheduleCompaction(kCompactionDelay);
   const uint64_t freed_bytes = previous ? SubtractLiveBytes(*previous) : 0;
   const uint64_t added_bytes = AddLiveBytes(location);
   // An update of the same size, which is the usual write, needs no access to `table_bytes_`.
@@ -128,7 +126,7 @@ void Contents::Set(TableId table, const IndexKey& key, Location location,
 bool Contents::Erase(TableId table, const IndexKey& key) {
   const auto previous = context_.index.Erase(table, key);
   if (previous) table_bytes_[GetTableIndex(table)] -= SubtractLiveBytes(*previous);
-  ScheduleCompaction(kCompactionDelay);
+  ScheduleCompaction();
   return previous.has_value();
 }
 
@@ -156,6 +154,8 @@ void Contents::PromoteStagingTable(SlotId slot) {
 }
 
 void Contents::ScheduleCollection() { collection_timer_->StartIfInactive(Duration::zero()); }
+
+void Contents::ScheduleCompaction() { ScheduleCompaction(kCompactionDelay); }
 
 void Contents::ScheduleCompaction(Duration delay) {
   if (context_.index.NeedsCompaction()) compaction_timer_->StartIfInactive(delay);
@@ -194,7 +194,7 @@ void Contents::CollectGarbage() {
   dropped_locations_.clear();
   const bool has_more = context_.index.CollectGarbage(dropped_locations_);
   for (const Location& location : dropped_locations_) SubtractLiveBytes(location);
-  ScheduleCompaction(kCompactionDelay);
+  ScheduleCompaction();
   // Without locations, the remaining work is probably waiting for readers.
   if (has_more) {
     collection_timer_->Start(dropped_locations_.empty() ? kCollectionDelay : Duration::zero());

@@ -45,6 +45,8 @@ class Contents {
 
   // The live bytes of dropped tables remain until the index has no more garbage.
   void ScheduleCollection();
+  // Starts a compaction of the index soon, if it needs one.
+  void ScheduleCompaction();
   bool IsCollecting() const { return collection_timer_->IsActive(); }
 
  private:

@@ -47,6 +47,7 @@ void LogPartition::Poll() {
   cleaner_.Poll();
   writer_.Poll();
   damage_.Poll();
+  contents_.ScheduleCompaction();
   SwitchSegmentIfRequested();
   const double growth_urgency = space_.GetGrowthUrgency();
   if (growth_urgency > 0) preparer_.PrepareSegments();

@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from harness.programs import MAX_KEY_BYTES, MAX_VALUE_BYTES
+from harness.programs import MAX_KEY_BYTES, MAX_VALUE_BYTES, TIMEOUT_SECONDS
 from released_rows import (
     EXPIRING_KEY_PREFIX, build_rows, check_rows, extract_cluster, list_releases, write_rows
 )
@@ -48,8 +48,15 @@ def fill_file_system(directory):
                 return
 
 
-def test_upgrade_needs_no_free_space(cluster, tmp_path):
-    extract_cluster(cluster, "0.2.0")
+@pytest.mark.parametrize("release, sparse_mode, timeout_seconds", [
+    ("0.2.0", "never", TIMEOUT_SECONDS),
+    pytest.param("0.2.0", "always", 10, marks=pytest.mark.xfail(
+        strict=False, reason="a write to a hole or a shared block needs space")),
+    pytest.param("0.1.0", "never", 10, marks=pytest.mark.xfail(
+        strict=False, reason="the new file slot_maps needs space")),
+])
+def test_upgrade_needs_no_free_space(cluster, tmp_path, release, sparse_mode, timeout_seconds):
+    extract_cluster(cluster, release)
     directory = cluster.get_data_directory(2)
     source_directory = directory.rename(directory.with_name("released"))
     directory.mkdir()
@@ -60,12 +67,12 @@ def test_upgrade_needs_no_free_space(cluster, tmp_path):
     if result.returncode != 0:
         pytest.skip(f"cannot mount a file system: {result.stderr}")
     try:
-        for path in source_directory.iterdir():
-            shutil.copyfile(path, directory / path.name)
+        subprocess.run(["cp", "-rT", f"--sparse={sparse_mode}", source_directory, directory],
+                       check=True)
         fill_file_system(directory)
-        cluster.run_local("start")
+        cluster.run_local("start", "--timeout", timeout_seconds)
         cluster.wait_until_settled()
-        check_rows(cluster.connect_to_cluster(), build_rows("0.2.0"))
+        check_rows(cluster.connect_to_cluster(), build_rows(release))
         cluster.run_cli("cluster", "verify")
     finally:
         subprocess.run(["umount", "--lazy", directory], check=True)

@@ -213,11 +213,12 @@ class PartitionIndex {
   virtual void CompactTables() = 0;
   virtual bool NeedsCompaction() const = 0;
 
-  // Returns whether the next `key_count` calls of Set() may all insert keys, into any tables. Calls
-  // do not add up: pass the number of all outstanding puts, overwrites included. A false result
-  // while GetFill() is not kFull is temporary: CollectGarbage() is waiting for readers. If
-  // `key_count` keys cannot fit at all, GetFill() is kFull until the next call of either method.
-  virtual bool CanInsert(size_t key_count) = 0;
+  // Returns whether the next `key_count` calls of Set() may all insert keys, into any `table_count`
+  // tables. Calls do not add up: pass the number of all outstanding puts, overwrites included. A
+  // false result while GetFill() is not kFull is temporary: CollectGarbage() is waiting for readers.
+  // If the keys cannot fit at all, GetFill() is kFull until the next call of either method.
+  virtual bool CanInsert(size_t key_count, size_t table_count) = 0;
+  bool CanInsert(size_t key_count) { return CanInsert(key_count, key_count); }
   virtual IndexFill GetFill() const = 0;
   // Returns an upper bound of the keys that fit.
   virtual size_t GetMaxKeyCount() const = 0;

@@ -14,6 +14,8 @@ constexpr size_t kHeadroomDivisor = 32;
 // The part of the memory that a compaction must free, and the least.
 constexpr size_t kCompactionDivisor = 32;
 constexpr size_t kMinCompactionBytes = 64 * kKiB;
+// Of a fragmented reserve, this much stands for one key that followers must still accept.
+constexpr size_t kReserveBytesPerKey = 256;
 constexpr size_t kScanEntryCount = 128;
 constexpr size_t kExportEntryCount = 32;
 constexpr int kLimitStepCount = 4;  // Per call of CollectGarbage().
@@ -71,7 +73,7 @@ PartitionTables::PartitionTables(const NodeState& node, size_t partition_index,
              node.domain, stats_),
       compactor_(region_, {&allocator_, &expiry_allocator_}, 2 * slot_count_,
                  std::bind_front(&PartitionTables::MoveLeaf, this), node.domain,
-                 std::max(spans.budget.size() / kCompactionDivisor, kMinCompactionBytes)),
+                 std::max(spans.budget.size() / kCompactionDivisor, kMinCompactionBytes), spans.budget.size() / 8 * 7),
       prefetcher_(std::make_unique<WritePrefetcher>(memory_, node.page_format, slots_,
                                                     cache_.GetRecycler())) {
   stats_.index_limit_bytes.Set(GetCapacity() - GetReserveBytes(GetCapacity()));
@@ -338,20 +340,21 @@ void PartitionTables::CompactTables() {
   AdjustTableLimit();
 }
 
-bool PartitionTables::CanInsert(size_t key_count) {
+bool PartitionTables::CanInsert(size_t key_count, size_t table_count) {
   max_insert_count_ = std::max(max_insert_count_, key_count);
-  if (key_count > 0 && key_count <= covered_insert_count_) {
+  if (key_count > 0 && key_count <= covered_insert_count_ && table_count <= covered_table_count_) {
     is_request_too_large_ = false;
     expected_insert_count_ = std::max(expected_insert_count_, key_count);
     return true;
   }
-  const size_t required_limit = GetRequiredLimit(key_count);
+  const size_t required_limit = GetRequiredLimit(key_count, table_count);
   is_request_too_large_ = key_count > 0 && required_limit > cache_.GetMaxTableLimit();
   if (is_request_too_large_) return false;
   expected_insert_count_ = std::max(expected_insert_count_, key_count);
   AdjustTableLimit();
   if (key_count == 0 || required_limit <= region_.GetLimit()) {
     covered_insert_count_ = key_count;
+    covered_table_count_ = table_count;
     return true;
   }
   SLOTKV_PROBE("index.insert_waits_for_cache");
@@ -374,7 +377,17 @@ IndexFill PartitionTables::GetFill() const {
   const size_t reserve_bytes = GetReserveBytes(capacity);
   if (GetUsedBytes() >= capacity - reserve_bytes / 2 || is_request_too_large_)
     return IndexFill::kFull;
-  return GetUsedBytes() >= capacity - reserve_bytes ? IndexFill::kNearlyFull : IndexFill::kNormal;
+  return GetUsedBytes() >= capacity - reserve_bytes || IsReserveFragmented()
+             ? IndexFill::kNearlyFull
+             : IndexFill::kNormal;
+}
+
+bool PartitionTables::IsReserveFragmented() const {
+  const size_t reserve_bytes = GetReserveBytes(GetCapacity());
+  // After a mass deletion, every type has enough free objects until the compaction.
+  return region_.GetEnd() + reserve_bytes / 2 > cache_.GetMaxTableLimit() &&
+         GetUsedBytes() > GetCapacity() / 3 &&
+         GetRequiredLimit(reserve_bytes / kReserveBytesPerKey, 1) > cache_.GetMaxTableLimit();
 }
 
 [[gnu::always_inline]] inline PartitionTables::KeyPosition PartitionTables::FindKey(
@@ -440,8 +453,8 @@ size_t PartitionTables::GetCapacity() const {
   return cache_.GetMaxTableLimit() - kSlabOverheadBytes - removed_capacity_bytes_;
 }
 
-size_t PartitionTables::GetRequiredLimit(size_t key_count) const {
-  const size_t table_count = slot_count_ + staging_tables_.size();
+size_t PartitionTables::GetRequiredLimit(size_t key_count, size_t table_count) const {
+  table_count = std::min(table_count, slot_count_ + staging_tables_.size());
   return region_.GetEndAfterAllocation(
       allocator_.GetRequiredBytes(key_count, table_count) +
       (expects_expiring_keys_ ? expiry_allocator_.GetRequiredBytes(key_count, table_count) : 0));

@@ -74,7 +74,7 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
   bool CollectGarbage(std::vector<Location>& dropped_locations) override;
   bool NeedsCompaction() const override;
   void CompactTables() override;
-  bool CanInsert(size_t key_count) override;
+  bool CanInsert(size_t key_count, size_t table_count) override;
   size_t ShrinkCapacity(size_t bytes) override;
   IndexFill GetFill() const override;
   size_t GetMaxKeyCount() const override {
@@ -111,7 +111,9 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
   // Returns the GetUsedBytes() that the memory suffices for.
   size_t GetCapacity() const;
   // Returns the lowest table limit under which `key_count` more keys can be inserted.
-  size_t GetRequiredLimit(size_t key_count) const;
+  size_t GetRequiredLimit(size_t key_count, size_t table_count = SIZE_MAX) const;
+  // Returns whether free objects of the wrong types take the memory that followers need.
+  bool IsReserveFragmented() const;
   // Uses up one of the inserts that CanInsert() has covered.
   void CountSet(bool may_have_allocated);
   // Takes a step toward the table limit that the expected inserts need. Returns whether it is
@@ -144,6 +146,7 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
   size_t max_insert_count_ = 0;
   // What CanInsert() has granted since the last allocation or change of the table limit.
   size_t covered_insert_count_ = 0;
+  size_t covered_table_count_ = 0;
   size_t removed_capacity_bytes_ = 0;
   size_t unreleased_bytes_ = 0;  // The part of the removed capacity that the cache still has.
   bool expects_expiring_keys_ = false;

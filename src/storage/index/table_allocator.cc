@@ -13,7 +13,7 @@ constexpr size_t kDeviationAllocationCount = 256;
 
 constexpr int kSortStepCount = 128;  // Each is a cache miss.
 // Each pool keeps this part of the used memory free, for the inserts during a compaction.
-constexpr size_t kSurplusSlackDivisor = 128;
+constexpr size_t kSurplusSlackDivisor = 512;
 
 }  // namespace
 

@@ -35,8 +35,14 @@ void TableCompactor::RunStep() {
   }
 }
 
+bool TableCompactor::ShouldFreeSurplus() const {
+  const bool is_tight = region_.GetEnd() > tight_end_;
+  return (is_tight || retry_boundary_ != 0) &&
+         GetSurplusBytes() >= failure_surplus_bytes_ + min_gain_bytes_ / (is_tight ? 4 : 1);
+}
+
 void TableCompactor::SetBoundaries() {
-  if (ShouldFreeSurplus()) {
+  if (ShouldFreeSurplus() && (retry_boundary_ != 0 || !ShouldShrink())) {
     SLOTKV_PROBE("index.surplus_freed");
     boundary_ = 0;
     for (TableAllocator* const allocator : allocators_) allocator->SetBoundariesBelowSurplus();

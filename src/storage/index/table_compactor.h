@@ -18,20 +18,18 @@ class TableCompactor {
   // Calls TableEditor::MoveBelowBoundary() for one of the partition's live tables.
   using MoveFunction = std::function<void(size_t table_index, ScanCursor& cursor)>;
 
-  // A compaction must free `min_gain_bytes`.
+  // A compaction must free `min_gain_bytes`. Once the region ends above `tight_end`, a quarter of
+  // that is worth freeing for other pools.
   TableCompactor(SlabRegion& region, std::array<TableAllocator*, 2> allocators, size_t table_count,
-                 MoveFunction move_leaf, EpochDomain& domain, size_t min_gain_bytes)
+                 MoveFunction move_leaf, EpochDomain& domain, size_t min_gain_bytes, size_t tight_end)
       : region_(region),
         allocators_(allocators),
         table_count_(table_count),
         move_leaf_(std::move(move_leaf)),
         grace_periods_(domain),
-        min_gain_bytes_(min_gain_bytes) {}
+        min_gain_bytes_(min_gain_bytes), tight_end_(tight_end) {}
 
-  bool HasWork() const {
-    return phase_ != Phase::kIdle || ChooseBoundary() + min_gain_bytes_ <= region_.GetEnd() ||
-           ShouldFreeSurplus();
-  }
+  bool HasWork() const { return phase_ != Phase::kIdle || ShouldShrink() || ShouldFreeSurplus(); }
   // Does a bounded amount of work. Requires: HasWork().
   void RunStep();
   // Requires: the region is about to be cleared.
@@ -49,9 +47,8 @@ class TableCompactor {
   size_t GetSurplusBytes() const {
     return allocators_[0]->GetSurplusBytes() + allocators_[1]->GetSurplusBytes();
   }
-  bool ShouldFreeSurplus() const {
-    return retry_boundary_ != 0 && GetSurplusBytes() >= failure_surplus_bytes_ + min_gain_bytes_;
-  }
+  bool ShouldShrink() const { return ChooseBoundary() + min_gain_bytes_ <= region_.GetEnd(); }
+  bool ShouldFreeSurplus() const;
   size_t ChooseBoundary() const;
   void SetBoundaries();
   void MoveLeaves();
@@ -63,6 +60,7 @@ class TableCompactor {
   const MoveFunction move_leaf_;
   GracePeriods grace_periods_;
   const size_t min_gain_bytes_;
+  const size_t tight_end_;
 
   Phase phase_ = Phase::kIdle;
   size_t boundary_ = 0;  // Zero while the pools' surplus is being freed.

@@ -11,6 +11,7 @@ namespace {
 // Most waits end with a poll for another reason. This one covers the rest.
 constexpr Duration kRetryDelay = std::chrono::milliseconds(2);
 constexpr size_t kPutCountPerCacheStep = 16;
+constexpr size_t kMinLargePutCount = 1024;
 
 bool MayRemoveKeys(const SlotState& state) {
   return state.copy_generation != 0 ||
@@ -143,10 +144,14 @@ Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, 
       pool.GetPutCount() + (origin == WriteOrigin::kLeader ? 3 * pool.GetLeaderPutCount() : 0);
   const IndexFill limit =
       origin == WriteOrigin::kLeader ? IndexFill::kNearlyFull : IndexFill::kFull;
-  bool has_room = index.CanInsert(reserved_count + put_count);
+  // An entry has one slot. A leader leaves room for a second large one, whose leader differs.
+  const size_t table_count =
+      (origin == WriteOrigin::kLeader ? 4 : 1) * pool.GetReservingEntryCount() + 1;
+  const size_t entry_count = origin == WriteOrigin::kLeader && put_count >= kMinLargePutCount ? 2 : 1;
+  bool has_room = index.CanInsert(reserved_count + entry_count * put_count, table_count);
   // Each call takes a few blocks from the cache. A large entry must not wait for as many timers.
   for (size_t step = 0; !has_room && step < put_count / kPutCountPerCacheStep; ++step) {
-    has_room = index.CanInsert(reserved_count + put_count);
+    has_room = index.CanInsert(reserved_count + entry_count * put_count, table_count);
   }
   if (has_room && index.GetFill() < limit) return Admission::kAdmitted;
   SLOTKV_PROBE("admission.index_lookup");
@@ -157,9 +162,9 @@ Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, 
         std::max(absent_count, contents_.CountAbsentKeys({slot, TableKind::kStaging}, mutations));
   }
   // The last call of CanInsert() decides GetFill(), so it must not count the reservations.
-  const bool fits_with_reservations = index.CanInsert(reserved_count + absent_count);
+  const bool fits_with_reservations = index.CanInsert(reserved_count + entry_count * absent_count, table_count);
   const bool is_limited_by_reservations = index.GetFill() == IndexFill::kFull;
-  index.CanInsert(absent_count);
+  index.CanInsert(entry_count * absent_count, 1);
   // While new keys wait for reservations to end, clients' overwrites must not keep renewing them.
   const bool may_starve_inserts =
       origin == WriteOrigin::kLeader && is_limited_by_reservations && index.GetFill() < limit;

@@ -65,6 +65,7 @@ std::unique_ptr<PendingEntry> PendingEntryPool::Acquire(const protocol::LogEntry
   entry->reserves_index = std::exchange(reserves_index_, true);
   const size_t put_count = entry->reserves_index ? entry->counts.put_count : 0;
   put_count_ += put_count;
+  if (put_count > 0) ++reserving_entry_count_;
   if (entry->is_from_leader) leader_put_count_ += put_count;
   allocator_.ShrinkToLimit(used_bytes_);
   return entry;
@@ -81,6 +82,7 @@ void PendingEntryPool::Release(std::unique_ptr<PendingEntry> entry) {
 void PendingEntryPool::ReleaseIndexReservation(PendingEntry& entry) {
   if (!std::exchange(entry.reserves_index, false)) return;
   put_count_ -= entry.counts.put_count;
+  if (entry.counts.put_count > 0) --reserving_entry_count_;
   if (entry.is_from_leader) leader_put_count_ -= entry.counts.put_count;
 }
 

@@ -93,6 +93,7 @@ class PendingEntryPool {
   // Of the entries that reserve index memory.
   size_t GetPutCount() const { return put_count_; }
   size_t GetLeaderPutCount() const { return leader_put_count_; }
+  size_t GetReservingEntryCount() const { return reserving_entry_count_; }
 
  private:
   TransientAllocator allocator_;
@@ -103,6 +104,7 @@ class PendingEntryPool {
   uint64_t log_bytes_ = 0;
   size_t put_count_ = 0;
   size_t leader_put_count_ = 0;
+  size_t reserving_entry_count_ = 0;
   uint64_t last_id_ = 0;
 };
 

@@ -351,6 +351,23 @@ TEST(PartitionTest, LeaderThatAdmitsALargeEntryCanFollowAnother) {
   }
 }
 
+TEST(PartitionTest, FollowerWhoseIndexIsNotFullAcceptsTheLargestEntry) {
+  TestNode node;
+  node.options = {.memory_bytes = 56 * kMiB, .disk_bytes = kGiB};
+  const auto write_keys = [&](SlotId slot) { return node.TryWrite(slot, EncodeLongKeys(1000, true)); };
+  SlotId slot = 1;
+  while (write_keys(slot) == Admission::kAdmitted) ++slot;
+  node.GetPartition().DropSlot(1);
+  node.GetPartition().DropSlot(2);
+  node.world.RunFor(1s);
+  ASSERT_EQ(node.GetPartition().GetPressure(), Pressure{});
+  const std::string puts = EncodeLongKeys(65536, true);
+  ASSERT_EQ(node.WaitForAdmission(0, puts, WriteOrigin::kFollower), Admission::kAdmitted);
+  node.GetPartition().Append(0, {{1, 1}, {}, puts});
+  node.WaitUntil([&] { return node.durable_sequences[0] == 1; }, "the entry is durable");
+  node.CommitDurableEntries(0);
+}
+
 TEST(PartitionTest, LiveBytesReachTheCapacityWhenPutsAreRefused) {
   for (const size_t value_bytes : {60000, 530000, 710000, 1 << 20}) {
     for (const uint64_t file_system_bytes : {UINT64_MAX, 256 * kMiB}) {

@@ -21,6 +21,20 @@ TEST(IndexKeyTest, KeysOfZeroBytesDifferByTheirSize) {
   }
 }
 
+// A known issue. Constructing the keys takes the directory's secret.
+TEST(IndexKeyDeathTest, LeafOfKeysWithOneHashAborts) {
+  const auto insert_colliding_keys = [] {
+    TestIndex index(kMiB);
+    const KeyHasher hasher(kTestSecret);
+    for (uint64_t number = 0; number <= Leaf::kMaxCapacity && index.Reserve(1); ++number) {
+      index.GetPartition().Set({0}, hasher.DecodeKey({.hash = 0, .check = 10 << 16 | number}),
+                               MakeLocation(number), std::nullopt, {});
+    }
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_DEATH(insert_colliding_keys(), "keys have the same hash");
+}
+
 // Segment footers store digests, so this value is part of the disk format.
 TEST(IndexKeyTest, DigestOfVersion1IsTruncatedSha256OfSecretAndKey) {
   const IndexKey expected{{0xC22E688C872A01EB, 0x8BE34FC5AE25639A}, IndexKey::kDigestSizeCode};

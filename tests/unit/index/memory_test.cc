@@ -99,11 +99,12 @@ TEST(IndexMemoryTest, CacheGetsTheMemoryOfRemovedKeys) {
 }
 
 TEST(IndexMemoryTest, NewKeysGetTheMemoryOfRemovedExpiryTimes) {
-  for (const uint64_t kept_time_interval : {3, 1'000'000}) {
+  for (const uint64_t kept_percent : {0, 30, 70, 85}) {
     TestIndex index(kMemoryBytes, /*file_bytes=*/64 * kGiB);
     PartitionIndex& partition = index.GetPartition();
     partition.ExpectExpiringKeys();
     const auto get_slot = [](uint64_t id) -> SlotId { return id % 100; };
+    const auto keeps_time = [&](uint64_t id) { return id / 100 % 100 < kept_percent; };
     const auto put_key = [&](uint64_t id, bool has_expiry) {
       partition.Set({get_slot(id)}, MakeTestKey(id),
                     {id * kRecordAlignment, kRecordAlignment, has_expiry}, std::nullopt, {});
@@ -115,19 +116,39 @@ TEST(IndexMemoryTest, NewKeysGetTheMemoryOfRemovedExpiryTimes) {
     uint64_t key_count = 0;
     while (has_room()) put_key(key_count++, true);
     const uint64_t expiring_key_count = key_count;
-    for (uint64_t id = 0; id < key_count; ++id) put_key(id, id % kept_time_interval == 0);
+    for (uint64_t id = 0; id < key_count; ++id) put_key(id, keeps_time(id));
     // Compactions run beside the inserts.
     for (; has_room(); ++key_count) {
       put_key(key_count, false);
       if (partition.NeedsCompaction()) partition.CompactTables();
     }
-    EXPECT_EQ(partition.GetFill(), IndexFill::kNearlyFull);
+    EXPECT_GE(index.GetStats().index_bytes.Get(), index.GetStats().index_limit_bytes.Get());
     for (uint64_t id = 0; id < key_count; ++id) {
       const Lookup lookup = index.LookUp(get_slot(id), id);
       ASSERT_EQ(lookup.location.offset, id * kRecordAlignment);
-      const bool has_expiry = id < expiring_key_count && id % kept_time_interval == 0;
+      const bool has_expiry = id < expiring_key_count && keeps_time(id);
       ASSERT_EQ(lookup.expiry_time_ms, has_expiry ? id + 1 : 0);
     }
+  }
+}
+
+TEST(IndexMemoryTest, FragmentedIndexRefusesLeadersBeforeFollowers) {
+  TestIndex index(kMemoryBytes, /*file_bytes=*/64 * kGiB);
+  PartitionIndex& partition = index.GetPartition();
+  partition.ExpectExpiringKeys();
+  const auto put_key = [&](uint64_t id, bool has_expiry) {
+    partition.Set({0}, MakeTestKey(id), {0, kRecordAlignment, has_expiry}, std::nullopt, {});
+    partition.SetExpiry({0}, MakeTestKey(id), 1);
+  };
+  uint64_t key_count = 150'000;
+  for (const bool has_expiry : {true, false}) {
+    for (uint64_t id = 0; id < key_count && index.Reserve(2); ++id) put_key(id, has_expiry);
+  }
+  while (index.Reserve(1) && partition.GetFill() == IndexFill::kNormal) put_key(key_count++, false);
+  EXPECT_EQ(partition.GetFill(), IndexFill::kNearlyFull);
+  for (int count = 0; count < 2000; ++count) {
+    ASSERT_TRUE(index.Reserve(1));
+    put_key(key_count++, false);
   }
 }
 
