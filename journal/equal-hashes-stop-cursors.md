@@ -17,3 +17,4 @@ their order. A check at admission was rejected on paper: it needs a lookup for e
 **Cost.** None.
 
 **Test.** `PartitionTest.CursorsPassKeysWithEqualHashes` derives colliding keys from the secret.
+`IndexKeyDeathTest.LeafOfKeysWithOneHashAborts` shows what remains.

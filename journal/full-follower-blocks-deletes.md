@@ -13,11 +13,9 @@ in flight by then. Two things let it refuse without having announced anything, a
 The first version of the second fix also refused puts right after a mass deletion, because the worst case of a few hundred inserts needs
 more nodes than a whole small index has. An existing test caught that.
 
-**What remains.** The reserve of an index below about 40 MiB is smaller than the largest entry. If no other voter has room, the slot's writes
-wait until deletes in other slots make some. A complete fix must let a leader abandon an entry that no voter holds, which takes a new epoch
-and a rule for adopting a shorter log. That was not attempted.
+The reserve of an index below about 40 MiB is still smaller than the largest entry. [refused-entry-blocks-deletes.md](refused-entry-blocks-deletes.md)
+discards an entry that no other voter admits.
 
 **Cost.** An index above 7/8 of its memory is compacted more often.
 
 **Tests.** `PartitionTest.FollowerWhoseIndexIsNotFullAcceptsTheLargestEntry` and `IndexMemoryTest.FragmentedIndexRefusesLeadersBeforeFollowers`.
-`test_delete_follows_a_write_that_fits_only_on_the_leader` shows what remains.

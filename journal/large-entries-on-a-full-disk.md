@@ -18,8 +18,8 @@ The space for commit marks, half a segment, remains finite. A seal writes each s
 Any other flush takes a block only if an entry has committed since the last one, and is part of a pass that frees at least 1/128 of a
 segment. The model test has never exhausted it, with segments of 6 KiB.
 
-**What remains.** A leader knows its voters' space only as a flag. If both followers are within two segments of their limit and the
-leader is not, such an entry waits until deletes in other slots have made room.
+A leader knows its voters' space only as a flag, so both followers can still refuse such an entry if they are much fuller.
+[refused-entry-blocks-deletes.md](refused-entry-blocks-deletes.md) then discards it.
 
 **Cost.** A maximal `MSET` is refused about 6 MiB before a partition with 2 MiB segments is full.
 

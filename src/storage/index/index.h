@@ -215,8 +215,9 @@ class PartitionIndex {
 
   // Returns whether the next `key_count` calls of Set() may all insert keys, into any `table_count`
   // tables. Calls do not add up: pass the number of all outstanding puts, overwrites included. A
-  // false result while GetFill() is not kFull is temporary: CollectGarbage() is waiting for readers.
-  // If the keys cannot fit at all, GetFill() is kFull until the next call of either method.
+  // false result while GetFill() is not kFull is temporary: CollectGarbage() is waiting for
+  // readers. If the keys cannot fit at all, GetFill() is kFull until the next call of either
+  // method.
   virtual bool CanInsert(size_t key_count, size_t table_count) = 0;
   bool CanInsert(size_t key_count) { return CanInsert(key_count, key_count); }
   virtual IndexFill GetFill() const = 0;

@@ -73,7 +73,8 @@ PartitionTables::PartitionTables(const NodeState& node, size_t partition_index,
              node.domain, stats_),
       compactor_(region_, {&allocator_, &expiry_allocator_}, 2 * slot_count_,
                  std::bind_front(&PartitionTables::MoveLeaf, this), node.domain,
-                 std::max(spans.budget.size() / kCompactionDivisor, kMinCompactionBytes), spans.budget.size() / 8 * 7),
+                 std::max(spans.budget.size() / kCompactionDivisor, kMinCompactionBytes),
+                 spans.budget.size() / 8 * 7),
       prefetcher_(std::make_unique<WritePrefetcher>(memory_, node.page_format, slots_,
                                                     cache_.GetRecycler())) {
   stats_.index_limit_bytes.Set(GetCapacity() - GetReserveBytes(GetCapacity()));

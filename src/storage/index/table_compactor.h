@@ -21,13 +21,15 @@ class TableCompactor {
   // A compaction must free `min_gain_bytes`. Once the region ends above `tight_end`, a quarter of
   // that is worth freeing for other pools.
   TableCompactor(SlabRegion& region, std::array<TableAllocator*, 2> allocators, size_t table_count,
-                 MoveFunction move_leaf, EpochDomain& domain, size_t min_gain_bytes, size_t tight_end)
+                 MoveFunction move_leaf, EpochDomain& domain, size_t min_gain_bytes,
+                 size_t tight_end)
       : region_(region),
         allocators_(allocators),
         table_count_(table_count),
         move_leaf_(std::move(move_leaf)),
         grace_periods_(domain),
-        min_gain_bytes_(min_gain_bytes), tight_end_(tight_end) {}
+        min_gain_bytes_(min_gain_bytes),
+        tight_end_(tight_end) {}
 
   bool HasWork() const { return phase_ != Phase::kIdle || ShouldShrink() || ShouldFreeSurplus(); }
   // Does a bounded amount of work. Requires: HasWork().

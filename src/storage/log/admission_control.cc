@@ -147,7 +147,8 @@ Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, 
   // An entry has one slot. A leader leaves room for a second large one, whose leader differs.
   const size_t table_count =
       (origin == WriteOrigin::kLeader ? 4 : 1) * pool.GetReservingEntryCount() + 1;
-  const size_t entry_count = origin == WriteOrigin::kLeader && put_count >= kMinLargePutCount ? 2 : 1;
+  const size_t entry_count =
+      origin == WriteOrigin::kLeader && put_count >= kMinLargePutCount ? 2 : 1;
   bool has_room = index.CanInsert(reserved_count + entry_count * put_count, table_count);
   // Each call takes a few blocks from the cache. A large entry must not wait for as many timers.
   for (size_t step = 0; !has_room && step < put_count / kPutCountPerCacheStep; ++step) {
@@ -162,7 +163,8 @@ Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, 
         std::max(absent_count, contents_.CountAbsentKeys({slot, TableKind::kStaging}, mutations));
   }
   // The last call of CanInsert() decides GetFill(), so it must not count the reservations.
-  const bool fits_with_reservations = index.CanInsert(reserved_count + entry_count * absent_count, table_count);
+  const bool fits_with_reservations =
+      index.CanInsert(reserved_count + entry_count * absent_count, table_count);
   const bool is_limited_by_reservations = index.GetFill() == IndexFill::kFull;
   index.CanInsert(entry_count * absent_count, 1);
   // While new keys wait for reservations to end, clients' overwrites must not keep renewing them.

@@ -354,7 +354,9 @@ TEST(PartitionTest, LeaderThatAdmitsALargeEntryCanFollowAnother) {
 TEST(PartitionTest, FollowerWhoseIndexIsNotFullAcceptsTheLargestEntry) {
   TestNode node;
   node.options = {.memory_bytes = 56 * kMiB, .disk_bytes = kGiB};
-  const auto write_keys = [&](SlotId slot) { return node.TryWrite(slot, EncodeLongKeys(1000, true)); };
+  const auto write_keys = [&](SlotId slot) {
+    return node.TryWrite(slot, EncodeLongKeys(1000, true));
+  };
   SlotId slot = 1;
   while (write_keys(slot) == Admission::kAdmitted) ++slot;
   node.GetPartition().DropSlot(1);
