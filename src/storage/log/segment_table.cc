@@ -80,6 +80,10 @@ void SegmentTable::WriteCopy(uint32_t written_count) {
                            (first_copy_ ^ written_count) * context_.geometry.manifest_region_bytes,
                            manifest_buffer_.GetSpan(), io::WriteMode::kDurable,
                            [this, written_count](const absl::Status& status) {
+                             // A file without segments is the same as one without a manifest.
+                             if (header.segment_count == 0 && absl::IsResourceExhausted(status)) {
+                               return WriteCopy(2);
+                             }
                              if (context_.CheckWriteStatus(status)) WriteCopy(written_count + 1);
                            });
 }

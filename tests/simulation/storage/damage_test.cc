@@ -48,6 +48,26 @@ TEST(DamageTest, CorruptionBelowSyncedOffsetSetsFileAside) {
   EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"new", "3"}}));
 }
 
+TEST(DamageTest, FileIsSetAsideOnAFullFileSystem) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "the damaged value"));
+  node.Write(kSlot, EncodePut("later", "2"));
+  node.Stop();
+  node.CorruptOccurrences("the damaged value");
+  uint64_t& capacity_bytes = node.GetDisk().GetConditions().capacity_bytes;
+  capacity_bytes = node.GetDisk().GetAllocatedBytes();
+  EXPECT_TRUE(absl::IsDataLoss(node.TryStart().value().damage));
+  node.Restart();
+  EXPECT_EQ(node.WaitForAdmission(kSlot, EncodePut("new", "3")), Admission::kDiskFull);
+
+  capacity_bytes = UINT64_MAX;
+  node.world.RunFor(1s);
+  node.Write(kSlot, EncodePut("new", "3"));
+  node.WaitForDurableCommits();
+  node.Restart();
+  EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"new", "3"}}));
+}
+
 TEST(DamageTest, NoCorruptSectorGivesWrongAnswer) {
   constexpr int kKeyCount = 70;
   TestNode node;
