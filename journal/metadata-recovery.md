@@ -20,9 +20,7 @@ are compared and merged by their epochs and incarnations, and a random commit ID
 apart. Such a node commits nothing else, because a controller acts only while a peer answers and no
 peer has a newer map.
 
-What remains: two nodes that both missed everything since the backup can commit to each other until
-any other node reads etcd. They cannot seal a slot that was reconfigured meanwhile, since that needs a
-voter whose stored map is newer, and such a node fences etcd instead of registering.
+That is not enough for stale nodes that confirm each other; see [Witnesses](backup-revives-old-leader.md).
 
 ## Registration
 
@@ -64,11 +62,8 @@ Every voter stores a configuration as pending before it can be activated. Only i
 
 The price is that such a slot waits for a pending follower that fails between storing its map and the next activation.
 
-What remains, by reasoning and in no seed: the protection needs a restore, and a map that has the pending configuration.
-It is absent if etcd is rolled back to just before an activation that no surviving node knows, since nothing is fenced
-then. It is also absent if only the lost disk and a node that is not started for the restore knew the configuration, and
-while a node of release 0.1.0 is in the map. The second option would cover the first case only if that voter fences
-etcd before the controller acts.
+Two gaps were closed later: [a rollback that no node notices](rollback-to-before-an-activation.md), and
+[a follower that is not started for the restore](restore-counts-false-witnesses.md).
 
 ## One epoch for two configurations
 

@@ -32,6 +32,9 @@ def test_cluster_without_etcd_is_not_healthy(cluster):
     (etcd_directory / "member").touch()
     assert "etcd" in cluster.run_local("start", expected_status=1).stderr
 
+    cluster.kill_processes(1, 2)
+    wait_until(lambda: fetch_check(cluster, 0, "/ready") == (503, "node 0 hears no peer\n"))
+
 
 def test_nodes_with_one_address_are_not_healthy(cluster):
     cluster.create(cores=1)
@@ -41,6 +44,7 @@ def test_nodes_with_one_address_are_not_healthy(cluster):
     wait_until(lambda: (status := cluster.get_cluster_status())["address_conflicts"]
                and status["slots"]["healthy"] == SLOT_COUNT)
     cluster.run_cli("cluster", "wait-healthy", "--timeout", 1, expected_status=1)
+    wait_until(lambda: "shares its address" in fetch_check(cluster, 2, "/ready")[1])
     assert "shares its address" in cluster.run_cli("cluster", "verify", expected_status=1).stderr
 
 

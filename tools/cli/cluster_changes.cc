@@ -310,9 +310,9 @@ void RunForceRecover(const ChangeFlags& flags) {
   PrintResult(flags, reply, text);
   if (!flags.is_confirmed) {
     ThrowError(
-        "nothing was changed; once the lost voters have stopped, pass --accept-data-loss "
-        "--stopped-nodes {} to recover {} slots",
-        fmt::join(lost_nodes, ","), slot_count);
+        "nothing was changed; once the lost voters have stopped, pass --accept-data-loss"
+        "{}{} to recover {} slots",
+        lost_nodes.empty() ? "" : " --stopped-nodes ", fmt::join(lost_nodes, ","), slot_count);
   }
   if (skipped_count > 0) {
     ThrowError(

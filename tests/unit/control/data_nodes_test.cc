@@ -193,20 +193,33 @@ TEST_F(LostMetadataTest, MistakenInitializationStopsNoNodeAndIsUndoneByDeletingI
   EXPECT_TRUE(cluster_.WaitUntilSettled());
 }
 
-TEST(StaleNodesTest, TwoOfFiveDoNotReconfigureOnABackup) {
-  AgentCluster cluster(5);
-  ASSERT_TRUE(cluster.WaitUntilSettled());
+// Restores a backup of five nodes' etcd while only `stale_nodes` run, which have missed everything
+// since. Returns whether they reconfigure a slot.
+bool ReconfiguresOnBackup(AgentCluster& cluster, const protocol::NodeList& stale_nodes) {
+  EXPECT_TRUE(cluster.WaitUntilSettled());
   cluster.world.RunFor(2s);
   const auto backup = cluster.etcd.GetContents();
   const SlotMap old_map = cluster.ReadMap();
-  for (const NodeId node : {0, 1}) CutOffNode(cluster, node);
+  for (const NodeId node : stale_nodes) CutOffNode(cluster, node);
   cluster.world.RunFor(8s);
-  for (const NodeId node : {2, 3, 4}) cluster.KillNode(node);
+  for (NodeId node = 0; node < 5; ++node) {
+    if (!protocol::ContainsNode(stale_nodes, node)) cluster.KillNode(node);
+  }
   cluster.etcd.SetContents(backup);
-  for (const NodeId node : {0, 1}) HealNetwork(cluster, node);
+  for (const NodeId node : stale_nodes) HealNetwork(cluster, node);
   cluster.world.RunFor(20s);
-  EXPECT_TRUE(cluster.ReadMap().ranges == old_map.ranges);
+  return cluster.ReadMap().ranges != old_map.ranges;
+}
 
+// Expected to fail. See journal/backup-revives-old-leader.md.
+TEST(StaleNodesTest, DISABLED_StaleMajorityDoesNotReconfigureOnABackup) {
+  AgentCluster cluster(5);
+  EXPECT_FALSE(ReconfiguresOnBackup(cluster, {0, 1, 2}));
+}
+
+TEST(StaleNodesTest, TwoOfFiveDoNotReconfigureOnABackup) {
+  AgentCluster cluster(5);
+  EXPECT_FALSE(ReconfiguresOnBackup(cluster, {0, 1}));
   ASSERT_EQ(cluster
                 .ExecuteAdmin(0, {{"command", "force-recover"},
                                   {"confirm", true},
