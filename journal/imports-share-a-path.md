@@ -8,9 +8,12 @@
 
 **Rejected.** The host name: a job could not resume in a new container.
 
-**Fix.** Both also have a checksum of 64 samples of the IDs file.
+**First fix.** A checksum of 64 samples of the IDs file in both. Another model tester showed that a job that regenerates its IDs after
+an interruption then exited 0 and left its table hidden for good, which 0.2.0 did not.
 
-**Cost.** If the IDs change after an interruption, the new table stays hidden, and the command says so. It has to be dropped, which also
-removes the rows of the old IDs.
+**Fix.** The name also identifies the directory, by boot ID, host name, device and inode. An import replaces an unfinished one that has its paths, and its
+IDs or its directory. Letting `--restart` replace every import of those paths was rejected, since jobs that always pass it would publish early again.
 
-**Test.** `test_imports_of_other_ids_from_one_path_are_distinct` in `tests/integration/test_bulk_files.py`.
+**Cost.** If both the IDs and the machine change, the table stays hidden, and the command says so. It has to be dropped.
+
+**Tests.** `test_imports_of_other_ids_from_one_path_are_distinct` and `test_import_of_regenerated_ids_*` in `tests/integration/test_bulk_files.py`.

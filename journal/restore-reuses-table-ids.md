@@ -27,7 +27,7 @@ a row. The table keeps its ID only if the target's sequence number is below it a
 Otherwise it gets the next ID, and the rows are rewritten. So an ID is unique in its cluster by a counter, whatever the clocks show,
 and a client is bound to one cluster. The checkpoint has a hash of the IDs, and the rows start again if a table was dropped.
 
-**Cost.** A dump with both tables and other keys is read once more. Each table costs four small writes, and with `--merge` a
-scan of the index. After a drop and a restore, old handles fail instead of working again.
+**Cost.** A dump with both tables and other keys is read once more. Each table costs four small writes. `--merge`
+scans the index once per table, or for more than eight tables all keys of up to 16 bytes once. After a drop and a restore, old handles fail instead of working again.
 
 **Tests.** The first three of `tests/integration/test_restored_tables.py`.

@@ -16,14 +16,16 @@ about 4,000 puts and as many deletes.
 
 **Fix.** The nodes can already tell a retry from a new write, so the request IDs now outlive the process. The checkpoint records a
 nonce seed and a timestamp for a range of positions before any of them is sent, and `WriteItem::id` passes the ID to the client.
-A resumed run sends that range as retries. If a slot has forgotten the IDs of that time, the run compares the stored value, and
-refuses if it differs, unless the table is hidden or `--overwrite` is given. Three details:
+A resumed run sends that range as retries. If a slot has forgotten the IDs of that time, the run compares the stored value and expiry time, and
+refuses if they differ, unless the table is hidden or `--overwrite` is given. Three details:
 
 - A client sends only the last item of a key in a batch. Replaying with other batch limits would apply an earlier row over the
   last, so an import replays its range as one batch.
 - Flagging every attempt as a retry would be simpler, but raises the leader's bound on other clients' first attempts.
 - A leader rejects a first attempt with an old timestamp, as after a long outage. The run then records that the range's IDs
   are unreliable, which also proves that it owns the checkpoint, and sends those items with new IDs.
+
+The first version compared only the value. Another model tester showed that a merge then skipped unwritten keys that had the dump's value and an earlier expiry time.
 
 **Cost.** One conditional write of the checkpoint per four batches, on a second set of connections. On a cluster with other
 writers, a resumption usually needs `--overwrite`. The checkpoint has version 2, and one of 0.2.0 is refused without `--restart`.

@@ -142,24 +142,45 @@ def test_import_notices_stores_through_a_mapping(shared_cluster, tmp_path, table
     export_table(shared_cluster, tmp_path, table).assert_contents(IDS, ROWS + 1)
 
 
-def test_imports_of_other_ids_from_one_path_are_distinct(shared_cluster, tmp_path, table):
-    files = ArrayFiles(tmp_path, "shard").save_arrays(IDS[:500], ROWS[:500])
+def interrupt_import(cluster, table, files):
+    """Returns the command. Deletes its checkpoint, which a later test would take for its own."""
     command = ["import", "--table", table, *files.flags]
-    kill_process_when(start_cli(shared_cluster, *command, "--max-rate=10"),
-                      lambda: get_write_position(shared_cluster) > 0)
-    files.save_arrays(IDS[500:], ROWS[500:])
+    kill_process_when(start_cli(cluster, *command, "--max-rate=10"),
+                      lambda: get_write_position(cluster) > 0)
+    client = cluster.connect_to_cluster()
+    client.delete(*client.scan_iter(match=CHECKPOINT_PATTERN, count=1000))
+    return command
+
+
+def test_imports_of_other_ids_from_one_path_are_distinct(shared_cluster, tmp_path, table):
+    def save_in_new_directory(part):
+        """Like a new container."""
+        directory = tmp_path / "input"
+        if directory.exists():
+            directory.rename(tempfile.mkdtemp(dir=tmp_path))
+        directory.mkdir()
+        return ArrayFiles(directory, "part").save_arrays(IDS[part::2], ROWS[part::2])
+
+    command = interrupt_import(shared_cluster, table, save_in_new_directory(0))
+    save_in_new_directory(1)
     shared_cluster.run_cli(*command)
     assert list_tables(shared_cluster)[table]["state"] == "importing"
-    files.save_arrays(IDS[:500], ROWS[:500])
+    save_in_new_directory(0)
+    shared_cluster.run_cli(*command)
+    export_table(shared_cluster, tmp_path, table).assert_contents(IDS, ROWS)
+
+
+def test_import_of_regenerated_ids_replaces_the_interrupted_one(shared_cluster, tmp_path, table):
+    files = ArrayFiles(tmp_path, "input").save_arrays(IDS[1:], ROWS[1:])
+    command = interrupt_import(shared_cluster, table, files)
+    files.save_arrays(IDS, ROWS)
     shared_cluster.run_cli(*command)
     export_table(shared_cluster, tmp_path, table).assert_contents(IDS, ROWS)
 
 
 def test_import_is_refused_after_an_old_client_replaced_its_table(shared_cluster, tmp_path, table):
     files = ArrayFiles(tmp_path, "part").save_arrays(IDS, ROWS)
-    command = ["import", "--table", table, *files.flags]
-    kill_process_when(start_cli(shared_cluster, *command, "--max-rate=10"),
-                      lambda: get_write_position(shared_cluster) > 0)
+    command = interrupt_import(shared_cluster, table, files)
     # What create_table() of release 0.2.0 does to the shard.
     client = shared_cluster.connect_to_cluster()
     shard_index = redis.crc.key_slot(table.encode()) % 1024
@@ -170,6 +191,5 @@ def test_import_is_refused_after_an_old_client_replaced_its_table(shared_cluster
         f"{table} float32 4 {sequence * 1024 + shard_index} live"]))
     assert "repeat each of its imports" in get_error(shared_cluster, *command)
     assert b"is kept" in shared_cluster.run_cli("table", "drop", table).stdout
-    client.delete(*client.scan_iter(match=CHECKPOINT_PATTERN, count=1000))
     shared_cluster.run_cli(*command)
     export_table(shared_cluster, tmp_path, table).assert_contents(IDS, ROWS)

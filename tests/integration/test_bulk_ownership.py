@@ -81,19 +81,23 @@ def test_resumed_import_keeps_the_last_row_of_a_repeated_id(cluster, client, tmp
     numpy.testing.assert_array_equal(rows[:, 0], IDS[3::4])
 
 
+@pytest.mark.parametrize("changes_only_expiry", [False, True])
 def test_resumed_import_is_refused_once_the_nodes_have_forgotten_its_writes(
-        cluster, client, tmp_path):
+        cluster, client, tmp_path, changes_only_expiry):
     table, command = prepare_import(client, tmp_path)
     kill_process_when(*start_slowly(cluster, command))
     expected_rows = change_written_rows(table)
     changed_ids = IDS[expected_rows[:, 0] != 1]
+    if changes_only_expiry:
+        expected_rows = ONES
+        table.put_rows(IDS, ONES, ttl=3600)
     filler_ids = numpy.arange(400_000)
     import_arrays(cluster, tmp_path, "filler", filler_ids, filler_ids.astype("int8"))
     assert "cannot tell whether" in get_error(cluster, *command)
     numpy.testing.assert_array_equal(table.get_rows(changed_ids)[0], expected_rows[changed_ids])
     cluster.run_cli(*command, "--overwrite")
     rows, _ = table.get_rows(IDS)
-    assert rows[0, 0] == 2 and (rows[changed_ids[-1]:] == 1).all()
+    assert rows[0, 0] == expected_rows[0, 0] and (rows[changed_ids[-1]:] == 1).all()
 
 
 def test_resumed_restore_writes_each_key_once(cluster, client, tmp_path):

@@ -144,3 +144,20 @@ def test_largest_time_to_live_survives_a_restore(cluster, tmp_path):
     client.delete(b"key")
     cluster.run_cli("restore", tmp_path / "all.dump")
     assert node.execute_command("PEXPIRETIME", b"key") == expiry_time
+
+
+def test_restore_after_an_abandoned_one_starts_from_the_beginning(cluster, tmp_path):
+    path = tmp_path / "all.dump"
+    import_arrays(cluster, tmp_path, "items", IDS, ROWS)
+    write_values(cluster, {b"key": b"value"})
+    cluster.run_cli("dump", path)
+    cluster.run_cli("table", "drop", "items")
+    cluster.run_cli("del", "key")
+    kill_process_when(start_cli(cluster, "restore", path, "--max-rate=50"),
+                      lambda: get_write_position(cluster) > len(IDS))
+    cluster.run_cli("table", "drop", "items")
+    assert "not empty" in get_error(cluster, "restore", path)
+    cluster.run_cli("del", "key")
+    cluster.run_cli("restore", path)
+    assert cluster.run_cli("get", "key").stdout == b"value"
+    export_table(cluster, tmp_path, "items").assert_contents(IDS, ROWS)

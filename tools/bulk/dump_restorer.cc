@@ -36,11 +36,29 @@ std::optional<std::string> FindKey(Client& client, const ScanOptions& options) {
   return std::nullopt;
 }
 
-bool HasRows(Client& client, const TableInfo& info) {
-  return FindKey(client, {.key_prefix = info.GetKeyPrefix(),
-                          .max_key_size = sizeof(RowKey),
-                          .includes_values = false})
-      .has_value();
+// Returns the table IDs of the cluster's row keys, or at least those that `catalog` has.
+std::set<uint64_t> ListTableIdsWithRows(Client& client, const client::Catalog& catalog) {
+  // A scan with a table's prefix reads no flash, but examines the whole index like any other.
+  constexpr size_t kMaxScanCount = 8;
+  std::vector<std::string> prefixes;
+  for (const auto& [index, shard] : catalog) {
+    for (const TableInfo& info : shard.tables) prefixes.push_back(info.GetKeyPrefix());
+  }
+  if (prefixes.size() > kMaxScanCount) prefixes = {""};
+  std::set<uint64_t> table_ids;
+  for (const std::string& prefix : prefixes) {
+    Scanner scanner(
+        client, {.key_prefix = prefix, .max_key_size = sizeof(RowKey), .includes_values = false});
+    while (!scanner.IsDone()) {
+      ReadPagesOrThrow(scanner);
+      for (const ScanItem& page : scanner.GetPages()) {
+        for (const ScanEntry& entry : page.entries) {
+          if (const auto table_id = client::DecodeTableId(entry.key)) table_ids.insert(*table_id);
+        }
+      }
+    }
+  }
+  return table_ids;
 }
 
 [[noreturn]] void ThrowTableExists(const TableInfo& info) {
@@ -64,7 +82,7 @@ ExpiryTime EstimateTime(Client& client) {
                   std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()));
 }
 
-// A restore of another dump may be paused with writes that no later run can repeat. Waits until
+// An earlier restore may be paused with writes that this one does not repeat. Waits until
 // they have timed out. If that restore continues meanwhile, it changes its checkpoint.
 void WaitForWriteTimeout(Client& client, const State& state) {
   if (state.ranges.empty() || state.key_timeout_ms == 0) return;
@@ -75,7 +93,7 @@ void WaitForWriteTimeout(Client& client, const State& state) {
   const int64_t wait_ms =
       static_cast<int64_t>(state.key_timeout_ms) + kMarginMs - std::max<int64_t>(age_ms, 0);
   if (wait_ms <= 0) return;
-  fmt::print(stderr, "Waiting {} s until the writes of a restore of another dump have timed out.\n",
+  fmt::print(stderr, "Waiting {} s until the writes of an earlier restore have timed out.\n",
              (wait_ms + 999) / 1000);
   std::this_thread::sleep_for(std::chrono::milliseconds(wait_ms));
 }
@@ -134,13 +152,29 @@ void DumpRestorer::Restore(Client& client, Client& record_client, const Options&
   }
 }
 
+bool DumpRestorer::IsAbandoned(Client& client, const State& state) const {
+  if (!has_other_keys_ || state.written_position == 0) return false;
+  std::set<std::string> names;
+  for (const auto& [index, shard] : catalog_) {
+    for (const TableInfo& info : shard.tables) {
+      if (!info.is_dropped && !info.is_importing) names.insert(info.schema.name);
+    }
+  }
+  if (names.empty()) return !FindKey(client, {.includes_values = false});
+  return std::ranges::none_of(client::ListCatalogEntries(client), [&](const TableInfo& info) {
+    return !info.is_dropped && names.contains(info.schema.name);
+  });
+}
+
 void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
                                const Options& options) {
-  if (checkpoint.GetState() && checkpoint.GetState()->target_version != 0) {
+  const std::optional<State> own_state = checkpoint.GetState();
+  if (own_state && own_state->target_version != 0 &&
+      (options.should_restart || !IsAbandoned(client, *own_state))) {
     if (!options.should_restart) {
-      fmt::print(stderr, "Resuming after {} records.\n", checkpoint.GetState()->written_position);
+      fmt::print(stderr, "Resuming after {} records.\n", own_state->written_position);
     }
-    checkpoint.Save(*checkpoint.GetState());
+    checkpoint.Save(*own_state);
     return;
   }
   // A restore that is refused must not take over the checkpoint of another.
@@ -152,7 +186,7 @@ void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
         "a restore of another dump has begun to write to this cluster; if it has ended, pass "
         "--restart");
   }
-  if (other_state) WaitForWriteTimeout(client, *other_state);
+  if (own_state || other_state) WaitForWriteTimeout(client, own_state ? *own_state : *other_state);
   checkpoint.Save({});
   // Another restore may have run from start to end since the checkpoint was loaded.
   CheckTargetIsEmpty(client, options.should_merge);
@@ -162,14 +196,19 @@ void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
 void DumpRestorer::PrepareTables(Client& client, WriteCheckpoint& checkpoint,
                                  const Options& options) {
   State state = *checkpoint.GetState();
+  // An aborted restore of release 0.2.0 leaves rows that have no table. Once this restore has
+  // created its tables, the shards' sequence numbers exclude the dumped IDs anyway.
+  const std::set<uint64_t> used_ids =
+      options.should_merge && state.target_version == kCheckedTargetVersion
+          ? ListTableIdsWithRows(client, catalog_)
+          : std::set<uint64_t>();
   std::vector<uint64_t> dumped_ids;
   uint64_t target_version = 0;
   for (const auto& [index, shard] : catalog_) {
     for (const TableInfo& dumped : shard.tables) {
       if (dumped.is_dropped || dumped.is_importing) continue;
       if (checkpoint.IsSaveDue()) checkpoint.Save(state);
-      // An aborted restore of release 0.2.0 leaves rows that have no table.
-      const bool may_keep_id = !options.should_merge || !HasRows(client, dumped);
+      const bool may_keep_id = !used_ids.contains(dumped.table_id);
       tables_.push_back(
           client::BeginRestore(client, dumped, shard.last_sequence, may_keep_id, GetRestoreName()));
       dumped_ids.push_back(dumped.table_id);

@@ -137,14 +137,18 @@ void ResumableWriter::CheckValuesAreStored(std::span<const WriteItem> items) {
     buffers[index].resize(items[index].value->size());
     gets.push_back({.key = items[index].key, .buffer = buffers[index]});
   }
-  client_.GetBatch(gets);
+  std::vector<ExpiryTime> expiry_times(items.size());
+  client_.GetBatchWithExpiry(gets, expiry_times);
   size_t differing_count = 0;
   for (size_t index = 0; index < items.size(); ++index) {
     const Status status = gets[index].status;
     if (status != Status::kOk && status != Status::kNotFound && status != Status::kBufferTooSmall) {
       ThrowError("a read failed: {} Repeat the command to resume.", DescribeStatus(status));
     }
-    if (status != Status::kOk || gets[index].GetValue() != *items[index].value) ++differing_count;
+    if (status != Status::kOk || gets[index].GetValue() != *items[index].value ||
+        expiry_times[index] != items[index].expiry_time) {
+      ++differing_count;
+    }
   }
   if (differing_count == 0) return;
   ThrowError(

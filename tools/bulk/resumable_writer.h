@@ -54,7 +54,7 @@ class ResumableWriter {
   void ReserveIds(uint64_t end_position);
   WriteId GetId(uint64_t position) const;
   void CompleteItems(std::span<const WriteItem> items, uint64_t end_position);
-  // Throws unless the key of each of `items` has that item's value.
+  // Throws unless the key of each of `items` has that item's value and expiry time.
   void CheckValuesAreStored(std::span<const WriteItem> items);
 
   Client& client_;

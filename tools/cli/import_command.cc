@@ -1,4 +1,5 @@
 #include <absl/container/flat_hash_map.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <memory>
@@ -13,6 +14,7 @@
 #include "tools/cli/bulk_flags.h"
 #include "tools/cli/commands.h"
 #include "tools/common/errors.h"
+#include "tools/common/files.h"
 
 namespace slotkv::tools {
 namespace {
@@ -99,11 +101,8 @@ class DuplicateOrder {
   absl::flat_hash_map<uint64_t, uint64_t> end_rows_;  // Of the last batch that had each ID.
 };
 
-// Tells the imports of one table apart, which can run at once. Machines may have different files
-// at one path, so the name includes a checksum of a sample of the IDs.
-std::string ComputeImportName(const ImportInput& input) {
+uint64_t ComputeSampleChecksum(const File& file) {
   constexpr uint64_t kSampleCount = 64;
-  const File& file = input.ids.GetFile();
   const uint64_t size = file.GetSize();
   uint64_t checksum = size;
   for (uint64_t index = 0; index < kSampleCount; ++index) {
@@ -111,10 +110,48 @@ std::string ComputeImportName(const ImportInput& input) {
     checksum =
         ComputeChecksum(file.Read(offset, std::min<uint64_t>(4 * kKiB, size - offset)), checksum);
   }
-  return fmt::format("--ids {:?} --rows {:?} (checksum of the IDs: {:016x})",
-                     std::filesystem::canonical(file.GetPath()).string(),
-                     std::filesystem::canonical(input.rows.GetFile().GetPath()).string(), checksum);
+  return checksum;
 }
+
+// Differs between machines and between containers, also for equal paths.
+uint64_t ComputeDirectoryChecksum(const std::filesystem::path& directory) {
+  struct stat attributes {};
+  if (stat(directory.c_str(), &attributes) != 0)
+    ThrowSystemError("cannot stat {}", directory.string());
+  return ComputeChecksum(fmt::format("{} {} {} {}", ReadFile("/proc/sys/kernel/random/boot_id"),
+                                     ReadFile("/proc/sys/kernel/hostname"), attributes.st_dev,
+                                     attributes.st_ino));
+}
+
+// Tells the imports of one table apart, which can run at once, also from equal paths on different
+// machines. An import repeats an earlier one if it has its paths, and its IDs or its directory.
+class ImportName {
+ public:
+  explicit ImportName(const ImportInput& input) {
+    const std::filesystem::path ids_path =
+        std::filesystem::canonical(input.ids.GetFile().GetPath());
+    paths_ = fmt::format("--ids {:?} --rows {:?}", ids_path.string(),
+                         std::filesystem::canonical(input.rows.GetFile().GetPath()).string());
+    paths_and_ids_ =
+        fmt::format("{} (IDs {:016x}, ", paths_, ComputeSampleChecksum(input.ids.GetFile()));
+    directory_ =
+        fmt::format("directory {:016x})", ComputeDirectoryChecksum(ids_path.parent_path()));
+  }
+
+  std::string GetText() const { return paths_and_ids_ + directory_; }
+  std::string GetTaskName(const TableInfo& info) const {
+    return fmt::format("import:{}:{:016x}", info.table_id, ComputeChecksum(paths_and_ids_));
+  }
+  bool IsRepetitionOf(const std::string& text) const {
+    return text.starts_with(paths_and_ids_) ||
+           (text.starts_with(paths_) && text.ends_with(directory_));
+  }
+
+ private:
+  std::string paths_;
+  std::string paths_and_ids_;
+  std::string directory_;
+};
 
 // Takes `checkpoint` over. Returns whether the rows before its position must be written again.
 bool ClaimCheckpoint(WriteCheckpoint& checkpoint, bool should_restart) {
@@ -181,12 +218,13 @@ void RunImport(const ImportFlags& flags) {
   const TableSchema schema{flags.table, input.rows.GetHeader().dtype, input.rows.GetDimension()};
   Client client(flags.MakeClientOptions());
   Client row_client(flags.MakeWriterOptions(client.GetClusterId()));
-  const std::string import_name = ComputeImportName(input);
-  const Table table = client::BeginImport(client, schema, import_name);
+  const ImportName import_name(input);
+  const Table table =
+      client::BeginImport(client, schema, import_name.GetText(),
+                          std::bind_front(&ImportName::IsRepetitionOf, &import_name));
   const TableInfo& info = table.GetInfo();
-  WriteCheckpoint checkpoint(
-      client, fmt::format("import:{}:{:016x}", info.table_id, ComputeChecksum(import_name)),
-      input.GetVersion(), flags.should_restart);
+  WriteCheckpoint checkpoint(client, import_name.GetTaskName(info), input.GetVersion(),
+                             flags.should_restart);
   const bool is_restart = ClaimCheckpoint(checkpoint, flags.should_restart);
   const ResumableWriter::Options options{
       .max_rate = flags.max_rate,
@@ -205,7 +243,7 @@ void RunImport(const ImportFlags& flags) {
   writer.Finish(row_count);
   input.CheckContentsUnchanged();
   const std::vector<std::string> unfinished_names =
-      client::FinishImport(client, table, import_name);
+      client::FinishImport(client, table, import_name.GetText());
   checkpoint.Remove();
   fmt::print("Imported {} rows into table {} ({}, dimension {}).\n", row_count, schema.name,
              GetDataTypeName(schema.dtype), schema.dimension);

@@ -85,12 +85,14 @@ class ShardTransaction {
 
 // Adds `import_name` to the unfinished imports of a table, or removes it. Returns those that
 // remain.
-std::vector<std::string> UpdateUnfinishedImports(Client& client, const TableInfo& info,
-                                                 std::string_view import_name, bool is_finished) {
+std::vector<std::string> UpdateUnfinishedImports(
+    Client& client, const TableInfo& info, std::string_view import_name, bool is_finished,
+    const client::ImportFilter& is_replaced = nullptr) {
   while (true) {
     KeyTransaction transaction(client, client::GetImportListKey(info.table_id));
     std::set<std::string> names = absl::StrSplit(transaction.GetValue(), '\n', absl::SkipEmpty());
     names.erase(std::string(import_name));
+    if (is_replaced) std::erase_if(names, is_replaced);
     if (!names.empty() && (import_name.starts_with(kRestoreNamePrefix) ||
                            names.begin()->starts_with(kRestoreNamePrefix))) {
       throw TableError(
@@ -212,7 +214,8 @@ Table CreateTable(Client& client, const TableSchema& schema) {
   return OpenEntry(client, FindOrAddEntry(client, schema, /*is_importing=*/false));
 }
 
-Table client::BeginImport(Client& client, const TableSchema& schema, std::string_view import_name) {
+Table client::BeginImport(Client& client, const TableSchema& schema, std::string_view import_name,
+                          const ImportFilter& is_replaced) {
   ValidateSchema(schema);
   const ShardTransaction transaction(client, schema.name);
   for (const TableInfo& info : transaction.shard.ListDroppedTables(schema.name)) {
@@ -224,7 +227,9 @@ Table client::BeginImport(Client& client, const TableSchema& schema, std::string
                     schema.name));
   }
   const TableInfo info = FindOrAddEntry(client, schema, /*is_importing=*/true);
-  if (info.is_importing) UpdateUnfinishedImports(client, info, import_name, /*is_finished=*/false);
+  if (info.is_importing) {
+    UpdateUnfinishedImports(client, info, import_name, /*is_finished=*/false, is_replaced);
+  }
   return {client, info};
 }
 

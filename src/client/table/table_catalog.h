@@ -1,6 +1,7 @@
 // The catalog functions that only the bulk commands use. slotkv/table.h declares the others.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,7 +20,10 @@ std::vector<TableInfo> ListCatalogEntries(Client& client);
 
 // Opens the table for the import named `import_name`, which must contain no line feed. A table that
 // it has to create stays hidden until every import that has begun on it has finished.
-Table BeginImport(Client& client, const TableSchema& schema, std::string_view import_name);
+// This import takes the place of each unfinished one for whose name `is_replaced` returns true.
+using ImportFilter = std::function<bool(const std::string& import_name)>;
+Table BeginImport(Client& client, const TableSchema& schema, std::string_view import_name,
+                  const ImportFilter& is_replaced);
 
 // A restore is an import with this name, which no other import joins.
 std::string GetRestoreName(uint64_t dump_id);
