@@ -25,6 +25,14 @@ if the two differ by over 1 s. The node logs the error and has a metric for it.
 My first version refused such a write by setting its deadline to the minimum. The frontend had just begun to use that value for
 cancelled writes, and answered `OK`. The simulator failed one seed in 60.
 
+An independent model tester of that fix found three more faults:
+
+| Fault | Outcome |
+|---|---|
+| Without a verified time I treated every key as live, so `GETDEL` returned an expired value and `PERSIST` revived it. | Such a condition is refused, as a read is. |
+| The first two upgraded nodes hear only each other, so a skew of 1.5 s stopped expiry on both. | They tolerate 1 minute while the cluster has a node of 0.2.0. |
+| The first upgraded node hears no time at all, and trusts its own as 0.2.0 does. | Open. No peer message of 0.2.0 has a time, and refusing would stop expiry in every upgrade. |
+
 ## Cost
 
 One more clock read wherever an expiry time is used. Writes with an expiry time are refused as retryable until a process has heard

@@ -67,11 +67,12 @@ void ServingCore::FinishRecovery(size_t partition_index,
 }
 
 bool ServingCore::IsUnixTimeVerified() const {
-  using State = replication::ClusterClock::State;
-  const State state = clock_.ReadTime(loop_).state;
-  // The heartbeats of release 0.2.0 have no time.
-  return state == State::kVerified ||
-         (state == State::kUnchecked && map_ != nullptr &&
+  // The heartbeats of release 0.2.0 have no time, so an upgrade can leave a node with no peer's
+  // time, or with one that cannot settle a small difference.
+  constexpr Duration kUpgradeTolerance = std::chrono::minutes(1);
+  const replication::ClusterClock::Reading reading = clock_.ReadTime(loop_);
+  return reading.state == replication::ClusterClock::State::kVerified ||
+         (std::chrono::abs(reading.error) <= kUpgradeTolerance && map_ != nullptr &&
           protocol::GetClusterFeatureLevel(*map_) < protocol::FeatureLevel::kThirdRelease);
 }
 

@@ -35,10 +35,14 @@ ConditionEvaluator::Result ConditionEvaluator::Evaluate(
   if (!reader.IsAtEnd()) return EvaluateSeveralKeys(replica, operation);
 
   KeyState state = FindKeyState(replica, mutation.key);
+  const bool has_new_time_passed = HasExpired(mutation.expiry_time_ms);
+  if ((state.is_expired || has_new_time_passed) && !core_.host.IsUnixTimeVerified()) {
+    return {Verdict::kUnreadable};
+  }
   const bool may_pass =
       IsMet(write.condition, state.is_present) &&
       IsMet(write.expiry_condition, state.expiry_time_ms, mutation.expiry_time_ms);
-  if (HasExpired(mutation.expiry_time_ms)) {
+  if (has_new_time_passed) {
     mutation = {MutationType::kDelete, mutation.key};
   }
   const bool is_put = mutation.type == MutationType::kPut;
@@ -83,8 +87,7 @@ void ConditionEvaluator::ReleaseResult() {
 }
 
 bool ConditionEvaluator::HasExpired(uint64_t expiry_time_ms) const {
-  return expiry_time_ms != 0 && expiry_time_ms <= core_.host.GetUnixTimeMs() &&
-         core_.host.IsUnixTimeVerified();
+  return expiry_time_ms != 0 && expiry_time_ms <= core_.host.GetUnixTimeMs();
 }
 
 ConditionEvaluator::KeyState ConditionEvaluator::FindKeyState(Replica& replica,
@@ -113,8 +116,9 @@ ConditionEvaluator::KeyState ConditionEvaluator::FindKeyState(Replica& replica,
 ConditionEvaluator::Result ConditionEvaluator::EvaluateSeveralKeys(
     Replica& replica, const WriteOperation& operation) const {
   for (ByteReader reader(operation.mutations); !reader.IsAtEnd();) {
-    if (FindKeyState(replica, protocol::ReadMutation(reader).key).is_present)
-      return {Verdict::kFailed};
+    const KeyState state = FindKeyState(replica, protocol::ReadMutation(reader).key);
+    if (state.is_present) return {Verdict::kFailed};
+    if (state.is_expired && !core_.host.IsUnixTimeVerified()) return {Verdict::kUnreadable};
   }
   return {Verdict::kPassed, operation.mutations};
 }

@@ -21,6 +21,17 @@ class ConditionalWriteTest : public ScenarioFixture {
     return write;
   }
 
+  // Makes "x" a key of node 0 whose expiry time has passed.
+  void AddExpiredKey() {
+    const storage::IndexKey key = storage::MakeIndexKey("x", {});
+    storage::PartitionIndex& index = GetReplicator(0).GetOptions().index->GetPartition(0);
+    index.ExpectExpiringKeys();
+    ASSERT_TRUE(index.CanInsert(2));
+    index.Set({kTestSlot}, key, {.offset = 4096, .size = 8, .has_expiry = true}, std::nullopt,
+              storage::CachePriority::kStandby);
+    index.SetExpiry({kTestSlot}, key, /*time_ms=*/1);
+  }
+
   static constexpr protocol::Mutation kPut{.key = "x", .value = "conditional"};
 
  private:
@@ -75,13 +86,7 @@ TEST_F(ConditionalWriteTest, FirstAttemptCannotSucceedAfterItsRetryHasFailed) {
 
 TEST_F(ConditionalWriteTest, RetryDoesNotReportTheFailureOfARefusedAttempt) {
   // Only the delete of an expired key makes a leader with a lease log the failure.
-  const storage::IndexKey key = storage::MakeIndexKey("x", {});
-  storage::PartitionIndex& index = GetReplicator(0).GetOptions().index->GetPartition(0);
-  index.ExpectExpiringKeys();
-  ASSERT_TRUE(index.CanInsert(2));
-  index.Set({kTestSlot}, key, {.offset = 4096, .size = 8, .has_expiry = true}, std::nullopt,
-            storage::CachePriority::kStandby);
-  index.SetExpiry({kTestSlot}, key, /*time_ms=*/1);
+  AddExpiredKey();
   StallDisk(0);
   const ScriptedWrite& refused = SubmitIf(0, WriteCondition::kIfPresent, kPut, kRequest);
   RunFor(kHoldTimeout + milliseconds(200));
@@ -96,6 +101,20 @@ TEST_F(ConditionalWriteTest, RetryDoesNotReportTheFailureOfARefusedAttempt) {
   RunFor(milliseconds(10));
   EXPECT_EQ(retry.status, KeyStatus::kOk);
   EXPECT_EQ(Read(0, "x"), "conditional");
+}
+
+TEST_F(ConditionalWriteTest, DisputedTimeNeitherExpiresAKeyNorKeepsItAliveNorSetsAnExpiryTime) {
+  AddExpiredKey();
+  DisputeUnixTime();
+  const LogPosition last = GetDisk(0).log.last;
+  for (const WriteCondition condition : {WriteCondition::kIfAbsent, WriteCondition::kIfPresent}) {
+    EXPECT_EQ(SubmitIf(0, condition, kPut).status, KeyStatus::kUnavailable);
+  }
+  const protocol::Mutation expiring_put{.key = "y", .expiry_time_ms = 5000};
+  EXPECT_EQ(SubmitIf(0, WriteCondition::kNone, expiring_put).status, KeyStatus::kUnavailable);
+  EXPECT_EQ(SubmitIf(1, WriteCondition::kNone, expiring_put).status, KeyStatus::kMoved);
+  GetReplicator(0).DeleteExpiredKeys(kTestSlot, {&kPut.key, 1});
+  EXPECT_EQ(GetDisk(0).log.last, last);
 }
 
 TEST_F(ConditionalWriteTest, FailedRetryIsATypedEntryWithoutMutations) {

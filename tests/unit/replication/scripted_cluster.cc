@@ -72,6 +72,7 @@ class ScriptedCluster::Process final : public ReplicatorHost {
 
   Instant GetTime() const override { return cluster.now_; }
   uint64_t GetUnixTimeMs() const override { return 1000; }
+  bool IsUnixTimeVerified() const override { return !cluster.is_time_disputed_; }
   void SchedulePoll(Instant time) override { poll_time = time; }
   io::PeerLink& GetLink(io::PeerEndpoint endpoint) override {
     return links.try_emplace(endpoint.node, *this, endpoint.node).first->second;

@@ -75,6 +75,7 @@ class ScriptedCluster {
   // Drops the messages to `node`, but no heartbeat.
   void CloseLinksTo(NodeId node) { nodes_without_links_.insert(node); }
   void WithholdMaps(NodeId node) { nodes_without_maps_.insert(node); }
+  void DisputeUnixTime() { is_time_disputed_ = true; }
   void MakeBusy(NodeId node) { busy_nodes_.insert(node); }
   void StallDisk(NodeId node) { stalled_disks_.insert(node); }
   // Stops the timers of `node`, which still handles messages.
@@ -147,6 +148,7 @@ class ScriptedCluster {
   std::set<NodeId> nodes_without_polls_;
   std::set<NodeId> nodes_without_links_;
   std::set<NodeId> nodes_without_heartbeats_;
+  bool is_time_disputed_ = false;
   MessageFilter is_withheld_;
   std::vector<std::pair<NodeId, Message>> withheld_messages_;  // With their receivers.
   std::function<int(const MessageHeader&)> get_delivery_count_;
