@@ -317,15 +317,23 @@ void FaultInjector::ChangeClockRates(const Fault& /*fault*/) {
   }
 }
 
+// The peers outvote one wrong clock, so most runs have only one.
 void FaultInjector::JumpWallClock(const Fault& fault) {
-  // A retry whose timestamp is hours ahead of a new leader's clock gets an unknown outcome.
-  const bool is_large = !context_.scenario.must_stay_available && random_.DrawBool(0.5);
+  const NodeId node = wrong_clock_node_ && random_.DrawBool(0.8) ? *wrong_clock_node_ : fault.node;
+  if (!wrong_clock_node_) wrong_clock_node_ = node;
+  // If several are hours off, a retry can have an unknown outcome.
+  const bool may_be_large = node == wrong_clock_node_ || !context_.scenario.must_stay_available;
+  const bool is_large = may_be_large && random_.DrawBool(0.5);
   const Duration offset =
       random_.DrawDuration({{}, is_large ? std::chrono::hours(5) : seconds(60)}) *
       DrawOneOf(random_, {-1, 1});
-  spdlog::info("  by {} ms", offset / milliseconds(1));
-  context_.has_clock_faults = true;
-  fault.machine.GetClock().JumpWallClock(offset);
+  spdlog::info("  node {} by {} ms", node, offset / milliseconds(1));
+  if (node == wrong_clock_node_) wall_clock_error_ += offset;
+  context_.has_wrong_wall_clock = true;
+  context_.has_clock_faults |=
+      node != wrong_clock_node_ ||
+      std::chrono::abs(wall_clock_error_) < 2 * replication::kWallClockTolerance;
+  cluster_.hosts[node].GetMachine().GetClock().JumpWallClock(offset);
 }
 
 // One long pause, or many that are each shorter than a lease.
@@ -395,7 +403,7 @@ void FaultInjector::SlowDisk(const Fault& fault) {
 
 void FaultInjector::FillFileSystem(const Fault& fault) {
   Disk& disk = fault.machine.GetDisk();
-  fault.host.AllowStorageFailure();
+  fault.host.AllowSpaceFailure(context_.world.GetTime() + fault.duration);
   context_.may_lack_space |= !context_.scenario.must_stay_available;
   disk.GetConditions().capacity_bytes = disk.GetAllocatedBytes();
   ScheduleEnd(fault, [&disk] { disk.GetConditions().capacity_bytes = UINT64_MAX; });
@@ -407,7 +415,7 @@ void FaultInjector::FailDiskOperations(const Fault& fault) {
       random_, {&DiskConditions::read_error_probability, &DiskConditions::write_error_probability,
                 &DiskConditions::sync_error_probability});
   double& probability = fault.machine.GetDisk().GetConditions().*field;
-  fault.host.AllowStorageFailure();
+  fault.host.AllowStorageFailure(context_.world.GetTime() + fault.duration);
   probability = DrawOneOf(random_, {0.05, 1.0});
   bad_disk_time_ = Instant::max();
   ScheduleEnd(fault, [&probability] { probability = 0; });
@@ -446,7 +454,8 @@ void FaultInjector::RollBackDisk(const Fault& fault) {
 
 void FaultInjector::CorruptDisk(const Fault& fault) {
   bad_disk_time_ = Instant::max();
-  fault.host.AllowStorageFailure();  // A recovery may read a sector before and after.
+  // A recovery may read a sector before and after.
+  fault.host.AllowStorageFailure(context_.world.GetTime());
   for (size_t count = DrawOneOf<size_t>(random_, {1, 3, 20}); count > 0; --count) {
     fault.machine.GetDisk().CorruptRandomSector();
   }
@@ -457,7 +466,7 @@ void FaultInjector::CorruptDisk(const Fault& fault) {
 // index.
 void FaultInjector::CorruptRecords(const Fault& fault) {
   bad_disk_time_ = Instant::max();
-  fault.host.AllowStorageFailure();
+  fault.host.AllowStorageFailure(context_.world.GetTime());
   for (size_t count = DrawOneOf<size_t>(random_, {1, 3, 20}); count > 0; --count) {
     fault.machine.GetDisk().CorruptOccurrences(
         fmt::format("}}{}.", random_.DrawBelow(context_.scenario.register_count)));

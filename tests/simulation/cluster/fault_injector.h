@@ -107,7 +107,9 @@ class FaultInjector {
   std::vector<const FaultType*> enabled_types_;
   bool is_stopped_ = false;
   bool has_drained_node_ = false;
-  Instant end_time_;  // Of the last fault.
+  std::optional<NodeId> wrong_clock_node_;  // The first whose wall clock has jumped.
+  Duration wall_clock_error_{};             // Of that node.
+  Instant end_time_;                        // Of the last fault.
 
   std::optional<NodeId> bad_disk_node_;
   // A process of that node that is healthy after this time has been repaired. Corruption can stay

@@ -145,8 +145,14 @@ std::string History::MakeValue(std::string_view key, uint64_t value_id) const {
 void History::CheckLinearizability() {
   for (const Register& target : registers_) {
     for (const checker::Operation& operation : target.operations) {
-      if (context_.has_clock_faults && operation.options && operation.options->expiry) {
-        operation.options->expiry = checker::ExpiryWindow{};
+      if (!operation.options || !operation.options->expiry) continue;
+      checker::ExpiryWindow& window = *operation.options->expiry;
+      if (context_.has_clock_faults) {
+        window = {};
+      } else if (context_.has_wrong_wall_clock) {
+        // A peer's time is as old as its heartbeat.
+        constexpr int64_t kMaxErrorNs = replication::kLeaseDuration.count();
+        window = {.earliest = std::max(window.earliest, INT64_MIN + kMaxErrorNs) - kMaxErrorNs};
       }
     }
     const checker::CheckResult result = checker::CheckLinearizability(target.operations);

@@ -84,6 +84,7 @@ void NodeHost::StartProcess() {
   spdlog::info("{} starts with {} cores and {} partitions", machine_.GetName(), core_count,
                options_.partition_count);
   is_shutting_down_ = false;
+  start_time_ = context_.world.GetTime();
   exit_downtime_ = context_.random.DrawDuration({{}, milliseconds(1500)});
   // Tasks yield never, sometimes or always. In the last case the cores are also busy.
   constexpr std::array<Duration, 3> kMaxTaskTimeSteps = {
@@ -128,9 +129,14 @@ absl::StatusOr<std::unique_ptr<io::PeerNetwork>> NodeHost::CreatePeerNetwork(
 
 void NodeHost::HandleExit(const absl::Status& status) {
   spdlog::info("{} exits: {}", machine_.GetName(), status.ToString());
+  // A data directory or a partition cannot be created on a full file system.
+  if (absl::IsResourceExhausted(status) && start_time_ <= full_file_system_end_time_) {
+    AllowStorageFailure(start_time_);
+  }
   // kAborted: the node was removed, or another process registered with its ID.
-  const bool is_expected =
-      status.ok() ? is_shutting_down_ : absl::IsAborted(status) || may_fail_storage_;
+  const bool is_expected = status.ok()
+                               ? is_shutting_down_
+                               : absl::IsAborted(status) || start_time_ <= storage_fault_end_time_;
   if (!is_expected)
     context_.Fail(fmt::format("{} exited: {}", machine_.GetName(), status.ToString()));
   // The operator adds a removed node again by emptying its data directory.

@@ -27,8 +27,14 @@ class NodeHost {
   void Crash(CrashKind kind, Duration downtime);
   void Shutdown(Duration downtime);
 
-  // From now on, an exit with a storage error does not fail the run.
-  void AllowStorageFailure() { may_fail_storage_ = true; }
+  // A process that runs at any time from now until `end_time` may exit with a storage error.
+  void AllowStorageFailure(Instant end_time) {
+    storage_fault_end_time_ = std::max(storage_fault_end_time_, end_time);
+  }
+  // The same for an exit for lack of space.
+  void AllowSpaceFailure(Instant end_time) {
+    full_file_system_end_time_ = std::max(full_file_system_end_time_, end_time);
+  }
 
  private:
   void Supervise();
@@ -48,7 +54,9 @@ class NodeHost {
   Instant restart_time_;
   Duration exit_downtime_{};
   bool is_shutting_down_ = false;
-  bool may_fail_storage_ = false;
+  Instant start_time_;  // Of the latest process.
+  Instant storage_fault_end_time_ = Instant::min();
+  Instant full_file_system_end_time_ = Instant::min();
 
   std::unique_ptr<Process> process_;
   std::unique_ptr<control::MetadataStore> metadata_store_;

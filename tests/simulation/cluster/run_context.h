@@ -26,6 +26,7 @@ struct RunContext {
   const Scenario scenario;
   bool may_lack_space = scenario.may_fill_disks;  // A put may be refused for that reason.
   bool has_clock_faults = false;                  // Keys may then expire at any time.
+  bool has_wrong_wall_clock = false;              // Keys may then expire late, but hardly early.
   std::string failure;
 };
 
