@@ -13,6 +13,9 @@ namespace {
 using Mode = Progress::Mode;
 using ReportType = protocol::SlotReport::Type;
 
+// Replaying this many entries takes less time than another reconfiguration.
+constexpr Sequence kMaxAwaitedReplayEntryCount = 100;
+
 // A learner to which nothing is being sent is also asked to reserve space for the slot.
 void ProbeFollower(Replica& replica, Progress& progress) {
   if (progress.IsVoter() || progress.GetMode() != Mode::kProbing ||
@@ -141,6 +144,12 @@ void LogSender::HandleAppendReply(Replica& replica, Progress& progress, const Ap
     }
     core_.sweeps.ScheduleRetry(replica);
   } else if (progress.GetMode() == Mode::kProbing) {
+    // After a cold start, the other two voters need not wait for one that has lost its disk.
+    if (reply.matched_sequence == 0 && progress.IsVoter() && !replica.IsServing() &&
+        replica.GetLeadership()->GetVoterCount() == protocol::kReplicaCount &&
+        replica.commits.GetCommitSequence() > kMaxAwaitedReplayEntryCount) {
+      core_.reports.AddReport(ReportType::kVoterLagging, replica, progress.GetMember());
+    }
     progress.StartStreaming(reply.matched_sequence + 1);
     transfers_.SendMissingEntries(replica, progress);
   }

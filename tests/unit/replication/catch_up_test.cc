@@ -394,6 +394,16 @@ TEST_F(CatchUpTest, FetchFromASuspendedLeaderWithALossyLinkIsAbandoned) {
   EXPECT_EQ(Read(1, "k"), "v1");
 }
 
+TEST_F(CatchUpTest, ColdStartDoesNotAwaitALongReplayToAnEmptyVoter) {
+  SubmitEntries(200);
+  RunFor(milliseconds(100));
+  for (const NodeId node : {0, 1}) Restart(node);
+  Restart(2, FakeDisk{});
+  StallDisk(2);
+  EXPECT_FALSE(Reconfigure({0, 1, 2}, seconds(1)));
+  EXPECT_TRUE(HasReport(ReportType::kVoterLagging, 2));
+}
+
 TEST_F(CatchUpTest, SuccessorFetchesFromTheOtherVoterWhatAStoppingLeaderDoesNotRetain) {
   Disconnect(0, 1);
   ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
