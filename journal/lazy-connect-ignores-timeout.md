@@ -18,6 +18,10 @@ One attempt runs on a thread of its own, and every call waits for it until its o
 `RequestTimeoutError` with `statuses` and `partial_result`, like any other. The attempt continues, so a ranker with
 short timeouts connects after a few calls.
 
+That first version caused a hang, which an independent model tester of the change found: a first call from a `__del__` at
+exit waited for a thread that Python no longer runs. During finalization the caller now connects by itself
+(`test_first_call_connects_during_finalization`).
+
 ## Cost
 
 The first calls of a forked or unpickled client can now time out instead of being late.

@@ -20,6 +20,9 @@ Each array in a list, and a `memoryview`, must have the table's dtype. An intege
 above the dtype's last exact integer are compared one by one. Booleans among IDs and masked elements are found inside
 lists too. NumPy scalars in a list count as numbers, since programs build rows from them.
 
+An independent model tester of that change still got casts from a `deque` of arrays, a `ctypes` array and an object with
+only `__array__`. Any sequence is now searched, and each of those counts as having a dtype.
+
 ## Cost
 
 One more pass over a list, in C for lists of only `int` and `float`. Arrays are unaffected. A program that passed lists

@@ -1,8 +1,9 @@
 """Converts what callers pass as IDs and rows to the arrays that the native module takes."""
 
 import array
+import ctypes
 import operator
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -11,6 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 from slotkv.errors import SchemaMismatchError
 
 _ID_DTYPES = (np.dtype(np.int64), np.dtype(np.uint64))
+_BUFFER_TYPES = (memoryview, bytearray, array.array, ctypes.Array)
 
 
 def _convert_id(value: Any) -> int:
@@ -24,12 +26,13 @@ def _convert_id(value: Any) -> int:
 
 def _is_typed(value: object) -> bool:
     """Returns whether `value` has a dtype of its own, unlike Python's numbers and their lists."""
-    return hasattr(value, "dtype") or isinstance(value, (memoryview, array.array))
+    attributes = ("dtype", "__array__", "__array_interface__")
+    return isinstance(value, _BUFFER_TYPES) or any(hasattr(value, name) for name in attributes)
 
 
 def _iterate_elements(values: Any) -> Iterator[Any]:
     """Yields the elements of the nested lists `values`, except in lists of only int or float."""
-    if not isinstance(values, (list, tuple)):
+    if not isinstance(values, Sequence) or isinstance(values, (str, range, *_BUFFER_TYPES)):
         yield values
     elif not set(map(type, values)) <= {int, float}:
         for value in values:

@@ -5,6 +5,7 @@ import concurrent.futures
 import contextlib
 import dataclasses
 import os
+import sys
 import threading
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -137,7 +138,8 @@ class Session:
         with state.lock:
             self._check_open()
             attempt = state.attempt
-            if attempt is None or (attempt.done() and attempt.exception() is not None):
+            # An attempt that is unfinished at finalization has lost its thread.
+            if attempt is None or (attempt.exception() if attempt.done() else sys.is_finalizing()):
                 seeds, password, *options = self._connection_arguments
                 if password is None:
                     password = self._environment_password
@@ -147,7 +149,10 @@ class Session:
                 attempt.set_running_or_notify_cancel()  # So that no waiter can cancel it.
                 state.attempted_connection = connection
                 arguments = (connection, attempt)
-                threading.Thread(target=self._connect, args=arguments, daemon=True).start()
+                if sys.is_finalizing():  # No other thread runs any more.
+                    self._connect(*arguments)
+                else:
+                    threading.Thread(target=self._connect, args=arguments, daemon=True).start()
                 state.attempt = attempt
             return attempt
 

@@ -1,7 +1,9 @@
 """What is stored is what the caller gave, or the call is refused."""
 
 import asyncio
+import collections
 import concurrent.futures
+import ctypes
 import datetime
 import threading
 
@@ -35,6 +37,8 @@ def test_expiry_after_the_range_of_datetime_is_its_maximum(client):
     ("float16", [np.array([16257, 16259], np.uint16)]),
     ("float32", [np.array([0.1, 0.2], np.float64)]),
     ("float32", memoryview(np.array([[0.1, 0.2]], np.float64))),
+    ("float32", collections.deque([np.array([0.1, 0.2], np.float64)])),
+    ("float32", (ctypes.c_double * 2 * 1)((0.1, 0.2))),
     ("float64", [[2**53 + 1, 1]]),
     ("float64", [[2**53 + 1, 0.5]]),
     ("float16", [[2049, 1]]),

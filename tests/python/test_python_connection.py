@@ -132,3 +132,18 @@ def test_daemon_thread_that_waits_during_finalization_does_not_abort(start_scrip
     process.stdout.readline()
     with pause_nodes():
         assert finish_process(process, b"\n").stderr == ""
+
+
+def test_first_call_connects_during_finalization(start_script, client):
+    process = start_script("""
+        import pickle
+
+        class Writer:
+            def __del__(self):
+                self.client.put("finalized", "value")
+
+        writer = Writer()
+        writer.client = pickle.loads(pickle.dumps(slotkv.Client(seed, timeout=120)))
+    """)
+    assert finish_process(process).stderr == ""
+    assert client.get("finalized") == b"value"
