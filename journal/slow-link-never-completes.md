@@ -20,10 +20,13 @@ minutes.
 Two other remedies were rejected by reasoning. Acknowledged TCP bytes do not show progress behind a proxy with large
 buffers, and a paused node's kernel acknowledges too. Smaller frames do not help one value of 1 MiB.
 
+The first version kept the longer time for the whole 10 minutes. An independent model tester of the change showed that
+repeated silent drops of a fast connection then cost 2, 4, 8 and 16 s, and that puts ended with unknown outcomes. A
+large request that is answered within 2 s now ends it (`CoreTest.SilencesOfAFastLinkDoNotLengthenItsTimeout`).
+
 ## Cost
 
-The first large write on a slow link is still sent a few times. After a node was paused under large writes, its next
-silence is noticed later; items are rerouted by a new map regardless.
+The first large write on a slow link is still sent a few times.
 
 ## Test
 

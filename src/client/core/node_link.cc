@@ -256,6 +256,10 @@ bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
   Request* const request = requests_.FindSentRequest(header.tag);
   if (request == nullptr) return false;
   failure_count_ = 0;
+  if (slow_link_end_ != Instant::min() && request->backlog_bytes >= kMinSlowRequestBytes &&
+      context_.environment.GetTime() < request->send_time + kSilenceTimeout) {
+    slow_link_end_ = Instant::min();
+  }
   is_follower_ready_ = (header.flags & protocol::kFollowerReadyFlag) != 0;
   ByteReader reader(body);
   for (uint32_t count = header.item_count; count > 0; --count) {

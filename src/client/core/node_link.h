@@ -55,7 +55,8 @@ class NodeLink final : private ConnectionHandler {
   // A node may hold a request for longer than that, so after this much silence it is sent a probe.
   static constexpr Duration kProbeDelay = kSilenceTimeout / 4;
   // A node is silent until it has a whole request. After a timeout with at least this many bytes
-  // unanswered the link may be slow, so for kSlowLinkPeriod such requests get twice the time.
+  // unanswered the link may be slow, so for kSlowLinkPeriod such requests get twice the time,
+  // unless one is answered within kSilenceTimeout.
   static constexpr size_t kMinSlowRequestBytes = 64 * kKiB;
   static constexpr Duration kMaxSlowLinkTimeout = std::chrono::seconds(256);
   static constexpr Duration kSlowLinkPeriod = std::chrono::minutes(10);

@@ -35,6 +35,8 @@ Request* RequestTable::TakeSendableRequest(Instant now) {
   Request& request = sent_.back();
   request.unanswered_count = request.items.size();
   sent_bytes_ += request.max_frame_bytes;
+  request.send_time = now;
+  request.backlog_bytes = sent_bytes_;
   return &request;
 }
 

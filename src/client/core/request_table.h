@@ -36,6 +36,8 @@ struct Request {
   std::vector<ItemIndex> items;
   size_t max_frame_bytes = 0;   // Not lowered when items are removed.
   size_t unanswered_count = 0;  // Zero unless the request was sent.
+  Instant send_time;
+  size_t backlog_bytes = 0;  // The unanswered requests at `send_time`, including this one.
 };
 
 // The requests for one node: queued ones, and sent ones that lack results. A tag is reused only

@@ -446,5 +446,17 @@ TEST_F(CoreTest, LargeWriteOnASlowLinkGetsMoreTimeAfterEachSilence) {
   EXPECT_EQ(items[0].status, Status::kOk);
 }
 
+TEST_F(CoreTest, SilencesOfAFastLinkDoNotLengthenItsTimeout) {
+  const std::string value(kMiB, 'v');
+  for (int count = 0; count < 3; ++count) {
+    std::array items = {WriteItem{"b", value}};
+    SubmitWrites(items, seconds(60));
+    WaitForRequest("n0");
+    AdvanceTime(NodeLink::kSilenceTimeout);
+    AnswerRequest("n0", KeyStatus::kOk);  // On a new connection.
+    ASSERT_EQ(completions_.count, count + 1);
+  }
+}
+
 }  // namespace
 }  // namespace slotkv::client
