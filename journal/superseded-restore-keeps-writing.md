@@ -18,10 +18,14 @@ checks the target again after it has claimed the checkpoint. An import uses the 
 I first left an import of changed files unfenced, believing that it could not repeat the old items. The test that was to document this showed the
 paused run overwriting the new rows. But the checkpoint's key depends on the IDs, so the successor sends its own rows under the old request IDs.
 
+Another model tester then found two holes. Of a key that the input repeats, only the last item was sent again, so the paused run could still apply an earlier
+one; those IDs are now used up with a condition that fails. And a frame in the client's output buffer is sent after its timeout, so the wait below is at least
+the 30 s after which a slot rejects it.
+
 A restore of another dump has other keys, so it waits until the earlier run's `--timeout` has passed since its last range, and only then claims the
 checkpoint. That wait does not cover a suspended machine, whose timeouts stand still.
 
-**Cost.** A second scan of the empty target. A restore that follows an aborted one of another dump waits for up to 65 s.
+**Cost.** A second scan of the empty target. A restore that follows an aborted one of another dump waits for up to 65 s, or longer after a greater `--timeout`.
 
-**Tests.** `test_superseded_runs_stop`, `test_submitted_batches_*` (two) and `test_concurrent_restores_of_different_dumps_do_not_mix` in
-`tests/integration/test_bulk_ownership.py`.
+**Tests.** `test_superseded_runs_stop`, `test_submitted_batches_*` and `test_concurrent_restores_of_different_dumps_do_not_mix` in
+`tests/integration/test_bulk_ownership.py`, and `tests/integration/test_paused_restore.py`.

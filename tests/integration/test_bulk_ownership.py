@@ -125,27 +125,19 @@ def test_superseded_runs_stop(cluster, client, tmp_path, flags):
     numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
 
 
-@pytest.mark.parametrize("is_input_changed", [False, True])
-def test_submitted_batches_of_a_superseded_import_have_no_effect(cluster, client, tmp_path,
-                                                                 is_input_changed):
+@pytest.mark.parametrize("case", ["same input", "changed input", "repeated IDs"])
+def test_submitted_batches_of_a_superseded_import_have_no_effect(cluster, client, tmp_path, case):
     table, command = prepare_import(client, tmp_path)
+    if case == "repeated IDs":
+        # A batch has two rows, and the next batch has their IDs again.
+        ArrayFiles(tmp_path, "ones").save_arrays(IDS // 4 * 2 + IDS % 2, ONES)
     process = pause_with_unwritten_batches(cluster, *command)
-    if is_input_changed:
+    if case == "changed input":
         ArrayFiles(tmp_path, "ones").save_arrays(IDS, ONES + 5)
     cluster.run_cli(*command, "--overwrite")
-    expected_rows = change_written_rows(table)
+    table.put_rows(IDS, ONES + 1)
     continue_process(process, expected_status=1)
-    numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
-
-
-def test_submitted_batches_of_a_restore_do_not_overwrite_another_dump(cluster, client, tmp_path):
-    first_command, second_command = (
-        prepare_restore(cluster, client, tmp_path / value.decode(), value)
-        for value in (b"first", b"second"))
-    process = pause_with_unwritten_batches(cluster, *first_command, "--timeout=10")
-    cluster.run_cli(*second_command, "--merge")
-    continue_process(process, expected_status=1)
-    assert set(client.get_many(KEYS)) == {b"second"}
+    numpy.testing.assert_array_equal(table.get_rows(IDS)[0], ONES + 1)
 
 
 def test_concurrent_restores_of_different_dumps_do_not_mix(cluster, client, tmp_path):

@@ -88,10 +88,14 @@ void WaitForWriteTimeout(Client& client, const State& state) {
   if (state.ranges.empty() || state.key_timeout_ms == 0) return;
   // It covers the time from a range's timestamp to its last batch, and a write that a node holds.
   constexpr int64_t kMarginMs = 5000;
+  // A frame that the client has buffered is sent whatever its timeout. A slot rejects it once it
+  // has a request that is newer by this much.
+  constexpr uint64_t kMinTimeoutMs = 30'000;
+  const uint64_t timeout_ms = std::max(state.key_timeout_ms, kMinTimeoutMs);
   const auto age_ms =
       static_cast<int64_t>(client.CreateWriteId().timestamp_ms - state.ranges.back().timestamp_ms);
   const int64_t wait_ms =
-      static_cast<int64_t>(state.key_timeout_ms) + kMarginMs - std::max<int64_t>(age_ms, 0);
+      static_cast<int64_t>(timeout_ms) + kMarginMs - std::max<int64_t>(age_ms, 0);
   if (wait_ms <= 0) return;
   fmt::print(stderr, "Waiting {} s until the writes of an earlier restore have timed out.\n",
              (wait_ms + 999) / 1000);

@@ -16,6 +16,32 @@ using Range = WriteCheckpoint::Range;
 // One save of the checkpoint, which takes a round trip, serves about this many batches.
 constexpr uint64_t kBatchCountPerRange = 4;
 
+using IdsByKey = absl::flat_hash_map<std::string_view, std::vector<WriteId>>;
+
+// Keeps a paused run from applying these writes later. The nodes record the failure of a repeated
+// write, so each ID is sent with a condition that cannot hold, in one batch per repetition of a
+// key.
+void RetireIds(Client& client, IdsByKey ids) {
+  while (!ids.empty()) {
+    const std::string absent_value =
+        fmt::format("{:016x}{:016x}", client.CreateWriteId().nonce, client.CreateWriteId().nonce);
+    std::vector<WriteItem> items;
+    for (const auto& [key, key_ids] : ids) {
+      items.push_back({.key = key,
+                       .condition = Condition::kIfEqual,
+                       .expected_value = absent_value,
+                       .id = key_ids.back()});
+    }
+    client.WriteBatch(items);
+    for (const WriteItem& item : items) {
+      std::vector<WriteId>& key_ids = ids[item.key];
+      key_ids.pop_back();
+      // A slot that has forgotten an ID also rejects the older ones.
+      if (key_ids.empty() || item.status == Status::kUnknownOutcome) ids.erase(item.key);
+    }
+  }
+}
+
 }  // namespace
 
 void CheckTableExists(const Table& table) {
@@ -48,15 +74,20 @@ void ResumableWriter::SubmitBatch(Batch batch, uint64_t end_position,
   }
   std::vector<WriteItem> items;
   std::vector<WriteItem> unlogged_items;
+  IdsByKey skipped_ids;
   items.reserve(batch.items.size());
   for (size_t index = 0; index < batch.items.size(); ++index) {
     WriteItem& item = batch.items[index];
     const uint64_t position = batch.positions[index];
-    if (position < repeated_position_ && position != last_positions[item.key]) continue;
     item.id = GetId(position);
+    if (position < repeated_position_ && position != last_positions[item.key]) {
+      skipped_ids[item.key].push_back(item.id);
+      continue;
+    }
     item.status = Status::kUnknownOutcome;
     (position < unlogged_position_ ? unlogged_items : items).push_back(item);
   }
+  RetireIds(client_, std::move(skipped_ids));
   CompleteItems(unlogged_items, end_position);
   submitted_position_ = end_position;
   pipeline_.SubmitItems(std::move(items), end_position, std::move(storage));
