@@ -9,7 +9,8 @@
 **Rejected.** Recording a drop by deleting a key: clients of 0.2.0 would not see it. Admitting every overwrite that does not grow much: the
 main workload consists of such overwrites, and would use up the reserve for deletes.
 
-**Fix.** Leaders and followers admit one put of a catalog shard like a delete. There are 1,024 shards of at most 16 KiB, which bounds the space.
+**Fix.** Leaders and followers admit one put of a catalog shard like a delete. At first the size of the 1,024 shards was the only bound. A model tester
+used up the reserve with growing shards, so a put now qualifies only if it enlarges an existing shard by at most 8 bytes.
 
 **Cost.** Nodes now know the catalog's key prefix. A node of 0.2.0 still refuses.
 
