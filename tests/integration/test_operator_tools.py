@@ -4,8 +4,11 @@ import json
 import pathlib
 import shutil
 
+import pytest
+
+from harness.fake_admin import serve_admin_requests
 from harness.monitoring import fetch_path, get_metrics_address
-from harness.programs import finish_process, wait_until
+from harness.programs import wait_until
 
 SLOT_COUNT = 16384
 ETCD_INDEX = 3
@@ -48,20 +51,25 @@ def test_nodes_with_one_address_are_not_healthy(cluster):
     assert "shares its address" in cluster.run_cli("cluster", "verify", expected_status=1).stderr
 
 
-def test_drain_fails_if_a_receiver_dies(cluster):
-    cluster.create(cores=1)
-    cluster.run_local("add-node")
-    cluster.kill_processes(2)
-    wait_until(lambda: get_node_states(cluster)[2] == "down")
-    # Without its leaders' second voter no copy commits, so the drain cannot end before the kill.
-    [voter] = cluster.get_processes(1)
-    voter.suspend()
-    drain = cluster.programs.start_process(
-        "slotkv", "cluster", "drain", "--node", 2, "--seed", cluster.seed)
-    wait_until(lambda: cluster.get_cluster_status()["nodes"][2]["draining"])
-    cluster.kill_processes(3)
-    voter.resume()
-    assert "Node 3 has" in finish_process(drain, expected_status=1).stderr
+@pytest.mark.parametrize("final_state", [
+    pytest.param({"state": "down", "target_replicas": SLOT_COUNT}, id="the receiver fails"),
+    pytest.param({"target_replicas": 0}, id="the drain is cancelled"),
+])
+def test_drain_fails_unless_the_receiver_has_its_replicas(programs, final_state):
+    receiver = {"id": 3, "state": "up", "draining": False, "replicas": 0, "target_replicas": 0}
+
+    def build_reply(node, request):
+        if request["command"] == "drain":
+            receiver.update(final_state)
+            return {"version": 1, "replica_moves": SLOT_COUNT, "leader_moves": 0,
+                    "planned_replicas": [[3, SLOT_COUNT]]}
+        return {"cluster_id": "fake", "version": 1, "controller": None,
+                "nodes": [receiver | {"address": addresses[node]}],
+                "slots": {"migrating": 0, "awaiting_leader_transfer": 0, "reconfiguring": 0}}
+
+    with serve_admin_requests(1, build_reply) as addresses:
+        error = programs.get_error("slotkv", "cluster", "drain", "--node=2", "--seed", addresses[0])
+    assert "Node 3 has 0 replicas instead of the planned 16384" in error
 
 
 def test_commands_ignore_another_cluster_at_the_address_of_a_node(cluster, other_cluster):

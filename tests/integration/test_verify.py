@@ -2,11 +2,11 @@
 import contextlib
 import itertools
 import json
-import socketserver
-import threading
 
 import pytest
 import redis
+
+from harness.fake_admin import serve_admin_requests
 
 
 def request_digests(connection, slots):
@@ -18,33 +18,21 @@ def request_digests(connection, slots):
 def serve_fake_nodes(get_replica):
     """Yields the address of three nodes that describe each slot by get_replica(node, slot)."""
 
-    class Handler(socketserver.StreamRequestHandler):
-        def handle(self):
-            while line := [self.rfile.readline() for _ in range(7)][-1]:
-                body = json.dumps(self.build_reply(json.loads(line))).encode()
-                self.wfile.write(b"$%d\r\n%b\r\n" % (len(body), body))
+    def build_reply(node, request):
+        if request["command"] == "status":
+            return {"cluster_id": "fake",
+                    "nodes": [{"address": address, "state": "up"} for address in addresses]}
+        replicas = []
+        for slot, bucket_count in request["slots"]:
+            digest, sequence = get_replica(node, slot)
+            replicas.append({
+                "slot": slot, "key_count": 2, "is_readable": True, "sequence": sequence,
+                "digests": [digest] + [0] * (bucket_count - 1)})
+            if [slot, 0] in request["listed_buckets"]:
+                replicas[-1]["records"] = [[0, digest]]
+        return {"replicas": replicas}
 
-        def build_reply(self, request):
-            if request["command"] == "status":
-                return {"cluster_id": "fake",
-                        "nodes": [{"address": address, "state": "up"} for address in addresses]}
-            replicas = []
-            for slot, bucket_count in request["slots"]:
-                digest, sequence = get_replica(servers.index(self.server), slot)
-                replicas.append({
-                    "slot": slot, "key_count": 2, "is_readable": True, "sequence": sequence,
-                    "digests": [digest] + [0] * (bucket_count - 1)})
-                if [slot, 0] in request["listed_buckets"]:
-                    replicas[-1]["records"] = [[0, digest]]
-            return {"replicas": replicas}
-
-    with contextlib.ExitStack() as stack:
-        servers = [stack.enter_context(socketserver.TCPServer(("127.0.0.1", 0), Handler))
-                   for _ in range(3)]
-        addresses = ["%s:%d" % server.server_address for server in servers]
-        for server in servers:
-            threading.Thread(target=server.serve_forever).start()
-            stack.callback(server.shutdown)
+    with serve_admin_requests(3, build_reply) as addresses:
         yield addresses[0]
 
 
@@ -76,7 +64,7 @@ def test_digest_depends_on_keys_and_values_only(shared_cluster):
 
 
 def test_digest_covers_the_expiry_time_and_lists_records(shared_cluster):
-    key = shared_cluster.list_keys_of_leader(0, 1, "expiring")[0]
+    key = shared_cluster.list_keys_of_leader(0, 1)[0]
     connection = shared_cluster.connect_to_node(0)
     slot = shared_cluster.connect_to_cluster().keyslot(key)
     request = json.dumps({"command": "digest", "slots": [[slot, 1]], "listed_buckets": [[slot, 0]]})

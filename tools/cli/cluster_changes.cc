@@ -105,7 +105,8 @@ std::string DescribeShortfall(const json& initial_status, const json& status,
                               ReplicaCounts planned_counts, ReplicaCounts unplaced_counts) {
   std::set<NodeId> initially_up_nodes;
   for (const json& node : initial_status.at("nodes")) {
-    if (node.at("state") == "up") initially_up_nodes.insert(node.at("id").get<NodeId>());
+    if (node.at("state") == "up" || node.at("state") == "unreachable")
+      initially_up_nodes.insert(node.at("id").get<NodeId>());
   }
   std::string text;
   for (const json& node : status.at("nodes")) {
