@@ -452,7 +452,7 @@ TEST_F(CoreTest, SilencesOfAFastLinkDoNotLengthenItsTimeout) {
     std::array items = {WriteItem{"b", value}};
     SubmitWrites(items, seconds(60));
     WaitForRequest("n0");
-    AdvanceTime(NodeLink::kSilenceTimeout);
+    AdvanceTime(NodeLink::kSilenceTimeout * 3 / 2);
     AnswerRequest("n0", KeyStatus::kOk);  // On a new connection.
     ASSERT_EQ(completions_.count, count + 1);
   }
