@@ -34,8 +34,24 @@ rule is exact. These were considered and rejected:
 
 A fence ends with a command that was not in the socket when the refusal was sent, if that command repeats the refused one, or
 comes 500 ms later, or the connection has never pipelined. A new command that the fence refuses passes at its own first retry. A
-fence also ends after 10 s, for a socket that never drains. What remains is a client that stalls for over 500 ms inside a pipeline
+fence also ends after 30 s, for a socket that never drains. What remains is a client that stalls for over 500 ms inside a pipeline
 without reading, while the slot becomes available.
+
+The first version failed the ioredis test in one of three runs. ioredis sends each command by itself, so `SET` and `GET` got `MOVED` in
+separate receives, and the fence awaited the latest of them. It refused the returning `SET`, and took the `GET` behind it for the retry.
+The fence now keeps the first command. Once it has refused a late command, it awaits that one's retry, and its 500 ms start again.
+
+It also answered `TRYAGAIN` once the node served the slot. A trace of ioredis, and an independent model tester, showed that it retries
+each such command at a random node, so the fence itself reordered commands in a planned move. A fence now repeats its `MOVED`, and the
+old leader sends the client back. `MOVED` to the node itself would save that hop, but by its source redis-py 4.3 then marks the node as a replica.
+
+That tester then passed the fence with 20 MB on a slow link, in two ways: the 500 ms ended in the middle of the
+pipeline, and commands were compared without their long values. The 500 ms now also count from the latest receive that ended inside a
+command or left input behind, and 4 KiB of a value are compared. A command that occurs twice in such a pipeline is still taken for a retry.
+
+One case is ambiguous: a late command X, followed by one that equals the first refused command. Either X was the rest of the old
+pipeline and the other is the retry, or X is new and the other is its successor. The two need opposite orders. The fence decides by
+whether X is closer in time to the refusal or to that command. A client that waits for each retry, as redis-py does, is safe either way.
 
 In the batch protocol, a fence covers only what the node had received. The native client orders no overlapping calls, and a
 longer fence would delay the other threads that share its connection.
@@ -43,7 +59,7 @@ longer fence would delay the other threads that share its connection.
 A connection can have a fence for each slot. Their memory is charged, and they merge into one for all slots if the budget runs out.
 
 **Cost.** One hash table entry per slot with writes in flight, now also in the batch protocol, and 24 bytes per write. After a
-refusal, a pipelining client can get `TRYAGAIN` for that slot for 500 ms more.
+refusal, a pipelining client can get `TRYAGAIN` for that slot until it retries a refused command, or for up to 1 s if it never does (30 s if its input never pauses).
 
 **Tests.** `tests/unit/frontend/slot_order_test.cc`, `test_follower_serves_no_read_behind_a_redirected_write`, and
 `tests/clients/test_pipeline_order.py` with redis-py and ioredis.

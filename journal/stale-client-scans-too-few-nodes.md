@@ -8,12 +8,16 @@
 **Cause.** `CLUSTER SLOTS` cannot name a node that leads no slot, and `SCAN` never redirects. Nothing told the client that the
 leaderships had returned.
 
-**Fix.** `SCAN 0` replies `CLUSTERDOWN` once, if a node has begun to lead slots since the connection opened or last read the map.
-redis-py then reloads its map and repeats the command. Failing after any change of a leader was rejected: a client with the right
-nodes misses nothing, and leader balancing would make such errors frequent.
+**Fix.** A connection remembers how many nodes led slots when it began or last read the map. If more do now, `SCAN 0` replies
+`CLUSTERDOWN` once, and redis-py reloads its map and repeats the command.
 
-**What remains.** A client that keeps an old map and replaces all its connections is not recognized.
+**Failed attempt.** The first fix refused every connection that was older than the change. Another tester showed that redis-py 7 keeps
+its connections and retries only three times, so a client with a correct map failed on six nodes or more. Counting only
+the connections that had read a map missed redis-py 4.3, which reads it on a temporary one.
 
-**Cost.** After a restart or an added node, a client that does not retry `CLUSTERDOWN` sees one error per old connection that scans.
+**What remains.** ioredis reads the map on a connection of its own, so the node cannot tell what it knows. Such a client must call
+`refreshSlotsCache()` before a scan.
 
-**Test.** `ScanTest.FailsOnceIfTheClientMayNotKnowALeader`.
+**Cost.** One error on each connection that scans and began while a node was down, or before one was added.
+
+**Test.** `ScanTest.FailsOnceIfTheClientHasReadAMapThatLacksALeader`.

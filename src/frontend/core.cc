@@ -43,10 +43,9 @@ void Core::SetAccessPolicy(const server::ClientAccessPolicy& policy) {
   for (const auto& connection : connections_) access_control_.ApplyPolicy(*connection);
 }
 
-void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map, bool has_new_leader) {
+void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
   map_ = std::move(map);
   map_time_ = loop_.GetTime();
-  if (has_new_leader) new_leader_time_ = map_time_;
   led_slots_ = nullptr;
   topology_ = {};
 }

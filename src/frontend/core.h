@@ -49,9 +49,7 @@ class alignas(kCacheLineBytes) Core {
   size_t GetConnectionCount() const { return connection_count_.load(); }  // Threads: all.
 
   void SetAccessPolicy(const server::ClientAccessPolicy& policy);
-  void SetMap(std::shared_ptr<const protocol::SlotMap> map, bool has_new_leader);
-  // Returns when a node last began to lead slots. A client with an older map may not know it.
-  Instant GetNewLeaderTime() const { return new_leader_time_; }
+  void SetMap(std::shared_ptr<const protocol::SlotMap> map);
   const std::shared_ptr<const LedSlots>& GetLedSlots();  // Of the current map.
   // Returns whether the node leads slots by its map, but has had neither support nor a new map for
   // kHoldTimeout. It has then probably been replaced, and its map would mislead clients.
@@ -93,7 +91,6 @@ class alignas(kCacheLineBytes) Core {
   std::atomic<size_t> connection_count_{0};  // Includes those in transit to this core.
   std::shared_ptr<const protocol::SlotMap> map_;
   Instant map_time_;
-  Instant new_leader_time_ = Instant::min();
   std::shared_ptr<const LedSlots> led_slots_;  // Built on demand.
   TopologyReplies topology_;
   bool is_topology_requested_ = false;

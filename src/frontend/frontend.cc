@@ -7,7 +7,6 @@
 #include "frontend/core.h"
 #include "frontend/monitoring/prometheus_format.h"
 #include "io/loop/scheduler.h"
-#include "protocol/routing_table.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -33,16 +32,8 @@ class ClientPort final : public server::Frontend {
 
   void PublishMap(std::shared_ptr<const protocol::SlotMap> map) override {
     node_.topology = {};
-    std::bitset<kMaxNodeCount> leaders;
-    for (const protocol::SlotRange& range : map->ranges) {
-      const NodeId leader = protocol::GetRoutedLeader(*map, range.assignment);
-      if (leader < leaders.size()) leaders.set(leader);
-    }
-    const bool has_new_leader = leaders_.any() && (leaders & ~leaders_).any();
-    leaders_ = leaders;
     for (const auto& core : node_.cores) {
-      loop_.Post(core->GetLoop().GetIndex(),
-                 [&core = *core, map, has_new_leader] { core.SetMap(map, has_new_leader); });
+      loop_.Post(core->GetLoop().GetIndex(), [&core = *core, map] { core.SetMap(map); });
     }
     node_.map = std::move(map);
   }
@@ -131,7 +122,6 @@ class ClientPort final : public server::Frontend {
     core.SendConnection(loop_, std::move(socket),
                         {.id = node_.accepted_connection_count,
                          .connect_time = loop_.GetTime(),
-                         .map_time = loop_.GetTime(),
                          .is_rejected = is_rejected,
                          .must_evict = evicting_core != nullptr,
                          .is_authenticated = !node_.access.RequiresPassword()});
@@ -156,7 +146,6 @@ class ClientPort final : public server::Frontend {
   io::EventLoop& loop_;
   ConnectionPlacer placer_{node_.cores.size()};
   uint64_t reported_read_key_count_ = 0;  // As of the last ApplyLoadReport().
-  std::bitset<kMaxNodeCount> leaders_;    // Of the latest map.
   Callback<void()> on_writes_stopped_;
   Instant stop_deadline_;
   std::unique_ptr<io::Timer> stop_timer_;

@@ -317,7 +317,7 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
   } else if (path.IsSlotHeld(slot, connection_) &&
              !connection_.GetFlowControl().CanHoldOperation()) {
     refusal.status = KeyStatus::kUnavailable;
-    order.AddFence(slot, refusal.status);
+    order.AddFence(slot, {});
   }
 
   if (refusal.status == KeyStatus::kOk) {

@@ -159,7 +159,10 @@ size_t Connection::ProcessInput(std::string_view input) {
   if (IsRunning() && consumed_bytes < input.size()) {
     consumed_bytes += AdmitPartialRequest(input.substr(consumed_bytes));
   }
-  is_awaiting_input_ = IsRunning() && consumed_bytes == input.size() && !stream_->HasPendingInput();
+  const bool is_streaming =
+      (IsRunning() && consumed_bytes < input.size()) || stream_->HasPendingInput();
+  if (is_streaming && order_.HasFences()) streaming_time_ = core_.GetLoop().GetTime();
+  is_awaiting_input_ = IsRunning() && !is_streaming;
   return consumed_bytes;
 }
 

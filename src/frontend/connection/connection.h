@@ -24,7 +24,8 @@ enum class Transport : uint8_t { kUnknown, kPlaintext, kTls };
 struct ClientState {
   uint64_t id = 0;
   Instant connect_time;
-  Instant map_time;  // The client is taken to have loaded the slot map no earlier than this.
+  // Of the map at its start, or of the last one that it has read. Zero if that is unknown.
+  size_t known_leader_count = 0;
   bool is_rejected = false;  // It exceeds the connection limit, and only gets an error.
   bool must_evict = false;   // It exceeds the limit until its core closes an unauthenticated one.
   bool is_authenticated = false;
@@ -70,6 +71,8 @@ class Connection final : private io::StreamHandler {
   Instant GetArrivalTime() const { return arrival_time_; }
   // Returns when the socket was last known to lack the current request.
   Instant GetMinArrivalTime() const { return min_arrival_time_; }
+  // Returns when a receive last ended inside a request or left input in the socket.
+  Instant GetStreamingTime() const { return streaming_time_; }
   // Returns whether every request that has arrived has started.
   bool IsAwaitingInput() const { return is_awaiting_input_; }
 
@@ -142,6 +145,7 @@ class Connection final : private io::StreamHandler {
   Instant arrival_time_;
   Instant min_arrival_time_;
   Instant drain_time_;  // Of the latest receive that has emptied the socket.
+  Instant streaming_time_;
   Instant close_deadline_;
   size_t stalled_bytes_ = 0;  // The prefix of the unconsumed input that `arrival_time_` covers.
   size_t operation_count_ = 0;

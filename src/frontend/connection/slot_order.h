@@ -13,8 +13,9 @@
 namespace slotkv::frontend {
 
 struct SlotRefusal {
-  protocol::KeyStatus status = protocol::KeyStatus::kUnavailable;  // Or kMoved.
+  protocol::KeyStatus status = protocol::KeyStatus::kUnavailable;
   NodeId leader = kNoNode;
+  bool is_repeated = false;  // Only a fence causes this redirect.
 };
 
 // Returns whether a client repeats a request that has ended with `status`, or reads its result.
@@ -48,8 +49,8 @@ class SlotOrder {
   bool IsFenced(SlotId slot) const {
     return HasFences() && (fences_.contains(slot) || fences_.contains(kAllSlots));
   }
-  // Requires: IsInterruption(`status`).
-  void AddFence(SlotId slot, protocol::KeyStatus status, uint32_t fingerprint = 0);
+  // Requires: IsInterruption() of its status.
+  void AddFence(SlotId slot, const SlotRefusal& refusal, uint32_t fingerprint = 0);
   // Returns the answer to a request for `slot`, or nullopt if it may start. `command` is null in
   // the batch protocol.
   std::optional<SlotRefusal> CheckFences(SlotId slot, const Command* command);
@@ -61,20 +62,31 @@ class SlotOrder {
   size_t GetMemoryBytes() const;
 
  private:
+  struct RefusedCommand {
+    Instant time;
+    uint32_t fingerprint = 0;
+    uint32_t repeat_count = 0;  // Of consecutive retries.
+  };
+
   struct Fence {
-    Instant reply_time;          // No earlier than when the refusal was sent, once it has been.
-    Instant latest_time;         // When `latest_fingerprint` was set.
-    uint64_t awaited_count = 0;  // The refusal is sent when `answered_count_` reaches this.
-    uint32_t fingerprint = 0;    // Of the refused command.
-    uint32_t latest_fingerprint =
-        0;  // Of the first command of the latest input that it has refused.
+    // Of the latest refusal that has another cause than the fence; once `is_sent`, of its reply.
+    Instant reply_time;
+    uint64_t awaited_count = 0;  // That reply is sent when `answered_count_` reaches this.
+    uint32_t fingerprint = 0;    // Of the first refused command.
+    NodeId leader = kNoNode;     // Of the latest redirect.
     bool is_sent = false;
-    bool allows_redirect = false;
+    bool allows_redirect = false;  // No command has got TRYAGAIN.
+    // The first and the last command that it has refused although they arrived after `reply_time`.
+    std::optional<RefusedCommand> first_late;
+    RefusedCommand last_late;
   };
 
   // Returns whether the refusal of `fence` has been sent, and sets its `reply_time` if so.
   bool UpdateReplyTime(Fence& fence) const;
   bool CanPass(SlotId slot, Fence& fence, const Command* command) const;
+  Instant GetExpiryTime(const Fence& fence) const;
+  static bool IsRetry(const Fence& fence, const Command& command, Instant arrival_time);
+  void RecordLateCommand(Fence& fence, const Command& command) const;
   void RemoveExpiredFences();
 
   Connection& connection_;

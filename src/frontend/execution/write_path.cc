@@ -17,6 +17,9 @@ constexpr size_t kWriteWork = 2 * Connection::kItemWork;
 constexpr size_t kFlashReadWindowBytes = 8 * kKiB;
 // A returned value may exceed its estimate by this much without a reservation.
 constexpr size_t kUnreservedValueBytes = 256;
+// The writes behind one that waits for memory may hold the whole budget, so it may exceed that. It
+// then waits only for replies that do not depend on it.
+constexpr int64_t kValueOverdraftBytes = 2 * kMiB;
 // A result waits for the other parts of its operation for one or two of these intervals.
 constexpr Duration kPartialResultInterval = std::chrono::milliseconds(4);
 
@@ -356,8 +359,7 @@ bool WritePath::ReservePreviousValue(replication::WriteOperation& operation, siz
   if (size <= rule.reserved_bytes + kUnreservedValueBytes) return true;
   const size_t bytes = size - rule.reserved_bytes;
   MemorySemaphore& semaphore = node_.cores[loop_.GetIndex()]->GetSemaphore();
-  const bool is_small = size <= node_.limits.small_bytes;
-  if (!semaphore.CanAcquire(bytes, is_small ? MemoryPriority::kHigh : MemoryPriority::kLow)) {
+  if (semaphore.GetAvailableBytes(MemoryPriority::kHigh) < -kValueOverdraftBytes) {
     SLOTKV_PROBE("frontend.previous_value_awaits_memory");
     return false;
   }
@@ -456,7 +458,8 @@ void WritePath::RecordResults(PendingWrite& write, WritePartSet parts, Instant n
     monitor.RecordWrite(part, now);
     CountFailure(stats_, part.status);
     order.RemoveWrite(part);
-    if (IsInterruption(part.status)) order.AddFence(part.slot, part.status, write.tag);
+    if (IsInterruption(part.status))
+      order.AddFence(part.slot, {part.status, part.leader}, write.tag);
   }
 }
 

@@ -7,11 +7,15 @@
 namespace slotkv::frontend {
 
 LedSlots::LedSlots(const protocol::SlotMap& map, NodeId node) {
+  std::bitset<kMaxNodeCount> leaders;
   for (const auto& [first, last, assignment] : map.ranges) {
-    if (protocol::GetRoutedLeader(map, assignment) != node) continue;
+    const NodeId leader = protocol::GetRoutedLeader(map, assignment);
+    if (leader < leaders.size()) leaders.set(leader);
+    if (leader != node) continue;
     for (size_t slot = first; slot <= last; ++slot) slots.set(slot);
   }
   hash = ComputeChecksum(AsBytes(slots));
+  leader_count = leaders.count();
 }
 
 }  // namespace slotkv::frontend

@@ -11,7 +11,8 @@ struct LedSlots {
   LedSlots(const protocol::SlotMap& map, NodeId node);
 
   std::bitset<kSlotCount> slots;
-  uint64_t hash = 0;  // Of `slots`.
+  uint64_t hash = 0;        // Of `slots`.
+  size_t leader_count = 0;  // Of all nodes that lead slots.
 };
 
 }  // namespace slotkv::frontend

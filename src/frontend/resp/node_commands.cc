@@ -117,7 +117,9 @@ void ReplyWithTopology(CommandCall& call, TopologyFormat format) {
   }
   const std::string* const reply = connection.AdmitTopology(format);
   if (reply == nullptr) return;
-  if (format != TopologyFormat::kInfo) connection.GetClient().map_time = core.GetLoop().GetTime();
+  if (format != TopologyFormat::kInfo) {
+    connection.GetClient().known_leader_count = core.GetLedSlots()->leader_count;
+  }
   call.session.WriteReply(*reply);
 }
 

@@ -65,15 +65,19 @@ bool IsWrite(const Operation& operation) {
   return operation.type == OperationType::kPut || operation.type == OperationType::kDelete;
 }
 
-// Identifies a command that the client repeats. A long value is left out, because a refused command
-// may be incomplete. Requires: a name and a key.
+// Identifies a command that the client repeats. Requires: a name and a key.
 uint32_t ComputeFingerprint(Arguments arguments) {
-  constexpr size_t kMaxHashedValueBytes = 240;
+  constexpr size_t kMaxHashedValueBytes = 4 * kKiB;
   uint64_t hash = 0;
   for (const char letter : arguments[0]) hash = 31 * hash + absl::ascii_tolower(letter);
   hash = ComputeChecksum(arguments[1], hash);
-  const bool has_short_value = arguments.size() > 2 && arguments[2].size() <= kMaxHashedValueBytes;
-  return has_short_value ? ComputeChecksum(arguments[2], hash) : hash;
+  if (arguments.size() == 2) return hash;
+  // SETEX has its value last.
+  for (const std::string_view value :
+       arguments.subspan(2, std::min<size_t>(arguments.size() - 2, 2))) {
+    hash = ComputeChecksum(value.substr(0, kMaxHashedValueBytes), hash + value.size());
+  }
+  return hash;
 }
 
 // Returns whether a write to the slot of `read` has started after it.
@@ -174,10 +178,10 @@ void RespSession::RefuseForMemory(std::string_view input) {
   protocol::RespCommand& command = core_.GetCommand();
   protocol::RespRequestParser(GetKeyLayout).Parse(input, command);
   if (command.arguments.size() > 1) {
-    order_.AddFence(protocol::ComputeSlot(command.arguments[1]), KeyStatus::kUnavailable,
+    order_.AddFence(protocol::ComputeSlot(command.arguments[1]), {},
                     ComputeFingerprint(command.arguments));
   } else if (input.front() != '*') {
-    order_.AddFence(SlotOrder::kAllSlots, KeyStatus::kUnavailable);
+    order_.AddFence(SlotOrder::kAllSlots, {});
   }
   // The client is still sending, so its next command may precede its read of the refusal.
   connection_.GetClient().has_pipelined = true;
@@ -213,7 +217,7 @@ void RespSession::FinishRead(PendingRead& read) {
     state.status = HasLaterWrite(read) ? ReadStatus::kOvertaken : ReadStatus::kUnavailable;
   }
   if (state.status == ReadStatus::kMoved || state.status == ReadStatus::kUnavailable) {
-    order_.AddFence(read.GetSlot(), ToKeyStatus(state.status), read.tag);
+    order_.AddFence(read.GetSlot(), {ToKeyStatus(state.status), state.route.nodes[0]}, read.tag);
   }
 }
 
@@ -422,7 +426,8 @@ bool RespSession::PassFences(SlotId slot, bool is_write) {
   const std::optional<SlotRefusal> refusal = order_.CheckFences(slot, &command);
   if (!refusal.has_value()) return true;
   // Only a refusal that the command would also get without the fence extends it.
-  if (refusal->status == KeyStatus::kMoved && (is_write || !connection_.GetClient().is_read_only)) {
+  if (refusal->status == KeyStatus::kMoved && !refusal->is_repeated &&
+      (is_write || !connection_.GetClient().is_read_only)) {
     RefuseCommand(slot, *refusal, command.fingerprint);
   } else {
     WriteError(FormatSlotError(refusal->status, slot, refusal->leader));
@@ -431,7 +436,7 @@ bool RespSession::PassFences(SlotId slot, bool is_write) {
 }
 
 void RespSession::RefuseCommand(SlotId slot, SlotRefusal refusal, uint32_t fingerprint) {
-  order_.AddFence(slot, refusal.status, fingerprint);
+  order_.AddFence(slot, refusal, fingerprint);
   WriteError(FormatSlotError(refusal.status, slot, refusal.leader));
 }
 

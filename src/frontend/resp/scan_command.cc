@@ -102,12 +102,11 @@ void ExecuteScan(CommandCall& call) {
   Core& core = connection.GetCore();
   if (core.GetMap().version == 0) return call.reply.AddError(kNoMapError);
   // No redirect would tell the client about a node that its map lacks.
-  if (Instant& map_time = connection.GetClient().map_time;
-      cursor == 0 && map_time < core.GetNewLeaderTime()) {
-    map_time = core.GetLoop().GetTime();
+  if (size_t& known_count = connection.GetClient().known_leader_count;
+      cursor == 0 && known_count > 0 && known_count < core.GetLedSlots()->leader_count) {
+    known_count = core.GetLedSlots()->leader_count;
     return call.reply.AddError(
-        "CLUSTERDOWN another node has begun to lead slots; reload the slot map and repeat the "
-        "scan");
+        "CLUSTERDOWN more nodes lead slots now; reload the slot map and repeat the scan");
   }
   ScanRequest request{.led_slots = core.GetLedSlots(),
                       .cursor_hash_bits = kHashBits,

@@ -27,6 +27,9 @@ class Scheduler {
   Scheduler(Callback<Instant()> get_time, LoopStatistics& statistics)
       : get_time_(std::move(get_time)), statistics_(statistics) {}
 
+  // Keeps the time before the loop runs out of its statistics.
+  void Start() { time_ = get_time_(); }
+
   // Returns whether the running task has used up its time slice. A task with more work then
   // restarts its timer with a zero delay and returns. Call it after a step of work, since it may
   // hold from the start. It reads the clock, so steps should take a microsecond or more.

@@ -75,6 +75,7 @@ void UringLoop::Run() {
   ring_.Enable();
   StartWakePoll();
   router_.Publish(position_);
+  scheduler_.Start();
   while (!is_stop_requested_) {
     has_traffic_ = false;
     QueueTasksAndTimers();

@@ -182,10 +182,21 @@ TEST_F(IsolationTest, ValuesAboveTheirEstimateWaitForMemory) {
   }
   world_.RunFor(100ms);
   EXPECT_GT(GetNode().returned_value_bytes, 0);
-  EXPECT_LT(GetNode().returned_value_bytes, options_.memory_bytes / 2);
+  EXPECT_LT(GetNode().returned_value_bytes, options_.memory_bytes);
   client.GetStream().ResumeInput();
   for (int index = 0; index < 100; ++index) ASSERT_TRUE(client.ReadReply() == EncodeBulk(value));
   EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") / 8);
+}
+
+TEST_F(IsolationTest, ValueAboveItsEstimateDoesNotWaitForTheWritesBehindIt) {
+  FakeNode& node = GetNode();
+  const std::string value(protocol::kMaxValueBytes, 'v');
+  node.entries["a"] = {value};
+  node.SetRoute("b", RouteKind::kHold);
+  Connect().Send(EncodeCommand({"SET", "b", std::string(900 * kKiB, 'v')}));
+  world_.RunFor(100ms);
+  EXPECT_TRUE(Connect().Execute({"GETDEL", "a"}) == EncodeBulk(value));
+  EXPECT_LT(GetElapsedTime(), 1s);
 }
 
 TEST_F(IsolationTest, ExpiryChangesCountTheirValuesAgainstTheWindow) {

@@ -152,15 +152,16 @@ TEST_F(ScanTest, AdvancesOnceTheExpiredKeysOfAStepAreDeleted) {
   EXPECT_THAT(client_.ReadReply(), testing::MatchesRegex(".2\r\n.[0-9]+\r\n[1-9][0-9]*\r\n.0\r\n"));
 }
 
-TEST_F(ScanTest, FailsOnceIfTheClientMayNotKnowALeader) {
+TEST_F(ScanTest, FailsOnceIfTheClientHasReadAMapThatLacksALeader) {
+  TestClient& earlier_client = Connect();
+  earlier_client.Execute({"CLUSTER", "SLOTS"});
   GetNode().PublishMap(6, kSlotCount);
-  TestClient& informed_client = Connect();
   world_.RunFor(1ms);
+  client_.Execute({"CLUSTER", "SLOTS"});
   GetNode().PublishMap(7, kPeerFirstSlot);
   world_.RunFor(1ms);
   EXPECT_THAT(client_.Execute({"SCAN", "0"}), StartsWith("-CLUSTERDOWN"));
-  informed_client.Execute({"CLUSTER", "SLOTS"});
-  for (TestClient* const client : {&client_, &informed_client, &Connect()}) {
+  for (TestClient* const client : {&client_, &earlier_client, &Connect()}) {
     EXPECT_THAT(client->Execute({"SCAN", "0"}), StartsWith("*2"));
   }
 }

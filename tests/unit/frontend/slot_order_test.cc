@@ -31,7 +31,8 @@ class SlotOrderTest : public FrontendTest {
 TEST_F(SlotOrderTest, RefusesTheRestOfAPipelineAfterARedirectedWrite) {
   TestClient& client = StartRedirectedPipeline("PING\r\nSET a 1\r\n");
   client.Send("GET a\r\nSET b 1\r\nDEL a\r\nEXISTS a\r\n");
-  ExpectReplies(client, {"+PONG", "-MOVED", "-TRYAGAIN", "+OK", "-TRYAGAIN", "-TRYAGAIN"});
+  ExpectReplies(client, {"+PONG", "-MOVED", "-MOVED", "+OK", "-MOVED", "-MOVED"});
+  world_.RunFor(25ms);
   client.Send("SET a 1\r\nGET a\r\nDEL a\r\n");
   ExpectReplies(client, {"+OK", "$1\r\n1", ":1"});
 }
@@ -40,7 +41,8 @@ TEST_F(SlotOrderTest, RefusesAWriteAfterARedirectedRead) {
   GetNode().entries["a"].value = "1";
   TestClient& client = StartRedirectedPipeline("PING\r\nGET a\r\n");
   client.Send("DEL a\r\n");
-  ExpectReplies(client, {"+PONG", "-MOVED", "-TRYAGAIN"});
+  ExpectReplies(client, {"+PONG", "-MOVED", "-MOVED"});
+  world_.RunFor(25ms);
   client.Send("GET a\r\n");
   ExpectReplies(client, {"$1\r\n1"});
 }
@@ -48,8 +50,54 @@ TEST_F(SlotOrderTest, RefusesAWriteAfterARedirectedRead) {
 TEST_F(SlotOrderTest, AcceptsAnotherCommandAtItsFirstRetry) {
   TestClient& client = StartRedirectedPipeline("PING\r\nSET a 1\r\n");
   ExpectReplies(client, {"+PONG", "-MOVED"});
-  EXPECT_THAT(client.Execute({"SET", "a", "2"}), StartsWith("-TRYAGAIN"));
+  EXPECT_THAT(client.Execute({"SET", "a", "2"}), StartsWith("-MOVED"));
   EXPECT_EQ(client.Execute({"SET", "a", "2"}), "+OK\r\n");
+}
+
+TEST_F(SlotOrderTest, AcceptsTheRetryOfCommandsThatWereRedirectedOneByOne) {
+  GetNode().SetRoute("a", RouteKind::kRedirect);
+  TestClient& client = Connect();
+  client.Send("PING\r\nSET a 1\r\n");
+  ExpectReplies(client, {"+PONG", "-MOVED"});
+  EXPECT_THAT(client.Execute({"GET", "a"}), StartsWith("-MOVED"));
+  GetNode().SetRoute("a", RouteKind::kServe);
+  client.Send("SET a 1\r\nGET a\r\n");
+  ExpectReplies(client, {"+OK", "$1\r\n1"});
+}
+
+TEST_F(SlotOrderTest, DoesNotTakeTheSuccessorOfANewCommandForARetry) {
+  TestClient& client = StartRedirectedPipeline("PING\r\nGET a\r\n");
+  ExpectReplies(client, {"+PONG", "-MOVED"});
+  EXPECT_THAT(client.Execute({"SET", "a", "1"}), StartsWith("-MOVED"));
+  EXPECT_THAT(client.Execute({"GET", "a"}), StartsWith("-MOVED"));
+  world_.RunFor(100ms);
+  client.Send("SET a 1\r\nGET a\r\n");
+  ExpectReplies(client, {"+OK", "$1\r\n1"});
+}
+
+TEST_F(SlotOrderTest, DoesNotExpireBetweenANewCommandAndItsSuccessor) {
+  TestClient& client = StartRedirectedPipeline("PING\r\nSET a 1\r\n");
+  ExpectReplies(client, {"+PONG", "-MOVED"});
+  world_.RunFor(470ms);
+  EXPECT_THAT(client.Execute({"SET", "a", "2"}), StartsWith("-MOVED"));
+  world_.RunFor(20ms);
+  EXPECT_THAT(client.Execute({"GET", "a"}), StartsWith("-MOVED"));
+}
+
+TEST_F(SlotOrderTest, RefusesTheRestOfALongPipelineOnASlowLink) {
+  const auto encode_write = [](const std::string& key, int version) {
+    return EncodeCommand({"SET", key, std::string(1000, 'v') + std::to_string(version)});
+  };
+  TestClient& client = StartRedirectedPipeline("PING\r\n" + encode_write("a", 0));
+  const std::string rest =
+      RepeatString(encode_write("b", 0), 50) + encode_write("a", 1) + "DEL a\r\n";
+  for (size_t offset = 0; offset < rest.size(); offset += 1460) {
+    client.Send(rest.substr(offset, 1460));
+    world_.RunFor(100ms);
+  }
+  ExpectReplies(client, {"+PONG", "-MOVED"});
+  ExpectReplies(client, std::vector<std::string>(50, "+OK"));
+  ExpectReplies(client, {"-MOVED", "-MOVED"});
 }
 
 TEST_F(SlotOrderTest, AcceptsAnyCommandAfterAPause) {
