@@ -11,12 +11,13 @@ entry of the epoch, its first. If its leader adopted another log than the real o
 
 ## Fix
 
-A log that ends with the uncommitted first entry of the current epoch proves no match. The leader sends the entries again, and they
+A log that ends with the uncommitted first entry of an epoch proves no match, if that epoch is the current one or the node is no active
+voter. The leader sends the entries again, and they
 are compared one by one. That costs a replay, rarely a copy, for a node that restarts right after a reconfiguration.
 
 ## What remains
 
-The follower can meet the real log for the first time while the *next* epoch is pending. The same rule for every epoch would close
+A voter of both leaders can meet the real log again only once the *next* epoch is pending. The same rule for every replica would close
 that, but I rejected it: a cold start is always a new epoch, its leader retains no entries, and a cluster that was stopped with SIGTERM
 has just reconfigured every slot. Many of them would wait for a full copy. Two designs are left to try: apply the rule to the
 epochs before a restore, which the map would have to record, or make epochs unique by construction.

@@ -12,7 +12,8 @@ void Replica::SetPlacement(const protocol::SlotAssignment& assignment, NodeId no
   is_named_ = is_named;
   is_preferred_leader_ = !assignment.target.empty() && assignment.target.front() == node;
   is_latest_voter_ = assignment.GetLatestConfiguration().HasNode(node);
-  is_in_configuration_ = is_latest_voter_ || assignment.active.HasNode(node);
+  is_active_voter_ = assignment.active.HasNode(node);
+  is_in_configuration_ = is_latest_voter_ || is_active_voter_;
   leader_peer_ = leader_peer;
   has_leader_peer_ = leader_peer != nullptr;
 }
@@ -98,8 +99,8 @@ Sequence Replica::GetVoterSequence() const {
 
 bool Replica::MayBeOfForkedEpoch(Sequence sequence) const {
   const storage::SlotLogState log = GetLogState();
-  return log.last == LogPosition{epoch_, sequence} && sequence > commits.GetCommitSequence() &&
-         sequence > log.committed.sequence &&
+  return log.last.sequence == sequence && (log.last.epoch == epoch_ || !is_active_voter_) &&
+         sequence > commits.GetCommitSequence() && sequence > log.committed.sequence &&
          partition.GetUncommittedEntry(slot, sequence).IsEpochStart();
 }
 

@@ -265,15 +265,16 @@ class alignas(kCacheLineBytes) Replica {
   // Incarnations are map versions, which stay far below 2^48.
   static uint64_t PackMember(Member member) { return member.incarnation << 16 | member.node; }
   void WriteBackVoters() const;
-  // Returns whether the log ends at `sequence`, with the uncommitted first entry of the current
-  // epoch. An etcd that was rolled back can have given that epoch to another leader too, so the
-  // entry proves no match.
+  // Returns whether the log ends at `sequence`, with the uncommitted first entry of an epoch. An
+  // etcd that was rolled back can have given that epoch to another leader too, so the entry proves
+  // no match. An active voter trusts that of an earlier epoch, or a cold start would need copies.
   bool MayBeOfForkedEpoch(Sequence sequence) const;
 
   CopyPhase copy_phase_ : 2 = CopyPhase::kNone;
   bool is_named_ : 1 = false;
   bool is_in_configuration_ : 1 = false;
   bool is_latest_voter_ : 1 = false;
+  bool is_active_voter_ : 1 = false;
   bool is_preferred_leader_ : 1 = false;
   bool is_damaged_ : 1 = false;
   bool is_evicted_ : 1 = false;

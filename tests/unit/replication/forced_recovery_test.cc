@@ -138,32 +138,34 @@ TEST_F(ForcedRecoveryTest, UnnamedReplicaOutlastsAMapOfAnEarlierEpoch) {
 // Node 2 has followed another leader of the active epoch, which a rolled-back etcd had named.
 class ReusedEpochTest : public ScenarioFixture {
  protected:
-  void SetUp() override {
-    ScenarioFixture::SetUp();
-    Isolate(2);
-    forked_disk_ = GetDisk(2);
-    ASSERT_TRUE(Reconfigure({0, 1}));
+  void ForkEpoch(const protocol::NodeList& voters) {
+    FakeDisk disk = GetDisk(2);
+    ASSERT_TRUE(Reconfigure(voters));
     for (const char* const value : {"v2", "v3"}) ASSERT_EQ(Write(0, "k", value), KeyStatus::kOk);
-    storage::SlotLogState& log = forked_disk_.log;
-    FakeDisk::Entry& discarded = forked_disk_.entries[++log.durable_sequence];
+    storage::SlotLogState& log = disk.log;
+    FakeDisk::Entry& discarded = disk.entries[++log.durable_sequence];
     discarded.epoch = log.last.epoch;
     protocol::AppendMutation(discarded.mutations, {.key = "discarded", .value = "v1"});
-    forked_disk_.entries[++log.durable_sequence].epoch = GetActiveConfiguration().epoch;
-    Heal();
+    disk.entries[++log.durable_sequence].epoch = GetActiveConfiguration().epoch;
+    Restart(2, disk);
   }
-
-  FakeDisk forked_disk_;
 };
 
 TEST_F(ReusedEpochTest, FirstEntryOfTheOtherLeaderProvesNoMatch) {
-  Restart(2, forked_disk_);
+  ForkEpoch({0, 1});
   RunFor(seconds(1));
   EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
 }
 
+TEST_F(ReusedEpochTest, FirstEntryOfTheOtherLeaderProvesNoMatchInTheNextEpoch) {
+  ForkEpoch({0, 1});
+  ASSERT_TRUE(Reconfigure({0, 2}));
+  EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
+}
+
 // An open bug, which test_known_issues_replication.py runs.
-TEST_F(ReusedEpochTest, DISABLED_FirstEntryOfTheOtherLeaderProvesNoMatchInTheNextEpoch) {
-  Restart(2, forked_disk_);
+TEST_F(ReusedEpochTest, DISABLED_VoterOfBothLeadersConvergesInTheNextEpoch) {
+  ForkEpoch({0, 1, 2});
   ASSERT_TRUE(Reconfigure({0, 2}));
   EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
 }
