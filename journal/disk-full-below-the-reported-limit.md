@@ -6,8 +6,8 @@ alert at 85% never fired. An earlier charge for the gaps at the ends of segments
 **Cause.** The charge was the mean gap among records of all sizes. Records of one size leave the same gap in every segment, here a third
 of it. The reported capacity also ignored a full file system, and a cleaner that finds no victim.
 
-**Fix.** A large record is charged the higher of the two gaps. `capacity_bytes` is now the limit that admission applies at the moment.
+**Fix.** A large record is charged the gap of its own size. `capacity_bytes` is now the limit that admission applies at the moment.
 
-**Cost.** A mix of large sizes is refused slightly earlier. The gap itself remains, because a record cannot span segments.
+**Cost.** Such values are refused slightly earlier. The gap itself remains, because a record cannot span segments.
 
 **Test.** `PartitionTest.LiveBytesReachTheCapacityWhenPutsAreRefused`.

@@ -3,7 +3,6 @@
 
 #include <absl/status/statusor.h>
 
-#include <algorithm>
 #include <cstdint>
 
 #include "base/bytes.h"
@@ -52,14 +51,12 @@ struct Geometry {
   }
   // The padding of two cleaner passes. Cleaning a survivor segment does not reclaim this much.
   uint32_t GetUnreclaimableBytes() const { return 2 * (write_block_bytes + page_bytes); }
-  // A record that does not fit at the end of a segment leaves a gap. Among records of all sizes,
-  // its probability is `record_bytes` / `segment_bytes`, and its mean size half the record. Records
-  // of one size can leave more. Negligible gaps are zero.
+  // Records cannot span segments. Returns each one's share of the gap that records of
+  // `record_bytes` leave in a segment, which is also the mean for mixed sizes. Negligible is zero.
   uint64_t GetExpectedGapBytes(uint64_t record_bytes) const {
     if (record_bytes < segment_bytes / 64) return 0;
     const uint64_t body_bytes = segment_bytes - 2 * page_bytes;
-    return std::max(record_bytes * record_bytes / segment_bytes / 2,
-                    body_bytes % record_bytes / (body_bytes / record_bytes));
+    return body_bytes % record_bytes / (body_bytes / record_bytes);
   }
   // `max_record_bytes` does not count an expiry time. The padding of a batch has room for it.
   uint32_t GetRecordLimit() const { return max_record_bytes + sizeof(uint64_t); }

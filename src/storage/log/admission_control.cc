@@ -93,7 +93,7 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
   const MutationCounts counts = CountMutations(mutations);
   if (counts.has_expiry) context_.index.ExpectExpiringKeys();
   const auto size = static_cast<int64_t>(counts.GetLogBytes());
-  const bool has_puts = counts.put_count > 0 && !protocol::IsCatalogUpdate(mutations);
+  const bool has_puts = counts.put_count > 0 && !IsCatalogOverwrite(slot, mutations);
   if (has_puts && space_.IsAtCapacity(origin, size)) {
     return contents_.IsCollecting() ? Admission::kBusy : Admission::kDiskFull;
   }
@@ -102,6 +102,16 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
     if (admission != Admission::kAdmitted) return admission;
   }
   return CheckHeadroom(size, has_puts, origin);
+}
+
+bool AdmissionControl::IsCatalogOverwrite(SlotId slot, std::string_view mutations) const {
+  if (!protocol::IsCatalogUpdate(mutations)) return false;
+  ByteReader reader(mutations);
+  const protocol::Mutation put = protocol::ReadMutation(reader);
+  const auto location = context_.index.Find({slot}, MakeIndexKey(put.key, context_.digest_secret));
+  const bool may_grow = IsSpaceExpected() || space_.GetHeadroom() + space_.GetUncommittedReserve() >
+                                                 -space_.GetDeleteReserve() * 3 / 4;
+  return location && GetRecordSize(put) <= location->size + (may_grow ? kRecordAlignment : 0);
 }
 
 // Why these limits cannot deadlock, whatever the entry sizes and the other nodes' limits:

@@ -66,24 +66,29 @@ bool SpaceBudget::HasGarbageInCurrentSegment() const {
 // In a full file system, the margins for the cleaner and for followers must fit in the present
 // file.
 uint64_t SpaceBudget::GetLeaderCapacity() const {
-  const uint64_t overcharged_bytes =
-      segments_.GetGapBytes() - std::min(segments_.GetGapBytes(), measured_gap_bytes_);
-  if (context_.stats.is_file_system_full.Get() == 0) return leader_capacity_ + overcharged_bytes;
-  return overcharged_bytes +
-         ComputeLeaderCapacity(context_.geometry,
-                               std::max<uint32_t>(segments_.GetCount(), kReservedSegmentCount + 1));
+  const uint64_t capacity =
+      context_.stats.is_file_system_full.Get() == 0
+          ? leader_capacity_
+          : ComputeLeaderCapacity(context_.geometry, std::max<uint32_t>(segments_.GetCount(),
+                                                                        kReservedSegmentCount + 1));
+  return capacity - std::min(capacity / 2, uncharged_gap_bytes_);
 }
 
+// Cleaning can remove the gaps of log segments and of dead records, and fill the open segment.
 void SpaceBudget::MeasureGaps() {
-  measured_gap_bytes_ = 0;
+  uncharged_gap_bytes_ = 0;
   if (segments_.GetGapBytes() == 0) return;
   const Geometry& geometry = context_.geometry;
+  uint64_t gap_bytes = 0;
   for (SegmentIndex index = 0; index < segments_.GetCount(); ++index) {
     const ManifestEntry& entry = segments_[index].entry;
-    if (!entry.HasFooter()) continue;
-    measured_gap_bytes_ +=
-        geometry.segment_bytes - entry.body_bytes - entry.page_count * geometry.page_bytes;
+    if (entry.kind != SegmentKind::kSurvivor) continue;
+    const uint64_t used_bytes = entry.body_bytes + uint64_t{entry.page_count} * geometry.page_bytes;
+    gap_bytes += (geometry.segment_bytes - used_bytes) * segments_.GetLiveBytes(index) /
+                 std::max<uint64_t>(used_bytes, 1);
   }
+  uncharged_gap_bytes_ =
+      gap_bytes - std::min(gap_bytes, segments_.GetGapBytes() + geometry.segment_bytes);
 }
 
 int64_t SpaceBudget::GetHeadroom() const {

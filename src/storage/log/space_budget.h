@@ -17,7 +17,7 @@ class SpaceBudget {
   // also whether they would reach that of a follower with a large entry of `size` log bytes.
   bool IsAtCapacity(WriteOrigin origin, int64_t size = 0) const;
   uint64_t GetLeaderCapacity() const;
-  // Compares the gaps that the live records are charged with those that the segments have.
+  // Lowers the leader's capacity by the gaps that exceed the charges of the live records.
   void MeasureGaps();
   // Returns whether an entry of `size` log bytes can exceed the margins of admission.
   bool IsLarge(int64_t size) const { return size > context_.geometry.segment_bytes / 4; }
@@ -63,7 +63,7 @@ class SpaceBudget {
   const int64_t min_target_headroom_;
   const uint64_t follower_capacity_;
   const uint64_t leader_capacity_;
-  uint64_t measured_gap_bytes_ = 0;
+  uint64_t uncharged_gap_bytes_ = 0;
   int64_t demanded_bytes_ = 0;
   int64_t credit_bytes_ = 0;
 };
