@@ -8,8 +8,9 @@
 
 **Rejected.** Checking each earlier key: a missing one may be a client's delete, which a resumed run must not revert.
 
-**Fix.** If all of the restore's tables were dropped, or it has none and the cluster is empty, the checkpoint is ignored. The run is then a new
-restore, and needs an empty target or `--merge`.
+**Fix.** If one of the restore's tables was dropped, or it has none and the cluster is empty, the checkpoint is ignored. The run is then a new
+restore, and needs an empty target or `--merge`, also with `--restart`. My first fix looked for the tables by name, and the same tester
+defeated it with a client's table of that name; it now compares the checkpoint's hash of their IDs.
 
 **Cost.** One read of the catalog, or a short scan, per resumption.
 

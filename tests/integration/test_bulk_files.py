@@ -17,7 +17,7 @@ from harness.bulk import (CHECKPOINT_PATTERN, ArrayFiles, continue_process, expo
                           get_error, get_write_position, import_arrays, kill_process_when,
                           list_tables, make_rows, pause_process_when, start_cli, write_values)
 from harness.dump import read_dump
-from harness.programs import TIMEOUT_SECONDS, wait_until
+from harness.programs import TIMEOUT_SECONDS, finish_process, wait_until
 
 IDS = numpy.arange(1000)
 ROWS = make_rows(len(IDS), 4)
@@ -64,11 +64,16 @@ def test_export_completes_after_a_failure_between_its_renames(shared_cluster, tm
     import_arrays(shared_cluster, tmp_path, table, IDS, ROWS)
     files = ArrayFiles(tmp_path, "output")
     command = ["export", "--table", table, *files.flags]
-    process = pause_process_when(start_cli(shared_cluster, *command, "--max-rate=200"),
-                                 files.checkpoint.exists)
-    os.rename(f"{files.ids}.partial", tmp_path / "moved")
-    continue_process(process, expected_status=1)
-    os.rename(tmp_path / "moved", f"{files.ids}.partial")
+    # The export blocks at its first checkpoint until this pipe is read.
+    pipe_path = pathlib.Path(f"{files.checkpoint}.tmp")
+    os.mkfifo(pipe_path)
+    process = start_cli(shared_cluster, *command)
+    partial_path = pathlib.Path(f"{files.ids}.partial")
+    wait_until(lambda: partial_path.exists() and partial_path.stat().st_size > 0)
+    partial_path.rename(tmp_path / "moved")
+    shared_cluster.programs.run_command("cat", pipe_path)
+    finish_process(process, expected_status=1)
+    os.rename(tmp_path / "moved", partial_path)
     assert files.rows.exists() and not files.ids.exists()
     import_arrays(shared_cluster, tmp_path, table, IDS, ROWS + 1)
     shared_cluster.run_cli(*command, *flags)
@@ -130,7 +135,9 @@ def test_import_notices_stores_through_a_mapping(shared_cluster, tmp_path, table
         mapped_rows = numpy.load(files.rows, mmap_mode="r+")
         mapped_rows[:] = ROWS
         command = ["import", "--table", table, *files.flags]
-        process = pause_process_when(start_cli(shared_cluster, *command, "--max-rate=200"),
+        # In tmpfs, a running import notices the change only at its end.
+        max_rate = 40 if parent and not is_resumed else 5
+        process = pause_process_when(start_cli(shared_cluster, *command, f"--max-rate={max_rate}"),
                                      lambda: get_write_position(shared_cluster) > 0)
         mapped_rows[:] = ROWS + 1
         if is_resumed:

@@ -156,7 +156,8 @@ def test_restore_after_an_abandoned_one_starts_from_the_beginning(cluster, tmp_p
     kill_process_when(start_cli(cluster, "restore", path, "--max-rate=50"),
                       lambda: get_write_position(cluster) > len(IDS))
     cluster.run_cli("table", "drop", "items")
-    assert "not empty" in get_error(cluster, "restore", path)
+    for flags in ([], ["--restart"]):
+        assert "not empty" in get_error(cluster, "restore", path, *flags)
     cluster.run_cli("del", "key")
     cluster.run_cli("restore", path)
     assert cluster.run_cli("get", "key").stdout == b"value"

@@ -19,6 +19,12 @@ using State = WriteCheckpoint::State;
 // The target has passed the checks, and this restore may have created some of its tables.
 constexpr uint64_t kCheckedTargetVersion = 1;
 
+uint64_t ComputeTargetVersion(std::span<const uint64_t> table_ids) {
+  uint64_t checksum = 0;
+  for (const uint64_t table_id : table_ids) checksum = ComputeChecksum(AsBytes(table_id), checksum);
+  return std::max(checksum, kCheckedTargetVersion + 1);
+}
+
 // The catalog keeps its keys after the last table has been dropped.
 bool IsBookkeepingKey(std::string_view key) {
   return key.starts_with(kCheckpointKeyPrefix) || client::IsCatalogKey(key);
@@ -62,7 +68,7 @@ std::set<uint64_t> ListTableIdsWithRows(Client& client, const client::Catalog& c
 }
 
 [[noreturn]] void ThrowTableExists(const TableInfo& info) {
-  ThrowError("the cluster has the table {}, which this restore has not created; drop it first",
+  ThrowError("the cluster has the table {}, and this restore cannot continue it; drop it first",
              info.schema.name);
 }
 
@@ -158,23 +164,25 @@ void DumpRestorer::Restore(Client& client, Client& record_client, const Options&
 
 bool DumpRestorer::IsAbandoned(Client& client, const State& state) const {
   if (!has_other_keys_ || state.written_position == 0) return false;
-  std::set<std::string> names;
+  std::map<std::string, uint64_t> current_ids;  // By name.
+  for (const TableInfo& info : client::ListCatalogEntries(client)) {
+    if (!info.is_dropped) current_ids[info.schema.name] = info.table_id;
+  }
+  std::vector<uint64_t> table_ids;
   for (const auto& [index, shard] : catalog_) {
     for (const TableInfo& info : shard.tables) {
-      if (!info.is_dropped && !info.is_importing) names.insert(info.schema.name);
+      if (!info.is_dropped && !info.is_importing)
+        table_ids.push_back(current_ids[info.schema.name]);
     }
   }
-  if (names.empty()) return !FindKey(client, {.includes_values = false});
-  return std::ranges::none_of(client::ListCatalogEntries(client), [&](const TableInfo& info) {
-    return !info.is_dropped && names.contains(info.schema.name);
-  });
+  if (table_ids.empty()) return !FindKey(client, {.includes_values = false});
+  return ComputeTargetVersion(table_ids) != state.target_version;
 }
 
 void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
                                const Options& options) {
   const std::optional<State> own_state = checkpoint.GetState();
-  if (own_state && own_state->target_version != 0 &&
-      (options.should_restart || !IsAbandoned(client, *own_state))) {
+  if (own_state && own_state->target_version != 0 && !IsAbandoned(client, *own_state)) {
     if (!options.should_restart) {
       fmt::print(stderr, "Resuming after {} records.\n", own_state->written_position);
     }
@@ -207,7 +215,7 @@ void DumpRestorer::PrepareTables(Client& client, WriteCheckpoint& checkpoint,
           ? ListTableIdsWithRows(client, catalog_)
           : std::set<uint64_t>();
   std::vector<uint64_t> dumped_ids;
-  uint64_t target_version = 0;
+  std::vector<uint64_t> table_ids;
   for (const auto& [index, shard] : catalog_) {
     for (const TableInfo& dumped : shard.tables) {
       if (dumped.is_dropped || dumped.is_importing) continue;
@@ -216,11 +224,11 @@ void DumpRestorer::PrepareTables(Client& client, WriteCheckpoint& checkpoint,
       tables_.push_back(
           client::BeginRestore(client, dumped, shard.last_sequence, may_keep_id, GetRestoreName()));
       dumped_ids.push_back(dumped.table_id);
-      target_version = ComputeChecksum(AsBytes(tables_.back().GetInfo().table_id), target_version);
+      table_ids.push_back(tables_.back().GetInfo().table_id);
     }
     client::ReserveTableIds(client, index, shard.last_sequence);
   }
-  target_version = std::max(target_version, kCheckedTargetVersion + 1);
+  const uint64_t target_version = ComputeTargetVersion(table_ids);
   for (size_t index = 0; index < tables_.size(); ++index) {
     const TableInfo& info = tables_[index].GetInfo();
     if (info.is_importing) {

@@ -36,7 +36,7 @@ class DumpRestorer {
 
  private:
   // Returns whether the keys that `state` has passed may be gone, because an operator has dropped
-  // all of the restore's tables or, if it has none, has emptied the cluster.
+  // one of the restore's tables or, if it has none, has emptied the cluster.
   bool IsAbandoned(Client& client, const WriteCheckpoint::State& state) const;
   // Makes this run the owner of `checkpoint`, once the cluster has passed the checks.
   void ClaimTarget(Client& client, WriteCheckpoint& checkpoint, const Options& options);

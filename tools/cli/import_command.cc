@@ -45,8 +45,12 @@ class ImportInput {
     }
   }
 
-  // Identifies the contents. It contains no space.
-  std::string GetVersion() const { return fmt::format("{}+{}", attributes_, checksums_); }
+  // Returns a text without spaces that identifies the contents. Call it once, before any row is
+  // read. It can take as long as writing the files.
+  std::string CaptureVersion() {
+    checksums_ = TrackMappedWrites();
+    return fmt::format("{}+{}", attributes_, checksums_);
+  }
 
   void CheckUnchanged() const {
     if (ReadAttributes() != attributes_) ThrowChanged();
@@ -73,9 +77,9 @@ class ImportInput {
                ids.GetFile().GetPath().string(), rows.GetFile().GetPath().string());
   }
 
-  // In this order, so that a store between the two is noticed.
+  // Read before TrackMappedWrites(), so that a store between the two is noticed.
   const std::string attributes_ = ReadAttributes();
-  const std::string checksums_ = TrackMappedWrites();
+  std::string checksums_;
 };
 
 // Makes the last row of a repeated ID win, which the client ensures only within one batch.
@@ -223,7 +227,7 @@ void RunImport(const ImportFlags& flags) {
       client::BeginImport(client, schema, import_name.GetText(),
                           std::bind_front(&ImportName::IsRepetitionOf, &import_name));
   const TableInfo& info = table.GetInfo();
-  WriteCheckpoint checkpoint(client, import_name.GetTaskName(info), input.GetVersion(),
+  WriteCheckpoint checkpoint(client, import_name.GetTaskName(info), input.CaptureVersion(),
                              flags.should_restart);
   const bool is_restart = ClaimCheckpoint(checkpoint, flags.should_restart);
   const ResumableWriter::Options options{
