@@ -1,12 +1,14 @@
 """Open bugs of replication. Each test shows one, and is expected to fail."""
 
 import shutil
+import time
 
 import pytest
 
 from faults import corrupt_value
 from harness.programs import wait_until
 from harness.wire import SLOT_COUNT
+from test_wall_clock import TIME_TO_LIVE_SECONDS, restart_with_clock_offset
 
 
 @pytest.mark.xfail(strict=False, reason="a copy cannot mark one key as unreadable")
@@ -34,3 +36,21 @@ def test_reused_epoch_leaves_no_conflicting_entry(programs):
     programs.run_command(
         "replication_test", "--gtest_also_run_disabled_tests", "--gtest_filter=ReusedEpochTest.*"
     )
+
+
+@pytest.mark.xfail(strict=False, reason="no peer message of release 0.2.0 has a time")
+def test_first_upgraded_node_does_not_trust_a_wrong_clock(pytestconfig, cluster, tmp_path):
+    released_directory = pytestconfig.getoption("--released-bin-directory")
+    assert released_directory, "the test needs the programs of release 0.2.0"
+    environment = cluster.programs.environment
+    current_path = environment["PATH"]
+    environment["PATH"] = f"{released_directory}:{current_path}"
+    cluster.create()
+    cluster.wait_until_settled()
+    key = cluster.list_keys_of_leader(0, 1)[0]
+    assert cluster.connect_to_node(0).set(key, "value", ex=TIME_TO_LIVE_SECONDS)
+
+    environment["PATH"] = current_path
+    restart_with_clock_offset(cluster, 0, 2 * TIME_TO_LIVE_SECONDS, tmp_path)
+    time.sleep(1)
+    assert cluster.connect_to_cluster().get(key) == b"value"
