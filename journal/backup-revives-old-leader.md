@@ -26,8 +26,14 @@ The second rule keeps a last voter, or a minority, working as before when its pe
 
 **Cost.** After a start or an outage of etcd, a minority of the data nodes reconfigures nothing until more return, or until `force-recover`.
 
+An independent model tester of this change found two regressions. A new cluster has no witness, so one dead node kept its slots from being
+placed; a plain majority now confirms its map. And if half of the nodes fail during an outage of etcd, `force-recover` listed no slot, since none
+had a pending configuration; it now lists those whose leader is lost, and loses nothing there. Letting half of the nodes confirm the map
+would avoid the operator, but the other half can have replaced their leaders.
+
 **Remains.** A majority of a node's peers that all missed the same changes cannot tell a restored etcd from an intact one whose other nodes
 have died. Starting etcd empty instead of from a backup avoids that.
 
-**Tests.** `LostMetadataTest.EmptyNodeDoesNotConfirmTheMapOfABackup`, `StaleNodesTest.TwoOfFiveDoNotReconfigureOnABackup`, and for the cost
+**Tests.** `LostMetadataTest.EmptyNodeDoesNotConfirmTheMapOfABackup`, `StaleNodesTest.TwoOfFiveDoNotReconfigureOnABackup`, `NewClusterTest.PlacesItsSlotsAlthoughARegisteredNodeHasDied`,
+`AdminCommandsTest.ForceRecoverReplacesALostLeaderThatTheControllerKeeps`, and for the cost
 `LostMetadataTest.LastVoterThatKeptReadingEtcdRecoversWithAnEmptyNode`.

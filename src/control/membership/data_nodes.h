@@ -15,15 +15,19 @@ class DataNodes {
       for (const Member voter : range.assignment.active.voters) voters_.set(voter.node);
       for (const NodeId node : range.assignment.target) targets_.set(node);
     }
-    if (voters_.none()) voters_.set();
+    is_cluster_new_ = voters_.none();
   }
 
-  // Returns whether an active configuration names `node`, in any incarnation. Before the cluster's
-  // first activation, this holds for every node.
-  bool HasVoter(NodeId node) const { return voters_[node]; }
-  bool HasVoterOrTarget(NodeId node) const { return voters_[node] || targets_[node]; }
+  // Returns whether no slot has been activated yet.
+  bool IsClusterNew() const { return is_cluster_new_; }
+
+  // Returns whether an active configuration names `node`, in any incarnation. In a new cluster,
+  // this holds for every node.
+  bool HasVoter(NodeId node) const { return is_cluster_new_ || voters_[node]; }
+  bool HasVoterOrTarget(NodeId node) const { return HasVoter(node) || targets_[node]; }
 
  private:
+  bool is_cluster_new_ = false;
   std::bitset<kMaxNodeCount> voters_;
   std::bitset<kMaxNodeCount> targets_;
 };

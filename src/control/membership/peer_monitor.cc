@@ -279,6 +279,7 @@ bool PeerMonitor::HearsMajority() const {
 }
 
 bool PeerMonitor::HearsEnoughWitnesses() const {
+  if (data_nodes_.IsClusterNew()) return IsConnected() && HearsMajority();
   int margin = 0;
   if (IsDataNode()) margin = is_witness_ ? 1 : -1;
   bool hears_all = true;

@@ -123,6 +123,12 @@ TEST_F(AdminCommandsTest, RepeatedForceRecoverKeepsARecoveryWhoseSourcesAreUp) {
   EXPECT_EQ(map_.GetAssignment(0), first_recovery);
 }
 
+TEST_F(AdminCommandsTest, ForceRecoverReplacesALostLeaderThatTheControllerKeeps) {
+  map_.nodes[0].state = NodeState::kDown;
+  EXPECT_EQ(Execute("force-recover", kConfirmation)->at("slot_count"), kSlotCount);
+  EXPECT_EQ(map_.GetAssignment(0).recovery_sources, NodeList({1, 2}));
+}
+
 TEST_F(AdminCommandsTest, ForceRecoverRefusesInvalidHolders) {
   for (const char* request : {R"({"holders": 1})", R"({"holders": [[0, 1]]})",
                               R"({"holders": [[0, 2, 1]]})", R"({"holders": [[0, 0, 16384]]})"}) {

@@ -39,6 +39,16 @@ INSTANTIATE_TEST_SUITE_P(Counts, NewNodesTest,
                                          std::tuple(7, 12, 0), std::tuple(3, 6, 1),
                                          std::tuple(4, 6, 3)));
 
+TEST(NewClusterTest, PlacesItsSlotsAlthoughARegisteredNodeHasDied) {
+  AgentCluster cluster(4);
+  for (const NodeId node : {0, 1, 2}) cluster.KillNode(node);
+  ASSERT_TRUE(cluster.WaitForMap([](const SlotMap& map) { return map.IsUp(3); }, 2s));
+  cluster.KillNode(3);
+  for (const NodeId node : {0, 1, 2}) cluster.StartNode(node);
+  EXPECT_TRUE(cluster.WaitForMap(
+      [](const SlotMap& map) { return map.GetAssignment(0).active.epoch != 0; }, 10s));
+}
+
 // Unlike a paused process, it does not find the newer maps in its sockets afterwards.
 void CutOffNode(AgentCluster& cluster, NodeId node) {
   cluster.world.GetNetwork().Isolate(cluster.GetMachine(node));
