@@ -53,6 +53,11 @@ One case is ambiguous: a late command X, followed by one that equals the first r
 pipeline and the other is the retry, or X is new and the other is its successor. The two need opposite orders. The fence decides by
 whether X is closer in time to the refusal or to that command. A client that waits for each retry, as redis-py does, is safe either way.
 
+**Still open for ioredis.** With 200 keys in flight on one connection and six moves, 1 of 43 runs still returned `OK`, null and 0 for
+`SET`, `GET` and `DEL`. That run has no trace, and the ambiguous case is the likely cause. The next thing to try is to keep a new leader
+from redirecting a slot that it is about to lead, so that a planned move sets no fence there. ioredis can also reorder commands that get
+a real `TRYAGAIN`, which the server cannot prevent.
+
 In the batch protocol, a fence covers only what the node had received. The native client orders no overlapping calls, and a
 longer fence would delay the other threads that share its connection.
 
@@ -62,4 +67,4 @@ A connection can have a fence for each slot. Their memory is charged, and they m
 refusal, a pipelining client can get `TRYAGAIN` for that slot until it retries a refused command, or for up to 1 s if it never does (30 s if its input never pauses).
 
 **Tests.** `tests/unit/frontend/slot_order_test.cc`, `test_follower_serves_no_read_behind_a_redirected_write`, and
-`tests/clients/test_pipeline_order.py` with redis-py and ioredis.
+`tests/clients/test_pipeline_order.py` with redis-py, and with ioredis, where it is expected to fail.
