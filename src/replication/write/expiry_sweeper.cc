@@ -50,6 +50,10 @@ void ExpirySweeper::Poll(Instant now) {
 void ExpirySweeper::DeleteExpiredKeys(SlotId slot, std::span<const std::string_view> keys) {
   Replica* const replica = FindWritableReplica(slot);
   if (replica == nullptr || !core_.host.IsUnixTimeVerified()) return;
+  // Without a quorum, the deletes would fill the memory that all slots share for uncommitted
+  // entries.
+  const ReadTime time = ReadTime::FromNodeClock(core_.host.GetTime());
+  if (!read_gate_.Validate(slot, read_gate_.GetRoute(slot), time)) return;
   const uint64_t time_ms = core_.host.GetUnixTimeMs();
   deletes_.clear();
   size_t key_count = 0;

@@ -117,6 +117,19 @@ TEST_F(ConditionalWriteTest, DisputedTimeNeitherExpiresAKeyNorKeepsItAliveNorSet
   EXPECT_EQ(GetDisk(0).log.last, last);
 }
 
+TEST_F(ConditionalWriteTest, ExpiredKeyIsDeletedOnlyUnderALease) {
+  AddExpiredKey();
+  const LogPosition last = GetDisk(0).log.last;
+  Isolate(0);
+  RunFor(kLeaseDuration);
+  GetReplicator(0).DeleteExpiredKeys(kTestSlot, {&kPut.key, 1});
+  EXPECT_EQ(GetDisk(0).log.last, last);
+  Heal();
+  RunFor(milliseconds(1));
+  GetReplicator(0).DeleteExpiredKeys(kTestSlot, {&kPut.key, 1});
+  EXPECT_GT(GetDisk(0).log.last, last);
+}
+
 TEST_F(ConditionalWriteTest, FailedRetryIsATypedEntryWithoutMutations) {
   SubmitIf(0, WriteCondition::kIfPresent, kPut, kRequest, true);
   RunFor(milliseconds(10));
