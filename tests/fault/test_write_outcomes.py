@@ -67,12 +67,14 @@ def test_full_cluster_gives_no_unknown_outcome(experiment):
 def test_timestamps_of_a_corrected_clock_give_no_unknown_outcome(experiment):
     cluster = experiment.cluster
     experiment.start_small_cluster(3, "spin-interval=0")
-    # These are the requests of a client whose node's clock advances to 2.5 hours ahead.
+    # These are the requests of a client whose node's clock advances to 2.5 hours ahead. Only
+    # retries are accepted that far ahead.
     pairs = [(key, b"value") for key in cluster.list_keys_of_leader(0, 64)]
     with cluster.open_socket(0) as connection:
         reader = connection.makefile("rb")
         for lead_minutes in (50, 100, 150):
-            connection.sendall(encode_put_frame(pairs, clock_lead_ms=lead_minutes * 60_000))
+            frame = encode_put_frame(pairs, clock_lead_ms=lead_minutes * 60_000, is_retry=True)
+            connection.sendall(frame)
             assert {status for status, _ in read_results(reader, len(pairs))} == {KeyStatus.OK}
     # Once they have left the replay window, a restart applies their timestamp to every slot.
     bench = Bench(cluster, "ranking_memory", key_count=60_000, zipf_exponent=0)

@@ -38,8 +38,9 @@ def encode_get_frame(keys):
     return encode_frame(FrameType.GET, body, len(keys))
 
 
-def encode_put_item(key, value, mutation_type=1, clock_lead_ms=0):
-    item_header = os.urandom(8) + struct.pack("<QQ", time.time_ns() // 1_000_000 + clock_lead_ms, 0)
+def encode_put_item(key, value, mutation_type=1, clock_lead_ms=0, is_retry=False):
+    timestamp_ms = time.time_ns() // 1_000_000 + clock_lead_ms
+    item_header = os.urandom(8) + struct.pack("<QQ", timestamp_ms, is_retry)
     return item_header + struct.pack("<BBHI", mutation_type, 0, len(key), len(value)) + key + value
 
 
