@@ -8,6 +8,9 @@ meanwhile looked up all 65,536 keys.
 
 **Fix.** The admission itself takes one block from the cache for each put of the entry, so the work is in proportion to the request.
 
+**What remains.** The tester's script no longer gets a refusal. Its first `MSET` still took 1.8 to 2 s instead of 0.5 s, and delayed other
+writes as long, with three nodes on three overloaded processors. It was not measured on an idle machine.
+
 **Cost.** Such an attempt occupies its core for about as long as the entry's commit does.
 
 **Test.** `PartitionTest.LargeEntryTakesIndexMemoryFromTheCacheAtOnce`.

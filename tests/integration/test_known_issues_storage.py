@@ -1,0 +1,38 @@
+"""Open bugs of the storage engine. tests/compatibility/test_released_data.py has two more."""
+
+import signal
+
+import pytest
+
+from harness.bench import Bench, read_report
+from harness.programs import MIB
+from test_node_sizes import connect_fleet
+
+MEMORY_BYTES = 96 * MIB
+
+
+@pytest.mark.xfail(strict=False, reason="a small node can exceed its limit by a few MiB")
+def test_small_node_stays_within_memory_while_a_peer_rejoins(cluster):
+    cluster.create(cores=2, memory=MEMORY_BYTES, disk=1024 * MIB)
+    benches = [
+        Bench(cluster, "ranking_memory", key_count=100_000),
+        Bench(cluster, "ranking_memory", key_count=100, key_set=1, value_min_bytes=100_000,
+              value_max_bytes=MIB, batch_size=2, write_batch_size=1, depth=4),
+    ]
+    for bench in benches:
+        bench.run_command("load")
+    with connect_fleet(cluster):
+        processes = [
+            bench.start_command("run", lookups_per_update=4, duration_seconds=600)
+            for bench in benches
+        ]
+        try:
+            for _ in range(2):
+                cluster.kill_processes(2)
+                cluster.run_local("start")
+        finally:
+            for process in processes:
+                process.send_signal(signal.SIGINT)
+        for process in processes:
+            read_report(process)
+    assert cluster.get_peak_resident_bytes(0) <= MEMORY_BYTES
