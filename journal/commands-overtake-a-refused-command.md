@@ -54,7 +54,7 @@ pipeline and the other is the retry, or X is new and the other is its successor.
 whether X is closer in time to the refusal or to that command. A client that waits for each retry, as redis-py does, is safe either way.
 
 **Still open for ioredis.** With 200 keys in flight on one connection and six moves, 1 of 43 runs still returned `OK`, null and 0 for
-`SET`, `GET` and `DEL`. That run has no trace, and the ambiguous case is the likely cause. The next thing to try is to keep a new leader
+`SET`, `GET` and `DEL`. That run has no trace, and 40 further runs with tracing passed. The ambiguous case is the likely cause. The next thing to try is to keep a new leader
 from redirecting a slot that it is about to lead, so that a planned move sets no fence there. ioredis can also reorder commands that get
 a real `TRYAGAIN`, which the server cannot prevent.
 
