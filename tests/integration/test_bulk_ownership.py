@@ -2,10 +2,9 @@
 
 import numpy
 import pytest
-import slotkv
 
-from harness.bulk import (ArrayFiles, continue_process, get_error, get_write_position,
-                          import_arrays, kill_process_when, pause_process_when,
+from harness.bulk import (ArrayFiles, connect_native_client, continue_process, get_error,
+                          get_write_position, import_arrays, kill_process_when, pause_process_when,
                           pause_with_unwritten_batches, start_cli)
 
 ROW_COUNT = 20_000
@@ -18,7 +17,7 @@ KEYS = [b"key:%d" % index for index in range(ROW_COUNT)]
 def client(cluster):
     cluster.create()
     cluster.wait_until_settled()
-    with slotkv.Client(cluster.seed, password="", timeout=120) as client:
+    with connect_native_client(cluster) as client:
         yield client
 
 

@@ -6,9 +6,9 @@ import time
 import numpy
 import pytest
 import redis.crc
-import slotkv
 
-from harness.bulk import ArrayFiles, get_write_position, pause_process_when, start_cli
+from harness.bulk import (ArrayFiles, connect_native_client, get_write_position,
+                          import_client_package, pause_process_when, start_cli)
 from harness.wire import fetch_replicas
 
 LEASE_SECONDS = 5
@@ -19,7 +19,7 @@ def test_table_serves_healthy_slots_without_its_catalog_slot(cluster):
     cluster.create(nodes=5, cores=1)
     cluster.wait_until_settled()
     shard_key = b"slotkv:tables:%d" % (redis.crc.key_slot(b"items") % 1024)
-    with slotkv.Client(cluster.seed, password="") as client:
+    with connect_native_client(cluster) as client:
         table = client.create_table("items", "int8", 1)
         ids = numpy.arange(100)
         table.put_rows(ids, numpy.ones((len(ids), 1), "int8"))
@@ -29,7 +29,7 @@ def test_table_serves_healthy_slots_without_its_catalog_slot(cluster):
         time.sleep(LEASE_SECONDS)
         try:
             table.get_rows(ids, timeout=2)
-        except slotkv.Error as error:
+        except import_client_package().Error as error:
             assert error.partial_result[1].any()
 
 
@@ -42,7 +42,7 @@ def test_old_drop_of_a_hidden_table_stops_its_import(cluster, tmp_path):
     process = pause_process_when(
         start_cli(cluster, "import", "--table", "items", *files.flags, "--max-rate=200"),
         lambda: get_write_position(cluster) > 0)
-    with slotkv.Client(cluster.seed, password="") as client:
+    with connect_native_client(cluster) as client:
         # All that the old drop writes before it removes the entry.
         client.delete_many([key for key in client.scan_keys() if key[0] >= 0x80])
         process.send_signal(signal.SIGCONT)

@@ -1,8 +1,6 @@
 """A restore waits out the writes of a paused restore of another dump, which takes 35 s."""
 
-import slotkv
-
-from harness.bulk import continue_process, pause_with_unwritten_batches
+from harness.bulk import connect_native_client, continue_process, pause_with_unwritten_batches
 
 KEYS = [b"key:%d" % index for index in range(20_000)]
 
@@ -10,7 +8,7 @@ KEYS = [b"key:%d" % index for index in range(20_000)]
 def test_paused_restore_does_not_overwrite_a_merge_of_another_dump(cluster, tmp_path):
     cluster.create()
     cluster.wait_until_settled()
-    with slotkv.Client(cluster.seed, password="", timeout=120) as client:
+    with connect_native_client(cluster) as client:
         for value in (b"first", b"second"):
             client.put_many(dict.fromkeys(KEYS, value))
             cluster.run_cli("dump", tmp_path / value.decode())

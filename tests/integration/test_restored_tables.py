@@ -2,11 +2,11 @@
 
 import numpy
 import pytest
-import slotkv
 
-from harness.bulk import (ArrayFiles, continue_process, export_table, get_error,
-                          get_write_position, import_arrays, kill_process_when, list_tables,
-                          make_rows, pause_process_when, read_values, start_cli, write_values)
+from harness.bulk import (ArrayFiles, connect_native_client, continue_process, export_table,
+                          get_error, get_write_position, import_arrays, import_client_package,
+                          kill_process_when, list_tables, make_rows, pause_process_when,
+                          read_values, start_cli, write_values)
 from harness.programs import finish_process, wait_until
 
 IDS = numpy.arange(3000)
@@ -17,10 +17,6 @@ ROWS = make_rows(len(IDS), 4)
 def create_cluster(cluster):
     cluster.create()
     cluster.wait_until_settled()
-
-
-def connect(cluster):
-    return slotkv.Client(cluster.seed, password="", timeout=120)
 
 
 def count_rows(cluster):
@@ -39,13 +35,13 @@ def test_nothing_of_a_dropped_table_applies_to_the_restored_one(cluster, tmp_pat
     newer_import = ["import", "--table", "items", *input_files.flags]
     kill_process_when(start_cli(cluster, *newer_import, "--max-rate=50"),
                       lambda: get_write_position(cluster) > 0)
-    with connect(cluster) as client:
+    with connect_native_client(cluster) as client:
         old_table = client.open_table("items")
         drop = pause_process_when(start_cli(cluster, "table", "drop", "items", "--max-rate=100"),
                                   lambda: list_tables(cluster)["items"]["state"] == "dropping")
         cluster.run_cli("table", "drop", "items")
         cluster.run_cli("restore", path)
-        with pytest.raises(slotkv.TableDroppedError):
+        with pytest.raises(import_client_package().TableDroppedError):
             old_table.put_rows(IDS, ROWS + 3)
     continue_process(drop)
     cluster.run_cli(*export, "--resume")
@@ -60,13 +56,14 @@ def test_table_of_another_cluster_with_an_equal_id_is_another_table(
     path = tmp_path / "all.dump"
     import_arrays(cluster, tmp_path, "items", IDS, ROWS)
     cluster.run_cli("dump", path)
-    with connect(cluster) as source_client, connect(other_cluster) as client:
+    with connect_native_client(cluster) as source_client, \
+            connect_native_client(other_cluster) as client:
         # The catalog that the target would have after a creation at the same time.
         client.put_many(dict(source_client.scan(b"slotkv:tables:")))
         old_table = client.open_table("items")
         client.drop_table("items")
         other_cluster.run_cli("restore", path)
-        with pytest.raises(slotkv.TableDroppedError):
+        with pytest.raises(import_client_package().TableDroppedError):
             old_table.put_rows(IDS, ROWS + 1)
     export_table(other_cluster, tmp_path, "items").assert_contents(IDS, ROWS)
 
@@ -78,7 +75,7 @@ def test_rows_of_an_aborted_restore_are_listed_dropped_and_never_adopted(
     import_arrays(cluster, tmp_path, "items", IDS, ROWS)
     cluster.run_cli("dump", old_path)
     old_rows = {key: value for key, value in read_values(cluster).items() if key[0] >= 0x80}
-    with connect(cluster) as client:
+    with connect_native_client(cluster) as client:
         client.open_table("items").delete_rows(IDS[1:])
     cluster.run_cli("dump", new_path)
     kill_process_when(start_cli(other_cluster, "restore", old_path, "--max-rate=50"),
@@ -89,7 +86,7 @@ def test_rows_of_an_aborted_restore_are_listed_dropped_and_never_adopted(
     assert count_rows(other_cluster) == 0
 
     # An aborted restore of release 0.2.0 leaves rows, and no catalog.
-    with connect(other_cluster) as client:
+    with connect_native_client(other_cluster) as client:
         client.delete_many(list(client.scan_keys()))
         client.put_many(old_rows)
     other_cluster.run_cli("restore", new_path, "--merge")

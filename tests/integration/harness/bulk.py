@@ -1,12 +1,13 @@
 """Helpers for the tests of scans and of the bulk commands."""
 
+import importlib
 import json
 import signal
 import time
 
 import numpy
 
-from harness.programs import finish_process, wait_until
+from harness.programs import TIMEOUT_SECONDS, finish_process, wait_until
 
 CHECKPOINT_PATTERN = "slotkv:checkpoint:*"
 
@@ -33,6 +34,15 @@ class ArrayFiles:
         assert rows.shape == expected_rows.shape
         assert rows.dtype == expected_rows.dtype.newbyteorder("<")
         assert rows[order].tobytes() == expected_rows[expected_order].astype(rows.dtype).tobytes()
+
+
+def import_client_package():
+    """The sanitizer builds collect every test module, and do not build this package."""
+    return importlib.import_module("slotkv")
+
+
+def connect_native_client(cluster):
+    return import_client_package().Client(cluster.seed, password="", timeout=TIMEOUT_SECONDS)
 
 
 def make_rows(row_count, dimension, dtype="float32", seed=0):
