@@ -12,10 +12,11 @@ PYTEST = /usr/bin/python3 -m pytest tests/integration tests/fault tests/compatib
 BUILD = cmake --preset $(1) --log-level=WARNING && cmake --build build/$(1) --parallel $(JOBS)
 CTEST = ctest --test-dir build/$(1) --parallel $(JOBS) --output-on-failure --no-tests=error \
 	--timeout 900
-# The sanitizer builds omit what they do not run. ThreadSanitizer runs only tests that have threads.
+# The sanitizer builds omit what they do not run.
 SMOKE_PROGRAMS := slotkv slotkv-server slotkv-bench
 TESTS_asan := $(patsubst tests/unit/%/,%_test,$(wildcard tests/unit/*/)) slotkv-simulate
-TESTS_tsan := base_test bench_test client_test index_test io_test replication_test
+TESTS_tsan := base_test bench_test client_test frontend_test index_test io_test reader_test \
+	replication_test server_test storage_test
 LABELS_asan := unit|seeds
 LABELS_tsan := unit
 # UBSan needs free file descriptors to check a dynamic type, and this test exhausts them.
