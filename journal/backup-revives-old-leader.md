@@ -28,7 +28,7 @@ The second rule keeps a last voter, or a minority, working as before when its pe
 
 An independent model tester of this change found two regressions. A new cluster has no witness, so one dead node kept its slots from being
 placed; a plain majority now confirms its map. And if half of the nodes fail during an outage of etcd, `force-recover` listed no slot, since none
-had a pending configuration; it now lists those whose leader is lost, and loses nothing there. Letting half of the nodes confirm the map
+had a pending configuration; it now lists those with a lost voter, and loses nothing there. Letting half of the nodes confirm the map
 would avoid the operator, but the other half can have replaced their leaders.
 
 **Remains.** A majority of a node's peers that all missed the same changes cannot tell a restored etcd from an intact one whose other nodes

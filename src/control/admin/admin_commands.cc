@@ -200,8 +200,9 @@ bool NeedsRecovery(const SlotMap& map, const SlotAssignment& assignment) {
       (assignment.pending || voters.size() < protocol::kReplicaCount) &&
       !std::ranges::all_of(voters, [&](Member voter) { return map.IsLive(voter); });
   // A controller whose map is not confirmed publishes no pending configuration.
-  const bool has_lost_leader = !voters.empty() && !map.IsResponsive(voters.front());
-  return is_replacing_voter || has_lost_leader || HasLostQuorum(map, assignment) ||
+  const bool has_lost_voter =
+      std::ranges::any_of(voters, [&](Member voter) { return !map.IsResponsive(voter); });
+  return is_replacing_voter || has_lost_voter || HasLostQuorum(map, assignment) ||
          !assignment.recovery_sources.empty();
 }
 

@@ -124,6 +124,9 @@ TEST_F(AdminCommandsTest, RepeatedForceRecoverKeepsARecoveryWhoseSourcesAreUp) {
 }
 
 TEST_F(AdminCommandsTest, ForceRecoverReplacesALostLeaderThatTheControllerKeeps) {
+  map_.nodes[1].state = NodeState::kDown;
+  EXPECT_EQ(Execute("force-recover")->at("slot_count"), kSlotCount);  // A lost follower counts too.
+  map_.nodes[1].state = NodeState::kUp;
   map_.nodes[0].state = NodeState::kDown;
   EXPECT_EQ(Execute("force-recover", kConfirmation)->at("slot_count"), kSlotCount);
   EXPECT_EQ(map_.GetAssignment(0).recovery_sources, NodeList({1, 2}));
