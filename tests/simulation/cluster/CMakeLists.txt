@@ -20,7 +20,7 @@ add_test(NAME ClusterSimulation.IsDeterministic
          COMMAND slotkv-simulate --first-seed 1000 --seed-count 20 --check-determinism)
 
 # Each of these stops at the first seed that fails. The rarest bugs fail one seed in about 2,000.
-foreach(bug acknowledge_at_one_replica acknowledge_before_sync activate_stale_epoch
+foreach(bug acknowledge_at_one_replica activate_stale_epoch
             condition_fails_early condition_ignores_uncommitted condition_keeps_expired_key
             expire_without_delete expiry_ignores_uncommitted read_ignores_expiry
             keep_impaired_voter scan_hides_expired_key
@@ -37,6 +37,10 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync activate_stale_ep
   add_test(NAME ClusterSimulation.CatchesPlantedBug/${bug}
            COMMAND slotkv-simulate --seed-count 10000 --planted-bug ${bug})
 endforeach()
+
+add_test(NAME ClusterSimulation.CatchesPlantedBug/acknowledge_before_sync
+         COMMAND slotkv-simulate --seed-count 10000 --fault power_loss_with_empty_disk
+                 --planted-bug acknowledge_before_sync)
 
 # The rarest of these fails one such seed in about 50.
 foreach(bug commit_on_one_offer entry_age_by_node_clock grant_ignores_own_log

@@ -40,6 +40,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
       {"full_file_system", kTolerable, &Self::FillFileSystem},
       {"disk_errors", kDataLoss, &Self::FailDiskOperations},
       {"empty_disk", kDataLoss, &Self::WipeDisk},
+      {"power_loss_with_empty_disk", kDataLoss, &Self::LoseAllPowerAndOneDisk},
       {"old_disk", kDataLoss, &Self::RollBackDisk},
       {"corrupt_disk", kDataLoss, &Self::CorruptDisk},
       {"corrupt_records", kDataLoss, &Self::CorruptRecords},
@@ -66,6 +67,8 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::string_
   const double probability = DrawOneOf(random_, {0.1, 0.25, 0.6});
   while (enabled_types_.empty()) {
     for (const FaultType& type : GetFaultTypes()) {
+      // Only --fault selects it.
+      if (type.inject == &FaultInjector::LoseAllPowerAndOneDisk) continue;
       const bool is_required =
           (context.scenario.has_growing_data && type.inject == &FaultInjector::FillFileSystem) ||
           (context.scenario.has_cold_data && type.inject == &FaultInjector::CorruptRecords);
@@ -424,6 +427,13 @@ void FaultInjector::FailDiskOperations(const Fault& fault) {
 void FaultInjector::WipeDisk(const Fault& fault) {
   LosePower(fault);
   fault.machine.GetDisk().Wipe();
+}
+
+// Only what the other voters have synced survives it.
+void FaultInjector::LoseAllPowerAndOneDisk(const Fault& fault) {
+  WipeDisk(fault);
+  if (context_.scenario.must_stay_available) return;
+  for (NodeHost& host : cluster_.hosts) host.Crash(CrashKind::kPowerLoss, {});
 }
 
 // An empty machine takes its place only for the checks that follow the faults.

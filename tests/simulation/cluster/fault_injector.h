@@ -92,6 +92,7 @@ class FaultInjector {
   void FillFileSystem(const Fault& fault);
   void FailDiskOperations(const Fault& fault);
   void WipeDisk(const Fault& fault);
+  void LoseAllPowerAndOneDisk(const Fault& fault);
   void LoseMachine(const Fault& fault);
   void RollBackDisk(const Fault& fault);
   void CorruptDisk(const Fault& fault);
