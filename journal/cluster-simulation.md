@@ -56,3 +56,10 @@ caught in 600 seeds: `commit_in_pending_epoch`, `copy_omits_request_ids`, `count
 `forget_support_on_restart`, `support_before_map_applied`, `fill_cache_from_reused_segment` and
 `skip_version_check`, which needs real threads. Of the first five, 4,000 further seeds caught only
 `support_before_map_applied`.
+
+## A planted bug that became rare
+
+Since an entry that no follower accepts is discarded, and a node that cannot replicate is suspended, the cluster mostly heals
+`follower_limit_ignores_entry_size` by itself. At `4caf712` the first seed that catches it is 9,307 of the test's 10,000; before those fixes
+seed 622 did. None of the 630 seeds with large entries among them catches it, so selecting that scenario does not help. Seeds 3,001 to
+12,000 pass without the planted bug. Any change to the nodes reshuffles the seeds, so this test needs a scenario or a check of its own.

@@ -25,10 +25,10 @@ def fetch_check(cluster, node, path):
 def test_cluster_without_etcd_is_not_healthy(cluster):
     cluster.create(cores=1)
     cluster.kill_processes(ETCD_INDEX)
-    result = cluster.run_cli("cluster", "wait-healthy", "--timeout", 1, expected_status=1)
+    result = cluster.run_cli("cluster", "wait-healthy", "--timeout", 5, expected_status=1)
     assert "etcd is unreachable" in result.stderr
     assert not cluster.get_cluster_status()["healthy"]
-    assert fetch_check(cluster, 0, "/health")[0] == 503
+    wait_until(lambda: fetch_check(cluster, 0, "/health")[0] == 503)
 
     etcd_directory = pathlib.Path(cluster.get_local_status()["etcd"][0]["data_directory"])
     shutil.rmtree(etcd_directory / "member")
@@ -37,6 +37,18 @@ def test_cluster_without_etcd_is_not_healthy(cluster):
 
     cluster.kill_processes(1, 2)
     wait_until(lambda: fetch_check(cluster, 0, "/ready") == (503, "node 0 hears no peer\n"))
+
+
+def test_stopped_local_cluster_recovers_from_the_loss_of_etcd(cluster):
+    cluster.create(cores=1)
+    cluster.run_cli("put", "key", "value")
+    cluster.run_local("stop")
+    etcd_directory = pathlib.Path(cluster.get_local_status()["etcd"][0]["data_directory"])
+    shutil.rmtree(etcd_directory / "member")
+    assert "restore-metadata" in cluster.run_local("start", expected_status=1).stderr
+    cluster.run_cli("cluster", "restore-metadata")
+    cluster.run_cli("cluster", "wait-healthy")
+    assert cluster.run_cli("get", "key").stdout == b"value"
 
 
 def test_nodes_with_one_address_are_not_healthy(cluster):

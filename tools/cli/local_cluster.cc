@@ -102,13 +102,16 @@ void LocalCluster::Start(Deadline deadline) {
   }
   const size_t etcd_launch_count = launches_.size();
   std::vector<WaitCondition> conditions;
+  bool awaits_restore = false;
   // Every node is asked, because only a restarted node is sure to know of its own restart.
   for (int node = 0; node < settings.GetNodeCount(); ++node) {
     PlanNodeLaunch(node);
-    conditions.emplace_back([client = CreateAdminClient(node), node] {
+    conditions.emplace_back([client = CreateAdminClient(node), node, &awaits_restore] {
       const nlohmann::json status = client.GetStatus();
       // `restore-metadata` needs the etcd that has lost data to keep running.
       const bool is_stale = status.at("metadata") == "stale";
+      if (is_stale && !status.at("registered")) awaits_restore = true;
+      if (is_stale && awaits_restore) return std::string();
       const std::string problem =
           is_stale ? DescribeReplicationProblem(status) : DescribeAvailabilityProblem(status);
       if (problem.empty() && is_stale && node == 0) {
@@ -121,6 +124,9 @@ void LocalCluster::Start(Deadline deadline) {
     launches_[etcd_launch_count].preconditions = std::move(preconditions);
   }
   RunLaunches(conditions, deadline);
+  if (awaits_restore) {
+    ThrowError("etcd has lost data, and the nodes wait for `slotkv cluster restore-metadata`");
+  }
 }
 
 void LocalCluster::StartNode(int node, Deadline deadline) {
