@@ -68,3 +68,11 @@ refusal, a pipelining client can get `TRYAGAIN` for that slot until it retries a
 
 **Tests.** `tests/unit/frontend/slot_order_test.cc`, `test_follower_serves_no_read_behind_a_redirected_write`, and
 `tests/clients/test_pipeline_order.py` with redis-py, and with ioredis, where it is expected to fail.
+
+**Open: a gap inside the pipeline that is longer than the retry takes.** An independent model tester of the frozen code sent `SET`,
+and `DEL` 400 ms later, and retried both in order. The fence refused the retried `SET` and admitted the `DEL`, in 5 of 8 attempts with
+plain RESP and 6 of 8 with ioredis. `IsRetry` takes the first late command for the start of a new pipeline unless it was closer in
+time to the refusal. The node sees the same commands for a pipeline `SET`, `DEL` that is retried, and for a `SET` that went
+elsewhere and a new pipeline `DEL`, `SET`. Accepting the refused command whenever it arrives together with others would fix the first and
+break the second, so it was not applied. Two unit tests wait 25 ms before their retry, which avoids this case;
+`DISABLED_PromptRetryKeepsTheOrderOfAPipelineWithAGap` shows it. Untried: answering the ambiguous case with an error that no client retries.

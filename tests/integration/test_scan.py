@@ -103,3 +103,16 @@ def test_stable_keys_of_one_slot_survive_splits_merges_and_cleaning(cluster):
             node.set(tag + b"garbage", bytes(MAX_VALUE_BYTES))
     assert node.info("storage")["cleaned_segment_count"] > 0
     assert stable_keys <= returned_keys <= stable_keys | {*other_keys, tag + b"garbage"}
+
+
+def test_scan_is_refused_once_after_one_node_has_replaced_another(cluster):
+    cluster.create(cores=1)
+    cluster.wait_until_settled()
+    connection = cluster.connect_to_node(0)
+    connection.scan(0)
+    cluster.run_local("add-node")
+    cluster.run_cli("cluster", "drain", "--node", 2)
+    cluster.wait_until_settled()
+    with pytest.raises(redis.ResponseError, match="reload the slot map"):
+        connection.scan(0)
+    connection.scan(0)

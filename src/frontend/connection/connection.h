@@ -25,7 +25,7 @@ struct ClientState {
   uint64_t id = 0;
   Instant connect_time;
   // Of the map at its start, or of the last one that it has read. Zero if that is unknown.
-  size_t known_leader_count = 0;
+  uint64_t known_leaders_hash = 0;
   bool is_rejected = false;  // It exceeds the connection limit, and only gets an error.
   bool must_evict = false;   // It exceeds the limit until its core closes an unauthenticated one.
   bool is_authenticated = false;

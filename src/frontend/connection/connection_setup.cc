@@ -25,8 +25,8 @@ bool Connection::StartSession(char first_byte) {
     session_ = std::make_unique<BatchSession>(*this);
   } else {
     session_ = std::make_unique<RespSession>(*this);
-    if (client_.known_leader_count == 0)
-      client_.known_leader_count = core_.GetLedSlots()->leader_count;
+    if (client_.known_leaders_hash == 0)
+      client_.known_leaders_hash = core_.GetLedSlots()->leaders_hash;
   }
   if (!refusal.has_value()) return true;
   access.ReportTlsFailure(absl::UnauthenticatedError(

@@ -15,7 +15,7 @@ LedSlots::LedSlots(const protocol::SlotMap& map, NodeId node) {
     for (size_t slot = first; slot <= last; ++slot) slots.set(slot);
   }
   hash = ComputeChecksum(AsBytes(slots));
-  leader_count = leaders.count();
+  leaders_hash = leaders.none() ? 0 : ComputeChecksum(AsBytes(leaders)) | 1;
 }
 
 }  // namespace slotkv::frontend

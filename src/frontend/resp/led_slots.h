@@ -11,8 +11,8 @@ struct LedSlots {
   LedSlots(const protocol::SlotMap& map, NodeId node);
 
   std::bitset<kSlotCount> slots;
-  uint64_t hash = 0;        // Of `slots`.
-  size_t leader_count = 0;  // Of all nodes that lead slots.
+  uint64_t hash = 0;          // Of `slots`.
+  uint64_t leaders_hash = 0;  // Of the set of nodes that lead slots. Zero if it is empty.
 };
 
 }  // namespace slotkv::frontend

@@ -118,7 +118,7 @@ void ReplyWithTopology(CommandCall& call, TopologyFormat format) {
   const std::string* const reply = connection.AdmitTopology(format);
   if (reply == nullptr) return;
   if (format != TopologyFormat::kInfo) {
-    connection.GetClient().known_leader_count = core.GetLedSlots()->leader_count;
+    connection.GetClient().known_leaders_hash = core.GetLedSlots()->leaders_hash;
   }
   call.session.WriteReply(*reply);
 }

@@ -102,11 +102,11 @@ void ExecuteScan(CommandCall& call) {
   Core& core = connection.GetCore();
   if (core.GetMap().version == 0) return call.reply.AddError(kNoMapError);
   // No redirect would tell the client about a node that its map lacks.
-  if (size_t& known_count = connection.GetClient().known_leader_count;
-      cursor == 0 && known_count > 0 && known_count < core.GetLedSlots()->leader_count) {
-    known_count = core.GetLedSlots()->leader_count;
+  if (uint64_t& known_hash = connection.GetClient().known_leaders_hash;
+      cursor == 0 && known_hash != 0 && known_hash != core.GetLedSlots()->leaders_hash) {
+    known_hash = core.GetLedSlots()->leaders_hash;
     return call.reply.AddError(
-        "CLUSTERDOWN more nodes lead slots now; reload the slot map and repeat the scan");
+        "CLUSTERDOWN other nodes lead slots now; reload the slot map and repeat the scan");
   }
   ScanRequest request{.led_slots = core.GetLedSlots(),
                       .cursor_hash_bits = kHashBits,

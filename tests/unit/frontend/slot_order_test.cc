@@ -37,6 +37,15 @@ TEST_F(SlotOrderTest, RefusesTheRestOfAPipelineAfterARedirectedWrite) {
   ExpectReplies(client, {"+OK", "$1\r\n1", ":1"});
 }
 
+// A known issue: the retry comes sooner after the DEL than the DEL did after the refusal.
+TEST_F(SlotOrderTest, DISABLED_PromptRetryKeepsTheOrderOfAPipelineWithAGap) {
+  TestClient& client = StartRedirectedPipeline("PING\r\nSET a 1\r\n");
+  client.Send("DEL a\r\n");
+  ExpectReplies(client, {"+PONG", "-MOVED", "-MOVED"});
+  client.Send("SET a 1\r\nDEL a\r\n");
+  ExpectReplies(client, {"+OK", ":1"});
+}
+
 TEST_F(SlotOrderTest, RefusesAWriteAfterARedirectedRead) {
   GetNode().entries["a"].value = "1";
   TestClient& client = StartRedirectedPipeline("PING\r\nGET a\r\n");
