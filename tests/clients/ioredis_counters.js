@@ -44,6 +44,8 @@ async function main() {
     }
   }
   client.disconnect();
+  // ioredis can leave a connection to a restarted node open, which would keep the process alive.
+  process.exit(0);
 }
 
 main();
