@@ -23,7 +23,6 @@ add_test(NAME ClusterSimulation.IsDeterministic
 foreach(bug acknowledge_at_one_replica activate_stale_epoch
             condition_fails_early condition_ignores_uncommitted condition_keeps_expired_key
             expire_without_delete expiry_ignores_uncommitted read_ignores_expiry
-            keep_impaired_voter scan_hides_expired_key
             trust_frozen_clock ignore_client_clock confirm_before_map_applied
             expire_by_follower_clock trust_own_wall_clock
             absorb_conditional_put acknowledge_absorbed_put log_failure_as_write
@@ -32,15 +31,28 @@ foreach(bug acknowledge_at_one_replica activate_stale_epoch
             scan_ignores_order seal_omits_uncommitted_entries skip_lease_check skip_lease_wait skip_sync
             commit_before_invalidation keep_grants_of_ended_lease read_invalidated_key
             skip_commit_wait_on_follower skip_read_lease_check skip_read_lease_wait
-            follower_limit_ignores_entry_size limit_pending_voter writes_outpace_catch_up
+            limit_pending_voter writes_outpace_catch_up
             start_epoch_on_leader_only)
   add_test(NAME ClusterSimulation.CatchesPlantedBug/${bug}
            COMMAND slotkv-simulate --seed-count 10000 --planted-bug ${bug})
 endforeach()
 
-add_test(NAME ClusterSimulation.CatchesPlantedBug/acknowledge_before_sync
-         COMMAND slotkv-simulate --seed-count 10000 --fault power_loss_with_empty_disk
-                 --planted-bug acknowledge_before_sync)
+# Random faults catch these too rarely, or never.
+function(slotkv_add_directed_bug_test bug fault scenario)
+  add_test(NAME ClusterSimulation.CatchesPlantedBug/${bug}
+           COMMAND slotkv-simulate --seed-count 10000 --fault ${fault} --scenario ${scenario}
+                   --planted-bug ${bug})
+endfunction()
+slotkv_add_directed_bug_test(acknowledge_before_sync power_loss_with_empty_disk .)
+slotkv_add_directed_bug_test(follower_limit_ignores_entry_size none "large entries")
+slotkv_add_directed_bug_test(keep_impaired_voter full_file_system "must stay available")
+slotkv_add_directed_bug_test(scan_hides_expired_key wall_clock_jump "conditions and expiry")
+
+# Random runs never select these faults.
+foreach(fault none forced_recovery power_loss_with_empty_disk)
+  add_test(NAME ClusterSimulation.PassesSeedsWithFault/${fault}
+           COMMAND slotkv-simulate --seed-count 250 --fault ${fault} --workers 1)
+endforeach()
 
 # The rarest of these fails one such seed in about 50.
 foreach(bug commit_on_one_offer entry_age_by_node_clock grant_ignores_own_log

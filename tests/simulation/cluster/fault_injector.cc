@@ -42,10 +42,13 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
       {"empty_disk", kDataLoss, &Self::WipeDisk},
       {"power_loss_with_empty_disk", kDataLoss, &Self::LoseAllPowerAndOneDisk},
       {"old_disk", kDataLoss, &Self::RollBackDisk},
+      {"non_atomic_copy", kDataLoss, &Self::RestoreNonAtomicCopy},
+      {"lost_writes", kDataLoss, &Self::LoseWrites},
       {"corrupt_disk", kDataLoss, &Self::CorruptDisk},
       {"corrupt_records", kDataLoss, &Self::CorruptRecords},
       {"lost_machine", kDataLoss, &Self::LoseMachine},
       {"duplicate_node", kDataLoss, &Self::StartDuplicateNode},
+      {"forced_recovery", kSevere, &Self::ForceRecoveryAfterPowerLoss},
       {"move_slots", kTolerable, &Self::MoveSlots},
       {"rebalance", kTolerable, &Self::RebalanceOrCancel},
       {"drain", kTolerable, &Self::DrainAndRemoveNode},
@@ -55,20 +58,25 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
 
 std::vector<std::string> FaultInjector::ListFaultNames() {
   std::vector<std::string> names;
+  names.emplace_back(kNoFault);
   for (const FaultType& type : GetFaultTypes()) names.emplace_back(type.name);
   return names;
 }
 
 FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::string_view only_fault)
     : context_(context), random_(context.random), cluster_(cluster) {
+  if (only_fault == kNoFault) return;
   for (const FaultType& type : GetFaultTypes()) {
     if (type.name == only_fault) enabled_types_.push_back(&type);
   }
   const double probability = DrawOneOf(random_, {0.1, 0.25, 0.6});
   while (enabled_types_.empty()) {
     for (const FaultType& type : GetFaultTypes()) {
-      // Only --fault selects it.
-      if (type.inject == &FaultInjector::LoseAllPowerAndOneDisk) continue;
+      // Only --fault selects these, since a further fault could destroy the last copy of a write.
+      if (type.inject == &FaultInjector::LoseAllPowerAndOneDisk ||
+          type.inject == &FaultInjector::ForceRecoveryAfterPowerLoss) {
+        continue;
+      }
       const bool is_required =
           (context.scenario.has_growing_data && type.inject == &FaultInjector::FillFileSystem) ||
           (context.scenario.has_cold_data && type.inject == &FaultInjector::CorruptRecords);
@@ -80,6 +88,7 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::string_
 }
 
 void FaultInjector::Start() {
+  if (!HasFaults()) return;
   const Duration gap = random_.DrawBool(0.2) ? milliseconds(20) : context_.scenario.max_fault_gap;
   context_.world.Schedule(random_.DrawDuration({{}, gap}), [this] {
     if (is_stopped_) return;
@@ -100,6 +109,7 @@ void FaultInjector::InjectNextFault() {
        cluster_.IsReconfiguring())) {
     return;
   }
+  if (forced_recovery_.IsRunning()) return;
   const FaultType& type = *enabled_types_[random_.DrawBelow(enabled_types_.size())];
   if (!IsAllowed(type)) return;
   auto node = static_cast<NodeId>(random_.DrawBelow(cluster_.hosts.size()));
@@ -119,6 +129,9 @@ void FaultInjector::InjectNextFault() {
 Duration FaultInjector::DrawFaultDuration(const FaultType& type) {
   if (type.inject == &FaultInjector::LoseMachine)
     return context_.scenario.fault_period + seconds(15);
+  if (type.inject == &FaultInjector::ForceRecoveryAfterPowerLoss) {
+    return random_.DrawDuration({seconds(5), seconds(20)});
+  }
   if (random_.DrawBool(context_.scenario.must_stay_available ? 0.3 : 0.01)) {
     return random_.DrawDuration({seconds(15), seconds(25)});
   }
@@ -455,10 +468,46 @@ void FaultInjector::ExpectRepair(NodeId observer, Instant start_time) {
   context_.world.Schedule(milliseconds(100), [=, this] { ExpectRepair(observer, start_time); });
 }
 
+// Slots may be moving when the power fails, and the node may return during the recovery.
+void FaultInjector::ForceRecoveryAfterPowerLoss(const Fault& fault) {
+  if (!cluster_.admin.HasBeenHealthy()) return;
+  if (random_.DrawBool(0.5)) return MoveSlots(fault);
+  for (NodeHost& host : cluster_.hosts) host.Crash(CrashKind::kPowerLoss, {});
+  LosePower(fault);
+  forced_recovery_.Start(fault.node, end_time_);
+}
+
 void FaultInjector::RollBackDisk(const Fault& fault) {
   ScheduleEnd(fault, [&host = fault.host, snapshot = fault.machine.GetDisk().TakeSnapshot()] {
     host.Crash(CrashKind::kProcess, {});
     host.GetMachine().GetDisk().Restore(snapshot);
+  });
+}
+
+// Copies the files of the running node piece by piece, as cp(1) does, and restarts it on the copy.
+void FaultInjector::RestoreNonAtomicCopy(const Fault& fault) {
+  // A stale part of a file can stay undetected, like corruption.
+  bad_disk_time_ = Instant::max();
+  Disk& disk = fault.machine.GetDisk();
+  const auto snapshots = std::make_shared<std::vector<DiskSnapshot>>();
+  for (size_t count = DrawOneOf<size_t>(random_, {2, 3, 10}); count > 0; --count) {
+    context_.world.Schedule(random_.DrawDuration({{}, fault.duration}),
+                            [&disk, snapshots] { snapshots->push_back(disk.TakeSnapshot()); });
+  }
+  ScheduleEnd(fault, [this, &host = fault.host, &disk, snapshots] {
+    snapshots->push_back(disk.TakeSnapshot());
+    host.Crash(CrashKind::kProcess, {});
+    disk.Restore(MixSnapshots(*snapshots, random_));
+  });
+}
+
+void FaultInjector::LoseWrites(const Fault& fault) {
+  bad_disk_time_ = Instant::max();
+  double& probability = fault.machine.GetDisk().GetConditions().lost_write_probability;
+  probability = DrawOneOf(random_, {0.01, 0.1, 1.0});
+  ScheduleEnd(fault, [this, &host = fault.host, &probability] {
+    probability = 0;
+    if (random_.DrawBool(0.5)) host.Crash(CrashKind::kProcess, {});
   });
 }
 

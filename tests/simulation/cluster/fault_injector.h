@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tests/simulation/cluster/cluster.h"
+#include "tests/simulation/cluster/forced_recovery.h"
 
 namespace slotkv::simulation {
 
@@ -13,11 +14,15 @@ namespace slotkv::simulation {
 // has a disk that lost data, and clock rates are within 5%.
 class FaultInjector {
  public:
-  // Unless `only_fault` is empty, the subset has just the type with that name.
+  static constexpr std::string_view kNoFault = "none";
+
+  // Unless `only_fault` is empty, the subset has just the type with that name, or none for
+  // kNoFault.
   FaultInjector(RunContext& context, Cluster& cluster, std::string_view only_fault);
 
   static std::vector<std::string> ListFaultNames();
 
+  bool HasFaults() const { return !enabled_types_.empty(); }
   void Start();
   // Starts no further fault. Returns when the last one ends.
   Instant Stop();
@@ -94,7 +99,10 @@ class FaultInjector {
   void WipeDisk(const Fault& fault);
   void LoseAllPowerAndOneDisk(const Fault& fault);
   void LoseMachine(const Fault& fault);
+  void ForceRecoveryAfterPowerLoss(const Fault& fault);
   void RollBackDisk(const Fault& fault);
+  void RestoreNonAtomicCopy(const Fault& fault);
+  void LoseWrites(const Fault& fault);
   void CorruptDisk(const Fault& fault);
   void CorruptRecords(const Fault& fault);
   void StartDuplicateNode(const Fault& fault);
@@ -106,6 +114,7 @@ class FaultInjector {
   Random& random_;
   Cluster& cluster_;
   std::vector<const FaultType*> enabled_types_;
+  ForcedRecovery forced_recovery_{context_};
   bool is_stopped_ = false;
   bool has_drained_node_ = false;
   std::optional<NodeId> wrong_clock_node_;  // The first whose wall clock has jumped.

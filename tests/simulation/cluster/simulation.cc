@@ -177,6 +177,18 @@ class Simulation {
     }
   }
 
+  // A change of leader ends a deadlock of flow control, so the checks of liveness cannot see one.
+  void RunFaultPeriod() {
+    const std::atomic<uint64_t>& resignation_count =
+        instrumentation::GetProbeCounter("replication.leader_resigns_for_refused_entry");
+    const uint64_t initial_count = resignation_count;
+    RunFor(context_.scenario.fault_period);
+    if (!injector_.HasFaults() && !context_.scenario.MayFillNodes() &&
+        resignation_count != initial_count) {
+      context_.Fail("without a fault, a leader resigned because its followers refused an entry");
+    }
+  }
+
   void RunWorkloadWithFaults() {
     if (context_.scenario.has_only_clock_skew) SkewWallClocks();
     // Otherwise faults also hit the first start.
@@ -193,7 +205,7 @@ class Simulation {
       RunLeaderOutages();
     } else {
       if (!context_.scenario.has_only_clock_skew) injector_.Start();
-      RunFor(context_.scenario.fault_period);
+      RunFaultPeriod();
     }
     RunFor(injector_.Stop() - context_.world.GetTime() + milliseconds(500));
     spdlog::info("all faults have ended");

@@ -5,6 +5,22 @@
 
 namespace slotkv::simulation {
 
+DiskSnapshot MixSnapshots(std::span<const DiskSnapshot> snapshots, Random& random) {
+  DiskSnapshot copy = snapshots.front();
+  for (auto& [name, contents] : copy.small_files) {
+    const auto& small_files = snapshots[random.DrawBelow(snapshots.size())].small_files;
+    if (small_files.contains(name)) contents = small_files.at(name);
+  }
+  for (auto& [name, file] : copy.files) {
+    uint64_t offset = 0;
+    for (const DiskSnapshot& snapshot : snapshots.subspan(1)) {
+      if (random.DrawBool(0.7)) offset = random.DrawBetween(offset, file.GetSize());
+      if (snapshot.files.contains(name)) file.CopySuffix(snapshot.files.at(name), offset);
+    }
+  }
+  return copy;
+}
+
 void Disk::CrashAtOperation(uint64_t operation_count, CrashKind kind) {
   crash_operation_count_ = operation_count_ + operation_count;
   crash_kind_ = kind;

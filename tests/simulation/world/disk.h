@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct DiskConditions {
   std::string unreadable_small_file;   // Its reads fail until it is written.
   double write_error_probability = 0;  // A failed write may still change any of its sectors.
   double sync_error_probability = 0;
+  double lost_write_probability = 0;  // Such a write succeeds, but changes nothing.
   // A write that would allocate more than this in total fails with kResourceExhausted.
   uint64_t capacity_bytes = UINT64_MAX;
   // If this exceeds the sector size, the disk emulates its sectors, as a 512e drive does. A power
@@ -38,6 +40,10 @@ struct DiskSnapshot {
   std::map<std::string, SparseFile> files;
   std::map<std::string, std::string> small_files;
 };
+
+// Returns a copy in which each small file is from one of `snapshots`, and each other file has
+// consecutive parts from successive ones. Requires: `snapshots` is not empty.
+DiskSnapshot MixSnapshots(std::span<const DiskSnapshot> snapshots, Random& random);
 
 // The data directory of one machine.
 class Disk {
@@ -88,6 +94,10 @@ class Disk {
   Duration DrawLatency();
   // Returns an I/O error with `probability`.
   absl::Status DrawError(double probability);
+  bool DrawLostWrite() {
+    return conditions_.lost_write_probability > 0 &&
+           scheduler_.GetRandom().DrawBool(conditions_.lost_write_probability);
+  }
   absl::Status CheckCapacity(const SparseFile& file, uint64_t offset, size_t size) const;
   // Stores a random subset of the sectors of an interrupted write.
   void WriteRandomSectors(SparseFile& file, uint64_t offset, std::string_view bytes);

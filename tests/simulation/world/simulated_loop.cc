@@ -107,10 +107,10 @@ void SimulatedLoop::Write(io::FileHandle file, uint64_t offset, std::span<const 
     SLOTKV_CHECK(bytes == write->bytes, "the buffer changed during a write at {}", write->offset);
     absl::Status status = disk_.CheckCapacity(write->file, write->offset, bytes.size());
     status.Update(disk_.DrawError(disk_.GetConditions().write_error_probability));
-    if (status.ok()) {
-      write->file.Write(write->offset, bytes, mode == io::WriteMode::kDurable);
-    } else {
+    if (!status.ok()) {
       disk_.WriteRandomSectors(write->file, write->offset, bytes);
+    } else if (!disk_.DrawLostWrite()) {
+      write->file.Write(write->offset, bytes, mode == io::WriteMode::kDurable);
     }
     writes_in_flight_.erase(write);
     on_done(status);

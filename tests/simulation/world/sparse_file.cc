@@ -63,6 +63,13 @@ void SparseFile::Write(uint64_t offset, std::string_view bytes, bool is_durable)
   ++write_count_;
 }
 
+void SparseFile::CopySuffix(const SparseFile& source, uint64_t offset) {
+  pages_.erase(pages_.lower_bound(offset / kPageBytes), pages_.end());
+  pages_.insert(source.pages_.lower_bound(offset / kPageBytes), source.pages_.end());
+  Extend(source.size_);
+  unsynced_sectors_.clear();
+}
+
 void SparseFile::Sync(uint64_t write_count) {
   std::erase_if(unsynced_sectors_, [write_count](const UnsyncedSector& sector) {
     return sector.write_index < write_count;

@@ -31,6 +31,8 @@ class SparseFile {
   void Read(uint64_t offset, std::span<char> buffer) const;
   // Requires: unless `is_durable`, the write covers whole sectors.
   void Write(uint64_t offset, std::string_view bytes, bool is_durable);
+  // Replaces the pages from the one at `offset` on by those of `source`. All writes become durable.
+  void CopySuffix(const SparseFile& source, uint64_t offset);
 
   uint64_t GetWriteCount() const { return write_count_; }
   // Makes the first `write_count` writes durable.
