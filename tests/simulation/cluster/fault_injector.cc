@@ -495,7 +495,16 @@ void FaultInjector::RestoreNonAtomicCopy(const Fault& fault) {
                             [&disk, snapshots] { snapshots->push_back(disk.TakeSnapshot()); });
   }
   ScheduleEnd(fault, [this, &host = fault.host, &disk, snapshots] {
-    snapshots->push_back(disk.TakeSnapshot());
+    // A node refuses a mixture of two directories, so the copy must not span a wipe.
+    const DiskSnapshot last = disk.TakeSnapshot();
+    const auto get_identity = [](const DiskSnapshot& snapshot) {
+      const auto file = snapshot.small_files.find("identity.json");
+      return file == snapshot.small_files.end() ? std::string() : file->second;
+    };
+    std::erase_if(*snapshots, [&](const DiskSnapshot& snapshot) {
+      return get_identity(snapshot) != get_identity(last);
+    });
+    snapshots->push_back(last);
     host.Crash(CrashKind::kProcess, {});
     disk.Restore(MixSnapshots(*snapshots, random_));
   });
