@@ -15,7 +15,14 @@ a returned voter's log was trusted.
 
 **Cost.** The operator's machine must reach every node that is up, and those must run 0.3.0.
 
-**Remains.** A source that loses its disk between the command and the seal is not noticed.
+**A holder that loses its disk afterwards.** Found by reading, by the model that wrote the fix above, and then shown in a unit test: the
+only holder came back empty before the seal, and the slot was recovered as empty without `--accept-empty-slots`. The confirmation
+concerns processes, but the map listed nodes. If a source's incarnation is above the recovery epoch, the seal now needs a log of the active
+epoch or a later one. Otherwise the slot waits for another `force-recover`, which asks for the holders again and starts a new epoch. A
+holder that restarts between its answer and the commit, for which the command's probes leave some seconds, fails the command.
+A flag "may be empty" in the map was the alternative; a node of 0.2.0 that returns could not read it, and it would miss an old disk.
+The cost is a repeated command if a source restarts and only outdated logs exist.
 
 **Tests.** `test_force_recover_needs_stopped_voters_and_a_holder`, `AdminCommandsTest.ForceRecoverUsesUnnamedHoldersAndEmptiesNoSlotUnasked`,
-`AdminCommandsTest.RepeatedForceRecoverKeepsARecoveryWhoseSourcesAreUp`.
+`AdminCommandsTest.RepeatedForceRecoverKeepsARecoveryWhoseSourcesAreUp`, `ForcedRecoveryTest.OnlyHolderThatReturns*`,
+`AdminCommandsTest.*HasRestarted*`.

@@ -1,4 +1,4 @@
-# A reused epoch can leave a conflicting entry (partly fixed)
+# A reused epoch can leave a conflicting entry
 
 Found by reading, by the model that wrote the recovery of the metadata. An etcd that was rolled back during a reconfiguration can give
 one epoch to two configurations. `restore-metadata` notices that only while both maps name the epoch. I showed the effect in a unit
@@ -15,11 +15,23 @@ A log that ends with the uncommitted first entry of an epoch proves no match, if
 voter. The leader sends the entries again, and they
 are compared one by one. That costs a replay, rarely a copy, for a node that restarts right after a reconfiguration.
 
-## What remains
+## A voter of both leaders
 
-A voter of both leaders can meet the real log again only once the *next* epoch is pending. The same rule for every replica would close
-that, but I rejected it: a cold start is always a new epoch, its leader retains no entries, and a cluster that was stopped with SIGTERM
-has just reconfigured every slot. Many of them would wait for a full copy. Two designs are left to try: apply the rule to the
-epochs before a restore, which the map would have to record, or make epochs unique by construction.
+Such a voter can meet the real log again only once the *next* epoch is pending. The same rule for every replica was rejected: a cold
+start is always a new epoch, its leader retains no entries, and a cluster that was stopped with SIGTERM has just reconfigured every
+slot. Many of them would wait for a full copy.
 
-Tests: `ReusedEpochTest`, whose disabled case is the open part.
+Those copies concern only logs that end at the same sequence. If the other log has later entries of the epoch, the voter needs
+them anyway, and one more entry costs nothing. So an active voter now trusts its last entry only against that very position.
+
+The case left over is a committed write of the real leader at exactly the sequence of the fork's first entry. The voter would have to be
+named by both configurations, and the real one activated. By reading, no process gets there: an activation needs every voter's
+acknowledgement, `MapReplica` refuses a map that gives a known epoch to another configuration, and a restart is another incarnation. The unit
+tests reach the state only by installing a constructed disk.
+
+| Tried or considered | Why not |
+|---|---|
+| Random gaps between versions, which make epochs unique | The abandoned fork's epoch could then be far above the real ones, and outrank their commits. |
+| A test with two pending forks, neither activated | It passes without the change: the follower compares its entries one by one. |
+
+Tests: `ReusedEpochTest`.

@@ -9,6 +9,7 @@ Leadership::Leadership(const protocol::SlotAssignment& assignment)
   adoption_->pending = *assignment.pending;
   adoption_->recovery_sources = assignment.recovery_sources;
   adoption_->is_recovery_forced = assignment.IsRecoveryForced();
+  adoption_->recovery_epoch = assignment.recovery_epoch;
 }
 
 void Leadership::StartFetch(const Adoption::Answer& source) {

@@ -26,6 +26,7 @@ struct Adoption {
   protocol::Configuration pending;
   protocol::NodeList recovery_sources;
   bool is_recovery_forced = false;
+  Epoch recovery_epoch = 0;
   absl::InlinedVector<Answer, protocol::kReplicaCount> answers;  // At most one per node.
   Instant start_time;
   Instant leader_answer_time;  // Of the active configuration's leader.

@@ -97,9 +97,10 @@ Sequence Replica::GetVoterSequence() const {
   return max_sequence;
 }
 
-bool Replica::MayBeOfForkedEpoch(Sequence sequence) const {
+bool Replica::MayBeOfForkedEpoch(Sequence sequence, bool is_other_log_longer) const {
   const storage::SlotLogState log = GetLogState();
-  return log.last.sequence == sequence && (log.last.epoch == epoch_ || !is_active_voter_) &&
+  return log.last.sequence == sequence &&
+         (log.last.epoch == epoch_ || !is_active_voter_ || is_other_log_longer) &&
          sequence > commits.GetCommitSequence() && sequence > log.committed.sequence &&
          partition.GetUncommittedEntry(slot, sequence).IsEpochStart();
 }
@@ -133,7 +134,7 @@ void Replica::AdvanceMatch(LogPosition position) {
   // Two logs that hold entries of one epoch are equal up to the earlier of these entries.
   const Sequence sequence = std::min(position.sequence, GetLogState().last.sequence);
   if (sequence > commits.GetMatchedSequence() && GetUncommittedEpoch(sequence) == position.epoch &&
-      !MayBeOfForkedEpoch(sequence)) {
+      !MayBeOfForkedEpoch(sequence, /*is_other_log_longer=*/position.sequence > sequence)) {
     commits.RecordMatch(sequence);
   }
 }

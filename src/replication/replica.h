@@ -267,8 +267,9 @@ class alignas(kCacheLineBytes) Replica {
   void WriteBackVoters() const;
   // Returns whether the log ends at `sequence`, with the uncommitted first entry of an epoch. An
   // etcd that was rolled back can have given that epoch to another leader too, so the entry proves
-  // no match. An active voter trusts that of an earlier epoch, or a cold start would need copies.
-  bool MayBeOfForkedEpoch(Sequence sequence) const;
+  // no match. An active voter trusts that of an earlier epoch if it needs no later entry of that
+  // epoch, or a cold start would need copies.
+  bool MayBeOfForkedEpoch(Sequence sequence, bool is_other_log_longer = false) const;
 
   CopyPhase copy_phase_ : 2 = CopyPhase::kNone;
   bool is_named_ : 1 = false;

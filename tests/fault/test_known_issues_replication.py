@@ -31,13 +31,6 @@ def test_corrupt_record_of_the_last_replica_leaves_its_other_keys_readable(exper
     assert cluster.run_cli("get", intact_key, "--timeout", 5).stdout == b"hello"
 
 
-@pytest.mark.xfail(strict=False, reason="an entry does not name the leader that appended it")
-def test_reused_epoch_leaves_no_conflicting_entry(programs):
-    programs.run_command(
-        "replication_test", "--gtest_also_run_disabled_tests", "--gtest_filter=ReusedEpochTest.*"
-    )
-
-
 @pytest.mark.xfail(strict=False, reason="no peer message of release 0.2.0 has a time")
 def test_first_upgraded_node_does_not_trust_a_wrong_clock(pytestconfig, cluster, tmp_path):
     released_directory = pytestconfig.getoption("--released-bin-directory")

@@ -297,6 +297,7 @@ void RunForceRecover(const ChangeFlags& flags) {
   const json status = session.Execute({{"command", "status"}});
   if (flags.is_confirmed) RefuseRunningVoters(session, status, lost_nodes);
   request.update({{"holders", FindHolders(session, status, plan.at("ranges"))},
+                  {"holders_version", status.at("version")},
                   {"confirm", flags.is_confirmed},
                   {"stopped_nodes", flags.stopped_nodes},
                   {"accept_empty", flags.accepts_empty_slots}});

@@ -36,8 +36,9 @@
 //   {"command": "remove-node", "node": 3}   Requires: no slot names the node.
 //
 // {"command": "force-recover", "confirm": false, "holders": [[node, first slot, last slot], ...],
-//  "stopped_nodes": [1, 2], "accept_empty": false} changes nothing unless "confirm" is true.
-// "holders" tells which nodes have a log of which slots (see server/digest_service.h). A slot
+//  "holders_version": 12, "stopped_nodes": [1, 2], "accept_empty": false} changes nothing unless
+// "confirm" is true. "holders" tells which nodes have a log of which slots (see
+// server/digest_service.h). None of them may have restarted after map "holders_version". A slot
 // without a holder is recovered only with "accept_empty". "stopped_nodes" asserts that the lost
 // voters on these nodes have stopped, and must include all of them. Replies
 //   {"version": 13, "confirmed": false, "slot_count": 20, "empty_slot_count": 0, "warning": "...",

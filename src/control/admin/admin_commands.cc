@@ -231,6 +231,10 @@ void EvacuateLostNodes(SlotMap& map) {
 
 // Returns, by slot, the nodes that are up and hold it according to `request`.
 absl::StatusOr<std::vector<NodeList>> GetHolders(const json& request, const SlotMap& map) try {
+  const absl::StatusOr<size_t> version = request.contains("holders_version")
+                                             ? GetInteger(request, "holders_version", SIZE_MAX)
+                                             : map.version;
+  SLOTKV_RETURN_IF_ERROR(version.status());
   std::vector<NodeList> holders(kSlotCount);
   size_t replica_count = 0;
   for (const auto [node, first, last] :
@@ -240,6 +244,10 @@ absl::StatusOr<std::vector<NodeList>> GetHolders(const json& request, const Slot
         replica_count > kSlotCount * protocol::kMaxRecoverySourceCount) {
       return absl::InvalidArgumentError(fmt::format(
           "\"holders\" has too many slots, or the invalid entry [{}, {}, {}]", node, first, last));
+    }
+    if (map.IsUp(node) && map.nodes.at(node).incarnation > *version) {
+      return absl::FailedPreconditionError(fmt::format(
+          "node {} has restarted since it listed its replicas; repeat the command", node));
     }
     for (size_t slot = first; slot <= last && map.IsUp(node); ++slot) holders[slot].push_back(node);
   }
@@ -265,8 +273,11 @@ void SplitRangesByHolders(SlotMap& map, const std::vector<NodeList>& holders) {
 bool IsRecoveryInProgress(const SlotMap& map, const SlotAssignment& assignment,
                           const NodeList& holders) {
   const NodeList& sources = assignment.recovery_sources;
+  const auto is_same_process = [&](NodeId node) {
+    return map.IsUp(node) && map.nodes.at(node).incarnation <= assignment.recovery_epoch;
+  };
   return assignment.IsRecoveryForced() && assignment.pending &&
-         std::ranges::all_of(sources, [&](NodeId node) { return map.IsUp(node); }) &&
+         std::ranges::all_of(sources, is_same_process) &&
          std::ranges::find_first_of(sources, holders) != sources.end();
 }
 

@@ -36,6 +36,19 @@ bool HasOldLeaderAnswered(const Adoption& adoption) {
   return std::ranges::count(adoption.answers, adoption.active.GetLeader(), &Answer::member) > 0;
 }
 
+// Returns whether a source has restarted since the recovery was forced, and may have lost the log
+// on which the operator relied.
+bool MayHaveLostSource(const Adoption& adoption) {
+  const auto has_restarted = [&](const Answer& answer) {
+    return answer.member.incarnation > adoption.recovery_epoch;
+  };
+  const auto is_up_to_date = [&](const Answer& answer) {
+    return answer.last.epoch >= adoption.active.epoch && answer.last.sequence > 0;
+  };
+  return adoption.active.epoch != 0 && std::ranges::any_of(adoption.answers, has_restarted) &&
+         std::ranges::none_of(adoption.answers, is_up_to_date);
+}
+
 // Returns whether no further entry can commit in the active epoch, and some answer holds every
 // committed one.
 bool IsSealComplete(const Adoption& adoption) {
@@ -47,7 +60,7 @@ bool IsSealComplete(const Adoption& adoption) {
       !SLOTKV_PLANTED_BUG("seal_without_recovery_source")) {
     return false;
   }
-  if (adoption.is_recovery_forced) return true;
+  if (adoption.is_recovery_forced) return !MayHaveLostSource(adoption);
   // Only the leader commits, and only what is durable in its own log.
   if (HasOldLeaderAnswered(adoption)) return true;
   size_t answer_count = 0;

@@ -123,6 +123,27 @@ TEST_F(AdminCommandsTest, RepeatedForceRecoverKeepsARecoveryWhoseSourcesAreUp) {
   EXPECT_EQ(map_.GetAssignment(0), first_recovery);
 }
 
+TEST_F(AdminCommandsTest, RepeatedForceRecoverConfirmsASourceThatHasRestarted) {
+  map_.nodes[0].state = map_.nodes[1].state = NodeState::kDown;
+  ASSERT_TRUE(Execute("force-recover", kConfirmation).ok());
+  map_.nodes[2].incarnation = ++map_.version;
+  ++map_.version;
+  ASSERT_TRUE(Execute("force-recover", R"({"confirm": true, "stopped_nodes": [0, 1, 2],
+                                           "holders": [[2, 0, 16383]]})")
+                  .ok());
+  EXPECT_EQ(map_.GetAssignment(0).recovery_epoch, map_.version);
+}
+
+TEST_F(AdminCommandsTest, ForceRecoverRefusesAHolderThatHasRestartedSinceItsAnswer) {
+  map_.nodes[0].state = map_.nodes[1].state = NodeState::kDown;
+  json request = json::parse(kConfirmation);
+  request["stopped_nodes"].push_back(2);
+  request["holders_version"] = map_.version;
+  map_.nodes[2].incarnation = ++map_.version;
+  EXPECT_THAT(Execute("force-recover", request.dump().c_str()).status().ToString(),
+              HasSubstr("node 2 has restarted"));
+}
+
 TEST_F(AdminCommandsTest, ForceRecoverReplacesALostLeaderThatTheControllerKeeps) {
   map_.nodes[1].state = NodeState::kDown;
   EXPECT_EQ(Execute("force-recover")->at("slot_count"), kSlotCount);  // A lost follower counts too.

@@ -135,6 +135,38 @@ TEST_F(ForcedRecoveryTest, UnnamedReplicaOutlastsAMapOfAnEarlierEpoch) {
   EXPECT_FALSE(GetDisk(3).contents.empty());
 }
 
+TEST_F(ForcedRecoveryTest, OnlyHolderThatReturnsEmptyNeedsAnotherConfirmation) {
+  LoseWrites(1);
+  SetTarget({2, 3, 4});
+  ForceRecovery({2, 3}, {2, 3});
+  Restart(2, FakeDisk{});
+  ASSERT_FALSE(Reconfigure({2, 3}));
+  ASSERT_FALSE(Reconfigure({3, 2}));
+
+  ForceRecovery({2, 3}, {2, 3});
+  RunFor(seconds(2));
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(Read(2, "k"), "absent");
+}
+
+TEST_F(ForcedRecoveryTest, OnlyHolderThatReturnsWithADiskOfAnEarlierEpochIsNoSource) {
+  const FakeDisk old_disk = GetDisk(2);
+  ASSERT_TRUE(Reconfigure({1, 0, 2}));
+  for (const NodeId node : {0, 1}) Isolate(node);
+  ForceRecovery({2, 3}, {2, 3});
+  Restart(2, old_disk);
+  EXPECT_FALSE(Reconfigure({2, 3}));
+}
+
+TEST_F(ForcedRecoveryTest, ContinuesIfItsSourcesRestartWithTheirDisks) {
+  LoseWrites(1);
+  SetTarget({2, 3, 4});
+  ForceRecovery({2, 3}, {2, 3});
+  for (const NodeId node : {2, 3}) Restart(node);
+  ASSERT_TRUE(Reconfigure({2, 3}));
+  EXPECT_EQ(Read(2, "k"), "v1");
+}
+
 // Node 2 has followed another leader of the active epoch, which a rolled-back etcd had named.
 class ReusedEpochTest : public ScenarioFixture {
  protected:
@@ -163,8 +195,7 @@ TEST_F(ReusedEpochTest, FirstEntryOfTheOtherLeaderProvesNoMatchInTheNextEpoch) {
   EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
 }
 
-// An open bug, which test_known_issues_replication.py runs.
-TEST_F(ReusedEpochTest, DISABLED_VoterOfBothLeadersConvergesInTheNextEpoch) {
+TEST_F(ReusedEpochTest, VoterOfBothLeadersConvergesInTheNextEpoch) {
   ForkEpoch({0, 1, 2});
   ASSERT_TRUE(Reconfigure({0, 2}));
   EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
