@@ -62,4 +62,27 @@ caught in 600 seeds: `commit_in_pending_epoch`, `copy_omits_request_ids`, `count
 Since an entry that no follower accepts is discarded, and a node that cannot replicate is suspended, the cluster mostly heals
 `follower_limit_ignores_entry_size` by itself. At `4caf712` the first seed that catches it is 9,307 of the test's 10,000; before those fixes
 seed 622 did. None of the 630 seeds with large entries among them catches it, so selecting that scenario does not help. Seeds 3,001 to
-12,000 pass without the planted bug. Any change to the nodes reshuffles the seeds, so this test needs a scenario or a check of its own.
+12,000 pass without the planted bug.
+
+Running those scenarios without any fault did not catch it either, but the probes showed why: with the bug, leaders resigned 92 times in 95
+seeds because both followers refused an entry, and without it never. The resignation ends the deadlock, so no check of liveness can see it.
+`--fault none` now fails a run in which that happens although the nodes have space. It catches the bug in 9 of 65 seeds with large entries,
+and 867 seeds with large entries or unequal nodes pass without the bug. Two other rare bugs got a directed fault as well:
+`keep_impaired_voter` fails 6 of 92 seeds with `full_file_system`, and `scan_hides_expired_key` 1 of 217 with `wall_clock_jump`.
+
+## Faults that the simulator lacked
+
+Independent model testers had lost data on real processes with three faults that no seed could draw.
+
+| Fault | What it does | Result |
+|---|---|---|
+| `lost_writes` | 1%, 10% or all of one disk's writes succeed and change nothing. The node then restarts in half of the cases. | 400 seeds with only this fault pass. |
+| `non_atomic_copy` | A node restarts on files whose consecutive parts are from up to 11 successive snapshots. | The same |
+| `forced_recovery` | All nodes lose power, perhaps during a move. One stays down for 5 to 20 s, while an operator repeats `force-recover`. | The same; 467 commands recovered slots. |
+
+`forced_recovery` loses only one node, because the checker cannot excuse the writes that two lost voters may take with them. The node's
+return during the recovery is covered, and the loss of two voters only by the tests on real processes.
+
+Among random faults, 2 of 1,500 seeds failed at first, by an error of the harness. The copy spanned a wipe of the disk, and the node
+rightly refused a `storage.layout` and an `identity.json` of two directories. I noticed it because one seed "caught" five unrelated planted
+bugs. A planted-bug test passes on any failure, so it means something only if the same seeds pass without the bug.

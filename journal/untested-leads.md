@@ -41,7 +41,6 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 
 ## The project's own checks
 
-- The simulator lacks `force-recover`, nodes without slots behind a firewall, etcd backups and non-atomic copies of a disk, and misses some planted bugs.
-- `acknowledge_before_sync` is caught with a fault that random runs never select. Without the planted bug, 1,000 seeds with that fault pass.
+- The simulator runs `force-recover` with one lost node only, and cuts nodes without slots off only in random splits.
 - `ValuesAboveTheirEstimateWaitForMemory` allows 6 MiB instead of its first 3 MiB, since a returned value may overdraw the budget to avoid a deadlock.
 - `FollowerStopsReadingBeforeItDropsItsContents` no longer isolates `StopReads()`.
