@@ -81,18 +81,25 @@ uint64_t DeleteRows(Client& client, const TableInfo& info, double max_rate) {
 
 void RunDrop(const TableFlags& flags) {
   Client client(flags.MakeWriterOptions());
+  const std::vector<TableInfo> tables = DropTable(client, flags.table);
   uint64_t row_count = 0;
-  for (const TableInfo& info : DropTable(client, flags.table)) {
-    try {
-      row_count += DeleteRows(client, info, flags.max_rate);
-      ForgetDroppedTable(client, info);
-    } catch (const std::runtime_error& error) {
-      ThrowError("table {} is dropped, but rows may remain: {}", flags.table, error.what());
-    }
+  bool has_new_table = false;
+  try {
+    for (const TableInfo& info : tables) row_count += DeleteRows(client, info, flags.max_rate);
+    has_new_table = client::ReadCatalogShard(client, client::GetCatalogShardIndex(flags.table))
+                        .FindCurrentTable(flags.table) != nullptr;
+  } catch (const std::runtime_error& error) {
+    ThrowError("table {} is dropped, but rows may remain: {}", flags.table, error.what());
+  }
+  // No request may follow: once the entries are removed, a repetition drops a new table.
+  try {
+    for (const TableInfo& info : tables) ForgetDroppedTable(client, info);
+  } catch (const TableError& error) {
+    fmt::print(stderr, "Repeat the drop only if `table list` still shows {} as dropping: {}\n",
+               flags.table, error.what());
   }
   fmt::print("Dropped table {} and deleted {} rows.\n", flags.table, row_count);
-  for (const TableInfo& info : client::ListCatalogEntries(client)) {
-    if (info.schema.name != flags.table || info.is_dropped) continue;
+  if (has_new_table) {
     fmt::print("A new table {} was created after this drop began, and is kept.\n", flags.table);
   }
 }

@@ -39,6 +39,11 @@ constexpr uint64_t kSequenceLimit = uint64_t{1} << 31;
 // preserves this bit, which is not part of a key, when it rewrites the shard.
 constexpr uint64_t kImportingFlag = uint64_t{1} << (7 * kKeyPrefixBytes);
 constexpr uint64_t kNoHandlesFlag = 2 * kImportingFlag;  // See CatalogShard::unused_table_ids.
+// An importing entry has an alias instead of its name. Its ID has the length of the alias's suffix
+// and, if the suffix has replaced it, the name's last character.
+constexpr std::string_view kAliasSuffix = ":importing";
+constexpr int kSuffixLengthShift = 44;
+constexpr int kLastCharacterShift = 48;
 constexpr std::string_view kImportListKeyPrefix = "slotkv:tables:imports:";
 constexpr std::string_view kCatalogMagic = "slotkv-tables";
 constexpr std::string_view kCatalogVersion = "1";
@@ -79,6 +84,32 @@ std::string QuoteText(std::string_view text) {
                    fmt::format("the table catalog has the malformed line {}", QuoteText(line)));
 }
 
+// Release 0.2.0 deletes the rows of a dropped entry without any write that an import could notice.
+// It looks for a name only in that name's shard, so it never finds an alias of another shard.
+TableInfo MakeAliasEntry(TableInfo info) {
+  std::string& name = info.schema.name;
+  const size_t shard_index = client::GetCatalogShardIndex(name);
+  if (name.size() == kMaxNameBytes) {
+    info.table_id |= static_cast<uint64_t>(name.back()) << kLastCharacterShift;
+    name.pop_back();
+  }
+  const std::string_view suffix = kAliasSuffix.substr(0, kMaxNameBytes - name.size());
+  info.table_id |= kImportingFlag | suffix.size() << kSuffixLengthShift;
+  name += suffix;
+  // Any change of the last byte changes the low 10 bits of a CRC16.
+  if (client::GetCatalogShardIndex(name) == shard_index) name.back() = '_';
+  return info;
+}
+
+void ResolveAlias(TableInfo& info) {
+  std::string& name = info.schema.name;
+  const size_t suffix_length =
+      info.table_id % (uint64_t{1} << kLastCharacterShift) >> kSuffixLengthShift;
+  name.resize(name.size() - std::min(suffix_length, name.size()));
+  if (const auto last = static_cast<char>(info.table_id >> kLastCharacterShift)) name += last;
+  info.table_id %= kImportingFlag;
+}
+
 TableInfo DecodeEntry(const std::string& line) {
   const std::vector<std::string> fields = absl::StrSplit(line, ' ');
   TableInfo info;
@@ -89,7 +120,7 @@ TableInfo DecodeEntry(const std::string& line) {
   }
   info.schema.name = fields[0];
   info.is_importing = (info.table_id & kImportingFlag) != 0;
-  info.table_id &= ~kImportingFlag;
+  if (info.is_importing) ResolveAlias(info);
   info.is_dropped = fields[4] == "dropped" && !info.is_importing;
   try {
     info.schema.dtype = ParseDataType(fields[1]);
@@ -201,7 +232,7 @@ CatalogShard CatalogShard::Decode(std::string_view record) {
       info.table_id -= kNoHandlesFlag;
       shard.unused_table_ids.insert(info.table_id);
     }
-    // Release 0.2.0 takes an importing table for a dropped one, and may have reused its name.
+    // Release 0.2.0 does not see an importing table, and may have reused its name.
     TableInfo* const earlier = shard.FindCurrentTable(info.schema.name);
     if (earlier != nullptr && earlier->is_importing) {
       earlier->is_importing = false;
@@ -214,9 +245,9 @@ CatalogShard CatalogShard::Decode(std::string_view record) {
 
 std::string CatalogShard::Encode() const {
   std::string record = fmt::format("{} {} {}", kCatalogMagic, kCatalogVersion, last_sequence);
-  for (const TableInfo& info : tables) {
-    const uint64_t flags = (info.is_importing ? kImportingFlag : 0) |
-                           (unused_table_ids.contains(info.table_id) ? kNoHandlesFlag : 0);
+  for (const TableInfo& table : tables) {
+    const TableInfo info = table.is_importing ? MakeAliasEntry(table) : table;
+    const uint64_t flags = unused_table_ids.contains(table.table_id) ? kNoHandlesFlag : 0;
     record += fmt::format("\n{} {} {} {} {}", info.schema.name, GetDataTypeName(info.schema.dtype),
                           info.schema.dimension, info.table_id | flags,
                           info.is_dropped || info.is_importing ? "dropped" : "live");

@@ -1,5 +1,6 @@
 #include "client/table/table_format.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <algorithm>
@@ -84,14 +85,31 @@ TEST(TableFormatTest, DecodesTableIdOfRowKeysOnly) {
 TEST(TableFormatTest, ImportingStateIsPartOfTheIdsValue) {
   CatalogShard shard;
   shard.tables = {{.schema = {"items", DataType::kInt8, 1}, .table_id = 5, .is_importing = true}};
-  const std::string record = "slotkv-tables 1 0\nitems int8 1 4398046511109 dropped";
+  const std::string record = "slotkv-tables 1 0\nitems:importing int8 1 180319906955269 dropped";
   EXPECT_EQ(shard.Encode(), record);
   EXPECT_EQ(CatalogShard::Decode(record).tables, shard.tables);
-  EXPECT_EQ(TableInfo{.table_id = 4398046511109}.GetKeyPrefix(), shard.tables[0].GetKeyPrefix());
+  EXPECT_EQ(TableInfo{.table_id = 180319906955269}.GetKeyPrefix(), shard.tables[0].GetKeyPrefix());
 
   shard = CatalogShard::Decode(record + "\nitems int8 1 1029 live");
   EXPECT_EQ(shard.FindCurrentTable("items")->table_id, 1029);
   EXPECT_EQ(shard.ListDroppedTables("items").at(0).table_id, 5);
+}
+
+// Release 0.2.0 drops an entry only if its name is valid and belongs to the entry's shard.
+TEST(TableFormatTest, ImportingEntryHasAValidAliasOfAnotherShard) {
+  for (const size_t length : {5, 118, 119, 127, 128}) {
+    for (int number = 0; number < 5000; ++number) {
+      const std::string name = fmt::format("{:0{}}{}", number, length - 1, "a:_"[number % 3]);
+      CatalogShard shard;
+      shard.tables = {{.schema = {name, DataType::kInt8, 1}, .table_id = 5, .is_importing = true}};
+      const std::string record = shard.Encode();
+      const std::string entry = record.substr(record.find('\n') + 1);
+      const std::string alias = entry.substr(0, entry.find(' '));
+      ValidateTableName(alias);
+      ASSERT_NE(GetCatalogShardIndex(alias), GetCatalogShardIndex(name)) << name;
+      ASSERT_EQ(CatalogShard::Decode(record).tables, shard.tables) << name;
+    }
+  }
 }
 
 TEST(TableFormatTest, RefusesInvalidRecords) {
