@@ -89,7 +89,9 @@ class WriteCall(Call):
 class RowCall(Call):
     def __init__(
         self,
-        __requests: Sequence[tuple[TableInfo, NDArray[Any], NDArray[Any] | np.dtype[Any] | None]],
+        __requests: Sequence[
+            tuple[TableInfo, NDArray[Any], NDArray[Any] | np.dtype[Any] | None, bytes]
+        ],
         __type: int,
         __has_one_deadline: bool,
         __time_to_live_ms: int,

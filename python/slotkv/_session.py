@@ -34,6 +34,15 @@ class TlsOptions:
     """The name that each node's certificate must have. By default, the host of its address."""
 
 
+def _convert_timeout(timeout: float | None) -> float | None:
+    """The waits of the standard library do not accept a NumPy scalar."""
+    if timeout is None:
+        return None
+    if not timeout >= 0:
+        raise ValueError(f"timeout is {timeout}; it must not be negative")
+    return float(timeout)
+
+
 class _ProcessState:
     """What a session has in one process. A forked child must not use its parent's."""
 
@@ -57,13 +66,13 @@ class Session:
     ) -> None:
         self._spin_duration = spin_duration
         self._connection_arguments = connection_arguments
-        self._cluster_id = cluster_id
+        self.cluster_id = cluster_id
         self._environment_password = os.environb.get(b"SLOTKV_PASSWORD", b"")
         self._is_closed = False
         self._states: dict[int, _ProcessState] = {}  # By fork count.
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Session, (self._connection_arguments, self._spin_duration, self._cluster_id)
+        return Session, (self._connection_arguments, self._spin_duration, self.cluster_id)
 
     def get_connection(self) -> _native.Connection:
         return self.wait_for_connection(None)[0]
@@ -74,7 +83,8 @@ class Session:
         if (connection := state.connection) is not None:
             return connection, timeout
         start_time = time.monotonic()
-        attempt = self._join_attempt(state, timeout)
+        timeout = _convert_timeout(timeout)
+        attempt = self._join_attempt(state)
         with contextlib.suppress(concurrent.futures.TimeoutError):
             attempt.exception(None if timeout is None else min(timeout, threading.TIMEOUT_MAX))
         return self._finish_wait(attempt, timeout, start_time)
@@ -84,7 +94,8 @@ class Session:
         if (connection := state.connection) is not None:
             return connection, timeout
         start_time = time.monotonic()
-        attempt = self._join_attempt(state, timeout)
+        timeout = _convert_timeout(timeout)
+        attempt = self._join_attempt(state)
         future = asyncio.wrap_future(attempt)
         try:
             await asyncio.wait([future], timeout=timeout)
@@ -130,11 +141,9 @@ class Session:
             raise ClientClosedError("The client is closed.")
 
     def _join_attempt(
-        self, state: _ProcessState, timeout: float | None
+        self, state: _ProcessState
     ) -> "concurrent.futures.Future[_native.Connection]":
         """Returns the attempt to connect, and starts one unless it is running or has succeeded."""
-        if timeout is not None and not timeout >= 0:
-            raise ValueError(f"timeout is {timeout}; it must not be negative")
         with state.lock:
             self._check_open()
             attempt = state.attempt
@@ -143,18 +152,29 @@ class Session:
                 seeds, password, *options = self._connection_arguments
                 if password is None:
                     password = self._environment_password
-                options.append(self._cluster_id)
+                options.append(self.cluster_id)
                 connection = _native.Connection(seeds, password, *options)
                 attempt = concurrent.futures.Future()
                 attempt.set_running_or_notify_cancel()  # So that no waiter can cancel it.
                 state.attempted_connection = connection
-                arguments = (connection, attempt)
-                if sys.is_finalizing():  # No other thread runs any more.
-                    self._connect(*arguments)
-                else:
-                    threading.Thread(target=self._connect, args=arguments, daemon=True).start()
+                self._start_attempt(connection, attempt)
                 state.attempt = attempt
             return attempt
+
+    def _start_attempt(
+        self,
+        connection: _native.Connection,
+        attempt: "concurrent.futures.Future[_native.Connection]",
+    ) -> None:
+        """Connects in a new thread, or in this one if no other can run."""
+        if not sys.is_finalizing():
+            # Python 3.12.0 to 3.12.2 refuse a new thread once the main thread has finished.
+            with contextlib.suppress(RuntimeError):
+                thread = threading.Thread(target=self._connect, args=(connection, attempt))
+                thread.daemon = True
+                thread.start()
+                return
+        self._connect(connection, attempt)
 
     def _connect(
         self,
@@ -166,7 +186,7 @@ class Session:
         except Exception as error:
             attempt.set_exception(error)
             return
-        self._cluster_id = connection.get_cluster_id()
+        self.cluster_id = connection.get_cluster_id()
         attempt.set_result(connection)
 
     def _finish_wait(

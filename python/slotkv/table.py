@@ -13,7 +13,7 @@ from slotkv._session import Session, iterate_in_thread
 
 RowsAndMask = tuple[NDArray[Any], NDArray[np.bool_]]
 IdsAndRows = tuple[NDArray[np.int64], NDArray[Any]]
-_NativeRequests = list[tuple[_native.TableInfo, NDArray[Any], NDArray[Any] | np.dtype[Any]]]
+_NativeRequest = tuple[_native.TableInfo, NDArray[Any], NDArray[Any] | np.dtype[Any], bytes]
 
 _GET, _PUT, _DELETE = range(3)  # The values of client::RowCall::Type in C++.
 
@@ -30,6 +30,7 @@ class _TableBase:
 
     def __init__(self, session: Session, name: str, dtype: str, dimension: int, table_id: int):
         self._session = session
+        self._cluster_id = session.cluster_id
         self._info = _native.TableInfo(name, dtype, dimension, table_id)
         self._dtype: np.dtype[Any] = np.dtype(dtype)
         self._dimension = dimension
@@ -61,7 +62,7 @@ class _TableBase:
         output: NDArray[Any] | np.dtype[Any] = self._dtype
         if out is not None and not self._is_async and out.flags.c_contiguous:
             output = out
-        call = _native.RowCall([(self._info, id_array, output)], _GET, False, 0)
+        call = _native.RowCall([(self._info, id_array, output, self._cluster_id)], _GET, False, 0)
 
         def build_result() -> RowsAndMask:
             [(rows, found)] = call.split_results(_get_found_mask(call))
@@ -71,12 +72,11 @@ class _TableBase:
 
         return Request(call, build_result)
 
-    def _convert_put(
-        self, ids: ArrayLike, rows: ArrayLike
-    ) -> tuple[_native.TableInfo, NDArray[Any], NDArray[Any]]:
+    def _convert_put(self, ids: ArrayLike, rows: ArrayLike) -> _NativeRequest:
         id_array = _arrays.convert_ids(ids)
         shape = (*id_array.shape, self._dimension)
-        return self._info, id_array, _arrays.convert_rows(rows, self._dtype, shape, self._is_async)
+        row_array = _arrays.convert_rows(rows, self._dtype, shape, self._is_async)
+        return self._info, id_array, row_array, self._cluster_id
 
     def _prepare_put(self, ids: ArrayLike, rows: ArrayLike, ttl: TimeToLive) -> Request[None]:
         request = self._convert_put(ids, rows)
@@ -84,7 +84,8 @@ class _TableBase:
         return Request(call, lambda: None)
 
     def _prepare_delete(self, ids: ArrayLike) -> Request[None]:
-        call = _native.RowCall([(self._info, _arrays.convert_ids(ids), None)], _DELETE, False, 0)
+        request = (self._info, _arrays.convert_ids(ids), None, self._cluster_id)
+        call = _native.RowCall([request], _DELETE, False, 0)
         return Request(call, lambda: None)
 
     def _scan_rows(self, timeout: float | None) -> Iterator[IdsAndRows]:
@@ -179,9 +180,9 @@ def _locate_error(
     return TypeError(f"requests[{index}] must be a tuple ({expected}), not {actual}")
 
 
-def _describe_row(requests: _NativeRequests, row_index: int) -> str:
+def _describe_row(requests: list[_NativeRequest], row_index: int) -> str:
     """`row_index` counts the rows of all requests."""
-    for index, (info, ids, _) in enumerate(requests):
+    for index, (info, ids, _, _) in enumerate(requests):
         if row_index < ids.size:
             break
         row_index -= ids.size
@@ -191,13 +192,14 @@ def _describe_row(requests: _NativeRequests, row_index: int) -> str:
 def prepare_get_rows(
     table_class: type[_TableBase], requests: Iterable[tuple[_TableBase, ArrayLike]]
 ) -> Request[list[RowsAndMask]]:
-    converted: _NativeRequests = []
+    converted: list[_NativeRequest] = []
     for request in requests:
         try:
             table, ids = request
             if not isinstance(table, table_class):
                 raise TypeError
-            converted.append((table._info, _arrays.convert_ids(ids), table._dtype))
+            id_array = _arrays.convert_ids(ids)
+            converted.append((table._info, id_array, table._dtype, table._cluster_id))
         except (TypeError, ValueError) as error:
             raise _locate_error(error, len(converted), request, table_class, ["ids"]) from None
     call = _native.RowCall(converted, _GET, True, 0)
@@ -211,7 +213,7 @@ def prepare_put_rows(
     requests: Iterable[tuple[_TableBase, ArrayLike, ArrayLike]],
     ttl: TimeToLive,
 ) -> Request[None]:
-    converted: _NativeRequests = []
+    converted: list[_NativeRequest] = []
     for request in requests:
         try:
             table, ids, rows = request

@@ -141,6 +141,7 @@ RowCall::RowCall(const py::list& requests, const client::RowCall::Options& optio
     Request& request = requests_[index];
     request.info_object = fields[0];
     request.info = &request.info_object.cast<const TableInfo&>();
+    request.cluster_id = fields[3];
     BufferView id_view;
     Py_buffer& ids = id_view.Export(fields[1], PyBUF_STRIDES);
     if (ids.itemsize != sizeof(uint64_t)) throw py::type_error("ids must have 64-bit elements");
@@ -168,9 +169,10 @@ void RowCall::Run(Connection& connection, Client::Timeout timeout, Client::Compl
   table_rows.reserve(requests_.size());
   size_t first_row = 0;
   for (const Request& request : requests_) {
-    table_rows.push_back(
-        {connection.GetTable(*request.info), std::span(ids_).subspan(first_row, request.row_count),
-         request.rows.GetBytes(), std::span(statuses_).subspan(first_row, request.row_count)});
+    table_rows.push_back({connection.GetTable(*request.info, std::string_view(request.cluster_id)),
+                          std::span(ids_).subspan(first_row, request.row_count),
+                          request.rows.GetBytes(),
+                          std::span(statuses_).subspan(first_row, request.row_count)});
     first_row += request.row_count;
   }
   options_.timeout = timeout;

@@ -76,9 +76,9 @@ class WriteCall final : public Call {
 
 class RowCall final : public Call {
  public:
-  // Each request is (TableInfo, ids, rows). `ids` is a buffer of 64-bit integers, which is copied.
-  // `rows` is a C-contiguous buffer, or None for a delete, or for a get the dtype of an array to
-  // allocate. Run() provides `options.timeout`.
+  // Each request is (TableInfo, ids, rows, the table's cluster ID). `ids` is a buffer of 64-bit
+  // integers, which is copied. `rows` is a C-contiguous buffer, or None for a delete, or for a get
+  // the dtype of an array to allocate. Run() provides `options.timeout`.
   RowCall(const pybind11::list& requests, const client::RowCall::Options& options);
 
   void Run(Connection& connection, Client::Timeout timeout, Client::Completion on_done) override;
@@ -112,6 +112,7 @@ class RowCall final : public Call {
   struct Request {
     pybind11::object info_object;
     const TableInfo* info = nullptr;  // Owned by `info_object`.
+    pybind11::bytes cluster_id;
     size_t row_count = 0;
     BufferView rows;
   };

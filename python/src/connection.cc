@@ -21,4 +21,13 @@ const Table& Connection::GetTable(const TableInfo& info) {
   return tables_.try_emplace(info.table_id, *client_, info).first->second;
 }
 
+const Table& Connection::GetTable(const TableInfo& info, std::string_view cluster_id) {
+  if (cluster_id.empty() || cluster_id == client_->GetClusterId()) return GetTable(info);
+  // This cluster may have a table with that ID, as after a restore. No table has the ID 0.
+  const TableInfo absent_info{.schema = info.schema, .table_id = 0};
+  return foreign_tables_
+      .try_emplace({std::string(cluster_id), info.table_id}, *client_, absent_info)
+      .first->second;
+}
+
 }  // namespace slotkv::python

@@ -23,12 +23,15 @@ class Connection {
   Client& GetClient() { return *client_; }
   // The handles are kept, so that all Python objects of a table share one lease.
   const Table& GetTable(const TableInfo& info);
+  // For a table of another cluster, returns a handle that behaves like that of a dropped table.
+  const Table& GetTable(const TableInfo& info, std::string_view cluster_id);
 
  private:
   ClientOptions options_;
   std::atomic<bool> is_closed_{false};
   std::unique_ptr<Client> client_;
-  std::map<uint64_t, Table> tables_;  // By table ID.
+  std::map<uint64_t, Table> tables_;                                  // By table ID.
+  std::map<std::pair<std::string, uint64_t>, Table> foreign_tables_;  // By cluster and table ID.
 };
 
 }  // namespace slotkv::python

@@ -147,3 +147,44 @@ def test_first_call_connects_during_finalization(start_script, client):
     """)
     assert finish_process(process).stderr == ""
     assert client.get("finalized") == b"value"
+
+
+def test_first_call_connects_in_an_atexit_handler(start_script, client):
+    process = start_script("""
+        import atexit, pickle, threading
+
+        def refuse_thread(thread):
+            raise RuntimeError("can't create new thread at interpreter shutdown")
+
+        client = pickle.loads(pickle.dumps(slotkv.Client(seed, timeout=120)))
+        atexit.register(client.put, "at-exit", "value")
+        threading.Thread.start = refuse_thread  # Like Python 3.12.0 to 3.12.2.
+    """)
+    assert finish_process(process).stderr == ""
+    assert client.get("at-exit") == b"value"
+
+
+@pytest.mark.parametrize("timeout", [np.float32(120), np.float16(120), np.int8(120)])
+def test_first_call_accepts_a_numpy_timeout(shared_cluster, client, timeout):
+    async def get_value():
+        async with slotkv.AsyncClient(shared_cluster.seed, password="") as async_client:
+            return await pickle.loads(pickle.dumps(async_client)).get("absent", timeout=timeout)
+
+    with pickle.loads(pickle.dumps(client)) as unconnected_client:
+        assert unconnected_client.get("absent", timeout=timeout) is None
+    assert asyncio.run(get_value()) is None
+
+
+def test_table_of_another_cluster_is_refused(cluster, client, table):
+    cluster.create()
+    rows = np.ones((1, 4), "float32")
+    with slotkv.Client(cluster.seed, password="", timeout=120) as other_client:
+        # As after a restore: both clusters have a table with this ID.
+        other_client.put_many(dict(client.scan(b"slotkv:tables:")))
+        with pytest.raises(slotkv.TableDroppedError):
+            other_client.put_rows([(table, [1], rows)])
+        with pytest.raises(slotkv.TableDroppedError):
+            other_client.get_rows([(table, [1])])
+        assert not other_client.open_table(table.name).get_rows([1])[1].any()
+    client.put_rows([(pickle.loads(pickle.dumps(table)), [1], rows)])
+    assert table.get_rows([1])[1].all()
