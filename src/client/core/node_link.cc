@@ -85,6 +85,7 @@ void NodeLink::Send(Instant now) {
 }
 
 Instant NodeLink::HandleTimers(Instant now) {
+  if (cluster_id_query_ != nullptr) PollClusterIdQuery();
   if (std::exchange(has_new_input_, false)) progress_time_ = now;
   const Duration timeout = GetSilenceTimeout(now);
   if (IsAwaitingReply() && now >= progress_time_ + timeout) {
@@ -109,6 +110,7 @@ Instant NodeLink::HandleTimers(Instant now) {
 void NodeLink::Close() {
   if (connection_ != nullptr && !is_established_) --context_.connecting_link_count;
   connection_.reset();
+  is_awaiting_cluster_id_ = false;
   is_established_ = false;
   is_follower_ready_ = false;
   is_slow_ = false;
@@ -221,22 +223,43 @@ bool NodeLink::HandleHelloReply(uint8_t flags, std::string_view body) {
   if ((flags & protocol::kTimingFlag) != 0) {
     hello_extension_ = reader.ReadFixed<protocol::HelloExtension>();
   }
-  if (is_established_ || !reader.IsValid()) return false;
+  if (is_established_ || is_awaiting_cluster_id_ || !reader.IsValid()) return false;
   if (reply.map_version == 0) {
     // Its cluster is not known yet, and it could later serve another one over this connection.
     Fail(std::string(kNoSlotMap));
     return true;
   }
+  node_clock_offset_ms_ = ComputeClockOffset(reply.unix_time_ms);
+  if (!hello_extension_ && !context_.requires_cluster_id) {
+    cluster_id_query_ = ClusterIdQuery::Start(*connection_, context_.password,
+                                              [this] { context_.observer.OnLinkTimerDue(); });
+    is_awaiting_cluster_id_ = cluster_id_query_ != nullptr;
+    if (is_awaiting_cluster_id_) return true;
+  }
   const size_t id_offset = sizeof(reply) + sizeof(protocol::HelloExtension);
-  if (!CheckClusterId(hello_extension_ ? body.substr(id_offset) : std::string_view())) return true;
-  context_.requires_cluster_id |= (flags & protocol::kAllNodesIdentifiedFlag) != 0;
+  FinishHandshake(hello_extension_ ? body.substr(id_offset) : std::string_view());
+  if (is_established_ && (flags & protocol::kAllNodesIdentifiedFlag) != 0) {
+    context_.requires_cluster_id = true;
+  }
+  return true;
+}
+
+void NodeLink::FinishHandshake(std::string_view cluster_id) {
+  if (!CheckClusterId(cluster_id)) return;
   --context_.connecting_link_count;
   is_established_ = true;
   is_rejected_ = false;
   is_of_other_cluster_ = false;
-  context_.clock_offset_ms =
-      std::max(context_.clock_offset_ms, ComputeClockOffset(reply.unix_time_ms));
-  return true;
+  context_.clock_offset_ms = std::max(context_.clock_offset_ms, node_clock_offset_ms_);
+}
+
+void NodeLink::PollClusterIdQuery() {
+  if (is_awaiting_cluster_id_ && !cluster_id_query_->IsDone()) return;
+  const std::unique_ptr<ClusterIdQuery> query = std::move(cluster_id_query_);
+  if (!std::exchange(is_awaiting_cluster_id_, false)) return;
+  if (!query->GetProblem().empty()) return Fail(query->GetProblem());
+  has_new_input_ = true;
+  FinishHandshake(query->GetClusterId());
 }
 
 bool NodeLink::HandleRoutes(std::string_view body) {

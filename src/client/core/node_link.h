@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "client/core/call.h"
+#include "client/core/cluster_id_query.h"
 #include "client/core/environment.h"
 #include "client/core/request_table.h"
 #include "protocol/batch_format.h"
@@ -26,6 +27,8 @@ class LinkObserver {
   virtual void OnHotSlot(SlotId slot) = 0;
   virtual void OnRoutingTable(protocol::RoutingTable table) = 0;
   virtual void OnLinkFailed() = 0;
+  // The link needs a call of HandleTimers() now.
+  virtual void OnLinkTimerDue() = 0;
 };
 
 struct LinkContext {
@@ -134,6 +137,10 @@ class NodeLink final : private ConnectionHandler {
                     std::string_view payload);
   bool HandleError(uint32_t tag, std::string_view body);
 
+  // Establishes the link if the node is of the client's cluster, and fails it otherwise.
+  void FinishHandshake(std::string_view cluster_id);
+  // A handler may destroy only its own connection, so HandleTimers() calls this.
+  void PollClusterIdQuery();
   // Fails the link, and returns false, unless the node is of the client's cluster.
   bool CheckClusterId(std::string_view cluster_id);
   uint64_t ComputeClockOffset(uint64_t node_time_ms) const;
@@ -152,6 +159,9 @@ class NodeLink final : private ConnectionHandler {
   std::optional<MapVersion> routes_request_;
 
   std::unique_ptr<Connection> connection_;
+  uint64_t node_clock_offset_ms_ = 0;  // By the latest handshake.
+  std::unique_ptr<ClusterIdQuery> cluster_id_query_;
+  bool is_awaiting_cluster_id_ = false;  // Otherwise that query is of a closed connection.
   bool is_established_ = false;
   bool is_awaiting_routes_ = false;
   bool serves_follower_reads_ = true;

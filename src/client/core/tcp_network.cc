@@ -33,17 +33,24 @@ class TcpNetwork::TcpConnection final : public Connection {
   TcpConnection(TcpNetwork& network, const std::string& address, ConnectionHandler& handler)
       : network_(network),
         handler_(handler),
+        host_(ParseAddress(address).value_or(Address{}).host),
         resolution_(ResolveAddress(address)),
         attempt_index_(network.attempt_counts_[address]++) {
-    if (network.tls_context_.has_value()) {
-      tls_ = std::make_unique<tls::ClientSession>(network.tls_context_->GetContext(),
-                                                  ParseAddress(address).value_or(Address{}).host);
-    }
     if (resolution_->is_done) {
       ConnectToResolvedAddresses();
     } else {
       Watch(resolution_->done_event->Get(), EPOLLIN);
     }
+  }
+
+  // Connects to the socket address that `other` has reached.
+  TcpConnection(const TcpConnection& other, ConnectionHandler& handler)
+      : network_(other.network_),
+        handler_(handler),
+        host_(other.host_),
+        resolution_(other.resolution_),
+        untried_addresses_{other.socket_address_} {
+    HandleFailure({});
   }
 
   ~TcpConnection() override {
@@ -61,6 +68,10 @@ class TcpNetwork::TcpConnection final : public Connection {
     if (output.GetContents().empty()) return;
     network_.send_queue_.Add(socket_, output);
     network_.has_new_output_ = true;
+  }
+
+  std::unique_ptr<Connection> ConnectForResp(ConnectionHandler& handler) override {
+    return std::make_unique<TcpConnection>(*this, handler);
   }
 
   // Uses only fields that Flush() does not change.
@@ -95,6 +106,11 @@ class TcpNetwork::TcpConnection final : public Connection {
   static constexpr size_t kMinReceiveBytes = 16 * kKiB;
   static constexpr size_t kMaxReceiveBytes = 256 * kKiB;
 
+  std::unique_ptr<tls::ClientSession> CreateTlsSession() const {
+    if (!network_.tls_context_.has_value()) return nullptr;
+    return std::make_unique<tls::ClientSession>(network_.tls_context_->GetContext(), host_);
+  }
+
   void ConnectToResolvedAddresses() {
     StopWatching();
     resolution_->done_event.reset();  // Otherwise each connection would keep two descriptors.
@@ -116,6 +132,7 @@ class TcpNetwork::TcpConnection final : public Connection {
     CloseSocket();
     for (; !untried_addresses_.empty(); reason = DescribeErrno()) {
       const addrinfo& address = *untried_addresses_.front();
+      socket_address_ = &address;
       untried_addresses_.erase(untried_addresses_.begin());
       socket_ = std::make_shared<SendQueue::Socket>(
           FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
@@ -233,8 +250,10 @@ class TcpNetwork::TcpConnection final : public Connection {
 
   TcpNetwork& network_;
   ConnectionHandler& handler_;
+  const std::string host_;
   const std::shared_ptr<Resolution> resolution_;
-  const size_t attempt_index_;
+  const size_t attempt_index_ = 0;
+  const addrinfo* socket_address_ = nullptr;  // Of `socket_`.
   std::vector<const addrinfo*> untried_addresses_;
   std::shared_ptr<SendQueue::Socket> socket_;
   bool is_connected_ = false;  // From then on, the send queue has the output and sets EPOLLOUT.
@@ -244,7 +263,7 @@ class TcpNetwork::TcpConnection final : public Connection {
   ssize_t receive_result_ = 0;  // Of ReceiveBytes(), for the event that is being handled.
   ByteQueue input_;
   ByteQueue output_;
-  std::unique_ptr<tls::ClientSession> tls_;  // Null for plaintext.
+  std::unique_ptr<tls::ClientSession> tls_ = CreateTlsSession();  // Null for plaintext.
   std::string failure_;
   bool is_refused_ = false;
 };

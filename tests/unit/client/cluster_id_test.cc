@@ -4,6 +4,7 @@
 #include <array>
 
 #include "tests/unit/client/fake_environment.h"
+#include "tests/unit/client/scripted_server.h"
 
 namespace slotkv::client {
 namespace {
@@ -112,6 +113,34 @@ TEST_F(ClusterIdTest, GivenClusterIdOverridesAnOutdatedSeed) {
   hello_replies_ = {{"n0", EncodeHello("other")}, {"n1", EncodeHello("own")}};
   StartCore({.seeds = {"n0", "n1"}, .cluster_id = "own"});
   EXPECT_EQ(PutKey(), Status::kOk);
+}
+
+// Open: the client gets the same replies as one whose first seed is right and whose second is down.
+TEST_F(ClusterIdTest, DISABLED_OutdatedSeedThatAnswersAloneIsNotBelieved) {
+  hello_replies_ = {{"n0", EncodeHello("other")}, {"n1", EncodeHello("other")}};
+  StartCore({.seeds = {"n0", "silent seed of the own cluster"}});
+  PutKey();
+  EXPECT_EQ(write_count_, 0);
+}
+
+TEST(ClusterIdQueryTest, SendsNoItemToAnOldNodeOfAnotherCluster) {
+  ScriptedServer seed;
+  std::array<ScriptedServer, 1> leaders;
+  seed.SetLeaders(leaders);
+  Client client(seed.MakeClientOptions());
+  EXPECT_EQ(client.GetClusterId(), "own");
+  std::array items = {WriteItem{"key", "value"}};
+  for (const std::string_view cluster_id : {"other", ""}) {
+    leaders[0].SetClusterId(cluster_id);
+    // The second handshake from now follows a whole query.
+    for (const int count = leaders[0].GetHelloCount(); leaders[0].GetHelloCount() < count + 2;) {
+      client.WriteBatch(items, milliseconds(50));
+      ASSERT_EQ(items[0].status, Status::kTimeout) << cluster_id;
+    }
+  }
+  leaders[0].SetClusterId("own");
+  std::string value;
+  EXPECT_EQ(client.Get("key", value), Status::kNotFound);
 }
 
 }  // namespace
