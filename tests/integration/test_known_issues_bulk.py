@@ -1,5 +1,6 @@
 """Open bugs of tables and of the bulk commands."""
 
+import contextlib
 import time
 
 import numpy
@@ -29,3 +30,16 @@ def test_table_serves_healthy_slots_without_its_catalog_slot(cluster):
             table.get_rows(ids, timeout=2)
         except import_client_package().Error as error:
             assert error.partial_result[1].any()
+
+
+@pytest.mark.xfail(strict=False, reason="a node does not know which table a key belongs to")
+def test_late_put_of_a_killed_client_leaves_no_row_behind_a_drop(cluster):
+    cluster.create()
+    with connect_native_client(cluster) as client:
+        client.create_table("items", "int8", 1).put_rows([1], numpy.ones((1, 1), "int8"))
+        [key] = [key for key in client.scan_keys() if key[0] >= 0x80]
+        client.drop_table("items")
+        # What a node receives from a client that is killed while its put is delayed.
+        with contextlib.suppress(import_client_package().Error):
+            client.put(key, b"\x01")
+        assert client.get(key) is None

@@ -8,6 +8,7 @@ from harness.bulk import (ArrayFiles, connect_native_client, continue_process, e
                           kill_process_when, list_tables, make_rows, pause_process_when,
                           read_values, start_cli, write_values)
 from harness.programs import finish_process, wait_until
+from test_wall_clock import CLOCK_LIBRARY_SOURCE
 
 IDS = numpy.arange(3000)
 ROWS = make_rows(len(IDS), 4)
@@ -159,3 +160,63 @@ def test_restore_after_an_abandoned_one_starts_from_the_beginning(cluster, tmp_p
     cluster.run_cli("restore", path)
     assert cluster.run_cli("get", "key").stdout == b"value"
     export_table(cluster, tmp_path, "items").assert_contents(IDS, ROWS)
+
+
+def test_restore_that_is_abandoned_in_its_first_batches_starts_from_the_beginning(
+        cluster, tmp_path):
+    path = tmp_path / "all.dump"
+    values = {b"key:%d" % index: b"value" for index in range(100)}
+    with connect_native_client(cluster) as client:
+        client.put_many(values)
+        cluster.run_cli("dump", path)
+        client.delete_many(values)
+        kill_process_when(start_cli(cluster, "restore", path, "--max-rate=1"),
+                          lambda: any(client.get_many(values)))
+        wait_until(lambda: client.delete_many(values) or not any(client.get_many(values)))
+    cluster.run_cli("restore", path)
+    assert read_values(cluster) == values
+
+
+def test_merge_does_not_resume_after_its_keys_were_deleted(cluster, tmp_path):
+    path = tmp_path / "all.dump"
+    values = {b"key:%d" % index: b"value" for index in range(1000)}
+    with connect_native_client(cluster) as client:
+        client.put_many(values)
+        cluster.run_cli("dump", path)
+        client.delete_many(values)
+        client.put(b"other", b"value")
+        kill_process_when(start_cli(cluster, "restore", "--merge", path, "--max-rate=20"),
+                          lambda: get_write_position(cluster) > 0)
+        wait_until(lambda: client.delete_many(values) or not any(client.get_many(values)))
+    assert "pass --restart" in get_error(cluster, "restore", "--merge", path)
+    cluster.run_cli("restore", "--merge", "--restart", path)
+    assert read_values(cluster) == values | {b"other": b"value"}
+
+
+def test_merge_completes_a_restore_after_one_of_its_tables_was_dropped(
+        cluster, other_cluster, tmp_path):
+    other_cluster.create()
+    path = tmp_path / "all.dump"
+    for name in ("kept", "dropped"):
+        import_arrays(cluster, tmp_path, name, IDS, ROWS)
+    write_values(cluster, {b"key": b"value"})
+    cluster.run_cli("dump", path)
+    kill_process_when(start_cli(other_cluster, "restore", path, "--max-rate=50"),
+                      lambda: get_write_position(other_cluster) > 2 * len(IDS))
+    other_cluster.run_cli("table", "drop", "dropped")
+    assert "pass --merge" in get_error(other_cluster, "restore", path)
+    other_cluster.run_cli("restore", path, "--merge")
+    for name in ("kept", "dropped"):
+        export_table(other_cluster, tmp_path, name).assert_contents(IDS, ROWS)
+
+
+def test_merge_on_a_machine_whose_clock_is_ahead_writes_the_live_records(cluster, tmp_path):
+    path = tmp_path / "all.dump"
+    write_values(cluster, {b"key": b"dumped"}, ex=3600)
+    cluster.run_cli("dump", path)
+    write_values(cluster, {b"key": b"replaced"})
+    library_path = tmp_path / "clock.so"
+    cluster.programs.run_command("cc", "-shared", "-fPIC", "-DOFFSET_SECONDS=7200", "-o",
+                                 library_path, "-x", "c", "-", stdin=CLOCK_LIBRARY_SOURCE)
+    cluster.run_cli("restore", "--merge", path, environment={"LD_PRELOAD": str(library_path)})
+    assert read_values(cluster) == {b"key": b"dumped"}

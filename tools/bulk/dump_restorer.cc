@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <set>
-#include <thread>
 
 #include "base/bytes.h"
 #include "base/checksum.h"
 #include "client/table/table_catalog.h"
 #include "tools/bulk/progress.h"
+#include "tools/bulk/row_deletion.h"
 #include "tools/bulk/scan_output.h"
 #include "tools/common/errors.h"
 
@@ -18,6 +18,7 @@ using State = WriteCheckpoint::State;
 
 // The target has passed the checks, and this restore may have created some of its tables.
 constexpr uint64_t kCheckedTargetVersion = 1;
+constexpr size_t kMaxCheckedKeyCount = 256;  // Per batch.
 
 uint64_t ComputeTargetVersion(std::span<const uint64_t> table_ids) {
   uint64_t checksum = 0;
@@ -72,40 +73,16 @@ std::set<uint64_t> ListTableIdsWithRows(Client& client, const client::Catalog& c
              info.schema.name);
 }
 
-void CheckTargetIsEmpty(Client& client, bool should_merge) {
-  const std::vector<TableInfo> tables = client::ListCatalogEntries(client);
-  if (!tables.empty()) ThrowTableExists(tables.front());
+// Accepts the hidden tables of `restore_name`, which has only the dump's rows to write to them.
+void CheckTargetIsEmpty(Client& client, std::string_view restore_name, bool should_merge) {
+  for (const TableInfo& info : client::ListCatalogEntries(client)) {
+    if (!client::IsOnlyImport(client, info, restore_name)) ThrowTableExists(info);
+  }
   if (should_merge) return;
   if (const std::optional<std::string> key = FindKey(client, {.includes_values = false})) {
     ThrowError("the cluster is not empty: it has the key {:?}; pass --merge to write over its keys",
                *key);
   }
-}
-
-// Returns the later of this machine's and the nodes' time.
-ExpiryTime EstimateTime(Client& client) {
-  return std::max(ExpiryTime(std::chrono::milliseconds(client.CreateWriteId().timestamp_ms)),
-                  std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()));
-}
-
-// An earlier restore may be paused with writes that this one does not repeat. Waits until
-// they have timed out. If that restore continues meanwhile, it changes its checkpoint.
-void WaitForWriteTimeout(Client& client, const State& state) {
-  if (state.ranges.empty() || state.key_timeout_ms == 0) return;
-  // It covers the time from a range's timestamp to its last batch, and a write that a node holds.
-  constexpr int64_t kMarginMs = 5000;
-  // A frame that the client has buffered is sent whatever its timeout. A slot rejects it once it
-  // has a request that is newer by this much.
-  constexpr uint64_t kMinTimeoutMs = 30'000;
-  const uint64_t timeout_ms = std::max(state.key_timeout_ms, kMinTimeoutMs);
-  const auto age_ms =
-      static_cast<int64_t>(client.CreateWriteId().timestamp_ms - state.ranges.back().timestamp_ms);
-  const int64_t wait_ms =
-      static_cast<int64_t>(timeout_ms) + kMarginMs - std::max<int64_t>(age_ms, 0);
-  if (wait_ms <= 0) return;
-  fmt::print(stderr, "Waiting {} s until the writes of an earlier restore have timed out.\n",
-             (wait_ms + 999) / 1000);
-  std::this_thread::sleep_for(std::chrono::milliseconds(wait_ms));
 }
 
 }  // namespace
@@ -145,15 +122,11 @@ DumpRestorer::DumpRestorer(const std::filesystem::path& path) {
 
 void DumpRestorer::Restore(Client& client, Client& record_client, const Options& options) {
   WriteCheckpoint checkpoint(client, "restore", std::to_string(reader_->GetDumpId()),
-                             options.should_restart);
+                             options.should_restart, options.timeout);
   ClaimTarget(client, checkpoint, options);
   PrepareTables(client, checkpoint, options);
-  if (options.should_restart) {
-    WriteRecords(client, record_client, checkpoint, options, /*is_restart=*/true);
-    checkpoint.Save({.target_version = checkpoint.GetState()->target_version});
-  }
-  expired_count_ = 0;
-  WriteRecords(client, record_client, checkpoint, options, /*is_restart=*/false);
+  WriteToTables(record_client, tables_, options.max_rate,
+                [&] { WriteRecords(record_client, checkpoint, options); });
   for (const Table& table : tables_) client::FinishImport(client, table, GetRestoreName());
   checkpoint.Remove();
   if (expired_count_ > 0) {
@@ -163,7 +136,7 @@ void DumpRestorer::Restore(Client& client, Client& record_client, const Options&
 }
 
 bool DumpRestorer::IsAbandoned(Client& client, const State& state) const {
-  if (!has_other_keys_ || state.written_position == 0) return false;
+  if (!has_other_keys_ || state.GetReservedPosition() == 0) return false;
   std::map<std::string, uint64_t> current_ids;  // By name.
   for (const TableInfo& info : client::ListCatalogEntries(client)) {
     if (!info.is_dropped) current_ids[info.schema.name] = info.table_id;
@@ -179,18 +152,56 @@ bool DumpRestorer::IsAbandoned(Client& client, const State& state) const {
   return ComputeTargetVersion(table_ids) != state.target_version;
 }
 
+void DumpRestorer::CheckPassedKeyExists(Client& client, const State& state) {
+  const uint64_t end_index = std::min(state.GetReservedPosition(), GetFirstRowPosition());
+  bool has_permanent_key = false;
+  uint64_t index = 0;
+  reader_->Rewind();
+  for (DumpBlock block; index < end_index && reader_->ReadRecords(block);) {
+    for (std::span<const ScanEntry> rest = block.entries; !rest.empty() && index < end_index;) {
+      std::vector<GetItem> items;
+      for (; !rest.empty() && index < end_index && items.size() < kMaxCheckedKeyCount; ++index) {
+        const ScanEntry& entry = rest.front();
+        rest = rest.subspan(1);
+        const std::optional<uint64_t> table_id = client::DecodeTableId(entry.key);
+        if (IsBookkeepingKey(entry.key) || (table_id && targets_.contains(*table_id)) ||
+            reader_->GetSupersededRecords().Contains(entry.key, index)) {
+          continue;
+        }
+        items.push_back({.key = entry.key});
+        has_permanent_key |= entry.expiry_time == ExpiryTime{};
+      }
+      client.GetBatch(items);
+      for (const GetItem& item : items) {
+        if (item.status == Status::kOk || item.status == Status::kBufferTooSmall) return;
+        if (item.status != Status::kNotFound) {
+          ThrowError("a read failed: {} Repeat the command to resume.",
+                     DescribeStatus(item.status));
+        }
+      }
+    }
+  }
+  if (!has_permanent_key) return;
+  ThrowError(
+      "the cluster has none of the keys that the interrupted restore has sent; pass --restart to "
+      "write them again");
+}
+
 void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
                                const Options& options) {
   const std::optional<State> own_state = checkpoint.GetState();
   if (own_state && own_state->target_version != 0 && !IsAbandoned(client, *own_state)) {
+    State state = options.should_restart ? checkpoint.GetRestartState() : *own_state;
+    state.target_version = own_state->target_version;
     if (!options.should_restart) {
-      fmt::print(stderr, "Resuming after {} records.\n", own_state->written_position);
+      // Without a table to drop, an operator abandons a merge by deleting its keys.
+      if (state.target_version == ComputeTargetVersion({})) CheckPassedKeyExists(client, state);
+      fmt::print(stderr, "Resuming after {} records.\n", state.written_position);
     }
-    checkpoint.Save(*own_state);
-    return;
+    return checkpoint.TakeOver(std::move(state));
   }
   // A restore that is refused must not take over the checkpoint of another.
-  CheckTargetIsEmpty(client, options.should_merge);
+  CheckTargetIsEmpty(client, GetRestoreName(), options.should_merge);
   const std::optional<State>& other_state = checkpoint.GetStateOfOtherInput();
   if (other_state && !other_state->ranges.empty() && other_state->written_position == 0 &&
       !options.should_merge && !options.should_restart) {
@@ -198,10 +209,9 @@ void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
         "a restore of another dump has begun to write to this cluster; if it has ended, pass "
         "--restart");
   }
-  if (own_state || other_state) WaitForWriteTimeout(client, own_state ? *own_state : *other_state);
-  checkpoint.Save({});
+  checkpoint.TakeOver(checkpoint.GetRestartState());
   // Another restore may have run from start to end since the checkpoint was loaded.
-  CheckTargetIsEmpty(client, options.should_merge);
+  CheckTargetIsEmpty(client, GetRestoreName(), options.should_merge);
   checkpoint.Save({.target_version = kCheckedTargetVersion});
 }
 
@@ -238,36 +248,34 @@ void DumpRestorer::PrepareTables(Client& client, WriteCheckpoint& checkpoint,
     }
   }
   if (target_version != state.target_version && state.written_position >= GetFirstRowPosition()) {
-    state = {.written_position = GetFirstRowPosition()};
+    state = checkpoint.GetRestartState();
+    state.written_position = GetFirstRowPosition();
   }
   state.target_version = target_version;
-  checkpoint.Save(std::move(state));
+  checkpoint.TakeOver(std::move(state));
 }
 
-void DumpRestorer::WriteRecords(Client& client, Client& record_client, WriteCheckpoint& checkpoint,
-                                const Options& options, bool is_restart) {
+void DumpRestorer::WriteRecords(Client& record_client, WriteCheckpoint& checkpoint,
+                                const Options& options) {
   for (const bool is_row_pass : {false, true}) {
     const uint64_t end_position = is_row_pass ? GetEndPosition() : GetFirstRowPosition();
     if (checkpoint.GetState()->written_position >= end_position) continue;
-    if (!is_row_pass) {
-      State state = *checkpoint.GetState();
-      state.key_timeout_ms = std::max(state.key_timeout_ms, options.timeout_ms);
-      checkpoint.Save(std::move(state));
-    }
     ResumableWriter writer(
         record_client, checkpoint,
         {.max_rate = options.max_rate,
-         .may_write_twice = is_row_pass || options.should_overwrite || options.should_restart,
+         .may_write_twice = is_row_pass || options.should_overwrite,
          .check_target = [this] { std::ranges::for_each(tables_, CheckTableExists); }});
-    WritePass(client, writer, is_row_pass,
-              is_restart ? std::min(end_position, writer.GetRepeatedPosition()) : end_position);
-    writer.Finish(is_restart ? 0 : end_position);
-    if (is_restart) return;
+    WritePass(writer, is_row_pass, checkpoint.ReadSaveTime());
+    writer.Finish(end_position);
   }
 }
 
-void DumpRestorer::WritePass(Client& client, ResumableWriter& writer, bool is_row_pass,
-                             uint64_t end_position) {
+void DumpRestorer::WritePass(ResumableWriter& writer, bool is_row_pass, ExpiryTime start_time) {
+  // This machine's wall clock may be wrong.
+  const auto estimate_time = [start_time, local_start_time = std::chrono::steady_clock::now()] {
+    return start_time + std::chrono::floor<std::chrono::milliseconds>(
+                            std::chrono::steady_clock::now() - local_start_time);
+  };
   const uint64_t base_position = is_row_pass ? GetFirstRowPosition() : 0;
   const uint64_t first_index = writer.GetWrittenPosition() - base_position;
   const auto get_fraction = [&](uint64_t index) {
@@ -277,19 +285,18 @@ void DumpRestorer::WritePass(Client& client, ResumableWriter& writer, bool is_ro
                     first_index, get_fraction(first_index));
   reader_->Rewind();
   uint64_t index = 0;
-  for (auto block = std::make_shared<DumpBlock>();
-       base_position + index < end_position && reader_->ReadRecords(*block);
+  for (auto block = std::make_shared<DumpBlock>(); reader_->ReadRecords(*block);
        block = std::make_shared<DumpBlock>()) {
     const size_t mean_item_bytes =
         block->payload.size() / std::max<size_t>(block->entries.size(), 1);
     size_t batch_size = writer.PlanBatch(mean_item_bytes);
-    ExpiryTime now = EstimateTime(client);
+    ExpiryTime now = estimate_time();
     ResumableWriter::Batch batch;
     for (const ScanEntry& entry : block->entries) {
       const std::optional<uint64_t> table_id = client::DecodeTableId(entry.key);
       const auto target = table_id ? targets_.find(*table_id) : targets_.end();
       const bool is_row = target != targets_.end();
-      if (index >= first_index && base_position + index < end_position && is_row == is_row_pass &&
+      if (index >= first_index && is_row == is_row_pass &&
           (is_row ? target->second != nullptr : !IsBookkeepingKey(entry.key)) &&
           !reader_->GetSupersededRecords().Contains(entry.key, index)) {
         if (is_row) {
@@ -311,7 +318,7 @@ void DumpRestorer::WritePass(Client& client, ResumableWriter& writer, bool is_ro
       const uint64_t batch_end_position = batch.positions.back() + 1;
       writer.SubmitBatch(std::exchange(batch, {}), batch_end_position, block);
       batch_size = writer.PlanBatch(mean_item_bytes);
-      now = EstimateTime(client);
+      now = estimate_time();
     }
     if (index > first_index) progress.Update(index, get_fraction(index));
   }

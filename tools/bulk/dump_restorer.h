@@ -19,8 +19,8 @@ namespace slotkv::tools {
 class DumpRestorer {
  public:
   struct Options {
-    double max_rate = 0;      // In records per second.
-    uint64_t timeout_ms = 0;  // Of each write.
+    double max_rate = 0;                  // In records per second.
+    std::chrono::microseconds timeout{};  // Of each request.
     bool should_merge = false;
     bool should_restart = false;
     bool should_overwrite = false;  // See ResumableWriter::Options::may_write_twice.
@@ -38,15 +38,16 @@ class DumpRestorer {
   // Returns whether the keys that `state` has passed may be gone, because an operator has dropped
   // one of the restore's tables or, if it has none, has emptied the cluster.
   bool IsAbandoned(Client& client, const WriteCheckpoint::State& state) const;
+  // Throws if `state` has passed keys without an expiry time, and the cluster has none of them.
+  void CheckPassedKeyExists(Client& client, const WriteCheckpoint::State& state);
   // Makes this run the owner of `checkpoint`, once the cluster has passed the checks.
   void ClaimTarget(Client& client, WriteCheckpoint& checkpoint, const Options& options);
   // Finds or creates the tables. Resets `checkpoint` to their first row if one of them is new.
   void PrepareTables(Client& client, WriteCheckpoint& checkpoint, const Options& options);
-  // Continues from `checkpoint` to the end. If `is_restart`, it only completes the writes that an
-  // earlier run may have in flight.
-  void WriteRecords(Client& client, Client& record_client, WriteCheckpoint& checkpoint,
-                    const Options& options, bool is_restart);
-  void WritePass(Client& client, ResumableWriter& writer, bool is_row_pass, uint64_t end_position);
+  // Continues from `checkpoint` to the end.
+  void WriteRecords(Client& record_client, WriteCheckpoint& checkpoint, const Options& options);
+  // `start_time` is the present time of the cluster.
+  void WritePass(ResumableWriter& writer, bool is_row_pass, ExpiryTime start_time);
 
   std::string GetRestoreName() const;
   // A pass that has nothing to write has no positions.

@@ -4,8 +4,7 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
-#include "base/checksum.h"
+#include "protocol/slot_hash.h"
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
@@ -16,38 +15,19 @@ using Range = WriteCheckpoint::Range;
 // One save of the checkpoint, which takes a round trip, serves about this many batches.
 constexpr uint64_t kBatchCountPerRange = 4;
 
-using IdsByKey = absl::flat_hash_map<std::string_view, std::vector<WriteId>>;
-
-// Keeps a paused run from applying these writes later. The nodes record the failure of a repeated
-// write, so each ID is sent with a condition that cannot hold, in one batch per repetition of a
-// key.
-void RetireIds(Client& client, IdsByKey ids) {
-  while (!ids.empty()) {
-    const std::string absent_value =
-        fmt::format("{:016x}{:016x}", client.CreateWriteId().nonce, client.CreateWriteId().nonce);
-    std::vector<WriteItem> items;
-    for (const auto& [key, key_ids] : ids) {
-      items.push_back({.key = key,
-                       .condition = Condition::kIfEqual,
-                       .expected_value = absent_value,
-                       .id = key_ids.back()});
-    }
-    client.WriteBatch(items);
-    for (const WriteItem& item : items) {
-      std::vector<WriteId>& key_ids = ids[item.key];
-      key_ids.pop_back();
-      // A slot that has forgotten an ID also rejects the older ones.
-      if (key_ids.empty() || item.status == Status::kUnknownOutcome) ids.erase(item.key);
-    }
-  }
-}
+// A slot can reject the timestamp of a new ID, which corrects that of the next one.
+constexpr int kMaxNewIdCount = 16;
 
 }  // namespace
 
 void CheckTableExists(const Table& table) {
   const Status status = table.GetRows({}, {}, {});
   if (status == Status::kOk) return;
-  ThrowError("cannot write to table {}: {}", table.GetInfo().schema.name, DescribeStatus(status));
+  using enum TableError::Code;
+  throw TableError(status == Status::kTableDropped ? kNotFound : kRequestFailed,
+                   fmt::format("cannot write to table {}: {}", table.GetInfo().schema.name,
+                               DescribeStatus(status)),
+                   status);
 }
 
 ResumableWriter::ResumableWriter(Client& client, WriteCheckpoint& checkpoint, Options options)
@@ -56,16 +36,44 @@ ResumableWriter::ResumableWriter(Client& client, WriteCheckpoint& checkpoint, Op
       options_(std::move(options)),
       repeated_position_(checkpoint.GetState()->GetReservedPosition()),
       unlogged_position_(checkpoint.GetState()->unlogged_position),
-      submitted_position_(checkpoint.GetState()->written_position),
-      pipeline_(client, options_.max_rate, submitted_position_,
+      pipeline_(client, options_.max_rate, checkpoint.GetState()->written_position,
                 std::bind_front(&ResumableWriter::CompleteItems, this)) {}
 
 void ResumableWriter::SubmitBatch(Batch batch, uint64_t end_position,
                                   std::shared_ptr<const void> storage) {
-  pipeline_.WaitForRoom(batch.items.size());
-  if (end_position > checkpoint_.GetState()->GetReservedPosition() || checkpoint_.IsSaveDue()) {
-    ReserveIds(end_position);
+  pending_batches_.push_back({std::move(batch), end_position, std::move(storage)});
+  if (end_position <= repeated_position_ || pending_batches_.size() == kBatchCountPerRange) {
+    SendPendingBatches();
   }
+}
+
+void ResumableWriter::WaitUntilWritten(uint64_t position) {
+  if (!pending_batches_.empty() && pending_batches_.front().end_position <= position) {
+    SendPendingBatches();
+  }
+  pipeline_.WaitUntilWritten(position);
+}
+
+void ResumableWriter::SendPendingBatches() {
+  Range range = CreateRange();
+  for (const PendingBatch& pending : pending_batches_) {
+    for (size_t index = 0; index < pending.batch.items.size(); ++index) {
+      const uint64_t position = pending.batch.positions[index];
+      if (position >= repeated_position_) range.AddItem(position, pending.batch.items[index].key);
+    }
+  }
+  if (!range.encoded_items.empty()) {
+    WriteCheckpoint::State state = GetCurrentState();
+    state.ranges.push_back(std::move(range));
+    SaveState(std::move(state));
+  }
+  for (PendingBatch& pending : std::exchange(pending_batches_, {})) SendBatch(std::move(pending));
+}
+
+void ResumableWriter::SendBatch(PendingBatch pending) {
+  Batch& batch = pending.batch;
+  pipeline_.WaitForRoom(batch.items.size());
+  if (checkpoint_.IsSaveDue()) SaveState(GetCurrentState());
   // An earlier run has sent only the last item of a key, so another one would count as missing.
   absl::flat_hash_map<std::string_view, uint64_t> last_positions;
   for (size_t index = 0; index < batch.items.size(); ++index) {
@@ -74,61 +82,55 @@ void ResumableWriter::SubmitBatch(Batch batch, uint64_t end_position,
   }
   std::vector<WriteItem> items;
   std::vector<WriteItem> unlogged_items;
-  IdsByKey skipped_ids;
+  std::vector<SentWrite> skipped_writes;
   items.reserve(batch.items.size());
   for (size_t index = 0; index < batch.items.size(); ++index) {
     WriteItem& item = batch.items[index];
     const uint64_t position = batch.positions[index];
     item.id = GetId(position);
     if (position < repeated_position_ && position != last_positions[item.key]) {
-      skipped_ids[item.key].push_back(item.id);
+      skipped_writes.push_back({protocol::ComputeSlot(item.key), item.id});
       continue;
     }
     item.status = Status::kUnknownOutcome;
     (position < unlogged_position_ ? unlogged_items : items).push_back(item);
   }
-  RetireIds(client_, std::move(skipped_ids));
-  CompleteItems(unlogged_items, end_position);
-  submitted_position_ = end_position;
-  pipeline_.SubmitItems(std::move(items), end_position, std::move(storage));
+  RetireWrites(client_, skipped_writes, checkpoint_.GetTimeout());
+  CompleteItems(unlogged_items, pending.end_position);
+  pipeline_.SubmitItems(std::move(items), pending.end_position, std::move(pending.storage));
 }
 
 void ResumableWriter::Finish(uint64_t position) {
-  pipeline_.WaitUntilWritten();
-  if (options_.check_target) options_.check_target();
-  checkpoint_.Save(
+  WaitUntilWritten(UINT64_MAX);
+  SaveState(
       {.target_version = checkpoint_.GetState()->target_version, .written_position = position});
 }
 
-void ResumableWriter::ReserveIds(uint64_t end_position) {
-  if (options_.check_target) options_.check_target();
+WriteCheckpoint::State ResumableWriter::GetCurrentState() const {
   WriteCheckpoint::State state = *checkpoint_.GetState();
   state.written_position = pipeline_.GetWrittenPosition();
-  // The unused IDs of this run are replaced, since the nodes refuse an old timestamp.
-  const uint64_t used_position = std::max(submitted_position_, repeated_position_);
-  std::vector<Range> ranges;
-  for (Range range : state.ranges) {
-    range.end_position = std::min(range.end_position, used_position);
-    if (range.end_position >
-        (ranges.empty() ? state.written_position : ranges.back().end_position)) {
-      ranges.push_back(range);
-    }
-  }
-  if (end_position > used_position) {
-    const WriteId id = client_.CreateWriteId();
-    ranges.push_back({used_position + kBatchCountPerRange * (end_position - used_position),
-                      id.nonce, id.timestamp_ms});
-  }
-  state.ranges = std::move(ranges);
+  std::erase_if(state.ranges,
+                [&](const Range& range) { return range.end_position <= state.written_position; });
+  state.obsolete_ranges.clear();  // WriteWithNewIds() has waited for them.
+  return state;
+}
+
+void ResumableWriter::SaveState(WriteCheckpoint::State state) {
+  if (options_.check_target) options_.check_target();
   checkpoint_.Save(std::move(state));
 }
 
+Range ResumableWriter::CreateRange() {
+  const WriteId id = client_.CreateWriteId();
+  return {.nonce_seed = id.nonce, .timestamp_ms = id.timestamp_ms};
+}
+
 WriteId ResumableWriter::GetId(uint64_t position) const {
-  const Range& range =
-      *std::ranges::upper_bound(checkpoint_.GetState()->ranges, position, {}, &Range::end_position);
-  return {.nonce = std::max<uint64_t>(ComputeChecksum(AsBytes(position), range.nonce_seed), 1),
-          .timestamp_ms = range.timestamp_ms,
-          .is_repeated = position < repeated_position_};
+  WriteId id =
+      std::ranges::upper_bound(checkpoint_.GetState()->ranges, position, {}, &Range::end_position)
+          ->GetId(position);
+  id.is_repeated = position < repeated_position_;
+  return id;
 }
 
 void ResumableWriter::CompleteItems(std::span<const WriteItem> items, uint64_t end_position) {
@@ -144,19 +146,29 @@ void ResumableWriter::CompleteItems(std::span<const WriteItem> items, uint64_t e
     if (!is_unknown && !was_refused && status != Status::kInvalidItem) ThrowWriteFailure(status);
     const bool may_revert =
         is_unknown && !options_.may_write_twice && item.condition == Condition::kNone;
-    (may_revert ? unknown_items : missing_items).emplace_back(item).id = {};
+    (may_revert ? unknown_items : missing_items).push_back(item);
   }
   CheckValuesAreStored(unknown_items);
-  if (missing_items.empty()) return;
-  WriteCheckpoint::State state = *checkpoint_.GetState();
-  state.unlogged_position = std::max(state.unlogged_position, end_position);
-  state.written_position = pipeline_.GetWrittenPosition();
-  checkpoint_.Save(std::move(state));
-  client_.WriteBatch(missing_items);
-  for (const WriteItem& item : missing_items) {
-    if (item.status != Status::kOk && item.status != Status::kConditionFailed) {
-      ThrowWriteFailure(item.status);
+  WriteWithNewIds(std::move(missing_items), end_position);
+}
+
+void ResumableWriter::WriteWithNewIds(std::vector<WriteItem> items, uint64_t end_position) {
+  for (int id_count = 1; !items.empty(); ++id_count) {
+    Range range = CreateRange();
+    for (size_t index = 0; index < items.size(); ++index) {
+      range.AddItem(index, items[index].key);
+      items[index].id = range.GetId(index);
     }
+    WriteCheckpoint::State state = GetCurrentState();
+    state.unlogged_position = std::max(state.unlogged_position, end_position);
+    state.obsolete_ranges = {std::move(range)};
+    checkpoint_.Save(std::move(state));
+    client_.WriteBatch(items);
+    std::erase_if(items, [&](const WriteItem& item) {
+      if (item.status == Status::kOk || item.status == Status::kConditionFailed) return true;
+      if (item.status == Status::kInvalidItem && id_count < kMaxNewIdCount) return false;
+      ThrowWriteFailure(item.status);
+    });
   }
 }
 

@@ -10,14 +10,15 @@
 
 namespace slotkv::tools {
 
-// Throws if `table` was dropped. It reads the catalog about once per second.
+// Throws TableError::Code::kNotFound if `table` was dropped. It reads the catalog about once per
+// second.
 void CheckTableExists(const Table& table);
 
 // Writes the items of an input from a checkpoint's position on, each at most once over all runs.
 //
-// The checkpoint records each item's WriteId before the item is sent. A resumed run repeats the
-// recorded items with those IDs, so the nodes apply only the ones that are missing, and discard the
-// late attempts of a run that was paused. Such a run cannot record further IDs.
+// The checkpoint records each item's WriteId and slot before the item is sent. A resumed run
+// repeats the recorded items with those IDs, so the nodes apply only the ones that are missing, and
+// discard the late attempts of a run that was paused. Such a run cannot record further IDs.
 class ResumableWriter {
  public:
   struct Options {
@@ -33,8 +34,8 @@ class ResumableWriter {
     std::vector<uint64_t> positions;
   };
 
-  // Requires: `checkpoint` has a state, and belongs to another client, whose requests do not queue
-  // behind those of `client`.
+  // Requires: `checkpoint` has a state without obsolete ranges, and belongs to another client,
+  // whose requests do not queue behind those of `client`.
   ResumableWriter(Client& client, WriteCheckpoint& checkpoint, Options options);
 
   // Returns the end of the items that an earlier run may have sent. Those of them that repeat a key
@@ -42,18 +43,30 @@ class ResumableWriter {
   uint64_t GetRepeatedPosition() const { return repeated_position_; }
   uint64_t GetWrittenPosition() const { return pipeline_.GetWrittenPosition(); }
   size_t PlanBatch(size_t item_bytes) const { return pipeline_.PlanBatch(item_bytes); }
-  void WaitUntilWritten(uint64_t position) { pipeline_.WaitUntilWritten(position); }
+  void WaitUntilWritten(uint64_t position);
 
-  // `storage` owns the memory that the items refer to.
+  // `storage` owns the memory that the items refer to. The batch may wait for the next ones.
   void SubmitBatch(Batch batch, uint64_t end_position, std::shared_ptr<const void> storage);
   // Waits for all batches, and saves a checkpoint from which the next writer starts at `position`.
   void Finish(uint64_t position);
 
  private:
-  // Saves a checkpoint that has IDs for the positions up to `end_position`.
-  void ReserveIds(uint64_t end_position);
+  struct PendingBatch {
+    Batch batch;
+    uint64_t end_position;
+    std::shared_ptr<const void> storage;
+  };
+
+  // Saves a checkpoint that has IDs for the pending batches, and sends them.
+  void SendPendingBatches();
+  void SendBatch(PendingBatch pending);
+  // Returns the checkpoint's state without what has been written since it was saved.
+  WriteCheckpoint::State GetCurrentState() const;
+  void SaveState(WriteCheckpoint::State state);
+  WriteCheckpoint::Range CreateRange();
   WriteId GetId(uint64_t position) const;
   void CompleteItems(std::span<const WriteItem> items, uint64_t end_position);
+  void WriteWithNewIds(std::vector<WriteItem> items, uint64_t end_position);
   // Throws unless the key of each of `items` has that item's value and expiry time.
   void CheckValuesAreStored(std::span<const WriteItem> items);
 
@@ -62,7 +75,7 @@ class ResumableWriter {
   const Options options_;
   const uint64_t repeated_position_;
   const uint64_t unlogged_position_;  // Of the earlier runs.
-  uint64_t submitted_position_;
+  std::vector<PendingBatch> pending_batches_;
   WritePipeline pipeline_;
 };
 

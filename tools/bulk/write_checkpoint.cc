@@ -1,52 +1,98 @@
 #include "tools/bulk/write_checkpoint.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 
+#include "base/bytes.h"
+#include "base/checksum.h"
+#include "protocol/slot_hash.h"
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
 namespace {
 
-constexpr std::string_view kFormatVersion = "2";
+constexpr std::string_view kFormatVersion = "3";
 constexpr std::chrono::milliseconds kSaveInterval(500);
 constexpr std::chrono::hours kTimeToLive(24);
 
 // The version, the input's version and the run's ID precede the numbers of the state.
 constexpr size_t kHeaderFieldCount = 3;
+constexpr size_t kStateFieldCount = 4;
+constexpr size_t kRangeFieldCount = 4;
 
-std::optional<WriteCheckpoint::State> DecodeState(const std::vector<std::string>& fields) {
-  if (fields.size() < kHeaderFieldCount + 4 || fields.size() % 3 != 1 ||
-      fields.front() != kFormatVersion) {
+using Range = WriteCheckpoint::Range;
+
+// Returns whether the items of `range` are well-formed.
+bool AppendWrites(const Range& range, std::vector<SentWrite>& writes) {
+  ByteReader reader(range.encoded_items);
+  for (uint64_t end_position = 0; reader.IsValid() && !reader.IsAtEnd(); ++end_position) {
+    end_position += reader.ReadVarint();
+    writes.push_back({reader.ReadFixed<SlotId>(), range.GetId(end_position)});
+    if (writes.back().slot >= kSlotCount) return false;
+  }
+  return reader.IsValid();
+}
+
+std::optional<WriteCheckpoint::State> DecodeState(std::span<const std::string> fields) {
+  if (fields.size() < kHeaderFieldCount + kStateFieldCount || fields.front() != kFormatVersion) {
     return std::nullopt;
   }
-  std::vector<uint64_t> numbers(fields.size() - kHeaderFieldCount);
-  for (size_t index = 0; index < numbers.size(); ++index) {
-    if (!absl::SimpleAtoi(fields[kHeaderFieldCount + index], &numbers[index])) return std::nullopt;
+  WriteCheckpoint::State state;
+  size_t obsolete_count = 0;
+  fields = fields.subspan(kHeaderFieldCount);
+  if (!absl::SimpleAtoi(fields[0], &state.target_version) ||
+      !absl::SimpleAtoi(fields[1], &state.unlogged_position) ||
+      !absl::SimpleAtoi(fields[2], &obsolete_count) ||
+      !absl::SimpleAtoi(fields.back(), &state.written_position)) {
+    return std::nullopt;
   }
-  WriteCheckpoint::State state{.target_version = numbers[0],
-                               .written_position = numbers.back(),
-                               .unlogged_position = numbers[1],
-                               .key_timeout_ms = numbers[2]};
-  for (size_t index = 3; index + 1 < numbers.size(); index += 3) {
-    state.ranges.push_back({numbers[index], numbers[index + 1], numbers[index + 2]});
+  fields = fields.subspan(kStateFieldCount - 1, fields.size() - kStateFieldCount);
+  for (; fields.size() >= kRangeFieldCount; fields = fields.subspan(kRangeFieldCount)) {
+    const bool is_obsolete = state.obsolete_ranges.size() < obsolete_count;
+    Range& range = (is_obsolete ? state.obsolete_ranges : state.ranges).emplace_back();
+    std::vector<SentWrite> writes;
+    if (!absl::SimpleAtoi(fields[0], &range.end_position) ||
+        !absl::SimpleAtoi(fields[1], &range.nonce_seed) ||
+        !absl::SimpleAtoi(fields[2], &range.timestamp_ms) ||
+        !absl::Base64Unescape(fields[3], &range.encoded_items) || !AppendWrites(range, writes)) {
+      return std::nullopt;
+    }
   }
-  if (!std::ranges::is_sorted(state.ranges, {}, &WriteCheckpoint::Range::end_position)) {
+  if (!fields.empty() || !std::ranges::is_sorted(state.ranges, {}, &Range::end_position)) {
     return std::nullopt;
   }
   return state;
 }
 
+[[noreturn]] void ThrowTakenOver(std::string_view key) {
+  ThrowError("another run has taken over the checkpoint {}, or it has expired; this run stops",
+             key);
+}
+
 }  // namespace
 
+void WriteCheckpoint::Range::AddItem(uint64_t position, std::string_view key) {
+  AppendVarint(encoded_items, position - end_position);
+  AppendFixed(encoded_items, protocol::ComputeSlot(key));
+  end_position = position + 1;
+}
+
+WriteId WriteCheckpoint::Range::GetId(uint64_t position) const {
+  return {.nonce = std::max<uint64_t>(ComputeChecksum(AsBytes(position), nonce_seed), 1),
+          .timestamp_ms = timestamp_ms};
+}
+
 WriteCheckpoint::WriteCheckpoint(Client& client, std::string_view task_name,
-                                 std::string input_version, bool should_restart)
+                                 std::string input_version, bool should_restart,
+                                 std::chrono::microseconds timeout)
     : client_(client),
       key_(fmt::format("{}{}", kCheckpointKeyPrefix, task_name)),
       input_version_(std::move(input_version)),
-      run_id_(client.CreateWriteId().nonce) {
+      run_id_(client.CreateWriteId().nonce),
+      timeout_(timeout) {
   std::string value;
   const Status status = client.Get(key_, value);
   if (status == Status::kNotFound) return;
@@ -63,19 +109,50 @@ WriteCheckpoint::WriteCheckpoint(Client& client, std::string_view task_name,
   }
 }
 
+WriteCheckpoint::State WriteCheckpoint::GetRestartState() const {
+  State earlier = state_.value_or(state_of_other_input_.value_or(State{}));
+  std::ranges::move(earlier.ranges, std::back_inserter(earlier.obsolete_ranges));
+  return {.obsolete_ranges = std::move(earlier.obsolete_ranges)};
+}
+
 void WriteCheckpoint::Save(State state) {
   std::string value =
       fmt::format("{} {} {} {} {} {}", kFormatVersion, input_version_, run_id_,
-                  state.target_version, state.unlogged_position, state.key_timeout_ms);
-  for (const Range& range : state.ranges) {
-    value += fmt::format(" {} {} {}", range.end_position, range.nonce_seed, range.timestamp_ms);
+                  state.target_version, state.unlogged_position, state.obsolete_ranges.size());
+  for (const std::vector<Range>* const ranges : {&state.obsolete_ranges, &state.ranges}) {
+    for (const Range& range : *ranges) {
+      value += fmt::format(" {} {} {} {}", range.end_position, range.nonce_seed, range.timestamp_ms,
+                           absl::Base64Escape(range.encoded_items));
+    }
   }
   Replace(fmt::format("{} {}", value, state.written_position));
   state_ = std::move(state);
   save_time_ = std::chrono::steady_clock::now() + kSaveInterval;
 }
 
+void WriteCheckpoint::TakeOver(State state) {
+  // A run takes a retired write for done, so it must have lost the checkpoint first.
+  Save(state);
+  if (state.obsolete_ranges.empty()) return;
+  std::vector<SentWrite> writes;
+  for (const Range& range : state.obsolete_ranges) AppendWrites(range, writes);
+  RetireWrites(client_, writes, timeout_);
+  state.obsolete_ranges.clear();
+  Save(std::move(state));
+}
+
 void WriteCheckpoint::Remove() { Replace(std::nullopt); }
+
+ExpiryTime WriteCheckpoint::ReadSaveTime() const {
+  GetItem item{.key = key_};
+  ExpiryTime expiry_time;
+  client_.GetBatchWithExpiry({&item, 1}, {&expiry_time, 1});
+  if (item.status == Status::kNotFound) ThrowTakenOver(key_);
+  if (item.status != Status::kBufferTooSmall) {
+    ThrowError("cannot read the checkpoint: {}", DescribeStatus(item.status));
+  }
+  return expiry_time - kTimeToLive;
+}
 
 void WriteCheckpoint::Replace(std::optional<std::string> new_value) {
   WriteItem item{.key = key_, .condition = value_ ? Condition::kIfEqual : Condition::kIfAbsent};
@@ -85,10 +162,7 @@ void WriteCheckpoint::Replace(std::optional<std::string> new_value) {
     item.time_to_live = kTimeToLive;
   }
   client_.WriteBatch({&item, 1});
-  if (item.status == Status::kConditionFailed) {
-    ThrowError("another run has taken over the checkpoint {}, or it has expired; this run stops",
-               key_);
-  }
+  if (item.status == Status::kConditionFailed) ThrowTakenOver(key_);
   if (item.status != Status::kOk) {
     ThrowError("cannot write the checkpoint: {}", DescribeStatus(item.status));
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "slotkv/client.h"
+#include "tools/bulk/write_retirement.h"
 
 namespace slotkv::tools {
 
@@ -24,21 +25,25 @@ class WriteCheckpoint {
  public:
   // The positions from the end of the previous range, up to `end_position`.
   struct Range {
+    // Records the item at `position`, which must not be below `end_position`.
+    void AddItem(uint64_t position, std::string_view key);
+    WriteId GetId(uint64_t position) const;
+
     uint64_t end_position = 0;
     uint64_t nonce_seed = 0;
     uint64_t timestamp_ms = 0;
+    std::string encoded_items;  // The position and slot of each item.
   };
 
   struct State {
     // Identifies the tables of a restore. It is zero until the target has been checked.
-    // For an import, 1 means that it must start from the beginning after `ranges`.
     uint64_t target_version = 0;
     uint64_t written_position = 0;  // The items before it are durable.
     // An item before it may have been written with another ID than that of its range.
     uint64_t unlogged_position = 0;
-    // How long after its submission the client may still send a key outside a table. For a restore.
-    uint64_t key_timeout_ms = 0;
     std::vector<Range> ranges;  // No item after them has been sent.
+    // Writes that may be in flight, and that no run repeats. The next owner retires them.
+    std::vector<Range> obsolete_ranges;
 
     uint64_t GetReservedPosition() const {
       return ranges.empty() ? written_position : ranges.back().end_position;
@@ -48,16 +53,25 @@ class WriteCheckpoint {
   // Loads the checkpoint of `task_name`. `input_version` identifies the contents of its input. One
   // of another format version is an error, unless `should_restart`.
   WriteCheckpoint(Client& client, std::string_view task_name, std::string input_version,
-                  bool should_restart);
+                  bool should_restart, std::chrono::microseconds timeout);
 
   // Returns the loaded state if it is of this input, and then the saved one.
   const std::optional<State>& GetState() const { return state_; }
   // Returns the loaded state if it is of another input.
   const std::optional<State>& GetStateOfOtherInput() const { return state_of_other_input_; }
 
+  // Returns the state for a start from the beginning, in which either one's ranges are obsolete.
+  State GetRestartState() const;
+
   bool IsSaveDue() const { return std::chrono::steady_clock::now() >= save_time_; }
   void Save(State state);
+  // Saves `state`, and then retires its obsolete ranges.
+  void TakeOver(State state);
   void Remove();
+  // Returns the time of the latest save, by the clock that decides the expiry of keys.
+  ExpiryTime ReadSaveTime() const;
+
+  std::chrono::microseconds GetTimeout() const { return timeout_; }
 
  private:
   void Replace(std::optional<std::string> new_value);
@@ -66,7 +80,8 @@ class WriteCheckpoint {
   const std::string key_;
   const std::string input_version_;
   const uint64_t run_id_;
-  std::optional<std::string> value_;  // As it was last read or written.
+  const std::chrono::microseconds timeout_;  // Of a request.
+  std::optional<std::string> value_;         // As it was last read or written.
   std::optional<State> state_;
   std::optional<State> state_of_other_input_;
   std::chrono::steady_clock::time_point save_time_;

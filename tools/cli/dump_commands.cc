@@ -81,7 +81,7 @@ void RunRestore(const DumpFlags& flags) {
   DumpRestorer restorer(flags.path);
   restorer.Restore(client, record_client,
                    {.max_rate = flags.max_rate,
-                    .timeout_ms = static_cast<uint64_t>(flags.timeout_seconds * 1000),
+                    .timeout = flags.GetTimeout(),
                     .should_merge = flags.should_merge,
                     .should_restart = flags.should_restart,
                     .should_overwrite = flags.should_overwrite});

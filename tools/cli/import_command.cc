@@ -11,6 +11,7 @@
 #include "tools/bulk/npy_reader.h"
 #include "tools/bulk/progress.h"
 #include "tools/bulk/resumable_writer.h"
+#include "tools/bulk/row_deletion.h"
 #include "tools/cli/bulk_flags.h"
 #include "tools/cli/commands.h"
 #include "tools/common/errors.h"
@@ -146,6 +147,11 @@ class ImportName {
   std::string GetTaskName(const TableInfo& info) const {
     return fmt::format("import:{}:{:016x}", info.table_id, ComputeChecksum(paths_and_ids_));
   }
+  // Returns the key that has the task name of the latest import from these paths and directory.
+  std::string GetDirectoryKey(const TableInfo& info) const {
+    return fmt::format("{}directory:{}:{:016x}", kCheckpointKeyPrefix, info.table_id,
+                       ComputeChecksum(paths_ + directory_));
+  }
   bool IsRepetitionOf(const std::string& text) const {
     return text.starts_with(paths_and_ids_) ||
            (text.starts_with(paths_) && text.ends_with(directory_));
@@ -157,22 +163,39 @@ class ImportName {
   std::string directory_;
 };
 
-// Takes `checkpoint` over. Returns whether the rows before its position must be written again.
-bool ClaimCheckpoint(WriteCheckpoint& checkpoint, bool should_restart) {
-  const std::optional<WriteCheckpoint::State>& other_state = checkpoint.GetStateOfOtherInput();
-  WriteCheckpoint::State state =
-      checkpoint.GetState().value_or(other_state.value_or(WriteCheckpoint::State{}));
-  const bool is_restart = should_restart || other_state || state.target_version != 0;
-  if (other_state && !should_restart) {
+// An earlier import whose IDs have been regenerated has another checkpoint. This stops that run and
+// its writes, and then records `task_name` for the next one.
+void SupersedeImportOfOtherIds(Client& client, const std::string& directory_key,
+                               const std::string& task_name, std::chrono::microseconds timeout) {
+  std::string earlier_name;
+  const Status status = client.Get(directory_key, earlier_name);
+  if (status == Status::kOk && earlier_name != task_name) {
+    WriteCheckpoint checkpoint(client, earlier_name, "superseded", /*should_restart=*/true,
+                               timeout);
+    checkpoint.TakeOver(checkpoint.GetRestartState());
+    checkpoint.Remove();
+  } else if (status != Status::kOk && status != Status::kNotFound) {
+    ThrowError("cannot read the checkpoint: {}", DescribeStatus(status));
+  }
+  // Unlike a checkpoint, it is not renewed during the import.
+  WriteItem item{.key = directory_key, .value = task_name, .time_to_live = std::chrono::days(30)};
+  client.WriteBatch({&item, 1});
+  if (item.status != Status::kOk) {
+    ThrowError("cannot write the checkpoint: {}", DescribeStatus(item.status));
+  }
+}
+
+void ClaimCheckpoint(WriteCheckpoint& checkpoint, bool should_restart) {
+  if (checkpoint.GetState() && !should_restart) {
+    fmt::print(stderr, "Resuming after {} rows.\n", checkpoint.GetState()->written_position);
+    return checkpoint.TakeOver(*checkpoint.GetState());
+  }
+  if (checkpoint.GetStateOfOtherInput() && !should_restart) {
     fmt::print(stderr,
                "Starting from the beginning: the files have changed since the interrupted "
                "import, whose rows remain in the table.\n");
-  } else if (checkpoint.GetState() && !is_restart) {
-    fmt::print(stderr, "Resuming after {} rows.\n", state.written_position);
   }
-  state.target_version = is_restart ? 1 : 0;
-  checkpoint.Save(std::move(state));
-  return is_restart;
+  checkpoint.TakeOver(checkpoint.GetRestartState());
 }
 
 // Writes the rows from the position of `writer` to `end_row`.
@@ -227,27 +250,28 @@ void RunImport(const ImportFlags& flags) {
       client::BeginImport(client, schema, import_name.GetText(),
                           std::bind_front(&ImportName::IsRepetitionOf, &import_name));
   const TableInfo& info = table.GetInfo();
-  WriteCheckpoint checkpoint(client, import_name.GetTaskName(info), input.CaptureVersion(),
-                             flags.should_restart);
-  const bool is_restart = ClaimCheckpoint(checkpoint, flags.should_restart);
-  const ResumableWriter::Options options{
-      .max_rate = flags.max_rate,
-      .may_write_twice = info.is_importing || flags.should_overwrite || is_restart,
-      .check_target = [&] { CheckTableExists(table); }};
-  if (is_restart) {
-    // This makes the nodes discard the writes that a paused run has yet to send. Even if the rows
-    // have changed, they are for the same keys, since the checkpoint's key depends on the IDs.
-    ResumableWriter writer(row_client, checkpoint, options);
-    WriteRows(input, info, writer, std::min(writer.GetRepeatedPosition(), row_count));
-    writer.Finish(0);
-    checkpoint.Save({});
-  }
-  ResumableWriter writer(row_client, checkpoint, options);
-  WriteRows(input, info, writer, row_count);
-  writer.Finish(row_count);
+  const std::string task_name = import_name.GetTaskName(info);
+  const std::string directory_key = import_name.GetDirectoryKey(info);
+  const std::chrono::microseconds timeout = flags.GetTimeout();
+  SupersedeImportOfOtherIds(client, directory_key, task_name, timeout);
+  WriteCheckpoint checkpoint(client, task_name, input.CaptureVersion(), flags.should_restart,
+                             timeout);
+  ClaimCheckpoint(checkpoint, flags.should_restart);
+  WriteToTables(row_client, {&table, 1}, flags.max_rate, [&] {
+    ResumableWriter writer(row_client, checkpoint,
+                           {.max_rate = flags.max_rate,
+                            .may_write_twice = info.is_importing || flags.should_overwrite,
+                            .check_target = [&] { CheckTableExists(table); }});
+    WriteRows(input, info, writer, row_count);
+    writer.Finish(row_count);
+  });
   input.CheckContentsUnchanged();
   const std::vector<std::string> unfinished_names =
       client::FinishImport(client, table, import_name.GetText());
+  // If this fails, the key expires.
+  WriteItem removal{
+      .key = directory_key, .condition = Condition::kIfEqual, .expected_value = task_name};
+  client.WriteBatch({&removal, 1});
   checkpoint.Remove();
   fmt::print("Imported {} rows into table {} ({}, dimension {}).\n", row_count, schema.name,
              GetDataTypeName(schema.dtype), schema.dimension);

@@ -4,9 +4,7 @@
 
 #include "client/table/table_catalog.h"
 #include "slotkv/table.h"
-#include "tools/bulk/progress.h"
-#include "tools/bulk/scan_output.h"
-#include "tools/bulk/write_pipeline.h"
+#include "tools/bulk/row_deletion.h"
 #include "tools/cli/bulk_flags.h"
 #include "tools/cli/commands.h"
 #include "tools/common/errors.h"
@@ -42,41 +40,6 @@ void RunList(const TableFlags& flags) {
                        {"state", state}});
   }
   fmt::print("{}", flags.is_json ? nlohmann::json{{"tables", entries}}.dump() + "\n" : text);
-}
-
-// Returns how many rows it has deleted. It needs no checkpoint, since a repeated scan passes the
-// deleted rows at no cost.
-uint64_t DeleteRows(Client& client, const TableInfo& info, double max_rate) {
-  Progress progress("Deleted", "rows");
-  WritePipeline pipeline(client, max_rate, 0);
-  uint64_t row_count = 0;
-  Scanner scanner(client, {.key_prefix = info.GetKeyPrefix(),
-                           .max_key_size = sizeof(RowKey),
-                           .includes_values = false});
-  while (!scanner.IsDone()) {
-    ReadPagesOrThrow(scanner);
-    const auto keys = std::make_shared<std::vector<RowKey>>();
-    for (const ScanItem& page : scanner.GetPages()) {
-      for (const ScanEntry& entry : page.entries) {
-        if (const auto id = info.DecodeKey(entry.key)) keys->push_back(info.EncodeKey(*id));
-      }
-    }
-    // A page has one slot. This stride spreads each batch over the slots, and so over the nodes.
-    const size_t batch_size = pipeline.PlanBatch(sizeof(RowKey));
-    const size_t batch_count = RoundUp(keys->size(), batch_size) / batch_size;
-    for (size_t first_index = 0; first_index < batch_count; ++first_index) {
-      std::vector<WriteItem> items;
-      for (size_t index = first_index; index < keys->size(); index += batch_count) {
-        items.push_back({.key = {(*keys)[index].data(), sizeof(RowKey)}});
-      }
-      row_count += items.size();
-      pipeline.WaitForRoom(items.size());
-      pipeline.SubmitItems(std::move(items), row_count, keys);
-    }
-    progress.Update(row_count, GetFinishedFraction(scanner));
-  }
-  pipeline.WaitUntilWritten();
-  return row_count;
 }
 
 void RunDrop(const TableFlags& flags) {

@@ -250,6 +250,11 @@ Table client::BeginRestore(Client& client, const TableInfo& dumped, uint64_t dum
   return {client, info};
 }
 
+bool client::IsOnlyImport(Client& client, const TableInfo& info, std::string_view import_name) {
+  return info.is_importing &&
+         KeyTransaction(client, GetImportListKey(info.table_id)).GetValue() == import_name;
+}
+
 void client::ReserveTableIds(Client& client, size_t shard_index, uint64_t last_sequence) {
   while (true) {
     ShardTransaction transaction(client, shard_index);

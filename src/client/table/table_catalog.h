@@ -34,6 +34,9 @@ std::string GetRestoreName(uint64_t dump_id);
 Table BeginRestore(Client& client, const TableInfo& dumped, uint64_t dumped_sequence,
                    bool may_keep_id, std::string_view restore_name);
 
+// Returns whether the import named `import_name` is the only one that keeps the table hidden.
+bool IsOnlyImport(Client& client, const TableInfo& info, std::string_view import_name);
+
 // Keeps the shard from assigning an ID with a sequence number up to `last_sequence`.
 void ReserveTableIds(Client& client, size_t shard_index, uint64_t last_sequence);
 

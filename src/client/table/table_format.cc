@@ -269,6 +269,12 @@ std::vector<TableInfo> CatalogShard::ListDroppedTables(std::string_view name) co
   return dropped_tables;
 }
 
+bool CatalogShard::IsTableUnused(uint64_t table_id) const {
+  if (unused_table_ids.contains(table_id)) return true;
+  return last_sequence >= table_id / kCatalogShardCount &&
+         std::ranges::find(tables, table_id, &TableInfo::table_id) == tables.end();
+}
+
 TableInfo& CatalogShard::AddTable(const TableSchema& schema, uint64_t unix_seconds) {
   // Keeps a shard below kMaxCatalogShardBytes, with names of the maximum length.
   constexpr size_t kMaxEntryCount = 90;

@@ -40,6 +40,8 @@ struct CatalogShard {
   // Returns the entry of `name` that is not dropped, or null.
   TableInfo* FindCurrentTable(std::string_view name);
   std::vector<TableInfo> ListDroppedTables(std::string_view name) const;
+  // Returns whether a drop may have begun to scan the table's rows.
+  bool IsTableUnused(uint64_t table_id) const;
   // Appends an entry with an ID that this shard has never had. `unix_seconds` skips the IDs of a
   // state that a restore of release 0.2.0 has overwritten.
   TableInfo& AddTable(const TableSchema& schema, uint64_t unix_seconds);

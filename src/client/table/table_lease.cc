@@ -33,11 +33,7 @@ Status TableLease::Renewal::FinishLease(size_t index) {
 }
 
 bool TableLease::Renewal::IsTableUnused(size_t index) const {
-  const uint64_t table_id = leases_[index]->info_.table_id;
-  const CatalogShard shard = CatalogShard::Decode(records_[index]);
-  if (shard.unused_table_ids.contains(table_id)) return true;
-  return shard.last_sequence >= table_id / kCatalogShardCount &&
-         std::ranges::find(shard.tables, table_id, &TableInfo::table_id) == shard.tables.end();
+  return CatalogShard::Decode(records_[index]).IsTableUnused(leases_[index]->info_.table_id);
 }
 
 void TableLease::Renewal::RunInBackground(Client& client, List leases) {
