@@ -43,6 +43,16 @@ protocol::WriteOptions MakeOptions(const WriteItem& item) {
   return options;
 }
 
+bool IsRepeated(const GetItem& /*item*/) { return false; }
+
+bool IsRepeated(const WriteItem& item) { return item.id.nonce != 0 && item.id.is_repeated; }
+
+// Returns the status of an item that this call has not sent, but that an earlier one may have.
+template <typename UserItem>
+Status GetUnsentStatus(const UserItem& item, Status status) {
+  return IsRepeated(item) && status != Status::kOk ? Status::kUnknownOutcome : status;
+}
+
 // Each returns whether the effect of `item` depends on the writes before it.
 bool DependsOnKeyState(const GetItem& /*item*/) { return false; }
 
@@ -86,7 +96,7 @@ void Batch::SetAllStatuses(Status status) const {
     item.status = status;
     item.value_size = 0;
   }
-  for (WriteItem& item : writes) item.status = status;
+  for (WriteItem& item : writes) item.status = GetUnsentStatus(item, status);
   for (ScanItem& item : scans) {
     ValidateScanItem(*scan_options, item);
     item.status = status;
@@ -102,7 +112,7 @@ void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
   for (const WriteItem& item : batch.writes) {
     write_states_.push_back(
         {.request = {item.id.nonce, item.id.timestamp_ms},
-         .open_attempt_count = item.id.nonce != 0 && item.id.is_repeated ? 1U : 0U});
+         .open_attempt_count = IsRepeated(item) ? 1U : 0U});
   }
   if (IsWrite()) {
     AddItems(batch.writes, hash_table);
@@ -134,7 +144,7 @@ void Call::AddItems(std::span<UserItem> user_items, std::vector<ItemIndex>& hash
     const ItemIndex duplicate = hash_table[bucket];
     if (duplicate != kNoItem) {
       if (DependsOnKeyState(user_item) || DependsOnKeyState(user_items[duplicate])) {
-        user_item.status = Status::kInvalidItem;
+        user_item.status = GetUnsentStatus(user_item, Status::kInvalidItem);
         continue;
       }
       items_[duplicate].is_unfinished = false;
@@ -237,10 +247,15 @@ void Call::Finish(ItemIndex index, Status status) {
       write_states_[index].open_attempt_count > 0) {
     status = Status::kUnknownOutcome;
   }
+  if (IsWrite()) {
+    batch_.writes[index].status = status;
+    while ((index = items_[index].previous_duplicate) != kNoItem) {
+      batch_.writes[index].status = GetUnsentStatus(batch_.writes[index], status);
+    }
+    return;
+  }
   for (; index != kNoItem; index = items_[index].previous_duplicate) {
-    (IsWrite()  ? batch_.writes[index].status
-     : IsScan() ? batch_.scans[index].status
-                : batch_.gets[index].status) = status;
+    (IsScan() ? batch_.scans[index].status : batch_.gets[index].status) = status;
   }
 }
 
