@@ -193,7 +193,7 @@ def test_merge_does_not_resume_after_its_keys_were_deleted(cluster, tmp_path):
     assert read_values(cluster) == values | {b"other": b"value"}
 
 
-def test_merge_completes_a_restore_after_one_of_its_tables_was_dropped(
+def test_restore_resumes_after_one_of_its_tables_was_dropped(
         cluster, other_cluster, tmp_path):
     other_cluster.create()
     path = tmp_path / "all.dump"
@@ -204,8 +204,11 @@ def test_merge_completes_a_restore_after_one_of_its_tables_was_dropped(
     kill_process_when(start_cli(other_cluster, "restore", path, "--max-rate=50"),
                       lambda: get_write_position(other_cluster) > 2 * len(IDS))
     other_cluster.run_cli("table", "drop", "dropped")
-    assert "pass --merge" in get_error(other_cluster, "restore", path)
-    other_cluster.run_cli("restore", path, "--merge")
+    other_cluster.run_cli("del", "key")
+    assert "pass --restart" in get_error(other_cluster, "restore", path)
+    write_values(other_cluster, {b"key": b"newer"})
+    assert "Resuming after" in other_cluster.run_cli("restore", path).stderr
+    assert other_cluster.run_cli("get", "key").stdout == b"newer"
     for name in ("kept", "dropped"):
         export_table(other_cluster, tmp_path, name).assert_contents(IDS, ROWS)
 

@@ -135,10 +135,11 @@ void DumpRestorer::Restore(Client& client, Client& record_client, const Options&
   }
 }
 
-bool DumpRestorer::IsAbandoned(Client& client, const State& state) const {
+bool DumpRestorer::IsAbandoned(Client& client, const State& state, bool should_restart) {
   if (!has_other_keys_ || state.GetReservedPosition() == 0) return false;
+  const std::vector<TableInfo> entries = client::ListCatalogEntries(client);
   std::map<std::string, uint64_t> current_ids;  // By name.
-  for (const TableInfo& info : client::ListCatalogEntries(client)) {
+  for (const TableInfo& info : entries) {
     if (!info.is_dropped) current_ids[info.schema.name] = info.table_id;
   }
   std::vector<uint64_t> table_ids;
@@ -148,8 +149,17 @@ bool DumpRestorer::IsAbandoned(Client& client, const State& state) const {
         table_ids.push_back(current_ids[info.schema.name]);
     }
   }
-  if (table_ids.empty()) return !FindKey(client, {.includes_values = false});
-  return ComputeTargetVersion(table_ids) != state.target_version;
+  if (table_ids.empty()) {
+    if (!FindKey(client, {.includes_values = false})) return true;
+  } else if (ComputeTargetVersion(table_ids) == state.target_version) {
+    return false;
+  } else if (std::ranges::none_of(entries, [&](const TableInfo& info) {
+               return client::IsOnlyImport(client, info, GetRestoreName());
+             })) {
+    return true;
+  }
+  if (!should_restart) CheckPassedKeyExists(client, state);
+  return false;
 }
 
 void DumpRestorer::CheckPassedKeyExists(Client& client, const State& state) {
@@ -190,12 +200,10 @@ void DumpRestorer::CheckPassedKeyExists(Client& client, const State& state) {
 void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
                                const Options& options) {
   const std::optional<State> own_state = checkpoint.GetState();
-  if (own_state && own_state->target_version != 0 && !IsAbandoned(client, *own_state)) {
+  if (own_state && own_state->target_version != 0 && !IsAbandoned(client, *own_state, options.should_restart)) {
     State state = options.should_restart ? checkpoint.GetRestartState() : *own_state;
     state.target_version = own_state->target_version;
     if (!options.should_restart) {
-      // Without a table to drop, an operator abandons a merge by deleting its keys.
-      if (state.target_version == ComputeTargetVersion({})) CheckPassedKeyExists(client, state);
       fmt::print(stderr, "Resuming after {} records.\n", state.written_position);
     }
     return checkpoint.TakeOver(std::move(state));

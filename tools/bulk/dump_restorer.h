@@ -36,8 +36,8 @@ class DumpRestorer {
 
  private:
   // Returns whether the keys that `state` has passed may be gone, because an operator has dropped
-  // one of the restore's tables or, if it has none, has emptied the cluster.
-  bool IsAbandoned(Client& client, const WriteCheckpoint::State& state) const;
+  // the restore's tables or, if it has none, has emptied the cluster. Throws if that is unclear.
+  bool IsAbandoned(Client& client, const WriteCheckpoint::State& state, bool should_restart);
   // Throws if `state` has passed keys without an expiry time, and the cluster has none of them.
   void CheckPassedKeyExists(Client& client, const WriteCheckpoint::State& state);
   // Makes this run the owner of `checkpoint`, once the cluster has passed the checks.
