@@ -15,3 +15,18 @@ defeated it with a client's table of that name; it now compares the checkpoint's
 **Cost.** One read of the catalog, or a short scan, per resumption.
 
 **Test.** `test_restore_after_an_abandoned_one_starts_from_the_beginning` in `tests/integration/test_restored_tables.py`.
+
+## Three more cases
+
+A model reader of that fix noted them, and a test showed each.
+
+| Case | Symptom | Fix |
+|---|---|---|
+| Killed before its first batch was confirmed | The position was 0, so nothing counted as abandoned. The nodes took the repeated IDs for duplicates, and the deleted keys were missing. | The check covers the keys that may have been sent. |
+| A merge without tables, whose keys the operator deleted | The cluster was not empty, so the run resumed and skipped them. | If none of the sent keys exists, the run is refused until `--restart`. Starting again by itself could revert clients' deletes. |
+| Only some hidden tables were dropped | The restore counted as abandoned, and its other tables made the target not empty. | While one of its tables remains, it resumes after that check of the keys, and creates the others again. |
+
+The first fix of the last case only accepted the remaining tables with `--merge`. A tester's fault script, which repeats the plain command, showed that this still blocked it.
+If an operator deletes only some of the keys, they count as clients' deletes.
+
+**Tests.** `test_restore_that_is_abandoned_*`, `test_merge_does_not_resume_*` and `test_restore_resumes_after_*` in the same file.

@@ -30,15 +30,19 @@ Four holes in the obvious version needed rules of their own:
 Failing a call as soon as its leader's address is foreign was rejected: the cluster usually fails over within a second,
 and the call then succeeds.
 
-What remains: a client that has seen only 0.2.0 nodes has no ID to compare, and an outdated seed that is the only one to
-answer is believed unless `cluster_id` is set.
+A node of 0.2.0 does have an ID, in RESP's `INFO`. A connection speaks only one protocol, so after such a node's handshake the client
+opens a second one and asks. It goes to the socket address that the first has reached, because each attempt for a host name starts at its next address.
+If another process has taken that address in between, the first connection is dead. 0.1.0 reports no ID anywhere.
+
+What remains: an outdated seed that is the only one to answer is believed unless `cluster_id` is set. No fix is possible. A new client with seeds A and B, of which
+only A answers, receives the same bytes whether A or B is the outdated one, and it must start while a seed is down.
 
 ## Cost
 
-The handshake is longer by the ID. A client with a silent seed starts 200 ms later. A client of a replaced cluster has
+The handshake is longer by the ID, and with a node of 0.2.0 by a second connection. A client with a silent seed starts 200 ms later. A client of a replaced cluster has
 to be created again, and so has a pickled one.
 
 ## Test
 
-`ClusterIdTest.*`, and `test_client_and_its_pickle_do_not_follow_a_replaced_cluster`. The fixture of `LeaderBypassTest`
+`ClusterIdTest.*`, of which the one for an outdated seed is disabled, `ClusterIdQueryTest.*`, and `test_client_and_its_pickle_do_not_follow_a_replaced_cluster`. The fixture of `LeaderBypassTest`
 answered the handshake with map version 0, which no serving node does; it now sends version 1.

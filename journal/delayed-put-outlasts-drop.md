@@ -14,7 +14,12 @@ brought an older bug back: a drop that is killed in the second scan has no entry
 **Fix.** After its wait, and before its scan, a drop sets a flag in the entry. A put that finds the flag, or no entry, deletes its own rows. One that does not has
 arrived before the scan.
 
-**Remainder.** A client that dies before its delete, a client of 0.2.0, and the last batches of a paused import or restore still leave rows.
+An import or restore that finds the flag, or no entry, scans for the table's rows as the drop does. Before, the last batches of a paused one stayed behind
+(`test_paused_import_leaves_no_rows_behind_a_drop`).
+
+**Remainder.** A client that dies before its delete, and a client of 0.2.0, still leave rows. No table can read them. Such a put can arrive at any later time, so no further scan
+is enough. Only the nodes could refuse it, and they would have to store every dropped table ID for good and check each put against them.
+`test_late_put_of_a_killed_client_leaves_no_row_behind_a_drop` is expected to fail.
 
 **Cost.** One more write of the shard per drop.
 

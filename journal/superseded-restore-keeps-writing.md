@@ -29,3 +29,26 @@ checkpoint. That wait does not cover a suspended machine, whose timeouts stand s
 
 **Tests.** `test_superseded_runs_stop`, `test_submitted_batches_*` and `test_concurrent_restores_of_different_dumps_do_not_mix` in
 `tests/integration/test_bulk_ownership.py`, and `tests/integration/test_paused_restore.py`.
+
+## Replacing the wait
+
+That wait left three faults, found by reading and by a model tester of the fixes. A suspended machine outlasted it. After a killed `restore --timeout 3600`
+it took an hour. And an import whose IDs were regenerated had another checkpoint key, so it fenced nothing; a test showed the paused run overwriting the new rows.
+
+| Option | Why not |
+|---|---|
+| Count timeouts with `CLOCK_BOOTTIME` | It stops in a paused VM too, and a frame in the socket buffer has no timeout |
+| A lower bound of timestamps per slot | New replicated state, which nodes of 0.2.0 ignore, and it fails other clients' retries |
+| Repeat each recorded ID in all 16,384 slots | Up to 500 million writes |
+
+**Fix.** A slot recognizes a request by its ID, whatever the key. So the successor needs only the slot of each write in flight, and the checkpoint now records
+it, in 4 bytes per item. The writer collects four batches, records them, and then sends them. The successor takes the checkpoint over, and repeats each ID with a
+failing condition. The order matters: a live run would take that failure for success, so it must already be unable to save. `--restart` uses the same step instead of a
+pass over the old items. Items that are written again under new IDs, which nothing had fenced, are recorded too. One more key per import directory leads to the checkpoint of the earlier IDs.
+
+An unknown outcome of such a repetition means either that the slot has forgotten the ID, which also fences it, or a timeout. The elapsed time tells them apart.
+
+**Cost.** A checkpoint has up to about 130 KB instead of 300 bytes, and a new format. Five alternating imports of 300,000 rows on three overloaded CPUs took 2.3 to 4.4 s against 2.1 to 4.3 s
+before, and with rows of 16 bytes 1.9 to 3.5 s against 1.8 to 2.3 s. A `restore --merge` of another dump now always stops a running one; before, the running one could win.
+
+**Tests.** `tests/integration/test_paused_restore.py`. Its restore has `--timeout=3600`, so its writes outlive the pause like those of a suspended machine.

@@ -200,7 +200,8 @@ void DumpRestorer::CheckPassedKeyExists(Client& client, const State& state) {
 void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
                                const Options& options) {
   const std::optional<State> own_state = checkpoint.GetState();
-  if (own_state && own_state->target_version != 0 && !IsAbandoned(client, *own_state, options.should_restart)) {
+  if (own_state && own_state->target_version != 0 &&
+      !IsAbandoned(client, *own_state, options.should_restart)) {
     State state = options.should_restart ? checkpoint.GetRestartState() : *own_state;
     state.target_version = own_state->target_version;
     if (!options.should_restart) {

@@ -110,9 +110,8 @@ void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
   bypass.Reset();
   write_states_.clear();
   for (const WriteItem& item : batch.writes) {
-    write_states_.push_back(
-        {.request = {item.id.nonce, item.id.timestamp_ms},
-         .open_attempt_count = IsRepeated(item) ? 1U : 0U});
+    write_states_.push_back({.request = {item.id.nonce, item.id.timestamp_ms},
+                             .open_attempt_count = IsRepeated(item) ? 1U : 0U});
   }
   if (IsWrite()) {
     AddItems(batch.writes, hash_table);
