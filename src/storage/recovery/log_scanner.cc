@@ -2,9 +2,18 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/instrumentation.h"
 
 namespace slotkv::storage {
+namespace {
+
+// A power loss interrupts one batch and some footer pages, and the scan may read each twice. More
+// unreadable bytes than this many batches have are a failure of the device.
+constexpr size_t kMaxUnreadableBatchCount = 4;
+
+}  // namespace
 
 LogScanner::LogScanner(PartitionContext& context, const SegmentTable& segments, Options options,
                        Callback<void()> on_read)
@@ -20,7 +29,7 @@ LogScanner::LogScanner(PartitionContext& context, const SegmentTable& segments, 
 
 std::optional<LogScanner::Batch> LogScanner::ReadNextBatch() {
   const Geometry& geometry = context_.geometry;
-  while (!is_reading_ && !IsDone()) {
+  while (!IsReading() && !IsDone()) {
     const SegmentIndex index = indexes_[position_];
     if (offset_ == GetLimit(index)) {
       ++position_;
@@ -75,13 +84,45 @@ void LogScanner::FillBuffer(SegmentIndex index) {
   const auto bytes =
       buffer_.GetSpan().first(std::min<size_t>(buffer_.size(), GetLimit(index) - offset_));
   buffered_ = {bytes.data(), bytes.size()};
-  is_reading_ = true;
-  context_.Read(io_class_, context_.geometry.GetSegmentOffset(index) + offset_, bytes,
-                [this](const absl::Status& status) {
-                  status_ = status;
-                  is_reading_ = false;
-                  on_read_();
-                });
+  const uint64_t offset = context_.geometry.GetSegmentOffset(index) + offset_;
+  const bool may_be_torn = should_find_end_ && !segments_[index].entry.HasFooter();
+  ++read_count_;
+  context_.Read(io_class_, offset, bytes, [=, this](const absl::Status& status) {
+    if (status.ok() || !may_be_torn) {
+      status_ = status;
+    } else {
+      ReadSectors(offset, bytes);
+    }
+    FinishRead();
+  });
+}
+
+// Some drives fail the reads of a sector whose write was interrupted. Zeros in its place make it a
+// torn tail or damage by the same rules as any other contents.
+void LogScanner::ReadSectors(uint64_t offset, std::span<char> bytes) {
+  const Geometry& geometry = context_.geometry;
+  while (!bytes.empty()) {
+    const std::span<char> sector = bytes.first(
+        std::min<size_t>(bytes.size(), RoundUp(offset + 1, geometry.write_block_bytes) - offset));
+    ++read_count_;
+    context_.Read(io_class_, offset, sector, [this, sector](const absl::Status& status) {
+      if (!status.ok()) {
+        SLOTKV_PROBE("recovery.unreadable_sector");
+        std::ranges::fill(sector, 0);
+        unreadable_bytes_ += sector.size();
+        if (unreadable_bytes_ > kMaxUnreadableBatchCount * context_.geometry.max_batch_bytes) {
+          status_ = status;
+        }
+      }
+      FinishRead();
+    });
+    offset += sector.size();
+    bytes = bytes.subspan(sector.size());
+  }
+}
+
+void LogScanner::FinishRead() {
+  if (--read_count_ == 0) on_read_();
 }
 
 }  // namespace slotkv::storage

@@ -35,8 +35,8 @@ class LogScanner {
   // Returns the next batch, which is valid until the next call. Returns nullopt if a read is in
   // progress or the scan is done.
   std::optional<Batch> ReadNextBatch();
-  bool IsReading() const { return is_reading_; }
-  bool IsDone() const { return !is_reading_ && (!status_.ok() || position_ == indexes_.size()); }
+  bool IsReading() const { return read_count_ > 0; }
+  bool IsDone() const { return !IsReading() && (!status_.ok() || position_ == indexes_.size()); }
   const absl::Status& GetStatus() const { return status_; }
 
   // Returns the end of the last intact batch, or the start of the scan.
@@ -45,6 +45,9 @@ class LogScanner {
  private:
   uint32_t GetLimit(SegmentIndex index) const;
   void FillBuffer(SegmentIndex index);
+  // Reads each physical sector of `bytes` by itself, and zeroes those that are unreadable.
+  void ReadSectors(uint64_t offset, std::span<char> bytes);
+  void FinishRead();
 
   PartitionContext& context_;
   const SegmentTable& segments_;
@@ -57,7 +60,8 @@ class LogScanner {
   size_t position_ = 0;        // In `indexes_`.
   uint32_t offset_ = 0;        // In that segment.
   std::string_view buffered_;  // The bytes from there on.
-  bool is_reading_ = false;
+  size_t read_count_ = 0;
+  size_t unreadable_bytes_ = 0;
   bool has_batch_ = false;
   LogAddress end_ = 0;
   absl::Status status_;

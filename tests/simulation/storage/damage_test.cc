@@ -158,6 +158,56 @@ TEST(DamageTest, UnreadableLayoutIsRestoredFromItsCopy) {
   EXPECT_EQ(node.GetDisk().GetConditions().unreadable_small_file, "");
 }
 
+// Some drives fail the reads of a sector whose write a power loss has interrupted.
+TEST(DamageTest, UnreadableSectorsOfAnInterruptedWriteAreCut) {
+  TestNode node;
+  KeyValueMap expected;
+  const auto write_keys = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      const uint64_t number = node.world.GetRandom().DrawBelow(60);
+      node.Write(kSlot, EncodePut(std::to_string(number), std::string(index * 97 % 900, 'v')),
+                 expected);
+    }
+  };
+  for (int round = 0; round < 200; ++round) {
+    SCOPED_TRACE(round);
+    write_keys(round % 7 + 1);
+    node.world.RunFor(1s);
+    // The sectors that one more entry changes, with any footer or cleaning beside it.
+    const simulation::DiskSnapshot before = node.GetDisk().TakeSnapshot();
+    node.Append(kOtherSlot, EncodePut("interrupted", std::string(round * 9, 'i')));
+    const simulation::DiskSnapshot after = node.TakeSnapshot();
+    node.RestoreSnapshot(before);
+    const auto geometry =
+        LoadFixed<Geometry>(node.GetDisk().GetSmallFiles().at("storage.layout").data() + 16);
+    std::set<uint64_t>& unreadable_offsets = node.GetDisk().GetConditions().unreadable_offsets;
+    for (const uint64_t offset : after.files.at(TestNode::kFileName).ListNonZeroSectors()) {
+      std::string old_sector(512, '\0');
+      std::string new_sector = old_sector;
+      before.files.at(TestNode::kFileName).Read(offset, old_sector);
+      after.files.at(TestNode::kFileName).Read(offset, new_sector);
+      if (offset >= geometry.GetSegmentOffset(0) && new_sector != old_sector) {
+        unreadable_offsets.insert(offset);
+      }
+    }
+    ASSERT_FALSE(unreadable_offsets.empty());
+    node.Restart();
+    ASSERT_EQ(node.Scan(kSlot), expected);
+    ASSERT_TRUE(node.damaged_slots.empty());
+  }
+}
+
+TEST(DamageTest, UnreadableSectorBeforeALaterBatchIsDamage) {
+  TestNode node;
+  node.Write(kSlot, EncodePut("key", "first value"));
+  node.Write(kSlot, EncodePut("key", "unreadable value"));
+  node.Write(kSlot, EncodePut("key", "last value"));
+  std::string bytes(node.options.disk_bytes, '\0');
+  node.TakeSnapshot().files.at(TestNode::kFileName).Read(0, bytes);
+  node.GetDisk().GetConditions().unreadable_offsets = {bytes.find("unreadable value")};
+  EXPECT_TRUE(absl::IsDataLoss(node.TryStart().value().damage));
+}
+
 TEST(DamageTest, TransientReadErrorsAreNotDamage) {
   TestNode node;
   node.Write(kSlot, EncodePut("key", "1"));

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,8 +19,9 @@ namespace slotkv::simulation {
 struct DiskConditions {
   DurationRange latency{std::chrono::microseconds(50), std::chrono::microseconds(500)};
   double read_error_probability = 0;
-  std::string unreadable_small_file;   // Its reads fail until it is written.
-  double write_error_probability = 0;  // A failed write may still change any of its sectors.
+  std::string unreadable_small_file;      // Its reads fail until it is written.
+  std::set<uint64_t> unreadable_offsets;  // The same for these bytes of any other file.
+  double write_error_probability = 0;     // A failed write may still change any of its sectors.
   double sync_error_probability = 0;
   double lost_write_probability = 0;  // Such a write succeeds, but changes nothing.
   // A write that would allocate more than this in total fails with kResourceExhausted.

@@ -92,7 +92,11 @@ void SimulatedLoop::Read(io::FileHandle file, uint64_t offset, std::span<char> b
   const SparseFile& contents = CheckTransfer(file, offset, buffer);
   std::ranges::fill(buffer, '\xDB');  // Exposes a use of the buffer before `on_done`.
   StartDiskOperation([this, &contents, offset, buffer, on_done = std::move(on_done)]() mutable {
-    const absl::Status status = disk_.DrawError(disk_.GetConditions().read_error_probability);
+    const std::set<uint64_t>& unreadable = disk_.GetConditions().unreadable_offsets;
+    const bool is_readable =
+        unreadable.lower_bound(offset) == unreadable.lower_bound(offset + buffer.size());
+    const absl::Status status =
+        disk_.DrawError(is_readable ? disk_.GetConditions().read_error_probability : 1);
     if (status.ok()) contents.Read(offset, buffer);
     on_done(status);
   });
@@ -111,6 +115,9 @@ void SimulatedLoop::Write(io::FileHandle file, uint64_t offset, std::span<const 
       disk_.WriteRandomSectors(write->file, write->offset, bytes);
     } else if (!disk_.DrawLostWrite()) {
       write->file.Write(write->offset, bytes, mode == io::WriteMode::kDurable);
+      std::set<uint64_t>& unreadable = disk_.GetConditions().unreadable_offsets;
+      unreadable.erase(unreadable.lower_bound(write->offset),
+                       unreadable.lower_bound(write->offset + bytes.size()));
     }
     writes_in_flight_.erase(write);
     on_done(status);

@@ -1,0 +1,18 @@
+# A power loss discarded every replica if its torn sectors were unreadable
+
+**Found by** an independent model tester, with a FUSE model of a drive that fails the reads of a sector whose write was interrupted. After a power loss of all
+machines, each node set its partition aside, although every acknowledged byte was readable. With garbage in those sectors, the test passed.
+
+**Cause.** Recovery searches all of each unsealed segment for the end of the log, and took any failed read for damage.
+
+**Fix.** After such a failure it reads the range again by physical sectors, in parallel so that their retries overlap, and takes an unreadable one for zeros.
+The existing rules then decide: a later batch or `durable_end` proves damage, and otherwise the tail is cut and rewritten. More unreadable bytes than four
+batches have still count as damage, so a dead device does not pass for a short log.
+
+The other writes that a power loss can interrupt were checked by reading. One manifest or one region of `slot_maps` may be unreadable, the footers of unsealed
+segments are rewritten, and nothing reads the unpublished part of a survivor segment.
+
+**Cost.** About 0.5 s of retries for each MiB that has such a sector, at that start. An acknowledged last batch that becomes unreadable is now cut like one
+that is corrupt, and the node catches up.
+
+**Tests.** `DamageTest.UnreadableSectorsOfAnInterruptedWriteAreCut` and `UnreadableSectorBeforeALaterBatchIsDamage`.
