@@ -235,3 +235,9 @@ The replay is limited by the CPU, not the device.
 
 `SCAN` through redis-py on one connection listed 51, 54 and 57 k uncached 16-byte keys per second, one flash read each. With
 about half of the values cached it listed 104 k (one run).
+
+## The reservation for each type of object
+
+An independent model tester aborted release 0.2.0 with one `MSET`, since a table that gains a level allocates twice the nodes that were reserved. A surplus for pages
+usually hid that. `IndexReservationTest.CoversEachTypeOfObjectAtEveryTableSize` removes the surplus, one type at a time. It passes with the present rates, and fails
+with the former rate for nodes.

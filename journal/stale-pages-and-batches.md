@@ -23,3 +23,8 @@ takes a corrupt footer, the cleaner needs that segment to make progress and stil
 same nonce with a probability of 2^-24.
 
 **Tests.** `StaleDataTest`, which undoes each rewritten sector in turn. All four cases fail without the fix.
+
+## The tester's script for survivor pages
+
+The script waited for a pass that continues the old survivor segment, which no longer happens. Adapted, it loses a page of any segment that an interrupted pass had
+written and a later pass uses again. It still breaks release 0.2.0 (49 keys absent). This release detected the page and rebuilt the partition in both runs.
