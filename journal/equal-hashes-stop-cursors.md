@@ -18,3 +18,21 @@ their order. A check at admission was rejected on paper: it needs a lookup for e
 
 **Test.** `PartitionTest.CursorsPassKeysWithEqualHashes` derives colliding keys from the secret.
 `IndexKeyDeathTest.LeafOfKeysWithOneHashAborts` shows what remains.
+
+## A secret for each process
+
+With the secret from `identity.json`, 61 keys aborted a small node, or 241 a large one. They were in its log by then, so every restart would abort too.
+
+The hash is in no file: footers hold keys or their digests. Each process now draws its own secret for the hash. No file or backup reveals colliding keys, and
+keys that collide in one process are ordinary keys in the next one and on the other replicas.
+
+Refusing such a write was rejected again. Each replica has another hash, so a leader cannot refuse for its followers, and a follower that refuses a committed
+entry never catches up. The check would also have to count the uncommitted keys of the slot, and recovery can hold a key long before its tombstone. Extending the trie
+over the other 33 bits of a key's code would end the abort, but a scan's cursor has only the 64 bits of the hash, and one insert could allocate dozens of nodes.
+
+**What remains.** Someone who reads a node's memory, or derives its hash from the cursors of scans, and who may write, can still abort that process once. It restarts.
+
+**Cost.** A cursor does not outlive the restart of its node. A native scan repeats that slot with `has_restarted`, and `SCAN` gets the error that it gets after a change of leaders.
+A recovered index has another shape, so its size differs by chance; the reserve for writes in flight covers that.
+
+**Tests.** `PartitionTest.SecretOfTheDirectoryDoesNotRevealCollidingKeys`, `KeysThatCollideInOneProcessDoNotCollideAfterARestart` and `test_restart_changes_the_order_of_keys`.

@@ -16,7 +16,8 @@ whenever a voter is full would also refuse them on large disks, where they alway
 
 The space for commit marks, half a segment, remains finite. A seal writes each slot's mark at most once per segment, which is 384 KiB.
 Any other flush takes a block only if an entry has committed since the last one, and is part of a pass that frees at least 1/128 of a
-segment. The model test has never exhausted it, with segments of 6 KiB.
+segment. The model test has never exhausted it, with segments of 6 KiB. That argument was wrong: see
+[marks-exhaust-the-log.md](marks-exhaust-the-log.md).
 
 A leader knows its voters' space only as a flag, so both followers can still refuse such an entry if they are much fuller.
 [refused-entry-blocks-deletes.md](refused-entry-blocks-deletes.md) then discards it.

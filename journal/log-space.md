@@ -49,7 +49,7 @@ versions of that rule were wrong:
 
 The second and third appeared within 1,300 seeds of each of seven starting points, once the model
 limited the file system's size. The space for marks is still finite: half a segment, which is 2,048
-separate flushes at the smallest production size. No seed has exhausted it, even with 6 KiB segments.
+separate flushes at the smallest production size. No seed has exhausted it, even with 6 KiB segments. A directed test later did: [marks-exhaust-the-log.md](marks-exhaust-the-log.md).
 
 ## Choosing victims
 

@@ -68,4 +68,4 @@ delays are 1, 25 and 225 ms. They are a judgment, not a measurement of real devi
 
 - The scrub does not verify dead records and batch headers in the replay window. Recovery finds those, and refuses the file.
 - The flag becomes durable about 80 ms after the detection. After a crash in between, the next read or scrub finds the record again.
-- A repair is a put, so it needs space. Two damaged voters on full disks wait for it.
+- A repair is a put, so damaged voters on full disks waited without end; see [repair-waits-on-a-full-disk.md](repair-waits-on-a-full-disk.md).

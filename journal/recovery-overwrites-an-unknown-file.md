@@ -13,3 +13,13 @@ an earlier `.damaged` file.
 **Cost.** One read when a partition is created.
 
 **Tests.** `StaleDataTest.FileWithoutAManifestIsKeptIfItHasData` and `FileWithAnotherGeometryIsKept`.
+
+## Zeros beyond the manifests
+
+A tester asked whether zeros could still pass for a new partition. They could, if they also covered the first 4 KiB of the first segment, as a stray `dd` or
+discard would. The node then started empty with no message. It gave no wrong answer, since it had a new salt and caught up like an empty disk.
+
+Recovery now also reads the beginning of segments 1, 2, 4, 8 and so on. Segments are first used in order, so that finds data unless more than half of the used
+ones are zeros. Reading all would take over a million reads to create the largest partition of small segments.
+
+**Test.** `StaleDataTest.FileThatBeginsWithZerosIsKeptIfALaterSegmentHasData`.

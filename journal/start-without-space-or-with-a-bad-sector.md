@@ -15,3 +15,19 @@ A file that can be read but is corrupt or missing is still refused, since that i
 copying all of the data. A sparse copy whose file system is full before its first start has the same problem.
 
 **Cost.** One `fallocate` per partition and start, and two small files. A power loss during a write in place can corrupt that file.
+
+## Waiting instead of exiting
+
+A node whose file had holes or shared blocks still exited at the first write that got `ENOSPC`. Such a write is now repeated every 200 ms. It stays in the
+scheduler's list of operations, so after 2 s the node stops its heartbeats as for a stalled disk, and the others take over. It continues when space is freed, with no
+restart. Repeating is safe because the write is direct, with the same bytes at the same offset. A failed sync still ends the process.
+
+No fix lets such a node vote meanwhile. A voter must log the first entry of each epoch, and a reflinked file on a full file system has no block that can be written.
+Punching holes in the node's own free segments frees nothing there, and only moves the shortage in a sparse copy.
+
+An upgrade from 0.1.0 still waits for the blocks of `slot_maps`: two of 4 KiB for a small cluster, not the 4 MiB that it tries to allocate. Overwriting the old `slot_map`
+in place would give up the intact previous map that a torn write needs, and taking blocks from a partition would stall it later.
+
+**Cost.** The failover takes about 2 s longer than after an exit.
+
+**Tests.** `PartitionTest.WriteToAHoleWaitsForSpaceAndCountsAsAStall` and `test_sparse_copy_waits_for_free_space`.

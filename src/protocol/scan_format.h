@@ -13,7 +13,7 @@ namespace slotkv::protocol {
 
 // All zero at the start of a slot.
 struct ScanPosition {
-  uint64_t order_id;  // Each data directory orders its keys by another hash.
+  uint64_t order_id;  // Each process orders its keys by another hash.
   uint64_t next_hash;
 };
 

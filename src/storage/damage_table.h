@@ -22,7 +22,7 @@ class DamageTable {
         slots_(slots),
         writer_(writer),
         reader_(reader),
-        hasher_(context.digest_secret) {}
+        hasher_(context.hash_secret) {}
 
   // Requires: the partition has recovered.
   void Start();

@@ -1,6 +1,7 @@
 #include "storage/io_scheduler.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -48,6 +49,7 @@ constexpr std::array<double, kClassCount> kFloorRates = {0,         0,         0
 constexpr Duration kMaxBurstDuration = 1ms;  // Makes up for late timers.
 
 constexpr std::array<Duration, 3> kReadRetryDelays = {1ms, 25ms, 225ms};
+constexpr Duration kSpaceRetryDelay = 200ms;
 
 bool IsLookup(IoClass io_class) { return io_class <= IoClass::kBulkLookup; }
 
@@ -85,7 +87,10 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
       : loop_(loop),
         device_(device),
         monitor_(device.activities, loop.GetIndex()),
-        timer_(loop.CreateTimer([this] { IssueBackground(); })) {}
+        timer_(loop.CreateTimer([this] { IssueBackground(); })),
+        space_timer_(loop.CreateTimer([this] {
+          for (Callback<void()>& retry : std::exchange(space_retries_, {})) retry();
+        })) {}
 
   void Read(IoClass io_class, io::FileHandle file, uint64_t offset, std::span<char> buffer,
             io::IoCallback on_done) override {
@@ -105,6 +110,19 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
              .size = buffer.size(),
              .source = buffer.data(),
              .needs_sync = mode == io::WriteMode::kDurable,
+             .on_done = std::move(on_done)});
+  }
+
+  void Overwrite(IoClass io_class, io::FileHandle file, uint64_t offset,
+                 std::span<const char> buffer, io::WriteMode mode,
+                 io::IoCallback on_done) override {
+    Enqueue({.io_class = io_class,
+             .file = file,
+             .offset = offset,
+             .size = buffer.size(),
+             .source = buffer.data(),
+             .needs_sync = mode == io::WriteMode::kDurable,
+             .waits_for_space = true,
              .on_done = std::move(on_done)});
   }
 
@@ -137,6 +155,7 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     char* destination;   // Of a read.
     const char* source;  // Of a write.
     bool needs_sync;
+    bool waits_for_space;
     io::IoCallback on_done;
     size_t issued_bytes;
     size_t piece_count;  // In the device.
@@ -289,9 +308,31 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
       return;
     }
     const bool is_durable = size == operation->size && std::exchange(operation->needs_sync, false);
-    loop_.Write(operation->file, offset, {operation->source + start, size},
-                is_durable ? io::WriteMode::kDurable : io::WriteMode::kVolatile,
-                std::move(on_done));
+    const io::WriteMode mode = is_durable ? io::WriteMode::kDurable : io::WriteMode::kVolatile;
+    const std::span<const char> source(operation->source + start, size);
+    if (operation->waits_for_space) {
+      return WriteUntilSpaceIsFree(operation->file, offset, source, mode, std::move(on_done));
+    }
+    loop_.Write(operation->file, offset, source, mode, std::move(on_done));
+  }
+
+  void WriteUntilSpaceIsFree(io::FileHandle file, uint64_t offset, std::span<const char> source,
+                             io::WriteMode mode, io::IoCallback on_done) {
+    auto on_written = [=, this, on_done = std::move(on_done)](absl::Status status) mutable {
+      if (!absl::IsResourceExhausted(status)) return on_done(std::move(status));
+      SLOTKV_PROBE("io_scheduler.write_waits_for_space");
+      // A retry fails at once, so a later failure belongs to another shortage.
+      const Instant now = loop_.GetTime();
+      if (std::exchange(space_failure_time_, now) < now - 10 * kSpaceRetryDelay) {
+        spdlog::error("{}; a partition file has holes or shared blocks, and waits for free space",
+                      std::string(status.message()));
+      }
+      space_retries_.emplace_back([=, this, on_done = std::move(on_done)]() mutable {
+        WriteUntilSpaceIsFree(file, offset, source, mode, std::move(on_done));
+      });
+      space_timer_->StartIfInactive(kSpaceRetryDelay);
+    };
+    loop_.Write(file, offset, source, mode, std::move(on_written));
   }
 
   // Accounts for a piece that enters the device and returns its completion callback.
@@ -392,6 +433,9 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
   io::DepthController paced_bulk_depth_{io::DepthController::kMinDepth};
   Duration mean_lookup_latency_{};
   std::unique_ptr<io::Timer> timer_;
+  std::unique_ptr<io::Timer> space_timer_;
+  std::vector<Callback<void()>> space_retries_;
+  Instant space_failure_time_ = Instant::min();
   std::array<ClassState, kClassCount> classes_;
   std::list<Operation> issued_operations_;
   // Their callbacks wait for the turn of their io::WorkClass.

@@ -37,6 +37,12 @@ class IoScheduler {
                     io::IoCallback on_done) = 0;
   virtual void Write(IoClass io_class, io::FileHandle file, uint64_t offset,
                      std::span<const char> buffer, io::WriteMode mode, io::IoCallback on_done) = 0;
+  // Like Write(), for a range that has had disk space. A hole or a block that a reflink shares
+  // needs space again. While the file system is full, the write is repeated and counts as a stalled
+  // one.
+  virtual void Overwrite(IoClass io_class, io::FileHandle file, uint64_t offset,
+                         std::span<const char> buffer, io::WriteMode mode,
+                         io::IoCallback on_done) = 0;
   // These transfer no data, so they are not paced. They count for GetOldestOperationAge().
   virtual void Sync(IoClass io_class, io::FileHandle file, io::IoCallback on_done) = 0;
   virtual void Allocate(IoClass io_class, io::FileHandle file, uint64_t offset, uint64_t size,

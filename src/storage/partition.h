@@ -205,8 +205,8 @@ class Partition {
   // Like ScanSlot(), with filters and limits. It neither fills the cache nor counts as a hit.
   virtual void QuerySlot(SlotId slot, ScanCursor cursor, const ScanQuery& query,
                          Callback<void(const ScanResult&)> on_done) = 0;
-  // Identifies the order of the hashes in a ScanCursor, which all partitions of a data directory
-  // share. Never zero. Threads: any.
+  // Identifies the order of the hashes in a ScanCursor, which all partitions of a process share.
+  // Never zero. Threads: any.
   virtual uint64_t GetScanOrderId() const = 0;
 
   // Starts reading the recovered records into the cache, as far as it has room. Those of

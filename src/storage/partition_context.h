@@ -29,6 +29,7 @@ struct PartitionEnvironment {
   PartitionIndex& index;
   EpochDomain& segment_domain;
   DigestSecret digest_secret;
+  DigestSecret hash_secret;
   Geometry geometry;
   MemoryBudget budget;
   io::FileHandle file;

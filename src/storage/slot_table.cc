@@ -50,6 +50,7 @@ std::optional<TableId> SlotTable::FindTable(const FooterEntry& entry) const {
 void SlotTable::AddFragment(Placement& placement, Location frame) {
   placement.push_back(frame);
   ++segments_[context_.geometry.GetSegmentIndex(frame.offset)].uncommitted_fragment_count;
+  ++segments_.uncommitted_fragment_count;
 }
 
 void SlotTable::ClearPlacement(Placement& placement) {
@@ -60,6 +61,7 @@ void SlotTable::ClearPlacement(Placement& placement) {
       context_.SchedulePoll();
     }
   }
+  segments_.uncommitted_fragment_count -= placement.size();
   placement.clear();
 }
 

@@ -60,6 +60,7 @@ class LogStore final : public Store {
                               .core_count = loops.size(),
                               .memory_bytes = GetIndexBytes(options, plan_),
                               .digest_secret = options.digest_secret,
+                              .hash_secret = options.hash_secret,
                               .file_bytes = geometry.GetFileBytes(),
                               .max_loan_bytes = options.outside_memory_bytes + plan_.fixed_bytes})),
         segment_domain_(loops.size()),
@@ -75,7 +76,8 @@ class LogStore final : public Store {
       partitions_.push_back(std::make_unique<LogPartition>(
           PartitionEnvironment{i, *loops[core], device_->GetScheduler(core),
                                index_->GetPartition(i), segment_domain_, options.digest_secret,
-                               geometry, plan_.partition, files[i], is_size_stored_},
+                               options.hash_secret, geometry, plan_.partition, files[i],
+                               is_size_stored_},
           file_system, options.scrub_period));
       reader_context.partitions.push_back(partitions_.back().get());
     }

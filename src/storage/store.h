@@ -25,6 +25,9 @@ struct StoreOptions {
   // The part of `disk_bytes` that the partition files leave to other files, unless they need it.
   uint64_t reserved_disk_bytes = 0;
   DigestSecret digest_secret{};  // Fixed for a data directory.
+  // Orders the keys in the index. Whoever knows it can construct keys that overflow a leaf, so each
+  // process draws its own and never stores it.
+  DigestSecret hash_secret{};
   // Segments and buffers scale with this limit. Simulations lower it to use tiny segments.
   size_t max_entry_bytes = protocol::kMaxEntryBytes;
   // Tests lower it, so that their small entries exceed MemoryBudget::uncommitted_bytes.

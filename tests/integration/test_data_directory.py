@@ -3,6 +3,7 @@
 import json
 import shutil
 
+from harness.bulk import write_values
 from harness.programs import MIB, format_flags
 
 
@@ -96,3 +97,17 @@ def test_check_config_refuses_a_smaller_disk(cluster):
     command = [*cluster.get_processes(0)[0].cmdline(), "--check-config"]
     cluster.programs.run_command(*command)
     assert "cannot shrink" in cluster.programs.get_error(*command, "--disk", 200 * MIB)
+
+
+def test_restart_changes_the_order_of_keys(cluster):
+    """A stored hash secret would let keys that collide abort a node at every start."""
+    cluster.create()
+    write_values(cluster, {f"{{tag}}{index}": "" for index in range(100)})
+    key_lists = []
+    for _ in range(2):
+        cluster.wait_until_settled()
+        key_lists.append(list(cluster.connect_to_cluster().scan_iter(count=1000)))
+        cluster.kill_processes(0, 1, 2)
+        cluster.run_local("start")
+    assert sorted(key_lists[0]) == sorted(key_lists[1])
+    assert key_lists[0] != key_lists[1]

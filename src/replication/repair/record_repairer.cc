@@ -193,7 +193,7 @@ void RecordRepairer::RewriteRecord(Replica& replica, const protocol::Mutation& p
   }
   std::string mutation;
   protocol::AppendMutation(mutation, put);
-  if (write_admission_.AppendIfAdmitted(replica, mutation))
+  if (write_admission_.AppendRepairIfAdmitted(replica, mutation))
     SLOTKV_PROBE("replication.record_rewritten");
 }
 

@@ -113,6 +113,16 @@ bool WriteAdmission::AppendIfAdmitted(Replica& replica, std::string_view mutatio
   return true;
 }
 
+bool WriteAdmission::AppendRepairIfAdmitted(Replica& replica, std::string_view put) {
+  if (CheckAdmission(replica, {}) != storage::Admission::kAdmitted ||
+      replica.partition.CheckAdmission(replica.slot, put, storage::WriteOrigin::kFollower) !=
+          storage::Admission::kAdmitted) {
+    return false;
+  }
+  log_sender_.AppendAndSend(replica, {.mutations = put}, core_.host.GetTime());
+  return true;
+}
+
 void WriteAdmission::Poll(Instant now) {
   ContinueSweep(core_, deferral_sweep_, now,
                 [this](Replica& replica) { ReleaseHeldWrites(replica); });

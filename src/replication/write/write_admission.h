@@ -38,6 +38,8 @@ class WriteAdmission {
   // Appends `mutations` that no client awaits, ahead of any held writes, unless the log has no
   // room. Returns whether the entry was appended. Requires: the replica is serving.
   bool AppendIfAdmitted(Replica& replica, std::string_view mutations);
+  // The same for `put`, which repeats a key's committed state and is admitted on full disks too.
+  bool AppendRepairIfAdmitted(Replica& replica, std::string_view put);
 
   // Releases the deferred puts and retries the writes that are held for congestion, if that is due.
   void Poll(Instant now);

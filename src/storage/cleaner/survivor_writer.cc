@@ -125,15 +125,15 @@ void SurvivorWriter::WriteBlocks(size_t new_size) {
   writes_.push_back({std::exchange(buffered_relocation_count_, remaining_count) - remaining_count});
   writing_bytes_ += size;
   const auto blocks = buffer.GetSpan().first(size);
-  context_.scheduler.Write(IoClass::kCleaning, context_.file, offset, blocks,
-                           io::WriteMode::kVolatile,
-                           [this, write = &writes_.back(), size,
-                            buffer = std::move(buffer)](const absl::Status& status) {
-                             if (!context_.CheckWriteStatus(status)) return;
-                             write->is_done = true;
-                             writing_bytes_ -= size;
-                             context_.SchedulePoll();
-                           });
+  context_.scheduler.Overwrite(IoClass::kCleaning, context_.file, offset, blocks,
+                               io::WriteMode::kVolatile,
+                               [this, write = &writes_.back(), size,
+                                buffer = std::move(buffer)](const absl::Status& status) {
+                                 if (!context_.CheckWriteStatus(status)) return;
+                                 write->is_done = true;
+                                 writing_bytes_ -= size;
+                                 context_.SchedulePoll();
+                               });
 }
 
 void SurvivorWriter::Flush() {

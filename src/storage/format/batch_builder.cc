@@ -41,10 +41,8 @@ bool BatchBuilder::HasRoomForMark() const {
 }
 
 bool BatchBuilder::HasRoom(uint64_t size, uint32_t record_count) const {
-  const uint32_t reserved_bytes =
-      segments_.spare_log.empty() ? context_.geometry.segment_bytes / 2 : 0;
   return size_ + size <= capacity_ &&
-         CanHold(context_.geometry, body_offset_ + reserved_bytes, size_ + size,
+         CanHold(context_.geometry, body_offset_ + segments_.GetMarkReserveBytes(), size_ + size,
                  segments_[segment_].record_count + record_count);
 }
 

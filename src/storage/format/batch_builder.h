@@ -28,8 +28,8 @@ class BatchBuilder {
   LogAddress GetAddress() const;
 
   bool HasRoomForMark() const;
-  // Returns whether `size` bytes that contain `record_count` records can be added. Unless the log
-  // has a spare segment, half of this one is reserved for marks.
+  // Returns whether `size` bytes that contain `record_count` records can be added, and leave
+  // SegmentTable::GetMarkReserveBytes().
   bool HasRoom(uint64_t size, uint32_t record_count) const;
   // Returns whether they could be added to the first batch of a segment.
   bool HasRoomWhenEmpty(uint64_t size, uint32_t record_count) const;

@@ -90,7 +90,7 @@ void FooterWriter::WritePages() {
   const auto pages = buffer_.GetSpan().last(buffered_page_count_ * geometry.page_bytes);
   buffered_page_count_ = 0;
   ++write_count_;
-  context_.scheduler.Write(
+  context_.scheduler.Overwrite(
       io_class_, context_.file, geometry.GetPageOffset(segment_, page_count_ - 1), pages,
       io_class_ == IoClass::kCommit ? io::WriteMode::kDurable : io::WriteMode::kVolatile,
       [this, buffer = std::move(buffer_)](const absl::Status& status) {

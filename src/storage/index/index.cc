@@ -25,7 +25,7 @@ class NodeIndex final : public Index {
  public:
   explicit NodeIndex(const IndexOptions& options)
       : secret_(options.digest_secret),
-        hasher_(secret_),
+        hasher_(options.hash_secret),
         partition_count_(options.partition_count),
         partition_bytes_(GetPartitionBytes(options)),
         history_bytes_(EvictionPolicy::GetHistoryBytes(partition_bytes_)),

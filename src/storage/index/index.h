@@ -246,6 +246,7 @@ struct IndexOptions {
   // For everything that the index allocates. A partition uses 64 GiB of it at most.
   size_t memory_bytes = 0;
   DigestSecret digest_secret{};
+  DigestSecret hash_secret{};  // Of the KeyHasher.
   // Above the offset of every Location. Beyond 64 GiB, an entry takes two more bytes.
   uint64_t file_bytes = kMaxPartitionBytes;
   size_t max_loan_bytes = 0;  // Of all partitions, beyond `memory_bytes`.

@@ -23,7 +23,6 @@ std::array<uint64_t, 2> ComputeKeyDigest(std::string_view key, const DigestSecre
   return {digest[0], digest[1]};
 }
 
-// Short keys are stored inline, so the digests of the counter identify no key.
 KeyHasher::KeyHasher(const DigestSecret& secret) {
   uint64_t counter = 0;
   const auto derive_word = [&] { return ComputeKeyDigest(AsBytes(++counter), secret)[0]; };

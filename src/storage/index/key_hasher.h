@@ -29,8 +29,7 @@ class KeyHasher {
  public:
   static constexpr size_t kMaxExactKeyBytes = 11;
 
-  // The parameters are a one-way function of `secret`, so what a client may learn about the order
-  // of keys says nothing about the digests in IndexKeys.
+  // The parameters are a one-way function of `secret`.
   explicit KeyHasher(const DigestSecret& secret);
 
   KeyCode ComputeCode(const IndexKey& key) const {

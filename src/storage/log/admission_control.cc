@@ -10,6 +10,8 @@ namespace {
 
 // Most waits end with a poll for another reason. This one covers the rest.
 constexpr Duration kRetryDelay = std::chrono::milliseconds(2);
+// Exceeds the interval at which a leader resends an entry that a follower has refused.
+constexpr Duration kRefusalPressureDuration = std::chrono::seconds(1);
 constexpr size_t kPutCountPerCacheStep = 16;
 constexpr size_t kMinLargePutCount = 1024;
 
@@ -52,7 +54,8 @@ Pressure AdmissionControl::GetPressure() const {
   const bool lacks_segments = LacksSegments();
   const bool is_at_capacity = space_.IsAtCapacity(WriteOrigin::kLeader);
   return {.is_disk_full = lacks_segments || is_at_capacity,
-          .is_index_full = context_.index.GetFill() != IndexFill::kNormal,
+          .is_index_full = context_.index.GetFill() != IndexFill::kNormal ||
+                           context_.loop.GetTime() < index_pressure_end_time_,
           .is_repairing = lacks_segments && !is_at_capacity && cleaner_.HasDamagedSegments()};
 }
 
@@ -94,7 +97,9 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
   if (counts.has_expiry) context_.index.ExpectExpiringKeys();
   const auto size = static_cast<int64_t>(counts.GetLogBytes());
   const bool has_puts = counts.put_count > 0 && !IsCatalogOverwrite(slot, mutations);
-  if (has_puts && space_.IsAtCapacity(origin, size)) {
+  // The repair of a corrupt record adds no live bytes.
+  if (has_puts && space_.IsAtCapacity(origin, size) &&
+      (is_leader || !IsOverwrite(slot, mutations, /*max_growth_bytes=*/0))) {
     return contents_.IsCollecting() ? Admission::kBusy : Admission::kDiskFull;
   }
   if (counts.put_count > 0) {
@@ -106,12 +111,20 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
 
 bool AdmissionControl::IsCatalogOverwrite(SlotId slot, std::string_view mutations) const {
   if (!protocol::IsCatalogUpdate(mutations)) return false;
+  const bool may_grow = IsSpaceExpected() || space_.GetHeadroom() + space_.GetUncommittedReserve() >
+                                                 -space_.GetDeleteReserve() * 3 / 4;
+  return IsOverwrite(slot, mutations, may_grow ? kRecordAlignment : 0);
+}
+
+bool AdmissionControl::IsOverwrite(SlotId slot, std::string_view mutations,
+                                   uint32_t max_growth_bytes) const {
+  const SlotState* const state = slots_.Find(slot);
+  if (state == nullptr || state->copy_generation != 0)
+    return false;  // A copy replaces nothing yet.
   ByteReader reader(mutations);
   const protocol::Mutation put = protocol::ReadMutation(reader);
   const auto location = context_.index.Find({slot}, MakeIndexKey(put.key, context_.digest_secret));
-  const bool may_grow = IsSpaceExpected() || space_.GetHeadroom() + space_.GetUncommittedReserve() >
-                                                 -space_.GetDeleteReserve() * 3 / 4;
-  return location && GetRecordSize(put) <= location->size + (may_grow ? kRecordAlignment : 0);
+  return reader.IsAtEnd() && location && GetRecordSize(put) <= location->size + max_growth_bytes;
 }
 
 // Why these limits cannot deadlock, whatever the entry sizes and the other nodes' limits:
@@ -177,16 +190,21 @@ Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, 
       index.CanInsert(reserved_count + entry_count * absent_count, table_count);
   const bool is_limited_by_reservations = index.GetFill() == IndexFill::kFull;
   index.CanInsert(entry_count * absent_count, 1);
+  const bool is_full = index.GetFill() >= limit;
+  index.CanInsert(0);  // An entry that is too large must not leave GetPressure() at kFull.
   // While new keys wait for reservations to end, clients' overwrites must not keep renewing them.
   const bool may_starve_inserts =
-      origin == WriteOrigin::kLeader && is_limited_by_reservations && index.GetFill() < limit;
+      origin == WriteOrigin::kLeader && is_limited_by_reservations && !is_full;
   if (absent_count == 0 && !may_starve_inserts) {
     // A followed hot slot would otherwise keep all of the room reserved.
     pool.SetIndexReservation(state == nullptr || MayRemoveKeys(*state) ||
                              CountMutations(mutations).has_expiry);
     return Admission::kAdmitted;
   }
-  if (index.GetFill() >= limit) {
+  if (is_full) {
+    if (origin != WriteOrigin::kLeader) {
+      index_pressure_end_time_ = context_.loop.GetTime() + kRefusalPressureDuration;
+    }
     return contents_.IsCollecting() ? Admission::kBusy : Admission::kIndexFull;
   }
   if (fits_with_reservations) return Admission::kAdmitted;

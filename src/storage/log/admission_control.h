@@ -31,6 +31,9 @@ class AdmissionControl {
   // Returns whether `mutations` replace a shard of the table catalog by one that is at most a few
   // bytes larger, as a drop does. Such an entry is admitted like a delete.
   bool IsCatalogOverwrite(SlotId slot, std::string_view mutations) const;
+  // Returns whether `mutations`, which have a put, only replace one committed record by one that is
+  // at most `max_growth_bytes` larger.
+  bool IsOverwrite(SlotId slot, std::string_view mutations, uint32_t max_growth_bytes) const;
   // Returns the memory of uncommitted entries at which `origin` is refused.
   size_t GetMemoryLimit(WriteOrigin origin) const;
   bool MustYieldMemory(SlotId slot, std::string_view mutations) const;
@@ -55,6 +58,7 @@ class AdmissionControl {
   const Cleaner& cleaner_;
   SpaceBudget& space_;
   const std::unique_ptr<io::Timer> retry_timer_;
+  Instant index_pressure_end_time_ = Instant::min();  // After a refusal as a follower.
   bool has_waiting_writer_ = false;
 };
 

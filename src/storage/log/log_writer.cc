@@ -54,6 +54,7 @@ void LogWriter::Poll() {
       context_.SchedulePoll();
     });
   }
+  if (segments_.GetMarkReserveBytes() == 0 && !is_registering_spare_) is_waiting_for_spare_ = false;
   if (segments_.unsealed_log.empty()) SwitchSegment();
   if (HasWork()) Schedule();
 }
@@ -180,7 +181,10 @@ void LogWriter::FormatBatch() {
     if (frame_count > 0 && should_check_time && context_.ShouldYield()) return Schedule();
     if (frame_count % kPrefetchedFrameCount == 0 && !HasDueMark()) PrefetchNextFrames();
     if (HasDueMark() ? FormatMark() : FormatItem()) continue;
-    if (!batch_.IsEmpty() || !SwitchSegment()) break;
+    if (!batch_.IsEmpty()) break;
+    // A switch would waste the rest of the segment, which marks need.
+    is_waiting_for_spare_ = !HasDueMark() && segments_.GetMarkReserveBytes() > 0;
+    if (is_waiting_for_spare_ || !SwitchSegment()) break;
   }
   if (ShouldDelayBatch()) return;
   if (!batch_.IsEmpty()) return SubmitBatch();
@@ -209,7 +213,7 @@ void LogWriter::SubmitBatch() {
   is_writing_ = true;
   const Duration batch_interval = context_.loop.GetScheduler().GetBatchInterval();
   if (batch_interval > Duration::zero()) spacing_timer_->Start(batch_interval);
-  context_.scheduler.Write(
+  context_.scheduler.Overwrite(
       IoClass::kCommit, context_.file, write.offset, write.bytes,
       SLOTKV_PLANTED_BUG("skip_sync") ? io::WriteMode::kVolatile : io::WriteMode::kDurable,
       [this, end_offset = write.end_offset](const absl::Status& status) {

@@ -19,7 +19,7 @@ namespace slotkv::storage {
 //
 // Queued items reach the log in order. Marks, which state a slot's generation and commit position,
 // overtake them: the cleaner needs marks to be durable in order to free the space that items need.
-// For the same reason only marks may fill the last segment that the log has.
+// For the same reason only marks may use the end of the log's space.
 class LogWriter {
  public:
   LogWriter(PartitionContext& context, SegmentTable& segments, SlotTable& slots,

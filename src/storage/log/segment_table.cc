@@ -76,16 +76,18 @@ void SegmentTable::WriteCopy(uint32_t written_count) {
     for (auto& callback : callbacks) callback();
     return;
   }
-  context_.scheduler.Write(IoClass::kCommit, context_.file,
-                           (first_copy_ ^ written_count) * context_.geometry.manifest_region_bytes,
-                           manifest_buffer_.GetSpan(), io::WriteMode::kDurable,
-                           [this, written_count](const absl::Status& status) {
-                             // A file without segments is the same as one without a manifest.
-                             if (header.segment_count == 0 && absl::IsResourceExhausted(status)) {
-                               return WriteCopy(2);
-                             }
-                             if (context_.CheckWriteStatus(status)) WriteCopy(written_count + 1);
-                           });
+  // A file without segments is the same as one without a manifest, so it does not wait for space.
+  const auto write = header.segment_count == 0 ? &IoScheduler::Write : &IoScheduler::Overwrite;
+  (context_.scheduler.*write)(
+      IoClass::kCommit, context_.file,
+      (first_copy_ ^ written_count) * context_.geometry.manifest_region_bytes,
+      manifest_buffer_.GetSpan(), io::WriteMode::kDurable,
+      [this, written_count](const absl::Status& status) {
+        if (header.segment_count == 0 && absl::IsResourceExhausted(status)) {
+          return WriteCopy(2);
+        }
+        if (context_.CheckWriteStatus(status)) WriteCopy(written_count + 1);
+      });
 }
 
 void SegmentTable::CountFooterEntry(SegmentIndex index, const FooterEntry& entry) {

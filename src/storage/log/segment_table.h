@@ -54,6 +54,18 @@ class SegmentTable {
   SegmentIndex GetCount() const { return segments_.size(); }
   size_t GetFreeCount() const { return free_.size(); }
 
+  // Returns how much of the log's current segment only marks may use. They need half a segment, and
+  // one mark for each entry that can still commit. The log's next segments count towards that.
+  uint64_t GetMarkReserveBytes() const {
+    const uint64_t segment_bytes = context_.geometry.segment_bytes;
+    const uint64_t mark_bytes = segment_bytes / 2 + uncommitted_fragment_count * sizeof(SlotMark);
+    if (spare_log.empty()) return mark_bytes;
+    if (mark_bytes <= segment_bytes) return 0;
+    // The last free segment is the cleaner's.
+    const size_t next_count = spare_log.size() + std::max<size_t>(free_.size(), 1) - 1;
+    return mark_bytes - std::min(mark_bytes, next_count * segment_bytes);
+  }
+
   // Returns the log segments whose bodies recovery reads, oldest first.
   std::vector<SegmentIndex> ListReplayWindow() const;
 
@@ -98,6 +110,8 @@ class SegmentTable {
   std::deque<SegmentIndex> sealed_log;
   std::deque<SegmentIndex> unsealed_log;  // The last is the one that is appended to.
   std::deque<SegmentIndex> spare_log;     // Empty so far.
+
+  uint64_t uncommitted_fragment_count = 0;  // Of all segments.
 
   std::vector<SegmentIndex> damaged_segments;  // Those with a `damage_generation`, lowest first.
 

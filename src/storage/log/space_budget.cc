@@ -84,8 +84,10 @@ void SpaceBudget::MeasureGaps() {
     const ManifestEntry& entry = segments_[index].entry;
     if (entry.kind != SegmentKind::kSurvivor) continue;
     const uint64_t used_bytes = entry.body_bytes + uint64_t{entry.page_count} * geometry.page_bytes;
-    gap_bytes += (geometry.segment_bytes - used_bytes) * segments_.GetLiveBytes(index) /
-                 std::max<uint64_t>(used_bytes, 1);
+    // During a pass, the open segment gains live bytes that its entry does not have yet.
+    const uint64_t live_bytes = std::min<uint64_t>(segments_.GetLiveBytes(index), used_bytes);
+    gap_bytes +=
+        (geometry.segment_bytes - used_bytes) * live_bytes / std::max<uint64_t>(used_bytes, 1);
   }
   uncharged_gap_bytes_ =
       gap_bytes - std::min(gap_bytes, segments_.GetGapBytes() + geometry.segment_bytes);

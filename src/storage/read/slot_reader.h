@@ -17,8 +17,8 @@ class SlotReader {
         slots_(slots),
         retained_(retained),
         reader_(reader),
-        hasher_(context.digest_secret),
-        order_id_(ComputeKeyDigest("key order 2", context.digest_secret)[1] | 1) {}
+        hasher_(context.hash_secret),
+        order_id_(ComputeKeyDigest("key order 2", context.hash_secret)[1] | 1) {}
 
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                            Callback<void(std::span<const protocol::LogEntry>)> on_done);

@@ -142,6 +142,7 @@ IndexLoader::Result IndexLoader::ReserveUncommittedKeys() {
   // known to fit.
   if (!TryInsertUncommittedKeys()) return Result::kOverflow;
   context_.index.CanInsert(put_count);  // It fails, but the tables keep the memory of the trial.
+  context_.index.CanInsert(0);          // The failure would otherwise count as a full index.
   return Result::kDone;
 }
 

@@ -26,7 +26,7 @@ class IndexLoader {
   };
 
   IndexLoader(PartitionContext& context, SlotTable& slots, Contents& contents)
-      : context_(context), slots_(slots), contents_(contents), hasher_(context.digest_secret) {}
+      : context_(context), slots_(slots), contents_(contents), hasher_(context.hash_secret) {}
 
   // Requires: every slot has its final generation.
   void Start();

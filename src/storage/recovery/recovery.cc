@@ -83,7 +83,7 @@ std::optional<Manifest> Recovery::ParseOwnManifest(std::string_view bytes) {
 
 void Recovery::LoadManifest() {
   const auto& [first, second] = manifests_;
-  if (!first && !second) return CreatePartitionIfBlank();
+  if (!first && !second) return CreatePartitionIfBlank(0);
   if (!first || !second) SLOTKV_PROBE("recovery.manifest_copy_invalid");
   const uint32_t newest = !first || (second && second->header.version > first->header.version);
   segments_.Load(*manifests_[newest], /*first_copy=*/1 - newest);
@@ -105,16 +105,19 @@ void Recovery::AllocateSegments() {
                               start_analysis);
 }
 
-void Recovery::CreatePartitionIfBlank() {
-  context_.Read(
-      IoClass::kCommit, context_.geometry.GetSegmentOffset(0), buffer_.GetSpan(),
-      [this](const absl::Status& status) {
-        if (may_be_new_ && status.ok() && IsBlank(buffer_.GetView())) {
-          return CreatePartition();
-        }
-        HandleDamage(absl::DataLossError(
-            "its manifests are corrupt, or belong to another partition or data directory"));
-      });
+// Segments are first used in order. Doubling `segment` therefore finds data in a file whose first
+// half has been zeroed, and takes only a few reads for a new one.
+void Recovery::CreatePartitionIfBlank(uint64_t segment) {
+  if (segment >= context_.geometry.segment_count) return CreatePartition();
+  const std::span<char> block = buffer_.GetSpan().first(context_.geometry.write_block_bytes);
+  const auto on_read = [this, segment, block](const absl::Status& status) {
+    if (may_be_new_ && status.ok() && IsBlank({block.data(), block.size()})) {
+      return CreatePartitionIfBlank(std::max<uint64_t>(2 * segment, 1));
+    }
+    HandleDamage(absl::DataLossError(
+        "its manifests are corrupt, or belong to another partition or data directory"));
+  };
+  context_.Read(IoClass::kCommit, context_.geometry.GetSegmentOffset(segment), block, on_read);
 }
 
 void Recovery::StartScanner(bool should_find_end) {
@@ -249,11 +252,11 @@ void Recovery::CutTornTail() {
   if (begin >= end) return Commit();
   buffer_ =
       DirectBuffer::CreateZeroed(std::min<uint64_t>(end - begin, geometry.GetBatchBufferBytes()));
-  context_.scheduler.Write(IoClass::kCommit, context_.file,
-                           geometry.GetSegmentOffset(index) + begin, buffer_.GetSpan(),
-                           io::WriteMode::kDurable, [this](const absl::Status& status) {
-                             if (context_.CheckWriteStatus(status)) Commit();
-                           });
+  context_.scheduler.Overwrite(IoClass::kCommit, context_.file,
+                               geometry.GetSegmentOffset(index) + begin, buffer_.GetSpan(),
+                               io::WriteMode::kDurable, [this](const absl::Status& status) {
+                                 if (context_.CheckWriteStatus(status)) Commit();
+                               });
 }
 
 void Recovery::Commit() {

@@ -36,7 +36,8 @@ class Recovery {
   void ReadManifest(uint32_t copy);
   std::optional<Manifest> ParseOwnManifest(std::string_view bytes);
   void LoadManifest();
-  void CreatePartitionIfBlank();
+  // Checks the beginning of `segment` and of some later ones.
+  void CreatePartitionIfBlank(uint64_t segment);
   void AllocateSegments();
   void StartScanner(bool should_find_end);
   void AnalyzeLog();

@@ -5,6 +5,7 @@
 
 #include "storage/format/log_format.h"
 #include "storage/index/key_hasher.h"
+#include "storage/index/layout.h"
 #include "storage/log/pending_entry.h"
 #include "tests/simulation/storage/test_node.h"
 
@@ -311,6 +312,48 @@ std::string EncodeLongKeys(int count, bool is_put) {
   return mutations;
 }
 
+TEST(PartitionTest, CapacityStaysConstantDuringPassesOfTheCleaner) {
+  constexpr uint64_t kKeyCount = 8000;
+  TestNode node;
+  node.options = kProductionOptions;
+  node.options.disk_bytes = 64 * kMiB;
+  node.Write(kSlot, EncodePut("large enough for a gap", std::string(40000, 'v')));
+  const PartitionStats& stats = node.GetPartition().GetStats();
+  const uint64_t capacity_bytes = stats.capacity_bytes.Get();
+  const std::string value(4000, 'v');
+  while (stats.cleaned_segment_count.Get() < 60) {
+    std::string puts;
+    for (int count = 0; count < 16; ++count) {
+      puts += EncodePut(std::to_string(node.world.GetRandom().DrawBelow(kKeyCount)), value);
+    }
+    node.Write(kSlot, puts);
+    ASSERT_GE(stats.capacity_bytes.Get(), capacity_bytes / 100 * 99);
+  }
+}
+
+TEST(PartitionTest, FullFollowerAdmitsOnlyAnOverwriteThatDoesNotGrow) {
+  TestNode node;
+  node.options = kProductionOptions;
+  const std::string value(16 * kKiB, 'v');
+  FillDisk(node, value.size());
+  const auto check_admission = [&](const std::string& mutations) {
+    return node.WaitForAdmission(kSlot, mutations, WriteOrigin::kFollower);
+  };
+  for (Sequence sequence = node.GetPartition().GetLogState(kSlot).last.sequence + 1;; ++sequence) {
+    const std::string put = EncodePut(fmt::format("followed {}", sequence), value);
+    if (check_admission(put) != Admission::kAdmitted) break;
+    node.GetPartition().Append(kSlot, {{1, sequence}, {}, put});
+    node.WaitUntil([&] { return node.durable_sequences[kSlot] == sequence; }, "durability");
+    node.CommitDurableEntries(kSlot);
+  }
+  EXPECT_EQ(check_admission(EncodePut("0", value + "12345678")), Admission::kDiskFull);
+  EXPECT_EQ(check_admission(EncodePut("0", value) + EncodePut("new", "")), Admission::kDiskFull);
+  EXPECT_EQ(node.WaitForAdmission(kSlot, EncodePut("0", value)), Admission::kDiskFull);
+  EXPECT_EQ(check_admission(EncodePut("0", value)), Admission::kAdmitted);
+  node.GetPartition().BeginCopy(kSlot);
+  EXPECT_EQ(check_admission(EncodePut("0", value)), Admission::kDiskFull);
+}
+
 TEST(PartitionTest, LargeDeleteOnAFullDiskBecomesDurableOrIsRefused) {
   for (const WriteOrigin origin : {WriteOrigin::kLeader, WriteOrigin::kFollower}) {
     TestNode node;
@@ -422,7 +465,8 @@ TEST(PartitionTest, LargeEntryTakesIndexMemoryFromTheCacheAtOnce) {
 
 TEST(PartitionTest, CursorsPassKeysWithEqualHashes) {
   TestNode node;
-  const KeyHasher hasher(node.options.digest_secret);
+  node.Restart();
+  const KeyHasher hasher(node.options.hash_secret);
   KeyValueMap expected;
   for (uint64_t index = 0; index < 9; ++index) {
     // The upper bits of the check are the size of a short key.
@@ -456,6 +500,57 @@ TEST(PartitionTest, CursorsPassKeysWithEqualHashes) {
     node.GetPartition().ExportCachedValues(kSlot, cursor, 1000, puts);
     return puts;
   });
+}
+
+// Returns puts of more keys than a leaf holds, all of which have one hash under `secret`.
+std::vector<std::string> EncodeCollidingPuts(const DigestSecret& secret) {
+  const KeyHasher hasher(secret);
+  std::vector<std::string> puts;
+  for (uint64_t number = 0; number <= Leaf::kMaxCapacity; ++number) {
+    const IndexKey key = hasher.DecodeKey({.hash = 0, .check = 10 << 16 | number});
+    puts.push_back(EncodePut(key.GetInlineKey(), "value"));
+  }
+  return puts;
+}
+
+TEST(PartitionTest, SecretOfTheDirectoryDoesNotRevealCollidingKeys) {
+  TestNode node;
+  KeyValueMap expected;
+  for (const std::string& put : EncodeCollidingPuts(node.options.digest_secret)) {
+    node.Write(kSlot, put, expected);
+  }
+  node.WaitForDurableCommits();
+  node.Restart();
+  EXPECT_EQ(node.Scan(kSlot), expected);
+}
+
+TEST(PartitionTest, KeysThatCollideInOneProcessDoNotCollideAfterARestart) {
+  TestNode node;
+  node.options.disk_bytes = 16 * kMiB;
+  node.Restart();
+  KeyValueMap expected;
+  for (const std::string& put : EncodeCollidingPuts(node.options.hash_secret)) {
+    ASSERT_EQ(node.Append(kSlot, put), Admission::kAdmitted);
+    ApplyMutations(put, expected);
+  }
+  node.Restart();
+  node.CommitDurableEntries(kSlot);
+  EXPECT_EQ(node.Scan(kSlot), expected);
+}
+
+TEST(PartitionTest, RefusalOfALargeEntryLeavesNoLastingPressure) {
+  TestNode node;
+  node.options = kProductionOptions;
+  node.options.max_extra_index_bytes = kMiB;
+  const std::string puts = EncodeLongKeys(65536, true);
+  ASSERT_EQ(node.WaitForAdmission(kSlot, puts), Admission::kIndexFull);
+  EXPECT_EQ(node.GetPartition().GetPressure(), Pressure{});
+
+  // A follower is full for as long as its leader resends the entry.
+  ASSERT_EQ(node.WaitForAdmission(kSlot, puts, WriteOrigin::kFollower), Admission::kIndexFull);
+  EXPECT_EQ(node.GetPartition().GetPressure(), Pressure{.is_index_full = true});
+  node.world.RunFor(1s);
+  EXPECT_EQ(node.GetPartition().GetPressure(), Pressure{});
 }
 
 TEST(PartitionTest, FullIndexRefusesOnlyNewKeys) {
@@ -698,10 +793,8 @@ TEST(PartitionTest, FailedStartDoesNotStoreARaisedDiskLimit) {
   EXPECT_EQ(node.Scan(kSlot).size(), count);
 }
 
-TEST(PartitionTest, SparseCopyKeepsWorkingOnAFullFileSystem) {
-  TestNode node;
-  node.options.disk_bytes = 16 * kMiB;
-  node.Write(kSlot, EncodePut("key", "value"));
+// Stops the node, and turns the zeros of its file into holes.
+void ReplaceWithSparseCopy(TestNode& node) {
   simulation::DiskSnapshot snapshot = node.TakeSnapshot();
   simulation::SparseFile& file = snapshot.files.at(TestNode::kFileName);
   simulation::SparseFile copy(512);
@@ -713,6 +806,49 @@ TEST(PartitionTest, SparseCopyKeepsWorkingOnAFullFileSystem) {
   }
   file = copy;
   node.RestoreSnapshot(snapshot);
+}
+
+TEST(PartitionTest, WriteToAHoleWaitsForSpaceAndCountsAsAStall) {
+  // The start itself, a commit, a footer or the cleaner is the first to lack space.
+  for (uint64_t free_bytes = 0; free_bytes < 600 * kKiB; free_bytes += 28 * kKiB) {
+    SCOPED_TRACE(free_bytes);
+    TestNode node;
+    node.options.disk_bytes = 2 * kMiB;
+    node.options.max_entry_bytes = 20000;
+    KeyValueMap expected;
+    node.Write(kSlot, EncodePut("key", "value"), expected);
+    // Records of zeros leave holes in every segment.
+    const auto write_keys = [&](char filler) {
+      for (int count = 0; count < 200; ++count) {
+        node.Write(kSlot,
+                   EncodePut(std::to_string(count * count % 101), std::string(18000, filler)),
+                   expected);
+      }
+    };
+    write_keys('\0');
+    node.WaitForDurableCommits();
+    ReplaceWithSparseCopy(node);
+    uint64_t& capacity_bytes = node.GetDisk().GetConditions().capacity_bytes;
+    capacity_bytes = node.GetDisk().GetAllocatedBytes() + free_bytes;
+    Duration stall_duration{};
+    node.world.Schedule(10s, [&] {
+      stall_duration = node.GetStore().GetScheduler(0).GetOldestOperationAge();
+      capacity_bytes = UINT64_MAX;
+    });
+    node.Restart();
+    write_keys('v');
+    EXPECT_GT(stall_duration, 9s);
+    node.WaitForDurableCommits();
+    node.Restart();
+    ASSERT_EQ(node.Scan(kSlot), expected);
+  }
+}
+
+TEST(PartitionTest, SparseCopyKeepsWorkingOnAFullFileSystem) {
+  TestNode node;
+  node.options.disk_bytes = 16 * kMiB;
+  node.Write(kSlot, EncodePut("key", "value"));
+  ReplaceWithSparseCopy(node);
   node.Restart();
   node.GetDisk().GetConditions().capacity_bytes = node.GetDisk().GetAllocatedBytes();
   for (int count = 0; count < 500; ++count) node.Write(kSlot, EncodeDelete("key"));

@@ -165,6 +165,22 @@ TEST(StaleDataTest, FileWithoutAManifestIsKeptIfItHasData) {
   EXPECT_TRUE(node.GetDisk().GetFiles().contains("partition-0.data.damaged"));
 }
 
+TEST(StaleDataTest, FileThatBeginsWithZerosIsKeptIfALaterSegmentHasData) {
+  TestNode node;
+  node.options.disk_bytes = kMiB;
+  for (int number = 0; number < 70; ++number) {
+    node.Write(kSlot, EncodePut(std::to_string(number), std::string(1400, 'v')));
+  }
+  const DiskSnapshot snapshot = node.TakeSnapshot();
+  for (SegmentIndex zeroed_count = 1; zeroed_count <= 16; ++zeroed_count) {
+    SCOPED_TRACE(zeroed_count);
+    node.RestoreSnapshot(snapshot);
+    WriteBytes(node, 0, std::string(ReadGeometry(node).GetSegmentOffset(zeroed_count), '\0'));
+    ASSERT_TRUE(absl::IsDataLoss(node.TryStart().value().damage));
+    ASSERT_TRUE(node.GetDisk().GetFiles().contains("partition-0.data.damaged"));
+  }
+}
+
 TEST(StaleDataTest, FileWithAnotherGeometryIsKept) {
   TestNode other_node;
   other_node.options.disk_bytes = 64 * kMiB;

@@ -66,6 +66,7 @@ TestNode::TestNode(uint64_t seed, uint32_t sector_bytes)
 absl::StatusOr<RecoveryReport> TestNode::TryStart() {
   Stop();
   process_ = machine_.StartProcess();
+  options.hash_secret = {GetLoop().GetRandom(), GetLoop().GetRandom()};
   auto store = Store::Open(options, process_->GetFileSystem(), process_->GetServingLoops());
   std::optional<absl::StatusOr<RecoveryReport>> report;
   if (!store.ok()) {

@@ -21,7 +21,7 @@ TEST(IndexKeyTest, KeysOfZeroBytesDifferByTheirSize) {
   }
 }
 
-// A known issue. Constructing the keys takes the directory's secret.
+// A known issue. Constructing the keys takes a secret that only the process's memory holds.
 TEST(IndexKeyDeathTest, LeafOfKeysWithOneHashAborts) {
   const auto insert_colliding_keys = [] {
     TestIndex index(kMiB);
@@ -122,7 +122,7 @@ TEST(IndexKeyTest, CodeRulesOutOtherPrefixesButNeverItsOwn) {
 
 TEST(IndexKeyTest, ScanOrderDependsOnTheSecret) {
   const auto scan_first_keys = [](DigestSecret secret) {
-    const auto index = Index::Create({.memory_bytes = kMiB, .digest_secret = secret});
+    const auto index = Index::Create({.memory_bytes = kMiB, .hash_secret = secret});
     PartitionIndex& partition = index->GetPartition(0);
     EXPECT_TRUE(partition.CanInsert(1000));
     for (uint64_t id = 0; id < 1000; ++id)

@@ -53,6 +53,7 @@ class TestIndex {
             {.core_count = 2,
              .memory_bytes = memory_bytes,
              .digest_secret = kTestSecret,
+             .hash_secret = kTestSecret,
              .file_bytes = file_bytes,
              .max_loan_bytes = memory_bytes,
              .min_bytes_for_large_pages = page_size == PageSize::kLarge ? 0 : SIZE_MAX})) {}
