@@ -4,6 +4,7 @@ The clusters come from the archives, whose sealed segments hold the digests of l
 """
 
 import os
+import pathlib
 import shutil
 import subprocess
 import tarfile
@@ -16,6 +17,7 @@ from released_rows import build_rows, check_rows, extract_cluster, get_archive_p
 pytestmark = pytest.mark.usefixtures("closed_archive_ports")
 
 NODE = 2
+FOREIGN_FILE_ARCHIVE = pathlib.Path(__file__).parent / "foreign_files/0.2.0-short-keys.tar.xz"
 STARTS = "the node starts"
 SETS_ASIDE = "the node starts after it has renamed partition-0.data"
 
@@ -178,3 +180,14 @@ def test_fault_in_released_format(cluster, tmp_path, release, other_release):
         apply_fault(directory, file_pattern, fault, sources)
         check_start(cluster, expected_outcome, build_rows(release))
     shutil.rmtree(tmp_path)
+
+
+@pytest.mark.xfail(strict=False, reason="a file of format 1 or 2 does not name its cluster")
+def test_foreign_file_without_long_keys_is_not_served_after_the_upgrade(cluster):
+    """Another cluster of 0.2.0 wrote the file, with the value b"foreign" for each short key."""
+    extract_cluster(cluster, "0.2.0")
+    with tarfile.open(FOREIGN_FILE_ARCHIVE) as archive:
+        archive.extractall(cluster.get_data_directory(NODE))
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    check_rows(cluster.connect_to_cluster(), build_rows("0.2.0"))

@@ -3,15 +3,20 @@
 import contextlib
 import itertools
 import json
+import lzma
 import os
 import shutil
 import subprocess
 
 import pytest
 
-from harness.programs import MAX_KEY_BYTES, MAX_VALUE_BYTES, TIMEOUT_SECONDS
+from harness.bulk import export_table
+from harness.programs import (
+    MAX_KEY_BYTES, MAX_VALUE_BYTES, TIMEOUT_SECONDS, finish_process, wait_until
+)
 from released_rows import (
-    EXPIRING_KEY_PREFIX, build_rows, check_rows, extract_cluster, list_releases, write_rows
+    DUMP_SUFFIX, EXPIRING_KEY_PREFIX, TABLE_IDS, TABLE_NAME, TABLE_ROWS, build_rows, check_rows,
+    extract_cluster, get_dump_path, list_releases, write_rows
 )
 
 pytestmark = pytest.mark.usefixtures("closed_archive_ports")
@@ -37,6 +42,16 @@ def test_released_cluster_opens_and_accepts_writes(cluster, release):
     check_rows(cluster.connect_to_cluster(), rows | changes)
 
 
+@pytest.mark.parametrize("release", list_releases(DUMP_SUFFIX))
+def test_released_dump_is_restored(cluster, tmp_path, release):
+    path = tmp_path / "dump"
+    path.write_bytes(lzma.decompress(get_dump_path(release).read_bytes()))
+    cluster.create()
+    cluster.run_cli("restore", path)
+    check_rows(cluster.connect_to_cluster(), build_rows(release))
+    export_table(cluster, tmp_path, TABLE_NAME).assert_contents(TABLE_IDS, TABLE_ROWS)
+
+
 def fill_file_system(directory):
     """Allocates files until not even one block is left."""
     subprocess.run(["sync", "--file-system", directory], check=True)
@@ -48,15 +63,9 @@ def fill_file_system(directory):
                 return
 
 
-@pytest.mark.parametrize("release, sparse_mode, timeout_seconds", [
-    ("0.2.0", "never", TIMEOUT_SECONDS),
-    pytest.param("0.2.0", "always", 10, marks=pytest.mark.xfail(
-        strict=False, reason="a write to a hole or a shared block needs space")),
-    pytest.param("0.1.0", "never", 10, marks=pytest.mark.xfail(
-        strict=False, reason="the new file slot_maps needs space")),
-])
-def test_upgrade_needs_no_free_space(cluster, tmp_path, release, sparse_mode, timeout_seconds):
-    extract_cluster(cluster, release)
+@contextlib.contextmanager
+def copy_to_full_file_system(cluster, tmp_path, sparse_mode):
+    """Moves the data of node 2 to a file system of its own, fills that, and yields its path."""
     directory = cluster.get_data_directory(2)
     source_directory = directory.rename(directory.with_name("released"))
     directory.mkdir()
@@ -70,10 +79,36 @@ def test_upgrade_needs_no_free_space(cluster, tmp_path, release, sparse_mode, ti
         subprocess.run(["cp", "-rT", f"--sparse={sparse_mode}", source_directory, directory],
                        check=True)
         fill_file_system(directory)
+        yield directory
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+        (tmp_path / "image").unlink()
+
+
+@pytest.mark.parametrize("release, timeout_seconds", [
+    ("0.2.0", TIMEOUT_SECONDS),
+    pytest.param("0.1.0", 10, marks=pytest.mark.xfail(
+        strict=False, reason="the new file slot_maps needs space")),
+])
+def test_upgrade_needs_no_free_space(cluster, tmp_path, release, timeout_seconds):
+    extract_cluster(cluster, release)
+    with copy_to_full_file_system(cluster, tmp_path, "never"):
         cluster.run_local("start", "--timeout", timeout_seconds)
         cluster.wait_until_settled()
         check_rows(cluster.connect_to_cluster(), build_rows(release))
         cluster.run_cli("cluster", "verify")
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)
-        (tmp_path / "image").unlink()
+
+
+def test_sparse_copy_waits_for_free_space(cluster, tmp_path):
+    extract_cluster(cluster, "0.2.0")
+    with copy_to_full_file_system(cluster, tmp_path, "always") as directory:
+        start = cluster.programs.start_process(
+            "slotkv", "local", "start", "--directory", cluster.directory)
+        wait_until(lambda: start.poll() is not None
+                   or "waits for free space" in "".join(cluster.read_node_logs().values()))
+        for path in directory.glob("filler-*"):
+            path.unlink()
+        finish_process(start)
+        cluster.wait_until_settled()
+        check_rows(cluster.connect_to_cluster(), build_rows("0.2.0"))
+        cluster.run_cli("cluster", "verify")

@@ -1,14 +1,33 @@
-"""Archives a cluster that the programs of --bin-directory wrote. Run it once per release."""
+"""Archives a cluster and a dump that the programs of --bin-directory wrote, once per release."""
 
 import itertools
+import lzma
 import tarfile
 
+from harness.bulk import import_arrays
 from harness.ports import BLOCK_SIZE, reserve_port_block
 from harness.programs import MIB
-from released_rows import ARCHIVE_BASE_PORT, build_rows, check_rows, get_archive_path, write_rows
+from released_rows import (
+    ARCHIVE_BASE_PORT, TABLE_IDS, TABLE_NAME, TABLE_ROWS, build_rows, check_rows, get_archive_path,
+    get_dump_path, write_rows
+)
 
 NODES = (0, 1, 2)
 ETCD = 3
+
+
+def get_release(cluster):
+    return cluster.programs.run_command("slotkv", "--version").stdout.decode().split()[-1]
+
+
+def test_write_dump(cluster, tmp_path):
+    cluster.create()
+    release = get_release(cluster)
+    write_rows(cluster.connect_to_cluster(), build_rows(release))
+    import_arrays(cluster, tmp_path, TABLE_NAME, TABLE_IDS, TABLE_ROWS)
+    cluster.run_cli("dump", tmp_path / "dump")
+    with lzma.open(get_dump_path(release), "x") as file:
+        file.write((tmp_path / "dump").read_bytes())
 
 
 def test_write_fixture(cluster):
@@ -19,7 +38,7 @@ def test_write_fixture(cluster):
         cluster.create(memory=64 * MIB, disk=128 * MIB)
     cluster.wait_until_settled()
     client = cluster.connect_to_cluster()
-    release = cluster.programs.run_command("slotkv", "--version").stdout.decode().split()[-1]
+    release = get_release(cluster)
     rows = build_rows(release)
     early_rows = dict(itertools.islice(rows.items(), len(rows) // 2))
     write_rows(client, dict.fromkeys(rows, b"overwritten"))
