@@ -112,9 +112,9 @@ void Daemon::Start(std::vector<std::string> command) {
   WriteFile(directory_ / "process", GetProcessIdentity(pid_) + "\n");
 }
 
-void Daemon::CheckRunning() const {
+void Daemon::CheckRunning(std::optional<int> allowed_exit_status) const {
   constexpr size_t kQuotedLineCount = 5;
-  if (IsRunning()) return;
+  if (IsRunning() || (allowed_exit_status && HasExitedWith(*allowed_exit_status))) return;
   int status = 0;
   waitpid(pid_, &status, 0);
   const std::filesystem::path log_path = directory_ / "log";
@@ -125,6 +125,12 @@ void Daemon::CheckRunning() const {
                                  : fmt::format("exited with status {}", WEXITSTATUS(status)),
              log_path.string(),
              fmt::join(std::span(lines).last(std::min(lines.size(), kQuotedLineCount)), "\n  "));
+}
+
+bool Daemon::HasExitedWith(int exit_status) const {
+  siginfo_t info{};
+  return waitid(P_PID, pid_, &info, WEXITED | WNOHANG | WNOWAIT) == 0 &&
+         info.si_code == CLD_EXITED && info.si_status == exit_status;
 }
 
 void Daemon::SendSignal(int signal_number) const {

@@ -27,8 +27,11 @@ class Daemon {
 
   // Runs `command`, searched in PATH, in a new session. Requires: !IsRunning().
   void Start(std::vector<std::string> command);
-  // Throws an error that quotes the end of the log if the process has exited since Start().
-  void CheckRunning() const;
+  // Throws an error that quotes the end of the log if the process has exited since Start(),
+  // unless with `allowed_exit_status`.
+  void CheckRunning(std::optional<int> allowed_exit_status) const;
+  // Returns whether the process has exited with `exit_status` since Start().
+  bool HasExitedWith(int exit_status) const;
 
   // Does nothing unless the process is running.
   void SendSignal(int signal_number) const;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sysexits.h>
 
 #include <algorithm>
 #include <csignal>
@@ -106,7 +107,11 @@ void LocalCluster::Start(Deadline deadline) {
   // Every node is asked, because only a restarted node is sure to know of its own restart.
   for (int node = 0; node < settings.GetNodeCount(); ++node) {
     PlanNodeLaunch(node);
-    conditions.emplace_back([client = CreateAdminClient(node), node, &awaits_restore] {
+    conditions.emplace_back([this, client = CreateAdminClient(node), node, &awaits_restore] {
+      if (nodes_[node].HasExitedWith(EX_CONFIG)) {
+        fmt::print(stderr, "skipping node {}, which the cluster has removed or replaced\n", node);
+        return std::string();
+      }
       const nlohmann::json status = client.GetStatus();
       // `restore-metadata` needs the etcd that has lost data to keep running.
       const bool is_stale = status.at("metadata") == "stale";
@@ -123,7 +128,7 @@ void LocalCluster::Start(Deadline deadline) {
   if (launches_.size() > etcd_launch_count) {
     launches_[etcd_launch_count].preconditions = std::move(preconditions);
   }
-  RunLaunches(conditions, deadline);
+  RunLaunches(conditions, deadline, EX_CONFIG);
   if (awaits_restore) {
     ThrowError("etcd has lost data, and the nodes wait for `slotkv cluster restore-metadata`");
   }
@@ -196,7 +201,8 @@ void LocalCluster::PlanNodeLaunch(int node) {
                        layout_.ListOtherNodesCpus(node)});
 }
 
-void LocalCluster::RunLaunches(const std::vector<WaitCondition>& conditions, Deadline deadline) {
+void LocalCluster::RunLaunches(const std::vector<WaitCondition>& conditions, Deadline deadline,
+                               std::optional<int> allowed_exit_status) {
   const std::vector<Launch> launches = std::exchange(launches_, {});
   layout_.ValidateSettings();
   for (const Launch& launch : launches) {
@@ -207,7 +213,7 @@ void LocalCluster::RunLaunches(const std::vector<WaitCondition>& conditions, Dea
   const auto wait_for = [&](const std::vector<WaitCondition>& awaited_conditions) {
     for (const WaitCondition& condition : awaited_conditions) {
       WaitUntil(deadline, [&] {
-        for (const Daemon* daemon : started_daemons) daemon->CheckRunning();
+        for (const Daemon* daemon : started_daemons) daemon->CheckRunning(allowed_exit_status);
         return condition();
       });
     }

@@ -40,8 +40,10 @@ class LocalCluster {
 
   Daemon& GetNodeDaemon(int node);
   void PlanNodeLaunch(int node);
-  // Saves the settings, starts `launches_` and waits for each of `conditions` in turn.
-  void RunLaunches(const std::vector<WaitCondition>& conditions, Deadline deadline);
+  // Saves the settings, starts `launches_` and waits for each of `conditions` in turn. Fails if
+  // one of them exits, unless with `allowed_exit_status`.
+  void RunLaunches(const std::vector<WaitCondition>& conditions, Deadline deadline,
+                   std::optional<int> allowed_exit_status = {});
   AdminClient CreateAdminClient(int node) const;
 
   LocalLayout layout_;
