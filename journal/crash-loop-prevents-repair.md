@@ -8,6 +8,9 @@
 node gets back the replicas that are not rebuilt yet. It now does so only once. A node that is up is never evacuated: "no progress for
 `repair_delay`" cannot be told from the first copies of large slots.
 
+That kept the first failure time for as long as any slot awaited the node, for example for lack of room, so a restart hours later evacuated
+it at once. A model tester noted that while reading. The time now also ends once the node has been up for `repair_delay`.
+
 **Remains.** A new controller starts the delay again.
 
-**Test.** `ReconcilerTest.RetargetsANodeThatRestartsInALoop`.
+**Tests.** `ReconcilerTest.RetargetsANodeThatRestartsInALoop`, `ReconcilerTest.RepairDelayStartsAgainForANodeThatHasLongBeenUp`.

@@ -180,7 +180,7 @@ bool ReturnReplicas(SlotMap& map, NodeId node, const std::set<SlotId>& slots) {
   return true;
 }
 
-void RestoreRackRule(SlotMap& map, const std::set<NodeId>& full_nodes) {
+void RestoreRackRule(SlotMap& map, const std::set<NodeId>& excluded_nodes) {
   const RackRule rule(map);
   if (std::ranges::none_of(map.ranges, [&](const protocol::SlotRange& range) {
         return rule.IsViolatedBy(range.assignment.target);
@@ -188,7 +188,7 @@ void RestoreRackRule(SlotMap& map, const std::set<NodeId>& full_nodes) {
     return;
   }
   Planner planner = CreatePlanner(map, {});
-  planner.ExcludeReceivers(full_nodes);
+  planner.ExcludeReceivers(excluded_nodes);
   if (!planner.RepairRackViolations()) return;
   planner.BalanceLeaders();
   std::move(planner).StoreTargets(map);

@@ -33,9 +33,9 @@ size_t MoveReplicas(protocol::SlotMap& map, const std::map<SlotId, NodeId>& repl
 // Returns whether any target changed.
 bool ReturnReplicas(protocol::SlotMap& map, NodeId node, const std::set<SlotId>& slots);
 
-// Retargets the replicas that violate the rack rule, if an eligible node outside `full_nodes` can
-// hold them.
-void RestoreRackRule(protocol::SlotMap& map, const std::set<NodeId>& full_nodes);
+// Retargets the replicas that violate the rack rule, if an eligible node outside `excluded_nodes`
+// can hold them.
+void RestoreRackRule(protocol::SlotMap& map, const std::set<NodeId>& excluded_nodes);
 
 // Makes the given target node the preferred leader of each slot in `new_leaders`, then restores the
 // balance of leader counts with slots outside `pinned_slots`. Omits the first step if the targets

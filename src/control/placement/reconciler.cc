@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/instrumentation.h"
+#include "control/membership/data_nodes.h"
 #include "control/placement/placement.h"
 #include "control/placement/range_merger.h"
 #include "control/placement/slot_rules.h"
@@ -18,6 +19,10 @@ using protocol::SlotReport;
 
 // A replica repeats a report several times in this period, for as long as it applies.
 constexpr Duration kReportLifetime = std::chrono::seconds(1);
+
+// A slot with one live holder waits this long for a restart, or for two voters beyond a partition
+// to take it over, before another node gets a copy.
+constexpr Duration kLastVoterRepairDelay = std::chrono::milliseconds(1500);
 
 // The slots of a lost leader are divided among its followers in aligned blocks of this size.
 constexpr size_t kSuccessionBlockSize = 512;
@@ -85,9 +90,12 @@ Instant Reconciler::Reconcile(SlotMap& map, Instant now, const std::set<NodeId>&
     PlaceInitialSlots(map);
   }
   EraseObsoleteReports(map, now);
+  std::set<NodeId> excluded_nodes = ListNodesOfNewRacks(map);
+  excluded_nodes.insert(full_nodes.begin(), full_nodes.end());
   Instant repair_time = RepairFailedNodes(map, now, full_nodes);
   CancelRepairsOfReturnedNodes(map);
-  RestoreRackRule(map, full_nodes);
+  repair_time = std::min(repair_time, RetargetStoppedSlots(map, now, full_nodes));
+  RestoreRackRule(map, excluded_nodes);
   repair_time = std::min(repair_time, ReplaceFailedPairs(map, now));
   const Instant next_step_time = std::min(repair_time, ReconcileRanges(map, now));
   // Promotions and transfers in progress usually merge their ranges by themselves.
@@ -115,10 +123,16 @@ void Reconciler::EraseObsoleteReports(const SlotMap& map, Instant now) {
 Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now,
                                       const std::set<NodeId>& full_nodes) {
   std::erase_if(failures_, [&](const auto& entry) {
-    const NodeId node = entry.first;
+    const auto& [node, failure] = entry;
+    const bool has_stayed_up = failure.return_time && now - *failure.return_time >= repair_delay_;
     return !map.nodes.contains(node) ||
-           (map.IsUp(node) && !repaired_slots_.contains(node) && !IsAwaitedAsVoter(map, node));
+           (!repaired_slots_.contains(node) &&
+            (has_stayed_up || (map.IsUp(node) && !IsAwaitedAsVoter(map, node))));
   });
+  for (auto& [node, failure] : failures_) {
+    failure.return_time =
+        map.IsUp(node) ? std::optional(failure.return_time.value_or(now)) : std::nullopt;
+  }
   std::set<NodeId> expired_nodes;
   Instant next_repair_time = Instant::max();
   for (const auto& [node, info] : map.nodes) {
@@ -136,6 +150,37 @@ Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now,
     EvacuateNodes(map, expired_nodes, full_nodes);
   }
   return next_repair_time;
+}
+
+Instant Reconciler::RetargetStoppedSlots(SlotMap& map, Instant now,
+                                         const std::set<NodeId>& full_nodes) const {
+  Instant next_due_time = Instant::max();
+  std::map<SlotId, NodeId> replicas;
+  for (const auto& [first, last, assignment] : map.ranges) {
+    if (failures_.empty() || ListLiveHolders(map, assignment).size() != 1 ||
+        IsLeftToDownVoters(map, assignment) ||
+        !CanSeal(assignment.active, [&](Member voter) { return map.IsLive(voter); })) {
+      continue;
+    }
+    Instant due_time = Instant::min();
+    NodeId replaced_node = kNoNode;
+    for (const NodeId node : assignment.target) {
+      if (map.IsUp(node)) continue;
+      due_time = std::max(due_time, failures_.at(node).start_time + kLastVoterRepairDelay);
+      // A voter that returns needs no copy, so it stays if another target has failed.
+      if (map.HasState(node, protocol::NodeState::kDown) &&
+          (replaced_node == kNoNode || assignment.active.HasNode(replaced_node))) {
+        replaced_node = node;
+      }
+    }
+    if (now < due_time) {
+      next_due_time = std::min(next_due_time, due_time);
+    } else if (replaced_node != kNoNode) {
+      for (size_t slot = first; slot <= last; ++slot) replicas[slot] = replaced_node;
+    }
+  }
+  if (MoveReplicas(map, replicas, {}, full_nodes) > 0) SLOTKV_PROBE("control.last_voter_repair");
+  return next_due_time;
 }
 
 void Reconciler::RecordRepairedSlots(const SlotMap& map, const std::set<NodeId>& nodes) {
@@ -163,6 +208,20 @@ void Reconciler::CancelRepairsOfReturnedNodes(SlotMap& map) {
     failures_.at(node).has_returned = true;
     return !ReturnReplicas(map, node, slots);
   });
+}
+
+std::set<NodeId> Reconciler::ListNodesOfNewRacks(const SlotMap& map) {
+  const DataNodes data_nodes(map);
+  for (const auto& [node, info] : map.nodes) {
+    if (!data_nodes.IsClusterNew() && data_nodes.HasVoterOrTarget(node)) {
+      used_racks_.insert(info.rack);
+    }
+  }
+  std::set<NodeId> nodes;
+  for (const auto& [node, info] : map.nodes) {
+    if (!used_racks_.contains(info.rack)) nodes.insert(node);
+  }
+  return nodes;
 }
 
 Instant Reconciler::ReplaceFailedPairs(SlotMap& map, Instant now) {

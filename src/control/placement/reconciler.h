@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <tuple>
@@ -67,15 +68,22 @@ class Reconciler {
   struct Failure {
     Instant start_time;
     bool has_returned = false;  // After its repair began. Only the first return cancels the repair.
+    std::optional<Instant> return_time;  // Set while the node is up.
   };
 
   void EraseObsoleteReports(const protocol::SlotMap& map, Instant now);
   Instant RepairFailedNodes(protocol::SlotMap& map, Instant now,
                             const std::set<NodeId>& full_nodes);
+  // Replaces one failed target of each slot that its last voter could continue with any partner.
+  // Returns when the next such slot is due.
+  Instant RetargetStoppedSlots(protocol::SlotMap& map, Instant now,
+                               const std::set<NodeId>& full_nodes) const;
   void RecordRepairedSlots(const protocol::SlotMap& map, const std::set<NodeId>& nodes);
   // Gives a node that is up again the replicas that have not been rebuilt yet. It catches up on
   // them faster than another node can copy them.
   void CancelRepairsOfReturnedNodes(protocol::SlotMap& map);
+  // Returns the nodes in racks that have had no target while this node was the controller.
+  std::set<NodeId> ListNodesOfNewRacks(const protocol::SlotMap& map);
   // Replaces the pending configurations that have exceeded kPairActivationTimeout. Returns when the
   // next one does.
   Instant ReplaceFailedPairs(protocol::SlotMap& map, Instant now);
@@ -93,6 +101,7 @@ class Reconciler {
   std::map<NodeId, Failure> failures_;
   std::map<Epoch, Instant> pair_deadlines_;
   std::map<NodeId, std::set<SlotId>> repaired_slots_;  // Those of each node before its repair.
+  std::set<std::string> used_racks_;
   Instant next_transfer_time_ = Instant::min();
   Instant next_change_time_ = Instant::min();  // Of planned changes.
   bool has_deferred_changes_ = false;

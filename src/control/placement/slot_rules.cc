@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
+#include "control/placement/rack_rule.h"
 
 namespace slotkv::control {
 namespace {
@@ -81,7 +82,9 @@ class VoterSelection {
           !IsReported(ReportType::kLearnerReady, learner)) {
         continue;
       }
-      if (next_.voters.size() == kReplicaCount) RemoveVoterOutsideTarget(node);
+      if (next_.voters.size() == kReplicaCount || SharesRackWithLeavingVoter(learner)) {
+        RemoveVoterOutsideTarget(node);
+      }
       AddVoter(learner, kReplicaCount);
     }
   }
@@ -167,6 +170,18 @@ class VoterSelection {
     for (const NodeId node : ListLiveHolders(map_, assignment_)) {
       AddVoter(FindCurrentMember(node), kMinVoterCount);
     }
+  }
+
+  // Returns whether `learner` would violate the rack rule beside a voter outside the target.
+  bool SharesRackWithLeavingVoter(Member learner) const {
+    const auto is_leaving_neighbor = [&](Member voter) {
+      return !ContainsNode(assignment_.target, voter.node) &&
+             map_.nodes.at(voter.node).rack == map_.nodes.at(learner.node).rack;
+    };
+    Configuration extended = next_;
+    extended.voters.push_back(learner);
+    return std::ranges::any_of(next_.voters, is_leaving_neighbor) &&
+           RackRule(map_).IsViolatedBy(extended);
   }
 
   // Prefers a voter in the rack of `learner`, then a follower. Removes the leader only if an active
@@ -277,6 +292,12 @@ bool IsLeftToDownVoters(const SlotMap& map, const SlotAssignment& assignment) {
 bool HasLostQuorum(const SlotMap& map, const SlotAssignment& assignment) {
   return std::ranges::count_if(assignment.active.voters,
                                [&](Member voter) { return !map.IsLive(voter); }) > 1;
+}
+
+bool CanSeal(const Configuration& active, absl::FunctionRef<bool(Member)> can_answer) {
+  return !active.voters.empty() &&
+         (can_answer(active.GetLeader()) ||
+          std::ranges::all_of(std::span(active.voters).subspan(1), can_answer));
 }
 
 protocol::NodeList ListLiveHolders(const SlotMap& map, const SlotAssignment& assignment) {

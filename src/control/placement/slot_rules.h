@@ -4,6 +4,8 @@
 // epoch of any configuration that these functions create.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 
@@ -39,6 +41,9 @@ bool IsLeftToDownVoters(const protocol::SlotMap& map, const protocol::SlotAssign
 
 // Returns whether too few of the active voters are live to seal the slot without a cold start.
 bool HasLostQuorum(const protocol::SlotMap& map, const protocol::SlotAssignment& assignment);
+
+// Returns whether the answers of the voters that satisfy `can_answer` complete a seal of `active`.
+bool CanSeal(const protocol::Configuration& active, absl::FunctionRef<bool(Member)> can_answer);
 
 // Returns the nodes that are up and may hold the slot.
 protocol::NodeList ListLiveHolders(const protocol::SlotMap& map,

@@ -321,6 +321,7 @@ TEST_F(ReconcilerTest, ReturnedNodeGetsBackTheReplicasThatAreNotRebuiltYet) {
 
 TEST_F(ReconcilerTest, RestoresTheRackRuleOnceTheRackHasANodeWithRoom) {
   for (NodeId node = 0; node < 4; ++node) AddNode(map_, node, /*rack_count=*/3);
+  Reconcile();  // Node 2 is a voter.
   GetFirstAssignment() = {.active = CreateConfiguration(10, {0, 1, 3}), .target = {0, 1, 3}};
   map_.nodes[2].state = NodeState::kDown;
   Reconcile();
@@ -332,6 +333,14 @@ TEST_F(ReconcilerTest, RestoresTheRackRuleOnceTheRackHasANodeWithRoom) {
   for (const protocol::SlotRange& range : map_.ranges) {
     EXPECT_FALSE(RackRule(map_).IsViolatedBy(range.assignment.target));
   }
+}
+
+TEST_F(ReconcilerTest, FirstNodeOfANewRackGetsNoReplica) {
+  for (NodeId node = 0; node < 3; ++node) AddNode(map_, node, /*rack_count=*/2);
+  map_.nodes[3].rack = "new";
+  const std::vector<protocol::SlotRange> ranges = map_.ranges;
+  Reconcile();
+  EXPECT_TRUE(map_.ranges == ranges);
 }
 
 TEST_F(ReconcilerTest, DividesTheSlotsOfALostLeaderAmongItsFollowers) {
@@ -389,6 +398,53 @@ TEST_F(ReconcilerTest, PromotedLearnerReplacesTheLeavingVoterOfItsRack) {
   const SlotReport report{kLearnerReady, 0, 10, {4, 1}};
   EXPECT_EQ(ReconcileSlot(map_, GetFirstAssignment(), {&report, 1})->pending,
             CreateConfiguration(map_.version, {0, 2, 4}));
+}
+
+TEST_F(ReconcilerTest, LearnerOfTwoVotersReplacesALeavingVoterOnlyToKeepTheRackRule) {
+  GetFirstAssignment() = {.active = CreateConfiguration(10, {0, 2}), .target = {3, 2, 1}};
+  const SlotReport report{kLearnerReady, 0, 10, {3, 1}};
+  EXPECT_EQ(ReconcileSlot(map_, GetFirstAssignment(), {&report, 1})->pending,
+            CreateConfiguration(map_.version, {0, 2, 3}));
+  for (NodeId node = 0; node < 4; ++node) AddNode(map_, node, /*rack_count=*/3);
+  EXPECT_EQ(ReconcileSlot(map_, GetFirstAssignment(), {&report, 1})->pending,
+            CreateConfiguration(map_.version, {2, 3}));
+}
+
+TEST_F(ReconcilerTest, LastVoterGetsAPartnerBeforeTheRepairDelay) {
+  map_.nodes[1].state = NodeState::kDown;
+  GetFirstAssignment().active = CreateConfiguration(20, {0, 2});
+  Reconcile();
+  now_ += 10s;
+  map_.nodes[2].state = NodeState::kDown;
+  const Instant step_time = Reconcile();
+  EXPECT_EQ(GetFirstAssignment().target, NodeList({0, 1, 2}));
+  ASSERT_LE(step_time, now_ + 2s);
+  now_ = step_time;
+  Reconcile();
+  for (const protocol::SlotRange& range : map_.ranges) {
+    EXPECT_TRUE(std::ranges::is_permutation(range.assignment.target, NodeList{0, 2, 3}));
+    EXPECT_EQ(range.assignment.pending, CreateConfiguration(map_.version, {0, 3}));
+  }
+}
+
+TEST_F(ReconcilerTest, FollowerThatCannotSealAloneKeepsItsTarget) {
+  map_.nodes[0].state = map_.nodes[1].state = NodeState::kDown;
+  Reconcile();
+  now_ += 10s;
+  Reconcile();
+  EXPECT_EQ(GetFirstAssignment().target, NodeList({0, 1, 2}));
+}
+
+TEST_F(ReconcilerTest, RepairDelayStartsAgainForANodeThatHasLongBeenUp) {
+  GetFirstAssignment().active = CreateConfiguration(20, {0, 2});  // Node 1 never catches up.
+  map_.nodes[1].state = NodeState::kDown;
+  Reconcile();
+  map_.nodes[1].state = NodeState::kUp;
+  Reconcile();
+  now_ += 1h;
+  map_.nodes[1].state = NodeState::kDown;
+  EXPECT_EQ(Reconcile(), now_ + 60s);
+  EXPECT_EQ(GetFirstAssignment().target, NodeList({0, 1, 2}));
 }
 
 TEST_F(ReconcilerTest, RetargetsADownNodeAfterTheRepairDelay) {
