@@ -31,9 +31,40 @@ placed; a plain majority now confirms its map. And if half of the nodes fail dur
 had a pending configuration; it now lists those with a lost voter, and loses nothing there. Letting half of the nodes confirm the map
 would avoid the operator, but the other half can have replaced their leaders.
 
-**Remains.** A majority of a node's peers that all missed the same changes cannot tell a restored etcd from an intact one whose other nodes
-have died. Starting etcd empty instead of from a backup avoids that.
+## A stale majority
+
+The first fix left a majority that had missed the same changes. I had judged that unfixable, since it cannot tell a restored etcd from an
+intact one whose other nodes have died. A second reading confirmed the premise and rejected the conclusion: nodes that cannot tell can wait.
+On five real processes, three were cut off from etcd and from the other two, which took a slot over and then died. After
+`etcdctl snapshot restore`, the three rebuilt that slot from its old leader.
+
+**Fix.** A majority confirms the map only if no slot is *contested*. That means that the silent or empty nodes could have completed its seal, that
+the running voters could too, and that at least two nodes are absent, since a configuration needs two. Restarted voters seal nothing without
+the third, so a cold start is unaffected. A node of a large cluster hears only some nodes. It uses the map's marks for the rest, and passes its
+confirmation on only 3 s after etcd's return, when the marks are complete. A `restore-metadata` waives the rule, since it is the operator's decision.
+
+**Cost.** Two nodes that die during a restart of etcd now stop all failovers until one returns or `force-recover` runs; before, it took half of the nodes.
+
+## Telling an outage from a restore
+
+Both costs arise only because a gap in the reads might hide a restore. Measured on etcd 3.4.23 with three members:
+
+| Evidence | Result |
+|---|---|
+| Cluster ID, member ID, Raft term | All three were equal before and after a snapshot restore with the same flags. A restore of copied files looks like a restart. |
+| Raft index | Not tried. It needs a call that is local to a member, and a copy of the files that is newer than the last read passes. |
+| The remaining time of a lease that is never renewed (chosen) | It kept counting while all members were paused, and was reset by a restart and by a restore. It needs no privilege and no revision. |
+
+A gap no longer counts if that time has kept pace with the node's clock to within 2 s. Keys can also be written back into a running
+etcd, so the difference between the map's version and the head key's put count must be unchanged as well. This ends the outage after a
+pause of etcd, a partition from it, or timeouts, also for a last voter and for a partitioned pair. It costs one call per poll.
+
+**Remains.** After a restart or an election within the gap, the nodes still wait. No fix is possible: a copy of etcd's files from just after
+a node's last read, restored later, gives that node exactly the replies of an intact etcd that has restarted. For the same reason a
+rollback stays possible if one silent voter formed its configuration with a node that has no replica in the backup. Waiting there too would
+let the failure of a single node during a restart of etcd stop its slots. Starting etcd empty instead of from a backup avoids it.
 
 **Tests.** `LostMetadataTest.EmptyNodeDoesNotConfirmTheMapOfABackup`, `StaleNodesTest.TwoOfFiveDoNotReconfigureOnABackup`, `NewClusterTest.PlacesItsSlotsAlthoughARegisteredNodeHasDied`,
 `AdminCommandsTest.ForceRecoverReplacesALostLeaderThatTheControllerKeeps`, and for the cost
-`LostMetadataTest.LastVoterThatKeptReadingEtcdRecoversWithAnEmptyNode`.
+`LostMetadataTest.LastVoterThatKeptReadingEtcdRecoversWithAnEmptyNode`. For the last two sections: `test_etcd_backup.py`,
+`StaleNodesTest.StaleMajorityDoesNotReconfigureOnABackup`, `ClusterSizeTest` and `EtcdContinuityTest`.

@@ -23,6 +23,9 @@ holder that restarts between its answer and the commit, for which the command's 
 A flag "may be empty" in the map was the alternative; a node of 0.2.0 that returns could not read it, and it would miss an old disk.
 The cost is a repeated command if a source restarts and only outdated logs exist.
 
+**A lost voter that returns.** The simulator found a recovery that never ended on full nodes. The returned voter was no source, so it needed a copy,
+for which it had no room, and repeating the command changed nothing. A repetition now adds such a holder, whose log may also be the most recent.
+
 **Tests.** `test_force_recover_needs_stopped_voters_and_a_holder`, `AdminCommandsTest.ForceRecoverUsesUnnamedHoldersAndEmptiesNoSlotUnasked`,
 `AdminCommandsTest.RepeatedForceRecoverKeepsARecoveryWhoseSourcesAreUp`, `ForcedRecoveryTest.OnlyHolderThatReturns*`,
-`AdminCommandsTest.*HasRestarted*`.
+`AdminCommandsTest.*HasRestarted*`, `AdminCommandsTest.RepeatedForceRecoverAddsALostVoterThatHasReturnedWithItsLog`.

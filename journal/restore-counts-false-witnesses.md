@@ -11,6 +11,11 @@ configuration, and every key rolled back.
 Resetting only if a listed node has a newer map would miss the case in which the stale nodes saw nothing since the first fence. Each reset
 makes all nodes write again, so a node whose map adds nothing now writes only the head key, not the snapshot.
 
-**Cost.** A node counts only if it was running when the last node arrived. With an empty voter, a dead spare node needs `--force`.
+Release 0.2.0 neither lists itself as empty nor keeps that list when it adds itself; the author of the fix found that by reading. While the map has
+such a node, the restore therefore waits for every node. The command also avoids a seed of that release, which would apply its own rule. If no
+upgraded node runs, that rule is all there is.
 
-**Tests.** `LostMetadataTest.EmptyVoterMakesTheRestoreAwaitEveryNode`, `LostMetadataTest.WitnessesInABackupOfAnEarlierFenceDoNotCount`.
+**Cost.** A node counts only if it was running when the last node arrived. With an empty voter or during an upgrade, a dead spare node needs `--force`.
+
+**Tests.** `LostMetadataTest.EmptyVoterMakesTheRestoreAwaitEveryNode`, `LostMetadataTest.WitnessesInABackupOfAnEarlierFenceDoNotCount`,
+`LostMetadataTest.NodeOfAnEarlierReleaseMakesTheRestoreAwaitEveryNode`, `test_restore_avoids_a_seed_of_an_earlier_release`.

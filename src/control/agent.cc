@@ -341,8 +341,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
       SLOTKV_PROBE("control.map_save_stalled");
       monitor_->SetHealthy(false);
     }
-    monitor_->UpdateMapConfirmation(metadata_.GetContinuityStartTime(),
-                                    metadata_.GetLastOutageTime());
+    monitor_->UpdateMapConfirmation(metadata_.GetContinuity());
     monitor_->SendHeartbeats();
     FailureReport report{
         .origin = self_, .suspects = monitor_->ListSuspects(), .requests_rejoin = ShouldRejoin()};

@@ -137,7 +137,7 @@ void Controller::RunStep() {
   detector_.UpdateNodeStates(next, now);
   const Instant review_time = suspensions_.UpdateNodeStates(next, now);
   Instant next_step_time = now + kRetryDelay;
-  if (monitor_.IsMapConfirmed()) {
+  if (monitor_.IsMapConfirmed(next)) {
     AddFollowersOfFailedLeadersAsSources(next, metadata_.GetOutageVersion());
     next_step_time = reconciler_.Reconcile(next, now, RetargetSlots(next, now));
   } else {

@@ -46,15 +46,3 @@ def test_two_intact_replicas_serve_after_a_power_loss(cluster):
     for node in (0, 1):
         cluster.run_local("start-node", "--node", node)
     assert cluster.run_cli("get", "key", "--timeout", 5).stdout == b"value"
-
-
-@pytest.mark.xfail(strict=False, reason="half of the nodes cannot tell etcd from a backup")
-def test_map_is_confirmed_after_half_of_the_nodes_die_in_an_etcd_outage(cluster):
-    cluster.create(nodes=4, cores=1)
-    [etcd] = cluster.get_processes(4)
-    etcd.suspend()
-    cluster.kill_processes(2, 3)
-    time.sleep(6)
-    etcd.resume()
-    time.sleep(5)
-    assert "too few nodes with data" not in " ".join(cluster.get_cluster_status()["problems"])

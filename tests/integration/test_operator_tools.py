@@ -51,6 +51,19 @@ def test_stopped_local_cluster_recovers_from_the_loss_of_etcd(cluster):
     assert cluster.run_cli("get", "key").stdout == b"value"
 
 
+def test_local_cluster_starts_without_a_removed_node(cluster):
+    cluster.create(cores=1)
+    cluster.run_cli("put", "key", "value")
+    cluster.run_local("add-node")
+    cluster.run_cli("cluster", "remove-node", "--node", 3)
+    wait_until(lambda: not cluster.get_pids()[3])
+    cluster.kill_processes(0, 1, 2)
+    cluster.run_local("start")
+    assert get_node_states(cluster) == ["up"] * 3
+    assert cluster.run_cli("get", "key").stdout == b"value"
+    assert "was removed" in cluster.run_local("start-node", "--node", 3, expected_status=1).stderr
+
+
 def test_nodes_with_one_address_are_not_healthy(cluster):
     cluster.create(cores=1)
     command = cluster.get_processes(2)[0].cmdline()
@@ -82,6 +95,25 @@ def test_drain_fails_unless_the_receiver_has_its_replicas(programs, final_state)
     with serve_admin_requests(1, build_reply) as addresses:
         error = programs.get_error("slotkv", "cluster", "drain", "--node=2", "--seed", addresses[0])
     assert "Node 3 has 0 replicas instead of the planned 16384" in error
+
+
+def test_restore_avoids_a_seed_of_an_earlier_release(programs):
+    restoring_nodes = []
+
+    def build_reply(node, request):
+        if request["command"] == "restore-metadata":
+            restoring_nodes.append(node)
+            return {"version": 2, "witnesses": [0, 1]}
+        nodes = [{"id": index, "state": "up", "address": addresses[index]} for index in range(2)]
+        return ({"cluster_id": "fake", "nodes": nodes},
+                {"cluster_id": "fake", "nodes": nodes, "metadata_risk": ""},
+                {"cluster_id": "", "nodes": []})[node]
+
+    command = ["slotkv", "cluster", "restore-metadata", "--seed"]
+    with serve_admin_requests(3, build_reply) as addresses:
+        programs.run_command(*command, addresses[0])
+        assert "has no slot map" in programs.get_error(*command, addresses[2])
+    assert restoring_nodes == [1]
 
 
 def test_commands_ignore_another_cluster_at_the_address_of_a_node(cluster, other_cluster):

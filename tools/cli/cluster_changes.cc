@@ -83,6 +83,25 @@ class ClusterSession {
     }
   }
 
+  // Sends later requests to a node of release 0.3.0 or later, if any answers.
+  void SwitchToUpgradedNode() {
+    const auto is_upgraded = [](const json& status) { return status.contains("metadata_risk"); };
+    if (is_upgraded(initial_status_)) return;
+    if (initial_status_.at("nodes").empty()) {
+      ThrowError("{} runs an earlier release and has no slot map; pass another node as --seed",
+                 client_.address);
+    }
+    for (const json& node : initial_status_.at("nodes")) {
+      try {
+        if (!is_upgraded(CreateClient(node).GetStatus())) continue;
+      } catch (const std::exception&) {
+        continue;
+      }
+      client_.address = node.at("address");
+      return;
+    }
+  }
+
  private:
   void SwitchNode() {
     if (addresses_.empty()) return;
@@ -325,7 +344,9 @@ void RunForceRecover(const ChangeFlags& flags) {
 }
 
 void RunRestoreMetadata(const ChangeFlags& flags) {
-  const json reply = ClusterSession(flags).Execute(
+  ClusterSession session(flags);
+  session.SwitchToUpgradedNode();  // An earlier release counts a node with an empty disk.
+  const json reply = session.Execute(
       {{"command", "restore-metadata"}, {"force", flags.is_confirmed}}, flags.timeout_seconds);
   const json& witnesses = reply.at("witnesses");
   PrintResult(flags, reply,

@@ -152,7 +152,7 @@ json AdminService::BuildStatus() const {
   // A process that has not registered has heard from no node.
   json status = DescribeCluster(
       *map, [&](NodeId node) { return !monitor_ || monitor_->IsUnreachable(node); });
-  if (monitor_ && !monitor_->IsMapConfirmed()) {
+  if (monitor_ && !monitor_->IsMapConfirmed(*map)) {
     status["problems"].push_back(fmt::format(
         "node {} hears too few nodes with data to confirm its slot map, so it reconfigures no slot",
         node_));

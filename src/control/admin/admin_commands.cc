@@ -74,8 +74,8 @@ absl::Status CancelMoves(const json& /*request*/, SlotMap& map) {
       target.push_back(voter.node);
     const bool is_migrating = !std::ranges::all_of(
         target, [&](NodeId node) { return ContainsNode(assignment.target, node); });
-    if (!is_migrating) return absl::OkStatus();
     for (const NodeId node : target) map.nodes.at(node).is_draining = false;
+    if (!is_migrating) return absl::OkStatus();
     for (const NodeId node : assignment.target) {
       if (target.size() < protocol::kReplicaCount && !ContainsNode(target, node)) {
         target.push_back(node);
@@ -276,7 +276,11 @@ bool IsRecoveryInProgress(const SlotMap& map, const SlotAssignment& assignment,
   const auto is_same_process = [&](NodeId node) {
     return map.IsUp(node) && map.nodes.at(node).incarnation <= assignment.recovery_epoch;
   };
+  const auto is_returned_voter = [&](NodeId node) {
+    return assignment.active.HasNode(node) && !ContainsNode(sources, node);
+  };
   return assignment.IsRecoveryForced() && assignment.pending &&
+         std::ranges::none_of(holders, is_returned_voter) &&
          std::ranges::all_of(sources, is_same_process) &&
          std::ranges::find_first_of(sources, holders) != sources.end();
 }

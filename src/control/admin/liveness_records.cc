@@ -69,7 +69,7 @@ void LivenessRecords::ReadRecords(Callback<void(absl::StatusOr<Records>)> on_don
       [this, on_done = std::move(on_done)](absl::StatusOr<TransactionResult> result) mutable {
         if (!result.ok()) return on_done(result.status());
         Records records;
-        for (auto& [key, value] : result->values) {
+        for (auto& [key, value, put_count] : result->values) {
           uint32_t node = 0;
           if (absl::SimpleHexAtoi(key.substr(key_prefix_.size()), &node)) {
             records[node] = std::move(value);

@@ -122,7 +122,7 @@ void PairFailover::CommitChange(Callback<void(SlotMap&)> change) {
   metadata_.UpdateMap(
       [this, change = std::move(change)](SlotMap& next) mutable {
         // A map that no peer confirms as the newest could match an etcd that was rolled back.
-        if (monitor_.IsConnected() && monitor_.IsMapConfirmed() &&
+        if (monitor_.IsConnected() && monitor_.IsMapConfirmed(next) &&
             !monitor_.HearsNewerMap(replica_.GetMap()->version)) {
           change(next);
         }

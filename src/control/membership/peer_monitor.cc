@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/instrumentation.h"
+#include "control/placement/slot_rules.h"
 #include "protocol/feature_level.h"
 
 namespace slotkv::control {
@@ -22,6 +23,8 @@ constexpr Duration kConnectionGracePeriod = 400ms;
 constexpr Duration kControllerWatchDuration = 5s;
 constexpr Duration kMinConfirmationInterval = 100us;
 constexpr Duration kMaxConfirmationAge = 1s;  // Of the map.
+// Once etcd is available, a silent node is marked down within this time.
+constexpr Duration kMaxMarkingDelay = 3s;
 constexpr size_t kNeighborCount = 2;  // In each direction. It is also the number of standbys.
 
 // Returns the first kNeighborCount nodes that satisfy `is_eligible`, going cyclically from `start`.
@@ -99,6 +102,7 @@ void PeerMonitor::SetMap(MapPointer map) {
     for (const auto& [node, info] : previous_map->nodes) {
       if (!map_->IsCurrent({node, info.incarnation})) leases_.ClearSupportReceived(node);
     }
+    if (map_->version >= previous_map->version + kRestoreVersionGap) restore_time_ = now;
     if (previous_map->controller != map_->controller) {
       controller_watch_start_time_ = now;
       controller_answered_time_ = Instant::min();
@@ -295,11 +299,47 @@ bool PeerMonitor::HearsEnoughWitnesses() const {
   return IsConnected() && (margin > 0 || hears_all);
 }
 
-// A forced recovery is the operator's statement that the silent nodes are lost.
-void PeerMonitor::UpdateMapConfirmation(Instant continuity_start_time, Instant last_outage_time) {
+bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
+  std::bitset<kMaxNodeCount> absent_nodes;  // They are silent, or may have lost their maps.
+  bool has_silent_node = false;
+  for (const auto& [node, info] : map.nodes) {
+    if (!data_nodes_.HasVoterOrTarget(node)) continue;
+    const auto peer = peers_.find(node);
+    if (node == self_.node) {
+      absent_nodes[node] = !is_witness_;
+    } else if (peer != peers_.end() && HasJustAnswered(peer->second)) {
+      absent_nodes[node] = !peer->second.is_witness;
+    } else if (peer != peers_.end() || info.state == NodeState::kDown) {
+      absent_nodes[node] = has_silent_node = true;
+    }
+  }
+  // A configuration has two voters at least.
+  if (!has_silent_node || absent_nodes.count() < 2) return false;
+  const auto is_absent = [&](Member voter) -> bool { return absent_nodes[voter.node]; };
+  const auto is_present = [&](Member voter) { return !is_absent(voter) && map.IsCurrent(voter); };
+  return std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
+    const protocol::Configuration& active = range.assignment.active;
+    return CanSeal(active, is_absent) && CanSeal(active, is_present);
+  });
+}
+
+bool PeerMonitor::WatchesAllDataNodes() const {
+  return std::ranges::all_of(map_->nodes, [&](const auto& entry) {
+    const NodeId node = entry.first;
+    return node == self_.node || peers_.contains(node) || !data_nodes_.HasVoterOrTarget(node);
+  });
+}
+
+// A forced recovery is the operator's statement that the silent nodes are lost, and a restore that
+// they have no newer map.
+void PeerMonitor::UpdateMapConfirmation(const EtcdContinuity& continuity) {
   const Instant now = loop_.GetTime();
+  const bool knows_silent_nodes =
+      now >= continuity.first_read_time + kMaxMarkingDelay || WatchesAllDataNodes();
+  const bool is_uncontested =
+      restore_time_ >= continuity.start_time || (knows_silent_nodes && !HasContestedSlot(*map_));
   const auto is_forced = [](const auto& range) { return range.assignment.IsRecoveryForced(); };
-  if (HearsEnoughWitnesses() || std::ranges::any_of(map_->ranges, is_forced)) {
+  if ((is_uncontested && HearsEnoughWitnesses()) || std::ranges::any_of(map_->ranges, is_forced)) {
     map_confirmation_time_ = now;
   }
   // A lone witness can be replaced within one failover, so even a brief outage may hide that.
@@ -307,16 +347,17 @@ void PeerMonitor::UpdateMapConfirmation(Instant continuity_start_time, Instant l
     const auto& [node, peer] = entry;
     return HasJustAnswered(peer) && peer.is_witness && data_nodes_.HasVoterOrTarget(node);
   });
-  if (!is_witness_ || !hears_witness) {
-    continuity_start_time = std::max(continuity_start_time, last_outage_time);
-  }
+  const Instant continuity_start_time =
+      is_witness_ && hears_witness ? continuity.start_time
+                                   : std::max(continuity.start_time, continuity.last_outage_time);
   // The expiry ends the confirmation during a pause of this process.
   map_confirmation_expiry_ =
       map_confirmation_time_ >= continuity_start_time ? now + kMaxConfirmationAge : Instant::min();
 }
 
-bool PeerMonitor::IsMapConfirmed() const {
-  return loop_.GetTime() < map_confirmation_expiry_ || HearsEnoughWitnesses() ||
+bool PeerMonitor::IsMapConfirmed(const SlotMap& latest_map) const {
+  return loop_.GetTime() < map_confirmation_expiry_ ||
+         (HearsEnoughWitnesses() && !HasContestedSlot(latest_map)) ||
          std::ranges::any_of(peers_, [&](const auto& entry) {
            return HasJustAnswered(entry.second) && entry.second.has_confirmed_map;
          });

@@ -14,6 +14,7 @@
 #include "control/membership/link_quality.h"
 #include "control/membership/scheduling_delay.h"
 #include "control/messages.h"
+#include "control/metadata/etcd_continuity.h"
 #include "control/metadata/map_store.h"
 
 namespace slotkv::control {
@@ -41,8 +42,8 @@ class PeerMonitor {
   void SetControlling(bool is_controlling) { is_controlling_ = is_controlling; }
   // A witness has been a voter with its present data directory, and has kept its maps since.
   void SetWitness(bool is_witness) { is_witness_ = is_witness; }
-  // Call it once in every heartbeat interval. MetadataClient defines the arguments.
-  void UpdateMapConfirmation(Instant continuity_start_time, Instant last_outage_time);
+  // Call it once in every heartbeat interval.
+  void UpdateMapConfirmation(const EtcdContinuity& continuity);
 
   // Call it once in every heartbeat interval.
   void SendHeartbeats();
@@ -56,8 +57,9 @@ class PeerMonitor {
   bool IsConnected() const;
   bool HearsMajority() const;
   // Returns whether the map may be the base of a new configuration. Otherwise etcd may have been
-  // rolled back to a map whose successors only silent nodes have stored.
-  bool IsMapConfirmed() const;
+  // rolled back to a map whose successors only silent nodes have stored. `latest_map` may have
+  // marked further nodes down.
+  bool IsMapConfirmed(const protocol::SlotMap& latest_map) const;
   // Returns whether a peer has just answered with a map version above `version`.
   bool HearsNewerMap(MapVersion version) const;
   // Returns whether every peer that is not marked down has just answered.
@@ -108,6 +110,10 @@ class PeerMonitor {
   }
   // Returns whether this node hears most data nodes as witnesses, or all nodes that have replicas.
   bool HearsEnoughWitnesses() const;
+  // Returns whether both the silent nodes and the others could seal some slot of `map`, so that the
+  // former may have replaced its configuration.
+  bool HasContestedSlot(const protocol::SlotMap& map) const;
+  bool WatchesAllDataNodes() const;
   bool IsMarkedDown(NodeId node) const;
   bool HearsController() const;
   void SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind);
@@ -129,6 +135,7 @@ class PeerMonitor {
   bool is_witness_ = false;
   Instant map_confirmation_time_ = Instant::min();
   Instant map_confirmation_expiry_ = Instant::min();
+  Instant restore_time_ = Instant::min();  // When the map was last restored by an operator.
   uint32_t round_index_ = 0;
   Instant last_round_time_;
   SchedulingDelay scheduling_delay_;

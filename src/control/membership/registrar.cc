@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/instrumentation.h"
+#include "control/membership/data_nodes.h"
 
 namespace slotkv::control {
 namespace {
@@ -17,13 +18,16 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr const char* kRefusalPayloadType = "slotkv/registration-refused";
 
 // Returns whether `running_nodes` are sure to mark a failed node down. Only the reports of nodes
-// that are up count, and only while they hear a peer.
+// that are up count, and only while they hear a peer and one of the two has data.
 bool CanDetectFailures(const protocol::SlotMap& map, const std::set<NodeId>& running_nodes) {
   const auto up_count =
       std::ranges::count_if(map.nodes, [&](const auto& entry) { return map.IsUp(entry.first); });
   const auto reporter_count =
       std::ranges::count_if(running_nodes, [&](NodeId node) { return map.IsUp(node); });
-  return 2 * reporter_count > up_count;
+  const auto has_data = [&, data_nodes = DataNodes(map)](NodeId node) {
+    return map.IsUp(node) && data_nodes.HasVoter(node);
+  };
+  return 2 * reporter_count > up_count && std::ranges::any_of(running_nodes, has_data);
 }
 
 }  // namespace

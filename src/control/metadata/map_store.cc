@@ -75,6 +75,7 @@ absl::StatusOr<StoredMap> MapStore::DecodeValues(std::vector<KeyValue> values,
                                                  MapPointer known_map) const {
   StoredMap stored{.registrations = ExtractRegistrations(values)};
   if (values.empty() || values.front().key != head_key_) return stored;
+  stored.head_put_count = values.front().put_count;
   ByteReader reader(stored.head.emplace(std::move(values.front().value)));
   const auto format_version = reader.ReadFixed<uint8_t>();
   const auto stamp = reader.ReadFixed<protocol::MapStamp>();

@@ -21,6 +21,9 @@ using MapPointer = std::shared_ptr<const protocol::SlotMap>;
 // As many of the queued requests as one commit can include.
 using RegistrationBatch = std::vector<RegistrationRequest>;
 
+// A restored map skips this many versions, so that it reuses none that was lost.
+inline constexpr MapVersion kRestoreVersionGap = 1 << 20;
+
 // The store is fenced while it lists witnesses, which makes every Commit() fail.
 struct Fence {
   std::vector<NodeId> witnesses;  // The nodes whose maps have been merged into the store's.
@@ -30,6 +33,7 @@ struct Fence {
 
 struct StoredMap {
   std::optional<std::string> head;  // With `map`, absent if the cluster is not initialized.
+  uint64_t head_put_count = 0;
   MapPointer map;
   // The deltas from the reader's map to `map`. Empty if `map` came from the snapshot.
   std::vector<std::string> deltas;

@@ -8,6 +8,7 @@
 #include "base/instrumentation.h"
 #include "control/metadata/map_merge.h"
 #include "control/placement/slot_rules.h"
+#include "protocol/feature_level.h"
 
 namespace slotkv::control {
 namespace {
@@ -25,8 +26,8 @@ constexpr Duration kTopologyInterval = 30s;
 constexpr Duration kMinConflictBackoff = 4ms;
 constexpr Duration kMaxConflictBackoff = 1s;
 constexpr int kMaxUpdateAttemptCount = 12;
-// A restored map skips this many versions, so that it reuses none that was lost.
-constexpr MapVersion kRestoreVersionGap = 1 << 20;
+// Covers the resolution of 1 s, and the latency of two calls.
+constexpr Duration kMaxUptimeError = 2s;
 
 std::set<NodeId> ListMissingWitnesses(const StoredMap& stored) {
   std::set<NodeId> nodes;
@@ -37,7 +38,9 @@ std::set<NodeId> ListMissingWitnesses(const StoredMap& stored) {
     }
   }
   // A voter may have formed later configurations with any node, and lost its record of them.
-  if (std::ranges::any_of(stored.fence.empty_nodes,
+  // A node of an earlier release does not list itself as empty, and drops the list.
+  if (protocol::GetClusterFeatureLevel(*stored.map) < protocol::FeatureLevel::kThirdRelease ||
+      std::ranges::any_of(stored.fence.empty_nodes,
                           [&](NodeId node) { return nodes.contains(node); })) {
     for (const auto& [node, info] : stored.map->nodes) nodes.insert(node);
   }
@@ -86,9 +89,42 @@ void MetadataClient::RecordRead() {
   is_fence_fresh_ = false;
 }
 
-Instant MetadataClient::GetContinuityStartTime() const {
-  const Instant min_time = loop_.GetTime() - GetMaxReadGap();
-  return last_read_time_ >= min_time ? first_read_time_ - GetMaxReadGap() : min_time;
+void MetadataClient::SampleUptime(const StoredMap& stored) {
+  const Instant now = loop_.GetTime();
+  if (state_ != MetadataState::kAvailable ||
+      (uptime_sample_ && now < uptime_sample_->request_time + GetPollInterval() / 2) ||
+      std::exchange(is_sampling_uptime_, true)) {
+    return;
+  }
+  UptimeSample sample{.request_time = now,
+                      .version_offset = stored.map->version - stored.head_put_count,
+                      .first_read_time = first_read_time_,
+                      .outage_end_time = outage_end_time_};
+  metadata_store_.ReadUptime([this, sample](const absl::StatusOr<Duration>& uptime) mutable {
+    is_sampling_uptime_ = false;
+    if (!uptime.ok() || first_read_time_ != sample.first_read_time ||
+        outage_end_time_ != sample.outage_end_time) {
+      return;
+    }
+    sample.uptime = *uptime;
+    if (const auto& previous = uptime_sample_;
+        previous && previous->version_offset == sample.version_offset &&
+        std::chrono::abs(loop_.GetTime() - previous->request_time -
+                         (sample.uptime - previous->uptime)) <= kMaxUptimeError) {
+      if (first_read_time_ != previous->first_read_time) SLOTKV_PROBE("control.etcd_gap_bridged");
+      first_read_time_ = sample.first_read_time = previous->first_read_time;
+      outage_end_time_ = sample.outage_end_time = previous->outage_end_time;
+    }
+    uptime_sample_ = sample;
+  });
+}
+
+EtcdContinuity MetadataClient::GetContinuity() const {
+  const Instant now = loop_.GetTime();
+  const Instant first_read_time = last_read_time_ >= now - GetMaxReadGap() ? first_read_time_ : now;
+  return {.start_time = first_read_time - GetMaxReadGap(),
+          .first_read_time = first_read_time,
+          .last_outage_time = state_ == MetadataState::kAvailable ? outage_end_time_ : now};
 }
 
 MapVersion MetadataClient::GetOutageVersion() const {
@@ -212,6 +248,7 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
     if (!has_write_failed_ || HasWrongContents()) {
       SetState(MetadataState::kAvailable, status);
     }
+    SampleUptime(stored);
     registrations_ = std::move(stored.registrations);
     registrations_stamp_ = protocol::GetStamp(*stored.map);
     replica_.AdoptMap(std::move(stored.map), std::move(stored.deltas));

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "control/agent.h"
+#include "control/metadata/etcd_continuity.h"
 #include "control/metadata/map_replica.h"
 #include "control/metadata/map_store.h"
 
@@ -47,13 +48,7 @@ class MetadataClient {
   }
   // Returns for how long the state has not been kAvailable.
   Duration GetOutageDuration() const;
-  // Returns since when this node has had no gap in its reads of etcd that could hide a failover and
-  // a rollback. The result is a few seconds in the past at the latest.
-  Instant GetContinuityStartTime() const;
-  // Returns the latest time at which the state was not kAvailable.
-  Instant GetLastOutageTime() const {
-    return state_ == MetadataState::kAvailable ? outage_end_time_ : loop_.GetTime();
-  }
+  EtcdContinuity GetContinuity() const;
   // Returns the map version at the end of the latest outage of etcd, or at this process's start.
   MapVersion GetOutageVersion() const;
   // Returns DescribeQuorumRisk() for the latest member list and the addresses of the nodes.
@@ -87,9 +82,20 @@ class MetadataClient {
     int attempt_count = 0;
   };
 
+  // One reading of etcd's uptime, and the state at the read of the map that preceded it.
+  struct UptimeSample {
+    Instant request_time;
+    Duration uptime{};
+    MapVersion version_offset = 0;  // From the head's put count. Commits do not change it.
+    Instant first_read_time;
+    Instant outage_end_time;
+  };
+
   Duration GetPollInterval() const;
   Duration GetMaxReadGap() const;
   void RecordRead();
+  // Disregards the gaps and outages since the previous sample if etcd has kept running.
+  void SampleUptime(const StoredMap& stored);
   void PollStore();
   void CheckTopology();
   void SetState(MetadataState state, const absl::Status& status);
@@ -121,6 +127,8 @@ class MetadataClient {
   MapVersion outage_version_ = 0;
   Instant last_read_time_ = Instant::min();
   Instant first_read_time_;  // Of the reads since the last gap.
+  std::optional<UptimeSample> uptime_sample_;
+  bool is_sampling_uptime_ = false;
   bool is_witness_ = false;
   bool is_polling_ = false;
   // This process has reset the fence's lists, and has seen no other state of etcd and no gap since.

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <numeric>
+#include <utility>
 
 #include "base/instrumentation.h"
 
@@ -24,14 +25,17 @@ void ForcedRecovery::Start(NodeId stopped_node, Instant end_time) {
 
 void ForcedRecovery::ScheduleAttempt() {
   context_.world.Schedule(context_.random.DrawDuration({{}, seconds(2)}), [this] {
+    // A recovery may lack the room for a copy until it is repeated with the returned node's log.
+    if (context_.world.GetTime() >= end_time_ && std::exchange(stopped_node_, kNoNode) != kNoNode) {
+      end_time_ = context_.world.GetTime() + seconds(3);
+    }
     is_running_ = context_.world.GetTime() < end_time_;
     if (!is_running_) return;
     SendRequest(DrawRunningNode(), {{"command", "status"}}, [this](const json& status) {
-      const auto is_other_node_up = [this](const json& node) {
-        return node.at("id") != stopped_node_ && node.at("state") == "up";
+      const auto is_up_or_stopped = [this](const json& node) {
+        return node.at("id") == stopped_node_ || node.at("state") == "up";
       };
-      const size_t up_count = std::ranges::count_if(status.at("nodes"), is_other_node_up);
-      if (up_count + 1 < context_.scenario.node_count) return ScheduleAttempt();
+      if (!std::ranges::all_of(status.at("nodes"), is_up_or_stopped)) return ScheduleAttempt();
       holders_ = json::array();
       ListHolders(0);
     });

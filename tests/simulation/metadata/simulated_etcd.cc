@@ -13,6 +13,7 @@ using control::Transaction;
 using control::TransactionResult;
 using ResultCallback = Callback<void(absl::StatusOr<TransactionResult>)>;
 using TopologyCallback = Callback<void(absl::StatusOr<control::EtcdTopology>)>;
+using UptimeCallback = Callback<void(absl::StatusOr<Duration>)>;
 
 constexpr size_t kMaxRequestBytes = 1536 * kKiB;
 
@@ -46,6 +47,13 @@ class SimulatedEtcd::Client final : public control::MetadataStore {
   void ReadTopology(TopologyCallback on_done) override {
     loop_.Post(loop_.GetIndex(), [this, on_done = std::move(on_done)]() mutable {
       if (etcd_.IsReachable(machine_)) return on_done(etcd_.topology_);
+      on_done(absl::UnavailableError("etcd is unreachable"));
+    });
+  }
+
+  void ReadUptime(UptimeCallback on_done) override {
+    loop_.Post(loop_.GetIndex(), [this, on_done = std::move(on_done)]() mutable {
+      if (etcd_.IsReachable(machine_)) return on_done(etcd_.GetUptime());
       on_done(absl::UnavailableError("etcd is unreachable"));
     });
   }
@@ -120,6 +128,7 @@ class SimulatedEtcd::DirectClient final : public control::MetadataStore {
     on_done(etcd_.Execute(transaction));
   }
   void ReadTopology(TopologyCallback on_done) override { on_done(etcd_.topology_); }
+  void ReadUptime(UptimeCallback on_done) override { on_done(etcd_.GetUptime()); }
 
  private:
   SimulatedEtcd& etcd_;
@@ -141,13 +150,20 @@ std::unique_ptr<control::MetadataStore> SimulatedEtcd::CreateClient(Process& pro
   return std::make_unique<Client>(*this, process);
 }
 
+void SimulatedEtcd::Put(const control::KeyValue& put) {
+  const auto [entry, is_new] = contents_.try_emplace(put.key);
+  const uint64_t put_count = is_new ? 1 : GetPutCount(put.key, entry->second) + 1;
+  GetPutCount(put.key, put.value) = put_count;
+  entry->second = put.value;
+}
+
 absl::StatusOr<TransactionResult> SimulatedEtcd::Execute(const Transaction& transaction) {
   ++transaction_count_;
   if (conditions_.is_full && !(transaction.puts.empty() && transaction.fallback_puts.empty())) {
     return absl::ResourceExhaustedError("database space exceeded");
   }
   size_t request_bytes = 0;
-  for (const auto& [key, value] : transaction.puts) request_bytes += key.size() + value.size();
+  for (const auto& put : transaction.puts) request_bytes += put.key.size() + put.value.size();
   if (request_bytes > kMaxRequestBytes) {
     return absl::UnavailableError(
         fmt::format("the request has {} bytes; the limit is {}", request_bytes, kMaxRequestBytes));
@@ -162,14 +178,15 @@ absl::StatusOr<TransactionResult> SimulatedEtcd::Execute(const Transaction& tran
     for (const auto& [begin, end] : transaction.deletes) {
       contents_.erase(contents_.lower_bound(begin), contents_.lower_bound(end));
     }
-    for (const auto& [key, value] : transaction.puts) contents_[key] = value;
+    for (const auto& put : transaction.puts) Put(put);
     if (!transaction.puts.empty()) ++write_count_;
   } else {
-    for (const auto& [key, value] : transaction.fallback_puts) contents_[key] = value;
+    for (const auto& put : transaction.fallback_puts) Put(put);
   }
   for (const auto& [begin, end] : transaction.reads) {
     for (auto entry = contents_.lower_bound(begin); entry != contents_.lower_bound(end); ++entry) {
-      result.values.push_back({entry->first, entry->second});
+      result.values.push_back(
+          {entry->first, entry->second, GetPutCount(entry->first, entry->second)});
     }
   }
   return result;

@@ -38,6 +38,13 @@ TEST_F(AdminCommandsTest, MoveSlotsRetargetsTheRangeAndCancelRestoresIt) {
   EXPECT_TRUE(map_ == before);
 }
 
+TEST_F(AdminCommandsTest, CancelEndsADrainWhoseReplicasDidNotFitButNoFinishedOne) {
+  map_.nodes[1].is_draining = map_.nodes[4].is_draining = true;
+  EXPECT_TRUE(Execute("cancel").ok());
+  EXPECT_FALSE(map_.nodes[1].is_draining);
+  EXPECT_TRUE(map_.nodes[4].is_draining);
+}
+
 TEST_F(AdminCommandsTest, ErrorsNameTheValueAndTheLimit) {
   map_.nodes[3].state = map_.nodes[4].state = NodeState::kDown;
   const std::array<const char*, 3> test_cases[] = {
@@ -132,6 +139,17 @@ TEST_F(AdminCommandsTest, RepeatedForceRecoverConfirmsASourceThatHasRestarted) {
                                            "holders": [[2, 0, 16383]]})")
                   .ok());
   EXPECT_EQ(map_.GetAssignment(0).recovery_epoch, map_.version);
+}
+
+TEST_F(AdminCommandsTest, RepeatedForceRecoverAddsALostVoterThatHasReturnedWithItsLog) {
+  map_.nodes[0].state = map_.nodes[1].state = NodeState::kDown;
+  ASSERT_TRUE(Execute("force-recover", kConfirmation).ok());
+  map_.nodes[0] = {.incarnation = ++map_.version};
+  ++map_.version;
+  json request = json::parse(kConfirmation);
+  request["holders"].push_back({0, 0, kSlotCount - 1});
+  ASSERT_TRUE(Execute("force-recover", request.dump().c_str()).ok());
+  EXPECT_THAT(map_.GetAssignment(0).recovery_sources, testing::Contains(0));
 }
 
 TEST_F(AdminCommandsTest, ForceRecoverRefusesAHolderThatHasRestartedSinceItsAnswer) {

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "control/metadata/bootstrap.h"
+#include "protocol/feature_level.h"
+#include "protocol/slot_map_codec.h"
 #include "tests/unit/control/agent_cluster.h"
 
 namespace slotkv::control {
@@ -138,6 +140,24 @@ TEST_F(LostMetadataTest, EmptyVoterMakesTheRestoreAwaitEveryNode) {
   EXPECT_TRUE(cluster_.WaitUntilSettled());
 }
 
+TEST_F(LostMetadataTest, NodeOfAnEarlierReleaseMakesTheRestoreAwaitEveryNode) {
+  StopNodeAndFailOver(2);
+  cluster_.KillNode(2);
+  const SlotMap base = cluster_.ReadMap();
+  SlotMap next = base;
+  ++next.version;
+  next.nodes.at(2).incarnation = next.version;
+  next.nodes.at(2).registration_token =
+      protocol::MakeRegistrationToken(protocol::FeatureLevel::kSecondRelease, 0);
+  MapStore(cluster_.etcd.GetDirectClient(), "slotkv")
+      .Commit(base, next, protocol::EncodeMapDelta(base, next), {}, [](auto) {});
+  world_.RunFor(3s);
+  cluster_.etcd.SetContents({});
+  EXPECT_THAT(RestoreMetadata(1).ToString(), HasSubstr("nodes 2 have not stored"));
+  cluster_.StartNode(2);
+  EXPECT_EQ(RestoreMetadata(1), absl::OkStatus());
+}
+
 TEST_F(LostMetadataTest, WitnessesInABackupOfAnEarlierFenceDoNotCount) {
   cluster_.etcd.SetContents({});
   world_.RunFor(5s);
@@ -203,8 +223,8 @@ TEST_F(LostMetadataTest, MistakenInitializationStopsNoNodeAndIsUndoneByDeletingI
   EXPECT_TRUE(cluster_.WaitUntilSettled());
 }
 
-// Restores a backup of five nodes' etcd while only `stale_nodes` run, which have missed everything
-// since. Returns whether they reconfigure a slot.
+// Restores a backup of etcd while only `stale_nodes` run, which have missed everything since.
+// Returns whether they reconfigure a slot.
 bool ReconfiguresOnBackup(AgentCluster& cluster, const protocol::NodeList& stale_nodes) {
   EXPECT_TRUE(cluster.WaitUntilSettled());
   cluster.world.RunFor(2s);
@@ -212,7 +232,7 @@ bool ReconfiguresOnBackup(AgentCluster& cluster, const protocol::NodeList& stale
   const SlotMap old_map = cluster.ReadMap();
   for (const NodeId node : stale_nodes) CutOffNode(cluster, node);
   cluster.world.RunFor(8s);
-  for (NodeId node = 0; node < 5; ++node) {
+  for (const auto& [node, info] : old_map.nodes) {
     if (!protocol::ContainsNode(stale_nodes, node)) cluster.KillNode(node);
   }
   cluster.etcd.SetContents(backup);
@@ -221,8 +241,7 @@ bool ReconfiguresOnBackup(AgentCluster& cluster, const protocol::NodeList& stale
   return cluster.ReadMap().ranges != old_map.ranges;
 }
 
-// Expected to fail. See journal/backup-revives-old-leader.md.
-TEST(StaleNodesTest, DISABLED_StaleMajorityDoesNotReconfigureOnABackup) {
+TEST(StaleNodesTest, StaleMajorityDoesNotReconfigureOnABackup) {
   AgentCluster cluster(5);
   EXPECT_FALSE(ReconfiguresOnBackup(cluster, {0, 1, 2}));
 }

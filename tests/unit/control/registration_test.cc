@@ -103,6 +103,14 @@ TEST_F(RegistrationTest, MachineIsReplacedEvenIfMostRunningNodesAreMarkedDown) {
   EXPECT_TRUE(WaitUntilLive(replacement, 10s));
 }
 
+TEST_F(RegistrationTest, MachineIsReplacedEvenIfOnlyNodesWithoutDataRun) {
+  for (const NodeId node : {3, 4, 5, 6}) cluster_.StartNode(node);
+  ASSERT_TRUE(cluster_.WaitUntilSettled());
+  for (const NodeId node : {0, 1, 2}) cluster_.KillNode(node);
+  const AgentProcess replacement(new_machine_, cluster_.etcd, 1, 5min);
+  EXPECT_TRUE(WaitUntilLive(replacement, 10s));
+}
+
 TEST_F(RegistrationTest, RemovedNodeStaysOutUntilItsDirectoryIsEmptied) {
   cluster_.StartNode(3);
   ASSERT_TRUE(cluster_.WaitUntilSettled());
