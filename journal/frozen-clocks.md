@@ -70,8 +70,20 @@ and of 9 runs at a load average above 100; they deserve a repeat on an idle mach
 
 Untried: a connection only for confirmations that the loop treats as urgent, and keeping the parsed keys across the stall.
 
-A cluster on loopback has one clock, so its nodes cannot be paused apart. `auto` selects `lease` there, and local RESP figures are
-therefore those of the `lease` column, not those of a fleet of virtual machines.
+## No exception for loopback
+
+At first `auto` selected `lease` if `peer_advertise` was a loopback address, on the argument that such nodes share one clock. A rerun
+of the reproduction that an independent model tester of clocks had written still returned overwritten values with default settings. It
+stops the clocks of one process on loopback, as a checkpoint and restore of a container does. A loopback address can also be
+a tunnel or a proxy to another machine. The address proves nothing, so `auto` now depends only on the hypervisor.
+
+**Cost.** RESP reads of a local cluster in a virtual machine move from the `lease` column to the `client_clock` column, as those of a
+fleet did before. Native reads do not change. The published RESP figures were measured in `lease` mode.
+
+A native client on the node's own machine still counts as a second clock if `peer_advertise` is on loopback. Otherwise no local cluster
+could show or test reads under a lease. With tunnels and a client beside the node, that needs `confirm`.
+
+**Test.** `test_resp_reads_on_loopback[auto]` fails without the change in a virtual machine.
 
 ## Simulation
 

@@ -280,8 +280,8 @@ void ConfigureClock(Config& config) {
       IsLoopback(GetValueOrThrow(ParseAddress(node.peer_advertised_address)));
   node.clock_id = peers_share_clock ? 0 : GetClockId();
   using enum replication::ReadMode;
-  node.read_mode = config.explicit_read_mode.value_or(
-      peers_share_clock || !MayRunUnderHypervisor() ? kLease : kClientClock);
+  node.read_mode =
+      config.explicit_read_mode.value_or(MayRunUnderHypervisor() ? kClientClock : kLease);
 }
 
 }  // namespace
