@@ -34,9 +34,21 @@ struct Adoption {
   Instant earlier_lease_expiry = Instant::min();  // See SealReply::earlier_lease_ns.
   Answer source;                                  // Whose log is being fetched.
   bool has_shared_lease = false;  // The old leader reads until it gets another seal.
+  bool has_old_leader_promised = false;
   Member slow_source;             // A fetch from it has timed out.
   bool is_source_too_far_ahead = false;
   uint8_t silent_tick_count = 0;
+};
+
+// See provisional_activation.h.
+struct JointQuorum {
+  using Members = absl::InlinedVector<Member, protocol::kReplicaCount>;
+
+  bool HasFollower(Member member) const { return std::ranges::count(followers, member) > 0; }
+
+  Members followers;                  // Those that are voters of the active configuration too.
+  bool needs_both_followers = false;  // The leader is not.
+  Members awaited_promises;
 };
 
 // A leader's preparation of the preferred leader.
@@ -55,6 +67,7 @@ class Leadership {
     kFetching,
     kStartingEpoch,  // The epoch's first entry is not yet durable on every voter.
     kAwaitingActivation,
+    kServingProvisionally,  // Under the joint quorum. A timely activation skips this phase.
     kServing,
   };
 
@@ -66,6 +79,9 @@ class Leadership {
 
   Phase GetPhase() const { return phase_; }
   bool IsReplicating() const { return phase_ >= Phase::kStartingEpoch; }
+  bool IsServing() const { return phase_ >= Phase::kServingProvisionally; }
+  bool IsProvisional() const { return phase_ == Phase::kServingProvisionally; }
+  bool HasJointQuorum() const { return joint_quorum && joint_quorum->awaited_promises.empty(); }
   size_t GetVoterCount() const { return voter_count_; }
   NodeId GetPreviousLeader() const { return previous_leader_; }
   Adoption* GetAdoption() const { return adoption_.get(); }  // Null once IsReplicating().
@@ -78,7 +94,12 @@ class Leadership {
   // Adopts `log`, which is this node's.
   void StartEpoch(const storage::SlotLogState& log);
   void AwaitActivation() { phase_ = Phase::kAwaitingActivation; }
-  void Activate() { phase_ = Phase::kServing; }
+  // Requires: HasJointQuorum().
+  void ActivateProvisionally() { phase_ = Phase::kServingProvisionally; }
+  void Activate() {
+    phase_ = Phase::kServing;
+    joint_quorum.reset();
+  }
 
   std::span<Progress> GetFollowers() { return followers_; }
   std::span<const Progress> GetFollowers() const { return followers_; }
@@ -118,6 +139,8 @@ class Leadership {
   SingleWriter<LagTracker, class VoterHealth> acknowledgement_lag;
   SingleWriter<Succession, class SuccessorWarmer> succession;
   UncommittedKeys uncommitted_keys;
+  std::unique_ptr<JointQuorum> joint_quorum;  // Null unless the activation is late.
+  uint8_t activation_tick_count = 0;          // In kAwaitingActivation, up to the timeout.
 };
 
 }  // namespace slotkv::replication

@@ -2,6 +2,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/entry_codec.h"
+#include "replication/reconfiguration/provisional_activation.h"
 
 namespace slotkv::replication {
 namespace {
@@ -111,6 +112,10 @@ bool MessageDispatcher::DispatchToFollower(Replica& replica, MessageType type, B
     case MessageType::kSeal:
       seal_responder_.HandleSeal(replica, reader.ReadFixed<MessageHeader>().flags);
       return true;
+    case MessageType::kPromiseRequest:
+      HandlePromiseRequest(core_, replica);
+      map_applier_.ApplyMapToSlot(replica.slot);
+      return true;
     case MessageType::kFetch: {
       const auto request = reader.ReadFixed<FetchRequest>();
       if (reader.IsValid()) seal_responder_.HandleFetch(replica, request);
@@ -159,6 +164,9 @@ bool MessageDispatcher::DispatchToLeader(Replica& replica, Member sender, Messag
       if (reader.IsValid()) reconfigurator_.HandleSealReply(replica, sender, reply);
       return true;
     }
+    case MessageType::kPromise:
+      HandlePromise(leadership, sender);
+      return true;
     case MessageType::kFetchReply: {
       const auto message = reader.ReadFixed<AppendMessage>();
       const std::string_view payload = reader.GetRemainder();

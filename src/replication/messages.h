@@ -43,6 +43,8 @@ enum class MessageType : uint8_t {
   kTakeoverRequest = 33,    // MessageHeader alone, from a former leader. See write_outcome.h.
   kHolderRequest = 34,      // HolderRequest, between two followers. See replica_disposal.h.
   kHolderReply = 35,        // MessageHeader alone.
+  kPromiseRequest = 36,     // MessageHeader alone. See provisional_activation.h.
+  kPromise = 37,            // The same.
   kCacheStateRequest = 40,  // MessageHeader alone. Concerns the receiving core, not a slot.
   kCacheStateReply = 41,    // The same. Its flags are a CacheState.
   // See leaderless_sessions.h. Only the last of these five concerns a slot.
@@ -71,6 +73,8 @@ inline constexpr uint8_t kSharedLeaseFlag = 1;
 inline constexpr uint8_t kTakeoverFlag = 1;
 // MessageHeader::flags of kSealReply: the followers may have committed more than their leader.
 inline constexpr uint8_t kCommitOfferedFlag = 2;
+// MessageHeader::flags of kSealReply: a pending leader may have committed without the sender.
+inline constexpr uint8_t kPromisedFlag = 4;
 // MessageHeader::flags of kPressure.
 inline constexpr uint8_t kDiskFullFlag = 1;
 inline constexpr uint8_t kIndexFullFlag = 2;
@@ -145,7 +149,7 @@ struct SealReply {
   LogPosition last;
   LogPosition committed;
   uint64_t remaining_support_ns = 0;  // For the leader of the active configuration.
-  // See lease_handover.h. Only the leader of the active configuration sets these.
+  // See lease_handover.h. Only the leader of the active configuration passes a lease.
   uint64_t passed_lease_ns = 0;   // For how long the receiver may serve reads at `committed`.
   uint64_t earlier_lease_ns = 0;  // For how long an earlier pending leader may.
 };

@@ -6,6 +6,24 @@
 #include "base/instrumentation.h"
 
 namespace slotkv::replication {
+namespace {
+
+Sequence GetJointQuorumSequence(Leadership& leadership) {
+  const JointQuorum& quorum = *leadership.joint_quorum;
+  Sequence min_sequence = UINT64_MAX;
+  Sequence max_sequence = 0;
+  for (const Member follower : quorum.followers) {
+    const Progress* const progress = leadership.FindProgress(follower);
+    const Sequence sequence = progress == nullptr ? 0 : progress->GetDurableSequence();
+    min_sequence = std::min(min_sequence, sequence);
+    max_sequence = std::max(max_sequence, sequence);
+  }
+  return quorum.needs_both_followers && !SLOTKV_PLANTED_BUG("joint_commit_on_one_follower")
+             ? min_sequence
+             : max_sequence;
+}
+
+}  // namespace
 
 void Replica::SetPlacement(const protocol::SlotAssignment& assignment, NodeId node, bool is_named,
                            Peer* leader_peer) {
@@ -62,7 +80,7 @@ bool Replica::CanCompact() const {
            progress.CanStream(last_sequence + 1) &&
            last_sequence - progress.GetDurableSequence() < kMaxCompactLag;
   };
-  return !is_compact_ && IsServing() && held_writes->IsEmpty() && grantees->empty() &&
+  return !is_compact_ && IsServing() && !IsServingProvisionally() && held_writes->IsEmpty() && grantees->empty() &&
          leadership_->GetNoticeSequence() <= commits.GetCommitSequence() &&
          leadership_->GetFollowers().size() == protocol::kReplicaCount - 1 &&
          std::ranges::all_of(leadership_->GetFollowers(), is_streamed_voter);
@@ -90,6 +108,7 @@ void Replica::WriteBackVoters() const {
 }
 
 Sequence Replica::GetVoterSequence() const {
+  if (IsServingProvisionally()) return GetJointQuorumSequence(*leadership_);
   Sequence max_sequence = 0;
   VisitDurableSequences([&](bool is_voter, Sequence sequence) {
     if (is_voter) max_sequence = std::max(max_sequence, sequence);

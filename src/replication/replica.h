@@ -65,6 +65,12 @@ struct Takeover {
   LogPosition adopted;  // The last entry before `epoch`.
 };
 
+// See provisional_activation.h. It binds the answers to seals of any earlier epoch.
+struct Promise {
+  Epoch epoch = 0;
+  NodeId leader = kNoNode;
+};
+
 // What a follower has told its leader in append replies, and still has to.
 class ReplyState {
  public:
@@ -123,8 +129,9 @@ class alignas(kCacheLineBytes) Replica {
   void PrefetchLeadership() const {
     if (is_leader_) PrefetchBytes(leadership_.get(), Leadership::kHotBytes);
   }
-  bool IsServing() const {
-    return is_compact_ || (is_leader_ && leadership_->GetPhase() == Leadership::Phase::kServing);
+  bool IsServing() const { return is_compact_ || (is_leader_ && leadership_->IsServing()); }
+  bool IsServingProvisionally() const {
+    return !is_compact_ && is_leader_ && leadership_->IsProvisional();
   }
 
   bool IsCompact() const { return is_compact_; }
@@ -160,7 +167,8 @@ class alignas(kCacheLineBytes) Replica {
       visit(progress.IsVoter(), progress.GetDurableSequence());
     }
   }
-  // Returns the last sequence that is durable on another voter. Requires: IsLeader().
+  // Returns the last sequence that is durable on another voter or, while the leader serves
+  // provisionally, on enough followers of its joint quorum. Requires: IsLeader().
   Sequence GetVoterSequence() const;
   bool HasHeldWrites() const { return !is_compact_ && !held_writes->IsEmpty(); }
   std::span<const Grantee> GetGrantees() const {
@@ -313,6 +321,7 @@ class alignas(kCacheLineBytes) Replica {
   SingleWriter<Epoch, class FollowerCommitter> commit_offer_epoch;
   // The latest of this process, if its epoch is not zero.
   SingleWriter<Takeover, class WriteOutcomes> takeover;
+  Promise promise;  // The latest of this process, if its epoch is not zero.
 };
 
 inline MessageHeader MakeHeader(MessageType type, const Replica& replica, uint8_t flags = 0) {

@@ -205,9 +205,10 @@ void Replicator::Tick(Replica& replica, Instant now) {
   outcomes_.RequestTakeoverNotice(replica);
   bool needs_tick = !replica.held_writes->IsEmpty() || !replica.appended_writes->IsEmpty();
   needs_tick |= CopyReceiver::TickIncomingCopy(replica);
+  bool has_new_route = false;
   if (replica.IsLeader()) {
-    if (!replica.IsServing()) {
-      reconfigurator_.TickReconfiguration(replica);
+    if (!replica.IsServing() || replica.IsServingProvisionally()) {
+      has_new_route = reconfigurator_.TickReconfiguration(replica);
       needs_tick = true;
     }
     if (replica.GetLeadership()->IsReplicating()) needs_tick |= log_sender_.TickFollowers(replica);
@@ -230,7 +231,7 @@ void Replicator::Tick(Replica& replica, Instant now) {
     needs_tick = true;
   }
   if (needs_tick) sweeps_.ScheduleRetry(replica);
-  if (!replica.IsNamed() && cluster_.HasMap()) map_applier_.ApplyMapToSlot(replica.slot);
+  if (has_new_route || (!replica.IsNamed() && cluster_.HasMap())) map_applier_.ApplyMapToSlot(replica.slot);
 }
 
 }  // namespace slotkv::replication

@@ -52,9 +52,11 @@ Instant ReadValidator::RequestConfirmation(const ReadClaim& claim, Instant now) 
   const NodeId self = node_.options.node;
   const auto [first, second] =
       std::ranges::minmax(claim.route.nodes, {}, [self](NodeId id) -> NodeId { return id - self; });
+  const bool needs_both = claim.route.access == replication::SlotRoute::Access::kJointReadWrite;
   Instant wait_start_time = Instant::min();
   for (const NodeId node : {first, second}) {
-    if (node == self || wait_start_time + kHedgeDelay > now) continue;
+    if (node == self || (!needs_both && wait_start_time + kHedgeDelay > now)) continue;
+    if (needs_both && HasConfirmed(node, claim)) continue;
     wait_start_time = std::max(wait_start_time, QueueRequest(node, claim.time.arrival_time, now));
   }
   return wait_start_time + kReplyTimeout;

@@ -70,8 +70,7 @@ class ReadValidator {
   }
   bool IsConfirmed(const ReadClaim& claim) const {
     return claim.route.HasSupporters() &&
-           (HasConfirmed(claim.route.nodes[0], claim) ||
-            HasConfirmed(claim.route.nodes[1], claim)) &&
+           claim.route.IsSupported([&](NodeId node) { return HasConfirmed(node, claim); }) &&
            gate_.GetRoute(claim.slot) == claim.route;
   }
   void RefreshOldestAppendTime();

@@ -31,14 +31,22 @@ struct alignas(8) SlotRoute {
   // For kServe.
   enum class Access : uint8_t {
     kReadWrite,
+    kJointReadWrite,   // Only the support of both `nodes` counts. See provisional_activation.h.
     kReadOnly,         // The leader is changing its followers.
     kReadUntilExpiry,  // The leader is changing. The slot's own expiry replaces any support.
     kFollowerRead,     // Never from GetRoute(). `change_count` is the grant's version.
   };
 
-  bool HoldsWrites() const { return kind == Kind::kHold || access != Access::kReadWrite; }
+  bool HoldsWrites() const { return kind == Kind::kHold || access > Access::kJointReadWrite; }
   // Returns whether `nodes` are voters whose support or confirmation validates a read.
   bool HasSupporters() const { return kind == Kind::kServe && access <= Access::kReadOnly; }
+  // Returns whether `is_supporter(node)` holds for enough of `nodes`. Requires: HasSupporters().
+  template <typename Predicate>
+  bool IsSupported(Predicate is_supporter) const {
+    const bool needs_both = access == Access::kJointReadWrite;
+    return is_supporter(nodes[0]) ? !needs_both || is_supporter(nodes[1])
+                                  : !needs_both && is_supporter(nodes[1]);
+  }
   bool IsLedElsewhere() const { return kind == Kind::kRedirect || access == Access::kFollowerRead; }
   // Requires: not kServe.
   SlotRoute ToFollowerRoute(uint16_t grant_version) const {
@@ -127,8 +135,9 @@ class ReadGate {
     const bool is_supported =
         route.access == SlotRoute::Access::kReadUntilExpiry
             ? time.IsCoveredBy(expiries_[slot].load(), kUsableLeaseDuration)
-            : leases_.GetReceivedSupportTime(route.nodes[0]) > required_time ||
-                  leases_.GetReceivedSupportTime(route.nodes[1]) > required_time;
+            : route.IsSupported([&](NodeId node) {
+                return leases_.GetReceivedSupportTime(node) > required_time;
+              });
     // Support is recorded after the route reflects its map version, so the route is read last.
     return (is_supported || SLOTKV_PLANTED_BUG("skip_lease_check")) && GetRoute(slot) == route;
   }

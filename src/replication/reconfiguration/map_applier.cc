@@ -14,6 +14,15 @@ using protocol::SlotAssignment;
 // Most steps take less time than a read of the clock.
 constexpr size_t kStepsPerYieldCheck = 16;
 
+SlotRoute::Access GetLeaderAccess(const Replica& replica) {
+  if (!replica.IsServing()) return SlotRoute::Access::kReadOnly;
+  return replica.IsServingProvisionally() &&
+                 replica.GetLeadership()->joint_quorum->needs_both_followers &&
+                 !SLOTKV_PLANTED_BUG("joint_lease_from_one_follower")
+             ? SlotRoute::Access::kJointReadWrite
+             : SlotRoute::Access::kReadWrite;
+}
+
 }  // namespace
 
 void MapApplier::ApplyMapToSlot(SlotId slot) {
@@ -131,8 +140,10 @@ void MapApplier::BeginEpoch(Replica& replica, const SlotAssignment& assignment) 
 void MapApplier::UpdateLeadership(Replica& replica, const SlotAssignment& assignment) {
   log_sender_.UpdateFollowers(replica, assignment);
   successor_warmer_.UpdateSuccessor(replica, assignment);
-  if (replica.GetLeadership()->GetPhase() == Leadership::Phase::kAwaitingActivation &&
-      !assignment.pending) {
+  const bool awaits_activation =
+      replica.GetLeadership()->GetPhase() == Leadership::Phase::kAwaitingActivation ||
+      replica.IsServingProvisionally();
+  if (awaits_activation && !assignment.pending) {
     reconfigurator_.Activate(replica);
   }
 }
@@ -173,6 +184,11 @@ std::array<NodeId, 2> MapApplier::GetSupporters(const Leadership& leadership,
 
 void MapApplier::UpdateRoute(SlotId slot, const SlotAssignment& assignment) {
   const Replica* const replica = core_.replicas.FindReplica(slot);
+  if (replica != nullptr && assignment.pending &&
+      replica->promise.epoch == assignment.pending->epoch) {
+    const NodeId successor = replica->promise.leader;
+    return read_gate_.SetRoute(slot, SlotRoute::Kind::kRedirect, {successor, successor});
+  }
   if (replica != nullptr && replica->frozen_lease->state != FrozenLease::State::kNone) {
     return handover_.UpdateExpiringRoute(*replica);
   }
@@ -182,9 +198,7 @@ void MapApplier::UpdateRoute(SlotId slot, const SlotAssignment& assignment) {
     const bool keeps_reading = read_gate_.GetRoute(slot).kind == SlotRoute::Kind::kServe &&
                                supporters.front() != core_.cluster.GetSelf().node;
     if (replica->IsServing() || keeps_reading) {
-      read_gate_.SetRoute(
-          slot, SlotRoute::Kind::kServe, supporters,
-          replica->IsServing() ? SlotRoute::Access::kReadWrite : SlotRoute::Access::kReadOnly);
+      read_gate_.SetRoute(slot, SlotRoute::Kind::kServe, supporters, GetLeaderAccess(*replica));
     } else {
       read_gate_.SetRoute(slot, SlotRoute::Kind::kHold, {});
     }

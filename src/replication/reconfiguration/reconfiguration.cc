@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "replication/reconfiguration/provisional_activation.h"
 #include "replication/stream/replica_prefetch.h"
 
 namespace slotkv::replication {
@@ -32,8 +33,9 @@ Answer* FindAnswer(Adoption& adoption, NodeId node) {
   return answer == adoption.answers.end() ? nullptr : &*answer;
 }
 
+// An old leader that has made a promise counts only as a follower.
 bool HasOldLeaderAnswered(const Adoption& adoption) {
-  return std::ranges::count(adoption.answers, adoption.active.GetLeader(), &Answer::member) > 0;
+  return !adoption.has_old_leader_promised && std::ranges::count(adoption.answers, adoption.active.GetLeader(), &Answer::member) > 0;
 }
 
 // Returns whether a source has restarted since the recovery was forced, and may have lost the log
@@ -244,20 +246,38 @@ bool Reconfigurator::HandleFetchReply(Replica& replica, Member sender, const App
 
 void Reconfigurator::Activate(Replica& replica) {
   SLOTKV_PROBE("replication.activated");
+  const bool was_serving = replica.IsServing();
+  replica.GetLeadership()->Activate();
+  if (was_serving) return committer_.AdvanceCommit(replica);
+  CommitAdoptedLog(replica);
+}
+
+void Reconfigurator::CommitAdoptedLog(Replica& replica) {
   Leadership& leadership = *replica.GetLeadership();
-  leadership.Activate();
   replica.commits.LearnCommit(leadership.GetEpochStartSequence());
   committer_.AdvanceCommit(replica);
   leadership.RecordRetry(replica.GetRequests().max_timestamp_ms);
   outcomes_.AnnounceTakeover(replica);
 }
 
-void Reconfigurator::TickReconfiguration(Replica& replica) {
+bool Reconfigurator::TickReconfiguration(Replica& replica) {
   Leadership& leadership = *replica.GetLeadership();
-  if (leadership.GetPhase() == Phase::kAwaitingActivation) {
-    core_.reports.AddReport(protocol::SlotReport::Type::kActivate, replica,
-                            core_.cluster.GetSelf());
+  if (leadership.GetPhase() < Phase::kAwaitingActivation) {
+    TickAdoption(replica);
+    return false;
   }
+  core_.reports.AddReport(protocol::SlotReport::Type::kActivate, replica, core_.cluster.GetSelf());
+  if (leadership.IsProvisional() || !TickJointQuorum(core_, replica)) return false;
+  SLOTKV_PROBE("replication.activated_provisionally");
+  if (leadership.joint_quorum->needs_both_followers) SLOTKV_PROBE("replication.joint_quorum_of_3");
+  LeaseHandover::EndHandover(replica);
+  leadership.ActivateProvisionally();
+  CommitAdoptedLog(replica);
+  return true;
+}
+
+void Reconfigurator::TickAdoption(Replica& replica) {
+  Leadership& leadership = *replica.GetLeadership();
   Adoption* const adoption = leadership.GetAdoption();
   if (adoption == nullptr || adoption->silent_tick_count++ == 0) return;
   if (leadership.GetPhase() == Phase::kFetching &&
@@ -297,7 +317,13 @@ void Reconfigurator::RecordAnswer(Adoption& adoption, Member member, const SealR
   };
   adoption.support_expiry =
       std::max(adoption.support_expiry, get_expiry(reply.remaining_support_ns));
+  const bool has_promised = (reply.header.flags & kPromisedFlag) != 0;
+  if (has_promised && !SLOTKV_PLANTED_BUG("skip_provisional_lease_wait")) {
+    SLOTKV_PROBE("replication.seal_after_promise");
+    adoption.support_expiry = std::max(adoption.support_expiry, get_expiry(reply.earlier_lease_ns));
+  }
   if (member == adoption.active.GetLeader()) {
+    adoption.has_old_leader_promised = has_promised && !SLOTKV_PLANTED_BUG("seal_ignores_promise");
     adoption.earlier_lease_expiry = get_expiry(reply.earlier_lease_ns);
     adoption.leader_answer_time = core_.host.GetTime();
   }
@@ -307,7 +333,7 @@ void Reconfigurator::SendSeals(Replica& replica, uint8_t flags) {
   Adoption& adoption = *replica.GetLeadership()->GetAdoption();
   if (seal_responder_.DeferSealIfGranted(replica) || replica.IsInstalling()) return;
   RecordAnswer(adoption, core_.cluster.GetSelf(),
-               seal_responder_.MakeSealReply(replica, adoption.active.GetLeader().node));
+               seal_responder_.MakeSealReply(replica, adoption.active));
   // A leader that succeeds itself and keeps a follower needs no other answer.
   if (!HasOldLeaderAnswered(adoption) || !IsSealComplete(adoption) ||
       MayFollowersKeepReading(adoption)) {

@@ -48,10 +48,13 @@ class Reconfigurator {
   // Commits the adopted log and starts serving. Requires: the map shows the epoch as active.
   void Activate(Replica& replica);
 
-  // Repeats the requests of the current step. Requires: the leader is not serving yet.
-  void TickReconfiguration(Replica& replica);
+  // Repeats the requests of the current step. Returns whether the leader has begun to serve
+  // provisionally, which needs a new route. Requires: it has not been activated yet.
+  bool TickReconfiguration(Replica& replica);
 
  private:
+  void TickAdoption(Replica& replica);
+  void CommitAdoptedLog(Replica& replica);
   // Takes the next step of the seal or the fetch, if whatever it awaited has happened.
   void AdvanceAdoption(Replica& replica);
   void RecordAnswer(Adoption& adoption, Member member, const SealReply& reply);

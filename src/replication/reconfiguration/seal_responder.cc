@@ -25,13 +25,18 @@ void SendFetchReplies(Replica& replica, std::span<const protocol::LogEntry> entr
 
 }  // namespace
 
-SealReply SealResponder::MakeSealReply(const Replica& replica, NodeId old_leader) const {
+SealReply SealResponder::MakeSealReply(const Replica& replica, const protocol::Configuration& active) const {
   const storage::SlotLogState log = replica.GetLogState();
   SealReply reply{MakeHeader(MessageType::kSealReply, replica), log.last, log.committed};
   if (SLOTKV_PLANTED_BUG("seal_omits_uncommitted_entries")) reply.last = log.committed;
   const Instant now = core_.host.GetTime();
-  reply.earlier_lease_ns = (std::max(*replica.earlier_lease_expiry, now) - now).count();
-  if (old_leader != kNoNode) {
+  Instant earlier_expiry = std::max(*replica.earlier_lease_expiry, now);
+  if (replica.promise.epoch > active.epoch) {
+    reply.header.flags = kPromisedFlag;
+    earlier_expiry = std::max(earlier_expiry, leases_.GetGivenSupportExpiry(replica.promise.leader));
+  }
+  reply.earlier_lease_ns = (earlier_expiry - now).count();
+  if (const NodeId old_leader = active.GetLeader().node; old_leader != kNoNode) {
     const Duration remaining = leases_.GetGivenSupportExpiry(old_leader) - now;
     reply.remaining_support_ns = std::max(remaining, Duration::zero()).count();
   }
@@ -42,9 +47,9 @@ void SealResponder::HandleSeal(Replica& replica, uint8_t flags) {
   const protocol::SlotAssignment& assignment = core_.cluster.GetAssignment(replica.slot);
   if (!assignment.pending || assignment.pending->epoch != replica.GetEpoch()) return;
   if (DeferSealIfGranted(replica)) return;
-  SealReply reply = MakeSealReply(replica, assignment.active.GetLeader().node);
+  SealReply reply = MakeSealReply(replica, assignment.active);
   if (*replica.commit_offer_epoch == assignment.active.epoch)
-    reply.header.flags = kCommitOfferedFlag;
+    reply.header.flags |= kCommitOfferedFlag;
   handover_.PassLease(replica, (flags & kSharedLeaseFlag) != 0, reply);
   SendMessage(*replica.GetLeaderPeer(), reply);
   // A passed lease redirects the writes that were held.

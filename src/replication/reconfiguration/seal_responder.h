@@ -17,8 +17,8 @@ class SealResponder {
                 LeaseHandover& handover)
       : core_(core), leases_(leases), write_admission_(write_admission), handover_(handover) {}
 
-  // Returns this replica's answer to a seal of the configuration that `old_leader` leads.
-  SealReply MakeSealReply(const Replica& replica, NodeId old_leader) const;
+  // Returns this replica's answer to a seal of `active`.
+  SealReply MakeSealReply(const Replica& replica, const protocol::Configuration& active) const;
 
   // Answers the seal, or defers it. `flags` are those of its header.
   void HandleSeal(Replica& replica, uint8_t flags = 0);

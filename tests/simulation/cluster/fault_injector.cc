@@ -31,6 +31,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
       {"wall_clock_jump", kTolerable, &Self::JumpWallClock},
       {"frozen_clock", kTolerable, &Self::FreezeMachine},
       {"etcd_outage", kTolerable, &Self::StopEtcd},
+      {"etcd_outage_during_move", kTolerable, &Self::StopEtcdDuringMove},
       {"lossy_etcd", kSevere, &Self::DegradeEtcd},
       {"slow_etcd", kTolerable, &Self::DelayEtcd},
       {"full_etcd", kTolerable, &Self::FillEtcd},
@@ -72,9 +73,10 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::string_
   const double probability = DrawOneOf(random_, {0.1, 0.25, 0.6});
   while (enabled_types_.empty()) {
     for (const FaultType& type : GetFaultTypes()) {
-      // Only --fault selects these, since a further fault could destroy the last copy of a write.
+      // Only --fault selects these. After the first two, a further fault could destroy the last copy of a write.
       if (type.inject == &FaultInjector::LoseAllPowerAndOneDisk ||
-          type.inject == &FaultInjector::ForceRecoveryAfterPowerLoss) {
+          type.inject == &FaultInjector::ForceRecoveryAfterPowerLoss ||
+          type.inject == &FaultInjector::StopEtcdDuringMove) {
         continue;
       }
       const bool is_required =
@@ -132,6 +134,7 @@ Duration FaultInjector::DrawFaultDuration(const FaultType& type) {
   if (type.inject == &FaultInjector::ForceRecoveryAfterPowerLoss) {
     return random_.DrawDuration({seconds(5), seconds(20)});
   }
+  if (type.inject == &FaultInjector::StopEtcdDuringMove) return seconds(10);
   if (random_.DrawBool(context_.scenario.must_stay_available ? 0.3 : 0.01)) {
     return random_.DrawDuration({seconds(15), seconds(25)});
   }
@@ -375,6 +378,45 @@ void FaultInjector::FreezeMachine(const Fault& fault) {
 void FaultInjector::StopEtcd(const Fault& fault) {
   cluster_.etcd.GetConditions().is_available = false;
   ScheduleEnd(fault, [this] { cluster_.etcd.GetConditions().is_available = true; });
+}
+
+void FaultInjector::StopEtcdDuringMove(const Fault& fault) {
+  if (context_.world.GetTime() < move_end_time_ || !cluster_.admin.HasBeenHealthy()) return;
+  move_end_time_ = context_.world.GetTime() + fault.duration;
+  MoveSlots(fault);
+  StopEtcdOnceReconfiguring();
+}
+
+void FaultInjector::StopEtcdOnceReconfiguring() {
+  constexpr Duration kOutageDuration = seconds(5);
+  constexpr Duration kMaxFaultDuration = seconds(3);
+  if (context_.world.GetTime() + kOutageDuration + kMaxFaultDuration > move_end_time_) {
+    move_end_time_ = {};
+    return;
+  }
+  const auto make_fault = [this](Duration duration) {
+    const auto node = static_cast<NodeId>(random_.DrawBelow(cluster_.hosts.size()));
+    return Fault{node, cluster_.hosts[node], cluster_.hosts[node].GetMachine(), duration};
+  };
+  if (!cluster_.IsReconfiguring()) {
+    if (random_.DrawBool(0.01)) MoveSlots(make_fault({}));
+    return context_.world.Schedule(milliseconds(2), [this] { StopEtcdOnceReconfiguring(); });
+  }
+  if (context_.scenario.must_stay_available) return StopEtcd(make_fault(kOutageDuration));
+  const Duration outage_duration = random_.DrawDuration({seconds(1), seconds(3)});
+  StopEtcd(make_fault(outage_duration));
+  // If one of these hits the controller, its successor can replace the pending configuration.
+  for (size_t count = random_.DrawBetween(1, 3); count > 0; --count) {
+    context_.world.Schedule(random_.DrawDuration({outage_duration / 2, outage_duration}), [=, this] {
+      const auto inject = DrawOneOf(
+          random_, {&FaultInjector::IsolateNode, &FaultInjector::SplitNetwork,
+                    &FaultInjector::PartitionOneWay, &FaultInjector::CrashProcess,
+                    &FaultInjector::LosePower, &FaultInjector::FreezeMachine});
+      const Fault fault = make_fault(kMaxFaultDuration);
+      spdlog::info("  further fault of node {}", fault.node);
+      (this->*inject)(fault);
+    });
+  }
 }
 
 void FaultInjector::DegradeEtcd(const Fault& fault) {

@@ -88,6 +88,8 @@ class FaultInjector {
   void JumpWallClock(const Fault& fault);
   void FreezeMachine(const Fault& fault);
   void StopEtcd(const Fault& fault);
+  void StopEtcdDuringMove(const Fault& fault);
+  void StopEtcdOnceReconfiguring();
   void DegradeEtcd(const Fault& fault);
   void DelayEtcd(const Fault& fault);
   void FillEtcd(const Fault& fault);
@@ -119,6 +121,7 @@ class FaultInjector {
   bool has_drained_node_ = false;
   std::optional<NodeId> wrong_clock_node_;  // The first whose wall clock has jumped.
   Duration wall_clock_error_{};             // Of that node.
+  Instant move_end_time_;                   // Of the last StopEtcdDuringMove().
   Instant end_time_;                        // Of the last fault.
 
   std::optional<NodeId> bad_disk_node_;

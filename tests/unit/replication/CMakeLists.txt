@@ -26,6 +26,8 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             pass_lease_after_commit_offer read_after_leaderless_window read_beside_overdue_entry
             requester_ignores_leader responder_ignores_leader responder_ignores_map
             skip_leaderless_window_wait skip_partner_confirmation
+            joint_commit_on_one_follower joint_lease_from_one_follower joint_quorum_of_any_voter
+            seal_ignores_promise skip_provisional_lease_wait
             start_epoch_on_leader_only seal_without_recovery_source)
   add_test(NAME ReplicationScenariosCatch.${bug} COMMAND replication_test --gtest_brief=1)
   set_tests_properties(ReplicationScenariosCatch.${bug} PROPERTIES

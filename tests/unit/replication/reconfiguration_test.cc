@@ -145,6 +145,7 @@ TEST_F(ReconfigurationTest, ActivationNeedsTheEpochStartOnEveryNewVoter) {
 }
 
 TEST_F(ReconfigurationTest, NothingIsCommittedInAPendingEpoch) {
+  Restart(4, {}, protocol::FeatureLevel::kSecondRelease);  // Prevents a provisional activation.
   StallDisk(1);
   StallDisk(2);
   const ScriptedWrite& appended = Submit(0, "k", "v2");
@@ -169,6 +170,7 @@ TEST_F(ReconfigurationTest, NothingIsCommittedInAPendingEpoch) {
 }
 
 TEST_F(ReconfigurationTest, NoNodeServesInAPendingEpochThatOutlastsTheOldLease) {
+  WithholdMessages([](NodeId, NodeId, MessageType type) { return type == MessageType::kPromise; });
   Propose({1, 0, 2});
   RunFor(seconds(1));
   for (const NodeId node : {0, 1, 2}) EXPECT_EQ(Read(node, "k"), "unavailable");

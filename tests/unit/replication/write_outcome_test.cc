@@ -53,7 +53,7 @@ TEST_F(WriteOutcomeTest, AppendedWriteIsNeverRefusedAsRetryable) {
 }
 
 TEST_F(WriteOutcomeTest, HeldWriteIsRefusedAfterTheHoldTimeoutAndNeverTakesEffect) {
-  Propose({0, 1});
+  Propose({0, 3});  // It has no joint quorum.
   RunFor(milliseconds(10));
   const ScriptedWrite& write = Submit(0, "k", "v2");
   RunFor(kHoldTimeout + milliseconds(200));
