@@ -19,7 +19,7 @@ if the two differ by over 1 s. The node logs the error and has a metric for it.
 | The comparison happens at each use. | A flag that a heartbeat sets would leave the sweeper 100 ms after a step of the clock, enough for 25,000 deletes. |
 | The node uses the median instead of giving up its slots. | It needs nothing from the controller, and costs no availability. |
 | A sample needs a round trip below 750 ms. | After a partition, all peers' heartbeats arrive late together, and would outvote a right clock. |
-| The last sample of a silent peer still counts. | Otherwise two survivors with a skew of 2 s could not use expiry times during a failover. |
+| A silent peer still [has a vote](dead-peer-confirms-wrong-clock.md). | Otherwise two survivors with a skew of 2 s could not use expiry times during a failover. |
 | A write with an expiry time is refused, not held, until the time is verified. | Its time is computed on arrival. A hold could outlast the wrong clock's correction. |
 
 My first version refused such a write by setting its deadline to the minimum. The frontend had just begun to use that value for
@@ -31,7 +31,7 @@ An independent model tester of that fix found three more faults:
 |---|---|
 | Without a verified time I treated every key as live, so `GETDEL` returned an expired value and `PERSIST` revived it. | Such a condition is refused, as a read is. |
 | The first two upgraded nodes hear only each other, so a skew of 1.5 s stopped expiry on both. | They tolerate 1 minute while the cluster has a node of 0.2.0. |
-| The first upgraded node hears no time at all, and trusts its own as 0.2.0 does. | Open. No peer message of 0.2.0 has a time, and refusing would stop expiry in every upgrade. |
+| The first upgraded node hears no time at all, and trusts its own as 0.2.0 does. | It [asks the client ports](upgraded-node-trusts-wrong-clock.md) of the others. |
 
 ## Cost
 

@@ -35,7 +35,7 @@ struct Adoption {
   Answer source;                                  // Whose log is being fetched.
   bool has_shared_lease = false;  // The old leader reads until it gets another seal.
   bool has_old_leader_promised = false;
-  Member slow_source;             // A fetch from it has timed out.
+  Member slow_source;  // A fetch from it has timed out.
   bool is_source_too_far_ahead = false;
   uint8_t silent_tick_count = 0;
 };

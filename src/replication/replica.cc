@@ -80,8 +80,8 @@ bool Replica::CanCompact() const {
            progress.CanStream(last_sequence + 1) &&
            last_sequence - progress.GetDurableSequence() < kMaxCompactLag;
   };
-  return !is_compact_ && IsServing() && !IsServingProvisionally() && held_writes->IsEmpty() && grantees->empty() &&
-         leadership_->GetNoticeSequence() <= commits.GetCommitSequence() &&
+  return !is_compact_ && IsServing() && !IsServingProvisionally() && held_writes->IsEmpty() &&
+         grantees->empty() && leadership_->GetNoticeSequence() <= commits.GetCommitSequence() &&
          leadership_->GetFollowers().size() == protocol::kReplicaCount - 1 &&
          std::ranges::all_of(leadership_->GetFollowers(), is_streamed_voter);
 }

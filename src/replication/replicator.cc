@@ -25,10 +25,8 @@ Replicator::Replicator(ReplicatorOptions options, ReplicatorHost& host, LeaseTab
 void Replicator::AddRecoveredSlots(const storage::RecoveryReport& report) {
   const uint64_t time_ms = host_.GetUnixTimeMs();
   if (report.forgotten_timestamp_ms != 0) {
-    constexpr Duration kRetryPeriod = std::chrono::seconds(4);
-    const std::chrono::milliseconds age(time_ms - std::min(time_ms, report.forgotten_timestamp_ms));
     forgotten_retry_expiry_ =
-        std::max(forgotten_retry_expiry_, host_.GetTime() + kRetryPeriod - age);
+        std::max(forgotten_retry_expiry_, GetRetryExpiry(host_, report.forgotten_timestamp_ms));
   }
   for (const SlotId slot : report.slots) {
     replicas_.GetOrCreateReplica(slot).RestoreRequests(
@@ -231,7 +229,8 @@ void Replicator::Tick(Replica& replica, Instant now) {
     needs_tick = true;
   }
   if (needs_tick) sweeps_.ScheduleRetry(replica);
-  if (has_new_route || (!replica.IsNamed() && cluster_.HasMap())) map_applier_.ApplyMapToSlot(replica.slot);
+  if (has_new_route || (!replica.IsNamed() && cluster_.HasMap()))
+    map_applier_.ApplyMapToSlot(replica.slot);
 }
 
 }  // namespace slotkv::replication

@@ -9,6 +9,7 @@
 #include "control/agent.h"
 #include "frontend/frontend.h"
 #include "io/peer/peer_transport.h"
+#include "server/clock_probe.h"
 #include "server/digest_service.h"
 #include "server/health_monitor.h"
 #include "server/load_monitor.h"
@@ -65,6 +66,7 @@ class WiredNode final : public Node,
   void SetSecurity(const SecurityOptions& security) override {
     frontend_->SetAccessPolicy(security.clients);
     network_->SetSecurity(security.peers);
+    clock_probe_.SetSecurity(security);
     peer_tls_ = security.peers.acceptor_tls;
   }
 
@@ -257,6 +259,7 @@ class WiredNode final : public Node,
     map_ = map;
     published_map_version_.store(map->version);
     join_tracker_.ApplyMap(*map);
+    clock_probe_.SetMap(map);
     frontend_->PublishMap(map);
     for (size_t index = 0; index < cores_.size(); ++index) {
       environment_.control_loop.Post(index, [&core = *cores_[index], map] { core.ApplyMap(map); });
@@ -377,6 +380,7 @@ class WiredNode final : public Node,
   std::optional<HealthMonitor> health_monitor_;
   std::optional<LoadMonitor> load_monitor_;
   std::optional<ReplicationMonitor> replication_monitor_;
+  ClockProbe clock_probe_{environment_.control_loop, leases_, options_.security};
   JoinTracker join_tracker_{options_.node};
   io::TlsEndpoint peer_tls_ = options_.security.peers.acceptor_tls;
 

@@ -67,12 +67,14 @@ void ServingCore::FinishRecovery(size_t partition_index,
 }
 
 bool ServingCore::IsUnixTimeVerified() const {
-  // The heartbeats of release 0.2.0 have no time, so an upgrade can leave a node with no peer's
-  // time, or with one that cannot settle a small difference.
+  // If the ClockProbe fails, an upgrade leaves a node with no peer's time, or with one that cannot
+  // settle a small difference.
   constexpr Duration kUpgradeTolerance = std::chrono::minutes(1);
   const replication::ClusterClock::Reading reading = clock_.ReadTime(loop_);
-  return reading.state == replication::ClusterClock::State::kVerified ||
-         (std::chrono::abs(reading.error) <= kUpgradeTolerance && map_ != nullptr &&
+  using enum replication::ClusterClock::State;
+  return reading.state == kVerified ||
+         (reading.state != kUnchecked && std::chrono::abs(reading.error) <= kUpgradeTolerance &&
+          map_ != nullptr &&
           protocol::GetClusterFeatureLevel(*map_) < protocol::FeatureLevel::kThirdRelease);
 }
 

@@ -45,7 +45,8 @@ bool Contents::ApplyRecord(TableId table, ReplicaGeneration generation,
     segments_.AddLogFooterEntry(segment, entry);
     if (expiry_time_ms == 0) return true;
     const Instant now = context_.loop.GetTime();
-    const auto age = std::chrono::floor<std::chrono::milliseconds>(now - std::min(now, write_time));
+    const auto age = std::chrono::floor<std::chrono::milliseconds>(
+        now - (write_time == Instant::max() ? now : write_time));
     return expiry_time_ms + age.count() > context_.loop.GetUnixTimeMs();
   }
   location.has_expiry = mutation.HasExpiry();

@@ -169,7 +169,7 @@ class Partition {
   virtual void Prefetch(SlotId slot, PrefetchStage stage) const = 0;
 
   // Applies the first uncommitted entry to the index, atomically for readers, and returns how many
-  // keys it deleted that had not expired by `write_time`, or by now if that is earlier. The commit
+  // keys it deleted that had not expired by `write_time`, whose default stands for now. The commit
   // becomes durable within about 100 ms.
   // Requires: committed.sequence < durable_sequence.
   virtual uint32_t CommitNextEntry(SlotId slot, CachePriority priority,

@@ -1,6 +1,12 @@
 """Upgrades a loaded cluster from the programs of --released-bin-directory, one node at a time."""
 
+import pytest
+
 import faults
+from harness.programs import wait_until
+from test_wall_clock import TIME_TO_LIVE_SECONDS, execute_until_accepted, restart_with_clock_offset
+
+SECRETS = {"SLOTKV_PASSWORD": "password of the test", "SLOTKV_PEER_SECRET": "secret of the peers"}
 
 
 def test_rolling_upgrade(pytestconfig, experiment):
@@ -24,3 +30,49 @@ def test_rolling_upgrade(pytestconfig, experiment):
     experiment.run_fault(faults.restart_nodes_in_turn)
     experiment.run_fault(faults.kill_node)
     experiment.stop_load_and_check()
+
+
+def start_released_cluster(pytestconfig, cluster, **settings):
+    """Later starts of a node upgrade it."""
+    environment = cluster.programs.environment
+    current_path = environment["PATH"]
+    environment["PATH"] = f"{pytestconfig.getoption('--released-bin-directory')}:{current_path}"
+    cluster.create(**settings)
+    environment["PATH"] = current_path
+    if settings.get("tls"):
+        environment["SLOTKV_TLS_CA_FILE"] = str(cluster.directory / "tls" / "ca.pem")
+    cluster.wait_until_settled()
+
+
+@pytest.mark.parametrize("offset_seconds, is_secured", [(7200, False), (-7200, True)])
+def test_first_upgraded_node_does_not_trust_a_wrong_clock(
+    pytestconfig, cluster, tmp_path, offset_seconds, is_secured
+):
+    if is_secured:
+        cluster.programs.environment |= SECRETS
+    start_released_cluster(pytestconfig, cluster, **({"tls": True} if is_secured else {}))
+    options = cluster.get_client_options()
+    old_key, new_key = cluster.list_keys_of_leader(0, 2, **options)
+    assert cluster.connect_to_node(0, **options).set(old_key, "value", ex=TIME_TO_LIVE_SECONDS)
+
+    restart_with_clock_offset(cluster, 0, offset_seconds, tmp_path)
+    client = cluster.connect_to_cluster(**options)
+    execute_until_accepted(client, "SET", new_key, "value", "EX", TIME_TO_LIVE_SECONDS)
+    expiry_times = [execute_until_accepted(client, "EXPIRETIME", key) for key in (old_key, new_key)]
+    assert 0 <= expiry_times[1] - expiry_times[0] < TIME_TO_LIVE_SECONDS
+    assert execute_until_accepted(client, "GET", old_key) == b"value"
+    wait_until(lambda: cluster.connect_to_node(0, **options).info()["has_wrong_clock"] == 1)
+
+
+def test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks(pytestconfig, cluster):
+    cluster.programs.environment |= SECRETS
+    start_released_cluster(pytestconfig, cluster)
+    key = cluster.list_keys_of_leader(0, 1, **cluster.get_client_options())[0]
+    cluster.kill_processes(0)
+    cluster.programs.environment["SLOTKV_PASSWORD"] = "password that only node 0 accepts"
+    cluster.run_local("start-node", "--node", 0)
+    wait_until(lambda: "unchecked wall clock" in "".join(cluster.read_node_logs().values()))
+    cluster.wait_until_settled()
+    client = cluster.connect_to_node(0, **cluster.get_client_options())
+    assert client.set(key, "value", px=1)
+    wait_until(lambda: client.get(key) is None)

@@ -1,14 +1,12 @@
 """Open bugs of replication. Each test shows one, and is expected to fail."""
 
 import shutil
-import time
 
 import pytest
 
 from faults import corrupt_value
 from harness.programs import wait_until
 from harness.wire import SLOT_COUNT
-from test_wall_clock import TIME_TO_LIVE_SECONDS, restart_with_clock_offset
 
 
 @pytest.mark.xfail(strict=False, reason="a copy cannot mark one key as unreadable")
@@ -29,21 +27,3 @@ def test_corrupt_record_of_the_last_replica_leaves_its_other_keys_readable(exper
 
     wait_until(lambda: experiment.get_status(0)["slots"]["healthy"] >= SLOT_COUNT - 1)
     assert cluster.run_cli("get", intact_key, "--timeout", 5).stdout == b"hello"
-
-
-@pytest.mark.xfail(strict=False, reason="no peer message of release 0.2.0 has a time")
-def test_first_upgraded_node_does_not_trust_a_wrong_clock(pytestconfig, cluster, tmp_path):
-    released_directory = pytestconfig.getoption("--released-bin-directory")
-    assert released_directory, "the test needs the programs of release 0.2.0"
-    environment = cluster.programs.environment
-    current_path = environment["PATH"]
-    environment["PATH"] = f"{released_directory}:{current_path}"
-    cluster.create()
-    cluster.wait_until_settled()
-    key = cluster.list_keys_of_leader(0, 1)[0]
-    assert cluster.connect_to_node(0).set(key, "value", ex=TIME_TO_LIVE_SECONDS)
-
-    environment["PATH"] = current_path
-    restart_with_clock_offset(cluster, 0, 2 * TIME_TO_LIVE_SECONDS, tmp_path)
-    time.sleep(1)
-    assert cluster.connect_to_cluster().get(key) == b"value"

@@ -1,5 +1,7 @@
 """One machine's wrong wall clock neither deletes keys nor sets their expiry times."""
 
+import time
+
 import pytest
 import redis
 
@@ -58,6 +60,11 @@ def test_restart_with_a_wrong_clock_expires_no_key_early(cluster, tmp_path, offs
     execute_until_accepted(client, "SET", short_key, "value", "PX", 1)
     wait_until(lambda: execute_until_accepted(client, "GET", short_key) is None)
     assert execute_until_accepted(client, "DEL", deleted_key) == 1
+    # Some of these precede the background deletion.
+    for _ in range(10):
+        execute_until_accepted(client, "SET", short_key, "value", "PX", 1)
+        time.sleep(0.01)
+        assert execute_until_accepted(client, "DEL", short_key) == 0
     wait_until(lambda: "the wall clock is" in "".join(cluster.read_node_logs().values()))
     for node in (1, 2):
         assert cluster.connect_to_node(node).info()["has_wrong_clock"] == 0

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "control/placement/slot_rules.h"
 #include "protocol/feature_level.h"
@@ -74,6 +75,13 @@ absl::btree_map<NodeId, bool> FindPeers(const SlotMap& map, const DataNodes& dat
     return peer.first == self.node || !map.nodes.contains(peer.first);
   });
   return peers;
+}
+
+// See replication::ClusterClock::PeerTime.
+uint32_t GetRackId(const SlotMap& map, NodeId self, NodeId peer) {
+  const std::string& rack = map.nodes.at(peer).rack;
+  const protocol::NodeInfo* const own_info = map.FindNode(self);
+  return own_info == nullptr || own_info->rack == rack ? 0 : ComputeChecksum(rack) | 1;
 }
 
 }  // namespace
@@ -233,7 +241,10 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
     peer.answered_time = heartbeat.echo_time;
     peer.answer_version = heartbeat.map_version;
     if (heartbeat.extension) {
-      leases_.RecordUnixTime(sender.node, heartbeat.extension->unix_time_ms, heartbeat.echo_time);
+      leases_.RecordUnixTime(sender.node,
+                             {heartbeat.extension->unix_time_ms, sender.incarnation,
+                              heartbeat.send_time, GetRackId(*map_, self_.node, sender.node)},
+                             heartbeat.echo_time, loop_.GetUnixTimeMs());
       leases_.RecordCommitOfferId(sender.node, heartbeat.extension->commit_offer_id, now);
     }
     if (applied_version_ >= sender.incarnation) {

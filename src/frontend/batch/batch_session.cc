@@ -474,7 +474,7 @@ BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
   }
   const auto& scan = static_cast<const PendingScan&>(operation);
   if (scan.status == ReadStatus::kReady) return {KeyStatus::kOk, scan.page};
-  return GetReadResult(scan.status, {}, scan.leader);
+  return GetReadResult(scan.status, {.slot = scan.slot}, scan.leader);
 }
 
 inline BatchSession::Result BatchSession::GetWriteResult(const WritePart& write) const {

@@ -87,6 +87,22 @@ SlotRoute RouteFollowerRead(NodeState& node, io::EventLoop& loop, PendingRead& r
   return {};
 }
 
+bool ResolveLeaderTime(const FollowerGate& gate, PendingRead& read, Instant now) {
+  PendingRead::State& state = read.state;
+  if ((read.reply_format != ReplyFormat::kSecondsToLive &&
+       read.reply_format != ReplyFormat::kMillisecondsToLive) ||
+      read.lookups.front().expiry_time_ms == 0) {
+    return true;
+  }
+  const SlotId slot = read.GetSlot();
+  const uint64_t max_start_time_ms = gate.GetLeaderUnixTimeMs(slot, state.time.arrival_time);
+  state.unix_time_ms = gate.GetMinLeaderUnixTimeMs(slot, now);
+  if (state.unix_time_ms >= max_start_time_ms) return true;
+  const Instant deadline = state.hold_time.value_or(now) + replication::kFollowerWaitTimeout;
+  state.needs_leader = gate.GetMinLeaderUnixTimeMs(slot, deadline) < max_start_time_ms;
+  return false;
+}
+
 void SuspicionReporter::ReportSuspectedLeaders(std::span<const storage::Lookup> lookups) {
   const replication::ReadGate& gate = node_.context.read_gate;
   const FollowerGate& follower_gate = gate.GetFollowerGate();

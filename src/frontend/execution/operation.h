@@ -82,7 +82,7 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     bool has_met_expired_key = false;
     bool has_requested_confirmation = false;
     bool allows_follower = false;
-    bool needs_leader = false;  // It has met an expired key under a grant.
+    bool needs_leader = false;  // Under a grant, it has met an expired key or an uncertain time.
     bool is_bulk = false;
     replication::SlotRoute route;  // Of the last attempt. For kMoved, it names the leader.
     uint32_t contention_count = 0;

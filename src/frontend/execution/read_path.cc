@@ -378,7 +378,10 @@ void ReadPath::AttemptRead(PendingRead& read) {
   } else if (verdict == Verdict::kExpired) {
     HandleExpiredKeys(read, route);
   } else if (read.type == OperationType::kExists) {
-    state.status = ReadStatus::kReady;
+    if (route.access != SlotRoute::Access::kFollowerRead ||
+        ResolveLeaderTime(gate_.GetFollowerGate(), read, loop_.GetTime())) {
+      state.status = ReadStatus::kReady;
+    }
   } else if (ExceedsMultiGetLimit(lookups)) {
     state.status = ReadStatus::kTooLarge;
   } else {

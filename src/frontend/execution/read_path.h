@@ -79,9 +79,6 @@ class ReadPath {
   // Starts `read`, which may complete during the call. Returns whether it is held.
   bool StartRead(PendingRead& read, bool may_hold);
 
-  // Returns the time by which the keys of `slot` expire: that of their leader.
-  uint64_t GetUnixTimeMs(SlotId slot, replication::SlotRoute route) const;
-
   void Recycle(PendingRead& read) { pool_.Release(read); }
 
  private:
@@ -89,6 +86,8 @@ class ReadPath {
 
   enum class Verdict : uint8_t { kValid, kMoved, kAwaitsSlot, kContended, kExpired };
 
+  // Returns the time by which the keys of `slot` expire: that of their leader.
+  uint64_t GetUnixTimeMs(SlotId slot, replication::SlotRoute route) const;
   // Decides whether `lookups`, which were made if the route of `claim` is kServe, may be answered.
   // Reads the clock into `unix_time_ms` when it is first needed.
   Verdict DecideRead(const ReadClaim& claim, std::span<const storage::Lookup> lookups,

@@ -495,8 +495,8 @@ void RespSession::SendReply(const Operation& operation) {
              read.state.status != ReadStatus::kReady) {
     writer.AddError(FormatReadError(read.state.status, read.GetSlot(), read.state.route.nodes[0]));
   } else if (read.reply_format != ReplyFormat::kDefault) {
-    writer.AddInteger(
-        GetExpiryReply(read, core_.GetReadPath().GetUnixTimeMs(read.GetSlot(), read.state.route)));
+    writer.AddInteger(GetExpiryReply(
+        read, read.state.route.IsLedElsewhere() ? read.state.unix_time_ms : core_.GetUnixTimeMs()));
   } else if (read.type == OperationType::kExists) {
     writer.AddInteger(read.lookups.size() - std::ranges::count(read.lookups,
                                                                storage::Lookup::Result::kAbsent,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/clock_drift.h"
 #include "base/instrumentation.h"
 
 namespace slotkv::replication {
@@ -12,37 +13,97 @@ using std::chrono::milliseconds;
 
 // With this node's, their clocks outvote one that is wrong.
 constexpr size_t kMinPeerCount = 2;
-// An older sample counts only to reach kMinPeerCount.
+// Once too few samples are younger, the previous median votes in place of the silent peers.
 constexpr Duration kSampleLifetime = std::chrono::seconds(2);
 constexpr Duration kUpdateInterval = milliseconds(100);
 // A write whose expiry time comes from the uncorrected clock reaches its owner core in this time.
 constexpr Duration kCorrectionDelay = std::chrono::seconds(1);
+// A tie over a smaller difference, as from drift, is not worth refusing writes for.
+constexpr Duration kMinTieDifference = std::chrono::minutes(1);
+
+// Returns whether half of all clocks agree with `own_epoch`, and the others with another time.
+bool IsTied(const std::vector<Instant>& epochs, Instant own_epoch) {
+  const Instant median_epoch = epochs[epochs.size() / 2];
+  const auto count_near = [&](Instant center) -> size_t {
+    return std::ranges::count_if(epochs, [center](Instant epoch) {
+      return std::chrono::abs(epoch - center) <= kWallClockTolerance;
+    });
+  };
+  return std::chrono::abs(median_epoch - own_epoch) > kMinTieDifference &&
+         2 * (count_near(own_epoch) + 1) == epochs.size() + 1 &&
+         2 * count_near(median_epoch) == epochs.size() + 1;
+}
 
 }  // namespace
 
-void ClusterClock::RecordSample(NodeId node, uint64_t unix_time_ms, Instant now) {
-  const bool is_new =
-      samples_.insert_or_assign(node, Sample{now, now - milliseconds(unix_time_ms)}).second;
+std::vector<Instant> ClusterClock::CollectVotes(Instant now) const {
+  std::vector<Instant> epochs;
+  std::map<uint32_t, std::vector<Instant>> other_racks;
+  for (const auto& [peer, sample] : samples_) {
+    if (median_epoch_ && now - sample.time > kSampleLifetime) continue;
+    epochs.push_back(sample.unix_epoch);
+    const uint32_t rack_id = sample.peer_time.rack_id;
+    if (rack_id != 0) other_racks[rack_id].push_back(sample.unix_epoch);
+  }
+  if (other_racks.size() >= kMinPeerCount) {
+    epochs.clear();
+    for (auto& [rack_id, rack_epochs] : other_racks) {
+      std::ranges::sort(rack_epochs);
+      epochs.push_back(rack_epochs[rack_epochs.size() / 2]);
+    }
+  } else if (median_epoch_ && epochs.size() < kMinPeerCount) {
+    epochs.push_back(*median_epoch_);
+  }
+  std::ranges::sort(epochs);
+  return epochs;
+}
+
+void ClusterClock::CorrectForPause(NodeId node, const PeerTime& peer_time, Instant now) {
+  const auto entry = samples_.find(node);
+  if (entry == samples_.end() || peer_time.incarnation == 0 ||
+      peer_time.incarnation != entry->second.peer_time.incarnation) {
+    return;
+  }
+  const Duration own_duration = now - entry->second.time;
+  const Duration peer_duration = peer_time.monotonic_time - entry->second.peer_time.monotonic_time;
+  if (SubtractDriftMargin(peer_duration) < own_duration + kMaxClockSampleDelay) return;
+  SLOTKV_PROBE("replication.own_clock_pause_detected");
+  const Duration pause = peer_duration - own_duration;
+  for (auto& [peer, sample] : samples_) {
+    sample.time -= pause;
+    sample.unix_epoch -= pause;
+  }
+  if (median_epoch_) *median_epoch_ -= pause;
+  next_update_time_ = now;
+}
+
+void ClusterClock::RecordSample(NodeId node, const PeerTime& peer_time, uint64_t wall_time_ms,
+                                Instant now) {
+  CorrectForPause(node, peer_time, now);
+  const Sample new_sample{now, now - milliseconds(peer_time.unix_time_ms), peer_time};
+  const bool is_new = samples_.insert_or_assign(node, new_sample).second;
   if (!is_new && now < next_update_time_) return;
   next_update_time_ = now + kUpdateInterval;
 
-  std::vector<Sample> samples;
-  samples.reserve(samples_.size());
-  for (const auto& [peer, sample] : samples_) samples.push_back(sample);
-  std::ranges::sort(samples, std::ranges::greater(), &Sample::time);
-  while (samples.size() > kMinPeerCount && now - samples.back().time > kSampleLifetime) {
-    samples.pop_back();
+  const std::vector<Instant> epochs = CollectVotes(now);
+  const Instant own_epoch = now - milliseconds(wall_time_ms);
+  is_tied_.store(IsTied(epochs, own_epoch));
+  const Instant min_epoch = epochs[(epochs.size() - 1) / 2];
+  const Instant max_epoch = epochs[epochs.size() / 2];
+  max_epoch_.store(max_epoch);
+  min_epoch_.store(min_epoch);
+  if (epochs.size() >= kMinPeerCount) {
+    median_epoch_ = std::clamp(own_epoch, min_epoch, max_epoch);
   }
-  std::ranges::sort(samples, {}, &Sample::unix_epoch);
-  max_epoch_.store(samples[samples.size() / 2].unix_epoch);
-  min_epoch_.store(samples[(samples.size() - 1) / 2].unix_epoch);
   if (is_new && samples_.size() == kMinPeerCount) correction_start_time_.store(now);
 }
 
 ClusterClock::Reading ClusterClock::ReadTime(uint64_t wall_time_ms, Instant now) const {
   const Instant correction_start_time = correction_start_time_.load();
   const Instant min_epoch = min_epoch_.load();
-  if (min_epoch == Instant::max()) return {wall_time_ms};
+  if (min_epoch == Instant::max()) {
+    return {wall_time_ms, {}, is_check_waived_.load() ? State::kWaived : State::kUnchecked};
+  }
   const Instant own_epoch = now - milliseconds(wall_time_ms);
   const Instant median_epoch = std::min(std::max(own_epoch, min_epoch), max_epoch_.load());
   const Duration error = median_epoch - own_epoch;
@@ -50,7 +111,9 @@ ClusterClock::Reading ClusterClock::ReadTime(uint64_t wall_time_ms, Instant now)
       SLOTKV_PLANTED_BUG("trust_own_wall_clock")) {
     return {wall_time_ms, {}, State::kVerified};
   }
-  if (correction_start_time == Instant::max()) return {wall_time_ms, error, State::kDisputed};
+  if (correction_start_time == Instant::max() || is_tied_.load()) {
+    return {wall_time_ms, error, State::kDisputed};
+  }
   return {static_cast<uint64_t>((now - median_epoch) / milliseconds(1)), error,
           now - correction_start_time < kCorrectionDelay ? State::kDisputed : State::kVerified};
 }

@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <map>
+#include <optional>
+#include <vector>
 
 #include "base/types.h"
 
@@ -9,15 +11,21 @@ namespace slotkv::replication {
 
 // A wall clock that is within this distance of the cluster's time counts as right.
 inline constexpr Duration kWallClockTolerance = std::chrono::seconds(1);
+// A sample that a pause or a partition may have delayed for longer does not tell the present time.
+inline constexpr Duration kMaxClockSampleDelay = std::chrono::milliseconds(750);
 
 // The Unix time by which keys expire: that of this node's wall clock or, if that is wrong, the
-// median of this node's and its peers'. One wrong clock cannot move it. Threads: the control loop
+// median of this node's and its peers'. One wrong clock cannot move it. Most peers are in other
+// racks, which can have time servers of their own, so each of three or more racks has one vote.
+// Threads: the control loop
 // records samples, and every loop reads.
 class ClusterClock {
  public:
   enum class State : uint8_t {
     kUnchecked,  // No peer has stated its time.
-    kDisputed,   // The clocks differ, and only one peer had been heard a second ago.
+    kWaived,     // The same, after WaiveCheck().
+    kDisputed,   // The clocks differ, and only one peer had been heard a second ago, or they are
+                 // tied.
     kVerified,
   };
 
@@ -28,8 +36,18 @@ class ClusterClock {
     State state = State::kUnchecked;
   };
 
-  // Records that the wall clock of `node` showed `unix_time_ms` just before `now`.
-  void RecordSample(NodeId node, uint64_t unix_time_ms, Instant now);
+  // What the clocks of a peer have shown.
+  struct PeerTime {
+    uint64_t unix_time_ms = 0;
+    Incarnation incarnation = 0;  // Zero if `monotonic_time` is unknown.
+    Instant monotonic_time{};
+    uint32_t rack_id = 0;  // Zero for the rack of this node.
+  };
+
+  // Records the time of `node` just before `now`, when this node's wall clock shows `wall_time_ms`.
+  void RecordSample(NodeId node, const PeerTime& peer_time, uint64_t wall_time_ms, Instant now);
+  // Records that the running peers are unable to state their times.
+  void WaiveCheck() { is_check_waived_.store(true); }
 
   // `wall_time_ms` is the time of this node's wall clock at `now`.
   Reading ReadTime(uint64_t wall_time_ms, Instant now) const;
@@ -43,10 +61,19 @@ class ClusterClock {
   struct Sample {
     Instant time;
     Instant unix_epoch;  // When, on this node's monotonic clock, that Unix time was zero.
+    PeerTime peer_time;
   };
+
+  // Returns the sorted epochs of the other racks if there are two, or else of the peers.
+  std::vector<Instant> CollectVotes(Instant now) const;
+  // Dates the samples back if the monotonic clock of `node` shows that this node's has stopped.
+  void CorrectForPause(NodeId node, const PeerTime& peer_time, Instant now);
 
   std::map<NodeId, Sample> samples_;
   Instant next_update_time_ = Instant::min();
+  std::optional<Instant> median_epoch_;  // As of the last update, once two peers have been heard.
+  std::atomic<bool> is_check_waived_{false};
+  std::atomic<bool> is_tied_{false};
   // The middle two of the peers' epochs. The median with any further one lies between them.
   std::atomic<Instant> min_epoch_{Instant::max()};
   std::atomic<Instant> max_epoch_{Instant::max()};

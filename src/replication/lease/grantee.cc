@@ -226,8 +226,11 @@ void GrantHolder::RecordLeaderClock(HeldLease& lease, uint64_t unix_time_ms) con
   if (unix_time_ms == 0 || SLOTKV_PLANTED_BUG("expire_by_follower_clock")) {
     unix_time_ms = core_.host.GetUnixTimeMs();
   }
+  // The leader has read its clock between the request and now, and rounded down.
   lease.shared.leader_unix_epoch.store(lease.request_time -
-                                       std::chrono::milliseconds(unix_time_ms));
+                                       std::chrono::milliseconds(unix_time_ms + 1));
+  lease.shared.max_leader_unix_epoch.store(core_.host.GetTime() -
+                                           std::chrono::milliseconds(unix_time_ms));
 }
 
 void GrantHolder::EndLease(HeldLease& lease, Instant now) {

@@ -196,8 +196,9 @@ void Grantor::ScheduleGranteeTimeout(const Replica& replica, Instant now) {
 const Grantee* Grantor::AddGrantee(const io::PeerSender& sender, const ReadLeaseMessage& request) {
   Replica* const replica = core_.replicas.FindReplica(request.header.slot);
   const auto lease = given_leases_.find({sender.member.node, sender.loop});
-  if (replica == nullptr || !replica->IsServing() || replica->IsServingProvisionally() || replica->GetEpoch() != request.header.epoch ||
-      lease == given_leases_.end() || lease->second.is_on_probation) {
+  if (replica == nullptr || !replica->IsServing() || replica->IsServingProvisionally() ||
+      replica->GetEpoch() != request.header.epoch || lease == given_leases_.end() ||
+      lease->second.is_on_probation) {
     return nullptr;
   }
   // A seal need not include a learner, which could therefore read on.

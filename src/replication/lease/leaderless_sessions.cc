@@ -201,7 +201,13 @@ void LeaderlessSessions::ContinueSession(RequesterSession& session, Instant now)
   // The table forgets this time if the leader's node restarts.
   const Instant support_time = std::max(lease.leader_support_time.load(),
                                         leases_.GetReceivedSupportTime(session.group.leader.node));
-  lease.leader_support_time.store(support_time);
+  // The reply ends the session. That to the first probe can have been lost with its connection.
+  if (lease.leader_support_time.exchange(support_time) < support_time &&
+      session.request_index > 0) {
+    if (Peer* const leader = core_.peers.FindPeer(session.group.leader.node, session.first_slot)) {
+      SendMessage(*leader, MessageHeader{MessageType::kLeaderProbe});
+    }
+  }
   const Instant window_end = SLOTKV_PLANTED_BUG("read_after_leaderless_window")
                                  ? Instant::max()
                                  : support_time + kUsableLeaderlessWindow;

@@ -10,12 +10,12 @@ Instant LeaseTable::GetGivenSupportExpiry(NodeId node) const {
   return std::max(start_time_, given_time) + kLeaseDuration;
 }
 
-void LeaseTable::RecordUnixTime(NodeId node, uint64_t unix_time_ms, Instant time) {
-  peers_[node].unix_epoch.store(time - std::chrono::milliseconds(unix_time_ms));
-  // A heartbeat that a pause or a partition has delayed does not tell the present time.
+void LeaseTable::RecordUnixTime(NodeId node, const ClusterClock::PeerTime& peer_time, Instant time,
+                                uint64_t wall_time_ms) {
+  peers_[node].unix_epoch.store(time - std::chrono::milliseconds(peer_time.unix_time_ms + 1));
   const Instant now = peers_[node].heartbeat_time.load();
-  if (time <= now && now - time < kLeaseDuration) {
-    cluster_clock_.RecordSample(node, unix_time_ms, now);
+  if (time <= now && now - time < kMaxClockSampleDelay) {
+    cluster_clock_.RecordSample(node, peer_time, wall_time_ms, now);
   }
 }
 

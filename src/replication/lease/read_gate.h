@@ -132,12 +132,11 @@ class ReadGate {
       return follower_gate_.Validate(slot, route.change_count, time);
     }
     const Instant required_time = time.GetMinRequestTime(kUsableLeaseDuration);
-    const bool is_supported =
-        route.access == SlotRoute::Access::kReadUntilExpiry
-            ? time.IsCoveredBy(expiries_[slot].load(), kUsableLeaseDuration)
-            : route.IsSupported([&](NodeId node) {
-                return leases_.GetReceivedSupportTime(node) > required_time;
-              });
+    const bool is_supported = route.access == SlotRoute::Access::kReadUntilExpiry
+                                  ? time.IsCoveredBy(expiries_[slot].load(), kUsableLeaseDuration)
+                                  : route.IsSupported([&](NodeId node) {
+                                      return leases_.GetReceivedSupportTime(node) > required_time;
+                                    });
     // Support is recorded after the route reflects its map version, so the route is read last.
     return (is_supported || SLOTKV_PLANTED_BUG("skip_lease_check")) && GetRoute(slot) == route;
   }

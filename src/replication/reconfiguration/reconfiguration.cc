@@ -35,7 +35,8 @@ Answer* FindAnswer(Adoption& adoption, NodeId node) {
 
 // An old leader that has made a promise counts only as a follower.
 bool HasOldLeaderAnswered(const Adoption& adoption) {
-  return !adoption.has_old_leader_promised && std::ranges::count(adoption.answers, adoption.active.GetLeader(), &Answer::member) > 0;
+  return !adoption.has_old_leader_promised &&
+         std::ranges::count(adoption.answers, adoption.active.GetLeader(), &Answer::member) > 0;
 }
 
 // Returns whether a source has restarted since the recovery was forced, and may have lost the log

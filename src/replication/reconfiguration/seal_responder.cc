@@ -25,7 +25,8 @@ void SendFetchReplies(Replica& replica, std::span<const protocol::LogEntry> entr
 
 }  // namespace
 
-SealReply SealResponder::MakeSealReply(const Replica& replica, const protocol::Configuration& active) const {
+SealReply SealResponder::MakeSealReply(const Replica& replica,
+                                       const protocol::Configuration& active) const {
   const storage::SlotLogState log = replica.GetLogState();
   SealReply reply{MakeHeader(MessageType::kSealReply, replica), log.last, log.committed};
   if (SLOTKV_PLANTED_BUG("seal_omits_uncommitted_entries")) reply.last = log.committed;
@@ -33,7 +34,8 @@ SealReply SealResponder::MakeSealReply(const Replica& replica, const protocol::C
   Instant earlier_expiry = std::max(*replica.earlier_lease_expiry, now);
   if (replica.promise.epoch > active.epoch) {
     reply.header.flags = kPromisedFlag;
-    earlier_expiry = std::max(earlier_expiry, leases_.GetGivenSupportExpiry(replica.promise.leader));
+    earlier_expiry =
+        std::max(earlier_expiry, leases_.GetGivenSupportExpiry(replica.promise.leader));
   }
   reply.earlier_lease_ns = (earlier_expiry - now).count();
   if (const NodeId old_leader = active.GetLeader().node; old_leader != kNoNode) {

@@ -48,7 +48,7 @@ void LocalLog::ApplyCommittedEntries(Replica& replica) {
       write_time = replica.appended_writes->GetFirst().deadline - kHoldTimeout;
       // The partition compares expiry times with this node's wall clock.
       if (entry.mutations.starts_with(static_cast<char>(protocol::MutationType::kDelete))) {
-        write_time -= std::max(core_.host.GetWallClockError(), Duration::zero());
+        write_time -= core_.host.GetWallClockError();
       }
     }
     const uint32_t deleted_key_count =

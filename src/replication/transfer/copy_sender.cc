@@ -39,7 +39,10 @@ bool CopySender::SendBufferedMutations(const Replica& replica) {
   }
   if (!cursor_.is_done) return true;
   end_sequence_ = replica.GetLogState().committed.sequence;
-  return SendChunk(replica, MessageType::kCopyEnd, request_table_.Export(replica.GetRequests()));
+  const size_t max_bytes = std::max<size_t>(peer_.link_window_bytes, 64 * kKiB);
+  const std::string requests = request_table_.Export(replica.GetRequests(), max_bytes);
+  if (requests.size() > max_bytes) omitted_timestamp_ms_ = LoadFixed<uint64_t>(requests.data());
+  return SendChunk(replica, MessageType::kCopyEnd, requests);
 }
 
 bool CopySender::SendScannedValues(const Replica& replica, std::string_view puts,

@@ -23,6 +23,8 @@ class CopySender {
 
   uint64_t GetId() const { return id_; }
   storage::ScanCursor GetCursor() const { return cursor_; }
+  // Returns the highest timestamp of the requests for which the ended copy had no room, or zero.
+  uint64_t GetOmittedTimestampMs() const { return omitted_timestamp_ms_; }
   // Returns whether nothing more should be sent until the receiver replies.
   bool AwaitsReply() const;
   // Writers should wait while the buffer is full. If they do not, it overflows.
@@ -53,6 +55,7 @@ class CopySender {
   uint64_t acknowledged_chunk_count_ = 0;
   std::deque<std::string> buffered_chunks_;
   size_t buffered_bytes_ = 0;
+  uint64_t omitted_timestamp_ms_ = 0;
   std::optional<Sequence> end_sequence_;  // Set once kCopyEnd is sent.
 };
 

@@ -1,5 +1,7 @@
 #include "replication/transfer/succession.h"
 
+#include <algorithm>
+
 #include "base/instrumentation.h"
 
 namespace slotkv::replication {
@@ -21,6 +23,19 @@ Progress* FindCaughtUpSuccessor(Replica& replica) {
 }
 
 }  // namespace
+
+Instant GetRetryExpiry(const ReplicatorHost& host, uint64_t timestamp_ms) {
+  constexpr Duration kRetryPeriod = std::chrono::seconds(4);
+  const uint64_t time_ms = host.GetUnixTimeMs();
+  const std::chrono::milliseconds age(time_ms - std::min(time_ms, timestamp_ms));
+  return host.GetTime() + kRetryPeriod - age;
+}
+
+void SuccessorWarmer::PostponeSuccession(SlotId slot, uint64_t timestamp_ms) {
+  const Instant now = core_.host.GetTime();
+  std::erase_if(retry_expiries_, [now](const auto& entry) { return entry.second <= now; });
+  retry_expiries_[slot] = GetRetryExpiry(core_.host, timestamp_ms);
+}
 
 void SuccessorWarmer::UpdateSuccessor(Replica& replica,
                                       const protocol::SlotAssignment& assignment) {
@@ -87,6 +102,8 @@ CacheState SuccessorWarmer::PollCacheState(const Progress& successor) const {
 }
 
 void SuccessorWarmer::ReportSuccessorReady(const Replica& replica) {
+  const auto expiry = retry_expiries_.find(replica.slot);
+  if (expiry != retry_expiries_.end() && core_.host.GetTime() < expiry->second) return;
   core_.reports.AddReport(protocol::SlotReport::Type::kSuccessorReady, replica,
                           replica.GetLeadership()->succession->successor);
 }

@@ -1,11 +1,16 @@
 #pragma once
 
+#include <map>
 #include <string_view>
 
 #include "replication/core_services.h"
 #include "replication/stream/local_log.h"
 
 namespace slotkv::replication {
+
+// Returns until when a client may retry a request of `timestamp_ms`. A leader that lacks the ID of
+// that request could only report an unknown outcome.
+Instant GetRetryExpiry(const ReplicatorHost& host, uint64_t timestamp_ms);
 
 // Prepares a slot's preferred leader, the *successor*, to take over from this node: it waits
 // until that has warmed its cache, sends its own cached values unless the successor has all rows in
@@ -17,6 +22,10 @@ class SuccessorWarmer {
 
   // Makes the successor the one that `assignment` prefers. Requires: `replica` has a Leadership.
   void UpdateSuccessor(Replica& replica, const protocol::SlotAssignment& assignment);
+
+  // Call it when a follower has installed a copy of `slot` without the IDs of the requests up to
+  // `timestamp_ms`.
+  void PostponeSuccession(SlotId slot, uint64_t timestamp_ms);
 
   // Returns the successor if its warm-up is to be queued, or else null. Repeats the report that it
   // is ready. Requires: `replica` has a Leadership with a successor.
@@ -37,6 +46,7 @@ class SuccessorWarmer {
 
   const CoreServices core_;
   LocalLog& local_log_;
+  std::map<SlotId, Instant> retry_expiries_;  // See PostponeSuccession().
 };
 
 }  // namespace slotkv::replication

@@ -188,6 +188,9 @@ void TransferQueue::HandleCopyReply(Replica& replica, Progress& progress, const 
   }
   if (const std::optional<Sequence> installed =
           transfer.copy->AcknowledgeChunk(reply.chunk_index)) {
+    if (const uint64_t timestamp_ms = transfer.copy->GetOmittedTimestampMs(); timestamp_ms != 0) {
+      successor_warmer_.PostponeSuccession(replica.slot, timestamp_ms);
+    }
     transfer.copy.reset();
     progress.FinishCopy(*installed);
     SendProbe(replica, progress);

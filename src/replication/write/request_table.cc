@@ -9,11 +9,6 @@
 #include "replication/write/second_release_entry.h"
 
 namespace slotkv::replication {
-namespace {
-
-constexpr size_t kMaxExportedRequests = 4096;
-
-}  // namespace
 
 uint64_t RepairTimestamp(uint64_t timestamp_ms, uint64_t unix_time_ms) {
   constexpr uint64_t kSecondReleaseLeadMs = 3'600'000;
@@ -71,9 +66,9 @@ RequestTable::SearchResult RequestTable::Search(RequestHistory history, protocol
   return {.may_be_forgotten = request.timestamp_ms <= index.older.max_timestamp_ms};
 }
 
-std::string RequestTable::Export(RequestHistory history) const {
+std::string RequestTable::Export(RequestHistory history, size_t max_bytes) const {
   std::vector<protocol::RequestId> requests;
-  while (requests.size() < kMaxExportedRequests) {
+  while (requests.size() < max_bytes / sizeof(protocol::RequestId)) {
     const Entry* const entry = FindNewestEntry(history);
     if (entry == nullptr) break;
     requests.push_back({entry->nonce, history.max_timestamp_ms});

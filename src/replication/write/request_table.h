@@ -58,8 +58,9 @@ class RequestTable {
 
   // Encodes the newest requests of `history` for another replica: the highest timestamp of the
   // omitted ones, then RequestIds from oldest to newest. One with a zero nonce has the EntryType of
-  // the next as its timestamp; without it, the type is kWrite.
-  std::string Export(RequestHistory history) const;
+  // the next as its timestamp; without it, the type is kWrite. The requests take about `max_bytes`
+  // at most.
+  std::string Export(RequestHistory history, size_t max_bytes) const;
 
   static bool IsValidExport(std::string_view bytes);
   // Requires: IsValidExport(bytes). `unix_time_ms` is for RepairTimestamp().

@@ -115,13 +115,12 @@ class Cluster:
             "127.0.0.1", self.base_port, socket_timeout=TIMEOUT_SECONDS, **options
         )
 
-    def list_keys_of_leader(self, node, key_count, prefix="key"):
+    def list_keys_of_leader(self, node, key_count, prefix="key", **options):
         """Returns `key_count` keys whose slots `node` leads now."""
+        client = self.connect_to_node(node, **options)
         slot_ranges = [
             range(first_slot, last_slot + 1)
-            for first_slot, last_slot, leader, *_ in self.connect_to_node(node).execute_command(
-                "CLUSTER", "SLOTS"
-            )
+            for first_slot, last_slot, leader, *_ in client.execute_command("CLUSTER", "SLOTS")
             if leader[1] == self.base_port + node
         ]
         assert slot_ranges, f"node {node} leads no slot"

@@ -45,11 +45,13 @@ function(slotkv_add_directed_bug_test bug fault scenario)
 endfunction()
 slotkv_add_directed_bug_test(acknowledge_before_sync power_loss_with_empty_disk .)
 slotkv_add_directed_bug_test(follower_limit_ignores_entry_size none "large entries")
+slotkv_add_directed_bug_test(joint_commit_on_one_follower etcd_outage_during_move .)
+slotkv_add_directed_bug_test(joint_quorum_of_any_voter etcd_outage_during_move .)
 slotkv_add_directed_bug_test(keep_impaired_voter full_file_system "must stay available")
 slotkv_add_directed_bug_test(scan_hides_expired_key wall_clock_jump "conditions and expiry")
 
 # Random runs never select these faults.
-foreach(fault none forced_recovery power_loss_with_empty_disk)
+foreach(fault none etcd_outage_during_move forced_recovery power_loss_with_empty_disk)
   add_test(NAME ClusterSimulation.PassesSeedsWithFault/${fault}
            COMMAND slotkv-simulate --seed-count 250 --fault ${fault} --workers 1)
 endforeach()

@@ -23,10 +23,15 @@ Cluster::Cluster(RunContext& context) : etcd(context.world), admin(context) {
   }
 }
 
-bool Cluster::IsReconfiguring() {
+control::MapPointer Cluster::ReadMap() {
   control::MapPointer map;
   control::MapStore(etcd.GetDirectClient(), "slotkv")
       .Read(nullptr, [&](absl::StatusOr<control::StoredMap> stored) { map = stored.value().map; });
+  return map;
+}
+
+bool Cluster::IsReconfiguring() {
+  const control::MapPointer map = ReadMap();
   return std::ranges::any_of(map->ranges, [](const protocol::SlotRange& range) {
     return range.assignment.pending.has_value();
   });

@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "control/metadata/map_store.h"
 #include "tests/simulation/cluster/admin_client.h"
 #include "tests/simulation/cluster/node_host.h"
 
@@ -13,6 +14,7 @@ struct Cluster {
   // Initializes the cluster in etcd. The nodes start once the world runs.
   explicit Cluster(RunContext& context);
 
+  control::MapPointer ReadMap();  // From etcd.
   // Returns whether the map in etcd has a pending configuration now.
   bool IsReconfiguring();
 

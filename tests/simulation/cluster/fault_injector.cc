@@ -1,5 +1,7 @@
 #include "tests/simulation/cluster/fault_injector.h"
 
+#include <set>
+
 #include "base/instrumentation.h"
 
 namespace slotkv::simulation {
@@ -73,7 +75,8 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::string_
   const double probability = DrawOneOf(random_, {0.1, 0.25, 0.6});
   while (enabled_types_.empty()) {
     for (const FaultType& type : GetFaultTypes()) {
-      // Only --fault selects these. After the first two, a further fault could destroy the last copy of a write.
+      // Only --fault selects these. After the first two, a further fault could destroy the last
+      // copy of a write.
       if (type.inject == &FaultInjector::LoseAllPowerAndOneDisk ||
           type.inject == &FaultInjector::ForceRecoveryAfterPowerLoss ||
           type.inject == &FaultInjector::StopEtcdDuringMove) {
@@ -383,40 +386,50 @@ void FaultInjector::StopEtcd(const Fault& fault) {
 void FaultInjector::StopEtcdDuringMove(const Fault& fault) {
   if (context_.world.GetTime() < move_end_time_ || !cluster_.admin.HasBeenHealthy()) return;
   move_end_time_ = context_.world.GetTime() + fault.duration;
-  MoveSlots(fault);
   StopEtcdOnceReconfiguring();
 }
 
 void FaultInjector::StopEtcdOnceReconfiguring() {
   constexpr Duration kOutageDuration = seconds(5);
-  constexpr Duration kMaxFaultDuration = seconds(3);
-  if (context_.world.GetTime() + kOutageDuration + kMaxFaultDuration > move_end_time_) {
-    move_end_time_ = {};
-    return;
-  }
-  const auto make_fault = [this](Duration duration) {
-    const auto node = static_cast<NodeId>(random_.DrawBelow(cluster_.hosts.size()));
+  if (context_.world.GetTime() + kOutageDuration + seconds(1) > move_end_time_) return;
+  const auto draw_node = [this]() -> NodeId { return random_.DrawBelow(cluster_.hosts.size()); };
+  const auto make_fault = [this](NodeId node, Duration duration) {
     return Fault{node, cluster_.hosts[node], cluster_.hosts[node].GetMachine(), duration};
   };
-  if (!cluster_.IsReconfiguring()) {
-    if (random_.DrawBool(0.01)) MoveSlots(make_fault({}));
+  const control::MapPointer map = cluster_.ReadMap();
+  const auto range = std::ranges::find_if(map->ranges, [](const protocol::SlotRange& range) {
+    return range.assignment.pending.has_value();
+  });
+  if (range == map->ranges.end()) {
+    // A controller that is cut off with its pending configuration does not activate it.
+    const bool moves_to_controller = map->controller.node != kNoNode && random_.DrawBool(0.7);
+    if (random_.DrawBool(0.02)) {
+      MoveSlots(make_fault(moves_to_controller ? map->controller.node : draw_node(), {}));
+    }
     return context_.world.Schedule(milliseconds(2), [this] { StopEtcdOnceReconfiguring(); });
   }
-  if (context_.scenario.must_stay_available) return StopEtcd(make_fault(kOutageDuration));
-  const Duration outage_duration = random_.DrawDuration({seconds(1), seconds(3)});
-  StopEtcd(make_fault(outage_duration));
-  // If one of these hits the controller, its successor can replace the pending configuration.
-  for (size_t count = random_.DrawBetween(1, 3); count > 0; --count) {
-    context_.world.Schedule(random_.DrawDuration({outage_duration / 2, outage_duration}), [=, this] {
-      const auto inject = DrawOneOf(
-          random_, {&FaultInjector::IsolateNode, &FaultInjector::SplitNetwork,
-                    &FaultInjector::PartitionOneWay, &FaultInjector::CrashProcess,
-                    &FaultInjector::LosePower, &FaultInjector::FreezeMachine});
-      const Fault fault = make_fault(kMaxFaultDuration);
-      spdlog::info("  further fault of node {}", fault.node);
-      (this->*inject)(fault);
-    });
-  }
+  if (context_.scenario.must_stay_available) return StopEtcd(make_fault(0, kOutageDuration));
+  const Duration outage_duration = random_.DrawDuration({seconds(1), seconds(2)});
+  StopEtcd(make_fault(0, outage_duration));
+  const Duration delay = outage_duration - random_.DrawDuration({{}, milliseconds(900)});
+  context_.world.Schedule(delay, [=, this, voters = range->assignment.pending->voters] {
+    std::set<NodeId> isolated_nodes = {voters.front().node};
+    if (random_.DrawBool(0.4)) isolated_nodes.insert(voters[random_.DrawBelow(voters.size())].node);
+    for (const NodeId node : isolated_nodes) {
+      const Fault fault = make_fault(node, seconds(4));
+      PartitionFromEtcd(fault, fault.machine);
+      for (size_t other = 0; other < cluster_.hosts.size(); ++other) {
+        if (isolated_nodes.contains(other)) continue;
+        PartitionUntilEnd(fault, fault.machine, cluster_.hosts[other].GetMachine(),
+                          /*is_one_way=*/false);
+      }
+    }
+    if (random_.DrawBool(0.7)) return;
+    const auto inject =
+        DrawOneOf(random_, {&FaultInjector::CrashProcess, &FaultInjector::LosePower,
+                            &FaultInjector::FreezeMachine, &FaultInjector::CrashAllNodes});
+    (this->*inject)(make_fault(draw_node(), seconds(1)));
+  });
 }
 
 void FaultInjector::DegradeEtcd(const Fault& fault) {

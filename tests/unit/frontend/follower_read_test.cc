@@ -139,12 +139,37 @@ TEST_F(FollowerFrontendTest, KeyExpiresByTheClockOfTheLeader) {
   for (const int64_t leader_lead_ms : {-60'000, 60'000}) {
     const uint64_t leader_time_ms = loop.GetUnixTimeMs() + leader_lead_ms;
     lease_.leader_unix_epoch = loop.GetTime() - milliseconds(leader_time_ms);
+    lease_.max_leader_unix_epoch = lease_.leader_unix_epoch.load();
     GetNode().entries["k"] = {.value = "v1", .expiry_time_ms = leader_time_ms + 5000};
     EXPECT_EQ(client.Execute({"GET", "k"}), EncodeBulk("v1"));
     EXPECT_EQ(client.Execute({"TTL", "k"}), ":5\r\n");
     world_.RunFor(milliseconds(5000));
     EXPECT_THAT(client.Execute({"GET", "k"}), StartsWith("-MOVED"));
   }
+}
+
+TEST_F(FollowerFrontendTest, TimeToLiveIsOneThatTheLeaderHadDuringTheRead) {
+  GetGate().BeginGrant(slot_, lease_);
+  TestClient& client = ConnectReadOnly();
+  const io::EventLoop& loop = server_process_->GetLoop(0);
+  const Instant epoch = loop.GetTime() - milliseconds(loop.GetUnixTimeMs());
+  const uint64_t expiry_time_ms = loop.GetUnixTimeMs() + 5000;
+  const auto get_time_to_live_ms = [&]() -> int64_t {
+    return expiry_time_ms - (loop.GetTime() - epoch) / milliseconds(1);
+  };
+  GetNode().entries["k"] = {.value = "v1", .expiry_time_ms = expiry_time_ms};
+  lease_.leader_unix_epoch = epoch - milliseconds(4);
+  lease_.max_leader_unix_epoch = epoch + milliseconds(4);
+  const int64_t max_ms = get_time_to_live_ms();
+  const std::string reply = client.Execute({"PTTL", "k"});
+  ASSERT_THAT(reply, StartsWith(":"));
+  EXPECT_LE(std::stoll(reply.substr(1)), max_ms);
+  EXPECT_GE(std::stoll(reply.substr(1)), get_time_to_live_ms());
+
+  lease_.leader_unix_epoch = epoch - milliseconds(100);
+  EXPECT_THAT(client.Execute({"PTTL", "k"}), StartsWith("-MOVED"));
+  EXPECT_EQ(client.Execute({"PEXPIRETIME", "k"}), fmt::format(":{}\r\n", expiry_time_ms));
+  EXPECT_EQ(client.Execute({"PTTL", "{k}absent"}), ":-2\r\n");
 }
 
 TEST_F(FollowerFrontendTest, CorruptRecordIsRedirected) {

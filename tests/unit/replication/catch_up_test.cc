@@ -364,6 +364,39 @@ TEST_F(FullVoterTest, KeepsItsContentsWhileAnotherVoterHasAnEmptyDisk) {
   EXPECT_TRUE(Activate());
 }
 
+TEST_F(CatchUpTest, FullVoterDoesNotAwaitTheConfirmationOfRelease020) {
+  Restart(1, {}, protocol::FeatureLevel::kSecondRelease);
+  ASSERT_TRUE(Reconfigure({0, 1, 2}));
+  Isolate(2);
+  RequireCopies();
+  GetPartition(2).SetKeyLimit(GetDisk(0).contents.size());
+  GetPartition(2).SetDiskFull(true);
+  Propose({0, 2});
+  Heal();
+  WithholdMessages(
+      [](NodeId, NodeId, MessageType type) { return type == MessageType::kHolderRequest; });
+  RunFor(seconds(5));
+  EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
+  EXPECT_TRUE(Activate());
+}
+
+TEST_F(CatchUpTest, CopyHasTheRequestIdsOfTenThousandWrites) {
+  SetRequestTableBytes(kMiB);
+  for (const NodeId node : {3, 4}) Restart(node);
+  ASSERT_TRUE(Reconfigure({0, 1, 3}));
+  ASSERT_TRUE(Reconfigure({3, 0, 1}));
+  const auto make_request = [](uint64_t nonce) { return protocol::RequestId{nonce, 1000}; };
+  for (uint64_t nonce = 1; nonce <= 10'000; ++nonce) {
+    ASSERT_EQ(Write(3, "k", "v2", make_request(nonce)), KeyStatus::kOk);
+  }
+  ASSERT_EQ(Write(3, "k", "v3"), KeyStatus::kOk);
+  GetPartition(3).ForgetRetainedEntries();
+  ASSERT_TRUE(Reconfigure({3, 0, 4}));
+  ASSERT_TRUE(Reconfigure({4, 3, 0}));
+  EXPECT_EQ(Write(4, "k", "v2", make_request(1), /*is_retry=*/true), KeyStatus::kOk);
+  EXPECT_EQ(Read(4, "k"), "v3");
+}
+
 TEST_F(FullVoterTest, PlaceholderLetsAColdStartTolerateOneEmptyDisk) {
   RestartWithEmptyDisks({0});
   EXPECT_FALSE(Reconfigure({2, 1}));

@@ -13,13 +13,15 @@ using State = ClusterClock::State;
 class ClusterClockTest : public testing::Test {
  protected:
   uint64_t GetWallTimeMs(Duration error = {}) const {
-    return 1'800'000'000'000 + (now_.time_since_epoch() + error) / 1ms;
+    return 1'800'000'000'000 + (now_.time_since_epoch() + pause_ + error) / 1ms;
   }
 
   // Delivers a heartbeat of `node`, which has been in transit for `delay`.
   void ReceiveHeartbeat(NodeId node, Duration error, Duration delay = {}) {
     leases_.RecordHeartbeat(node, now_);
-    leases_.RecordUnixTime(node, GetWallTimeMs(error - delay), now_ - delay);
+    leases_.RecordUnixTime(
+        node, {GetWallTimeMs(error - delay), 1, now_ + pause_ - delay, rack_ids_[node]},
+        now_ - delay, GetWallTimeMs(own_error_));
   }
 
   ClusterClock::Reading ReadTime(Duration error) const {
@@ -27,6 +29,9 @@ class ClusterClockTest : public testing::Test {
   }
 
   Instant now_{1h};
+  std::map<NodeId, uint32_t> rack_ids_;
+  Duration pause_{};      // For which this node's monotonic clock has stopped.
+  Duration own_error_{};  // Of this node's wall clock, when a heartbeat arrives.
   LeaseTable leases_{now_};
 };
 
@@ -59,6 +64,68 @@ TEST_F(ClusterClockTest, WrongPeerHasNoEffectAlsoWhileTheOtherIsDown) {
     EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
     EXPECT_EQ(ReadTime({}).state, State::kVerified);
   }
+}
+
+TEST_F(ClusterClockTest, WrongClockOfADeadPeerFormsNoMajorityWithALaterOne) {
+  ReceiveHeartbeat(1, {});
+  ReceiveHeartbeat(2, 2h);
+  now_ += 1min;
+  own_error_ = 2h;
+  ReceiveHeartbeat(1, {});
+  EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
+
+  now_ += 1min;
+  own_error_ = {};
+  ReceiveHeartbeat(1, 2h);
+  EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
+}
+
+TEST_F(ClusterClockTest, SampleOfADeadPeerDoesNotConfirmClocksThatHaveStopped) {
+  for (const NodeId node : {1, 2}) ReceiveHeartbeat(node, {});
+  now_ += 1s;
+  pause_ = 20s;
+  own_error_ = -pause_;
+  for (int round = 0; round < 5; ++round, now_ += 1s) {
+    ReceiveHeartbeat(1, {});
+    EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
+    EXPECT_EQ(ReadTime(own_error_).error, own_error_);
+  }
+}
+
+TEST_F(ClusterClockTest, PauseThatSeveralPeersShowCountsOnce) {
+  for (const NodeId node : {1, 2, 3}) ReceiveHeartbeat(node, {});
+  pause_ = 20s;
+  own_error_ = -pause_;
+  for (const NodeId node : {1, 2, 3}) {
+    ReceiveHeartbeat(node, {});
+    EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
+  }
+}
+
+TEST_F(ClusterClockTest, WrongRackHasOneVoteAlthoughItHasMostPeers) {
+  rack_ids_ = {{1, 7}, {2, 7}, {3, 7}, {4, 7}, {5, 8}, {6, 8}};
+  for (int round = 0; round < 3; ++round, now_ += 1s) {
+    for (const auto& [node, rack_id] : rack_ids_) ReceiveHeartbeat(node, rack_id == 7 ? 2h : 0h);
+  }
+  EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
+  EXPECT_EQ(ReadTime({}).state, State::kVerified);
+}
+
+TEST_F(ClusterClockTest, TwoOtherRacksOutvoteThatOfThisNode) {
+  rack_ids_ = {{1, 0}, {2, 0}, {3, 0}, {4, 7}, {5, 8}};
+  own_error_ = 2h;
+  for (int round = 0; round < 3; ++round, now_ += 1s) {
+    for (const auto& [node, rack_id] : rack_ids_) ReceiveHeartbeat(node, rack_id == 0 ? 2h : 0h);
+  }
+  EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
+  EXPECT_EQ(ReadTime(own_error_).state, State::kVerified);
+}
+
+TEST_F(ClusterClockTest, TieIsDisputed) {
+  for (int round = 0; round < 3; ++round, now_ += 1s) {
+    for (const NodeId node : {1, 2, 3}) ReceiveHeartbeat(node, node == 1 ? 0h : 2h);
+  }
+  EXPECT_EQ(ReadTime({}).state, State::kDisputed);
 }
 
 TEST_F(ClusterClockTest, FollowsAStepOfAllRunningNodes) {

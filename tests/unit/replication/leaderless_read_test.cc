@@ -68,6 +68,16 @@ TEST_F(LeaderlessReadTest, BothEndsReportASessionUntilTheLeaderReturns) {
   EXPECT_FALSE(GetReplicator(2).HasLeaderlessSession(1));
 }
 
+TEST_F(LeaderlessReadTest, SessionEndsOnceAnIdleLeaderReturns) {
+  Isolate(0);
+  SuspectLeaderAt(1);
+  ASSERT_TRUE(GetReplicator(1).HasLeaderlessSession(2));
+  Heal();
+  RunFor(2 * kLeaderlessWindow);
+  EXPECT_FALSE(GetReplicator(1).HasLeaderlessSession(2));
+  EXPECT_FALSE(GetReplicator(2).HasLeaderlessSession(1));
+}
+
 TEST_F(LeaderlessReadTest, LeaderThatAnswersItsProbeIsNotBypassed) {
   SuspectLeaderAt(1);
   EXPECT_EQ(GetReplicator(1).GetLeaderlessSessionCount(), 0);

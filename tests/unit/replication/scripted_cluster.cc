@@ -63,7 +63,7 @@ class ScriptedCluster::Process final : public ReplicatorHost {
         replicator({.node = member.node,
                     .partitions = {&partition, &second_partition},
                     .index = index.get(),
-                    .request_table_bytes = 8 * 24},
+                    .request_table_bytes = cluster.request_table_bytes_},
                    *this, leases, read_gate) {
     for (FakePartition* const fake : {&partition, &second_partition}) {
       fake->Recover(replicator, [this](auto report) { replicator.AddRecoveredSlots(*report); });

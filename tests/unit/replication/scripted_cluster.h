@@ -75,6 +75,8 @@ class ScriptedCluster {
   // Drops the messages to `node`, but no heartbeat.
   void CloseLinksTo(NodeId node) { nodes_without_links_.insert(node); }
   void WithholdMaps(NodeId node) { nodes_without_maps_.insert(node); }
+  // Applies to the processes that start afterwards.
+  void SetRequestTableBytes(size_t bytes) { request_table_bytes_ = bytes; }
   void DisputeUnixTime() { is_time_disputed_ = true; }
   void MakeBusy(NodeId node) { busy_nodes_.insert(node); }
   void StallDisk(NodeId node) { stalled_disks_.insert(node); }
@@ -136,6 +138,7 @@ class ScriptedCluster {
   void Step(Process& process);
 
   Instant now_ = Instant(std::chrono::hours(1));
+  size_t request_table_bytes_ = size_t{8} * 24;
   protocol::SlotMap map_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::vector<protocol::SlotReport> reports_;

@@ -42,6 +42,23 @@ TEST_F(SuccessionTest, RestartedNodeLeadsOnlyOnceNoRetryNeedsTheIdsThatItLost) {
   EXPECT_TRUE(HasReport(ReportType::kSuccessorReady, 1));
 }
 
+TEST_F(SuccessionTest, CopiedNodeLeadsOnlyOnceNoRetryNeedsTheIdsThatItLacks) {
+  SetRequestTableBytes(4 * kMiB);
+  Restart(3);
+  ASSERT_TRUE(Reconfigure({3, 0, 1}));
+  for (uint64_t nonce = 1; nonce <= 70'000; ++nonce) {
+    SubmitInBatch(3, kTestSlot, "k", "v2", {nonce, 1000});
+    if (nonce % 100 == 0) RunFor(milliseconds(10));
+  }
+  GetPartition(3).ForgetRetainedEntries();
+  SetTarget({4, 0, 1});
+  RunFor(seconds(3));
+  ASSERT_EQ(GetDisk(4).contents, GetDisk(3).contents);
+  EXPECT_FALSE(HasReport(ReportType::kSuccessorReady, 4));
+  RunFor(seconds(2));
+  EXPECT_TRUE(HasReport(ReportType::kSuccessorReady, 4));
+}
+
 TEST_F(SuccessionTest, SuccessorWithAllRowsInMemoryIsSentNoValues) {
   SetCachedValue(1, "v1");
   SetTarget({1, 0, 2});

@@ -1,0 +1,24 @@
+# The first upgraded node trusted its wrong wall clock
+
+**Found by** an independent model tester of the fix in [wrong-wall-clock-deletes-keys.md](wrong-wall-clock-deletes-keys.md). The first node of an
+upgrade from 0.2.0 started two hours ahead, and deleted 93 of 300 keys with an hour to live.
+
+**Cause.** No peer message of 0.2.0 has a time, so the node had nothing to compare its clock with.
+
+| Source of a time | Assessment |
+|---|---|
+| None: refuse expiry | Every upgrade would refuse writes with an expiry time on one node until the second is done. |
+| The timestamps of replicated requests | Only native writes have them. |
+| Keys that a leader of 0.2.0 has not expired | It shows only a clock that is ahead, and only with such keys. |
+| The `Date` header of etcd | A member can share the node's machine. With one member there is no majority, so the node could only refuse. |
+| The reply to a client's `kHello` | Chosen. It is the peer's own clock, so the median corrects the node as usual. |
+
+**Fix.** While the map has a node of 0.2.0, `ClockProbe` connects to the client ports of up to four running ones every second. It presents the
+node's least privileged password, over TLS with the peer certificate if the client port has TLS. An unchecked clock now expires nothing.
+
+**What remains.** The port can refuse the node: by a firewall, by a `tls_client_ca_file` without the nodes' CA, or with `peer_tls = "off"`. After three
+such rounds the node logs a warning and trusts its clock, as 0.2.0 does. Refusing instead would break plain use in those clusters to guard against a fault.
+
+**Cost.** Four connections per second from each upgraded node, during an upgrade.
+
+**Tests.** `test_first_upgraded_node_does_not_trust_a_wrong_clock` and `test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks`.
