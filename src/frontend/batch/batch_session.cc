@@ -72,6 +72,7 @@ size_t BatchSession::ProcessInput(std::string_view input) {
     const std::string_view items = input.substr(offset, remaining_bytes_);
     const size_t size = is_discarding_                      ? items.size()
                         : header_.type == FrameType::kWrite ? ProcessWrites(items)
+                        : HasFrameExpired()                 ? RefuseReads(items)
                         : header_.type == FrameType::kScan  ? ProcessScans(items)
                                                             : ProcessGets(items);
     remaining_bytes_ -= size;
@@ -355,6 +356,30 @@ size_t BatchSession::ProcessScans(std::string_view items) {
       core_.GetScanPath().StartItem(connection_, protocol::ReadScanItem(reader), read_time_);
   if (scan == nullptr) return 0;
   AddOperation(*scan, item_index_++);
+  return items.size() - reader.GetRemainder().size();
+}
+
+bool BatchSession::HasFrameExpired() const {
+  // BeginFrame() has checked the first items, so a small frame does not read the clock again.
+  return item_index_ > 0 && core_.GetLoop().GetTime() >= deadline_;
+}
+
+size_t BatchSession::RefuseReads(std::string_view items) {
+  const size_t count = std::min<size_t>(header_.item_count - item_index_, ReadStage::kCapacity);
+  const size_t body_size = count * sizeof(ResultHeader);
+  if (!connection_.GetFlowControl().AdmitStep(body_size)) return 0;
+  connection_.AddWork(Connection::kItemWork + body_size);
+  char* destination = BeginReply(FrameType::kResults, header_.tag, count, body_size);
+  ByteReader reader(items);
+  for (size_t index = 0; index < count; ++index) {
+    if (header_.type == FrameType::kScan) {
+      protocol::ReadScanItem(reader);
+    } else {
+      protocol::ReadGetItem(reader);
+    }
+    destination = StoreResult(destination, item_index_++, {KeyStatus::kUnavailable});
+  }
+  CommitReply(body_size);
   return items.size() - reader.GetRemainder().size();
 }
 

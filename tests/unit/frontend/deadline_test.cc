@@ -53,6 +53,20 @@ TEST_F(DeadlineTest, HeldReadEndsSoonAfterItsDeadline) {
   EXPECT_LT(world_.GetTime() - start_time, replication::kHoldTimeout / 10);
 }
 
+TEST_F(DeadlineTest, RestOfAGetFrameIsRefusedAfterItsDeadline) {
+  constexpr size_t kKeyCount = 1000;
+  GetNode().entries["k"] = {.value = std::string(64 * kKiB, 'v'), .is_on_flash = true};
+  GetNode().flash_delay = 5ms;
+  TestClient& client = Connect();
+  SendWithTimeout(client, EncodeGets(1, std::vector<std::string>(kKeyCount, "k")));
+  world_.RunFor(kTimeout + 1ms);
+  const size_t flash_read_count = GetNode().flash_read_count;
+  const KeyResults results = client.ReadResults(1, kKeyCount);
+  EXPECT_EQ(results.at(0).status, KeyStatus::kOk);
+  EXPECT_EQ(results.at(kKeyCount - 1).status, KeyStatus::kUnavailable);
+  EXPECT_EQ(GetNode().flash_read_count, flash_read_count);
+}
+
 TEST(DeadlineEstimatorTest, SlowClientClockShortensNoTimeout) {
   DeadlineEstimator estimator;
   for (Duration time = 0s; time < 100s; time += 10ms) {
