@@ -12,16 +12,17 @@
 namespace slotkv::frontend {
 namespace {
 
-// From its lowest bit, a cursor holds the slot, a tag of the node's key order and of the slots that
-// it leads, and the leading bits of the next hash. That is 53 bits, since some JavaScript clients
-// keep a cursor in a double.
+// From its lowest bit, a cursor holds the slot, a tag of the node's key order and of the leaders
+// of all slots, and the leading bits of the next hash. That is 53 bits, since some JavaScript
+// clients keep a cursor in a double.
 constexpr int kSlotBits = 14;
 constexpr int kTagBits = 15;
 constexpr int kHashBits = 24;
 constexpr uint64_t kTagMask = (1 << kTagBits) - 1;
 // Clients ask each node once, so none would return the keys of a slot that has changed its leader.
+// That can also happen between two other nodes, while a client scans this one.
 constexpr std::string_view kLeaderChangeError =
-    "ERR the slots of this node have changed during the scan; repeat the scan on every node";
+    "ERR a slot has changed its leader during the scan; repeat the scan on every node";
 constexpr size_t kDefaultCount = 10;
 constexpr int64_t kMaxCount = 2048;  // Bounds the task that encodes a reply.
 
@@ -38,7 +39,7 @@ uint64_t EncodeCursor(const PendingScan& scan, protocol::ScanPosition position) 
   return (hash_bits << kTagBits | tag) << kSlotBits | scan.slot;
 }
 
-// Returns false if the cursor is of another key order, or of another set of slots.
+// Returns false if the cursor is of another key order, or of other leaders.
 bool DecodeCursor(uint64_t cursor, uint64_t order_id, ScanRequest& request) {
   request.slot = cursor % kSlotCount;
   request.next_hash = cursor >> (kSlotBits + kTagBits) << (64 - kHashBits);
@@ -126,7 +127,12 @@ void ExecuteScan(CommandCall& call) {
 }
 
 void AddScanReply(const PendingScan& scan, protocol::RespWriter& reply) {
-  if (scan.status == ReadStatus::kMoved) return reply.AddError(kLeaderChangeError);
+  // After the last page, this node cannot report that a pending change has taken effect.
+  const LedSlots& led_slots = *scan.origin->GetLedSlots();
+  if (scan.status == ReadStatus::kMoved || led_slots.hash != scan.request.led_slots->hash ||
+      (scan.cursor.is_done && led_slots.has_pending_change)) {
+    return reply.AddError(kLeaderChangeError);
+  }
   size_t key_count = 0;
   for (ByteReader reader(scan.GetPuts()); !reader.IsAtEnd(); ++key_count) {
     protocol::ReadMutation(reader);

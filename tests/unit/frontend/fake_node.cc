@@ -228,7 +228,14 @@ void FakeNode::PublishMap(MapVersion version, SlotId peer_first_slot,
     range.last = node == kSelf ? peer_first_slot - 1 : kSlotCount - 1;
     range.assignment.active = {1, {{node, 1}, {node == kSelf ? kPeer : kSelf, 1}}};
   }
-  frontend_->PublishMap(std::move(map));
+  frontend_->PublishMap(map_ = std::move(map));
+}
+
+void FakeNode::ChangeMap(absl::FunctionRef<void(protocol::SlotMap&)> change_map) {
+  auto map = std::make_shared<protocol::SlotMap>(*map_);
+  ++map->version;
+  change_map(*map);
+  frontend_->PublishMap(map_ = std::move(map));
 }
 
 storage::Reader& FakeNode::GetReader(LoopIndex core) { return *cores_[core]; }

@@ -1,6 +1,8 @@
 // Everything around a frontend: a store in a std::map, write sinks that apply to it, and a host.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 #include <memory>
@@ -40,6 +42,8 @@ class FakeNode final : private storage::Store,
   // Publishes a map in which this node leads the slots below `peer_first_slot`.
   void PublishMap(MapVersion version, SlotId peer_first_slot,
                   protocol::FeatureLevel level = protocol::FeatureLevel::kFirstRelease);
+  // Publishes the latest map with the changes of `change_map`.
+  void ChangeMap(absl::FunctionRef<void(protocol::SlotMap&)> change_map);
 
   server::Frontend& GetFrontend() { return *frontend_; }
 
@@ -91,6 +95,7 @@ class FakeNode final : private storage::Store,
   replication::ReadGate gate_;
   std::vector<std::unique_ptr<FakeCore>> cores_;
   std::vector<std::unique_ptr<io::Timer>> timers_;
+  std::shared_ptr<const protocol::SlotMap> map_;
   std::unique_ptr<server::Frontend> frontend_;
 };
 

@@ -132,6 +132,33 @@ TEST_F(ScanTest, FailsIfTheNodeGainsOrLosesASlotBetweenPages) {
   EXPECT_THAT(client_.Execute({"SCAN", cursor}), StartsWith("*2"));
 }
 
+TEST_F(ScanTest, FailsIfASlotMovesBetweenTwoOtherNodes) {
+  AddKeys(100);
+  std::istringstream reply(client_.Execute({"SCAN", "0", "COUNT", "1"}));
+  std::string cursor;
+  reply >> cursor >> cursor >> cursor;
+  GetNode().ChangeMap([](protocol::SlotMap& map) {
+    map.nodes[2] = map.nodes[kPeer];
+    map.ranges.back().assignment.active = {2, {{kPeer, 1}, {2, 1}}};
+  });
+  world_.RunFor(1ms);
+  EXPECT_THAT(client_.Execute({"SCAN", cursor}), StartsWith("*2"));
+  GetNode().ChangeMap([](protocol::SlotMap& map) {
+    map.ranges.back().assignment.active = {3, {{2, 1}, {kPeer, 1}}};
+  });
+  world_.RunFor(1ms);
+  EXPECT_THAT(client_.Execute({"SCAN", cursor}), HasSubstr("repeat the scan"));
+}
+
+TEST_F(ScanTest, DoesNotEndWhileASlotIsBeingHandedOver) {
+  AddKeys(1);
+  GetNode().ChangeMap([](protocol::SlotMap& map) {
+    map.ranges.back().assignment.pending = {2, {{kSelf, 1}, {kPeer, 1}}};
+  });
+  world_.RunFor(1ms);
+  EXPECT_THAT(client_.Execute({"SCAN", "0"}), HasSubstr("repeat the scan"));
+}
+
 TEST_F(ScanTest, AdvancesOnceTheExpiredKeysOfAStepAreDeleted) {
   GetIndex().ExpectExpiringKeys();
   for (const std::string& key : AddKeys(100)) {
