@@ -25,10 +25,12 @@ def fetch_check(cluster, node, path):
 def test_cluster_without_etcd_is_not_healthy(cluster):
     cluster.create(cores=1)
     cluster.kill_processes(ETCD_INDEX)
-    result = cluster.run_cli("cluster", "wait-healthy", "--timeout", 5, expected_status=1)
+    # A node checks etcd about once a second, at most 1.5 s apart.
+    result = cluster.run_cli("cluster", "wait-healthy", "--timeout", 3, expected_status=1)
     assert "etcd is unreachable" in result.stderr
     assert not cluster.get_cluster_status()["healthy"]
-    wait_until(lambda: fetch_check(cluster, 0, "/health")[0] == 503)
+    assert fetch_check(cluster, 0, "/health") == (
+        503, "etcd is unavailable, so no slot can fail over\n")
 
     etcd_directory = pathlib.Path(cluster.get_local_status()["etcd"][0]["data_directory"])
     shutil.rmtree(etcd_directory / "member")
