@@ -53,7 +53,7 @@ One case is ambiguous: a late command X, followed by one that equals the first r
 pipeline and the other is the retry, or X is new and the other is its successor. The two need opposite orders. The fence decides by
 whether X is closer in time to the refusal or to that command. A client that waits for each retry, as redis-py does, is safe either way.
 
-**Still open for ioredis.** With 200 keys in flight on one connection and six moves, 1 of 43 runs still returned `OK`, null and 0 for
+**Still open for ioredis at that point.** With 200 keys in flight on one connection and six moves, 1 of 43 runs still returned `OK`, null and 0 for
 `SET`, `GET` and `DEL`. That run has no trace, and 40 further runs with tracing passed. The ambiguous case is the likely cause. The next thing to try is to keep a new leader
 from redirecting a slot that it is about to lead, so that a planned move sets no fence there. ioredis can also reorder commands that get
 a real `TRYAGAIN`, which the server cannot prevent.
@@ -67,12 +67,70 @@ A connection can have a fence for each slot. Their memory is charged, and they m
 refusal, a pipelining client can get `TRYAGAIN` for that slot until it retries a refused command, or for up to 1 s if it never does (30 s if its input never pauses).
 
 **Tests.** `tests/unit/frontend/slot_order_test.cc`, `test_follower_serves_no_read_behind_a_redirected_write`, and
-`tests/clients/test_pipeline_order.py` with redis-py, and with ioredis, where it is expected to fail.
+`tests/clients/test_pipeline_order.py` with redis-py and ioredis.
 
-**Open: a gap inside the pipeline that is longer than the retry takes.** An independent model tester of the frozen code sent `SET`,
+**Next found: a gap inside the pipeline that is longer than the retry takes.** An independent model tester of the frozen code sent `SET`,
 and `DEL` 400 ms later, and retried both in order. The fence refused the retried `SET` and admitted the `DEL`, in 5 of 8 attempts with
 plain RESP and 6 of 8 with ioredis. `IsRetry` takes the first late command for the start of a new pipeline unless it was closer in
 time to the refusal. The node sees the same commands for a pipeline `SET`, `DEL` that is retried, and for a `SET` that went
 elsewhere and a new pipeline `DEL`, `SET`. Accepting the refused command whenever it arrives together with others would fix the first and
 break the second, so it was not applied. Two unit tests wait 25 ms before their retry, which avoids this case;
 `DISABLED_PromptRetryKeepsTheOrderOfAPipelineWithAGap` shows it. Untried: answering the ambiguous case with an error that no client retries.
+
+## Second attempt
+
+**What no server can do.** A node sees only the bytes of a connection and their timing. A client that has read no reply can send exactly
+what one that has read them sends. So each of these pairs looks the same, and needs different answers:
+
+| The node receives | One client | The other client |
+|---|---|---|
+| X (refused), X, Y | Retries X, then sends Y. Both must run, or no retry ever succeeds. | Has the pipeline X, X, Y, and retries the first X last. |
+| X (refused), Y, X | Has the pipeline X, Y, and retries X. | Ran X on another node, and has the new pipeline Y, X. |
+| X (refused), then new commands for ever | Never retries, and must be served within a few seconds. | Has a long pipeline, and has read nothing. |
+
+An error instead of a guess resolves only the second pair. `ASK` would mark a retry with `ASKING` and resolve the first, but the documents
+promise that it is never sent. It would not resolve the second, since Y's `ASK` takes one hop and X's `MOVED` two.
+
+**The ioredis failures were not the fence's guess.** A trace of every send, with its node, showed three first attempts of one key going to
+different nodes. When a node leads no slot any more, ioredis closes its connection to it, and resends whatever was in flight at random
+nodes. It does the same after a crash. No node sees such commands on one connection. The fence could provoke this, by redirecting to an
+old leader that had lost its last slot, so it now prefers a node that leads slots. With moves that leave every node some slots, the old
+code had no wrong answer in 60 moves and 77,000 pipelines of ioredis, so the one failure in 43 runs is not explained for certain.
+
+**Fix.** `RetryDetector` keeps the latest command that may begin a pipeline, the *anchor*, and four earlier ones.
+
+| Situation | Answer |
+|---|---|
+| The anchor returns, and no earlier anchor has come since | It runs. |
+| One command comes alone three times in a row, or the anchor twice | It runs. Such a client waits for each reply and retries in order, so redis-py needs no guess and never gets the error. |
+| X, Y, X, and X cannot have run elsewhere: it got `TRYAGAIN`, or its target is down | X runs. If it is not alone, it is refused once more, because it may be a repetition in the pipeline. |
+| X, Y, X, where Y came within 100 ms of X's refusal, and sooner than X came again | The same. This is a leader change in the middle of a pipeline. |
+| X, Y, X, Y, where X followed Y sooner than Y returned | Y runs. This is a new pipeline. |
+| Any other cycle of X and Y | The commands from X to Y fail with an error that no client retries. |
+
+A fence now ends by the sum of the client's pauses between complete commands, each counted up to 250 ms, so one pause of up to 30 s no longer
+ends it. Time inside an incomplete command does not count, but no longer restarts the count either.
+
+That restart was a bug of its own. An independent model tester moved one slot under valkey-glide with 20 kB values: some receive always
+ended inside a command, so the fence lasted 30 s, and glide had given up on the one command that could end it. The new leader redirected it
+in a cycle for 28 s. Now the pauses end the fence, and a new command also replaces an anchor that has not returned within 500 ms. After 500 ms
+a fence answers `MOVED` instead of `TRYAGAIN`, which node-redis does not retry, and it never names a node that is down while another is up.
+
+**Failed attempts.** All were run with ioredis 5 and 6, node-redis 5 and valkey-glide, which sent `SET`, `GET` and `DEL` without waiting.
+
+| Attempt | Result |
+|---|---|
+| A pause counts as at most 20 ms, and a new pipeline is assumed only after 5 s or 100 ms of input | Fences survived until their slot returned. 11 planned moves gave 37 errors, and the extra redirects reached nodes without slots. |
+| A new pipeline is assumed only after 500 ms or 8 receives, so that the gap of 400 ms never needs a guess | node-redis got 96 errors in about 10 failovers. Leader balancing gives X, Y, X within a millisecond of the refusal. |
+| The 500 ms of an anchor count from its first arrival | On an overloaded machine a retry took longer, and was refused as possibly early. Its successor became the anchor: 44 errors and 2 wrong answers in 21,000 pipelines. |
+| Holding at the next leader, or at the old one until the next serves | Not built. The old leader redirects only after the next has sealed the slot, so that one holds already. By its source, ioredis applies one `MOVED` to a whole range, which sends other slots to a node too early. |
+
+**What remains.** The first pair. The third, beyond two pauses or 500 ms of steady input. And the fifth rule is a guess: it is wrong if a client
+pauses inside a pipeline, the slot arrives meanwhile, and the node is so late that it reads Y and the retry of X together. The tester's ioredis script
+reached this state twice on a machine with a load of 120, and got the error once and the wrong order once.
+
+**Cost.** A fence of an idle connection stays for 30 s, and keeps the connection on its core. It takes about 130 bytes. If its slot returns
+in that time, the first command is redirected once. A client that never retries is refused up to three times.
+
+**Tests.** `SlotOrderTest`, whose two waits of 25 ms are gone, and `test_pipeline_keeps_its_order_across_a_long_pause`.
+`DISABLED_RefusesAnImmediateRepetitionOfTheRefusedCommand` shows the first pair.

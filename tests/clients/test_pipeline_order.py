@@ -16,11 +16,7 @@ COMMANDS = {
 }
 
 
-@pytest.mark.parametrize("name", [
-    "redis-py",
-    pytest.param("ioredis6", marks=pytest.mark.xfail(
-        strict=False, reason="in about 1 run of 40, a fence still ends between two commands")),
-])
+@pytest.mark.parametrize("name", COMMANDS)
 def test_pipelines_keep_their_order_while_slots_move(cluster, name):
     cluster.create()
     cluster.wait_until_settled()

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import itertools
+import socket
 import threading
 import time
 
@@ -71,3 +72,23 @@ def test_follower_serves_no_read_behind_a_redirected_write(cluster):
         connection.sendall(b"SET key new\r\nGET key\r\nEXISTS key\r\n")
         assert [reader.readline().split()[0] for _ in range(3)] == [b"-MOVED"] * 3
         wait_until(is_served)
+
+
+def test_pipeline_keeps_its_order_across_a_long_pause(cluster):
+    cluster.create()
+    cluster.wait_until_settled()
+    [key] = cluster.list_keys_of_leader(1, 1)
+    with cluster.open_socket(0) as connection, connection.makefile("rb") as reader:
+        connection.sendall(encode_command(b"PING") + encode_command(b"SET", key, b"value"))
+        wait_until(lambda: b"-MOVED" in connection.recv(4096, socket.MSG_PEEK))
+        cluster.run_cli("cluster", "move-slots", "--slots", redis.crc.key_slot(key), "--to", 0)
+        time.sleep(1)  # The pause of the client, which has read no reply yet.
+        connection.sendall(encode_command(b"DEL", key))
+        assert [reader.readline().split()[0] for _ in range(3)] == [b"+PONG", b"-MOVED", b"-MOVED"]
+        for command, expected_reply in (((b"SET", key, b"value"), b"+OK\r\n"),
+                                        ((b"DEL", key), b":1\r\n")):
+            for _ in range(3):
+                connection.sendall(encode_command(*command))
+                if not (reply := reader.readline()).startswith(b"-MOVED"):
+                    break
+            assert reply == expected_reply

@@ -1,6 +1,5 @@
 """Open bugs of the client port."""
 
-import time
 
 import pytest
 import redis.crc
@@ -48,17 +47,3 @@ def test_maximal_mget_stays_within_memory(cluster):
         assert client.mset(dict.fromkeys(keys[begin:begin + 4096], b"v" * 64))
     assert client.mget(keys) == [b"v" * 64] * len(keys)
     assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
-
-
-@pytest.mark.xfail(strict=False, reason="RESP does not mark the end of a pipeline")
-def test_pipeline_keeps_its_order_across_a_long_pause(cluster):
-    cluster.create()
-    cluster.wait_until_settled()
-    [key] = cluster.list_keys_of_leader(1, 1)
-    with cluster.open_socket(0) as connection, connection.makefile("rb") as reader:
-        connection.sendall(encode_command(b"PING") + encode_command(b"SET", key, b"value"))
-        cluster.run_cli("cluster", "move-slots", "--slots", redis.crc.key_slot(key), "--to", 0)
-        time.sleep(1)  # The pause of the client, which has read no reply yet.
-        connection.sendall(encode_command(b"DEL", key))
-        _, set_reply, delete_reply = (reader.readline() for _ in range(3))
-    assert set_reply.startswith(b"+") or delete_reply.startswith(b"-")

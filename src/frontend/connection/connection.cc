@@ -73,6 +73,7 @@ void Connection::CloseAfterReplies() {
   // It will start no write, so it must not keep its turn.
   if (GetStall() == Stall::kWriteWindow) Resume();
   core_.GetWritePath().RemoveWaiter(*this);
+  core_.Schedule(*this);
 }
 
 void Connection::Advance() {
@@ -81,7 +82,14 @@ void Connection::Advance() {
     if (GetStall() == Stall::kBacklog || GetStall() == Stall::kMemory) FlushResults();
     stream_->Flush();
     flow_.Advance();
-    if (has_input_ended_ && flow_.GetBacklogBytes() == 0 && !HasOperations()) Close();
+    const bool is_answered = flow_.GetBacklogBytes() == 0 && !HasOperations();
+    if (is_answered && has_input_ended_) {
+      Close();
+    } else if (is_answered && state_ == State::kClosing &&
+               !std::exchange(has_output_ended_, true)) {
+      // A client that keeps sending would otherwise notice the close only after kCloseTimeout.
+      stream_->ShutDownOutput();
+    }
   } else if (IsClosed()) {
     flow_.Advance();
   }
@@ -150,6 +158,7 @@ size_t Connection::ProcessInput(std::string_view input) {
     if (is_awaiting_input_) drain_time_ = arrival_time_;
     min_arrival_time_ = drain_time_;
     if (!stream_->HasPendingInput()) drain_time_ = arrival_time_;
+    if (order_.HasFences()) order_.RecordReceive(is_awaiting_input_);
     stalled_bytes_ = input.size();
     consumed_bytes += session_->ProcessInput(input.substr(consumed_bytes));
     core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/false);
@@ -161,7 +170,6 @@ size_t Connection::ProcessInput(std::string_view input) {
   }
   const bool is_streaming =
       (IsRunning() && consumed_bytes < input.size()) || stream_->HasPendingInput();
-  if (is_streaming && order_.HasFences()) streaming_time_ = core_.GetLoop().GetTime();
   is_awaiting_input_ = IsRunning() && !is_streaming;
   return consumed_bytes;
 }

@@ -71,8 +71,6 @@ class Connection final : private io::StreamHandler {
   Instant GetArrivalTime() const { return arrival_time_; }
   // Returns when the socket was last known to lack the current request.
   Instant GetMinArrivalTime() const { return min_arrival_time_; }
-  // Returns when a receive last ended inside a request or left input in the socket.
-  Instant GetStreamingTime() const { return streaming_time_; }
   // Returns whether every request that has arrived has started.
   bool IsAwaitingInput() const { return is_awaiting_input_; }
 
@@ -134,6 +132,7 @@ class Connection final : private io::StreamHandler {
   ClientState client_;
   State state_ = State::kOpen;
   bool has_input_ended_ = false;
+  bool has_output_ended_ = false;
   bool has_recent_input_ = false;  // While closing.
   bool is_awaiting_input_ = true;
   FlowControl flow_{core_, *this};
@@ -145,7 +144,6 @@ class Connection final : private io::StreamHandler {
   Instant arrival_time_;
   Instant min_arrival_time_;
   Instant drain_time_;  // Of the latest receive that has emptied the socket.
-  Instant streaming_time_;
   Instant close_deadline_;
   size_t stalled_bytes_ = 0;  // The prefix of the unconsumed input that `arrival_time_` covers.
   size_t operation_count_ = 0;

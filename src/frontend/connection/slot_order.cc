@@ -9,13 +9,20 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::KeyStatus;
 
-// For this long after a refusal or an incomplete receive, further input may be the rest of the same
-// pipeline.
-constexpr Duration kPipelineGapTimeout = 500ms;
+// Until its pauses after a refusal add up to this, a client may be sending the same pipeline.
+constexpr Duration kPipelineTimeout = 500ms;
+// A longer pause counts as this much, so that no single one ends a fence.
+constexpr Duration kMaxCountedPause = 250ms;
 // A client that shares its connection among requests retries TRYAGAIN after a longer pause.
 constexpr Duration kMinRetryDelay = 50ms;
-// Ends a fence of a connection whose input never pauses.
+// Ends a fence of an idle connection, and of one whose input never pauses.
 constexpr Duration kMaxFenceDuration = 30s;
+
+// Returns the node that a request for `slot` is redirected to without a fence, or kNoNode.
+NodeId FindOtherLeader(const Core& core, SlotId slot) {
+  const replication::SlotRoute route = core.GetNode().context.read_gate.GetRoute(slot);
+  return route.kind == replication::SlotRoute::Kind::kRedirect ? route.nodes[0] : kNoNode;
+}
 
 }  // namespace
 
@@ -31,23 +38,24 @@ void SlotOrder::RemoveWrite(const WritePart& write) {
 
 void SlotOrder::AddFence(SlotId slot, const SlotRefusal& refusal, uint32_t fingerprint) {
   Core& core = connection_.GetCore();
-  if (GetMemoryBytes() > core.GetLimits().small_bytes &&
-      core.GetSemaphore().GetAvailableBytes(MemoryPriority::kLow) <= 0) {
+  if (ExceedsMemoryBudget()) {
     SLOTKV_PROBE("frontend.fences_merged");
     fences_.clear();
     slot = kAllSlots;
   }
-  const Instant now = core.GetLoop().GetTime();
-  const auto [entry, is_new] = fences_.try_emplace(slot);
-  Fence& fence = entry->second;
-  if (is_new) fence = {.fingerprint = fingerprint, .allows_redirect = true};
+  if (!HasFences()) receive_time_ = core.GetLoop().GetTime();
+  Fence& fence = fences_.try_emplace(slot, Fence{RetryDetector(fingerprint)}).first->second;
   fence.allows_redirect &= refusal.status != KeyStatus::kUnavailable;
-  if (refusal.status == KeyStatus::kMoved && slot != kAllSlots) fence.leader = refusal.leader;
+  if (refusal.status == KeyStatus::kMoved && core.GetMap().FindNode(refusal.leader) != nullptr) {
+    fence.leader = core.GetMap().GetCurrentMember(refusal.leader);
+  }
   fence.awaited_count = queued_count_;
   fence.is_sent = answered_count_ == queued_count_;
-  fence.reply_time = now;
+  fence.reply_time = core.GetLoop().GetTime();
+  fence.has_blocked = false;
+  fence.pause_time = pause_time_;
   if (timer_ == nullptr) timer_ = core.GetLoop().CreateTimer([this] { RemoveExpiredFences(); });
-  timer_->StartIfInactive(kPipelineGapTimeout);
+  timer_->StartIfInactive(kPipelineTimeout);
 }
 
 std::optional<SlotRefusal> SlotOrder::CheckFences(SlotId slot, const Command* command) {
@@ -55,34 +63,33 @@ std::optional<SlotRefusal> SlotOrder::CheckFences(SlotId slot, const Command* co
     const auto entry = fences_.find(key);
     if (entry == fences_.end()) continue;
     Fence& fence = entry->second;
-    if (CanPass(slot, fence, command)) {
+    const std::optional<SlotRefusal> refusal =
+        command == nullptr ? CheckBatchRequest(slot, fence) : CheckCommand(slot, fence, *command);
+    if (!refusal.has_value()) {
       fences_.erase(entry);
       continue;
     }
     SLOTKV_PROBE("frontend.request_fenced");
-    // Clients retry a redirect at once, so it would overtake an earlier TRYAGAIN.
-    const replication::SlotRoute route =
-        connection_.GetCore().GetNode().context.read_gate.GetRoute(slot);
-    if (fence.allows_redirect && route.kind == replication::SlotRoute::Kind::kRedirect) {
-      return SlotRefusal{KeyStatus::kMoved, route.nodes[0]};
+    // Clients retry a redirect at once, so it would overtake this TRYAGAIN.
+    if (key == slot && refusal->status == KeyStatus::kUnavailable && !refusal->is_ambiguous) {
+      fence.allows_redirect = false;
     }
-    if (command != nullptr && fence.is_sent && connection_.GetMinArrivalTime() > fence.reply_time) {
-      RecordLateCommand(fence, *command);
-    }
-    // ioredis retries TRYAGAIN at random nodes, and redis-py takes a node that names itself for a
-    // replica. So the command takes the path of the refused one, and is redirected back.
-    if (command != nullptr && fence.allows_redirect && fence.leader != kNoNode) {
-      return SlotRefusal{KeyStatus::kMoved, fence.leader, /*is_repeated=*/true};
-    }
-    if (key == slot) fence.allows_redirect = false;
-    return SlotRefusal{};
+    return refusal;
   }
   return std::nullopt;
 }
 
+void SlotOrder::RecordReceive(bool follows_pause) {
+  const Instant now = connection_.GetCore().GetLoop().GetTime();
+  if (follows_pause) pause_time_ += std::min(now - receive_time_, kMaxCountedPause);
+  receive_time_ = now;
+}
+
 void SlotOrder::RecordAnsweredOperation() {
   ++answered_count_;
-  if (HasFences()) answer_time_ = connection_.GetCore().GetLoop().GetTime();
+  if (!HasFences()) return;
+  answer_time_ = connection_.GetCore().GetLoop().GetTime();
+  answer_pause_time_ = pause_time_;
 }
 
 size_t SlotOrder::GetMemoryBytes() const {
@@ -93,53 +100,88 @@ bool SlotOrder::UpdateReplyTime(Fence& fence) const {
   if (!fence.is_sent && answered_count_ >= fence.awaited_count) {
     fence.is_sent = true;
     fence.reply_time = answer_time_;
+    fence.pause_time = answer_pause_time_;
   }
   return fence.is_sent;
 }
 
-bool SlotOrder::CanPass(SlotId slot, Fence& fence, const Command* command) const {
-  if (!UpdateReplyTime(fence) || HasWrites(slot)) return false;
-  // A native client orders no calls that overlap, and a call has one write per key.
-  if (command == nullptr) return connection_.GetArrivalTime() > fence.reply_time;
-  const Instant arrival_time = connection_.GetMinArrivalTime();
-  if (arrival_time <= fence.reply_time) return false;
-  return !connection_.GetClient().has_pipelined || arrival_time > GetExpiryTime(fence) ||
-         IsRetry(fence, *command, arrival_time);
+bool SlotOrder::HasExpired(const Fence& fence) const {
+  return !connection_.GetClient().has_pipelined ||
+         pause_time_ > fence.pause_time + kPipelineTimeout;
 }
 
-Instant SlotOrder::GetExpiryTime(const Fence& fence) const {
-  const Instant late_time = fence.first_late ? fence.first_late->time : Instant::min();
-  return std::max({fence.reply_time, late_time, connection_.GetStreamingTime()}) +
-         kPipelineGapTimeout;
-}
-
-// A command that equals a refused one may also be a successor of a late command, and must then not
-// overtake it.
-bool SlotOrder::IsRetry(const Fence& fence, const Command& command, Instant arrival_time) {
-  if (!fence.first_late) return command.fingerprint == fence.fingerprint;
-  const RefusedCommand& first = *fence.first_late;
-  const RefusedCommand& last = fence.last_late;
-  // A client that waits for each reply.
-  if (command.is_alone && command.fingerprint == last.fingerprint && arrival_time > last.time &&
-      (last.repeat_count > 0 || last.time == first.time)) {
-    return true;
+// A native client orders no calls that overlap, and a call has one write per key.
+std::optional<SlotRefusal> SlotOrder::CheckBatchRequest(SlotId slot, Fence& fence) const {
+  if (UpdateReplyTime(fence) && !HasWrites(slot) &&
+      connection_.GetArrivalTime() > fence.reply_time) {
+    return std::nullopt;
   }
-  // The first late command was the rest of the refused pipeline if it is closer to that in time.
-  const Duration delay = arrival_time - first.time;
-  if (command.fingerprint == fence.fingerprint && delay > first.time - fence.reply_time)
-    return true;
-  return command.fingerprint == first.fingerprint &&
-         delay > (fence.allows_redirect ? Duration::zero() : kMinRetryDelay);
+  const NodeId leader = FindOtherLeader(connection_.GetCore(), slot);
+  return fence.allows_redirect && leader != kNoNode ? SlotRefusal{KeyStatus::kMoved, leader}
+                                                    : SlotRefusal{};
 }
 
-void SlotOrder::RecordLateCommand(Fence& fence, const Command& command) const {
-  const bool is_repeated =
-      fence.first_late && command.is_alone && command.fingerprint == fence.last_late.fingerprint;
-  // Adding a tick keeps the times of two commands distinct.
-  const Instant time =
-      std::max(connection_.GetCore().GetLoop().GetTime(), fence.last_late.time + Duration(1));
-  fence.last_late = {time, command.fingerprint, is_repeated ? fence.last_late.repeat_count + 1 : 0};
-  if (!fence.first_late) fence.first_late = fence.last_late;
+std::optional<SlotRefusal> SlotOrder::CheckCommand(SlotId slot, Fence& fence,
+                                                   const Command& command) const {
+  const Instant reply_time =
+      UpdateReplyTime(fence) && !HasWrites(slot) ? fence.reply_time : Instant::max();
+  const Instant min_arrival_time = connection_.GetMinArrivalTime();
+  const bool is_late = min_arrival_time > reply_time;
+  if (is_late && HasExpired(fence)) {
+    return std::nullopt;
+  }
+  const Core& core = connection_.GetCore();
+  const NodeId leader = FindOtherLeader(core, slot);
+  const Duration age = is_late ? min_arrival_time - reply_time : Duration::zero();
+  // Some clients retry only redirects, and only a retry can end the fence early.
+  fence.allows_redirect |= age > kPipelineTimeout;
+  const bool is_redirected = leader != kNoNode && fence.allows_redirect;
+  // The retry of a follower read goes to the leader, so it cannot end this fence.
+  const bool is_follower_read = leader != kNoNode && command.allows_follower;
+  const RetryDetector::Verdict verdict =
+      is_follower_read
+          ? RetryDetector::Verdict::kSuccessor
+          : fence.detector.ClassifyCommand(
+                {command.fingerprint, command.is_alone, min_arrival_time,
+                 connection_.GetArrivalTime()},
+                {.reply_time = reply_time,
+                 .min_retry_delay = fence.allows_redirect ? Duration::zero() : kMinRetryDelay,
+                 .is_redirected = is_redirected,
+                 .has_live_target = core.GetMap().IsResponsive(fence.leader)});
+  if (verdict == RetryDetector::Verdict::kRetry) return std::nullopt;
+  if (is_late && !std::exchange(fence.has_blocked, true)) fence.pause_time = pause_time_;
+  if (verdict == RetryDetector::Verdict::kAmbiguous) return SlotRefusal{.is_ambiguous = true};
+  if (is_redirected)
+    return SlotRefusal{KeyStatus::kMoved, leader, /*is_repeated=*/is_follower_read};
+  const bool repeats_redirect =
+      fence.allows_redirect && (fence.leader.node != kNoNode || age > kPipelineTimeout);
+  const NodeId target = repeats_redirect ? SelectRedirectTarget(fence) : kNoNode;
+  return target == kNoNode ? SlotRefusal{}
+                           : SlotRefusal{KeyStatus::kMoved, target, /*is_repeated=*/true};
+}
+
+// ioredis retries TRYAGAIN at random nodes, and redis-py takes a node that names itself for a
+// replica. So a command takes the path of the refused one, or else that through another node.
+// ioredis closes its connection to a node that leads no slot, and then also retries at random
+// nodes.
+NodeId SlotOrder::SelectRedirectTarget(const Fence& fence) const {
+  Core& core = connection_.GetCore();
+  const protocol::SlotMap& map = core.GetMap();
+  const auto is_other_leader = [&](NodeId node) {
+    return node != core.GetNode().options.node && map.IsUp(node) &&
+           core.GetLedSlots()->leaders[node];
+  };
+  if (is_other_leader(fence.leader.node)) return fence.leader.node;
+  for (const auto& [node, info] : map.nodes) {
+    if (is_other_leader(node)) return node;
+  }
+  return map.IsUp(fence.leader.node) ? fence.leader.node : kNoNode;
+}
+
+bool SlotOrder::ExceedsMemoryBudget() const {
+  Core& core = connection_.GetCore();
+  return GetMemoryBytes() > core.GetLimits().small_bytes &&
+         core.GetSemaphore().GetAvailableBytes(MemoryPriority::kLow) <= 0;
 }
 
 void SlotOrder::RemoveExpiredFences() {
@@ -147,14 +189,17 @@ void SlotOrder::RemoveExpiredFences() {
   for (auto next = fences_.begin(); next != fences_.end();) {
     const auto entry = next++;
     Fence& fence = entry->second;
-    if (UpdateReplyTime(fence) &&
-        (now >= fence.reply_time + kMaxFenceDuration ||
-         (connection_.IsAwaitingInput() && now >= GetExpiryTime(fence)))) {
+    if (UpdateReplyTime(fence) && (now >= fence.reply_time + kMaxFenceDuration ||
+                                   (connection_.IsAwaitingInput() && HasExpired(fence) &&
+                                    now >= fence.reply_time + kPipelineTimeout))) {
       fences_.erase(entry);
     }
   }
   fences_.rehash(0);  // Shrinks the table.
-  if (HasFences()) timer_->Start(kPipelineGapTimeout);
+  if (ExceedsMemoryBudget()) {
+    AddFence(kAllSlots, {KeyStatus::kMoved, fences_.begin()->second.leader.node});
+  }
+  if (HasFences()) timer_->Start(kPipelineTimeout);
   connection_.GetFlowControl().UpdateCharge();
 }
 

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 
+#include "frontend/connection/retry_detector.h"
 #include "frontend/execution/operation.h"
 
 namespace slotkv::frontend {
@@ -15,7 +16,8 @@ namespace slotkv::frontend {
 struct SlotRefusal {
   protocol::KeyStatus status = protocol::KeyStatus::kUnavailable;
   NodeId leader = kNoNode;
-  bool is_repeated = false;  // Only a fence causes this redirect.
+  bool is_repeated = false;   // Only a fence causes this redirect.
+  bool is_ambiguous = false;  // The client must not retry the request; see RetryDetector.
 };
 
 // Returns whether a client repeats a request that has ended with `status`, or reads its result.
@@ -33,6 +35,7 @@ class SlotOrder {
   struct Command {
     uint32_t fingerprint = 0;
     bool is_alone = false;  // No other command was received with it.
+    bool allows_follower = false;
   };
 
   // Stands for a request whose slot is unknown.
@@ -59,34 +62,34 @@ class SlotOrder {
   void RecordQueuedOperation() { ++queued_count_; }
   void RecordAnsweredOperation();
 
+  // Requires: HasFences(). `follows_pause` unless the previous receive has ended inside a request,
+  // or has left input in the socket.
+  void RecordReceive(bool follows_pause);
+
   size_t GetMemoryBytes() const;
 
  private:
-  struct RefusedCommand {
-    Instant time;
-    uint32_t fingerprint = 0;
-    uint32_t repeat_count = 0;  // Of consecutive retries.
-  };
-
   struct Fence {
+    RetryDetector detector;
     // Of the latest refusal that has another cause than the fence; once `is_sent`, of its reply.
     Instant reply_time;
+    Duration pause_time{};  // `pause_time_` at `reply_time`; once `has_blocked`, at that refusal.
     uint64_t awaited_count = 0;  // That reply is sent when `answered_count_` reaches this.
-    uint32_t fingerprint = 0;    // Of the first refused command.
-    NodeId leader = kNoNode;     // Of the latest redirect.
+    Member leader;               // Of the latest redirect.
     bool is_sent = false;
-    bool allows_redirect = false;  // No command has got TRYAGAIN.
-    // The first and the last command that it has refused although they arrived after `reply_time`.
-    std::optional<RefusedCommand> first_late;
-    RefusedCommand last_late;
+    bool has_blocked = false;     // It has refused a command that arrived after `reply_time`.
+    bool allows_redirect = true;  // No command has got TRYAGAIN recently.
   };
 
   // Returns whether the refusal of `fence` has been sent, and sets its `reply_time` if so.
   bool UpdateReplyTime(Fence& fence) const;
-  bool CanPass(SlotId slot, Fence& fence, const Command* command) const;
-  Instant GetExpiryTime(const Fence& fence) const;
-  static bool IsRetry(const Fence& fence, const Command& command, Instant arrival_time);
-  void RecordLateCommand(Fence& fence, const Command& command) const;
+  bool HasExpired(const Fence& fence) const;
+  // These return nullopt if the request ends the fence.
+  std::optional<SlotRefusal> CheckBatchRequest(SlotId slot, Fence& fence) const;
+  std::optional<SlotRefusal> CheckCommand(SlotId slot, Fence& fence, const Command& command) const;
+  // Returns a node that sends a command back to this one, or kNoNode.
+  NodeId SelectRedirectTarget(const Fence& fence) const;
+  bool ExceedsMemoryBudget() const;
   void RemoveExpiredFences();
 
   Connection& connection_;
@@ -96,6 +99,10 @@ class SlotOrder {
   uint64_t queued_count_ = 0;
   uint64_t answered_count_ = 0;
   Instant answer_time_;  // Of the latest operation that was answered while a fence existed.
+  Duration answer_pause_time_{};  // `pause_time_` at `answer_time_`.
+  // The sum of the client's pauses between requests while it had fences, each up to a limit.
+  Duration pause_time_{};
+  Instant receive_time_;
 };
 
 }  // namespace slotkv::frontend

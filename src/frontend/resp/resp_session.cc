@@ -19,6 +19,8 @@ using protocol::RespWriter;
 using ParseResult = protocol::RespRequestParser::Result;
 
 constexpr std::string_view kAuthenticationError = "NOAUTH Authentication required.";
+constexpr std::string_view kAmbiguousOrderError =
+    "ERR the order of this command and a redirected one is unknown; it was not executed";
 // Scratch space above these sizes is freed after use.
 constexpr size_t kMaxRetainedReplyBytes = 16 * kKiB;
 constexpr size_t kMaxRetainedArgumentCount = 1024;
@@ -422,12 +424,15 @@ bool RespSession::HasTimedOut(SlotId slot, bool is_write) const {
 bool RespSession::PassFences(SlotId slot, bool is_write) {
   if (!order_.IsFenced(slot)) return true;
   const SlotOrder::Command command{ComputeFingerprint(core_.GetCommand().arguments),
-                                   is_command_alone_};
+                                   is_command_alone_,
+                                   !is_write && connection_.GetClient().is_read_only};
   const std::optional<SlotRefusal> refusal = order_.CheckFences(slot, &command);
   if (!refusal.has_value()) return true;
-  // Only a refusal that the command would also get without the fence extends it.
-  if (refusal->status == KeyStatus::kMoved && !refusal->is_repeated &&
-      (is_write || !connection_.GetClient().is_read_only)) {
+  if (refusal->is_ambiguous) {
+    SLOTKV_PROBE("frontend.ambiguous_command_failed");
+    WriteError(kAmbiguousOrderError);
+  } else if (refusal->status == KeyStatus::kMoved && !refusal->is_repeated) {
+    // Only a refusal that the command would also get without the fence extends it.
     RefuseCommand(slot, *refusal, command.fingerprint);
   } else {
     WriteError(FormatSlotError(refusal->status, slot, refusal->leader));

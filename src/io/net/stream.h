@@ -63,6 +63,8 @@ class Stream {
   // is behind: the socket has no room for `size` bytes and has yet to transmit what it took. Then
   // OnOutputDrained() follows when that may have changed.
   virtual size_t PollOutput(size_t size) = 0;
+  // Tells the peer that no output follows. Input continues. Requires: GetOutputBytes() is 0.
+  virtual void ShutDownOutput() = 0;
   // Returns the size of the output that the kernel has not taken yet.
   virtual size_t GetOutputBytes() const = 0;
   // Returns the capacity of the input and output buffers that this stream holds.

@@ -34,7 +34,12 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
   // A final alert after discarded output would hide that output is missing.
   ~TlsStream() override {
-    if (records_ == nullptr || is_releasing_ || GetOutputBytes() > 0) return;
+    if (GetOutputBytes() == 0) ShutDownOutput();
+  }
+
+  // The final alert ends the peer's input.
+  void ShutDownOutput() override {
+    if (records_ == nullptr || is_releasing_ || std::exchange(is_shut_down_, true)) return;
     records_->EncryptFinalAlert([this](std::string_view bytes) { transport_->Write(bytes); });
     transport_->Flush();
   }
@@ -199,6 +204,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   bool is_send_blocked_ = false;
   bool is_transport_paused_ = false;
   bool is_releasing_ = false;
+  bool is_shut_down_ = false;
 };
 
 }  // namespace

@@ -68,6 +68,8 @@ size_t UringStream::SendToSocket(std::span<iovec> pieces, size_t total_bytes) {
   return sent_bytes;
 }
 
+void UringStream::ShutDownOutput() { shutdown(descriptor_.Get(), SHUT_WR); }
+
 size_t UringStream::PollSendBuffer(size_t size) {
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t memory_size = sizeof(memory);

@@ -44,6 +44,7 @@ class UringStream final : public BufferedStream, Job, CompletionHandler {
   ~UringStream() override { CancelPoll(); }
 
   bool HasPendingInput() const override { return is_readable_ || HasReadAheadInput(); }
+  void ShutDownOutput() override;
 
   void Adopt(KernelSocket& socket);
   void Connect(const absl::StatusOr<SocketAddress>& address);

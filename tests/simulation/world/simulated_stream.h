@@ -22,6 +22,10 @@ class SimulatedStream final : public io::BufferedStream {
     poll_job_.SetWorkClass(work_class);
   }
 
+  void ShutDownOutput() override {
+    if (endpoint_ != nullptr && !events_.IsStopped()) endpoint_->ShutDownOutput();
+  }
+
   // Closes the socket, as the kernel does when the process ends.
   void CloseSocket() { endpoint_ = {}; }
 

@@ -78,6 +78,21 @@ TEST_F(AccessTest, NewPolicyChangesRolesAndClosesRevokedConnections) {
   EXPECT_THAT(new_client.Execute({"SLOTKV", "ADMIN", "{}"}), StartsWith("-NOPERM"));
 }
 
+TEST_F(AccessTest, RevokedClientThatKeepsSendingSeesTheEndAfterItsReplies) {
+  TestClient& client = ConnectAs("writer");
+  GetNode().write_delay = 20ms;
+  client.Send(EncodeCommand({"SET", "a", "v"}));
+  world_.RunFor(5ms);
+  SetPolicy({{"new"}});
+  for (int count = 0; count < 10 && !client.IsClosed(); ++count) {
+    client.Send(EncodeCommand({"SET", "b", "v"}));
+    world_.RunFor(4ms);
+  }
+  EXPECT_TRUE(client.IsClosed());
+  EXPECT_EQ(client.ReadReply(), "+OK\r\n");
+  EXPECT_FALSE(GetNode().entries.contains("b"));
+}
+
 TEST_F(AccessTest, FirstPasswordClosesTheConnectionsThatHadNone) {
   options_.access = {};
   TestClient& client = Connect();
