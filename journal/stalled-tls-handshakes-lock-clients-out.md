@@ -17,3 +17,12 @@ the queue's length was too, because it would fail real clients when a fleet reco
 the rate at which the threads compute handshakes still delays clients.
 
 **Test.** `TlsStreamTest.StalledHandshakesShortenTheContendedTimeout`.
+
+## When the thread is the limit
+
+A rerun of the finder's script on a busy machine failed again, in 5 of 6 runs. The handshake thread was 87% busy at 200 handshakes per
+second, because the machine's OpenSSL configuration prefers P-384. The queue of 400 then takes 2 s, which is the client's timeout.
+
+Taking the newest and the oldest waiting job in turns was built and removed. About one attempt in four then connected in 50 ms, but 2 of
+12 clients failed for 10 s, against none of 12 in FIFO order in the next run. With 900 stalled connections no order helps: they exceed
+the budget of unauthenticated connections, so the node closes the oldest 8,000 times per second, a real client's among them.
