@@ -46,3 +46,23 @@ When the final keys did not fit, that went on until one rank was left, reading a
 With 1.45 M keys and `memory` lowered from 96 to 80 MiB, the exit took 15.4 s before and 1.4 s after. A normal recovery
 took 0.9 and 1.2 s. This is one run each at a load average near 60, and the new build had `-O1`. If late deletes free more
 room than the tracked keys need, and the rest still does not fit, the failure takes the rounds as before.
+
+## A foreign file without long keys: an attempt that was not kept
+
+A file that another cluster of 0.2.0 wrote was put into a stopped directory before its upgrade. The node led again and returned the other cluster's values. That
+needs log positions like those of the own cluster: a first file, one write behind in every slot, was healed by the replay, and a conflicting position causes a copy.
+
+No check within the directory can find it. A file of format 1 or 2 depends only on the geometry, the log and a salt from `getentropy()`. Had the node's own cluster
+received those writes, it could have written the same bytes, and that file must open. Only the peers can tell, so the attempt treated each recovered slot as
+diverged until a copy had replaced it.
+
+| Variant | One node upgraded beside running peers | All nodes upgraded while stopped |
+|---|---|---|
+| Every such replica needs a copy | Not run; the same as below | No source remains. An intact cluster had all 16,384 slots unavailable. |
+| Only one that joins as a learner | Right answers | Wrong answers, as before |
+
+The second variant was not kept. It makes every rolling upgrade of short keys copy each node's whole data, with two voters meanwhile: about 20 minutes for each of the brief's 200
+nodes, by the rate limit. An upgrade would also need the free space for those copies, and a mark that survives a restart. In return it covers half of an operator's mistake that
+0.2.0 itself does not detect. A complete fix needs the replicas to compare their contents before a stopped cluster chooses a log, which is what `cluster verify` does afterwards.
+
+**Test.** `test_foreign_file_without_long_keys_is_not_served_after_the_upgrade` is expected to fail.
