@@ -1,11 +1,12 @@
-"""Open bugs of the storage engine. tests/compatibility/test_released_data.py has two more."""
+"""Open bugs of the storage engine. tests/compatibility/test_released_data.py has one more."""
 
+import os
 import signal
 
 import pytest
 
 from harness.bench import Bench, read_report
-from harness.programs import MIB
+from harness.programs import MIB, wait_until
 from test_node_sizes import connect_fleet
 
 MEMORY_BYTES = 96 * MIB
@@ -36,3 +37,16 @@ def test_small_node_stays_within_memory_while_a_peer_rejoins(cluster):
         for process in processes:
             read_report(process)
     assert cluster.get_peak_resident_bytes(0) <= MEMORY_BYTES
+
+
+@pytest.mark.xfail(strict=False, reason="slots that leave one by one fragment the slot map")
+def test_small_node_stays_within_memory_while_its_footers_are_repaired(cluster):
+    memory_bytes = 128 * MIB
+    cluster.create(cores=1, memory=memory_bytes, disk=256 * MIB, server_option="scrub-period=2s")
+    Bench(cluster, "ranking_memory", key_count=90_000, value_min_bytes=2000,
+          value_max_bytes=2000).run_command("load")
+    path = cluster.get_data_directory(0) / "partition-0.data"
+    os.truncate(path, path.stat().st_size // 20)
+    wait_until(lambda: not cluster.get_cluster_status()["settled"])
+    cluster.wait_until_settled()
+    assert max(map(cluster.get_peak_resident_bytes, range(3))) <= memory_bytes

@@ -96,6 +96,16 @@ void ReplicaDisposal::DropIfUnconfigured(Replica& replica) {
 }
 
 void ReplicaDisposal::DropOutdatedContents(Replica& replica, LogPosition committed) {
+  // A segment with a corrupt footer is freed only once no replica from before the damage remains.
+  // Dropping each at the refusal of its own copy would take minutes.
+  if (replica.IsDamaged() && !replica.IsEvicted() && replica.partition.GetPressure().is_repairing) {
+    SLOTKV_PROBE("replication.damaged_partition_evicted");
+    for (Replica* const other : core_.replicas.ListBySlot()) {
+      if (other != nullptr && &other->partition == &replica.partition && other->IsDamaged()) {
+        other->MarkEvicted();
+      }
+    }
+  }
   DropIfUnconfigured(replica);
   const protocol::SlotAssignment& assignment = core_.cluster.GetAssignment(replica.slot);
   if (!assignment.GetLatestConfiguration().HasVoter(core_.cluster.GetSelf())) return;

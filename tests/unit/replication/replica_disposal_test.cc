@@ -74,6 +74,20 @@ TEST_F(ReplicaDisposalTest, EvictsLearnersThenThirdVotersAndNoOthers) {
   EXPECT_TRUE(partition_.GetDisk().contents.empty());
 }
 
+TEST_F(ReplicaDisposalTest, RefusalBesideDamagedSegmentsEvictsEveryDamagedReplica) {
+  GetReplica(kThirdVoterSlot).MarkDamaged();
+  GetReplica(kLearnerSlot).MarkDamaged();
+  partition_.SetDiskFull(true);
+  disposal_.DropOutdatedContents(GetReplica(kThirdVoterSlot), {1, 1});
+  EXPECT_FALSE(GetReplica(kLearnerSlot).IsEvicted()) << "live data has filled the disk";
+
+  partition_.SetRepairing(true);
+  disposal_.DropOutdatedContents(GetReplica(kThirdVoterSlot), {1, 1});
+  EXPECT_TRUE(GetReplica(kLearnerSlot).IsEvicted());
+  EXPECT_FALSE(GetReplica(kSecondVoterSlot).IsEvicted());
+  EXPECT_FALSE(partition_.GetDisk().contents.empty());
+}
+
 TEST_F(ReplicaDisposalTest, KeepsTheReplicasOfSlotsWithAFailedVoter) {
   map_->nodes[2].state = protocol::NodeState::kDown;
   EXPECT_THAT(EvictOneReplica(), testing::IsEmpty());
