@@ -54,13 +54,16 @@ A later promise may overwrite an earlier one: its leader has already waited for 
   already holds the request and activates P as soon as etcd returns, so no seal of A follows. The fault now prefers moves to the controller, and cuts
   the pending leader off. Two planted bugs then fail within 150 seeds and `seal_ignores_promise` within 600. `skip_provisional_lease_wait`
   and `joint_lease_from_one_follower` were not caught in the time that I gave them; their scripted tests catch them.
+- One seed in 1,000 lost its availability: three quick moves had replaced two voters in one step, so no joint quorum existed. The controller now
+  replaces one of three voters at a time.
 
 ## Cost and what remains
 
 - Such a slot waits about 0.6 s. It then has no follower reads, and a joining leader commits at the pace of its slower follower.
+- A move of two or three replicas of a slot takes one more reconfiguration.
 - If P is abandoned after a promise, the seal needs two voters of A, and waits up to 750 ms.
 - Routing tables name L until the activation, so a RESP `SCAN` at L fails at the slot, and its `DBSIZE` can be outdated.
-- The slot still waits for etcd if L has failed too, in a recovery, and beside a node of 0.2.0, which would ignore the promise in a seal reply.
+- The slot still waits for etcd if L has failed too, if one of only two voters is being replaced, in a recovery, and beside a node of 0.2.0, which would ignore the promise in a seal reply.
 
 **Tests.** `ProvisionalActivationTest`, `PlannedChangeTest`, `test_slot_serves_if_etcd_stops_during_its_move`, and the simulator with
 `--fault etcd_outage_during_move`.

@@ -184,12 +184,12 @@ class VoterSelection {
            RackRule(map_).IsViolatedBy(extended);
   }
 
-  // Prefers a voter in the rack of `learner`, then a follower. Removes the leader only if an active
-  // voter remains to succeed it.
+  // Prefers a voter in the rack of `learner`, then a follower. Keeps an active voter to lead, and
+  // two of three, without which the slot could not serve if etcd failed before the activation.
   void RemoveVoterOutsideTarget(NodeId learner) {
     const auto active_count = std::ranges::count_if(
         next_.voters, [&](Member voter) { return assignment_.active.HasVoter(voter); });
-    if (active_count <= 1) return;
+    if (active_count <= (next_.voters.size() == kReplicaCount ? 2 : 1)) return;
     for (const bool needs_same_rack : {true, false}) {
       for (size_t index = next_.voters.size(); index-- > 0;) {
         const NodeId node = next_.voters[index].node;

@@ -224,6 +224,15 @@ bool Reconfigurator::HandleFetchReply(Replica& replica, Member sender, const App
   // The link of a source that has been suspended or marked down may deliver only a few entries.
   if (core_.cluster.GetMap().IsLive(sender)) adoption.silent_tick_count = 0;
   LocalLog::CompareLogs(replica, message, payload);
+  // The report would make a removed leader lead again, although its disk may be unreadable. The
+  // other two voters hold its commits, and are tried first.
+  if (message.entry_epoch == 0 && sender == adoption.active.GetLeader() &&
+      !adoption.pending.HasVoter(sender) && sender != adoption.slow_source &&
+      adoption.active.voters.size() == protocol::kReplicaCount) {
+    SLOTKV_PROBE("replication.removed_leader_avoided");
+    replica.GetLeadership()->RepeatSeal();
+    return true;
+  }
   if (message.entry_epoch == 0 || replica.MayHaveDiverged()) {
     ReportLeaderLagging(replica);
     return true;

@@ -451,6 +451,20 @@ TEST_F(CatchUpTest, SuccessorFetchesFromTheOtherVoterWhatAStoppingLeaderDoesNotR
   EXPECT_EQ(Read(1, "k"), "v2");
 }
 
+TEST_F(CatchUpTest, RemovedLeaderThatCannotReadItsLogIsNotAskedToLeadAgain) {
+  Disconnect(0, 1);
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  Disconnect(0, 2);
+  Submit(0, "uncommitted", "v1");
+  GetPartition(0).ForgetRetainedEntries();
+  Propose({1, 2});
+  Heal();
+  RunFor(milliseconds(1500));
+  EXPECT_FALSE(HasReport(ReportType::kLeaderLagging, 0));
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(Read(1, "k"), "v2");
+}
+
 TEST_F(CatchUpTest, LearnerCatchesUpWithAPendingLeaderThatAFullVoterBlocks) {
   Isolate(2);
   ASSERT_TRUE(Reconfigure({0, 1}));
