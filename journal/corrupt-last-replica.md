@@ -31,6 +31,18 @@ once every follower has needed a copy in this epoch; until then the controller c
 that loses nothing. The copies bypass the cache, or an eviction between two of them would make them differ.
 The damaged node is replaced by a copy afterwards, as usual.
 
+### Reads that fail only at times
+
+A model tester noted by reading that this assumes a record to be unreadable for every copy. A unit test confirmed it: one follower had the key, and the
+other did not, for good. A damaged leader now remembers a sum over the keys of the first copy that it completes in a recovery, and aborts any that
+differs. The controller then makes the first receiver the voter. After the activation that leader completes no copy, since it reads its cache again;
+its successor sends the rest.
+
+Omitting only the records in the table of known damage was the alternative, but that holds 16 per slot, and a copy may have ended before a record is in it.
+The sum is kept in memory. If the first receiver cannot install its copy and no later one equals it, the slot waits until the leader is restarted.
+
+Tests: `IntermittentErrorTest`.
+
 ## Listing the slot
 
 Only the controller has the damage reports, and any node executes `force-recover`. It therefore lists every

@@ -22,6 +22,7 @@ struct Transfer {
   bool is_reading = false;   // Storage has a callback that refers to this object.
   std::optional<CopySender> copy;
   Instant hold_resume_time = Instant::min();  // Until then, it holds no write.
+  std::optional<uint64_t> key_sum;            // Of `copy`. See RecoveryCopies.
 };
 
 namespace {
@@ -271,6 +272,7 @@ void TransferQueue::StartTransfer(PeerQueue& queue, Peer& peer, Kind kind, Insta
 
 void TransferQueue::BeginCopy(Transfer& transfer, Progress& progress) {
   SLOTKV_PROBE("replication.copy_started");
+  transfer.key_sum.reset();
   progress.SetCopy(transfer.copy.emplace(request_table_, transfer.peer, next_copy_id_++));
 }
 
@@ -372,7 +374,13 @@ void TransferQueue::ContinueCopy(Transfer& transfer, Replica& replica, Progress&
         Progress* const progress = EndRead(transfer);
         if (progress == nullptr) return;
         const Replica& replica = *core_.replicas.FindReplica(transfer.slot);
+        const protocol::SlotAssignment& assignment = core_.cluster.GetAssignment(replica.slot);
+        if (assignment.IsRecoveryForced()) {
+          transfer.key_sum = transfer.key_sum.value_or(0) + SumKeyChecksums(result.puts);
+        }
         if (!result.status.ok() ||
+            (result.next_cursor.is_done &&
+             !recovery_copies_.AdmitCopy(assignment, replica, transfer.key_sum)) ||
             !transfer.copy->SendScannedValues(replica, result.puts, result.next_cursor)) {
           return progress->AbortTransfer();
         }

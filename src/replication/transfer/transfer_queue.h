@@ -9,6 +9,7 @@
 #include "replication/messages.h"
 #include "replication/replica.h"
 #include "replication/slot_queue.h"
+#include "replication/transfer/recovery_copies.h"
 #include "replication/transfer/sequential_replayer.h"
 #include "replication/transfer/succession.h"
 #include "replication/transfer/transfer_rate_limiter.h"
@@ -96,6 +97,7 @@ class TransferQueue {
   SuccessorWarmer& successor_warmer_;
   TransferRateLimiter rate_limiter_;
   SequentialReplayer sequential_replayer_{core_, rate_limiter_};
+  RecoveryCopies recovery_copies_;
   size_t appended_cost_bytes_ = 0;  // Since the last poll.
   std::map<std::pair<io::PeerEndpoint, Kind>, PeerQueue> queues_;
   std::list<Transfer> transfers_;  // The active ones, least recently served first.

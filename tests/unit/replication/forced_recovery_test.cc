@@ -167,6 +167,50 @@ TEST_F(ForcedRecoveryTest, ContinuesIfItsSourcesRestartWithTheirDisks) {
   EXPECT_EQ(Read(2, "k"), "v1");
 }
 
+// Node 0 is the last replica, and the reads of "k" fail only at times.
+class IntermittentErrorTest : public ScenarioFixture {
+ protected:
+  // Completes a copy to `first_receiver` only, in a recovery with the voters 0 and 1.
+  void SendFirstCopy(NodeId first_receiver, const char* unreadable_key) {
+    ASSERT_EQ(Write(0, "intact", "v1"), KeyStatus::kOk);
+    GetPartition(0).ForgetRetainedEntries();
+    GetPartition(0).DetectCorruptRecord("other");
+    GetPartition(0).CorruptRecord(unreadable_key);
+    for (const NodeId node : {1, 2}) Restart(node, FakeDisk{});
+    WithholdMessages([first_receiver](NodeId, NodeId receiver, MessageType type) {
+      return receiver != first_receiver && type == MessageType::kCopyEnd;
+    });
+    ForceRecovery({0, 1}, {0, 1, 2});
+    RunFor(seconds(10));
+    ASSERT_TRUE(GetDisk(first_receiver).contents.contains("intact"));
+  }
+};
+
+TEST_F(IntermittentErrorTest, LaterCopyDoesNotAddARecordThatTheFirstOmitted) {
+  SendFirstCopy(1, "k");
+  GetPartition(0).CorruptRecord("none");
+  Heal();
+  RunFor(seconds(5));
+  ASSERT_TRUE(Activate());
+  RunFor(seconds(5));
+  ASSERT_TRUE(Reconfigure({1, 0}));
+  RunFor(seconds(5));
+  EXPECT_EQ(GetDisk(2).contents, GetDisk(1).contents);
+}
+
+TEST_F(IntermittentErrorTest, LaterCopyDoesNotOmitARecordThatTheFirstHad) {
+  SendFirstCopy(2, "none");
+  GetPartition(0).CorruptRecord("k");
+  Heal();
+  RunFor(seconds(5));
+  ASSERT_FALSE(Activate());
+  ASSERT_TRUE(Reconfigure({0, 2}));
+  ASSERT_TRUE(Reconfigure({2, 0}));
+  RunFor(seconds(5));
+  EXPECT_EQ(GetDisk(1).contents, GetDisk(2).contents);
+  EXPECT_EQ(Read(2, "k"), "v1");
+}
+
 // Node 2 has followed another leader of the active epoch, which a rolled-back etcd had named.
 class ReusedEpochTest : public ScenarioFixture {
  protected:
