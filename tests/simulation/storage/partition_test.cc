@@ -354,6 +354,36 @@ TEST(PartitionTest, FullFollowerAdmitsOnlyAnOverwriteThatDoesNotGrow) {
   EXPECT_EQ(check_admission(EncodePut("0", value)), Admission::kDiskFull);
 }
 
+TEST(PartitionTest, LargeDeletesEmptyAFullFileSystemOfSmallValues) {
+  constexpr int kPutCount = 1024;
+  TestNode node;
+  node.options = kProductionOptions;
+  node.GetDisk().GetConditions().capacity_bytes = 32 * kMiB;
+  const auto encode_keys = [](int first, int count, bool is_put) {
+    std::string mutations;
+    for (int number = first; number < first + count; ++number) {
+      const std::string key = fmt::format("{:024}", number);
+      mutations += is_put ? EncodePut(key, "v") : EncodeDelete(key);
+    }
+    return mutations;
+  };
+  int key_count = 0;
+  while (node.TryWrite(kSlot, encode_keys(key_count, kPutCount, true)) == Admission::kAdmitted) {
+    key_count += kPutCount;
+  }
+  ASSERT_TRUE(node.GetPartition().GetPressure().is_disk_full);
+  for (int first = 0; first < key_count;) {
+    int count = 65536;
+    while (node.TryWrite(kSlot, encode_keys(first, count, false)) != Admission::kAdmitted) {
+      count /= 2;
+      ASSERT_GE(count, 4096);
+    }
+    first += count;
+  }
+  EXPECT_EQ(node.GetPartition().GetStats().live_bytes.Get(), 0);
+  node.Write(kSlot, EncodePut("key", "value"));
+}
+
 TEST(PartitionTest, LargeDeleteOnAFullDiskBecomesDurableOrIsRefused) {
   for (const WriteOrigin origin : {WriteOrigin::kLeader, WriteOrigin::kFollower}) {
     TestNode node;
@@ -536,6 +566,35 @@ TEST(PartitionTest, KeysThatCollideInOneProcessDoNotCollideAfterARestart) {
   node.Restart();
   node.CommitDurableEntries(kSlot);
   EXPECT_EQ(node.Scan(kSlot), expected);
+}
+
+TEST(PartitionTest, IndexThatIsFullForFollowersRecoversWithAnyHashSecret) {
+  for (const size_t index_bytes : {16 * kKiB, 64 * kKiB, 256 * kKiB}) {
+    for (const int slot_count : {1, 40}) {
+      SCOPED_TRACE(fmt::format("{} bytes, {} slots", index_bytes, slot_count));
+      TestNode node;
+      LimitIndex(node, index_bytes);
+      uint64_t key_count = 0;
+      for (;; key_count += 10) {
+        const SlotId slot = key_count / 10 % slot_count;
+        std::string puts;
+        for (int index = 0; index < 10; ++index) {
+          puts += EncodePut(std::to_string(key_count + index), "");
+        }
+        if (node.WaitForAdmission(slot, puts, WriteOrigin::kFollower) != Admission::kAdmitted)
+          break;
+        const Sequence sequence = node.GetPartition().GetLogState(slot).last.sequence + 1;
+        node.GetPartition().Append(slot, {{1, sequence}, {}, puts});
+        node.WaitUntil([&] { return node.durable_sequences[slot] == sequence; }, "durability");
+        node.CommitDurableEntries(slot);
+      }
+      node.WaitForDurableCommits();
+      for (int restart_count = 0; restart_count < 30; ++restart_count) {
+        node.Restart();
+        ASSERT_EQ(node.GetStore().GetIndex().GetPartition(0).GetStats().key_count.Get(), key_count);
+      }
+    }
+  }
 }
 
 TEST(PartitionTest, RefusalOfALargeEntryLeavesNoLastingPressure) {
