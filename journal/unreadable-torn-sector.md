@@ -5,9 +5,12 @@ machines, each node set its partition aside, although every acknowledged byte wa
 
 **Cause.** Recovery searches all of each unsealed segment for the end of the log, and took any failed read for damage.
 
-**Fix.** After such a failure it reads the range again by physical sectors, in parallel so that their retries overlap, and takes an unreadable one for zeros.
+**Fix.** After such a failure it reads the range again by physical sectors, in parallel so that their retries overlap, and fills an unreadable one with random bytes.
 The existing rules then decide: a later batch or `durable_end` proves damage, and otherwise the tail is cut and rewritten. More unreadable bytes than four
 batches have still count as damage, so a dead device does not pass for a short log.
+
+The first version filled it with zeros. Another model tester tore a row of zeros: the batch passed its checksum, the replay then failed to read it, and
+the node exited at every start.
 
 The other writes that a power loss can interrupt were checked by reading. One manifest or one region of `slot_maps` may be unreadable, the footers of unsealed
 segments are rewritten, and nothing reads the unpublished part of a survivor segment.
@@ -15,4 +18,4 @@ segments are rewritten, and nothing reads the unpublished part of a survivor seg
 **Cost.** About 0.5 s of retries for each MiB that has such a sector, at that start. An acknowledged last batch that becomes unreadable is now cut like one
 that is corrupt, and the node catches up.
 
-**Tests.** `DamageTest.UnreadableSectorsOfAnInterruptedWriteAreCut` and `UnreadableSectorBeforeALaterBatchIsDamage`.
+**Tests.** `DamageTest.UnreadableSectorsOfAnInterruptedWriteAreCut`, `UnreadableSectorNeverPassesForItsContents` and `UnreadableSectorBeforeALaterBatchIsDamage`.

@@ -97,8 +97,8 @@ void LogScanner::FillBuffer(SegmentIndex index) {
   });
 }
 
-// Some drives fail the reads of a sector whose write was interrupted. Zeros in its place make it a
-// torn tail or damage by the same rules as any other contents.
+// Some drives fail the reads of a sector whose write was interrupted. Random bytes in its place
+// make it a torn tail or damage by the usual rules. A fixed pattern could equal its contents.
 void LogScanner::ReadSectors(uint64_t offset, std::span<char> bytes) {
   const Geometry& geometry = context_.geometry;
   while (!bytes.empty()) {
@@ -108,7 +108,10 @@ void LogScanner::ReadSectors(uint64_t offset, std::span<char> bytes) {
     context_.Read(io_class_, offset, sector, [this, sector](const absl::Status& status) {
       if (!status.ok()) {
         SLOTKV_PROBE("recovery.unreadable_sector");
-        std::ranges::fill(sector, 0);
+        const uint64_t word = context_.loop.GetRandom();
+        for (size_t index = 0; index < sector.size(); index += sizeof(word)) {
+          StoreFixed(&sector[index], word);
+        }
         unreadable_bytes_ += sector.size();
         if (unreadable_bytes_ > kMaxUnreadableBatchCount * context_.geometry.max_batch_bytes) {
           status_ = status;

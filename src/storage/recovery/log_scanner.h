@@ -45,7 +45,7 @@ class LogScanner {
  private:
   uint32_t GetLimit(SegmentIndex index) const;
   void FillBuffer(SegmentIndex index);
-  // Reads each physical sector of `bytes` by itself, and zeroes those that are unreadable.
+  // Reads each physical sector of `bytes` by itself, and garbles those that are unreadable.
   void ReadSectors(uint64_t offset, std::span<char> bytes);
   void FinishRead();
 

@@ -197,6 +197,21 @@ TEST(DamageTest, UnreadableSectorsOfAnInterruptedWriteAreCut) {
   }
 }
 
+TEST(DamageTest, UnreadableSectorNeverPassesForItsContents) {
+  for (const char filler : {'\0', '\xFF'}) {
+    TestNode node;
+    node.Write(kSlot, EncodePut("key", "acknowledged"));
+    node.WaitForDurableCommits();
+    node.Append(kSlot, EncodePut("key", "interrupted" + std::string(1500, filler)));
+    std::string bytes(node.options.disk_bytes, '\0');
+    node.TakeSnapshot().files.at(TestNode::kFileName).Read(0, bytes);
+    node.GetDisk().GetConditions().unreadable_offsets = {bytes.find("interrupted") + 700};
+    node.Restart();
+    node.CommitDurableEntries(kSlot);
+    EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "acknowledged"}}));
+  }
+}
+
 TEST(DamageTest, UnreadableSectorBeforeALaterBatchIsDamage) {
   TestNode node;
   node.Write(kSlot, EncodePut("key", "first value"));
