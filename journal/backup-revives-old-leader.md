@@ -39,7 +39,8 @@ On five real processes, three were cut off from etcd and from the other two, whi
 `etcdctl snapshot restore`, the three rebuilt that slot from its old leader.
 
 **Fix.** A majority confirms the map only if no slot is *contested*. That means that the silent or empty nodes could have completed its seal, that
-the running voters could too, and that at least two nodes are absent, since a configuration needs two. Restarted voters seal nothing without
+the running voters could too, and that at least two nodes are absent, since a configuration needs two. A spare node counts unless it was
+already down before the gap. Restarted voters seal nothing without
 the third, so a cold start is unaffected. A node of a large cluster hears only some nodes. It uses the map's marks for the rest, and passes its
 confirmation on only 3 s after etcd's return, when the marks are complete. A `restore-metadata` waives the rule, since it is the operator's decision.
 
@@ -61,7 +62,8 @@ pause of etcd, a partition from it, or timeouts, also for a last voter and for a
 
 **Remains.** After a restart or an election within the gap, the nodes still wait. No fix is possible: a copy of etcd's files from just after
 a node's last read, restored later, gives that node exactly the replies of an intact etcd that has restarted. For the same reason a
-rollback stays possible if one silent voter formed its configuration with a node that has no replica in the backup. Waiting there too would
+rollback stays possible if one silent voter formed its configuration with a node that was added, or a spare one that returned, after the
+gap began (`EtcdContinuityTest.DISABLED_SilentVoterMayHaveFormedAConfigurationWithALaterNode`). Waiting there too would
 let the failure of a single node during a restart of etcd stop its slots. Starting etcd empty instead of from a backup avoids it.
 
 **Tests.** `LostMetadataTest.EmptyNodeDoesNotConfirmTheMapOfABackup`, `StaleNodesTest.TwoOfFiveDoNotReconfigureOnABackup`, `NewClusterTest.PlacesItsSlotsAlthoughARegisteredNodeHasDied`,

@@ -314,12 +314,13 @@ bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
   std::bitset<kMaxNodeCount> absent_nodes;  // They are silent, or may have lost their maps.
   bool has_silent_node = false;
   for (const auto& [node, info] : map.nodes) {
-    if (!data_nodes_.HasVoterOrTarget(node)) continue;
+    const bool has_replicas = data_nodes_.HasVoterOrTarget(node);
+    if (!has_replicas && down_at_confirmation_[node]) continue;
     const auto peer = peers_.find(node);
     if (node == self_.node) {
-      absent_nodes[node] = !is_witness_;
+      absent_nodes[node] = has_replicas && !is_witness_;
     } else if (peer != peers_.end() && HasJustAnswered(peer->second)) {
-      absent_nodes[node] = !peer->second.is_witness;
+      absent_nodes[node] = has_replicas && !peer->second.is_witness;
     } else if (peer != peers_.end() || info.state == NodeState::kDown) {
       absent_nodes[node] = has_silent_node = true;
     }
@@ -352,6 +353,7 @@ void PeerMonitor::UpdateMapConfirmation(const EtcdContinuity& continuity) {
   const auto is_forced = [](const auto& range) { return range.assignment.IsRecoveryForced(); };
   if ((is_uncontested && HearsEnoughWitnesses()) || std::ranges::any_of(map_->ranges, is_forced)) {
     map_confirmation_time_ = now;
+    for (const auto& [node, info] : map_->nodes) down_at_confirmation_[node] = IsMarkedDown(node);
   }
   // A lone witness can be replaced within one failover, so even a brief outage may hide that.
   const bool hears_witness = std::ranges::any_of(peers_, [&](const auto& entry) {

@@ -15,10 +15,19 @@ class GapCluster : public AgentCluster {
  public:
   explicit GapCluster(size_t node_count, uint64_t seed = 1)
       : AgentCluster(node_count, seed, /*slot_count=*/20 * node_count) {
+    TakeBackup();
+  }
+
+  void TakeBackup() {
     EXPECT_TRUE(WaitUntilSettled());
     world.RunFor(5s);
     backup = etcd.GetContents();
     old_map = ReadMap();
+  }
+
+  void AddSpareNode(NodeId node) {
+    StartNode(node);
+    TakeBackup();
   }
 
   // etcd keeps running, but answers nobody.
@@ -108,6 +117,45 @@ TEST(EtcdContinuityTest, RestartedNodeDoesNotConfirmTheBackupOfAStaleMajority) {
   cluster.etcd.SetContents(cluster.backup);
   cluster.StartNode(2);
   cluster.etcd.HealAll();
+  EXPECT_FALSE(cluster.WaitForReconfiguration());
+}
+
+TEST(EtcdContinuityTest, SilentVoterMayHaveFormedAConfigurationWithASilentSpareNode) {
+  GapCluster cluster(3);
+  cluster.AddSpareNode(3);
+  cluster.KillAfterPartition({2, 3});
+  cluster.etcd.SetContents(cluster.backup);
+  cluster.etcd.HealAll();
+  EXPECT_FALSE(cluster.WaitForReconfiguration());
+}
+
+TEST(EtcdContinuityTest, SpareNodeThatWasAlreadyDownDelaysNoFailover) {
+  GapCluster cluster(3);
+  cluster.AddSpareNode(3);
+  cluster.KillNode(3);
+  cluster.world.RunFor(5s);
+  cluster.KillDuringOutage({2});
+  cluster.etcd.Restart();
+  EXPECT_TRUE(cluster.WaitForFailover(2, 5s));
+}
+
+// An open bug. See journal/backup-revives-old-leader.md.
+TEST(EtcdContinuityTest, DISABLED_SilentVoterMayHaveFormedAConfigurationWithALaterNode) {
+  GapCluster cluster(3);
+  for (const NodeId node : {0, 1}) {
+    cluster.etcd.Partition(cluster.GetMachine(node));
+    cluster.world.GetNetwork().Isolate(cluster.GetMachine(node));
+  }
+  cluster.StartNode(3);
+  ASSERT_TRUE(cluster.WaitForReconfiguration());
+  cluster.world.RunFor(10s);
+  for (const NodeId node : {2, 3}) {
+    cluster.world.GetNetwork().ResetConnections(cluster.GetMachine(node), 1.0);
+    cluster.KillNode(node);
+  }
+  cluster.etcd.SetContents(cluster.backup);
+  cluster.etcd.HealAll();
+  cluster.world.GetNetwork().HealAll();
   EXPECT_FALSE(cluster.WaitForReconfiguration());
 }
 
