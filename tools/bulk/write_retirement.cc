@@ -1,5 +1,5 @@
-// A slot records the failure of a repeated write, and gives that result to each later attempt with
-// the same ID. So each ID is repeated, for any key of its slot, with a condition that cannot hold.
+// A slot applies one write per ID, whatever the key. So each ID is repeated as the delete of an
+// unused key of its slot. Release 0.2.0 would not record a write whose condition fails.
 #include "tools/bulk/write_retirement.h"
 
 #include <algorithm>
@@ -29,14 +29,11 @@ std::vector<std::string> ComputeHashTags() {
 void RetireBatch(Client& client, std::span<const SentWrite> writes,
                  std::chrono::microseconds timeout) {
   static const std::vector<std::string> hash_tags = ComputeHashTags();
-  const std::string absent_value = std::to_string(client.CreateWriteId().nonce);
   std::vector<std::string> keys(writes.size());
   std::vector<WriteItem> items;
   for (size_t index = 0; index < writes.size(); ++index) {
     keys[index] = fmt::format("slotkv:retired:{{{}}}{}", hash_tags.at(writes[index].slot), index);
     items.push_back({.key = keys[index],
-                     .condition = Condition::kIfEqual,
-                     .expected_value = absent_value,
                      .id = writes[index].id});
     items.back().id.is_repeated = true;
   }
