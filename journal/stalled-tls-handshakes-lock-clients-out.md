@@ -26,3 +26,22 @@ second, because the machine's OpenSSL configuration prefers P-384. The queue of 
 Taking the newest and the oldest waiting job in turns was built and removed. About one attempt in four then connected in 50 ms, but 2 of
 12 clients failed for 10 s, against none of 12 in FIFO order in the next run. With 900 stalled connections no order helps: they exceed
 the budget of unauthenticated connections, so the node closes the oldest 8,000 times per second, a real client's among them.
+
+## Sharing by source address
+
+No order of anonymous connections tells a client from an attacker, but their addresses can.
+
+| Resource | Rule |
+|---|---|
+| The handshake threads | New jobs start in turns by source address. |
+| The shortened timeout | It spares a job whose source has none waiting, unless more sources wait than there are slots. Without that condition, an attacker with one connection per address would have 500 ms again. |
+| `max_connections`, and the budget of unauthenticated connections | The oldest connection of the source that has the most is closed. Among equal sources that is the oldest of all, as before. |
+
+With the finder's script and its 900 stalled connections from 127.0.0.2, 8 of 8 clients connected in 40 to 60 ms. Before, all 8 failed after 10 s.
+
+**Cost.** One `getpeername()` per connection and one per handshake, and a few tree nodes per unauthenticated connection.
+
+**Remainder.** An attacker who shares the clients' address, as behind a proxy, or who has as many addresses as connections, still keeps them out.
+The peer port shares its handshakes by address, but still closes its oldest connection.
+
+**Tests.** `tests/integration/test_unauthenticated_sources.py`, and `TlsStreamTest.HandshakeOfAnotherSourceNeitherQueuesBehindNorTimesOutEarly`.

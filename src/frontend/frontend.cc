@@ -7,6 +7,7 @@
 #include "frontend/core.h"
 #include "frontend/monitoring/prometheus_format.h"
 #include "io/loop/scheduler.h"
+#include "io/net/source_id.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -119,8 +120,10 @@ class ClientPort final : public server::Frontend {
     Core& core = evicting_core != nullptr
                      ? *evicting_core
                      : *node_.cores[placer_.SelectCore(SampleCores(), loop_.GetTime())];
+    const uint64_t source_id = io::ComputeSourceId(*socket);
     core.SendConnection(loop_, std::move(socket),
                         {.id = node_.accepted_connection_count,
+                         .source_id = source_id,
                          .connect_time = loop_.GetTime(),
                          .is_rejected = is_rejected,
                          .must_evict = evicting_core != nullptr,

@@ -43,6 +43,7 @@ void AccessControl::AddConnection(Connection& connection) {
   ApplyPolicy(connection);
   if (client.is_authenticated) return;
   unauthenticated_connections_.emplace(client.id, &connection);
+  connection_order_.AddConnection(client.id, client.source_id);
   stats_.unauthenticated_connection_count.Set(unauthenticated_connections_.size());
 }
 
@@ -86,13 +87,18 @@ void AccessControl::RecordCharge(const ClientState& client, size_t charged_bytes
   if (client.is_rejected || !unauthenticated_connections_.contains(client.id)) return;
   const size_t bytes = charged_bytes - std::min(charged_bytes, idle_bytes_);
   total_buffer_bytes_ += bytes - std::exchange(buffer_bytes_[client.id], bytes);
-  if (bytes == 0) buffer_bytes_.erase(client.id);
+  if (bytes == 0) {
+    buffer_bytes_.erase(client.id);
+    buffer_holder_order_.RemoveConnection(client.id);
+  } else {
+    buffer_holder_order_.AddConnection(client.id, client.source_id);
+  }
   if (total_buffer_bytes_ > max_buffer_bytes_) eviction_timer_->StartIfInactive(Duration::zero());
 }
 
 bool AccessControl::EvictOldestConnection() {
   if (unauthenticated_connections_.empty()) return false;
-  EvictConnection(unauthenticated_connections_.begin()->first);
+  EvictConnection(connection_order_.GetNextVictim());
   return true;
 }
 
@@ -106,6 +112,8 @@ void AccessControl::CountTransport(Transport transport, int change) {
 void AccessControl::RemoveUnauthenticatedConnection(uint64_t id) {
   if (const auto entry = buffer_bytes_.extract(id)) total_buffer_bytes_ -= entry.mapped();
   unauthenticated_connections_.erase(id);
+  connection_order_.RemoveConnection(id);
+  buffer_holder_order_.RemoveConnection(id);
   stats_.unauthenticated_connection_count.Set(unauthenticated_connections_.size());
 }
 
@@ -115,7 +123,8 @@ void AccessControl::EvictConnection(uint64_t id) {
 }
 
 void AccessControl::EvictBufferHolders() {
-  while (total_buffer_bytes_ > max_buffer_bytes_) EvictConnection(buffer_bytes_.begin()->first);
+  while (total_buffer_bytes_ > max_buffer_bytes_)
+    EvictConnection(buffer_holder_order_.GetNextVictim());
 }
 
 }  // namespace slotkv::frontend

@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "frontend/auth/credentials.h"
+#include "frontend/auth/eviction_order.h"
 #include "frontend/connection/connection.h"
 
 namespace slotkv::frontend {
@@ -57,10 +58,11 @@ class AccessControl {
   }
   void ReportTlsFailure(const absl::Status& status);
 
-  // Records the memory of an unauthenticated connection. Past the limit, the oldest connections
-  // that hold buffers are closed after the current events.
+  // Records the memory of an unauthenticated connection. Past the limit, connections that hold
+  // buffers are closed after the current events, in their EvictionOrder.
   void RecordCharge(const ClientState& client, size_t charged_bytes);
-  // Closes the oldest unauthenticated connection. Returns false if there is none.
+  // Closes the oldest unauthenticated connection of the source address that has the most. Returns
+  // false if there is none.
   bool EvictOldestConnection();
 
  private:
@@ -74,9 +76,11 @@ class AccessControl {
   Credentials credentials_;
   const size_t idle_bytes_;
   const size_t max_buffer_bytes_;
-  // By client ID, so the oldest is first.
+  // By client ID.
   std::map<uint64_t, Connection*> unauthenticated_connections_;
   std::map<uint64_t, size_t> buffer_bytes_;  // Of those of them that hold buffers.
+  EvictionOrder connection_order_;
+  EvictionOrder buffer_holder_order_;
   size_t total_buffer_bytes_ = 0;
   std::unique_ptr<io::Timer> eviction_timer_;
   Instant next_log_time_;

@@ -23,6 +23,7 @@ enum class Transport : uint8_t { kUnknown, kPlaintext, kTls };
 // What a connection keeps when it moves to another core.
 struct ClientState {
   uint64_t id = 0;
+  uint64_t source_id = 0;  // See io::ComputeSourceId().
   Instant connect_time;
   // Of the map at its start, or of the last one that it has read. Zero if that is unknown.
   uint64_t known_leaders_hash = 0;

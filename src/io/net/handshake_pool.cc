@@ -33,7 +33,7 @@ HandshakePool::HandshakePool(size_t thread_count, size_t max_active_count, PostF
 void HandshakePool::Submit(const std::shared_ptr<HandshakeJob>& job) {
   {
     const std::lock_guard lock(mutex_);
-    Queue& queue = job->is_active ? active_jobs_ : new_jobs_;
+    Queue& queue = job->is_active ? active_jobs_ : new_jobs_[job->source_id];
     job->queue_position = queue.insert(queue.end(), job);
   }
   condition_.notify_one();
@@ -42,9 +42,7 @@ void HandshakePool::Submit(const std::shared_ptr<HandshakeJob>& job) {
 void HandshakePool::Release(HandshakeJob& job) {
   {
     const std::lock_guard lock(mutex_);
-    if (const auto position = std::exchange(job.queue_position, std::nullopt)) {
-      (job.is_active ? active_jobs_ : new_jobs_).erase(*position);
-    }
+    RemoveQueuedJob(job);
     if (std::exchange(job.is_active, false)) --active_count_;
     if (new_jobs_.empty()) return;
   }
@@ -60,6 +58,14 @@ Duration HandshakePool::GetContendedTimeout(Instant now) {
   const std::lock_guard lock(mutex_);
   if (now >= stall_time_ + kStallHistoryDuration) contended_timeout_ = kMaxContendedTimeout;
   return contended_timeout_;
+}
+
+Duration HandshakePool::GetStallTimeout(const HandshakeJob& job, Instant now) {
+  const Duration timeout = GetContendedTimeout(now);
+  const std::lock_guard lock(mutex_);
+  const bool is_exempt =
+      !new_jobs_.contains(job.source_id) && new_jobs_.size() <= max_active_count_;
+  return is_exempt ? kMaxContendedTimeout : timeout;
 }
 
 void HandshakePool::RecordStall(Instant now) {
@@ -85,12 +91,28 @@ std::shared_ptr<HandshakeJob> HandshakePool::WaitForJob() {
            (!new_jobs_.empty() && active_count_ < max_active_count_);
   });
   if (is_stopping_) return nullptr;
-  Queue& queue = active_jobs_.empty() ? new_jobs_ : active_jobs_;
-  std::shared_ptr<HandshakeJob> job = std::move(queue.front());
-  queue.pop_front();
-  job->queue_position.reset();
-  if (!std::exchange(job->is_active, true)) ++active_count_;
+  auto source = new_jobs_.upper_bound(last_source_id_);
+  if (source == new_jobs_.end()) source = new_jobs_.begin();
+  std::shared_ptr<HandshakeJob> job =
+      (active_jobs_.empty() ? source->second : active_jobs_).front();
+  RemoveQueuedJob(*job);
+  if (!std::exchange(job->is_active, true)) {
+    ++active_count_;
+    last_source_id_ = job->source_id;
+  }
   return job;
+}
+
+void HandshakePool::RemoveQueuedJob(HandshakeJob& job) {
+  const auto position = std::exchange(job.queue_position, std::nullopt);
+  if (!position.has_value()) return;
+  if (job.is_active) {
+    active_jobs_.erase(*position);
+    return;
+  }
+  const auto source = new_jobs_.find(job.source_id);
+  source->second.erase(*position);
+  if (source->second.empty()) new_jobs_.erase(source);
 }
 
 void HandshakePool::RunThread() {

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -22,6 +23,7 @@ namespace slotkv::io {
 struct HandshakeJob {
   std::shared_ptr<const tls::Context> context;
   std::string host;
+  uint64_t source_id = 0;  // See ComputeSourceId().
   LoopIndex loop = 0;
   Callback<void()> on_step_done;  // Threads: `loop`, where it runs unless it is null.
 
@@ -39,7 +41,8 @@ struct HandshakeJob {
 
 // A job is active, and holds OpenSSL's state, from its first step until Release(). The number of
 // active jobs is limited, and their steps precede those of others, so that under overload the pool
-// completes handshakes instead of only starting them. Threads: all. Its methods take a mutex.
+// completes handshakes instead of only starting them. New jobs of different sources start in turns.
+// Threads: all. Its methods take a mutex.
 class HandshakePool {
  public:
   using PostFunction = std::function<void(LoopIndex, Callback<void()>)>;
@@ -59,6 +62,9 @@ class HandshakePool {
   // Returns how long an active job may wait for its peer while the pool is full. It falls while
   // more handshakes stall than complete, so that the queue of new jobs keeps moving.
   Duration GetContendedTimeout(Instant now);
+  // Returns that timeout, or its maximum if the waiting jobs are of a few other sources: those
+  // delay only themselves.
+  Duration GetStallTimeout(const HandshakeJob& job, Instant now);
   void RecordStall(Instant now);
   // Joins the threads. Later steps never complete.
   void Stop();
@@ -69,14 +75,16 @@ class HandshakePool {
   using Queue = std::list<std::shared_ptr<HandshakeJob>>;
 
   std::shared_ptr<HandshakeJob> WaitForJob();  // Returns null after Stop().
+  void RemoveQueuedJob(HandshakeJob& job);
   void RunThread();
 
   const size_t max_active_count_;
   const PostFunction post_;
   std::mutex mutex_;
   std::condition_variable condition_;
-  Queue active_jobs_;  // Those that have a step to run.
-  Queue new_jobs_;
+  Queue active_jobs_;                   // Those that have a step to run.
+  std::map<uint64_t, Queue> new_jobs_;  // By source ID. No queue is empty.
+  uint64_t last_source_id_ = 0;         // Of the latest job that has become active.
   size_t active_count_ = 0;
   Duration contended_timeout_ = kMaxContendedTimeout;
   Instant stall_time_;  // Of the latest RecordStall().

@@ -11,7 +11,8 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(250);
 }  // namespace
 
 StreamHandshake::StreamHandshake(EventLoop& loop, Stream& stream, const TlsEndpoint& endpoint,
-                                 std::string host, Callback<void(absl::Status)> on_failure)
+                                 std::string host, uint64_t source_id,
+                                 Callback<void(absl::Status)> on_failure)
     : loop_(loop),
       stream_(stream),
       pool_(*endpoint.pool),
@@ -20,6 +21,7 @@ StreamHandshake::StreamHandshake(EventLoop& loop, Stream& stream, const TlsEndpo
       deadline_(loop.GetTime() + kTimeout) {
   job_->context = endpoint.context;
   job_->host = std::move(host);
+  job_->source_id = source_id;
   job_->loop = loop.GetIndex();
   job_->on_step_done = [this] { FinishStep(); };
   stream_.SetReceiveLimit(tls::Handshake::kMaxClientHelloBytes);
@@ -89,7 +91,7 @@ void StreamHandshake::ScheduleTick(Instant now) {
 void StreamHandshake::Tick() {
   const Instant now = loop_.GetTime();
   const bool is_stalled = failure_.ok() && first_answer_time_.has_value() && !is_step_running_ &&
-                          now >= *first_answer_time_ + pool_.GetContendedTimeout(now) &&
+                          now >= *first_answer_time_ + pool_.GetStallTimeout(*job_, now) &&
                           pool_.IsFull();
   if (is_stalled) pool_.RecordStall(now);
   if (now >= deadline_ || is_stalled) {

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "io/net/buffered_stream.h"
+#include "io/net/source_id.h"
 #include "io/net/stream_handshake.h"
 
 namespace slotkv::io {
@@ -44,9 +45,10 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     transport_->Flush();
   }
 
-  void StartHandshake(EventLoop& loop, const TlsEndpoint& endpoint, std::string host) {
+  void StartHandshake(EventLoop& loop, const TlsEndpoint& endpoint, std::string host,
+                      uint64_t source_id) {
     handshake_ = std::make_unique<StreamHandshake>(
-        loop, *transport_, endpoint, std::move(host),
+        loop, *transport_, endpoint, std::move(host), source_id,
         [this](absl::Status failure) { SetFailure(std::move(failure)); });
   }
 
@@ -211,8 +213,9 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
 std::unique_ptr<Stream> StartTls(EventLoop& loop, Socket socket, const TlsEndpoint& endpoint,
                                  std::string host, StreamHandler& handler) {
+  const uint64_t source_id = ComputeSourceId(*socket);
   auto stream = std::make_unique<TlsStream>(loop, std::move(socket), handler);
-  stream->StartHandshake(loop, endpoint, std::move(host));
+  stream->StartHandshake(loop, endpoint, std::move(host), source_id);
   return stream;
 }
 

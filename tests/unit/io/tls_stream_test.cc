@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <semaphore>
 
 #include "io/net/handshake_pool.h"
 #include "tests/unit/io/loop_environment.h"
@@ -214,6 +215,33 @@ TEST_F(TlsStreamTest, StalledHandshakesShortenTheContendedTimeout) {
   Instant now;
   RunOnLoop([&] { now = GetLoop().GetTime(); });
   EXPECT_EQ(server_pool_.GetContendedTimeout(now + 1h), 500ms);
+}
+
+TEST_F(TlsStreamTest, HandshakeOfAnotherSourceNeitherQueuesBehindNorTimesOutEarly) {
+  std::counting_semaphore<> finished_steps(0);
+  HandshakePool pool(1, 1, [&](LoopIndex, Callback<void()> function) {
+    function();
+    finished_steps.release();
+  });
+  std::vector<std::shared_ptr<HandshakeJob>> jobs;
+  HandshakeJob* active_job = nullptr;
+  for (const uint64_t source_id : {1, 1, 1, 1, 2}) {
+    HandshakeJob& job = *jobs.emplace_back(std::make_shared<HandshakeJob>());
+    job.context = server_endpoint_.context;
+    job.source_id = source_id;
+    job.on_step_done = [&active_job, &job] { active_job = &job; };
+    pool.Submit(jobs.back());
+  }
+  finished_steps.acquire();
+  ASSERT_EQ(active_job, jobs.front().get());
+  const Instant now{1h};
+  pool.RecordStall(now);
+  EXPECT_LT(pool.GetStallTimeout(*active_job, now), 500ms);
+  pool.Release(*active_job);
+  finished_steps.acquire();
+  ASSERT_EQ(active_job, jobs.back().get());
+  pool.RecordStall(now);
+  EXPECT_EQ(pool.GetStallTimeout(*active_job, now), 500ms);
 }
 
 }  // namespace
