@@ -42,9 +42,12 @@ it took an hour. And an import whose IDs were regenerated had another checkpoint
 | Repeat each recorded ID in all 16,384 slots | Up to 500 million writes |
 
 **Fix.** A slot recognizes a request by its ID, whatever the key. So the successor needs only the slot of each write in flight, and the checkpoint now records
-it, in 4 bytes per item. The writer collects four batches, records them, and then sends them. The successor takes the checkpoint over, and repeats each ID with a
-failing condition. The order matters: a live run would take that failure for success, so it must already be unable to save. `--restart` uses the same step instead of a
+it, in 4 bytes per item. The writer collects four batches, records them, and then sends them. The successor takes the checkpoint over, and repeats each ID as the
+delete of an unused key. The order matters: a live run would take its discarded writes for done, so it must already be unable to save. `--restart` uses the same step instead of a
 pass over the old items. Items that are written again under new IDs, which nothing had fenced, are recorded too. One more key per import directory leads to the checkpoint of the earlier IDs.
+
+My first version repeated the IDs with a failing condition. It passed every test, but a fault script on nodes of 0.2.0 found late writes in 7 of 12 rounds: that release
+matches a recorded failure only with conditional attempts. With a delete, 9 of 9 rounds were clean. The suite has no 0.2.0 nodes, so no test covers this.
 
 An unknown outcome of such a repetition means either that the slot has forgotten the ID, which also fences it, or a timeout. The elapsed time tells them apart.
 

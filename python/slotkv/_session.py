@@ -8,12 +8,12 @@ import os
 import sys
 import threading
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
 from slotkv import _native
 from slotkv._dispatcher import get_dispatcher
-from slotkv._requests import Request, Result
+from slotkv._requests import Request, Result, check_status
 from slotkv.errors import ClientClosedError, RequestError, Status, create_request_error
 
 Path = str | os.PathLike[str]
@@ -204,6 +204,27 @@ class Session:
         if timeout is not None:
             timeout = max(0.0, timeout - (time.monotonic() - start_time))
         return connection, timeout
+
+
+async def read_in_thread(read: Callable[[float | None], Result], timeout: float | None) -> Result:
+    """Calls `read` outside the event loop, with what the wait for a thread leaves of `timeout`."""
+    if (timeout := _convert_timeout(timeout)) is None:
+        return await asyncio.to_thread(read, None)
+    deadline = time.monotonic() + timeout
+    has_started = threading.Event()
+
+    def run_read() -> Result:
+        has_started.set()
+        return read(max(0.0, deadline - time.monotonic()))
+
+    future = asyncio.get_running_loop().run_in_executor(None, run_read)
+    try:
+        await asyncio.wait([future], timeout=timeout)
+        if not has_started.is_set():
+            check_status(Status.TIMEOUT)
+        return await future
+    finally:
+        future.cancel()
 
 
 async def iterate_in_thread(iterator: Iterator[Result]) -> AsyncIterator[Result]:

@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable
+from functools import partial
 
 from numpy.typing import ArrayLike, DTypeLike
 
 from slotkv import _requests
 from slotkv._client_base import ClientBase, ValueAndExpiry
 from slotkv._requests import Bytes, Pairs, TimeToLive
-from slotkv._session import iterate_in_thread
+from slotkv._session import iterate_in_thread, read_in_thread
 from slotkv.table import AsyncTable, RowsAndMask, prepare_get_rows, prepare_put_rows
 
 
@@ -41,7 +42,7 @@ class AsyncClient(ClientBase):
     async def get_with_expiry(self, key: Bytes, *, timeout: float | None = None) -> ValueAndExpiry:
         key = _requests.copy_bytes(key)
         _, remaining = await self._session.wait_for_connection_async(timeout)
-        return await asyncio.to_thread(self._get_with_expiry, key, remaining)
+        return await read_in_thread(partial(self._get_with_expiry, key), remaining)
 
     async def put(
         self,

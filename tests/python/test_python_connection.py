@@ -6,6 +6,7 @@ import os
 import pickle
 import shutil
 import socket
+import threading
 
 import numpy as np
 import pytest
@@ -188,3 +189,49 @@ def test_table_of_another_cluster_is_refused(cluster, client, table):
         assert not other_client.open_table(table.name).get_rows([1])[1].any()
     client.put_rows([(pickle.loads(pickle.dumps(table)), [1], rows)])
     assert table.get_rows([1])[1].all()
+
+
+def test_get_with_expiry_times_out_while_the_executor_is_busy(shared_cluster):
+    async def read_key():
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(concurrent.futures.ThreadPoolExecutor(1))
+        async with slotkv.AsyncClient(shared_cluster.seed, password="", timeout=120) as client:
+            assert await client.get_with_expiry("absent", timeout=120) == (None, None)
+            release_event = threading.Event()
+            blocker = loop.run_in_executor(None, release_event.wait, 30)
+            with pytest.raises(slotkv.RequestTimeoutError):
+                await client.get_with_expiry("absent", timeout=0.05)
+            release_event.set()
+            assert await blocker
+
+    asyncio.run(read_key())
+
+
+def test_client_without_a_cluster_id_accepts_the_table_of_another_client(shared_cluster, table):
+    async def forward_bytes(reader, writer, rewrite):
+        while data := await reader.read(65536):
+            writer.write(rewrite(data))
+        writer.close()
+
+    def remove_hello_revision(data):
+        return data[:12] + bytes(4) + data[16:] if data.startswith(b"\xb5\x01\x01") else data
+
+    async def serve_like_first_release(reader, writer):
+        """That release reports its cluster's ID neither in the handshake nor in INFO."""
+        node_reader, node_writer = await asyncio.open_connection(*shared_cluster.seed.split(":"))
+        await asyncio.gather(
+            forward_bytes(reader, node_writer, remove_hello_revision),
+            forward_bytes(node_reader, writer, lambda data: data.replace(b"_id:", b"_xx:")),
+            return_exceptions=True)
+
+    def read_row(port):
+        with slotkv.Client(f"127.0.0.1:{port}", password="", timeout=120) as client:
+            assert client._session.cluster_id == b""
+            return client.get_rows([(table, [1])])[0][1].all()
+
+    async def read_through_proxy():
+        async with await asyncio.start_server(serve_like_first_release, "127.0.0.1", 0) as server:
+            return await asyncio.to_thread(read_row, server.sockets[0].getsockname()[1])
+
+    table.put_rows([1], np.ones((1, 4), "float32"))
+    assert asyncio.run(read_through_proxy())

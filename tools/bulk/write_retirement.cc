@@ -33,8 +33,7 @@ void RetireBatch(Client& client, std::span<const SentWrite> writes,
   std::vector<WriteItem> items;
   for (size_t index = 0; index < writes.size(); ++index) {
     keys[index] = fmt::format("slotkv:retired:{{{}}}{}", hash_tags.at(writes[index].slot), index);
-    items.push_back({.key = keys[index],
-                     .id = writes[index].id});
+    items.push_back({.key = keys[index], .id = writes[index].id});
     items.back().id.is_repeated = true;
   }
   // Before the timeout, an unknown outcome means that the slot has forgotten writes of that age. It

@@ -71,6 +71,9 @@ class Core final : private LinkObserver {
   void OnItemReturned(Call& call, ItemIndex index) override;
   void OnBypassRefused(Call& call, ItemIndex index, bool is_redirect) override;
   void OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) override;
+  bool IsLeader(const NodeLink& link, SlotId slot) const override {
+    return FindLink(leaders_[slot]) == &link;
+  }
   void OnHotSlot(SlotId slot) override { read_router_.OnHotSlot(slot); }
   void OnRoutingTable(protocol::RoutingTable table) override;
   void OnLinkFailed() override;

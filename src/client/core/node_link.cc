@@ -435,7 +435,11 @@ void NodeLink::Reject(Status status, std::string problem) {
   Fail(std::move(problem));
   is_rejected_ = true;
   requests_.RemoveItems([&](Call& call, ItemIndex index) {
-    FinishItem(call, index, status);
+    if (context_.observer.IsLeader(*this, call.GetSlot(index))) {
+      FinishItem(call, index, status);
+    } else {
+      context_.observer.OnItemReturned(call, index);
+    }
     return true;
   });
 }

@@ -13,6 +13,8 @@
 
 namespace slotkv::client {
 
+class NodeLink;
+
 // Receives what a link cannot handle alone. No method may call or destroy a link.
 class LinkObserver {
  public:
@@ -24,6 +26,7 @@ class LinkObserver {
   // A leaderless request has not answered the item. Its other attempts continue.
   virtual void OnBypassRefused(Call& call, ItemIndex index, bool is_redirect) = 0;
   virtual void OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) = 0;
+  virtual bool IsLeader(const NodeLink& link, SlotId slot) const = 0;
   virtual void OnHotSlot(SlotId slot) = 0;
   virtual void OnRoutingTable(protocol::RoutingTable table) = 0;
   virtual void OnLinkFailed() = 0;
@@ -150,7 +153,7 @@ class NodeLink final : private ConnectionHandler {
   void FinishItem(Call& call, ItemIndex index, Status status);
   // Closes the connection. The link keeps its items for the next one.
   void Fail(std::string problem);
-  // Closes the connection and finishes every item with `status`.
+  // Closes the connection and finishes with `status` every item whose slot the node leads.
   void Reject(Status status, std::string problem);
 
   const std::string address_;

@@ -161,6 +161,19 @@ TEST_F(FollowerReadClientTest, OneNodeCoversABatchOfThreeLeaders) {
   EXPECT_EQ(completions_.count, 1);
 }
 
+TEST_F(FollowerReadClientTest, LeaderAnswersIfAFollowerRefusesThePassword) {
+  StartCore(FollowerReads::kAllSlots);
+  const std::string follower = GetAddress(SubmitGetToFollower().node);
+  const int completion_count = completions_.count;
+  environment_.Deliver(follower, EncodeError(0, protocol::ErrorCode::kUnauthenticated, "refused"));
+  ASSERT_EQ(completions_.count, completion_count);
+  AdvanceTime(milliseconds(1));
+  const Request request = TakeRequests().at(0);
+  EXPECT_EQ(request.node, 0);
+  Answer(request, "value");
+  EXPECT_EQ(items_[0].GetValue(), "value");
+}
+
 TEST_F(FollowerReadClientTest, AutoUsesAFollowerOnlyWhileItIsReady) {
   StartCore(FollowerReads::kAuto);
   ready_nodes_ = {1};
