@@ -98,6 +98,22 @@ TEST(EtcdContinuityTest, LastVoterRecoversWithAnEmptyNodeIfEtcdKeptRunning) {
       10s));
 }
 
+TEST(EtcdContinuityTest, PartitionedPairConfirmsItsMapIfEtcdKeptRunning) {
+  for (const bool has_restarted : {false, true}) {
+    GapCluster cluster(5);
+    for (const NodeId node : {0, 1}) {
+      for (const NodeId other : {2, 3, 4}) {
+        cluster.world.GetNetwork().Partition(cluster.GetMachine(node), cluster.GetMachine(other));
+      }
+    }
+    cluster.KillDuringOutage({});
+    if (has_restarted) cluster.etcd.Restart();
+    cluster.world.RunFor(3s);
+    const std::string problems = cluster.GetProcess(0).agent->GetStatus().at("problems").dump();
+    EXPECT_EQ(problems.find("too few nodes with data") != std::string::npos, has_restarted);
+  }
+}
+
 TEST(EtcdContinuityTest, KeysThatAreWrittenBackIntoARunningEtcdConfirmNothing) {
   GapCluster cluster(4);
   cluster.KillAfterPartition({2, 3});
