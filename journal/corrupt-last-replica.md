@@ -53,6 +53,10 @@ write, since all live voters are sources; it costs the returning node a full cop
 
 Two voters that both had corrupt records could build no third replica. [Record repair](record-repair.md) ended that.
 
+The slot's other keys still wait for the operator. A copy would have to mark the corrupt key as unreadable, but for a key of over 11 bytes the sender
+may know only a digest under its own secret. The receiver could not tell that key from an absent one without storing the foreign secret, which changes
+the index and the storage format. That was not attempted.
+
 ## The late scrub
 
 I suspected the pacing, which starts each delay after the previous step. It is accurate when I/O is fast. With the

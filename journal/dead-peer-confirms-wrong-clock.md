@@ -6,12 +6,25 @@ Independent model testers of the clocks found two ways in which it voted for a w
 | Trigger | Cause | Fix |
 |---|---|---|
 | The dead node's clock was wrong, and a survivor's goes wrong later (read, then shown by a unit test) | Two errors at different times formed a majority. | The previous *median* votes in place of the silent peer. |
-| A survivor's virtual machine is paused for 20 s with its clocks. It stored expiry times 20 s early, and deleted 150 of 150 keys once NTP had corrected it. | A sample is kept on the node's monotonic clock, which had stopped too. The node thus voted twice. | A monotonic clock never jumps ahead. If that of a peer has advanced by 750 ms more than drift explains, this node was paused, and dates all samples back. |
+| A survivor's virtual machine is paused for 20 s with its clocks. It stored expiry times 20 s early, and deleted 150 of 150 keys once NTP had corrected it. | A sample is kept on the node's monotonic clock, which had stopped too. The node thus voted twice. | If a peer's monotonic clock has advanced by 750 ms more than drift explains, the node discards all earlier samples and the median. With one peer, it then disputes the time until the two agree. |
+
+My first fix for the pause assumed that a monotonic clock never jumps ahead, and dated all samples back by the difference. Another model tester
+stepped both clocks of one node by two hours, and every other node deleted up to 90% of its expiring keys: one peer had moved all the votes. One peer
+can now only invalidate votes. That refuses writes with an expiry time until the next heartbeat of a second peer.
 
 Treating every disagreement with the only live peer as a dispute would be simpler. It would refuse writes with an expiry time on both survivors
 whenever one has a wrong clock, although the right one is known.
 
 **What remains.** Pauses below 0.85 s look like delayed heartbeats, and add up while a node is dead and NTP does not run. A write that a resumed
-node reads before its next heartbeat still gets an early expiry time. Closing that needs a round trip before each such write.
+node reads before its next heartbeat still gets an early expiry time, if no failover has replaced the node. The second case of
+`test_write_after_a_pause_gets_no_early_expiry_time` shows that, and is expected to fail. These options were only reasoned through:
 
-**Tests.** `ClusterClockTest.WrongClockOfADeadPeerFormsNoMajorityWithALaterOne` and `SampleOfADeadPeerDoesNotConfirmClocksThatHaveStopped`.
+| Option | Assessment |
+|---|---|
+| Detect the pause locally | All of the node's clocks have stopped. Queued heartbeats show it, but race with the queued writes. |
+| Let the follower refuse the entry | Only a later leader can discard an entry. |
+| Use the client's send time | RESP has none. |
+| Hold each write with an expiry time until a later heartbeat is answered, and refuse it if that shows a pause | Sound, and the next to try. Outside `lease` mode, it adds a round trip of the control loops to each such write, and holds the slot's later writes. A time in the confirmation reply would keep it on the serving cores. |
+
+**Tests.** `ClusterClockTest.JumpOfBothClocksOfOnePeerMovesNoTime`,
+`ClusterClockTest.WrongClockOfADeadPeerFormsNoMajorityWithALaterOne` and `SampleOfADeadPeerDoesNotConfirmClocksThatHaveStopped`.

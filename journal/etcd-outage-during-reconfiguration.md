@@ -63,6 +63,7 @@ A later promise may overwrite an earlier one: its leader has already waited for 
 - A move of two or three replicas of a slot takes one more reconfiguration.
 - If P is abandoned after a promise, the seal needs two voters of A, and waits up to 750 ms.
 - Routing tables name L until the activation, so a RESP `SCAN` at L fails at the slot, and its `DBSIZE` can be outdated.
+  If L exits meanwhile, as 5 s after a SIGTERM, new clients find S only for gets. An independent model tester showed that.
 - The slot still waits for etcd if L has failed too, if one of only two voters is being replaced, in a recovery, and beside a node of 0.2.0, which would ignore the promise in a seal reply.
 
 **Tests.** `ProvisionalActivationTest`, `PlannedChangeTest`, `test_slot_serves_if_etcd_stops_during_its_move`, and the simulator with

@@ -38,64 +38,64 @@ bool IsTied(const std::vector<Instant>& epochs, Instant own_epoch) {
 
 std::vector<Instant> ClusterClock::CollectVotes(Instant now) const {
   std::vector<Instant> epochs;
-  std::map<uint32_t, std::vector<Instant>> other_racks;
+  std::map<uint32_t, std::vector<Instant>> other_racks;  // Also the silent ones.
   for (const auto& [peer, sample] : samples_) {
-    if (median_epoch_ && now - sample.time > kSampleLifetime) continue;
-    epochs.push_back(sample.unix_epoch);
     const uint32_t rack_id = sample.peer_time.rack_id;
-    if (rack_id != 0) other_racks[rack_id].push_back(sample.unix_epoch);
+    std::vector<Instant>* const rack_epochs = rack_id == 0 ? nullptr : &other_racks[rack_id];
+    if (sample.time < jump_time_ || now - sample.time > kSampleLifetime) continue;
+    epochs.push_back(sample.unix_epoch);
+    if (rack_epochs != nullptr) rack_epochs->push_back(sample.unix_epoch);
   }
   if (other_racks.size() >= kMinPeerCount) {
+    const Instant any_epoch = epochs.front();
     epochs.clear();
     for (auto& [rack_id, rack_epochs] : other_racks) {
       std::ranges::sort(rack_epochs);
-      epochs.push_back(rack_epochs[rack_epochs.size() / 2]);
+      if (!rack_epochs.empty()) epochs.push_back(rack_epochs[rack_epochs.size() / 2]);
     }
-  } else if (median_epoch_ && epochs.size() < kMinPeerCount) {
-    epochs.push_back(*median_epoch_);
+    if (epochs.empty()) epochs.push_back(any_epoch);
   }
+  if (median_epoch_ && epochs.size() < kMinPeerCount) epochs.push_back(*median_epoch_);
   std::ranges::sort(epochs);
   return epochs;
 }
 
-void ClusterClock::CorrectForPause(NodeId node, const PeerTime& peer_time, Instant now) {
+bool ClusterClock::IsNewJump(NodeId node, const PeerTime& peer_time, Instant now) const {
   const auto entry = samples_.find(node);
-  if (entry == samples_.end() || peer_time.incarnation == 0 ||
-      peer_time.incarnation != entry->second.peer_time.incarnation) {
-    return;
-  }
-  const Duration own_duration = now - entry->second.time;
-  const Duration peer_duration = peer_time.monotonic_time - entry->second.peer_time.monotonic_time;
-  if (SubtractDriftMargin(peer_duration) < own_duration + kMaxClockSampleDelay) return;
-  SLOTKV_PROBE("replication.own_clock_pause_detected");
-  const Duration pause = peer_duration - own_duration;
-  for (auto& [peer, sample] : samples_) {
-    sample.time -= pause;
-    sample.unix_epoch -= pause;
-  }
-  if (median_epoch_) *median_epoch_ -= pause;
-  next_update_time_ = now;
+  if (entry == samples_.end()) return false;
+  const Sample& sample = entry->second;
+  return peer_time.incarnation != 0 && peer_time.incarnation == sample.peer_time.incarnation &&
+         sample.time >= jump_time_ &&
+         SubtractDriftMargin(peer_time.monotonic_time - sample.peer_time.monotonic_time) >=
+             now - sample.time + kMaxClockSampleDelay;
 }
 
 void ClusterClock::RecordSample(NodeId node, const PeerTime& peer_time, uint64_t wall_time_ms,
                                 Instant now) {
-  CorrectForPause(node, peer_time, now);
+  if (IsNewJump(node, peer_time, now)) {
+    SLOTKV_PROBE("replication.monotonic_clock_jump");
+    jump_time_ = next_update_time_ = now;
+    median_epoch_.reset();
+  }
   const Sample new_sample{now, now - milliseconds(peer_time.unix_time_ms), peer_time};
   const bool is_new = samples_.insert_or_assign(node, new_sample).second;
-  if (!is_new && now < next_update_time_) return;
+  const bool had_majority = correction_start_time_.load() != Instant::max();
+  if (!is_new && had_majority && now < next_update_time_) return;
   next_update_time_ = now + kUpdateInterval;
 
   const std::vector<Instant> epochs = CollectVotes(now);
   const Instant own_epoch = now - milliseconds(wall_time_ms);
-  is_tied_.store(IsTied(epochs, own_epoch));
+  const bool has_majority = epochs.size() >= kMinPeerCount && !IsTied(epochs, own_epoch);
+  if (!has_majority) correction_start_time_.store(Instant::max());
   const Instant min_epoch = epochs[(epochs.size() - 1) / 2];
   const Instant max_epoch = epochs[epochs.size() / 2];
   max_epoch_.store(max_epoch);
   min_epoch_.store(min_epoch);
-  if (epochs.size() >= kMinPeerCount) {
-    median_epoch_ = std::clamp(own_epoch, min_epoch, max_epoch);
+  if (has_majority && !had_majority) correction_start_time_.store(now);
+  const Instant median_epoch = std::clamp(own_epoch, min_epoch, max_epoch);
+  if (has_majority || std::chrono::abs(median_epoch - own_epoch) <= kWallClockTolerance) {
+    median_epoch_ = median_epoch;
   }
-  if (is_new && samples_.size() == kMinPeerCount) correction_start_time_.store(now);
 }
 
 ClusterClock::Reading ClusterClock::ReadTime(uint64_t wall_time_ms, Instant now) const {
@@ -111,7 +111,9 @@ ClusterClock::Reading ClusterClock::ReadTime(uint64_t wall_time_ms, Instant now)
       SLOTKV_PLANTED_BUG("trust_own_wall_clock")) {
     return {wall_time_ms, {}, State::kVerified};
   }
-  if (correction_start_time == Instant::max() || is_tied_.load()) {
+  // The epochs may be of a later update.
+  if (correction_start_time == Instant::max() ||
+      correction_start_time != correction_start_time_.load()) {
     return {wall_time_ms, error, State::kDisputed};
   }
   return {static_cast<uint64_t>((now - median_epoch) / milliseconds(1)), error,

@@ -24,8 +24,7 @@ class ClusterClock {
   enum class State : uint8_t {
     kUnchecked,  // No peer has stated its time.
     kWaived,     // The same, after WaiveCheck().
-    kDisputed,   // The clocks differ, and only one peer had been heard a second ago, or they are
-                 // tied.
+    kDisputed,   // The clocks differ, and there has not been a majority for a second.
     kVerified,
   };
 
@@ -65,18 +64,21 @@ class ClusterClock {
   };
 
   // Returns the sorted epochs of the other racks if there are two, or else of the peers.
+  // Requires: the latest sample is of `now`.
   std::vector<Instant> CollectVotes(Instant now) const;
-  // Dates the samples back if the monotonic clock of `node` shows that this node's has stopped.
-  void CorrectForPause(NodeId node, const PeerTime& peer_time, Instant now);
+  // Returns whether the monotonic clock of `node` has run ahead of this node's since `jump_time_`.
+  // Either that clock has jumped, or this node's has stopped, which makes every sample wrong.
+  bool IsNewJump(NodeId node, const PeerTime& peer_time, Instant now) const;
 
   std::map<NodeId, Sample> samples_;
   Instant next_update_time_ = Instant::min();
-  std::optional<Instant> median_epoch_;  // As of the last update, once two peers have been heard.
+  Instant jump_time_ = Instant::min();   // No earlier sample votes.
+  std::optional<Instant> median_epoch_;  // The last one since then on which two votes agreed.
   std::atomic<bool> is_check_waived_{false};
-  std::atomic<bool> is_tied_{false};
   // The middle two of the peers' epochs. The median with any further one lies between them.
   std::atomic<Instant> min_epoch_{Instant::max()};
   std::atomic<Instant> max_epoch_{Instant::max()};
+  // Since when the votes have had a majority, or Instant::max().
   std::atomic<Instant> correction_start_time_{Instant::max()};
 };
 

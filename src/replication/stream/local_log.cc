@@ -48,7 +48,9 @@ void LocalLog::ApplyCommittedEntries(Replica& replica) {
       write_time = replica.appended_writes->GetFirst().deadline - kHoldTimeout;
       // The partition compares expiry times with this node's wall clock.
       if (entry.mutations.starts_with(static_cast<char>(protocol::MutationType::kDelete))) {
-        write_time -= core_.host.GetWallClockError();
+        // In a dispute, a key counts as live unless it has expired by both times.
+        const Duration error = core_.host.GetWallClockError();
+        if (error > Duration::zero() || core_.host.IsUnixTimeVerified()) write_time -= error;
       }
     }
     const uint32_t deleted_key_count =

@@ -87,18 +87,43 @@ TEST_F(ClusterClockTest, SampleOfADeadPeerDoesNotConfirmClocksThatHaveStopped) {
   own_error_ = -pause_;
   for (int round = 0; round < 5; ++round, now_ += 1s) {
     ReceiveHeartbeat(1, {});
-    EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
-    EXPECT_EQ(ReadTime(own_error_).error, own_error_);
+    EXPECT_EQ(ReadTime(own_error_).state, State::kDisputed);
   }
+  EXPECT_EQ(ReadTime({}).state, State::kVerified);
 }
 
-TEST_F(ClusterClockTest, PauseThatSeveralPeersShowCountsOnce) {
+TEST_F(ClusterClockTest, TwoPeersCorrectClocksThatHaveStopped) {
   for (const NodeId node : {1, 2, 3}) ReceiveHeartbeat(node, {});
   pause_ = 20s;
   own_error_ = -pause_;
-  for (const NodeId node : {1, 2, 3}) {
+  for (const NodeId node : {1, 2}) {
+    now_ += 10ms;
     ReceiveHeartbeat(node, {});
-    EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
+  }
+  now_ += 1s;
+  EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
+  EXPECT_EQ(ReadTime(own_error_).state, State::kVerified);
+}
+
+TEST_F(ClusterClockTest, JumpOfBothClocksOfOnePeerMovesNoTime) {
+  for (const NodeId node : {1, 2}) ReceiveHeartbeat(node, {});
+  now_ += 1s;
+  leases_.RecordHeartbeat(1, now_);
+  leases_.RecordUnixTime(1, {GetWallTimeMs(2h), 1, now_ + 2h}, now_, GetWallTimeMs());
+  EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
+  now_ += 10ms;
+  ReceiveHeartbeat(2, {});
+  EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
+  EXPECT_EQ(ReadTime({}).state, State::kVerified);
+}
+
+TEST_F(ClusterClockTest, WrongRackKeepsOneVoteWhileAnotherRackIsSilent) {
+  rack_ids_ = {{1, 7}, {2, 7}, {3, 8}};
+  for (const auto& [node, rack_id] : rack_ids_) ReceiveHeartbeat(node, {});
+  for (int round = 0; round < 5; ++round, now_ += 1s) {
+    for (const NodeId node : {1, 2}) ReceiveHeartbeat(node, 2h);
+    EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
+    EXPECT_EQ(ReadTime({}).state, State::kVerified);
   }
 }
 
