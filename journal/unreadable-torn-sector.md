@@ -12,10 +12,14 @@ batches have still count as damage, so a dead device does not pass for a short l
 The first version filled it with zeros. Another model tester tore a row of zeros: the batch passed its checksum, the replay then failed to read it, and
 the node exited at every start.
 
+The same tester then failed all reads for 1.3 s during the scan. That version took up to 4 MiB of intact batches for a torn tail, and erased them on every replica. A sector now counts as
+unreadable only after three rounds of failed reads, each of which follows a successful read of the manifest. An outage is awaited for 5 s, and is damage after that. Bounding the unreadable range by
+one batch would not have sufficed: 1 MiB also holds 256 small ones.
+
 The other writes that a power loss can interrupt were checked by reading. One manifest or one region of `slot_maps` may be unreadable, the footers of unsealed
 segments are rewritten, and nothing reads the unpublished part of a survivor segment.
 
-**Cost.** About 0.5 s of retries for each MiB that has such a sector, at that start. An acknowledged last batch that becomes unreadable is now cut like one
+**Cost.** About 1 s of retries for each MiB that has such a sector, at that start. An acknowledged last batch that becomes unreadable is now cut like one
 that is corrupt, and the node catches up.
 
-**Tests.** `DamageTest.UnreadableSectorsOfAnInterruptedWriteAreCut`, `UnreadableSectorNeverPassesForItsContents` and `UnreadableSectorBeforeALaterBatchIsDamage`.
+**Tests.** `DamageTest.UnreadableSectorsOfAnInterruptedWriteAreCut`, `OutageOfTheDeviceDuringRecoveryIsNoTornTail`, `UnreadableSectorNeverPassesForItsContents` and `UnreadableSectorBeforeALaterBatchIsDamage`.

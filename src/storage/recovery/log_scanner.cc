@@ -1,6 +1,7 @@
 #include "storage/recovery/log_scanner.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -12,6 +13,9 @@ namespace {
 // A power loss interrupts one batch and some footer pages, and the scan may read each twice. More
 // unreadable bytes than this many batches have are a failure of the device.
 constexpr size_t kMaxUnreadableBatchCount = 4;
+// A sector is bad if it fails this many times, each after a successful read elsewhere.
+constexpr size_t kSectorRoundCount = 3;
+constexpr size_t kMaxProbeCount = 20;  // About 5 s.
 
 }  // namespace
 
@@ -21,6 +25,7 @@ LogScanner::LogScanner(PartitionContext& context, const SegmentTable& segments, 
       segments_(segments),
       should_find_end_(options.should_find_end),
       io_class_(options.io_class),
+      readable_offset_(options.readable_offset),
       on_read_(std::move(on_read)),
       indexes_(std::move(options.indexes)),
       buffer_(context.geometry.max_batch_bytes) {
@@ -91,41 +96,73 @@ void LogScanner::FillBuffer(SegmentIndex index) {
     if (status.ok() || !may_be_torn) {
       status_ = status;
     } else {
-      ReadSectors(offset, bytes);
+      for (size_t begin = 0; begin < bytes.size(); begin += sectors_.back().bytes.size()) {
+        const size_t end =
+            RoundUp(offset + begin + 1, context_.geometry.write_block_bytes) - offset;
+        sectors_.push_back(
+            {offset + begin, bytes.first(std::min(end, bytes.size())).subspan(begin)});
+      }
+      round_count_ = 0;
     }
     FinishRead();
   });
 }
 
+void LogScanner::ProbeDevice(size_t probe_count) {
+  probe_buffer_ = DirectBuffer(context_.geometry.block_bytes);
+  ++read_count_;
+  context_.Read(io_class_, readable_offset_, probe_buffer_.GetSpan(),
+                [this, probe_count](const absl::Status& status) {
+                  if (status.ok()) {
+                    ReadSectors();
+                  } else if (probe_count > 1) {
+                    ProbeDevice(probe_count - 1);
+                  } else {
+                    status_ = status;
+                    sectors_.clear();
+                  }
+                  FinishRead();
+                });
+}
+
+void LogScanner::ReadSectors() {
+  ++round_count_;
+  for (const Sector& sector : std::exchange(sectors_, {})) {
+    ++read_count_;
+    context_.Read(io_class_, sector.offset, sector.bytes,
+                  [this, sector](const absl::Status& status) {
+                    if (!status.ok()) sectors_.push_back(sector);
+                    FinishRead();
+                  });
+  }
+}
+
 // Some drives fail the reads of a sector whose write was interrupted. Random bytes in its place
 // make it a torn tail or damage by the usual rules. A fixed pattern could equal its contents.
-void LogScanner::ReadSectors(uint64_t offset, std::span<char> bytes) {
-  const Geometry& geometry = context_.geometry;
-  while (!bytes.empty()) {
-    const std::span<char> sector = bytes.first(
-        std::min<size_t>(bytes.size(), RoundUp(offset + 1, geometry.write_block_bytes) - offset));
-    ++read_count_;
-    context_.Read(io_class_, offset, sector, [this, sector](const absl::Status& status) {
-      if (!status.ok()) {
-        SLOTKV_PROBE("recovery.unreadable_sector");
-        const uint64_t word = context_.loop.GetRandom();
-        for (size_t index = 0; index < sector.size(); index += sizeof(word)) {
-          StoreFixed(&sector[index], word);
-        }
-        unreadable_bytes_ += sector.size();
-        if (unreadable_bytes_ > kMaxUnreadableBatchCount * context_.geometry.max_batch_bytes) {
-          status_ = status;
-        }
-      }
-      FinishRead();
-    });
-    offset += sector.size();
-    bytes = bytes.subspan(sector.size());
+void LogScanner::GarbleSectors() {
+  SLOTKV_PROBE("recovery.unreadable_sector");
+  const uint64_t offset = std::ranges::min(sectors_, {}, &Sector::offset).offset;
+  spdlog::warn("the log of partition {} has {} unreadable sectors from offset {} on",
+               context_.partition_index, sectors_.size(), offset);
+  for (const Sector& sector : std::exchange(sectors_, {})) {
+    const uint64_t word = context_.loop.GetRandom();
+    for (size_t index = 0; index < sector.bytes.size(); index += sizeof(word)) {
+      StoreFixed(&sector.bytes[index], word);
+    }
+    unreadable_bytes_ += sector.bytes.size();
+  }
+  if (unreadable_bytes_ > kMaxUnreadableBatchCount * context_.geometry.max_batch_bytes) {
+    status_ = absl::DataLossError(fmt::format("the log is unreadable at offset {}", offset));
   }
 }
 
 void LogScanner::FinishRead() {
-  if (--read_count_ == 0) on_read_();
+  if (--read_count_ > 0) return;
+  if (!sectors_.empty()) {
+    if (round_count_ < kSectorRoundCount) return ProbeDevice(kMaxProbeCount);
+    GarbleSectors();
+  }
+  on_read_();
 }
 
 }  // namespace slotkv::storage

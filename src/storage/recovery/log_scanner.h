@@ -26,6 +26,8 @@ class LogScanner {
     // Searches all of each unsealed segment, instead of the size that its manifest entry states.
     bool should_find_end = false;
     IoClass io_class = IoClass::kCommit;
+    // For `should_find_end`: a sector that has been read. It tells a bad sector from an outage.
+    uint64_t readable_offset = 0;
   };
 
   // Calls `on_read` whenever a read has completed. Must not be destroyed while IsReading().
@@ -43,16 +45,24 @@ class LogScanner {
   LogAddress GetEnd() const { return end_; }
 
  private:
+  struct Sector {
+    uint64_t offset;  // In the file.
+    std::span<char> bytes;
+  };
+
   uint32_t GetLimit(SegmentIndex index) const;
   void FillBuffer(SegmentIndex index);
-  // Reads each physical sector of `bytes` by itself, and garbles those that are unreadable.
-  void ReadSectors(uint64_t offset, std::span<char> bytes);
+  // Reads `sectors_` once the device reads `readable_offset_`, which it tries `probe_count` times.
+  void ProbeDevice(size_t probe_count);
+  void ReadSectors();
+  void GarbleSectors();
   void FinishRead();
 
   PartitionContext& context_;
   const SegmentTable& segments_;
   const bool should_find_end_;
   const IoClass io_class_;
+  const uint64_t readable_offset_;
   Callback<void()> on_read_;
   const std::vector<SegmentIndex> indexes_;
   const DirectBuffer buffer_;
@@ -61,6 +71,9 @@ class LogScanner {
   uint32_t offset_ = 0;        // In that segment.
   std::string_view buffered_;  // The bytes from there on.
   size_t read_count_ = 0;
+  std::vector<Sector> sectors_;  // Those of the buffer whose reads have all failed so far.
+  size_t round_count_ = 0;       // Of those reads.
+  DirectBuffer probe_buffer_;
   size_t unreadable_bytes_ = 0;
   bool has_batch_ = false;
   LogAddress end_ = 0;

@@ -121,9 +121,13 @@ void Recovery::CreatePartitionIfBlank(uint64_t segment) {
 }
 
 void Recovery::StartScanner(bool should_find_end) {
-  scanner_.emplace(context_, segments_,
-                   LogScanner::Options{segments_.ListReplayWindow(), should_find_end},
-                   [this] { ScheduleResume(); });
+  scanner_.emplace(
+      context_, segments_,
+      LogScanner::Options{
+          .indexes = segments_.ListReplayWindow(),
+          .should_find_end = should_find_end,
+          .readable_offset = manifests_[0] ? 0 : context_.geometry.manifest_region_bytes},
+      [this] { ScheduleResume(); });
 }
 
 void Recovery::AnalyzeLog() {

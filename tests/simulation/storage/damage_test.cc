@@ -212,6 +212,31 @@ TEST(DamageTest, UnreadableSectorNeverPassesForItsContents) {
   }
 }
 
+TEST(DamageTest, OutageOfTheDeviceDuringRecoveryIsNoTornTail) {
+  TestNode node;
+  node.options.disk_bytes = 16 * kMiB;
+  KeyValueMap expected;
+  for (int number = 0; number < 60; ++number) {
+    node.Write(kSlot, EncodePut(std::to_string(number), "value"), expected);
+  }
+  node.WaitForDurableCommits();
+  const simulation::DiskSnapshot snapshot = node.TakeSnapshot();
+  double& error_probability = node.GetDisk().GetConditions().read_error_probability;
+  int recovery_count = 0;
+  for (Duration delay = 50us; delay < 6ms; delay += 50us) {
+    node.RestoreSnapshot(snapshot);
+    node.world.Schedule(delay, [&] { error_probability = 1; });
+    node.world.Schedule(delay + 600ms, [&] { error_probability = 0; });
+    const auto report = node.TryStart();
+    node.world.RunFor(1s);
+    if (!report.ok() || !report->damage.ok()) continue;
+    ++recovery_count;
+    ASSERT_EQ(node.GetPartition().GetLogState(kSlot).committed.sequence, expected.size())
+        << "after " << delay.count() << " ns";
+  }
+  EXPECT_GT(recovery_count, 0);
+}
+
 TEST(DamageTest, UnreadableSectorBeforeALaterBatchIsDamage) {
   TestNode node;
   node.Write(kSlot, EncodePut("key", "first value"));
