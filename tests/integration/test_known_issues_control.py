@@ -1,7 +1,5 @@
 """Open bugs of the control plane. See the known issues in README.md."""
 
-import time
-
 import pytest
 
 
