@@ -39,12 +39,16 @@ On five real processes, three were cut off from etcd and from the other two, whi
 `etcdctl snapshot restore`, the three rebuilt that slot from its old leader.
 
 **Fix.** A majority confirms the map only if no slot is *contested*. That means that the silent or empty nodes could have completed its seal, that
-the running voters could too, and that at least two nodes are absent, since a configuration needs two. A spare node counts unless it was
+the running voters could too, and that at least two nodes are absent, since a configuration needs two. A node without a vote counts unless it was
 already down before the gap. Restarted voters seal nothing without
 the third, so a cold start is unaffected. A node of a large cluster hears only some nodes. It uses the map's marks for the rest, and passes its
 confirmation on only 3 s after etcd's return, when the marks are complete. A `restore-metadata` waives the rule, since it is the operator's decision.
 
 **Cost.** Two nodes that die during a restart of etcd now stop all failovers until one returns or `force-recover` runs; before, it took half of the nodes.
+
+An independent model tester of this change found two mistakes on nine nodes. A node that had long been down counted as absent, so a single new failure
+was enough for that outage. And a node that did not hear every other renewed its confirmation for 4.5 s into the gap, which doubled the tolerated
+gap. Its confirmation now dates from its last read.
 
 ## Telling an outage from a restore
 
@@ -62,7 +66,7 @@ pause of etcd, a partition from it, or timeouts, also for a last voter and for a
 
 **Remains.** After a restart or an election within the gap, the nodes still wait. No fix is possible: a copy of etcd's files from just after
 a node's last read, restored later, gives that node exactly the replies of an intact etcd that has restarted. For the same reason a
-rollback stays possible if one silent voter formed its configuration with a node that was added, or a spare one that returned, after the
+rollback stays possible if one silent voter formed its configuration with a node that was added, or one that was down and returned, after the
 gap began (`EtcdContinuityTest.DISABLED_SilentVoterMayHaveFormedAConfigurationWithALaterNode`). Waiting there too would
 let the failure of a single node during a restart of etcd stop its slots. Starting etcd empty instead of from a backup avoids it.
 

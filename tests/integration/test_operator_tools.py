@@ -60,7 +60,7 @@ def test_local_cluster_starts_without_a_removed_node(cluster):
     cluster.run_cli("cluster", "remove-node", "--node", 3)
     wait_until(lambda: not cluster.get_pids()[3])
     cluster.kill_processes(0, 1, 2)
-    cluster.run_local("start")
+    assert b"3 nodes are healthy" in cluster.run_local("start").stdout
     assert get_node_states(cluster) == ["up"] * 3
     assert cluster.run_cli("get", "key").stdout == b"value"
     assert "was removed" in cluster.run_local("start-node", "--node", 3, expected_status=1).stderr

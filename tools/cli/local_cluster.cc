@@ -73,7 +73,7 @@ LocalCluster::LocalCluster(LocalLayout layout) : layout_(std::move(layout)) {
   }
 }
 
-void LocalCluster::Start(Deadline deadline) {
+std::set<int> LocalCluster::Start(Deadline deadline) {
   LocalSettings& settings = layout_.settings;
   // A member that is killed during its first start never elects a leader again. No node has run
   // before the initialization, so nothing depends on the data.
@@ -104,15 +104,20 @@ void LocalCluster::Start(Deadline deadline) {
   const size_t etcd_launch_count = launches_.size();
   std::vector<WaitCondition> conditions;
   bool awaits_restore = false;
+  std::set<int> members;
   // Every node is asked, because only a restarted node is sure to know of its own restart.
   for (int node = 0; node < settings.GetNodeCount(); ++node) {
     PlanNodeLaunch(node);
-    conditions.emplace_back([this, client = CreateAdminClient(node), node, &awaits_restore] {
+    conditions.emplace_back([this, client = CreateAdminClient(node), node, &awaits_restore,
+                             &members] {
       if (nodes_[node].HasExitedWith(EX_CONFIG)) {
         fmt::print(stderr, "skipping node {}, which the cluster has removed or replaced\n", node);
         return std::string();
       }
       const nlohmann::json status = client.GetStatus();
+      members.clear();
+      for (const nlohmann::json& member : status.at("nodes"))
+        members.insert(member.at("id").get<int>());
       // `restore-metadata` needs the etcd that has lost data to keep running.
       const bool is_stale = status.at("metadata") == "stale";
       if (is_stale && !status.at("registered")) awaits_restore = true;
@@ -132,6 +137,9 @@ void LocalCluster::Start(Deadline deadline) {
   if (awaits_restore) {
     ThrowError("etcd has lost data, and the nodes wait for `slotkv cluster restore-metadata`");
   }
+  std::erase_if(members, [&](int node) { return node >= settings.GetNodeCount(); });
+  if (members.empty()) ThrowError("the cluster has removed every node of this directory");
+  return members;
 }
 
 void LocalCluster::StartNode(int node, Deadline deadline) {

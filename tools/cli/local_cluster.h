@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <vector>
 
 #include "tools/cli/admin_client.h"
@@ -16,8 +17,9 @@ class LocalCluster {
   // Attaches to the processes that are running.
   explicit LocalCluster(LocalLayout layout);
 
-  // Starts every process that is not running, and waits until the cluster is healthy.
-  void Start(Deadline deadline);
+  // Starts every process that is not running, and waits until the cluster is healthy. Returns its
+  // nodes, without those that it has removed.
+  std::set<int> Start(Deadline deadline);
   // Starts `node` unless it is running, and waits until it has registered. While etcd has no
   // quorum of running members, waits only until the node answers.
   void StartNode(int node, Deadline deadline);

@@ -70,10 +70,10 @@ void RunStart(const LocalFlags& flags) {
     CheckUnchanged("--etcd-members", saved.etcd_member_count, settings.etcd_member_count);
     CheckUnchanged("--racks", saved.rack_count, settings.rack_count);
   }
-  LocalCluster(layout).Start(GetDeadline(flags.timeout_seconds));
+  const std::set<int> nodes = LocalCluster(layout).Start(GetDeadline(flags.timeout_seconds));
   fmt::print(
-      "{} nodes are healthy. Connect with --seed {}{}\n", settings.GetNodeCount(),
-      layout.GetNode(0).GetAddress(),
+      "{} nodes are healthy. Connect with --seed {}{}\n", nodes.size(),
+      layout.GetNode(*nodes.begin()).GetAddress(),
       settings.uses_tls ? fmt::format(" --tls-ca-file {:?}", layout.GetTlsPath("ca.pem")) : "");
 }
 

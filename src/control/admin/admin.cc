@@ -154,7 +154,8 @@ json AdminService::BuildStatus() const {
       *map, [&](NodeId node) { return !monitor_ || monitor_->IsUnreachable(node); });
   if (monitor_ && !monitor_->IsMapConfirmed(*map)) {
     status["problems"].push_back(fmt::format(
-        "node {} hears too few nodes with data to confirm its slot map, so it reconfigures no slot",
+        "node {} hears too few nodes with data to rule out a restored etcd, so it reconfigures no "
+        "slot; start a failed node, or run `slotkv cluster force-recover`",
         node_));
   }
   status["node"] = node_;

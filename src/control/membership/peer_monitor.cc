@@ -315,7 +315,8 @@ bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
   bool has_silent_node = false;
   for (const auto& [node, info] : map.nodes) {
     const bool has_replicas = data_nodes_.HasVoterOrTarget(node);
-    if (!has_replicas && down_at_confirmation_[node]) continue;
+    // Counting it would let one failure during a restart of etcd stop its slots.
+    if (!data_nodes_.HasVoter(node) && down_at_confirmation_[node]) continue;
     const auto peer = peers_.find(node);
     if (node == self_.node) {
       absent_nodes[node] = has_replicas && !is_witness_;
@@ -346,13 +347,16 @@ bool PeerMonitor::WatchesAllDataNodes() const {
 // they have no newer map.
 void PeerMonitor::UpdateMapConfirmation(const EtcdContinuity& continuity) {
   const Instant now = loop_.GetTime();
+  // Other nodes are known to be silent only by their marks in the map that was last read.
+  const bool watches_all = WatchesAllDataNodes();
   const bool knows_silent_nodes =
-      now >= continuity.first_read_time + kMaxMarkingDelay || WatchesAllDataNodes();
+      watches_all || now >= continuity.first_read_time + kMaxMarkingDelay;
   const bool is_uncontested =
       restore_time_ >= continuity.start_time || (knows_silent_nodes && !HasContestedSlot(*map_));
   const auto is_forced = [](const auto& range) { return range.assignment.IsRecoveryForced(); };
   if ((is_uncontested && HearsEnoughWitnesses()) || std::ranges::any_of(map_->ranges, is_forced)) {
-    map_confirmation_time_ = now;
+    map_confirmation_time_ =
+        watches_all ? now : std::max(map_confirmation_time_, continuity.last_read_time);
     for (const auto& [node, info] : map_->nodes) down_at_confirmation_[node] = IsMarkedDown(node);
   }
   // A lone witness can be replaced within one failover, so even a brief outage may hide that.

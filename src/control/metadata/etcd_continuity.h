@@ -10,7 +10,8 @@ struct EtcdContinuity {
   // No gap in the reads since then could hide a failover and a rollback. It is a few seconds before
   // `first_read_time`.
   Instant start_time;
-  Instant first_read_time;   // Of the reads since the last gap; during a gap, the present.
+  Instant first_read_time;  // Of the reads since the last gap; during a gap, the present.
+  Instant last_read_time;
   Instant last_outage_time;  // The latest time at which etcd was not available.
 };
 

@@ -124,6 +124,7 @@ EtcdContinuity MetadataClient::GetContinuity() const {
   const Instant first_read_time = last_read_time_ >= now - GetMaxReadGap() ? first_read_time_ : now;
   return {.start_time = first_read_time - GetMaxReadGap(),
           .first_read_time = first_read_time,
+          .last_read_time = last_read_time_,
           .last_outage_time = state_ == MetadataState::kAvailable ? outage_end_time_ : now};
 }
 

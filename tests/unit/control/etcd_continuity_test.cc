@@ -31,10 +31,10 @@ class GapCluster : public AgentCluster {
   }
 
   // etcd keeps running, but answers nobody.
-  void KillDuringOutage(const NodeList& nodes) {
+  void KillDuringOutage(const NodeList& nodes, Duration duration = 10s) {
     etcd.GetConditions().is_available = false;
     for (const NodeId node : nodes) KillNode(node);
-    world.RunFor(10s);
+    world.RunFor(duration);
     etcd.GetConditions().is_available = true;
   }
 
@@ -203,6 +203,23 @@ TEST_P(ClusterSizeTest, OneNodeFailsOverAfterARestartOfEtcd) {
   cluster.KillDuringOutage({1});
   cluster.etcd.Restart();
   EXPECT_TRUE(cluster.WaitForFailover(1, 5s));
+}
+
+TEST_P(ClusterSizeTest, NodeThatWasAlreadyDownDelaysNoFailoverAfterARestartOfEtcd) {
+  GapCluster cluster(GetParam());
+  cluster.KillNode(4);
+  ASSERT_TRUE(cluster.WaitForFailover(4, 5s));
+  cluster.world.RunFor(3s);
+  cluster.KillDuringOutage({1});
+  cluster.etcd.Restart();
+  EXPECT_TRUE(cluster.WaitForFailover(1, 10s));
+}
+
+TEST_P(ClusterSizeTest, GapOfSixSecondsNeedsAConfirmation) {
+  GapCluster cluster(GetParam());
+  cluster.KillDuringOutage(cluster.ListTwoVoters(), 6s);
+  cluster.etcd.Restart();
+  EXPECT_FALSE(cluster.WaitForReconfiguration());
 }
 
 TEST_P(ClusterSizeTest, TwoNodesFailOverIfEtcdKeptRunning) {
