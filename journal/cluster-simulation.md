@@ -85,4 +85,4 @@ return during the recovery is covered, and the loss of two voters only by the te
 
 Among random faults, 2 of 1,500 seeds failed at first, by an error of the harness. The copy spanned a wipe of the disk, and the node
 rightly refused a `storage.layout` and an `identity.json` of two directories. I noticed it because one seed "caught" five unrelated planted
-bugs. A planted-bug test passes on any failure, so it means something only if the same seeds pass without the bug.
+bugs. A planted-bug test passed on any failure. It now runs the failed seed again without the bug, and that must pass.

@@ -14,8 +14,7 @@
 namespace slotkv::simulation {
 namespace {
 
-// Each returns whether every seed passed.
-
+// Returns whether the seed passed.
 bool ReplaySeed(uint64_t seed, const std::string& only_fault, bool logs_operations) {
   spdlog::set_level(logs_operations ? spdlog::level::trace : spdlog::level::debug);
   const RunResult result = RunSeed(seed, only_fault);
@@ -24,7 +23,7 @@ bool ReplaySeed(uint64_t seed, const std::string& only_fault, bool logs_operatio
   return result.failure.empty();
 }
 
-bool RunSeedRange(const SeedRunnerOptions& options, bool prints_probes) {
+SeedTotals RunSeedRange(const SeedRunnerOptions& options, bool prints_probes) {
   spdlog::set_level(spdlog::level::off);
   const SeedTotals totals = RunSeeds(options);
   if (prints_probes) {
@@ -33,7 +32,20 @@ bool RunSeedRange(const SeedRunnerOptions& options, bool prints_probes) {
   fmt::print("{} seeds, {} failed; {} successful operations, {} events, {} simulated seconds\n",
              totals.seed_count, totals.failure_count, totals.operation_count, totals.event_count,
              totals.simulated_ms / 1000);
-  return totals.failure_count == 0;
+  return totals;
+}
+
+// Returns whether a seed fails with `planted_bug` and passes without it.
+bool CatchPlantedBug(SeedRunnerOptions options, const std::string& planted_bug) {
+  std::optional<instrumentation::ScopedPlantedBug> bug(planted_bug);
+  const SeedTotals totals = RunSeedRange(options, /*prints_probes=*/false);
+  if (totals.failure_count == 0) return false;
+  bug.reset();
+  fmt::print("seed {} without the planted bug:\n", totals.last_failed_seed);
+  std::fflush(stdout);
+  options.first_seed = totals.last_failed_seed;
+  options.seed_count = 1;
+  return RunSeedRange(options, /*prints_probes=*/false).failure_count == 0;
 }
 
 }  // namespace
@@ -66,12 +78,16 @@ int main(int argc, char** argv) {
                  "Activate a SLOTKV_PLANTED_BUG, and exit with 0 only if a seed catches it");
   CLI11_PARSE(app, argc, argv);
 
-  const bool expects_failure = !planted_bug.empty();
-  const slotkv::instrumentation::ScopedPlantedBug bug(planted_bug);
-  if (expects_failure && app.count("--max-failures") == 0) options.max_failure_count = 1;
-  const bool has_passed =
-      replayed_seed
-          ? slotkv::simulation::ReplaySeed(*replayed_seed, options.only_fault, logs_operations)
-          : slotkv::simulation::RunSeedRange(options, !expects_failure);
-  return has_passed != expects_failure ? 0 : 1;
+  if (replayed_seed) {
+    const slotkv::instrumentation::ScopedPlantedBug bug(planted_bug);
+    const bool has_passed =
+        slotkv::simulation::ReplaySeed(*replayed_seed, options.only_fault, logs_operations);
+    return has_passed == planted_bug.empty() ? 0 : 1;
+  }
+  if (planted_bug.empty()) {
+    return slotkv::simulation::RunSeedRange(options, /*prints_probes=*/true).failure_count == 0 ? 0
+                                                                                                : 1;
+  }
+  if (app.count("--max-failures") == 0) options.max_failure_count = 1;
+  return slotkv::simulation::CatchPlantedBug(options, planted_bug) ? 0 : 1;
 }

@@ -46,6 +46,7 @@ struct Progress {
   std::atomic<uint64_t> next_seed_index;
   std::atomic<uint64_t> seed_count;
   std::atomic<uint64_t> failure_count;
+  std::atomic<uint64_t> last_failed_seed;
   std::atomic<uint64_t> operation_count;
   std::atomic<uint64_t> event_count;
   std::atomic<uint64_t> simulated_ms;
@@ -80,6 +81,7 @@ class SeedRunner {
     }
     totals.seed_count = progress_->seed_count;
     totals.failure_count = progress_->failure_count;
+    totals.last_failed_seed = progress_->last_failed_seed;
     totals.operation_count = progress_->operation_count;
     totals.event_count = progress_->event_count;
     totals.simulated_ms = progress_->simulated_ms;
@@ -128,6 +130,7 @@ class SeedRunner {
 
   void ReportFailure(uint64_t seed, const std::string& failure) {
     ++progress_->failure_count;
+    progress_->last_failed_seed = seed;
     fmt::print("seed {} failed: {}\n", seed, failure);
     std::fflush(stdout);
   }

@@ -20,6 +20,7 @@ struct SeedRunnerOptions {
 struct SeedTotals {
   uint64_t seed_count = 0;
   uint64_t failure_count = 0;
+  uint64_t last_failed_seed = 0;
   uint64_t operation_count = 0;
   uint64_t event_count = 0;
   uint64_t simulated_ms = 0;
