@@ -1,6 +1,9 @@
 """Clients that never read, or that exceed the connection limit, cost bounded memory."""
 
 import concurrent.futures
+import contextlib
+import itertools
+import time
 
 import pytest
 import redis
@@ -133,3 +136,36 @@ def test_connections_above_the_limit_are_refused_until_one_closes(cluster):
     assert all(client.ping() for client in clients)
     clients.pop().connection.disconnect()
     wait_until(try_connect)
+
+
+def test_client_that_reads_steadily_is_not_closed_while_others_wait_for_memory(cluster, key):
+    def read_values():
+        """Returns None, or the longest of this client's pauses if the node has closed it."""
+        with cluster.open_socket() as connection:
+            connection.sendall(encode_command(b"GET", key) * 12)
+            remaining_bytes, max_pause = 12 * len(b"$1048576\r\n" + LARGE_VALUE + b"\r\n"), 0
+            for read_index in itertools.count():
+                start_time = time.monotonic()
+                time.sleep(0.025 if read_index < 80 else 0)
+                max_pause = max(max_pause, time.monotonic() - start_time)
+                with contextlib.suppress(ConnectionError):
+                    if data := connection.recv(65536):
+                        if not (remaining_bytes := remaining_bytes - len(data)):
+                            return None
+                        continue
+                return max_pause
+
+    def write_values():
+        client = cluster.connect_to_node()
+        while not all(reader.done() for reader in readers):
+            with contextlib.suppress(redis.ConnectionError, redis.ResponseError):
+                client.set(key, LARGE_VALUE)
+
+    with concurrent.futures.ThreadPoolExecutor(16) as executor:
+        readers = [executor.submit(read_values) for _ in range(8)]
+        writers = [executor.submit(write_values) for _ in range(8)]
+    for writer in writers:
+        writer.result()
+    pauses = [reader.result() for reader in readers if reader.result() is not None]
+    # A busy machine can stall a client, which the node may then close.
+    assert all(pause > 0.1 for pause in pauses)

@@ -288,7 +288,11 @@ bool FlowControl::CheckProgress() {
   io::Stream& stream = connection_.GetStream();
   const size_t output_bytes = stream.GetOutputBytes();
   is_monitored_ = NeedsMonitoring();
-  if (output_bytes < std::exchange(checked_output_bytes_, output_bytes) || !is_monitored_) {
+  // The kernel takes more output only once a third of its buffer of several MiB is free.
+  const size_t socket_bytes = IsOutputBlocked() ? stream.QueryUnacknowledgedBytes() : 0;
+  const bool has_socket_drained = socket_bytes < std::exchange(checked_socket_bytes_, socket_bytes);
+  if (output_bytes < std::exchange(checked_output_bytes_, output_bytes) || has_socket_drained ||
+      !is_monitored_) {
     time_without_progress_ = {};
     return is_monitored_;
   }

@@ -156,6 +156,7 @@ class FlowControl {
 
   Duration time_without_progress_{};  // Counted in the monitor's intervals.
   size_t checked_output_bytes_ = 0;   // As of the last CheckProgress().
+  size_t checked_socket_bytes_ = 0;
 };
 
 }  // namespace slotkv::frontend

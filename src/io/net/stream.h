@@ -67,6 +67,8 @@ class Stream {
   virtual void ShutDownOutput() = 0;
   // Returns the size of the output that the kernel has not taken yet.
   virtual size_t GetOutputBytes() const = 0;
+  // Returns how much of the output that the kernel has taken the peer has not acknowledged yet.
+  virtual size_t QueryUnacknowledgedBytes() const { return 0; }
   // Returns the capacity of the input and output buffers that this stream holds.
   virtual size_t GetMemoryBytes() const = 0;
   // Returns whether the stream holds input that it has not delivered: the start of a TLS record.

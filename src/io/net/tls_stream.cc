@@ -63,6 +63,9 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     return BufferedStream::GetMemoryBytes() + transport_->GetMemoryBytes() +
            (records_ == nullptr ? kTlsStreamBytes - RecordLayer::kMemoryBytes : kTlsStreamBytes);
   }
+  size_t QueryUnacknowledgedBytes() const override {
+    return transport_->QueryUnacknowledgedBytes();
+  }
   bool HasUndeliveredInput() const override { return has_undelivered_input_; }
   bool HasPendingInput() const override {
     return has_undelivered_input_ || HasReadAheadInput() || transport_->HasPendingInput();

@@ -1,6 +1,8 @@
 #include "io/net/uring_stream.h"
 
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -69,6 +71,12 @@ size_t UringStream::SendToSocket(std::span<iovec> pieces, size_t total_bytes) {
 }
 
 void UringStream::ShutDownOutput() { shutdown(descriptor_.Get(), SHUT_WR); }
+
+size_t UringStream::QueryUnacknowledgedBytes() const {
+  int bytes = 0;
+  ioctl(descriptor_.Get(), SIOCOUTQ, &bytes);
+  return bytes;
+}
 
 size_t UringStream::PollSendBuffer(size_t size) {
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};

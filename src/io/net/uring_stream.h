@@ -45,6 +45,7 @@ class UringStream final : public BufferedStream, Job, CompletionHandler {
 
   bool HasPendingInput() const override { return is_readable_ || HasReadAheadInput(); }
   void ShutDownOutput() override;
+  size_t QueryUnacknowledgedBytes() const override;
 
   void Adopt(KernelSocket& socket);
   void Connect(const absl::StatusOr<SocketAddress>& address);
