@@ -1,10 +1,9 @@
 """Open bugs of the client port."""
 
-
 import pytest
 import redis.crc
 
-from harness.programs import MIB, wait_until
+from harness.programs import wait_until
 from harness.wire import encode_command
 
 
@@ -34,16 +33,3 @@ def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster):
     for node in (1, 2):
         keys += cluster.connect_to_node(node).scan_iter()
     assert keys == [key]
-
-
-@pytest.mark.xfail(strict=False, reason="the command needs 21 MiB, and the reserve has 3 MiB")
-def test_maximal_mget_stays_within_memory(cluster):
-    cluster.create(memory=64 * MIB)
-    cluster.wait_until_settled()
-    [tag] = cluster.list_keys_of_leader(0, 1)
-    keys = [(b"{%s}%d" % (tag, index)).ljust(56, b"k") for index in range(65_536)]
-    client = cluster.connect_to_node()
-    for begin in range(0, len(keys), 4096):
-        assert client.mset(dict.fromkeys(keys[begin:begin + 4096], b"v" * 64))
-    assert client.mget(keys) == [b"v" * 64] * len(keys)
-    assert cluster.get_peak_resident_bytes(0) <= 64 * MIB

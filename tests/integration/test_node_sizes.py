@@ -64,6 +64,18 @@ def test_clients_of_a_fleet_take_no_memory_from_the_index(cluster):
         assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
 
 
+def test_maximal_mget_stays_within_memory(cluster):
+    cluster.create(memory=64 * MIB)
+    cluster.wait_until_settled()
+    [tag] = cluster.list_keys_of_leader(0, 1)
+    keys = [(b"{%s}%d" % (tag, index)).ljust(56, b"k") for index in range(65_536)]
+    client = cluster.connect_to_node()
+    for begin in range(0, len(keys), 4096):
+        assert client.mset(dict.fromkeys(keys[begin:begin + 4096], b"v" * 64))
+    assert client.mget(keys) == [b"v" * 64] * len(keys)
+    assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
+
+
 def test_replica_that_does_not_fit_goes_to_a_node_with_room(cluster):
     cluster.create(cores=1, disk=512 * MIB)
     cluster.run_local("add-node")

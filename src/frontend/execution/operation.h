@@ -86,7 +86,8 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     bool is_bulk = false;
     replication::SlotRoute route;  // Of the last attempt. For kMoved, it names the leader.
     uint32_t contention_count = 0;
-    uint32_t flash_read_count = 0;  // Outstanding.
+    uint32_t flash_read_count = 0;  // Outstanding, or yet to start.
+    uint32_t next_flash_index = 0;  // The lookups from this one on have started no flash read.
     size_t required_bytes = 0;      // For the values, as of the last attempt.
     size_t admitted_bytes = 0;      // For the values.
     replication::ReadTime time;
@@ -99,6 +100,7 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     Instant client_deadline = Instant::max();
     std::optional<Sequence> awaited_sequence;  // At a follower: no later entry had committed.
   } state;
+  Callback<void()> release_locations;  // Set if the flash reads start in several windows.
   std::string keys;
   std::vector<char> values;
   absl::InlinedVector<storage::Lookup, 1> lookups;  // Refer to `keys` and `values`.

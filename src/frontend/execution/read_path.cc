@@ -21,12 +21,18 @@ constexpr Duration kMinRetryInterval = 20us;
 constexpr Duration kMaxRetryInterval = 1ms;
 // After this many failed version checks, a read runs on the owner core, where they cannot fail.
 constexpr uint32_t kMaxContentionCount = 2;
+// Each queued flash read takes about 200 bytes, which no budget covers.
+constexpr size_t kMaxFlashReadsPerRequest = 1024;
+// An MGET whose keys take this much fetches its values only after its input has been freed.
+constexpr size_t kMinDeferredKeyBytes = kMiB;
+// What a record has beside its key and its value, at most.
+constexpr size_t kMaxRecordOverheadBytes = 32;
 
 // Returns an upper bound on the size of the value of `lookup`.
 size_t GetValueCapacity(const Lookup& lookup) {
-  return lookup.result == Lookup::Result::kOnFlash  ? lookup.location.size
-         : lookup.result == Lookup::Result::kCached ? lookup.value.size()
-                                                    : 0;
+  if (lookup.result == Lookup::Result::kCached) return lookup.value.size();
+  if (lookup.result != Lookup::Result::kOnFlash) return 0;
+  return lookup.location.size - std::min<size_t>(lookup.location.size, lookup.key.size());
 }
 
 // The size of a value on flash is known to within the alignment of records, so a lower bound
@@ -36,7 +42,7 @@ bool ExceedsMultiGetLimit(std::span<const Lookup> lookups) {
   for (const Lookup& lookup : lookups) {
     size_t overhead_bytes = 0;
     if (lookup.result == Lookup::Result::kOnFlash) {
-      const protocol::Mutation put{.key = lookup.key, .expiry_time_ms = lookup.expiry_time_ms};
+      const protocol::Mutation put{.expiry_time_ms = lookup.expiry_time_ms};
       overhead_bytes = sizeof(uint64_t) + put.GetEncodedSize() + storage::kRecordAlignment - 1;
     }
     bytes += GetValueCapacity(lookup) - std::min(GetValueCapacity(lookup), overhead_bytes);
@@ -50,6 +56,11 @@ size_t GetKeyBytes(const PendingRead& read) {
 
 void CompleteRead(PendingRead& read) {
   read.connection->GetCore().GetRequestMonitor().RecordRead(read);
+  if (read.keys.size() >= kMinDeferredKeyBytes) {
+    // The reply needs no key, and may be as large as the values.
+    for (Lookup& lookup : read.lookups) lookup.key = {};
+    std::string().swap(read.keys);
+  }
   // A result that waits for earlier replies counts against the backlog, which limits such results.
   read.connection->ChargeOperation(read, read.charged_bytes, /*is_held=*/false);
   read.connection->CompleteOperation(read);
@@ -74,7 +85,8 @@ void PendingRead::OnFlashRead(uint32_t lookup_index, std::optional<std::string_v
     state.has_met_corruption = true;
     state.status = ReadStatus::kHeld;
   }
-  if (--state.flash_read_count > 0) return;
+  if (--state.flash_read_count > 0) return state.executor->StartFlashReads(*this, 1);
+  if (release_locations) std::exchange(release_locations, nullptr)();
   if (state.status == ReadStatus::kOnFlash) {
     size_t value_bytes = 0;
     for (const Lookup& lookup : lookups) value_bytes += lookup.value.size();
@@ -243,6 +255,7 @@ PendingRead& ReadPath::CreateRead(Connection& connection, OperationType type, Sl
                 .is_bulk = keys.size() > ReadStage::kCapacity,
                 .time = gate_.GetReadTime(connection.GetArrivalTime())};
   read.keys.clear();
+  read.keys.reserve(GetReadBytes(keys) - sizeof(PendingRead) - keys.size() * sizeof(Lookup));
   for (const std::string_view key : keys) read.keys.append(key);
   read.lookups.resize(keys.size());
   const char* key_address = read.keys.data();
@@ -254,7 +267,14 @@ PendingRead& ReadPath::CreateRead(Connection& connection, OperationType type, Sl
 }
 
 bool ReadPath::StartRead(PendingRead& read, bool may_hold) {
-  AttemptRead(read);
+  const bool is_deferred = may_hold && read.type == OperationType::kMultiGet &&
+                           GetKeyBytes(read) >= kMinDeferredKeyBytes;
+  if (is_deferred) {
+    read.state.required_bytes =
+        protocol::kMaxMultiGetBytes + read.lookups.size() * kMaxRecordOverheadBytes;
+  } else {
+    AttemptRead(read);
+  }
   read.connection->AddWork(read.state.required_bytes + read.lookups.size() * Connection::kItemWork);
   ReadStatus& status = read.state.status;
   if (status != ReadStatus::kMoved) {
@@ -266,7 +286,12 @@ bool ReadPath::StartRead(PendingRead& read, bool may_hold) {
   }
   const bool must_wait = status == ReadStatus::kHeld;
   if (must_wait && !may_hold) status = ReadStatus::kUnavailable;
-  ContinueRead(read);
+  // Admitted values keep the reserve of the request, so no other maximal one starts meanwhile.
+  if (is_deferred && AdmitValues(read, read.state.required_bytes)) {
+    ScheduleRetry(read);
+  } else {
+    ContinueRead(read);
+  }
   return must_wait && may_hold;
 }
 
@@ -433,12 +458,26 @@ void ReadPath::FetchValues(PendingRead& read) {
       StoreBytes(destination, lookup.value);
     } else if (lookup.result == Lookup::Result::kOnFlash) {
       ++read.state.flash_read_count;
-      reader_.ReadFromFlash(lookup, read, index);
     }
     lookup.value = {destination, capacity};
     destination += capacity;
   }
   read.state.status = read.state.flash_read_count > 0 ? ReadStatus::kOnFlash : ReadStatus::kReady;
+  if (read.state.flash_read_count == 0) return;
+  if (read.state.flash_read_count > kMaxFlashReadsPerRequest) {
+    read.release_locations = reader_.RetainLocations();
+  }
+  read.state.next_flash_index = 0;
+  StartFlashReads(read, kMaxFlashReadsPerRequest);
+}
+
+void ReadPath::StartFlashReads(PendingRead& read, size_t count) {
+  for (uint32_t& index = read.state.next_flash_index; index < read.lookups.size() && count > 0;
+       ++index) {
+    if (read.lookups[index].result != Lookup::Result::kOnFlash) continue;
+    reader_.ReadFromFlash(read.lookups[index], read, index);
+    --count;
+  }
 }
 
 void ReadPath::ContinueRead(PendingRead& read) {

@@ -112,6 +112,8 @@ class ReadPath {
   bool AdmitValues(PendingRead& read, size_t bytes);
   // Copies the cached values of `read` and starts its flash reads. Requires: its Reader::Scope.
   void FetchValues(PendingRead& read);
+  // Starts up to `count` more flash reads of `read`.
+  void StartFlashReads(PendingRead& read, size_t count);
   // Acts on the status of `read`: completes it, holds it, or returns it to its origin.
   void ContinueRead(PendingRead& read);
   void HoldRead(PendingRead& read);

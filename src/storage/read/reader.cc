@@ -148,6 +148,16 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
     if (is_new) StartReads();
   }
 
+  // A read that never starts keeps the core in the segment domain.
+  Callback<void()> RetainLocations() override {
+    const ReadIterator read = read_pool_.AppendTo(reads_);
+    read->segment_epoch = scope_epoch_;
+    return [this, read] {
+      read_pool_.Recycle(reads_, read);
+      ReleaseSegments();
+    };
+  }
+
   bool IsCongested() const override { return waiter_count_ >= congestion_count_; }
 
   const ReaderStats& GetStats() const override { return stats_; }

@@ -63,8 +63,12 @@ class Reader {
 
   // Reads the value that `lookup` found on flash, even if the key changes meanwhile, and offers it
   // to the cache. Copies the key. Calls `handler` exactly once, later, outside any Scope.
-  // Requires: the Scope of the lookup.
+  // Requires: the Scope of the lookup, or RetainLocations() until `handler` is called.
   virtual void ReadFromFlash(const Lookup& lookup, FlashReadHandler& handler, uint32_t tag) = 0;
+
+  // Keeps the locations of the current Scope valid until the result is called, outside any Scope.
+  // No segment is reused meanwhile.
+  virtual Callback<void()> RetainLocations() = 0;
 
   // Returns whether so many flash reads are queued that callers should start no new requests. Each
   // one beyond that takes about 200 bytes outside ReaderContext::memory_bytes.

@@ -64,7 +64,7 @@ class FakeNode::FakeCore final : public storage::Reader,
 
   void ReadFromFlash(const Lookup& lookup, storage::FlashReadHandler& handler,
                      uint32_t tag) override {
-    SLOTKV_CHECK(is_in_scope_);
+    SLOTKV_CHECK(is_in_scope_ || node_.retention_count > 0);
     Entry& entry = node_.entries.find(lookup.key)->second;
     std::optional<std::string> value = entry.value;
     if (entry.corrupt_read_count > 0) {
@@ -77,6 +77,12 @@ class FakeNode::FakeCore final : public storage::Reader,
     RunAfter(loop_, timers_, delay, [&handler, tag, value = std::move(value)]() mutable {
       handler.OnFlashRead(tag, std::exchange(value, std::nullopt));
     });
+  }
+
+  Callback<void()> RetainLocations() override {
+    SLOTKV_CHECK(is_in_scope_);
+    ++node_.retention_count;
+    return [this] { --node_.retention_count; };
   }
 
   bool IsCongested() const override { return node_.is_flash_congested; }

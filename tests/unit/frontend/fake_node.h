@@ -64,6 +64,7 @@ class FakeNode final : private storage::Store,
   size_t prefetched_key_count = 0;
   size_t lookup_call_count = 0;
   size_t flash_read_count = 0;
+  size_t retention_count = 0;  // Of RetainLocations() calls that have not ended.
   size_t admin_request_count = 0;
   size_t confirmation_count = 0;
   size_t grant_request_count = 0;

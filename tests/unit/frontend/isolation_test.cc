@@ -1,6 +1,7 @@
 // One slot, one client or one stopping node must not delay or mislead the others.
 #include <fmt/core.h>
 
+#include "frontend/connection/memory_limits.h"
 #include "protocol/slot_hash.h"
 #include "tests/unit/frontend/fixture.h"
 
@@ -105,6 +106,26 @@ TEST_F(IsolationTest, MultiGetLimitIsExactForValuesOnFlash) {
   EXPECT_THAT(client.Execute(command).substr(0, 80), HasSubstr("exceed the limit"));
 }
 
+TEST_F(IsolationTest, LargeMultiGetQueuesItsFlashReadsInWindows) {
+  constexpr size_t kKeyCount = 20'000;
+  FakeNode& node = GetNode();
+  node.flash_delay = 10ms;
+  std::vector<std::string> command = {"MGET"};
+  std::string expected_reply = fmt::format("*{}\r\n", kKeyCount);
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    const std::string& key = command.emplace_back(fmt::format("{{t}}{:060}", index));
+    node.entries[key] = {.value = std::to_string(index), .is_on_flash = index % 3 > 0};
+    expected_reply += EncodeBulk(std::to_string(index));
+  }
+  TestClient& client = Connect();
+  client.Send(EncodeCommand(command) + "DEL " + command[1] + "\r\n");
+  ASSERT_TRUE(world_.RunUntil([&] { return node.flash_read_count > 0; }, 10s));
+  EXPECT_EQ(node.flash_read_count, 1024);
+  EXPECT_TRUE(client.ReadReply() == expected_reply);
+  EXPECT_EQ(client.ReadReply(), ":1\r\n");
+  EXPECT_EQ(node.retention_count, 0);
+}
+
 TEST_F(IsolationTest, ControlOperationsTakeTurns) {
   std::vector<TestClient*> clients;
   for (int index = 0; index < 100; ++index) clients.push_back(&Connect());
@@ -182,7 +203,9 @@ TEST_F(IsolationTest, ValuesAboveTheirEstimateWaitForMemory) {
   }
   world_.RunFor(100ms);
   EXPECT_GT(GetNode().returned_value_bytes, 0);
-  EXPECT_LT(GetNode().returned_value_bytes, options_.memory_bytes);
+  // The budget, and the overdraft of 2 MiB, which the last value may cross.
+  EXPECT_LE(GetNode().returned_value_bytes,
+            MemoryLimits(options_.memory_bytes, 2).budget_bytes + 2 * kMiB + value.size());
   client.GetStream().ResumeInput();
   for (int index = 0; index < 100; ++index) ASSERT_TRUE(client.ReadReply() == EncodeBulk(value));
   EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") / 8);

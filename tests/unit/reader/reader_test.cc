@@ -21,7 +21,7 @@ constexpr size_t kMaxRecordBytes = protocol::kMaxValueBytes + 2 * protocol::kMax
 
 // One partition of one segment, and a reader on each core with the least memory. The parameter is
 // the sector size.
-class ReaderTest : public testing::TestWithParam<uint32_t>, RecordSource, FlashReadHandler {
+class ReaderTest : public testing::TestWithParam<uint32_t>, RecordSource, public FlashReadHandler {
  protected:
   ReaderTest() {
     for (const LoopIndex core : {kOwnerCore, kOtherCore}) {
@@ -238,6 +238,29 @@ TEST_P(ReaderTest, ScopeAndOutstandingReadDelayReclamation) {
   EXPECT_FALSE(segment_domain_.IsReclaimable(token));
   WaitForResults(1);
   EXPECT_TRUE(segment_domain_.IsReclaimable(token));
+}
+
+TEST_P(ReaderTest, RetainedLocationCanBeReadAfterItsScope) {
+  Put(1, "old");
+  Put(2, "other");
+  const std::string key = MakeKey(1);
+  Lookup lookup{.key = key, .slot = kSlot};
+  Callback<void()> release_locations;
+  {
+    const Reader::Scope scope(*readers_[kOtherCore]);
+    readers_[kOtherCore]->LookUp({&lookup, 1});
+    release_locations = readers_[kOtherCore]->RetainLocations();
+  }
+  Put(1, "new");
+  const uint64_t token = segment_domain_.Advance();
+  EXPECT_EQ(GetFromFlash(kOtherCore, 2), "other");
+  readers_[kOtherCore]->ReadFromFlash(lookup, *this, 1);
+  WaitForResults(2);
+  EXPECT_EQ(results_[1], "old");
+  EXPECT_FALSE(segment_domain_.IsReclaimable(token));
+  release_locations();
+  EXPECT_TRUE(segment_domain_.IsReclaimable(token));
+  EXPECT_EQ(GetFromFlash(kOwnerCore, 1), "new");
 }
 
 TEST_P(ReaderTest, OverlappingReadsDoNotBlockReclamation) {
