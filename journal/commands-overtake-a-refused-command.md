@@ -106,7 +106,7 @@ code had no wrong answer in 60 moves and 77,000 pipelines of ioredis, so the one
 | X, Y, X, and X cannot have run elsewhere: it got `TRYAGAIN`, or its target is down | X runs. If it is not alone, it is refused once more, because it may be a repetition in the pipeline. |
 | X, Y, X, where Y came within 100 ms of X's refusal, and sooner than X came again | The same. This is a leader change in the middle of a pipeline. |
 | X, Y, X, Y, where X followed Y sooner than Y returned | Y runs. This is a new pipeline. |
-| Any other cycle of X and Y | The commands from X to Y fail with an error that no client retries. |
+| Any other cycle of X and Y | If X has Y's key, the commands for that key from X to Y fail with an error that no client retries. Otherwise Y runs, as before: with several keys, a new pipeline is by far the likelier cause. |
 
 A fence now ends by the sum of the client's pauses between complete commands, each counted up to 250 ms, so one pause of up to 30 s no longer
 ends it. Time inside an incomplete command does not count, but no longer restarts the count either.
@@ -122,10 +122,11 @@ a fence answers `MOVED` instead of `TRYAGAIN`, which node-redis does not retry, 
 |---|---|
 | A pause counts as at most 20 ms, and a new pipeline is assumed only after 5 s or 100 ms of input | Fences survived until their slot returned. 11 planned moves gave 37 errors, and the extra redirects reached nodes without slots. |
 | A new pipeline is assumed only after 500 ms or 8 receives, so that the gap of 400 ms never needs a guess | node-redis got 96 errors in about 10 failovers. Leader balancing gives X, Y, X within a millisecond of the refusal. |
+| Fail every command from X to Y, whatever its key | An independent model tester had 48 tasks share one client, each awaiting `GET` or `SET` of its own key. Their repeated `GET`s formed cycles, and up to 481 commands failed in 48 moves. |
 | The 500 ms of an anchor count from its first arrival | On an overloaded machine a retry took longer, and was refused as possibly early. Its successor became the anchor: 44 errors and 2 wrong answers in 21,000 pipelines. |
 | Holding at the next leader, or at the old one until the next serves | Not built. The old leader redirects only after the next has sealed the slot, so that one holds already. By its source, ioredis applies one `MOVED` to a whole range, which sends other slots to a node too early. |
 
-**What remains.** The first pair. The third, beyond two pauses or 500 ms of steady input. And the fifth rule is a guess: it is wrong if a client
+**What remains.** The first pair. The second, if X and Y have different keys and the client retries them together. The third, beyond two pauses or 500 ms of steady input. And the fifth rule is a guess: it is wrong if a client
 pauses inside a pipeline, the slot arrives meanwhile, and the node is so late that it reads Y and the retry of X together. The tester's ioredis script
 reached this state twice on a machine with a load of 120, and got the error once and the wrong order once.
 

@@ -26,7 +26,7 @@ RetryDetector::Verdict RetryDetector::ClassifyCommand(const Command& command,
                                       : HandleOtherCommand(command, fence))) {
     return Verdict::kRetry;
   }
-  return is_ambiguous_ ? Verdict::kAmbiguous : Verdict::kSuccessor;
+  return is_ambiguous_ && HasAnchorKey(command) ? Verdict::kAmbiguous : Verdict::kSuccessor;
 }
 
 bool RetryDetector::IsSerialRetry(const Command& command, const FenceState& fence) {
@@ -77,6 +77,8 @@ bool RetryDetector::HandleOtherCommand(const Command& command, const FenceState&
                                    command.min_arrival_time > anchor_seen_time_ + kRetryTimeout)) {
     SetAnchor(command, fence, is_repeat);
     return false;
+  } else if (!HasAnchorKey(command)) {
+    return false;  // The tasks that share a connection repeat independent commands in any order.
   } else if (is_repeat) {
     is_ambiguous_ = has_anchor_returned_;
   }

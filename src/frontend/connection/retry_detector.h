@@ -15,6 +15,9 @@ namespace slotkv::frontend {
 // retried.
 class RetryDetector {
  public:
+  // These bits of a fingerprint depend only on the command's first key.
+  static constexpr uint32_t kKeyMask = 0xfff;
+
   struct Command {
     uint32_t fingerprint = 0;
     bool is_alone = false;  // No other command was received with it.
@@ -33,7 +36,7 @@ class RetryDetector {
   enum class Verdict : uint8_t {
     kRetry,      // No refused command precedes it.
     kSuccessor,  // It may follow a refused command.
-    kAmbiguous,  // It either precedes or follows the anchor, so it must fail without a retry.
+    kAmbiguous,  // It has the anchor's key, and may precede or follow it. It must not be retried.
   };
 
   explicit RetryDetector(uint32_t fingerprint) : anchor_(fingerprint) {}
@@ -48,6 +51,9 @@ class RetryDetector {
   bool HandleOtherCommand(const Command& command, const FenceState& fence);
   // Returns whether the earlier anchor that equals `command` cannot have run elsewhere.
   bool IsPending(const Command& command, const FenceState& fence) const;
+  bool HasAnchorKey(const Command& command) const {
+    return ((command.fingerprint ^ anchor_) & kKeyMask) == 0;
+  }
   void SetAnchor(const Command& command, const FenceState& fence, bool is_repeat);
 
   uint32_t anchor_;

@@ -70,16 +70,16 @@ bool IsWrite(const Operation& operation) {
 // Identifies a command that the client repeats. Requires: a name and a key.
 uint32_t ComputeFingerprint(Arguments arguments) {
   constexpr size_t kMaxHashedValueBytes = 4 * kKiB;
-  uint64_t hash = 0;
+  const uint64_t key_hash = ComputeChecksum(arguments[1]);
+  uint64_t hash = key_hash;
   for (const char letter : arguments[0]) hash = 31 * hash + absl::ascii_tolower(letter);
-  hash = ComputeChecksum(arguments[1], hash);
-  if (arguments.size() == 2) return hash;
+  hash = ComputeChecksum(AsBytes(hash));
   // SETEX has its value last.
   for (const std::string_view value :
        arguments.subspan(2, std::min<size_t>(arguments.size() - 2, 2))) {
     hash = ComputeChecksum(value.substr(0, kMaxHashedValueBytes), hash + value.size());
   }
-  return hash;
+  return (hash & ~RetryDetector::kKeyMask) | (key_hash & RetryDetector::kKeyMask);
 }
 
 // Returns whether a write to the slot of `read` has started after it.

@@ -99,6 +99,14 @@ TEST_F(SlotOrderTest, FailsTheFirstCommandOfAPipelineWithAPause) {
   }
 }
 
+TEST_F(SlotOrderTest, FailsNoCommandWhoseKeyDiffersFromThatOfTheLateCommand) {
+  TestClient& client = StartRedirectedPipeline("PING\r\nGET {a}1\r\n");
+  client.Send("SET {a}2 1\r\n");
+  ExpectReplies(client, {"+PONG", "-MOVED", "-MOVED"});
+  EXPECT_THAT(RetryTogether(client, {"GET {a}1", "GET {a}3", "SET {a}2 1"}),
+              ElementsAre("$-1\r\n", "$-1\r\n", "+OK\r\n"));
+}
+
 TEST_F(SlotOrderTest, AcceptsANewPipelineThatRepeatsARedirectedCommand) {
   for (const Duration pause : {0ms, 10'000ms}) {
     TestClient& client = StartRedirectedPipeline("PING\r\nGET a\r\n");
