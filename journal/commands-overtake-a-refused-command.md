@@ -131,7 +131,9 @@ pauses inside a pipeline, the slot arrives meanwhile, and the node is so late th
 reached this state twice on a machine with a load of 120, and got the error once and the wrong order once.
 
 **Cost.** A fence of an idle connection stays for 30 s, and keeps the connection on its core. It takes about 130 bytes. If its slot returns
-in that time, the first command is redirected once. A client that never retries is refused up to three times.
+in that time, the first command is redirected once. A client that never retries is refused up to three times. valkey-glide gives a
+command up after three retries, so it passes more `MOVED` errors to its callers. Four clients that used only four slots, of which one moved every
+0.7 s, had 232 and 994 in about 150,000 commands, against 24 before, and a task had no success for up to 4.3 s instead of 0.8.
 
 **Tests.** `SlotOrderTest`, whose two waits of 25 ms are gone, and `test_pipeline_keeps_its_order_across_a_long_pause`.
 `DISABLED_RefusesAnImmediateRepetitionOfTheRefusedCommand` shows the first pair.
