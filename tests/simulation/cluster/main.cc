@@ -25,7 +25,7 @@ bool ReplaySeed(uint64_t seed, const std::string& only_fault, bool logs_operatio
 
 SeedTotals RunSeedRange(const SeedRunnerOptions& options, bool prints_probes) {
   spdlog::set_level(spdlog::level::off);
-  const SeedTotals totals = RunSeeds(options);
+  SeedTotals totals = RunSeeds(options);
   if (prints_probes) {
     for (const auto& [name, count] : totals.probe_counts) fmt::print("{:>12} {}\n", count, name);
   }
