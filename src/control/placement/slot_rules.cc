@@ -159,7 +159,15 @@ class VoterSelection {
     }
     // Only reported nodes remain. A node of the active configuration must keep its old contents
     // anyway, whereas a learner can drop them to make room, and replaces it once it has caught up.
-    // Within each group, keeping the present choice prevents oscillation.
+    // Within each group, keeping the present choice prevents oscillation. A damaged node precedes a
+    // lagging one, whose copy from a damaged leader would never end.
+    for (const Member voter : active.voters) {
+      const Member member = FindCurrentMember(voter.node);
+      if (IsReported(ReportType::kDamaged, member) &&
+          !IsReported(ReportType::kVoterLagging, member)) {
+        AddVoter(member, kMinVoterCount);
+      }
+    }
     for (const Member voter : latest_.voters) {
       if (active.HasNode(voter.node)) AddVoter(voter, kMinVoterCount);
     }
