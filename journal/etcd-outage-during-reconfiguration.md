@@ -56,14 +56,17 @@ A later promise may overwrite an earlier one: its leader has already waited for 
   and `joint_lease_from_one_follower` were not caught in the time that I gave them; their scripted tests catch them.
 - One seed in 1,000 lost its availability: three quick moves had replaced two voters in one step, so no joint quorum existed. The controller now
   replaces one of three voters at a time.
+- Routing tables at first named L until the activation. Another model tester showed that node-redis, which reloads the table and ignores a redirect's
+  address, never reached S, and that every RESP scan failed. After 1 s without a new map, the frontend now routes as if P were active. That is only a hint:
+  each request still passes the slot's own route.
 
 ## Cost and what remains
 
 - Such a slot waits about 0.6 s. It then has no follower reads, and a joining leader commits at the pace of its slower follower.
 - A move of two or three replicas of a slot takes one more reconfiguration.
 - If P is abandoned after a promise, the seal needs two voters of A, and waits up to 750 ms.
-- Routing tables name L until the activation, so a RESP `SCAN` at L fails at the slot, and its `DBSIZE` can be outdated.
-  If L exits meanwhile, as 5 s after a SIGTERM, new clients find S only for gets. An independent model tester showed that.
+- A native client replaces its table only by a newer version. If L exits, as 5 s after a SIGTERM, a client that has an earlier table and no redirect
+  finds S only for gets. An independent model tester showed that.
 - The slot still waits for etcd if L has failed too, if one of only two voters is being replaced, in a recovery, and beside a node of 0.2.0, which would ignore the promise in a seal reply.
 
 **Tests.** `ProvisionalActivationTest`, `PlannedChangeTest`, `test_slot_serves_if_etcd_stops_during_its_move`, and the simulator with

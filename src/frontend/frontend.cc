@@ -8,6 +8,7 @@
 #include "frontend/monitoring/prometheus_format.h"
 #include "io/loop/scheduler.h"
 #include "io/net/source_id.h"
+#include "protocol/routing_table.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -20,6 +21,9 @@ constexpr uint64_t kMinServingLookupRate = 1000;
 constexpr Duration kStopPollInterval = std::chrono::milliseconds(2);
 // Every write ends within it, unless its core is stuck.
 constexpr Duration kStopTimeout = replication::kHoldTimeout + std::chrono::milliseconds(500);
+// After this long without a new map, a pending leader serves provisionally, and the old one does
+// not.
+constexpr Duration kHandoverTimeout = std::chrono::seconds(1);
 
 class ClientPort final : public server::Frontend {
  public:
@@ -37,6 +41,11 @@ class ClientPort final : public server::Frontend {
       loop_.Post(core->GetLoop().GetIndex(), [&core = *core, map] { core.SetMap(map); });
     }
     node_.map = std::move(map);
+    if (protocol::HasPendingHandover(*node_.map)) {
+      handover_timer_->Start(kHandoverTimeout);
+    } else {
+      handover_timer_->Cancel();
+    }
   }
 
   void ApplyLoadReport(const protocol::LoadReport& report, uint64_t min_read_rate) override {
@@ -152,6 +161,9 @@ class ClientPort final : public server::Frontend {
   Callback<void()> on_writes_stopped_;
   Instant stop_deadline_;
   std::unique_ptr<io::Timer> stop_timer_;
+  std::unique_ptr<io::Timer> handover_timer_ = loop_.CreateTimer([this] {
+    PublishMap(std::make_shared<protocol::SlotMap>(protocol::AnticipateActivations(*node_.map)));
+  });
 };
 
 }  // namespace

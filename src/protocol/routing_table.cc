@@ -1,5 +1,7 @@
 #include "protocol/routing_table.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 
 namespace slotkv::protocol {
@@ -34,6 +36,11 @@ void AppendRuns(std::string& output, const SlotMap& map, NodeGetter get_nodes) {
   }
 }
 
+bool IsHandedOver(const SlotMap& map, const SlotAssignment& assignment) {
+  return assignment.pending &&
+         assignment.pending->GetLeader().node != GetRoutedLeader(map, assignment);
+}
+
 NodeId ReadRoutedNode(ByteReader& reader, const RoutingTable& table) {
   const auto node = static_cast<NodeId>(reader.ReadVarint(kNoNode));
   if (node != kNoNode && !table.addresses.contains(node)) reader.Fail();
@@ -47,11 +54,24 @@ NodeId GetRoutedLeader(const SlotMap& map, const SlotAssignment& assignment) {
   return leader != kNoNode || assignment.target.empty() ? leader : assignment.target.front();
 }
 
+bool HasPendingHandover(const SlotMap& map) {
+  return std::ranges::any_of(
+      map.ranges, [&](const SlotRange& range) { return IsHandedOver(map, range.assignment); });
+}
+
+SlotMap AnticipateActivations(SlotMap map) {
+  for (SlotRange& range : map.ranges) {
+    if (IsHandedOver(map, range.assignment)) range.assignment.active = *range.assignment.pending;
+  }
+  return map;
+}
+
 MapVersion GetRedirectVersion(const SlotMap& map, SlotId slot, NodeId leader) {
   const SlotAssignment& assignment = map.GetAssignment(slot);
-  const bool is_anticipated = assignment.pending &&
-                              assignment.pending->GetLeader().node == leader &&
-                              GetRoutedLeader(map, assignment) != leader;
+  // A client can have got its table before AnticipateActivations(), which keeps the version.
+  const bool is_anticipated =
+      assignment.pending && assignment.pending->GetLeader().node == leader &&
+      (IsHandedOver(map, assignment) || assignment.active.epoch == assignment.pending->epoch);
   return map.version + (is_anticipated ? 1 : 0);
 }
 

@@ -30,6 +30,13 @@ struct RoutingTable {
 // its clients until the activation, and redirects them once its successor serves reads.
 NodeId GetRoutedLeader(const SlotMap& map, const SlotAssignment& assignment);
 
+// Returns whether the routing table of `map` will change with the activation of a new leader.
+bool HasPendingHandover(const SlotMap& map);
+
+// Returns `map` with each such pending configuration as the active one too. It is only for routing,
+// once the activations are so late that the pending leaders serve without them.
+SlotMap AnticipateActivations(SlotMap map);
+
 // Returns the map version for a redirect of `slot` to `leader`. A client ignores a redirect that is
 // not newer than its table, so one that anticipates an activation has the next version.
 MapVersion GetRedirectVersion(const SlotMap& map, SlotId slot, NodeId leader);

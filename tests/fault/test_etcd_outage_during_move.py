@@ -3,11 +3,22 @@
 import time
 
 import pytest
+import redis
 
 from harness.programs import wait_until
 
 MOVED_SLOTS = "0-16383"
 MAX_ATTEMPT_COUNT = 20
+
+
+def do_resp_scans_finish(experiment):
+    """They do only if each node's topology names the leaders that serve."""
+    try:
+        for node in experiment.nodes:
+            list(experiment.cluster.connect_to_node(node).scan_iter(count=2048))
+    except redis.ResponseError:
+        return False
+    return True
 
 
 def freeze_etcd_during_move(experiment):
@@ -31,6 +42,7 @@ def freeze_etcd_during_move(experiment):
                 experiment.hold_fault()
                 # A scan needs every slot.
                 cluster.run_cli("dump", cluster.directory / "dump", "--timeout", 10)
+                wait_until(lambda: do_resp_scans_finish(experiment))
                 assert count_reconfiguring_slots(node) > 0
                 return
         finally:
