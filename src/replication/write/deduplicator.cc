@@ -99,7 +99,11 @@ WriteDecision Deduplicator::Deduplicate(const Replica& replica, WriteOperation& 
     return {Action::kAwaitLastEntry, GetEntryStatus(*outcome)};
   }
   const auto [outcome, may_be_forgotten] = FindCommittedOutcome(replica, operation.request);
-  if (may_be_forgotten) return RejectRequestId(replica, operation);
+  if (may_be_forgotten) {
+    // A first attempt that is still in transit must be rejected too.
+    if (operation.is_retry) replica.GetLeadership()->RecordRetry(operation.request.timestamp_ms);
+    return RejectRequestId(replica, operation);
+  }
   if (!outcome) return {Action::kAppend};
   SLOTKV_PROBE("replication.duplicate_of_committed");
   if (*outcome != protocol::EntryType::kWrite) SLOTKV_PROBE("replication.duplicate_of_refusal");

@@ -203,6 +203,16 @@ TEST_F(WriteOutcomeTest, RetryOfAnUncommittedWriteWaitsForIt) {
   EXPECT_EQ(Read(0, "k"), "v3");
 }
 
+TEST_F(WriteOutcomeTest, FirstAttemptIsRejectedAfterItsRetryWas) {
+  for (uint64_t nonce = 1; nonce <= 10; ++nonce) {
+    ASSERT_EQ(Write(0, "k", "v2", {kRequest.nonce + nonce, kRequest.timestamp_ms}), KeyStatus::kOk);
+  }
+  ASSERT_EQ(Write(0, "k", "late", kRequest, /*is_retry=*/true), KeyStatus::kRequestIdRejected);
+  ASSERT_EQ(Write(0, "k", "v3"), KeyStatus::kOk);
+  EXPECT_EQ(Write(0, "k", "late", kRequest), KeyStatus::kRequestIdRejected);
+  EXPECT_EQ(Read(0, "k"), "v3");
+}
+
 TEST_F(WriteOutcomeTest, RetryBeyondTheWindowIsRejected) {
   ASSERT_EQ(Write(0, "k", "v2", kRequest), KeyStatus::kOk);
   for (uint64_t nonce = 1; nonce <= 10; ++nonce) {
