@@ -5,7 +5,7 @@ import time
 import pytest
 import redis
 
-from harness.programs import wait_until
+from harness.programs import TIMEOUT_SECONDS, wait_until
 
 MOVED_SLOTS = "0-16383"
 MAX_ATTEMPT_COUNT = 20
@@ -31,9 +31,11 @@ def freeze_etcd_during_move(experiment):
     for attempt in range(MAX_ATTEMPT_COUNT):
         node = experiment.nodes[attempt % len(experiment.nodes)]
         cluster.run_cli("cluster", "move-slots", "--slots", MOVED_SLOTS, "--to", node, "--no-wait")
+        deadline = time.monotonic() + TIMEOUT_SECONDS
         while not (status := experiment.get_status(node))["slots"]["reconfiguring"]:
             if status["settled"]:
                 break
+            assert time.monotonic() < deadline, status
         for member in etcd_members:
             member.suspend()
         try:
@@ -41,10 +43,11 @@ def freeze_etcd_during_move(experiment):
             if count_reconfiguring_slots(node) > 0:
                 experiment.hold_fault()
                 # A scan needs every slot.
-                cluster.run_cli("dump", cluster.directory / "dump", "--timeout", 10)
+                cluster.run_cli("dump", cluster.directory / "dump", "--overwrite", "--timeout", 10)
                 wait_until(lambda: do_resp_scans_finish(experiment))
-                assert count_reconfiguring_slots(node) > 0
-                return
+                # Otherwise the activation was only delayed.
+                if count_reconfiguring_slots(node) > 0:
+                    return
         finally:
             for member in etcd_members:
                 member.resume()

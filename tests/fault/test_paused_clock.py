@@ -8,6 +8,7 @@ import redis
 
 from harness.programs import wait_until
 from harness.wire import SLOT_COUNT
+from test_wall_clock import execute_until_accepted
 
 PAUSE_SECONDS = 3
 TIME_TO_LIVE_SECONDS = 3600
@@ -28,10 +29,14 @@ __attribute__((constructor)) static void MapPauseFile(void) {
 }
 
 int clock_gettime(clockid_t clock, struct timespec* time) {
-  const int result = syscall(SYS_clock_gettime, clock, time);
-  if (pause_seconds && (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME)) {
-    time->tv_sec -= *pause_seconds;
-  }
+  if (!pause_seconds) return syscall(SYS_clock_gettime, clock, time);
+  long seconds;
+  int result;
+  do {  // The pause can interrupt this function.
+    seconds = *pause_seconds;
+    result = syscall(SYS_clock_gettime, clock, time);
+  } while (seconds != *pause_seconds);
+  if (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) time->tv_sec -= seconds;
   return result;
 }
 """
@@ -74,8 +79,9 @@ def test_write_after_a_pause_gets_no_early_expiry_time(cluster, tmp_path, is_sen
     node.resume()
     try:
         connection.read_response()
-    except redis.ResponseError:
-        assert client.get(key) is None
+    except redis.ResponseError as error:
+        assert str(error).startswith("TRYAGAIN")
+        assert execute_until_accepted(cluster.connect_to_cluster(), "GET", key) is None
     else:
-        expiry_time = client.execute_command("PEXPIRETIME", key) / 1000
-        assert expiry_time > send_time + TIME_TO_LIVE_SECONDS - 1
+        expiry_time = execute_until_accepted(cluster.connect_to_cluster(), "EXPIRETIME", key)
+        assert expiry_time > send_time + TIME_TO_LIVE_SECONDS - 1.5  # It is rounded.

@@ -44,6 +44,24 @@ def execute_until_accepted(client, *command):
     return wait_until(try_command)[0]
 
 
+def delete_expired_key(client, live_key):
+    """Returns the reply of DEL in a list, or None unless the key had expired by the node's time.
+
+    That time follows the heartbeats, and can step back. The PTTL of `live_key` shows it.
+    """
+    key = b"{%b}expired" % live_key
+    pipeline = client.pipeline(transaction=False)
+    try:
+        base_ms = client.pexpiretime(live_key)
+        expiry_time_ms = base_ms - client.pttl(live_key) + 10
+        client.set(key, "value", pxat=expiry_time_ms)
+        time.sleep(0.05)
+        before_ms, count, after_ms = pipeline.pttl(live_key).delete(key).pttl(live_key).execute()
+    except redis.ResponseError:
+        return None
+    return [count] if base_ms - max(before_ms, after_ms) > expiry_time_ms + 10 else None
+
+
 @pytest.mark.parametrize("offset_seconds", [7200, -7200])
 def test_restart_with_a_wrong_clock_expires_no_key_early(cluster, tmp_path, offset_seconds):
     cluster.create()
@@ -62,9 +80,7 @@ def test_restart_with_a_wrong_clock_expires_no_key_early(cluster, tmp_path, offs
     assert execute_until_accepted(client, "DEL", deleted_key) == 1
     # Some of these precede the background deletion.
     for _ in range(10):
-        execute_until_accepted(client, "SET", short_key, "value", "PX", 1)
-        time.sleep(0.01)
-        assert execute_until_accepted(client, "DEL", short_key) == 0
+        assert wait_until(lambda: delete_expired_key(cluster.connect_to_node(0), new_key)) == [0]
     wait_until(lambda: "the wall clock is" in "".join(cluster.read_node_logs().values()))
     for node in (1, 2):
         assert cluster.connect_to_node(node).info()["has_wrong_clock"] == 0
