@@ -123,7 +123,7 @@ DumpRestorer::DumpRestorer(const std::filesystem::path& path) {
 void DumpRestorer::Restore(Client& client, Client& record_client, const Options& options) {
   WriteCheckpoint checkpoint(client, "restore", std::to_string(reader_->GetDumpId()),
                              options.should_restart, options.timeout);
-  ClaimTarget(client, checkpoint, options);
+  checkpoint.Claim([&] { ClaimTarget(client, checkpoint, options); });
   PrepareTables(client, checkpoint, options);
   WriteToTables(record_client, tables_, options.max_rate,
                 [&] { WriteRecords(record_client, checkpoint, options); });

@@ -25,6 +25,10 @@ constexpr size_t kRangeFieldCount = 4;
 
 using Range = WriteCheckpoint::Range;
 
+struct FirstWriteConflict : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Returns whether the items of `range` are well-formed.
 bool AppendWrites(const Range& range, std::vector<SentWrite>& writes) {
   ByteReader reader(range.encoded_items);
@@ -92,16 +96,34 @@ WriteCheckpoint::WriteCheckpoint(Client& client, std::string_view task_name,
       key_(fmt::format("{}{}", kCheckpointKeyPrefix, task_name)),
       input_version_(std::move(input_version)),
       run_id_(client.CreateWriteId().nonce),
-      timeout_(timeout) {
+      timeout_(timeout),
+      should_restart_(should_restart) {
+  Load();
+}
+
+void WriteCheckpoint::Claim(const std::function<void()>& take_over) {
+  try {
+    take_over();
+  } catch (const FirstWriteConflict&) {
+    // A run that was just paused or killed can have one save in flight.
+    Load();
+    take_over();
+  }
+}
+
+void WriteCheckpoint::Load() {
+  value_.reset();
+  state_.reset();
+  state_of_other_input_.reset();
   std::string value;
-  const Status status = client.Get(key_, value);
+  const Status status = client_.Get(key_, value);
   if (status == Status::kNotFound) return;
   if (status != Status::kOk) ThrowError("cannot read the checkpoint: {}", DescribeStatus(status));
   value_ = value;
   const std::vector<std::string> fields = absl::StrSplit(value, ' ');
   if (const std::optional<State> state = DecodeState(fields)) {
     (fields[1] == input_version_ ? state_ : state_of_other_input_) = state;
-  } else if (!should_restart) {
+  } else if (!should_restart_) {
     ThrowError(
         "the checkpoint {} is of another release; finish the interrupted command with that "
         "release, or pass --restart to write everything again",
@@ -162,11 +184,15 @@ void WriteCheckpoint::Replace(std::optional<std::string> new_value) {
     item.time_to_live = kTimeToLive;
   }
   client_.WriteBatch({&item, 1});
-  if (item.status == Status::kConditionFailed) ThrowTakenOver(key_);
+  if (item.status == Status::kConditionFailed) {
+    if (is_owner_) ThrowTakenOver(key_);
+    throw FirstWriteConflict(fmt::format("another run is writing the checkpoint {}; this run stops", key_));
+  }
   if (item.status != Status::kOk) {
     ThrowError("cannot write the checkpoint: {}", DescribeStatus(item.status));
   }
   value_ = std::move(new_value);
+  is_owner_ = true;
 }
 
 }  // namespace slotkv::tools

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -63,6 +64,10 @@ class WriteCheckpoint {
   // Returns the state for a start from the beginning, in which either one's ranges are obsolete.
   State GetRestartState() const;
 
+  // Calls `take_over`, which examines the loaded state and makes the first save. If another run has
+  // saved since the load, it loads the state and calls `take_over` once more.
+  void Claim(const std::function<void()>& take_over);
+
   bool IsSaveDue() const { return std::chrono::steady_clock::now() >= save_time_; }
   void Save(State state);
   // Saves `state`, and then retires its obsolete ranges.
@@ -74,6 +79,7 @@ class WriteCheckpoint {
   std::chrono::microseconds GetTimeout() const { return timeout_; }
 
  private:
+  void Load();
   void Replace(std::optional<std::string> new_value);
 
   Client& client_;
@@ -81,6 +87,8 @@ class WriteCheckpoint {
   const std::string input_version_;
   const uint64_t run_id_;
   const std::chrono::microseconds timeout_;  // Of a request.
+  const bool should_restart_;
+  bool is_owner_ = false;  // Whether this run has written the key.
   std::optional<std::string> value_;         // As it was last read or written.
   std::optional<State> state_;
   std::optional<State> state_of_other_input_;

@@ -172,7 +172,7 @@ void SupersedeImportOfOtherIds(Client& client, const std::string& directory_key,
   if (status == Status::kOk && earlier_name != task_name) {
     WriteCheckpoint checkpoint(client, earlier_name, "superseded", /*should_restart=*/true,
                                timeout);
-    checkpoint.TakeOver(checkpoint.GetRestartState());
+    checkpoint.Claim([&] { checkpoint.TakeOver(checkpoint.GetRestartState()); });
     checkpoint.Remove();
   } else if (status != Status::kOk && status != Status::kNotFound) {
     ThrowError("cannot read the checkpoint: {}", DescribeStatus(status));
@@ -256,7 +256,7 @@ void RunImport(const ImportFlags& flags) {
   SupersedeImportOfOtherIds(client, directory_key, task_name, timeout);
   WriteCheckpoint checkpoint(client, task_name, input.CaptureVersion(), flags.should_restart,
                              timeout);
-  ClaimCheckpoint(checkpoint, flags.should_restart);
+  checkpoint.Claim([&] { ClaimCheckpoint(checkpoint, flags.should_restart); });
   WriteToTables(row_client, {&table, 1}, flags.max_rate, [&] {
     ResumableWriter writer(row_client, checkpoint,
                            {.max_rate = flags.max_rate,
