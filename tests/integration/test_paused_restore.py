@@ -1,10 +1,17 @@
 """An import or restore that continues after a pause changes nothing that has replaced it."""
 
+import time
+
 import numpy
+import pytest
+import redis.crc
 
 from harness.bulk import (ArrayFiles, connect_native_client, continue_process,
-                          pause_with_unwritten_batches)
+                          get_write_position, kill_process_when, pause_with_unwritten_batches,
+                          start_cli)
+from harness.wire import encode_put_frame, fetch_replicas, read_results
 
+REQUEST_ID_REJECTED = 5
 KEYS = [b"key:%d" % index for index in range(20_000)]
 
 
@@ -49,3 +56,29 @@ def test_paused_import_leaves_no_rows_behind_a_drop(cluster, tmp_path):
     assert "was dropped" in continue_process(process, expected_status=1).stderr
     with connect_native_client(cluster) as client:
         assert [key for key in client.scan_keys() if key[0] >= 0x80] == []
+
+
+@pytest.mark.parametrize("flag", ["--restart", "--overwrite"])
+def test_late_first_attempt_is_rejected_once_writes_of_its_age_are_forgotten(
+        cluster, tmp_path, flag):
+    cluster.create(cores=1)
+    cluster.wait_until_settled()
+    keys = [b"{tag}%d" % index for index in range(2000)]
+    command = ["restore", tmp_path / "all.dump"]
+    with connect_native_client(cluster) as client:
+        client.put_many(dict.fromkeys(keys, b"old"))
+        cluster.run_cli("dump", tmp_path / "all.dump")
+        client.delete_many(keys)
+        kill_process_when(start_cli(cluster, *command, "--max-rate=50"),
+                          lambda: get_write_position(cluster) > 0)
+        timestamp_ms = int(client.get(b"slotkv:checkpoint:restore").split()[-3])
+        for _ in range(4):  # A node of 128 MiB remembers 140,000 IDs.
+            client.delete_many([b"{tag}absent%d" % index for index in range(50_000)])
+    cluster.run_cli(*command, flag)
+    with cluster.open_socket() as connection:
+        leader = fetch_replicas(connection)[redis.crc.key_slot(b"tag")][0]
+    with cluster.open_socket(leader) as connection:
+        # What the first run would send if it had only been paused.
+        clock_lead_ms = timestamp_ms - time.time_ns() // 1_000_000
+        connection.sendall(encode_put_frame([(keys[0], b"late")], clock_lead_ms=clock_lead_ms))
+        assert read_results(connection.makefile("rb"), 1)[0][0] == REQUEST_ID_REJECTED

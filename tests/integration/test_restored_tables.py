@@ -1,5 +1,7 @@
 """The tables of a dump are whole, and a restore reuses no table ID and deletes nothing."""
 
+import time
+
 import numpy
 import pytest
 
@@ -22,6 +24,15 @@ def create_cluster(cluster):
 
 def count_rows(cluster):
     return sum(not key.startswith(b"slotkv:") for key in read_values(cluster))
+
+
+def delete_keys_of_killed_restore(client, keys):
+    def delete_and_check():
+        client.delete_many(keys)
+        time.sleep(1)  # A batch that the process had sent can commit after the deletes.
+        return not any(client.get_many(keys))
+
+    wait_until(delete_and_check)
 
 
 def test_nothing_of_a_dropped_table_applies_to_the_restored_one(cluster, tmp_path):
@@ -172,7 +183,7 @@ def test_restore_that_is_abandoned_in_its_first_batches_starts_from_the_beginnin
         client.delete_many(values)
         kill_process_when(start_cli(cluster, "restore", path, "--max-rate=1"),
                           lambda: any(client.get_many(values)))
-        wait_until(lambda: client.delete_many(values) or not any(client.get_many(values)))
+        delete_keys_of_killed_restore(client, values)
     cluster.run_cli("restore", path)
     assert read_values(cluster) == values
 
@@ -187,7 +198,7 @@ def test_merge_does_not_resume_after_its_keys_were_deleted(cluster, tmp_path):
         client.put(b"other", b"value")
         kill_process_when(start_cli(cluster, "restore", "--merge", path, "--max-rate=20"),
                           lambda: get_write_position(cluster) > 0)
-        wait_until(lambda: client.delete_many(values) or not any(client.get_many(values)))
+        delete_keys_of_killed_restore(client, values)
     assert "pass --restart" in get_error(cluster, "restore", "--merge", path)
     cluster.run_cli("restore", "--merge", "--restart", path)
     assert read_values(cluster) == values | {b"other": b"value"}
@@ -196,6 +207,7 @@ def test_merge_does_not_resume_after_its_keys_were_deleted(cluster, tmp_path):
 def test_restore_resumes_after_one_of_its_tables_was_dropped(
         cluster, other_cluster, tmp_path):
     other_cluster.create()
+    other_cluster.wait_until_settled()
     path = tmp_path / "all.dump"
     for name in ("kept", "dropped"):
         import_arrays(cluster, tmp_path, name, IDS, ROWS)

@@ -15,9 +15,6 @@ using Range = WriteCheckpoint::Range;
 // One save of the checkpoint, which takes a round trip, serves about this many batches.
 constexpr uint64_t kBatchCountPerRange = 4;
 
-// A slot can reject the timestamp of a new ID, which corrects that of the next one.
-constexpr int kMaxNewIdCount = 16;
-
 }  // namespace
 
 void CheckTableExists(const Table& table) {
@@ -136,6 +133,7 @@ WriteId ResumableWriter::GetId(uint64_t position) const {
 void ResumableWriter::CompleteItems(std::span<const WriteItem> items, uint64_t end_position) {
   std::vector<WriteItem> missing_items;
   std::vector<WriteItem> unknown_items;
+  std::vector<SlotId> unknown_slots;
   for (const WriteItem& item : items) {
     const Status status = item.status;
     if (status == Status::kOk || status == Status::kConditionFailed) continue;
@@ -144,10 +142,12 @@ void ResumableWriter::CompleteItems(std::span<const WriteItem> items, uint64_t e
     const bool was_refused =
         item.id.is_repeated && (status == Status::kDiskFull || status == Status::kIndexFull);
     if (!is_unknown && !was_refused && status != Status::kInvalidItem) ThrowWriteFailure(status);
+    if (is_unknown) unknown_slots.push_back(protocol::ComputeSlot(item.key));
     const bool may_revert =
         is_unknown && !options_.may_write_twice && item.condition == Condition::kNone;
     (may_revert ? unknown_items : missing_items).push_back(item);
   }
+  RejectForgottenWrites(client_, std::move(unknown_slots), checkpoint_.GetTimeout());
   CheckValuesAreStored(unknown_items);
   WriteWithNewIds(std::move(missing_items), end_position);
 }

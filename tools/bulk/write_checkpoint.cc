@@ -186,7 +186,8 @@ void WriteCheckpoint::Replace(std::optional<std::string> new_value) {
   client_.WriteBatch({&item, 1});
   if (item.status == Status::kConditionFailed) {
     if (is_owner_) ThrowTakenOver(key_);
-    throw FirstWriteConflict(fmt::format("another run is writing the checkpoint {}; this run stops", key_));
+    throw FirstWriteConflict(
+        fmt::format("another run is writing the checkpoint {}; this run stops", key_));
   }
   if (item.status != Status::kOk) {
     ThrowError("cannot write the checkpoint: {}", DescribeStatus(item.status));

@@ -88,8 +88,8 @@ class WriteCheckpoint {
   const uint64_t run_id_;
   const std::chrono::microseconds timeout_;  // Of a request.
   const bool should_restart_;
-  bool is_owner_ = false;  // Whether this run has written the key.
-  std::optional<std::string> value_;         // As it was last read or written.
+  bool is_owner_ = false;             // Whether this run has written the key.
+  std::optional<std::string> value_;  // As it was last read or written.
   std::optional<State> state_;
   std::optional<State> state_of_other_input_;
   std::chrono::steady_clock::time_point save_time_;
