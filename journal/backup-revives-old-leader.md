@@ -46,7 +46,8 @@ confirmation on only 3 s after etcd's return, when the marks are complete. A `re
 
 **Cost.** Two nodes that die during a restart of etcd now stop all failovers until one returns or `force-recover` runs; before, it took half of the nodes.
 
-An independent model tester of this change found two mistakes on nine nodes. A node that had long been down counted as absent, so a single new failure
+An independent model tester of this change found three mistakes. A node that had long been down counted as absent, and so did a new learner that had never
+restarted, so a single new failure
 was enough for that outage. And a node that did not hear every other renewed its confirmation for 4.5 s into the gap, which doubled the tolerated
 gap. Its confirmation now dates from its last read.
 

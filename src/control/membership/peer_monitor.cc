@@ -314,14 +314,16 @@ bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
   std::bitset<kMaxNodeCount> absent_nodes;  // They are silent, or may have lost their maps.
   bool has_silent_node = false;
   for (const auto& [node, info] : map.nodes) {
-    const bool has_replicas = data_nodes_.HasVoterOrTarget(node);
     // Counting it would let one failure during a restart of etcd stop its slots.
     if (!data_nodes_.HasVoter(node) && down_at_confirmation_[node]) continue;
+    // A process that has run since the confirmation has lost no map.
+    const bool may_be_empty =
+        data_nodes_.HasVoterOrTarget(node) && info.incarnation > confirmed_version_;
     const auto peer = peers_.find(node);
     if (node == self_.node) {
-      absent_nodes[node] = has_replicas && !is_witness_;
+      absent_nodes[node] = may_be_empty && !is_witness_;
     } else if (peer != peers_.end() && HasJustAnswered(peer->second)) {
-      absent_nodes[node] = has_replicas && !peer->second.is_witness;
+      absent_nodes[node] = may_be_empty && !peer->second.is_witness;
     } else if (peer != peers_.end() || info.state == NodeState::kDown) {
       absent_nodes[node] = has_silent_node = true;
     }
@@ -357,6 +359,7 @@ void PeerMonitor::UpdateMapConfirmation(const EtcdContinuity& continuity) {
   if ((is_uncontested && HearsEnoughWitnesses()) || std::ranges::any_of(map_->ranges, is_forced)) {
     map_confirmation_time_ =
         watches_all ? now : std::max(map_confirmation_time_, continuity.last_read_time);
+    confirmed_version_ = map_->version;
     for (const auto& [node, info] : map_->nodes) down_at_confirmation_[node] = IsMarkedDown(node);
   }
   // A lone witness can be replaced within one failover, so even a brief outage may hide that.

@@ -134,6 +134,7 @@ class PeerMonitor {
   bool is_controlling_ = false;
   bool is_witness_ = false;
   Instant map_confirmation_time_ = Instant::min();
+  MapVersion confirmed_version_ = 0;
   std::bitset<kMaxNodeCount> down_at_confirmation_;
   Instant map_confirmation_expiry_ = Instant::min();
   Instant restore_time_ = Instant::min();  // When the map was last restored by an operator.

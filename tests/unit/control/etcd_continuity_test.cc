@@ -155,6 +155,32 @@ TEST(EtcdContinuityTest, SpareNodeThatWasAlreadyDownDelaysNoFailover) {
   EXPECT_TRUE(cluster.WaitForFailover(2, 5s));
 }
 
+TEST(EtcdContinuityTest, NewLearnerDelaysNoFailoverAfterARestartOfEtcd) {
+  GapCluster cluster(5);
+  cluster.AddSpareNode(5);
+  for (NodeId node = 0; node <= 5; ++node) {
+    cluster.GetProcess(node).can_replicate_to = [](Member voter) { return voter.node != 5; };
+  }
+  ASSERT_TRUE(cluster.ExecuteAdmin(0, {{"command", "rebalance"}}).ok());
+  cluster.world.RunFor(3s);
+  cluster.KillDuringOutage({1});
+  cluster.etcd.Restart();
+  cluster.world.RunFor(5s);
+  EXPECT_THAT(cluster.GetProcess(2).agent->GetStatus().at("problems").dump(),
+              testing::Not(testing::HasSubstr("too few nodes")));
+}
+
+TEST(EtcdContinuityTest, NodeThatReturnsEmptyDoesNotConfirmABackup) {
+  GapCluster cluster(5);
+  cluster.KillAfterPartition({3, 4});
+  cluster.etcd.SetContents(cluster.backup);
+  cluster.GetMachine(4).GetDisk().Wipe();
+  cluster.StartNode(4);
+  cluster.etcd.HealAll();
+  cluster.world.GetNetwork().HealAll();
+  EXPECT_FALSE(cluster.WaitForReconfiguration());
+}
+
 // An open bug. See journal/backup-revives-old-leader.md.
 TEST(EtcdContinuityTest, DISABLED_SilentVoterMayHaveFormedAConfigurationWithALaterNode) {
   GapCluster cluster(3);
