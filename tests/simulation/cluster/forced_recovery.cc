@@ -26,7 +26,9 @@ void ForcedRecovery::Start(NodeId stopped_node, Instant end_time) {
 void ForcedRecovery::ScheduleAttempt() {
   context_.world.Schedule(context_.random.DrawDuration({{}, seconds(2)}), [this] {
     // A recovery may lack the room for a copy until it is repeated with the returned node's log.
-    if (context_.world.GetTime() >= end_time_ && std::exchange(stopped_node_, kNoNode) != kNoNode) {
+    const bool may_lack_space = context_.may_lack_space || context_.scenario.MayFillNodes();
+    if (may_lack_space && context_.world.GetTime() >= end_time_ &&
+        std::exchange(stopped_node_, kNoNode) != kNoNode) {
       end_time_ = context_.world.GetTime() + seconds(3);
     }
     is_running_ = context_.world.GetTime() < end_time_;
