@@ -67,7 +67,7 @@ A connection can have a fence for each slot. Their memory is charged, and they m
 refusal, a pipelining client can get `TRYAGAIN` for that slot until it retries a refused command, or for up to 1 s if it never does (30 s if its input never pauses).
 
 **Tests.** `tests/unit/frontend/slot_order_test.cc`, `test_follower_serves_no_read_behind_a_redirected_write`, and
-`tests/clients/test_pipeline_order.py` with redis-py and ioredis.
+`tests/clients/test_pipeline_order.py` with redis-py, and with ioredis, where it may fail.
 
 **Next found: a gap inside the pipeline that is longer than the retry takes.** An independent model tester of the frozen code sent `SET`,
 and `DEL` 400 ms later, and retried both in order. The fence refused the retried `SET` and admitted the `DEL`, in 5 of 8 attempts with

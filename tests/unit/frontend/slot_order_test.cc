@@ -29,8 +29,8 @@ class SlotOrderTest : public FrontendTest {
   }
 
   // Sends `commands` together, and again those that are redirected. Returns the last replies.
-  static std::vector<std::string> RetryTogether(TestClient& client,
-                                                const std::vector<std::string>& commands) {
+  std::vector<std::string> RetryTogether(TestClient& client,
+                                         const std::vector<std::string>& commands) {
     std::vector<std::string> replies(commands.size(), "-MOVED");
     for (int attempt = 0; attempt < 3; ++attempt) {
       std::string request;
@@ -39,21 +39,25 @@ class SlotOrderTest : public FrontendTest {
       }
       client.Send(request);
       for (std::string& reply : replies) {
-        if (reply.starts_with("-MOVED")) reply = client.ReadReply();
+        if (!reply.starts_with("-MOVED")) continue;
+        reply = client.ReadReply();
+        redirect_count_ += reply.starts_with("-MOVED") ? 1 : 0;
       }
     }
     return replies;
   }
 
   // Like redis-py, sends each command only after the previous one has ended.
-  static std::vector<std::string> RetrySerially(TestClient& client,
-                                                const std::vector<std::string>& commands) {
+  std::vector<std::string> RetrySerially(TestClient& client,
+                                         const std::vector<std::string>& commands) {
     std::vector<std::string> replies;
     for (const std::string& command : commands) {
       replies.push_back(RetryTogether(client, {command}).front());
     }
     return replies;
   }
+
+  int redirect_count_ = 0;  // Of the retries.
 };
 
 TEST_F(SlotOrderTest, RefusesTheRestOfAPipelineAfterARedirectedWrite) {
@@ -62,6 +66,7 @@ TEST_F(SlotOrderTest, RefusesTheRestOfAPipelineAfterARedirectedWrite) {
   ExpectReplies(client, {"+PONG", "-MOVED", "-MOVED", "+OK", "-MOVED", "-MOVED"});
   EXPECT_THAT(RetrySerially(client, {"SET a 1", "GET a", "DEL a"}),
               ElementsAre("+OK\r\n", "$1\r\n1\r\n", ":1\r\n"));
+  EXPECT_EQ(redirect_count_, 2);
 }
 
 TEST_F(SlotOrderTest, RefusesAWriteAfterARedirectedRead) {
@@ -70,6 +75,27 @@ TEST_F(SlotOrderTest, RefusesAWriteAfterARedirectedRead) {
   client.Send("DEL a\r\n");
   ExpectReplies(client, {"+PONG", "-MOVED", "-MOVED"});
   EXPECT_THAT(RetrySerially(client, {"GET a", "DEL a"}), ElementsAre("$1\r\n1\r\n", ":1\r\n"));
+  EXPECT_EQ(redirect_count_, 2);
+}
+
+TEST_F(SlotOrderTest, AcceptsAPipelinedRetryThatTakesLongerThanTheGapInThePipeline) {
+  TestClient& client = StartRedirectedPipeline("PING\r\nSET a 1\r\n");
+  client.Send("GET a\r\nDEL a\r\n");
+  ExpectReplies(client, {"+PONG", "-MOVED", "-MOVED", "-MOVED"});
+  world_.RunFor(25ms);
+  EXPECT_THAT(RetryTogether(client, {"SET a 1", "GET a", "DEL a"}),
+              ElementsAre("+OK\r\n", "$1\r\n1\r\n", ":1\r\n"));
+  EXPECT_EQ(redirect_count_, 3);  // The first SET may have been a repetition.
+}
+
+TEST_F(SlotOrderTest, AcceptsThePipelinedRetryOfANewCommandAndItsSuccessor) {
+  TestClient& client = StartRedirectedPipeline("PING\r\nGET a\r\n");
+  ExpectReplies(client, {"+PONG", "-MOVED"});
+  EXPECT_THAT(client.Execute({"SET", "a", "1"}), StartsWith("-MOVED"));
+  EXPECT_THAT(client.Execute({"GET", "a"}), StartsWith("-MOVED"));
+  world_.RunFor(100ms);
+  client.Send("SET a 1\r\nGET a\r\n");
+  ExpectReplies(client, {"+OK", "$1\r\n1"});
 }
 
 TEST_F(SlotOrderTest, SerialRetryKeepsTheOrderOfAPipelineWithPauses) {
@@ -209,6 +235,7 @@ TEST_F(SlotOrderTest, DoesNotTakeTheSuccessorOfANewCommandForARetry) {
   EXPECT_THAT(client.Execute({"SET", "a", "1"}), StartsWith("-MOVED"));
   EXPECT_THAT(client.Execute({"GET", "a"}), StartsWith("-MOVED"));
   EXPECT_THAT(RetrySerially(client, {"SET a 1", "GET a"}), ElementsAre("+OK\r\n", "$1\r\n1\r\n"));
+  EXPECT_EQ(redirect_count_, 0);
 }
 
 TEST_F(SlotOrderTest, DoesNotExpireBetweenANewCommandAndItsSuccessor) {
