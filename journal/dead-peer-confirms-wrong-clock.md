@@ -12,6 +12,10 @@ My first fix for the pause assumed that a monotonic clock never jumps ahead, and
 stepped both clocks of one node by two hours, and every other node deleted up to 90% of its expiring keys: one peer had moved all the votes. One peer
 can now only invalidate votes. That refuses writes with an expiry time until the next heartbeat of a second peer.
 
+That tester then showed the mirror image: the node whose own two clocks jump took the median with it, and deleted all keys that it led. A divergence in
+either direction now invalidates the votes (`JumpOfBothOwnClocksIsDisputedFromTheFirstHeartbeat`). Until then, the jump has ended its lease. The price is
+that, beside a dead node, both survivors of a pause with stopped clocks refuse writes with an expiry time until their wall clocks agree.
+
 Treating every disagreement with the only live peer as a dispute would be simpler. It would refuse writes with an expiry time on both survivors
 whenever one has a wrong clock, although the right one is known.
 

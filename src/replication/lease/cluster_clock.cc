@@ -64,10 +64,15 @@ bool ClusterClock::IsNewJump(NodeId node, const PeerTime& peer_time, Instant now
   const auto entry = samples_.find(node);
   if (entry == samples_.end()) return false;
   const Sample& sample = entry->second;
-  return peer_time.incarnation != 0 && peer_time.incarnation == sample.peer_time.incarnation &&
-         sample.time >= jump_time_ &&
-         SubtractDriftMargin(peer_time.monotonic_time - sample.peer_time.monotonic_time) >=
-             now - sample.time + kMaxClockSampleDelay;
+  if (peer_time.incarnation == 0 || peer_time.incarnation != sample.peer_time.incarnation ||
+      sample.time < jump_time_) {
+    return false;
+  }
+  const Duration own_duration = now - sample.time;
+  const Duration peer_duration = peer_time.monotonic_time - sample.peer_time.monotonic_time;
+  // A jump of this node's clock and a pause of the peer's have the opposite sign.
+  return SubtractDriftMargin(std::max(own_duration, peer_duration)) >=
+         std::min(own_duration, peer_duration) + kMaxClockSampleDelay;
 }
 
 void ClusterClock::RecordSample(NodeId node, const PeerTime& peer_time, uint64_t wall_time_ms,

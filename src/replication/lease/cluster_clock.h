@@ -66,8 +66,8 @@ class ClusterClock {
   // Returns the sorted epochs of the other racks if there are two, or else of the peers.
   // Requires: the latest sample is of `now`.
   std::vector<Instant> CollectVotes(Instant now) const;
-  // Returns whether the monotonic clock of `node` has run ahead of this node's since `jump_time_`.
-  // Either that clock has jumped, or this node's has stopped, which makes every sample wrong.
+  // Returns whether the monotonic clocks of `node` and of this node have diverged since
+  // `jump_time_`. If this node's has jumped or stopped, every sample is wrong.
   bool IsNewJump(NodeId node, const PeerTime& peer_time, Instant now) const;
 
   std::map<NodeId, Sample> samples_;

@@ -117,6 +117,15 @@ TEST_F(ClusterClockTest, JumpOfBothClocksOfOnePeerMovesNoTime) {
   EXPECT_EQ(ReadTime({}).state, State::kVerified);
 }
 
+TEST_F(ClusterClockTest, JumpOfBothOwnClocksIsDisputedFromTheFirstHeartbeat) {
+  for (const NodeId node : {1, 2}) ReceiveHeartbeat(node, {});
+  now_ += 2h;
+  pause_ = -2h;
+  own_error_ = 2h;
+  ReceiveHeartbeat(1, {});
+  EXPECT_EQ(ReadTime(own_error_).state, State::kDisputed);
+}
+
 TEST_F(ClusterClockTest, WrongRackKeepsOneVoteWhileAnotherRackIsSilent) {
   rack_ids_ = {{1, 7}, {2, 7}, {3, 8}};
   for (const auto& [node, rack_id] : rack_ids_) ReceiveHeartbeat(node, {});
