@@ -45,3 +45,9 @@ With the finder's script and its 900 stalled connections from 127.0.0.2, 8 of 8 
 The peer port shares its handshakes by address, but still closes its oldest connection.
 
 **Tests.** `tests/integration/test_unauthenticated_sources.py`, and `TlsStreamTest.HandshakeOfAnotherSourceNeitherQueuesBehindNorTimesOutEarly`.
+
+## Open: nodes without a password
+
+An independent model tester of that fix held 900 stalled handshakes against a node with client certificates and no password. 37 of 60 clients of
+another address were refused. `AcceptConnection` counts a connection as authenticated from the start if no password is required, so it is never
+evicted. The untried fix is to count a TLS connection as unauthenticated until its handshake ends.

@@ -145,6 +145,8 @@ def test_slow_log_has_resp_and_native_requests(cluster):
     cluster.wait_until_settled()
     client = cluster.connect_to_node(0, client_name="ranker")
     [key] = cluster.list_keys_of_leader(0, 1)
+    client.set(key, "value")  # The first write can be held until the new leader has a lease.
+    assert client.slowlog_reset()
     cluster.run_cli("put", key.decode(), "secret value")
     client.get(key)
     read, write = client.slowlog_get()
