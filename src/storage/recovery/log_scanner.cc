@@ -150,6 +150,7 @@ void LogScanner::GarbleSectors() {
       StoreFixed(&sector.bytes[index], word);
     }
     unreadable_bytes_ += sector.bytes.size();
+    unreadable_offsets_.push_back(sector.offset);
   }
   if (unreadable_bytes_ > kMaxUnreadableBatchCount * context_.geometry.max_batch_bytes) {
     status_ = absl::DataLossError(fmt::format("the log is unreadable at offset {}", offset));

@@ -43,6 +43,8 @@ class LogScanner {
 
   // Returns the end of the last intact batch, or the start of the scan.
   LogAddress GetEnd() const { return end_; }
+  // Returns the file offsets of the sectors that `should_find_end` has taken for corrupt.
+  const std::vector<uint64_t>& GetUnreadableOffsets() const { return unreadable_offsets_; }
 
  private:
   struct Sector {
@@ -75,6 +77,7 @@ class LogScanner {
   size_t round_count_ = 0;       // Of those reads.
   DirectBuffer probe_buffer_;
   size_t unreadable_bytes_ = 0;
+  std::vector<uint64_t> unreadable_offsets_;
   bool has_batch_ = false;
   LogAddress end_ = 0;
   absl::Status status_;

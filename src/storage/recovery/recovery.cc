@@ -25,6 +25,20 @@ bool ListsSegments(std::string_view manifest_bytes) {
   return header.segment_count > 0 && header.segment_count <= UINT32_MAX;
 }
 
+// The offsets in an unsealed segment at which an interrupted write can have left bytes.
+struct TailRange {
+  uint64_t begin;
+  uint64_t end;  // Of the largest batch at `begin`.
+  uint64_t footer_begin;
+};
+
+TailRange GetTailRange(const Geometry& geometry, const Segment& segment) {
+  const uint64_t begin = RoundUp(segment.entry.body_bytes, geometry.write_block_bytes);
+  const uint64_t footer_begin =
+      geometry.segment_bytes - GetFooterBytes(geometry, segment.record_count);
+  return {begin, std::min(begin + geometry.GetBatchBufferBytes(), footer_begin), footer_begin};
+}
+
 }  // namespace
 
 Recovery::Recovery(PartitionContext& context, io::FileSystem& file_system, SegmentTable& segments,
@@ -149,8 +163,32 @@ void Recovery::AnalyzeLog() {
     segments_.spare_log.push_front(unsealed.back());
     segments_.RenewNonce(unsealed.back());  // It may begin with a torn batch.
   }
+  if (const absl::Status status = FindTornSegment(); !status.ok()) return HandleDamage(status);
   loader_.Start();
   StartRound();
+}
+
+// Any other unreadable sector could hide a batch that CutTornTail() leaves for a later recovery.
+absl::Status Recovery::FindTornSegment() {
+  const Geometry& geometry = context_.geometry;
+  std::vector<uint64_t> file_offsets = scanner_->GetUnreadableOffsets();
+  std::ranges::sort(file_offsets);
+  for (const uint64_t file_offset : file_offsets) {
+    const SegmentIndex index = geometry.GetSegmentIndex(file_offset);
+    const uint64_t offset = file_offset - geometry.GetSegmentOffset(index);
+    const TailRange tail = GetTailRange(geometry, segments_[index]);
+    if (offset >= tail.footer_begin) continue;
+    // An empty segment with a readable start can have a torn sector from its use as a survivor
+    // segment. Its new nonce voids all of its contents.
+    const bool is_spare = std::ranges::count(segments_.spare_log, index) > 0;
+    if (is_spare && offset >= tail.end && torn_segment_ != index) continue;
+    if (offset < tail.begin || offset >= tail.end || torn_segment_.value_or(index) != index) {
+      return absl::DataLossError(fmt::format(
+          "the log is unreadable at offset {}, which no interrupted write explains", file_offset));
+    }
+    torn_segment_ = index;
+  }
+  return absl::OkStatus();
 }
 
 void Recovery::StartRound() {
@@ -248,19 +286,23 @@ bool Recovery::IsLoaderDone(IndexLoader::Result result) {
 void Recovery::CutTornTail() {
   phase_ = nullptr;
   if (segments_.unsealed_log.empty()) return Commit();
+  ZeroTail(segments_.unsealed_log.back());
+}
+
+// Continues with `torn_segment_`, if that is another segment, and then commits.
+void Recovery::ZeroTail(SegmentIndex index) {
+  const auto on_zeroed = [this, index](const absl::Status& status) {
+    if (!context_.CheckWriteStatus(status)) return;
+    const SegmentIndex next_index = torn_segment_.value_or(index);
+    return next_index == index ? Commit() : ZeroTail(next_index);
+  };
   const Geometry& geometry = context_.geometry;
-  const SegmentIndex index = segments_.unsealed_log.back();
-  const uint64_t begin = RoundUp(segments_[index].entry.body_bytes, geometry.write_block_bytes);
-  const uint64_t end =
-      geometry.segment_bytes - GetFooterBytes(geometry, segments_[index].record_count);
-  if (begin >= end) return Commit();
-  buffer_ =
-      DirectBuffer::CreateZeroed(std::min<uint64_t>(end - begin, geometry.GetBatchBufferBytes()));
+  const TailRange tail = GetTailRange(geometry, segments_[index]);
+  if (tail.begin >= tail.end) return on_zeroed(absl::OkStatus());
+  buffer_ = DirectBuffer::CreateZeroed(tail.end - tail.begin);
   context_.scheduler.Overwrite(IoClass::kCommit, context_.file,
-                               geometry.GetSegmentOffset(index) + begin, buffer_.GetSpan(),
-                               io::WriteMode::kDurable, [this](const absl::Status& status) {
-                                 if (context_.CheckWriteStatus(status)) Commit();
-                               });
+                               geometry.GetSegmentOffset(index) + tail.begin, buffer_.GetSpan(),
+                               io::WriteMode::kDurable, on_zeroed);
 }
 
 void Recovery::Commit() {

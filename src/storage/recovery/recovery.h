@@ -41,6 +41,8 @@ class Recovery {
   void AllocateSegments();
   void StartScanner(bool should_find_end);
   void AnalyzeLog();
+  // Fails unless one interrupted batch and the footers explain every unreadable sector.
+  absl::Status FindTornSegment();
   void StartRound();
   void ReplayFooters();
   void StartLogReplay();
@@ -49,6 +51,7 @@ class Recovery {
   // Waits or fails unless `result` is kDone.
   bool IsLoaderDone(IndexLoader::Result result);
   void CutTornTail();
+  void ZeroTail(SegmentIndex index);
   void Commit();
 
   void HandleDamage(const absl::Status& damage);
@@ -75,6 +78,7 @@ class Recovery {
   std::optional<FooterStream> log_footers_;
   std::optional<FooterStream> survivor_footers_;
   std::vector<FooterEntry> changes_;
+  std::optional<SegmentIndex> torn_segment_;  // Its tail has unreadable sectors.
   absl::Status damage_;
 };
 

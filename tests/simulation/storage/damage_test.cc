@@ -248,6 +248,79 @@ TEST(DamageTest, UnreadableSectorBeforeALaterBatchIsDamage) {
   EXPECT_TRUE(absl::IsDataLoss(node.TryStart().value().damage));
 }
 
+// Logs more than `max_batch_bytes` after the last manifest write, within one segment, and stops
+// `node`. Returns the offset of each of those batches, followed by the end of the log.
+std::vector<uint64_t> WriteLongTail(TestNode& node) {
+  node.options.disk_bytes = 2048 * kMiB;
+  node.options.memory_bytes = 64 * kMiB;
+  node.options.max_entry_bytes = 4 * kKiB;
+  node.Write(kSlot, EncodePut("key", "first value"));
+  node.WaitForDurableCommits();
+  node.Restart();
+  node.world.RunFor(1s);
+  for (int number = 0; number < 400; ++number) {
+    node.Write(kSlot, EncodePut(std::to_string(number), "tail value" + std::string(3500, 'v')));
+  }
+  const simulation::DiskSnapshot snapshot = node.TakeSnapshot();
+  std::string bytes(16 * kMiB, '\0');
+  snapshot.files.at(TestNode::kFileName).Read(0, bytes);
+  std::vector<uint64_t> offsets;
+  for (size_t offset = 0; (offset = bytes.find("tail value", offset + 1)) != bytes.npos;) {
+    offsets.push_back(offset / 512 * 512);
+  }
+  offsets.push_back(offsets.back() + 8 * kKiB);
+  return offsets;
+}
+
+// The cut would not erase the later batches, and a later recovery could read and replay them.
+TEST(DamageTest, UnreadableTailLongerThanOneBatchIsDamage) {
+  TestNode node;
+  const std::vector<uint64_t> offsets = WriteLongTail(node);
+  for (uint64_t offset = offsets.front(); offset < offsets.back(); offset += 512) {
+    node.GetDisk().GetConditions().unreadable_offsets.insert(offset);
+  }
+  EXPECT_TRUE(absl::IsDataLoss(node.TryStart().value().damage));
+  EXPECT_TRUE(node.GetDisk().GetFiles().contains("partition-0.data.damaged"));
+}
+
+// Overwrites all batches of WriteLongTail() before the one at `end_index` with zeros.
+void ZeroBatches(TestNode& node, std::span<const uint64_t> offsets, size_t end_index) {
+  node.GetDisk()
+      .GetFiles()
+      .at(TestNode::kFileName)
+      ->Write(offsets.front(), std::string(offsets[end_index] - offsets.front(), '\0'), true);
+}
+
+TEST(DamageTest, IntactBatchFarBeyondCorruptOnesIsDamage) {
+  TestNode node;
+  const std::vector<uint64_t> offsets = WriteLongTail(node);
+  ZeroBatches(node, offsets, offsets.size() - 2);
+  EXPECT_TRUE(absl::IsDataLoss(node.TryStart().value().damage));
+}
+
+TEST(DamageTest, UnreadableBatchFarBeyondCorruptOnesIsDamage) {
+  TestNode node;
+  const std::vector<uint64_t> offsets = WriteLongTail(node);
+  ZeroBatches(node, offsets, offsets.size() - 2);
+  for (uint64_t offset = offsets[offsets.size() - 2]; offset < offsets.back(); offset += 512) {
+    node.GetDisk().GetConditions().unreadable_offsets.insert(offset);
+  }
+  EXPECT_TRUE(absl::IsDataLoss(node.TryStart().value().damage));
+}
+
+// An open bug: if these headers are wrong in only one recovery, a later one can replay the batches.
+TEST(DamageTest, DISABLED_BatchesThatOneRecoveryMisreadsNeverReturn) {
+  TestNode node;
+  const std::vector<uint64_t> offsets = WriteLongTail(node);
+  for (const uint64_t offset : std::span(offsets).first(offsets.size() - 1)) {
+    node.GetDisk().CorruptByte(TestNode::kFileName, offset);
+  }
+  if (!node.TryStart().value().damage.ok()) return;
+  std::string bytes(16 * kMiB, '\0');
+  node.TakeSnapshot().files.at(TestNode::kFileName).Read(0, bytes);
+  EXPECT_EQ(bytes.find("tail value"), bytes.npos) << "the cut has not erased every batch";
+}
+
 TEST(DamageTest, TransientReadErrorsAreNotDamage) {
   TestNode node;
   node.Write(kSlot, EncodePut("key", "1"));
