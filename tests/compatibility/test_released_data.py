@@ -5,8 +5,10 @@ import itertools
 import json
 import lzma
 import os
+import re
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -104,11 +106,29 @@ def test_sparse_copy_waits_for_free_space(cluster, tmp_path):
     with copy_to_full_file_system(cluster, tmp_path, "always") as directory:
         start = cluster.programs.start_process(
             "slotkv", "local", "start", "--directory", cluster.directory)
-        wait_until(lambda: start.poll() is not None
-                   or "waits for free space" in "".join(cluster.read_node_logs().values()))
+        log_path = directory.with_name("log")
+        wait_until(lambda: log_path.exists() and "waits for free space" in log_path.read_text())
+        [process] = cluster.get_processes(2)
+        # The node retries every 0.2 s. The assertions below hold after any delay.
+        time.sleep(1)
+        assert start.poll() is None
+        assert " recovered " not in log_path.read_text()
+
         for path in directory.glob("filler-*"):
             path.unlink()
         finish_process(start)
         cluster.wait_until_settled()
-        check_rows(cluster.connect_to_cluster(), build_rows("0.2.0"))
+        assert cluster.get_pids()[2] == process.pid
+        assert re.search(r" recovered [1-9]\d* keys", log_path.read_text())
+        rows = build_rows("0.2.0")
+        check_rows(cluster.connect_to_cluster(), rows)
         cluster.run_cli("cluster", "verify")
+
+        changes = {key: b"new" for key in list(rows)[::2]}
+        write_rows(cluster.connect_to_cluster(), changes)
+        cluster.run_local("stop")
+        cluster.run_local("start")
+        cluster.wait_until_settled()
+        check_rows(cluster.connect_to_cluster(), rows | changes)
+        cluster.run_cli("cluster", "verify")
+        assert list(cluster.directory.glob("*/data/*.damaged")) == []
