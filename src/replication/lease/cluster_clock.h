@@ -17,14 +17,15 @@ inline constexpr Duration kMaxClockSampleDelay = std::chrono::milliseconds(750);
 // The Unix time by which keys expire: that of this node's wall clock or, if that is wrong, the
 // median of this node's and its peers'. One wrong clock cannot move it. Most peers are in other
 // racks, which can have time servers of their own, so each of three or more racks has one vote.
-// Threads: the control loop
-// records samples, and every loop reads.
+// Invariant: while a silent voter may still answer, a time is verified only if a majority of all
+// voters, the silent ones included, agrees with it, or did so before and no clock has jumped since.
+// Threads: the control loop records samples, and every loop reads.
 class ClusterClock {
  public:
   enum class State : uint8_t {
     kUnchecked,  // No peer has stated its time.
     kWaived,     // The same, after WaiveCheck().
-    kDisputed,   // The clocks differ, and there has not been a majority for a second.
+    kDisputed,   // Votes are missing, or they differ and have had no majority for a second.
     kVerified,
   };
 
@@ -63,9 +64,14 @@ class ClusterClock {
     PeerTime peer_time;
   };
 
-  // Returns the sorted epochs of the other racks if there are two, or else of the peers.
-  // Requires: the latest sample is of `now`.
-  std::vector<Instant> CollectVotes(Instant now) const;
+  struct Votes {
+    std::vector<Instant> epochs;  // Of the other racks if there are two, or else of the peers.
+    size_t voter_count = 0;       // Includes the silent voters, but not this node or its rack.
+  };
+
+  bool IsCurrent(const Sample& sample, Instant now) const;
+  // With `requires_rack_majority`, a rack abstains unless most of its known nodes agree.
+  Votes CollectVotes(Instant own_epoch, Instant now, bool requires_rack_majority) const;
   // Returns whether the monotonic clocks of `node` and of this node have diverged since
   // `jump_time_`. If this node's has jumped or stopped, every sample is wrong.
   bool IsNewJump(NodeId node, const PeerTime& peer_time, Instant now) const;
@@ -73,7 +79,10 @@ class ClusterClock {
   std::map<NodeId, Sample> samples_;
   Instant next_update_time_ = Instant::min();
   Instant jump_time_ = Instant::min();   // No earlier sample votes.
-  std::optional<Instant> median_epoch_;  // The last one since then on which two votes agreed.
+  std::optional<Instant> median_epoch_;  // The last one since then that a majority confirmed.
+  size_t current_sample_count_ = 0;
+  Instant answer_deadline_ = Instant::min();  // Until then, silent voters may still answer.
+  std::atomic<bool> is_awaiting_votes_{false};
   std::atomic<bool> is_check_waived_{false};
   // The middle two of the peers' epochs. The median with any further one lies between them.
   std::atomic<Instant> min_epoch_{Instant::max()};
