@@ -6,7 +6,7 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 ## Replication and clocks
 
 - `ClockProbe` asks the four lowest IDs and ignores their racks, so one wrong rack of 0.2.0 could outvote a correct upgraded node.
-- A clock jump resets the median. Two nodes of a wrong rack could then confirm each other for about 100 ms.
+- Removed peers count as silent voters of the cluster's time until the node restarts.
 - A restarted node of a wrong rack has heard only one other rack if the third is down, and then votes per node.
 - After a write to a 0.2.0 node whose clock was 10 minutes ahead, a kill after the upgrade gave an unknown outcome.
 - Full disks and power loss during a provisional activation are untested on real processes.
@@ -26,7 +26,6 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 
 ## Storage
 
-- A cut of more than one batch leaves old batches with valid checksums, which a later start might replay.
 - The expiry sweep's cursor has not been tried with equal index hashes.
 - A restart with a nearly full index has not been tried on a large node.
 
