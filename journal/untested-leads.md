@@ -32,6 +32,8 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 ## Clients
 
 - valkey-glide twice stopped answering after a redirect cycle, once for 72 s. node-redis 5 once stalled for 32 s after a leader was killed.
+- A pipelining client that never retries got `ERR the order of this command` six times in one failover.
+- Nothing fails over if only a node's client port drops replies.
 - A 128 MiB node reached 128.5 MiB under 4,096 connections with values of 30 kB.
 
 ## The project's own checks
