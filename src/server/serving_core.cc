@@ -73,8 +73,7 @@ bool ServingCore::IsUnixTimeVerified() const {
   const replication::ClusterClock::Reading reading = clock_.ReadTime(loop_);
   using enum replication::ClusterClock::State;
   return reading.state == kVerified ||
-         (reading.state != kUnchecked && std::chrono::abs(reading.error) <= kUpgradeTolerance &&
-          map_ != nullptr &&
+         (reading.HasErrorWithin(kUpgradeTolerance) && map_ != nullptr &&
           protocol::GetClusterFeatureLevel(*map_) < protocol::FeatureLevel::kThirdRelease);
 }
 

@@ -165,7 +165,7 @@ Instant Reconciler::RetargetStoppedSlots(SlotMap& map, Instant now,
     Instant due_time = Instant::min();
     NodeId replaced_node = kNoNode;
     for (const NodeId node : assignment.target) {
-      if (map.IsUp(node)) continue;
+      if (map.IsUp(node) || !failures_.contains(node)) continue;
       due_time = std::max(due_time, failures_.at(node).start_time + kLastVoterRepairDelay);
       // A voter that returns needs no copy, so it stays if another target has failed.
       if (map.HasState(node, protocol::NodeState::kDown) &&

@@ -155,7 +155,9 @@ void ClusterClock::RecordSample(NodeId node, const PeerTime& peer_time, uint64_t
 }
 
 ClusterClock::Reading ClusterClock::ReadTime(uint64_t wall_time_ms, Instant now) const {
-  if (is_awaiting_votes_.load()) return {wall_time_ms, {}, State::kDisputed};
+  if (is_awaiting_votes_.load()) {
+    return {.unix_time_ms = wall_time_ms, .state = State::kDisputed, .is_awaiting_votes = true};
+  }
   const Instant correction_start_time = correction_start_time_.load();
   const Instant min_epoch = min_epoch_.load();
   if (min_epoch == Instant::max()) {

@@ -34,6 +34,13 @@ class ClusterClock {
     // By how much this node's wall clock leads the peers', or zero within kWallClockTolerance.
     Duration error{};
     State state = State::kUnchecked;
+    bool is_awaiting_votes = false;  // `error` is then unknown.
+
+    // Returns whether the time has been checked, or its check waived, with at most that error.
+    bool HasErrorWithin(Duration tolerance) const {
+      return state != State::kUnchecked && !is_awaiting_votes &&
+             std::chrono::abs(error) <= tolerance;
+    }
   };
 
   // What the clocks of a peer have shown.

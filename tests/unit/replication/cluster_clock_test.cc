@@ -42,6 +42,9 @@ class ClusterClockTest : public testing::Test {
     for (const auto& [node, error] : errors) {
       now_ += 1ms;
       ReceiveHeartbeat(node, error);
+      // An upgrade accepts a disputed time whose error is small.
+      EXPECT_TRUE(own_error_ < 1h || IsCorrectTimeVerified() ||
+                  !ReadTime(own_error_).HasErrorWithin(1min));
       EXPECT_TRUE(ReadTime(own_error_).state == State::kDisputed || IsCorrectTimeVerified())
           << "node " << node;
     }
