@@ -34,3 +34,9 @@ that is corrupt, and the node catches up.
 
 **Tests.** `DamageTest.UnreadableSectorsOfAnInterruptedWriteAreCut`, `OutageOfTheDeviceDuringRecoveryIsNoTornTail`, `UnreadableSectorNeverPassesForItsContents`, `UnreadableSectorBeforeALaterBatchIsDamage`,
 `UnreadableTailLongerThanOneBatchIsDamage`, `UnreadableBatchFarBeyondCorruptOnesIsDamage` and `IntactBatchFarBeyondCorruptOnesIsDamage`.
+
+## Open: a torn sector in a segment that is reused
+
+An independent model tester of the narrower rule tore a sector of a cleaner's write. Recovery excuses it while the segment is spare, but nothing rewrites
+it. Once the segment is the open log, any restart sets the partition aside, as it did before the first fix. The peers rebuild one such node. With two, all
+slots were unavailable in 3 of 6 runs. The untried fix is to zero such a sector in the recovery that excuses it. There is no test yet.

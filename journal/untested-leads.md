@@ -6,7 +6,8 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 ## Replication and clocks
 
 - `ClockProbe` asks the four lowest IDs and ignores their racks, so one wrong rack of 0.2.0 could outvote a correct upgraded node.
-- Removed peers count as silent voters of the cluster's time until the node restarts.
+- While a node awaits votes, `wall_clock_wrong` can clear, and `DEL` counts keys by the wrong clock. Removed racks keep their votes.
+- A rack that is ahead and cut off may let a held read or `SET NX` take a live key for expired.
 - A restarted node of a wrong rack has heard only one other rack if the third is down, and then votes per node.
 - After a write to a 0.2.0 node whose clock was 10 minutes ahead, a kill after the upgrade gave an unknown outcome.
 - Full disks and power loss during a provisional activation are untested on real processes.
