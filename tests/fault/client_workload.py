@@ -20,6 +20,7 @@ import slotkv
 from harness.bulk import ArrayFiles
 from harness.dump import read_dump
 from harness.programs import TIMEOUT_SECONDS
+from wall_clock import NEVER, WallClockMonitor
 
 KEY_PREFIX = "recorded:"
 # Half of the keys exceed the 16 bytes that the index stores inline. The first four share a slot.
@@ -31,7 +32,6 @@ COLD_KEY_PREFIX = "cold:"
 COLD_KEYS = [f"{COLD_KEY_PREFIX}{index}{'-' * 20 * (index % 2)}" for index in range(1500)]
 TIMES_TO_LIVE_MS = (5, 50, 500, 5000)
 CLOCK_TOLERANCE_MS = 2
-NEVER = 2**62
 REFUSALS = ("MOVED", "TRYAGAIN", "CLUSTERDOWN")
 
 
@@ -75,6 +75,7 @@ class ClientWorkload:
         self._value_ids = itertools.count(1)
         self._last_value_ids = {}  # By key; a likely operand of a successful comparison.
         self._operations = []
+        self._wall_clock = WallClockMonitor()
         self._is_stopping = threading.Event()
         self._executor = concurrent.futures.ThreadPoolExecutor(32)
         self._futures = []
@@ -112,6 +113,7 @@ class ClientWorkload:
         self._read_rows("final", self._table, ROW_IDS)
         path = self._output_directory / "history.jsonl"
         path.write_text("".join(json.dumps(operation) + "\n" for operation in self._operations))
+        self._wall_clock.adjust_history(path)
         counts = collections.Counter((operation["client"], operation["outcome"])
                                      for operation in self._operations)
         print(", ".join(f"{client} {outcome}: {count}"
