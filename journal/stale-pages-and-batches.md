@@ -10,7 +10,7 @@ its live file. Acknowledged keys vanished and deleted ones returned, on a health
 | An older manifest, or a crash before the next one, hands out an ordinal again | Each segment's manifest entry has a random nonce of the process that allocated it |
 | Recovery rewrites the footer of an unsealed segment, in log order instead of commit order | The entry has a footer nonce, which each recovery changes |
 | The cleaner resumed the survivor segment of an interrupted pass | Recovery closes it, and counts its unused middle as garbage |
-| The log continues over a torn batch, of which only the header was zeroed (found by reading) | Recovery zeroes one maximal batch, and gives the empty log segments a new nonce |
+| The log continues over a torn batch, of which only the header was zeroed (found by reading) | Recovery zeroes one maximal batch (later [the rest of the segment](unreadable-torn-sector.md#batches-that-one-recovery-misreads)), and gives the empty log segments a new nonce |
 
 **Rejected on paper.** The suggested checksum of all footer pages can be verified only after the cleaner has used them, and covers no
 record: a stale record of the right size would have been copied to other replicas. A longer manifest entry would not fit the region of

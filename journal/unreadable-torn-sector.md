@@ -22,9 +22,7 @@ acknowledged keys. Unreadable sectors must now lie within one `max_batch_bytes` 
 can be. Anything else is damage. That rule alone failed the test of interrupted writes, on an old torn sector in a segment that the log had reused. Such a sector is accepted
 while the segment is empty and its start is readable, because its new nonce voids the contents. Once the segment has batches, it is damage until the log nears it.
 
-Readable corruption that persists cannot bring batches back: any intact header after the end is damage. **Open:** if one recovery reads wrong bytes, without an error, for
-every header of a tail above one batch size, and a later recovery reads the right ones, the batches beyond the zeroed range can return. Zeroing the rest of the segment
-would fix that, at up to 64 MiB of writes per partition and start; it has not been tried. `DamageTest.DISABLED_BatchesThatOneRecoveryMisreadsNeverReturn` shows the unerased batches.
+That rule left the two bugs at the end of this file, whose fix has replaced it.
 
 The other writes that a power loss can interrupt were checked by reading. One manifest or one region of `slot_maps` may be unreadable, the footers of unsealed
 segments are rewritten, and nothing reads the unpublished part of a survivor segment.
@@ -33,10 +31,37 @@ segments are rewritten, and nothing reads the unpublished part of a survivor seg
 that is corrupt, and the node catches up.
 
 **Tests.** `DamageTest.UnreadableSectorsOfAnInterruptedWriteAreCut`, `OutageOfTheDeviceDuringRecoveryIsNoTornTail`, `UnreadableSectorNeverPassesForItsContents`, `UnreadableSectorBeforeALaterBatchIsDamage`,
-`UnreadableTailLongerThanOneBatchIsDamage`, `UnreadableBatchFarBeyondCorruptOnesIsDamage` and `IntactBatchFarBeyondCorruptOnesIsDamage`.
+`UnreadableTailLongerThanOneBatchIsDamage` and `IntactBatchFarBeyondCorruptOnesIsDamage`.
 
-## Open: a torn sector in a segment that is reused
+## Batches that one recovery misreads
 
-An independent model tester of the narrower rule tore a sector of a cleaner's write. Recovery excuses it while the segment is spare, but nothing rewrites
-it. Once the segment is the open log, any restart sets the partition aside, as it did before the first fix. The peers rebuild one such node. With two, all
-slots were unavailable in 3 of 6 runs. The untried fix is to zero such a sector in the recovery that excuses it. There is no test yet.
+**Found by** the author of the previous fix, by reading. Readable corruption that persists cannot bring batches back, since any intact header after the end is
+damage. But if one recovery read wrong bytes, without an error, for every header of a tail above one batch size, the batches beyond the zeroed range
+stayed. A later recovery that read the right bytes could replay them, as in the third tester's case.
+
+**Fix.** Recovery zeroes all of the last segment between its batches and its footer. A cut batch is in that range, or in a later segment, which gets a new nonce.
+The writes go backwards, so a crash between two of them leaves a shorter log and no gap. Each is durable and has at most one batch size, so a power loss tears
+no more than it can in the log.
+
+Two alternatives were rejected on paper. Zeroing only what reads as nonzero trusts the reads that are in doubt. A counter of recoveries in each batch header costs no
+writes, but changes the format, and leaves the old records valid for a later lost write to expose.
+
+**Cost.** Each start writes up to one segment per partition instead of 1 MiB: at most 64 MiB, and half of what the search for the end of the log reads.
+
+**Test.** `DamageTest.BatchesThatOneRecoveryMisreadsNeverReturn`.
+
+## A torn sector in a segment that is reused
+
+**Found by** an independent model tester of the narrower rule, who tore a sector of a cleaner's write. Once that segment was the open log, any restart set the
+partition aside. The peers rebuild one such node. With two, all slots were unavailable in 3 of 6 runs.
+
+**Cause.** Nothing rewrites the sector, and the rule took it for a batch that the cut would not erase.
+
+**Fix.** The first idea, to zero the sector in the recovery that excuses it, does not suffice: a segment can go from free to open within one process, and no recovery reads
+a free one. Since the cut now erases every batch, the sector's position no longer matters for safety. Recovery reports damage only if the unreadable sectors that
+directly follow the log exceed one batch size, because those are probably acknowledged batches, and the file should be kept.
+
+`UnreadableBatchFarBeyondCorruptOnesIsDamage` demanded damage for zeros followed by an unreadable sector, which are exactly the bytes of this case.
+`UnreadableBatchFarBeyondCorruptOnesNeverReturns` replaces it, and checks what it protected: the batch is erased.
+
+**Test.** `DamageTest.TornSectorOfAnEarlierUseOfTheOpenSegmentIsRewritten`.

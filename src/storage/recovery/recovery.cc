@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/instrumentation.h"
 #include "storage/format/layout_file.h"
@@ -25,18 +26,17 @@ bool ListsSegments(std::string_view manifest_bytes) {
   return header.segment_count > 0 && header.segment_count <= UINT32_MAX;
 }
 
-// The offsets in an unsealed segment at which an interrupted write can have left bytes.
+// The file offsets between the batches of an unsealed segment and its footer.
 struct TailRange {
   uint64_t begin;
-  uint64_t end;  // Of the largest batch at `begin`.
-  uint64_t footer_begin;
+  uint64_t end;
 };
 
-TailRange GetTailRange(const Geometry& geometry, const Segment& segment) {
-  const uint64_t begin = RoundUp(segment.entry.body_bytes, geometry.write_block_bytes);
-  const uint64_t footer_begin =
-      geometry.segment_bytes - GetFooterBytes(geometry, segment.record_count);
-  return {begin, std::min(begin + geometry.GetBatchBufferBytes(), footer_begin), footer_begin};
+TailRange GetTailRange(const Geometry& geometry, const SegmentTable& segments, SegmentIndex index) {
+  const Segment& segment = segments[index];
+  return {geometry.GetSegmentOffset(index) +
+              RoundUp(segment.entry.body_bytes, geometry.write_block_bytes),
+          geometry.GetSegmentOffset(index + 1) - GetFooterBytes(geometry, segment.record_count)};
 }
 
 }  // namespace
@@ -163,30 +163,35 @@ void Recovery::AnalyzeLog() {
     segments_.spare_log.push_front(unsealed.back());
     segments_.RenewNonce(unsealed.back());  // It may begin with a torn batch.
   }
-  if (const absl::Status status = FindTornSegment(); !status.ok()) return HandleDamage(status);
+  if (const absl::Status status = CheckUnreadableSectors(); !status.ok()) {
+    return HandleDamage(status);
+  }
   loader_.Start();
   StartRound();
 }
 
-// Any other unreadable sector could hide a batch that CutTornTail() leaves for a later recovery.
-absl::Status Recovery::FindTornSegment() {
+// The next batch would be at the end of the log, or at the start of an empty segment. A sector that
+// is not connected to those by unreadable ones can be from any earlier use of its segment.
+absl::Status Recovery::CheckUnreadableSectors() const {
+  if (segments_.unsealed_log.empty()) return absl::OkStatus();
   const Geometry& geometry = context_.geometry;
-  std::vector<uint64_t> file_offsets = scanner_->GetUnreadableOffsets();
-  std::ranges::sort(file_offsets);
-  for (const uint64_t file_offset : file_offsets) {
-    const SegmentIndex index = geometry.GetSegmentIndex(file_offset);
-    const uint64_t offset = file_offset - geometry.GetSegmentOffset(index);
-    const TailRange tail = GetTailRange(geometry, segments_[index]);
-    if (offset >= tail.footer_begin) continue;
-    // An empty segment with a readable start can have a torn sector from its use as a survivor
-    // segment. Its new nonce voids all of its contents.
-    const bool is_spare = std::ranges::count(segments_.spare_log, index) > 0;
-    if (is_spare && offset >= tail.end && torn_segment_ != index) continue;
-    if (offset < tail.begin || offset >= tail.end || torn_segment_.value_or(index) != index) {
+  std::set<uint64_t> sector_numbers;
+  for (const uint64_t offset : scanner_->GetUnreadableOffsets()) {
+    sector_numbers.insert(offset / geometry.write_block_bytes);
+  }
+  std::deque<SegmentIndex> indexes = segments_.spare_log;
+  indexes.push_front(segments_.unsealed_log.back());
+  uint64_t unreadable_bytes = 0;
+  for (const SegmentIndex index : indexes) {
+    const TailRange tail = GetTailRange(geometry, segments_, index);
+    for (uint64_t offset = tail.begin;
+         offset < tail.end && sector_numbers.contains(offset / geometry.write_block_bytes);
+         offset += geometry.write_block_bytes) {
+      unreadable_bytes += geometry.write_block_bytes;
+      if (unreadable_bytes <= geometry.GetBatchBufferBytes()) continue;
       return absl::DataLossError(fmt::format(
-          "the log is unreadable at offset {}, which no interrupted write explains", file_offset));
+          "the log is unreadable at offset {}, which no interrupted write explains", offset));
     }
-    torn_segment_ = index;
   }
   return absl::OkStatus();
 }
@@ -280,29 +285,28 @@ bool Recovery::IsLoaderDone(IndexLoader::Result result) {
   return result == IndexLoader::Result::kDone;
 }
 
-// Zeroes whatever a torn batch may have left, since a later write could complete it, or be lost and
-// expose its records. A header of format version 1 or 2 stays if it shares a physical sector with
-// acknowledged data. That sector is never written again, and the next one gets another header.
+// Zeroes the rest of the last segment. A later write could complete a torn batch, be lost and
+// expose its records, or end where a batch begins that this recovery has misread. A header of
+// format version 1 or 2 stays if it shares a physical sector with acknowledged data. That sector is
+// never written again, and the next one gets another header.
 void Recovery::CutTornTail() {
   phase_ = nullptr;
   if (segments_.unsealed_log.empty()) return Commit();
-  ZeroTail(segments_.unsealed_log.back());
+  buffer_ = DirectBuffer::CreateZeroed(context_.geometry.GetBatchBufferBytes());
+  const TailRange tail = GetTailRange(context_.geometry, segments_, segments_.unsealed_log.back());
+  ZeroRange(tail.begin, tail.end);
 }
 
-// Continues with `torn_segment_`, if that is another segment, and then commits.
-void Recovery::ZeroTail(SegmentIndex index) {
-  const auto on_zeroed = [this, index](const absl::Status& status) {
-    if (!context_.CheckWriteStatus(status)) return;
-    const SegmentIndex next_index = torn_segment_.value_or(index);
-    return next_index == index ? Commit() : ZeroTail(next_index);
-  };
-  const Geometry& geometry = context_.geometry;
-  const TailRange tail = GetTailRange(geometry, segments_[index]);
-  if (tail.begin >= tail.end) return on_zeroed(absl::OkStatus());
-  buffer_ = DirectBuffer::CreateZeroed(tail.end - tail.begin);
-  context_.scheduler.Overwrite(IoClass::kCommit, context_.file,
-                               geometry.GetSegmentOffset(index) + tail.begin, buffer_.GetSpan(),
-                               io::WriteMode::kDurable, on_zeroed);
+// Goes backwards, one batch size at a time, so that an interruption leaves no gap before a batch.
+void Recovery::ZeroRange(uint64_t begin, uint64_t end) {
+  if (begin >= end) return Commit();
+  const uint64_t size = (end - begin - 1) % buffer_.size() + 1;
+  context_.scheduler.Overwrite(IoClass::kCommit, context_.file, end - size,
+                               buffer_.GetSpan().first(size), io::WriteMode::kDurable,
+                               [=, this](const absl::Status& status) {
+                                 if (context_.CheckWriteStatus(status))
+                                   ZeroRange(begin, end - size);
+                               });
 }
 
 void Recovery::Commit() {

@@ -41,8 +41,8 @@ class Recovery {
   void AllocateSegments();
   void StartScanner(bool should_find_end);
   void AnalyzeLog();
-  // Fails unless one interrupted batch and the footers explain every unreadable sector.
-  absl::Status FindTornSegment();
+  // Fails if more unreadable sectors follow the log than one interrupted batch explains.
+  absl::Status CheckUnreadableSectors() const;
   void StartRound();
   void ReplayFooters();
   void StartLogReplay();
@@ -51,7 +51,8 @@ class Recovery {
   // Waits or fails unless `result` is kDone.
   bool IsLoaderDone(IndexLoader::Result result);
   void CutTornTail();
-  void ZeroTail(SegmentIndex index);
+  // Zeroes the file from offset `begin` to `end`, and then commits.
+  void ZeroRange(uint64_t begin, uint64_t end);
   void Commit();
 
   void HandleDamage(const absl::Status& damage);
@@ -78,7 +79,6 @@ class Recovery {
   std::optional<FooterStream> log_footers_;
   std::optional<FooterStream> survivor_footers_;
   std::vector<FooterEntry> changes_;
-  std::optional<SegmentIndex> torn_segment_;  // Its tail has unreadable sectors.
   absl::Status damage_;
 };
 

@@ -272,7 +272,7 @@ std::vector<uint64_t> WriteLongTail(TestNode& node) {
   return offsets;
 }
 
-// The cut would not erase the later batches, and a later recovery could read and replay them.
+// A cut would erase acknowledged batches that may become readable again.
 TEST(DamageTest, UnreadableTailLongerThanOneBatchIsDamage) {
   TestNode node;
   const std::vector<uint64_t> offsets = WriteLongTail(node);
@@ -298,27 +298,49 @@ TEST(DamageTest, IntactBatchFarBeyondCorruptOnesIsDamage) {
   EXPECT_TRUE(absl::IsDataLoss(node.TryStart().value().damage));
 }
 
-TEST(DamageTest, UnreadableBatchFarBeyondCorruptOnesIsDamage) {
+bool HasTailValue(TestNode& node) {
+  std::string bytes(16 * kMiB, '\0');
+  node.TakeSnapshot().files.at(TestNode::kFileName).Read(0, bytes);
+  return bytes.find("tail value") != bytes.npos;
+}
+
+TEST(DamageTest, UnreadableBatchFarBeyondCorruptOnesNeverReturns) {
   TestNode node;
   const std::vector<uint64_t> offsets = WriteLongTail(node);
   ZeroBatches(node, offsets, offsets.size() - 2);
+  std::set<uint64_t>& unreadable_offsets = node.GetDisk().GetConditions().unreadable_offsets;
   for (uint64_t offset = offsets[offsets.size() - 2]; offset < offsets.back(); offset += 512) {
-    node.GetDisk().GetConditions().unreadable_offsets.insert(offset);
+    unreadable_offsets.insert(offset);
   }
-  EXPECT_TRUE(absl::IsDataLoss(node.TryStart().value().damage));
+  node.Restart();
+  EXPECT_TRUE(unreadable_offsets.empty());
+  EXPECT_FALSE(HasTailValue(node));
 }
 
-// An open bug: if these headers are wrong in only one recovery, a later one can replay the batches.
-TEST(DamageTest, DISABLED_BatchesThatOneRecoveryMisreadsNeverReturn) {
+// If these headers were wrong in only one recovery, a later one could replay the batches.
+TEST(DamageTest, BatchesThatOneRecoveryMisreadsNeverReturn) {
   TestNode node;
   const std::vector<uint64_t> offsets = WriteLongTail(node);
   for (const uint64_t offset : std::span(offsets).first(offsets.size() - 1)) {
     node.GetDisk().CorruptByte(TestNode::kFileName, offset);
   }
-  if (!node.TryStart().value().damage.ok()) return;
-  std::string bytes(16 * kMiB, '\0');
-  node.TakeSnapshot().files.at(TestNode::kFileName).Read(0, bytes);
-  EXPECT_EQ(bytes.find("tail value"), bytes.npos) << "the cut has not erased every batch";
+  node.Restart();
+  EXPECT_FALSE(HasTailValue(node));
+}
+
+// No recovery reads a free segment, so a sector that the cleaner tore is first found in the log.
+TEST(DamageTest, TornSectorOfAnEarlierUseOfTheOpenSegmentIsRewritten) {
+  for (const bool is_last_batch_torn : {false, true}) {
+    TestNode node;
+    const std::vector<uint64_t> offsets = WriteLongTail(node);
+    std::set<uint64_t>& unreadable_offsets = node.GetDisk().GetConditions().unreadable_offsets;
+    unreadable_offsets = {offsets.back() + 3 * kMiB / 2};
+    if (is_last_batch_torn) unreadable_offsets.insert(offsets[offsets.size() - 2]);
+    node.Restart();
+    node.CommitDurableEntries(kSlot);
+    EXPECT_EQ(node.Scan(kSlot).size(), is_last_batch_torn ? 400 : 401);
+    EXPECT_TRUE(unreadable_offsets.empty());
+  }
 }
 
 TEST(DamageTest, TransientReadErrorsAreNotDamage) {
