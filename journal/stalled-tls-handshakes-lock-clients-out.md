@@ -46,8 +46,45 @@ The peer port shares its handshakes by address, but still closes its oldest conn
 
 **Tests.** `tests/integration/test_unauthenticated_sources.py`, and `TlsStreamTest.HandshakeOfAnotherSourceNeitherQueuesBehindNorTimesOutEarly`.
 
-## Open: nodes without a password
+## Nodes without a password
 
 An independent model tester of that fix held 900 stalled handshakes against a node with client certificates and no password. 37 of 60 clients of
-another address were refused. `AcceptConnection` counts a connection as authenticated from the start if no password is required, so it is never
-evicted. The untried fix is to count a TLS connection as unauthenticated until its handshake ends.
+another address were refused.
+
+**Cause.** `AcceptConnection` counted a connection as authenticated from the start if no password was required, so it was never
+evicted. One that sent no byte at all had no timeout either.
+
+**Fix.** Where TLS is required, a connection is unauthenticated until its handshake ends. The stream reports that itself, because a pooled
+client may send no request for minutes. The tester's script now serves 60 of 60 clients. With `tls = "optional"` and no password, anyone may
+hold plaintext connections, so nothing changes.
+
+**Cost.** Such a node closes a connection that starts no handshake within 5 s.
+
+## Stalled handshakes from the clients' address
+
+**Cause of the total lockout.** Handshakes start in order of arrival, and the eviction closed the oldest. Once new connections arrived faster than
+one handshake takes, each was closed while the thread computed it, so *none* completed.
+
+**Fix.** The eviction spares the older half of the source's connections, up to 512, and closes the next. A connection that reaches that half
+keeps its position until it is served. The finder's script, against a node of 256 MiB on a busy machine, with P-384 and a native client that tries for 10 s:
+
+| Stalled connections | Reopened per second | Clients that connected before | After |
+|---|---|---|---|
+| 400, below the node's limit of about 650 | 350 | 3 of 3, in 1 s | Not affected |
+| 900 | 13,000 to 17,000 | 0 of 11 | 5 of 8, in 2 to 8 s |
+| 3,000 | 13,000 to 16,000 | 0 of 8 | 3 of 8, in 2 to 3 s |
+
+**Why the rest stays open.** Until the node has spent a key exchange and a signature on it, a stalled connection sends the same bytes from the same
+address as a client; it can run the same library. Any policy therefore serves both with the same probability, which is at most the rate of handshakes divided
+by the rate of arrivals. That was about 2% per attempt above, and the fix reaches it.
+
+| Option | Defect |
+|---|---|
+| A `HelloRetryRequest` before the key exchange | It stops only an attacker who replays one ClientHello, and costs every client a round trip. |
+| Queue accepted sockets instead of closing any | The wait exceeds a client's timeout at about 700 connections on this machine, and then nobody connects. |
+| Stop accepting while the node is full | Other addresses would wait in the same kernel queue. |
+| Close a random connection | A plaintext client would lose its guaranteed time to send its password. |
+
+**Cost.** In a flood from its own address, a client is sure to survive only half as many later connections on a small node.
+
+**Tests.** `tests/integration/test_stalled_handshakes.py`. Its last test shows the remainder, and is expected to fail.

@@ -145,7 +145,8 @@ void Core::OnConnectionClosed(Connection& connection) {
 }
 
 void Core::AddConnection(io::Socket socket, ClientState client) {
-  if (std::exchange(client.must_evict, false) && !access_control_.EvictOldestConnection()) {
+  if (std::exchange(client.must_evict, false) &&
+      !access_control_.EvictUnauthenticatedConnection()) {
     connection_count_.fetch_sub(1);  // They have all authenticated meanwhile.
     return;
   }

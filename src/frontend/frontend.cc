@@ -130,13 +130,14 @@ class ClientPort final : public server::Frontend {
                      ? *evicting_core
                      : *node_.cores[placer_.SelectCore(SampleCores(), loop_.GetTime())];
     const uint64_t source_id = io::ComputeSourceId(*socket);
-    core.SendConnection(loop_, std::move(socket),
-                        {.id = node_.accepted_connection_count,
-                         .source_id = source_id,
-                         .connect_time = loop_.GetTime(),
-                         .is_rejected = is_rejected,
-                         .must_evict = evicting_core != nullptr,
-                         .is_authenticated = !node_.access.RequiresPassword()});
+    core.SendConnection(
+        loop_, std::move(socket),
+        {.id = node_.accepted_connection_count,
+         .source_id = source_id,
+         .connect_time = loop_.GetTime(),
+         .is_rejected = is_rejected,
+         .must_evict = evicting_core != nullptr,
+         .is_authenticated = !node_.access.RequiresPassword() && !node_.access.is_tls_required});
   }
 
   // Returns the core that has the most, or null. Ties rotate, so that cores evict in turn.

@@ -75,6 +75,14 @@ bool AccessControl::Authenticate(Connection& connection, std::string_view user,
   return true;
 }
 
+void AccessControl::AuthenticateWithoutPassword(Connection& connection) {
+  ClientState& client = connection.GetClient();
+  if (client.is_authenticated || client.is_rejected || policy_.RequiresPassword()) return;
+  client.is_authenticated = true;
+  RemoveUnauthenticatedConnection(client.id);
+  ApplyPolicy(connection);
+}
+
 void AccessControl::ReportTlsFailure(const absl::Status& status) {
   stats_.tls_failure_count.Add();
   if (const Instant now = loop_.GetTime(); now >= next_log_time_) {
@@ -96,9 +104,9 @@ void AccessControl::RecordCharge(const ClientState& client, size_t charged_bytes
   if (total_buffer_bytes_ > max_buffer_bytes_) eviction_timer_->StartIfInactive(Duration::zero());
 }
 
-bool AccessControl::EvictOldestConnection() {
+bool AccessControl::EvictUnauthenticatedConnection() {
   if (unauthenticated_connections_.empty()) return false;
-  EvictConnection(connection_order_.GetNextVictim());
+  EvictConnection(connection_order_.GetMedianVictim());
   return true;
 }
 

@@ -49,6 +49,8 @@ class AccessControl {
 
   // A failure leaves the connection's role as it was.
   bool Authenticate(Connection& connection, std::string_view user, std::string_view password);
+  // For a connection whose transport is established. Does nothing if a password is required.
+  void AuthenticateWithoutPassword(Connection& connection);
   // Returns whether `client` has `required_role`, and counts a denial.
   bool CheckRole(const ClientState& client, Role required_role) {
     if (client.role >= required_role) [[likely]]
@@ -61,9 +63,9 @@ class AccessControl {
   // Records the memory of an unauthenticated connection. Past the limit, connections that hold
   // buffers are closed after the current events, in their EvictionOrder.
   void RecordCharge(const ClientState& client, size_t charged_bytes);
-  // Closes the oldest unauthenticated connection of the source address that has the most. Returns
-  // false if there is none.
-  bool EvictOldestConnection();
+  // Closes an unauthenticated connection of the source address that has the most. Returns false if
+  // there is none.
+  bool EvictUnauthenticatedConnection();
 
  private:
   void CountTransport(Transport transport, int change);

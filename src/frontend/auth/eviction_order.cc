@@ -1,6 +1,15 @@
 #include "frontend/auth/eviction_order.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace slotkv::frontend {
+namespace {
+
+// Bounds the time of one eviction. No node has more TLS handshakes in progress.
+constexpr uint64_t kMaxSparedCount = 512;
+
+}  // namespace
 
 void EvictionOrder::AddConnection(uint64_t client_id, uint64_t source_id) {
   if (!source_ids_.emplace(client_id, source_id).second) return;
@@ -21,6 +30,11 @@ void EvictionOrder::RemoveConnection(uint64_t client_id) {
   } else {
     ranks_.insert(ComputeRank(ids));
   }
+}
+
+uint64_t EvictionOrder::GetMedianVictim() const {
+  const ClientIds& ids = client_ids_.at(source_ids_.at(GetNextVictim()));
+  return *std::next(ids.begin(), static_cast<int>(std::min((ids.size() - 1) / 2, kMaxSparedCount)));
 }
 
 }  // namespace slotkv::frontend

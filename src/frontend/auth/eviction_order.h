@@ -7,16 +7,19 @@
 
 namespace slotkv::frontend {
 
-// Chooses among connections the oldest one of the source address that has the most, so that one
-// source cannot displace the others. A lower client ID is older.
+// Chooses a connection of the source address that has the most, so that one source cannot displace
+// the others. A lower client ID is older.
 class EvictionOrder {
  public:
   // Each does nothing if the connection is already present or absent.
   void AddConnection(uint64_t client_id, uint64_t source_id);
   void RemoveConnection(uint64_t client_id);
 
-  // Returns a client ID. Requires: there is a connection.
+  // These return a client ID, and require that there is a connection. The first returns the oldest.
   uint64_t GetNextVictim() const { return ranks_.begin()->second; }
+  // Spares the older half. TLS handshakes run in order of arrival, so closing the oldest faster
+  // than one completes would let none complete.
+  uint64_t GetMedianVictim() const;
 
  private:
   using ClientIds = std::set<uint64_t>;

@@ -20,6 +20,8 @@ bool Connection::StartSession(char first_byte) {
     access.SetTransport(client_, Transport::kPlaintext);
     if (is_handshake) refusal = Session::Refusal::kTlsDisabled;
     if (access.GetPolicy().is_tls_required) refusal = Session::Refusal::kTlsRequired;
+    // TLS may have been required when the connection was accepted.
+    if (!refusal.has_value()) access.AuthenticateWithoutPassword(*this);
   }
   if (static_cast<uint8_t>(first_byte) == protocol::kBatchMagic) {
     session_ = std::make_unique<BatchSession>(*this);
@@ -42,7 +44,8 @@ void Connection::StartTls() {
   if (client_.is_rejected) StartTimer(kAuthenticationTimeout);
   stream_->Detach([this](io::Socket socket) {
     stream_ = io::StartTls(core_.GetLoop(), std::move(socket),
-                           core_.GetAccessControl().GetPolicy().tls, /*host=*/"", *this);
+                           core_.GetAccessControl().GetPolicy().tls, /*host=*/"", *this,
+                           [this] { core_.GetAccessControl().AuthenticateWithoutPassword(*this); });
     flow_.UpdateCharge();
   });
 }

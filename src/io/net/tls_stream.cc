@@ -46,7 +46,8 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   }
 
   void StartHandshake(EventLoop& loop, const TlsEndpoint& endpoint, std::string host,
-                      uint64_t source_id) {
+                      uint64_t source_id, Callback<void()> on_established) {
+    on_established_ = std::move(on_established);
     handshake_ = std::make_unique<StreamHandshake>(
         loop, *transport_, endpoint, std::move(host), source_id,
         [this](absl::Status failure) { SetFailure(std::move(failure)); });
@@ -159,6 +160,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
       handshake_.reset();
       transport_->SetReceiveLimit(kMaxReceiveBytes);
       SetWritable();
+      if (on_established_ != nullptr) on_established_();
     }
     if (!IsInputNeeded()) {
       PauseTransport();
@@ -202,6 +204,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   std::unique_ptr<Timer> service_timer_;
   std::unique_ptr<Stream> transport_;
   std::unique_ptr<StreamHandshake> handshake_;
+  Callback<void()> on_established_;
   std::unique_ptr<RecordLayer> records_;  // Null during the handshake.
   Socket released_transport_;
   size_t encrypted_bytes_ = 0;  // The start of the output, whose records the transport holds.
@@ -215,10 +218,11 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 }  // namespace
 
 std::unique_ptr<Stream> StartTls(EventLoop& loop, Socket socket, const TlsEndpoint& endpoint,
-                                 std::string host, StreamHandler& handler) {
+                                 std::string host, StreamHandler& handler,
+                                 Callback<void()> on_established) {
   const uint64_t source_id = ComputeSourceId(*socket);
   auto stream = std::make_unique<TlsStream>(loop, std::move(socket), handler);
-  stream->StartHandshake(loop, endpoint, std::move(host), source_id);
+  stream->StartHandshake(loop, endpoint, std::move(host), source_id, std::move(on_established));
   return stream;
 }
 

@@ -28,9 +28,11 @@ struct TlsEndpoint {
 // Like EventLoop::Adopt(), but first runs a handshake, which may start in the socket's unconsumed
 // input. Output is buffered meanwhile. A client verifies that the server's certificate is for
 // `host`. If either side refuses the other, OnClose() gets kUnauthenticated.
-// The stream may be detached once its handler has received input.
+// The stream may be detached once its handler has received input. `on_established` precedes that
+// input, and must not destroy the stream.
 std::unique_ptr<Stream> StartTls(EventLoop& loop, Socket socket, const TlsEndpoint& endpoint,
-                                 std::string host, StreamHandler& handler);
+                                 std::string host, StreamHandler& handler,
+                                 Callback<void()> on_established = nullptr);
 
 // Like EventLoop::Adopt(), but `socket` may also come from a TLS stream.
 std::unique_ptr<Stream> AdoptSocket(EventLoop& loop, Socket socket, StreamHandler& handler);
