@@ -41,7 +41,10 @@ Controller::Controller(Member self, const AgentOptions& options, const AgentCont
 }
 
 void Controller::CheckRole() {
-  monitor_.SetControlling(HoldsRole() && metadata_.GetOutageDuration() < kMaxMetadataOutage);
+  // Without a connected peer, RunStep() acts on no failure report, although other nodes may still
+  // hear this one and relay their reports to it.
+  monitor_.SetControlling(HoldsRole() && monitor_.IsConnected() &&
+                          metadata_.GetOutageDuration() < kMaxMetadataOutage);
   if (ShouldTakeRole()) ScheduleStep(loop_.GetTime());
 }
 
