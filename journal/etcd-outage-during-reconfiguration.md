@@ -65,8 +65,7 @@ A later promise may overwrite an earlier one: its leader has already waited for 
 - Such a slot waits about 0.6 s. It then has no follower reads, and a joining leader commits at the pace of its slower follower.
 - A move of two or three replicas of a slot takes one more reconfiguration.
 - If P is abandoned after a promise, the seal needs two voters of A, and waits up to 750 ms.
-- A native client replaces its table only by a newer version. If L exits, as 5 s after a SIGTERM, a client that has an earlier table and no redirect
-  finds S only for gets. An independent model tester showed that.
+- The table that names S has the version of the one that names L, so a native client [reloads it](client-misses-provisional-leader.md).
 - The slot still waits for etcd if L has failed too, if one of only two voters is being replaced, in a recovery, and beside a node of 0.2.0, which would ignore the promise in a seal reply.
 
 **Tests.** `ProvisionalActivationTest`, `PlannedChangeTest`, `test_slot_serves_if_etcd_stops_during_its_move`, and the simulator with

@@ -88,7 +88,10 @@ void Core::HandleTimers() {
   }
   links_to_send_.clear();
   for (auto& [address, link] : links_) {
-    is_stalled |= link.HasFailed() && link.GetRequests().HasQueuedRequests();
+    if (!link.HasFailed() || !link.GetRequests().HasQueuedRequests()) continue;
+    is_stalled = true;
+    reload_time_ = std::min(reload_time_, now + kReloadDelay);
+    is_reloading_ = now >= reload_time_;
   }
 
   if ((is_stalled || needs_refresh_) && now >= next_refresh_time_) RefreshRoutingTable(now);
@@ -159,7 +162,7 @@ void Core::OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& pa
 }
 
 void Core::OnRoutingTable(protocol::RoutingTable table) {
-  if (table.version > (received_table_ ? received_table_->version : version_)) {
+  if (table.version > (received_table_ ? received_table_->version : GetKnownVersion())) {
     received_table_ = std::move(table);
   }
   // AwaitSeeds() also waits for seeds whose table is not newer.
@@ -226,6 +229,8 @@ bool Core::IsClusterReplaced() const {
 
 void Core::InstallRoutingTable(protocol::RoutingTable table, Instant now) {
   version_ = table.version;
+  reload_time_ = Instant::max();
+  is_reloading_ = false;
   leaders_ = std::move(table.leaders);
   read_router_.SetFollowers(std::move(table.followers), table.addresses.size());
   links_by_node_.assign(table.addresses.empty() ? 0 : table.addresses.rbegin()->first + 1, nullptr);
@@ -306,7 +311,7 @@ void Core::RefreshRoutingTable(Instant now) {
                   is_unrestricted || !(link->HasFailed() || link->IsSilentSince(now - kStallTime)));
   }
   for (NodeLink* const link : seed_links_) consider_link(link, false);
-  choice->RequestRoutes(version_);
+  choice->RequestRoutes(GetKnownVersion());
 }
 
 }  // namespace slotkv::client

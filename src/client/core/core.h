@@ -36,6 +36,9 @@ class Core final : private LinkObserver {
   // While a call is older than this, the core asks other nodes for a newer routing table.
   static constexpr Duration kStallTime = std::chrono::milliseconds(200);
   static constexpr Duration kRefreshInterval = std::chrono::milliseconds(50);
+  // While etcd is unavailable, the nodes name a provisional leader without a new map version. So
+  // the core loads a table of its own version once a leader has been unreachable for this long.
+  static constexpr Duration kReloadDelay = std::chrono::milliseconds(1500);
   // Several nodes can redirect one call, so for this long it follows redirects without a backoff.
   static constexpr Duration kImmediateRedirectPeriod = std::chrono::milliseconds(2);
   static constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
@@ -98,6 +101,8 @@ class Core final : private LinkObserver {
   // Finishes with `status` the calls whose deadline is at most `time`. Returns whether any was.
   bool ExpireCalls(Instant time, Status status);
   void RefreshRoutingTable(Instant now);
+  // Returns the highest version of a routing table that the core does not need.
+  MapVersion GetKnownVersion() const { return is_reloading_ ? version_ - 1 : version_; }
   // Looks for changes of the followers, and for failed nodes that are back.
   void RefreshFollowers();
 
@@ -115,6 +120,8 @@ class Core final : private LinkObserver {
   std::optional<protocol::RoutingTable> received_table_;
   bool needs_refresh_ = false;
   Instant next_refresh_time_ = Instant::min();
+  Instant reload_time_ = Instant::max();  // Set when an item first waits for a failed link.
+  bool is_reloading_ = false;
 
   std::vector<std::unique_ptr<Call>> calls_;  // The active ones are first.
   size_t active_call_count_ = 0;

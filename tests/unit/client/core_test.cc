@@ -458,5 +458,43 @@ TEST_F(CoreTest, SilencesOfAFastLinkDoNotLengthenItsTimeout) {
   }
 }
 
+// During an outage of etcd, the nodes name a provisional leader without a new map version.
+TEST_F(CoreTest, ReloadsItsRoutingTableWhileALeaderIsUnreachable) {
+  for (const auto& [old_node, new_node, timeout] :
+       {std::tuple<NodeId, NodeId, Duration>(1, 2, milliseconds(20)), {2, 1, seconds(10)}}) {
+    const std::string& old_leader = addresses_[old_node];
+    const std::string& new_leader = addresses_[new_node];
+    const std::string routes = EncodeRoutes(5, addresses_, {0, new_node});
+    WriteItem item{.key = "a", .value = "value"};
+    int submission_count = completions_.count;
+    int table_count = 0;
+    bool is_written = false;
+    for (int step = 0; step < 2000 && !is_written; ++step, AdvanceTime(milliseconds(1))) {
+      if (submission_count == completions_.count) {
+        ++submission_count;
+        SubmitWrites({&item, 1}, timeout);
+      }
+      if (environment_.IsConnected(old_leader)) environment_.Close(old_leader);
+      for (const std::string& address : {addresses_[0], new_leader}) {
+        while (const std::optional<RequestFrame> frame = environment_.TakeFrame(address)) {
+          if (frame->header.type == FrameType::kHello) {
+            Deliver(address, EncodeHelloReply(kServerTimeMs));
+          } else if (frame->header.type == FrameType::kGetRoutes) {
+            const bool is_newer = LoadFixed<MapVersion>(frame->body.data()) < 5;
+            table_count += is_newer ? 1 : 0;
+            Deliver(address, is_newer ? routes : routes_);
+          } else {
+            Deliver(address, EncodeResult(frame->header.tag, 0, KeyStatus::kOk));
+            is_written = true;
+          }
+        }
+      }
+    }
+    ASSERT_TRUE(is_written);
+    EXPECT_EQ(item.status, Status::kOk);
+    EXPECT_EQ(table_count, 1);
+  }
+}
+
 }  // namespace
 }  // namespace slotkv::client
