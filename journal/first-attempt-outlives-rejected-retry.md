@@ -8,7 +8,7 @@ only if its timestamp is at most that of a retry that the leader has seen. A ret
 
 **Fix.** It counts now, so the first attempt is searched for and rejected too.
 
-**What remains.** The rejection is not logged. A later leader with a longer history accepts the first attempt if it is within 1 s of the slot's newest
-request, which needs a table that wraps within a second.
+The rejection is not logged, so a later leader with a longer history can accept an attempt. That is still the write's only effect. The bulk commands
+need more, and [log the nonce again](late-retry-reaches-another-leader.md).
 
 **Test.** `WriteOutcomeTest.FirstAttemptIsRejectedAfterItsRetryWas`.

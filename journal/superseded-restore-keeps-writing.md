@@ -47,16 +47,18 @@ delete of an unused key. The order matters: a live run would take its discarded 
 pass over the old items. Items that are written again under new IDs, which nothing had fenced, are recorded too. One more key per import directory leads to the checkpoint of the earlier IDs.
 
 My first version repeated the IDs with a failing condition. It passed every test, but a fault script on nodes of 0.2.0 found late writes in 7 of 12 rounds: that release
-matches a recorded failure only with conditional attempts. With a delete, 9 of 9 rounds were clean. The suite has no 0.2.0 nodes, so no test covers this.
+matches a recorded failure only with conditional attempts. With a delete, 9 of 9 rounds were clean. `test_released_nodes_discard_the_write_of_a_replaced_restore` in `tests/fault/rolling_upgrade.py`
+runs real nodes of 0.2.0, and fails with the condition.
 
 An unknown outcome of such a repetition means either that the slot has forgotten writes of that age, or a timeout. The elapsed time tells them apart.
 I believed, as the first fix had, that such a slot rejects every other attempt too. An independent model tester disproved it: after 200,000 other writes, a paused import reverted up to
 7,441 puts. A slot looks a *first* attempt up only if it has accepted a retry with as high a timestamp, and a rejected retry does not count. The successor now sends each such slot one retry
 with a new ID, also when it resumes. Counting the rejection in the node would have left nodes of 0.2.0 open. A resumed run must not retire the ID itself: if it then fails, the next run would take the write for done.
-By reading, a gap remains if the slot's leader changes before the paused run continues, and the new one has forgotten less: it can accept that run's retry.
+That left a gap after a change of leader, and [was replaced](late-retry-reaches-another-leader.md).
 
 One in 30 repetitions of `test_superseded_runs_stop` failed, because the paused run's last save committed between the successor's read and its compare-and-set. The successor now
-reads the checkpoint and checks the target once more. No test forces that order.
+reads the checkpoint and checks the target once more. `test_takeover_succeeds_after_a_late_save_of_the_replaced_run` forces that order with a proxy, and
+fails without the second read.
 
 **Cost.** A checkpoint has up to about 130 KB instead of 300 bytes, and a new format. Five alternating imports of 300,000 rows on three overloaded CPUs took 2.3 to 4.4 s against 2.1 to 4.3 s
 before, and with rows of 16 bytes 1.9 to 3.5 s against 1.8 to 2.3 s. A `restore --merge` of another dump now always stops a running one; before, the running one could win.

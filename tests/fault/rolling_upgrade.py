@@ -3,6 +3,8 @@
 import pytest
 
 import faults
+from harness.batch_proxy import open_batch_proxy
+from harness.bulk import connect_native_client, continue_process, pause_with_dropped_write
 from harness.programs import wait_until
 from test_wall_clock import TIME_TO_LIVE_SECONDS, execute_until_accepted, restart_with_clock_offset
 
@@ -76,3 +78,18 @@ def test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks(pytestc
     client = cluster.connect_to_node(0, **cluster.get_client_options())
     assert client.set(key, "value", px=1)
     wait_until(lambda: client.get(key) is None)
+
+
+def test_released_nodes_discard_the_write_of_a_replaced_restore(pytestconfig, cluster, tmp_path):
+    start_released_cluster(pytestconfig, cluster)
+    keys = [b"key:%d" % index for index in range(5000)]
+    command = ["restore", tmp_path / "all.dump"]
+    with connect_native_client(cluster) as client, open_batch_proxy(cluster) as proxy:
+        client.put_many(dict.fromkeys(keys, b"old"))
+        cluster.run_cli("dump", tmp_path / "all.dump")
+        client.delete_many(keys)
+        process = pause_with_dropped_write(cluster, proxy, b"key:", *command)
+        cluster.run_cli(*command, "--restart")
+        client.put_many(dict.fromkeys(keys, b"new"))
+        continue_process(process, expected_status=1)
+        assert set(client.get_many(keys)) == {b"new"}

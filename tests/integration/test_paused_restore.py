@@ -1,14 +1,18 @@
 """An import or restore that continues after a pause changes nothing that has replaced it."""
 
+import signal
+import threading
 import time
 
 import numpy
 import pytest
 import redis.crc
 
+from harness.batch_proxy import open_batch_proxy
 from harness.bulk import (ArrayFiles, connect_native_client, continue_process,
-                          get_write_position, kill_process_when, pause_with_unwritten_batches,
-                          start_cli)
+                          get_write_position, kill_process_when, pause_with_dropped_write,
+                          pause_with_unwritten_batches, start_cli, start_through_proxy)
+from harness.programs import wait_until
 from harness.wire import encode_put_frame, fetch_replicas, read_results
 
 REQUEST_ID_REJECTED = 5
@@ -82,3 +86,71 @@ def test_late_first_attempt_is_rejected_once_writes_of_its_age_are_forgotten(
         clock_lead_ms = timestamp_ms - time.time_ns() // 1_000_000
         connection.sendall(encode_put_frame([(keys[0], b"late")], clock_lead_ms=clock_lead_ms))
         assert read_results(connection.makefile("rb"), 1)[0][0] == REQUEST_ID_REJECTED
+
+
+@pytest.mark.parametrize("flag", ["--restart", "--overwrite"])
+def test_late_retry_is_discarded_by_a_leader_that_has_forgotten_less(cluster, tmp_path, flag):
+    cluster.create(nodes=4, cores=1)
+    cluster.wait_until_settled()
+    with cluster.open_socket() as connection:
+        replicas = fetch_replicas(connection)
+    slot = redis.crc.key_slot(b"tag")
+    leader, follower, _ = replicas[slot]
+    filler_tag = next(tag for tag in KEYS
+                      if leader in (nodes := replicas[redis.crc.key_slot(tag)])
+                      and follower not in nodes)
+    keys = [b"{tag}%d" % index for index in range(5000)]
+    command = ["restore", tmp_path / "all.dump"]
+    with connect_native_client(cluster) as client, open_batch_proxy(cluster, 4) as proxy:
+        client.put_many(dict.fromkeys(keys, b"old"))
+        cluster.run_cli("dump", tmp_path / "all.dump")
+        client.delete_many(keys)
+        process = pause_with_dropped_write(cluster, proxy, b"{tag}", *command)
+        client.delete(b"{tag}absent")
+        for _ in range(4):  # A node of 128 MiB remembers 140,000 IDs.
+            client.delete_many([b"{%s}%d" % (filler_tag, index) for index in range(50_000)])
+        cluster.run_cli(*command, flag)
+        client.put_many(dict.fromkeys(keys, b"new"))
+        cluster.run_cli("cluster", "move-slots", "--slots", slot, "--to", follower)
+        continue_process(process, expected_status=1)
+        assert set(client.get_many(keys)) == {b"new"}
+
+
+@pytest.mark.parametrize("name", ["import", "restore"])
+def test_takeover_succeeds_after_a_late_save_of_the_replaced_run(cluster, tmp_path, name):
+    cluster.create()
+    cluster.wait_until_settled()
+    ids = numpy.arange(20_000)
+    with connect_native_client(cluster) as client, open_batch_proxy(cluster) as proxy:
+        if name == "import":
+            client.create_table("items", "int64", 1)
+            files = ArrayFiles(tmp_path, "input").save_arrays(ids, ids)
+            command = ["import", "--table", "items", *files.flags]
+        else:
+            client.put_many(dict.fromkeys(KEYS, b"old"))
+            cluster.run_cli("dump", tmp_path / "all.dump")
+            client.delete_many(KEYS)
+            command = ["restore", tmp_path / "all.dump"]
+        process = start_through_proxy(cluster, proxy, *command)
+        (key,) = client.scan_keys(b"slotkv:checkpoint:" + name.encode())
+        is_save_delayed, is_takeover_sent = threading.Event(), threading.Event()
+
+        def commit_save_before_takeover(body):
+            if key in body and not is_save_delayed.is_set():
+                process.send_signal(signal.SIGSTOP)
+                is_save_delayed.set()
+                wait_until(is_takeover_sent.is_set)
+            elif key in body and not is_takeover_sent.is_set():
+                value = client.get(key)
+                is_takeover_sent.set()
+                wait_until(lambda: client.get(key) != value)
+            return True
+
+        proxy.filter_write = commit_save_before_takeover
+        wait_until(is_save_delayed.is_set)
+        cluster.programs.run_command("slotkv", *command, "--seed", proxy.seed)
+        assert "another run has taken over" in continue_process(process, expected_status=1).stderr
+        if name == "import":
+            numpy.testing.assert_array_equal(client.open_table("items").get_rows(ids)[0][:, 0], ids)
+        else:
+            assert set(client.get_many(KEYS)) == {b"old"}

@@ -112,6 +112,12 @@ WriteCheckpoint::State ResumableWriter::GetCurrentState() const {
   return state;
 }
 
+WriteCheckpoint::State ResumableWriter::GetUnloggedState(uint64_t end_position) const {
+  WriteCheckpoint::State state = GetCurrentState();
+  state.unlogged_position = std::max(state.unlogged_position, end_position);
+  return state;
+}
+
 void ResumableWriter::SaveState(WriteCheckpoint::State state) {
   if (options_.check_target) options_.check_target();
   checkpoint_.Save(std::move(state));
@@ -133,7 +139,7 @@ WriteId ResumableWriter::GetId(uint64_t position) const {
 void ResumableWriter::CompleteItems(std::span<const WriteItem> items, uint64_t end_position) {
   std::vector<WriteItem> missing_items;
   std::vector<WriteItem> unknown_items;
-  std::vector<SlotId> unknown_slots;
+  std::vector<SentWrite> unknown_writes;
   for (const WriteItem& item : items) {
     const Status status = item.status;
     if (status == Status::kOk || status == Status::kConditionFailed) continue;
@@ -142,13 +148,17 @@ void ResumableWriter::CompleteItems(std::span<const WriteItem> items, uint64_t e
     const bool was_refused =
         item.id.is_repeated && (status == Status::kDiskFull || status == Status::kIndexFull);
     if (!is_unknown && !was_refused && status != Status::kInvalidItem) ThrowWriteFailure(status);
-    if (is_unknown) unknown_slots.push_back(protocol::ComputeSlot(item.key));
+    if (is_unknown) unknown_writes.push_back({protocol::ComputeSlot(item.key), item.id});
     const bool may_revert =
         is_unknown && !options_.may_write_twice && item.condition == Condition::kNone;
     (may_revert ? unknown_items : missing_items).push_back(item);
   }
-  RejectForgottenWrites(client_, std::move(unknown_slots), checkpoint_.GetTimeout());
   CheckValuesAreStored(unknown_items);
+  if (!unknown_writes.empty()) {
+    // The next run would take a retired write for done, unless its position is marked as unlogged.
+    checkpoint_.Save(GetUnloggedState(end_position));
+    RetireWrites(client_, unknown_writes, checkpoint_.GetTimeout());
+  }
   WriteWithNewIds(std::move(missing_items), end_position);
 }
 
@@ -159,8 +169,7 @@ void ResumableWriter::WriteWithNewIds(std::vector<WriteItem> items, uint64_t end
       range.AddItem(index, items[index].key);
       items[index].id = range.GetId(index);
     }
-    WriteCheckpoint::State state = GetCurrentState();
-    state.unlogged_position = std::max(state.unlogged_position, end_position);
+    WriteCheckpoint::State state = GetUnloggedState(end_position);
     state.obsolete_ranges = {std::move(range)};
     checkpoint_.Save(std::move(state));
     client_.WriteBatch(items);

@@ -62,6 +62,8 @@ class ResumableWriter {
   void SendBatch(PendingBatch pending);
   // Returns the checkpoint's state without what has been written since it was saved.
   WriteCheckpoint::State GetCurrentState() const;
+  // The same, but the recorded IDs no longer tell whether an item before `end_position` is written.
+  WriteCheckpoint::State GetUnloggedState(uint64_t end_position) const;
   void SaveState(WriteCheckpoint::State state);
   WriteCheckpoint::Range CreateRange();
   WriteId GetId(uint64_t position) const;

@@ -3,7 +3,6 @@
 #include "tools/bulk/write_retirement.h"
 
 #include <algorithm>
-#include <set>
 #include <vector>
 
 #include "protocol/slot_hash.h"
@@ -32,11 +31,11 @@ std::vector<std::string> ComputeHashTags() {
   return tags;
 }
 
-// Returns the slots that have rejected an ID, because they have forgotten the writes of its age.
-std::vector<SlotId> RepeatIds(Client& client, std::span<const SentWrite> writes,
-                              std::chrono::microseconds timeout) {
+// Returns those of `writes` whose slots have forgotten the writes of their age.
+std::vector<SentWrite> RepeatIds(Client& client, std::span<const SentWrite> writes,
+                                 std::chrono::microseconds timeout) {
   static const std::vector<std::string> hash_tags = ComputeHashTags();
-  std::vector<SlotId> slots;
+  std::vector<SentWrite> rejected_writes;
   while (!writes.empty()) {
     std::vector<std::string> keys(std::min(writes.size(), kMaxBatchSize));
     std::vector<WriteItem> items;
@@ -50,31 +49,28 @@ std::vector<SlotId> RepeatIds(Client& client, std::span<const SentWrite> writes,
     for (size_t index = 0; index < items.size(); ++index) {
       if (items[index].status != Status::kUnknownOutcome) continue;
       if (std::chrono::steady_clock::now() >= deadline) ThrowFailure(Status::kTimeout);
-      slots.push_back(writes[index].slot);
+      rejected_writes.push_back(writes[index]);
     }
     writes = writes.subspan(items.size());
   }
-  return slots;
+  return rejected_writes;
 }
 
 }  // namespace
 
+// A rejection is not logged, and a later leader may have forgotten less. But a slot matches
+// attempts by their nonce, so it finds a delete with a later timestamp in its search for the
+// original ID.
 void RetireWrites(Client& client, std::span<const SentWrite> writes,
                   std::chrono::microseconds timeout) {
-  RejectForgottenWrites(client, RepeatIds(client, writes, timeout), timeout);
-}
-
-// A slot looks a first attempt up only if it has accepted a retry with a timestamp at least as
-// high.
-void RejectForgottenWrites(Client& client, std::vector<SlotId> slots,
-                           std::chrono::microseconds timeout) {
-  for (int id_count = 0; !slots.empty(); ++id_count) {
+  std::vector<SentWrite> rejected_writes = RepeatIds(client, writes, timeout);
+  for (int id_count = 0; !rejected_writes.empty(); ++id_count) {
     if (id_count == kMaxNewIdCount) ThrowFailure(Status::kUnknownOutcome);
-    std::vector<SentWrite> writes;
-    for (const SlotId slot : std::set(slots.begin(), slots.end())) {
-      writes.push_back({slot, client.CreateWriteId()});
+    const uint64_t timestamp_ms = client.CreateWriteId().timestamp_ms;
+    for (SentWrite& write : rejected_writes) {
+      write.id.timestamp_ms = std::max(write.id.timestamp_ms, timestamp_ms);
     }
-    slots = RepeatIds(client, writes, timeout);
+    rejected_writes = RepeatIds(client, rejected_writes, timeout);
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
 #include "base/types.h"
 #include "slotkv/client.h"
@@ -21,10 +20,5 @@ struct SentWrite {
 // for `timeout`.
 void RetireWrites(Client& client, std::span<const SentWrite> writes,
                   std::chrono::microseconds timeout);
-
-// Each of `slots` has rejected a retry as forgotten. Makes it reject the first attempt too, which
-// may still be delayed. Throws like RetireWrites().
-void RejectForgottenWrites(Client& client, std::vector<SlotId> slots,
-                           std::chrono::microseconds timeout);
 
 }  // namespace slotkv::tools

@@ -3,6 +3,7 @@
 import importlib
 import json
 import signal
+import threading
 import time
 
 import numpy
@@ -110,6 +111,31 @@ def pause_with_unwritten_batches(cluster, *command):
     time.sleep(0.5)  # For the command to submit batches, which cannot commit.
     process.send_signal(signal.SIGSTOP)
     cluster.run_local("start")
+    return process
+
+
+def start_through_proxy(cluster, proxy, *command):
+    """Returns a slow import or restore that has written something. A pause causes no timeout."""
+    process = cluster.programs.start_process(
+        "slotkv", *command, "--max-rate=400", "--timeout=3600", "--seed", proxy.seed)
+    wait_until(lambda: get_write_position(cluster) > 0)
+    return process
+
+
+def pause_with_dropped_write(cluster, proxy, key_prefix, *command):
+    """Returns a paused import or restore that will retry a write which no node has received."""
+    process = start_through_proxy(cluster, proxy, *command)
+    is_paused = threading.Event()
+
+    def pause_at_write(body):
+        if key_prefix not in body or is_paused.is_set():
+            return True
+        process.send_signal(signal.SIGSTOP)
+        is_paused.set()
+        return False
+
+    proxy.filter_write = pause_at_write
+    wait_until(is_paused.is_set)
     return process
 
 

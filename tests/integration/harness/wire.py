@@ -14,7 +14,8 @@ NO_NODE = 65535
 SLOT_COUNT = 16384
 
 FrameType = enum.IntEnum("FrameType", {"HELLO": 1, "GET_ROUTES": 2, "GET": 3, "WRITE": 4,
-                                       "HELLO_REPLY": 129, "RESULTS": 131, "ERROR": 132})
+                                       "HELLO_REPLY": 129, "ROUTES": 130, "RESULTS": 131,
+                                       "ERROR": 132})
 ErrorCode = enum.IntEnum("ErrorCode", {"MALFORMED": 1, "UNSUPPORTED_VERSION": 2,
                                        "UNAUTHENTICATED": 3, "LIMIT_EXCEEDED": 4})
 KeyStatus = enum.IntEnum("KeyStatus", {"OK": 0, "NOT_FOUND": 1, "KEY_TOO_LARGE": 6,
