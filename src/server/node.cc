@@ -74,7 +74,7 @@ class WiredNode final : public Node,
     if (!IsHealthy()) return "a serving core or the disk has stalled";
     if (condition == NodeCondition::kLive) return "";
     if (condition == NodeCondition::kHealthy) {
-      return map_ == nullptr ? ""
+      return map_ == nullptr ? DescribeMetadataProblem(agent_->GetStatus())
                              : DescribeServiceProblem(*map_, options_.node, BuildHealthReport(),
                                                       agent_->GetStatus());
     }

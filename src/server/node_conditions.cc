@@ -9,8 +9,6 @@
 namespace slotkv::server {
 namespace {
 
-constexpr char kMetadataProblem[] = "etcd is unavailable, so no slot can fail over";
-
 size_t CountAwaitingSlots(const protocol::SlotMap& map, Member self) {
   size_t slot_count = map.initial_slot_count;
   for (const auto& range : map.ranges) {
@@ -66,6 +64,11 @@ ClusterStatistics SummarizeStatus(const nlohmann::json& status, NodeId node) {
   return statistics;
 }
 
+std::string DescribeMetadataProblem(const nlohmann::json& status) {
+  return status.at("metadata") == "available" ? ""
+                                              : "etcd is unavailable, so no slot can fail over";
+}
+
 std::string DescribeServiceProblem(const protocol::SlotMap& map, NodeId node,
                                    const protocol::HealthReport& health,
                                    const nlohmann::json& status) {
@@ -84,8 +87,8 @@ std::string DescribeServiceProblem(const protocol::SlotMap& map, NodeId node,
   if (std::string problem = control::DescribeNodeProblem(node, info); !problem.empty()) {
     return problem;
   }
-  return status.at("metadata") == "available" ? control::ListAddressConflicts(map)[node]
-                                              : kMetadataProblem;
+  if (std::string problem = DescribeMetadataProblem(status); !problem.empty()) return problem;
+  return control::ListAddressConflicts(map)[node];
 }
 
 std::string DescribeReadinessProblem(const protocol::SlotMap& map, NodeId node,
@@ -96,7 +99,7 @@ std::string DescribeReadinessProblem(const protocol::SlotMap& map, NodeId node,
 
 std::string DescribeRestartProblem(const nlohmann::json& status) {
   const ClusterStatistics cluster = SummarizeStatus(status, kNoNode);
-  if (cluster.is_metadata_available == 0) return kMetadataProblem;
+  if (cluster.is_metadata_available == 0) return DescribeMetadataProblem(status);
   if (const auto& conflicts = status.at("address_conflicts"); !conflicts.empty()) {
     return conflicts.front();
   }

@@ -11,6 +11,10 @@ namespace slotkv::server {
 // Returns the counts in `status`, a result of control::Agent::GetStatus() on `node`.
 ClusterStatistics SummarizeStatus(const nlohmann::json& status, NodeId node);
 
+// Returns why the node whose status is `status` cannot use etcd, or else "". That is "" until the
+// node has recovered its log and has tried.
+std::string DescribeMetadataProblem(const nlohmann::json& status);
+
 // Returns why `node` refuses requests or has lost its votes, or "" if it does neither. `health` and
 // `status` are its own.
 std::string DescribeServiceProblem(const protocol::SlotMap& map, NodeId node,

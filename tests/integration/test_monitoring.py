@@ -123,7 +123,9 @@ def test_health_checks_follow_a_rolling_restart(cluster):
 
     cluster.kill_processes(3)  # Without etcd, the restarted node cannot register.
     cluster.run_local("start-node", "--node", 2)
-    assert fetch_path(addresses[2], "/health")[0] == 200
+    assert fetch_path(addresses[2], "/live")[0] == 200
+    wait_until(lambda: fetch_path(addresses[2], "/health") == (
+        503, "etcd is unavailable, so no slot can fail over\n"))
     status, text = fetch_path(addresses[2], "/ready")
     assert status == 503 and "register" in text
     assert fetch_metrics(addresses[2])["slotkv_ready"] == 0
