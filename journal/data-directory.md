@@ -66,3 +66,33 @@ nodes, by the rate limit. An upgrade would also need the free space for those co
 0.2.0 itself does not detect. A complete fix needs the replicas to compare their contents before a stopped cluster chooses a log, which is what `cluster verify` does afterwards.
 
 **Test.** `test_foreign_file_without_long_keys_is_not_served_after_the_upgrade` is expected to fail.
+
+## A foreign file whose epochs contradict the stored map
+
+That attempt looked only at a twin: a cluster with the same history of epochs. Files of 0.2.0 clusters with other histories were then tried, in stopped upgrades.
+
+| The foreign file's epochs | Result |
+|---|---|
+| Lower | Its positions conflict with the leader's log, and copies replace it. No wrong answer in three runs. |
+| Higher | Half of the slots stayed unavailable, with no message about the cause, in both runs. |
+
+**Fix.** The directory has evidence against such a file. All releases store a map before they use one of its epochs, so no log can have an epoch above
+the stored map's version. If that map names the node's last process as a voter of a slot without a pending configuration, the log's last epoch must be the active one. The first start
+loads the map before recovery, and refuses a file without a verified long key if most of its slots break these rules. It does so before the manifest is rewritten, so the next start refuses it too.
+
+It refuses instead of setting the file aside, because the map could be the foreign file, and that mistake could hit all three replicas. It takes a majority, because single slots
+can differ after a lost write, which replication repairs.
+
+**Cost.** One more read of `slot_maps` at the upgrade. A directory that was copied file by file during a failover, or whose newest map is corrupt, can be refused where 0.2.0 caught up.
+
+**What remains** is a twin's file, as from two new clusters that were created alike and never had a failover. These ideas were examined and have no sound form:
+
+| Idea | Why not |
+|---|---|
+| Compare with the sibling partitions | They share nothing but epochs. RESP writes have no request ID, and salts are independent. |
+| Compare contents before a log is chosen | Only replicas at one position are comparable. An own replica is often some entries ahead or behind, as a foreign one is, and a replica cannot reconstruct its earlier contents. |
+| Compare after the activation | By then the longer log has been adopted. If it is the foreign one, it has been replayed or copied to the others. |
+| Trust a file if some sampled values equal a peer's | A staging cluster has equal values, and a hot table of the own cluster may have none. |
+
+**Tests.** `test_foreign_file_with_other_epochs_is_refused_at_the_upgrade` and `StoredEpochsTest`. Clusters of 0.1.0 and 0.2.0 were also killed at random moments of failovers, handovers,
+rejoins and moves, and then upgraded: none of 40 was refused.

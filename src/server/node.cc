@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "control/agent.h"
+#include "control/metadata/map_file.h"
 #include "frontend/frontend.h"
 #include "io/peer/peer_transport.h"
 #include "server/clock_probe.h"
@@ -18,6 +19,7 @@
 #include "server/node_identity.h"
 #include "server/replication_monitor.h"
 #include "server/serving_core.h"
+#include "server/stored_epochs.h"
 #include "storage/store.h"
 #include "tls/context.h"
 
@@ -57,9 +59,11 @@ class WiredNode final : public Node,
     CreateLoadMonitor();
     digest_service_ = std::make_unique<DigestService>(environment_.control_loop, environment_.loops,
                                                       *store_, identity_.partition_count);
-    for (size_t index = 0; index < cores_.size(); ++index) {
-      environment_.control_loop.Post(index, [&core = *cores_[index]] { core.Recover(); });
+    if (!store_->IsUpgrading()) {
+      RecoverPartitions();
+      return absl::OkStatus();
     }
+    environment_.control_loop.Post(kControlLoop, [this] { LoadUpgradedMap(); });
     return absl::OkStatus();
   }
 
@@ -99,6 +103,26 @@ class WiredNode final : public Node,
   }
 
  private:
+  void LoadUpgradedMap() {
+    upgraded_map_file_.Load([this](absl::StatusOr<control::MapPointer> map) {
+      if (!map.ok()) return Exit(map.status());
+      upgraded_map_ = *std::move(map);
+      RecoverPartitions();
+    });
+  }
+
+  // A directory without a map is refused when the node registers.
+  absl::Status CheckEpochs(size_t partition_index, std::span<const storage::SlotEpoch> logs) const {
+    if (upgraded_map_ == nullptr) return absl::OkStatus();
+    return CheckStoredEpochs(*upgraded_map_, options_.node, partition_index, logs);
+  }
+
+  void RecoverPartitions() {
+    for (size_t index = 0; index < cores_.size(); ++index) {
+      environment_.control_loop.Post(index, [&core = *cores_[index]] { core.Recover(); });
+    }
+  }
+
   absl::Status OpenStore() {
     io::EventLoop& loop = environment_.control_loop;
     const IdentityOptions identity_options{.node = options_.node,
@@ -119,7 +143,8 @@ class WiredNode final : public Node,
         .max_entry_bytes = options_.max_entry_bytes,
         .max_uncommitted_bytes = options_.max_uncommitted_bytes,
         .max_extra_index_bytes = options_.max_extra_index_bytes,
-        .scrub_period = options_.scrub_period};
+        .scrub_period = options_.scrub_period,
+        .check_epochs = &epoch_check_};
     return Assign(
         store_, storage::Store::Open(store_options, environment_.file_system, environment_.loops));
   }
@@ -324,6 +349,7 @@ class WiredNode final : public Node,
 
   void OnPartitionRecovered() override {
     if (++recovered_partition_count_ < identity_.partition_count) return;
+    upgraded_map_.reset();
     HandleDirectoryWrite(store_->FinishUpgrade());
     uint64_t key_count = 0;
     for (size_t index = 0; index < identity_.partition_count; ++index) {
@@ -371,6 +397,7 @@ class WiredNode final : public Node,
   replication::LeaseTable leases_;
   replication::ReadGate read_gate_;
   std::atomic<MapVersion> published_map_version_{0};
+  const storage::EpochCheck epoch_check_ = std::bind_front(&WiredNode::CheckEpochs, this);
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<io::PeerNetwork> network_;
   std::vector<std::unique_ptr<ServingCore>> cores_;
@@ -384,6 +411,8 @@ class WiredNode final : public Node,
   JoinTracker join_tracker_{options_.node};
   io::TlsEndpoint peer_tls_ = options_.security.peers.acceptor_tls;
 
+  control::MapFile upgraded_map_file_{environment_.control_loop, environment_.file_system};
+  control::MapPointer upgraded_map_;  // That of an earlier release, while the partitions recover.
   std::shared_ptr<const protocol::SlotMap> map_;  // Null until the node has registered.
   size_t recovered_partition_count_ = 0;
   std::vector<MapVersion> applied_map_versions_;  // By core.

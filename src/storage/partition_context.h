@@ -34,6 +34,7 @@ struct PartitionEnvironment {
   MemoryBudget budget;
   io::FileHandle file;
   const std::atomic<bool>& is_size_stored;  // The layout file has `geometry.segment_count`.
+  const EpochCheck* check_epochs;           // May be null.
 };
 
 // What all components of one partition share. Threads: the owner core only.

@@ -77,7 +77,7 @@ class LogStore final : public Store {
           PartitionEnvironment{i, *loops[core], device_->GetScheduler(core),
                                index_->GetPartition(i), segment_domain_, options.digest_secret,
                                options.hash_secret, geometry, plan_.partition, files[i],
-                               is_size_stored_},
+                               is_size_stored_, options.check_epochs},
           file_system, options.scrub_period));
       reader_context.partitions.push_back(partitions_.back().get());
     }
@@ -86,6 +86,8 @@ class LogStore final : public Store {
       readers_.push_back(CreateReader(*loops[core], reader_context));
     }
   }
+
+  bool IsUpgrading() const override { return geometry_.is_upgrading != 0; }
 
   absl::Status FinishUpgrade() override {
     if (std::exchange(geometry_.is_upgrading, 0) == 0 && is_size_stored_) return absl::OkStatus();

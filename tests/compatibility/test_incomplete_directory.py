@@ -18,6 +18,7 @@ pytestmark = pytest.mark.usefixtures("closed_archive_ports")
 
 NODE = 2
 FOREIGN_FILE_ARCHIVE = pathlib.Path(__file__).parent / "foreign_files/0.2.0-short-keys.tar.xz"
+LATER_FOREIGN_FILE_ARCHIVE = FOREIGN_FILE_ARCHIVE.with_name("0.2.0-later-epochs.tar.xz")
 STARTS = "the node starts"
 SETS_ASIDE = "the node starts after it has renamed partition-0.data"
 
@@ -182,9 +183,31 @@ def test_fault_in_released_format(cluster, tmp_path, release, other_release):
     shutil.rmtree(tmp_path)
 
 
+def test_foreign_file_with_other_epochs_is_refused_at_the_upgrade(cluster):
+    """Another cluster of 0.2.0 wrote the file after a failover, with short keys only."""
+    extract_cluster(cluster, "0.2.0")
+    directory = cluster.get_data_directory(NODE)
+    with tarfile.open(LATER_FOREIGN_FILE_ARCHIVE) as archive:
+        archive.extractall(directory)
+    # A refused start must not make the file pass at the next one.
+    for refusal_count in (1, 2):
+        cluster.run_local("start", expected_status=1)
+        log = directory.with_name("log").read_text()
+        assert log.count("partition-0.data and the stored slot map come from") == refusal_count
+
+    (directory / "partition-0.data").unlink()
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    check_rows(cluster.connect_to_cluster(), build_rows("0.2.0"))
+    cluster.run_cli("cluster", "verify")
+
+
 @pytest.mark.xfail(strict=False, reason="a file of format 1 or 2 does not name its cluster")
 def test_foreign_file_without_long_keys_is_not_served_after_the_upgrade(cluster):
-    """Another cluster of 0.2.0 wrote the file, with the value b"foreign" for each short key."""
+    """Another cluster of 0.2.0 wrote the file, with the value b"foreign" for each short key.
+
+    Its slots have the same epochs as those of this cluster.
+    """
     extract_cluster(cluster, "0.2.0")
     with tarfile.open(FOREIGN_FILE_ARCHIVE) as archive:
         archive.extractall(cluster.get_data_directory(NODE))

@@ -29,6 +29,7 @@ void DigestVerifier::VerifySamples(io::IoCallback on_done) {
     if (record && MakeIndexKey(record->key, context_.digest_secret) != digest) {
       return on_done(absl::DataLossError("it was written with another identity.json"));
     }
+    has_verified_digest_ |= record.has_value();
     VerifySamples(std::move(on_done));
   };
   context_.Read(IoClass::kCommit, location.offset - skipped_bytes, buffer_.GetSpan(),

@@ -17,12 +17,14 @@ class DigestVerifier {
   void SampleEntries(SegmentIndex segment, std::span<const FooterEntry> entries);
   // Passes kDataLoss to `on_done` if a digest differs. May call it before returning.
   void VerifySamples(io::IoCallback on_done);
+  bool HasVerifiedDigest() const { return has_verified_digest_; }
 
  private:
   PartitionContext& context_;
   const SegmentTable& segments_;
   std::map<SegmentIndex, FooterEntry> samples_;
   DirectBuffer buffer_;
+  bool has_verified_digest_ = false;
 };
 
 }  // namespace slotkv::storage

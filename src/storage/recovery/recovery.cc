@@ -270,7 +270,21 @@ void Recovery::ReserveIndexMemory() {
   if (contents_.IsCollecting()) return Wait();
   const IndexLoader::Result result = loader_.ReserveUncommittedKeys();
   if (result == IndexLoader::Result::kOverflow && loader_.StartSelection()) return StartRound();
-  if (IsLoaderDone(result)) CutTornTail();
+  if (!IsLoaderDone(result)) return;
+  if (const absl::Status status = CheckEpochs(); !status.ok()) return Finish(status);
+  CutTornTail();
+}
+
+absl::Status Recovery::CheckEpochs() const {
+  if (!digest_verifier_ || digest_verifier_->HasVerifiedDigest() ||
+      context_.check_epochs == nullptr) {
+    return absl::OkStatus();
+  }
+  std::vector<SlotEpoch> logs;
+  for (const SlotState& state : slots_.GetStates()) {
+    if (state.GetLastSequence() > 0) logs.push_back({state.slot, state.GetLastPosition().epoch});
+  }
+  return (*context_.check_epochs)(context_.partition_index, logs);
 }
 
 bool Recovery::IsLoaderDone(IndexLoader::Result result) {

@@ -48,6 +48,7 @@ class Recovery {
   void StartLogReplay();
   void ReplayLog();
   void ReserveIndexMemory();
+  absl::Status CheckEpochs() const;
   // Waits or fails unless `result` is kDone.
   bool IsLoaderDone(IndexLoader::Result result);
   void CutTornTail();

@@ -532,6 +532,34 @@ TEST(PartitionTest, CursorsPassKeysWithEqualHashes) {
   });
 }
 
+TEST(PartitionTest, ExpirySweepPassesKeysWithEqualHashes) {
+  TestNode node;
+  node.Restart();
+  const KeyHasher hasher(node.options.hash_secret);
+  std::multiset<std::string> expected_keys;
+  for (uint64_t index = 0; index < 300; ++index) {
+    const IndexKey key = hasher.DecodeKey({.hash = index / 50 << 60, .check = 10 << 16 | index});
+    node.Write(kSlot, EncodePut(key.GetInlineKey(), "@value"));
+    expected_keys.emplace(key.GetInlineKey());
+  }
+  for (const ScanSource source : {ScanSource::kCacheOrFlash, ScanSource::kFlash}) {
+    const ScanQuery query{.source = source, .includes_values = false, .expired_by_ms = UINT64_MAX};
+    std::multiset<std::string> keys;
+    ScanCursor cursor;
+    for (int step = 0; step < 20 && !cursor.is_done; ++step) {
+      bool has_result = false;
+      node.GetPartition().QuerySlot(kSlot, cursor, query, [&](const ScanResult& result) {
+        VisitMutations(result.puts, [&](const protocol::Mutation& put) { keys.emplace(put.key); });
+        cursor = result.next_cursor;
+        has_result = true;
+      });
+      node.WaitUntil([&] { return has_result; }, "a step of the sweep ends");
+    }
+    EXPECT_TRUE(cursor.is_done);
+    EXPECT_EQ(keys, expected_keys);
+  }
+}
+
 // Returns puts of more keys than a leaf holds, all of which have one hash under `secret`.
 std::vector<std::string> EncodeCollidingPuts(const DigestSecret& secret) {
   const KeyHasher hasher(secret);
