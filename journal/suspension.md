@@ -18,8 +18,8 @@ down for 10 s and then readmitted unmeasured; three of four such disks stalled r
 
 The cause is in the map. That gives every node's status the same answer, and gives leaders the controller's
 decision: a put is held until the map either suspends the full voter or shows it full and up. A refusal therefore
-implies an unhealthy status. The price is that the first refusal of a full cluster comes about 0.8 s late, and that
-without etcd it is `TRYAGAIN` instead of `DISKFULL`.
+implies an unhealthy status. The price is that the first refusal of a full cluster comes about 0.8 s late, and
+[without etcd 2 s late](full-disk-without-etcd-blocks-deletes.md).
 
 ## Wrong guesses
 

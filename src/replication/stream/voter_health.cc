@@ -24,6 +24,13 @@ constexpr Duration kLateProgressLifetime = (kPauseLagTickCount + 1) * kRetryTick
 constexpr Duration kVoterOutageTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kLearnerOutageTimeout = std::chrono::seconds(3);
 
+// Without etcd, the controller never decides. The put at the head of a queue must be refused before
+// the deletes behind it time out.
+constexpr Duration kShortageDecisionTimeout = std::chrono::seconds(2);
+static_assert(kShortageDecisionTimeout < kHoldTimeout);
+// A held put is checked far more often, so after such a gap a new shortage begins.
+constexpr Duration kMaxShortageGap = std::chrono::seconds(1);
+
 // Returns the highest sequence that is durable on any two voters.
 Sequence GetMedianDurableSequence(const Leadership& leadership, Sequence leader_sequence) {
   Sequence highest = leader_sequence;
@@ -171,13 +178,18 @@ void VoterHealth::RecordRefusal(storage::Admission refusal) {
   last_refusal_time_ = core_.host.GetTime();
 }
 
-bool VoterHealth::IsShortageConfirmed(SlotId slot) const {
+bool VoterHealth::ConfirmShortage(SlotId slot) {
   const protocol::SlotMap& map = core_.cluster.GetMap();
   const auto is_full = [&](Member voter) {
     return map.IsLive(voter) && protocol::IsSpaceShortage(map.nodes.at(voter.node).impairment);
   };
-  return std::ranges::any_of(map.GetAssignment(slot).active.voters, is_full) ||
-         !core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease);
+  if (std::ranges::any_of(map.GetAssignment(slot).active.voters, is_full) ||
+      !core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
+    return true;
+  }
+  const Instant now = core_.host.GetTime();
+  if (std::exchange(last_shortage_time_, now) < now - kMaxShortageGap) shortage_start_time_ = now;
+  return now - shortage_start_time_ >= kShortageDecisionTimeout;
 }
 
 protocol::HealthReport VoterHealth::AssessCoreHealth() const {

@@ -29,9 +29,9 @@ class VoterHealth {
     return lagging_voter_ != kNoNode;
   }
 
-  // Returns whether a put for which a voter of `slot` has no room is refused. Otherwise it is held,
-  // because the controller has yet to decide whether it suspends that voter.
-  bool IsShortageConfirmed(SlotId slot) const;
+  // Records that a voter of `slot` has no room for a put, and returns whether the put is refused.
+  // Otherwise it is held, because the controller may still suspend that voter.
+  bool ConfirmShortage(SlotId slot);
 
   // Returns the core's part of its node's report, without the disk latency.
   protocol::HealthReport AssessCoreHealth() const;
@@ -60,6 +60,9 @@ class VoterHealth {
   Instant pause_end_time_ = Instant::min();
   storage::Admission last_refusal_ = storage::Admission::kAdmitted;
   Instant last_refusal_time_;
+  // Of the latest series of puts that the map gives no reason to refuse.
+  Instant shortage_start_time_;
+  Instant last_shortage_time_ = Instant::min();
   SlotId stuck_slot_ = 0;       // The latest in which a write has timed out.
   LogPosition stuck_position_;  // Its commit position at that time.
   Instant stuck_time_ = Instant::min();

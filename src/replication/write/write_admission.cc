@@ -196,7 +196,7 @@ storage::Admission WriteAdmission::CheckAdmission(Replica& replica, std::string_
     if (!IsRefusal(admission)) return admission;
     voter_health_.RecordRefusal(admission);
   }
-  return IsRefusal(admission) && !voter_health_.IsShortageConfirmed(replica.slot)
+  return IsRefusal(admission) && !voter_health_.ConfirmShortage(replica.slot)
              ? storage::Admission::kBusy
              : admission;
 }

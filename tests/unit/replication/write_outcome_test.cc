@@ -303,6 +303,26 @@ TEST_F(WriteOutcomeTest, FullFollowerMakesTheLeaderRefusePutsButNotDeletes) {
   EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
 }
 
+TEST_F(WriteOutcomeTest, PutIsRefusedBeforeDeletesTimeOutIfTheMapNeverShowsTheShortage) {
+  for (const NodeId full_node : {0, 2}) {
+    GetPartition(full_node).SetDiskFull(true);
+    ASSERT_EQ(Write(0, "other", nullptr), KeyStatus::kOk);
+    RunFor(seconds(2));
+    const ScriptedWrite& put = Submit(0, "k", "v2");
+    const ScriptedWrite& deletion = Submit(0, "other", nullptr);
+    RunFor(milliseconds(1500));
+    EXPECT_FALSE(put.status);
+    RunFor(seconds(1));
+    EXPECT_EQ(put.status, KeyStatus::kDiskFull);
+    EXPECT_EQ(deletion.status, KeyStatus::kOk);
+    const ScriptedWrite& next_put = Submit(0, "k", "v2");
+    RunFor(milliseconds(10));
+    EXPECT_EQ(next_put.status, KeyStatus::kDiskFull);
+    GetPartition(full_node).SetDiskFull(false);
+    RunFor(seconds(2));
+  }
+}
+
 TEST_F(WriteOutcomeTest, EntryThatTheOnlyOtherVoterRefusesIsDiscardedByThatVoter) {
   Isolate(2);
   ASSERT_TRUE(Reconfigure({0, 1}));
