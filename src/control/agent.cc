@@ -45,6 +45,17 @@ bool HasReplaceableVote(const SlotMap& map, Member self) {
   });
 }
 
+// Returns whether a slot of `self` has lost another voter, and lacks two nodes that are up.
+bool IsNeededAsVoter(const SlotMap& map, Member self) {
+  const auto has_failed = [&](Member voter) { return voter != self && !map.IsLive(voter); };
+  return std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
+    const protocol::SlotAssignment& assignment = range.assignment;
+    return assignment.NamesNode(self.node) &&
+           std::ranges::any_of(assignment.active.voters, has_failed) &&
+           ListLiveHolders(map, assignment).size() < 2;
+  });
+}
+
 AgentOptions AddRegistrationToken(AgentOptions options, io::EventLoop& loop) {
   options.info.registration_token = protocol::MakeRegistrationToken(
       protocol::kOwnFeatureLevel, static_cast<uint32_t>(loop.GetRandom()));
@@ -363,7 +374,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     rejoin_policy_.RecordRound(monitor_->HearsAllPeers(), now);
     if (!GetMap().HasState(self_.node, NodeState::kDown)) return false;
     monitor_->WatchController();
-    return rejoin_policy_.MayRejoin(now) && !on_shutdown_;
+    return rejoin_policy_.MayRejoin(now, IsNeededAsVoter(GetMap(), self_)) && !on_shutdown_;
   }
 
   // Shutdown

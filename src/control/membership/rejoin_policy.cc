@@ -23,9 +23,9 @@ void RejoinPolicy::RecordRound(bool hears_all_peers, Instant now) {
   }
 }
 
-bool RejoinPolicy::MayRejoin(Instant now) const {
+bool RejoinPolicy::MayRejoin(Instant now, bool is_needed) const {
   return hears_all_peers_ &&
-         now >= gap_end_times_.back() + kRejoinDelays.at(gap_end_times_.size() - 1);
+         now >= gap_end_times_.back() + kRejoinDelays.at(is_needed ? 0 : gap_end_times_.size() - 1);
 }
 
 }  // namespace slotkv::control

@@ -13,7 +13,8 @@ class RejoinPolicy {
  public:
   // Call it once in every heartbeat interval, also while the node is up.
   void RecordRound(bool hears_all_peers, Instant now);
-  bool MayRejoin(Instant now) const;
+  // If `is_needed`, a slot is stopped without this node, and earlier gaps do not count.
+  bool MayRejoin(Instant now, bool is_needed) const;
 
  private:
   bool hears_all_peers_ = false;
