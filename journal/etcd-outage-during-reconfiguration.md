@@ -71,6 +71,4 @@ A later promise may overwrite an earlier one: its leader has already waited for 
 **Tests.** `ProvisionalActivationTest`, `PlannedChangeTest`, `test_slot_serves_if_etcd_stops_during_its_move`, and the simulator with
 `--fault etcd_outage_during_move`.
 
-**Open, found by independent model testers.** For up to a second, the old leader redirects to the pending one while its `CLUSTER SLOTS` still names
-itself. node-redis 5 follows only the map, so 60 of 53,485 of its calls failed with `MOVED` in four stalls. Untried: holding the command until the topology
-changes. The slot also stops until etcd returns if the successor dies, or the other follower does before the provisional activation.
+**Open, found by independent model testers.** The slot also stops until etcd returns if the successor dies, or the other follower does before the provisional activation.

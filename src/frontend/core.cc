@@ -47,7 +47,7 @@ void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
   map_ = std::move(map);
   map_time_ = loop_.GetTime();
   led_slots_ = nullptr;
-  topology_ = {};
+  ClearTopology();
 }
 
 const std::shared_ptr<const LedSlots>& Core::GetLedSlots() {
@@ -71,8 +71,9 @@ const std::string* Core::FindTopology(TopologyFormat format, protocol::RespVersi
     loop_.Post(kControlLoop, [this, format, version, index] {
       std::shared_ptr<const std::string>& reply = node_.topology[index];
       if (reply == nullptr) {
+        const bool is_native = format >= TopologyFormat::kRoutingTable;
         reply = std::make_shared<const std::string>(
-            EncodeTopology(*node_.map, node_.options.node, format, version));
+            EncodeTopology(is_native ? *node_.map : *node_.redirect_map, node_.options.node, format, version));
       }
       // This follows the post of the reply's map, and precedes that of any later map.
       node_.context.control_loop.Post(loop_.GetIndex(), [this, index, reply] {

@@ -56,6 +56,7 @@ class alignas(kCacheLineBytes) Core {
   bool IsIsolated();
   // Returns the reply for the current map, or null if the control loop has yet to build it.
   const std::string* FindTopology(TopologyFormat format, protocol::RespVersion version);
+  void ClearTopology() { topology_ = {}; }
 
   // Returns null if the connection has stalled. An administration request can take seconds, so
   // those have a limit of their own.

@@ -24,6 +24,8 @@ constexpr Duration kStopTimeout = replication::kHoldTimeout + std::chrono::milli
 // After this long without a new map, a pending leader serves provisionally, and the old one does
 // not.
 constexpr Duration kHandoverTimeout = std::chrono::seconds(1);
+// node-redis uses up its 16 redirects in tens of milliseconds.
+constexpr Duration kRedirectPollInterval = std::chrono::milliseconds(5);
 
 class ClientPort final : public server::Frontend {
  public:
@@ -40,9 +42,10 @@ class ClientPort final : public server::Frontend {
     for (const auto& core : node_.cores) {
       loop_.Post(core->GetLoop().GetIndex(), [&core = *core, map] { core.SetMap(map); });
     }
-    node_.map = std::move(map);
+    node_.map = node_.redirect_map = std::move(map);
     if (protocol::HasPendingHandover(*node_.map)) {
       handover_timer_->Start(kHandoverTimeout);
+      redirect_timer_->StartIfInactive(kRedirectPollInterval);
     } else {
       handover_timer_->Cancel();
     }
@@ -86,6 +89,38 @@ class ClientPort final : public server::Frontend {
   }
 
  private:
+  // node-redis ignores the address of a redirect, and reloads the topology from the node that has
+  // sent it. So that topology must not wait for the activation in etcd.
+  void UpdateRedirectMap() {
+    const protocol::SlotMap& map = *node_.redirect_map;
+    std::shared_ptr<protocol::SlotMap> new_map;
+    for (size_t index = 0; index < map.ranges.size(); ++index) {
+      if (!IsRedirectedToSuccessor(map, map.ranges[index])) continue;
+      if (new_map == nullptr) new_map = std::make_shared<protocol::SlotMap>(map);
+      protocol::SlotAssignment& assignment = new_map->ranges[index].assignment;
+      assignment.active = assignment.GetLatestConfiguration();
+    }
+    if (new_map != nullptr) {
+      node_.redirect_map = std::move(new_map);
+      node_.topology = {};
+      for (const auto& core : node_.cores) {
+        loop_.Post(core->GetLoop().GetIndex(), [&core = *core] { core.ClearTopology(); });
+      }
+    }
+    if (protocol::HasPendingHandover(*node_.redirect_map)) redirect_timer_->Start(kRedirectPollInterval);
+  }
+
+  bool IsRedirectedToSuccessor(const protocol::SlotMap& map, const protocol::SlotRange& range) const {
+    if (!range.assignment.pending) return false;
+    const NodeId successor = range.assignment.pending->GetLeader().node;
+    if (successor == protocol::GetRoutedLeader(map, range.assignment)) return false;
+    for (size_t slot = range.first; slot <= range.last; ++slot) {
+      const replication::SlotRoute route = node_.context.read_gate.GetRoute(slot);
+      if (route.kind != replication::SlotRoute::Kind::kRedirect || route.nodes[0] != successor) return false;
+    }
+    return true;
+  }
+
   void PollWritesInFlight() {
     const auto is_drained = [](const auto& core) { return core->GetWritePath().IsDrained(); };
     if (std::ranges::all_of(node_.cores, is_drained) || loop_.GetTime() >= stop_deadline_) {
@@ -162,6 +197,7 @@ class ClientPort final : public server::Frontend {
   Callback<void()> on_writes_stopped_;
   Instant stop_deadline_;
   std::unique_ptr<io::Timer> stop_timer_;
+  std::unique_ptr<io::Timer> redirect_timer_ = loop_.CreateTimer([this] { UpdateRedirectMap(); });
   std::unique_ptr<io::Timer> handover_timer_ = loop_.CreateTimer([this] {
     PublishMap(std::make_shared<protocol::SlotMap>(protocol::AnticipateActivations(*node_.map)));
   });

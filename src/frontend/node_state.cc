@@ -25,7 +25,8 @@ NodeState::NodeState(const server::FrontendOptions& options, const server::Front
       client_memory(limits.budget_bytes + options.connection_reserve_bytes, limits.headroom_bytes),
       confirmation(context.host),
       access(options.access),
-      map(MakeEmptyMap()) {
+      map(MakeEmptyMap()),
+      redirect_map(map) {
   for (io::EventLoop* const loop : context.loops) {
     cores.push_back(std::make_unique<Core>(*this, *loop));
   }

@@ -96,7 +96,9 @@ struct NodeState {
   // Threads: the control loop.
   server::ClientAccessPolicy access;
   std::shared_ptr<const protocol::SlotMap> map;
-  TopologyReplies topology;  // Of `map`; built on demand.
+  // For the RESP topologies: `map` with the activations that this node's redirects anticipate.
+  std::shared_ptr<const protocol::SlotMap> redirect_map;
+  TopologyReplies topology;  // Of these maps; built on demand.
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
 };

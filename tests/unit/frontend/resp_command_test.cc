@@ -187,6 +187,25 @@ TEST_F(RespCommandTest, TopologyFollowsTheMap) {
               HasSubstr("slots\r\n*2\r\n:100\r\n:16383\r\n"));
 }
 
+TEST_F(RespCommandTest, TopologyNamesTheSuccessorOnceTheNodeRedirectsToIt) {
+  TestClient& client = Connect();
+  GetNode().PublishMap(6, 1);  // Slot 0 holds the empty key.
+  GetNode().ChangeMap([](protocol::SlotMap& map) {
+    map.ranges.front().assignment.pending = {2, {{kPeer, 1}, {kSelf, 1}}};
+  });
+  world_.RunFor(100ms);
+  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}), HasSubstr("node0"));
+  GetNode().SetRoute("", replication::SlotRoute::Kind::kRedirect);
+  world_.RunFor(10ms);
+  EXPECT_EQ(client.Execute({"GET", ""}), "-MOVED 0 node1:7000\r\n");
+  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}), Not(HasSubstr("node0")));
+  // The handover is abandoned.
+  GetNode().SetRoute("", replication::SlotRoute::Kind::kServe);
+  GetNode().PublishMap(8, 1);
+  world_.RunFor(10ms);
+  EXPECT_THAT(client.Execute({"CLUSTER", "SLOTS"}), HasSubstr("node0"));
+}
+
 TEST_F(RespCommandTest, CountsOnlyTheKeysOfLedSlots) {
   TestClient& client = Connect();
   for (const SlotId slot : {0, 1, kPeerFirstSlot - 1, kPeerFirstSlot + 0}) {
