@@ -72,8 +72,8 @@ const std::string* Core::FindTopology(TopologyFormat format, protocol::RespVersi
       std::shared_ptr<const std::string>& reply = node_.topology[index];
       if (reply == nullptr) {
         const bool is_native = format >= TopologyFormat::kRoutingTable;
-        reply = std::make_shared<const std::string>(
-            EncodeTopology(is_native ? *node_.map : *node_.redirect_map, node_.options.node, format, version));
+        reply = std::make_shared<const std::string>(EncodeTopology(
+            is_native ? *node_.map : *node_.redirect_map, node_.options.node, format, version));
       }
       // This follows the post of the reply's map, and precedes that of any later map.
       node_.context.control_loop.Post(loop_.GetIndex(), [this, index, reply] {

@@ -107,16 +107,19 @@ class ClientPort final : public server::Frontend {
         loop_.Post(core->GetLoop().GetIndex(), [&core = *core] { core.ClearTopology(); });
       }
     }
-    if (protocol::HasPendingHandover(*node_.redirect_map)) redirect_timer_->Start(kRedirectPollInterval);
+    if (protocol::HasPendingHandover(*node_.redirect_map))
+      redirect_timer_->Start(kRedirectPollInterval);
   }
 
-  bool IsRedirectedToSuccessor(const protocol::SlotMap& map, const protocol::SlotRange& range) const {
+  bool IsRedirectedToSuccessor(const protocol::SlotMap& map,
+                               const protocol::SlotRange& range) const {
     if (!range.assignment.pending) return false;
     const NodeId successor = range.assignment.pending->GetLeader().node;
     if (successor == protocol::GetRoutedLeader(map, range.assignment)) return false;
     for (size_t slot = range.first; slot <= range.last; ++slot) {
       const replication::SlotRoute route = node_.context.read_gate.GetRoute(slot);
-      if (route.kind != replication::SlotRoute::Kind::kRedirect || route.nodes[0] != successor) return false;
+      if (route.kind != replication::SlotRoute::Kind::kRedirect || route.nodes[0] != successor)
+        return false;
     }
     return true;
   }

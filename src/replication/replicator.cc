@@ -28,6 +28,8 @@ void Replicator::AddRecoveredSlots(const storage::RecoveryReport& report) {
     forgotten_retry_expiry_ =
         std::max(forgotten_retry_expiry_, GetRetryExpiry(host_, report.forgotten_timestamp_ms));
   }
+  // The replicas of a partition that was set aside are unknown, so they count as one.
+  if (!report.damage.ok()) damaged_replica_count_.Add();
   for (const SlotId slot : report.slots) {
     replicas_.GetOrCreateReplica(slot).RestoreRequests(
         request_table_.CreateHistory(RepairTimestamp(report.forgotten_timestamp_ms, time_ms)));

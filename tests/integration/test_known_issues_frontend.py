@@ -1,10 +1,13 @@
 """Open bugs of the client port."""
 
 import pytest
+import redis
 import redis.crc
 
 from harness.programs import wait_until
 from harness.wire import encode_command
+
+ETCD_INDEX = 3
 
 
 @pytest.mark.xfail(strict=False, reason="RESP has no request ID by which to recognize a resend")
@@ -33,3 +36,21 @@ def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster):
     for node in (1, 2):
         keys += cluster.connect_to_node(node).scan_iter()
     assert keys == [key]
+
+
+@pytest.mark.xfail(strict=False, reason="redis-py 4.3 puts a connection into another node's pool")
+def test_redis_py_recovers_from_a_redirect_to_a_dead_node(cluster):
+    cluster.create()
+    cluster.wait_until_settled()
+    [key] = cluster.list_keys_of_leader(0, 1)
+    client = cluster.connect_to_cluster(cluster_error_retry_attempts=1)
+    assert client.set(key, "value")
+    cluster.run_cli("cluster", "move-slots", "--slots", redis.crc.key_slot(key), "--to", 1)
+    cluster.wait_until_settled()
+    cluster.kill_processes(ETCD_INDEX)  # Node 1 then stays the leader in the map.
+    cluster.kill_processes(1)
+    with pytest.raises((redis.RedisError, redis.exceptions.RedisClusterException)):
+        client.get(key)
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    assert client.get(key) == b"value"

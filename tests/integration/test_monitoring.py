@@ -12,7 +12,7 @@ import pytest
 import redis
 import redis.crc
 from harness.monitoring import fetch_metrics, fetch_path, get_metrics_address
-from harness.programs import KIB, REPOSITORY, TIMEOUT_SECONDS, wait_until
+from harness.programs import KIB, MIB, REPOSITORY, TIMEOUT_SECONDS, wait_until
 
 MONITORING_DIRECTORY = REPOSITORY / "packaging/monitoring"
 
@@ -200,3 +200,13 @@ def test_live_top_survives_its_seed(cluster):
     finally:
         process.kill()
         process.wait()
+
+
+def test_partition_that_recovery_sets_aside_counts_as_damage(cluster):
+    cluster.create()
+    cluster.kill_processes(2)
+    (cluster.get_data_directory(2) / "partition-0.data").write_bytes(b"x" * MIB)
+    cluster.run_local("start-node", "--node", 2)
+    cluster.run_cli("cluster", "wait-healthy")
+    assert [fetch_metrics(get_metrics_address(cluster, node))["slotkv_damaged_replicas_total"]
+            for node in range(3)] == [0, 0, 1]

@@ -429,7 +429,8 @@ constexpr NodeStatistic kReplicationStatistics[] = {
      {"wall_clock_wrong", "1 while the wall clock differs from those of the peers by over 1 s."}},
     {"damaged_replica_count",
      ReadReplication<&ReplicationStatistics::damaged_replica_count>,
-     {"damaged_replicas_total", "Replicas on this node in which corruption was found."}},
+     {"damaged_replicas_total",
+      "Replicas on this node in which corruption was found, and partitions that were set aside."}},
 };
 
 constexpr NodeStatistic kClusterStatistics[] = {

@@ -194,6 +194,15 @@ TEST_F(SlotOrderTest, DISABLED_RefusesAnImmediateRepetitionOfTheRefusedCommand) 
   ExpectReplies(client, {"+PONG", "-MOVED", "-MOVED", "-MOVED"});
 }
 
+// valkey-glide gives a command up after three retries, of which other nodes can use some.
+TEST_F(SlotOrderTest, DISABLED_ServesOtherTasksAfterTheClientHasGivenUpOneCommand) {
+  TestClient& client = StartRedirectedPipeline("PING\r\nSET {a}0 v\r\n", 10s);
+  ExpectReplies(client, {"+PONG", "-MOVED"});
+  client.Execute({"SET", "{a}1", "v"});
+  EXPECT_THAT(RetryTogether(client, {"SET {a}2 v", "SET {a}3 v"}),
+              ElementsAre("+OK\r\n", "+OK\r\n"));
+}
+
 // node-redis retries MOVED, but not TRYAGAIN.
 TEST_F(SlotOrderTest, EndsTheFenceOfAStreamingClientThatRetriesOnlyRedirects) {
   GetNode().write_status = KeyStatus::kUnavailable;
