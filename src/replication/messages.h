@@ -198,6 +198,7 @@ struct ConfirmationMessage {
   int64_t request_time_ns = 0;   // On the requester's clock.
   Incarnation incarnation = 0;   // The requester's.
   uint64_t commit_offer_id = 0;  // Of a reply: for the requester's entries. See CommitOfferId.
+  int64_t reply_time_ns = 0;     // On the replier's clock.
 };
 
 // The payload is FollowerLogs. A reply repeats its request, with kRefusedFlag if the session has

@@ -91,6 +91,7 @@ class Replicator final : public WriteSink,
 
   void OnDurable(std::span<const SlotId> slots) override;
   void OnWritable() override;
+  void OnClockConfirmed() { write_admission_.OnClockConfirmed(); }
   void OnDamage(SlotId slot) override;
   void OnFailure(const absl::Status& status) override;
 

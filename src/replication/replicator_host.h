@@ -2,11 +2,13 @@
 
 #include <absl/status/status.h>
 
+#include <span>
 #include <vector>
 
 #include "base/types.h"
 #include "io/peer/peer_transport.h"
 #include "protocol/slot_report.h"
+#include "replication/lease/cluster_clock.h"
 
 namespace slotkv::replication {
 
@@ -16,10 +18,17 @@ class ReplicatorHost {
   virtual ~ReplicatorHost() = default;
 
   virtual Instant GetTime() const = 0;
-  // These three describe the ClusterClock. No key expires by a time that is not verified.
+  // These two read the ClusterClock.
   virtual uint64_t GetUnixTimeMs() const = 0;
-  virtual bool IsUnixTimeVerified() const { return true; }
-  virtual Duration GetWallClockError() const { return {}; }
+  virtual ClusterClock::Reading ReadClusterClock() const {
+    const uint64_t time_ms = GetUnixTimeMs();
+    return {time_ms, time_ms, {}, ClusterClock::State::kVerified};
+  }
+  // Returns whether one of `voters` has confirmed the ClusterClock after `arrival_time`. Otherwise
+  // asks them, and calls Replicator::OnClockConfirmed() when one may have.
+  virtual bool ConfirmClock(std::span<const NodeId> /*voters*/, Instant /*arrival_time*/) {
+    return true;
+  }
   // Calls Replicator::Poll() at `time`, instead of any time requested earlier.
   virtual void SchedulePoll(Instant time) = 0;
   // Returns the minimum time between two sends to a peer, unless a buffer is full.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/address.h"
 #include "protocol/batch_format.h"
 #include "protocol/feature_level.h"
@@ -10,17 +12,21 @@ namespace slotkv::server {
 namespace {
 
 using protocol::FrameHeader;
+using std::chrono::milliseconds;
 
-constexpr Duration kRoundInterval = std::chrono::seconds(1);
-constexpr size_t kMaxConnectionCount = 4;
-constexpr size_t kMaxUncheckedRoundCount = 3;
+constexpr Duration kRoundInterval = milliseconds(100);
+constexpr size_t kMaxRequestsPerRound = 4;
+constexpr Duration kRequestInterval = std::chrono::seconds(1);  // For each node, and for etcd.
+constexpr size_t kMaxUnansweredCount = 3;
+constexpr Duration kWarningInterval = std::chrono::minutes(1);
 
 }  // namespace
 
-ClockProbe::ClockProbe(io::EventLoop& loop, replication::LeaseTable& leases,
-                       SecurityOptions security)
+ClockProbe::ClockProbe(io::EventLoop& loop, replication::ClusterClock& clock,
+                       control::MetadataStore& metadata_store, SecurityOptions security)
     : loop_(loop),
-      leases_(leases),
+      clock_(clock),
+      metadata_store_(metadata_store),
       security_(std::move(security)),
       round_timer_(loop.CreateTimer([this] { StartRound(); })) {}
 
@@ -32,31 +38,64 @@ void ClockProbe::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
 }
 
 void ClockProbe::StartRound() {
-  connections_.clear();
-  if (protocol::GetClusterFeatureLevel(*map_) >= protocol::FeatureLevel::kThirdRelease) return;
+  if (protocol::GetClusterFeatureLevel(*map_) >= protocol::FeatureLevel::kThirdRelease) {
+    return peers_.clear();
+  }
+  round_timer_->Start(kRoundInterval);
   // The password is not sent in plaintext to a port that has TLS.
   const bool can_connect =
       !security_.clients.tls.IsEnabled() || security_.peers.dialer_tls.IsEnabled();
-  bool has_running_node = false;
-  for (const auto& [node, info] : map_->nodes) {
-    if (connections_.size() == kMaxConnectionCount) break;
-    if (GetFeatureLevel(info) >= protocol::FeatureLevel::kThirdRelease ||
-        leases_.GetAnsweredTime(node) < loop_.GetTime() - replication::kLeaseDuration) {
+  const Instant now = loop_.GetTime();
+  std::vector<NodeId> nodes = clock_.ListPeersToProbe(now);
+  std::ranges::stable_sort(nodes, {}, [this](NodeId node) { return peers_[node].request_time; });
+  size_t request_count = 0;
+  bool has_refusing_node = false;
+  for (const NodeId node : nodes) {
+    Peer& peer = peers_[node];
+    has_refusing_node |= peer.unanswered_count > kMaxUnansweredCount;
+    const protocol::NodeInfo* const info = map_->FindNode(node);
+    if (info == nullptr || now < peer.request_time + kRequestInterval ||
+        ++request_count > kMaxRequestsPerRound) {
       continue;
     }
-    has_running_node = true;
-    if (can_connect) connections_.emplace_back(*this, node, info);
+    peer.request_time = now;
+    ++peer.unanswered_count;
+    if (can_connect) peer.connection.emplace(*this, node, *info);
   }
-  round_timer_->Start(has_running_node ? kRoundInterval : replication::kHeartbeatInterval);
+  if (has_refusing_node && now >= next_etcd_request_time_) {
+    next_etcd_request_time_ = Instant::max();
+    metadata_store_.ReadMemberTimes(
+        [this](const control::MemberTimes& times) { RecordEtcdTimes(times); });
+  }
+}
 
-  replication::ClusterClock& clock = leases_.GetClusterClock();
-  if (has_running_node &&
-      clock.ReadTime(loop_).state == replication::ClusterClock::State::kUnchecked &&
-      unchecked_round_count_++ == kMaxUncheckedRoundCount) {
+void ClockProbe::RecordEtcdTimes(const control::MemberTimes& times) {
+  const Instant now = loop_.GetTime();
+  next_etcd_request_time_ = now + kRequestInterval;
+  const uint64_t wall_time_ms = loop_.GetUnixTimeMs();
+  const size_t agreeing_count = std::ranges::count_if(times, [&](const auto& time) {
+    // A member's time is rounded down to a second.
+    return time && std::chrono::abs(time->unix_time + milliseconds(500) + (now - time->read_time) -
+                                    milliseconds(wall_time_ms)) <= replication::kWallClockTolerance;
+  });
+  // A member can share the clock of this node, so it does not settle a dispute with a peer.
+  const replication::ClusterClock::Reading reading = clock_.ReadTime(wall_time_ms, now);
+  const bool is_confirmed = 2 * agreeing_count > times.size() &&
+                            (reading.state != replication::ClusterClock::State::kDisputed ||
+                             reading.error == Duration::zero());
+  if (now >= next_warning_time_) {
+    next_warning_time_ = now + kWarningInterval;
     spdlog::warn(
-        "no node of release 0.2.0 states its time on its client port; keys expire by this node's "
-        "unchecked wall clock until a second node is upgraded");
-    clock.WaiveCheck();
+        "nodes of release 0.2.0 do not state their time on their client ports; this node's wall "
+        "clock agrees with {} of {} etcd endpoints, and is {}",
+        agreeing_count, times.size(),
+        is_confirmed ? "used in place of theirs"
+                     : "not used for expiry without other nodes' votes");
+  }
+  for (const auto& [node, peer] : peers_) {
+    if (is_confirmed && peer.unanswered_count > kMaxUnansweredCount) {
+      clock_.RecordProbe(node, wall_time_ms, now, now);
+    }
   }
 }
 
@@ -93,11 +132,9 @@ size_t ClockProbe::Connection::OnReceive(std::string_view input) {
   const auto header = reader.ReadFixed<FrameHeader>();
   const auto reply = reader.ReadFixed<protocol::HelloReply>();
   if (!reader.IsValid()) return 0;
-  const io::EventLoop& loop = probe_.loop_;
-  if (header.magic == protocol::kBatchMagic && header.type == protocol::FrameType::kHelloReply &&
-      loop.GetTime() - start_time_ < replication::kMaxClockSampleDelay) {
-    probe_.leases_.GetClusterClock().RecordSample(node_, {reply.unix_time_ms}, loop.GetUnixTimeMs(),
-                                                  loop.GetTime());
+  if (header.magic == protocol::kBatchMagic && header.type == protocol::FrameType::kHelloReply) {
+    probe_.peers_.at(node_).unanswered_count = 0;
+    probe_.clock_.RecordProbe(node_, reply.unix_time_ms, start_time_, probe_.loop_.GetTime());
   }
   stream_.reset();
   return 0;

@@ -407,7 +407,8 @@ class WiredNode final : public Node,
   std::optional<HealthMonitor> health_monitor_;
   std::optional<LoadMonitor> load_monitor_;
   std::optional<ReplicationMonitor> replication_monitor_;
-  ClockProbe clock_probe_{environment_.control_loop, leases_, options_.security};
+  ClockProbe clock_probe_{environment_.control_loop, leases_.GetClusterClock(),
+                          environment_.metadata_store, options_.security};
   JoinTracker join_tracker_{options_.node};
   io::TlsEndpoint peer_tls_ = options_.security.peers.acceptor_tls;
 

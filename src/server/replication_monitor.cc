@@ -21,7 +21,8 @@ ReplicationMonitor::ReplicationMonitor(
 }
 
 Duration ReplicationMonitor::GetWallClockError() const {
-  return cores_.front().replicator.GetClusterClock().ReadTime(control_loop_).error;
+  const Duration error = cores_.front().replicator.GetClusterClock().ReadTime(control_loop_).error;
+  return std::chrono::abs(error) > replication::kWallClockTolerance ? error : Duration::zero();
 }
 
 void ReplicationMonitor::LogWallClockError() {

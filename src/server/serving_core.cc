@@ -4,9 +4,14 @@
 
 #include <algorithm>
 
-#include "protocol/feature_level.h"
-
 namespace slotkv::server {
+namespace {
+
+constexpr Duration kMinClockRequestInterval = std::chrono::microseconds(100);
+// A request can be lost, and a reply confirms nothing just after a start or a pause.
+constexpr Duration kClockRequestTimeout = std::chrono::milliseconds(10);
+
+}  // namespace
 
 ServingCore::ServingCore(const replication::ReplicatorOptions& options, io::EventLoop& loop,
                          io::PeerTransport& transport, replication::LeaseTable& leases,
@@ -24,7 +29,8 @@ ServingCore::ServingCore(const replication::ReplicatorOptions& options, io::Even
       map_timer_(
           loop.CreateTimer(io::WorkClass::kReconfiguration, [this] { ContinueMapApplication(); })),
       urgent_map_timer_(
-          loop.CreateTimer(io::WorkClass::kRead, [this] { ContinueMapApplication(); })) {
+          loop.CreateTimer(io::WorkClass::kRead, [this] { ContinueMapApplication(); })),
+      clock_request_timer_(loop.CreateTimer([this] { SendClockRequests(); })) {
   transport.SetHandler(*this);
 }
 
@@ -66,15 +72,29 @@ void ServingCore::FinishRecovery(size_t partition_index,
   loop_.Post(kControlLoop, [this] { listener_.OnPartitionRecovered(); });
 }
 
-bool ServingCore::IsUnixTimeVerified() const {
-  // If the ClockProbe fails, an upgrade leaves a node with no peer's time, or with one that cannot
-  // settle a small difference.
-  constexpr Duration kUpgradeTolerance = std::chrono::minutes(1);
-  const replication::ClusterClock::Reading reading = clock_.ReadTime(loop_);
-  using enum replication::ClusterClock::State;
-  return reading.state == kVerified ||
-         (reading.HasErrorWithin(kUpgradeTolerance) && map_ != nullptr &&
-          protocol::GetClusterFeatureLevel(*map_) < protocol::FeatureLevel::kThirdRelease);
+bool ServingCore::ConfirmClock(std::span<const NodeId> voters, Instant arrival_time) {
+  for (const NodeId node : voters) {
+    if (confirmations_.IsClockConfirmed(node, arrival_time)) return true;
+  }
+  const Instant now = loop_.GetTime();
+  for (const NodeId node : voters) {
+    if (clock_request_times_[node] > std::max(arrival_time, now - kClockRequestTimeout)) continue;
+    queued_clock_voters_.insert(node);
+    // The delay is positive, so that the request's time is after `arrival_time`.
+    clock_request_timer_->StartIfInactive(std::max(next_clock_request_time_ - now, Duration(1)));
+  }
+  return false;
+}
+
+void ServingCore::SendClockRequests() {
+  const Instant now = loop_.GetTime();
+  next_clock_request_time_ = now + kMinClockRequestInterval;
+  bool needs_heartbeats = false;
+  for (const NodeId node : std::exchange(queued_clock_voters_, {})) {
+    clock_request_times_[node] = now;
+    needs_heartbeats |= !confirmations_.SendConfirmationRequest(node, now);
+  }
+  if (needs_heartbeats) loop_.Post(kControlLoop, [this] { listener_.RequestConfirmation(); });
 }
 
 void ServingCore::SchedulePoll(Instant time) {

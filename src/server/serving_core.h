@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <set>
 
 #include "io/loop/event_loop.h"
 #include "io/loop/scheduler.h"
@@ -19,6 +21,7 @@ class CoreListener {
   virtual void OnCoreAppliedMap(LoopIndex core, MapVersion version) = 0;
   virtual void RequestMap(MapVersion version, NodeId source) = 0;
   virtual void SubmitReports(std::vector<protocol::SlotReport> reports) = 0;
+  virtual void RequestConfirmation() = 0;
   virtual void Exit(const absl::Status& status) = 0;
 };
 
@@ -43,11 +46,14 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
  private:
   void FinishRecovery(size_t partition_index, absl::StatusOr<storage::RecoveryReport> report);
   void ContinueMapApplication();
+  void SendClockRequests();
 
   Instant GetTime() const override { return loop_.GetTime(); }
   uint64_t GetUnixTimeMs() const override { return clock_.ReadTime(loop_).unix_time_ms; }
-  bool IsUnixTimeVerified() const override;
-  Duration GetWallClockError() const override { return clock_.ReadTime(loop_).error; }
+  replication::ClusterClock::Reading ReadClusterClock() const override {
+    return clock_.ReadTime(loop_);
+  }
+  bool ConfirmClock(std::span<const NodeId> voters, Instant arrival_time) override;
   void SchedulePoll(Instant time) override;
   Duration GetBatchInterval() override { return loop_.GetScheduler().GetBatchInterval(); }
   bool ShouldYield() override { return loop_.GetScheduler().ShouldYield(); }
@@ -59,8 +65,11 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   void OnStorageFailure(const absl::Status& status) override;
 
   bool OnPeerMessage(const io::PeerSender& sender, std::string_view message) override {
-    return confirmations_.HandleMessage(sender, message) ||
-           replicator_.HandleMessage(sender, message);
+    if (!confirmations_.HandleMessage(sender, message)) {
+      return replicator_.HandleMessage(sender, message);
+    }
+    replicator_.OnClockConfirmed();
+    return true;
   }
   void PreviewPeerMessages(std::span<const std::string_view> messages) override {
     replicator_.PreviewMessages(messages);
@@ -84,6 +93,10 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   std::unique_ptr<io::Timer> poll_timer_;
   std::unique_ptr<io::Timer> map_timer_;
   std::unique_ptr<io::Timer> urgent_map_timer_;
+  std::map<NodeId, Instant> clock_request_times_;  // Of the last request to each voter.
+  std::set<NodeId> queued_clock_voters_;
+  Instant next_clock_request_time_;
+  std::unique_ptr<io::Timer> clock_request_timer_;
 };
 
 }  // namespace slotkv::server

@@ -1,12 +1,18 @@
 """Upgrades a loaded cluster from the programs of --released-bin-directory, one node at a time."""
 
 import pytest
+import redis
 
 import faults
 from harness.batch_proxy import open_batch_proxy
 from harness.bulk import connect_native_client, continue_process, pause_with_dropped_write
 from harness.programs import wait_until
-from test_wall_clock import TIME_TO_LIVE_SECONDS, execute_until_accepted, restart_with_clock_offset
+from test_wall_clock import (
+    TIME_TO_LIVE_SECONDS,
+    build_clock_library,
+    execute_until_accepted,
+    restart_with_clock_offset,
+)
 
 SECRETS = {"SLOTKV_PASSWORD": "password of the test", "SLOTKV_PEER_SECRET": "secret of the peers"}
 
@@ -73,7 +79,7 @@ def test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks(pytestc
     cluster.kill_processes(0)
     cluster.programs.environment["SLOTKV_PASSWORD"] = "password that only node 0 accepts"
     cluster.run_local("start-node", "--node", 0)
-    wait_until(lambda: "unchecked wall clock" in "".join(cluster.read_node_logs().values()))
+    wait_until(lambda: "used in place of theirs" in "".join(cluster.read_node_logs().values()))
     cluster.wait_until_settled()
     client = cluster.connect_to_node(0, **cluster.get_client_options())
     assert client.set(key, "value", px=1)
@@ -93,3 +99,28 @@ def test_released_nodes_discard_the_write_of_a_replaced_restore(pytestconfig, cl
         client.put_many(dict.fromkeys(keys, b"new"))
         continue_process(process, expected_status=1)
         assert set(client.get_many(keys)) == {b"new"}
+
+
+def test_first_upgraded_node_with_a_wrong_clock_expires_no_key_if_it_cannot_read_other_clocks(
+    pytestconfig, cluster, tmp_path
+):
+    cluster.programs.environment |= SECRETS
+    start_released_cluster(pytestconfig, cluster)
+    options = cluster.get_client_options()
+    key = cluster.list_keys_of_leader(0, 1, **options)[0]
+    assert cluster.connect_to_node(0, **options).set(key, "value", ex=TIME_TO_LIVE_SECONDS)
+
+    environment = build_clock_library(cluster, 2 * TIME_TO_LIVE_SECONDS, tmp_path)
+    cluster.kill_processes(0)
+    cluster.programs.environment["SLOTKV_PASSWORD"] = "password that only node 0 accepts"
+    cluster.run_local("start-node", "--node", 0, environment=environment)
+    wait_until(lambda: "their client port" in "".join(cluster.read_node_logs().values()))
+    cluster.wait_until_settled()
+    client = cluster.connect_to_node(0, **cluster.get_client_options())
+    for command in (["SET", key, "new value", "EX", TIME_TO_LIVE_SECONDS], ["GET", key]):
+        with pytest.raises(redis.ResponseError, match="^TRYAGAIN"):
+            client.execute_command(*command)
+
+    cluster.programs.environment |= SECRETS
+    restart_with_clock_offset(cluster, 0, 0, tmp_path)
+    assert execute_until_accepted(cluster.connect_to_cluster(**options), "GET", key) == b"value"

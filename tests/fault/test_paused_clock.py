@@ -42,12 +42,7 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 """
 
 
-@pytest.mark.parametrize("is_sent_during_pause", [
-    False,
-    pytest.param(True, marks=pytest.mark.xfail(
-        strict=False, reason="a node learns of its pause only from the next heartbeat"
-    )),
-])
+@pytest.mark.parametrize("is_sent_during_pause", [False, True])
 def test_write_after_a_pause_gets_no_early_expiry_time(cluster, tmp_path, is_sent_during_pause):
     library_path, pause_path = tmp_path / "clock.so", tmp_path / "pause"
     pause_path.write_bytes(struct.pack("l", 0))

@@ -22,14 +22,20 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 """
 
 
-def restart_with_clock_offset(cluster, node, offset_seconds, directory):
+def build_clock_library(cluster, offset_seconds, directory):
+    """Returns the environment of a process whose wall clock has `offset_seconds`."""
     library_path = directory / f"clock{offset_seconds}.so"
     cluster.programs.run_command(
         "cc", "-shared", "-fPIC", f"-DOFFSET_SECONDS={offset_seconds}", "-o", library_path,
         "-x", "c", "-", stdin=CLOCK_LIBRARY_SOURCE,
     )
+    return {"LD_PRELOAD": str(library_path)}
+
+
+def restart_with_clock_offset(cluster, node, offset_seconds, directory):
+    environment = build_clock_library(cluster, offset_seconds, directory)
     cluster.kill_processes(node)
-    cluster.run_local("start", environment={"LD_PRELOAD": str(library_path)})
+    cluster.run_local("start", environment=environment)
     cluster.wait_until_settled()
 
 

@@ -1,8 +1,8 @@
 #include "control/membership/peer_monitor.h"
 
 #include <bit>
+#include <map>
 
-#include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "control/placement/slot_rules.h"
 #include "protocol/feature_level.h"
@@ -77,11 +77,19 @@ absl::btree_map<NodeId, bool> FindPeers(const SlotMap& map, const DataNodes& dat
   return peers;
 }
 
-// See replication::ClusterClock::PeerTime.
-uint32_t GetRackId(const SlotMap& map, NodeId self, NodeId peer) {
-  const std::string& rack = map.nodes.at(peer).rack;
-  const protocol::NodeInfo* const own_info = map.FindNode(self);
-  return own_info == nullptr || own_info->rack == rack ? 0 : ComputeChecksum(rack) | 1;
+// Racks can have time servers of their own, and most peers are in other racks.
+void SetClockVoters(const SlotMap& map, NodeId self, const absl::btree_map<NodeId, bool>& peers,
+                    replication::ClusterClock& clock) {
+  constexpr size_t kMinRackCount = 3;
+  std::map<std::string_view, uint32_t> rack_ids;
+  if (const protocol::NodeInfo* const own_info = map.FindNode(self)) rack_ids[own_info->rack] = 0;
+  for (const auto& [node, info] : map.nodes) rack_ids.emplace(info.rack, rack_ids.size());
+  std::vector<replication::ClusterClock::Voter> voters;
+  for (const auto& [node, is_follower] : peers) {
+    voters.push_back(
+        {node, rack_ids.at(map.nodes.at(node).rack), map.HasState(node, NodeState::kDown)});
+  }
+  clock.SetVoters(voters, rack_ids.size() >= kMinRackCount);
 }
 
 }  // namespace
@@ -118,6 +126,7 @@ void PeerMonitor::SetMap(MapPointer map) {
   }
   data_nodes_ = DataNodes(*map_);
   const absl::btree_map<NodeId, bool> permanent_peers = FindPeers(*map_, data_nodes_, self_);
+  SetClockVoters(*map_, self_.node, permanent_peers, leases_.GetClusterClock());
   absl::erase_if(peers_, [&](const auto& entry) {
     return !map_->IsCurrent({entry.first, entry.second.incarnation}) ||
            (!permanent_peers.contains(entry.first) && entry.first != map_->controller.node);
@@ -240,13 +249,15 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
       heartbeat.echo_time <= now) {
     peer.answered_time = heartbeat.echo_time;
     peer.answer_version = heartbeat.map_version;
+    replication::ClusterClock::Sample sample{sender.incarnation, heartbeat.echo_time,
+                                             heartbeat.send_time};
     if (heartbeat.extension) {
-      leases_.RecordUnixTime(sender.node,
-                             {heartbeat.extension->unix_time_ms, sender.incarnation,
-                              heartbeat.send_time, GetRackId(*map_, self_.node, sender.node)},
-                             heartbeat.echo_time, loop_.GetUnixTimeMs());
+      sample.unix_time_ms = heartbeat.extension->unix_time_ms;
+      leases_.RecordUnixTime(sender.node, *sample.unix_time_ms, heartbeat.echo_time);
       leases_.RecordCommitOfferId(sender.node, heartbeat.extension->commit_offer_id, now);
     }
+    leases_.GetClusterClock().RecordSample(sender.node, sample, loop_.GetUnixTimeMs(),
+                                           loop_.GetTime());
     if (applied_version_ >= sender.incarnation) {
       leases_.RecordHeartbeatReply(sender.node, heartbeat.echo_time);
     }

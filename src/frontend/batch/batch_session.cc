@@ -334,6 +334,9 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
     PendingWrite* const write = path.StartWrite(connection_, request);
     if (write == nullptr) return 0;
     write->AddMutation(mutation);
+    if (mutation.HasExpiry() && item.options.expiry_mode == protocol::ExpiryMode::kRelative) {
+      write->time_to_live_ms = item.options.expiry_ms;
+    }
     write->frame_item_index = item_index_;
     write->request = item.header.request;
     write->client_deadline = deadline_;

@@ -26,6 +26,11 @@ struct Options {
   std::string_view time;
 };
 
+struct Expiry {
+  uint64_t time_ms = 0;          // Zero for none.
+  uint64_t time_to_live_ms = 0;  // See WriteOperation.
+};
+
 uint64_t GetUnixTimeMs(const CommandCall& call) {
   return call.session.GetConnection().GetCore().GetUnixTimeMs();
 }
@@ -41,8 +46,8 @@ std::optional<int64_t> ParseInteger(std::string_view text) {
 
 // Returns the expiry time that `text` states, with 1 for any earlier one, or nullopt after adding
 // an error to the reply.
-std::optional<uint64_t> ParseExpiryTime(CommandCall& call, std::string_view text, TimeFormat format,
-                                        bool must_be_positive) {
+std::optional<Expiry> ParseExpiryTime(CommandCall& call, std::string_view text, TimeFormat format,
+                                      bool must_be_positive) {
   const std::optional<int64_t> count = ParseInteger(text);
   if (!count) {
     call.reply.AddError("ERR value is not an integer or out of range");
@@ -60,8 +65,10 @@ std::optional<uint64_t> ParseExpiryTime(CommandCall& call, std::string_view text
                                         : ""));
     return std::nullopt;
   }
-  if (!format.is_absolute) time_ms += static_cast<int64_t>(GetUnixTimeMs(call));
-  return std::clamp<int64_t>(time_ms, 1, protocol::kMaxExpiryMs);
+  if (time_ms <= 0) return Expiry{1};
+  const auto stated_ms = static_cast<uint64_t>(time_ms);
+  if (format.is_absolute) return Expiry{stated_ms};
+  return Expiry{std::min(GetUnixTimeMs(call) + stated_ms, protocol::kMaxExpiryMs), stated_ms};
 }
 
 std::optional<TimeFormat> FindTimeFormat(std::string_view option) {
@@ -111,7 +118,7 @@ size_t ParseOption(Arguments arguments, bool is_set, Options& options) {
 
 // Parses the options of SET or GETEX, and returns the expiry time that they state, or zero. Returns
 // nullopt after adding an error to the reply.
-std::optional<uint64_t> ParseOptions(CommandCall& call, bool is_set, Options& options) {
+std::optional<Expiry> ParseOptions(CommandCall& call, bool is_set, Options& options) {
   for (Arguments rest = call.arguments.subspan(is_set ? 3 : 2); !rest.empty();) {
     const size_t count = ParseOption(rest, is_set, options);
     if (count == 0) {
@@ -123,7 +130,7 @@ std::optional<uint64_t> ParseOptions(CommandCall& call, bool is_set, Options& op
     }
     rest = rest.subspan(count);
   }
-  if (!options.time_format) return 0;
+  if (!options.time_format) return Expiry{};
   return ParseExpiryTime(call, options.time, *options.time_format, /*must_be_positive=*/true);
 }
 
@@ -154,7 +161,7 @@ std::optional<replication::ExpiryCondition> ParseExpiryCondition(CommandCall& ca
 }
 
 void StartWrite(CommandCall& call, const Mutation& mutation, const ConditionalWrite& rule,
-                ReplyFormat format) {
+                ReplyFormat format, uint64_t time_to_live_ms = 0) {
   const SlotId slot = protocol::ComputeSlot(mutation.key);
   WriteRequest request{
       .type = mutation.type == MutationType::kPut ? OperationType::kPut : OperationType::kDelete,
@@ -168,6 +175,7 @@ void StartWrite(CommandCall& call, const Mutation& mutation, const ConditionalWr
   if (write == nullptr) return;
   write->reply_format = rule.returns_value ? ReplyFormat::kPreviousValue : format;
   write->AddMutation(mutation);
+  write->time_to_live_ms = time_to_live_ms;
 }
 
 Mutation MakePut(const CommandCall& call, size_t value_index, uint64_t expiry_time_ms = 0) {
@@ -175,19 +183,21 @@ Mutation MakePut(const CommandCall& call, size_t value_index, uint64_t expiry_ti
 }
 
 // Rewrites the key with its present value.
-void StartExpiryChange(CommandCall& call, uint64_t expiry_time_ms,
-                       replication::ExpiryCondition condition, bool returns_value = false) {
-  StartWrite(call, {.key = call.arguments[1], .expiry_time_ms = expiry_time_ms},
+void StartExpiryChange(CommandCall& call, Expiry expiry, replication::ExpiryCondition condition,
+                       bool returns_value = false) {
+  StartWrite(call, {.key = call.arguments[1], .expiry_time_ms = expiry.time_ms},
              {WriteCondition::kIfPresent, condition, Retention::kValue, returns_value},
-             ReplyFormat::kBoolean);
+             ReplyFormat::kBoolean, expiry.time_to_live_ms);
 }
 
 }  // namespace
 
 void ExecuteSetWithOptions(CommandCall& call) {
   Options options;
-  const std::optional<uint64_t> time_ms = ParseOptions(call, /*is_set=*/true, options);
-  if (time_ms) StartWrite(call, MakePut(call, 2, *time_ms), options.rule, ReplyFormat::kDefault);
+  const std::optional<Expiry> expiry = ParseOptions(call, /*is_set=*/true, options);
+  if (!expiry) return;
+  StartWrite(call, MakePut(call, 2, expiry->time_ms), options.rule, ReplyFormat::kDefault,
+             expiry->time_to_live_ms);
 }
 
 void ExecuteSetIfAbsent(CommandCall& call) {
@@ -207,9 +217,9 @@ void ExecuteGetAndDelete(CommandCall& call) {
 void ExecuteGetAndExpire(CommandCall& call) {
   if (call.arguments.size() == 2) return ExecuteGet(call);
   Options options;
-  const std::optional<uint64_t> time_ms = ParseOptions(call, /*is_set=*/false, options);
-  if (!time_ms) return;
-  StartExpiryChange(call, *time_ms, {.requires_any = options.removes_expiry},
+  const std::optional<Expiry> expiry = ParseOptions(call, /*is_set=*/false, options);
+  if (!expiry) return;
+  StartExpiryChange(call, *expiry, {.requires_any = options.removes_expiry},
                     /*returns_value=*/true);
 }
 
@@ -219,18 +229,20 @@ void ExecuteDeleteIfEqual(CommandCall& call) {
              ReplyFormat::kBoolean);
 }
 
-void ExecutePersist(CommandCall& call) { StartExpiryChange(call, 0, {.requires_any = true}); }
+void ExecutePersist(CommandCall& call) { StartExpiryChange(call, {}, {.requires_any = true}); }
 
 void SetWithTimeToLive(CommandCall& call, TimeFormat format) {
-  const auto time_ms = ParseExpiryTime(call, call.arguments[2], format, /*must_be_positive=*/true);
-  if (time_ms) StartWrite(call, MakePut(call, 3, *time_ms), {}, ReplyFormat::kDefault);
+  const auto expiry = ParseExpiryTime(call, call.arguments[2], format, /*must_be_positive=*/true);
+  if (!expiry) return;
+  StartWrite(call, MakePut(call, 3, expiry->time_ms), {}, ReplyFormat::kDefault,
+             expiry->time_to_live_ms);
 }
 
 void ChangeExpiry(CommandCall& call, TimeFormat format) {
   const auto condition = ParseExpiryCondition(call);
   if (!condition) return;
-  const auto time_ms = ParseExpiryTime(call, call.arguments[2], format, /*must_be_positive=*/false);
-  if (time_ms) StartExpiryChange(call, *time_ms, *condition);
+  const auto expiry = ParseExpiryTime(call, call.arguments[2], format, /*must_be_positive=*/false);
+  if (expiry) StartExpiryChange(call, *expiry, *condition);
 }
 
 void ReadExpiry(CommandCall& call, ReplyFormat format) {

@@ -1,10 +1,9 @@
 #include "replication/lease/cluster_clock.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
-#include <vector>
 
-#include "base/clock_drift.h"
 #include "base/instrumentation.h"
 
 namespace slotkv::replication {
@@ -12,171 +11,238 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// With this node's, their clocks outvote one that is wrong.
-constexpr size_t kMinPeerCount = 2;
-// Once too few samples are younger, the previous median votes in place of the silent peers.
-constexpr Duration kSampleLifetime = std::chrono::seconds(2);
-// After a peer falls silent or answers again, each running peer answers within this time.
-constexpr Duration kAnswerTimeout = std::chrono::seconds(2);
-constexpr Duration kUpdateInterval = milliseconds(100);
-// A write whose expiry time comes from the uncorrected clock reaches its owner core in this time.
-constexpr Duration kCorrectionDelay = std::chrono::seconds(1);
-// A tie over a smaller difference, as from drift, is not worth refusing writes for.
-constexpr Duration kMinTieDifference = std::chrono::minutes(1);
+constexpr Duration kMaxError = kWallClockTolerance / 2;
+// A peer's monotonic clock may gain this much on its anchor before that counts as a pause.
+constexpr Duration kMaxUndetectedPause = milliseconds(100);
+// The delay of a probe is not part of Verdict::max_delay, and must not outvote a correct clock.
+constexpr Duration kMaxProbeDelay = milliseconds(400);
+static_assert(kMaxProbeDelay < kMaxError);
+// The monotonic votes would keep the error of an agreement among samples with a longer delay.
+constexpr Duration kMaxAgreementDelay = milliseconds(250);
+constexpr Duration kUpdateInterval = milliseconds(50);
+constexpr Duration kMaxPendingDuration = std::chrono::seconds(1);
+constexpr uint64_t kRackWeight = uint64_t{1} << 32;
 
-bool IsWithinTolerance(Instant first_epoch, Instant second_epoch) {
-  return std::chrono::abs(first_epoch - second_epoch) <= kWallClockTolerance;
+Duration ComputeOffset(uint64_t unix_time_ms, Instant now) {
+  return milliseconds(unix_time_ms) - now.time_since_epoch();
 }
 
-size_t CountNear(const std::vector<Instant>& epochs, Instant center) {
-  return std::ranges::count_if(
-      epochs, [center](Instant epoch) { return IsWithinTolerance(epoch, center); });
-}
-
-// Returns whether half of all clocks agree with `own_epoch`, and the others with another time.
-bool IsTied(const std::vector<Instant>& epochs, Instant own_epoch) {
-  const Instant median_epoch = epochs[epochs.size() / 2];
-  return std::chrono::abs(median_epoch - own_epoch) > kMinTieDifference &&
-         2 * (CountNear(epochs, own_epoch) + 1) == epochs.size() + 1 &&
-         2 * CountNear(epochs, median_epoch) == epochs.size() + 1;
-}
-
-// Returns the median of `epochs` or, of two middle ones, the point between them that is nearest to
-// `reference_epoch`. Requires: `epochs` is not empty.
-Instant FindMedian(std::vector<Instant> epochs, Instant reference_epoch) {
-  std::ranges::sort(epochs);
-  return std::clamp(reference_epoch, epochs[(epochs.size() - 1) / 2], epochs[epochs.size() / 2]);
+uint64_t ComputeUnixTimeMs(Duration offset, Instant now) {
+  return std::max<int64_t>((now.time_since_epoch() + offset) / milliseconds(1), 0);
 }
 
 }  // namespace
 
-bool ClusterClock::IsCurrent(const Sample& sample, Instant now) const {
-  return sample.time >= jump_time_ && now - sample.time <= kSampleLifetime;
+Duration ClusterClock::Verdict::SelectOffset(Duration own_offset) const {
+  if (!bounds.AreInAgreement()) return std::clamp(own_offset, bounds.lower, bounds.upper);
+  const bool is_own_clock_correct =
+      bounds.upper - own_offset <= kMaxError && own_offset - bounds.lower <= kMaxError + max_delay;
+  return is_own_clock_correct ? own_offset : bounds.GetMidpoint();
 }
 
-ClusterClock::Votes ClusterClock::CollectVotes(Instant own_epoch, Instant now,
-                                               bool requires_rack_majority) const {
-  std::vector<Instant> node_epochs;
-  std::vector<Instant> own_rack_epochs;
-  std::map<uint32_t, Votes> other_racks;  // Also the silent ones.
-  for (const auto& [peer, sample] : samples_) {
-    const uint32_t rack_id = sample.peer_time.rack_id;
-    if (rack_id != 0) ++other_racks[rack_id].voter_count;
-    if (!IsCurrent(sample, now)) continue;
-    node_epochs.push_back(sample.unix_epoch);
-    (rack_id == 0 ? own_rack_epochs : other_racks[rack_id].epochs).push_back(sample.unix_epoch);
+void ClusterClock::SetVoters(std::span<const Voter> peers, bool weighs_racks) {
+  std::map<NodeId, Peer> previous_peers = std::exchange(peers_, {});
+  for (const Voter& voter : peers) {
+    peers_.insert(previous_peers.extract(voter.node));
+    peers_[voter.node].voter = voter;
   }
-  if (other_racks.size() < kMinPeerCount) return {std::move(node_epochs), samples_.size()};
-
-  // It decides for a rack that is split evenly. The later of two epochs expires fewer keys.
-  node_epochs.push_back(own_epoch);
-  const Instant node_median = FindMedian(std::move(node_epochs), Instant::max());
-  Votes votes{.epochs = {}, .voter_count = other_racks.size()};
-  for (const auto& [rack_id, rack] : other_racks) {
-    if (rack.epochs.empty()) continue;
-    const Instant rack_epoch = FindMedian(rack.epochs, node_median);
-    if (!requires_rack_majority || 2 * CountNear(rack.epochs, rack_epoch) > rack.voter_count) {
-      votes.epochs.push_back(rack_epoch);
-    }
-  }
-  // The other nodes of this rack vote in place of this one if they agree with the only other rack.
-  if (!median_epoch_ && votes.epochs.size() == 1 && !own_rack_epochs.empty()) {
-    const Instant rack_epoch = FindMedian(std::move(own_rack_epochs), own_epoch);
-    if (IsWithinTolerance(rack_epoch, votes.epochs.front()) &&
-        !IsWithinTolerance(rack_epoch, own_epoch)) {
-      votes.epochs.push_back(rack_epoch);
-    }
-  }
-  return votes;
+  for (const auto& [node, peer] : previous_peers) anchors_[node].anchor.store(Duration::min());
+  weighs_racks_ = weighs_racks;
+  next_update_time_ = Instant::min();
 }
 
-bool ClusterClock::IsNewJump(NodeId node, const PeerTime& peer_time, Instant now) const {
-  const auto entry = samples_.find(node);
-  if (entry == samples_.end()) return false;
-  const Sample& sample = entry->second;
-  if (peer_time.incarnation == 0 || peer_time.incarnation != sample.peer_time.incarnation ||
-      sample.time < jump_time_) {
-    return false;
-  }
-  const Duration own_duration = now - sample.time;
-  const Duration peer_duration = peer_time.monotonic_time - sample.peer_time.monotonic_time;
-  // A jump of this node's clock and a pause of the peer's have the opposite sign.
-  return SubtractDriftMargin(std::max(own_duration, peer_duration)) >=
-         std::min(own_duration, peer_duration) + kMaxClockSampleDelay;
+bool ClusterClock::IsCurrent(const Peer& peer, Instant now) const {
+  return peer.request_time > std::max(max_anchor_time_, now - kClockSampleLifetime);
 }
 
-void ClusterClock::RecordSample(NodeId node, const PeerTime& peer_time, uint64_t wall_time_ms,
+void ClusterClock::RecordSample(NodeId node, const Sample& sample, uint64_t wall_time_ms,
                                 Instant now) {
-  if (IsNewJump(node, peer_time, now)) {
-    SLOTKV_PROBE("replication.monotonic_clock_jump");
-    jump_time_ = next_update_time_ = now;
-    median_epoch_.reset();
+  const auto entry = peers_.find(node);
+  if (entry == peers_.end() || now - sample.request_time >= kClockSampleLifetime) return;
+  Peer& peer = entry->second;
+  const bool was_current = IsCurrent(peer, now);
+  if (peer.incarnation != sample.incarnation) {
+    peer = {.voter = peer.voter, .incarnation = sample.incarnation};
   }
-  const Sample new_sample{now, now - milliseconds(peer_time.unix_time_ms), peer_time};
-  const bool was_silent = !samples_.contains(node) || !IsCurrent(samples_.at(node), now);
-  samples_.insert_or_assign(node, new_sample);
-  const bool had_majority = correction_start_time_.load() != Instant::max();
-  if (!was_silent && had_majority && now < next_update_time_) return;
+  // During a silence, a pause of the peer or a jump of this node's clock could hide a pause.
+  const bool was_silent = peer.request_time <= now - kClockSampleLifetime;
+  peer.request_time = sample.request_time;
+  peer.delay = now - sample.request_time;
+  peer.monotonic_offset = sample.monotonic_time - now;
+  peer.needs_probe = !sample.unix_time_ms;
+
+  const std::optional<Probe> probe = std::exchange(peer.probe, std::nullopt);
+  if (was_silent || peer.monotonic_offset - peer.anchor > kMaxUndetectedPause) {
+    if (!was_silent) SLOTKV_PROBE("replication.monotonic_clock_jump");
+    anchors_[node].anchor.store(Duration::min());
+    peer.anchor = Duration::max();
+    peer.anchor_time = now;
+  } else if (probe && probe->delay + (peer.anchor - peer.monotonic_offset) <= kMaxProbeDelay) {
+    // Neither monotonic clock has jumped around the probe.
+    peer.wall_base = probe->wall_offset - peer.anchor;
+  }
+  peer.anchor = std::min(peer.anchor, sample.monotonic_time - sample.request_time);
+  if (sample.unix_time_ms) {
+    peer.wall_base = ComputeOffset(*sample.unix_time_ms, sample.monotonic_time);
+  }
+
+  if (!was_current || probe || peer.anchor_time == now || now >= next_update_time_) {
+    UpdateVerdict(ComputeOffset(wall_time_ms, now), now);
+  }
+  if (IsConfirmation(node, sample, now)) anchors_[node].confirmed_time.store(sample.request_time);
+}
+
+void ClusterClock::RecordProbe(NodeId node, uint64_t unix_time_ms, Instant request_time,
+                               Instant now) {
+  if (const auto entry = peers_.find(node); entry != peers_.end()) {
+    entry->second.probe = {ComputeOffset(unix_time_ms, now), now - request_time};
+  }
+}
+
+std::vector<NodeId> ClusterClock::ListPeersToProbe(Instant now) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.needs_probe && IsCurrent(peer, now)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+template <typename Function>
+std::optional<ClusterClock::Bounds> ClusterClock::ComputeBounds(std::optional<Duration> own_vote,
+                                                                Function get_vote,
+                                                                Instant now) const {
+  std::map<uint32_t, uint64_t> rack_sizes{{0, 1}};
+  std::vector<std::pair<Duration, uint32_t>> votes;  // With the rack of each.
+  if (own_vote) votes.emplace_back(*own_vote, 0);
+  for (const auto& [node, peer] : peers_) {
+    const bool is_current = IsCurrent(peer, now);
+    const uint32_t rack_id = weighs_racks_ ? peer.voter.rack_id : 0;
+    if (is_current || !peer.voter.is_down) ++rack_sizes[rack_id];
+    const std::optional<Duration> vote = get_vote(peer);
+    if (is_current && vote) votes.emplace_back(*vote, rack_id);
+  }
+  // Returns the vote that completes the first quorum.
+  const auto find_bound = [&](auto begin, auto end) -> std::optional<Duration> {
+    uint64_t weight = 0;
+    for (auto vote = begin; vote != end; ++vote) {
+      weight += kRackWeight / rack_sizes.at(vote->second);
+      if (vote != begin && 2 * weight > rack_sizes.size() * kRackWeight) return vote->first;
+    }
+    return std::nullopt;
+  };
+  std::ranges::sort(votes);
+  const std::optional<Duration> lower = find_bound(votes.rbegin(), votes.rend());
+  const std::optional<Duration> upper = find_bound(votes.begin(), votes.end());
+  if (!lower || !upper) return std::nullopt;
+  return Bounds{*lower, *upper};
+}
+
+void ClusterClock::UpdateVerdict(Duration own_offset, Instant now) {
   next_update_time_ = now + kUpdateInterval;
-
-  const size_t sample_count = std::ranges::count_if(
-      samples_, [&](const auto& entry) { return IsCurrent(entry.second, now); });
-  if (std::exchange(current_sample_count_, sample_count) != sample_count || was_silent) {
-    answer_deadline_ = now + kAnswerTimeout;
+  Instant min_request_time = now;
+  Instant max_anchor_time = Instant::min();
+  Duration max_delay{};
+  for (const auto& [node, peer] : peers_) {
+    if (!IsCurrent(peer, now)) continue;
+    min_request_time = std::min(min_request_time, peer.request_time);
+    max_anchor_time = std::max(max_anchor_time, peer.anchor_time);
+    max_delay = std::max(max_delay, peer.delay);
   }
 
-  const Instant own_epoch = now - milliseconds(wall_time_ms);
-  const Votes votes = CollectVotes(own_epoch, now, /*requires_rack_majority=*/true);
-  const bool expects_answers = now < answer_deadline_ && sample_count < samples_.size();
-  std::vector<Instant> epochs = CollectVotes(own_epoch, now, expects_answers).epochs;
-  const bool has_all_votes = epochs.size() == votes.voter_count;
-  if (epochs.empty()) epochs.push_back(new_sample.unix_epoch);
-  if (median_epoch_ && epochs.size() < kMinPeerCount) epochs.push_back(*median_epoch_);
-  std::ranges::sort(epochs);
-  const Instant median_epoch = FindMedian(epochs, own_epoch);
-  const bool is_own_clock_right = IsWithinTolerance(median_epoch, own_epoch);
-  const size_t agreeing_count =
-      CountNear(votes.epochs, median_epoch) + (is_own_clock_right ? 1 : 0);
-  const bool is_confirmed = has_all_votes || 2 * agreeing_count > votes.voter_count + 1 ||
-                            (median_epoch_ && IsWithinTolerance(median_epoch, *median_epoch_));
-  if (!is_confirmed && expects_answers) {
-    is_awaiting_votes_.store(true);
-    correction_start_time_.store(Instant::max());
-    return;
+  const auto get_wall_vote = [](const Peer& peer) {
+    return peer.wall_base ? std::optional(*peer.wall_base + peer.monotonic_offset) : std::nullopt;
+  };
+  const auto get_monotonic_vote = [](const Peer& peer) {
+    return peer.agreed_base ? std::optional(*peer.agreed_base + peer.anchor) : std::nullopt;
+  };
+  std::optional<Bounds> bounds = ComputeBounds(own_offset, get_wall_vote, now);
+  const bool do_wall_clocks_agree = bounds && bounds->AreInAgreement();
+  if (bounds && !do_wall_clocks_agree) {
+    const std::optional<Bounds> monotonic = ComputeBounds(agreed_offset_, get_monotonic_vote, now);
+    if (monotonic && monotonic->AreInAgreement() &&
+        bounds->lower - monotonic->upper <= kWallClockTolerance &&
+        monotonic->lower - bounds->upper <= kWallClockTolerance) {
+      bounds = monotonic;
+    }
   }
 
-  const bool has_majority = epochs.size() >= kMinPeerCount && !IsTied(epochs, own_epoch);
-  if (!has_majority) correction_start_time_.store(Instant::max());
-  max_epoch_.store(epochs[epochs.size() / 2]);
-  min_epoch_.store(epochs[(epochs.size() - 1) / 2]);
-  if (has_majority && !had_majority) correction_start_time_.store(now);
-  is_awaiting_votes_.store(false);
-  if (is_confirmed && (has_majority || is_own_clock_right)) median_epoch_ = median_epoch;
+  const bool is_verified = bounds && bounds->AreInAgreement();
+  verdict_.dispute_time =
+      is_verified ? Instant::max() : std::min(verdict_.dispute_time, now + kMaxPendingDuration);
+  // The previous bounds remain the better estimate while votes may still arrive.
+  if (is_verified || (bounds && now >= verdict_.dispute_time)) {
+    verdict_ = {*bounds, max_delay, now + kClockSampleLifetime, verdict_.dispute_time, 1};
+  } else {
+    verdict_.expiry = Instant::min();
+  }
+  PublishVerdict();
+
+  // Otherwise a pause of this node may lie between the samples.
+  if (do_wall_clocks_agree && max_anchor_time < min_request_time &&
+      max_delay <= kMaxAgreementDelay) {
+    agreed_offset_ = bounds->GetMidpoint();
+    for (auto& [node, peer] : peers_) {
+      if (IsCurrent(peer, now)) peer.agreed_base = *agreed_offset_ - peer.anchor;
+    }
+  }
+  for (const auto& [node, peer] : peers_) {
+    if (peer.request_time <= now - kClockSampleLifetime) {
+      anchors_[node].anchor.store(Duration::min());
+    } else if (peer.anchor_time < min_request_time) {
+      max_anchor_time_ = std::max(max_anchor_time_, peer.anchor_time);
+      anchors_[node].incarnation.store(peer.incarnation);
+      anchors_[node].anchor.store(peer.anchor);
+    }
+  }
+}
+
+void ClusterClock::PublishVerdict() {
+  const auto words = std::bit_cast<VerdictWords>(verdict_);
+  ++verdict_sequence_;
+  for (size_t index = 0; index < words.size(); ++index) verdict_words_[index].store(words[index]);
+  ++verdict_sequence_;
+}
+
+ClusterClock::Verdict ClusterClock::LoadVerdict() const {
+  while (const uint64_t sequence = verdict_sequence_.load()) {
+    VerdictWords words;
+    for (size_t index = 0; index < words.size(); ++index) {
+      words[index] = verdict_words_[index].load();
+    }
+    if (sequence % 2 == 0 && sequence == verdict_sequence_.load()) {
+      return std::bit_cast<Verdict>(words);
+    }
+  }
+  return {};
+}
+
+bool ClusterClock::IsConfirmation(NodeId node, const Sample& sample, Instant now) const {
+  return anchors_[node].incarnation.load() == sample.incarnation &&
+         sample.monotonic_time - now - kMaxUndetectedPause <= anchors_[node].anchor.load();
 }
 
 ClusterClock::Reading ClusterClock::ReadTime(uint64_t wall_time_ms, Instant now) const {
-  if (is_awaiting_votes_.load()) {
-    return {.unix_time_ms = wall_time_ms, .state = State::kDisputed, .is_awaiting_votes = true};
+  const Verdict verdict = LoadVerdict();
+  Reading reading{.unix_time_ms = wall_time_ms,
+                  .state = now < verdict.dispute_time ? State::kPending : State::kDisputed};
+  if (verdict.has_bounds == 0) return reading;
+  if (SLOTKV_PLANTED_BUG("trust_own_wall_clock")) {
+    return {wall_time_ms, wall_time_ms, {}, State::kVerified};
   }
-  const Instant correction_start_time = correction_start_time_.load();
-  const Instant min_epoch = min_epoch_.load();
-  if (min_epoch == Instant::max()) {
-    return {wall_time_ms, {}, is_check_waived_.load() ? State::kWaived : State::kUnchecked};
+  const Bounds& bounds = verdict.bounds;
+  const Duration own_offset = ComputeOffset(wall_time_ms, now);
+  const Duration offset = verdict.SelectOffset(own_offset);
+  reading.unix_time_ms = ComputeUnixTimeMs(offset, now);
+  reading.error = own_offset - offset;
+  if (!bounds.AreInAgreement()) {
+    const bool is_ahead = offset - bounds.lower > bounds.upper - offset;
+    reading.error = own_offset - (is_ahead ? bounds.lower : bounds.upper);
   }
-  const Instant own_epoch = now - milliseconds(wall_time_ms);
-  const Instant median_epoch = std::min(std::max(own_epoch, min_epoch), max_epoch_.load());
-  const Duration error = median_epoch - own_epoch;
-  if (std::chrono::abs(error) <= kWallClockTolerance ||
-      SLOTKV_PLANTED_BUG("trust_own_wall_clock")) {
-    return {wall_time_ms, {}, State::kVerified};
+  if (now < verdict.expiry) {
+    reading.min_unix_time_ms = ComputeUnixTimeMs(std::min(offset, bounds.lower + kMaxError), now);
+    if (bounds.AreInAgreement()) reading.state = State::kVerified;
   }
-  // The epochs may be of a later update.
-  if (correction_start_time == Instant::max() ||
-      correction_start_time != correction_start_time_.load()) {
-    return {wall_time_ms, error, State::kDisputed};
-  }
-  return {static_cast<uint64_t>((now - median_epoch) / milliseconds(1)), error,
-          now - correction_start_time < kCorrectionDelay ? State::kDisputed : State::kVerified};
+  return reading;
 }
 
 }  // namespace slotkv::replication

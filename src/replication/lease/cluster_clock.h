@@ -1,101 +1,157 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/types.h"
 
 namespace slotkv::replication {
 
-// A wall clock that is within this distance of the cluster's time counts as right.
+// Clocks that differ by at most this agree. A verified time is within half of it of their votes.
 inline constexpr Duration kWallClockTolerance = std::chrono::seconds(1);
-// A sample that a pause or a partition may have delayed for longer does not tell the present time.
-inline constexpr Duration kMaxClockSampleDelay = std::chrono::milliseconds(750);
+// A sample votes for this long after the heartbeat that it answers was sent.
+inline constexpr Duration kClockSampleLifetime = std::chrono::milliseconds(750);
 
-// The Unix time by which keys expire: that of this node's wall clock or, if that is wrong, the
-// median of this node's and its peers'. One wrong clock cannot move it. Most peers are in other
-// racks, which can have time servers of their own, so each of three or more racks has one vote.
-// Invariant: while a silent voter may still answer, a time is verified only if a majority of all
-// voters, the silent ones included, agrees with it, or did so before and no clock has jumped since.
-// Threads: the control loop records samples, and every loop reads.
+// The Unix time by which keys expire (journal/clock-quorum.md).
+//
+// The *voters* are this node and its heartbeat peers, except silent ones that are marked down. A
+// *quorum* has two voters or more, and over half of the weight of all. The votes give two bounds:
+// one quorum says that the time is at least the lower, and one that it is at most the upper.
+//
+// Invariant: if the wrong clocks are no quorum, the true time lies between the bounds. Therefore
+// - a key is deleted only by the lower bound, and only while that is recent;
+// - an expiry time is computed only from recent bounds that agree, after a peer has confirmed that
+//   this node's monotonic clock, on which they are kept, has not stopped since their samples.
+// If the bounds of the wall clocks disagree, the monotonic clocks vote in the same way, each from
+// the time at which the wall clocks last agreed.
+//
+// Threads: the control loop calls the methods that are not const. Every loop reads.
 class ClusterClock {
  public:
   enum class State : uint8_t {
-    kUnchecked,  // No peer has stated its time.
-    kWaived,     // The same, after WaiveCheck().
-    kDisputed,   // Votes are missing, or they differ and have had no majority for a second.
+    kPending,   // Votes are missing or differ, as they briefly do after a start or a pause.
+    kDisputed,  // That has lasted.
     kVerified,
   };
 
   struct Reading {
-    uint64_t unix_time_ms = 0;
-    // By how much this node's wall clock leads the peers', or zero within kWallClockTolerance.
+    uint64_t unix_time_ms = 0;  // An estimate, unless it is verified.
+    // Only keys that have expired by this time may be deleted. At most `unix_time_ms`.
+    uint64_t min_unix_time_ms = 0;
+    // By how much this node's wall clock leads the others. Zero if it is used and not disputed.
     Duration error{};
-    State state = State::kUnchecked;
-    bool is_awaiting_votes = false;  // `error` is then unknown.
-
-    // Returns whether the time has been checked, or its check waived, with at most that error.
-    bool HasErrorWithin(Duration tolerance) const {
-      return state != State::kUnchecked && !is_awaiting_votes &&
-             std::chrono::abs(error) <= tolerance;
-    }
+    State state = State::kPending;
   };
 
-  // What the clocks of a peer have shown.
-  struct PeerTime {
-    uint64_t unix_time_ms = 0;
-    Incarnation incarnation = 0;  // Zero if `monotonic_time` is unknown.
-    Instant monotonic_time{};
+  struct Voter {
+    NodeId node = kNoNode;
     uint32_t rack_id = 0;  // Zero for the rack of this node.
+    bool is_down = false;
   };
 
-  // Records the time of `node` just before `now`, when this node's wall clock shows `wall_time_ms`.
-  void RecordSample(NodeId node, const PeerTime& peer_time, uint64_t wall_time_ms, Instant now);
-  // Records that the running peers are unable to state their times.
-  void WaiveCheck() { is_check_waived_.store(true); }
+  // The clocks of a peer in its answer to a message of `request_time`.
+  struct Sample {
+    Incarnation incarnation = 0;
+    Instant request_time;
+    Instant monotonic_time;
+    std::optional<uint64_t> unix_time_ms;  // Release 0.2.0 states none.
+  };
 
-  // `wall_time_ms` is the time of this node's wall clock at `now`.
+  // With `weighs_racks`, all racks have the same weight, and otherwise all nodes.
+  void SetVoters(std::span<const Voter> peers, bool weighs_racks);
+  // In every method, `wall_time_ms` is the time of this node's wall clock at `now`.
+  void RecordSample(NodeId node, const Sample& sample, uint64_t wall_time_ms, Instant now);
+  // Records the time that `node` has stated since `request_time`, for its samples that have none.
+  void RecordProbe(NodeId node, uint64_t unix_time_ms, Instant request_time, Instant now);
+  // Returns the voters that answer heartbeats without a time.
+  std::vector<NodeId> ListPeersToProbe(Instant now) const;
+
   Reading ReadTime(uint64_t wall_time_ms, Instant now) const;
-
   template <typename Loop>
   Reading ReadTime(const Loop& loop) const {
     return ReadTime(loop.GetUnixTimeMs(), loop.GetTime());
   }
 
+  // Returns whether `sample` shows that no later reading lags by a pause before its request.
+  bool IsConfirmation(NodeId node, const Sample& sample, Instant now) const;
+  // Returns the latest request time of a recorded sample of `node` that was a confirmation.
+  Instant GetConfirmedTime(NodeId node) const { return anchors_[node].confirmed_time.load(); }
+
  private:
-  struct Sample {
-    Instant time;
-    Instant unix_epoch;  // When, on this node's monotonic clock, that Unix time was zero.
-    PeerTime peer_time;
+  // An *offset* is the time of a clock minus that of this node's monotonic clock.
+  struct Bounds {
+    bool AreInAgreement() const { return upper - lower <= kWallClockTolerance; }
+    Duration GetMidpoint() const { return lower + (upper - lower) / 2; }
+
+    Duration lower{};
+    Duration upper{};
   };
 
-  struct Votes {
-    std::vector<Instant> epochs;  // Of the other racks if there are two, or else of the peers.
-    size_t voter_count = 0;       // Includes the silent voters, but not this node or its rack.
+  struct Verdict {
+    // Returns the offset to use, if this node's wall clock has `own_offset`. Requires: has_bounds.
+    Duration SelectOffset(Duration own_offset) const;
+
+    Bounds bounds;
+    Duration max_delay{};                   // By which a vote may lag its clock.
+    Instant expiry = Instant::min();        // From then on, `bounds` are only an estimate.
+    Instant dispute_time = Instant::max();  // When State::kPending ends.
+    uint64_t has_bounds = 0;
   };
 
-  bool IsCurrent(const Sample& sample, Instant now) const;
-  // With `requires_rack_majority`, a rack abstains unless most of its known nodes agree.
-  Votes CollectVotes(Instant own_epoch, Instant now, bool requires_rack_majority) const;
-  // Returns whether the monotonic clocks of `node` and of this node have diverged since
-  // `jump_time_`. If this node's has jumped or stopped, every sample is wrong.
-  bool IsNewJump(NodeId node, const PeerTime& peer_time, Instant now) const;
+  struct Probe {
+    Duration wall_offset;
+    Duration delay;
+  };
 
-  std::map<NodeId, Sample> samples_;
+  struct Peer {
+    Voter voter;
+    Incarnation incarnation = 0;
+    Instant request_time = Instant::min();  // These three describe the last sample.
+    Duration delay{};
+    Duration monotonic_offset{};
+    // An upper bound on the offset of its monotonic clock since `anchor_time`. It is exceeded if
+    // this node's monotonic clock stops.
+    Duration anchor{};
+    Instant anchor_time;
+    // Its Unix time minus its monotonic time: by its wall clock, and by the last agreement.
+    std::optional<Duration> wall_base;
+    std::optional<Duration> agreed_base;
+    std::optional<Probe> probe;  // Recorded since the last sample.
+    bool needs_probe = false;
+  };
+
+  struct SharedAnchor {
+    std::atomic<Incarnation> incarnation{0};
+    // Duration::min() until all samples of the verdict are later than Peer::anchor_time.
+    std::atomic<Duration> anchor{Duration::min()};
+    std::atomic<Instant> confirmed_time{Instant::min()};
+  };
+
+  bool IsCurrent(const Peer& peer, Instant now) const;
+  // Returns nullopt unless a quorum votes. `get_vote(peer)` returns an optional offset.
+  template <typename Function>
+  std::optional<Bounds> ComputeBounds(std::optional<Duration> own_vote, Function get_vote,
+                                      Instant now) const;
+  void UpdateVerdict(Duration own_offset, Instant now);
+  void PublishVerdict();
+  Verdict LoadVerdict() const;
+
+  std::map<NodeId, Peer> peers_;
+  bool weighs_racks_ = false;
+  std::optional<Duration> agreed_offset_;     // When the wall clocks last agreed.
+  Instant max_anchor_time_ = Instant::min();  // Of the shared anchors. No earlier sample votes.
   Instant next_update_time_ = Instant::min();
-  Instant jump_time_ = Instant::min();   // No earlier sample votes.
-  std::optional<Instant> median_epoch_;  // The last one since then that a majority confirmed.
-  size_t current_sample_count_ = 0;
-  Instant answer_deadline_ = Instant::min();  // Until then, silent voters may still answer.
-  std::atomic<bool> is_awaiting_votes_{false};
-  std::atomic<bool> is_check_waived_{false};
-  // The middle two of the peers' epochs. The median with any further one lies between them.
-  std::atomic<Instant> min_epoch_{Instant::max()};
-  std::atomic<Instant> max_epoch_{Instant::max()};
-  // Since when the votes have had a majority, or Instant::max().
-  std::atomic<Instant> correction_start_time_{Instant::max()};
+  Verdict verdict_;
+
+  using VerdictWords = std::array<uint64_t, sizeof(Verdict) / sizeof(uint64_t)>;
+  // A sequence lock for `verdict_words_`: odd during a write, and zero before the first.
+  std::atomic<uint64_t> verdict_sequence_{0};
+  std::array<std::atomic<uint64_t>, std::tuple_size_v<VerdictWords>> verdict_words_{};
+  std::array<SharedAnchor, kMaxNodeCount> anchors_;
 };
 
 }  // namespace slotkv::replication

@@ -27,6 +27,7 @@ bool ConfirmationExchange::HandleMessage(const io::PeerSender& sender, std::stri
   if (header.type == MessageType::kConfirmationRequest) {
     header = {.type = MessageType::kConfirmationReply, .epoch = published_version_.load()};
     confirmation.commit_offer_id = leases_.GetCommitOfferId(sender.member.node);
+    confirmation.reply_time_ns = host_.GetTime().time_since_epoch().count();
     host_.GetLink({sender.member.node, sender.loop}).Send(AsBytes(confirmation), {});
     return true;
   }
@@ -37,6 +38,11 @@ bool ConfirmationExchange::HandleMessage(const io::PeerSender& sender, std::stri
   // This node's newest map may have replaced the sender's process.
   const Reply reply{sender.member, Instant(Duration(confirmation.request_time_ns)),
                     std::max({header.epoch, sender.member.incarnation, published_version_.load()})};
+  const ClusterClock::Sample sample{sender.member.incarnation, reply.request_time,
+                                    Instant(Duration(confirmation.reply_time_ns))};
+  if (leases_.GetClusterClock().IsConfirmation(sender.member.node, sample, host_.GetTime())) {
+    clock_confirmed_times_[sender.member.node] = reply.request_time;
+  }
   if (!DeliverReply(reply)) {
     SLOTKV_PROBE("replication.confirmation_awaits_map");
     deferred_replies_.emplace(sender.member.node, reply);
@@ -56,6 +62,12 @@ bool ConfirmationExchange::SendConfirmationRequest(NodeId node, Instant now) {
   const auto peer_core = static_cast<LoopIndex>(core_ % info->core_count);
   host_.GetLink({node, peer_core}).Send(AsBytes(request), {});
   return true;
+}
+
+bool ConfirmationExchange::IsClockConfirmed(NodeId node, Instant arrival_time) const {
+  const auto entry = clock_confirmed_times_.find(node);
+  return (entry != clock_confirmed_times_.end() && entry->second > arrival_time) ||
+         leases_.GetClusterClock().GetConfirmedTime(node) > arrival_time;
 }
 
 bool ConfirmationExchange::DeliverReply(const Reply& reply) {

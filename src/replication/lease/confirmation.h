@@ -4,6 +4,7 @@
 // answered no seal of a later epoch. If all cores of the leader have applied that version, and a
 // slot's route still counts the voter's support, no successor had been activated when the request
 // was sent. One reply therefore covers the earlier reads of all slots that the voter supports.
+// It also has the voter's monotonic time, which shows whether the leader's clock has stopped.
 #pragma once
 
 #include <atomic>
@@ -47,6 +48,8 @@ class ConfirmationExchange final : public ConfirmationChannel {
   void SetAppliedVersion(MapVersion version);
   // Returns false if `message` is neither a confirmation request nor its reply.
   bool HandleMessage(const io::PeerSender& sender, std::string_view message);
+  // Returns whether `node` has confirmed the ClusterClock for a request after `arrival_time`.
+  bool IsClockConfirmed(NodeId node, Instant arrival_time) const;
 
   void SetConfirmationHandler(Handler handler) override { handler_ = std::move(handler); }
   bool SendConfirmationRequest(NodeId node, Instant now) override;
@@ -71,6 +74,7 @@ class ConfirmationExchange final : public ConfirmationChannel {
   MapVersion applied_version_ = 0;
   // Only the first of each node is kept, so that a series of map versions cannot starve reads.
   std::map<NodeId, Reply> deferred_replies_;
+  std::map<NodeId, Instant> clock_confirmed_times_;  // The request time of each node's last one.
 };
 
 }  // namespace slotkv::replication

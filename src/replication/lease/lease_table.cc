@@ -10,13 +10,8 @@ Instant LeaseTable::GetGivenSupportExpiry(NodeId node) const {
   return std::max(start_time_, given_time) + kLeaseDuration;
 }
 
-void LeaseTable::RecordUnixTime(NodeId node, const ClusterClock::PeerTime& peer_time, Instant time,
-                                uint64_t wall_time_ms) {
-  peers_[node].unix_epoch.store(time - std::chrono::milliseconds(peer_time.unix_time_ms + 1));
-  const Instant now = peers_[node].heartbeat_time.load();
-  if (time <= now && now - time < kMaxClockSampleDelay) {
-    cluster_clock_.RecordSample(node, peer_time, wall_time_ms, now);
-  }
+void LeaseTable::RecordUnixTime(NodeId node, uint64_t unix_time_ms, Instant time) {
+  peers_[node].unix_epoch.store(time - std::chrono::milliseconds(unix_time_ms + 1));
 }
 
 bool LeaseTable::BeginCommitOffer(NodeId leader, Instant now) {

@@ -57,10 +57,8 @@ class LeaseTable {
 
   // Call it before answering a heartbeat of `node`.
   void RecordHeartbeat(NodeId node, Instant now) { peers_[node].heartbeat_time.store(now); }
-  // Records that the Unix time of `node` was at most `peer_time` at `time`, as the heartbeat of
-  // the last RecordHeartbeat() states. This node's wall clock now shows `wall_time_ms`.
-  void RecordUnixTime(NodeId node, const ClusterClock::PeerTime& peer_time, Instant time,
-                      uint64_t wall_time_ms);
+  // Records that the Unix time of `node` was at most `unix_time_ms` at `time`.
+  void RecordUnixTime(NodeId node, uint64_t unix_time_ms, Instant time);
   ClusterClock& GetClusterClock() { return cluster_clock_; }
   const ClusterClock& GetClusterClock() const { return cluster_clock_; }
   // Returns when, on this node's monotonic clock, the Unix time of `node` was zero.

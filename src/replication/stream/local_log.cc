@@ -49,8 +49,10 @@ void LocalLog::ApplyCommittedEntries(Replica& replica) {
       // The partition compares expiry times with this node's wall clock.
       if (entry.mutations.starts_with(static_cast<char>(protocol::MutationType::kDelete))) {
         // In a dispute, a key counts as live unless it has expired by both times.
-        const Duration error = core_.host.GetWallClockError();
-        if (error > Duration::zero() || core_.host.IsUnixTimeVerified()) write_time -= error;
+        const ClusterClock::Reading reading = core_.host.ReadClusterClock();
+        if (reading.error > Duration::zero() || reading.state != ClusterClock::State::kDisputed) {
+          write_time -= reading.error;
+        }
       }
     }
     const uint32_t deleted_key_count =

@@ -36,9 +36,9 @@ ConditionEvaluator::Result ConditionEvaluator::Evaluate(
 
   KeyState state = FindKeyState(replica, mutation.key);
   const bool has_new_time_passed = HasExpired(mutation.expiry_time_ms);
-  if ((state.is_expired || has_new_time_passed) && !core_.host.IsUnixTimeVerified()) {
-    return {Verdict::kUnreadable};
-  }
+  const uint64_t passed_time_ms =
+      std::max(state.passed_time_ms, has_new_time_passed ? mutation.expiry_time_ms : 0);
+  if (const auto verdict = CheckPassedTime(passed_time_ms)) return {*verdict};
   const bool may_pass =
       IsMet(write.condition, state.is_present) &&
       IsMet(write.expiry_condition, state.expiry_time_ms, mutation.expiry_time_ms);
@@ -90,6 +90,15 @@ bool ConditionEvaluator::HasExpired(uint64_t expiry_time_ms) const {
   return expiry_time_ms != 0 && expiry_time_ms <= core_.host.GetUnixTimeMs();
 }
 
+std::optional<ConditionEvaluator::Verdict> ConditionEvaluator::CheckPassedTime(
+    uint64_t time_ms) const {
+  if (time_ms == 0) return std::nullopt;
+  const ClusterClock::Reading reading = core_.host.ReadClusterClock();
+  if (time_ms <= reading.min_unix_time_ms) return std::nullopt;
+  return reading.state == ClusterClock::State::kDisputed ? Verdict::kUnreadable
+                                                         : Verdict::kCongested;
+}
+
 ConditionEvaluator::KeyState ConditionEvaluator::FindKeyState(Replica& replica,
                                                               std::string_view key) const {
   const std::optional<Mutation> uncommitted =
@@ -109,7 +118,7 @@ ConditionEvaluator::KeyState ConditionEvaluator::FindKeyState(Replica& replica,
     if (lookup.result == storage::Lookup::Result::kCached) state.value = lookup.value;
   }
   if (!HasExpired(state.expiry_time_ms)) return state;
-  return {.is_expired = true};
+  return {.is_expired = true, .passed_time_ms = state.expiry_time_ms};
 }
 
 // A failure shows only the state of the key that causes it, which is present.
@@ -118,7 +127,7 @@ ConditionEvaluator::Result ConditionEvaluator::EvaluateSeveralKeys(
   for (ByteReader reader(operation.mutations); !reader.IsAtEnd();) {
     const KeyState state = FindKeyState(replica, protocol::ReadMutation(reader).key);
     if (state.is_present) return {Verdict::kFailed};
-    if (state.is_expired && !core_.host.IsUnixTimeVerified()) return {Verdict::kUnreadable};
+    if (const auto verdict = CheckPassedTime(state.passed_time_ms)) return {*verdict};
   }
   return {Verdict::kPassed, operation.mutations};
 }

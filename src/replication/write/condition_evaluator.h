@@ -44,6 +44,7 @@ class ConditionEvaluator final : private storage::FlashReadHandler {
     bool is_expired = false;
     uint64_t expiry_time_ms = 0;
     std::optional<std::string_view> value;  // nullopt if it is absent or on flash.
+    uint64_t passed_time_ms = 0;            // Its expiry time, if `is_expired`.
   };
 
   // A value that has just been read for `operation`.
@@ -53,6 +54,8 @@ class ConditionEvaluator final : private storage::FlashReadHandler {
   };
 
   bool HasExpired(uint64_t expiry_time_ms) const;
+  // Returns why a write cannot rely on `time_ms` having passed, if it is not zero.
+  std::optional<Verdict> CheckPassedTime(uint64_t time_ms) const;
   KeyState FindKeyState(Replica& replica, std::string_view key) const;
   Result EvaluateSeveralKeys(Replica& replica, const WriteOperation& operation) const;
   void StartFlashRead(const Replica& replica, ConditionalWrite& write, std::string_view key);

@@ -34,8 +34,8 @@ ExpirySweeper::ExpirySweeper(const CoreServices& core, const ReadGate& read_gate
 void ExpirySweeper::Poll(Instant now) {
   if (is_reading_ || !HasExpiringKeys()) return;
   if (now < next_step_time_) return core_.poll_timer.RequestPoll(next_step_time_);
-  const uint64_t time_ms = core_.host.GetUnixTimeMs();
-  if (!FindDueSlot(core_.host.IsUnixTimeVerified() ? time_ms : 0)) {
+  const uint64_t time_ms = core_.host.ReadClusterClock().min_unix_time_ms;
+  if (!FindDueSlot(time_ms)) {
     next_step_time_ = now + (slot_ == kSlotCount ? kRoundInterval : kStepDelay);
     slot_ %= kSlotCount;
     return core_.poll_timer.RequestPoll(next_step_time_);
@@ -49,12 +49,12 @@ void ExpirySweeper::Poll(Instant now) {
 
 void ExpirySweeper::DeleteExpiredKeys(SlotId slot, std::span<const std::string_view> keys) {
   Replica* const replica = FindWritableReplica(slot);
-  if (replica == nullptr || !core_.host.IsUnixTimeVerified()) return;
+  if (replica == nullptr) return;
   // Without a quorum, the deletes would fill the memory that all slots share for uncommitted
   // entries.
   const ReadTime time = ReadTime::FromNodeClock(core_.host.GetTime());
   if (!read_gate_.Validate(slot, read_gate_.GetRoute(slot), time)) return;
-  const uint64_t time_ms = core_.host.GetUnixTimeMs();
+  const uint64_t time_ms = core_.host.ReadClusterClock().min_unix_time_ms;
   deletes_.clear();
   size_t key_count = 0;
   for (const std::string_view key : keys) {

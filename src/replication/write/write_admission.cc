@@ -20,6 +20,8 @@ using Action = WriteDecision::Action;
 constexpr size_t kMaxCongestedSlotsPerSweep = 16;
 // However long a write was held, it has an unknown outcome only this long after its append.
 constexpr Duration kMinCommitTimeout = std::chrono::seconds(2);
+// Heartbeats verify and confirm the clock without notifying this core.
+constexpr Duration kClockPollInterval = std::chrono::milliseconds(1);
 
 // Returns nullopt unless `operation` is one put without a condition.
 std::optional<std::string_view> GetPlainPutKey(const WriteOperation& operation) {
@@ -60,12 +62,6 @@ void WriteAdmission::AdmitWrite(WriteOperation& operation, Instant now) {
   operation.status_on_commit = KeyStatus::kOk;
   // Nothing checks the timestamp of a write without deduplication, so it must not be stored.
   if (operation.request.nonce == 0) operation.request = {};
-  // Its expiry time may come from a wrong clock, so it is refused when its turn comes.
-  if (HasExpiryTime(operation) && !core_.host.IsUnixTimeVerified() &&
-      read_gate_.GetRoute(operation.slot).kind != SlotRoute::Kind::kRedirect) {
-    SLOTKV_PROBE("replication.expiry_time_refused");
-    operation.client_deadline = now;
-  }
   Replica* replica = core_.replicas.FindReplica(operation.slot);
   if (replica != nullptr && !replica->HasHeldWrites() && DetectHotKey(*replica, operation)) {
     deferral_sweep_.Push(operation.slot);
@@ -126,6 +122,7 @@ bool WriteAdmission::AppendRepairIfAdmitted(Replica& replica, std::string_view p
 void WriteAdmission::Poll(Instant now) {
   ContinueSweep(core_, deferral_sweep_, now,
                 [this](Replica& replica) { ReleaseHeldWrites(replica); });
+  ContinueSweep(core_, clock_sweep_, now, [this](Replica& replica) { ReleaseHeldWrites(replica); });
   ReleaseCongestedWrites(now);
   core_.poll_timer.RequestPoll(deduplicator_.FreeIndexes(now));
 }
@@ -206,6 +203,27 @@ WriteDecision WriteAdmission::HoldAndPoll(const Replica& replica) {
   return {Action::kHold};
 }
 
+WriteDecision WriteAdmission::AssignExpiryTime(WriteOperation& operation, SlotRoute route) {
+  // A confirmation covers only the readings that follow it.
+  const bool is_confirmed = operation.time_to_live_ms == 0 ||
+                            read_gate_.GetMode() == ReadMode::kLease ||
+                            core_.host.ConfirmClock(route.nodes, operation.deadline - kHoldTimeout);
+  const ClusterClock::Reading reading = core_.host.ReadClusterClock();
+  if (reading.state == ClusterClock::State::kDisputed) {
+    SLOTKV_PROBE("replication.expiry_time_refused");
+    return {Action::kFinish, KeyStatus::kUnavailable};
+  }
+  if (!is_confirmed || reading.state != ClusterClock::State::kVerified) {
+    clock_sweep_.ScheduleSlot(operation.slot, kClockPollInterval);
+    return {Action::kHold};
+  }
+  if (operation.time_to_live_ms != 0) {
+    StoreFixed(const_cast<char*>(operation.mutations.data()) + sizeof(protocol::MutationHeader),
+               std::min(reading.unix_time_ms + operation.time_to_live_ms, protocol::kMaxExpiryMs));
+  }
+  return {Action::kAppend};
+}
+
 WriteDecision WriteAdmission::DecideCondition(Replica& replica, WriteOperation& operation,
                                               SlotRoute route) {
   using Verdict = ConditionEvaluator::Verdict;
@@ -259,6 +277,9 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   }
 
   WriteDecision decision = deduplicator_.Deduplicate(*replica, operation);
+  if (decision.action == Action::kAppend && HasExpiryTime(operation)) {
+    decision = AssignExpiryTime(operation, route);
+  }
   if (decision.action != Action::kAppend) return decision;
   decision.mutations = operation.mutations;
   if (operation.conditional != nullptr) {

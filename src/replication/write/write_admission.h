@@ -46,6 +46,7 @@ class WriteAdmission {
   bool HasDeferredPuts() const { return !deferral_sweep_.IsEmpty(); }
   // Call it when a partition may have room again.
   void OnWritable() { congestion_sweep_.StartEarly(); }
+  void OnClockConfirmed() { clock_sweep_.StartEarly(); }
   // Refuses the held writes whose deadline has passed.
   static void ExpireHeldWrites(Replica& replica, Instant now) {
     ExpireWrites(replica.held_writes.GetMutable(), now, protocol::KeyStatus::kUnavailable);
@@ -65,6 +66,9 @@ class WriteAdmission {
                                 std::string_view mutations) const;
   storage::Admission CheckAdmission(Replica& replica, std::string_view mutations);
   WriteDecision HoldAndPoll(const Replica& replica);
+  // Holds or refuses `operation` unless the time is verified, and then applies its time to live. At
+  // its arrival, the clock may have been wrong or have just been stopped.
+  WriteDecision AssignExpiryTime(WriteOperation& operation, SlotRoute route);
   // A failed condition is a read of the end of the log. It needs the lease, and the commit of what
   // precedes it; without the lease, an entry of its own proves that this node still leads. The
   // failure of a retry is always logged, so that an earlier attempt that is still in transit cannot
@@ -98,6 +102,7 @@ class WriteAdmission {
   ConditionEvaluator evaluator_{core_, [this](Replica& replica) { ReleaseHeldWrites(replica); }};
   SlotSweep congestion_sweep_{core_.poll_timer};  // Serving leaders that hold writes.
   SlotSweep deferral_sweep_{core_.poll_timer};    // Replicas whose held writes are ready.
+  SlotSweep clock_sweep_{core_.poll_timer};       // Those whose first one awaits the ClusterClock.
   // A hash of the key that was last put, by the low bits of its slot.
   std::array<uint16_t, 1024> last_key_hashes_{};
 };

@@ -35,6 +35,8 @@ struct WriteOperation {
   WriteObserver* observer = nullptr;
   ConditionalWrite* conditional = nullptr;
   Instant client_deadline = Instant::max();  // From then on it is refused instead of appended.
+  // If not zero, the replicator overwrites the expiry time in `mutations`, which must be writable.
+  uint64_t time_to_live_ms = 0;
 
   // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull,
   // kIndexFull or kConditionFailed. For a retry, kDiskFull and kIndexFull also decide
@@ -60,8 +62,8 @@ class WriteSink {
   virtual void PreviewWrites(std::span<const SlotId> /*slots*/) {}
 
   // Writes to one slot are appended in the order of submission. A write is held while its slot is
-  // being reconfigured, its leader has no lease or the log is congested, for at most kHoldTimeout.
-  // `now` is a recent time.
+  // being reconfigured, its leader has no lease, the log is congested or its time to live awaits
+  // the ClusterClock, for at most kHoldTimeout. `now` was read after the write was received.
   virtual void SubmitWrite(WriteOperation& operation, Instant now) = 0;
   // Optional. Sends a batch of submitted writes to the followers ahead of the core's other work.
   virtual void FlushWrites(Instant /*now*/) {}

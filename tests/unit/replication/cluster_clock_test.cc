@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "replication/lease/lease_table.h"
+#include <set>
 
 namespace slotkv::replication {
 namespace {
@@ -12,21 +12,39 @@ using State = ClusterClock::State;
 
 class ClusterClockTest : public testing::Test {
  protected:
+  // `rack_ids` has the rack of each peer.
+  void SetPeers(const std::map<NodeId, uint32_t>& rack_ids, const std::set<NodeId>& down = {}) {
+    std::vector<ClusterClock::Voter> voters;
+    std::set<uint32_t> racks{0};
+    for (const auto& [node, rack_id] : rack_ids) {
+      voters.push_back({node, rack_id, down.contains(node)});
+      racks.insert(rack_id);
+    }
+    clock_.SetVoters(voters, racks.size() >= 3);
+  }
+
+  void SetPeerCount(NodeId count, const std::set<NodeId>& down = {}) {
+    std::map<NodeId, uint32_t> rack_ids;
+    for (NodeId node = 1; node <= count; ++node) rack_ids[node] = 0;
+    SetPeers(rack_ids, down);
+  }
+
   uint64_t GetWallTimeMs(Duration error = {}) const {
     return 1'800'000'000'000 + (now_.time_since_epoch() + pause_ + error) / 1ms;
   }
 
-  // Delivers a heartbeat of `node`, which has been in transit for `delay`.
+  // Returns an answer of `node`, which has been in transit for `delay`.
+  ClusterClock::Sample MakeSample(NodeId node, Duration error = {}, Duration delay = {}) {
+    return {1, now_ - delay, now_ + pause_ - peer_pauses_[node] - delay,
+            GetWallTimeMs(error - delay)};
+  }
+
   void ReceiveHeartbeat(NodeId node, Duration error, Duration delay = {}) {
-    leases_.RecordHeartbeat(node, now_);
-    leases_.RecordUnixTime(node,
-                           {GetWallTimeMs(error - delay), 1,
-                            now_ + pause_ - peer_pauses_[node] - delay, rack_ids_[node]},
-                           now_ - delay, GetWallTimeMs(own_error_));
+    clock_.RecordSample(node, MakeSample(node, error, delay), GetWallTimeMs(own_error_), now_);
   }
 
   // Delivers heartbeats of the nodes in `errors`, with those wall clock errors, for `duration`.
-  void ReceiveHeartbeats(const std::map<NodeId, Duration>& errors, Duration duration) {
+  void ReceiveHeartbeats(const std::map<NodeId, Duration>& errors, Duration duration = 300ms) {
     for (const Instant end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
       for (const auto& [node, error] : errors) ReceiveHeartbeat(node, error);
     }
@@ -42,29 +60,28 @@ class ClusterClockTest : public testing::Test {
     for (const auto& [node, error] : errors) {
       now_ += 1ms;
       ReceiveHeartbeat(node, error);
-      // An upgrade accepts a disputed time whose error is small.
-      EXPECT_TRUE(own_error_ < 1h || IsCorrectTimeVerified() ||
-                  !ReadTime(own_error_).HasErrorWithin(1min));
-      EXPECT_TRUE(ReadTime(own_error_).state == State::kDisputed || IsCorrectTimeVerified())
+      EXPECT_LE(ReadTime(own_error_).min_unix_time_ms, GetWallTimeMs(500ms));
+      EXPECT_TRUE(ReadTime(own_error_).state != State::kVerified || IsCorrectTimeVerified())
           << "node " << node;
     }
   }
 
+  bool IsConfirmedBy(NodeId node) { return clock_.IsConfirmation(node, MakeSample(node), now_); }
   ClusterClock::Reading ReadTime(Duration error) const {
-    return leases_.GetClusterClock().ReadTime(GetWallTimeMs(error), now_);
+    return clock_.ReadTime(GetWallTimeMs(error), now_);
   }
 
+  void SetUp() override { SetPeerCount(2); }
+
   Instant now_{1h};
-  std::map<NodeId, uint32_t> rack_ids_;
   std::map<NodeId, Duration> peer_pauses_;  // For which their monotonic clocks have stopped.
   Duration pause_{};                        // For which this node's monotonic clock has stopped.
   Duration own_error_{};                    // Of this node's wall clock, when a heartbeat arrives.
-  LeaseTable leases_{now_};
+  ClusterClock clock_;
 };
 
 TEST_F(ClusterClockTest, TwoPeersOutvoteAWrongClockFromTheMomentOfItsStep) {
-  for (const NodeId node : {1, 2}) ReceiveHeartbeat(node, {});
-  now_ += 1s;
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}});
   for (const Duration error : {2h, -2h}) {
     EXPECT_EQ(ReadTime(error).unix_time_ms, GetWallTimeMs());
     EXPECT_EQ(ReadTime(error).error, error);
@@ -73,150 +90,202 @@ TEST_F(ClusterClockTest, TwoPeersOutvoteAWrongClockFromTheMomentOfItsStep) {
   EXPECT_EQ(ReadTime(500ms).unix_time_ms, GetWallTimeMs(500ms));
 }
 
-TEST_F(ClusterClockTest, WrongClockIsNotVerifiedWithOnePeerOrRightAfterTheSecond) {
-  EXPECT_EQ(ReadTime({}).state, State::kUnchecked);
-  ReceiveHeartbeat(1, {});
-  now_ += 1min;
-  EXPECT_EQ(ReadTime({}).state, State::kVerified);
-  EXPECT_EQ(ReadTime(2h).state, State::kDisputed);
+TEST_F(ClusterClockTest, StepsEndATimeToLiveAtMostOneSecondEarly) {
+  for (const auto& peers : {std::map<NodeId, Duration>{{1, 0h}, {2, 0h}}, {{1, 0h}}}) {
+    uint64_t min_write_ms = UINT64_MAX;
+    uint64_t max_delete_ms = 0;
+    for (own_error_ = -1500ms; own_error_ <= 1500ms; own_error_ += 100ms) {
+      ReceiveHeartbeats(peers, 1s);
+      const ClusterClock::Reading reading = ReadTime(own_error_);
+      if (reading.state == State::kVerified) {
+        min_write_ms = std::min(min_write_ms, reading.unix_time_ms - GetWallTimeMs(-1h));
+      }
+      if (reading.min_unix_time_ms != 0) {
+        max_delete_ms = std::max(max_delete_ms, reading.min_unix_time_ms - GetWallTimeMs(-1h));
+      }
+    }
+    EXPECT_LE(max_delete_ms - min_write_ms, 1000);
+    own_error_ = {};
+    ReceiveHeartbeats(peers);
+  }
+}
+
+TEST_F(ClusterClockTest, WrongClockIsNotVerifiedWithOnePeer) {
+  EXPECT_EQ(ReadTime({}).state, State::kPending);
+  own_error_ = 2h;
+  ExpectNoWrongTime({{1, 0h}});
+  ReceiveHeartbeats({{1, 0h}}, 1100ms);
+  EXPECT_EQ(ReadTime(own_error_).state, State::kDisputed);
+  EXPECT_EQ(ReadTime(own_error_).min_unix_time_ms, GetWallTimeMs(500ms));
   ReceiveHeartbeat(2, {});
-  EXPECT_EQ(ReadTime(2h).state, State::kDisputed);
+  EXPECT_TRUE(IsCorrectTimeVerified());
 }
 
 TEST_F(ClusterClockTest, WrongPeerHasNoEffectAlsoWhileTheOtherIsDown) {
-  ReceiveHeartbeat(1, {});
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}});
   for (const Duration error : {2h, -2h}) {
     now_ += 1min;
     ReceiveHeartbeat(2, error);
-    EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
-    EXPECT_EQ(ReadTime({}).state, State::kVerified);
+    EXPECT_TRUE(IsCorrectTimeVerified());
   }
 }
 
 TEST_F(ClusterClockTest, WrongClockOfADeadPeerFormsNoMajorityWithALaterOne) {
-  ReceiveHeartbeat(1, {});
-  ReceiveHeartbeat(2, 2h);
+  ReceiveHeartbeats({{1, 0h}, {2, 2h}});
   now_ += 1min;
   own_error_ = 2h;
   ReceiveHeartbeat(1, {});
-  EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
+  EXPECT_TRUE(IsCorrectTimeVerified());
 
   now_ += 1min;
   own_error_ = {};
   ReceiveHeartbeat(1, 2h);
-  EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
+  EXPECT_TRUE(IsCorrectTimeVerified());
 }
 
 TEST_F(ClusterClockTest, SampleOfADeadPeerDoesNotConfirmClocksThatHaveStopped) {
-  for (const NodeId node : {1, 2}) ReceiveHeartbeat(node, {});
-  now_ += 1s;
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}});
+  ASSERT_TRUE(IsConfirmedBy(1));
   pause_ = 20s;
   own_error_ = -pause_;
-  for (int round = 0; round < 5; ++round, now_ += 1s) {
+  for (int round = 0; round < 50; ++round, now_ += 100ms) {
+    EXPECT_FALSE(IsConfirmedBy(1) && ReadTime(own_error_).state == State::kVerified);
     ReceiveHeartbeat(1, {});
-    EXPECT_EQ(ReadTime(own_error_).state, State::kDisputed);
   }
-  EXPECT_EQ(ReadTime({}).state, State::kVerified);
+  EXPECT_EQ(ReadTime(own_error_).state, State::kDisputed);
+  own_error_ = {};
+  ReceiveHeartbeat(1, {});
+  EXPECT_TRUE(IsCorrectTimeVerified() && IsConfirmedBy(1));
+}
+
+TEST_F(ClusterClockTest, ShortPausesBesideADeadPeerDoNotAddUp) {
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}});
+  for (int count = 0; count < 100; ++count) {
+    pause_ += 80ms;
+    own_error_ = -pause_;
+    ReceiveHeartbeats({{1, 0h}}, 100ms);
+    if (IsConfirmedBy(1) && ReadTime(own_error_).state == State::kVerified) {
+      EXPECT_GE(ReadTime(own_error_).unix_time_ms, GetWallTimeMs(-1s));
+    }
+  }
 }
 
 TEST_F(ClusterClockTest, TwoPeersCorrectClocksThatHaveStopped) {
-  for (const NodeId node : {1, 2, 3}) ReceiveHeartbeat(node, {});
+  SetPeerCount(3, /*down=*/{3});
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}, {3, 0h}});
   pause_ = 20s;
   own_error_ = -pause_;
-  now_ += 10ms;
-  ReceiveHeartbeats({{1, 0h}, {2, 0h}}, 3s);
-  EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
-  EXPECT_EQ(ReadTime(own_error_).state, State::kVerified);
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}}, 1s);
+  EXPECT_TRUE(IsCorrectTimeVerified() && IsConfirmedBy(1));
 }
 
 TEST_F(ClusterClockTest, JumpOfBothClocksOfOnePeerMovesNoTime) {
-  for (const NodeId node : {1, 2}) ReceiveHeartbeat(node, {});
-  now_ += 1s;
-  leases_.RecordHeartbeat(1, now_);
-  leases_.RecordUnixTime(1, {GetWallTimeMs(2h), 1, now_ + 2h}, now_, GetWallTimeMs());
-  EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
-  now_ += 10ms;
-  ReceiveHeartbeat(2, {});
-  EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
-  EXPECT_EQ(ReadTime({}).state, State::kVerified);
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}});
+  peer_pauses_[1] = -2h;
+  for (const auto& [node, error] : {std::pair{1, 2h}, {2, 0h}}) {
+    ReceiveHeartbeat(node, error);
+    EXPECT_TRUE(IsCorrectTimeVerified());
+  }
 }
 
-TEST_F(ClusterClockTest, JumpOfBothOwnClocksIsDisputedFromTheFirstHeartbeat) {
-  for (const NodeId node : {1, 2}) ReceiveHeartbeat(node, {});
+TEST_F(ClusterClockTest, JumpOfBothOwnClocksVerifiesNothing) {
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}});
   now_ += 2h;
   pause_ = -2h;
   own_error_ = 2h;
-  ReceiveHeartbeat(1, {});
+  EXPECT_EQ(ReadTime(own_error_).min_unix_time_ms, 0);
+  for (int round = 0; round < 20; ++round, now_ += 100ms) ExpectNoWrongTime({{1, 0h}});
   EXPECT_EQ(ReadTime(own_error_).state, State::kDisputed);
 }
 
 TEST_F(ClusterClockTest, WrongRackKeepsOneVoteWhileAnotherRackIsSilent) {
-  rack_ids_ = {{1, 7}, {2, 7}, {3, 8}};
-  for (const auto& [node, rack_id] : rack_ids_) ReceiveHeartbeat(node, {});
-  for (int round = 0; round < 5; ++round, now_ += 1s) {
-    for (const NodeId node : {1, 2}) ReceiveHeartbeat(node, 2h);
-    EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
-    EXPECT_EQ(ReadTime({}).state, State::kVerified);
+  const std::map<NodeId, uint32_t> rack_ids{{1, 7}, {2, 7}, {3, 8}};
+  SetPeers(rack_ids);
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}, {3, 0h}});
+  for (int round = 0; round < 5; ++round) {
+    if (round == 2) SetPeers(rack_ids, /*down=*/{3});
+    ReceiveHeartbeats({{1, 2h}, {2, 2h}}, 1s);
+    EXPECT_TRUE(IsCorrectTimeVerified());
   }
 }
 
 TEST_F(ClusterClockTest, WrongRackHasOneVoteAlthoughItHasMostPeers) {
-  rack_ids_ = {{1, 7}, {2, 7}, {3, 7}, {4, 7}, {5, 8}, {6, 8}};
-  for (int round = 0; round < 3; ++round, now_ += 1s) {
-    for (const auto& [node, rack_id] : rack_ids_) ReceiveHeartbeat(node, rack_id == 7 ? 2h : 0h);
-  }
-  EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
-  EXPECT_EQ(ReadTime({}).state, State::kVerified);
+  SetPeers({{1, 7}, {2, 7}, {3, 7}, {4, 7}, {5, 8}, {6, 8}});
+  ReceiveHeartbeats({{1, 2h}, {2, 2h}, {3, 2h}, {4, 2h}, {5, 0h}, {6, 0h}});
+  EXPECT_TRUE(IsCorrectTimeVerified());
 }
 
 TEST_F(ClusterClockTest, TwoOtherRacksOutvoteThatOfThisNode) {
-  rack_ids_ = {{1, 0}, {2, 0}, {3, 0}, {4, 7}, {5, 8}};
+  SetPeers({{1, 0}, {2, 0}, {3, 0}, {4, 7}, {5, 8}});
   own_error_ = 2h;
-  for (int round = 0; round < 3; ++round, now_ += 1s) {
-    for (const auto& [node, rack_id] : rack_ids_) ReceiveHeartbeat(node, rack_id == 0 ? 2h : 0h);
-  }
-  EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
-  EXPECT_EQ(ReadTime(own_error_).state, State::kVerified);
+  ReceiveHeartbeats({{1, 2h}, {2, 2h}, {3, 2h}, {4, 0h}, {5, 0h}});
+  EXPECT_TRUE(IsCorrectTimeVerified());
 }
 
 TEST_F(ClusterClockTest, TieIsDisputed) {
-  for (int round = 0; round < 3; ++round, now_ += 1s) {
-    for (const NodeId node : {1, 2, 3}) ReceiveHeartbeat(node, node == 1 ? 0h : 2h);
-  }
+  SetPeerCount(3);
+  ReceiveHeartbeats({{1, 0h}, {2, 2h}, {3, 2h}}, 1100ms);
   EXPECT_EQ(ReadTime({}).state, State::kDisputed);
 }
 
-TEST_F(ClusterClockTest, FollowsAStepOfAllRunningNodes) {
-  for (const NodeId node : {1, 2, 3, 4, 5}) ReceiveHeartbeat(node, {});
+TEST_F(ClusterClockTest, FollowsAStepOfAllRunningNodesOnceTheOthersAreMarkedDown) {
+  SetPeerCount(5);
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}, {3, 0h}, {4, 0h}, {5, 0h}});
   now_ += 1min;
   own_error_ = 2h;
-  ReceiveHeartbeats({{1, 2h}}, 2100ms);
+  ReceiveHeartbeats({{1, 2h}}, 5s);
+  EXPECT_EQ(ReadTime(2h).state, State::kDisputed);
+  EXPECT_EQ(ReadTime(2h).error, 2h);
+  SetPeerCount(5, /*down=*/{2, 3, 4, 5});
+  ReceiveHeartbeat(1, 2h);
   EXPECT_EQ(ReadTime(2h).unix_time_ms, GetWallTimeMs(2h));
   EXPECT_EQ(ReadTime(2h).state, State::kVerified);
 }
 
+TEST_F(ClusterClockTest, RemovedNodesHaveNoVotes) {
+  SetPeerCount(5);
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}, {3, 0h}, {4, 0h}, {5, 0h}});
+  SetPeerCount(2);
+  now_ += 1min;
+  ReceiveHeartbeat(1, {});
+  EXPECT_TRUE(IsCorrectTimeVerified());
+}
+
 TEST_F(ClusterClockTest, IgnoresDelayedHeartbeats) {
-  for (const NodeId node : {1, 2}) ReceiveHeartbeat(node, {});
-  for (const NodeId node : {1, 2}) {
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}});
+  for (const Duration delay : {30'000ms, 700ms}) {
     now_ += 1min;
-    ReceiveHeartbeat(node, {}, /*delay=*/30s);
+    for (const NodeId node : {1, 2}) ReceiveHeartbeat(node, {}, delay);
+    EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
   }
-  EXPECT_EQ(ReadTime({}).unix_time_ms, GetWallTimeMs());
+}
+
+TEST_F(ClusterClockTest, ProbedRackOfTheSecondReleaseHasOneVote) {
+  SetPeers({{1, 7}, {2, 7}, {3, 7}, {4, 7}, {5, 8}});
+  for (int round = 0; round < 3; ++round, now_ += 100ms) {
+    for (const NodeId node : clock_.ListPeersToProbe(now_)) {
+      clock_.RecordProbe(node, GetWallTimeMs(node == 5 ? 0h : 2h), now_, now_);
+    }
+    for (const NodeId node : {1, 2, 3, 4, 5}) {
+      clock_.RecordSample(node, {1, now_, now_}, GetWallTimeMs(), now_);
+      EXPECT_LE(ReadTime({}).min_unix_time_ms, GetWallTimeMs());
+    }
+  }
+  EXPECT_TRUE(IsCorrectTimeVerified());
 }
 
 // This node and one peer have the same wrong time. The parameter is the rack of each peer.
 class WrongMinorityTest : public ClusterClockTest,
                           public testing::WithParamInterface<std::map<NodeId, uint32_t>> {
  protected:
-  WrongMinorityTest() {
-    rack_ids_ = GetParam();
+  void SetUp() override {
+    SetPeers(GetParam());
     own_error_ = 2h;
     ReceiveHeartbeats(errors_, 3s);
   }
 
   void ExpectRecovery() {
     ExpectNoWrongTime(errors_);
-    ReceiveHeartbeats(errors_, 1100ms);
     EXPECT_TRUE(IsCorrectTimeVerified());
   }
 
@@ -233,28 +302,28 @@ TEST_P(WrongMinorityTest, VerifiesNothingAfterAStall) {
   ExpectRecovery();
 }
 
-TEST_P(WrongMinorityTest, VerifiesNothingOnceAPartitionHeals) {
-  ReceiveHeartbeats({{1, 2h}}, 10s);
+TEST_P(WrongMinorityTest, VerifiesNothingDuringAPartitionOrOnceItHeals) {
+  for (int round = 0; round < 100; ++round, now_ += 100ms) ExpectNoWrongTime({{1, 2h}});
   ExpectNoWrongTime({{2, 0h}, {3, 0h}, {4, 0h}, {5, 0h}});
   ExpectRecovery();
 }
 
 INSTANTIATE_TEST_SUITE_P(
     Racks, WrongMinorityTest,
-    testing::Values(std::map<NodeId, uint32_t>{},
+    testing::Values(std::map<NodeId, uint32_t>{{1, 0}, {2, 0}, {3, 0}, {4, 0}, {5, 0}},
                     std::map<NodeId, uint32_t>{{1, 0}, {2, 7}, {3, 7}, {4, 8}, {5, 8}},
                     std::map<NodeId, uint32_t>{{1, 7}, {2, 7}, {3, 0}, {4, 8}, {5, 8}}));
 
 TEST_F(ClusterClockTest, DisputeAfterAPauseOfAPeerBesideASilentRackEnds) {
-  rack_ids_ = {{1, 0}, {2, 7}, {3, 7}, {4, 8}};
+  SetPeers({{1, 0}, {2, 7}, {3, 7}, {4, 8}}, /*down=*/{4});
   ReceiveHeartbeats({{1, 0h}, {2, 0h}, {3, 0h}, {4, 0h}}, 1s);
   peer_pauses_[2] = 3s;
-  ReceiveHeartbeats({{1, 0h}, {2, -3s}, {3, 0h}}, 2200ms);
+  ReceiveHeartbeats({{1, 0h}, {2, -3s}, {3, 0h}}, 1s);
   EXPECT_TRUE(IsCorrectTimeVerified());
 }
 
 TEST_F(ClusterClockTest, OwnPauseBesideASilentRackIsCorrected) {
-  rack_ids_ = {{1, 0}, {2, 7}, {3, 7}, {4, 8}};
+  SetPeers({{1, 0}, {2, 7}, {3, 7}, {4, 8}}, /*down=*/{4});
   ReceiveHeartbeats({{1, 0h}, {2, 0h}, {3, 0h}, {4, 0h}}, 1s);
   pause_ = 3s;
   own_error_ = -pause_;
@@ -265,14 +334,15 @@ TEST_F(ClusterClockTest, OwnPauseBesideASilentRackIsCorrected) {
 TEST_F(ClusterClockTest, DeadPeerOfThreeNodesCausesNoDisputeAfterAPause) {
   ReceiveHeartbeats({{1, 0h}, {2, 0h}}, 1s);
   peer_pauses_[1] = 2s;
-  ReceiveHeartbeat(1, {});
+  ReceiveHeartbeats({{1, 0h}}, 1s);
   EXPECT_TRUE(IsCorrectTimeVerified());
 }
 
-// A node that has just started does not know how many voters there are.
-TEST_F(ClusterClockTest, DISABLED_FirstPeerAfterAStartDoesNotVerifyAWrongClock) {
+TEST_F(ClusterClockTest, FirstPeerAfterAStartDoesNotVerifyAWrongClock) {
+  SetPeerCount(4);
   own_error_ = 2h;
   ExpectNoWrongTime({{1, 2h}, {2, 0h}, {3, 0h}, {4, 0h}});
+  EXPECT_TRUE(IsCorrectTimeVerified());
 }
 
 }  // namespace

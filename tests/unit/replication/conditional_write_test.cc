@@ -117,6 +117,32 @@ TEST_F(ConditionalWriteTest, DisputedTimeNeitherExpiresAKeyNorKeepsItAliveNorSet
   EXPECT_EQ(GetDisk(0).log.last, last);
 }
 
+TEST_F(ConditionalWriteTest, HeldWritesUseOnlyTheVerifiedTimeOfTheirRelease) {
+  AddExpiredKey();
+  SetClockReading({.unix_time_ms = 10, .state = ClusterClock::State::kPending});
+  const LogPosition last = GetDisk(0).log.last;
+  const ScriptedWrite& condition = SubmitIf(0, WriteCondition::kIfAbsent, kPut);
+  ScriptedWrite write;
+  protocol::AppendMutation(write.mutations, {.key = "y", .expiry_time_ms = 510});
+  write.operation = {
+      .slot = kTestSlot, .mutations = write.mutations, .observer = &write, .time_to_live_ms = 500};
+  GetReplicator(0).SubmitWrite(write.operation, GetTime());
+  RunFor(milliseconds(100));
+  EXPECT_EQ(GetDisk(0).log.last, last);
+
+  SetClockReading(
+      {.unix_time_ms = 10, .min_unix_time_ms = 10, .state = ClusterClock::State::kPending});
+  RunFor(milliseconds(100));
+  EXPECT_EQ(condition.status, KeyStatus::kOk);
+  EXPECT_EQ(write.status, std::nullopt);
+
+  SetClockReading({2000, 2000, {}, ClusterClock::State::kVerified});
+  RunFor(milliseconds(100));
+  EXPECT_EQ(write.status, KeyStatus::kOk);
+  ByteReader reader(write.mutations);
+  EXPECT_EQ(protocol::ReadMutation(reader).expiry_time_ms, 2500);
+}
+
 TEST_F(ConditionalWriteTest, ExpiredKeyIsDeletedOnlyUnderALease) {
   AddExpiredKey();
   const LogPosition last = GetDisk(0).log.last;

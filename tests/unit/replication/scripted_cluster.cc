@@ -71,8 +71,8 @@ class ScriptedCluster::Process final : public ReplicatorHost {
   }
 
   Instant GetTime() const override { return cluster.now_; }
-  uint64_t GetUnixTimeMs() const override { return 1000; }
-  bool IsUnixTimeVerified() const override { return !cluster.is_time_disputed_; }
+  uint64_t GetUnixTimeMs() const override { return cluster.clock_reading_.unix_time_ms; }
+  ClusterClock::Reading ReadClusterClock() const override { return cluster.clock_reading_; }
   void SchedulePoll(Instant time) override { poll_time = time; }
   io::PeerLink& GetLink(io::PeerEndpoint endpoint) override {
     return links.try_emplace(endpoint.node, *this, endpoint.node).first->second;

@@ -77,7 +77,8 @@ class ScriptedCluster {
   void WithholdMaps(NodeId node) { nodes_without_maps_.insert(node); }
   // Applies to the processes that start afterwards.
   void SetRequestTableBytes(size_t bytes) { request_table_bytes_ = bytes; }
-  void DisputeUnixTime() { is_time_disputed_ = true; }
+  void DisputeUnixTime() { clock_reading_ = {1000, 0, {}, ClusterClock::State::kDisputed}; }
+  void SetClockReading(const ClusterClock::Reading& reading) { clock_reading_ = reading; }
   void MakeBusy(NodeId node) { busy_nodes_.insert(node); }
   void StallDisk(NodeId node) { stalled_disks_.insert(node); }
   // Stops the timers of `node`, which still handles messages.
@@ -151,7 +152,7 @@ class ScriptedCluster {
   std::set<NodeId> nodes_without_polls_;
   std::set<NodeId> nodes_without_links_;
   std::set<NodeId> nodes_without_heartbeats_;
-  bool is_time_disputed_ = false;
+  ClusterClock::Reading clock_reading_{1000, 1000, {}, ClusterClock::State::kVerified};
   MessageFilter is_withheld_;
   std::vector<std::pair<NodeId, Message>> withheld_messages_;  // With their receivers.
   std::function<int(const MessageHeader&)> get_delivery_count_;
