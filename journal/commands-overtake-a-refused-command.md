@@ -137,3 +137,13 @@ command up after three retries, so it passes more `MOVED` errors to its callers.
 
 **Tests.** `SlotOrderTest`, whose two waits of 25 ms are gone, and `test_pipeline_keeps_its_order_across_a_long_pause`.
 `DISABLED_RefusesAnImmediateRepetitionOfTheRefusedCommand` shows the first pair.
+
+## Two errors that stay
+
+**glide's `MOVED`.** If glide gives up the command that has become the anchor, the fence refuses its other tasks until the anchor is replaced after 500 ms.
+`DISABLED_ServesOtherTasksAfterTheClientHasGivenUpOneCommand` shows that. Letting another returning command end the fence would let Y overtake X whenever
+X's detour is slower. Ending idle fences sooner would bring back the wrong order after a long pause. Both trade a retryable error for a wrong answer.
+
+**`ERR the order of this command` without retries.** A tester's client that never retried got it six times in one failover. A client that repeats
+its commands for one key by itself sends the cycle X, Y, X, Y too, so the node cannot tell it from one that retries. Those commands would otherwise have got
+`MOVED`, and have no effect either way. Only the documents were wrong.

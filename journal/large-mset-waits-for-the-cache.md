@@ -9,7 +9,8 @@ meanwhile looked up all 65,536 keys.
 **Fix.** The admission itself takes one block from the cache for each put of the entry, so the work is in proportion to the request.
 
 **What remains.** The tester's script no longer gets a refusal. Its first `MSET` still took 1.8 to 2 s instead of 0.5 s, and delayed other
-writes as long, with three nodes on three overloaded processors. It was not measured on an idle machine.
+writes as long, with three nodes on three overloaded processors. With a release build on a nearly idle machine, the four commands took
+0.15 to 0.23 s, and other writes waited at most 0.22 s. An atomic command cannot yield, so that is its own processor time.
 
 **Cost.** Such an attempt occupies its core for about as long as the entry's commit does.
 

@@ -25,7 +25,18 @@ its input is freed, and frees its keys before the reply. It admits the memory fo
 | 256 MiB | 230 | 261 | 237 |
 
 **What remains.** The command needs 14 MiB, which is more than the reserve. It fits because a node's other reserves are rarely all in use. A node
-of 64 MiB that also has thousands of connections has no such room.
+of 64 MiB that also has thousands of connections has no such room: with 3,400 it reached 64.0 to 65.2 MiB, of which 16.7 MiB were clean pages of the program and
+its libraries. The command has three phases of nearly equal size, so a smaller one gains nothing alone:
+
+| Phase | MiB | A smaller one needs |
+|---|---|---|
+| Parsing | Input 4, arguments 1, keys 3.5, lookups 4 | Lookups that are built after the input is freed |
+| Fetching | Keys 3.5, lookups 4, values 4 to 5.5 | A flash read that takes a digest instead of the key, and no second attempt after a corrupt record |
+| Replying | Lookups 4, values 4 to 5.5, reply 4.5 | A reply that is encoded in place |
+
+Storing a key where its value will go does not help, since half of the keys can be long and the other half of the values. All three together are a second
+read path for large commands, for about 4 MiB. It was not built: a mistake there gives a wrong answer.
+`test_maximal_mget_stays_within_memory_beside_a_fleet` shows the remainder, and is expected to fail.
 
 **Cost.** Such an `MGET` starts up to 1 ms later, and counts as a held read only if it waits for memory.
 

@@ -8,4 +8,8 @@ also after the node had returned. That happened in 3 of 3 runs, and against 0.2.
 **Cause.** When connecting to the dead node fails, redis-py 4.3.4 releases the previous attempt's connection into the dead node's pool. Later commands
 for that node then go to the other one, which redirects them.
 
-**No fix was tried.** A node cannot know that its redirect's target has just died. The table of stock clients names the remedy. There is no test yet.
+**No fix in the server.** The target can die after the redirect was sent, so no check before it helps. Afterwards, the misplaced connection is an ordinary one
+whose client asks for another node's slot. Closing such a connection does not help either, since it reconnects to the same address from the wrong pool.
+The table of stock clients names the remedy.
+
+**Test.** `test_redis_py_recovers_from_a_redirect_to_a_dead_node`, which is expected to fail.

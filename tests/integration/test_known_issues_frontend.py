@@ -4,8 +4,9 @@ import pytest
 import redis
 import redis.crc
 
-from harness.programs import wait_until
+from harness.programs import MIB, wait_until
 from harness.wire import encode_command
+from test_node_sizes import connect_fleet, store_keys_of_maximal_mget
 
 ETCD_INDEX = 3
 
@@ -54,3 +55,25 @@ def test_redis_py_recovers_from_a_redirect_to_a_dead_node(cluster):
     cluster.run_local("start")
     cluster.wait_until_settled()
     assert client.get(key) == b"value"
+
+
+@pytest.mark.xfail(strict=False, reason="the command needs 14 MiB, which exceeds the reserve")
+def test_maximal_mget_stays_within_memory_beside_a_fleet(cluster):
+    client, keys = store_keys_of_maximal_mget(cluster)
+    with connect_fleet(cluster):
+        for _ in range(3):
+            assert client.mget(keys) == [b"v" * 64] * len(keys)
+    assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
+
+
+@pytest.mark.xfail(strict=False, reason="no budget covers the guaranteed input of connections")
+def test_pipelines_of_a_fleet_stay_within_the_memory_of_the_smallest_node(cluster):
+    cluster.create(memory=64 * MIB, server_option="leader-balancing=off")
+    cluster.wait_until_settled()
+    [key] = cluster.list_keys_of_leader(0, 1)
+    with connect_fleet(cluster) as sockets:
+        for client in sockets:
+            client.sendall(encode_command(b"SET", key, bytes(512)) * 40)
+        for client in sockets:
+            assert client.makefile("rb").read(5 * 40) == b"+OK\r\n" * 40
+    assert cluster.get_peak_resident_bytes(0) <= 64 * MIB

@@ -22,7 +22,7 @@ def connect_fleet(cluster):
         for client in sockets:
             client.sendall(encode_command(b"PING"))
         assert {client.recv(100) for client in sockets} == {b"+PONG\r\n"}
-        yield
+        yield sockets
 
 
 def test_node_with_64_partitions_restarts_with_other_core_counts(cluster):
@@ -64,7 +64,8 @@ def test_clients_of_a_fleet_take_no_memory_from_the_index(cluster):
         assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
 
 
-def test_maximal_mget_stays_within_memory(cluster):
+def store_keys_of_maximal_mget(cluster):
+    """Creates nodes of 64 MiB. Returns a client of the keys' leader, and the keys."""
     cluster.create(memory=64 * MIB)
     cluster.wait_until_settled()
     [tag] = cluster.list_keys_of_leader(0, 1)
@@ -72,6 +73,11 @@ def test_maximal_mget_stays_within_memory(cluster):
     client = cluster.connect_to_node()
     for begin in range(0, len(keys), 4096):
         assert client.mset(dict.fromkeys(keys[begin:begin + 4096], b"v" * 64))
+    return client, keys
+
+
+def test_maximal_mget_stays_within_memory(cluster):
+    client, keys = store_keys_of_maximal_mget(cluster)
     assert client.mget(keys) == [b"v" * 64] * len(keys)
     assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
 

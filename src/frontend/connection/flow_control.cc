@@ -127,8 +127,11 @@ size_t FlowControl::ComputeReceiveLimit() {
                                      ? io::Stream::kMaxReceiveBytes
                                  : is_reader_ || !IsBelowWatermark(0) ? limits_.receive_bytes
                                                                       : kGuaranteedBytes;
-  const size_t bytes =
-      ClampBytes(semaphore_.GetAvailableBytes(kLow), kGuaranteedBytes, preferred_bytes);
+  // The guarantee includes the start of a request. A TLS record is useful only as a whole.
+  const bool has_short_prefix =
+      input_bytes_ < kGuaranteedBytes && connection_.GetClient().transport == Transport::kPlaintext;
+  const size_t min_bytes = kGuaranteedBytes - (has_short_prefix ? input_bytes_ : 0);
+  const size_t bytes = ClampBytes(semaphore_.GetAvailableBytes(kLow), min_bytes, preferred_bytes);
   if (bytes < preferred_bytes) core_.GetStats().memory_stall_count.Add();
   return ClampBytes(static_cast<int64_t>(request_bytes_ / 3 * 2 - input_bytes_), bytes,
                     io::Stream::kMaxReceiveBytes);

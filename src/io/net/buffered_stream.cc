@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kOutputGrowthFactor = 4;
 constexpr size_t kMaxOutputGrowthBytes = 64 * kKiB;
 constexpr size_t kInputShrinkFactor = 8;
+constexpr size_t kMaxPausedCopyBytes = 16 * kKiB;
 constexpr size_t kMaxPiecesPerSend = 16;
 // Keeps one call of SendToSocket() near 50 us.
 constexpr size_t kMaxBytesPerSend = 256 * kKiB;
@@ -260,8 +261,13 @@ void BufferedStream::ConsumeInput(size_t size) {
   input_->begin += size;
   // The start of the next message must not keep a large buffer allocated.
   const std::string_view remainder = input_->GetContents();
-  if (remainder.empty() || (size > 0 && input_->capacity / kInputShrinkFactor >
-                                            remainder.size() + BufferPool::kMinBufferBytes)) {
+  const bool is_mostly_free = size > 0 && input_->capacity / kInputShrinkFactor >
+                                              remainder.size() + BufferPool::kMinBufferBytes;
+  // Thousands of streams can be paused for memory, so each keeps the smallest buffer that fits.
+  const bool is_oversized =
+      is_paused_ && remainder.size() <= kMaxPausedCopyBytes &&
+      input_->capacity >= 2 * std::max(remainder.size(), BufferPool::kMinBufferBytes);
+  if (remainder.empty() || is_mostly_free || is_oversized) {
     Buffer* const old_buffer = std::exchange(input_, nullptr);
     AppendInput(remainder);
     ReleaseBuffer(old_buffer);

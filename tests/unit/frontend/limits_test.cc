@@ -32,6 +32,28 @@ class LimitsTest : public FrontendTest {
     return client;
   }
 
+  // Many clients send `commands` at once. Returns by how much their memory exceeds the budget and
+  // their guaranteed input, at its peak.
+  int64_t MeasureExcessBytes(const std::string& commands, size_t write_count) {
+    constexpr size_t kClientCount = 1000;
+    FakeNode& node = GetNode();
+    node.write_delay = 5ms;
+    TestClient& monitor = Connect();
+    for (size_t index = 0; index < kClientCount; ++index) Connect().Send(commands);
+    int64_t peak_bytes = 0;
+    for (int step = 0; step < 10000 && node.submitted_writes.size() < kClientCount * write_count;
+         ++step) {
+      world_.RunFor(1ms);
+      const std::string info = monitor.Execute({"INFO", "memory"});
+      constexpr std::string_view kField = "mem_clients_normal:";
+      peak_bytes =
+          std::max<int64_t>(peak_bytes, std::stol(info.substr(info.find(kField) + kField.size())));
+    }
+    EXPECT_EQ(node.submitted_writes.size(), kClientCount * write_count);
+    return peak_bytes - GetStatistic("mem_clients_limit") -
+           static_cast<int64_t>(kClientCount * 2 * kKiB);
+  }
+
   // Expects that batches of rows take no longer than on an idle node, for 8 s.
   void ExpectPromptBatches() {
     GetNode().entries[std::string(16, 'k')] = {row_};
@@ -395,6 +417,16 @@ TEST_F(LimitsTest, StreamingWritersDoNotKeepTheBudgetFromOthers) {
   EXPECT_LT(node.submitted_writes.size(), kWriterCount * kWriteCount / 3);
   ASSERT_TRUE(world_.RunUntil(
       [&] { return node.submitted_writes.size() == kWriterCount * kWriteCount; }, 10s));
+}
+
+TEST_F(LimitsTest, PausedPipelinesHoldOnlyTheirGuaranteedInput) {
+  const std::string command = EncodeCommand({"SET", "a", std::string(1500, 'v')});
+  EXPECT_LT(MeasureExcessBytes(RepeatString(command, 10), 10), int64_t{kMiB});
+}
+
+TEST_F(LimitsTest, PausedConnectionFreesTheBufferOfItsLastRequest) {
+  const std::string command = EncodeCommand({"SET", "a", std::string(4 * kKiB, 'v')});
+  EXPECT_LT(MeasureExcessBytes(command + "GET a\r\n", 1), int64_t{kMiB});
 }
 
 TEST_F(LimitsTest, ClosingWithOperationsInFlightFreesTheirMemory) {

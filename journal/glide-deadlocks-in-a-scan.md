@@ -1,0 +1,14 @@
+# valkey-glide stops answering if a scan overlaps a redirect (open)
+
+**Found by** two independent model testers of stock clients. A client timed out every request until the end of its run, once for 72 s.
+
+**Reproduction.** With glide 2.6.2, 16 tasks and a slot that moves every second, 7 of 8 clients that also ran cluster scans stopped within 100 s.
+Two clients without scans did not.
+
+**Cause.** It is inside glide. All of its sockets were empty in both directions, and it sent nothing more, not even new requests. Its watchdog reported
+them as queued, and its log repeated "topology refresh in progress". In each of three debug logs, the last action was the topology check with which
+a scan ends a node. That check and the refresh after a `MOVED` probably wait for each other; glide's code for the latter was not read.
+
+**No fix in the server.** It had answered every request. A client that is used only for scans gets no `MOVED`.
+
+**Test.** `test_glide_keeps_answering_while_it_scans`, which is expected to fail.
