@@ -15,4 +15,4 @@ and no other run has shown such a key.
 of 0.2 ms or more, and moves the windows of the writes whose life that step falls into, by exactly its size. Without a step the history is unchanged,
 so a key that expires 3 ms early still fails the check, and the failure now shows whether a step preceded it. That settles the second row if it recurs.
 
-**Test.** `tests/fault/test_wall_clock.py`. A real suspend cannot be provoked from inside the machine, so none was repeated.
+**Test.** `tests/fault/test_expiry_windows.py`. A real suspend cannot be provoked from inside the machine, so none was repeated.
