@@ -210,7 +210,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     const bool is_first = !monitor_;
     if (is_first) {
       context_.host.OnRegistered(map->cluster_id, self_.incarnation);
-      monitor_.emplace(self_, context_);
+      monitor_.emplace(self_, context_, registrar_.HasReplacedVoter());
     }
     monitor_->SetWitness(file_.IsWitness());
     monitor_->SetMap(map);

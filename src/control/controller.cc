@@ -50,7 +50,7 @@ void Controller::CheckRole() {
 
 void Controller::OnMapChanged() {
   CheckRole();
-  if (!HoldsRole()) return reconciler_.ForgetFailures();
+  if (!HoldsRole()) return reconciler_.ObserveFailures(*replica_.GetMap(), loop_.GetTime());
   ScheduleStep(loop_.GetTime());
 }
 
@@ -140,7 +140,7 @@ void Controller::RunStep() {
   detector_.UpdateNodeStates(next, now);
   const Instant review_time = suspensions_.UpdateNodeStates(next, now);
   Instant next_step_time = now + kRetryDelay;
-  if (monitor_.IsMapConfirmed(next)) {
+  if (monitor_.IsMapConfirmed(next) && monitor_.HasSecondWitness(next)) {
     AddFollowersOfFailedLeadersAsSources(next, metadata_.GetOutageVersion());
     next_step_time = reconciler_.Reconcile(next, now, RetargetSlots(next, now));
   } else {

@@ -67,6 +67,25 @@ def test_map_is_confirmed_after_half_of_the_nodes_die_in_a_restart_of_etcd(exper
     assert is_map_confirmed(experiment, 0)
 
 
+def test_lone_leader_continues_with_a_later_node_only_after_force_recover(experiment):
+    cluster = experiment.cluster
+    experiment.start_small_cluster(3, "spin-interval=0")
+    key = cluster.list_keys_of_leader(0, 1)[0].decode()
+    cluster.run_cli("put", key, "hello")
+    cluster.run_cli("cluster", "verify")
+    cluster.kill_processes(1, 2)
+    experiment.add_node()
+    wait_until_marked_down(experiment, 0, [1, 2])
+
+    # After a restore of etcd, nodes 1 and 2 would know nothing of a configuration with node 3.
+    cluster.run_cli("put", key, "lost", "--timeout", 4, expected_status=1)
+    assert not is_map_confirmed(experiment, 0)
+    cluster.run_cli("cluster", "force-recover", "--accept-data-loss", "--stopped-nodes", "1,2")
+    wait_until(lambda: experiment.get_status(0)["slots"]["degraded"] == 16384)
+    cluster.run_cli("put", key, "new")
+    assert cluster.run_cli("get", key).stdout == b"new"
+
+
 def test_stale_majority_does_not_roll_a_slot_back(partitionable_experiment, tmp_path):
     experiment = partitionable_experiment
     cluster = experiment.cluster

@@ -118,6 +118,22 @@ def test_restore_avoids_a_seed_of_an_earlier_release(programs):
     assert restoring_nodes == [1]
 
 
+def test_restore_is_refused_unless_forced_while_no_upgraded_node_answers(programs):
+    force_flags = []
+
+    def build_reply(_node, request):
+        if request["command"] == "restore-metadata":
+            force_flags.append(request["force"])
+            return {"version": 2, "witnesses": [0]}
+        return {"cluster_id": "fake", "nodes": [{"id": 0, "state": "up", "address": addresses[0]}]}
+
+    with serve_admin_requests(1, build_reply) as addresses:
+        command = ["slotkv", "cluster", "restore-metadata", "--seed", addresses[0]]
+        assert "upgrade one node" in programs.get_error(*command)
+        programs.run_command(*command, "--force")
+    assert force_flags == [True]
+
+
 def test_commands_ignore_another_cluster_at_the_address_of_a_node(cluster, other_cluster):
     cluster.create(cores=1)
     other_cluster.create(cores=1)

@@ -83,10 +83,11 @@ class ClusterSession {
     }
   }
 
-  // Sends later requests to a node of release 0.3.0 or later, if any answers.
-  void SwitchToUpgradedNode() {
+  // Sends all later requests to one node. Returns whether it runs release 0.3.0 or later.
+  bool SwitchToUpgradedNode() {
+    addresses_.clear();
     const auto is_upgraded = [](const json& status) { return status.contains("metadata_risk"); };
-    if (is_upgraded(initial_status_)) return;
+    if (is_upgraded(initial_status_)) return true;
     if (initial_status_.at("nodes").empty()) {
       ThrowError("{} runs an earlier release and has no slot map; pass another node as --seed",
                  client_.address);
@@ -98,8 +99,9 @@ class ClusterSession {
         continue;
       }
       client_.address = node.at("address");
-      return;
+      return true;
     }
+    return false;
   }
 
  private:
@@ -345,7 +347,11 @@ void RunForceRecover(const ChangeFlags& flags) {
 
 void RunRestoreMetadata(const ChangeFlags& flags) {
   ClusterSession session(flags);
-  session.SwitchToUpgradedNode();  // An earlier release counts a node with an empty disk.
+  if (!session.SwitchToUpgradedNode() && !flags.is_confirmed) {
+    ThrowError(
+        "no node of release 0.3.0 or later answers, and an earlier release can restore an outdated "
+        "slot map if a node has an empty disk; upgrade one node, and repeat the command");
+  }
   const json reply = session.Execute(
       {{"command", "restore-metadata"}, {"force", flags.is_confirmed}}, flags.timeout_seconds);
   const json& witnesses = reply.at("witnesses");

@@ -111,7 +111,10 @@ void AdminService::ConfirmRecovery(const json& request, JsonCallback on_done) {
     const auto check_map = [lost_nodes, running_nodes](const protocol::SlotMap& map) {
       return CheckLostNodes(map, lost_nodes, *running_nodes);
     };
-    ChangeMap(request, check_map, std::move(on_done));
+    // A recovery that began before a gap in the reads of etcd confirms no map; a new one does.
+    json recovery = request;
+    recovery["restart"] = !monitor_ || !monitor_->IsMapConfirmed(*replica_.GetMap());
+    ChangeMap(recovery, check_map, std::move(on_done));
   };
   if (lost_nodes.empty()) return recover_slots(lost_nodes);
   liveness_.FindRunningNodes(std::move(recover_slots));
@@ -152,7 +155,7 @@ json AdminService::BuildStatus() const {
   // A process that has not registered has heard from no node.
   json status = DescribeCluster(
       *map, [&](NodeId node) { return !monitor_ || monitor_->IsUnreachable(node); });
-  if (monitor_ && !monitor_->IsMapConfirmed(*map)) {
+  if (monitor_ && !(monitor_->IsMapConfirmed(*map) && monitor_->HasSecondWitness(*map))) {
     status["problems"].push_back(fmt::format(
         "node {} hears too few nodes with data to rule out a restored etcd, so it reconfigures no "
         "slot; start a failed node, or run `slotkv cluster force-recover`",

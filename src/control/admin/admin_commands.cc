@@ -311,6 +311,7 @@ absl::StatusOr<json> RecoverSlots(const json& request, SlotMap& map) {
   const absl::StatusOr<std::vector<NodeList>> holders_by_slot = GetHolders(request, map);
   SLOTKV_RETURN_IF_ERROR(holders_by_slot.status());
   const bool accepts_empty = request.value("accept_empty", json()) == true;
+  const bool should_restart = request.value("restart", json()) == true;
   SlotMap next = map;
   EvacuateLostNodes(next);
   SplitRangesByHolders(next, *holders_by_slot);
@@ -324,7 +325,7 @@ absl::StatusOr<json> RecoverSlots(const json& request, SlotMap& map) {
     const NodeList lost_voters = ListLostVoters(map, assignment);
     const NodeList& holders = (*holders_by_slot)[range.first];
     const std::optional<SlotAssignment> recovered =
-        IsRecoveryInProgress(map, assignment, holders)
+        !should_restart && IsRecoveryInProgress(map, assignment, holders)
             ? assignment
             : ForceRecovery(map, assignment,
                             ListSources(map, map.GetAssignment(range.first), assignment, holders));

@@ -23,7 +23,7 @@ class LinkQuality {
     peer_loss_count_ = extension.loss_count;
   }
 
-  uint16_t GetLossCount() const { return std::popcount(loss_rounds_); }
+  uint8_t GetLossCount() const { return std::popcount(loss_rounds_); }
 
   bool IsLossy() const {
     const uint32_t gap_count = std::popcount(late_rounds_ & ~(late_rounds_ >> 1));

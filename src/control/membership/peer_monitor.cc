@@ -92,6 +92,22 @@ void SetClockVoters(const SlotMap& map, NodeId self, const absl::btree_map<NodeI
   clock.SetVoters(voters, rack_ids.size() >= kMinRackCount);
 }
 
+bool IsRecoveryForced(const protocol::SlotRange& range) {
+  return range.assignment.IsRecoveryForced();
+}
+
+// Returns whether a single node may continue its slots with nodes that no other knows of, because
+// the voters have failed one after the other, or an operator has declared them lost.
+bool MayLastVoterReconfigure(const SlotMap& map, bool includes_pending) {
+  return std::ranges::any_of(map.ranges, IsRecoveryForced) ||
+         std::ranges::all_of(map.ranges, [&](const protocol::SlotRange& range) {
+           const protocol::SlotAssignment& assignment = range.assignment;
+           return assignment.active.voters.size() < protocol::kReplicaCount ||
+                  (includes_pending &&
+                   assignment.GetLatestConfiguration().voters.size() < protocol::kReplicaCount);
+         });
+}
+
 }  // namespace
 
 std::vector<NodeId> ListStandbys(const SlotMap& map) {
@@ -99,12 +115,13 @@ std::vector<NodeId> ListStandbys(const SlotMap& map) {
                        [&](NodeId node) { return map.IsUp(node); });
 }
 
-PeerMonitor::PeerMonitor(Member self, const AgentContext& context)
+PeerMonitor::PeerMonitor(Member self, const AgentContext& context, bool has_replaced_voter)
     : self_(self),
       loop_(context.loop),
       transport_(context.transport),
       leases_(context.leases),
       host_(context.host),
+      has_replaced_voter_(has_replaced_voter),
       last_round_time_(loop_.GetTime()),
       observation_start_time_(last_round_time_),
       controller_watch_start_time_(last_round_time_),
@@ -118,7 +135,10 @@ void PeerMonitor::SetMap(MapPointer map) {
     for (const auto& [node, info] : previous_map->nodes) {
       if (!map_->IsCurrent({node, info.incarnation})) leases_.ClearSupportReceived(node);
     }
-    if (map_->version >= previous_map->version + kRestoreVersionGap) restore_time_ = now;
+    if (map_->version >= previous_map->version + kRestoreVersionGap) {
+      restore_time_ = now;
+      restored_version_ = map_->version;
+    }
     if (previous_map->controller != map_->controller) {
       controller_watch_start_time_ = now;
       controller_answered_time_ = Instant::min();
@@ -220,6 +240,7 @@ void PeerMonitor::SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind) {
         .commit_offer_id = leases_.GetCommitOfferId(node),
         .round_index = round_index_,
         .loss_count = peer.link_quality.GetLossCount(),
+        .has_replaced_voter = static_cast<uint8_t>(has_replaced_voter_),
         .is_witness = static_cast<uint8_t>(is_witness_),
         .has_confirmed_map = static_cast<uint8_t>(heartbeat.send_time < map_confirmation_expiry_)};
   }
@@ -241,6 +262,7 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
   Peer& peer = entry->second;
   peer.hears_controller = heartbeat.hears_controller;
   peer.is_witness = !heartbeat.extension || heartbeat.extension->is_witness != 0;
+  peer.has_replaced_voter = heartbeat.extension && heartbeat.extension->has_replaced_voter != 0;
   peer.has_confirmed_map = heartbeat.extension && heartbeat.extension->has_confirmed_map != 0;
   if (heartbeat.extension && heartbeat.kind == HeartbeatKind::kPeriodic) {
     peer.link_quality.RecordPeriodicHeartbeat(*heartbeat.extension);
@@ -324,9 +346,15 @@ bool PeerMonitor::HearsEnoughWitnesses() const {
 bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
   std::bitset<kMaxNodeCount> absent_nodes;  // They are silent, or may have lost their maps.
   bool has_silent_node = false;
+  std::bitset<kMaxNodeCount> pending_voters;
+  for (const protocol::SlotRange& range : map.ranges) {
+    if (!range.assignment.pending) continue;
+    for (const Member voter : range.assignment.pending->voters) pending_voters.set(voter.node);
+  }
   for (const auto& [node, info] : map.nodes) {
     // Counting it would let one failure during a restart of etcd stop its slots.
-    if (!data_nodes_.HasVoter(node) && down_at_confirmation_[node]) continue;
+    if (!data_nodes_.HasVoter(node) && !pending_voters[node] && down_at_confirmation_[node])
+      continue;
     // A process that has run since the confirmation has lost no map.
     const bool may_be_empty =
         data_nodes_.HasVoterOrTarget(node) && info.incarnation > confirmed_version_;
@@ -339,14 +367,41 @@ bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
       absent_nodes[node] = has_silent_node = true;
     }
   }
-  // A configuration has two voters at least.
-  if (!has_silent_node || absent_nodes.count() < 2) return false;
+  // A configuration has two voters at least. See HasSecondWitness() for those that `map` lacks.
+  if ((!has_silent_node || absent_nodes.count() < 2) &&
+      (absent_nodes.none() || !MayLastVoterReconfigure(map, /*includes_pending=*/true))) {
+    return false;
+  }
   const auto is_absent = [&](Member voter) -> bool { return absent_nodes[voter.node]; };
   const auto is_present = [&](Member voter) { return !is_absent(voter) && map.IsCurrent(voter); };
   return std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
     const protocol::Configuration& active = range.assignment.active;
-    return CanSeal(active, is_absent) && CanSeal(active, is_present);
+    // The pending configuration may have been activated.
+    return (CanSeal(active, is_absent) ||
+            CanSeal(range.assignment.GetLatestConfiguration(), is_absent)) &&
+           CanSeal(active, is_present);
   });
+}
+
+bool PeerMonitor::HasSecondWitness(const SlotMap& latest_map) const {
+  if (MayLastVoterReconfigure(latest_map, /*includes_pending=*/false)) return true;
+  // Each voter stores a configuration before its activation. If only one of them has a vote
+  // already, another node must store it too.
+  const DataNodes data_nodes(latest_map);
+  const auto has_vote = [&](Member voter) { return data_nodes.HasVoter(voter.node); };
+  MapVersion min_version = 0;
+  for (const auto& [first, last, assignment] : latest_map.ranges) {
+    if (assignment.pending && std::ranges::count_if(assignment.pending->voters, has_vote) < 2) {
+      min_version = std::max(min_version, assignment.pending->epoch);
+    }
+  }
+  const auto peer_count = std::ranges::count_if(peers_, [&](const auto& entry) {
+    const auto& [node, peer] = entry;
+    return data_nodes.HasVoter(node) && (peer.is_witness || peer.has_replaced_voter) &&
+           HasJustAnswered(peer) && peer.answer_version >= min_version;
+  });
+  const bool counts_self = data_nodes.HasVoter(self_.node) && (is_witness_ || has_replaced_voter_);
+  return peer_count >= (counts_self ? 1 : 2);
 }
 
 bool PeerMonitor::WatchesAllDataNodes() const {
@@ -357,16 +412,19 @@ bool PeerMonitor::WatchesAllDataNodes() const {
 }
 
 // A forced recovery is the operator's statement that the silent nodes are lost, and a restore that
-// they have no newer map.
+// they have no newer map. Either may be part of a backup, unless this node has read etcd before it.
 void PeerMonitor::UpdateMapConfirmation(const EtcdContinuity& continuity) {
   const Instant now = loop_.GetTime();
   // Other nodes are known to be silent only by their marks in the map that was last read.
   const bool watches_all = WatchesAllDataNodes();
   const bool knows_silent_nodes =
       watches_all || now >= continuity.first_read_time + kMaxMarkingDelay;
-  const bool is_uncontested =
-      restore_time_ >= continuity.start_time || (knows_silent_nodes && !HasContestedSlot(*map_));
-  const auto is_forced = [](const auto& range) { return range.assignment.IsRecoveryForced(); };
+  const bool is_restored =
+      restore_time_ >= continuity.start_time && restored_version_ > continuity.first_read_version;
+  const bool is_uncontested = is_restored || (knows_silent_nodes && !HasContestedSlot(*map_));
+  const auto is_forced = [&](const auto& range) {
+    return IsRecoveryForced(range) && range.assignment.recovery_epoch > continuity.outage_version;
+  };
   if ((is_uncontested && HearsEnoughWitnesses()) || std::ranges::any_of(map_->ranges, is_forced)) {
     map_confirmation_time_ =
         watches_all ? now : std::max(map_confirmation_time_, continuity.last_read_time);

@@ -31,7 +31,8 @@ std::vector<NodeId> ListStandbys(const protocol::SlotMap& map);
 
 class PeerMonitor {
  public:
-  PeerMonitor(Member self, const AgentContext& context);
+  // See Registrar::HasReplacedVoter().
+  PeerMonitor(Member self, const AgentContext& context, bool has_replaced_voter);
 
   // Call it before `map` is published to the cores, and before any other method.
   void SetMap(MapPointer map);
@@ -60,6 +61,9 @@ class PeerMonitor {
   // rolled back to a map whose successors only silent nodes have stored. `latest_map` may have
   // marked further nodes down.
   bool IsMapConfirmed(const protocol::SlotMap& latest_map) const;
+  // Returns whether nodes that miss the successors of `latest_map` would not confirm their own map.
+  // They disregard a single absent node, so this needs a second one that has a vote.
+  bool HasSecondWitness(const protocol::SlotMap& latest_map) const;
   // Returns whether a peer has just answered with a map version above `version`.
   bool HearsNewerMap(MapVersion version) const;
   // Returns whether every peer that is not marked down has just answered.
@@ -90,6 +94,7 @@ class PeerMonitor {
     bool is_follower = false;   // It is a voter of a slot that this node leads.
     bool hears_controller = false;
     bool is_witness = false;
+    bool has_replaced_voter = false;
     bool has_confirmed_map = false;
     LinkQuality link_quality;
     Instant add_time;
@@ -133,11 +138,13 @@ class PeerMonitor {
   bool is_healthy_ = true;
   bool is_controlling_ = false;
   bool is_witness_ = false;
+  bool has_replaced_voter_;
   Instant map_confirmation_time_ = Instant::min();
   MapVersion confirmed_version_ = 0;
   std::bitset<kMaxNodeCount> down_at_confirmation_;
   Instant map_confirmation_expiry_ = Instant::min();
   Instant restore_time_ = Instant::min();  // When the map was last restored by an operator.
+  MapVersion restored_version_ = 0;        // At `restore_time_`.
   uint32_t round_index_ = 0;
   Instant last_round_time_;
   SchedulingDelay scheduling_delay_;

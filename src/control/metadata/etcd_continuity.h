@@ -13,6 +13,10 @@ struct EtcdContinuity {
   Instant first_read_time;  // Of the reads since the last gap; during a gap, the present.
   Instant last_read_time;
   Instant last_outage_time;  // The latest time at which etcd was not available.
+  // Map versions up to these may come from a backup that was restored in the last gap, or in the
+  // last gap or outage, respectively.
+  MapVersion first_read_version = 0;
+  MapVersion outage_version = 0;
 };
 
 }  // namespace slotkv::control

@@ -1,7 +1,7 @@
 #include "control/metadata/etcd_topology.h"
 
 #include <absl/strings/ascii.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
@@ -53,6 +53,19 @@ std::string DescribeQuorumRisk(const EtcdTopology& topology) {
         host, voter_count, topology.voters.size());
   }
   return "";
+}
+
+std::string DescribeEndpointRisk(const std::vector<EtcdTopology::Voter>& voters,
+                                 const std::vector<std::string>& endpoints) {
+  std::set<std::string> member_hosts;
+  for (const EtcdTopology::Voter& voter : voters) member_hosts.merge(ParseHosts(voter.client_urls));
+  std::set<std::string> known_hosts = ParseHosts(endpoints);
+  std::erase_if(known_hosts, [&](const std::string& host) { return !member_hosts.contains(host); });
+  if (member_hosts.size() < 2 || known_hosts.size() != 1) return "";
+  return fmt::format(
+      "the setting `etcd` names only the host {} of etcd's hosts {}; list every member, and "
+      "restart the nodes one at a time",
+      *known_hosts.begin(), fmt::join(member_hosts, ", "));
 }
 
 }  // namespace slotkv::control

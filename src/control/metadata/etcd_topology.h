@@ -21,4 +21,9 @@ struct EtcdTopology {
 // if there is no such host, or if every address of `topology` is on loopback. Resolves no name.
 std::string DescribeQuorumRisk(const EtcdTopology& topology);
 
+// Returns a message if etcd has members on several hosts, and `endpoints` name only one of those
+// hosts. Returns "" if they name none, as with a proxy or with other names.
+std::string DescribeEndpointRisk(const std::vector<EtcdTopology::Voter>& voters,
+                                 const std::vector<std::string>& endpoints);
+
 }  // namespace slotkv::control

@@ -83,9 +83,10 @@ Duration MetadataClient::GetPollInterval() const {
 Duration MetadataClient::GetMaxReadGap() const { return GetPollInterval() * 3 / 2 + kMaxReadDelay; }
 
 void MetadataClient::RecordRead() {
-  const Instant now = loop_.GetTime();
-  if (std::exchange(last_read_time_, now) >= now - GetMaxReadGap()) return;
-  first_read_time_ = now;
+  const bool follows_gap = IsInReadGap();
+  last_read_time_ = loop_.GetTime();
+  if (!follows_gap) return;
+  first_read_time_ = last_read_time_;
   is_fence_fresh_ = false;
 }
 
@@ -121,15 +122,18 @@ void MetadataClient::SampleUptime(const StoredMap& stored) {
 
 EtcdContinuity MetadataClient::GetContinuity() const {
   const Instant now = loop_.GetTime();
-  const Instant first_read_time = last_read_time_ >= now - GetMaxReadGap() ? first_read_time_ : now;
+  const Instant first_read_time = IsInReadGap() ? now : first_read_time_;
   return {.start_time = first_read_time - GetMaxReadGap(),
           .first_read_time = first_read_time,
           .last_read_time = last_read_time_,
-          .last_outage_time = state_ == MetadataState::kAvailable ? outage_end_time_ : now};
+          .last_outage_time = state_ == MetadataState::kAvailable ? outage_end_time_ : now,
+          .first_read_version = IsInReadGap() ? replica_.GetMap()->version : first_read_version_,
+          .outage_version = GetOutageVersion()};
 }
 
 MapVersion MetadataClient::GetOutageVersion() const {
-  return state_ == MetadataState::kAvailable ? outage_version_ : replica_.GetMap()->version;
+  return state_ == MetadataState::kAvailable && !IsInReadGap() ? outage_version_
+                                                               : replica_.GetMap()->version;
 }
 
 void MetadataClient::SchedulePoll() {
@@ -154,10 +158,12 @@ void MetadataClient::CheckTopology() {
   metadata_store_.ReadTopology([this](absl::StatusOr<EtcdTopology> topology) {
     if (!topology.ok()) return;
     next_topology_time_ = loop_.GetTime() + kTopologyInterval;
+    const std::vector<std::string> endpoints = topology->other_addresses;
     for (const auto& [node, info] : replica_.GetMap()->nodes) {
       topology->other_addresses.push_back(info.peer_address);
     }
     std::string risk = DescribeQuorumRisk(*topology);
+    if (risk.empty()) risk = DescribeEndpointRisk(topology->voters, endpoints);
     if (!risk.empty() && risk != quorum_risk_) spdlog::warn("node {}: {}", node_, risk);
     quorum_risk_ = std::move(risk);
   });
@@ -217,7 +223,9 @@ void MetadataClient::RefreshMap(StatusCallback on_done) {
 }
 
 absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, StoredMap stored) {
-  const bool follows_outage = outage_version_ == 0 || state_ != MetadataState::kAvailable;
+  const bool follows_gap = IsInReadGap();
+  const bool follows_outage =
+      follows_gap || outage_version_ == 0 || state_ != MetadataState::kAvailable;
   RecordRead();
   is_fence_fresh_ &= !stored.fence.witnesses.empty();
   absl::Status status = stored.map
@@ -255,6 +263,7 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
     replica_.AdoptMap(std::move(stored.map), std::move(stored.deltas));
     if (follows_outage) outage_version_ = replica_.GetMap()->version;
   }
+  if (follows_gap && replica_.GetMap()) first_read_version_ = replica_.GetMap()->version;
   return status;
 }
 

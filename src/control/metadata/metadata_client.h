@@ -49,9 +49,10 @@ class MetadataClient {
   // Returns for how long the state has not been kAvailable.
   Duration GetOutageDuration() const;
   EtcdContinuity GetContinuity() const;
-  // Returns the map version at the end of the latest outage of etcd, or at this process's start.
+  // Returns the map version at the end of the latest outage of etcd or gap in the reads.
   MapVersion GetOutageVersion() const;
-  // Returns DescribeQuorumRisk() for the latest member list and the addresses of the nodes.
+  // Returns DescribeQuorumRisk() for the latest member list and the addresses of the nodes, or
+  // else DescribeEndpointRisk().
   const std::string& GetQuorumRisk() const { return quorum_risk_; }
 
   // Reads etcd into the replica. Succeeds if the state is then kAvailable.
@@ -93,6 +94,7 @@ class MetadataClient {
 
   Duration GetPollInterval() const;
   Duration GetMaxReadGap() const;
+  bool IsInReadGap() const { return last_read_time_ < loop_.GetTime() - GetMaxReadGap(); }
   void RecordRead();
   // Disregards the gaps and outages since the previous sample if etcd has kept running.
   void SampleUptime(const StoredMap& stored);
@@ -126,7 +128,8 @@ class MetadataClient {
   Instant outage_end_time_ = Instant::min();
   MapVersion outage_version_ = 0;
   Instant last_read_time_ = Instant::min();
-  Instant first_read_time_;  // Of the reads since the last gap.
+  Instant first_read_time_;            // Of the reads since the last gap.
+  MapVersion first_read_version_ = 0;  // The replica's, after the read that ended the last gap.
   std::optional<UptimeSample> uptime_sample_;
   bool is_sampling_uptime_ = false;
   bool is_witness_ = false;

@@ -120,8 +120,7 @@ void Reconciler::EraseObsoleteReports(const SlotMap& map, Instant now) {
   });
 }
 
-Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now,
-                                      const std::set<NodeId>& full_nodes) {
+void Reconciler::UpdateFailures(const SlotMap& map, Instant now) {
   std::erase_if(failures_, [&](const auto& entry) {
     const auto& [node, failure] = entry;
     const bool has_stayed_up = failure.return_time && now - *failure.return_time >= repair_delay_;
@@ -133,11 +132,19 @@ Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now,
     failure.return_time =
         map.IsUp(node) ? std::optional(failure.return_time.value_or(now)) : std::nullopt;
   }
+  for (const auto& [node, info] : map.nodes) {
+    if (info.state != protocol::NodeState::kUp) failures_.emplace(node, Failure{now});
+  }
+}
+
+Instant Reconciler::RepairFailedNodes(SlotMap& map, Instant now,
+                                      const std::set<NodeId>& full_nodes) {
+  UpdateFailures(map, now);
   std::set<NodeId> expired_nodes;
   Instant next_repair_time = Instant::max();
   for (const auto& [node, info] : map.nodes) {
     if (info.state == protocol::NodeState::kUp) continue;
-    const Instant failure_time = failures_.emplace(node, Failure{now}).first->second.start_time;
+    const Instant failure_time = failures_.at(node).start_time;
     if (now - failure_time >= repair_delay_) {
       expired_nodes.insert(node);
     } else {

@@ -51,10 +51,11 @@ class Reconciler {
   // A repair avoids `full_nodes`.
   Instant Reconcile(protocol::SlotMap& map, Instant now, const std::set<NodeId>& full_nodes = {});
 
-  // Call it while another node is the controller, since this one then misses nodes' recoveries.
-  void ForgetFailures() {
-    failures_.clear();
+  // Call it for each map while another node is the controller, so that the repair delay continues
+  // if this one takes the role.
+  void ObserveFailures(const protocol::SlotMap& map, Instant now) {
     repaired_slots_.clear();
+    UpdateFailures(map, now);
   }
 
  private:
@@ -72,6 +73,7 @@ class Reconciler {
   };
 
   void EraseObsoleteReports(const protocol::SlotMap& map, Instant now);
+  void UpdateFailures(const protocol::SlotMap& map, Instant now);
   Instant RepairFailedNodes(protocol::SlotMap& map, Instant now,
                             const std::set<NodeId>& full_nodes);
   // Replaces one failed target of each slot that its last voter could continue with any partner.

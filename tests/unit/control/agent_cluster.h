@@ -24,6 +24,8 @@ class AgentProcess final : public AgentHost {
   void OnFatalError(const absl::Status& status) override { fatal_error = status; }
 
   Instant GetTime() const { return process->GetControlLoop().GetTime(); }
+  // Sends the reports that `map` calls for.
+  void ApplyMap();
 
   std::unique_ptr<simulation::Process> process;
   replication::LeaseTable leases;
@@ -39,8 +41,6 @@ class AgentProcess final : public AgentHost {
   std::function<bool(Member)> can_replicate_to = [](Member) { return true; };
 
  private:
-  void ApplyMap();
-
   std::unique_ptr<io::Timer> apply_timer_;
 };
 

@@ -21,8 +21,7 @@ class GapCluster : public AgentCluster {
   void TakeBackup() {
     EXPECT_TRUE(WaitUntilSettled());
     world.RunFor(5s);
-    backup = etcd.GetContents();
-    old_map = ReadMap();
+    TakeBackupNow();
   }
 
   void AddSpareNode(NodeId node) {
@@ -53,6 +52,59 @@ class GapCluster : public AgentCluster {
       world.GetNetwork().ResetConnections(GetMachine(node), 1.0);
       KillNode(node);
     }
+  }
+
+  // Cuts `nodes` off from etcd and from all existing machines.
+  void CutOff(const NodeList& nodes) {
+    for (const NodeId node : nodes) {
+      etcd.Partition(GetMachine(node));
+      world.GetNetwork().Isolate(GetMachine(node));
+    }
+  }
+
+  // Kills `nodes`, restores the backup and ends all partitions. Expects that at most one side has
+  // activated a new configuration of each slot.
+  void ExpectNoForkAfterRestore(const NodeList& nodes) {
+    const SlotMap lost_map = ReadMap();
+    for (const NodeId node : nodes) {
+      world.GetNetwork().ResetConnections(GetMachine(node), 1.0);
+      KillNode(node);
+    }
+    etcd.SetContents(backup);
+    etcd.HealAll();
+    world.GetNetwork().HealAll();
+    world.RunFor(15s);
+    protocol::VisitIntersections(
+        lost_map.ranges, ReadMap().ranges,
+        [&](size_t first, size_t /*last*/, const auto& lost_range, const auto& range) {
+          const protocol::Configuration& old_active = old_map.GetAssignment(first).active;
+          EXPECT_TRUE(lost_range.assignment.active == old_active ||
+                      range.assignment.active == old_active)
+              << "slot " << first;
+        });
+  }
+
+  absl::Status ForceRecovery(NodeId holder, const NodeList& stopped_nodes) {
+    return ExecuteAdmin(holder, {{"command", "force-recover"},
+                                 {"confirm", true},
+                                 {"stopped_nodes", stopped_nodes},
+                                 {"holders", {{holder, 0u, kSlotCount - 1}}}})
+        .status();
+  }
+
+  // While `is_blocked`, no running node requests an activation.
+  void BlockActivations(bool is_blocked) {
+    for (const auto& [node, info] : ReadMap().nodes) {
+      if (!IsRunning(node)) continue;
+      GetProcess(node).can_replicate_to = [=](Member) { return !is_blocked; };
+      GetProcess(node).ApplyMap();
+    }
+  }
+
+  // Does not wait for the end of a reconfiguration.
+  void TakeBackupNow() {
+    backup = etcd.GetContents();
+    old_map = ReadMap();
   }
 
   bool WaitForReconfiguration() {
@@ -139,9 +191,9 @@ TEST(EtcdContinuityTest, RestartedNodeDoesNotConfirmTheBackupOfAStaleMajority) {
 TEST(EtcdContinuityTest, SilentVoterMayHaveFormedAConfigurationWithASilentSpareNode) {
   GapCluster cluster(3);
   cluster.AddSpareNode(3);
-  cluster.KillAfterPartition({2, 3});
-  cluster.etcd.SetContents(cluster.backup);
-  cluster.etcd.HealAll();
+  cluster.CutOff({0, 1});
+  cluster.world.RunFor(10s);
+  cluster.ExpectNoForkAfterRestore({2, 3});
   EXPECT_FALSE(cluster.WaitForReconfiguration());
 }
 
@@ -181,24 +233,152 @@ TEST(EtcdContinuityTest, NodeThatReturnsEmptyDoesNotConfirmABackup) {
   EXPECT_FALSE(cluster.WaitForReconfiguration());
 }
 
-// An open bug. See journal/backup-revives-old-leader.md.
-TEST(EtcdContinuityTest, DISABLED_SilentVoterMayHaveFormedAConfigurationWithALaterNode) {
+TEST(EtcdContinuityTest, SilentVoterHasFormedNoConfigurationWithALaterNode) {
+  GapCluster cluster(3);
+  cluster.StartNode(3);
+  cluster.CutOff({0, 1});
+  cluster.world.RunFor(15s);
+  EXPECT_THAT(cluster.GetProcess(2).agent->GetStatus().at("problems").dump(),
+              testing::HasSubstr("force-recover"));
+  cluster.ExpectNoForkAfterRestore({2, 3});
+}
+
+TEST(EtcdContinuityTest, SilentVoterHasFormedNoConfigurationWithANodeThatWasDown) {
+  GapCluster cluster(3);
+  cluster.AddSpareNode(3);
+  cluster.KillNode(3);
+  cluster.TakeBackup();
+  cluster.CutOff({0, 1});
+  cluster.StartNode(3);
+  cluster.world.RunFor(15s);
+  cluster.ExpectNoForkAfterRestore({2, 3});
+}
+
+TEST(EtcdContinuityTest, SilentVoterHasFormedNoConfigurationWithAReplacementMachine) {
+  GapCluster cluster(3);
+  simulation::Machine& machine = cluster.world.AddMachine("replacement");
+  cluster.CutOff({0, 1});
+  {
+    const AgentProcess replacement(machine, cluster.etcd, 1, cluster.repair_delay);
+    cluster.world.RunFor(15s);
+    ASSERT_NE(replacement.self.incarnation, 0);
+  }
+  cluster.ExpectNoForkAfterRestore({2});
+}
+
+TEST(EtcdContinuityTest, LastVoterMayHaveFormedAConfigurationWithALaterNode) {
+  for (const bool returns_empty : {false, true}) {
+    GapCluster cluster(3);
+    cluster.KillNode(0);
+    ASSERT_TRUE(cluster.WaitForFailover(0, 5s));
+    cluster.world.RunFor(5s);
+    cluster.TakeBackupNow();
+    cluster.StartNode(3);
+    cluster.CutOff({1});
+    cluster.world.RunFor(15s);
+    ASSERT_TRUE(cluster.ReadMap().GetAssignment(0).active.HasNode(3));
+    for (const NodeId node : {2, 3}) cluster.KillNode(node);
+    cluster.etcd.Partition(cluster.GetMachine(0));
+    cluster.StartNode(0);
+    if (returns_empty) {
+      cluster.GetMachine(2).GetDisk().Wipe();
+      cluster.etcd.Partition(cluster.GetMachine(2));
+      cluster.StartNode(2);
+    }
+    SCOPED_TRACE(returns_empty ? "node 2 is empty" : "node 2 is down");
+    cluster.ExpectNoForkAfterRestore({3});
+  }
+}
+
+TEST(EtcdContinuityTest, LeaderRecoversWithBothFollowersEmptyAtTheirAddresses) {
   GapCluster cluster(3);
   for (const NodeId node : {0, 1}) {
-    cluster.etcd.Partition(cluster.GetMachine(node));
-    cluster.world.GetNetwork().Isolate(cluster.GetMachine(node));
-  }
-  cluster.StartNode(3);
-  ASSERT_TRUE(cluster.WaitForReconfiguration());
-  cluster.world.RunFor(10s);
-  for (const NodeId node : {2, 3}) {
-    cluster.world.GetNetwork().ResetConnections(cluster.GetMachine(node), 1.0);
     cluster.KillNode(node);
+    cluster.GetMachine(node).GetDisk().Wipe();
+    cluster.StartNode(node);
   }
-  cluster.etcd.SetContents(cluster.backup);
-  cluster.etcd.HealAll();
-  cluster.world.GetNetwork().HealAll();
-  EXPECT_FALSE(cluster.WaitForReconfiguration());
+  EXPECT_TRUE(cluster.WaitForReconfiguration());
+}
+
+TEST(EtcdContinuityTest, SilentVoterMayHaveLedThePendingConfigurationOfABackup) {
+  GapCluster cluster(3);
+  ASSERT_TRUE(
+      cluster.ExecuteAdmin(0, {{"command", "move-slots"}, {"first", 0u}, {"last", 59u}, {"to", 0u}})
+          .ok());
+  cluster.AddSpareNode(3);
+  cluster.BlockActivations(true);
+  cluster.CutOff({0});
+  cluster.world.RunFor(5s);
+  cluster.TakeBackupNow();
+  cluster.CutOff({1});
+  cluster.BlockActivations(false);
+  cluster.world.RunFor(15s);
+  cluster.ExpectNoForkAfterRestore({2, 3});
+}
+
+// Nodes 5 and 6 are lost, and the recovery of their slots has not been activated.
+class PendingRecoveryTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.BlockActivations(true);
+    for (const NodeId node : {5, 6}) cluster_.KillNode(node);
+    cluster_.world.RunFor(5s);
+    ASSERT_EQ(cluster_.ForceRecovery(0, {5, 6}), absl::OkStatus());
+    cluster_.world.RunFor(5s);
+    cluster_.TakeBackupNow();
+    ASSERT_TRUE(IsRecoveryPending(cluster_.old_map));
+  }
+
+  static bool IsRecoveryPending(const SlotMap& map) {
+    return std::ranges::any_of(
+        map.ranges, [](const auto& range) { return range.assignment.IsRecoveryForced(); });
+  }
+
+  GapCluster cluster_{7};
+};
+
+TEST_F(PendingRecoveryTest, BackupDoesNotConfirmItsMap) {
+  cluster_.CutOff({0, 1});
+  cluster_.BlockActivations(false);
+  cluster_.world.RunFor(15s);
+  cluster_.ExpectNoForkAfterRestore({2, 3, 4});
+}
+
+TEST_F(PendingRecoveryTest, RepeatedCommandConfirmsTheMapAfterARestartOfEtcd) {
+  cluster_.KillDuringOutage({});
+  cluster_.etcd.Restart();
+  cluster_.world.RunFor(5s);
+  ASSERT_EQ(cluster_.ForceRecovery(0, {5, 6}), absl::OkStatus());
+  cluster_.BlockActivations(false);
+  EXPECT_TRUE(cluster_.WaitForMap([](const SlotMap& map) { return !IsRecoveryPending(map); }, 5s));
+}
+
+TEST(EtcdContinuityTest, BackupOfARestoredMapConfirmsNothing) {
+  GapCluster cluster(5);
+  cluster.etcd.SetContents({});
+  cluster.world.RunFor(5s);
+  cluster.CutOff({0, 1, 2});
+  ASSERT_EQ(cluster.ExecuteAdmin(3, {{"command", "restore-metadata"}}).status(), absl::OkStatus());
+  cluster.TakeBackupNow();
+  cluster.world.RunFor(15s);
+  cluster.ExpectNoForkAfterRestore({3, 4});
+}
+
+TEST(EtcdContinuityTest, RepairDelayContinuesWhenTheControllerChanges) {
+  GapCluster cluster(4);
+  cluster.KillNode(3);
+  std::set<NodeId> controllers;
+  for (const Instant end_time = cluster.world.GetTime() + cluster.repair_delay + 10s;
+       cluster.world.GetTime() < end_time;) {
+    cluster.world.RunFor(10s);
+    const NodeId controller = cluster.ReadMap().controller.node;
+    controllers.insert(controller);
+    cluster.etcd.Partition(cluster.GetMachine(controller));
+    cluster.world.RunFor(5s);
+    cluster.etcd.HealAll();
+  }
+  EXPECT_GT(controllers.size(), 1);
+  EXPECT_TRUE(cluster.WaitUntilSettled(5s));
 }
 
 TEST(EtcdContinuityTest, ForcedRestoreConfirmsTheMapOfAMajority) {

@@ -103,6 +103,16 @@ TEST(EtcdTopologyTest, MemberThatNeverStartedAddsNoRedundancy) {
             "");
 }
 
+TEST(EtcdTopologyTest, EndpointsThatNameOneMemberAreARisk) {
+  const std::vector<EtcdTopology::Voter> voters = {
+      {{"a:2"}, {"http://a:1"}}, {{"d:2"}, {"http://d:1"}}, {{"e:2"}, {"http://e:1"}}};
+  EXPECT_THAT(DescribeEndpointRisk(voters, {"a:1", "b:1", "c:1"}),
+              HasSubstr("only the host a of etcd's hosts a, d, e"));
+  EXPECT_EQ(DescribeEndpointRisk(voters, {"a:1", "d:1", "c:1"}), "");
+  EXPECT_EQ(DescribeEndpointRisk(voters, {"proxy:1"}), "");
+  EXPECT_EQ(DescribeEndpointRisk({{{"a:2"}, {"a:1"}}}, {"a:1"}), "");
+}
+
 TEST(EtcdTopologyTest, StatusFollowsTheMemberList) {
   AgentCluster cluster(3);
   cluster.etcd.SetMemberHosts({"a", "a", "b"});
