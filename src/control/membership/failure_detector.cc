@@ -11,6 +11,24 @@ using protocol::NodeState;
 
 constexpr Duration kReportLifetime = replication::kHeartbeatInterval * 5 / 2;
 
+// Returns the candidate whose loss leaves the fewest slots with one voter. Prefers one without a
+// vote, and then the highest ID. Requires: `candidates` is not empty.
+NodeId ChooseLeastNeededNode(const protocol::SlotMap& map, const std::set<NodeId>& candidates) {
+  const auto is_live = [&](Member voter) { return map.IsLive(voter); };
+  std::map<NodeId, size_t> stopped_slot_counts;  // Of each live voter.
+  for (const protocol::SlotRange& range : map.ranges) {
+    const auto& voters = range.assignment.GetLatestConfiguration().voters;
+    const size_t slot_count = std::ranges::count_if(voters, is_live) == 2 ? range.GetSlotCount() : 0;
+    for (const Member voter : voters) {
+      if (is_live(voter)) stopped_slot_counts[voter.node] += slot_count;
+    }
+  }
+  return std::ranges::min(candidates, {}, [&](NodeId node) {
+    const auto entry = stopped_slot_counts.find(node);
+    return std::pair(entry == stopped_slot_counts.end() ? 0 : entry->second + 1, -int{node});
+  });
+}
+
 }  // namespace
 
 void FailureDetector::RecordReport(const FailureReport& report, Instant now) {
@@ -47,6 +65,13 @@ bool FailureDetector::HasRejoinRequest(Instant now) const {
   });
 }
 
+bool FailureDetector::HasLongSuspected(NodeId reporter, Member suspect, Instant now) const {
+  const auto entry = reporters_.find(reporter);
+  if (entry == reporters_.end()) return false;
+  const auto time = entry->second.suspicion_times.find(suspect);
+  return time != entry->second.suspicion_times.end() && now - time->second >= kSingleReporterDelay;
+}
+
 NodeId FailureDetector::FindFailedNode(const protocol::SlotMap& map, Instant now) const {
   if (reporters_.empty()) return kNoNode;
   const DataNodes data_nodes(map);
@@ -57,7 +82,7 @@ NodeId FailureDetector::FindFailedNode(const protocol::SlotMap& map, Instant now
     for (const auto& [suspect, time] : reporter.suspicion_times) data_node_suspects.insert(suspect);
   }
   std::map<NodeId, size_t> reporter_counts;
-  std::pair<size_t, NodeId> worst(0, kNoNode);
+  std::map<size_t, std::set<NodeId>> candidates_by_count;
   for (const auto& [node, reporter] : reporters_) {
     if (!map.IsResponsive({node, reporter.incarnation})) continue;
     for (const auto& [suspect, time] : reporter.suspicion_times) {
@@ -66,12 +91,15 @@ NodeId FailureDetector::FindFailedNode(const protocol::SlotMap& map, Instant now
         continue;
       }
       const size_t count = ++reporter_counts[suspect.node];
-      if (count > 1 || now - time >= kSingleReporterDelay) {
-        worst = std::max(worst, {count, suspect.node});
+      // Both ends of a link become candidates together, whichever has reported it first.
+      if (count > 1 || now - time >= kSingleReporterDelay ||
+          HasLongSuspected(suspect.node, {node, reporter.incarnation}, now)) {
+        candidates_by_count[count].insert(suspect.node);
       }
     }
   }
-  return worst.second;
+  if (candidates_by_count.empty()) return kNoNode;
+  return ChooseLeastNeededNode(map, candidates_by_count.rbegin()->second);
 }
 
 }  // namespace slotkv::control

@@ -3,6 +3,7 @@
 // A report says that round trips between two nodes fail, not which of the two is at fault. The
 // detector marks down the node with the most reporters and discards that node's own reports, until
 // every pair of live peers is connected. A node stays down until it reaches all of its peers again.
+// Of two nodes with equally many reporters, it is the one that the slots need less.
 // A node without replicas can only second the suspicion of a node with replicas.
 #pragma once
 
@@ -34,6 +35,8 @@ class FailureDetector {
     bool requests_rejoin = false;
   };
 
+  // Returns whether `reporter` has suspected `suspect` for kSingleReporterDelay.
+  bool HasLongSuspected(NodeId reporter, Member suspect, Instant now) const;
   // Returns kNoNode if no node should be marked down.
   NodeId FindFailedNode(const protocol::SlotMap& map, Instant now) const;
 
