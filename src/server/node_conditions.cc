@@ -106,6 +106,11 @@ std::string DescribeRestartProblem(const nlohmann::json& status) {
   const uint64_t slot_count = cluster.degraded_slot_count + cluster.unavailable_slot_count +
                               cluster.reconfiguring_slot_count;
   if (slot_count > 0) return fmt::format("{} slots are not healthy", slot_count);
+  for (const nlohmann::json& entry : status.at("nodes")) {
+    if (entry.at("state") == "up" && entry.at("impairment") == "trailing") {
+      return fmt::format("node {} trails the other replicas", entry.at("id").dump());
+    }
+  }
   // A restarted node gets its slots back only once its cache is warm.
   const uint64_t transfer_count = status.at("slots").at("awaiting_leader_transfer");
   return transfer_count == 0 ? ""

@@ -168,9 +168,10 @@ std::string DescribeNodeState(const protocol::NodeInfo& info) {
 }
 
 std::string DescribeNodeProblem(NodeId node, const protocol::NodeInfo& info) {
-  const std::string condition = info.state == NodeState::kUp
-                                    ? "refuses puts"
-                                    : fmt::format("is {}", GetStateName(info.state));
+  const char* const effect =
+      info.impairment == protocol::Impairment::kTrailing ? "is impaired" : "refuses puts";
+  const std::string condition =
+      info.state == NodeState::kUp ? effect : fmt::format("is {}", GetStateName(info.state));
   if (info.impairment != protocol::Impairment::kNone) {
     return fmt::format("node {} {}: {}", node, condition,
                        GetImpairmentText(info.impairment).explanation);

@@ -18,7 +18,8 @@ NodeId ChooseLeastNeededNode(const protocol::SlotMap& map, const std::set<NodeId
   std::map<NodeId, size_t> stopped_slot_counts;  // Of each live voter.
   for (const protocol::SlotRange& range : map.ranges) {
     const auto& voters = range.assignment.GetLatestConfiguration().voters;
-    const size_t slot_count = std::ranges::count_if(voters, is_live) == 2 ? range.GetSlotCount() : 0;
+    const size_t slot_count =
+        std::ranges::count_if(voters, is_live) == 2 ? range.GetSlotCount() : 0;
     for (const Member voter : voters) {
       if (is_live(voter)) stopped_slot_counts[voter.node] += slot_count;
     }

@@ -19,6 +19,8 @@ constexpr Duration kShortageDelay = std::chrono::milliseconds(400);
 // A leader with a faulty link blames a follower. The other leaders blame it within this time.
 constexpr Duration kSingleReporterDelay = std::chrono::milliseconds(600);
 constexpr Duration kReadmissionGracePeriod = std::chrono::seconds(3);
+// Saturated nodes trail each other for seconds. The two ends of a faulty link do so for good.
+constexpr Duration kUnsuspendedTrailingDelay = std::chrono::seconds(12);
 // In an outage, writes time out on every node. Their marks must not cost a map version each.
 constexpr Duration kMinStuckMarkInterval = std::chrono::seconds(3);
 
@@ -62,6 +64,7 @@ void SuspensionPolicy::RecordReport(const SlotMap& map, Member origin,
     NodeRecord& subject = records_[map.GetCurrentMember(node)];
     subject.report_time = now;
     if (subject.CountTrailingReports(now) == 0) {
+      subject.trailing_start_time = now;
       const bool is_certain = node == origin.node || now < subject.probation_end_time;
       subject.trailing_confirmation_time = is_certain ? now : now + kSingleReporterDelay;
     }
@@ -131,7 +134,9 @@ void SuspensionPolicy::UpdateNodeState(SlotMap& map, Member member, NodeRecord& 
       SLOTKV_PLANTED_BUG("keep_impaired_voter")) {
     info.state = NodeState::kUp;
     info.impairment = record.is_marked_stuck ? Impairment::kStuckSlot : Impairment::kNone;
-    if (IsSpaceShortage(measured)) info.impairment = measured;
+    const bool keeps_trailing = measured == Impairment::kTrailing &&
+                                now - record.trailing_start_time >= kUnsuspendedTrailingDelay;
+    if (IsSpaceShortage(measured) || keeps_trailing) info.impairment = measured;
     return;
   }
   if (!is_on_probation) {

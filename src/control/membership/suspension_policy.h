@@ -63,7 +63,8 @@ class SuspensionPolicy {
     RecentPeak<Duration> disk_latency;
     std::map<NodeId, RecentPeak<bool>> is_trailing;  // By reporting leader.
     Instant trailing_confirmation_time;  // Before it, a single reporter does not suffice.
-    Instant report_time;                 // Of the latest report that concerns it.
+    Instant trailing_start_time;
+    Instant report_time;  // Of the latest report that concerns it.
     Duration probation{};
     bool is_probation_interrupted = false;
     Instant suspension_start_time;

@@ -38,6 +38,12 @@ class VoterSelection {
         std::tie(required_leader_, report_epoch) = std::tie(latest_.voters.back(), report.epoch);
       }
     }
+    // As a follower, the leader that has reported would delay the activation by its copy.
+    const auto is_usable = [&](Member voter) { return IsUsable(voter); };
+    if (report_epoch == latest_.epoch && latest_.voters.size() == kReplicaCount &&
+        latest_.HasVoter(required_leader_) && std::ranges::all_of(latest_.voters, is_usable)) {
+      lagging_leader_ = latest_.GetLeader();
+    }
   }
 
   Member FindCurrentMember(NodeId node) const {
@@ -51,7 +57,8 @@ class VoterSelection {
   }
 
   bool IsUsable(Member member) const {
-    return map_.IsLive(member) && !IsReported(ReportType::kDamaged, member) &&
+    return map_.IsLive(member) && member != lagging_leader_ &&
+           !IsReported(ReportType::kDamaged, member) &&
            !IsReported(ReportType::kVoterLagging, member);
   }
 
@@ -215,6 +222,7 @@ class VoterSelection {
   const Configuration& latest_;
   std::span<const SlotReport> reports_;
   Member required_leader_;  // It has a log that no other candidate can obtain.
+  Member lagging_leader_;   // Set only if two usable voters remain without it.
   Configuration next_;
 };
 

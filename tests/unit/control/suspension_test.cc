@@ -141,6 +141,21 @@ TEST_F(SuspensionTest, SharedSlownessChangesNothing) {
   EXPECT_EQ(cluster_.ReadMap().version, version);
 }
 
+TEST_F(SuspensionTest, EndsOfALinkThatKeepTrailingAreNamed) {
+  SetHealth({0}, {.trailing_nodes = {1}});
+  SetHealth({1}, {.trailing_nodes = {0}});
+  cluster_.world.RunFor(15s);
+  const nlohmann::json status = cluster_.GetProcess(2).agent->GetStatus();
+  EXPECT_EQ(status["healthy"], false);
+  for (const NodeId node : {0, 1}) {
+    EXPECT_EQ(status["nodes"][node]["state"], "up");
+    EXPECT_EQ(status["nodes"][node]["impairment"], "trailing");
+  }
+  SetHealth({0, 1}, {});
+  cluster_.world.RunFor(3s);
+  EXPECT_EQ(cluster_.GetProcess(2).agent->GetStatus()["healthy"], true);
+}
+
 TEST_F(SuspensionTest, FormerlyFullNodeThatTrailsStaysSuspendedOnlyWhileItRefusesReplicas) {
   SetHealth({1}, {.shortage = Impairment::kFileSystemFull});
   ExpectSuspension(1, Impairment::kFileSystemFull);
