@@ -99,7 +99,8 @@ std::string GetSlotState(const SlotMap& map, const protocol::SlotAssignment& ass
   };
   const protocol::Configuration& active = assignment.active;
   const auto live_count = std::ranges::count_if(active.voters, is_live);
-  if (assignment.pending && live_count + 1 >= std::ssize(active.voters)) return "reconfiguring";
+  // The last of two voters waits for a partner's copy, which can take hours.
+  if (assignment.pending && (live_count >= 2 || active.voters.empty())) return "reconfiguring";
   if (live_count < 2 || !is_live(active.GetLeader())) return "unavailable";
   return live_count == protocol::kReplicaCount ? "healthy" : "degraded";
 }

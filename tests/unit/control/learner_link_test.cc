@@ -1,4 +1,4 @@
-// Which end of a failed link is marked down.
+// Failures while a learner lacks its copy.
 #include <gmock/gmock.h>
 
 #include "tests/unit/control/agent_cluster.h"
@@ -28,6 +28,22 @@ TEST(LearnerLinkTest, LearnerIsMarkedDownInsteadOfTheVoterThatItCannotReach) {
       EXPECT_THAT(cluster.ListDownNodes(), testing::ElementsAre(learner)) << "seed " << seed;
     }
   }
+}
+
+TEST(LearnerLinkTest, SlotsThatAwaitTheCopyOfTheirSecondVoterAreUnavailable) {
+  AgentCluster cluster(3);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.KillNode(2);
+  ASSERT_TRUE(cluster.WaitForFailover(2, 5s));
+  cluster.KillNode(1);
+  cluster.StartNode(2);
+  for (const NodeId node : {0, 2}) {
+    cluster.GetProcess(node).can_replicate_to = [](Member) { return false; };
+  }
+  cluster.world.RunFor(10s);
+  ASSERT_TRUE(cluster.ReadMap().GetAssignment(0).pending.has_value());
+  const nlohmann::json slots = cluster.GetProcess(0).agent->GetStatus().at("slots");
+  EXPECT_EQ(slots.at("unavailable"), slots.at("total"));
 }
 
 }  // namespace
