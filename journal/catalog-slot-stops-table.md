@@ -19,11 +19,12 @@ second, and so also in the first. Two designs were worked out and rejected for t
 Either is safe with a new catalog version that 0.2.0 refuses, which would stop every old client of the shard's tables. A longer lease only moves the
 limit, and old drops do not wait for it.
 
-A second model review confirmed the argument for every change that is confined to the clients, and tried two more:
+Two further model reviews confirmed the argument for every change that is confined to the clients, and tried three more:
 
 | Design | Problem |
 |---|---|
 | The surviving voter extends the lease, since a slot with two failed voters accepts no drop | It cannot tell their failure from a partition in which they commit one |
+| A get that finds its row needs no lease, since a finished drop has deleted every row | It helps no put and no absent row. It would also answer after other handles have seen the drop, for good if the drop is killed. |
 | The nodes acknowledge a write of a shard only once copies in other slots have it | This is safe with old clients, but it is a commit protocol across slots, which the nodes do not have. It was not built. |
 
 **Test.** `test_table_serves_healthy_slots_without_its_catalog_slot` in `tests/integration/test_known_issues_bulk.py`, expected to fail.

@@ -35,7 +35,8 @@ opens a second one and asks. It goes to the socket address that the first has re
 If another process has taken that address in between, the first connection is dead. 0.1.0 reports no ID anywhere.
 
 What remains: an outdated seed that is the only one to answer is believed unless `cluster_id` is set. No fix is possible. A new client with seeds A and B, of which
-only A answers, receives the same bytes whether A or B is the outdated one, and it must start while a seed is down.
+only A answers, receives the same bytes whether A or B is the outdated one, and it must start while a seed is down. A later review tried to use A's routing table, which would not list B. But
+it does not list a removed node, a host name or a load balancer either, so that rule would refuse correct configurations.
 
 ## Cost
 

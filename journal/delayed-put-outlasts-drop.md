@@ -19,6 +19,8 @@ An import or restore that finds the flag, or no entry, scans for the table's row
 
 **Remainder.** A client that dies before its delete, and a client of 0.2.0, still leave rows. No table can read them. Such a put can arrive at any later time, so no further scan
 is enough. Only the nodes could refuse it, and they would have to store every dropped table ID for good and check each put against them.
+A later review tried the request IDs as a fence: the drop would send each slot a retry, after which it rejects first attempts that are a second older. That takes 16,384 writes,
+rejects the queued first attempts of other tables, and does not stop a delayed retry, whose ID the drop does not know.
 `test_late_put_of_a_killed_client_leaves_no_row_behind_a_drop` is expected to fail.
 
 **Cost.** One more write of the shard per drop.

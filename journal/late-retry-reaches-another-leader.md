@@ -24,4 +24,4 @@ the next run compare the value instead. It does so only after its own comparison
 
 **Cost.** One more save of the checkpoint, and one delete per item instead of one per slot, for the batches whose IDs are forgotten.
 
-**Test.** `test_late_retry_is_discarded_by_a_leader_that_has_forgotten_less` in `tests/integration/test_paused_restore.py`.
+**Tests.** `test_late_retry_is_discarded_by_a_leader_that_has_forgotten_less` and `test_retired_write_is_not_taken_for_done_after_a_kill` in `tests/integration/test_paused_restore.py`.

@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester, as a lead: overlapping faults in a migration delayed native calls by up to 10 s.
 
-**How it showed.** I repeated the tester's faults on four real nodes, and measured how long calls waited after the last fault had ended. In 14 of 15 trials it was at most 1 s.
+**How it showed.** I repeated the tester's faults on four real nodes, and measured how long calls waited after the last fault had ended. In 15 of 16 trials it was at most 1 s.
 In the other, 2,916 slots stayed unavailable for another 3.4 s, until the moment at which a node was marked up. A second node stayed down for 10 s after its pause.
 
 **Cause.** A node that is marked down must hear its peers for up to 6.4 s, [depending on the recent gaps](partitions.md#rejoining). A peer's failure is a gap too, and restarts that wait.

@@ -12,7 +12,7 @@ from harness.batch_proxy import open_batch_proxy
 from harness.bulk import (ArrayFiles, connect_native_client, continue_process,
                           get_write_position, kill_process_when, pause_with_dropped_write,
                           pause_with_unwritten_batches, start_cli, start_through_proxy)
-from harness.programs import wait_until
+from harness.programs import finish_process, wait_until
 from harness.wire import encode_put_frame, fetch_replicas, read_results
 
 REQUEST_ID_REJECTED = 5
@@ -114,6 +114,35 @@ def test_late_retry_is_discarded_by_a_leader_that_has_forgotten_less(cluster, tm
         cluster.run_cli("cluster", "move-slots", "--slots", slot, "--to", follower)
         continue_process(process, expected_status=1)
         assert set(client.get_many(keys)) == {b"new"}
+
+
+def test_retired_write_is_not_taken_for_done_after_a_kill(cluster, tmp_path):
+    cluster.create(cores=1)
+    cluster.wait_until_settled()
+    keys = [b"{tag}%d" % index for index in range(5000)]
+    command = ["restore", tmp_path / "all.dump", "--overwrite"]
+    with connect_native_client(cluster) as client, open_batch_proxy(cluster) as proxy:
+        client.put_many(dict.fromkeys(keys, b"old"))
+        cluster.run_cli("dump", tmp_path / "all.dump")
+        client.delete_many(keys)
+        pause_with_dropped_write(cluster, proxy, b"{tag}", *command).kill()
+        for _ in range(4):  # A node of 128 MiB remembers 140,000 IDs.
+            client.delete_many([b"{tag}absent%d" % index for index in range(50_000)])
+        has_retired = threading.Event()
+
+        def kill_after_retirement(body):
+            if b"slotkv:retired:" in body:
+                has_retired.set()
+            elif has_retired.is_set():
+                process.kill()
+                return False
+            return True
+
+        proxy.filter_write = kill_after_retirement
+        process = cluster.programs.start_process("slotkv", *command, "--seed", proxy.seed)
+        finish_process(process, expected_status=-signal.SIGKILL)
+        cluster.run_cli(*command)
+        assert set(client.get_many(keys)) == {b"old"}
 
 
 @pytest.mark.parametrize("name", ["import", "restore"])
