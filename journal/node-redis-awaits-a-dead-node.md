@@ -1,0 +1,11 @@
+# node-redis waits for a dead node (open)
+
+**Found by** the author of the ordering fences, who once saw node-redis 5 stall for 32 s after a leader was killed, and suspected a fence.
+
+**Cause.** No fence is involved. node-redis 5.12 reloads its map only after `MOVED`. When a connection breaks, it queues that node's commands and
+reconnects. With the node down for up to 3 s, no task of three clients waited over 6.1 s in 22 kills. With the node down for 15 s, the tasks of its slots waited for 16.4 s,
+while the others were served.
+
+**No fix in the server.** The living nodes receive only commands for their own slots, so they have no redirect to send.
+
+**Test.** `test_node_redis_follows_a_failover`, which is expected to fail.
