@@ -16,6 +16,8 @@ constexpr size_t kMinBytesForConnectionReserve = 16 * kMiB;
 // What the process leaves unused of NodeOptions::process_overhead_bytes. It covers the reserve for
 // plaintext connections.
 constexpr size_t kSpareOverheadBytes = 3 * kMiB;
+// A smaller index consists mostly of the first leaves of its slots.
+constexpr size_t kMinIndexBytesForMargin = 6 * kMiB;
 
 size_t ComputeConnectionReserve(const NodeOptions& options, size_t frontend_bytes) {
   // TLS connections are larger, so a small node accepts fewer of them.
@@ -58,11 +60,23 @@ absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t cor
       std::max(budget.request_table_bytes, options.min_request_table_bytes);
   budget.tls_bytes = options.handshake_bytes + budget.connection_reserve_bytes -
                      std::min(budget.connection_reserve_bytes, kSpareOverheadBytes);
+  // The reserves of a larger node are never all in use, and so provide the margin.
+  const size_t margin_bytes = options.process_overhead_bytes * 6 / 5;
+  budget.margin_bytes = margin_bytes - std::min(margin_bytes, options.memory_bytes / 16);
   return budget;
 }
 
-void TakeTlsMemory(size_t bytes, storage::PartitionIndex& index) {
-  const size_t missing_bytes = bytes - index.ShrinkCapacity(bytes);
+void ShrinkIndex(const MemoryBudget& budget, size_t partition_count,
+                 storage::PartitionIndex& index) {
+  const size_t tls_bytes = budget.tls_bytes / partition_count;
+  // The rest holds as many keys as the whole index of release 0.2.0.
+  const size_t limit_bytes = index.GetStats().index_limit_bytes.Get();
+  const size_t spare_bytes =
+      (limit_bytes - std::min(limit_bytes, kMinIndexBytesForMargin / partition_count)) / 3;
+  const size_t max_bytes = std::max(tls_bytes, spare_bytes);
+  const size_t bytes = std::min(tls_bytes + budget.margin_bytes / partition_count, max_bytes);
+  if (bytes == 0) return;
+  const size_t missing_bytes = tls_bytes - std::min(tls_bytes, index.ShrinkCapacity(bytes));
   if (missing_bytes < kKiB) return;
   spdlog::warn(
       "the index of a partition cannot spare {} KiB that TLS needs, so the node may exceed its "

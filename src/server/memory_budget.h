@@ -15,6 +15,9 @@ struct MemoryBudget {
   // The part of `store_bytes` that TLS needs. The index gives it up only after recovery, so data
   // that was stored without TLS always loads.
   size_t tls_bytes = 0;
+  // The part that the index gives up likewise, for what no budget covers: fragmented slot maps, and
+  // free chunks of the heap.
+  size_t margin_bytes = 0;
   size_t frontend_bytes = 0;
   size_t connection_reserve_bytes = 0;  // See FrontendOptions.
   size_t request_table_bytes = 0;       // Per core.
@@ -26,7 +29,9 @@ struct MemoryBudget {
 // Fails, naming the minimum, if `options.memory_bytes` does not cover the fixed costs.
 absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t core_count);
 
-// Takes one partition's share of `tls_bytes` from its recovered `index`. Threads: the owner core.
-void TakeTlsMemory(size_t bytes, storage::PartitionIndex& index);
+// Takes one partition's share of `tls_bytes` and `margin_bytes` from its recovered `index`.
+// Threads: the owner core.
+void ShrinkIndex(const MemoryBudget& budget, size_t partition_count,
+                 storage::PartitionIndex& index);
 
 }  // namespace slotkv::server

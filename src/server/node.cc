@@ -355,10 +355,9 @@ class WiredNode final : public Node,
     for (size_t index = 0; index < identity_.partition_count; ++index) {
       storage::PartitionIndex& tables = store_->GetIndex().GetPartition(index);
       key_count += tables.GetStats().key_count.Get();
-      if (const size_t bytes = budget_.tls_bytes / identity_.partition_count; bytes > 0) {
-        environment_.control_loop.Post(index % cores_.size(),
-                                       [bytes, &tables] { TakeTlsMemory(bytes, tables); });
-      }
+      environment_.control_loop.Post(index % cores_.size(), [this, &tables] {
+        ShrinkIndex(budget_, identity_.partition_count, tables);
+      });
     }
     spdlog::info("node {} recovered {} keys in {} partitions", options_.node, key_count,
                  identity_.partition_count);

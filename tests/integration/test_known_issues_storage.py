@@ -1,4 +1,4 @@
-"""Open bugs of the storage engine. tests/compatibility/test_released_data.py has one more."""
+"""The memory limit of small nodes. tests/compatibility has the other open bugs of storage."""
 
 import os
 import signal
@@ -9,12 +9,14 @@ from harness.bench import Bench, read_report
 from harness.programs import MIB, wait_until
 from test_node_sizes import connect_fleet
 
-MEMORY_BYTES = 96 * MIB
 
-
-@pytest.mark.xfail(strict=False, reason="a small node can exceed its limit by a few MiB")
-def test_small_node_stays_within_memory_while_a_peer_rejoins(cluster):
-    cluster.create(cores=2, memory=MEMORY_BYTES, disk=1024 * MIB)
+@pytest.mark.parametrize("memory_mib", [
+    128,
+    pytest.param(96, marks=pytest.mark.xfail(
+        strict=False, reason="its index cannot spare the whole margin")),
+])
+def test_small_node_stays_within_memory_while_a_peer_rejoins(cluster, memory_mib):
+    cluster.create(cores=2, memory=memory_mib * MIB, disk=1024 * MIB)
     benches = [
         Bench(cluster, "ranking_memory", key_count=100_000),
         Bench(cluster, "ranking_memory", key_count=100, key_set=1, value_min_bytes=100_000,
@@ -36,10 +38,9 @@ def test_small_node_stays_within_memory_while_a_peer_rejoins(cluster):
                 process.send_signal(signal.SIGINT)
         for process in processes:
             read_report(process)
-    assert cluster.get_peak_resident_bytes(0) <= MEMORY_BYTES
+    assert cluster.get_peak_resident_bytes(0) <= memory_mib * MIB
 
 
-@pytest.mark.xfail(strict=False, reason="slots that leave one by one fragment the slot map")
 def test_small_node_stays_within_memory_while_its_footers_are_repaired(cluster):
     memory_bytes = 128 * MIB
     cluster.create(cores=1, memory=memory_bytes, disk=256 * MIB, server_option="scrub-period=2s")

@@ -4,12 +4,12 @@ import pytest
 
 from harness.bench import Bench
 from harness.monitoring import fetch_path, get_metrics_address
-from harness.programs import wait_until
+from harness.programs import MIB, wait_until
 
 
 @pytest.fixture
 def bench(cluster):
-    cluster.create()
+    cluster.create(memory=148 * MIB)  # The rows nearly fill the cache.
     bench = Bench(cluster, "ranking_memory", key_count=100_000)
     bench.run_command("load")
     return bench
