@@ -55,7 +55,26 @@ Two voters that both had corrupt records could build no third replica. [Record r
 
 The slot's other keys still wait for the operator. A copy would have to mark the corrupt key as unreadable, but for a key of over 11 bytes the sender
 may know only a digest under its own secret. The receiver could not tell that key from an absent one without storing the foreign secret, which changes
-the index and the storage format. That was not attempted.
+the index and the storage format.
+
+## Copies that mark a key as unreadable: an attempt that was not kept
+
+A prototype let a damaged pending leader, whose followers all needed a copy, send a marker in place of a corrupt record. It took the key from the index, or from the corrupt
+bytes if they still matched the index's digest. A receiver stored the marker, did not cache it, and treated its reads as corrupt. Each case ran once on real nodes.
+
+| Case | Without the prototype | With it |
+|---|---|---|
+| Only the value is corrupt, and the other voter has lost its disk | The slot stops. | The other keys are readable. Reads of the key time out, and each makes the replicas report damage, so the slot reconfigures again. |
+| The key is corrupt too, as in a lost sector | The slot stops. | The same |
+| The other voter is only down, and returns with its disk after 3,000 more writes | The slot waits, and then returns the value. | The other keys are readable meanwhile. Afterwards the cluster is healthy, and **the key reads as an empty value**. |
+
+The empty value is a flaw of the prototype, in which some path that fills the cache took the marker for a value. But the design has the same loss without it: once the slot accepts writes, a returning
+voter needs a copy, which replaces the only intact record. Waiting until every voter has answered does not help. The outdated replica that receives the marker can itself hold the current
+value of an old key, and no record states the sequence that would prove it. That is the loss to which `force-recover` asks the operator to agree, so it should not be automatic.
+
+Serving only reads, from the pending leader alone, was rejected on paper. It has no voter to support a lease, and an old leader that is merely cut off can still complete a later seal.
+
+**Test.** `test_corrupt_record_of_the_last_replica_leaves_its_other_keys_readable` is expected to fail.
 
 ## The late scrub
 

@@ -17,6 +17,7 @@ their order. A check at admission was rejected on paper: it needs a lookup for e
 **Cost.** None.
 
 **Test.** `PartitionTest.CursorsPassKeysWithEqualHashes` derives colliding keys from the secret.
+The sweep of expired keys uses the cursor of scans, and `ExpirySweepPassesKeysWithEqualHashes` found no bug in it.
 `IndexKeyDeathTest.LeafOfKeysWithOneHashAborts` shows what remains.
 
 ## A secret for each process

@@ -11,10 +11,11 @@ import subprocess
 import time
 
 import pytest
+import redis
 
 from harness.bulk import export_table
 from harness.programs import (
-    MAX_KEY_BYTES, MAX_VALUE_BYTES, TIMEOUT_SECONDS, finish_process, wait_until
+    KIB, MAX_KEY_BYTES, MAX_VALUE_BYTES, TIMEOUT_SECONDS, finish_process, wait_until
 )
 from released_rows import (
     DUMP_SUFFIX, EXPIRING_KEY_PREFIX, TABLE_IDS, TABLE_NAME, TABLE_ROWS, build_rows, check_rows,
@@ -132,3 +133,17 @@ def test_sparse_copy_waits_for_free_space(cluster, tmp_path):
         check_rows(cluster.connect_to_cluster(), rows | changes)
         cluster.run_cli("cluster", "verify")
         assert list(cluster.directory.glob("*/data/*.damaged")) == []
+
+
+@pytest.mark.xfail(strict=False, reason="slot_maps counts against `disk` only in a new directory")
+def test_empty_node_replaces_a_full_upgraded_one(cluster):
+    extract_cluster(cluster, "0.2.0")
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    client = cluster.connect_to_cluster()
+    with pytest.raises(redis.ResponseError, match="DISKFULL"):
+        for index in itertools.count():
+            client.set(f"filler-{index}", bytes(30 * KIB))
+    cluster.kill_processes(2)
+    shutil.rmtree(cluster.get_data_directory(2))
+    cluster.run_local("start", "--timeout", 10)
