@@ -304,9 +304,10 @@ TEST_F(WriteOutcomeTest, FullFollowerMakesTheLeaderRefusePutsButNotDeletes) {
 }
 
 TEST_F(WriteOutcomeTest, PutIsRefusedBeforeDeletesTimeOutIfTheMapNeverShowsTheShortage) {
-  for (const NodeId full_node : {0, 2}) {
+  for (const NodeId full_node : {1, 2}) {
+    SCOPED_TRACE(full_node);
     GetPartition(full_node).SetDiskFull(true);
-    ASSERT_EQ(Write(0, "other", nullptr), KeyStatus::kOk);
+    ASSERT_EQ(Write(0, "other", "v1"), KeyStatus::kOk);
     RunFor(seconds(2));
     const ScriptedWrite& put = Submit(0, "k", "v2");
     const ScriptedWrite& deletion = Submit(0, "other", nullptr);
