@@ -46,8 +46,22 @@ py::object AllocateRows(const Py_buffer& ids, size_t dimension, py::handle dtype
   for (int axis = 0; axis < ids.ndim; ++axis) shape[axis] = ids.shape[axis];
   shape[ids.ndim] = dimension;
   const std::array arguments = {shape.ptr(), dtype.ptr()};
-  return TakeResult(
-      PyObject_Vectorcall(create_array.ptr(), arguments.data(), arguments.size(), nullptr));
+  PyObject* rows = nullptr;
+  CallInterpreter([&] {
+    rows = PyObject_Vectorcall(create_array.ptr(), arguments.data(), arguments.size(), nullptr);
+  });
+  return TakeResult(rows);
+}
+
+void VisitItems(const py::iterable& iterable, absl::FunctionRef<void(py::handle)> visit) {
+  PyObject* result = nullptr;
+  CallInterpreter([&] { result = PyObject_GetIter(iterable.ptr()); });
+  const py::object iterator = TakeResult(result);
+  while (true) {
+    CallInterpreter([&] { result = PyIter_Next(iterator.ptr()); });
+    if (result == nullptr && PyErr_Occurred() == nullptr) return;
+    visit(TakeResult(result));
+  }
 }
 
 }  // namespace
@@ -70,7 +84,7 @@ std::string_view BytesPins::Pin(py::handle object, std::string_view parameter) {
 }
 
 GetCall::GetCall(const py::iterable& keys) {
-  for (const py::handle key : keys) items_.push_back({.key = pins_.Pin(key, "key")});
+  VisitItems(keys, [&](py::handle key) { items_.push_back({.key = pins_.Pin(key, "key")}); });
   values_.resize(items_.size());
   for (size_t index = 0; index < items_.size(); ++index) {
     items_[index].value_output = &values_[index];
@@ -105,11 +119,11 @@ py::list GetCall::GetValues() const {
 WriteCall::WriteCall(const py::iterable& keys, const std::optional<py::list>& values,
                      WriteItem prototype, py::handle expected_value) {
   if (!expected_value.is_none()) prototype.expected_value = pins_.Pin(expected_value, "if_equal");
-  for (const py::handle key : keys) {
+  VisitItems(keys, [&](py::handle key) {
     prototype.key = pins_.Pin(key, "key");
     if (values) prototype.value = pins_.Pin((*values)[items_.size()], "value");
     items_.push_back(prototype);
-  }
+  });
 }
 
 void WriteCall::Run(Connection& connection, Client::Timeout timeout, Client::Completion on_done) {

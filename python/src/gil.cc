@@ -13,18 +13,19 @@ thread_local PyThreadState* saved_thread_state = nullptr;
 
 void ReleaseGil() { saved_thread_state = PyEval_SaveThread(); }
 
-// During finalization, Python ends a daemon thread that asks for the GIL by unwinding its stack.
-// That would destroy Python objects without the GIL or abort the process, so the thread blocks
-// instead.
-void AcquireGil() noexcept {
+void AcquireGil() {
+  CallInterpreter([] { PyEval_RestoreThread(saved_thread_state); });
+}
+
+}  // namespace
+
+void CallInterpreter(absl::FunctionRef<void()> function) noexcept {
   try {
-    PyEval_RestoreThread(saved_thread_state);
+    function();
   } catch (...) {
     while (true) pause();
   }
 }
-
-}  // namespace
 
 void RunWithoutGil(absl::FunctionRef<void()> function) {
   std::exception_ptr exception;

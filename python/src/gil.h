@@ -5,6 +5,12 @@
 
 namespace slotkv::python {
 
+// Calls `function`, which may wait for the GIL, as Python code and NumPy can. During finalization,
+// Python ends a daemon thread there by unwinding its stack. That would destroy the callers' Python
+// objects without the GIL or abort the process, so the thread blocks instead.
+// Requires: `function` uses only the C API, and so owns no object and does not throw.
+void CallInterpreter(absl::FunctionRef<void()> function) noexcept;
+
 // Calls `function`, which must not use Python objects, with the GIL released. If a signal handler
 // has raised an exception meanwhile, throws that one instead of any from `function`.
 // Requires: the calling thread holds the GIL.

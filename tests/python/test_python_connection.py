@@ -135,6 +135,36 @@ def test_daemon_thread_that_waits_during_finalization_does_not_abort(start_scrip
         assert finish_process(process, b"\n").stderr == ""
 
 
+@pytest.mark.parametrize("call", ["table.get_rows([1])", "client.get_many(generate_keys())",
+                                  "client.delete_many(generate_keys())"])
+def test_daemon_thread_in_a_callee_of_the_module_does_not_crash_the_exit(start_script, call):
+    process = start_script(f"""
+        import ctypes, numpy, os, threading
+        client = slotkv.Client(seed, timeout=120)
+        table = client.create_table("exit_%d" % os.getpid(), "i8", 1)
+        libc = ctypes.CDLL(None)
+        is_in_callee = threading.Event()
+        read_end, write_end = os.pipe()
+
+        def wait_for_finalization(*arguments):
+            del arguments  # The module then has the only reference.
+            is_in_callee.set()
+            os.read(read_end, 1)
+
+        def generate_keys():
+            yield type("Key", (bytes,), dict())(b"key")  # Freeing it needs a thread state.
+            wait_for_finalization()
+
+        numpy.zeros = wait_for_finalization  # It also releases the GIL.
+        threading.Thread(target=lambda: {call}, daemon=True).start()
+        is_in_callee.wait()
+        # After the interpreter's end, the thread wakes up, and the process lives for 1 s more.
+        libc.__cxa_atexit(libc.sleep, ctypes.c_void_p(1), None)
+        libc.__cxa_atexit(libc.close, ctypes.c_void_p(write_end), None)
+    """)
+    assert finish_process(process).stderr == ""
+
+
 def test_first_call_connects_during_finalization(start_script, client):
     process = start_script("""
         import pickle

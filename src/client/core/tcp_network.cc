@@ -16,6 +16,7 @@
 #include "base/byte_queue.h"
 #include "base/secrets.h"
 #include "client/core/address_resolver.h"
+#include "client/core/open_ssl_guard.h"
 #include "slotkv/client.h"
 #include "tls/client_session.h"
 
@@ -57,6 +58,9 @@ class TcpNetwork::TcpConnection final : public Connection {
     CloseSocket();
     std::erase(network_.failed_connections_, this);
     if (network_.dispatching_connection_ == this) network_.dispatching_connection_ = nullptr;
+    if (tls_ == nullptr) return;
+    const OpenSslGuard guard;
+    tls_.reset();
   }
 
   char* ReserveOutput(size_t size) override { return output_.Reserve(size).data(); }
@@ -108,6 +112,7 @@ class TcpNetwork::TcpConnection final : public Connection {
 
   std::unique_ptr<tls::ClientSession> CreateTlsSession() const {
     if (!network_.tls_context_.has_value()) return nullptr;
+    const OpenSslGuard guard;
     return std::make_unique<tls::ClientSession>(network_.tls_context_->GetContext(), host_);
   }
 
@@ -165,6 +170,7 @@ class TcpNetwork::TcpConnection final : public Connection {
   // Returns the bytes for the socket.
   ByteQueue& EncryptOutput() {
     if (tls_ == nullptr) return output_;
+    const OpenSslGuard guard;
     tls_->Write(output_.GetContents());
     output_.Consume(output_.GetContents().size());
     return tls_->GetSocketOutput();
@@ -216,7 +222,10 @@ class TcpNetwork::TcpConnection final : public Connection {
 
   // Returns whether the connection works and has plaintext input.
   bool DecryptInput() {
-    const absl::Status status = tls_->Read(input_);
+    const absl::Status status = [this] {
+      const OpenSslGuard guard;
+      return tls_->Read(input_);
+    }();
     if (!status.ok()) {
       const std::string_view alert = tls_->GetSocketOutput().GetContents();
       send(socket_->GetDescriptor(), alert.data(), alert.size(), MSG_NOSIGNAL);
@@ -278,7 +287,15 @@ TcpNetwork::TcpNetwork(const ClientOptions& options)
       epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, interrupt_event_.Get(), &event) != 0) {
     throw ClientError(fmt::format("cannot create an epoll instance: {}", DescribeErrno()));
   }
-  if (options.tls.has_value()) tls_context_.emplace(*options.tls);
+  if (!options.tls.has_value()) return;
+  const OpenSslGuard guard;
+  tls_context_.emplace(*options.tls);
+}
+
+TcpNetwork::~TcpNetwork() {
+  if (!tls_context_.has_value()) return;
+  const OpenSslGuard guard;
+  tls_context_.reset();
 }
 
 // A pipe can be read only once. The last password also stays while the file is being replaced.

@@ -27,6 +27,7 @@ class TcpNetwork final : public Environment {
  public:
   // Throws ClientError if a TLS file is invalid, or the process is out of file descriptors.
   explicit TcpNetwork(const ClientOptions& options);
+  ~TcpNetwork() override;
 
   Instant GetTime() const override { return std::chrono::steady_clock::now(); }
   void RefreshPassword(std::string& password) override;
