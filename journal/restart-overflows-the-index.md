@@ -28,3 +28,7 @@ the budget. A batch that follows a delete can have 24 more bytes per slot that h
 
 **Tests.** `PartitionTest.FullIndexRecoversAfterItsKeysHaveBeenReplaced` and `RecoveryNeedsNoIndexForKeysThatWereDeletedJustBeforeACrash`.
 The second passed twice on the faulty code before it showed the bug: a seal, or any padding of a batch, writes the marks early.
+
+## Larger nodes
+
+Clusters were filled until they refused new keys, then stopped and started, and then killed and started. Nodes of 96, 128 and 640 MiB recovered all of their 1.2, 2.8 and 25.7 million keys both times, within `memory`.

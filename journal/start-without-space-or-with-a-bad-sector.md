@@ -31,3 +31,27 @@ in place would give up the intact previous map that a torn write needs, and taki
 **Cost.** The failover takes about 2 s longer than after an exit.
 
 **Tests.** `PartitionTest.WriteToAHoleWaitsForSpaceAndCountsAsAStall` and `test_sparse_copy_waits_for_free_space`.
+
+## An upgrade from 0.1.0 needed over 2 MiB for two blocks
+
+**Found by** a model fixer, who measured the claim above. With 16, 32 or 64 KiB free, the node still could not store its map, and a cluster that was upgraded while stopped served nothing.
+
+**Cause.** A `fallocate` that fails on ext4 keeps what it got. The call for the whole of `slot_maps` gave every free block to the first region, so the second save failed.
+
+**Fix.** The regions are allocated in turn, in sizes that double. The same cluster now upgrades with 16 KiB free, of which the copies of the two small files take half.
+
+**Cost.** 20 calls instead of one at each start.
+
+**What remains.** With less, the node waits. Release 0.1.0 does not restart on that file system either: it fails to write `slot_map.tmp`.
+
+**Test.** `test_upgrade_from_the_first_release_needs_only_a_few_blocks`.
+
+## An empty replacement for a full, upgraded node
+
+This bug is open. `slot_maps` counts against `disk` in a new directory, but an upgraded one keeps its segments: 31 per partition against 30 with `disk` at 128 MiB. When a full cluster of that
+size replaced a node by an empty one, 460 slots kept two voters. From about 150 MiB per partition on, the followers' margin covers one segment.
+
+No fix was tried, because each gives up another promise. Not counting the file exceeds `disk`. Allocating less of it lets a full file system block the map again, and still loses a segment at
+some sizes. Lowering the capacity of upgraded nodes refuses puts that 0.2.0 accepted, and does not help those that are full already.
+
+**Test.** `test_empty_node_replaces_a_full_upgraded_one` is expected to fail.

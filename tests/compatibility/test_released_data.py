@@ -67,7 +67,7 @@ def fill_file_system(directory):
 
 
 @contextlib.contextmanager
-def copy_to_full_file_system(cluster, tmp_path, sparse_mode):
+def copy_to_full_file_system(cluster, tmp_path, sparse_mode, free_bytes=0):
     """Moves the data of node 2 to a file system of its own, fills that, and yields its path."""
     directory = cluster.get_data_directory(2)
     source_directory = directory.rename(directory.with_name("released"))
@@ -81,7 +81,10 @@ def copy_to_full_file_system(cluster, tmp_path, sparse_mode):
     try:
         subprocess.run(["cp", "-rT", f"--sparse={sparse_mode}", source_directory, directory],
                        check=True)
+        reservation_path = directory / "reservation"
+        reservation_path.write_bytes(bytes(free_bytes))
         fill_file_system(directory)
+        reservation_path.unlink()
         yield directory
     finally:
         subprocess.run(["umount", "--lazy", directory], check=True)
@@ -100,6 +103,14 @@ def test_upgrade_needs_no_free_space(cluster, tmp_path, release, timeout_seconds
         cluster.wait_until_settled()
         check_rows(cluster.connect_to_cluster(), build_rows(release))
         cluster.run_cli("cluster", "verify")
+
+
+def test_upgrade_from_the_first_release_needs_only_a_few_blocks(cluster, tmp_path):
+    extract_cluster(cluster, "0.1.0")
+    with copy_to_full_file_system(cluster, tmp_path, "never", free_bytes=256 * KIB):
+        cluster.run_local("start")
+        cluster.wait_until_settled()
+        check_rows(cluster.connect_to_cluster(), build_rows("0.1.0"))
 
 
 def test_sparse_copy_waits_for_free_space(cluster, tmp_path):

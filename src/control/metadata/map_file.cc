@@ -12,6 +12,7 @@ constexpr char kFileName[] = "slot_maps";
 // Release 0.1.0 kept one snapshot in this file.
 constexpr char kSingleMapFileName[] = "slot_map";
 constexpr size_t kRegionCount = 2;
+constexpr size_t kBlockBytes = 4 * kKiB;
 // More than etcd accepts in one request.
 constexpr size_t kRegionBytes = MapFile::kFileBytes / kRegionCount;
 using SnapshotSize = uint32_t;
@@ -22,13 +23,23 @@ constexpr size_t kFramingBytes = sizeof(SnapshotSize) + 1;
 
 void MapFile::Load(LoadCallback on_done) {
   if (const absl::Status status = Open(); !status.ok()) return on_done(status);
-  loop_.Allocate(file_, 0, kFileBytes,
-                 [this, on_done = std::move(on_done)](const absl::Status& status) mutable {
-                   // The blocks that the file already has may suffice.
-                   if (!status.ok())
-                     spdlog::warn("{}: {}", kFileName, std::string(status.message()));
-                   ReadRegion(0, sizeof(SnapshotSize), std::move(on_done));
-                 });
+  AllocateRegion(0, kBlockBytes, std::move(on_done));
+}
+
+// An allocation that fails keeps the blocks that it got, so the regions grow in turn.
+void MapFile::AllocateRegion(size_t index, size_t size, LoadCallback on_done) {
+  auto on_allocated = [=, this, on_done = std::move(on_done)](const absl::Status& status) mutable {
+    if (!status.ok()) {
+      // The blocks that the file already has may suffice.
+      spdlog::warn("{}: {}", kFileName, std::string(status.message()));
+    } else if (index + 1 < kRegionCount) {
+      return AllocateRegion(index + 1, size, std::move(on_done));
+    } else if (size < kRegionBytes) {
+      return AllocateRegion(0, std::min(2 * size, kRegionBytes), std::move(on_done));
+    }
+    ReadRegion(0, sizeof(SnapshotSize), std::move(on_done));
+  };
+  loop_.Allocate(file_, index * kRegionBytes, size, std::move(on_allocated));
 }
 
 absl::Status MapFile::Open() {
@@ -108,7 +119,6 @@ void MapFile::Save(const protocol::SlotMap& map, io::IoCallback on_done) {
 
 // A partial block of the file system would be written under an exclusive lock.
 void MapFile::AllocateBuffer(size_t min_size) {
-  constexpr size_t kBlockBytes = 4 * kKiB;
   buffer_ =
       storage::DirectBuffer::CreateZeroed((min_size + kBlockBytes - 1) / kBlockBytes * kBlockBytes);
 }

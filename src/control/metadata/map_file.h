@@ -34,6 +34,8 @@ class MapFile {
 
  private:
   absl::Status Open();
+  // Allocates the first `size` bytes of region `index`, then the rest of the file, and reads it.
+  void AllocateRegion(size_t index, size_t size, LoadCallback on_done);
   // Reads `size` bytes of region `index`, then the rest of it and the following region.
   void ReadRegion(size_t index, size_t size, LoadCallback on_done);
   // Returns whether `snapshot` is intact and newer than those before it.
