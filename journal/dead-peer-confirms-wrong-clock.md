@@ -13,22 +13,22 @@ stepped both clocks of one node by two hours, and every other node deleted up to
 can now only invalidate votes. That refuses writes with an expiry time until the next heartbeat of a second peer.
 
 That tester then showed the mirror image: the node whose own two clocks jump took the median with it, and deleted all keys that it led. A divergence in
-either direction now invalidates the votes (`JumpOfBothOwnClocksIsDisputedFromTheFirstHeartbeat`). Until then, the jump has ended its lease. The price is
+either direction now invalidates the votes (`JumpOfBothOwnClocksVerifiesNothing`). Until then, the jump has ended its lease. The price is
 that, beside a dead node, both survivors of a pause with stopped clocks refuse writes with an expiry time until their wall clocks agree.
 
 Treating every disagreement with the only live peer as a dispute would be simpler. It would refuse writes with an expiry time on both survivors
 whenever one has a wrong clock, although the right one is known.
 
-**What remains.** Pauses below 0.85 s look like delayed heartbeats, and add up while a node is dead and NTP does not run. A write that a resumed
-node reads before its next heartbeat still gets an early expiry time, if no failover has replaced the node. The second case of
-`test_write_after_a_pause_gets_no_early_expiry_time` shows that, and is expected to fail. These options were only reasoned through:
+**What remained.** Pauses below 0.85 s looked like delayed heartbeats, and added up while a node was dead and NTP did not run. A write that a resumed
+node read before its next heartbeat still got an early expiry time, if no failover had replaced the node. The second case of
+`test_write_after_a_pause_gets_no_early_expiry_time` showed that. [One rule](clock-quorum.md) has since replaced these fixes, with the last of these options:
 
 | Option | Assessment |
 |---|---|
 | Detect the pause locally | All of the node's clocks have stopped. Queued heartbeats show it, but race with the queued writes. |
 | Let the follower refuse the entry | Only a later leader can discard an entry. |
 | Use the client's send time | RESP has none. |
-| Hold each write with an expiry time until a later heartbeat is answered, and refuse it if that shows a pause | Sound, and the next to try. Outside `lease` mode, it adds a round trip of the control loops to each such write, and holds the slot's later writes. A time in the confirmation reply would keep it on the serving cores. |
+| Hold each write with an expiry time until a later heartbeat is answered, and refuse it if that shows a pause | Sound. Outside `lease` mode, it adds a round trip of the control loops to each such write, and holds the slot's later writes. A time in the confirmation reply would keep it on the serving cores. |
 
 **Tests.** `ClusterClockTest.JumpOfBothClocksOfOnePeerMovesNoTime`,
 `ClusterClockTest.WrongClockOfADeadPeerFormsNoMajorityWithALaterOne` and `SampleOfADeadPeerDoesNotConfirmClocksThatHaveStopped`.

@@ -25,9 +25,9 @@ rejected on paper: those two nodes would confirm each other.
 **Cost.** After a pause, writes with an expiry time are refused until a majority has answered, or for 2 s if it is down. Removed peers count as silent
 voters until the node restarts. If they are half of all, each change of peers after a jump can cost those 2 s.
 
-**What remains.** A node that has just started does not know its voters, so a first peer with the same wrong time verifies its clock until others
-answer (`DISABLED_FirstPeerAfterAStartDoesNotVerifyAWrongClock`). A fix needs the peers of the slot map. Wrong clocks that hear only each other for over 2 s
-also apply their time, since they cannot tell a partition from dead peers.
+**What remained.** A node that had just started did not know its voters, so a first peer with the same wrong time verified its clock until others
+answered (`FirstPeerAfterAStartDoesNotVerifyAWrongClock`). Wrong clocks that heard only each other for over 2 s also applied their time.
+[One rule](clock-quorum.md) has since replaced the wait, with the voters of the slot map.
 
 **Tests.** `WrongMinorityTest`, `ClusterClockTest.DisputeAfterAPauseOfAPeerBesideASilentRackEnds` and `OwnPauseBesideASilentRackIsCorrected`.
 `FollowsAStepOfAllRunningNodes` and `TwoPeersCorrectClocksThatHaveStopped` had expected a result from a minority's first samples. They now send heartbeats past the wait.

@@ -16,9 +16,12 @@ upgrade from 0.2.0 started two hours ahead, and deleted 93 of 300 keys with an h
 **Fix.** While the map has a node of 0.2.0, `ClockProbe` connects to the client ports of up to four running ones every second. It presents the
 node's least privileged password, over TLS with the peer certificate if the client port has TLS. An unchecked clock now expires nothing.
 
-**What remains.** The port can refuse the node: by a firewall, by a `tls_client_ca_file` without the nodes' CA, or with `peer_tls = "off"`. After three
-such rounds the node logs a warning and trusts its clock, as 0.2.0 does. Refusing instead would break plain use in those clusters to guard against a fault.
+**A port that refuses the node.** A firewall, a `tls_client_ca_file` without the nodes' CA, or `peer_tls = "off"` can prevent the probe. At first the node
+then trusted its clock, since refusing would break plain use in those clusters to guard against a fault. It now reads the `Date` header of every etcd
+endpoint. If most agree with its clock, the refusing peers vote with that clock, and otherwise not at all. The header has a resolution of 1 s.
+The [voters](clock-quorum.md) now include every peer of 0.2.0, with its rack, so all are asked.
 
-**Cost.** Four connections per second from each upgraded node, during an upgrade.
+**Cost.** One connection per second from each upgraded node to each such peer, during an upgrade.
 
-**Tests.** `test_first_upgraded_node_does_not_trust_a_wrong_clock` and `test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks`.
+**Tests.** `test_first_upgraded_node_does_not_trust_a_wrong_clock`, `test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks` and
+`test_first_upgraded_node_with_a_wrong_clock_expires_no_key_if_it_cannot_read_other_clocks`.

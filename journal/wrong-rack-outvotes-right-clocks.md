@@ -18,3 +18,5 @@ would then outvote all others alone.
 **Cost.** While the clocks are split evenly, writes with an expiry time are refused.
 
 **Tests.** `ClusterClockTest.WrongRackHasOneVoteAlthoughItHasMostPeers`, `TwoOtherRacksOutvoteThatOfThisNode` and `TieIsDisputed`.
+
+The median has since been replaced by [the bounds of a quorum](clock-quorum.md).

@@ -39,3 +39,5 @@ One more clock read wherever an expiry time is used. Writes with an expiry time 
 its first peer, and for as long as it disagrees with the only peer that it has ever heard.
 
 Tests: `ClusterClockTest`, and `test_wall_clock.py` on real processes.
+
+The median has since been replaced by [the bounds of a quorum](clock-quorum.md).

@@ -24,8 +24,8 @@ class ReplicatorHost {
     const uint64_t time_ms = GetUnixTimeMs();
     return {time_ms, time_ms, {}, ClusterClock::State::kVerified};
   }
-  // Returns whether one of `voters` has confirmed the ClusterClock after `arrival_time`. Otherwise
-  // asks them, and calls Replicator::OnClockConfirmed() when one may have.
+  // Returns whether the ClusterClock is confirmed for a write of `arrival_time`. Otherwise asks the
+  // other `voters` of its slot, and calls Replicator::OnClockConfirmed() for each reply.
   virtual bool ConfirmClock(std::span<const NodeId> /*voters*/, Instant /*arrival_time*/) {
     return true;
   }

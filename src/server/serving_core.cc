@@ -73,10 +73,12 @@ void ServingCore::FinishRecovery(size_t partition_index,
 }
 
 bool ServingCore::ConfirmClock(std::span<const NodeId> voters, Instant arrival_time) {
-  for (const NodeId node : voters) {
-    if (confirmations_.IsClockConfirmed(node, arrival_time)) return true;
-  }
+  if (confirmations_.IsClockConfirmed(voters, arrival_time)) return true;
   const Instant now = loop_.GetTime();
+  // The heartbeats of a quorum confirm in place of a silent voter.
+  if (now - std::max(arrival_time, heartbeat_request_time_) >= kClockRequestTimeout) {
+    RequestHeartbeats(now);
+  }
   for (const NodeId node : voters) {
     if (clock_request_times_[node] > std::max(arrival_time, now - kClockRequestTimeout)) continue;
     queued_clock_voters_.insert(node);
@@ -94,7 +96,12 @@ void ServingCore::SendClockRequests() {
     clock_request_times_[node] = now;
     needs_heartbeats |= !confirmations_.SendConfirmationRequest(node, now);
   }
-  if (needs_heartbeats) loop_.Post(kControlLoop, [this] { listener_.RequestConfirmation(); });
+  if (needs_heartbeats) RequestHeartbeats(now);
+}
+
+void ServingCore::RequestHeartbeats(Instant now) {
+  heartbeat_request_time_ = now;
+  loop_.Post(kControlLoop, [this] { listener_.RequestConfirmation(); });
 }
 
 void ServingCore::SchedulePoll(Instant time) {

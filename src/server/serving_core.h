@@ -47,6 +47,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   void FinishRecovery(size_t partition_index, absl::StatusOr<storage::RecoveryReport> report);
   void ContinueMapApplication();
   void SendClockRequests();
+  void RequestHeartbeats(Instant now);
 
   Instant GetTime() const override { return loop_.GetTime(); }
   uint64_t GetUnixTimeMs() const override { return clock_.ReadTime(loop_).unix_time_ms; }
@@ -96,6 +97,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   std::map<NodeId, Instant> clock_request_times_;  // Of the last request to each voter.
   std::set<NodeId> queued_clock_voters_;
   Instant next_clock_request_time_;
+  Instant heartbeat_request_time_;
   std::unique_ptr<io::Timer> clock_request_timer_;
 };
 

@@ -114,7 +114,7 @@ def test_first_upgraded_node_with_a_wrong_clock_expires_no_key_if_it_cannot_read
     cluster.kill_processes(0)
     cluster.programs.environment["SLOTKV_PASSWORD"] = "password that only node 0 accepts"
     cluster.run_local("start-node", "--node", 0, environment=environment)
-    wait_until(lambda: "their client port" in "".join(cluster.read_node_logs().values()))
+    wait_until(lambda: "client port" in "".join(cluster.read_node_logs().values()))
     cluster.wait_until_settled()
     client = cluster.connect_to_node(0, **cluster.get_client_options())
     for command in (["SET", key, "new value", "EX", TIME_TO_LIVE_SECONDS], ["GET", key]):

@@ -1,4 +1,4 @@
-"""A node whose clocks stop during a pause, as a virtual machine's can, while another is down."""
+"""Nodes whose clocks stop during a pause, as a virtual machine's can, without a failover."""
 
 import struct
 import time
@@ -42,19 +42,43 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 """
 
 
-@pytest.mark.parametrize("is_sent_during_pause", [False, True])
-def test_write_after_a_pause_gets_no_early_expiry_time(cluster, tmp_path, is_sent_during_pause):
-    library_path, pause_path = tmp_path / "clock.so", tmp_path / "pause"
+def restart_with_stoppable_clocks(cluster, nodes, directory):
+    """Returns the path of the file that holds the seconds for which their clocks have stopped."""
+    library_path, pause_path = directory / "clock.so", directory / "pause"
     pause_path.write_bytes(struct.pack("l", 0))
     cluster.programs.run_command(
         "cc", "-shared", "-fPIC", "-o", library_path, "-x", "c", "-", stdin=CLOCK_LIBRARY_SOURCE
     )
-    cluster.create(cores=1)
-    cluster.kill_processes(0)
-    cluster.run_local(
-        "start", environment={"LD_PRELOAD": str(library_path), "PAUSE_FILE": str(pause_path)}
-    )
-    cluster.wait_until_settled()
+    for node in nodes:
+        cluster.kill_processes(node)
+        cluster.run_local(
+            "start", environment={"LD_PRELOAD": str(library_path), "PAUSE_FILE": str(pause_path)}
+        )
+        cluster.wait_until_settled()
+    return pause_path
+
+
+def suspend_with_clocks(processes, pause_path):
+    for process in processes:
+        process.suspend()
+    time.sleep(PAUSE_SECONDS)
+    with pause_path.open("r+b") as pause_file:
+        pause_file.write(struct.pack("l", PAUSE_SECONDS))
+
+
+def read_acceptance(connection):
+    """Returns whether the next reply accepts its write, instead of refusing it as retryable."""
+    try:
+        return connection.read_response() == b"OK"
+    except redis.ResponseError as error:
+        assert str(error).startswith("TRYAGAIN")
+        return False
+
+
+@pytest.mark.parametrize("is_sent_during_pause", [False, True])
+def test_write_after_a_pause_gets_no_early_expiry_time(cluster, tmp_path, is_sent_during_pause):
+    cluster.create(cores=1, server_option="read-mode=client_clock")
+    pause_path = restart_with_stoppable_clocks(cluster, [0], tmp_path)
     key = cluster.list_keys_of_leader(0, 1)[0]
     cluster.kill_processes(2)
     wait_until(lambda: cluster.get_cluster_status()["slots"]["degraded"] == SLOT_COUNT)
@@ -62,21 +86,39 @@ def test_write_after_a_pause_gets_no_early_expiry_time(cluster, tmp_path, is_sen
     client = cluster.connect_to_node(0)
     connection = client.connection_pool.get_connection("SET")
     [node] = cluster.get_processes(0)
-    node.suspend()
-    time.sleep(PAUSE_SECONDS)
-    with pause_path.open("r+b") as pause_file:
-        pause_file.write(struct.pack("l", PAUSE_SECONDS))
+    suspend_with_clocks([node], pause_path)
     if not is_sent_during_pause:
         node.resume()
         wait_until(lambda: client.info()["has_wrong_clock"] == 1)
     send_time = time.time()
     connection.send_command("SET", key, "value", "EX", TIME_TO_LIVE_SECONDS)
     node.resume()
-    try:
-        connection.read_response()
-    except redis.ResponseError as error:
-        assert str(error).startswith("TRYAGAIN")
+    if not read_acceptance(connection):
         assert execute_until_accepted(cluster.connect_to_cluster(), "GET", key) is None
     else:
         expiry_time = execute_until_accepted(cluster.connect_to_cluster(), "EXPIRETIME", key)
         assert expiry_time > send_time + TIME_TO_LIVE_SECONDS - 1.5  # It is rounded.
+
+
+def test_nodes_that_pause_together_do_not_confirm_each_others_clocks(cluster, tmp_path):
+    cluster.create(nodes=5, cores=1, server_option="read-mode=client_clock")
+    pause_path = restart_with_stoppable_clocks(cluster, [0, 1], tmp_path)
+    keys = cluster.list_keys_of_leader(0, 100)
+    connection = cluster.connect_to_node(0).connection_pool.get_connection("SET")
+    # Without etcd, the nodes are not marked down.
+    [etcd] = cluster.get_processes(5)
+    etcd.suspend()
+    processes = cluster.get_processes(1, 0)
+    suspend_with_clocks(processes, pause_path)
+    send_time = time.time()
+    for key in keys:
+        connection.send_command("SET", key, "value", "EX", TIME_TO_LIVE_SECONDS)
+    for process in processes:
+        process.resume()
+    accepted_keys = [key for key in keys if read_acceptance(connection)]
+    etcd.resume()
+    assert accepted_keys
+    client = cluster.connect_to_cluster()
+    for key in accepted_keys:
+        expiry_time = execute_until_accepted(client, "EXPIRETIME", key)
+        assert expiry_time > send_time + TIME_TO_LIVE_SECONDS - 1.5

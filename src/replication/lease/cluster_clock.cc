@@ -45,6 +45,7 @@ void ClusterClock::SetVoters(std::span<const Voter> peers, bool weighs_racks) {
   for (const Voter& voter : peers) {
     peers_.insert(previous_peers.extract(voter.node));
     peers_[voter.node].voter = voter;
+    anchors_[voter.node].confirms_alone.store(voter.rack_id != 0 || peers.size() <= 2);
   }
   for (const auto& [node, peer] : previous_peers) anchors_[node].anchor.store(Duration::min());
   weighs_racks_ = weighs_racks;
@@ -89,7 +90,14 @@ void ClusterClock::RecordSample(NodeId node, const Sample& sample, uint64_t wall
   if (!was_current || probe || peer.anchor_time == now || now >= next_update_time_) {
     UpdateVerdict(ComputeOffset(wall_time_ms, now), now);
   }
-  if (IsConfirmation(node, sample, now)) anchors_[node].confirmed_time.store(sample.request_time);
+  if (!IsConfirmation(node, sample, now)) return;
+  anchors_[node].confirmed_time.store(sample.request_time);
+  const auto get_confirmed_time = [this](const Peer& other) {
+    return std::optional(anchors_[other.voter.node].confirmed_time.load().time_since_epoch());
+  };
+  if (const auto times = ComputeBounds(Duration::max(), get_confirmed_time, now)) {
+    quorum_confirmed_time_.store(Instant(times->lower));
+  }
 }
 
 void ClusterClock::RecordProbe(NodeId node, uint64_t unix_time_ms, Instant request_time,
@@ -219,6 +227,18 @@ ClusterClock::Verdict ClusterClock::LoadVerdict() const {
 bool ClusterClock::IsConfirmation(NodeId node, const Sample& sample, Instant now) const {
   return anchors_[node].incarnation.load() == sample.incarnation &&
          sample.monotonic_time - now - kMaxUndetectedPause <= anchors_[node].anchor.load();
+}
+
+bool ClusterClock::IsConfirmed(std::span<const NodeId> slot_voters, Instant arrival_time,
+                               absl::FunctionRef<bool(NodeId)> has_confirmed) const {
+  bool have_all_confirmed = true;
+  for (const NodeId node : slot_voters) {
+    const bool is_confirmed =
+        anchors_[node].confirmed_time.load() > arrival_time || has_confirmed(node);
+    if (is_confirmed && anchors_[node].confirms_alone.load()) return true;
+    have_all_confirmed &= is_confirmed;
+  }
+  return have_all_confirmed || quorum_confirmed_time_.load() > arrival_time;
 }
 
 ClusterClock::Reading ClusterClock::ReadTime(uint64_t wall_time_ms, Instant now) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <atomic>
 #include <map>
@@ -24,7 +26,7 @@ inline constexpr Duration kClockSampleLifetime = std::chrono::milliseconds(750);
 //
 // Invariant: if the wrong clocks are no quorum, the true time lies between the bounds. Therefore
 // - a key is deleted only by the lower bound, and only while that is recent;
-// - an expiry time is computed only from recent bounds that agree, after a peer has confirmed that
+// - an expiry time is computed only from recent bounds that agree, after peers have confirmed that
 //   this node's monotonic clock, on which they are kept, has not stopped since their samples.
 // If the bounds of the wall clocks disagree, the monotonic clocks vote in the same way, each from
 // the time at which the wall clocks last agreed.
@@ -76,10 +78,14 @@ class ClusterClock {
     return ReadTime(loop.GetUnixTimeMs(), loop.GetTime());
   }
 
-  // Returns whether `sample` shows that no later reading lags by a pause before its request.
+  // Returns whether `sample` is a *confirmation*: it shows that no later reading lags by a pause
+  // before its request, unless `node` was paused too.
   bool IsConfirmation(NodeId node, const Sample& sample, Instant now) const;
-  // Returns the latest request time of a recorded sample of `node` that was a confirmation.
-  Instant GetConfirmedTime(NodeId node) const { return anchors_[node].confirmed_time.load(); }
+  // Returns whether there are confirmations, requested after `arrival_time`, from a quorum, from
+  // all `slot_voters`, or from one that does not pause with this node. `has_confirmed(node)` tells
+  // of those that were not recorded as samples.
+  bool IsConfirmed(std::span<const NodeId> slot_voters, Instant arrival_time,
+                   absl::FunctionRef<bool(NodeId)> has_confirmed) const;
 
  private:
   // An *offset* is the time of a clock minus that of this node's monotonic clock.
@@ -128,7 +134,9 @@ class ClusterClock {
     std::atomic<Incarnation> incarnation{0};
     // Duration::min() until all samples of the verdict are later than Peer::anchor_time.
     std::atomic<Duration> anchor{Duration::min()};
-    std::atomic<Instant> confirmed_time{Instant::min()};
+    std::atomic<Instant> confirmed_time{Instant::min()};  // The request time of a sample.
+    // It is in another rack, or a quorum together with this node.
+    std::atomic<bool> confirms_alone{false};
   };
 
   bool IsCurrent(const Peer& peer, Instant now) const;
@@ -152,6 +160,7 @@ class ClusterClock {
   std::atomic<uint64_t> verdict_sequence_{0};
   std::array<std::atomic<uint64_t>, std::tuple_size_v<VerdictWords>> verdict_words_{};
   std::array<SharedAnchor, kMaxNodeCount> anchors_;
+  std::atomic<Instant> quorum_confirmed_time_{Instant::min()};
 };
 
 }  // namespace slotkv::replication

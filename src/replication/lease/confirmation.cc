@@ -64,10 +64,12 @@ bool ConfirmationExchange::SendConfirmationRequest(NodeId node, Instant now) {
   return true;
 }
 
-bool ConfirmationExchange::IsClockConfirmed(NodeId node, Instant arrival_time) const {
-  const auto entry = clock_confirmed_times_.find(node);
-  return (entry != clock_confirmed_times_.end() && entry->second > arrival_time) ||
-         leases_.GetClusterClock().GetConfirmedTime(node) > arrival_time;
+bool ConfirmationExchange::IsClockConfirmed(std::span<const NodeId> voters,
+                                            Instant arrival_time) const {
+  return leases_.GetClusterClock().IsConfirmed(voters, arrival_time, [&](NodeId node) {
+    const auto entry = clock_confirmed_times_.find(node);
+    return entry != clock_confirmed_times_.end() && entry->second > arrival_time;
+  });
 }
 
 bool ConfirmationExchange::DeliverReply(const Reply& reply) {

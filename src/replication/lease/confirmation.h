@@ -48,8 +48,8 @@ class ConfirmationExchange final : public ConfirmationChannel {
   void SetAppliedVersion(MapVersion version);
   // Returns false if `message` is neither a confirmation request nor its reply.
   bool HandleMessage(const io::PeerSender& sender, std::string_view message);
-  // Returns whether `node` has confirmed the ClusterClock for a request after `arrival_time`.
-  bool IsClockConfirmed(NodeId node, Instant arrival_time) const;
+  // See ClusterClock::IsConfirmed().
+  bool IsClockConfirmed(std::span<const NodeId> voters, Instant arrival_time) const;
 
   void SetConfirmationHandler(Handler handler) override { handler_ = std::move(handler); }
   bool SendConfirmationRequest(NodeId node, Instant now) override;

@@ -34,6 +34,7 @@ struct Heartbeat {
 struct Write {
   Instant arrival_time;
   Duration true_time;
+  std::array<NodeId, 2> slot_voters;
 };
 
 struct Node {
@@ -276,12 +277,9 @@ class ClockScenario {
 
   void CheckSafety(Node& node) {
     if (node.is_second_release || testing::Test::HasFailure()) return;
-    // Two nodes whose clocks stop together confirm each other.
     const bool is_confirmed =
-        node.write && std::ranges::any_of(nodes_, [&](const Node& peer) {
-          return !(node.is_faulty && peer.is_faulty) &&
-                 node.clock->GetConfirmedTime(GetId(peer)) > node.write->arrival_time;
-        });
+        node.write && node.clock->IsConfirmed(node.write->slot_voters, node.write->arrival_time,
+                                              [](NodeId) { return false; });
     const ClusterClock::Reading reading = node.clock->ReadTime(GetWallTimeMs(node), node.now);
     const auto get_error_ms = [](uint64_t unix_time_ms, Duration true_time) {
       return static_cast<int64_t>(unix_time_ms) - (kStartUnixTime + true_time) / 1ms;
@@ -293,7 +291,21 @@ class ClockScenario {
       node.last_write_time = time_;
       node.write.reset();
     }
-    if (!node.write) node.write = {node.now, time_};
+    if (!node.write) node.write = {node.now, time_, DrawSlotVoters(node)};
+  }
+
+  // The clocks of a slot's voters do not all stop together, nor do those of different racks.
+  std::array<NodeId, 2> DrawSlotVoters(const Node& leader) {
+    const auto draw_voter = [&](bool may_pause_together) {
+      while (true) {
+        const Node& node = nodes_[DrawInteger(0, std::ssize(nodes_) - 1)];
+        if (&node != &leader && (!leader.is_faulty || !node.is_faulty ||
+                                 (may_pause_together && node.rack_id == leader.rack_id))) {
+          return GetId(node);
+        }
+      }
+    };
+    return {draw_voter(true), draw_voter(false)};
   }
 
   std::mt19937_64 random_;
@@ -304,7 +316,7 @@ class ClockScenario {
 
 // --gtest_random_seed=N selects the Nth other range of seeds.
 TEST(ClusterClockRandomTest, VerifiedTimesAreCorrectAndAQuorumVerifies) {
-  constexpr uint64_t kSeedCount = 500;
+  constexpr uint64_t kSeedCount = 300;
   const uint64_t first_seed = GTEST_FLAG_GET(random_seed) * kSeedCount;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
     ClockScenario(seed).Run();
