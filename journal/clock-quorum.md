@@ -60,6 +60,13 @@ The first 500 seeds passed. Seeds up to 30,000 then found two faults in my desig
 
 100,000 seeds pass now. Nine mutations of the code, such as a quorum of exactly half or an anchor that confirms at once, each fail within 100 seeds.
 
+## Two regressions of the first version
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| An independent model tester of this change | Steady `SET EX` of one key took 69 ms instead of 3 ms at a round trip of 2 ms, and got `TRYAGAIN` at 60 ms. | Held puts of a key share one entry, which awaited the confirmation of the last put. A newer one always arrived first. | The run ends at the last confirmed put (`PutOfAHotKeyAwaitsOnlyItsOwnConfirmation`). |
+| The simulator, in 2 of 4,500 seeds | A key stayed unreadable after all faults had ended. | Two of four clocks were hours off, and restarts had erased the monotonic votes. The leader refused keys that had expired only by its own clock. | If no voter is silent, reads use the lower bound too (`KeysExpireByTheLowerBoundIfAllVotesTie`). With half of the clocks wrong, keys can be late but not early. |
+
 ## Cost
 
 - Except in `lease` mode, a write with a time to live takes one more round trip, and holds its slot's later writes for as long. With three 1-core nodes on three

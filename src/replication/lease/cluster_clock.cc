@@ -34,7 +34,10 @@ uint64_t ComputeUnixTimeMs(Duration offset, Instant now) {
 }  // namespace
 
 Duration ClusterClock::Verdict::SelectOffset(Duration own_offset) const {
-  if (!bounds.AreInAgreement()) return std::clamp(own_offset, bounds.lower, bounds.upper);
+  if (!bounds.AreInAgreement()) {
+    // With all votes, half of the clocks are wrong, and refused reads would await no further one.
+    return has_all_votes != 0 ? bounds.lower : std::clamp(own_offset, bounds.lower, bounds.upper);
+  }
   const bool is_own_clock_correct =
       bounds.upper - own_offset <= kMaxError && own_offset - bounds.lower <= kMaxError + max_delay;
   return is_own_clock_correct ? own_offset : bounds.GetMidpoint();
@@ -150,7 +153,9 @@ void ClusterClock::UpdateVerdict(Duration own_offset, Instant now) {
   Instant min_request_time = now;
   Instant max_anchor_time = Instant::min();
   Duration max_delay{};
+  bool has_all_votes = true;
   for (const auto& [node, peer] : peers_) {
+    has_all_votes &= IsCurrent(peer, now) && peer.wall_base;
     if (!IsCurrent(peer, now)) continue;
     min_request_time = std::min(min_request_time, peer.request_time);
     max_anchor_time = std::max(max_anchor_time, peer.anchor_time);
@@ -179,7 +184,8 @@ void ClusterClock::UpdateVerdict(Duration own_offset, Instant now) {
       is_verified ? Instant::max() : std::min(verdict_.dispute_time, now + kMaxPendingDuration);
   // The previous bounds remain the better estimate while votes may still arrive.
   if (is_verified || (bounds && now >= verdict_.dispute_time)) {
-    verdict_ = {*bounds, max_delay, now + kClockSampleLifetime, verdict_.dispute_time, 1};
+    verdict_ = {*bounds, max_delay,    now + kClockSampleLifetime, verdict_.dispute_time,
+                1,       has_all_votes};
   } else {
     verdict_.expiry = Instant::min();
   }
@@ -255,7 +261,7 @@ ClusterClock::Reading ClusterClock::ReadTime(uint64_t wall_time_ms, Instant now)
   reading.unix_time_ms = ComputeUnixTimeMs(offset, now);
   reading.error = own_offset - offset;
   if (!bounds.AreInAgreement()) {
-    const bool is_ahead = offset - bounds.lower > bounds.upper - offset;
+    const bool is_ahead = own_offset - bounds.lower > bounds.upper - own_offset;
     reading.error = own_offset - (is_ahead ? bounds.lower : bounds.upper);
   }
   if (now < verdict.expiry) {

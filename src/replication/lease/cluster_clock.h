@@ -105,7 +105,8 @@ class ClusterClock {
     Duration max_delay{};                   // By which a vote may lag its clock.
     Instant expiry = Instant::min();        // From then on, `bounds` are only an estimate.
     Instant dispute_time = Instant::max();  // When State::kPending ends.
-    uint64_t has_bounds = 0;
+    uint32_t has_bounds = 0;
+    uint32_t has_all_votes = 0;  // Also of the nodes that are marked down.
   };
 
   struct Probe {

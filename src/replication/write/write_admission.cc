@@ -203,11 +203,15 @@ WriteDecision WriteAdmission::HoldAndPoll(const Replica& replica) {
   return {Action::kHold};
 }
 
+bool WriteAdmission::ConfirmClock(const WriteOperation& operation, SlotRoute route) const {
+  return operation.time_to_live_ms == 0 || read_gate_.GetMode() == ReadMode::kLease ||
+         (route.HasSupporters() &&
+          core_.host.ConfirmClock(route.nodes, operation.deadline - kHoldTimeout));
+}
+
 WriteDecision WriteAdmission::AssignExpiryTime(WriteOperation& operation, SlotRoute route) {
   // A confirmation covers only the readings that follow it.
-  const bool is_confirmed = operation.time_to_live_ms == 0 ||
-                            read_gate_.GetMode() == ReadMode::kLease ||
-                            core_.host.ConfirmClock(route.nodes, operation.deadline - kHoldTimeout);
+  const bool is_confirmed = ConfirmClock(operation, route);
   const ClusterClock::Reading reading = core_.host.ReadClusterClock();
   if (reading.state == ClusterClock::State::kDisputed) {
     SLOTKV_PROBE("replication.expiry_time_refused");
@@ -357,7 +361,10 @@ WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instan
       !core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
     return run;
   }
-  while (run.absorbed_count < protocol::kMaxAbsorbedCount && is_in_run(run.last->next)) {
+  // Otherwise each new put would postpone the run until its own confirmation.
+  const SlotRoute route = read_gate_.GetRoute(replica.slot);
+  while (run.absorbed_count < protocol::kMaxAbsorbedCount && is_in_run(run.last->next) &&
+         ConfirmClock(*run.last->next, route)) {
     run = {run.last->next, run.absorbed_count + 1};
   }
   return run;

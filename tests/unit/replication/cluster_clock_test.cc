@@ -228,6 +228,15 @@ TEST_F(ClusterClockTest, TieIsDisputed) {
   EXPECT_EQ(ReadTime({}).state, State::kDisputed);
 }
 
+TEST_F(ClusterClockTest, KeysExpireByTheLowerBoundIfAllVotesTie) {
+  SetPeerCount(3);
+  own_error_ = 3h;
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}, {3, 2h}}, 1100ms);
+  EXPECT_EQ(ReadTime(own_error_).state, State::kDisputed);
+  EXPECT_EQ(ReadTime(own_error_).unix_time_ms, GetWallTimeMs());
+  EXPECT_EQ(ReadTime(own_error_).min_unix_time_ms, GetWallTimeMs());
+}
+
 TEST_F(ClusterClockTest, FollowsAStepOfAllRunningNodesOnceTheOthersAreMarkedDown) {
   SetPeerCount(5);
   ReceiveHeartbeats({{1, 0h}, {2, 0h}, {3, 0h}, {4, 0h}, {5, 0h}});

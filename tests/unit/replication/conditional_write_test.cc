@@ -143,6 +143,24 @@ TEST_F(ConditionalWriteTest, HeldWritesUseOnlyTheVerifiedTimeOfTheirRelease) {
   EXPECT_EQ(protocol::ReadMutation(reader).expiry_time_ms, 2500);
 }
 
+TEST(ClockConfirmationTest, PutOfAHotKeyAwaitsOnlyItsOwnConfirmation) {
+  ScriptedCluster cluster(kTestSlot, ReadMode::kClientClock);
+  std::array<ScriptedWrite, 10> writes;
+  for (ScriptedWrite& write : writes) {
+    protocol::AppendMutation(write.mutations, {.key = "x", .expiry_time_ms = 5000});
+    write.operation = {.slot = kTestSlot,
+                       .mutations = write.mutations,
+                       .observer = &write,
+                       .time_to_live_ms = 4000};
+    cluster.GetReplicator(0).SubmitWrite(write.operation, cluster.GetTime());
+    cluster.RunFor(kScriptedClockDelay / 2);
+    EXPECT_EQ(write.status, std::nullopt);
+  }
+  EXPECT_EQ(writes.front().status, KeyStatus::kOk);
+  cluster.RunFor(2 * kScriptedClockDelay);
+  EXPECT_EQ(writes.back().status, KeyStatus::kOk);
+}
+
 TEST_F(ConditionalWriteTest, ExpiredKeyIsDeletedOnlyUnderALease) {
   AddExpiredKey();
   const LogPosition last = GetDisk(0).log.last;

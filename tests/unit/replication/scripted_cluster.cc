@@ -58,7 +58,7 @@ class ScriptedCluster::Process final : public ReplicatorHost {
       : cluster(cluster),
         member(member),
         leases(cluster.now_),
-        read_gate(leases, ReadMode::kLease),
+        read_gate(leases, cluster.read_mode_),
         partition(kTestSlot, std::move(disk)),
         replicator({.node = member.node,
                     .partitions = {&partition, &second_partition},
@@ -73,6 +73,9 @@ class ScriptedCluster::Process final : public ReplicatorHost {
   Instant GetTime() const override { return cluster.now_; }
   uint64_t GetUnixTimeMs() const override { return cluster.clock_reading_.unix_time_ms; }
   ClusterClock::Reading ReadClusterClock() const override { return cluster.clock_reading_; }
+  bool ConfirmClock(std::span<const NodeId> /*voters*/, Instant arrival_time) override {
+    return cluster.now_ >= arrival_time + kScriptedClockDelay;
+  }
   void SchedulePoll(Instant time) override { poll_time = time; }
   io::PeerLink& GetLink(io::PeerEndpoint endpoint) override {
     return links.try_emplace(endpoint.node, *this, endpoint.node).first->second;
@@ -106,7 +109,8 @@ class ScriptedCluster::Process final : public ReplicatorHost {
   MapVersion applied_version = 0;
 };
 
-ScriptedCluster::ScriptedCluster(SlotId last_slot) : processes_(kNodeCount) {
+ScriptedCluster::ScriptedCluster(SlotId last_slot, ReadMode read_mode)
+    : processes_(kNodeCount), read_mode_(read_mode) {
   map_.ranges = {{kTestSlot, last_slot, {}},
                  {static_cast<SlotId>(last_slot + 1), kSlotCount - 1, {}}};
   for (NodeId node = 0; node < kNodeCount; ++node) Restart(node, FakeDisk{});

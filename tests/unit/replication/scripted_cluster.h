@@ -20,6 +20,9 @@ namespace slotkv::replication {
 inline constexpr SlotId kTestSlot = 0;
 inline constexpr SlotId kSecondSlot = 1;  // It is empty after a restart.
 
+inline constexpr Duration kScriptedClockDelay =
+    std::chrono::milliseconds(10);  // Of a confirmation.
+
 struct ScriptedWrite final : WriteObserver {
   void OnWriteDone(WriteOperation& done) override { status = done.status; }
 
@@ -34,7 +37,7 @@ class ScriptedCluster {
 
   // Returns with nodes 0, 1 and 2 as the active voters, and node 0 serving. The slots up to
   // `last_slot` share one assignment.
-  explicit ScriptedCluster(SlotId last_slot = kTestSlot);
+  explicit ScriptedCluster(SlotId last_slot = kTestSlot, ReadMode read_mode = ReadMode::kLease);
   ScriptedCluster(const ScriptedCluster&) = delete;
   ScriptedCluster& operator=(const ScriptedCluster&) = delete;
   ~ScriptedCluster();
@@ -152,6 +155,7 @@ class ScriptedCluster {
   std::set<NodeId> nodes_without_polls_;
   std::set<NodeId> nodes_without_links_;
   std::set<NodeId> nodes_without_heartbeats_;
+  ReadMode read_mode_;
   ClusterClock::Reading clock_reading_{1000, 1000, {}, ClusterClock::State::kVerified};
   MessageFilter is_withheld_;
   std::vector<std::pair<NodeId, Message>> withheld_messages_;  // With their receivers.
