@@ -61,7 +61,7 @@ a real `TRYAGAIN`, which the server cannot prevent.
 In the batch protocol, a fence covers only what the node had received. The native client orders no overlapping calls, and a
 longer fence would delay the other threads that share its connection.
 
-A connection can have a fence for each slot. Their memory is charged, and they merge into one for all slots if the budget runs out.
+A connection can have a fence for each slot. Their memory is charged, and they [merge](merged-fences.md) if the budget runs out.
 
 **Cost.** One hash table entry per slot with writes in flight, now also in the batch protocol, and 24 bytes per write. After a
 refusal, a pipelining client can get `TRYAGAIN` for that slot until it retries a refused command, or for up to 1 s if it never does (30 s if its input never pauses).

@@ -43,6 +43,7 @@ class RetryDetector {
 
   // Requires: the caller refuses the command unless the result is kRetry.
   Verdict ClassifyCommand(const Command& command, const FenceState& fence);
+  bool IsAnchor(uint32_t fingerprint) const { return fingerprint == anchor_; }
 
  private:
   // Returns whether the client has sent only `command` since its last refusal, and waited for each.

@@ -1,5 +1,7 @@
 #include "frontend/connection/slot_order.h"
 
+#include <algorithm>
+
 #include "base/instrumentation.h"
 #include "frontend/core.h"
 
@@ -17,6 +19,8 @@ constexpr Duration kMaxCountedPause = 250ms;
 constexpr Duration kMinRetryDelay = 50ms;
 // Ends a fence of an idle connection, and of one whose input never pauses.
 constexpr Duration kMaxFenceDuration = 30s;
+// A merged fence takes 2 KiB, so fewer fences than fit in this much stay separate.
+constexpr size_t kMinUnmergedBytes = 3 * kKiB / 2;
 
 // Returns the node that a request for `slot` is redirected to without a fence, or kNoNode.
 NodeId FindOtherLeader(const Core& core, SlotId slot) {
@@ -38,11 +42,6 @@ void SlotOrder::RemoveWrite(const WritePart& write) {
 
 void SlotOrder::AddFence(SlotId slot, const SlotRefusal& refusal, uint32_t fingerprint) {
   Core& core = connection_.GetCore();
-  if (ExceedsMemoryBudget()) {
-    SLOTKV_PROBE("frontend.fences_merged");
-    fences_.clear();
-    slot = kAllSlots;
-  }
   if (!HasFences()) receive_time_ = core.GetLoop().GetTime();
   Fence& fence = fences_.try_emplace(slot, Fence{RetryDetector(fingerprint)}).first->second;
   fence.allows_redirect &= refusal.status != KeyStatus::kUnavailable;
@@ -56,15 +55,36 @@ void SlotOrder::AddFence(SlotId slot, const SlotRefusal& refusal, uint32_t finge
   fence.pause_time = pause_time_;
   if (timer_ == nullptr) timer_ = core.GetLoop().CreateTimer([this] { RemoveExpiredFences(); });
   timer_->StartIfInactive(kPipelineTimeout);
+  if (ExceedsMemoryBudget()) MergeFences();
+}
+
+// The merged fence has no anchor, and lasts as if its refusal had been the latest reply.
+void SlotOrder::MergeFences() {
+  SLOTKV_PROBE("frontend.fences_merged");
+  if (!fences_.contains(kMergedSlots)) merged_slots_ = std::make_unique<std::bitset<kSlotCount>>();
+  Fence merged{.detector = RetryDetector(0),
+               .reply_time = connection_.GetCore().GetLoop().GetTime(),
+               .pause_time = pause_time_,
+               .awaited_count = queued_count_,
+               .is_sent = answered_count_ == queued_count_};
+  for (const auto& [key, fence] : fences_) {
+    if (key < kSlotCount) merged_slots_->set(key);
+    if (fence.leader.node != kNoNode) merged.leader = fence.leader;
+    if (key != kAllSlots) merged.allows_redirect &= fence.allows_redirect;
+  }
+  absl::erase_if(fences_, [](const auto& entry) { return entry.first != kAllSlots; });
+  fences_.emplace(kMergedSlots, merged);
+  fences_.rehash(0);  // Shrinks the table.
 }
 
 std::optional<SlotRefusal> SlotOrder::CheckFences(SlotId slot, const Command* command) {
-  for (const SlotId key : {slot, kAllSlots}) {
+  for (const SlotId key : {slot, kMergedSlots, kAllSlots}) {
     const auto entry = fences_.find(key);
-    if (entry == fences_.end()) continue;
+    if (entry == fences_.end() || (key == kMergedSlots && !IsMerged(slot))) continue;
     Fence& fence = entry->second;
     const std::optional<SlotRefusal> refusal =
-        command == nullptr ? CheckBatchRequest(slot, fence) : CheckCommand(slot, fence, *command);
+        command == nullptr ? CheckBatchRequest(slot, fence)
+                           : CheckCommand(slot, fence, *command, /*is_merged=*/key == kMergedSlots);
     if (!refusal.has_value()) {
       fences_.erase(entry);
       continue;
@@ -93,7 +113,8 @@ void SlotOrder::RecordAnsweredOperation() {
 }
 
 size_t SlotOrder::GetMemoryBytes() const {
-  return fences_.capacity() * sizeof(decltype(fences_)::value_type);
+  return fences_.capacity() * sizeof(decltype(fences_)::value_type) +
+         (merged_slots_ == nullptr ? 0 : sizeof(*merged_slots_));
 }
 
 bool SlotOrder::UpdateReplyTime(Fence& fence) const {
@@ -122,7 +143,7 @@ std::optional<SlotRefusal> SlotOrder::CheckBatchRequest(SlotId slot, Fence& fenc
 }
 
 std::optional<SlotRefusal> SlotOrder::CheckCommand(SlotId slot, Fence& fence,
-                                                   const Command& command) const {
+                                                   const Command& command, bool is_merged) const {
   const Instant reply_time =
       UpdateReplyTime(fence) && !HasWrites(slot) ? fence.reply_time : Instant::max();
   const Instant min_arrival_time = connection_.GetMinArrivalTime();
@@ -139,7 +160,7 @@ std::optional<SlotRefusal> SlotOrder::CheckCommand(SlotId slot, Fence& fence,
   // The retry of a follower read goes to the leader, so it cannot end this fence.
   const bool is_follower_read = leader != kNoNode && command.allows_follower;
   const RetryDetector::Verdict verdict =
-      is_follower_read
+      is_follower_read || (is_merged && leader != kNoNode)
           ? RetryDetector::Verdict::kSuccessor
           : fence.detector.ClassifyCommand(
                 {command.fingerprint, command.is_alone, min_arrival_time,
@@ -150,7 +171,12 @@ std::optional<SlotRefusal> SlotOrder::CheckCommand(SlotId slot, Fence& fence,
                  .has_live_target = core.GetMap().IsResponsive(fence.leader)});
   if (verdict == RetryDetector::Verdict::kRetry) return std::nullopt;
   if (is_late && !std::exchange(fence.has_blocked, true)) fence.pause_time = pause_time_;
-  if (verdict == RetryDetector::Verdict::kAmbiguous) return SlotRefusal{.is_ambiguous = true};
+  // A merged fence cannot recognize the first retry. So it lets only its anchor be retried, which
+  // then overtakes no command that can still run.
+  if (verdict == RetryDetector::Verdict::kAmbiguous ||
+      (is_merged && leader == kNoNode && !fence.detector.IsAnchor(command.fingerprint))) {
+    return SlotRefusal{.is_ambiguous = true};
+  }
   if (is_redirected)
     return SlotRefusal{KeyStatus::kMoved, leader, /*is_repeated=*/is_follower_read};
   const bool repeats_redirect =
@@ -180,8 +206,14 @@ NodeId SlotOrder::SelectRedirectTarget(const Fence& fence) const {
 
 bool SlotOrder::ExceedsMemoryBudget() const {
   Core& core = connection_.GetCore();
-  return GetMemoryBytes() > core.GetLimits().small_bytes &&
-         core.GetSemaphore().GetAvailableBytes(MemoryPriority::kLow) <= 0;
+  const size_t bytes = fences_.size() * sizeof(decltype(fences_)::value_type);
+  if (bytes <= kMinUnmergedBytes ||
+      core.GetSemaphore().GetAvailableBytes(MemoryPriority::kLow) > 0) {
+    return false;
+  }
+  const size_t share_bytes =
+      core.GetLimits().budget_bytes / std::max<size_t>(core.GetNode().CountConnections(), 1);
+  return bytes > std::min(core.GetLimits().small_bytes, share_bytes);
 }
 
 void SlotOrder::RemoveExpiredFences() {
@@ -196,9 +228,8 @@ void SlotOrder::RemoveExpiredFences() {
     }
   }
   fences_.rehash(0);  // Shrinks the table.
-  if (ExceedsMemoryBudget()) {
-    AddFence(kAllSlots, {KeyStatus::kMoved, fences_.begin()->second.leader.node});
-  }
+  if (!fences_.contains(kMergedSlots)) merged_slots_.reset();
+  if (ExceedsMemoryBudget()) MergeFences();
   if (HasFences()) timer_->Start(kPipelineTimeout);
   connection_.GetFlowControl().UpdateCharge();
 }

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <bitset>
 #include <memory>
 #include <optional>
 
@@ -50,7 +51,7 @@ class SlotOrder {
 
   bool HasFences() const { return !fences_.empty(); }
   bool IsFenced(SlotId slot) const {
-    return HasFences() && (fences_.contains(slot) || fences_.contains(kAllSlots));
+    return HasFences() && (fences_.contains(slot) || fences_.contains(kAllSlots) || IsMerged(slot));
   }
   // Requires: IsInterruption() of its status.
   void AddFence(SlotId slot, const SlotRefusal& refusal, uint32_t fingerprint = 0);
@@ -81,12 +82,20 @@ class SlotOrder {
     bool allows_redirect = true;  // No command has got TRYAGAIN recently.
   };
 
+  // The key of the one fence that replaces those of `merged_slots_` when memory is exhausted.
+  static constexpr SlotId kMergedSlots = kAllSlots + 1;
+
+  bool IsMerged(SlotId slot) const {
+    return fences_.contains(kMergedSlots) && merged_slots_->test(slot);
+  }
+  void MergeFences();
   // Returns whether the refusal of `fence` has been sent, and sets its `reply_time` if so.
   bool UpdateReplyTime(Fence& fence) const;
   bool HasExpired(const Fence& fence) const;
   // These return nullopt if the request ends the fence.
   std::optional<SlotRefusal> CheckBatchRequest(SlotId slot, Fence& fence) const;
-  std::optional<SlotRefusal> CheckCommand(SlotId slot, Fence& fence, const Command& command) const;
+  std::optional<SlotRefusal> CheckCommand(SlotId slot, Fence& fence, const Command& command,
+                                          bool is_merged) const;
   // Returns a node that sends a command back to this one, or kNoNode.
   NodeId SelectRedirectTarget(const Fence& fence) const;
   bool ExceedsMemoryBudget() const;
@@ -95,6 +104,7 @@ class SlotOrder {
   Connection& connection_;
   absl::node_hash_map<SlotId, WriteChain> chains_;
   absl::flat_hash_map<SlotId, Fence> fences_;
+  std::unique_ptr<std::bitset<kSlotCount>> merged_slots_;
   std::unique_ptr<io::Timer> timer_;
   uint64_t queued_count_ = 0;
   uint64_t answered_count_ = 0;
