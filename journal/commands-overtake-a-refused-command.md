@@ -147,3 +147,17 @@ X's detour is slower. Ending idle fences sooner would bring back the wrong order
 **`ERR the order of this command` without retries.** A tester's client that never retried got it six times in one failover. A client that repeats
 its commands for one key by itself sends the cycle X, Y, X, Y too, so the node cannot tell it from one that retries. Those commands would otherwise have got
 `MOVED`, and have no effect either way. Only the documents were wrong.
+
+## Open: node-redis retries at the old leader
+
+A check of the [merged fences](merged-fences.md) had node-redis 5 send 600 `SET`s and then 600 `DEL`s without waiting, while 4,000 slots moved. In 3 of 6 runs without
+merged fences, and also with the programs before these fixes, up to 36 of 500,000 keys had their `DEL` run first. All five traces were alike:
+
+1. The old leader redirects the `SET`. The `DEL` is already on its way there.
+2. node-redis reloads the map, still finds the old leader, and sends the `SET` there again, behind the `DEL`.
+3. Both are redirected, and the new leader receives `DEL`, `SET`.
+
+The map is outdated if the reload began before the slot's redirect, since all commands share one reload, or before the old leader
+[names its successor](topology-contradicts-a-redirect.md) for the whole range. A more current topology cannot close the first window. The old leader
+could fail the second `SET`, but it is also what a client with an outdated map sends in the pipeline `SET`, `DEL`, `SET`, in any ordinary move. That was not built.
+`DISABLED_DoesNotRedirectARetryBehindItsSuccessor` shows the case.

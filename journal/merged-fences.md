@@ -19,6 +19,17 @@ A command for a slot that another node leads is redirected as usual. The first o
 commands for those slots fail with `ERR the order of this command`. No command that could still run is then overtaken. A client that retries one command at
 a time after its pipeline gets no error. The 4,076 connections now raise the node's peak by 15 MiB instead of 71.
 
+On real nodes of 128 MiB, each with 1,000 connections that held fences, three clients sent 600 `SET`s and then 600 `DEL`s during 14 moves:
+
+| | Before, two runs | After, three runs |
+|---|---|---|
+| ioredis 6: keys in the wrong order | 46, 392 | 0 |
+| ioredis 6: errors | 14,374, 5,043 | 79, 92, 28 |
+| node-redis 5: keys in the wrong order | 51 of 15,000, 72 of 34,000 | 0, 97 and 1, each of about 500,000 |
+| redis-py 4.3: either | 0 | 0 |
+
+node-redis also [reorders by itself](commands-overtake-a-refused-command.md#open-node-redis-retries-at-the-old-leader) without merged fences. These runs were not traced.
+
 **Failed attempts.**
 
 | Attempt | Result |

@@ -203,6 +203,16 @@ TEST_F(SlotOrderTest, DISABLED_ServesOtherTasksAfterTheClientHasGivenUpOneComman
               ElementsAre("+OK\r\n", "+OK\r\n"));
 }
 
+// node-redis then retries the DEL and the SET at the new leader, in that order.
+TEST_F(SlotOrderTest, DISABLED_DoesNotRedirectARetryBehindItsSuccessor) {
+  GetNode().SetRoute("a", RouteKind::kRedirect);
+  TestClient& client = Connect();
+  client.Send("SET a 1\r\nDEL a\r\n");
+  ExpectReplies(client, {"-MOVED"});
+  client.Send("SET a 1\r\n");
+  ExpectReplies(client, {"-MOVED", "-ERR the order"});
+}
+
 // node-redis retries MOVED, but not TRYAGAIN.
 TEST_F(SlotOrderTest, EndsTheFenceOfAStreamingClientThatRetriesOnlyRedirects) {
   GetNode().write_status = KeyStatus::kUnavailable;
