@@ -50,7 +50,9 @@ test-upgrade: build
 	@$(INSTALL) test ci
 	git archive --prefix=build/$(RELEASED_COMMIT)/ $(RELEASED_COMMIT) | tar --extract
 	$(MAKE) -C build/$(RELEASED_COMMIT) build
-	/usr/bin/python3 -m pytest tests/fault/rolling_upgrade.py --bin-directory=build/release/bin \
+	$(call BUILD,test) --target slotkv_python
+	PYTHONPATH=$(CURDIR)/build/test/python \
+		/usr/bin/python3 -m pytest tests/fault/rolling_upgrade.py --bin-directory=build/release/bin \
 		--released-bin-directory=$(CURDIR)/build/$(RELEASED_COMMIT)/build/release/bin \
 		--basetemp=build/release/integration $(PYTEST_FLAGS)
 
