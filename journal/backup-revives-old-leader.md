@@ -65,13 +65,61 @@ A gap no longer counts if that time has kept pace with the node's clock to withi
 etcd, so the difference between the map's version and the head key's put count must be unchanged as well. This ends the outage after a
 pause of etcd, a partition from it, or timeouts, also for a last voter and for a partitioned pair. It costs one call per poll.
 
-**Remains.** After a restart or an election within the gap, the nodes still wait. No fix is possible: a copy of etcd's files from just after
-a node's last read, restored later, gives that node exactly the replies of an intact etcd that has restarted. For the same reason a
-rollback stays possible if one silent voter formed its configuration with a node that was added, or one that was down and returned, after the
-gap began (`EtcdContinuityTest.DISABLED_SilentVoterMayHaveFormedAConfigurationWithALaterNode`). Waiting there too would
-let the failure of a single node during a restart of etcd stop its slots. Starting etcd empty instead of from a backup avoids it.
+## Two nodes that die while etcd restarts (no fix is possible)
+
+After a restart or an election within the gap, the survivors still wait. A copy of etcd's files from just after
+a node's last read, restored later, gives that node exactly the replies of an intact etcd that has restarted. So these two histories look the same to
+the survivors: two nodes died with etcd, or the two went on alone, acknowledged writes and then died. In the second, a failover is a rollback.
+
+| Considered | Why not |
+|---|---|
+| Confirm each slot by itself | A slot whose leader has died with a partner available is exactly one that the two could have taken over. The other slots serve anyway. |
+| Forbid two nodes to go on alone, as below for one | A slot must serve wherever two of its voters reach each other and etcd. |
+| etcd's Raft index | It exposes `snapshot restore`, but a failover needs proof of *no* restore, and copied files pass. |
+
+The test `test_map_is_confirmed_after_half_of_the_nodes_die_in_a_restart_of_etcd` stays as expected to fail.
+
+## A partner that the other nodes never knew
+
+The stale side disregards a single absent node, since a configuration needs two. That was wrong if the second was added, had been down, or
+replaced a cut-off machine after the gap began. On real processes: nodes 0 and 1 were cut off, node 3 was added, and nodes 2 and 3 acknowledged `new` and died. After
+`etcdctl snapshot restore`, a get returned `old`. The disabled unit test of this bug had failed for the wrong reason: its new node could reach the cut-off ones.
+
+The earlier verdict, "no fix is possible", looked only at the stale side, where waiting would let one failure during a restart of etcd stop its slots.
+The other side can wait instead. One of the two must, and which one now depends on the map, so that both know the rule without talking:
+
+| Map | The single node | The others, after a gap |
+|---|---|---|
+| Some slot has three voters | Waits until it hears a second witness with a vote (`HasSecondWitness`). That one is then either absent too, or knows the newer map. | Disregard one absent node, as before. |
+| Every slot has two voters, or a recovery is forced | Continues with any node, since voters that fail one after the other need no operator. | Wait for a single absent node too, also if it returns empty. |
+
+If a pending configuration has only one node with a vote, the second witness must have stored it; a heartbeat alone can precede the new node's registration. An empty node
+counts as a second witness if it has replaced a voter at that voter's peer address, since the old process then cannot be running. Without that exception a
+leader whose two followers lost their disks would need an operator, which `test_surviving_replica_serves_only_after_force_recover` forbids. The node
+says so in a byte of its heartbeat, because a controller that has just started does not know the old address.
+
+**Cost.** If all nodes with data but one fail at once, its own slots no longer move to a spare or new machine without `force-recover`. The slots
+of the failed leaders needed that command already. And in a cluster that was down to two voters everywhere, a second failure during a restart of etcd
+now waits for that node or for `force-recover`, where the return of the first node used to suffice.
+
+**Remains.** If one voter of the newest configuration returns with an old disk, or with an empty one after the stale nodes have restarted too, and the other voter stays down, no running
+node or disk has any trace of that configuration. The cluster then looks like one that has had a power loss with one bad disk, from which it must restart by itself
+(`EtcdContinuityTest.DISABLED_LastVoterReturnsEmptyToNodesThatHaveRestarted`).
+
+## Evidence that is itself part of the backup
+
+An independent model tester found the first of these by reading, and the model that fixed it found the others. Unit tests showed a fork for each.
+
+| In the backup | Mistake | Fix |
+|---|---|---|
+| A pending forced recovery | It confirmed the map on every node, for as long as it was pending. | Only a recovery whose epoch is above the map version at the end of the last gap or outage confirms. |
+| A map just after `restore-metadata` | Nodes that were cut off just before saw the jump of the version, and waived the rule of contested slots. | Only a node that read the fenced etcd after its last gap waives it. |
+| A pending configuration | Only the active one was checked for whether the absent nodes could seal it. | Both are, and a pending voter always counts as absent if it is silent. |
+
+**Cost.** If etcd or all nodes restart during a forced recovery, the operator may have to repeat the command. On a node whose map is unconfirmed, it starts a new
+recovery epoch instead of leaving the one in progress alone.
 
 **Tests.** `LostMetadataTest.EmptyNodeDoesNotConfirmTheMapOfABackup`, `StaleNodesTest.TwoOfFiveDoNotReconfigureOnABackup`, `NewClusterTest.PlacesItsSlotsAlthoughARegisteredNodeHasDied`,
 `AdminCommandsTest.ForceRecoverReplacesALostLeaderThatTheControllerKeeps`, and for the cost
-`LostMetadataTest.LastVoterThatKeptReadingEtcdRecoversWithAnEmptyNode`. For the last two sections: `test_etcd_backup.py`,
-`StaleNodesTest.StaleMajorityDoesNotReconfigureOnABackup`, `ClusterSizeTest` and `EtcdContinuityTest`.
+`LostMetadataTest.LastVoterThatKeptReadingEtcdRecoversWithAnEmptyNode`. For the later sections: `test_etcd_backup.py`,
+`StaleNodesTest.StaleMajorityDoesNotReconfigureOnABackup`, `ClusterSizeTest` and `EtcdContinuityTest`, and `PendingRecoveryTest`.

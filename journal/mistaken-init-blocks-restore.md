@@ -7,4 +7,7 @@ within a second of each deletion. Every node with data then exited, running ones
 
 **Fix.** Such a map is not written back. A registered node that meets another cluster ID keeps serving, and reports the metadata as `foreign`.
 
+**Checked again.** The tester's script still failed, because it restarts the replacement with the accidental cluster's directory. That node exits with an
+error that says to empty it, as the documents do, and `restore-metadata` names it as missing. With that step added, the script recovers every key.
+
 **Test.** `LostMetadataTest.MistakenInitializationStopsNoNodeAndIsUndoneByDeletingIt`.

@@ -13,9 +13,13 @@ makes all nodes write again, so a node whose map adds nothing now writes only th
 
 Release 0.2.0 neither lists itself as empty nor keeps that list when it adds itself; the author of the fix found that by reading. While the map has
 such a node, the restore therefore waits for every node. The command also avoids a seed of that release, which would apply its own rule. If no
-upgraded node runs, that rule is all there is.
+upgraded node ran, it used that seed all the same: with real nodes of 0.2.0, all 16,384 keys of the tester's script were rolled back. It now refuses
+unless it is forced, and it no longer moves to another node if the upgraded one stops answering. Applying the rule in the command was the alternative, but
+a node of 0.2.0 does not tell whether its map has reached etcd. The program `slotkv` of 0.2.0 keeps the bug.
 
 **Cost.** A node counts only if it was running when the last node arrived. With an empty voter or during an upgrade, a dead spare node needs `--force`.
+To restore a cluster of 0.2.0 with the new command, one node must be upgraded first.
 
 **Tests.** `LostMetadataTest.EmptyVoterMakesTheRestoreAwaitEveryNode`, `LostMetadataTest.WitnessesInABackupOfAnEarlierFenceDoNotCount`,
-`LostMetadataTest.NodeOfAnEarlierReleaseMakesTheRestoreAwaitEveryNode`, `test_restore_avoids_a_seed_of_an_earlier_release`.
+`LostMetadataTest.NodeOfAnEarlierReleaseMakesTheRestoreAwaitEveryNode`, `test_restore_avoids_a_seed_of_an_earlier_release`,
+`test_restore_is_refused_unless_forced_while_no_upgraded_node_answers`.

@@ -290,6 +290,23 @@ TEST(EtcdContinuityTest, LastVoterMayHaveFormedAConfigurationWithALaterNode) {
   }
 }
 
+// An open bug. See journal/backup-revives-old-leader.md.
+TEST(EtcdContinuityTest, DISABLED_LastVoterReturnsEmptyToNodesThatHaveRestarted) {
+  GapCluster cluster(3);
+  cluster.KillNode(0);
+  ASSERT_TRUE(cluster.WaitForFailover(0, 5s));
+  cluster.world.RunFor(5s);
+  cluster.TakeBackupNow();
+  cluster.KillNode(1);
+  cluster.StartNode(3);
+  cluster.world.RunFor(15s);
+  ASSERT_TRUE(cluster.ReadMap().GetAssignment(0).active.HasNode(3));
+  cluster.KillNode(2);
+  cluster.GetMachine(2).GetDisk().Wipe();
+  for (const NodeId node : {0, 1, 2}) cluster.StartNode(node);
+  cluster.ExpectNoForkAfterRestore({3});
+}
+
 TEST(EtcdContinuityTest, LeaderRecoversWithBothFollowersEmptyAtTheirAddresses) {
   GapCluster cluster(3);
   for (const NodeId node : {0, 1}) {
