@@ -368,7 +368,7 @@ bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
     }
   }
   // A configuration has two voters at least. See HasSecondWitness() for those that `map` lacks.
-  if ((!has_silent_node || absent_nodes.count() < 2) &&
+  if ((!has_silent_node || (absent_nodes.count() < 2 && knows_silent_nodes_)) &&
       (absent_nodes.none() || !MayLastVoterReconfigure(map, /*includes_pending=*/true))) {
     return false;
   }
@@ -417,11 +417,11 @@ void PeerMonitor::UpdateMapConfirmation(const EtcdContinuity& continuity) {
   const Instant now = loop_.GetTime();
   // Other nodes are known to be silent only by their marks in the map that was last read.
   const bool watches_all = WatchesAllDataNodes();
-  const bool knows_silent_nodes =
+  knows_silent_nodes_ =
       watches_all || now >= continuity.first_read_time + kMaxMarkingDelay;
   const bool is_restored =
       restore_time_ >= continuity.start_time && restored_version_ > continuity.first_read_version;
-  const bool is_uncontested = is_restored || (knows_silent_nodes && !HasContestedSlot(*map_));
+  const bool is_uncontested = is_restored || (knows_silent_nodes_ && !HasContestedSlot(*map_));
   const auto is_forced = [&](const auto& range) {
     return IsRecoveryForced(range) && range.assignment.recovery_epoch > continuity.outage_version;
   };

@@ -116,7 +116,8 @@ class PeerMonitor {
   // Returns whether this node hears most data nodes as witnesses, or all nodes that have replicas.
   bool HearsEnoughWitnesses() const;
   // Returns whether both the silent nodes and the others could seal some slot of `map`, so that the
-  // former may have replaced its configuration.
+  // former may have replaced its configuration. Until the marks are complete, one silent node counts
+  // as two.
   bool HasContestedSlot(const protocol::SlotMap& map) const;
   bool WatchesAllDataNodes() const;
   bool IsMarkedDown(NodeId node) const;
@@ -139,6 +140,7 @@ class PeerMonitor {
   bool is_controlling_ = false;
   bool is_witness_ = false;
   bool has_replaced_voter_;
+  bool knows_silent_nodes_ = false;  // It watches them, or the map has had time to mark them down.
   Instant map_confirmation_time_ = Instant::min();
   MapVersion confirmed_version_ = 0;
   std::bitset<kMaxNodeCount> down_at_confirmation_;

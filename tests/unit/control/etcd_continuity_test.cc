@@ -2,6 +2,7 @@
 // kept running.
 #include <gmock/gmock.h>
 
+#include "control/membership/peer_monitor.h"
 #include "tests/unit/control/agent_cluster.h"
 
 namespace slotkv::control {
@@ -406,6 +407,16 @@ TEST(EtcdContinuityTest, ForcedRestoreConfirmsTheMapOfAMajority) {
   ASSERT_EQ(cluster.ExecuteAdmin(0, {{"command", "restore-metadata"}, {"force", true}}).status(),
             absl::OkStatus());
   EXPECT_TRUE(cluster.WaitForReconfiguration());
+}
+
+// The successor of the controller and its standbys gets the failure reports one by one.
+TEST(EtcdContinuityTest, NewControllerAwaitsTheMarksOfNodesThatItDoesNotWatch) {
+  GapCluster cluster(60, /*seed=*/15);
+  NodeList nodes = {cluster.old_map.controller.node};
+  for (const NodeId standby : ListStandbys(cluster.old_map)) nodes.push_back(standby);
+  cluster.KillAfterPartition(nodes);
+  cluster.ExpectNoForkAfterRestore(nodes);
+  EXPECT_TRUE(cluster.ReadMap().ranges == cluster.old_map.ranges);
 }
 
 // The parameter is the node count.
