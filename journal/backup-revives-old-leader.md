@@ -86,25 +86,29 @@ replaced a cut-off machine after the gap began. On real processes: nodes 0 and 1
 `etcdctl snapshot restore`, a get returned `old`. The disabled unit test of this bug had failed for the wrong reason: its new node could reach the cut-off ones.
 
 The earlier verdict, "no fix is possible", looked only at the stale side, where waiting would let one failure during a restart of etcd stop its slots.
-The other side can wait instead. One of the two must, and which one now depends on the map, so that both know the rule without talking:
+The other side can wait instead. A single node with a vote now reconfigures only while it hears a second node whose absence the others would count
+(`HasSecondWitness`). After a restore, that node is either absent too, or knows the newer map.
 
-| Map | The single node | The others, after a gap |
+| Map | The second node | The others count, after a gap |
 |---|---|---|
-| Some slot has three voters | Waits until it hears a second witness with a vote (`HasSecondWitness`). That one is then either absent too, or knows the newer map. | Disregard one absent node, as before. |
-| Every slot has two voters, or a recovery is forced | Continues with any node, since voters that fail one after the other need no operator. | Wait for a single absent node too, also if it returns empty. |
+| Some slot has three voters | Has a vote | Voters, and nodes that were up |
+| Every slot has two voters | May be any node | Every node |
+| A recovery is forced | Is not needed | Even a single absent node |
 
-If a pending configuration has only one node with a vote, the second witness must have stored it; a heartbeat alone can precede the new node's registration. An empty node
-counts as a second witness if it has replaced a voter at that voter's peer address, since the old process then cannot be running. Without that exception a
-leader whose two followers lost their disks would need an operator, which `test_surviving_replica_serves_only_after_force_recover` forbids. The node
-says so in a byte of its heartbeat, because a controller that has just started does not know the old address.
+The second node must be a witness, or have the peer address that it had in the last map that another voter is known to have stored. An empty node at another address may have
+replaced a process that is only cut off. Only the surviving voter knows that map, so its heartbeat tells a controller that has just started. If a pending configuration has
+only one node with a vote, the second node must have stored it; a heartbeat alone can precede the new node's registration.
 
-**Cost.** If all nodes with data but one fail at once, its own slots no longer move to a spare or new machine without `force-recover`. The slots
-of the failed leaders needed that command already. And in a cluster that was down to two voters everywhere, a second failure during a restart of etcd
-now waits for that node or for `force-recover`, where the return of the first node used to suffice.
+My first version let the last of two voters continue with any node, and made the others wait for a single absent node in that state. An independent model tester showed
+that this was worse than the bug. With a node and an etcd member on each of three machines, two failures in turn stopped every slot although the first machine had returned. So did one failure with a
+restart of etcd before its activation. And an empty node's own claim to have replaced a voter at the same address was lost when it restarted during its copy.
+
+**Cost.** If only one node with data runs, a machine that is added afterwards, or replaced at another address, gets no vote without `force-recover`, which loses nothing in that node's slots. The
+same holds for a spare node if the others failed at once; the failed leaders' slots needed that command already. A last voter of 0.2.0 does not wait.
 
 **Remains.** If one voter of the newest configuration returns with an old disk, or with an empty one after the stale nodes have restarted too, and the other voter stays down, no running
 node or disk has any trace of that configuration. The cluster then looks like one that has had a power loss with one bad disk, from which it must restart by itself
-(`EtcdContinuityTest.DISABLED_LastVoterReturnsEmptyToNodesThatHaveRestarted`).
+(`LastVoterTest.DISABLED_ReturnsEmptyToNodesThatHaveRestarted`).
 
 ## Evidence that is itself part of the backup
 
@@ -119,7 +123,13 @@ An independent model tester found the first of these by reading, and the model t
 **Cost.** If etcd or all nodes restart during a forced recovery, the operator may have to repeat the command. On a node whose map is unconfirmed, it starts a new
 recovery epoch instead of leaving the one in progress alone.
 
+## Marks that arrive one by one
+
+A controller of a large cluster knows most silent nodes only by their marks. If it has just taken the role, the first mark made one node absent, which it disregarded.
+With 60 simulated agents, of which the controller and its standbys had failed, one of 16 seeds changed a configuration on a backup; none of 50 did with 30 agents. Until the marks are
+complete, 3 s after etcd's return, one silent node now counts as two. That delays a failover after a restart of etcd by as much.
+
 **Tests.** `LostMetadataTest.EmptyNodeDoesNotConfirmTheMapOfABackup`, `StaleNodesTest.TwoOfFiveDoNotReconfigureOnABackup`, `NewClusterTest.PlacesItsSlotsAlthoughARegisteredNodeHasDied`,
 `AdminCommandsTest.ForceRecoverReplacesALostLeaderThatTheControllerKeeps`, and for the cost
 `LostMetadataTest.LastVoterThatKeptReadingEtcdRecoversWithAnEmptyNode`. For the later sections: `test_etcd_backup.py`,
-`StaleNodesTest.StaleMajorityDoesNotReconfigureOnABackup`, `ClusterSizeTest` and `EtcdContinuityTest`, and `PendingRecoveryTest`.
+`StaleNodesTest.StaleMajorityDoesNotReconfigureOnABackup`, `ClusterSizeTest` and `EtcdContinuityTest`, `LastVoterTest` and `PendingRecoveryTest`.

@@ -107,3 +107,18 @@ over half of that is loopback TCP. The restart now converges there, but at the s
 
 With leaderless reads and a prompt end of the report of a timed-out write, the seconds until healthy were 4.6, 4.5 and 4.6 without clients; 14.3, 13.8 and 11.6 with
 2 threads; 29.5, 20.3 and 18.7 with 32; and 50 in one run with 64. Every restart converges, but twice the idle time is still missed on one machine.
+
+## Where the time of a restart under clients goes
+
+Release builds on 4 processors, which compilers shared at a low priority. Seconds until healthy:
+
+| Nodes | Lookups/s | No clients | 2 threads | 16 threads | 32 or 48 threads |
+|---|---|---|---|---|---|
+| 60 | 6,000 | 2.9, 2.5 | 3.0, 4.1 | 4.0, 4.0 | 5.8, 4.7 |
+| 100 | 10,000 | 4.6, 4.6 | | | 20, 22, 20 |
+
+With 100 nodes, the settled cluster already uses 3 of the 4 processors under that load. In one sampled restart, registration was not the delay: the map gained about 85 versions in all. Up to 34 starved nodes
+were marked down, calls to etcd timed out, and no slot changed for 4 s until those nodes had rejoined. Every slot had three voters after 17 s.
+
+The generator busy-polls while requests are outstanding, and used a whole processor per thread during an outage; a blocked Python call used 13% of one. Letting it sleep after 10 ms without
+a reply gave 17, 22 and 15 s, which is within the noise, so I dropped that change. I found no bug, and the target stays missed on a saturated machine.

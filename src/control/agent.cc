@@ -155,6 +155,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   void LoadMap() {
     file_.Load([this](absl::StatusOr<MapPointer> map) {
       if (!map.ok()) return Fail(map.status());
+      stored_map_ = *map;
       registrar_.SetStoredMap(*map);
       metadata_.SetWitness(file_.IsWitness());
       replica_.Initialize(*std::move(map));
@@ -210,7 +211,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     const bool is_first = !monitor_;
     if (is_first) {
       context_.host.OnRegistered(map->cluster_id, self_.incarnation);
-      monitor_.emplace(self_, context_, registrar_.HasReplacedVoter());
+      monitor_.emplace(self_, context_, std::move(stored_map_));
     }
     monitor_->SetWitness(file_.IsWitness());
     monitor_->SetMap(map);
@@ -409,6 +410,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   bool has_failed_ = false;
 
   MapFile file_;
+  MapPointer stored_map_;  // From the previous process, until the monitor takes it. May be null.
   MapReplica replica_;
   std::optional<Instant> save_start_time_;  // Of the write in progress.
   bool can_save_map_ = true;

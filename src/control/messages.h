@@ -28,9 +28,9 @@ struct Heartbeat {
     uint64_t commit_offer_id = 0;  // For the receiver's entries. See replication::CommitOfferId.
     uint32_t round_index = 0;      // Of the sender's latest round of periodic heartbeats.
     uint8_t loss_count = 0;  // In how many of its last 32 rounds it missed one of the receiver.
-    uint8_t has_replaced_voter = 0;  // 0 or 1. See Registrar::HasReplacedVoter().
-    uint8_t is_witness = 0;          // 0 or 1. See PeerMonitor::SetWitness().
-    uint8_t has_confirmed_map = 0;   // 0 or 1. It does not rest on this flag of another node.
+    uint8_t hears_second_witness = 0;  // 0 or 1. See PeerMonitor::HasSecondWitness().
+    uint8_t is_witness = 0;            // 0 or 1. See PeerMonitor::SetWitness().
+    uint8_t has_confirmed_map = 0;     // 0 or 1. It does not rest on this flag of another node.
 
     bool operator==(const Extension&) const = default;
   };

@@ -96,16 +96,27 @@ bool IsRecoveryForced(const protocol::SlotRange& range) {
   return range.assignment.IsRecoveryForced();
 }
 
-// Returns whether a single node may continue its slots with nodes that no other knows of, because
-// the voters have failed one after the other, or an operator has declared them lost.
-bool MayLastVoterReconfigure(const SlotMap& map, bool includes_pending) {
-  return std::ranges::any_of(map.ranges, IsRecoveryForced) ||
-         std::ranges::all_of(map.ranges, [&](const protocol::SlotRange& range) {
-           const protocol::SlotAssignment& assignment = range.assignment;
-           return assignment.active.voters.size() < protocol::kReplicaCount ||
-                  (includes_pending &&
-                   assignment.GetLatestConfiguration().voters.size() < protocol::kReplicaCount);
-         });
+// Returns whether no slot has three voters, as after failures one after the other.
+bool HasOnlyPairs(const SlotMap& map, bool includes_pending) {
+  return std::ranges::all_of(map.ranges, [&](const protocol::SlotRange& range) {
+    const protocol::SlotAssignment& assignment = range.assignment;
+    return assignment.active.voters.size() < protocol::kReplicaCount ||
+           (includes_pending &&
+            assignment.GetLatestConfiguration().voters.size() < protocol::kReplicaCount);
+  });
+}
+
+// Returns the version that a second witness must have stored. Each voter stores a configuration
+// before its activation, which suffices if two of them have a vote already.
+MapVersion GetMinWitnessVersion(const SlotMap& map, const DataNodes& data_nodes) {
+  const auto has_vote = [&](Member voter) { return data_nodes.HasVoter(voter.node); };
+  MapVersion version = 0;
+  for (const auto& [first, last, assignment] : map.ranges) {
+    if (assignment.pending && std::ranges::count_if(assignment.pending->voters, has_vote) < 2) {
+      version = std::max(version, assignment.pending->epoch);
+    }
+  }
+  return version;
 }
 
 }  // namespace
@@ -115,13 +126,13 @@ std::vector<NodeId> ListStandbys(const SlotMap& map) {
                        [&](NodeId node) { return map.IsUp(node); });
 }
 
-PeerMonitor::PeerMonitor(Member self, const AgentContext& context, bool has_replaced_voter)
+PeerMonitor::PeerMonitor(Member self, const AgentContext& context, MapPointer stored_map)
     : self_(self),
       loop_(context.loop),
       transport_(context.transport),
       leases_(context.leases),
       host_(context.host),
-      has_replaced_voter_(has_replaced_voter),
+      shared_map_(std::move(stored_map)),
       last_round_time_(loop_.GetTime()),
       observation_start_time_(last_round_time_),
       controller_watch_start_time_(last_round_time_),
@@ -155,6 +166,7 @@ void PeerMonitor::SetMap(MapPointer map) {
     peer.is_permanent = permanent_peers.contains(node);
     peer.is_follower &= peer.is_permanent;
   }
+  hears_second_witness_ = HearsSecondWitness(*map_);
   for (const auto& [node, is_follower] : permanent_peers) {
     const auto [entry, is_new] =
         peers_.emplace(node, Peer{.incarnation = map_->nodes.at(node).incarnation,
@@ -194,6 +206,7 @@ void PeerMonitor::SendHeartbeats() {
   if (now > controller_watch_end_time_) {
     absl::erase_if(peers_, [](const auto& entry) { return !entry.second.is_permanent; });
   }
+  hears_second_witness_ = HearsSecondWitness(*map_);
   ++round_index_;
   for (auto& [node, peer] : peers_) {
     peer.link_quality.RecordRound(HasJustAnswered(peer));
@@ -240,7 +253,7 @@ void PeerMonitor::SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind) {
         .commit_offer_id = leases_.GetCommitOfferId(node),
         .round_index = round_index_,
         .loss_count = peer.link_quality.GetLossCount(),
-        .has_replaced_voter = static_cast<uint8_t>(has_replaced_voter_),
+        .hears_second_witness = static_cast<uint8_t>(hears_second_witness_),
         .is_witness = static_cast<uint8_t>(is_witness_),
         .has_confirmed_map = static_cast<uint8_t>(heartbeat.send_time < map_confirmation_expiry_)};
   }
@@ -262,7 +275,9 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
   Peer& peer = entry->second;
   peer.hears_controller = heartbeat.hears_controller;
   peer.is_witness = !heartbeat.extension || heartbeat.extension->is_witness != 0;
-  peer.has_replaced_voter = heartbeat.extension && heartbeat.extension->has_replaced_voter != 0;
+  // Release 0.2.0 cannot say so, and its last voter must not wait during an upgrade.
+  peer.hears_second_witness =
+      !heartbeat.extension || heartbeat.extension->hears_second_witness != 0;
   peer.has_confirmed_map = heartbeat.extension && heartbeat.extension->has_confirmed_map != 0;
   if (heartbeat.extension && heartbeat.kind == HeartbeatKind::kPeriodic) {
     peer.link_quality.RecordPeriodicHeartbeat(*heartbeat.extension);
@@ -271,6 +286,10 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
       heartbeat.echo_time <= now) {
     peer.answered_time = heartbeat.echo_time;
     peer.answer_version = heartbeat.map_version;
+    if (peer.is_witness && data_nodes_.HasVoter(sender.node) &&
+        heartbeat.map_version >= map_->version) {
+      shared_map_ = map_;
+    }
     replication::ClusterClock::Sample sample{sender.incarnation, heartbeat.echo_time,
                                              heartbeat.send_time};
     if (heartbeat.extension) {
@@ -346,6 +365,7 @@ bool PeerMonitor::HearsEnoughWitnesses() const {
 bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
   std::bitset<kMaxNodeCount> absent_nodes;  // They are silent, or may have lost their maps.
   bool has_silent_node = false;
+  const bool counts_every_node = HasOnlyPairs(map, /*includes_pending=*/true);
   std::bitset<kMaxNodeCount> pending_voters;
   for (const protocol::SlotRange& range : map.ranges) {
     if (!range.assignment.pending) continue;
@@ -353,8 +373,10 @@ bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
   }
   for (const auto& [node, info] : map.nodes) {
     // Counting it would let one failure during a restart of etcd stop its slots.
-    if (!data_nodes_.HasVoter(node) && !pending_voters[node] && down_at_confirmation_[node])
+    if (!counts_every_node && !data_nodes_.HasVoter(node) && !pending_voters[node] &&
+        down_at_confirmation_[node]) {
       continue;
+    }
     // A process that has run since the confirmation has lost no map.
     const bool may_be_empty =
         data_nodes_.HasVoterOrTarget(node) && info.incarnation > confirmed_version_;
@@ -368,10 +390,8 @@ bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
     }
   }
   // A configuration has two voters at least. See HasSecondWitness() for those that `map` lacks.
-  if ((!has_silent_node || (absent_nodes.count() < 2 && knows_silent_nodes_)) &&
-      (absent_nodes.none() || !MayLastVoterReconfigure(map, /*includes_pending=*/true))) {
-    return false;
-  }
+  const bool needs_two = knows_silent_nodes_ && std::ranges::none_of(map.ranges, IsRecoveryForced);
+  if (!has_silent_node || (needs_two && absent_nodes.count() < 2)) return false;
   const auto is_absent = [&](Member voter) -> bool { return absent_nodes[voter.node]; };
   const auto is_present = [&](Member voter) { return !is_absent(voter) && map.IsCurrent(voter); };
   return std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
@@ -383,25 +403,39 @@ bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
   });
 }
 
+bool PeerMonitor::HearsSecondWitness(const SlotMap& map) const {
+  const DataNodes data_nodes(map);
+  if (!is_witness_ || !data_nodes.HasVoter(self_.node)) return false;
+  const MapVersion min_version = GetMinWitnessVersion(map, data_nodes);
+  const bool counts_every_node = HasOnlyPairs(map, /*includes_pending=*/false);
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const auto& [node, peer] = entry;
+    if (!HasJustAnswered(peer) || peer.answer_version < min_version ||
+        (!counts_every_node && !data_nodes.HasVoter(node))) {
+      return false;
+    }
+    // An empty node at another address may have replaced a process that is only cut off.
+    const protocol::NodeInfo* const info = shared_map_ ? shared_map_->FindNode(node) : nullptr;
+    return peer.is_witness ||
+           (info != nullptr && info->peer_address == map_->nodes.at(node).peer_address);
+  });
+}
+
 bool PeerMonitor::HasSecondWitness(const SlotMap& latest_map) const {
-  if (MayLastVoterReconfigure(latest_map, /*includes_pending=*/false)) return true;
-  // Each voter stores a configuration before its activation. If only one of them has a vote
-  // already, another node must store it too.
   const DataNodes data_nodes(latest_map);
-  const auto has_vote = [&](Member voter) { return data_nodes.HasVoter(voter.node); };
-  MapVersion min_version = 0;
-  for (const auto& [first, last, assignment] : latest_map.ranges) {
-    if (assignment.pending && std::ranges::count_if(assignment.pending->voters, has_vote) < 2) {
-      min_version = std::max(min_version, assignment.pending->epoch);
+  if (data_nodes.IsClusterNew() || HearsSecondWitness(latest_map) ||
+      std::ranges::any_of(latest_map.ranges, IsRecoveryForced)) {
+    return true;
+  }
+  const MapVersion min_version = GetMinWitnessVersion(latest_map, data_nodes);
+  size_t witness_count = 0;
+  for (const auto& [node, peer] : peers_) {
+    if (data_nodes.HasVoter(node) && peer.is_witness && HasJustAnswered(peer) &&
+        peer.answer_version >= min_version) {
+      witness_count += peer.hears_second_witness ? 2 : 1;
     }
   }
-  const auto peer_count = std::ranges::count_if(peers_, [&](const auto& entry) {
-    const auto& [node, peer] = entry;
-    return data_nodes.HasVoter(node) && (peer.is_witness || peer.has_replaced_voter) &&
-           HasJustAnswered(peer) && peer.answer_version >= min_version;
-  });
-  const bool counts_self = data_nodes.HasVoter(self_.node) && (is_witness_ || has_replaced_voter_);
-  return peer_count >= (counts_self ? 1 : 2);
+  return witness_count >= 2;
 }
 
 bool PeerMonitor::WatchesAllDataNodes() const {
@@ -417,8 +451,7 @@ void PeerMonitor::UpdateMapConfirmation(const EtcdContinuity& continuity) {
   const Instant now = loop_.GetTime();
   // Other nodes are known to be silent only by their marks in the map that was last read.
   const bool watches_all = WatchesAllDataNodes();
-  knows_silent_nodes_ =
-      watches_all || now >= continuity.first_read_time + kMaxMarkingDelay;
+  knows_silent_nodes_ = watches_all || now >= continuity.first_read_time + kMaxMarkingDelay;
   const bool is_restored =
       restore_time_ >= continuity.start_time && restored_version_ > continuity.first_read_version;
   const bool is_uncontested = is_restored || (knows_silent_nodes_ && !HasContestedSlot(*map_));

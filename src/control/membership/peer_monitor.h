@@ -31,8 +31,8 @@ std::vector<NodeId> ListStandbys(const protocol::SlotMap& map);
 
 class PeerMonitor {
  public:
-  // See Registrar::HasReplacedVoter().
-  PeerMonitor(Member self, const AgentContext& context, bool has_replaced_voter);
+  // `stored_map` is that of the data directory, or null.
+  PeerMonitor(Member self, const AgentContext& context, MapPointer stored_map);
 
   // Call it before `map` is published to the cores, and before any other method.
   void SetMap(MapPointer map);
@@ -62,7 +62,7 @@ class PeerMonitor {
   // marked further nodes down.
   bool IsMapConfirmed(const protocol::SlotMap& latest_map) const;
   // Returns whether nodes that miss the successors of `latest_map` would not confirm their own map.
-  // They disregard a single absent node, so this needs a second one that has a vote.
+  // They disregard a single absent node, so this needs a second one that they know.
   bool HasSecondWitness(const protocol::SlotMap& latest_map) const;
   // Returns whether a peer has just answered with a map version above `version`.
   bool HearsNewerMap(MapVersion version) const;
@@ -94,7 +94,7 @@ class PeerMonitor {
     bool is_follower = false;   // It is a voter of a slot that this node leads.
     bool hears_controller = false;
     bool is_witness = false;
-    bool has_replaced_voter = false;
+    bool hears_second_witness = false;
     bool has_confirmed_map = false;
     LinkQuality link_quality;
     Instant add_time;
@@ -116,9 +116,12 @@ class PeerMonitor {
   // Returns whether this node hears most data nodes as witnesses, or all nodes that have replicas.
   bool HearsEnoughWitnesses() const;
   // Returns whether both the silent nodes and the others could seal some slot of `map`, so that the
-  // former may have replaced its configuration. Until the marks are complete, one silent node counts
-  // as two.
+  // former may have replaced its configuration. Until the marks are complete, one silent node
+  // counts as two.
   bool HasContestedSlot(const protocol::SlotMap& map) const;
+  // Returns whether this node is a witness with a vote, and hears a node whose absence the other
+  // voters would count.
+  bool HearsSecondWitness(const protocol::SlotMap& map) const;
   bool WatchesAllDataNodes() const;
   bool IsMarkedDown(NodeId node) const;
   bool HearsController() const;
@@ -139,7 +142,8 @@ class PeerMonitor {
   bool is_healthy_ = true;
   bool is_controlling_ = false;
   bool is_witness_ = false;
-  bool has_replaced_voter_;
+  MapPointer shared_map_;  // The latest one that another witness with a vote has stored, or null.
+  bool hears_second_witness_ = false;  // For `map_`.
   bool knows_silent_nodes_ = false;  // It watches them, or the map has had time to mark them down.
   Instant map_confirmation_time_ = Instant::min();
   MapVersion confirmed_version_ = 0;

@@ -136,13 +136,7 @@ void Registrar::ProbePredecessor(const NodeInfo& predecessor) {
 }
 
 void Registrar::CommitRegistration(Incarnation replaced_incarnation) {
-  const protocol::SlotMap& map = *replica_.GetMap();
-  has_replaced_voter_ = map.IsCurrent({node_, replaced_incarnation}) &&
-                        map.nodes.at(node_).peer_address == info_.peer_address &&
-                        std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
-                          return range.assignment.active.HasVoter({node_, replaced_incarnation});
-                        });
-  RegistrationRequest request{map.cluster_id, node_, info_};
+  RegistrationRequest request{replica_.GetMap()->cluster_id, node_, info_};
   request.info.incarnation = replaced_incarnation;
   metadata_.CommitRegistration(request, [this](const absl::Status& status) {
     // Another node may commit the queued request. This process must notice that before its peers

@@ -22,10 +22,6 @@ class Registrar {
   void Start() { attempt_timer_->Start(Duration::zero()); }
   void Stop() { is_stopped_ = true; }
 
-  // Returns whether the previous process was an active voter at this process's peer address, so
-  // that it cannot still be running beyond a network partition.
-  bool HasReplacedVoter() const { return has_replaced_voter_; }
-
  private:
   void StartAttempt();
   void CheckReleases();
@@ -48,7 +44,6 @@ class Registrar {
   std::set<NodeId> awaited_old_nodes_;   // Those that the log has named.
   Incarnation awaited_incarnation_ = 0;  // The wait for its end has been logged.
   int conflict_count_ = 0;
-  bool has_replaced_voter_ = false;
   bool is_stopped_ = false;
 };
 

@@ -98,7 +98,7 @@ class GapCluster : public AgentCluster {
     for (const auto& [node, info] : ReadMap().nodes) {
       if (!IsRunning(node)) continue;
       GetProcess(node).can_replicate_to = [=](Member) { return !is_blocked; };
-      GetProcess(node).ApplyMap();
+      if (GetProcess(node).map) GetProcess(node).ApplyMap();
     }
   }
 
@@ -267,45 +267,118 @@ TEST(EtcdContinuityTest, SilentVoterHasFormedNoConfigurationWithAReplacementMach
   cluster.ExpectNoForkAfterRestore({2});
 }
 
-TEST(EtcdContinuityTest, LastVoterMayHaveFormedAConfigurationWithALaterNode) {
-  for (const bool returns_empty : {false, true}) {
-    GapCluster cluster(3);
-    cluster.KillNode(0);
-    ASSERT_TRUE(cluster.WaitForFailover(0, 5s));
-    cluster.world.RunFor(5s);
-    cluster.TakeBackupNow();
-    cluster.StartNode(3);
-    cluster.CutOff({1});
-    cluster.world.RunFor(15s);
-    ASSERT_TRUE(cluster.ReadMap().GetAssignment(0).active.HasNode(3));
-    for (const NodeId node : {2, 3}) cluster.KillNode(node);
-    cluster.etcd.Partition(cluster.GetMachine(0));
-    cluster.StartNode(0);
-    if (returns_empty) {
-      cluster.GetMachine(2).GetDisk().Wipe();
-      cluster.etcd.Partition(cluster.GetMachine(2));
-      cluster.StartNode(2);
-    }
-    SCOPED_TRACE(returns_empty ? "node 2 is empty" : "node 2 is down");
-    cluster.ExpectNoForkAfterRestore({3});
+// Node 0 has failed, and every slot has the voters 1 and 2.
+class LastVoterTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.KillNode(0);
+    ASSERT_TRUE(cluster_.WaitForFailover(0, 5s));
+    cluster_.world.RunFor(5s);
+    cluster_.TakeBackupNow();
   }
+
+  // Adds node 3, which is no voter when it fails.
+  void AddFailedNode() {
+    cluster_.StartNode(3);
+    cluster_.world.RunFor(1s);
+    ASSERT_FALSE(cluster_.ReadMap().GetAssignment(0).active.HasNode(3));
+    cluster_.KillNode(3);
+    cluster_.world.RunFor(5s);
+    cluster_.TakeBackupNow();
+  }
+
+  bool WaitForVoter(NodeId node) {
+    return cluster_.WaitForMap(
+        [&](const SlotMap& map) { return map.GetAssignment(0).active.HasNode(node); }, 15s);
+  }
+
+  GapCluster cluster_{3};
+};
+
+TEST_F(LastVoterTest, ContinuesWithALaterNodeOnlyAfterForceRecover) {
+  cluster_.KillNode(1);
+  cluster_.StartNode(3);
+  EXPECT_FALSE(WaitForVoter(3));
+  ASSERT_EQ(cluster_.ForceRecovery(2, {0, 1}), absl::OkStatus());
+  EXPECT_TRUE(WaitForVoter(3));
+}
+
+TEST_F(LastVoterTest, FormsNoConfigurationWithALaterNodeThatABackupHides) {
+  cluster_.StartNode(3);
+  cluster_.CutOff({0, 1});
+  cluster_.world.RunFor(15s);
+  cluster_.StartNode(0);
+  cluster_.ExpectNoForkAfterRestore({2, 3});
+}
+
+TEST_F(LastVoterTest, MayHaveFormedAConfigurationWithANodeThatWasDown) {
+  AddFailedNode();
+  cluster_.CutOff({0, 1});
+  cluster_.StartNode(3);
+  ASSERT_TRUE(WaitForVoter(3));
+  cluster_.world.RunFor(10s);
+  cluster_.StartNode(0);
+  cluster_.ExpectNoForkAfterRestore({2, 3});
+}
+
+TEST_F(LastVoterTest, ContinuesWithTheFirstNodeAfterARestartOfEtcd) {
+  cluster_.KillDuringOutage({1});
+  cluster_.etcd.Restart();
+  cluster_.StartNode(0);
+  EXPECT_TRUE(WaitForVoter(0));
+}
+
+TEST_F(LastVoterTest, RestartsBesideAnEmptyPartner) {
+  cluster_.KillNode(1);
+  cluster_.GetMachine(1).GetDisk().Wipe();
+  for (const NodeId node : {0, 1, 2}) cluster_.StartNode(node);
+  cluster_.world.RunFor(1s);
+  EXPECT_TRUE(cluster_.WaitUntilSettled());
 }
 
 // An open bug. See journal/backup-revives-old-leader.md.
-TEST(EtcdContinuityTest, DISABLED_LastVoterReturnsEmptyToNodesThatHaveRestarted) {
+TEST_F(LastVoterTest, DISABLED_ReturnsEmptyToNodesThatHaveRestarted) {
+  AddFailedNode();
+  cluster_.KillNode(1);
+  cluster_.StartNode(3);
+  ASSERT_TRUE(WaitForVoter(3));
+  cluster_.world.RunFor(10s);
+  cluster_.KillNode(2);
+  cluster_.GetMachine(2).GetDisk().Wipe();
+  for (const NodeId node : {0, 1, 2}) cluster_.StartNode(node);
+  cluster_.ExpectNoForkAfterRestore({3});
+}
+
+TEST(EtcdContinuityTest, FailoverThatARestartOfEtcdInterruptsIsActivated) {
   GapCluster cluster(3);
-  cluster.KillNode(0);
-  ASSERT_TRUE(cluster.WaitForFailover(0, 5s));
-  cluster.world.RunFor(5s);
-  cluster.TakeBackupNow();
-  cluster.KillNode(1);
-  cluster.StartNode(3);
-  cluster.world.RunFor(15s);
-  ASSERT_TRUE(cluster.ReadMap().GetAssignment(0).active.HasNode(3));
+  cluster.BlockActivations(true);
   cluster.KillNode(2);
-  cluster.GetMachine(2).GetDisk().Wipe();
-  for (const NodeId node : {0, 1, 2}) cluster.StartNode(node);
-  cluster.ExpectNoForkAfterRestore({3});
+  cluster.world.RunFor(3s);
+  cluster.KillDuringOutage({});
+  cluster.etcd.Restart();
+  cluster.BlockActivations(false);
+  EXPECT_TRUE(cluster.WaitForFailover(2, 5s));
+}
+
+TEST(EtcdContinuityTest, LeaderRecoversWithAnEmptyFollowerThatRestartsDuringItsCopy) {
+  GapCluster cluster(3);
+  cluster.BlockActivations(true);
+  for (const NodeId node : {0, 1}) cluster.KillNode(node);
+  cluster.GetMachine(1).GetDisk().Wipe();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    cluster.StartNode(1);
+    cluster.BlockActivations(true);
+    cluster.world.RunFor(5s);
+  }
+  cluster.BlockActivations(false);
+  const Member follower = cluster.GetProcess(1).self;
+  EXPECT_TRUE(cluster.WaitForMap(
+      [&](const SlotMap& map) {
+        return std::ranges::any_of(map.ranges, [&](const auto& range) {
+          return range.assignment.active.HasVoter(follower);
+        });
+      },
+      5s));
 }
 
 TEST(EtcdContinuityTest, LeaderRecoversWithBothFollowersEmptyAtTheirAddresses) {
