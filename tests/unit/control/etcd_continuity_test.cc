@@ -328,6 +328,15 @@ TEST_F(LastVoterTest, ContinuesWithTheFirstNodeAfterARestartOfEtcd) {
   EXPECT_TRUE(WaitForVoter(0));
 }
 
+TEST_F(LastVoterTest, ContinuesWithAnEmptyPartnerAfterARestartOfEtcdIfAllNodesRun) {
+  cluster_.KillDuringOutage({1});
+  cluster_.etcd.Restart();
+  cluster_.GetMachine(1).GetDisk().Wipe();
+  for (const NodeId node : {0, 1}) cluster_.StartNode(node);
+  cluster_.world.RunFor(1s);
+  EXPECT_TRUE(cluster_.WaitUntilSettled());
+}
+
 TEST_F(LastVoterTest, RestartsBesideAnEmptyPartner) {
   cluster_.KillNode(1);
   cluster_.GetMachine(1).GetDisk().Wipe();
