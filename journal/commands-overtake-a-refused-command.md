@@ -151,7 +151,7 @@ its commands for one key by itself sends the cycle X, Y, X, Y too, so the node c
 ## Open: node-redis retries at the old leader
 
 A check of the [merged fences](merged-fences.md) had node-redis 5 send 600 `SET`s and then 600 `DEL`s without waiting, while 4,000 slots moved. In 3 of 6 runs without
-merged fences, and also with the programs before these fixes, up to 36 of 500,000 keys had their `DEL` run first. All five traces were alike:
+merged fences, one of them with the programs before these fixes, up to 36 of 500,000 keys had their `DEL` run first. All five traces were alike:
 
 1. The old leader redirects the `SET`. The `DEL` is already on its way there.
 2. node-redis reloads the map, still finds the old leader, and sends the `SET` there again, behind the `DEL`.
