@@ -26,9 +26,8 @@ void DigestService::Execute(const json& request, const protocol::SlotMap& map, M
     });
     return;
   }
-  const absl::Status status = on_done_ != nullptr
-                                  ? absl::UnavailableError("another digest request is running")
-                                  : ParseRequest(request, map, self);
+  const absl::Status status =
+      on_done_ != nullptr ? absl::UnavailableError(kBusyMessage) : ParseRequest(request, map, self);
   if (!status.ok()) {
     control_loop_.Post(kControlLoop,
                        [status, on_done = std::move(on_done)]() mutable { on_done(status); });
@@ -98,6 +97,7 @@ void DigestService::SendReply() {
          {"key_count", digest.key_count},
          {"digests", digest.digests},
          {"sequence", digest.is_unchanged ? json(digest.start_position.sequence) : json()},
+         {"covers_expiry_times", covers_expiry_times_},
          {"is_readable", digest.is_readable}});
     if (digest.listed_buckets.empty()) continue;
     const bool is_complete =

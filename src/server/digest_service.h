@@ -7,6 +7,7 @@
 //
 //   {"slot": 7, "key_count": 310, "digests": [...],
 //    "sequence": 412,      The commit sequence, or null if it changed during the scan.
+//    "covers_expiry_times": true,
 //    "is_readable": true}  False if a record is corrupt or the replica was replaced meanwhile.
 //
 // A hash of the key selects a bucket, whose digest is the sum of the checksums of its records.
@@ -42,6 +43,7 @@ class DigestService {
  public:
   using ReplyCallback = Callback<void(absl::StatusOr<std::string>)>;
 
+  static constexpr const char* kBusyMessage = "another digest request is running";
   static constexpr size_t kMaxSlotCount = 256;
   static constexpr size_t kMaxTotalBucketCount = 16384;
   static constexpr size_t kMaxListedBucketCount = 1024;

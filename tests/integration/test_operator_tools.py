@@ -99,6 +99,44 @@ def test_drain_fails_unless_the_receiver_has_its_replicas(programs, final_state)
     assert "Node 3 has 0 replicas instead of the planned 16384" in error
 
 
+def test_cancel_succeeds_although_the_rack_rule_moves_replicas_again(programs):
+    def build_reply(node, request):
+        if request["command"] == "cancel":
+            return {"version": 1, "replica_moves": 5, "leader_moves": 0,
+                    "planned_replicas": [[0, SLOT_COUNT]]}
+        return {"cluster_id": "fake", "version": 2, "controller": None,
+                "nodes": [{"id": 0, "state": "up", "draining": False, "replicas": 5,
+                           "target_replicas": 5, "address": addresses[node]}],
+                "slots": {"migrating": 0, "awaiting_leader_transfer": 0, "reconfiguring": 0}}
+
+    with serve_admin_requests(1, build_reply) as addresses:
+        result = programs.run_command(
+            "slotkv", "cluster", "rebalance", "--cancel", "--seed", addresses[0])
+    assert b"Cancelled the moves of 5 replicas" in result.stdout
+
+
+@pytest.mark.parametrize("first_reply", ["busy", "digests without expiry times"])
+def test_verify_repeats_a_request_whose_reply_is_no_evidence(programs, first_reply):
+    request_counts = [0] * 3
+
+    def build_reply(node, request):
+        if request["command"] == "status":
+            return {"cluster_id": "fake",
+                    "nodes": [{"state": "up", "address": address} for address in addresses]}
+        request_counts[node] += 1
+        is_first = node == 2 and request_counts[node] == 1
+        if is_first and first_reply == "busy":
+            return "TRYAGAIN another digest request is running"
+        return {"replicas": [
+            {"slot": slot, "key_count": 1, "digests": [int(is_first)] * bucket_count, "sequence": 1,
+             "is_readable": True, "covers_expiry_times": not is_first}
+            for slot, bucket_count in request["slots"]]}
+
+    with serve_admin_requests(3, build_reply) as addresses:
+        result = programs.run_command("slotkv", "cluster", "verify", "--seed", addresses[0])
+    assert f"equal: {SLOT_COUNT} keys".encode() in result.stdout
+
+
 def test_restore_avoids_a_seed_of_an_earlier_release(programs):
     restoring_nodes = []
 

@@ -172,8 +172,10 @@ std::string WaitForMoves(const ChangeFlags& flags, ClusterSession& session, cons
     }
     return moves;
   });
-  return DescribeShortfall(session.GetInitialStatus(), status,
-                           plan.value("planned_replicas", ReplicaCounts()), unplaced_counts);
+  // After a cancellation, the controller may move replicas to restore the rack rule.
+  const ReplicaCounts planned_counts =
+      flags.is_cancel ? ReplicaCounts() : plan.value("planned_replicas", ReplicaCounts());
+  return DescribeShortfall(session.GetInitialStatus(), status, planned_counts, unplaced_counts);
 }
 
 void RunMoves(const ChangeFlags& flags, const json& request) {

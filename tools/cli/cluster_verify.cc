@@ -85,6 +85,10 @@ void CompareReplicas(const std::vector<json>& replicas, SlotState& state) {
       return get_field(replica) == get_field(replicas.front());
     });
   };
+  // The nodes learn of the last upgrade one after the other.
+  if (!all_agree([](const json& replica) { return replica.value("covers_expiry_times", false); })) {
+    return;
+  }
   state.key_count = replicas.front().at("key_count");
   const bool is_same_position =
       !replicas.front().at("sequence").is_null() &&
@@ -103,6 +107,23 @@ void CompareReplicas(const std::vector<json>& replicas, SlotState& state) {
     state.has_agreed.resize(
         std::clamp<size_t>(state.key_count, 2, DigestService::kMaxTotalBucketCount));
   }
+}
+
+// Waits while `node` executes the request of another run, which may have been interrupted.
+json RequestDigests(const AdminClient& node, const json& request) {
+  json reply;
+  WaitUntil(std::chrono::steady_clock::now() + node.timeout, [&]() -> std::string {
+    try {
+      reply = node.Execute(request);
+      return "";
+    } catch (const std::exception& error) {
+      // WaitUntil() would also retry a failed connection.
+      std::string message = error.what();
+      if (!message.ends_with(DigestService::kBusyMessage)) throw std::runtime_error(message);
+      return message;
+    }
+  });
+  return reply;
 }
 
 class Verification {
@@ -173,7 +194,8 @@ class Verification {
     std::vector<std::future<json>> replies;
     replies.reserve(nodes_.size());
     for (const AdminClient& node : nodes_) {
-      replies.push_back(std::async(std::launch::async, [&] { return node.Execute(request); }));
+      replies.push_back(
+          std::async(std::launch::async, [&] { return RequestDigests(node, request); }));
     }
     std::map<size_t, std::vector<json>> replicas;
     for (std::future<json>& future : replies) {

@@ -8,12 +8,18 @@ import threading
 
 @contextlib.contextmanager
 def serve_admin_requests(node_count, build_reply):
-    """Yields the addresses of nodes that answer each request by build_reply(node, request)."""
+    """Yields the addresses of nodes that answer each request by build_reply(node, request).
+
+    A string is sent as an error.
+    """
 
     class Handler(socketserver.StreamRequestHandler):
         def handle(self):
             while line := [self.rfile.readline() for _ in range(7)][-1]:
                 reply = build_reply(servers.index(self.server), json.loads(line))
+                if isinstance(reply, str):
+                    self.wfile.write(f"-{reply}\r\n".encode())
+                    continue
                 body = json.dumps(reply).encode()
                 self.wfile.write(b"$%d\r\n%b\r\n" % (len(body), body))
 
