@@ -102,7 +102,8 @@ only one node with a vote, the second node must have stored it; a heartbeat alon
 My first version let the last of two voters continue with any node, and made the others wait for a single absent node in that state. An independent model tester showed
 that this was worse than the bug. With a node and an etcd member on each of three machines, two failures in turn stopped every slot although the first machine had returned. So did one failure with a
 restart of etcd before its activation. And an empty node's own claim to have replaced a voter at the same address was lost when it restarted during its copy. The simulator found a cluster that stayed
-stopped with every node running, because that version also waited for an empty one.
+stopped with every node running, because that version also waited for an empty one. In one of 10,000 seeds of the second version, all nodes crashed before storing
+their first activation, so none was a witness. The rule now does not apply if every node with a vote answers and none is a witness.
 
 **Cost.** If only one node with data runs, a machine that is added afterwards, or replaced at another address, gets no vote without `force-recover`, which loses nothing in that node's slots. The
 same holds for a spare node if the others failed at once; the failed leaders' slots needed that command already. A last voter of 0.2.0 does not wait.

@@ -166,6 +166,7 @@ void PeerMonitor::SetMap(MapPointer map) {
     peer.is_permanent = permanent_peers.contains(node);
     peer.is_follower &= peer.is_permanent;
   }
+  if (data_nodes_.IsClusterNew()) shared_map_ = map_;
   hears_second_witness_ = HearsSecondWitness(*map_);
   for (const auto& [node, is_follower] : permanent_peers) {
     const auto [entry, is_new] =
@@ -429,13 +430,16 @@ bool PeerMonitor::HasSecondWitness(const SlotMap& latest_map) const {
   }
   const MapVersion min_version = GetMinWitnessVersion(latest_map, data_nodes);
   size_t witness_count = 0;
+  // All voters can crash before they store their first activation. None is then a lone witness.
+  bool lacks_any_witness = !is_witness_ || !data_nodes.HasVoter(self_.node);
   for (const auto& [node, peer] : peers_) {
-    if (data_nodes.HasVoter(node) && peer.is_witness && HasJustAnswered(peer) &&
-        peer.answer_version >= min_version) {
+    if (!data_nodes.HasVoter(node)) continue;
+    lacks_any_witness &= HasJustAnswered(peer) && !peer.is_witness;
+    if (peer.is_witness && HasJustAnswered(peer) && peer.answer_version >= min_version) {
       witness_count += peer.hears_second_witness ? 2 : 1;
     }
   }
-  return witness_count >= 2;
+  return witness_count >= 2 || lacks_any_witness;
 }
 
 bool PeerMonitor::WatchesAllDataNodes() const {

@@ -358,6 +358,21 @@ TEST_F(LastVoterTest, DISABLED_ReturnsEmptyToNodesThatHaveRestarted) {
   cluster_.ExpectNoForkAfterRestore({3});
 }
 
+TEST(EtcdContinuityTest, NodesThatCrashBeforeStoringTheFirstActivationRestart) {
+  for (const NodeList& nodes : {NodeList{0, 1, 2}, NodeList{0, 1}, NodeList{1, 2}}) {
+    AgentCluster cluster(3);
+    ASSERT_TRUE(cluster.world.RunUntil(
+        [&] {
+          return !cluster.etcd.GetContents().empty() &&
+                 !DataNodes(cluster.ReadMap()).IsClusterNew();
+        },
+        5s));
+    for (const NodeId node : nodes) cluster.StartNode(node);
+    cluster.world.RunFor(1s);
+    EXPECT_TRUE(cluster.WaitUntilSettled()) << nodes.size() << " nodes from " << nodes.front();
+  }
+}
+
 TEST(EtcdContinuityTest, FailoverThatARestartOfEtcdInterruptsIsActivated) {
   GapCluster cluster(3);
   cluster.BlockActivations(true);
