@@ -58,7 +58,8 @@ evicted. One that sent no byte at all had no timeout either.
 client may send no request for minutes. The tester's script now serves 60 of 60 clients. With `tls = "optional"` and no password, anyone may
 hold plaintext connections, so nothing changes.
 
-**Cost.** Such a node closes a connection that starts no handshake within 5 s.
+**Cost.** Such a node closes a connection that has not finished its handshake 5 s after it was accepted, as one with a password does. An independent model tester's
+slow process that opened 800 connections at once had 7 served instead of 355, in one run each on an overloaded machine. That limit is the likely cause, which was not confirmed.
 
 ## Stalled handshakes from the clients' address
 
