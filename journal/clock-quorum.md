@@ -67,6 +67,18 @@ The first 500 seeds passed. Seeds up to 30,000 then found two faults in my desig
 | An independent model tester of this change | Steady `SET EX` of one key took 69 ms instead of 3 ms at a round trip of 2 ms, and got `TRYAGAIN` at 60 ms. | Held puts of a key share one entry, which awaited the confirmation of the last put. A newer one always arrived first. | The run ends at the last confirmed put (`PutOfAHotKeyAwaitsOnlyItsOwnConfirmation`). |
 | The simulator, in 2 of 4,500 seeds | A key stayed unreadable after all faults had ended. | Two of four clocks were hours off, and restarts had erased the monotonic votes. The leader refused keys that had expired only by its own clock. | If no voter is silent, reads use the lower bound too (`KeysExpireByTheLowerBoundIfAllVotesTie`). With half of the clocks wrong, keys can be late but not early. |
 
+## Three more bugs, from the same tester
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With two racks and 20 or more nodes, one wrong rack made the other delete about half of 5,000 keys. The median had this too. | Most peers are in the other rack. | Two racks weigh by their node counts in the map, and a quorum also needs most voters (`ClockVotersTest`). |
+| A spare node with a wrong clock, alone in its rack, made a data node refuse all expiry times (a regression). | It had the weight of a rack. | Only nodes with replicas vote. |
+| After a pause with stopped clocks, `GET` returned an expired key and `PERSIST` revived it. | Only "expired" was checked against the votes. | A key is live only by the upper bound, plus any pause that an answer has shown. Conditions on expiring keys await a confirmation (`test_key_that_expires_during_a_pause_is_not_live_afterwards`). |
+
+Two of its finds stay open, and were only reasoned through. Without racks, 16 wrong clocks of 40 were most of some nodes' peers, and 262 keys were deleted. Preferring
+the monotonic votes to such a majority would keep a whole cluster on a wrong time after a suspend. With two racks, the loss of the one that has etcd refuses expiry
+times, since the survivors cannot tell that from being a wrong rack that is cut off.
+
 ## Cost
 
 - Except in `lease` mode, a write with a time to live takes one more round trip, and holds its slot's later writes for as long. With three 1-core nodes on three
@@ -82,7 +94,7 @@ The first 500 seeds passed. Seeds up to 30,000 then found two faults in my desig
 - Nodes that hold all replicas of a slot, or replicas in two racks, confirm each other if their clocks stop together.
 - If the peers of a first upgraded node refuse its probe, and most etcd endpoints share its wrong clock, nothing can show the error.
 - A sample can be 750 ms old when it is received. A node whose own clock is wrong can then compute an expiry time that much earlier.
-- Reads get no such confirmation. A resumed node can serve a key that expired during its pause until the votes have corrected it.
+- Until the votes have corrected a resumed leader, its `TTL` replies are too high, and a scan or a follower can return a key that expired during the pause.
 
 **Tests.** `ClusterClockRandomTest`, `ClusterClockTest`, `WrongMinorityTest`, `ConditionalWriteTest.HeldWritesUseOnlyTheVerifiedTimeOfTheirRelease`,
 `test_paused_clock.py`, and `test_first_upgraded_node_with_a_wrong_clock_expires_no_key_if_it_cannot_read_other_clocks`.

@@ -82,7 +82,16 @@ def test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks(pytestc
     wait_until(lambda: "used in place of theirs" in "".join(cluster.read_node_logs().values()))
     cluster.wait_until_settled()
     client = cluster.connect_to_node(0, **cluster.get_client_options())
-    assert client.set(key, "value", px=1)
+
+    def try_write():
+        try:
+            return client.set(key, "value", px=1)
+        except redis.ResponseError as error:
+            # The log line precedes the heartbeats that make the node's time count.
+            assert str(error).startswith("TRYAGAIN")
+            return False
+
+    wait_until(try_write)
     wait_until(lambda: client.get(key) is None)
 
 

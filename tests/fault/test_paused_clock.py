@@ -122,3 +122,22 @@ def test_nodes_that_pause_together_do_not_confirm_each_others_clocks(cluster, tm
     for key in accepted_keys:
         expiry_time = execute_until_accepted(client, "EXPIRETIME", key)
         assert expiry_time > send_time + TIME_TO_LIVE_SECONDS - 1.5
+
+
+@pytest.mark.parametrize("command", ["GET", "PERSIST"])
+def test_key_that_expires_during_a_pause_is_not_live_afterwards(cluster, tmp_path, command):
+    cluster.create(cores=1, server_option="read-mode=client_clock")
+    pause_path = restart_with_stoppable_clocks(cluster, [0], tmp_path)
+    key = cluster.list_keys_of_leader(0, 1)[0]
+    cluster.kill_processes(2)
+    wait_until(lambda: cluster.get_cluster_status()["slots"]["degraded"] == SLOT_COUNT)
+    connection = cluster.connect_to_node(0).connection_pool.get_connection("SET")
+    processes = cluster.get_processes(0)
+    execute_until_accepted(cluster.connect_to_cluster(), "SET", key, "value", "EX", 1)
+    suspend_with_clocks(processes, pause_path)
+    connection.send_command(command, key)
+    processes[0].resume()
+    try:
+        assert not connection.read_response()
+    except redis.ResponseError as error:
+        assert str(error).startswith("TRYAGAIN")

@@ -1,9 +1,9 @@
 #include "control/membership/peer_monitor.h"
 
 #include <bit>
-#include <map>
 
 #include "base/instrumentation.h"
+#include "control/membership/clock_voters.h"
 #include "control/placement/slot_rules.h"
 #include "protocol/feature_level.h"
 
@@ -77,21 +77,6 @@ absl::btree_map<NodeId, bool> FindPeers(const SlotMap& map, const DataNodes& dat
   return peers;
 }
 
-// Racks can have time servers of their own, and most peers are in other racks.
-void SetClockVoters(const SlotMap& map, NodeId self, const absl::btree_map<NodeId, bool>& peers,
-                    replication::ClusterClock& clock) {
-  constexpr size_t kMinRackCount = 3;
-  std::map<std::string_view, uint32_t> rack_ids;
-  if (const protocol::NodeInfo* const own_info = map.FindNode(self)) rack_ids[own_info->rack] = 0;
-  for (const auto& [node, info] : map.nodes) rack_ids.emplace(info.rack, rack_ids.size());
-  std::vector<replication::ClusterClock::Voter> voters;
-  for (const auto& [node, is_follower] : peers) {
-    voters.push_back(
-        {node, rack_ids.at(map.nodes.at(node).rack), map.HasState(node, NodeState::kDown)});
-  }
-  clock.SetVoters(voters, rack_ids.size() >= kMinRackCount);
-}
-
 bool IsRecoveryForced(const protocol::SlotRange& range) {
   return range.assignment.IsRecoveryForced();
 }
@@ -157,7 +142,9 @@ void PeerMonitor::SetMap(MapPointer map) {
   }
   data_nodes_ = DataNodes(*map_);
   const absl::btree_map<NodeId, bool> permanent_peers = FindPeers(*map_, data_nodes_, self_);
-  SetClockVoters(*map_, self_.node, permanent_peers, leases_.GetClusterClock());
+  std::vector<NodeId> peer_nodes;
+  for (const auto& [node, is_follower] : permanent_peers) peer_nodes.push_back(node);
+  SetClockVoters(*map_, data_nodes_, self_.node, peer_nodes, leases_.GetClusterClock());
   absl::erase_if(peers_, [&](const auto& entry) {
     return !map_->IsCurrent({entry.first, entry.second.incarnation}) ||
            (!permanent_peers.contains(entry.first) && entry.first != map_->controller.node);

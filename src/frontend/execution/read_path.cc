@@ -107,7 +107,7 @@ ReadPath::ReadPath(NodeState& node, io::EventLoop& loop, CoreStats& stats)
       retry_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { RetryScheduledReads(); })) {}
 
 uint64_t ReadPath::GetUnixTimeMs(SlotId slot, SlotRoute route) const {
-  if (route.access != SlotRoute::Access::kFollowerRead) return gate_.GetUnixTimeMs(loop_);
+  if (route.access != SlotRoute::Access::kFollowerRead) return gate_.GetMaxUnixTimeMs(loop_);
   return gate_.GetFollowerGate().GetLeaderUnixTimeMs(slot, loop_.GetTime());
 }
 
@@ -372,6 +372,10 @@ void ReadPath::AttemptRead(PendingRead& read) {
   const SlotRoute slot_route = gate_.GetRoute(read.GetSlot());
   SlotRoute route = slot_route;
   if (route.IsLedElsewhere() || state.route.IsLedElsewhere()) state.unix_time_ms = 0;
+  // That bound falls once the clock is verified again.
+  if (state.unix_time_ms != 0) {
+    state.unix_time_ms = std::min(state.unix_time_ms, gate_.GetMaxUnixTimeMs(loop_));
+  }
   if (route.kind != SlotRoute::Kind::kServe) {
     route = RouteFollowerRead(node_, loop_, read, route);
     if (route.kind == SlotRoute::Kind::kServe) stats_.follower_read_count.Add(read.lookups.size());

@@ -147,7 +147,7 @@ PendingScan* ScanPath::StartScan(Connection& connection, ScanRequest request) {
   scan.origin = &core_;
   scan.required_bytes = page_bytes_;
   scan.time = gate_.GetReadTime(connection.GetArrivalTime());
-  scan.unix_time_ms = core_.GetUnixTimeMs();
+  scan.unix_time_ms = gate_.GetMaxUnixTimeMs(core_.GetLoop());
   scan.deadline = core_.GetLoop().GetTime() + replication::kHoldTimeout;
   connection.AddOperation();
   connection.AddWork(4 * Connection::kItemWork);

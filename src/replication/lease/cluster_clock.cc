@@ -21,7 +21,8 @@ static_assert(kMaxProbeDelay < kMaxError);
 constexpr Duration kMaxAgreementDelay = milliseconds(250);
 constexpr Duration kUpdateInterval = milliseconds(50);
 constexpr Duration kMaxPendingDuration = std::chrono::seconds(1);
-constexpr uint64_t kRackWeight = uint64_t{1} << 32;
+constexpr size_t kMinEqualRackCount = 3;
+constexpr uint64_t kUnitWeight = uint64_t{1} << 32;
 
 Duration ComputeOffset(uint64_t unix_time_ms, Instant now) {
   return milliseconds(unix_time_ms) - now.time_since_epoch();
@@ -43,7 +44,7 @@ Duration ClusterClock::Verdict::SelectOffset(Duration own_offset) const {
   return is_own_clock_correct ? own_offset : bounds.GetMidpoint();
 }
 
-void ClusterClock::SetVoters(std::span<const Voter> peers, bool weighs_racks) {
+void ClusterClock::SetVoters(std::span<const Voter> peers, std::vector<uint32_t> rack_sizes) {
   std::map<NodeId, Peer> previous_peers = std::exchange(peers_, {});
   for (const Voter& voter : peers) {
     peers_.insert(previous_peers.extract(voter.node));
@@ -51,7 +52,7 @@ void ClusterClock::SetVoters(std::span<const Voter> peers, bool weighs_racks) {
     anchors_[voter.node].confirms_alone.store(voter.rack_id != 0 || peers.size() <= 2);
   }
   for (const auto& [node, peer] : previous_peers) anchors_[node].anchor.store(Duration::min());
-  weighs_racks_ = weighs_racks;
+  rack_sizes_ = std::move(rack_sizes);
   next_update_time_ = Instant::min();
 }
 
@@ -65,7 +66,9 @@ void ClusterClock::RecordSample(NodeId node, const Sample& sample, uint64_t wall
   if (entry == peers_.end() || now - sample.request_time >= kClockSampleLifetime) return;
   Peer& peer = entry->second;
   const bool was_current = IsCurrent(peer, now);
-  if (peer.incarnation != sample.incarnation) {
+  if (peer.incarnation == sample.incarnation) {
+    RecordPause(sample.monotonic_time - now - peer.anchor, now);
+  } else {
     peer = {.voter = peer.voter, .incarnation = sample.incarnation};
   }
   // During a silence, a pause of the peer or a jump of this node's clock could hide a pause.
@@ -122,22 +125,35 @@ template <typename Function>
 std::optional<ClusterClock::Bounds> ClusterClock::ComputeBounds(std::optional<Duration> own_vote,
                                                                 Function get_vote,
                                                                 Instant now) const {
-  std::map<uint32_t, uint64_t> rack_sizes{{0, 1}};
-  std::vector<std::pair<Duration, uint32_t>> votes;  // With the rack of each.
+  std::map<uint32_t, uint64_t> voter_counts{{0, 1}};  // By rack.
+  std::vector<std::pair<Duration, uint32_t>> votes;   // With the rack of each.
   if (own_vote) votes.emplace_back(*own_vote, 0);
   for (const auto& [node, peer] : peers_) {
     const bool is_current = IsCurrent(peer, now);
-    const uint32_t rack_id = weighs_racks_ ? peer.voter.rack_id : 0;
-    if (is_current || !peer.voter.is_down) ++rack_sizes[rack_id];
+    if (is_current || !peer.voter.is_down) ++voter_counts[peer.voter.rack_id];
     const std::optional<Duration> vote = get_vote(peer);
-    if (is_current && vote) votes.emplace_back(*vote, rack_id);
+    if (is_current && vote) votes.emplace_back(*vote, peer.voter.rack_id);
   }
+  const bool are_racks_equal = rack_sizes_.size() >= kMinEqualRackCount;
+  const auto get_rack_weight = [&](uint32_t rack_id) {
+    return kUnitWeight * (are_racks_equal
+                              ? 1
+                              : std::max<uint64_t>(rack_sizes_[rack_id], voter_counts.at(rack_id)));
+  };
+  uint64_t total_weight = 0;
+  size_t voter_count = 0;
+  for (const auto& [rack_id, count] : voter_counts) {
+    total_weight += get_rack_weight(rack_id);
+    voter_count += count;
+  }
+  const size_t min_vote_count = std::max<size_t>(are_racks_equal ? 0 : voter_count / 2 + 1, 2);
   // Returns the vote that completes the first quorum.
   const auto find_bound = [&](auto begin, auto end) -> std::optional<Duration> {
     uint64_t weight = 0;
+    size_t vote_count = 0;
     for (auto vote = begin; vote != end; ++vote) {
-      weight += kRackWeight / rack_sizes.at(vote->second);
-      if (vote != begin && 2 * weight > rack_sizes.size() * kRackWeight) return vote->first;
+      weight += get_rack_weight(vote->second) / voter_counts.at(vote->second);
+      if (++vote_count >= min_vote_count && 2 * weight > total_weight) return vote->first;
     }
     return std::nullopt;
   };
@@ -184,8 +200,13 @@ void ClusterClock::UpdateVerdict(Duration own_offset, Instant now) {
       is_verified ? Instant::max() : std::min(verdict_.dispute_time, now + kMaxPendingDuration);
   // The previous bounds remain the better estimate while votes may still arrive.
   if (is_verified || (bounds && now >= verdict_.dispute_time)) {
-    verdict_ = {*bounds, max_delay,    now + kClockSampleLifetime, verdict_.dispute_time,
-                1,       has_all_votes};
+    verdict_ = {.bounds = *bounds,
+                .max_delay = max_delay,
+                .expiry = now + kClockSampleLifetime,
+                .dispute_time = verdict_.dispute_time,
+                .bounds_time = now,
+                .has_bounds = 1,
+                .has_all_votes = has_all_votes};
   } else {
     verdict_.expiry = Instant::min();
   }
@@ -235,6 +256,24 @@ bool ClusterClock::IsConfirmation(NodeId node, const Sample& sample, Instant now
          sample.monotonic_time - now - kMaxUndetectedPause <= anchors_[node].anchor.load();
 }
 
+void ClusterClock::DetectPause(NodeId node, const Sample& sample, Instant now) {
+  if (anchors_[node].incarnation.load() != sample.incarnation) return;
+  const Duration anchor = anchors_[node].anchor.load();
+  if (anchor != Duration::min()) RecordPause(sample.monotonic_time - now - anchor, now);
+}
+
+void ClusterClock::RecordPause(Duration pause, Instant now) {
+  if (pause <= kMaxError) return;
+  suspected_pause_.store(std::max(pause, GetMissedPause(LoadVerdict())));
+  pause_detection_time_.store(now);
+}
+
+Duration ClusterClock::GetMissedPause(const Verdict& verdict) const {
+  const bool has_earlier_samples =
+      verdict.bounds_time < pause_detection_time_.load() + kClockSampleLifetime;
+  return has_earlier_samples ? suspected_pause_.load() : Duration::zero();
+}
+
 bool ClusterClock::IsConfirmed(std::span<const NodeId> slot_voters, Instant arrival_time,
                                absl::FunctionRef<bool(NodeId)> has_confirmed) const {
   bool have_all_confirmed = true;
@@ -259,6 +298,9 @@ ClusterClock::Reading ClusterClock::ReadTime(uint64_t wall_time_ms, Instant now)
   const Duration own_offset = ComputeOffset(wall_time_ms, now);
   const Duration offset = verdict.SelectOffset(own_offset);
   reading.unix_time_ms = ComputeUnixTimeMs(offset, now);
+  const Duration max_offset =
+      (verdict.has_all_votes != 0 ? offset : bounds.upper) + GetMissedPause(verdict) - kMaxError;
+  reading.max_unix_time_ms = ComputeUnixTimeMs(std::max(offset, max_offset), now);
   reading.error = own_offset - offset;
   if (!bounds.AreInAgreement()) {
     const bool is_ahead = own_offset - bounds.lower > bounds.upper - own_offset;

@@ -26,12 +26,13 @@ inline constexpr Duration kClockSampleLifetime = std::chrono::milliseconds(750);
 //
 // Invariant: if the wrong clocks are no quorum, the true time lies between the bounds. Therefore
 // - a key is deleted only by the lower bound, and only while that is recent;
+// - a key counts as live only by the upper bound, plus any pause that its samples may have missed;
 // - an expiry time is computed only from recent bounds that agree, after peers have confirmed that
 //   this node's monotonic clock, on which they are kept, has not stopped since their samples.
 // If the bounds of the wall clocks disagree, the monotonic clocks vote in the same way, each from
 // the time at which the wall clocks last agreed.
 //
-// Threads: the control loop calls the methods that are not const. Every loop reads.
+// Threads: the control loop calls the other methods that are not const. Every loop reads.
 class ClusterClock {
  public:
   enum class State : uint8_t {
@@ -47,6 +48,8 @@ class ClusterClock {
     // By how much this node's wall clock leads the others. Zero if it is used and not disputed.
     Duration error{};
     State state = State::kPending;
+    // Only keys that have not expired by this time may count as live. At least `unix_time_ms`.
+    uint64_t max_unix_time_ms = unix_time_ms;
   };
 
   struct Voter {
@@ -63,8 +66,10 @@ class ClusterClock {
     std::optional<uint64_t> unix_time_ms;  // Release 0.2.0 states none.
   };
 
-  // With `weighs_racks`, all racks have the same weight, and otherwise all nodes.
-  void SetVoters(std::span<const Voter> peers, bool weighs_racks);
+  // `rack_sizes` has the number of running nodes in each rack of the cluster, by `rack_id`. The
+  // voters of a rack share its weight, since most peers are in other racks. Three or more racks
+  // have equal weights. Fewer weigh by their sizes, and a quorum then also has most of the voters.
+  void SetVoters(std::span<const Voter> peers, std::vector<uint32_t> rack_sizes);
   // In every method, `wall_time_ms` is the time of this node's wall clock at `now`.
   void RecordSample(NodeId node, const Sample& sample, uint64_t wall_time_ms, Instant now);
   // Records the time that `node` has stated since `request_time`, for its samples that have none.
@@ -81,6 +86,8 @@ class ClusterClock {
   // Returns whether `sample` is a *confirmation*: it shows that no later reading lags by a pause
   // before its request, unless `node` was paused too.
   bool IsConfirmation(NodeId node, const Sample& sample, Instant now) const;
+  // Records the pause of this node that `sample` suggests, if any. Threads: every loop.
+  void DetectPause(NodeId node, const Sample& sample, Instant now);
   // Returns whether there are confirmations, requested after `arrival_time`, from a quorum, from
   // all `slot_voters`, or from one that does not pause with this node. `has_confirmed(node)` tells
   // of those that were not recorded as samples.
@@ -105,6 +112,7 @@ class ClusterClock {
     Duration max_delay{};                   // By which a vote may lag its clock.
     Instant expiry = Instant::min();        // From then on, `bounds` are only an estimate.
     Instant dispute_time = Instant::max();  // When State::kPending ends.
+    Instant bounds_time;
     uint32_t has_bounds = 0;
     uint32_t has_all_votes = 0;  // Also of the nodes that are marked down.
   };
@@ -145,12 +153,15 @@ class ClusterClock {
   template <typename Function>
   std::optional<Bounds> ComputeBounds(std::optional<Duration> own_vote, Function get_vote,
                                       Instant now) const;
+  void RecordPause(Duration pause, Instant now);
+  // Returns by how much a suspected pause may have lowered the bounds of `verdict`.
+  Duration GetMissedPause(const Verdict& verdict) const;
   void UpdateVerdict(Duration own_offset, Instant now);
   void PublishVerdict();
   Verdict LoadVerdict() const;
 
   std::map<NodeId, Peer> peers_;
-  bool weighs_racks_ = false;
+  std::vector<uint32_t> rack_sizes_;
   std::optional<Duration> agreed_offset_;     // When the wall clocks last agreed.
   Instant max_anchor_time_ = Instant::min();  // Of the shared anchors. No earlier sample votes.
   Instant next_update_time_ = Instant::min();
@@ -162,6 +173,8 @@ class ClusterClock {
   std::array<std::atomic<uint64_t>, std::tuple_size_v<VerdictWords>> verdict_words_{};
   std::array<SharedAnchor, kMaxNodeCount> anchors_;
   std::atomic<Instant> quorum_confirmed_time_{Instant::min()};
+  std::atomic<Duration> suspected_pause_{};
+  std::atomic<Instant> pause_detection_time_{Instant::min()};
 };
 
 }  // namespace slotkv::replication

@@ -40,6 +40,7 @@ bool ConfirmationExchange::HandleMessage(const io::PeerSender& sender, std::stri
                     std::max({header.epoch, sender.member.incarnation, published_version_.load()})};
   const ClusterClock::Sample sample{sender.member.incarnation, reply.request_time,
                                     Instant(Duration(confirmation.reply_time_ns))};
+  leases_.GetClusterClock().DetectPause(sender.member.node, sample, host_.GetTime());
   if (leases_.GetClusterClock().IsConfirmation(sender.member.node, sample, host_.GetTime())) {
     clock_confirmed_times_[sender.member.node] = reply.request_time;
   }

@@ -83,6 +83,11 @@ class ReadGate {
   uint64_t GetUnixTimeMs(const Loop& loop) const {
     return leases_.GetClusterClock().ReadTime(loop).unix_time_ms;
   }
+  // See ClusterClock::Reading.
+  template <typename Loop>
+  uint64_t GetMaxUnixTimeMs(const Loop& loop) const {
+    return leases_.GetClusterClock().ReadTime(loop).max_unix_time_ms;
+  }
   ChangeSignal& GetSignal() { return signal_; }  // Of routes.
   FollowerGate& GetFollowerGate() { return follower_gate_; }
   const FollowerGate& GetFollowerGate() const { return follower_gate_; }

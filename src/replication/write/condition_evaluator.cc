@@ -26,16 +26,19 @@ bool IsMet(ExpiryCondition condition, uint64_t old_time_ms, uint64_t new_time_ms
 
 }  // namespace
 
-ConditionEvaluator::Result ConditionEvaluator::Evaluate(
-    Replica& replica, WriteOperation& operation, absl::FunctionRef<bool()> is_log_congested) {
+ConditionEvaluator::Result ConditionEvaluator::Evaluate(Replica& replica, WriteOperation& operation,
+                                                        absl::FunctionRef<bool()> is_log_congested,
+                                                        absl::FunctionRef<bool()> confirm_clock) {
   ConditionalWrite& write = *operation.conditional;
   if (write.flash_tag != 0) return {Verdict::kAwaitsValue};
   ByteReader reader(operation.mutations);
   Mutation mutation = protocol::ReadMutation(reader);
-  if (!reader.IsAtEnd()) return EvaluateSeveralKeys(replica, operation);
+  if (!reader.IsAtEnd()) return EvaluateSeveralKeys(replica, operation, confirm_clock);
 
-  KeyState state = FindKeyState(replica, mutation.key);
-  const bool has_new_time_passed = HasExpired(mutation.expiry_time_ms);
+  KeyState state = FindKeyState(replica, mutation.key, confirm_clock);
+  if (state.awaits_clock) return {Verdict::kAwaitsClock};
+  const bool has_new_time_passed =
+      mutation.HasExpiry() && mutation.expiry_time_ms <= core_.host.GetUnixTimeMs();
   const uint64_t passed_time_ms =
       std::max(state.passed_time_ms, has_new_time_passed ? mutation.expiry_time_ms : 0);
   if (const auto verdict = CheckPassedTime(passed_time_ms)) return {*verdict};
@@ -86,21 +89,17 @@ void ConditionEvaluator::ReleaseResult() {
   if (result_.capacity() > kMaxRetainedResultBytes) std::string().swap(result_);
 }
 
-bool ConditionEvaluator::HasExpired(uint64_t expiry_time_ms) const {
-  return expiry_time_ms != 0 && expiry_time_ms <= core_.host.GetUnixTimeMs();
-}
-
 std::optional<ConditionEvaluator::Verdict> ConditionEvaluator::CheckPassedTime(
     uint64_t time_ms) const {
   if (time_ms == 0) return std::nullopt;
   const ClusterClock::Reading reading = core_.host.ReadClusterClock();
   if (time_ms <= reading.min_unix_time_ms) return std::nullopt;
   return reading.state == ClusterClock::State::kDisputed ? Verdict::kUnreadable
-                                                         : Verdict::kCongested;
+                                                         : Verdict::kAwaitsClock;
 }
 
-ConditionEvaluator::KeyState ConditionEvaluator::FindKeyState(Replica& replica,
-                                                              std::string_view key) const {
+ConditionEvaluator::KeyState ConditionEvaluator::FindKeyState(
+    Replica& replica, std::string_view key, absl::FunctionRef<bool()> confirm_clock) const {
   const std::optional<Mutation> uncommitted =
       replica.GetLeadership()->uncommitted_keys.FindLastMutation(replica.partition, replica.slot,
                                                                  key);
@@ -117,15 +116,23 @@ ConditionEvaluator::KeyState ConditionEvaluator::FindKeyState(Replica& replica,
     state = {true, false, lookup.expiry_time_ms};
     if (lookup.result == storage::Lookup::Result::kCached) state.value = lookup.value;
   }
-  if (!HasExpired(state.expiry_time_ms)) return state;
+  if (state.expiry_time_ms == 0) return state;
+  // After a pause, the key may have expired although this node's clocks do not show it.
+  const bool is_confirmed = confirm_clock();
+  if (state.expiry_time_ms > core_.host.ReadClusterClock().max_unix_time_ms) {
+    state.awaits_clock = !is_confirmed;
+    return state;
+  }
   return {.is_expired = true, .passed_time_ms = state.expiry_time_ms};
 }
 
 // A failure shows only the state of the key that causes it, which is present.
 ConditionEvaluator::Result ConditionEvaluator::EvaluateSeveralKeys(
-    Replica& replica, const WriteOperation& operation) const {
+    Replica& replica, const WriteOperation& operation,
+    absl::FunctionRef<bool()> confirm_clock) const {
   for (ByteReader reader(operation.mutations); !reader.IsAtEnd();) {
-    const KeyState state = FindKeyState(replica, protocol::ReadMutation(reader).key);
+    const KeyState state = FindKeyState(replica, protocol::ReadMutation(reader).key, confirm_clock);
+    if (state.awaits_clock) return {Verdict::kAwaitsClock};
     if (state.is_present) return {Verdict::kFailed};
     if (const auto verdict = CheckPassedTime(state.passed_time_ms)) return {*verdict};
   }

@@ -18,7 +18,14 @@ namespace slotkv::replication {
 // Threads: the owner core.
 class ConditionEvaluator final : private storage::FlashReadHandler {
  public:
-  enum class Verdict : uint8_t { kPassed, kFailed, kAwaitsValue, kCongested, kUnreadable };
+  enum class Verdict : uint8_t {
+    kPassed,
+    kFailed,
+    kAwaitsValue,
+    kAwaitsClock,
+    kCongested,
+    kUnreadable
+  };
 
   struct Result {
     Verdict verdict;
@@ -31,9 +38,11 @@ class ConditionEvaluator final : private storage::FlashReadHandler {
   ConditionEvaluator(const CoreServices& core, Callback<void(Replica&)> on_value_read)
       : core_(core), on_value_read_(std::move(on_value_read)) {}
 
+  // `confirm_clock` returns whether the clock is confirmed, and otherwise requests that.
   // Requires: `replica` is serving, and no earlier write of it is held.
   Result Evaluate(Replica& replica, WriteOperation& operation,
-                  absl::FunctionRef<bool()> is_log_congested);
+                  absl::FunctionRef<bool()> is_log_congested,
+                  absl::FunctionRef<bool()> confirm_clock);
   // Frees the mutations of the last result, if they are large.
   void ReleaseResult();
 
@@ -45,6 +54,7 @@ class ConditionEvaluator final : private storage::FlashReadHandler {
     uint64_t expiry_time_ms = 0;
     std::optional<std::string_view> value;  // nullopt if it is absent or on flash.
     uint64_t passed_time_ms = 0;            // Its expiry time, if `is_expired`.
+    bool awaits_clock = false;              // It is present only by an unconfirmed time.
   };
 
   // A value that has just been read for `operation`.
@@ -53,11 +63,12 @@ class ConditionEvaluator final : private storage::FlashReadHandler {
     std::optional<std::string_view> value;
   };
 
-  bool HasExpired(uint64_t expiry_time_ms) const;
   // Returns why a write cannot rely on `time_ms` having passed, if it is not zero.
   std::optional<Verdict> CheckPassedTime(uint64_t time_ms) const;
-  KeyState FindKeyState(Replica& replica, std::string_view key) const;
-  Result EvaluateSeveralKeys(Replica& replica, const WriteOperation& operation) const;
+  KeyState FindKeyState(Replica& replica, std::string_view key,
+                        absl::FunctionRef<bool()> confirm_clock) const;
+  Result EvaluateSeveralKeys(Replica& replica, const WriteOperation& operation,
+                             absl::FunctionRef<bool()> confirm_clock) const;
   void StartFlashRead(const Replica& replica, ConditionalWrite& write, std::string_view key);
   void OnFlashRead(uint32_t tag, std::optional<std::string_view> value) override;
   std::string_view EncodeResult(const protocol::Mutation& mutation);

@@ -203,23 +203,27 @@ WriteDecision WriteAdmission::HoldAndPoll(const Replica& replica) {
   return {Action::kHold};
 }
 
+WriteDecision WriteAdmission::HoldForClock(SlotId slot) {
+  clock_sweep_.ScheduleSlot(slot, kClockPollInterval);
+  return {Action::kHold};
+}
+
 bool WriteAdmission::ConfirmClock(const WriteOperation& operation, SlotRoute route) const {
-  return operation.time_to_live_ms == 0 || read_gate_.GetMode() == ReadMode::kLease ||
+  return read_gate_.GetMode() == ReadMode::kLease ||
          (route.HasSupporters() &&
           core_.host.ConfirmClock(route.nodes, operation.deadline - kHoldTimeout));
 }
 
 WriteDecision WriteAdmission::AssignExpiryTime(WriteOperation& operation, SlotRoute route) {
   // A confirmation covers only the readings that follow it.
-  const bool is_confirmed = ConfirmClock(operation, route);
+  const bool is_confirmed = operation.time_to_live_ms == 0 || ConfirmClock(operation, route);
   const ClusterClock::Reading reading = core_.host.ReadClusterClock();
   if (reading.state == ClusterClock::State::kDisputed) {
     SLOTKV_PROBE("replication.expiry_time_refused");
     return {Action::kFinish, KeyStatus::kUnavailable};
   }
   if (!is_confirmed || reading.state != ClusterClock::State::kVerified) {
-    clock_sweep_.ScheduleSlot(operation.slot, kClockPollInterval);
-    return {Action::kHold};
+    return HoldForClock(operation.slot);
   }
   if (operation.time_to_live_ms != 0) {
     StoreFixed(const_cast<char*>(operation.mutations.data()) + sizeof(protocol::MutationHeader),
@@ -231,9 +235,11 @@ WriteDecision WriteAdmission::AssignExpiryTime(WriteOperation& operation, SlotRo
 WriteDecision WriteAdmission::DecideCondition(Replica& replica, WriteOperation& operation,
                                               SlotRoute route) {
   using Verdict = ConditionEvaluator::Verdict;
-  const auto [verdict, mutations] = evaluator_.Evaluate(replica, operation, [&] {
-    return CheckAdmission(replica, {}) != storage::Admission::kAdmitted;
-  });
+  const auto [verdict, mutations] = evaluator_.Evaluate(
+      replica, operation,
+      [&] { return CheckAdmission(replica, {}) != storage::Admission::kAdmitted; },
+      [&] { return ConfirmClock(operation, route); });
+  if (verdict == Verdict::kAwaitsClock) return HoldForClock(replica.slot);
   if (verdict == Verdict::kAwaitsValue) return {Action::kHold};
   if (verdict == Verdict::kCongested) return HoldAndPoll(replica);
   if (verdict == Verdict::kUnreadable) return {Action::kFinish, KeyStatus::kUnavailable};
@@ -364,7 +370,7 @@ WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instan
   // Otherwise each new put would postpone the run until its own confirmation.
   const SlotRoute route = read_gate_.GetRoute(replica.slot);
   while (run.absorbed_count < protocol::kMaxAbsorbedCount && is_in_run(run.last->next) &&
-         ConfirmClock(*run.last->next, route)) {
+         (run.last->next->time_to_live_ms == 0 || ConfirmClock(*run.last->next, route))) {
     run = {run.last->next, run.absorbed_count + 1};
   }
   return run;

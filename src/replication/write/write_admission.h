@@ -66,7 +66,8 @@ class WriteAdmission {
                                 std::string_view mutations) const;
   storage::Admission CheckAdmission(Replica& replica, std::string_view mutations);
   WriteDecision HoldAndPoll(const Replica& replica);
-  // Returns true unless `operation` awaits a confirmation of the clock, which it then requests.
+  WriteDecision HoldForClock(SlotId slot);
+  // Returns whether the clock is confirmed for `operation`, and otherwise requests that.
   bool ConfirmClock(const WriteOperation& operation, SlotRoute route) const;
   // Holds or refuses `operation` unless the time is verified, and then applies its time to live. At
   // its arrival, the clock may have been wrong or have just been stopped.

@@ -141,12 +141,14 @@ class ClockScenario {
     for (const Node& node : nodes_) {
       if (node.clock == nullptr) continue;
       std::vector<ClusterClock::Voter> voters;
+      std::map<uint32_t, uint32_t> rack_indexes{{node.rack_id, 0}};
       for (const Node& peer : nodes_) {
         if (&peer == &node || peer.is_removed) continue;
-        voters.push_back(
-            {GetId(peer), peer.rack_id == node.rack_id ? 0 : peer.rack_id, peer.is_down});
+        const auto entry = rack_indexes.emplace(peer.rack_id, rack_indexes.size()).first;
+        voters.push_back({GetId(peer), entry->second, peer.is_down});
       }
-      node.clock->SetVoters(voters, WeighsRacks());
+      // All nodes are peers, so the sizes of the racks add nothing.
+      node.clock->SetVoters(voters, std::vector<uint32_t>(rack_indexes.size()));
     }
   }
 

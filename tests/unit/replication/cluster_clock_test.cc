@@ -15,12 +15,12 @@ class ClusterClockTest : public testing::Test {
   // `rack_ids` has the rack of each peer.
   void SetPeers(const std::map<NodeId, uint32_t>& rack_ids, const std::set<NodeId>& down = {}) {
     std::vector<ClusterClock::Voter> voters;
-    std::set<uint32_t> racks{0};
+    std::map<uint32_t, uint32_t> rack_indexes{{0, 0}};
     for (const auto& [node, rack_id] : rack_ids) {
-      voters.push_back({node, rack_id, down.contains(node)});
-      racks.insert(rack_id);
+      const uint32_t index = rack_indexes.emplace(rack_id, rack_indexes.size()).first->second;
+      voters.push_back({node, index, down.contains(node)});
     }
-    clock_.SetVoters(voters, racks.size() >= 3);
+    clock_.SetVoters(voters, std::vector<uint32_t>(rack_indexes.size()));
   }
 
   void SetPeerCount(NodeId count, const std::set<NodeId>& down = {}) {
@@ -156,6 +156,19 @@ TEST_F(ClusterClockTest, SampleOfADeadPeerDoesNotConfirmClocksThatHaveStopped) {
   own_error_ = {};
   ReceiveHeartbeat(1, {});
   EXPECT_TRUE(IsCorrectTimeVerified() && IsConfirmedBy(1));
+}
+
+TEST_F(ClusterClockTest, KeyThatExpiredDuringAPauseIsNotLiveOnceAPeerHasAnswered) {
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}});
+  pause_ = 20s;
+  own_error_ = -pause_;
+  clock_.DetectPause(1, MakeSample(1), now_);
+  for (int round = 0; round < 30; ++round, now_ += 100ms) {
+    EXPECT_GE(ReadTime(own_error_).max_unix_time_ms, GetWallTimeMs(-1s));
+    ReceiveHeartbeat(1, {});
+  }
+  ReceiveHeartbeats({{1, 0h}, {2, 0h}}, 1s);
+  EXPECT_EQ(ReadTime(own_error_).max_unix_time_ms, GetWallTimeMs());
 }
 
 TEST_F(ClusterClockTest, ShortPausesBesideADeadPeerDoNotAddUp) {
