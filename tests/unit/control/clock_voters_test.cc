@@ -51,5 +51,19 @@ TEST(ClockVotersTest, WrongRackOfThreeIsOutvotedAlthoughItHasMostNodes) {
   EXPECT_EQ(reading.unix_time_ms, kTrueTimeMs);
 }
 
+// A node samples only its peers, among which a minority of the cluster can be a majority.
+TEST(ClockVotersTest, DISABLED_WrongMinorityWithoutRacksIsNoQuorumAlthoughItHasMostPeers) {
+  const protocol::SlotMap map = CreateMap(40);
+  const std::vector<NodeId> peers{1, 2, 3, 4, 5, 6};
+  ClusterClock clock;
+  SetClockVoters(map, DataNodes(map), 0, peers, clock);
+  const Instant now(1h);
+  for (const NodeId node : peers) {
+    const uint64_t time_ms = kTrueTimeMs + (node <= 4 ? 2h / 1ms : 0);
+    clock.RecordSample(node, {1, now, now, time_ms}, kTrueTimeMs, now);
+  }
+  EXPECT_LE(clock.ReadTime(kTrueTimeMs, now).min_unix_time_ms, kTrueTimeMs);
+}
+
 }  // namespace
 }  // namespace slotkv::control
