@@ -220,7 +220,7 @@ void Replicator::Tick(Replica& replica, Instant now) {
     }
     replica.GetLeadership()->uncommitted_keys.FreeIndex();
   } else if (replica.HasLeaderPeer()) {
-    needs_tick |= Follower::TickFollower(replica);
+    needs_tick |= Follower::TickFollower(replica, now);
   }
   const bool is_repairing = replica.IsDamaged() && record_repairer_.Tick(replica);
   if (replica.IsEvicted()) disposal_.TickEviction(replica);

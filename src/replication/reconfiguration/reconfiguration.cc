@@ -296,7 +296,7 @@ void Reconfigurator::TickAdoption(Replica& replica) {
     leadership.RepeatSeal();
   }
   if (leadership.GetPhase() == Phase::kSealing) {
-    SendSeals(replica);
+    SendSeals(replica, /*flags=*/0, /*is_retry=*/true);
   } else if (adoption->is_source_too_far_ahead) {
     ReportLeaderLagging(replica);
   } else {
@@ -339,7 +339,7 @@ void Reconfigurator::RecordAnswer(Adoption& adoption, Member member, const SealR
   }
 }
 
-void Reconfigurator::SendSeals(Replica& replica, uint8_t flags) {
+void Reconfigurator::SendSeals(Replica& replica, uint8_t flags, bool is_retry) {
   Adoption& adoption = *replica.GetLeadership()->GetAdoption();
   if (seal_responder_.DeferSealIfGranted(replica) || replica.IsInstalling()) return;
   RecordAnswer(adoption, core_.cluster.GetSelf(),
@@ -348,7 +348,11 @@ void Reconfigurator::SendSeals(Replica& replica, uint8_t flags) {
   if (!HasOldLeaderAnswered(adoption) || !IsSealComplete(adoption) ||
       MayFollowersKeepReading(adoption)) {
     for (const NodeId node : GetSealedNodes(adoption)) {
-      if (FindAnswer(adoption, node) == nullptr) SendSeal(replica, node, flags);
+      if (FindAnswer(adoption, node) != nullptr) continue;
+      Peer* const peer = is_retry ? core_.peers.FindPeer(node, replica.slot) : nullptr;
+      if (peer == nullptr || peer->AdmitRetry(replica.slot, core_.host.GetTime())) {
+        SendSeal(replica, node, flags);
+      }
     }
   }
   AdvanceAdoption(replica);

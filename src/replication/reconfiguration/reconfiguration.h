@@ -58,7 +58,7 @@ class Reconfigurator {
   // Takes the next step of the seal or the fetch, if whatever it awaited has happened.
   void AdvanceAdoption(Replica& replica);
   void RecordAnswer(Adoption& adoption, Member member, const SealReply& reply);
-  void SendSeals(Replica& replica, uint8_t flags = 0);
+  void SendSeals(Replica& replica, uint8_t flags = 0, bool is_retry = false);
   void SendSeal(const Replica& replica, NodeId node, uint8_t flags = 0);
   void StartEpoch(Replica& replica);
   void ContinueFetch(Replica& replica);

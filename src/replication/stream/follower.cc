@@ -61,13 +61,14 @@ void Follower::AcknowledgeDurableEntries(Replica& replica) {
   may_owe_reply_.reset(replica.slot);
 }
 
-bool Follower::TickFollower(Replica& replica) {
+bool Follower::TickFollower(Replica& replica, Instant now) {
   const bool awaits_leader = replica.NeedsCopy() ? !replica.HasIncomingCopy()
                                                  : replica.commits.GetCommitSequence() <
                                                        replica.commits.GetMatchedSequence();
   if (!awaits_leader || replica.IsInstalling()) return false;
   if (std::exchange(replica.replies.tick_sequence_, replica.commits.GetMatchedSequence()) ==
-      replica.commits.GetMatchedSequence()) {
+          replica.commits.GetMatchedSequence() &&
+      replica.GetLeaderPeer()->AdmitRetry(replica.slot, now)) {
     SendAppendReply(replica, kAwaitsCommitFlag);
   }
   return true;

@@ -36,7 +36,7 @@ class Follower {
   void AcknowledgeDurableEntries(Replica& replica);
 
   // Asks for a copy, or for a lost commit notice. Returns whether the follower needs another tick.
-  static bool TickFollower(Replica& replica);
+  static bool TickFollower(Replica& replica, Instant now);
 
  private:
   static void SendAppendReply(Replica& replica, uint8_t flags);

@@ -215,13 +215,16 @@ bool LogSender::TickProgress(Replica& replica, Progress& progress) {
     progress.ResetTimeout();
     return !progress.IsVoter();
   }
-  if (progress.TickTimeout() && AdmitProbe(progress)) ProbeFollower(replica, progress);
+  if (progress.TickTimeout() && progress.GetPeer().AdmitRetry(replica.slot, core_.host.GetTime()) &&
+      AdmitProbe(progress)) {
+    ProbeFollower(replica, progress);
+  }
   return true;
 }
 
 bool LogSender::AdmitProbe(const Progress& progress) const {
-  // Thousands of a learner's slots can wait for their turn. Each replay finds its own gaps.
-  if (progress.AwaitsReplay() && !progress.IsVoter()) return false;
+  // Thousands of slots can wait for their turn. Each replay finds its own gaps.
+  if (progress.AwaitsReplay()) return false;
   Peer& peer = progress.GetPeer();
   const EntryWindow& window = peer.outgoing->unacknowledged;
   const bool is_stream_late = !window.IsEmpty() && window.IsOverdue(window[0]);

@@ -5,6 +5,7 @@
 #include "replication/single_writer.h"
 #include "replication/stream/entry_window.h"
 #include "replication/stream/probe_limiter.h"
+#include "replication/stream/retry_limiter.h"
 #include "replication/stream/stream_writer.h"
 #include "replication/transfer/cache_state.h"
 #include "storage/partition.h"
@@ -50,6 +51,10 @@ struct Peer {
   // Returns whether entries must wait. Admission keeps a responsive voter's backlog at about half
   // of that limit.
   bool IsLinkFull() const { return link.GetBacklogBytes() > 2 * link_window_bytes; }
+  // Returns whether `slot` may repeat a message in this retry tick.
+  bool AdmitRetry(SlotId slot, Instant now) {
+    return retry_limiter.AdmitRetry(link, link_window_bytes, slot, now);
+  }
 
   const io::PeerEndpoint endpoint;
   io::PeerLink& link;
@@ -57,6 +62,7 @@ struct Peer {
   StreamWriter writer;
   PeerCacheState cache_state;
   ProbeLimiter probe_limiter;
+  RetryLimiter retry_limiter;
   SingleWriter<AnnouncedPressure, class PressureExchange> pressure;
   SingleWriter<OutgoingStream, class StreamSender> outgoing;
   SingleWriter<IncomingStream, class StreamReceiver> incoming;

@@ -44,7 +44,7 @@ class ScriptedCluster::Process final : public ReplicatorHost {
       inbox.insert(inbox.end(), count, {sender_.member, std::string(header).append(payload)});
       return true;
     }
-    size_t GetBacklogBytes() const override { return 0; }
+    size_t GetBacklogBytes() const override { return sender_.cluster.backlog_bytes_; }
     bool IsResponsive() const override {
       return !sender_.cluster.nodes_without_links_.contains(receiver_);
     }

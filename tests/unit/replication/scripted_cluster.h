@@ -77,6 +77,8 @@ class ScriptedCluster {
   void Disconnect(NodeId first, NodeId second);
   // Drops the messages to `node`, but no heartbeat.
   void CloseLinksTo(NodeId node) { nodes_without_links_.insert(node); }
+  // Every link reports this backlog, and still delivers its messages.
+  void SetBacklogBytes(size_t bytes) { backlog_bytes_ = bytes; }
   void WithholdMaps(NodeId node) { nodes_without_maps_.insert(node); }
   // Applies to the processes that start afterwards.
   void SetRequestTableBytes(size_t bytes) { request_table_bytes_ = bytes; }
@@ -143,6 +145,7 @@ class ScriptedCluster {
 
   Instant now_ = Instant(std::chrono::hours(1));
   size_t request_table_bytes_ = size_t{8} * 24;
+  size_t backlog_bytes_ = 0;
   protocol::SlotMap map_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::vector<protocol::SlotReport> reports_;

@@ -1,0 +1,54 @@
+"""The messages of thousands of slots share peer links of a few MB/s."""
+
+import subprocess
+import time
+
+import pytest
+
+from experiment import parse_port
+from harness.bulk import connect_native_client
+from harness.programs import wait_until
+
+
+def limit_peer_ports(experiment, bytes_per_second):
+    """Limits each direction of each node's peer port, in the experiment's network namespace."""
+    commands = ["qdisc add dev lo root handle 1: htb"]
+    for node in experiment.cluster.get_local_status()["nodes"]:
+        for field in ("sport", "dport"):
+            class_id = f"1:{len(commands)}"
+            commands += [
+                f"class add dev lo parent 1: classid {class_id} htb rate {bytes_per_second}bps "
+                "burst 128k cburst 128k quantum 65536",
+                f"filter add dev lo parent 1: protocol ip u32 match ip {field} "
+                f"{parse_port(node['peer_address'])} 0xffff flowid {class_id}"]
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def test_last_voter_copies_its_slots_over_a_slow_link(partitionable_experiment):
+    experiment = partitionable_experiment
+    experiment.start_cluster(3, cores=1)
+    experiment.add_node()
+    values = {b"key:%d" % index: b"value" for index in range(30_000)}
+    with connect_native_client(experiment.cluster) as client:
+        client.put_many(values)
+        experiment.cluster.kill_processes(0)
+        wait_until(lambda: experiment.get_status(2)["nodes"][0]["replicas"] == 0)
+        limit_peer_ports(experiment, 4_000_000)
+        experiment.cluster.kill_processes(1)
+        assert client.get_many(list(values)) == list(values.values())
+        client.put_many(values)
+
+
+@pytest.mark.xfail(run=False, reason="a rejoin fills the link; it takes a minute with --runxfail")
+def test_restart_on_a_slow_link_only_delays_calls(partitionable_experiment):
+    experiment = partitionable_experiment
+    experiment.start_cluster(3, cores=1)
+    experiment.load_rows(key_count=20_000, rate=1_000, lookups_per_update=0.1)
+    limit_peer_ports(experiment, 2_000_000)
+    experiment.start_load()
+    experiment.start_phase("restart")
+    experiment.cluster.kill_processes(experiment.choose_victim(0))
+    time.sleep(6)
+    experiment.start_node(0)
+    experiment.wait_until_settled()
+    experiment.stop_load_and_check()
