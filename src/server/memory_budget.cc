@@ -69,7 +69,7 @@ absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t cor
 void ShrinkIndex(const MemoryBudget& budget, size_t partition_count,
                  storage::PartitionIndex& index) {
   const size_t tls_bytes = budget.tls_bytes / partition_count;
-  // The rest holds as many keys as the whole index of release 0.2.0.
+  // The rest holds at least 92% of the keys that fit in the whole index of release 0.2.0.
   const size_t limit_bytes = index.GetStats().index_limit_bytes.Get();
   const size_t spare_bytes =
       (limit_bytes - std::min(limit_bytes, kMinIndexBytesForMargin / partition_count)) / 3;
