@@ -105,7 +105,13 @@ restart of etcd before its activation. And an empty node's own claim to have rep
 stopped with every node running, because that version also waited for an empty one. In one of 10,000 seeds of the second version, all nodes crashed before storing
 their first activation, so none was a witness. The rule now does not apply if every node with a vote answers and none is a witness.
 
-**Cost.** If only one node with data runs, a machine that is added afterwards, or replaced at another address, gets no vote without `force-recover`, which loses nothing in that node's slots. The
+Another independent model tester found two mistakes in "every node". A spare node that had become the partner and returned empty counted as present, and all keys rolled back; it now counts
+as absent. And a dead spare node counted although both voters of every pair answered; it now counts only if one of them may be absent.
+
+**Cost.** If the last voter's partner fails while etcd restarts, a long-dead node that was never removed is a second absent node, so the slots wait until one of the two returns, or for `force-recover`.
+The other choice is to refuse that node as a partner when it returns, which would need an operator without any fault of etcd.
+
+If only one node with data runs, a machine that is added afterwards, or replaced at another address, gets no vote without `force-recover`, which loses nothing in that node's slots. The
 same holds for a spare node if the others failed at once; the failed leaders' slots needed that command already. A last voter of 0.2.0 does not wait.
 
 **Remains.** If one voter of the newest configuration returns with an old disk, or with an empty one after the stale nodes have restarted too, and the other voter stays down, no running

@@ -353,7 +353,22 @@ bool PeerMonitor::HearsEnoughWitnesses() const {
 bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
   std::bitset<kMaxNodeCount> absent_nodes;  // They are silent, or may have lost their maps.
   bool has_silent_node = false;
-  const bool counts_every_node = HasOnlyPairs(map, /*includes_pending=*/true);
+  const auto may_be_absent = [&](Member voter) {
+    if (voter.node == self_.node) return !is_witness_;
+    const auto peer = peers_.find(voter.node);
+    return peer == peers_.end() || !HasJustAnswered(peer->second) || !peer->second.is_witness;
+  };
+  const auto may_have_last_voter = [&](const protocol::Configuration& configuration) {
+    return configuration.voters.size() < protocol::kReplicaCount &&
+           std::ranges::any_of(configuration.voters, may_be_absent);
+  };
+  // Only the last of two voters continues with any node.
+  const bool counts_every_node =
+      HasOnlyPairs(map, /*includes_pending=*/true) &&
+      std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
+        return may_have_last_voter(range.assignment.active) ||
+               may_have_last_voter(range.assignment.GetLatestConfiguration());
+      });
   std::bitset<kMaxNodeCount> pending_voters;
   for (const protocol::SlotRange& range : map.ranges) {
     if (!range.assignment.pending) continue;
@@ -366,8 +381,8 @@ bool PeerMonitor::HasContestedSlot(const SlotMap& map) const {
       continue;
     }
     // A process that has run since the confirmation has lost no map.
-    const bool may_be_empty =
-        data_nodes_.HasVoterOrTarget(node) && info.incarnation > confirmed_version_;
+    const bool may_be_empty = (counts_every_node || data_nodes_.HasVoterOrTarget(node)) &&
+                              info.incarnation > confirmed_version_;
     const auto peer = peers_.find(node);
     if (node == self_.node) {
       absent_nodes[node] = may_be_empty && !is_witness_;

@@ -321,6 +321,19 @@ TEST_F(LastVoterTest, MayHaveFormedAConfigurationWithANodeThatWasDown) {
   cluster_.ExpectNoForkAfterRestore({2, 3});
 }
 
+TEST_F(LastVoterTest, MayHaveFormedAConfigurationWithASpareNodeThatReturnsEmpty) {
+  cluster_.StartNode(3);
+  cluster_.world.RunFor(5s);
+  cluster_.TakeBackupNow();
+  cluster_.CutOff({0, 1});
+  ASSERT_TRUE(WaitForVoter(3));
+  cluster_.world.RunFor(10s);
+  cluster_.KillNode(3);
+  cluster_.GetMachine(3).GetDisk().Wipe();
+  for (const NodeId node : {0, 3}) cluster_.StartNode(node);
+  cluster_.ExpectNoForkAfterRestore({2});
+}
+
 TEST_F(LastVoterTest, ContinuesWithTheFirstNodeAfterARestartOfEtcd) {
   cluster_.KillDuringOutage({1});
   cluster_.etcd.Restart();
@@ -375,6 +388,20 @@ TEST(EtcdContinuityTest, NodesThatCrashBeforeStoringTheFirstActivationRestart) {
 
 TEST(EtcdContinuityTest, FailoverThatARestartOfEtcdInterruptsIsActivated) {
   GapCluster cluster(3);
+  cluster.BlockActivations(true);
+  cluster.KillNode(2);
+  cluster.world.RunFor(3s);
+  cluster.KillDuringOutage({});
+  cluster.etcd.Restart();
+  cluster.BlockActivations(false);
+  EXPECT_TRUE(cluster.WaitForFailover(2, 5s));
+}
+
+TEST(EtcdContinuityTest, DeadSpareNodeDelaysNoFailoverThatARestartOfEtcdInterrupts) {
+  GapCluster cluster(3);
+  cluster.AddSpareNode(3);
+  cluster.KillNode(3);
+  cluster.world.RunFor(5s);
   cluster.BlockActivations(true);
   cluster.KillNode(2);
   cluster.world.RunFor(3s);
