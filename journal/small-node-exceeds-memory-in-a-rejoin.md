@@ -28,9 +28,9 @@ full node of this size from loading its data after an upgrade.
 The repair of corrupt footers exceeded the limit too, mostly with slot maps of thousands of ranges. Both excesses hardly depend on the node's size, and from 256 MiB on the idle reserves cover them.
 
 **Fix.** After recovery, the index gives up 24 MiB less 1/16 of `memory`, in the way that it already did for TLS. Existing data therefore always loads. It gives at most a third
-of what it has above 6 MiB, so that the node still holds as many keys as with release 0.2.0, whose entries were larger.
+of what it has above 6 MiB, which was meant to let the node hold as many keys as with release 0.2.0, whose entries were larger.
 
-That was only true of plain keys on small disks, as an independent model tester of this change showed. With expiry times, 96 MiB hold 669,221 keys instead of 722,925, and
+That holds only for plain keys on small disks, as an independent model tester of this change showed. With expiry times, 96 MiB hold 669,221 keys instead of 722,925, and
 128 MiB 1.3% fewer. All data still opens, but a cluster that was 94% full refused new keys after its upgrade. Taking a sixth would avoid that and give up half of the margin.
 The margin stays, since a cgroup kills a node that exceeds its limit, and the changelog has the upgrade step.
 
