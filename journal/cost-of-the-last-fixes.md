@@ -22,3 +22,17 @@ taskset -c 8-27 slotkv-bench run $BENCH --threads 8 --warmup-seconds 2 --duratio
 
 The median peak is 6% lower. That is within the range of the runs before, but the discarded round pointed the same way (7.34
 against 6.12), so a cost of that size is likely. Latency at the fixed rate did not change. No request failed.
+
+## With the later fixes
+
+The same commands on a fresh VM of the same kind, with a new cluster for each run:
+
+| | Before, `a48db17` | After, `1bccaa7` |
+|---|---|---|
+| Peak, M lookups/s | 6.57, 5.65, 5.82 | 4.95, 7.26, 5.80 |
+| Lookup p99 at 1.5 M/s, us | 848, 1,016, 946 | 889, 1,090, 1,044 |
+| Update p99 at 1.5 M/s, ms | 3.0, 3.4, 3.2 | 3.0, 3.1, 3.6 |
+
+The median peaks are equal, but the runs vary by more than the 6% above, so this neither confirms nor refutes that cost. The lookup p99 was 5 to 10% higher in each pair.
+The workload has no expiry times. A tester measured batches with a time to live 21 to 48% slower after the [clock quorum](clock-quorum.md), in one run on a busy machine.
+On the demo's nodes of 128 MiB, the [memory margin](small-node-exceeds-memory-in-a-rejoin.md) lowers the cache hit ratio from 0.81 to 0.79.

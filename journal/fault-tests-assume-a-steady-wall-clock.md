@@ -12,7 +12,7 @@ For the second row this is an inference: no step was recorded at those times. A 
 and no other run has shown such a key.
 
 **Fix.** The tests were wrong, not the tolerance. `tests/fault/wall_clock.py` samples the offset between the two clocks every 10 ms, prints each step
-of 0.2 ms or more, and moves the windows of the writes whose life that step falls into, by exactly its size. Without a step the history is unchanged,
+of 0.2 ms or more, and widens the windows of the writes whose life that step falls into, by at most its size. Without a step the history is unchanged,
 so a key that expires 3 ms early still fails the check, and the failure now shows whether a step preceded it. That settles the second row if it recurs.
 
 **Test.** `tests/fault/test_expiry_windows.py`. A real suspend cannot be provoked from inside the machine, so none was repeated.

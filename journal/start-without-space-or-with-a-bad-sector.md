@@ -34,7 +34,7 @@ in place would give up the intact previous map that a torn write needs, and taki
 
 ## An upgrade from 0.1.0 needed over 2 MiB for two blocks
 
-**Found by** a model fixer, who measured the claim above. With 16, 32 or 64 KiB free, the node still could not store its map, and a cluster that was upgraded while stopped served nothing.
+**Found by** a model developer, who measured the claim above. With 16, 32 or 64 KiB free, the node still could not store its map, and a cluster that was upgraded while stopped served nothing.
 
 **Cause.** A `fallocate` that fails on ext4 keeps what it got. The call for the whole of `slot_maps` gave every free block to the first region, so the second save failed.
 

@@ -30,3 +30,10 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 - The simulator runs `force-recover` with one lost node only, and cuts nodes without slots off only in random splits.
 - `ValuesAboveTheirEstimateWaitForMemory` allows 4.35 MiB instead of its first 3 MiB, since a returned value may overdraw the budget to avoid a deadlock.
 - `FollowerStopsReadingBeforeItDropsItsContents` no longer isolates `StopReads()`.
+- `make demo` fails if its generator drops batches, so a saturated disk fails CI. That happened once beside ten other test runs, with lookups of 4.9 s.
+- A second model reader found tests that are weaker than they need be:
+  - `DeadPeerOfThreeNodesCausesNoDisputeAfterAPause` checks after 1 s instead of after each heartbeat, and two other cases of `cluster_clock_test.cc` can pass without a usable reading.
+  - `test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks` repeats its `SET` for up to 120 s, where a few would do.
+  - `test_key_that_expires_during_a_pause_is_not_live_afterwards` ends at a `TRYAGAIN`, without a final `GET`.
+  - `SilentVoterMayHaveFormedAConfigurationWithASilentSpareNode` no longer forms one. Most expected-to-fail tests lack `raises=`, and so also hide errors in their set-up.
+- `test_nodes_that_pause_together_do_not_confirm_each_others_clocks` would fail if all of its 100 writes were refused, which is legal.
