@@ -14,6 +14,8 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 
 - The bypass of the cache in `force-recover` is untested. The lease that measures etcd's uptime was tested with etcd 3.4 only.
 - A 0.1.0 node that starts after the upgrade has begun is not kept out.
+- Two cold starts on oversubscribed processors delayed a call by 10 and 14 s. Dropping a pending leader that needs a copy may leave its slot waiting for an empty voter's.
+- `force-recover` exits 0 with "No slot is stopped" until the dead nodes are marked down.
 - One failover took 4.9 s, probably because an authentication to a frozen etcd member waits 3.25 s.
 - No alert covers a dead etcd member, or the expiry of the etcd client certificate or of a CA.
 - Before `cluster init`, `/health` says that etcd is unavailable. The read-only role can run `wait-healthy`.
