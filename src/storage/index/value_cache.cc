@@ -42,13 +42,14 @@ ValueCache::ValueCache(const PartitionSpans& spans, size_t table_limit, Eviction
 
 BlockRef ValueCache::Allocate(SlotId slot, const IndexKey& key, std::string_view value,
                               Location location) {
-  if (value.size() > heap_.GetBytes() / kMaxValueDivisor) return 0;
+  if (value.size() > GetCapacityBytes() / kMaxValueDivisor) return 0;
   const uint32_t granule_count = GetGranuleCount(value.size());
   BlockRef block_ref = heap_.Allocate(granule_count);
   if (block_ref == 0) {
     Reclaim(/*should_poll=*/true);
     block_ref = heap_.Allocate(granule_count);
   }
+  if (block_ref == 0 && GrowHeap(loan_end_)) block_ref = heap_.Allocate(granule_count);
   if (block_ref == 0) {
     // The cause is fragmentation unless eviction lags or a stalled reader holds back the reserve.
     if (!IsOverfull() && retired_.GetBytes() <= GetReserveBytes() / 2) StartSweep(granule_count);
@@ -94,7 +95,7 @@ void ValueCache::Recycle(BlockRef block) {
   if (!BlockRecycler::AcceptsSize(memory_.GetBlock(block).granule_count)) return Remove(block);
   CountRemoval(memory_.GetBlock(block));
   recycler_.Add(block);
-  const size_t max_bytes = heap_.GetBytes() / kRecyclerDivisor;
+  const size_t max_bytes = GetCapacityBytes() / kRecyclerDivisor;
   for (int step = 0;
        step < kReclaimStepCount && (recycler_.IsFull() || recycler_.GetBytes() > max_bytes);
        ++step) {
@@ -106,7 +107,7 @@ void ValueCache::Recycle(BlockRef block) {
 }
 
 bool ValueCache::HasRoom(size_t value_size, CachePriority priority) const {
-  return policy_.GetBytes(priority) + value_size + GetReserveBytes() * 3 / 2 < heap_.GetBytes();
+  return policy_.GetBytes(priority) + value_size + GetReserveBytes() * 3 / 2 < GetCapacityBytes();
 }
 
 bool ValueCache::AdmitMiss(uint64_t hash, size_t value_size) {
@@ -128,7 +129,8 @@ size_t ValueCache::ComputeWeight(size_t block_bytes) const {
 void ValueCache::Maintain() {
   EvictByPolicy();
   ContinueSweep();
-  Reclaim(retired_.GetBytes() >= std::min(kBatchBytes, heap_.GetBytes() / kMinReserveDivisor / 4));
+  Reclaim(retired_.GetBytes() >=
+          std::min(kBatchBytes, GetCapacityBytes() / kMinReserveDivisor / 4));
 }
 
 bool ValueCache::CollectGarbage() {
@@ -148,7 +150,7 @@ void ValueCache::RaiseTableLimit(size_t limit) {
     heap_.RemoveFirstBlock();
     if (is_available_now) pending_table_limit_ = table_limit_ = heap_.GetBegin() * kGranuleBytes;
   }
-  stats_.cache_capacity_bytes.Set(heap_.GetBytes());
+  stats_.cache_capacity_bytes.Set(GetCapacityBytes());
   if (table_limit_ == pending_table_limit_) {
     pending_table_limit_ = heap_.GetBegin() * kGranuleBytes;
     pending_table_limit_batch_ = grace_periods_.GetOpenBatch();
@@ -164,22 +166,20 @@ void ValueCache::LowerTableLimit(size_t limit) {
   SLOTKV_PROBE("cache.memory_taken_from_tables");
   heap_.ExtendTo(limit / kGranuleBytes);
   pending_table_limit_ = table_limit_ = limit;
-  stats_.cache_capacity_bytes.Set(heap_.GetBytes());
+  stats_.cache_capacity_bytes.Set(GetCapacityBytes());
 }
 
 // Shrinking removes whole blocks. After a grace period, the heap grows back to the exact size.
 LoanStatus ValueCache::ResizeLoan(size_t bytes) {
   const BlockRef end = (budget_bytes_ + bytes) / kGranuleBytes;
-  const auto grow_heap = [&] {
-    if (size_t{heap_.GetEnd()} + BlockHeap::kMinGranuleCount <= end) heap_.ExtendEnd(end);
-  };
+  loan_end_ = 0;  // Readers may still use the blocks that the heap gives up.
   for (int step = 0; heap_.GetEnd() > std::max(end, heap_.GetBegin()); ++step) {
     if (step == kMaxStepCount) return LoanStatus::kEvicting;
     const BlockRef last = heap_.GetLastBlock();
     const bool is_free = memory_.GetBlock(last).state == BlockState::kFree;
     ClaimBlock(last, UINT32_MAX);
     heap_.RemoveLastBlock();
-    if (is_free) grow_heap();  // The block may be most of the heap.
+    if (is_free) GrowHeap(end);  // The block may be most of the heap.
     loan_batch_ = grace_periods_.GetOpenBatch();
   }
   if (heap_.GetEnd() > end) {
@@ -191,10 +191,25 @@ LoanStatus ValueCache::ResizeLoan(size_t bytes) {
     loan_batch_ = grace_periods_.GetOpenBatch();
   }
   if (!grace_periods_.Poll(loan_batch_)) return LoanStatus::kAwaitingReaders;
-  grow_heap();
-  stats_.cache_capacity_bytes.Set(heap_.GetBytes());
+  GrowHeap(budget_bytes_ / kGranuleBytes);
+  loan_end_ = end;
+  stats_.cache_capacity_bytes.Set(GetCapacityBytes());
   stats_.loan_bytes.Set(bytes);
   return LoanStatus::kResized;
+}
+
+bool ValueCache::CanGrowHeap(BlockRef end) const {
+  return size_t{heap_.GetEnd()} + BlockHeap::kMinGranuleCount <= end;
+}
+
+bool ValueCache::GrowHeap(BlockRef end) {
+  if (!CanGrowHeap(end)) return false;
+  heap_.ExtendEnd(end);
+  return true;
+}
+
+size_t ValueCache::GetCapacityBytes() const {
+  return CanGrowHeap(loan_end_) ? (loan_end_ - heap_.GetBegin()) * kGranuleBytes : heap_.GetBytes();
 }
 
 void ValueCache::StoreValue(Block& block, SlotId slot, const IndexKey& key, std::string_view value,
@@ -209,12 +224,12 @@ void ValueCache::StoreValue(Block& block, SlotId slot, const IndexKey& key, std:
 }
 
 size_t ValueCache::GetReserveBytes() const {
-  return std::min(heap_.GetBytes() / kMinReserveDivisor + fragmentation_bytes_,
-                  heap_.GetBytes() / kMaxReserveDivisor);
+  return std::min(GetCapacityBytes() / kMinReserveDivisor + fragmentation_bytes_,
+                  GetCapacityBytes() / kMaxReserveDivisor);
 }
 
 bool ValueCache::IsOverfull() const {
-  return policy_.GetBytes() + GetReserveBytes() > heap_.GetBytes();
+  return policy_.GetBytes() + GetReserveBytes() > GetCapacityBytes();
 }
 
 void ValueCache::EvictByPolicy() {
@@ -289,7 +304,7 @@ void ValueCache::StartSweep(uint32_t granule_count) {
     BlockRef first = policy_.GetCandidate();
     if (first == 0) return;
     fragmentation_bytes_ = std::min(fragmentation_bytes_ + kFragmentationStepBytes,
-                                    heap_.GetBytes() / kMaxReserveDivisor);
+                                    GetCapacityBytes() / kMaxReserveDivisor);
     if (memory_.GetBlock(first).granule_count >= granule_count) {
       Evict(first);
       Retire(first);

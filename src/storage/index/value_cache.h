@@ -68,6 +68,11 @@ class ValueCache {
   LoanStatus ResizeLoan(size_t bytes);
 
  private:
+  bool CanGrowHeap(BlockRef end) const;
+  // Extends the heap up to `end` and returns true, if a block fits in between.
+  bool GrowHeap(BlockRef end);
+  // Returns the size of the heap, with the part of the loan that it has not yet taken.
+  size_t GetCapacityBytes() const;
   void StoreValue(Block& block, SlotId slot, const IndexKey& key, std::string_view value,
                   Location location);
   // Returns how many hits on a block count as one, given the number of values that it displaces.
@@ -102,6 +107,9 @@ class ValueCache {
   uint32_t sweep_granule_count_ = 0;
 
   const size_t budget_bytes_;
+  // The heap grows up to this offset only when it has no free block, since a recall evicts whatever
+  // the loan holds.
+  BlockRef loan_end_ = 0;
   uint64_t loan_batch_ = 0;  // In which the heap last gave up memory at its end.
   size_t table_limit_;
   // The heap has given up the memory below this offset, which readers may use until the batch

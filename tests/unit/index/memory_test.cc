@@ -20,6 +20,19 @@ void FillCache(TestIndex& index, uint64_t first_id) {
   }
 }
 
+// Leaves an empty cache whose heap includes a loan of `bytes`.
+void SetAndUseLoan(TestIndex& index, size_t bytes) {
+  index.SetLoan(bytes);
+  const std::string value(4 * kKiB, 'v');
+  const char* const loan = index.GetPartition().GetLoanRegion().data();
+  uint64_t id = 0;
+  do {
+    index.Put(0, ++id, value);
+  } while (index.LookUp(0, id).value.data() < loan);
+  index.GetPartition().DropTable({0});
+  index.CollectAllGarbage();
+}
+
 TEST(IndexMemoryTest, KeyTakesAbout20BytesAtEveryTableSize) {
   for (const SlotId slot_count : {1, 256}) {
     TestIndex index(2 * kMemoryBytes, /*file_bytes=*/64 * kGiB);
@@ -167,9 +180,27 @@ TEST(IndexMemoryTest, LoanGrowsOnlyTheCacheAndIsReturnedAfterItsReaders) {
   EXPECT_LT(index.GetStats().cache_bytes.Get(), kMemoryBytes);
 }
 
+TEST(IndexMemoryTest, RecallEvictsNoValueThatFitsWithoutTheLoan) {
+  TestIndex index(kMemoryBytes);
+  const IndexStats& stats = index.GetStats();
+  const std::string value(500, 'v');
+  uint64_t id = 0;
+  const auto fill_to_percent = [&](size_t percent) {
+    while (stats.cache_bytes.Get() * 100 <
+           (stats.cache_capacity_bytes.Get() - stats.loan_bytes.Get()) * percent) {
+      index.Put(0, id++, value);
+    }
+  };
+  fill_to_percent(85);
+  index.SetLoan(kMiB / 2);
+  fill_to_percent(95);
+  index.SetLoan(0);
+  EXPECT_EQ(stats.cached_value_count.Get(), id);
+}
+
 TEST(IndexMemoryTest, LoanIsReturnedAfterTablesEvictedAValueThatReachedIntoIt) {
   TestIndex index(kMiB);
-  index.SetLoan(50 * kKiB);
+  SetAndUseLoan(index, 50 * kKiB);
   index.Put(0, 0, std::string(72 * kKiB, 'v'));
   for (uint64_t id = 0; index.Reserve(1); ++id) index.Put(1, id);
   index.SetLoan(0);
@@ -187,7 +218,7 @@ TEST(IndexMemoryTest, LoanIsReturnedAfterTablesEvictedAValueThatReachedIntoIt) {
 TEST(IndexMemoryTest, CollectionOfAFullIndexEndsAfterALoanIsReturned) {
   for (size_t value_size = 0; value_size < 256; value_size += 16) {
     TestIndex index(kMiB);
-    index.SetLoan(64 * kKiB);
+    SetAndUseLoan(index, 64 * kKiB);
     for (uint64_t id = 0; id < 2000; ++id) index.Put(0, id, std::string(value_size, 'v'));
     index.SetLoan(0);
     PartitionIndex& partition = index.GetPartition();
