@@ -17,7 +17,7 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 - Two cold starts on oversubscribed processors delayed a call by 10 and 14 s. Dropping a pending leader that needs a copy may leave its slot waiting for an empty voter's.
 - `force-recover` exits 0 with "No slot is stopped" until the dead nodes are marked down.
 - One failover took 4.9 s, probably because an authentication to a frozen etcd member waits 3.25 s.
-- No alert covers a dead etcd member, or the expiry of the etcd client certificate or of a CA.
+- No alert covers a dead etcd member, or the expiry of the etcd client certificate.
 - Before `cluster init`, `/health` says that etcd is unavailable. The read-only role can run `wait-healthy`.
 - A 2-to-3 split stopped writes for 10 s once in a cluster of mixed releases.
 - `local start` once did not return within 25 s after `restore-metadata`.

@@ -34,8 +34,8 @@ class FrontendHost {
   virtual const protocol::LoadReport& GetLoadReport() const = 0;
   virtual ReplicationStatistics GetReplicationStatistics() const = 0;
   virtual ClusterStatistics CollectClusterStatistics() const = 0;
-  // Returns a Unix time in seconds, or 0 if peers use no TLS.
-  virtual uint64_t GetPeerCertificateExpiryTime() const = 0;
+  // Returns a Unix time in seconds, or 0 without TLS.
+  virtual uint64_t GetCertificateExpiryTime() const = 0;
 };
 
 struct FrontendOptions {

@@ -37,6 +37,13 @@ absl::Status Assign(T& destination, absl::StatusOr<T> result) {
   return absl::OkStatus();
 }
 
+// Both ports have the same certificate, but only the peers' context is sure to know its CA.
+uint64_t FindCertificateExpiryTime(const SecurityOptions& security) {
+  const io::TlsEndpoint& endpoint =
+      security.peers.acceptor_tls.IsEnabled() ? security.peers.acceptor_tls : security.clients.tls;
+  return endpoint.IsEnabled() ? endpoint.context->GetExpiryTime() : 0;
+}
+
 class WiredNode final : public Node,
                         private control::AgentHost,
                         private FrontendHost,
@@ -71,12 +78,16 @@ class WiredNode final : public Node,
     frontend_->SetAccessPolicy(security.clients);
     network_->SetSecurity(security.peers);
     clock_probe_.SetSecurity(security);
-    peer_tls_ = security.peers.acceptor_tls;
+    certificate_expiry_time_ = FindCertificateExpiryTime(security);
   }
 
   std::string DescribeProblem(NodeCondition condition) const override {
     if (!IsHealthy()) return "a serving core or the disk has stalled";
     if (condition == NodeCondition::kLive) return "";
+    if (condition != NodeCondition::kReady && certificate_expiry_time_ != 0 &&
+        environment_.control_loop.GetUnixTimeMs() / 1000 > certificate_expiry_time_) {
+      return "the node's TLS certificate or one of its issuers has expired";
+    }
     if (condition == NodeCondition::kHealthy) {
       return map_ == nullptr ? DescribeMetadataProblem(agent_->GetStatus())
                              : DescribeServiceProblem(*map_, options_.node, BuildHealthReport(),
@@ -343,9 +354,7 @@ class WiredNode final : public Node,
     return statistics;
   }
 
-  uint64_t GetPeerCertificateExpiryTime() const override {
-    return peer_tls_.IsEnabled() ? peer_tls_.context->GetExpiryTime() : 0;
-  }
+  uint64_t GetCertificateExpiryTime() const override { return certificate_expiry_time_; }
 
   void OnPartitionRecovered() override {
     if (++recovered_partition_count_ < identity_.partition_count) return;
@@ -409,7 +418,7 @@ class WiredNode final : public Node,
   ClockProbe clock_probe_{environment_.control_loop, leases_.GetClusterClock(),
                           environment_.metadata_store, options_.security};
   JoinTracker join_tracker_{options_.node};
-  io::TlsEndpoint peer_tls_ = options_.security.peers.acceptor_tls;
+  uint64_t certificate_expiry_time_ = FindCertificateExpiryTime(options_.security);
 
   control::MapFile upgraded_map_file_{environment_.control_loop, environment_.file_system};
   control::MapPointer upgraded_map_;  // That of an earlier release, while the partitions recover.

@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <ctime>
 
 #include "base/check.h"
@@ -28,6 +29,30 @@ std::tm ConvertTime(const ASN1_TIME* time) {
   std::tm result{};
   ASN1_TIME_to_tm(time, &result);
   return result;
+}
+
+// Returns the earliest expiry time on the path from the certificate to a trusted CA, or on as much
+// of that path as `handle` knows.
+int64_t FindChainExpiryTime(SSL_CTX* handle) {
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(handle, &intermediates);
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verifier(
+      X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  const bool is_initialized =
+      verifier != nullptr &&
+      X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(handle),
+                          SSL_CTX_get0_certificate(handle), intermediates) == 1;
+  SLOTKV_CHECK(is_initialized, "{}", TakeOpenSslError());
+  X509_STORE_CTX_set_flags(verifier.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  X509_verify_cert(verifier.get());  // A failure also leaves the path.
+  ERR_clear_error();
+  const STACK_OF(X509)* const path = X509_STORE_CTX_get0_chain(verifier.get());
+  int64_t expiry_time = INT64_MAX;
+  for (int index = 0; index < sk_X509_num(path); ++index) {
+    std::tm end = ConvertTime(X509_get0_notAfter(sk_X509_value(path, index)));
+    expiry_time = std::min<int64_t>(expiry_time, timegm(&end));
+  }
+  return expiry_time;
 }
 
 // Replaces OpenSSL's prompt on the terminal.
@@ -116,12 +141,12 @@ absl::Status Context::LoadCertificate() {
   const X509* const certificate = SSL_CTX_get0_certificate(handle_);
   std::tm start = ConvertTime(X509_get0_notBefore(certificate));
   std::tm end = ConvertTime(X509_get0_notAfter(certificate));
-  expiry_time_ = timegm(&end);
+  expiry_time_ = std::min<int64_t>(timegm(&end), FindChainExpiryTime(handle_));
   const std::time_t now = std::time(nullptr);
-  if (now >= timegm(&start) && now <= expiry_time_) return absl::OkStatus();
+  if (now >= timegm(&start) && now <= timegm(&end)) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("the certificate in {} {}: it is valid from {:%F %T} to {:%F %T} UTC", path,
-                  now > expiry_time_ ? "has expired" : "is not yet valid", start, end));
+                  now > timegm(&end) ? "has expired" : "is not yet valid", start, end));
 }
 
 }  // namespace slotkv::tls

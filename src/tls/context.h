@@ -37,7 +37,8 @@ class Context {
   Side GetSide() const { return side_; }
   const ContextOptions& GetOptions() const { return options_; }
   SSL_CTX* GetHandle() const { return handle_; }
-  // Returns the Unix time in seconds at which the certificate expires, or 0 if there is none.
+  // Returns the Unix time in seconds at which the certificate or one of its known issuers expires,
+  // or 0 if there is no certificate.
   int64_t GetExpiryTime() const { return expiry_time_; }
   // Returns whether clients accept the certificate for `host`, a name or an IP address.
   // Requires: the context has a certificate.

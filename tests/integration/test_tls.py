@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 import ssl
+import time
 
 import pytest
 import redis
@@ -14,6 +15,7 @@ import redis
 from harness.bench import Bench, read_report
 from harness.certificates import CertificateAuthority, run_openssl
 from harness.cluster import DEFAULT_SETTINGS
+from harness.monitoring import fetch_path, get_metrics_address
 from harness.programs import MAX_VALUE_BYTES, TIMEOUT_SECONDS, format_flags, wait_until
 from harness.reload import reload_node, reload_nodes
 from harness.wire import encode_command
@@ -209,6 +211,46 @@ def test_certificate_is_reloaded_without_closing_connections(cluster, authority,
     assert get_fingerprint() != old_fingerprint
     assert client.client_id() == client_id
     assert client.info("security")["tls_certificate_expiry_time"] > old_expiry_time
+
+
+def issue_chain(root, intermediate, intermediate_days):
+    root.sign_authority(intermediate, intermediate_days)
+    certificate = intermediate.issue_certificate("node")
+    certificate.path.write_bytes(certificate.path.read_bytes() + intermediate.path.read_bytes())
+    return certificate
+
+
+@pytest.mark.parametrize("root_days, intermediate_days", [(10, 20), (20, 10)])
+def test_expiry_time_is_the_earliest_of_the_chain(cluster, authority, other_authority, tmp_path,
+                                                  root_days, intermediate_days):
+    authority.sign_authority(authority, root_days)
+    certificate = issue_chain(authority, other_authority, intermediate_days)
+    retired = CertificateAuthority(tmp_path / "retired-authority")
+    retired.sign_authority(retired, days=1)
+    authority.path.write_bytes(retired.path.read_bytes() + authority.path.read_bytes())
+    cluster.programs.environment["SLOTKV_TLS_CA_FILE"] = str(authority.path)
+    start_configured_cluster(cluster, tmp_path / "node.toml",
+                             **get_node_settings(authority, certificate))
+    info = cluster.connect_to_node(ssl=True, ssl_ca_certs=authority.path).info("security")
+    assert round((info["tls_certificate_expiry_time"] - time.time()) / 86400) == 10
+
+
+def test_node_with_an_expired_chain_is_not_healthy(cluster, authority, other_authority, tmp_path):
+    certificate = issue_chain(authority, other_authority, intermediate_days=20)
+    cluster.programs.environment["SLOTKV_TLS_CA_FILE"] = str(authority.path)
+    # Peers with TLS would refuse the reload.
+    start_configured_cluster(cluster, tmp_path / "node.toml", peer_tls="off",
+                             **get_node_settings(authority, certificate))
+    address = get_metrics_address(cluster, 0)
+    issue_chain(authority, other_authority, intermediate_days=-1)
+    reload_node(cluster, 0)
+    for path in "/health", "/restartable":
+        status, text = fetch_path(address, path)
+        assert status == 503 and "has expired" in text
+    assert fetch_path(address, "/live")[0] == 200
+    issue_chain(authority, other_authority, intermediate_days=20)
+    reload_node(cluster, 0)
+    wait_until(lambda: fetch_path(address, "/health")[0] == 200)
 
 
 def test_plaintext_cluster_moves_to_tls_under_load(cluster, authority, tmp_path):

@@ -82,9 +82,7 @@ uint64_t GetUptimeSeconds(Source source) {
 }
 
 uint64_t GetCertificateExpiryTime(Source source) {
-  const server::ClientAccessPolicy& policy = source.GetNode().access;
-  return policy.tls.IsEnabled() ? policy.tls.context->GetExpiryTime()
-                                : source.GetNode().context.host.GetPeerCertificateExpiryTime();
+  return source.GetNode().context.host.GetCertificateExpiryTime();
 }
 
 uint64_t GetClientLimitBytes(Source source) {
@@ -201,7 +199,7 @@ constexpr NodeStatistic kSecurityStatistics[] = {
     {"tls_certificate_expiry_time",
      GetCertificateExpiryTime,
      {"tls_certificate_expiry_timestamp_seconds",
-      "When the node's certificate expires; 0 without TLS."}},
+      "When the node's certificate or one of its issuers expires; 0 without TLS."}},
     {"plaintext_clients",
      SumAccess<&AccessStats::plaintext_connection_count>,
      {R"(transport_connections{transport="plaintext"})", "Open client connections, by transport."}},

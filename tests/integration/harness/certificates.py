@@ -23,8 +23,17 @@ class CertificateAuthority:
         directory.mkdir()
         self.path = directory / "ca.pem"
         self._key_path = directory / "ca.key"
-        run_openssl("req", "-x509", "-newkey", *KEY_OPTIONS["ec"], "-noenc", "-days", 30,
+        run_openssl("req", "-x509", "-newkey", *KEY_OPTIONS["ec"], "-noenc", "-days", 365,
                     "-subj", f"/O={directory.name}", "-keyout", self._key_path, "-out", self.path)
+
+    def sign_authority(self, authority, days):
+        """Replaces the certificate of `authority`, which may be this one, by one issued here."""
+        request = run_openssl("req", "-new", "-key", authority._key_path,
+                              "-subj", f"/O={authority.path.parent.name}",
+                              "-addext", "basicConstraints=critical,CA:TRUE")
+        authority.path.write_bytes(run_openssl(
+            "x509", "-req", "-CA", self.path, "-CAkey", self._key_path, "-days", days,
+            "-copy_extensions", "copy", stdin=request))
 
     def issue_certificate(self, name, hosts="IP:127.0.0.1", days=30, key_type="ec",
                           usage="serverAuth,clientAuth"):

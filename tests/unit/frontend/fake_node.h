@@ -89,7 +89,7 @@ class FakeNode final : private storage::Store,
   const protocol::LoadReport& GetLoadReport() const override { return load_report; }
   server::ReplicationStatistics GetReplicationStatistics() const override { return {}; }
   server::ClusterStatistics CollectClusterStatistics() const override { return {}; }
-  uint64_t GetPeerCertificateExpiryTime() const override { return 0; }
+  uint64_t GetCertificateExpiryTime() const override { return 0; }
 
   io::EventLoop& control_loop_;
   storage::Store* store_;
