@@ -1,7 +1,32 @@
-# A `chmod` made an interrupted import start again
+# A repeated import or restore started again, and reverted newer writes
 
 **Found by** an independent model tester of the bulk commands. After a kill and a `chmod` of the input, the repeated import said that the files had changed, and wrote every row again, over newer puts.
+The author of the fix found the other cases.
 
-**Cause.** The checkpoint identifies the input by its change time, and the manual listed only modifications.
+**Cause.** A command that did not recognize its checkpoint took itself for a new write.
 
-**Decision.** The manual now names these cases, and the behavior stays. The modification time can be set back, so a resumption by it could silently mix two inputs, and a checksum would read a terabyte once more.
+| After the interruption | Why it was not recognized | Now |
+|---|---|---|
+| `chmod`, `chown`, `touch`, a link, a copy in place | The input was identified by inode and change time. | It resumes if a checksum of the rows that were sent matches. |
+| The files are moved or copied | The checkpoint's key has their paths. | A second key finds it by samples of the files, and the command is refused. |
+| 24 hours pass | The checkpoint had expired. | It stays, and the command is refused. |
+| Other IDs are imported from those paths, or another dump is merged | That command deleted the checkpoint. | It leaves a record, and the repetition is refused. |
+| The rows that were not yet sent change, or a merge's tables are dropped | It counted as a new write. | It is refused. |
+| `slotkv` is upgraded from 0.2.0 | An import's checkpoint had another key. | It is refused. |
+
+A refusal names `--resume` or `--restart`. Files that differ in a row that was sent are a new import, as before.
+
+**Rejected.**
+
+- Only documenting it, which was the first decision.
+- The modification time: it can be set back, and `touch` changes it.
+- Resuming in every case: an operator who imports last month's files to roll a table back would get exit 0 and half of the rows.
+
+**What remains.** The deletion of the checkpoint completes a command. One that is killed between that and its exit has succeeded, so its repetition is a new write.
+If the outcome of that deletion is unknown, the command now succeeds with a message. A checkpoint of 0.2.0 still expires after 24 hours.
+
+**Cost.** A checksum of each row, and four more requests per import. After a change of attributes, the sent rows are read again. A job that is
+repeated a day later stops until it gets a flag. A command that is never finished leaves up to three keys, of up to about 130 KB. The checkpoint has version 4.
+
+**Tests.** `test_import_resumes_after_changes_of_file_attributes`, `test_*_that_may_be_a_repetition_is_refused` and `test_import_notices_a_change_of_one_written_row` in
+`tests/integration/test_bulk_ownership.py`, and `test_interrupted_import_of_the_release_is_not_repeated_by_default`.

@@ -1,11 +1,14 @@
 """Upgrades a loaded cluster from the programs of --released-bin-directory, one node at a time."""
 
+import numpy
 import pytest
 import redis
 
 import faults
 from harness.batch_proxy import open_batch_proxy
-from harness.bulk import connect_native_client, continue_process, pause_with_dropped_write
+from harness.bulk import (ArrayFiles, connect_native_client, continue_process, export_table,
+                          get_error, get_write_position, kill_process_when,
+                          pause_with_dropped_write)
 from harness.programs import wait_until
 from test_wall_clock import (
     TIME_TO_LIVE_SECONDS,
@@ -93,6 +96,23 @@ def test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks(pytestc
 
     wait_until(try_write)
     wait_until(lambda: client.get(key) is None)
+
+
+def test_interrupted_import_of_the_release_is_not_repeated_by_default(
+    pytestconfig, cluster, tmp_path
+):
+    start_released_cluster(pytestconfig, cluster)
+    ids = numpy.arange(5000)
+    files = ArrayFiles(tmp_path, "input").save_arrays(ids, ids)
+    command = ["import", "--table", "items", *files.flags]
+    program = f"{pytestconfig.getoption('--released-bin-directory')}/slotkv"
+    kill_process_when(
+        cluster.programs.start_process(program, *command, "--max-rate=50", "--seed", cluster.seed),
+        lambda: get_write_position(cluster) > 0)
+    assert "another release" in get_error(cluster, *command)
+    cluster.run_cli(*command, "--restart")
+    assert get_write_position(cluster) == 0
+    export_table(cluster, tmp_path, "items").assert_contents(ids, ids.reshape(-1, 1))
 
 
 def test_released_nodes_discard_the_write_of_a_replaced_restore(pytestconfig, cluster, tmp_path):

@@ -58,9 +58,9 @@ def test_repeated_dump_and_export_have_the_writes_since_the_interrupted_run(
     files.assert_contents(IDS, ROWS + 1)
 
 
-@pytest.mark.parametrize("flags", [[], ["--resume"]], ids=["repeated", "resumed"])
+@pytest.mark.parametrize("case", ["repeated", "resumed", "resumed too late"])
 def test_export_completes_after_a_failure_between_its_renames(shared_cluster, tmp_path, table,
-                                                              flags):
+                                                              case):
     import_arrays(shared_cluster, tmp_path, table, IDS, ROWS)
     files = ArrayFiles(tmp_path, "output")
     command = ["export", "--table", table, *files.flags]
@@ -76,8 +76,10 @@ def test_export_completes_after_a_failure_between_its_renames(shared_cluster, tm
     os.rename(tmp_path / "moved", partial_path)
     assert files.rows.exists() and not files.ids.exists()
     import_arrays(shared_cluster, tmp_path, table, IDS, ROWS + 1)
-    shared_cluster.run_cli(*command, *flags)
-    files.assert_contents(IDS, ROWS if flags else ROWS + 1)
+    if case == "resumed too late":
+        os.utime(files.checkpoint, (0, 0))
+    shared_cluster.run_cli(*command, *([] if case == "repeated" else ["--resume"]))
+    files.assert_contents(IDS, ROWS if case == "resumed" else ROWS + 1)
     assert sorted(tmp_path.glob("output*")) == [files.ids, files.rows]
 
 

@@ -1,11 +1,16 @@
 """An import or restore that was interrupted, paused or superseded reverts no client's write."""
 
+import os
+import shutil
+
 import numpy
 import pytest
 
-from harness.bulk import (ArrayFiles, connect_native_client, continue_process, get_error,
-                          get_write_position, import_arrays, kill_process_when, pause_process_when,
-                          pause_with_unwritten_batches, start_cli)
+from harness.bulk import (CHECKPOINT_PATTERN, ArrayFiles, connect_native_client, continue_process,
+                          get_error, get_write_position, import_arrays, import_client_package,
+                          kill_process_when, pause_process_when, pause_with_unwritten_batches,
+                          start_cli)
+from harness.programs import KIB, MIB
 
 ROW_COUNT = 20_000
 IDS = numpy.arange(ROW_COUNT)
@@ -67,6 +72,88 @@ def test_resumed_import_writes_each_row_once(cluster, client, tmp_path):
     expected_rows = change_written_rows(table)
     assert "Resuming after" in cluster.run_cli(*command).stderr
     numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
+
+
+def replace_with_copy(path):
+    os.rename(shutil.copy(path, f"{path}.copy"), path)
+
+
+def advance_checkpoint_age(cluster, hours):
+    client = cluster.connect_to_cluster()
+    for key in list(client.scan_iter(match=CHECKPOINT_PATTERN, count=1000)):
+        if (seconds := client.ttl(key)) > 0:
+            client.expire(key, seconds - hours * 3600)
+
+
+def test_import_resumes_after_changes_of_file_attributes(cluster, client, tmp_path):
+    table = client.create_table("items", "int64", 4)
+    files = ArrayFiles(tmp_path, "ones").save_arrays(IDS, ONES)
+    command = ["import", "--table", "items", *files.flags]
+    kill_process_when(*start_slowly(cluster, command))
+    files.rows.chmod(0o400)
+    os.link(files.ids, tmp_path / "link")
+    position = get_write_position(cluster)
+    kill_process_when(start_slowly(cluster, command)[0],
+                      lambda: get_write_position(cluster) > position + 100)
+    expected_rows = change_written_rows(table)
+    files.ids.touch()
+    replace_with_copy(files.rows)
+    cluster.run_cli(*command)
+    numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
+
+
+@pytest.mark.parametrize("cause", ["other paths", "24 hours", "other files", "other contents"])
+def test_import_that_may_be_a_repetition_is_refused(cluster, client, tmp_path, cause):
+    table, command = prepare_import(client, tmp_path)
+    files = ArrayFiles(tmp_path, "ones")
+    kill_process_when(*start_slowly(cluster, command))
+    table.delete_rows([0])
+    expected_rows = ONES.copy()
+    if cause == "other paths":
+        command[3:] = ArrayFiles(tmp_path, "copy").save_arrays(IDS, ONES).flags
+    elif cause == "24 hours":
+        advance_checkpoint_age(cluster, hours=25)
+    elif cause == "other files":
+        files.save_arrays([-1], ONES[:1])
+        cluster.run_cli(*command)
+        files.save_arrays(IDS, ONES)
+    else:
+        expected_rows[ROW_COUNT // 2:] = 3
+        files.save_arrays(IDS, expected_rows)
+    expected_rows[0] = 0
+    for flags in ([], ["--overwrite"]):
+        assert cause in get_error(cluster, *command, *flags)
+    cluster.run_cli(*command, "--resume", "--overwrite")
+    numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
+
+
+def test_import_notices_a_change_of_one_written_row(cluster, client, tmp_path):
+    table, command = prepare_import(client, tmp_path)
+    changed_row = 200  # No sample of the file covers it.
+    kill_process_when(start_slowly(cluster, command)[0],
+                      lambda: get_write_position(cluster) > changed_row)
+    rows = ONES.copy()
+    rows[changed_row, -1] = 2
+    ArrayFiles(tmp_path, "ones").save_arrays(IDS, rows)
+    assert "files have changed" in cluster.run_cli(*command, "--resume").stderr
+    numpy.testing.assert_array_equal(table.get_rows(IDS)[0], rows)
+
+
+@pytest.mark.parametrize("cause", ["24 hours", "another dump"])
+def test_merge_that_may_be_a_repetition_is_refused(cluster, client, tmp_path, cause):
+    cluster.run_cli("dump", tmp_path / "other.dump")
+    command = [*prepare_restore(cluster, client, tmp_path / "all.dump"), "--merge"]
+    kill_process_when(*start_slowly(cluster, command))
+    expected_values = change_written_keys(client)
+    if cause == "24 hours":
+        advance_checkpoint_age(cluster, hours=25)
+    else:
+        cluster.run_cli("restore", "--merge", tmp_path / "other.dump")
+        expected_values = [b"old"] * len(KEYS)
+    assert cause in get_error(cluster, *command)
+    cluster.run_cli(*command, "--resume" if cause == "24 hours" else "--restart")
+    assert client.get_many(KEYS) == expected_values
+    assert list(client.scan_keys(b"slotkv:checkpoint:")) == []
 
 
 def test_resumed_import_keeps_the_last_row_of_a_repeated_id(cluster, client, tmp_path):
@@ -151,3 +238,28 @@ def test_concurrent_restores_of_different_dumps_do_not_mix(cluster, client, tmp_
         assert len(restored_values) == 1, errors
         assert set(client.get_many(KEYS)) == restored_values
         client.delete_many(KEYS)
+
+
+def test_run_that_was_refused_for_space_repeatedly_resumes(cluster, other_cluster, tmp_path):
+    other_cluster.create()
+    cluster.create(cores=2, disk=256 * MIB)
+    cluster.wait_until_settled()
+    # The checkpoint is in the other partition, which does not fill.
+    keys = [b"{a}%d" % index for index in range(500)]
+    value = bytes(32 * KIB)
+    command = ["restore", "--merge", tmp_path / "all.dump"]
+    with connect_native_client(other_cluster) as client:
+        client.put_many(dict.fromkeys(keys, value))
+    other_cluster.run_cli("dump", tmp_path / "all.dump")
+    with connect_native_client(cluster) as client:
+        client.put_many(dict.fromkeys(keys, b"other"))
+        filler_keys = [b"{a}filler%d" % index for index in range(4096)]
+        with pytest.raises(import_client_package().Error, match="disk limit"):
+            client.put_many(dict.fromkeys(filler_keys, value))
+        for _ in range(3):
+            assert "disk limit" in get_error(cluster, *command)
+        cluster.kill_processes(0, 1, 2)
+        cluster.run_local("start", "--disk", 512 * MIB)
+        cluster.wait_until_settled()
+        cluster.run_cli(*command)
+        assert set(client.get_many(keys)) == {value}

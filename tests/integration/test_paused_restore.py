@@ -47,6 +47,10 @@ def test_paused_import_does_not_overwrite_one_with_regenerated_ids(cluster, tmp_
         cluster.run_cli(*command)
         continue_process(process, expected_status=1)
         assert set(table.get_rows(ids)[0].flat) == {-1}
+        [(_, checkpoint)] = client.scan(b"slotkv:checkpoint:import:")
+        assert checkpoint.split()[1] == b"superseded"
+        files.save_arrays(ids, ids)
+        cluster.run_cli(*command, "--restart")
         assert list(client.scan_keys(b"slotkv:checkpoint:")) == []
 
 

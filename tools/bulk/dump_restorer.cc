@@ -85,6 +85,17 @@ void CheckTargetIsEmpty(Client& client, std::string_view restore_name, bool shou
   }
 }
 
+// Returns the marker that exists while an interrupted restore of `dump_id` has lost its checkpoint
+// to that of another dump.
+WriteCheckpoint LoadSupersededMarker(Client& client, const std::string& dump_id,
+                                     std::chrono::microseconds timeout) {
+  return {client, "superseded:" + dump_id, dump_id, /*should_restart=*/true, timeout};
+}
+
+bool HasSentItems(const std::optional<State>& state) {
+  return state && state->GetReservedPosition() > 0;
+}
+
 }  // namespace
 
 DumpRestorer::DumpRestorer(const std::filesystem::path& path) {
@@ -202,6 +213,10 @@ void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
   const std::optional<State> own_state = checkpoint.GetState();
   if (own_state && own_state->target_version != 0 &&
       !IsAbandoned(client, *own_state, options.should_restart)) {
+    if (has_other_keys_ && !options.should_restart && !options.should_resume &&
+        checkpoint.IsStale()) {
+      ThrowAmbiguousRepetition(kStaleCheckpointCause);
+    }
     State state = options.should_restart ? checkpoint.GetRestartState() : *own_state;
     state.target_version = own_state->target_version;
     if (!options.should_restart) {
@@ -218,7 +233,21 @@ void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
         "a restore of another dump has begun to write to this cluster; if it has ended, pass "
         "--restart");
   }
+  WriteCheckpoint marker =
+      LoadSupersededMarker(client, std::to_string(reader_->GetDumpId()), options.timeout);
+  if (has_other_keys_ && !options.should_restart &&
+      (HasSentItems(own_state) || marker.GetState()) &&
+      FindKey(client, {.includes_values = false})) {
+    ThrowError(
+        "an interrupted restore of this dump cannot resume, because its tables were dropped or "
+        "another dump was restored; pass --restart to write every key again, also over newer "
+        "writes");
+  }
+  if (HasSentItems(other_state)) {
+    LoadSupersededMarker(client, checkpoint.GetLoadedInputVersion(), options.timeout).Save({});
+  }
   checkpoint.TakeOver(checkpoint.GetRestartState());
+  marker.Remove();
   // Another restore may have run from start to end since the checkpoint was loaded.
   CheckTargetIsEmpty(client, GetRestoreName(), options.should_merge);
   checkpoint.Save({.target_version = kCheckedTargetVersion});

@@ -23,6 +23,7 @@ class DumpRestorer {
     std::chrono::microseconds timeout{};  // Of each request.
     bool should_merge = false;
     bool should_restart = false;
+    bool should_resume = false;     // Even if WriteCheckpoint::IsStale().
     bool should_overwrite = false;  // See ResumableWriter::Options::may_write_twice.
   };
 

@@ -15,6 +15,10 @@ using Range = WriteCheckpoint::Range;
 // One save of the checkpoint, which takes a round trip, serves about this many batches.
 constexpr uint64_t kBatchCountPerRange = 4;
 
+bool IsRefusedForSpace(Status status) {
+  return status == Status::kDiskFull || status == Status::kIndexFull;
+}
+
 }  // namespace
 
 void CheckTableExists(const Table& table) {
@@ -33,6 +37,8 @@ ResumableWriter::ResumableWriter(Client& client, WriteCheckpoint& checkpoint, Op
       options_(std::move(options)),
       repeated_position_(checkpoint.GetState()->GetReservedPosition()),
       unlogged_position_(checkpoint.GetState()->unlogged_position),
+      resolved_position_(checkpoint.GetState()->resolved_position),
+      refused_positions_(checkpoint.GetState()->refused_positions),
       pipeline_(client, options_.max_rate, checkpoint.GetState()->written_position,
                 std::bind_front(&ResumableWriter::CompleteItems, this)) {}
 
@@ -62,6 +68,7 @@ void ResumableWriter::SendPendingBatches() {
   if (!range.encoded_items.empty()) {
     WriteCheckpoint::State state = GetCurrentState();
     state.ranges.push_back(std::move(range));
+    state.input_checksum = pending_batches_.back().batch.input_checksum;
     SaveState(std::move(state));
   }
   for (PendingBatch& pending : std::exchange(pending_batches_, {})) SendBatch(std::move(pending));
@@ -89,18 +96,21 @@ void ResumableWriter::SendBatch(PendingBatch pending) {
       skipped_writes.push_back({protocol::ComputeSlot(item.key), item.id});
       continue;
     }
-    item.status = Status::kUnknownOutcome;
+    const bool is_resolved = position < resolved_position_;
+    if (is_resolved && !std::ranges::binary_search(refused_positions_, position)) continue;
+    item.status = is_resolved ? Status::kDiskFull : Status::kUnknownOutcome;
     (position < unlogged_position_ ? unlogged_items : items).push_back(item);
   }
   RetireWrites(client_, skipped_writes, checkpoint_.GetTimeout());
-  CompleteItems(unlogged_items, pending.end_position);
+  CompleteItems(unlogged_items, std::min(pending.end_position, unlogged_position_));
   pipeline_.SubmitItems(std::move(items), pending.end_position, std::move(pending.storage));
 }
 
 void ResumableWriter::Finish(uint64_t position) {
   WaitUntilWritten(UINT64_MAX);
-  SaveState(
-      {.target_version = checkpoint_.GetState()->target_version, .written_position = position});
+  SaveState({.target_version = checkpoint_.GetState()->target_version,
+             .written_position = position,
+             .input_checksum = checkpoint_.GetState()->input_checksum});
 }
 
 WriteCheckpoint::State ResumableWriter::GetCurrentState() const {
@@ -145,8 +155,7 @@ void ResumableWriter::CompleteItems(std::span<const WriteItem> items, uint64_t e
     if (status == Status::kOk || status == Status::kConditionFailed) continue;
     const bool is_unknown = item.id.is_repeated && status == Status::kUnknownOutcome;
     // The nodes repeat their refusal of an earlier run's attempt, although there may be space now.
-    const bool was_refused =
-        item.id.is_repeated && (status == Status::kDiskFull || status == Status::kIndexFull);
+    const bool was_refused = item.id.is_repeated && IsRefusedForSpace(status);
     if (!is_unknown && !was_refused && status != Status::kInvalidItem) ThrowWriteFailure(status);
     if (is_unknown) unknown_writes.push_back({protocol::ComputeSlot(item.key), item.id});
     const bool may_revert =
@@ -163,22 +172,54 @@ void ResumableWriter::CompleteItems(std::span<const WriteItem> items, uint64_t e
 }
 
 void ResumableWriter::WriteWithNewIds(std::vector<WriteItem> items, uint64_t end_position) {
+  absl::flat_hash_set<uint64_t> refused_nonces;
+  Status refusal = Status::kOk;
   for (int id_count = 1; !items.empty(); ++id_count) {
     Range range = CreateRange();
-    for (size_t index = 0; index < items.size(); ++index) {
-      range.AddItem(index, items[index].key);
-      items[index].id = range.GetId(index);
+    std::vector<WriteItem> attempts = items;
+    for (size_t index = 0; index < attempts.size(); ++index) {
+      range.AddItem(index, attempts[index].key);
+      attempts[index].id = range.GetId(index);
     }
     WriteCheckpoint::State state = GetUnloggedState(end_position);
     state.obsolete_ranges = {std::move(range)};
+    // An item that was refused may now take effect.
+    state.resolved_position = 0;
+    state.refused_positions.clear();
     checkpoint_.Save(std::move(state));
-    client_.WriteBatch(items);
-    std::erase_if(items, [&](const WriteItem& item) {
-      if (item.status == Status::kOk || item.status == Status::kConditionFailed) return true;
-      if (item.status == Status::kInvalidItem && id_count < kMaxNewIdCount) return false;
-      ThrowWriteFailure(item.status);
-    });
+    client_.WriteBatch(attempts);
+    std::vector<WriteItem> rejected_items;
+    for (size_t index = 0; index < attempts.size(); ++index) {
+      const Status status = attempts[index].status;
+      if (IsRefusedForSpace(status)) {
+        refusal = status;
+        refused_nonces.insert(items[index].id.nonce);
+      } else if (status == Status::kInvalidItem && id_count < kMaxNewIdCount) {
+        rejected_items.push_back(items[index]);
+      } else if (status != Status::kOk && status != Status::kConditionFailed) {
+        ThrowWriteFailure(status);
+      }
+    }
+    items = std::move(rejected_items);
   }
+  if (refusal == Status::kOk) return;
+  SaveRefusals(refused_nonces, end_position);
+  ThrowWriteFailure(refusal);
+}
+
+void ResumableWriter::SaveRefusals(const absl::flat_hash_set<uint64_t>& refused_nonces,
+                                   uint64_t end_position) {
+  WriteCheckpoint::State state = GetCurrentState();
+  state.resolved_position = std::max(resolved_position_, end_position);
+  for (const Range& range : state.ranges) {
+    for (const uint64_t position : range.ListPositions()) {
+      if (position < end_position ? refused_nonces.contains(range.GetId(position).nonce)
+                                  : std::ranges::binary_search(refused_positions_, position)) {
+        state.refused_positions.push_back(position);
+      }
+    }
+  }
+  checkpoint_.Save(std::move(state));
 }
 
 void ResumableWriter::CheckValuesAreStored(std::span<const WriteItem> items) {

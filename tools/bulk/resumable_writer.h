@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 #include <memory>
 #include <vector>
@@ -32,6 +34,7 @@ class ResumableWriter {
   struct Batch {
     std::vector<WriteItem> items;
     std::vector<uint64_t> positions;
+    uint64_t input_checksum = 0;  // Of the input up to the end of this batch.
   };
 
   // Requires: `checkpoint` has a state without obsolete ranges, and belongs to another client,
@@ -69,6 +72,9 @@ class ResumableWriter {
   WriteId GetId(uint64_t position) const;
   void CompleteItems(std::span<const WriteItem> items, uint64_t end_position);
   void WriteWithNewIds(std::vector<WriteItem> items, uint64_t end_position);
+  // Saves that the items before `end_position` are written, except for those whose recorded IDs
+  // have `refused_nonces`.
+  void SaveRefusals(const absl::flat_hash_set<uint64_t>& refused_nonces, uint64_t end_position);
   // Throws unless the key of each of `items` has that item's value and expiry time.
   void CheckValuesAreStored(std::span<const WriteItem> items);
 
@@ -76,7 +82,10 @@ class ResumableWriter {
   WriteCheckpoint& checkpoint_;
   const Options options_;
   const uint64_t repeated_position_;
-  const uint64_t unlogged_position_;  // Of the earlier runs.
+  // These three are of the earlier runs.
+  const uint64_t unlogged_position_;
+  const uint64_t resolved_position_;
+  const std::vector<uint64_t> refused_positions_;
   std::vector<PendingBatch> pending_batches_;
   WritePipeline pipeline_;
 };

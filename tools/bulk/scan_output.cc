@@ -31,6 +31,11 @@ constexpr size_t kTailBytes = 4 * kKiB;
 
 fs::path AppendSuffix(fs::path path, std::string_view suffix) { return path += suffix; }
 
+bool IsTooOld(const fs::path& checkpoint_path) {
+  return fs::last_write_time(checkpoint_path) <
+         fs::file_time_type::clock::now() - kMaxCheckpointAge;
+}
+
 // Tells the file that a checkpoint describes from one that has taken its name.
 uint64_t ComputeTailChecksum(const File& file, uint64_t size) {
   const size_t tail_size = std::min<uint64_t>(size, kTailBytes);
@@ -167,8 +172,7 @@ std::optional<std::string> ScanOutput::LoadCheckpoint() try {
 
 std::optional<std::string> ScanOutput::ResumeScan(const json& checkpoint) {
   if (!options_.should_resume) return "is of an interrupted run, and --resume was not passed";
-  if (fs::last_write_time(checkpoint_path_) <
-      fs::file_time_type::clock::now() - kMaxCheckpointAge) {
+  if (IsTooOld(checkpoint_path_)) {
     return fmt::format("is older than {} hours", kMaxCheckpointAge.count());
   }
   CheckPathsAreFree();
@@ -194,9 +198,9 @@ std::optional<std::string> ScanOutput::ResumeRenames(const json& checkpoint) {
     }
   }
   CheckPathsAreFree(renamed_count);
+  is_published_ = options_.should_resume && !IsTooOld(checkpoint_path_);
   RenameFiles(renamed_count);
   for (const File& file : std::span(files_).first(renamed_count)) fs::remove(file.GetPath());
-  is_published_ = options_.should_resume;
   if (is_published_) return std::nullopt;
   // The paths now hold this command's own earlier output.
   options_.should_overwrite = true;

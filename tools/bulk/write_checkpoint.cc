@@ -14,13 +14,16 @@
 namespace slotkv::tools {
 namespace {
 
-constexpr std::string_view kFormatVersion = "3";
+constexpr std::string_view kFormatVersion = "4";
 constexpr std::chrono::milliseconds kSaveInterval(500);
-constexpr std::chrono::hours kTimeToLive(24);
+constexpr std::chrono::hours kMaxAge(24);
+// Without its checkpoint, a repeated command writes every key again. The key has an expiry time
+// only for ReadSaveTime().
+constexpr std::chrono::years kTimeToLive(100);
 
 // The version, the input's version and the run's ID precede the numbers of the state.
 constexpr size_t kHeaderFieldCount = 3;
-constexpr size_t kStateFieldCount = 4;
+constexpr size_t kStateFieldCount = 7;
 constexpr size_t kRangeFieldCount = 4;
 
 using Range = WriteCheckpoint::Range;
@@ -29,13 +32,41 @@ struct FirstWriteConflict : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Returns whether the items of `range` are well-formed.
-bool AppendWrites(const Range& range, std::vector<SentWrite>& writes) {
+// Calls `visit` with the position and slot of each item. Returns whether they are well-formed.
+bool VisitItems(const Range& range, const std::function<void(uint64_t, SlotId)>& visit) {
   ByteReader reader(range.encoded_items);
-  for (uint64_t end_position = 0; reader.IsValid() && !reader.IsAtEnd(); ++end_position) {
-    end_position += reader.ReadVarint();
-    writes.push_back({reader.ReadFixed<SlotId>(), range.GetId(end_position)});
-    if (writes.back().slot >= kSlotCount) return false;
+  for (uint64_t position = 0; reader.IsValid() && !reader.IsAtEnd(); ++position) {
+    position += reader.ReadVarint();
+    const auto slot = reader.ReadFixed<SlotId>();
+    if (slot >= kSlotCount) return false;
+    visit(position, slot);
+  }
+  return reader.IsValid();
+}
+
+bool AppendWrites(const Range& range, std::vector<SentWrite>& writes) {
+  return VisitItems(range, [&](uint64_t position, SlotId slot) {
+    writes.push_back({slot, range.GetId(position)});
+  });
+}
+
+// Requires: `positions` is sorted.
+std::string EncodePositions(std::span<const uint64_t> positions) {
+  std::string bytes;
+  uint64_t previous_position = 0;
+  for (const uint64_t position : positions) {
+    AppendVarint(bytes, position - std::exchange(previous_position, position));
+  }
+  return absl::Base64Escape(bytes);
+}
+
+bool DecodePositions(const std::string& text, std::vector<uint64_t>& positions) {
+  std::string bytes;
+  if (!absl::Base64Unescape(text, &bytes)) return false;
+  ByteReader reader(bytes);
+  for (uint64_t position = 0; reader.IsValid() && !reader.IsAtEnd();) {
+    position += reader.ReadVarint();
+    positions.push_back(position);
   }
   return reader.IsValid();
 }
@@ -49,7 +80,10 @@ std::optional<WriteCheckpoint::State> DecodeState(std::span<const std::string> f
   fields = fields.subspan(kHeaderFieldCount);
   if (!absl::SimpleAtoi(fields[0], &state.target_version) ||
       !absl::SimpleAtoi(fields[1], &state.unlogged_position) ||
-      !absl::SimpleAtoi(fields[2], &obsolete_count) ||
+      !absl::SimpleAtoi(fields[2], &state.resolved_position) ||
+      !DecodePositions(fields[3], state.refused_positions) ||
+      !absl::SimpleAtoi(fields[4], &state.input_checksum) ||
+      !absl::SimpleAtoi(fields[5], &obsolete_count) ||
       !absl::SimpleAtoi(fields.back(), &state.written_position)) {
     return std::nullopt;
   }
@@ -77,6 +111,19 @@ std::optional<WriteCheckpoint::State> DecodeState(std::span<const std::string> f
 }
 
 }  // namespace
+
+void ThrowAmbiguousRepetition(std::string_view cause) {
+  ThrowError(
+      "an interrupted run has written a part of this input, and {}. Pass --resume to write only "
+      "the rest, or --restart to write everything again, also over newer writes",
+      cause);
+}
+
+std::vector<uint64_t> WriteCheckpoint::Range::ListPositions() const {
+  std::vector<uint64_t> positions;
+  VisitItems(*this, [&](uint64_t position, SlotId) { positions.push_back(position); });
+  return positions;
+}
 
 void WriteCheckpoint::Range::AddItem(uint64_t position, std::string_view key) {
   AppendVarint(encoded_items, position - end_position);
@@ -113,6 +160,7 @@ void WriteCheckpoint::Claim(const std::function<void()>& take_over) {
 
 void WriteCheckpoint::Load() {
   value_.reset();
+  loaded_input_version_.clear();
   state_.reset();
   state_of_other_input_.reset();
   std::string value;
@@ -122,7 +170,8 @@ void WriteCheckpoint::Load() {
   value_ = value;
   const std::vector<std::string> fields = absl::StrSplit(value, ' ');
   if (const std::optional<State> state = DecodeState(fields)) {
-    (fields[1] == input_version_ ? state_ : state_of_other_input_) = state;
+    loaded_input_version_ = fields[1];
+    (loaded_input_version_ == input_version_ ? state_ : state_of_other_input_) = state;
   } else if (!should_restart_) {
     ThrowError(
         "the checkpoint {} is of another release; finish the interrupted command with that "
@@ -132,15 +181,16 @@ void WriteCheckpoint::Load() {
 }
 
 WriteCheckpoint::State WriteCheckpoint::GetRestartState() const {
-  State earlier = state_.value_or(state_of_other_input_.value_or(State{}));
+  State earlier = GetStateOfAnyInput().value_or(State{});
   std::ranges::move(earlier.ranges, std::back_inserter(earlier.obsolete_ranges));
   return {.obsolete_ranges = std::move(earlier.obsolete_ranges)};
 }
 
 void WriteCheckpoint::Save(State state) {
-  std::string value =
-      fmt::format("{} {} {} {} {} {}", kFormatVersion, input_version_, run_id_,
-                  state.target_version, state.unlogged_position, state.obsolete_ranges.size());
+  std::string value = fmt::format("{} {} {} {} {} {} {} {} {}", kFormatVersion, input_version_,
+                                  run_id_, state.target_version, state.unlogged_position,
+                                  state.resolved_position, EncodePositions(state.refused_positions),
+                                  state.input_checksum, state.obsolete_ranges.size());
   for (const std::vector<Range>* const ranges : {&state.obsolete_ranges, &state.ranges}) {
     for (const Range& range : *ranges) {
       value += fmt::format(" {} {} {} {}", range.end_position, range.nonce_seed, range.timestamp_ms,
@@ -163,7 +213,13 @@ void WriteCheckpoint::TakeOver(State state) {
   Save(std::move(state));
 }
 
-void WriteCheckpoint::Remove() { Replace(std::nullopt); }
+void WriteCheckpoint::Remove() {
+  if (value_) Replace(std::nullopt);
+}
+
+bool WriteCheckpoint::IsStale() const {
+  return std::chrono::system_clock::now() - ReadSaveTime() > kMaxAge;
+}
 
 ExpiryTime WriteCheckpoint::ReadSaveTime() const {
   GetItem item{.key = key_};
@@ -189,7 +245,10 @@ void WriteCheckpoint::Replace(std::optional<std::string> new_value) {
     throw FirstWriteConflict(
         fmt::format("another run is writing the checkpoint {}; this run stops", key_));
   }
-  if (item.status != Status::kOk) {
+  if (!new_value && item.status == Status::kUnknownOutcome) {
+    fmt::print(stderr, "The checkpoint {} may remain. To write this input again, pass --restart.\n",
+               key_);
+  } else if (item.status != Status::kOk) {
     ThrowError("cannot write the checkpoint: {}", DescribeStatus(item.status));
   }
   value_ = std::move(new_value);

@@ -48,7 +48,11 @@ void BulkFlags::AddRateFlags(CLI::App& command) {
 
 void BulkFlags::AddResumeFlags(CLI::App& command) {
   AddRateFlags(command);
-  command.add_flag("--restart", should_restart, "Do not resume an interrupted run");
+  CLI::Option* const resume =
+      command.add_flag("--resume", should_resume,
+                       "Also continue a run that is over 24 hours old, or had other paths");
+  command.add_flag("--restart", should_restart, "Do not resume an interrupted run")
+      ->excludes(resume);
   command.add_flag("--overwrite", should_overwrite,
                    "Resume even if that may write the last keys of the interrupted run twice");
 }

@@ -84,6 +84,7 @@ void RunRestore(const DumpFlags& flags) {
                     .timeout = flags.GetTimeout(),
                     .should_merge = flags.should_merge,
                     .should_restart = flags.should_restart,
+                    .should_resume = flags.should_resume,
                     .should_overwrite = flags.should_overwrite});
   fmt::print("Restored {} records.\n", restorer.GetRecordCount());
 }

@@ -20,11 +20,26 @@
 namespace slotkv::tools {
 namespace {
 
+// The input version of a checkpoint whose files were replaced by those of another import.
+constexpr std::string_view kSupersededVersion = "superseded";
+
 struct ImportFlags : BulkFlags {
   std::string table;
   std::string ids_path;
   std::string rows_path;
 };
+
+// Returns the checksum of an input that continues with `ids` and `rows`. It does not depend on how
+// the input is divided into batches.
+uint64_t ExtendChecksum(uint64_t checksum, std::span<const uint64_t> ids,
+                        std::span<const char> rows) {
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const size_t row_bytes = rows.size() / ids.size();
+    checksum = ComputeChecksum(std::string_view(&rows[index * row_bytes], row_bytes),
+                               ComputeChecksum(AsBytes(ids[index]), checksum));
+  }
+  return checksum;
+}
 
 // A pair of arrays that has passed every check that needs no cluster.
 class ImportInput {
@@ -53,6 +68,22 @@ class ImportInput {
     return fmt::format("{}+{}", attributes_, checksums_);
   }
 
+  uint64_t ComputePrefixChecksum(uint64_t row_count, size_t row_bytes) {
+    Progress progress("Compared", "rows");
+    uint64_t checksum = 0;
+    for (uint64_t row = 0; row < row_count;) {
+      std::vector<uint64_t> id_buffer(std::min<uint64_t>(kMiB / row_bytes + 1, row_count - row));
+      std::vector<char> row_buffer(id_buffer.size() * row_bytes);
+      ids.ReadIds(row, id_buffer);
+      rows.ReadRows(row, row_buffer);
+      checksum = ExtendChecksum(checksum, id_buffer, row_buffer);
+      row += id_buffer.size();
+      progress.Update(row, static_cast<double>(row) / static_cast<double>(row_count));
+    }
+    CheckUnchanged();
+    return checksum;
+  }
+
   void CheckUnchanged() const {
     if (ReadAttributes() != attributes_) ThrowChanged();
   }
@@ -74,7 +105,7 @@ class ImportInput {
                        rows.GetFile().TrackMappedWrites());
   }
   [[noreturn]] void ThrowChanged() const {
-    ThrowError("{} or {} changed during the import; repeat the command to import them anew",
+    ThrowError("{} or {} changed during the import; repeat the command",
                ids.GetFile().GetPath().string(), rows.GetFile().GetPath().string());
   }
 
@@ -135,10 +166,14 @@ class ImportName {
   explicit ImportName(const ImportInput& input) {
     const std::filesystem::path ids_path =
         std::filesystem::canonical(input.ids.GetFile().GetPath());
-    paths_ = fmt::format("--ids {:?} --rows {:?}", ids_path.string(),
-                         std::filesystem::canonical(input.rows.GetFile().GetPath()).string());
-    paths_and_ids_ =
-        fmt::format("{} (IDs {:016x}, ", paths_, ComputeSampleChecksum(input.ids.GetFile()));
+    const std::filesystem::path rows_path =
+        std::filesystem::canonical(input.rows.GetFile().GetPath());
+    const uint64_t ids_checksum = ComputeSampleChecksum(input.ids.GetFile());
+    paths_checksum_ = ComputeChecksum(ids_path.string() + '\0' + rows_path.string());
+    samples_checksum_ =
+        ComputeChecksum(AsBytes(ids_checksum), ComputeSampleChecksum(input.rows.GetFile()));
+    paths_ = fmt::format("--ids {:?} --rows {:?}", ids_path.string(), rows_path.string());
+    paths_and_ids_ = fmt::format("{} (IDs {:016x}, ", paths_, ids_checksum);
     directory_ =
         fmt::format("directory {:016x})", ComputeDirectoryChecksum(ids_path.parent_path()));
   }
@@ -146,6 +181,20 @@ class ImportName {
   std::string GetText() const { return paths_and_ids_ + directory_; }
   std::string GetTaskName(const TableInfo& info) const {
     return fmt::format("import:{}:{:016x}", info.table_id, ComputeChecksum(paths_and_ids_));
+  }
+  // Returns the task name that release 0.2.0 uses.
+  std::string GetLegacyTaskName(const TableInfo& info) const {
+    return fmt::format("import:{}:{:016x}", info.table_id, paths_checksum_);
+  }
+  // A checkpoint's input version begins with each of these.
+  std::string GetSamplesPrefix() const { return fmt::format("{:016x}:", samples_checksum_); }
+  std::string GetSamplesAndPathsPrefix() const {
+    return fmt::format("{}{:016x}:", GetSamplesPrefix(), paths_checksum_);
+  }
+  // Returns the key that has the task name of the latest import of files with these samples.
+  std::string GetSamplesKey(const TableInfo& info) const {
+    return fmt::format("{}samples:{}:{:016x}", kCheckpointKeyPrefix, info.table_id,
+                       samples_checksum_);
   }
   // Returns the key that has the task name of the latest import from these paths and directory.
   std::string GetDirectoryKey(const TableInfo& info) const {
@@ -161,46 +210,117 @@ class ImportName {
   std::string paths_;
   std::string paths_and_ids_;
   std::string directory_;
+  uint64_t paths_checksum_ = 0;
+  uint64_t samples_checksum_ = 0;
 };
 
-// An earlier import whose IDs have been regenerated has another checkpoint. This stops that run and
-// its writes, and then records `task_name` for the next one.
-void SupersedeImportOfOtherIds(Client& client, const std::string& directory_key,
-                               const std::string& task_name, std::chrono::microseconds timeout) {
-  std::string earlier_name;
-  const Status status = client.Get(directory_key, earlier_name);
-  if (status == Status::kOk && earlier_name != task_name) {
-    WriteCheckpoint checkpoint(client, earlier_name, "superseded", /*should_restart=*/true,
-                               timeout);
-    checkpoint.Claim([&] { checkpoint.TakeOver(checkpoint.GetRestartState()); });
-    checkpoint.Remove();
-  } else if (status != Status::kOk && status != Status::kNotFound) {
-    ThrowError("cannot read the checkpoint: {}", DescribeStatus(status));
-  }
-  // Unlike a checkpoint, it is not renewed during the import.
-  WriteItem item{.key = directory_key, .value = task_name, .time_to_live = std::chrono::days(30)};
-  client.WriteBatch({&item, 1});
-  if (item.status != Status::kOk) {
-    ThrowError("cannot write the checkpoint: {}", DescribeStatus(item.status));
-  }
+std::optional<std::string> ReadTaskName(Client& client, const std::string& key) {
+  std::string task_name;
+  const Status status = client.Get(key, task_name);
+  if (status == Status::kNotFound) return std::nullopt;
+  if (status != Status::kOk) ThrowError("cannot read the checkpoint: {}", DescribeStatus(status));
+  return task_name;
 }
 
-void ClaimCheckpoint(WriteCheckpoint& checkpoint, bool should_restart) {
-  if (checkpoint.GetState() && !should_restart) {
-    fmt::print(stderr, "Resuming after {} rows.\n", checkpoint.GetState()->written_position);
-    return checkpoint.TakeOver(*checkpoint.GetState());
+void WriteTaskName(Client& client, const std::string& key, const std::string& task_name) {
+  const Status status = client.Put(key, task_name);
+  if (status != Status::kOk) ThrowError("cannot write the checkpoint: {}", DescribeStatus(status));
+}
+
+// A key that remains after a failure has no effect without its checkpoint.
+void RemoveTaskName(Client& client, const std::string& key, const std::string& task_name) {
+  WriteItem removal{.key = key, .condition = Condition::kIfEqual, .expected_value = task_name};
+  client.WriteBatch({&removal, 1});
+}
+
+// Returns a checkpoint whose next save marks it as superseded.
+WriteCheckpoint LoadOtherCheckpoint(Client& client, const std::string& task_name,
+                                    std::chrono::microseconds timeout) {
+  return {client, task_name, std::string(kSupersededVersion), /*should_restart=*/true, timeout};
+}
+
+// Files that were moved or copied keep the task name of their unfinished import.
+std::string ChooseTaskName(Client& client, const ImportName& name, const TableInfo& info,
+                           std::chrono::microseconds timeout) {
+  const std::optional<std::string> earlier_name = ReadTaskName(client, name.GetSamplesKey(info));
+  if (earlier_name && !info.is_importing) {
+    const std::string version =
+        LoadOtherCheckpoint(client, *earlier_name, timeout).GetLoadedInputVersion();
+    if (version.starts_with(name.GetSamplesPrefix()) || version == kSupersededVersion) {
+      return *earlier_name;
+    }
   }
-  if (checkpoint.GetStateOfOtherInput() && !should_restart) {
+  return name.GetTaskName(info);
+}
+
+// An earlier import whose IDs have been regenerated has another checkpoint. This stops that run and
+// its writes, and then records `task_name` for the next one. That checkpoint keeps its position,
+// since its import may yet be repeated.
+void SupersedeImportOfOtherIds(Client& client, const std::string& directory_key,
+                               const std::string& task_name, std::chrono::microseconds timeout) {
+  const std::optional<std::string> earlier_name = ReadTaskName(client, directory_key);
+  if (earlier_name && earlier_name != task_name) {
+    WriteCheckpoint checkpoint = LoadOtherCheckpoint(client, *earlier_name, timeout);
+    checkpoint.Claim([&] {
+      if (!checkpoint.GetStateOfAnyInput()) return;
+      WriteCheckpoint::State state = *checkpoint.GetStateOfAnyInput();
+      state.unlogged_position = state.GetReservedPosition();
+      state.obsolete_ranges = checkpoint.GetRestartState().obsolete_ranges;
+      checkpoint.TakeOver(std::move(state));
+    });
+  }
+  WriteTaskName(client, directory_key, task_name);
+}
+
+// Returns why a command whose input begins with the rows that `checkpoint` has passed may be meant
+// as a new import, or nullopt if it is a repetition.
+std::optional<std::string_view> FindAmbiguity(const WriteCheckpoint& checkpoint,
+                                              const ImportName& name) {
+  const std::string& version = checkpoint.GetLoadedInputVersion();
+  if (version == kSupersededVersion) return "other files have been imported from its paths since";
+  if (!version.starts_with(name.GetSamplesPrefix()))
+    return "its files had other contents after that part";
+  if (!version.starts_with(name.GetSamplesAndPathsPrefix())) return "its files had other paths";
+  if (checkpoint.IsStale()) return kStaleCheckpointCause;
+  return std::nullopt;
+}
+
+// Throws if neither choice is safe. Requires: `checkpoint` has loaded a state.
+bool ShouldResume(const WriteCheckpoint& checkpoint, ImportInput& input, const ImportName& name,
+                  const TableInfo& info, const ImportFlags& flags) {
+  const WriteCheckpoint::State& state = *checkpoint.GetStateOfAnyInput();
+  const uint64_t sent_count = state.GetReservedPosition();
+  if (flags.should_restart || sent_count == 0) return false;
+  if (checkpoint.GetStateOfOtherInput() &&
+      (sent_count > input.rows.GetRowCount() ||
+       input.ComputePrefixChecksum(sent_count, info.schema.GetRowBytes()) !=
+           state.input_checksum)) {
     fmt::print(stderr,
                "Starting from the beginning: the files have changed since the interrupted "
                "import, whose rows remain in the table.\n");
+    return false;
   }
-  checkpoint.TakeOver(checkpoint.GetRestartState());
+  if (flags.should_resume) return true;
+  const std::optional<std::string_view> ambiguity = FindAmbiguity(checkpoint, name);
+  // No client can have written to a hidden table.
+  if (ambiguity && !info.is_importing) ThrowAmbiguousRepetition(*ambiguity);
+  return !ambiguity;
 }
 
-// Writes the rows from the position of `writer` to `end_row`.
-void WriteRows(ImportInput& input, const TableInfo& info, ResumableWriter& writer,
-               uint64_t end_row) {
+void ClaimCheckpoint(WriteCheckpoint& checkpoint, ImportInput& input, const ImportName& name,
+                     const TableInfo& info, const ImportFlags& flags) {
+  const std::optional<WriteCheckpoint::State>& state = checkpoint.GetStateOfAnyInput();
+  if (!state || !ShouldResume(checkpoint, input, name, info, flags)) {
+    return checkpoint.TakeOver(checkpoint.GetRestartState());
+  }
+  fmt::print(stderr, "Resuming after {} rows.\n", state->written_position);
+  checkpoint.TakeOver(*state);
+}
+
+// Writes the rows from the position of `writer` to `end_row`. `checksum` is of the rows that
+// earlier runs may have sent.
+void WriteRows(ImportInput& input, const TableInfo& info, ResumableWriter& writer, uint64_t end_row,
+               uint64_t checksum) {
   struct Storage {
     std::vector<RowKey> keys;
     std::vector<char> rows;
@@ -223,7 +343,8 @@ void WriteRows(ImportInput& input, const TableInfo& info, ResumableWriter& write
     input.ids.ReadIds(row, ids);
     input.rows.ReadRows(row, storage->rows);
     input.CheckUnchanged();
-    ResumableWriter::Batch batch;
+    if (!is_repeated) checksum = ExtendChecksum(checksum, ids, storage->rows);
+    ResumableWriter::Batch batch{.input_checksum = checksum};
     for (size_t index = 0; index < size; ++index) {
       storage->keys[index] = info.EncodeKey(ids[index]);
       batch.items.push_back(
@@ -250,34 +371,38 @@ void RunImport(const ImportFlags& flags) {
       client::BeginImport(client, schema, import_name.GetText(),
                           std::bind_front(&ImportName::IsRepetitionOf, &import_name));
   const TableInfo& info = table.GetInfo();
-  const std::string task_name = import_name.GetTaskName(info);
-  const std::string directory_key = import_name.GetDirectoryKey(info);
   const std::chrono::microseconds timeout = flags.GetTimeout();
+  // Without --restart, this throws if an import of release 0.2.0 is unfinished.
+  WriteCheckpoint(client, import_name.GetLegacyTaskName(info), {}, flags.should_restart, timeout)
+      .Remove();
+  const std::string input_version = import_name.GetSamplesAndPathsPrefix() + input.CaptureVersion();
+  const std::string task_name = ChooseTaskName(client, import_name, info, timeout);
+  const std::string directory_key = import_name.GetDirectoryKey(info);
+  const std::string samples_key = import_name.GetSamplesKey(info);
+  WriteCheckpoint checkpoint(client, task_name, input_version, flags.should_restart, timeout);
+  checkpoint.Claim([&] { ClaimCheckpoint(checkpoint, input, import_name, info, flags); });
   SupersedeImportOfOtherIds(client, directory_key, task_name, timeout);
-  WriteCheckpoint checkpoint(client, task_name, input.CaptureVersion(), flags.should_restart,
-                             timeout);
-  checkpoint.Claim([&] { ClaimCheckpoint(checkpoint, flags.should_restart); });
+  WriteTaskName(client, samples_key, task_name);
   WriteToTables(row_client, {&table, 1}, flags.max_rate, [&] {
     ResumableWriter writer(row_client, checkpoint,
                            {.max_rate = flags.max_rate,
                             .may_write_twice = info.is_importing || flags.should_overwrite,
                             .check_target = [&] { CheckTableExists(table); }});
-    WriteRows(input, info, writer, row_count);
+    WriteRows(input, info, writer, row_count, checkpoint.GetState()->input_checksum);
     writer.Finish(row_count);
   });
   input.CheckContentsUnchanged();
   const std::vector<std::string> unfinished_names =
       client::FinishImport(client, table, import_name.GetText());
-  // If this fails, the key expires.
-  WriteItem removal{
-      .key = directory_key, .condition = Condition::kIfEqual, .expected_value = task_name};
-  client.WriteBatch({&removal, 1});
+  RemoveTaskName(client, directory_key, task_name);
   checkpoint.Remove();
   fmt::print("Imported {} rows into table {} ({}, dimension {}).\n", row_count, schema.name,
              GetDataTypeName(schema.dtype), schema.dimension);
   for (const std::string& name : unfinished_names) {
     fmt::print("The table stays hidden until the import with {} has finished.\n", name);
   }
+  std::fflush(stdout);  // The removal can take as long as the timeout.
+  RemoveTaskName(client, samples_key, task_name);
 }
 
 }  // namespace
