@@ -35,7 +35,7 @@ enum class Status : uint8_t {
   kRowSizeMismatch,   // The value of a row's key does not have the table's row size.
   kConditionFailed,
   // A time to live or an expiry time is out of range or contradicts the rest of the item, or the
-  // batch repeats a key and one of its items has a condition or keeps the expiry time.
+  // batch repeats a key and one of its items has a condition or an ID, or keeps the expiry time.
   kInvalidItem,
   kUnsupported,  // A node of the cluster must be upgraded first.
   kInvalidSlot,

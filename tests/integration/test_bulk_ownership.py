@@ -2,15 +2,17 @@
 
 import os
 import shutil
+import threading
 
 import numpy
 import pytest
 
+from harness.batch_proxy import open_batch_proxy
 from harness.bulk import (CHECKPOINT_PATTERN, ArrayFiles, connect_native_client, continue_process,
                           get_error, get_write_position, import_arrays, import_client_package,
                           kill_process_when, pause_process_when, pause_with_unwritten_batches,
                           start_cli)
-from harness.programs import KIB, MIB
+from harness.programs import KIB, MIB, finish_process, wait_until
 
 ROW_COUNT = 20_000
 IDS = numpy.arange(ROW_COUNT)
@@ -209,6 +211,34 @@ def test_superseded_runs_stop(cluster, client, tmp_path, flags):
     expected_rows = change_written_rows(table)
     assert "another run has taken over" in continue_process(process, expected_status=1).stderr
     numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
+
+
+@pytest.mark.parametrize("name", ["import", "restore"])
+def test_run_that_is_superseded_before_its_first_save_stops(cluster, client, tmp_path, name):
+    if name == "import":
+        table, command = prepare_import(client, tmp_path)
+    else:
+        command = [*prepare_restore(cluster, client, tmp_path / "all.dump"), "--merge"]
+    is_save_delayed, is_superseded = threading.Event(), threading.Event()
+
+    def delay_save(body):
+        if b"slotkv:checkpoint:" + name.encode() in body:
+            is_save_delayed.set()
+            wait_until(is_superseded.is_set)
+        return True
+
+    with open_batch_proxy(cluster) as proxy:
+        proxy.filter_write = delay_save
+        process = cluster.programs.start_process(
+            "slotkv", *command, "--timeout=3600", "--seed", proxy.seed)
+        wait_until(is_save_delayed.is_set)
+        cluster.run_cli(*command)
+        if name == "import":
+            table.delete_rows([0])
+        client.delete(KEYS[0])
+        is_superseded.set()
+        assert "another run has taken over" in finish_process(process, expected_status=1).stderr
+    assert not (table.get_rows([0])[1][0] if name == "import" else client.get(KEYS[0]))
 
 
 @pytest.mark.parametrize("case", ["same input", "changed input", "repeated IDs"])

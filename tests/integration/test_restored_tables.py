@@ -188,11 +188,12 @@ def test_restore_that_is_abandoned_in_its_first_batches_starts_from_the_beginnin
     assert read_values(cluster) == values
 
 
-def test_merge_does_not_resume_after_its_keys_were_deleted(cluster, tmp_path):
+@pytest.mark.parametrize("ttl", [None, 86400])
+def test_merge_does_not_resume_after_its_keys_were_deleted(cluster, tmp_path, ttl):
     path = tmp_path / "all.dump"
     values = {b"key:%d" % index: b"value" for index in range(1000)}
     with connect_native_client(cluster) as client:
-        client.put_many(values)
+        client.put_many(values, ttl=ttl)
         cluster.run_cli("dump", path)
         client.delete_many(values)
         client.put(b"other", b"value")

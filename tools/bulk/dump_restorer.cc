@@ -131,10 +131,11 @@ DumpRestorer::DumpRestorer(const std::filesystem::path& path) {
   has_other_keys_ |= !table_ids.empty();
 }
 
-void DumpRestorer::Restore(Client& client, Client& record_client, const Options& options) {
+void DumpRestorer::Restore(Client& client, Client& record_client, RunMarker& marker,
+                           const Options& options) {
   WriteCheckpoint checkpoint(client, "restore", std::to_string(reader_->GetDumpId()),
                              options.should_restart, options.timeout);
-  checkpoint.Claim([&] { ClaimTarget(client, checkpoint, options); });
+  checkpoint.Claim([&] { ClaimTarget(client, checkpoint, options); }, &marker);
   PrepareTables(client, checkpoint, options);
   WriteToTables(record_client, tables_, options.max_rate,
                 [&] { WriteRecords(record_client, checkpoint, options); });
@@ -146,7 +147,9 @@ void DumpRestorer::Restore(Client& client, Client& record_client, const Options&
   }
 }
 
-bool DumpRestorer::IsAbandoned(Client& client, const State& state, bool should_restart) {
+bool DumpRestorer::IsAbandoned(Client& client, const WriteCheckpoint& checkpoint,
+                               bool should_restart) {
+  const State& state = *checkpoint.GetState();
   if (!has_other_keys_ || state.GetReservedPosition() == 0) return false;
   const std::vector<TableInfo> entries = client::ListCatalogEntries(client);
   std::map<std::string, uint64_t> current_ids;  // By name.
@@ -169,13 +172,15 @@ bool DumpRestorer::IsAbandoned(Client& client, const State& state, bool should_r
              })) {
     return true;
   }
-  if (!should_restart) CheckPassedKeyExists(client, state);
+  if (!should_restart) CheckPassedKeyExists(client, checkpoint);
   return false;
 }
 
-void DumpRestorer::CheckPassedKeyExists(Client& client, const State& state) {
+void DumpRestorer::CheckPassedKeyExists(Client& client, const WriteCheckpoint& checkpoint) {
+  const State& state = *checkpoint.GetState();
+  const ExpiryTime save_time = checkpoint.ReadSaveTime();
   const uint64_t end_index = std::min(state.GetReservedPosition(), GetFirstRowPosition());
-  bool has_permanent_key = false;
+  bool has_live_key = false;
   uint64_t index = 0;
   reader_->Rewind();
   for (DumpBlock block; index < end_index && reader_->ReadRecords(block);) {
@@ -190,7 +195,7 @@ void DumpRestorer::CheckPassedKeyExists(Client& client, const State& state) {
           continue;
         }
         items.push_back({.key = entry.key});
-        has_permanent_key |= entry.expiry_time == ExpiryTime{};
+        has_live_key |= entry.expiry_time == ExpiryTime{} || entry.expiry_time > save_time;
       }
       client.GetBatch(items);
       for (const GetItem& item : items) {
@@ -202,7 +207,7 @@ void DumpRestorer::CheckPassedKeyExists(Client& client, const State& state) {
       }
     }
   }
-  if (!has_permanent_key) return;
+  if (!has_live_key) return;
   ThrowError(
       "the cluster has none of the keys that the interrupted restore has sent; pass --restart to "
       "write them again");
@@ -212,7 +217,7 @@ void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
                                const Options& options) {
   const std::optional<State> own_state = checkpoint.GetState();
   if (own_state && own_state->target_version != 0 &&
-      !IsAbandoned(client, *own_state, options.should_restart)) {
+      !IsAbandoned(client, checkpoint, options.should_restart)) {
     if (has_other_keys_ && !options.should_restart && !options.should_resume &&
         checkpoint.IsStale()) {
       ThrowAmbiguousRepetition(kStaleCheckpointCause);

@@ -33,14 +33,16 @@ class DumpRestorer {
   uint64_t GetRecordCount() const { return reader_->GetRecordCount(); }
 
   // Only the keys and rows are written with `record_client`.
-  void Restore(Client& client, Client& record_client, const Options& options);
+  void Restore(Client& client, Client& record_client, RunMarker& marker, const Options& options);
 
  private:
-  // Returns whether the keys that `state` has passed may be gone, because an operator has dropped
-  // the restore's tables or, if it has none, has emptied the cluster. Throws if that is unclear.
-  bool IsAbandoned(Client& client, const WriteCheckpoint::State& state, bool should_restart);
-  // Throws if `state` has passed keys without an expiry time, and the cluster has none of them.
-  void CheckPassedKeyExists(Client& client, const WriteCheckpoint::State& state);
+  // Returns whether the keys that `checkpoint` has passed may be gone, because an operator has
+  // dropped the restore's tables or, if it has none, has emptied the cluster. Throws if that is
+  // unclear.
+  bool IsAbandoned(Client& client, const WriteCheckpoint& checkpoint, bool should_restart);
+  // Throws if `checkpoint` has passed keys that were live at its save, and the cluster has none of
+  // them.
+  void CheckPassedKeyExists(Client& client, const WriteCheckpoint& checkpoint);
   // Makes this run the owner of `checkpoint`, once the cluster has passed the checks.
   void ClaimTarget(Client& client, WriteCheckpoint& checkpoint, const Options& options);
   // Finds or creates the tables. Resets `checkpoint` to their first row if one of them is new.

@@ -78,10 +78,9 @@ void ResumableWriter::SendBatch(PendingBatch pending) {
   Batch& batch = pending.batch;
   pipeline_.WaitForRoom(batch.items.size());
   if (checkpoint_.IsSaveDue()) SaveState(GetCurrentState());
-  // An earlier run has sent only the last item of a key, so another one would count as missing.
-  absl::flat_hash_map<std::string_view, uint64_t> last_positions;
+  // A client accepts one item with an ID per key, so every run sends only the last of a batch.
+  absl::flat_hash_map<std::string_view, uint64_t> last_positions(batch.items.size());
   for (size_t index = 0; index < batch.items.size(); ++index) {
-    if (batch.positions[index] >= repeated_position_) break;
     last_positions[batch.items[index].key] = batch.positions[index];
   }
   std::vector<WriteItem> items;
@@ -92,8 +91,8 @@ void ResumableWriter::SendBatch(PendingBatch pending) {
     WriteItem& item = batch.items[index];
     const uint64_t position = batch.positions[index];
     item.id = GetId(position);
-    if (position < repeated_position_ && position != last_positions[item.key]) {
-      skipped_writes.push_back({protocol::ComputeSlot(item.key), item.id});
+    if (position != last_positions[item.key]) {
+      if (item.id.is_repeated) skipped_writes.push_back({protocol::ComputeSlot(item.key), item.id});
       continue;
     }
     const bool is_resolved = position < resolved_position_;

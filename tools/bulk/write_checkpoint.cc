@@ -148,13 +148,18 @@ WriteCheckpoint::WriteCheckpoint(Client& client, std::string_view task_name,
   Load();
 }
 
-void WriteCheckpoint::Claim(const std::function<void()>& take_over) {
-  try {
+void WriteCheckpoint::Claim(const std::function<void()>& take_over, RunMarker* marker) {
+  marker_ = marker;
+  const auto attempt_claim = [&] {
+    if (marker != nullptr) marker->CheckIsLatest();  // Otherwise it would stop the later run.
     take_over();
+  };
+  try {
+    attempt_claim();
   } catch (const FirstWriteConflict&) {
     // A run that was just paused or killed can have one save in flight.
     Load();
-    take_over();
+    attempt_claim();
   }
 }
 
@@ -253,6 +258,7 @@ void WriteCheckpoint::Replace(std::optional<std::string> new_value) {
   }
   value_ = std::move(new_value);
   is_owner_ = true;
+  if (marker_ != nullptr) std::exchange(marker_, nullptr)->Release();
 }
 
 }  // namespace slotkv::tools

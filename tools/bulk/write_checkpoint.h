@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "slotkv/client.h"
+#include "tools/bulk/run_marker.h"
 #include "tools/bulk/write_retirement.h"
 
 namespace slotkv::tools {
@@ -78,8 +79,9 @@ class WriteCheckpoint {
   State GetRestartState() const;
 
   // Calls `take_over`, which examines the loaded state and makes the first save. If another run has
-  // saved since the load, it loads the state and calls `take_over` once more.
-  void Claim(const std::function<void()>& take_over);
+  // saved since the load, it loads the state and calls `take_over` once more. That save releases
+  // `marker`, if there is one.
+  void Claim(const std::function<void()>& take_over, RunMarker* marker = nullptr);
 
   bool IsSaveDue() const { return std::chrono::steady_clock::now() >= save_time_; }
   void Save(State state);
@@ -102,6 +104,7 @@ class WriteCheckpoint {
   const uint64_t run_id_;
   const std::chrono::microseconds timeout_;  // Of a request.
   const bool should_restart_;
+  RunMarker* marker_ = nullptr;       // From Claim() to the first save.
   bool is_owner_ = false;             // Whether this run has written the key.
   std::optional<std::string> value_;  // As it was last read or written.
   std::string loaded_input_version_;

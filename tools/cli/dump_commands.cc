@@ -77,9 +77,10 @@ void RunRestore(const DumpFlags& flags) {
     return;
   }
   Client client(flags.MakeClientOptions());
+  RunMarker marker(client, "restore");
   Client record_client(flags.MakeWriterOptions(client.GetClusterId()));
   DumpRestorer restorer(flags.path);
-  restorer.Restore(client, record_client,
+  restorer.Restore(client, record_client, marker,
                    {.max_rate = flags.max_rate,
                     .timeout = flags.GetTimeout(),
                     .should_merge = flags.should_merge,

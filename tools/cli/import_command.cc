@@ -182,6 +182,9 @@ class ImportName {
   std::string GetTaskName(const TableInfo& info) const {
     return fmt::format("import:{}:{:016x}", info.table_id, ComputeChecksum(paths_and_ids_));
   }
+  std::string GetMarkerName(const TableSchema& schema) const {
+    return fmt::format("import:{:016x}", ComputeChecksum(schema.name + paths_and_ids_));
+  }
   // Returns the task name that release 0.2.0 uses.
   std::string GetLegacyTaskName(const TableInfo& info) const {
     return fmt::format("import:{}:{:016x}", info.table_id, paths_checksum_);
@@ -365,8 +368,9 @@ void RunImport(const ImportFlags& flags) {
   const uint64_t row_count = input.rows.GetRowCount();
   const TableSchema schema{flags.table, input.rows.GetHeader().dtype, input.rows.GetDimension()};
   Client client(flags.MakeClientOptions());
-  Client row_client(flags.MakeWriterOptions(client.GetClusterId()));
   const ImportName import_name(input);
+  RunMarker marker(client, import_name.GetMarkerName(schema));
+  Client row_client(flags.MakeWriterOptions(client.GetClusterId()));
   const Table table =
       client::BeginImport(client, schema, import_name.GetText(),
                           std::bind_front(&ImportName::IsRepetitionOf, &import_name));
@@ -380,7 +384,7 @@ void RunImport(const ImportFlags& flags) {
   const std::string directory_key = import_name.GetDirectoryKey(info);
   const std::string samples_key = import_name.GetSamplesKey(info);
   WriteCheckpoint checkpoint(client, task_name, input_version, flags.should_restart, timeout);
-  checkpoint.Claim([&] { ClaimCheckpoint(checkpoint, input, import_name, info, flags); });
+  checkpoint.Claim([&] { ClaimCheckpoint(checkpoint, input, import_name, info, flags); }, &marker);
   SupersedeImportOfOtherIds(client, directory_key, task_name, timeout);
   WriteTaskName(client, samples_key, task_name);
   WriteToTables(row_client, {&table, 1}, flags.max_rate, [&] {

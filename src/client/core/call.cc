@@ -53,11 +53,12 @@ Status GetUnsentStatus(const UserItem& item, Status status) {
   return IsRepeated(item) && status != Status::kOk ? Status::kUnknownOutcome : status;
 }
 
-// Each returns whether the effect of `item` depends on the writes before it.
-bool DependsOnKeyState(const GetItem& /*item*/) { return false; }
+// Each returns whether `item` can share one request with other items of its key. A write cannot if
+// its effect depends on the writes before it, or if its slot has to record its ID.
+bool IsMergeable(const GetItem& /*item*/) { return true; }
 
-bool DependsOnKeyState(const WriteItem& item) {
-  return item.condition != Condition::kNone || item.should_keep_expiry;
+bool IsMergeable(const WriteItem& item) {
+  return item.condition == Condition::kNone && !item.should_keep_expiry && item.id.nonce == 0;
 }
 
 size_t ComputeEncodedSize(const GetItem& item) { return sizeof(uint16_t) + item.key.size(); }
@@ -142,7 +143,7 @@ void Call::AddItems(std::span<UserItem> user_items, std::vector<ItemIndex>& hash
     }
     const ItemIndex duplicate = hash_table[bucket];
     if (duplicate != kNoItem) {
-      if (DependsOnKeyState(user_item) || DependsOnKeyState(user_items[duplicate])) {
+      if (!IsMergeable(user_item) || !IsMergeable(user_items[duplicate])) {
         user_item.status = GetUnsentStatus(user_item, Status::kInvalidItem);
         continue;
       }
@@ -247,9 +248,8 @@ void Call::Finish(ItemIndex index, Status status) {
     status = Status::kUnknownOutcome;
   }
   if (IsWrite()) {
-    batch_.writes[index].status = status;
-    while ((index = items_[index].previous_duplicate) != kNoItem) {
-      batch_.writes[index].status = GetUnsentStatus(batch_.writes[index], status);
+    for (; index != kNoItem; index = items_[index].previous_duplicate) {
+      batch_.writes[index].status = status;
     }
     return;
   }

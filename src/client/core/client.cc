@@ -70,7 +70,8 @@ std::string_view DescribeStatus(Status status) {
       return "The key does not meet the condition; the write had no effect.";
     case Status::kInvalidItem:
       return "The item has an expiry outside 1 ms to 2^56 ms, has options that contradict each "
-             "other, or repeats the key of a conditional item in its batch.";
+             "other, or repeats the key of a conditional item, or of one with a WriteId, in its "
+             "batch.";
     case Status::kUnsupported:
       return "Expiry, conditions and scans need every node upgraded; the operation had no effect.";
     case Status::kInvalidSlot:

@@ -335,6 +335,17 @@ TEST_F(CoreTest, NeverReplacesTheCallersWriteId) {
   }
 }
 
+TEST_F(CoreTest, AcknowledgesNoWriteIdThatItHasNotSent) {
+  for (const size_t id_index : {0, 1}) {
+    std::vector<WriteItem> items = {{"b", "old"}, {"b", "new"}};
+    items[id_index].id = core_.CreateWriteId();
+    SubmitWrites(items);
+    AnswerRequest("n0", KeyStatus::kOk);
+    EXPECT_EQ(items[0].status, Status::kOk);
+    EXPECT_EQ(items[1].status, Status::kInvalidItem);
+  }
+}
+
 TEST_F(CoreTest, TimestampsDoNotGoBackWithTheNodesClock) {
   WriteItem item{"b", "value"};
   SubmitWrites({&item, 1});

@@ -31,7 +31,7 @@ TEST(RepeatedWriteTest, HasAnUnknownOutcomeBesideAnotherItemOfItsKey) {
   EXPECT_TRUE(core.Submit({.writes = items, .timeout = std::chrono::seconds(1)}, completions));
   environment.AdvanceTime(core, std::chrono::seconds(1));
   EXPECT_EQ(items[0].status, Status::kUnknownOutcome);
-  EXPECT_EQ(items[1].status, Status::kTimeout);
+  EXPECT_EQ(items[1].status, Status::kInvalidItem);
   EXPECT_EQ(items[2].status, Status::kUnknownOutcome);
 }
 
