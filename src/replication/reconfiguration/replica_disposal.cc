@@ -32,6 +32,14 @@ bool HasDownNode(const protocol::SlotMap& map, const protocol::Configuration& co
   });
 }
 
+// Returns whether `replica` may hold commits that the active voters lack. Outside a forced
+// recovery, those are of a later configuration, whose activation etcd has lost.
+bool MayHoldUnrecoveredCommits(const protocol::SlotAssignment& assignment, const Replica& replica) {
+  return !assignment.recovery_sources.empty() &&
+         (assignment.IsRecoveryForced() ||
+          replica.GetLogState().last.epoch > assignment.active.epoch);
+}
+
 void DropContents(Replica& replica) {
   replica.AbortCopy();
   replica.partition.DropSlot(replica.slot);
@@ -114,7 +122,7 @@ void ReplicaDisposal::DropOutdatedContents(Replica& replica, LogPosition committ
   // If this log lacks `committed`, the other active voters hold every commit, and this node has not
   // acknowledged the start of the pending epoch.
   if (!IsBlockingActivation(replica) || assignment.pending->epoch != replica.GetEpoch() ||
-      !assignment.recovery_sources.empty() || replica.GetLogState().last.sequence == 0 ||
+      MayHoldUnrecoveredCommits(assignment, replica) || replica.GetLogState().last.sequence == 0 ||
       replica.partition.GetPressure() == storage::Pressure{} ||
       replica.HoldsCommittedPosition(committed) || CanFreeOtherReplica(replica) ||
       !ConfirmOtherHolders(replica)) {

@@ -351,6 +351,21 @@ TEST_F(FullVoterTest, DropsItsContentsForTheCopyThatAnActivationAwaits) {
   EXPECT_EQ(GetDisk(2).contents, contents_);
 }
 
+TEST_F(FullVoterTest, DropsItsContentsWhileTheSlotHasRecoverySources) {
+  RestoreConfiguration(GetActiveConfiguration(), /*sources=*/{1, 2});
+  Propose({0, 2});
+  RunFor(seconds(2));
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(GetDisk(2).contents, contents_);
+}
+
+TEST_F(FullVoterTest, KeepsItsContentsInAForcedRecovery) {
+  const auto old_contents = GetDisk(2).contents;
+  ForceRecovery({0, 2}, /*sources=*/{0, 2});
+  RunFor(seconds(5));
+  EXPECT_EQ(GetDisk(2).contents, old_contents);
+}
+
 TEST_F(FullVoterTest, KeepsItsContentsWhileAnotherVoterHasAnEmptyDisk) {
   const auto old_contents = GetDisk(2).contents;
   Restart(1, FakeDisk{});

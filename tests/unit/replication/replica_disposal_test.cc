@@ -130,6 +130,11 @@ TEST_F(ReplicaDisposalTest, VoterDropsItsContentsOnlyIfTheyLackACommitAndBlockTh
   assignment.pending = MakeConfiguration({1, 0});
   assignment.active = MakeConfiguration({1, 2, 0});
   disposal_.RecordHolder(replica, 2);
+  assignment.recovery_sources = {2};
+  assignment.active.epoch = 0;
+  EXPECT_FALSE(is_dropped_at(2)) << "etcd may have lost the activation of the log's epoch";
+  assignment.recovery_sources = {};
+  assignment.active.epoch = 1;
   EXPECT_TRUE(is_dropped_at(2));
 }
 
