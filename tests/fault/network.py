@@ -53,6 +53,11 @@ def open_private_network():
             call_libc("setns", original_namespace.fileno(), CLONE_NEWNET)
 
 
+def use_ethernet_packets():
+    """Makes the namespace's loopback interface carry single segments with an MTU of 1,500."""
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
+
+
 def run_nft(commands):
     subprocess.run(["nft", "--file", "-"], input="\n".join(commands) + "\n", text=True, check=True)
 

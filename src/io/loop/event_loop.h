@@ -117,6 +117,9 @@ class EventLoop {
   virtual absl::Status Listen(const std::string& address, Callback<void(Socket)> on_accept) = 0;
   // Output is buffered until the connection is established. A failure is reported by OnClose().
   virtual std::unique_ptr<Stream> Connect(const std::string& address, StreamHandler& handler) = 0;
+  // Like Connect(), but neither end sends a packet above 1,280 bytes, the smallest MTU of IPv6.
+  virtual std::unique_ptr<Stream> ConnectWithSmallPackets(const std::string& address,
+                                                          StreamHandler& handler) = 0;
   // Serves `socket`, which may come from another loop of this node.
   virtual std::unique_ptr<Stream> Adopt(Socket socket, StreamHandler& handler) = 0;
   // Returns the pool of the loop's streams, for a stream that wraps one of them.

@@ -160,17 +160,31 @@ absl::Status UringLoop::Listen(const std::string& address, Callback<void(Socket)
 }
 
 std::unique_ptr<Stream> UringLoop::Connect(const std::string& address, StreamHandler& handler) {
+  return ConnectStream(address, handler, /*max_segment_bytes=*/0);
+}
+
+std::unique_ptr<Stream> UringLoop::ConnectWithSmallPackets(const std::string& address,
+                                                           StreamHandler& handler) {
+  constexpr int kMaxSegmentBytes = 1220;  // The headers of IPv6 and TCP take another 60.
+  return ConnectStream(address, handler, kMaxSegmentBytes);
+}
+
+std::unique_ptr<Stream> UringLoop::ConnectStream(const std::string& address, StreamHandler& handler,
+                                                 int max_segment_bytes) {
   auto stream = std::make_unique<UringStream>(stream_context_, handler);
   const absl::StatusOr<Address> parsed = ParseAddress(address);
   const absl::StatusOr<SocketAddress> numeric =
       parsed.ok() ? ResolveAddress(*parsed, ResolveMode::kNumericOnly) : parsed.status();
   if (numeric.ok() || !parsed.ok()) {
-    stream->Connect(numeric);
+    stream->Connect(numeric, max_segment_bytes);
     return stream;
   }
-  resolver_.Resolve(*parsed, [this, reference = stream->GetWeakReference()](const auto& result) {
-    router_.PostFromAnyThread(position_, [reference, result] {
-      if (const auto live_stream = reference.lock()) (*live_stream)->Connect(result);
+  resolver_.Resolve(*parsed, [this, max_segment_bytes,
+                              reference = stream->GetWeakReference()](const auto& result) {
+    router_.PostFromAnyThread(position_, [reference, result, max_segment_bytes] {
+      if (const auto live_stream = reference.lock()) {
+        (*live_stream)->Connect(result, max_segment_bytes);
+      }
     });
   });
   return stream;

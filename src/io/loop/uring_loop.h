@@ -42,10 +42,14 @@ class UringLoop final : public EventLoop, CompletionHandler {
   void Allocate(FileHandle file, uint64_t offset, uint64_t size, IoCallback on_done) override;
   absl::Status Listen(const std::string& address, Callback<void(Socket)> on_accept) override;
   std::unique_ptr<Stream> Connect(const std::string& address, StreamHandler& handler) override;
+  std::unique_ptr<Stream> ConnectWithSmallPackets(const std::string& address,
+                                                  StreamHandler& handler) override;
   std::unique_ptr<Stream> Adopt(Socket socket, StreamHandler& handler) override;
   BufferPool& GetBufferPool() override { return stream_context_.pool; }
 
  private:
+  std::unique_ptr<Stream> ConnectStream(const std::string& address, StreamHandler& handler,
+                                        int max_segment_bytes);
   class LoopTimer;
 
   struct TaskJob final : Job {

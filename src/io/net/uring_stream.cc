@@ -42,10 +42,14 @@ void UringStream::Adopt(KernelSocket& socket) {
 }
 
 // While the socket connects, send() and recv() return EAGAIN, so connecting needs no state here.
-void UringStream::Connect(const absl::StatusOr<SocketAddress>& address) {
+void UringStream::Connect(const absl::StatusOr<SocketAddress>& address, int max_segment_bytes) {
   self_ = nullptr;
   if (!address.ok()) return SetFailure(address.status());
   descriptor_ = CreateTcpSocket(*address);
+  if (descriptor_.IsValid() && max_segment_bytes > 0) {
+    setsockopt(descriptor_.Get(), IPPROTO_TCP, TCP_MAXSEG, &max_segment_bytes,
+               sizeof(max_segment_bytes));
+  }
   if (!descriptor_.IsValid() ||
       (connect(descriptor_.Get(), address->Get(), address->size) != 0 && errno != EINPROGRESS)) {
     return FailWithError(errno);

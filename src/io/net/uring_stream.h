@@ -48,7 +48,8 @@ class UringStream final : public BufferedStream, Job, CompletionHandler {
   size_t QueryUnacknowledgedBytes() const override;
 
   void Adopt(KernelSocket& socket);
-  void Connect(const absl::StatusOr<SocketAddress>& address);
+  // Unless `max_segment_bytes` is 0, it limits the TCP segments of both directions.
+  void Connect(const absl::StatusOr<SocketAddress>& address, int max_segment_bytes);
   // Returns a reference for calling Connect() later. It expires when the stream is destroyed.
   std::weak_ptr<UringStream*> GetWeakReference();
 

@@ -26,6 +26,10 @@ constexpr Duration kIdleCheckInterval = 10s;
 constexpr int kMaxIdleCheckCount = 3;
 // A registration that has not reached this node's map after this long is considered lost.
 constexpr Duration kRegistrationTimeout = 10s;
+// A path that drops large packets without an ICMP error completes each handshake, and then falls
+// silent. After two such connections within this period, a link dials with small packets for as
+// long.
+constexpr Duration kMtuSuspicionPeriod = 10s;
 
 }  // namespace
 
@@ -150,8 +154,9 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
     --remaining_dial_count_;
     dial_time_ = loop_.GetTime();
     if (const auto address = transport_.handler_->FindPeerAddress(endpoint_.node)) {
-      dialed_ = std::make_unique<PeerConnection>(loop_, *transport_.identity_, GetOwner(),
-                                                 endpoint_, *address);
+      dialed_ =
+          std::make_unique<PeerConnection>(loop_, *transport_.identity_, GetOwner(), endpoint_,
+                                           *address, dial_time_ < small_packets_end_time_);
     }
   }
 
@@ -200,6 +205,7 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
     const bool is_silent = connection.IsEstablished() && absl::IsDeadlineExceeded(status);
     if (active_ == &connection) active_ = nullptr;
     (is_dialed ? dialed_ : accepted_).reset();
+    if (is_silent && (other == nullptr || !other->IsEstablished())) RecordSilentFailure();
     if (other == nullptr) {
       StartBackoff();
     } else if (is_silent && other->IsEstablished()) {
@@ -207,6 +213,18 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
       OnFailure(*other, status);
     } else if (active_ == nullptr && other->IsEstablished()) {
       OnEstablished(*other);
+    }
+  }
+
+  void RecordSilentFailure() {
+    const Instant now = loop_.GetTime();
+    if (std::exchange(silent_failure_time_, now) < now - kMtuSuspicionPeriod) return;
+    SLOTKV_PROBE("peer.small_packets_selected");
+    if (std::exchange(small_packets_end_time_, now + kMtuSuspicionPeriod) < now) {
+      spdlog::warn(
+          "connections to node {} open and then time out, so the next one uses small packets; "
+          "check the MTU of the path",
+          endpoint_.node);
     }
   }
 
@@ -229,6 +247,8 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
   Activity dialed_activity_;
   Activity accepted_activity_;
   Instant dial_time_;
+  Instant silent_failure_time_ = Instant::min();
+  Instant small_packets_end_time_ = Instant::min();
   Duration backoff_ = kMinBackoff;
   int remaining_dial_count_ = 0;
   bool is_paused_ = false;

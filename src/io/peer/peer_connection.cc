@@ -27,13 +27,15 @@ PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Ow
       tick_timer_(loop.CreateTimer([this] { Tick(); })) {}
 
 PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
-                               PeerEndpoint target, const std::string& address)
+                               PeerEndpoint target, const std::string& address,
+                               bool uses_small_packets)
     : PeerConnection(loop, identity, owner, {.member = {target.node}, .loop = target.loop}) {
   host_ = ParseAddress(address).value_or(Address{}).host;
   session_.hellos.dialer = MakeHello(identity, loop);
   session_.hellos.dialer.source_loop = loop.GetIndex();
   session_.hellos.dialer.target_loop = target.loop;
-  stream_ = loop.Connect(address, *this);
+  stream_ = uses_small_packets ? loop.ConnectWithSmallPackets(address, *this)
+                               : loop.Connect(address, *this);
   is_awaiting_answer_ = true;
   StartTicking();
 }

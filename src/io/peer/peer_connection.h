@@ -34,7 +34,7 @@ class PeerConnection final : StreamHandler {
 
   // Dials `address`, where `target` is expected.
   PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner, PeerEndpoint target,
-                 const std::string& address);
+                 const std::string& address, bool uses_small_packets);
   // Serves the `socket` of an authenticated dialer, and ends its handshake.
   PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
                  const PeerSession& session, Socket socket);

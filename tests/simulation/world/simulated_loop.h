@@ -36,6 +36,11 @@ class SimulatedLoop final : public io::EventLoop {
   absl::Status Listen(const std::string& address, Callback<void(io::Socket)> on_accept) override;
   std::unique_ptr<io::Stream> Connect(const std::string& address,
                                       io::StreamHandler& handler) override;
+  // The simulated network has no MTU.
+  std::unique_ptr<io::Stream> ConnectWithSmallPackets(const std::string& address,
+                                                      io::StreamHandler& handler) override {
+    return Connect(address, handler);
+  }
   std::unique_ptr<io::Stream> Adopt(io::Socket socket, io::StreamHandler& handler) override;
   io::BufferPool& GetBufferPool() override { return buffer_pool_; }
 
