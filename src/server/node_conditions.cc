@@ -65,8 +65,11 @@ ClusterStatistics SummarizeStatus(const nlohmann::json& status, NodeId node) {
 }
 
 std::string DescribeMetadataProblem(const nlohmann::json& status) {
-  return status.at("metadata") == "available" ? ""
-                                              : "etcd is unavailable, so no slot can fail over";
+  const std::string state = status.at("metadata");
+  if (state == "available") return "";
+  if (state == "unreachable") return "etcd is unavailable, so no slot can fail over";
+  if (state == "uninitialized") return "etcd answers, but holds no cluster of this `cluster_name`";
+  return fmt::format("the metadata in etcd is {}, so no slot can fail over", state);
 }
 
 std::string DescribeServiceProblem(const protocol::SlotMap& map, NodeId node,

@@ -2,10 +2,14 @@
 
 import time
 
-import faults
-from harness.programs import TIMEOUT_SECONDS, wait_until
+import pytest
 
-MAX_PACKET_BYTES = 1400
+import faults
+from harness.bulk import connect_native_client
+from harness.programs import TIMEOUT_SECONDS, wait_until
+from network import CLIENTS, Endpoint, use_ethernet_packets
+
+MAX_PACKET_BYTES = 1200  # Below the size to which a peer link falls back.
 MIN_SUSPENSION_SECONDS = 5
 
 
@@ -62,3 +66,44 @@ def test_node_on_a_lossy_link_loses_its_votes_until_the_loss_ends(partitionable_
     experiment.wait_until_settled()
     assert [cluster.run_cli("get", key).stdout for key in keys] == [b"hello"] * len(keys)
     cluster.run_cli("cluster", "verify")
+
+
+def test_two_voters_serve_over_a_link_that_drops_large_packets(partitionable_experiment):
+    experiment = partitionable_experiment
+    use_ethernet_packets()
+    experiment.start_cluster(3, ["spin-interval=0"], cores=1)
+    first, second, _ = experiment.get_endpoints()[0]
+    experiment.firewall.drop_packets([(first, second), (second, first)], "meta length > 1280")
+    values = {b"key:%d" % index: bytes(4096) for index in range(100)}
+    with connect_native_client(experiment.cluster) as client:
+        experiment.cluster.kill_processes(2)
+        client.put_many(values)
+        assert client.get_many(list(values)) == list(values.values())
+
+
+def cut_client_port(experiment, node):
+    return experiment.cut_links([(CLIENTS, Endpoint(None, (experiment.cluster.base_port + node,)))])
+
+
+def test_leader_with_an_unreachable_client_port_is_not_healthy(partitionable_experiment):
+    experiment = partitionable_experiment
+    cluster = experiment.cluster
+    experiment.start_cluster(3, ["spin-interval=0"], cores=1)
+    expected_text = "node 2 leads slots, but does not answer this machine"
+    with cut_client_port(experiment, 2):
+        status = cluster.get_cluster_status()
+        assert not status["healthy"]
+        assert any(expected_text in problem for problem in status["problems"])
+        result = cluster.run_cli("cluster", "wait-healthy", "--timeout", 1, expected_status=1)
+        assert expected_text in result.stderr
+    cluster.run_cli("cluster", "wait-healthy")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError,
+                   reason="no node notices that clients cannot reach a leader")
+def test_slots_fail_over_from_an_unreachable_client_port(partitionable_experiment):
+    experiment = partitionable_experiment
+    experiment.start_cluster(3, ["spin-interval=0"], cores=1)
+    key = experiment.cluster.list_keys_of_leader(2, 1)[0]
+    with cut_client_port(experiment, 2), connect_native_client(experiment.cluster) as client:
+        client.put(key, b"hello", timeout=5)

@@ -1,5 +1,6 @@
 """The cluster commands and health checks report success only when they know of it."""
 
+import contextlib
 import json
 import pathlib
 import shutil
@@ -8,7 +9,7 @@ import pytest
 
 from harness.fake_admin import serve_admin_requests
 from harness.monitoring import fetch_path, get_metrics_address
-from harness.programs import wait_until
+from harness.programs import format_flags, wait_until
 
 SLOT_COUNT = 16384
 ETCD_INDEX = 3
@@ -39,6 +40,23 @@ def test_cluster_without_etcd_is_not_healthy(cluster):
 
     cluster.kill_processes(1, 2)
     wait_until(lambda: fetch_check(cluster, 0, "/ready") == (503, "node 0 hears no peer\n"))
+
+
+def test_node_of_an_uninitialized_cluster_does_not_blame_etcd(cluster, tmp_path):
+    cluster.create(cores=1)
+    metrics_address = cluster.get_address(12)
+    cluster.programs.start_process("slotkv-server", *format_flags(
+        node=0, etcd=cluster.get_local_status()["etcd"][0]["address"], cluster_name="second",
+        memory="64MiB", disk="128MiB", cores=1, data_directory=tmp_path / "data",
+        listen=cluster.get_address(10), peer_listen=cluster.get_address(11),
+        metrics_listen=metrics_address))
+
+    def fetch_health():
+        with contextlib.suppress(ConnectionRefusedError):
+            return fetch_path(metrics_address, "/health")
+
+    wait_until(lambda: fetch_health() == (
+        503, "etcd answers, but holds no cluster of this `cluster_name`\n"))
 
 
 def test_stopped_local_cluster_recovers_from_the_loss_of_etcd(cluster):
@@ -188,6 +206,17 @@ def test_commands_ignore_another_cluster_at_the_address_of_a_node(cluster, other
     assert len(other_cluster.get_cluster_status()["nodes"]) == 4
     wait_until(lambda: len(cluster.get_cluster_status()["nodes"]) == 3)
     assert "cluster ID" in cluster.run_cli("cluster", "verify", expected_status=1).stderr
+
+
+def test_force_recover_fails_until_dead_voters_are_marked_down(cluster):
+    cluster.create(cores=1)
+    cluster.wait_until_settled()
+    assert b"No slot is stopped" in cluster.run_cli("cluster", "force-recover").stdout
+    cluster.kill_processes(1, 2)
+    for flags in ([], ["--accept-data-loss", "--stopped-nodes=1,2"]):
+        result = cluster.run_cli("cluster", "force-recover", *flags, expected_status=1)
+        assert "nodes 1, 2 do not answer, but are not marked down" in result.stderr
+    cluster.kill_processes(0)
 
 
 def test_force_recover_needs_stopped_voters_and_a_holder(cluster):

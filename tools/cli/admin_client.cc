@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <random>
 #include <thread>
 
@@ -37,6 +38,16 @@ nlohmann::json ReadOwnStatus(const AdminClient& client, RespConnection& connecti
   return status;
 }
 
+// Returns why `address` does not answer, or "". An error reply is an answer.
+std::string ProbeClientPort(const std::string& address, const ClientAccess& access) try {
+  RespConnection(address, access, kProbeTimeout).Execute({"PING"});
+  return "";
+} catch (const ReplyError&) {
+  return "";
+} catch (const std::exception& error) {
+  return error.what();
+}
+
 }  // namespace
 
 Deadline GetDeadline(double timeout_seconds) {
@@ -68,6 +79,30 @@ nlohmann::json AdminClient::Execute(const nlohmann::json& request) const {
 nlohmann::json AdminClient::GetStatus() const {
   RespConnection connection(address, access, timeout);
   return ReadOwnStatus(*this, connection);
+}
+
+std::map<NodeId, std::string> ProbeClientPorts(const std::vector<nlohmann::json>& nodes,
+                                               const ClientAccess& access) {
+  constexpr size_t kBatchSize = 256;  // Each probe has a thread and a file descriptor.
+  std::map<NodeId, std::string> errors;
+  for (size_t first = 0; first < nodes.size(); first += kBatchSize) {
+    std::map<NodeId, std::future<std::string>> probes;
+    for (size_t index = first; index < std::min(first + kBatchSize, nodes.size()); ++index) {
+      probes[nodes[index].at("id")] =
+          std::async(std::launch::async, ProbeClientPort,
+                     nodes[index].at("address").get<std::string>(), access);
+    }
+    for (auto& [node, probe] : probes) {
+      if (std::string error = probe.get(); !error.empty()) errors[node] = std::move(error);
+    }
+  }
+  return errors;
+}
+
+void AddUnreachableLeader(nlohmann::json& status, NodeId node, const std::string& error) {
+  status["healthy"] = false;
+  status["problems"].push_back(
+      fmt::format("node {} leads slots, but does not answer this machine: {}", node, error));
 }
 
 std::string DescribeReplicationProblem(const nlohmann::json& status) {

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <functional>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -12,6 +13,8 @@
 #include "tools/common/client_access.h"
 
 namespace slotkv::tools {
+
+inline constexpr auto kProbeTimeout = std::chrono::seconds(3);
 
 using Deadline = std::chrono::steady_clock::time_point;
 
@@ -36,6 +39,13 @@ struct AdminClient {
   nlohmann::json Execute(const nlohmann::json& request) const;
   nlohmann::json GetStatus() const;  // Needs no admin password.
 };
+
+// Returns the error of each of `nodes`, which are elements of a status, whose client port does not
+// answer this machine.
+std::map<NodeId, std::string> ProbeClientPorts(const std::vector<nlohmann::json>& nodes,
+                                               const ClientAccess& access);
+// Makes `status` unhealthy, with a problem that names the leader `node` and its `error`.
+void AddUnreachableLeader(nlohmann::json& status, NodeId node, const std::string& error);
 
 // Returns "" if every slot in `status` has three live voters, and otherwise what is missing.
 std::string DescribeReplicationProblem(const nlohmann::json& status);

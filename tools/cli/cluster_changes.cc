@@ -18,7 +18,6 @@ using ReplicaCounts = std::map<NodeId, size_t>;
 
 constexpr double kRequestTimeoutSeconds = 20;
 constexpr double kMoveTimeoutSeconds = 24 * 3600;
-constexpr auto kProbeTimeout = std::chrono::seconds(3);
 constexpr auto kProgressInterval = std::chrono::seconds(1);
 
 struct ChangeFlags : ClusterFlags {
@@ -66,6 +65,7 @@ class ClusterSession {
   }
 
   const json& GetInitialStatus() const { return initial_status_; }
+  const ClientAccess& GetAccess() const { return client_.access; }
 
   // Returns a client of `node`, an element of the status's nodes.
   AdminClient CreateClient(const json& node) const {
@@ -304,14 +304,31 @@ void RefuseRunningVoters(const ClusterSession& session, const json& status,
       fmt::join(running_nodes, ", "));
 }
 
+// A plan covers only the failures that the map records. `status` is from before the plan.
+void RefuseUnmarkedFailures(const json& status, const ClientAccess& access) {
+  std::set<NodeId> silent_nodes;
+  std::vector<json> voters;
+  for (const json& node : status.at("nodes")) {
+    if (node.at("state") == "down" || node.at("replicas") == 0) continue;
+    if (node.at("state") == "unreachable") silent_nodes.insert(node.at("id").get<NodeId>());
+    voters.push_back(node);
+  }
+  for (const auto& [node, error] : ProbeClientPorts(voters, access)) silent_nodes.insert(node);
+  if (silent_nodes.empty()) return;
+  ThrowError(
+      "nothing was changed: nodes {} do not answer, but are not marked down yet. Repeat the "
+      "command once they are, which needs two other running nodes, one of them with replicas",
+      fmt::join(silent_nodes, ", "));
+}
+
 void RunForceRecover(const ChangeFlags& flags) {
   ClusterSession session(flags);
   json request = {{"command", "force-recover"}};
   const json plan = session.Execute(request);
   if (plan.at("slot_count") == 0) {
-    return PrintResult(flags, plan,
-                       "No slot is stopped by voters that are marked down or have restarted. Nodes "
-                       "are marked down only while at least two others run, one with replicas.");
+    PrintResult(flags, plan,
+                "No slot is stopped by voters that are marked down or have restarted.");
+    return RefuseUnmarkedFailures(session.GetInitialStatus(), session.GetAccess());
   }
   std::set<NodeId> lost_nodes;
   for (const json& range : plan.at("ranges")) {

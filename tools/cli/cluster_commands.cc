@@ -40,8 +40,22 @@ void PrintStatus(const nlohmann::json& status) {
   }
 }
 
+// Adds a problem to `status` for each leader that is up but does not answer, which the nodes cannot
+// observe. Returns whether all answer.
+bool CheckLeaderPorts(nlohmann::json& status, const ClientAccess& access) {
+  std::vector<nlohmann::json> leaders = status.at("nodes");
+  std::erase_if(leaders, [](const nlohmann::json& node) {
+    return node.at("state") != "up" || node.at("leaders") == 0;
+  });
+  const std::map<NodeId, std::string> errors = ProbeClientPorts(leaders, access);
+  for (const auto& [node, error] : errors) AddUnreachableLeader(status, node, error);
+  return errors.empty();
+}
+
 void RunStatus(const ClusterFlags& flags) {
-  const nlohmann::json status = flags.CreateClient().GetStatus();
+  const AdminClient client = flags.CreateClient();
+  nlohmann::json status = client.GetStatus();
+  CheckLeaderPorts(status, client.access);
   if (flags.is_json) {
     fmt::print("{}\n", status.dump());
   } else {
@@ -52,9 +66,11 @@ void RunStatus(const ClusterFlags& flags) {
 void RunWaitHealthy(const ClusterFlags& flags) {
   const AdminClient client = flags.CreateClient();
   nlohmann::json status;
-  WaitUntil(GetDeadline(flags.timeout_seconds), [&] {
+  WaitUntil(GetDeadline(flags.timeout_seconds), [&]() -> std::string {
     status = client.GetStatus();
-    return DescribeAvailabilityProblem(status);
+    if (std::string problem = DescribeAvailabilityProblem(status); !problem.empty()) return problem;
+    return CheckLeaderPorts(status, client.access) ? ""
+                                                   : status["problems"].back().get<std::string>();
   });
   if (flags.is_json || status.at("healthy")) {
     fmt::print("{}\n", flags.is_json ? status.dump() : "The cluster is healthy.");

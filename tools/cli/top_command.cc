@@ -122,6 +122,12 @@ class ClusterSampler {
     std::string problem;
     try {
       json status = next_status.get();
+      for (const json& node : nodes) {
+        if (node.contains("error") && node.at("state") == "unreachable" &&
+            node.at("leaders") != 0) {
+          AddUnreachableLeader(status, node.at("id"), node.at("error"));
+        }
+      }
       problem = fmt::to_string(fmt::join(ListHealthProblems(status), "\n"));
       if (status.at("registered")) {
         status_ = std::move(status);
