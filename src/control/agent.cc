@@ -99,6 +99,10 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     if (IsRunning()) monitor_->RequestConfirmation();
   }
 
+  void RequestClockConfirmation() override {
+    if (IsRunning()) monitor_->RequestClockConfirmation();
+  }
+
   void SubmitReports(std::vector<protocol::SlotReport> reports) override {
     if (!IsRunning()) return;
     pair_failover_->HandleReports(reports);

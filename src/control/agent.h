@@ -76,6 +76,8 @@ class Agent {
   virtual void RequestMap(MapVersion version, NodeId source) = 0;
   // Sends heartbeats as soon as possible, for reads in ReadMode::kConfirm.
   virtual void RequestConfirmation() = 0;
+  // Sends heartbeats to all peers soon, for replication::ClusterClock::IsConfirmed().
+  virtual void RequestClockConfirmation() = 0;
 
   virtual void SubmitReports(std::vector<protocol::SlotReport> reports) = 0;
   // Sends `report` to the controller, unless the node is idle and its disk needs no attention.

@@ -15,6 +15,7 @@ using protocol::FrameHeader;
 using std::chrono::milliseconds;
 
 constexpr Duration kRoundInterval = milliseconds(100);
+// A round has more requests if these would not reach every node within kRequestInterval.
 constexpr size_t kMaxRequestsPerRound = 4;
 constexpr Duration kRequestInterval = std::chrono::seconds(1);  // For each node, and for etcd.
 constexpr size_t kMaxUnansweredCount = 3;
@@ -48,6 +49,8 @@ void ClockProbe::StartRound() {
   const Instant now = loop_.GetTime();
   std::vector<NodeId> nodes = clock_.ListPeersToProbe(now);
   std::ranges::stable_sort(nodes, {}, [this](NodeId node) { return peers_[node].request_time; });
+  const size_t max_request_count = std::max<size_t>(
+      kMaxRequestsPerRound, nodes.size() / (kRequestInterval / kRoundInterval) + 1);
   size_t request_count = 0;
   bool has_refusing_node = false;
   for (const NodeId node : nodes) {
@@ -55,7 +58,7 @@ void ClockProbe::StartRound() {
     has_refusing_node |= peer.unanswered_count > kMaxUnansweredCount;
     const protocol::NodeInfo* const info = map_->FindNode(node);
     if (info == nullptr || now < peer.request_time + kRequestInterval ||
-        ++request_count > kMaxRequestsPerRound) {
+        ++request_count > max_request_count) {
       continue;
     }
     peer.request_time = now;

@@ -329,6 +329,7 @@ class WiredNode final : public Node,
   void OnFatalError(const absl::Status& status) override { Exit(status); }
 
   void RequestConfirmation() override { agent_->RequestConfirmation(); }
+  void RequestClockConfirmation() override { agent_->RequestClockConfirmation(); }
 
   void ExecuteAdminRequest(const std::string& request,
                            Callback<void(absl::StatusOr<std::string>)> on_done) override {

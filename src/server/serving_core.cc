@@ -94,14 +94,15 @@ void ServingCore::SendClockRequests() {
   bool needs_heartbeats = false;
   for (const NodeId node : std::exchange(queued_clock_voters_, {})) {
     clock_request_times_[node] = now;
-    needs_heartbeats |= !confirmations_.SendConfirmationRequest(node, now);
+    needs_heartbeats |=
+        !clock_.CanSlotVotersConfirm() || !confirmations_.SendConfirmationRequest(node, now);
   }
   if (needs_heartbeats) RequestHeartbeats(now);
 }
 
 void ServingCore::RequestHeartbeats(Instant now) {
   heartbeat_request_time_ = now;
-  loop_.Post(kControlLoop, [this] { listener_.RequestConfirmation(); });
+  loop_.Post(kControlLoop, [this] { listener_.RequestClockConfirmation(); });
 }
 
 void ServingCore::SchedulePoll(Instant time) {

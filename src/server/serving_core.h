@@ -21,7 +21,7 @@ class CoreListener {
   virtual void OnCoreAppliedMap(LoopIndex core, MapVersion version) = 0;
   virtual void RequestMap(MapVersion version, NodeId source) = 0;
   virtual void SubmitReports(std::vector<protocol::SlotReport> reports) = 0;
-  virtual void RequestConfirmation() = 0;
+  virtual void RequestClockConfirmation() = 0;
   virtual void Exit(const absl::Status& status) = 0;
 };
 

@@ -1,5 +1,7 @@
 """Upgrades a loaded cluster from the programs of --released-bin-directory, one node at a time."""
 
+import time
+
 import numpy
 import pytest
 import redis
@@ -10,6 +12,7 @@ from harness.bulk import (ArrayFiles, connect_native_client, continue_process, e
                           get_error, get_write_position, kill_process_when,
                           pause_with_dropped_write)
 from harness.programs import wait_until
+from test_paused_clock import read_unless_refused
 from test_wall_clock import (
     TIME_TO_LIVE_SECONDS,
     build_clock_library,
@@ -75,16 +78,22 @@ def test_first_upgraded_node_does_not_trust_a_wrong_clock(
     wait_until(lambda: cluster.connect_to_node(0, **options).info()["has_wrong_clock"] == 1)
 
 
+def upgrade_node_whose_probes_are_refused(cluster, **options):
+    """Returns a client of node 0, once that has compared its clock with etcd's."""
+    cluster.kill_processes(0)
+    cluster.programs.environment["SLOTKV_PASSWORD"] = "password that only node 0 accepts"
+    cluster.run_local("start-node", "--node", 0, **options)
+    wait_until(lambda: "client port" in "".join(cluster.read_node_logs().values()))
+    cluster.wait_until_settled()
+    return cluster.connect_to_node(0, **cluster.get_client_options())
+
+
 def test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks(pytestconfig, cluster):
     cluster.programs.environment |= SECRETS
     start_released_cluster(pytestconfig, cluster)
     key = cluster.list_keys_of_leader(0, 1, **cluster.get_client_options())[0]
-    cluster.kill_processes(0)
-    cluster.programs.environment["SLOTKV_PASSWORD"] = "password that only node 0 accepts"
-    cluster.run_local("start-node", "--node", 0)
+    client = upgrade_node_whose_probes_are_refused(cluster)
     wait_until(lambda: "used in place of theirs" in "".join(cluster.read_node_logs().values()))
-    cluster.wait_until_settled()
-    client = cluster.connect_to_node(0, **cluster.get_client_options())
 
     def try_write():
         try:
@@ -92,9 +101,10 @@ def test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks(pytestc
         except redis.ResponseError as error:
             # The log line precedes the heartbeats that make the node's time count.
             assert str(error).startswith("TRYAGAIN")
+            time.sleep(1)
             return False
 
-    wait_until(try_write)
+    assert any(try_write() for _ in range(5))
     wait_until(lambda: client.get(key) is None)
 
 
@@ -140,12 +150,7 @@ def test_first_upgraded_node_with_a_wrong_clock_expires_no_key_if_it_cannot_read
     assert cluster.connect_to_node(0, **options).set(key, "value", ex=TIME_TO_LIVE_SECONDS)
 
     environment = build_clock_library(cluster, 2 * TIME_TO_LIVE_SECONDS, tmp_path)
-    cluster.kill_processes(0)
-    cluster.programs.environment["SLOTKV_PASSWORD"] = "password that only node 0 accepts"
-    cluster.run_local("start-node", "--node", 0, environment=environment)
-    wait_until(lambda: "client port" in "".join(cluster.read_node_logs().values()))
-    cluster.wait_until_settled()
-    client = cluster.connect_to_node(0, **cluster.get_client_options())
+    client = upgrade_node_whose_probes_are_refused(cluster, environment=environment)
     for command in (["SET", key, "new value", "EX", TIME_TO_LIVE_SECONDS], ["GET", key]):
         with pytest.raises(redis.ResponseError, match="^TRYAGAIN"):
             client.execute_command(*command)
@@ -153,3 +158,23 @@ def test_first_upgraded_node_with_a_wrong_clock_expires_no_key_if_it_cannot_read
     cluster.programs.environment |= SECRETS
     restart_with_clock_offset(cluster, 0, 0, tmp_path)
     assert execute_until_accepted(cluster.connect_to_cluster(**options), "GET", key) == b"value"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="every clock that the upgraded node can read has the same wrong time")
+def test_first_upgraded_node_expires_no_key_early_if_etcd_shares_its_wrong_clock(
+    pytestconfig, cluster, tmp_path
+):
+    # etcd ignores the library, so the true time of this test is behind that of the machine.
+    cluster.programs.environment |= SECRETS
+    cluster.programs.environment |= build_clock_library(cluster, -2 * TIME_TO_LIVE_SECONDS,
+                                                        tmp_path)
+    start_released_cluster(pytestconfig, cluster)
+    del cluster.programs.environment["LD_PRELOAD"]
+    options = cluster.get_client_options()
+    key = cluster.list_keys_of_leader(0, 1, **options)[0]
+    cluster.connect_to_node(0, **options).set(key, "value", ex=TIME_TO_LIVE_SECONDS)
+
+    connection = upgrade_node_whose_probes_are_refused(cluster).connection_pool.get_connection("")
+    connection.send_command("EXISTS", key)
+    assert read_unless_refused(connection) != 0

@@ -66,13 +66,18 @@ def suspend_with_clocks(processes, pause_path):
         pause_file.write(struct.pack("l", PAUSE_SECONDS))
 
 
-def read_acceptance(connection):
-    """Returns whether the next reply accepts its write, instead of refusing it as retryable."""
+def read_unless_refused(connection):
+    """Returns the next reply, or None if it refuses its command as retryable."""
     try:
-        return connection.read_response() == b"OK"
+        return connection.read_response()
     except redis.ResponseError as error:
         assert str(error).startswith("TRYAGAIN")
-        return False
+        return None
+
+
+def read_acceptance(connection):
+    """Returns whether the next reply accepts its write."""
+    return read_unless_refused(connection) == b"OK"
 
 
 @pytest.mark.parametrize("is_sent_during_pause", [False, True])
@@ -100,10 +105,11 @@ def test_write_after_a_pause_gets_no_early_expiry_time(cluster, tmp_path, is_sen
         assert expiry_time > send_time + TIME_TO_LIVE_SECONDS - 1.5  # It is rounded.
 
 
-def test_nodes_that_pause_together_do_not_confirm_each_others_clocks(cluster, tmp_path):
-    cluster.create(nodes=5, cores=1, server_option="read-mode=client_clock")
+@pytest.mark.parametrize("rack_count", [1, 5])
+def test_nodes_that_pause_together_do_not_confirm_each_others_clocks(cluster, tmp_path, rack_count):
+    cluster.create(nodes=5, racks=rack_count, cores=1, server_option="read-mode=client_clock")
     pause_path = restart_with_stoppable_clocks(cluster, [0, 1], tmp_path)
-    keys = cluster.list_keys_of_leader(0, 100)
+    *keys, last_key = cluster.list_keys_of_leader(0, 101)
     connection = cluster.connect_to_node(0).connection_pool.get_connection("SET")
     # Without etcd, the nodes are not marked down.
     [etcd] = cluster.get_processes(5)
@@ -117,27 +123,50 @@ def test_nodes_that_pause_together_do_not_confirm_each_others_clocks(cluster, tm
         process.resume()
     accepted_keys = [key for key in keys if read_acceptance(connection)]
     etcd.resume()
-    assert accepted_keys
     client = cluster.connect_to_cluster()
-    for key in accepted_keys:
+    # Each queued write may be refused, but not every later one.
+    execute_until_accepted(client, "SET", last_key, "value", "EX", TIME_TO_LIVE_SECONDS)
+    for key in [*accepted_keys, last_key]:
         expiry_time = execute_until_accepted(client, "EXPIRETIME", key)
         assert expiry_time > send_time + TIME_TO_LIVE_SECONDS - 1.5
 
 
-@pytest.mark.parametrize("command", ["GET", "PERSIST"])
-def test_key_that_expires_during_a_pause_is_not_live_afterwards(cluster, tmp_path, command):
+def pause_leader_of_key(cluster, directory, time_to_live_seconds):
+    """Writes a key and suspends its leader, node 0, which cannot fail over beside a dead node.
+
+    Returns the key, the leader's process, and a connection to it.
+    """
     cluster.create(cores=1, server_option="read-mode=client_clock")
-    pause_path = restart_with_stoppable_clocks(cluster, [0], tmp_path)
+    pause_path = restart_with_stoppable_clocks(cluster, [0], directory)
     key = cluster.list_keys_of_leader(0, 1)[0]
     cluster.kill_processes(2)
     wait_until(lambda: cluster.get_cluster_status()["slots"]["degraded"] == SLOT_COUNT)
     connection = cluster.connect_to_node(0).connection_pool.get_connection("SET")
-    processes = cluster.get_processes(0)
-    execute_until_accepted(cluster.connect_to_cluster(), "SET", key, "value", "EX", 1)
-    suspend_with_clocks(processes, pause_path)
-    connection.send_command(command, key)
-    processes[0].resume()
-    try:
-        assert not connection.read_response()
-    except redis.ResponseError as error:
-        assert str(error).startswith("TRYAGAIN")
+    [leader] = cluster.get_processes(0)
+    execute_until_accepted(cluster.connect_to_cluster(), "SET", key, "value", "EX",
+                           time_to_live_seconds)
+    suspend_with_clocks([leader], pause_path)
+    return key, leader, connection
+
+
+@pytest.mark.parametrize("command", ["GET", "PERSIST", "SCAN"])
+def test_key_that_expires_during_a_pause_is_not_live_afterwards(cluster, tmp_path, command):
+    key, leader, connection = pause_leader_of_key(cluster, tmp_path, 1)
+    connection.send_command(command, *([0, "COUNT", SLOT_COUNT] if command == "SCAN" else [key]))
+    leader.resume()
+    reply = read_unless_refused(connection)
+    assert not (reply[1] if reply and command == "SCAN" else reply)
+    # The third clock ends the dispute.
+    cluster.run_local("start")
+    assert execute_until_accepted(cluster.connect_to_cluster(), "GET", key) is None
+
+
+def test_time_to_live_counts_a_pause_of_the_leader(cluster, tmp_path):
+    max_seconds = TIME_TO_LIVE_SECONDS - PAUSE_SECONDS + 1
+    key, leader, connection = pause_leader_of_key(cluster, tmp_path, TIME_TO_LIVE_SECONDS)
+    connection.send_command("TTL", key)
+    leader.resume()
+    seconds = read_unless_refused(connection)
+    assert seconds is None or 0 < seconds <= max_seconds
+    cluster.run_local("start")
+    assert 0 < execute_until_accepted(cluster.connect_to_cluster(), "TTL", key) <= max_seconds

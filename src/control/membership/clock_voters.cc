@@ -1,5 +1,6 @@
 #include "control/membership/clock_voters.h"
 
+#include <algorithm>
 #include <map>
 #include <string_view>
 #include <vector>
@@ -21,10 +22,12 @@ void SetClockVoters(const protocol::SlotMap& map, const DataNodes& data_nodes, N
     if (!is_down) ++rack_sizes[entry->second];
   }
   std::vector<replication::ClusterClock::Voter> voters;
-  for (const NodeId node : peers) {
-    if (!data_nodes.HasVoterOrTarget(node)) continue;
-    voters.push_back(
-        {node, rack_ids.at(map.nodes.at(node).rack), map.HasState(node, NodeState::kDown)});
+  for (const auto& [node, info] : map.nodes) {
+    if (node == self || !data_nodes.HasVoterOrTarget(node)) continue;
+    const bool is_peer = std::ranges::binary_search(peers, node);
+    // A new cluster has no keys, and all of its nodes would poll each other at once.
+    if (!is_peer && data_nodes.IsClusterNew()) continue;
+    voters.push_back({node, rack_ids.at(info.rack), info.state == NodeState::kDown, is_peer});
   }
   clock.SetVoters(voters, std::move(rack_sizes));
 }

@@ -8,8 +8,8 @@
 
 namespace slotkv::control {
 
-// Makes those of `peers` the voters that have or get replicas. A spare node could otherwise have
-// the weight of a whole rack.
+// Makes those nodes the voters that have or get replicas. A spare node could otherwise have the
+// weight of a whole rack. `peers` are the heartbeat peers, in ascending order.
 void SetClockVoters(const protocol::SlotMap& map, const DataNodes& data_nodes, NodeId self,
                     std::span<const NodeId> peers, replication::ClusterClock& clock);
 

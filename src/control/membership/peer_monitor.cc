@@ -23,6 +23,8 @@ constexpr Duration kMaxRoundGap = kHeartbeatInterval * 5 / 2;
 constexpr Duration kConnectionGracePeriod = 400ms;
 constexpr Duration kControllerWatchDuration = 5s;
 constexpr Duration kMinConfirmationInterval = 100us;
+// For each peer. It limits the control loop to 5,000 such heartbeats per second.
+constexpr Duration kMinClockConfirmationInterval = 200us;
 constexpr Duration kMaxConfirmationAge = 1s;  // Of the map.
 // Once etcd is available, a silent node is marked down within this time.
 constexpr Duration kMaxMarkingDelay = 3s;
@@ -122,7 +124,9 @@ PeerMonitor::PeerMonitor(Member self, const AgentContext& context, MapPointer st
       observation_start_time_(last_round_time_),
       controller_watch_start_time_(last_round_time_),
       last_confirmation_time_(last_round_time_),
-      confirmation_timer_(loop_.CreateTimer([this] { SendConfirmationRound(); })) {}
+      confirmation_timer_(loop_.CreateTimer([this] { SendConfirmationRound(); })),
+      next_clock_confirmation_time_(last_round_time_),
+      clock_confirmation_timer_(loop_.CreateTimer([this] { SendClockConfirmationRound(); })) {}
 
 void PeerMonitor::SetMap(MapPointer map) {
   const MapPointer previous_map = std::exchange(map_, std::move(map));
@@ -200,6 +204,10 @@ void PeerMonitor::SendHeartbeats() {
     peer.link_quality.RecordRound(HasJustAnswered(peer));
     SendHeartbeat(node, peer, HeartbeatKind::kPeriodic);
   }
+  for (const NodeId node : leases_.GetClusterClock().ListVotersToPoll(round_index_, now)) {
+    Peer voter;
+    SendHeartbeat(node, voter, HeartbeatKind::kProbe);
+  }
 }
 
 void PeerMonitor::ProbePeer(NodeId node) {
@@ -219,6 +227,28 @@ void PeerMonitor::SendConfirmationRound() {
   for (auto& [node, peer] : peers_) {
     if (peer.is_follower) SendHeartbeat(node, peer, HeartbeatKind::kProbe);
   }
+}
+
+void PeerMonitor::RequestClockConfirmation() {
+  const Duration delay = next_clock_confirmation_time_ - loop_.GetTime();
+  clock_confirmation_timer_->StartIfInactive(std::max<Duration>(delay, 1ns));
+}
+
+void PeerMonitor::SendClockConfirmationRound() {
+  next_clock_confirmation_time_ = loop_.GetTime();
+  for (auto& [node, peer] : peers_) {
+    if (!peer.is_permanent || !data_nodes_.HasVoterOrTarget(node)) continue;
+    // The requests would otherwise accumulate on the link to a paused peer.
+    if (HasJustAnswered(peer)) SendHeartbeat(node, peer, HeartbeatKind::kProbe);
+    next_clock_confirmation_time_ += kMinClockConfirmationInterval;
+  }
+}
+
+void PeerMonitor::RecordClockSample(Member sender, const Heartbeat& answer) {
+  replication::ClusterClock::Sample sample{sender.incarnation, answer.echo_time, answer.send_time};
+  if (answer.extension) sample.unix_time_ms = answer.extension->unix_time_ms;
+  leases_.GetClusterClock().RecordSample(sender.node, sample, loop_.GetUnixTimeMs(),
+                                         loop_.GetTime());
 }
 
 void PeerMonitor::SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind) {
@@ -252,10 +282,13 @@ void PeerMonitor::SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind) {
 void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
   const Instant now = loop_.GetTime();
   leases_.RecordHeartbeat(sender.node, now);
+  const bool is_answer =
+      heartbeat.echo_incarnation == self_.incarnation && heartbeat.echo_time <= now;
   const auto entry = peers_.find(sender.node);
   if (entry == peers_.end() || entry->second.incarnation != sender.incarnation) {
     const protocol::NodeInfo* const info = map_->FindNode(sender.node);
     const bool is_superseded = info != nullptr && info->incarnation > sender.incarnation;
+    if (is_answer && map_->IsCurrent(sender)) RecordClockSample(sender, heartbeat);
     if (is_superseded || heartbeat.kind == HeartbeatKind::kReply) return;
     Peer peer{.incarnation = sender.incarnation, .unanswered_time = heartbeat.send_time};
     return SendHeartbeat(sender.node, peer, HeartbeatKind::kReply);
@@ -270,23 +303,18 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
   if (heartbeat.extension && heartbeat.kind == HeartbeatKind::kPeriodic) {
     peer.link_quality.RecordPeriodicHeartbeat(*heartbeat.extension);
   }
-  if (heartbeat.echo_incarnation == self_.incarnation && heartbeat.echo_time > peer.answered_time &&
-      heartbeat.echo_time <= now) {
+  if (is_answer && heartbeat.echo_time > peer.answered_time) {
     peer.answered_time = heartbeat.echo_time;
     peer.answer_version = heartbeat.map_version;
     if (peer.is_witness && data_nodes_.HasVoter(sender.node) &&
         heartbeat.map_version >= map_->version) {
       shared_map_ = map_;
     }
-    replication::ClusterClock::Sample sample{sender.incarnation, heartbeat.echo_time,
-                                             heartbeat.send_time};
     if (heartbeat.extension) {
-      sample.unix_time_ms = heartbeat.extension->unix_time_ms;
-      leases_.RecordUnixTime(sender.node, *sample.unix_time_ms, heartbeat.echo_time);
+      leases_.RecordUnixTime(sender.node, heartbeat.extension->unix_time_ms, heartbeat.echo_time);
       leases_.RecordCommitOfferId(sender.node, heartbeat.extension->commit_offer_id, now);
     }
-    leases_.GetClusterClock().RecordSample(sender.node, sample, loop_.GetUnixTimeMs(),
-                                           loop_.GetTime());
+    RecordClockSample(sender, heartbeat);
     if (applied_version_ >= sender.incarnation) {
       leases_.RecordHeartbeatReply(sender.node, heartbeat.echo_time);
     }

@@ -51,6 +51,7 @@ class PeerMonitor {
   // Sends a heartbeat that `node` answers at once, if it is a peer.
   void ProbePeer(NodeId node);
   void RequestConfirmation();
+  void RequestClockConfirmation();
   void HandleHeartbeat(Member sender, const Heartbeat& heartbeat);
 
   bool IsDataNode() const { return IsDataNode(self_.node, is_witness_); }
@@ -127,6 +128,8 @@ class PeerMonitor {
   bool HearsController() const;
   void SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind);
   void SendConfirmationRound();
+  void SendClockConfirmationRound();
+  void RecordClockSample(Member sender, const Heartbeat& answer);
   void RecordSupport(NodeId node, Peer& peer);
 
   Member self_;
@@ -161,6 +164,8 @@ class PeerMonitor {
   Instant controller_answered_time_ = Instant::min();
   Instant last_confirmation_time_;
   std::unique_ptr<io::Timer> confirmation_timer_;
+  Instant next_clock_confirmation_time_;
+  std::unique_ptr<io::Timer> clock_confirmation_timer_;
 };
 
 }  // namespace slotkv::control

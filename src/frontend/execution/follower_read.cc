@@ -89,11 +89,6 @@ SlotRoute RouteFollowerRead(NodeState& node, io::EventLoop& loop, PendingRead& r
 
 bool ResolveLeaderTime(const FollowerGate& gate, PendingRead& read, Instant now) {
   PendingRead::State& state = read.state;
-  if ((read.reply_format != ReplyFormat::kSecondsToLive &&
-       read.reply_format != ReplyFormat::kMillisecondsToLive) ||
-      read.lookups.front().expiry_time_ms == 0) {
-    return true;
-  }
   const SlotId slot = read.GetSlot();
   const uint64_t max_start_time_ms = gate.GetLeaderUnixTimeMs(slot, state.time.arrival_time);
   state.unix_time_ms = gate.GetMinLeaderUnixTimeMs(slot, now);

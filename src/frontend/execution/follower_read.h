@@ -13,7 +13,7 @@ namespace slotkv::frontend {
 replication::SlotRoute RouteFollowerRead(NodeState& node, io::EventLoop& loop, PendingRead& read,
                                          replication::SlotRoute slot_route);
 
-// For a valid lookup under a grant. If `read` reports a time to live, sets its `unix_time_ms` to a
+// For a valid lookup under a grant, by a `read` of a time to live. Sets its `unix_time_ms` to a
 // time that the leader's clock has shown since its arrival. Returns false if none is known yet: the
 // read then waits for about one round trip, or gets `needs_leader`.
 bool ResolveLeaderTime(const replication::FollowerGate& gate, PendingRead& read, Instant now);

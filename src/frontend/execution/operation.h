@@ -73,6 +73,11 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
            lookups.capacity() * sizeof(storage::Lookup);
   }
   SlotId GetSlot() const { return lookups.front().slot; }
+  bool ReportsTimeToLive() const {
+    return (reply_format == ReplyFormat::kSecondsToLive ||
+            reply_format == ReplyFormat::kMillisecondsToLive) &&
+           lookups.front().expiry_time_ms != 0;
+  }
 
   struct State {
     ReadPath* origin = nullptr;

@@ -107,8 +107,27 @@ ReadPath::ReadPath(NodeState& node, io::EventLoop& loop, CoreStats& stats)
       retry_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { RetryScheduledReads(); })) {}
 
 uint64_t ReadPath::GetUnixTimeMs(SlotId slot, SlotRoute route) const {
-  if (route.access != SlotRoute::Access::kFollowerRead) return gate_.GetMaxUnixTimeMs(loop_);
+  if (route.access != SlotRoute::Access::kFollowerRead || IsLeaderClockBehind(slot)) {
+    return gate_.GetMaxUnixTimeMs(loop_);
+  }
   return gate_.GetFollowerGate().GetLeaderUnixTimeMs(slot, loop_.GetTime());
+}
+
+bool ReadPath::IsLeaderClockBehind(SlotId slot) const {
+  const auto reading = gate_.GetLeases().GetClusterClock().ReadTime(loop_);
+  return reading.has_bounds &&
+         reading.max_unix_time_ms >
+             gate_.GetFollowerGate().GetLeaderUnixTimeMs(slot, loop_.GetTime()) +
+                 replication::kWallClockTolerance / 1ms;
+}
+
+bool ReadPath::ResolveReplyTime(PendingRead& read) const {
+  if (read.state.route.access != SlotRoute::Access::kFollowerRead) {
+    return !gate_.GetLeases().GetClusterClock().ReadTime(loop_).is_uncertain;
+  }
+  read.state.needs_leader = IsLeaderClockBehind(read.GetSlot());
+  return !read.state.needs_leader &&
+         ResolveLeaderTime(gate_.GetFollowerGate(), read, loop_.GetTime());
 }
 
 inline ReadPath::Verdict ReadPath::DecideRead(const ReadClaim& claim,
@@ -407,10 +426,7 @@ void ReadPath::AttemptRead(PendingRead& read) {
   } else if (verdict == Verdict::kExpired) {
     HandleExpiredKeys(read, route);
   } else if (read.type == OperationType::kExists) {
-    if (route.access != SlotRoute::Access::kFollowerRead ||
-        ResolveLeaderTime(gate_.GetFollowerGate(), read, loop_.GetTime())) {
-      state.status = ReadStatus::kReady;
-    }
+    if (!read.ReportsTimeToLive() || ResolveReplyTime(read)) state.status = ReadStatus::kReady;
   } else if (ExceedsMultiGetLimit(lookups)) {
     state.status = ReadStatus::kTooLarge;
   } else {

@@ -88,6 +88,11 @@ class ReadPath {
 
   // Returns the time by which the keys of `slot` expire: that of their leader.
   uint64_t GetUnixTimeMs(SlotId slot, replication::SlotRoute route) const;
+  // Returns whether the time of the leader of `slot` is behind this node's, as after a pause that
+  // the leader has not detected yet. Requires: the slot has had a grant.
+  bool IsLeaderClockBehind(SlotId slot) const;
+  // Returns whether the time is known from which the reply to `read` computes a time to live.
+  bool ResolveReplyTime(PendingRead& read) const;
   // Decides whether `lookups`, which were made if the route of `claim` is kServe, may be answered.
   // Reads the clock into `unix_time_ms` when it is first needed.
   Verdict DecideRead(const ReadClaim& claim, std::span<const storage::Lookup> lookups,

@@ -147,7 +147,6 @@ PendingScan* ScanPath::StartScan(Connection& connection, ScanRequest request) {
   scan.origin = &core_;
   scan.required_bytes = page_bytes_;
   scan.time = gate_.GetReadTime(connection.GetArrivalTime());
-  scan.unix_time_ms = gate_.GetMaxUnixTimeMs(core_.GetLoop());
   scan.deadline = core_.GetLoop().GetTime() + replication::kHoldTimeout;
   connection.AddOperation();
   connection.AddWork(4 * Connection::kItemWork);
@@ -251,6 +250,9 @@ void ScanPath::StartStep(PendingScan& scan) {
 }
 
 void ScanPath::SendToOwner(PendingScan& scan) {
+  // Only the validation reveals a pause of this node. The time never rises, so later puts with
+  // short lifetimes cannot hold the scan for ever.
+  scan.unix_time_ms = std::min(scan.unix_time_ms, gate_.GetMaxUnixTimeMs(core_.GetLoop()));
   ++step_count_;
   scan.is_on_owner = true;
   core_.GetLoop().Send(GetOwnerCore(core_.GetNode(), scan.slot), scan);

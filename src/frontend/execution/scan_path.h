@@ -67,7 +67,7 @@ struct PendingScan final : Operation, io::Task {
   size_t admitted_bytes = 0;  // For `page`. Zero while the scan waits for its turn or is held.
   size_t required_bytes = 0;
   replication::ReadTime time;
-  uint64_t unix_time_ms = 0;  // At its arrival.
+  uint64_t unix_time_ms = UINT64_MAX;  // The lowest upper bound since its first validation.
   Instant deadline;
   Instant page_end_time;
 };

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/instrumentation.h"
+#include "protocol/slot_map.h"
 
 namespace slotkv::replication {
 namespace {
@@ -21,6 +22,13 @@ static_assert(kMaxProbeDelay < kMaxError);
 constexpr Duration kMaxAgreementDelay = milliseconds(250);
 constexpr Duration kUpdateInterval = milliseconds(50);
 constexpr Duration kMaxPendingDuration = std::chrono::seconds(1);
+// By how much the bounds of the heartbeat peers may be less safe than those of all voters.
+constexpr Duration kMaxPeerDeviation = milliseconds(200);
+// Between polls while a heartbeat peer dissents. Most of the cluster may have joined it.
+constexpr Duration kDissentPollInterval = std::chrono::seconds(10);
+// A poll asks this many voters in each round, or as many as reach all in kMaxPollRoundCount rounds.
+constexpr size_t kPollBatchSize = 16;
+constexpr size_t kMaxPollRoundCount = 4;
 constexpr size_t kMinEqualRackCount = 3;
 constexpr uint64_t kUnitWeight = uint64_t{1} << 32;
 
@@ -44,13 +52,18 @@ Duration ClusterClock::Verdict::SelectOffset(Duration own_offset) const {
   return is_own_clock_correct ? own_offset : bounds.GetMidpoint();
 }
 
-void ClusterClock::SetVoters(std::span<const Voter> peers, std::vector<uint32_t> rack_sizes) {
+void ClusterClock::SetVoters(std::span<const Voter> voters, std::vector<uint32_t> rack_sizes) {
   std::map<NodeId, Peer> previous_peers = std::exchange(peers_, {});
-  for (const Voter& voter : peers) {
+  for (const Voter& voter : voters) {
     peers_.insert(previous_peers.extract(voter.node));
     peers_[voter.node].voter = voter;
-    anchors_[voter.node].confirms_alone.store(voter.rack_id != 0 || peers.size() <= 2);
+    if (!voter.is_heartbeat_peer) peers_[voter.node].agreed_base.reset();
   }
+  const size_t peer_count = std::ranges::count_if(voters, &Voter::is_heartbeat_peer);
+  has_polled_voters_ = peer_count < voters.size();
+  const bool are_weights_equal = rack_sizes.size() == 1 || peer_count <= 2;
+  quorum_peer_count_.store(
+      std::max<size_t>(are_weights_equal ? (peer_count + 1) / 2 : peer_count, 1));
   for (const auto& [node, peer] : previous_peers) anchors_[node].anchor.store(Duration::min());
   rack_sizes_ = std::move(rack_sizes);
   next_update_time_ = Instant::min();
@@ -67,7 +80,9 @@ void ClusterClock::RecordSample(NodeId node, const Sample& sample, uint64_t wall
   Peer& peer = entry->second;
   const bool was_current = IsCurrent(peer, now);
   if (peer.incarnation == sample.incarnation) {
-    RecordPause(sample.monotonic_time - now - peer.anchor, now);
+    if (sample.request_time < peer.request_time) return;  // The answers were reordered.
+    // The anchor of a polled voter can be old enough for drift to look like a pause.
+    if (peer.voter.is_heartbeat_peer) RecordPause(sample.monotonic_time - now - peer.anchor, now);
   } else {
     peer = {.voter = peer.voter, .incarnation = sample.incarnation};
   }
@@ -101,7 +116,8 @@ void ClusterClock::RecordSample(NodeId node, const Sample& sample, uint64_t wall
   const auto get_confirmed_time = [this](const Peer& other) {
     return std::optional(anchors_[other.voter.node].confirmed_time.load().time_since_epoch());
   };
-  if (const auto times = ComputeBounds(Duration::max(), get_confirmed_time, now)) {
+  if (const auto times =
+          ComputeBounds(Scope::kHeartbeatPeers, Duration::max(), get_confirmed_time, now)) {
     quorum_confirmed_time_.store(Instant(times->lower));
   }
 }
@@ -121,14 +137,29 @@ std::vector<NodeId> ClusterClock::ListPeersToProbe(Instant now) const {
   return nodes;
 }
 
+std::vector<NodeId> ClusterClock::ListVotersToPoll(uint32_t round_index, Instant now) const {
+  std::vector<NodeId> nodes;
+  if (now >= poll_end_time_) return nodes;
+  const size_t round_count = std::min(peers_.size() / kPollBatchSize + 1, kMaxPollRoundCount);
+  size_t index = round_index;
+  for (const auto& [node, peer] : peers_) {
+    if (++index % round_count == 0 && !peer.voter.is_heartbeat_peer && !peer.voter.is_down) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
 template <typename Function>
-std::optional<ClusterClock::Bounds> ClusterClock::ComputeBounds(std::optional<Duration> own_vote,
+std::optional<ClusterClock::Bounds> ClusterClock::ComputeBounds(Scope scope,
+                                                                std::optional<Duration> own_vote,
                                                                 Function get_vote,
                                                                 Instant now) const {
   std::map<uint32_t, uint64_t> voter_counts{{0, 1}};  // By rack.
   std::vector<std::pair<Duration, uint32_t>> votes;   // With the rack of each.
   if (own_vote) votes.emplace_back(*own_vote, 0);
   for (const auto& [node, peer] : peers_) {
+    if (!peer.IsInScope(scope)) continue;
     const bool is_current = IsCurrent(peer, now);
     if (is_current || !peer.voter.is_down) ++voter_counts[peer.voter.rack_id];
     const std::optional<Duration> vote = get_vote(peer);
@@ -164,66 +195,107 @@ std::optional<ClusterClock::Bounds> ClusterClock::ComputeBounds(std::optional<Du
   return Bounds{*lower, *upper};
 }
 
-void ClusterClock::UpdateVerdict(Duration own_offset, Instant now) {
-  next_update_time_ = now + kUpdateInterval;
-  Instant min_request_time = now;
-  Instant max_anchor_time = Instant::min();
-  Duration max_delay{};
-  bool has_all_votes = true;
-  for (const auto& [node, peer] : peers_) {
-    has_all_votes &= IsCurrent(peer, now) && peer.wall_base;
-    if (!IsCurrent(peer, now)) continue;
-    min_request_time = std::min(min_request_time, peer.request_time);
-    max_anchor_time = std::max(max_anchor_time, peer.anchor_time);
-    max_delay = std::max(max_delay, peer.delay);
-  }
-
+ClusterClock::Tally ClusterClock::CountVotes(Scope scope, Duration own_offset, Instant now) const {
   const auto get_wall_vote = [](const Peer& peer) {
     return peer.wall_base ? std::optional(*peer.wall_base + peer.monotonic_offset) : std::nullopt;
   };
   const auto get_monotonic_vote = [](const Peer& peer) {
     return peer.agreed_base ? std::optional(*peer.agreed_base + peer.anchor) : std::nullopt;
   };
-  std::optional<Bounds> bounds = ComputeBounds(own_offset, get_wall_vote, now);
-  const bool do_wall_clocks_agree = bounds && bounds->AreInAgreement();
-  if (bounds && !do_wall_clocks_agree) {
-    const std::optional<Bounds> monotonic = ComputeBounds(agreed_offset_, get_monotonic_vote, now);
-    if (monotonic && monotonic->AreInAgreement() &&
-        bounds->lower - monotonic->upper <= kWallClockTolerance &&
-        monotonic->lower - bounds->upper <= kWallClockTolerance) {
-      bounds = monotonic;
-    }
+  Tally tally{.min_request_time = now};
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.IsInScope(scope)) continue;
+    tally.has_all_votes &= IsCurrent(peer, now) && peer.wall_base;
+    if (!IsCurrent(peer, now)) continue;
+    tally.min_request_time = std::min(tally.min_request_time, peer.request_time);
+    tally.max_anchor_time = std::max(tally.max_anchor_time, peer.anchor_time);
+    tally.max_delay = std::max(tally.max_delay, peer.delay);
+    tally.has_dissent |= std::chrono::abs(get_wall_vote(peer).value_or(own_offset) - own_offset) >
+                         kWallClockTolerance;
   }
 
-  const bool is_verified = bounds && bounds->AreInAgreement();
-  verdict_.dispute_time =
-      is_verified ? Instant::max() : std::min(verdict_.dispute_time, now + kMaxPendingDuration);
+  const std::optional<Bounds> wall = ComputeBounds(scope, own_offset, get_wall_vote, now);
+  tally.bounds = wall;
+  tally.do_wall_clocks_agree = tally.IsVerified();
+  // Polled voters take part in too few agreements for their monotonic clocks to vote.
+  if (wall && !tally.do_wall_clocks_agree && scope == Scope::kHeartbeatPeers) {
+    const std::optional<Bounds> monotonic =
+        ComputeBounds(scope, agreed_offset_, get_monotonic_vote, now);
+    if (monotonic && monotonic->AreInAgreement() &&
+        wall->lower - monotonic->upper <= kWallClockTolerance &&
+        monotonic->lower - wall->upper <= kWallClockTolerance) {
+      tally.bounds = monotonic;
+    }
+  }
+  return tally;
+}
+
+bool ClusterClock::MatchesClusterBounds(const Tally& tally) const {
+  // Most heartbeat peers may have been paused together with this node.
+  if (cluster_bounds_time_ < pause_detection_time_.load() + kClockSampleLifetime) return false;
+  return tally.bounds && tally.bounds->AreInAgreement() &&
+         tally.bounds->lower - cluster_bounds_.lower <= kMaxPeerDeviation &&
+         cluster_bounds_.upper - tally.bounds->upper <= kMaxPeerDeviation + tally.max_delay;
+}
+
+ClusterClock::Tally ClusterClock::SelectTally(Duration own_offset, Instant now) {
+  // The gap may be a jump of the monotonic clock, which would have moved `cluster_bounds_` too.
+  if (now >= verdict_.bounds_time + kClockSampleLifetime) cluster_bounds_time_ = Instant::min();
+  const Tally peer_tally = CountVotes(Scope::kHeartbeatPeers, own_offset, now);
+  Tally cluster_tally = peer_tally;
+  if (has_polled_voters_) {
+    // After a poll, its samples expire one by one, which would only widen the bounds.
+    cluster_tally.bounds.reset();
+    if (now < poll_end_time_) cluster_tally = CountVotes(Scope::kAllVoters, own_offset, now);
+  }
+  if (cluster_tally.bounds && cluster_tally.bounds->AreInAgreement()) {
+    cluster_bounds_ = *cluster_tally.bounds;
+    cluster_bounds_time_ = now;
+  }
+  // A node that is overloaded or cut off starts no poll.
+  if (!has_polled_voters_ || !peer_tally.bounds) return peer_tally;
+  const bool is_match = MatchesClusterBounds(peer_tally);
+  if (!is_match || (peer_tally.has_dissent && now >= poll_end_time_ + kDissentPollInterval)) {
+    if (now >= poll_end_time_) SLOTKV_PROBE("replication.clock_poll_started");
+    poll_end_time_ = now + kClockSampleLifetime;
+  }
+  return is_match ? peer_tally : cluster_tally;
+}
+
+void ClusterClock::UpdateVerdict(Duration own_offset, Instant now) {
+  next_update_time_ = now + kUpdateInterval;
+  const Tally tally = SelectTally(own_offset, now);
+  verdict_.dispute_time = tally.IsVerified()
+                              ? Instant::max()
+                              : std::min(verdict_.dispute_time, now + kMaxPendingDuration);
   // The previous bounds remain the better estimate while votes may still arrive.
-  if (is_verified || (bounds && now >= verdict_.dispute_time)) {
-    verdict_ = {.bounds = *bounds,
-                .max_delay = max_delay,
+  if (tally.bounds && (tally.IsVerified() || now >= verdict_.dispute_time)) {
+    verdict_ = {.bounds = *tally.bounds,
+                .max_delay = tally.max_delay,
                 .expiry = now + kClockSampleLifetime,
                 .dispute_time = verdict_.dispute_time,
                 .bounds_time = now,
                 .has_bounds = 1,
-                .has_all_votes = has_all_votes};
+                .has_all_votes = tally.has_all_votes};
   } else {
     verdict_.expiry = Instant::min();
   }
   PublishVerdict();
 
   // Otherwise a pause of this node may lie between the samples.
-  if (do_wall_clocks_agree && max_anchor_time < min_request_time &&
-      max_delay <= kMaxAgreementDelay) {
-    agreed_offset_ = bounds->GetMidpoint();
+  if (tally.bounds && tally.do_wall_clocks_agree &&
+      tally.max_anchor_time < tally.min_request_time && tally.max_delay <= kMaxAgreementDelay) {
+    agreed_offset_ = tally.bounds->GetMidpoint();
     for (auto& [node, peer] : peers_) {
-      if (IsCurrent(peer, now)) peer.agreed_base = *agreed_offset_ - peer.anchor;
+      if (IsCurrent(peer, now) && peer.voter.is_heartbeat_peer) {
+        peer.agreed_base = *agreed_offset_ - peer.anchor;
+      }
     }
   }
   for (const auto& [node, peer] : peers_) {
-    if (peer.request_time <= now - kClockSampleLifetime) {
+    if (!peer.voter.is_heartbeat_peer || peer.request_time <= now - kClockSampleLifetime) {
       anchors_[node].anchor.store(Duration::min());
-    } else if (peer.anchor_time < min_request_time) {
+    } else if (peer.anchor_time < tally.min_request_time) {
       max_anchor_time_ = std::max(max_anchor_time_, peer.anchor_time);
       anchors_[node].incarnation.store(peer.incarnation);
       anchors_[node].anchor.store(peer.anchor);
@@ -274,23 +346,33 @@ Duration ClusterClock::GetMissedPause(const Verdict& verdict) const {
   return has_earlier_samples ? suspected_pause_.load() : Duration::zero();
 }
 
+bool ClusterClock::CanSlotVotersConfirm() const {
+  return quorum_peer_count_.load() < protocol::kReplicaCount;
+}
+
 bool ClusterClock::IsConfirmed(std::span<const NodeId> slot_voters, Instant arrival_time,
                                absl::FunctionRef<bool(NodeId)> has_confirmed) const {
-  bool have_all_confirmed = true;
+  size_t confirmation_count = 0;
+  NodeId previous_node = kNoNode;  // A route repeats its only voter.
   for (const NodeId node : slot_voters) {
-    const bool is_confirmed =
-        anchors_[node].confirmed_time.load() > arrival_time || has_confirmed(node);
-    if (is_confirmed && anchors_[node].confirms_alone.load()) return true;
-    have_all_confirmed &= is_confirmed;
+    if (std::exchange(previous_node, node) != node &&
+        (anchors_[node].confirmed_time.load() > arrival_time || has_confirmed(node))) {
+      ++confirmation_count;
+    }
   }
-  return have_all_confirmed || quorum_confirmed_time_.load() > arrival_time;
+  return confirmation_count >= quorum_peer_count_.load() ||
+         quorum_confirmed_time_.load() > arrival_time;
 }
 
 ClusterClock::Reading ClusterClock::ReadTime(uint64_t wall_time_ms, Instant now) const {
   const Verdict verdict = LoadVerdict();
   Reading reading{.unix_time_ms = wall_time_ms,
-                  .state = now < verdict.dispute_time ? State::kPending : State::kDisputed};
-  if (verdict.has_bounds == 0) return reading;
+                  .state = now < verdict.dispute_time ? State::kPending : State::kDisputed,
+                  .has_bounds = verdict.has_bounds != 0};
+  if (!reading.has_bounds) {
+    reading.is_uncertain = verdict.dispute_time != Instant::max();  // Too few votes have arrived.
+    return reading;
+  }
   if (SLOTKV_PLANTED_BUG("trust_own_wall_clock")) {
     return {wall_time_ms, wall_time_ms, {}, State::kVerified};
   }
@@ -298,9 +380,12 @@ ClusterClock::Reading ClusterClock::ReadTime(uint64_t wall_time_ms, Instant now)
   const Duration own_offset = ComputeOffset(wall_time_ms, now);
   const Duration offset = verdict.SelectOffset(own_offset);
   reading.unix_time_ms = ComputeUnixTimeMs(offset, now);
+  const Duration missed_pause = GetMissedPause(verdict);
   const Duration max_offset =
-      (verdict.has_all_votes != 0 ? offset : bounds.upper) + GetMissedPause(verdict) - kMaxError;
+      (verdict.has_all_votes != 0 ? offset : bounds.upper) + missed_pause - kMaxError;
   reading.max_unix_time_ms = ComputeUnixTimeMs(std::max(offset, max_offset), now);
+  reading.is_uncertain =
+      missed_pause != Duration::zero() || (!bounds.AreInAgreement() && verdict.has_all_votes == 0);
   reading.error = own_offset - offset;
   if (!bounds.AreInAgreement()) {
     const bool is_ahead = own_offset - bounds.lower > bounds.upper - own_offset;

@@ -20,7 +20,7 @@ inline constexpr Duration kClockSampleLifetime = std::chrono::milliseconds(750);
 
 // The Unix time by which keys expire (journal/clock-quorum.md).
 //
-// The *voters* are this node and its heartbeat peers, except silent ones that are marked down. A
+// The *voters* are this node and the other data nodes, except silent ones that are marked down. A
 // *quorum* has two voters or more, and over half of the weight of all. The votes give two bounds:
 // one quorum says that the time is at least the lower, and one that it is at most the upper.
 //
@@ -31,6 +31,9 @@ inline constexpr Duration kClockSampleLifetime = std::chrono::milliseconds(750);
 //   this node's monotonic clock, on which they are kept, has not stopped since their samples.
 // If the bounds of the wall clocks disagree, the monotonic clocks vote in the same way, each from
 // the time at which the wall clocks last agreed.
+//
+// Only heartbeat peers vote continuously. A quorum among them suffices while its bounds match those
+// on which a quorum of all voters last agreed. Otherwise this node *polls* the other voters.
 //
 // Threads: the control loop calls the other methods that are not const. Every loop reads.
 class ClusterClock {
@@ -50,12 +53,16 @@ class ClusterClock {
     State state = State::kPending;
     // Only keys that have not expired by this time may count as live. At least `unix_time_ms`.
     uint64_t max_unix_time_ms = unix_time_ms;
+    // A pause or a missing vote may make `unix_time_ms` wrong by more than the tolerance.
+    bool is_uncertain = false;
+    bool has_bounds = false;  // Otherwise no quorum has ever voted, and it is the wall clock's.
   };
 
   struct Voter {
     NodeId node = kNoNode;
     uint32_t rack_id = 0;  // Zero for the rack of this node.
     bool is_down = false;
+    bool is_heartbeat_peer = true;
   };
 
   // The clocks of a peer in its answer to a message of `request_time`.
@@ -69,13 +76,15 @@ class ClusterClock {
   // `rack_sizes` has the number of running nodes in each rack of the cluster, by `rack_id`. The
   // voters of a rack share its weight, since most peers are in other racks. Three or more racks
   // have equal weights. Fewer weigh by their sizes, and a quorum then also has most of the voters.
-  void SetVoters(std::span<const Voter> peers, std::vector<uint32_t> rack_sizes);
+  void SetVoters(std::span<const Voter> voters, std::vector<uint32_t> rack_sizes);
   // In every method, `wall_time_ms` is the time of this node's wall clock at `now`.
   void RecordSample(NodeId node, const Sample& sample, uint64_t wall_time_ms, Instant now);
   // Records the time that `node` has stated since `request_time`, for its samples that have none.
   void RecordProbe(NodeId node, uint64_t unix_time_ms, Instant request_time, Instant now);
   // Returns the voters that answer heartbeats without a time.
   std::vector<NodeId> ListPeersToProbe(Instant now) const;
+  // Returns the voters to ask for a sample in this round of heartbeats, beside the heartbeat peers.
+  std::vector<NodeId> ListVotersToPoll(uint32_t round_index, Instant now) const;
 
   Reading ReadTime(uint64_t wall_time_ms, Instant now) const;
   template <typename Loop>
@@ -88,9 +97,11 @@ class ClusterClock {
   bool IsConfirmation(NodeId node, const Sample& sample, Instant now) const;
   // Records the pause of this node that `sample` suggests, if any. Threads: every loop.
   void DetectPause(NodeId node, const Sample& sample, Instant now);
-  // Returns whether there are confirmations, requested after `arrival_time`, from a quorum, from
-  // all `slot_voters`, or from one that does not pause with this node. `has_confirmed(node)` tells
-  // of those that were not recorded as samples.
+  // Returns whether the voters of every slot are a quorum among the heartbeat peers.
+  bool CanSlotVotersConfirm() const;
+  // Returns whether a quorum among the heartbeat peers has confirmed, on requests after
+  // `arrival_time`. `has_confirmed(node)` tells of the confirmations from `slot_voters` that were
+  // not recorded as samples.
   bool IsConfirmed(std::span<const NodeId> slot_voters, Instant arrival_time,
                    absl::FunctionRef<bool(NodeId)> has_confirmed) const;
 
@@ -102,6 +113,21 @@ class ClusterClock {
 
     Duration lower{};
     Duration upper{};
+  };
+
+  enum class Scope : uint8_t { kHeartbeatPeers, kAllVoters };
+
+  // Describes the current samples of one Scope.
+  struct Tally {
+    bool IsVerified() const { return bounds && bounds->AreInAgreement(); }
+
+    std::optional<Bounds> bounds;
+    Instant min_request_time;
+    Instant max_anchor_time = Instant::min();
+    Duration max_delay{};
+    bool has_all_votes = true;
+    bool do_wall_clocks_agree = false;
+    bool has_dissent = false;  // Some wall clock disagrees with that of this node.
   };
 
   struct Verdict {
@@ -123,6 +149,10 @@ class ClusterClock {
   };
 
   struct Peer {
+    bool IsInScope(Scope scope) const {
+      return voter.is_heartbeat_peer || scope == Scope::kAllVoters;
+    }
+
     Voter voter;
     Incarnation incarnation = 0;
     Instant request_time = Instant::min();  // These three describe the last sample.
@@ -144,15 +174,18 @@ class ClusterClock {
     // Duration::min() until all samples of the verdict are later than Peer::anchor_time.
     std::atomic<Duration> anchor{Duration::min()};
     std::atomic<Instant> confirmed_time{Instant::min()};  // The request time of a sample.
-    // It is in another rack, or a quorum together with this node.
-    std::atomic<bool> confirms_alone{false};
   };
 
   bool IsCurrent(const Peer& peer, Instant now) const;
   // Returns nullopt unless a quorum votes. `get_vote(peer)` returns an optional offset.
   template <typename Function>
-  std::optional<Bounds> ComputeBounds(std::optional<Duration> own_vote, Function get_vote,
-                                      Instant now) const;
+  std::optional<Bounds> ComputeBounds(Scope scope, std::optional<Duration> own_vote,
+                                      Function get_vote, Instant now) const;
+  Tally CountVotes(Scope scope, Duration own_offset, Instant now) const;
+  // Returns whether the `tally` of the heartbeat peers may replace one of all voters.
+  bool MatchesClusterBounds(const Tally& tally) const;
+  // Returns the tally that decides the verdict, and starts or extends a poll if it needs one.
+  Tally SelectTally(Duration own_offset, Instant now);
   void RecordPause(Duration pause, Instant now);
   // Returns by how much a suspected pause may have lowered the bounds of `verdict`.
   Duration GetMissedPause(const Verdict& verdict) const;
@@ -166,12 +199,18 @@ class ClusterClock {
   Instant max_anchor_time_ = Instant::min();  // Of the shared anchors. No earlier sample votes.
   Instant next_update_time_ = Instant::min();
   Verdict verdict_;
+  bool has_polled_voters_ = false;
+  Bounds cluster_bounds_;  // On which a quorum of all voters agreed at `cluster_bounds_time_`.
+  Instant cluster_bounds_time_ = Instant::min();
+  Instant poll_end_time_ = Instant::min();
 
   using VerdictWords = std::array<uint64_t, sizeof(Verdict) / sizeof(uint64_t)>;
   // A sequence lock for `verdict_words_`: odd during a write, and zero before the first.
   std::atomic<uint64_t> verdict_sequence_{0};
   std::array<std::atomic<uint64_t>, std::tuple_size_v<VerdictWords>> verdict_words_{};
   std::array<SharedAnchor, kMaxNodeCount> anchors_;
+  // Any this many heartbeat peers are a quorum among them, together with this node.
+  std::atomic<size_t> quorum_peer_count_{1};
   std::atomic<Instant> quorum_confirmed_time_{Instant::min()};
   std::atomic<Duration> suspected_pause_{};
   std::atomic<Instant> pause_detection_time_{Instant::min()};

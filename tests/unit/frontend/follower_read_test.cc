@@ -148,6 +148,24 @@ TEST_F(FollowerFrontendTest, KeyExpiresByTheClockOfTheLeader) {
   }
 }
 
+TEST_F(FollowerFrontendTest, ClockOfALeaderThatMissedItsPauseKeepsNoKeyLive) {
+  GetGate().BeginGrant(slot_, lease_);
+  TestClient& client = ConnectReadOnly();
+  const Instant now = server_process_->GetLoop(0).GetTime();
+  const uint64_t time_ms = server_process_->GetLoop(0).GetUnixTimeMs();
+  replication::ClusterClock& clock = GetNode().leases.GetClusterClock();
+  clock.SetVoters({{{.node = kPeer}}}, {2});
+  clock.RecordSample(kPeer, {1, now, now, time_ms}, time_ms, now);
+  lease_.leader_unix_epoch = now - milliseconds(time_ms - 20'000);
+  lease_.max_leader_unix_epoch = lease_.leader_unix_epoch.load();
+
+  GetNode().entries["k"] = {.value = "v1", .expiry_time_ms = time_ms - 10'000};
+  EXPECT_THAT(client.Execute({"GET", "k"}), StartsWith("-MOVED"));
+  GetNode().entries["k"] = {.value = "v1", .expiry_time_ms = time_ms + 10'000};
+  EXPECT_EQ(client.Execute({"GET", "k"}), EncodeBulk("v1"));
+  EXPECT_THAT(client.Execute({"TTL", "k"}), StartsWith("-MOVED"));
+}
+
 TEST_F(FollowerFrontendTest, TimeToLiveIsOneThatTheLeaderHadDuringTheRead) {
   GetGate().BeginGrant(slot_, lease_);
   TestClient& client = ConnectReadOnly();

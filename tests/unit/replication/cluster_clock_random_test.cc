@@ -29,6 +29,7 @@ struct Heartbeat {
   Duration delivery_time;
   Incarnation echo_incarnation;
   ClusterClock::Sample sample;
+  bool needs_answer = true;
 };
 
 struct Write {
@@ -60,7 +61,10 @@ struct Node {
 
 class ClockScenario {
  public:
-  explicit ClockScenario(uint64_t seed) : random_(seed), nodes_(DrawInteger(3, 9)) {
+  ClockScenario(uint64_t seed, bool has_polled_voters)
+      : random_(seed),
+        has_polled_voters_(has_polled_voters),
+        nodes_(has_polled_voters ? DrawInteger(6, 12) : DrawInteger(3, 9)) {
     const bool is_upgrading = DrawInteger(0, 3) == 0;
     const int64_t rack_count = DrawInteger(1, 4);
     for (Node& node : nodes_) {
@@ -93,7 +97,8 @@ class ClockScenario {
       if (node.is_down && !node.is_removed && CompareFaultyWeight() >= 0) StartNode(node);
     }
     PublishMap();
-    RunFor(kMaxRecoveryDuration);
+    // Polled voters of release 0.2.0 are probed only once the heartbeat peers have voted.
+    RunFor(kMaxRecoveryDuration * (has_polled_voters_ ? 2 : 1));
     if (CompareFaultyWeight() >= 0 || testing::Test::HasFailure()) return;
     for (const Node& node : nodes_) {
       if (node.clock == nullptr || node.is_second_release) continue;
@@ -137,6 +142,19 @@ class ClockScenario {
     return correct_count < 2 ? std::max(weight, 0) : weight;
   }
 
+  // With polled voters, the peers of a node end at its second running neighbor in each direction.
+  bool IsHeartbeatPeer(const Node& node, const Node& other) const {
+    const auto count_nodes_between = [this](const Node& first, const Node& last) {
+      int count = 0;
+      for (size_t index = GetId(first) + 1; index % nodes_.size() != GetId(last); ++index) {
+        count += nodes_[index % nodes_.size()].is_down ? 0 : 1;
+      }
+      return count;
+    };
+    return !has_polled_voters_ || count_nodes_between(node, other) < 2 ||
+           count_nodes_between(other, node) < 2;
+  }
+
   void PublishMap() {
     for (const Node& node : nodes_) {
       if (node.clock == nullptr) continue;
@@ -145,9 +163,9 @@ class ClockScenario {
       for (const Node& peer : nodes_) {
         if (&peer == &node || peer.is_removed) continue;
         const auto entry = rack_indexes.emplace(peer.rack_id, rack_indexes.size()).first;
-        voters.push_back({GetId(peer), entry->second, peer.is_down});
+        voters.push_back({GetId(peer), entry->second, peer.is_down, IsHeartbeatPeer(node, peer)});
       }
-      // All nodes are peers, so the sizes of the racks add nothing.
+      // All nodes are voters, so the sizes of the racks add nothing.
       node.clock->SetVoters(voters, std::vector<uint32_t>(rack_indexes.size()));
     }
   }
@@ -185,7 +203,9 @@ class ClockScenario {
       case 1:
       case 2:  // A pause that stops the clocks.
         for (Node& other : nodes_) {
-          if (!other.is_faulty || !(affects_all || &other == &node)) continue;
+          // Most peers of a node must not pause together with it.
+          if (!other.is_faulty || !((affects_all && !has_polled_voters_) || &other == &node))
+            continue;
           other.resume_time = time_ + duration;
           other.are_clocks_stopped = true;
         }
@@ -248,7 +268,7 @@ class ClockScenario {
         node.inbox.push_back(heartbeat);
         continue;
       }
-      node.unanswered.insert_or_assign(heartbeat.sender, heartbeat);
+      if (heartbeat.needs_answer) node.unanswered.insert_or_assign(heartbeat.sender, heartbeat);
       if (heartbeat.echo_incarnation != node.incarnation) continue;
       node.clock->RecordSample(heartbeat.sender, heartbeat.sample, GetWallTimeMs(node), node.now);
       CheckSafety(node);
@@ -264,10 +284,16 @@ class ClockScenario {
   }
 
   void SendHeartbeats(Node& node) {
+    const std::vector<NodeId> polled_nodes =
+        node.clock->ListVotersToPoll(time_ / kHeartbeatInterval, node.now);
     for (Node& peer : nodes_) {
       if (&peer == &node || peer.side != node.side) continue;
+      const bool needs_answer =
+          IsHeartbeatPeer(node, peer) || std::ranges::binary_search(polled_nodes, GetId(peer));
+      if (!needs_answer && !node.unanswered.contains(GetId(peer))) continue;
       const Duration delay = DrawDuration(DrawInteger(0, 99) == 0 ? 2 * kTick : kTick);
-      Heartbeat heartbeat{GetId(node), time_ + delay, 0, {node.incarnation, {}, node.now}};
+      Heartbeat heartbeat{
+          GetId(node), time_ + delay, 0, {node.incarnation, {}, node.now}, needs_answer};
       if (!node.is_second_release) heartbeat.sample.unix_time_ms = GetWallTimeMs(node);
       if (const auto request = node.unanswered.extract(GetId(peer))) {
         heartbeat.echo_incarnation = request.mapped().sample.incarnation;
@@ -296,34 +322,36 @@ class ClockScenario {
     if (!node.write) node.write = {node.now, time_, DrawSlotVoters(node)};
   }
 
-  // The clocks of a slot's voters do not all stop together, nor do those of different racks.
   std::array<NodeId, 2> DrawSlotVoters(const Node& leader) {
-    const auto draw_voter = [&](bool may_pause_together) {
-      while (true) {
-        const Node& node = nodes_[DrawInteger(0, std::ssize(nodes_) - 1)];
-        if (&node != &leader && (!leader.is_faulty || !node.is_faulty ||
-                                 (may_pause_together && node.rack_id == leader.rack_id))) {
-          return GetId(node);
-        }
-      }
+    const auto draw_voter = [&] {
+      return static_cast<NodeId>((GetId(leader) + DrawInteger(1, std::ssize(nodes_) - 1)) %
+                                 std::ssize(nodes_));
     };
-    return {draw_voter(true), draw_voter(false)};
+    return {draw_voter(), draw_voter()};
   }
 
   std::mt19937_64 random_;
+  const bool has_polled_voters_;
   std::vector<Node> nodes_;
   Duration time_{};  // The true time since the start.
   Incarnation last_incarnation_ = 0;
 };
 
 // --gtest_random_seed=N selects the Nth other range of seeds.
-TEST(ClusterClockRandomTest, VerifiedTimesAreCorrectAndAQuorumVerifies) {
-  constexpr uint64_t kSeedCount = 300;
-  const uint64_t first_seed = GTEST_FLAG_GET(random_seed) * kSeedCount;
-  for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
-    ClockScenario(seed).Run();
-    ASSERT_FALSE(HasFailure()) << "seed " << seed;
+void RunScenarios(uint64_t seed_count, bool has_polled_voters) {
+  const uint64_t first_seed = GTEST_FLAG_GET(random_seed) * seed_count;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    ClockScenario(seed, has_polled_voters).Run();
+    ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed;
   }
+}
+
+TEST(ClusterClockRandomTest, VerifiedTimesAreCorrectAndAQuorumVerifies) {
+  RunScenarios(300, /*has_polled_voters=*/false);
+}
+
+TEST(ClusterClockRandomTest, VerifiedTimesAreCorrectIfFewVotersAreHeartbeatPeers) {
+  RunScenarios(100, /*has_polled_voters=*/true);
 }
 
 }  // namespace

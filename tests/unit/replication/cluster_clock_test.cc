@@ -104,7 +104,9 @@ TEST_F(ClusterClockTest, StepsEndATimeToLiveAtMostOneSecondEarly) {
         max_delete_ms = std::max(max_delete_ms, reading.min_unix_time_ms - GetWallTimeMs(-1h));
       }
     }
-    EXPECT_LE(max_delete_ms - min_write_ms, 1000);
+    ASSERT_NE(min_write_ms, UINT64_MAX);
+    ASSERT_NE(max_delete_ms, 0);
+    EXPECT_LE(max_delete_ms, min_write_ms + 1000);
     own_error_ = {};
     ReceiveHeartbeats(peers);
   }
@@ -165,22 +167,42 @@ TEST_F(ClusterClockTest, KeyThatExpiredDuringAPauseIsNotLiveOnceAPeerHasAnswered
   clock_.DetectPause(1, MakeSample(1), now_);
   for (int round = 0; round < 30; ++round, now_ += 100ms) {
     EXPECT_GE(ReadTime(own_error_).max_unix_time_ms, GetWallTimeMs(-1s));
+    EXPECT_TRUE(ReadTime(own_error_).is_uncertain);
     ReceiveHeartbeat(1, {});
   }
   ReceiveHeartbeats({{1, 0h}, {2, 0h}}, 1s);
   EXPECT_EQ(ReadTime(own_error_).max_unix_time_ms, GetWallTimeMs());
+  EXPECT_FALSE(ReadTime(own_error_).is_uncertain);
+}
+
+TEST_F(ClusterClockTest, VotersOfASlotConfirmOnlyAsAQuorum) {
+  const auto is_confirmed_by = [this](std::array<NodeId, 2> nodes) {
+    return clock_.IsConfirmed(nodes, now_, [](NodeId) { return true; });
+  };
+  EXPECT_TRUE(is_confirmed_by({1, 1}));
+  SetPeerCount(4);
+  EXPECT_FALSE(is_confirmed_by({1, 1}));
+  EXPECT_TRUE(is_confirmed_by({1, 2}));
+  SetPeerCount(6);
+  EXPECT_FALSE(is_confirmed_by({1, 2}));
+  SetPeers({{1, 0}, {2, 7}, {3, 7}, {4, 8}, {5, 8}});
+  EXPECT_FALSE(is_confirmed_by({1, 2}));
 }
 
 TEST_F(ClusterClockTest, ShortPausesBesideADeadPeerDoNotAddUp) {
   ReceiveHeartbeats({{1, 0h}, {2, 0h}});
+  int verified_count = 0;
   for (int count = 0; count < 100; ++count) {
     pause_ += 80ms;
     own_error_ = -pause_;
     ReceiveHeartbeats({{1, 0h}}, 100ms);
     if (IsConfirmedBy(1) && ReadTime(own_error_).state == State::kVerified) {
       EXPECT_GE(ReadTime(own_error_).unix_time_ms, GetWallTimeMs(-1s));
+      ++verified_count;
     }
   }
+  EXPECT_GT(verified_count, 0);
+  EXPECT_EQ(ReadTime(own_error_).state, State::kDisputed);
 }
 
 TEST_F(ClusterClockTest, TwoPeersCorrectClocksThatHaveStopped) {
@@ -356,8 +378,10 @@ TEST_F(ClusterClockTest, OwnPauseBesideASilentRackIsCorrected) {
 TEST_F(ClusterClockTest, DeadPeerOfThreeNodesCausesNoDisputeAfterAPause) {
   ReceiveHeartbeats({{1, 0h}, {2, 0h}}, 1s);
   peer_pauses_[1] = 2s;
-  ReceiveHeartbeats({{1, 0h}}, 1s);
-  EXPECT_TRUE(IsCorrectTimeVerified());
+  for (int round = 0; round < 10; ++round, now_ += 100ms) {
+    ReceiveHeartbeat(1, {});
+    EXPECT_TRUE(IsCorrectTimeVerified()) << "round " << round;
+  }
 }
 
 TEST_F(ClusterClockTest, FirstPeerAfterAStartDoesNotVerifyAWrongClock) {
@@ -365,6 +389,88 @@ TEST_F(ClusterClockTest, FirstPeerAfterAStartDoesNotVerifyAWrongClock) {
   own_error_ = 2h;
   ExpectNoWrongTime({{1, 2h}, {2, 0h}, {3, 0h}, {4, 0h}});
   EXPECT_TRUE(IsCorrectTimeVerified());
+}
+
+// Nodes 1 to 6 of 40 are heartbeat peers.
+class ClockPollTest : public ClusterClockTest {
+ protected:
+  void SetUp() override {
+    std::vector<ClusterClock::Voter> voters;
+    for (NodeId node = 1; node < 40; ++node) voters.push_back({node, 0, false, node <= 6});
+    clock_.SetVoters(voters, {40});
+  }
+
+  // The wall clocks of nodes 1 to `last_wrong_node` have `error`. Returns the number of polls.
+  size_t RunRounds(Duration duration, NodeId last_wrong_node = 0, Duration error = {}) {
+    size_t poll_count = 0;
+    for (const Instant end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
+      std::vector<NodeId> nodes = clock_.ListVotersToPoll(++round_index_, now_);
+      poll_count += nodes.size();
+      nodes.insert(nodes.begin(), {1, 2, 3, 4, 5, 6});
+      for (const NodeId node : nodes) {
+        ReceiveHeartbeat(node, node <= last_wrong_node ? error : 0h);
+        max_delete_lead_ms_ = std::max<int64_t>(
+            max_delete_lead_ms_, ReadTime(own_error_).min_unix_time_ms - GetWallTimeMs());
+      }
+    }
+    return poll_count;
+  }
+
+  uint32_t round_index_ = 0;
+  int64_t max_delete_lead_ms_ = 0;
+};
+
+TEST_F(ClockPollTest, ClusterOutvotesThisNodeAndAllOfItsPeersFromTheStart) {
+  own_error_ = 2h;
+  RunRounds(1s, 15, 2h);
+  EXPECT_TRUE(IsCorrectTimeVerified());
+  EXPECT_EQ(max_delete_lead_ms_, 0);
+}
+
+TEST_F(ClockPollTest, ClusterOutvotesAStepOfMostPeers) {
+  RunRounds(3s);
+  for (const Duration error : {2h, -2h}) {
+    RunRounds(1s, 16, error);
+    EXPECT_TRUE(IsCorrectTimeVerified());
+  }
+  EXPECT_EQ(max_delete_lead_ms_, 0);
+}
+
+TEST_F(ClockPollTest, ClusterCorrectsAPauseOfThisNodeAndMostPeers) {
+  RunRounds(3s);
+  pause_ = 20s;
+  own_error_ = -pause_;
+  for (NodeId node = 1; node <= 5; ++node) peer_pauses_[node] = pause_;
+  RunRounds(2s, 5, -pause_);
+  EXPECT_TRUE(IsCorrectTimeVerified());
+}
+
+TEST_F(ClockPollTest, ClusterOutvotesAJumpOfBothClocksOfThisNodeAndAllOfItsPeers) {
+  RunRounds(3s);
+  now_ += 2h;
+  pause_ = -2h;
+  own_error_ = 2h;
+  for (NodeId node = 1; node <= 6; ++node) peer_pauses_[node] = pause_;
+  RunRounds(1s, 6, 2h);
+  EXPECT_TRUE(IsCorrectTimeVerified());
+  EXPECT_EQ(max_delete_lead_ms_, 0);
+}
+
+TEST_F(ClockPollTest, FollowsTheClusterOnceMostWrongClocksAreCorrected) {
+  RunRounds(3s, 39, -2h);
+  RunRounds(11s, 6, -2h);
+  EXPECT_TRUE(IsCorrectTimeVerified());
+}
+
+TEST_F(ClockPollTest, CorrectClocksNeedNoPollAndOneWrongClockCausesNoOutage) {
+  EXPECT_GT(RunRounds(3s), 0);
+  EXPECT_EQ(RunRounds(1min), 0);
+  size_t poll_count = 0;
+  for (int round = 0; round < 600; ++round) {
+    poll_count += RunRounds(100ms, 1, 2h);
+    ASSERT_TRUE(IsCorrectTimeVerified());
+  }
+  EXPECT_LT(poll_count, 600);
 }
 
 }  // namespace
