@@ -27,4 +27,8 @@ Two further model reviews confirmed the argument for every change that is confin
 | A get that finds its row needs no lease, since a finished drop has deleted every row | It helps no put and no absent row. It would also answer after other handles have seen the drop, for good if the drop is killed. |
 | The nodes acknowledge a write of a shard only once copies in other slots have it | This is safe with old clients, but it is a commit protocol across slots, which the nodes do not have. It was not built. |
 
+The second of these was then built: a get went on when its renewal timed out. That passed the test below, and gave wrong answers on five real nodes. A drop was killed,
+the table was created again and its 100 rows were written. Once two voters of the catalog slot were killed, an old handle returned 82 rows of the dropped table, against
+none without the change. It was reverted.
+
 **Test.** `test_table_serves_healthy_slots_without_its_catalog_slot` in `tests/integration/test_known_issues_bulk.py`, expected to fail.

@@ -36,10 +36,15 @@ node-redis also [reorders by itself](commands-overtake-a-refused-command.md#open
 |---|---|
 | Merge earlier, and change nothing else | The memory fitted, but the wrong order would have become common. |
 | No anchor, and redirect the other commands | The first successor became the anchor. The order was wrong from 30 keys on. |
+| Keep the anchor, and redirect the other commands instead of failing them | No error remained, but `NoRetryOvertakesAnEarlierCommand` failed: a key existed after its `SET` and its `DEL` had succeeded. |
+| Keep each slot's anchor in 8 bytes | Not built. It only raises the limit, since a connection could still hold 128 KiB. |
 | Never merge | Not built. It is exact, but each connection could hold 4 MiB. |
 | Fail a command for which there is no room for a fence | Not built. An old leader would fail commands in an ordinary move, although its slots do not return. |
 | End a merged fence only by its timeout | Not built. At that moment some redirected commands are on their way, and later ones overtake them. |
 
+**Why the error stays.** After a merge the node does not know a slot's first refused command. In the cycle `DEL`, `SET`, `DEL`, `SET` it cannot tell whether that was
+the `SET`, whose first retry took a detour, or the `DEL`. A retryable refusal only continues the cycle, so the node must guess or fail one of them.
+
 **Cost.** While the budget is exhausted, a pipelining client can get errors that it does not retry, if the node leads a slot that it has just refused.
 
-**Tests.** `MergedFenceTest`.
+**Tests.** `MergedFenceTest`. Its `DISABLED_RefusesOnlyWithRetryableErrors` shows the error.

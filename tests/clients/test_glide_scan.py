@@ -2,16 +2,16 @@
 
 import pathlib
 
-import pytest
 import redis.crc
 
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import REPOSITORY, finish_process
 
 TAGS = ("a", "b")
 MOVE_COUNT = 12
 
 
-@pytest.mark.xfail(strict=False, reason="glide 2.6 can deadlock if a scan overlaps a redirect")
+@mark_known_bug("glide 2.6 can deadlock if a scan overlaps a redirect")
 def test_glide_keeps_answering_while_it_scans(cluster):
     cluster.create()
     cluster.wait_until_settled()
@@ -23,4 +23,5 @@ def test_glide_keeps_answering_while_it_scans(cluster):
         if process.poll() is None:
             slot = redis.crc.key_slot(TAGS[index % len(TAGS)].encode())
             cluster.run_cli("cluster", "move-slots", "--slots", slot, "--to", index % 3)
-    finish_process(process)
+    with expect_known_bug(match="TimeoutError"):
+        finish_process(process)

@@ -2,12 +2,11 @@
 
 import pathlib
 
-import pytest
-
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import REPOSITORY, finish_process, wait_until
 
 
-@pytest.mark.xfail(strict=False, reason="node-redis 5 reloads its slot map only after a redirect")
+@mark_known_bug("node-redis 5 reloads its slot map only after a redirect")
 def test_node_redis_follows_a_failover(cluster):
     cluster.create()
     cluster.wait_until_settled()
@@ -18,4 +17,5 @@ def test_node_redis_follows_a_failover(cluster):
     assert process.stdout.readline() == b"started\n", process.stderr.read().decode()
     cluster.kill_processes(1)
     wait_until(lambda: cluster.get_cluster_status()["nodes"][1]["leaders"] == 0)
-    finish_process(process)
+    with expect_known_bug(match="SET got no reply"):
+        finish_process(process)

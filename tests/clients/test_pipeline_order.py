@@ -7,6 +7,7 @@ import pathlib
 
 import pytest
 
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import REPOSITORY, finish_process
 
 DIRECTORY = pathlib.Path(__file__).parent
@@ -18,8 +19,8 @@ COMMANDS = {
 
 @pytest.mark.parametrize("name", [
     "redis-py",
-    pytest.param("ioredis6", marks=pytest.mark.xfail(
-        strict=False, reason="on a busy machine, a node can mistake a retry for a new pipeline")),
+    pytest.param("ioredis6", marks=mark_known_bug(
+        "on a busy machine, a node can mistake a retry for a new pipeline")),
 ])
 def test_pipelines_keep_their_order_while_slots_move(cluster, name):
     cluster.create()
@@ -30,4 +31,5 @@ def test_pipelines_keep_their_order_while_slots_move(cluster, name):
     assert process.stdout.readline() == b"started\n", process.stderr.read().decode()
     for node in (1, 2, 0, 2, 1, 0):
         cluster.run_cli("cluster", "move-slots", "--slots", "0-3999", "--to", node)
-    finish_process(process)
+    with expect_known_bug(match="ERR_ASSERTION|ERR the order of this command|Too many Cluster"):
+        finish_process(process)

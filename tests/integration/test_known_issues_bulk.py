@@ -4,16 +4,16 @@ import contextlib
 import time
 
 import numpy
-import pytest
 import redis.crc
 
 from harness.bulk import connect_native_client, import_client_package
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.wire import fetch_replicas
 
 LEASE_SECONDS = 5
 
 
-@pytest.mark.xfail(strict=False, reason="a handle needs a lease from the slot of its catalog shard")
+@mark_known_bug("a handle needs a lease from the slot of its catalog shard")
 def test_table_serves_healthy_slots_without_its_catalog_slot(cluster):
     cluster.create(nodes=5, cores=1)
     cluster.wait_until_settled()
@@ -29,10 +29,11 @@ def test_table_serves_healthy_slots_without_its_catalog_slot(cluster):
         try:
             table.get_rows(ids, timeout=2)
         except import_client_package().Error as error:
-            assert error.partial_result[1].any()
+            with expect_known_bug():
+                assert error.partial_result[1].any()
 
 
-@pytest.mark.xfail(strict=False, reason="a node does not know which table a key belongs to")
+@mark_known_bug("a node does not know which table a key belongs to", strict=True)
 def test_late_put_of_a_killed_client_leaves_no_row_behind_a_drop(cluster):
     cluster.create()
     with connect_native_client(cluster) as client:
@@ -42,4 +43,5 @@ def test_late_put_of_a_killed_client_leaves_no_row_behind_a_drop(cluster):
         # What a node receives from a client that is killed while its put is delayed.
         with contextlib.suppress(import_client_package().Error):
             client.put(key, b"\x01")
-        assert client.get(key) is None
+        with expect_known_bug():
+            assert client.get(key) is None

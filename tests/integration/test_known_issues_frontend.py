@@ -4,6 +4,7 @@ import pytest
 import redis
 import redis.crc
 
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import MIB, wait_until
 from harness.wire import encode_command
 from test_node_sizes import connect_fleet, store_keys_of_maximal_mget
@@ -11,7 +12,7 @@ from test_node_sizes import connect_fleet, store_keys_of_maximal_mget
 ETCD_INDEX = 3
 
 
-@pytest.mark.xfail(strict=False, reason="RESP has no request ID by which to recognize a resend")
+@mark_known_bug("RESP has no request ID by which to recognize a resend", strict=True)
 def test_resent_write_does_not_revive_a_deleted_key(cluster):
     cluster.create()
     cluster.wait_until_settled()
@@ -22,10 +23,11 @@ def test_resent_write_does_not_revive_a_deleted_key(cluster):
         wait_until(lambda: other_client.exists(key))
     assert other_client.delete(key) == 1
     assert cluster.connect_to_node().set(key, "value")  # The resend of a stock client.
-    assert not other_client.exists(key)
+    with expect_known_bug():
+        assert not other_client.exists(key)
 
 
-@pytest.mark.xfail(strict=False, reason="a node cannot know that another node was scanned earlier")
+@mark_known_bug("a node cannot know that another node was scanned earlier")
 def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster):
     cluster.create()
     cluster.wait_until_settled()
@@ -36,10 +38,11 @@ def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster):
     cluster.wait_until_settled()
     for node in (1, 2):
         keys += cluster.connect_to_node(node).scan_iter()
-    assert keys == [key]
+    with expect_known_bug():
+        assert keys == [key]
 
 
-@pytest.mark.xfail(strict=False, reason="redis-py 4.3 puts a connection into another node's pool")
+@mark_known_bug("redis-py 4.3 puts a connection into another node's pool")
 def test_redis_py_recovers_from_a_redirect_to_a_dead_node(cluster):
     cluster.create()
     cluster.wait_until_settled()
@@ -54,19 +57,21 @@ def test_redis_py_recovers_from_a_redirect_to_a_dead_node(cluster):
         client.get(key)
     cluster.run_local("start")
     cluster.wait_until_settled()
-    assert client.get(key) == b"value"
+    with expect_known_bug((redis.RedisError, redis.exceptions.RedisClusterException)):
+        assert client.get(key) == b"value"
 
 
-@pytest.mark.xfail(strict=False, reason="the command needs 14 MiB, which exceeds the reserve")
+@mark_known_bug("the command needs 14 MiB, which exceeds the reserve")
 def test_maximal_mget_stays_within_memory_beside_a_fleet(cluster):
     client, keys = store_keys_of_maximal_mget(cluster)
     with connect_fleet(cluster):
         for _ in range(3):
             assert client.mget(keys) == [b"v" * 64] * len(keys)
-    assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
+    with expect_known_bug():
+        assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
 
 
-@pytest.mark.xfail(strict=False, reason="no budget covers the guaranteed input of connections")
+@mark_known_bug("no budget covers the guaranteed input of connections")
 def test_pipelines_of_a_fleet_stay_within_the_memory_of_the_smallest_node(cluster):
     cluster.create(memory=64 * MIB, server_option="leader-balancing=off")
     cluster.wait_until_settled()
@@ -76,4 +81,5 @@ def test_pipelines_of_a_fleet_stay_within_the_memory_of_the_smallest_node(cluste
             client.sendall(encode_command(b"SET", key, bytes(512)) * 40)
         for client in sockets:
             assert client.makefile("rb").read(5 * 40) == b"+OK\r\n" * 40
-    assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
+    with expect_known_bug():
+        assert cluster.get_peak_resident_bytes(0) <= 64 * MIB

@@ -6,6 +6,7 @@ import ssl
 
 import pytest
 
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import TIMEOUT_SECONDS, wait_until
 
 MAX_CONNECTION_COUNT = 50
@@ -73,9 +74,10 @@ def test_next_handshake_survives_the_stalled_ones_of_its_address(node):
     assert_served(connection)
 
 
-@pytest.mark.xfail(strict=False, reason="before its handshake, a client equals a stalled one")
+@mark_known_bug("before its handshake, a client equals a stalled one")
 def test_queued_handshake_survives_the_stalled_ones_of_its_address(node):
     node.open_stalled_sockets(MAX_CONNECTION_COUNT)
     connection = node.open_client_socket()
     node.open_stalled_sockets(MAX_CONNECTION_COUNT)
-    assert_served(connection)
+    with expect_known_bug((ssl.SSLError, ConnectionError)):
+        assert_served(connection)

@@ -99,5 +99,18 @@ TEST_F(MergedFenceTest, NoRetryOvertakesAnEarlierCommand) {
   for (const std::string& key : deleted_keys) ASSERT_FALSE(GetNode().entries.contains(key)) << key;
 }
 
+// journal/merged-fences.md shows why this conflicts with the previous test.
+TEST_F(MergedFenceTest, DISABLED_RefusesOnlyWithRetryableErrors) {
+  TestClient& client = Connect();
+  const std::vector<std::string> commands = ListCommands("SET", " v");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    SendCommands(client, commands);
+    for (const std::string& command : commands) {
+      ASSERT_THAT(client.ReadReply(), testing::Not(StartsWith("-ERR"))) << command;
+    }
+    SetRoutes(RouteKind::kServe);
+  }
+}
+
 }  // namespace
 }  // namespace slotkv::frontend
