@@ -26,7 +26,7 @@ A refusal names `--resume` or `--restart`. Files that differ in a row that was s
 If the outcome of that deletion is unknown, the command now succeeds with a message. A checkpoint of 0.2.0 still expires after 24 hours.
 
 **Cost.** A checksum of each row, and four more requests per import. After a change of attributes, the sent rows are read again. A job that is
-repeated a day later stops until it gets a flag. A command that is never finished leaves up to three keys, of up to about 130 KB. The checkpoint has version 4.
+repeated a day later stops until it gets a flag. A command that is never finished leaves up to four keys, of up to about 130 KB. The checkpoint has version 4.
 
 **Tests.** `test_import_resumes_after_changes_of_file_attributes`, `test_*_that_may_be_a_repetition_is_refused` and `test_import_notices_a_change_of_one_written_row` in
 `tests/integration/test_bulk_ownership.py`, and `test_interrupted_import_of_the_release_is_not_repeated_by_default`.

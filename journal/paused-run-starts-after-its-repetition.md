@@ -9,6 +9,9 @@
 **Fix.** A run writes a `RunMarker` as its first request, and deletes it by compare-and-set after its first save, before any item. If a later run has begun meanwhile, it stops.
 A pause before that first request still equals a later start.
 
+A run that is paused after its last save can still publish its tables while a later run writes them again. They then have all of the first run's rows. The checkpoint
+and the catalog are in different slots, so no check can exclude that.
+
 **Rejected.** Claiming the checkpoint first: a restore of a damaged file would stop one that is writing.
 
 **Cost.** Three requests per command. A restore that is then refused still stops another one that is checking its file.

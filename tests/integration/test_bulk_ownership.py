@@ -117,7 +117,7 @@ def test_import_that_may_be_a_repetition_is_refused(cluster, client, tmp_path, c
         advance_checkpoint_age(cluster, hours=25)
     elif cause == "other files":
         files.save_arrays([-1], ONES[:1])
-        cluster.run_cli(*command)
+        assert "remain in the table" in cluster.run_cli(*command).stderr
         files.save_arrays(IDS, ONES)
     else:
         expected_rows[ROW_COUNT // 2:] = 3
@@ -127,6 +127,21 @@ def test_import_that_may_be_a_repetition_is_refused(cluster, client, tmp_path, c
         assert cause in get_error(cluster, *command, *flags)
     cluster.run_cli(*command, "--resume", "--overwrite")
     numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
+
+
+@pytest.mark.parametrize("are_ids_disjoint", [False, True])
+def test_import_resumes_after_another_unless_that_replaced_its_rows(cluster, client, tmp_path,
+                                                                    are_ids_disjoint):
+    table, command = prepare_import(client, tmp_path)
+    kill_process_when(*start_slowly(cluster, command))
+    if are_ids_disjoint:
+        import_arrays(cluster, tmp_path, "items", [-1], ONES[:1])
+        assert "Resuming after" in cluster.run_cli(*command).stderr
+    else:
+        import_arrays(cluster, tmp_path, "items", IDS[::-1], ONES + 1)
+        assert "another import" in get_error(cluster, *command)
+        cluster.run_cli(*command, "--restart")
+    numpy.testing.assert_array_equal(table.get_rows(IDS)[0], ONES)
 
 
 def test_import_notices_a_change_of_one_written_row(cluster, client, tmp_path):

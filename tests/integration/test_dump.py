@@ -205,7 +205,7 @@ def test_resumed_restore_is_complete_after_every_listed_table_was_dropped(
     for process in [start_cli(other_cluster, "table", "drop", name)
                     for name in list_tables(other_cluster)]:
         finish_process(process)
-    assert "Resuming after" in other_cluster.run_cli("restore", path).stderr
+    assert "Resuming after" not in other_cluster.run_cli("restore", path).stderr
     # The dropped IDs are not reused, so the keys differ from the source's.
     assert len(read_values(other_cluster)) == len(read_values(cluster))
     assert list_tables(other_cluster) == list_tables(cluster)

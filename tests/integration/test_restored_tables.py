@@ -96,6 +96,8 @@ def test_rows_of_an_aborted_restore_are_listed_dropped_and_never_adopted(
     assert "has the table items" in get_error(other_cluster, "restore", new_path, "--merge")
     other_cluster.run_cli("table", "drop", "items")
     assert count_rows(other_cluster) == 0
+    write_values(other_cluster, {b"key": b"value"})
+    assert "not empty" in get_error(other_cluster, "restore", old_path)
 
     # An aborted restore of release 0.2.0 leaves rows, and no catalog.
     with connect_native_client(other_cluster) as client:

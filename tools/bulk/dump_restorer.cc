@@ -150,7 +150,7 @@ void DumpRestorer::Restore(Client& client, Client& record_client, RunMarker& mar
 bool DumpRestorer::IsAbandoned(Client& client, const WriteCheckpoint& checkpoint,
                                bool should_restart) {
   const State& state = *checkpoint.GetState();
-  if (!has_other_keys_ || state.GetReservedPosition() == 0) return false;
+  if (state.target_version == kCheckedTargetVersion) return false;
   const std::vector<TableInfo> entries = client::ListCatalogEntries(client);
   std::map<std::string, uint64_t> current_ids;  // By name.
   for (const TableInfo& info : entries) {

@@ -217,6 +217,11 @@ class ImportName {
   uint64_t samples_checksum_ = 0;
 };
 
+// Returns the key that has the task name of the table's latest import, until that has finished.
+std::string GetLatestImportKey(const TableInfo& info) {
+  return fmt::format("{}latest:{}", kCheckpointKeyPrefix, info.table_id);
+}
+
 std::optional<std::string> ReadTaskName(Client& client, const std::string& key) {
   std::string task_name;
   const Status status = client.Get(key, task_name);
@@ -270,50 +275,89 @@ void SupersedeImportOfOtherIds(Client& client, const std::string& directory_key,
       state.unlogged_position = state.GetReservedPosition();
       state.obsolete_ranges = checkpoint.GetRestartState().obsolete_ranges;
       checkpoint.TakeOver(std::move(state));
+      fmt::print(
+          stderr,
+          "The rows of an interrupted import of other IDs from these paths remain in the table.\n");
     });
   }
   WriteTaskName(client, directory_key, task_name);
 }
 
+// Returns whether `table` lacks the input's value for most of a sample of the first `row_count`
+// rows.
+bool AreRowsReplaced(ImportInput& input, const Table& table, uint64_t row_count) {
+  const size_t sample_count = std::min<uint64_t>(row_count, 64);
+  const size_t row_bytes = table.GetInfo().schema.GetRowBytes();
+  std::vector<char> input_row(row_bytes);
+  std::vector<char> stored_row(row_bytes);
+  size_t replaced_count = 0;
+  for (size_t index = 0; index < sample_count; ++index) {
+    const uint64_t row = row_count * index / sample_count;
+    uint64_t id = 0;
+    input.ids.ReadIds(row, {&id, 1});
+    input.rows.ReadRows(row, input_row);
+    Status status = Status::kOk;
+    table.GetRows({&id, 1}, stored_row, {&status, 1});
+    if (status != Status::kOk && status != Status::kNotFound &&
+        status != Status::kRowSizeMismatch) {
+      ThrowError("a read failed: {} Repeat the command to resume.", DescribeStatus(status));
+    }
+    replaced_count += status != Status::kOk || stored_row != input_row ? 1 : 0;
+  }
+  return replaced_count > sample_count / 2;
+}
+
+struct ImportRun {
+  const ImportFlags& flags;
+  ImportInput& input;
+  const ImportName& name;
+  const Table& table;
+  bool follows_other_import;  // One of this table has begun since the interrupted run did.
+};
+
 // Returns why a command whose input begins with the rows that `checkpoint` has passed may be meant
 // as a new import, or nullopt if it is a repetition.
 std::optional<std::string_view> FindAmbiguity(const WriteCheckpoint& checkpoint,
-                                              const ImportName& name) {
+                                              const ImportRun& run) {
+  const ImportName& name = run.name;
   const std::string& version = checkpoint.GetLoadedInputVersion();
   if (version == kSupersededVersion) return "other files have been imported from its paths since";
   if (!version.starts_with(name.GetSamplesPrefix()))
     return "its files had other contents after that part";
   if (!version.starts_with(name.GetSamplesAndPathsPrefix())) return "its files had other paths";
   if (checkpoint.IsStale()) return kStaleCheckpointCause;
+  if (run.follows_other_import &&
+      AreRowsReplaced(run.input, run.table, checkpoint.GetStateOfAnyInput()->written_position)) {
+    return "another import may have replaced that part";
+  }
   return std::nullopt;
 }
 
 // Throws if neither choice is safe. Requires: `checkpoint` has loaded a state.
-bool ShouldResume(const WriteCheckpoint& checkpoint, ImportInput& input, const ImportName& name,
-                  const TableInfo& info, const ImportFlags& flags) {
+bool ShouldResume(const WriteCheckpoint& checkpoint, const ImportRun& run) {
+  const TableInfo& info = run.table.GetInfo();
   const WriteCheckpoint::State& state = *checkpoint.GetStateOfAnyInput();
   const uint64_t sent_count = state.GetReservedPosition();
-  if (flags.should_restart || sent_count == 0) return false;
+  if (run.flags.should_restart || sent_count == 0) return false;
   if (checkpoint.GetStateOfOtherInput() &&
-      (sent_count > input.rows.GetRowCount() ||
-       input.ComputePrefixChecksum(sent_count, info.schema.GetRowBytes()) !=
+      (sent_count > run.input.rows.GetRowCount() ||
+       run.input.ComputePrefixChecksum(sent_count, info.schema.GetRowBytes()) !=
            state.input_checksum)) {
     fmt::print(stderr,
                "Starting from the beginning: the files have changed since the interrupted "
                "import, whose rows remain in the table.\n");
     return false;
   }
-  if (flags.should_resume) return true;
-  const std::optional<std::string_view> ambiguity = FindAmbiguity(checkpoint, name);
+  if (run.flags.should_resume) return true;
+  const std::optional<std::string_view> ambiguity = FindAmbiguity(checkpoint, run);
   // No client can have written to a hidden table.
   if (ambiguity && !info.is_importing) ThrowAmbiguousRepetition(*ambiguity);
   return !ambiguity;
 }
 
-void ClaimCheckpoint(WriteCheckpoint& checkpoint, ImportInput& input, const ImportName& name,
-                     const TableInfo& info, const ImportFlags& flags) {
+void ClaimCheckpoint(WriteCheckpoint& checkpoint, const ImportRun& run) {
   const std::optional<WriteCheckpoint::State>& state = checkpoint.GetStateOfAnyInput();
-  if (!state || !ShouldResume(checkpoint, input, name, info, flags)) {
+  if (!state || !ShouldResume(checkpoint, run)) {
     return checkpoint.TakeOver(checkpoint.GetRestartState());
   }
   fmt::print(stderr, "Resuming after {} rows.\n", state->written_position);
@@ -384,9 +428,13 @@ void RunImport(const ImportFlags& flags) {
   const std::string directory_key = import_name.GetDirectoryKey(info);
   const std::string samples_key = import_name.GetSamplesKey(info);
   WriteCheckpoint checkpoint(client, task_name, input_version, flags.should_restart, timeout);
-  checkpoint.Claim([&] { ClaimCheckpoint(checkpoint, input, import_name, info, flags); }, &marker);
+  const std::string latest_key = GetLatestImportKey(info);
+  const ImportRun run{flags, input, import_name, table,
+                      ReadTaskName(client, latest_key) != task_name};
+  checkpoint.Claim([&] { ClaimCheckpoint(checkpoint, run); }, &marker);
   SupersedeImportOfOtherIds(client, directory_key, task_name, timeout);
   WriteTaskName(client, samples_key, task_name);
+  WriteTaskName(client, latest_key, task_name);
   WriteToTables(row_client, {&table, 1}, flags.max_rate, [&] {
     ResumableWriter writer(row_client, checkpoint,
                            {.max_rate = flags.max_rate,
@@ -407,6 +455,7 @@ void RunImport(const ImportFlags& flags) {
   }
   std::fflush(stdout);  // The removal can take as long as the timeout.
   RemoveTaskName(client, samples_key, task_name);
+  RemoveTaskName(client, latest_key, task_name);
 }
 
 }  // namespace
