@@ -7,6 +7,8 @@
 
 #include <algorithm>
 #include <ctime>
+#include <optional>
+#include <vector>
 
 #include "base/check.h"
 #include "base/types.h"
@@ -31,27 +33,34 @@ std::tm ConvertTime(const ASN1_TIME* time) {
   return result;
 }
 
-// Returns the earliest expiry time on the path from the certificate to a trusted CA, or on as much
-// of that path as `handle` knows.
+int64_t GetNotAfterTime(const X509* certificate) {
+  std::tm end = ConvertTime(X509_get0_notAfter(certificate));
+  return timegm(&end);
+}
+
+// Returns when a certificate that `handle` sends expires, or else the last of the trusted CAs that
+// have issued one of them. A CA file may have a CA beside its renewal.
 int64_t FindChainExpiryTime(SSL_CTX* handle) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(handle, &intermediates);
-  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verifier(
-      X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  const bool is_initialized =
-      verifier != nullptr &&
-      X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(handle),
-                          SSL_CTX_get0_certificate(handle), intermediates) == 1;
-  SLOTKV_CHECK(is_initialized, "{}", TakeOpenSslError());
-  X509_STORE_CTX_set_flags(verifier.get(), X509_V_FLAG_PARTIAL_CHAIN);
-  X509_verify_cert(verifier.get());  // A failure also leaves the path.
-  ERR_clear_error();
-  const STACK_OF(X509)* const path = X509_STORE_CTX_get0_chain(verifier.get());
-  int64_t expiry_time = INT64_MAX;
-  for (int index = 0; index < sk_X509_num(path); ++index) {
-    std::tm end = ConvertTime(X509_get0_notAfter(sk_X509_value(path, index)));
-    expiry_time = std::min<int64_t>(expiry_time, timegm(&end));
+  std::vector<X509*> chain = {SSL_CTX_get0_certificate(handle)};
+  for (int index = 0; index < sk_X509_num(intermediates); ++index) {
+    chain.push_back(sk_X509_value(intermediates, index));
   }
+  std::optional<int64_t> trust_end_time;
+  STACK_OF(X509)* const authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(handle));
+  for (int index = 0; index < sk_X509_num(authorities); ++index) {
+    X509* const authority = sk_X509_value(authorities, index);
+    const auto is_issued = [&](X509* sent) {
+      return X509_check_issued(authority, sent) == X509_V_OK;
+    };
+    if (std::ranges::any_of(chain, is_issued)) {
+      trust_end_time = std::max(trust_end_time.value_or(0), GetNotAfterTime(authority));
+    }
+  }
+  sk_X509_pop_free(authorities, X509_free);
+  int64_t expiry_time = trust_end_time.value_or(INT64_MAX);
+  for (const X509* const sent : chain) expiry_time = std::min(expiry_time, GetNotAfterTime(sent));
   return expiry_time;
 }
 
@@ -141,7 +150,7 @@ absl::Status Context::LoadCertificate() {
   const X509* const certificate = SSL_CTX_get0_certificate(handle_);
   std::tm start = ConvertTime(X509_get0_notBefore(certificate));
   std::tm end = ConvertTime(X509_get0_notAfter(certificate));
-  expiry_time_ = std::min<int64_t>(timegm(&end), FindChainExpiryTime(handle_));
+  expiry_time_ = FindChainExpiryTime(handle_);
   const std::time_t now = std::time(nullptr);
   if (now >= timegm(&start) && now <= timegm(&end)) return absl::OkStatus();
   return absl::InvalidArgumentError(

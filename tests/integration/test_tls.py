@@ -223,11 +223,17 @@ def issue_chain(root, intermediate, intermediate_days):
 @pytest.mark.parametrize("root_days, intermediate_days", [(10, 20), (20, 10)])
 def test_expiry_time_is_the_earliest_of_the_chain(cluster, authority, other_authority, tmp_path,
                                                   root_days, intermediate_days):
+    authority.sign_authority(authority, days=2)
+    previous_root = authority.path.read_bytes()
     authority.sign_authority(authority, root_days)
     certificate = issue_chain(authority, other_authority, intermediate_days)
     retired = CertificateAuthority(tmp_path / "retired-authority")
     retired.sign_authority(retired, days=1)
-    authority.path.write_bytes(retired.path.read_bytes() + authority.path.read_bytes())
+    trusted = retired.path.read_bytes() + previous_root + authority.path.read_bytes()
+    if intermediate_days < root_days:  # The node still sends the intermediate of 10 days.
+        authority.sign_authority(other_authority, root_days)
+        trusted += other_authority.path.read_bytes()
+    authority.path.write_bytes(trusted)
     cluster.programs.environment["SLOTKV_TLS_CA_FILE"] = str(authority.path)
     start_configured_cluster(cluster, tmp_path / "node.toml",
                              **get_node_settings(authority, certificate))
