@@ -1,5 +1,6 @@
 """One full node refuses no put, and every view names a node that is suspended or refuses puts."""
 
+import re
 import subprocess
 
 import pytest
@@ -7,7 +8,7 @@ import redis
 
 from harness.bench import Bench
 from harness.monitoring import fetch_metrics, fetch_path, get_metrics_address
-from harness.programs import KIB, wait_until
+from harness.programs import KIB, REPOSITORY, wait_until
 
 
 @pytest.fixture
@@ -60,6 +61,14 @@ def test_node_with_a_full_index_is_suspended_and_fails_no_put(cluster):
                   value_max_bytes=24)
     assert bench.run_command("load", "--allow-errors")["updates"]["errors"] == {}
     check_views(cluster, 2, "index_full", "node 2 is suspended: its index is full")
+
+    # The runbook's restart with more memory must not wait for this node, but for the other two.
+    runbook = (REPOSITORY / "docs/runbook.md").read_text()
+    condition = re.search(r"^until (.*/restartable.*); do ", runbook, re.M)[1]
+    for node, expected_status in (2, 0), (0, 1):
+        command = condition.replace("$ADDRESS:9700", get_metrics_address(cluster, node))
+        cluster.programs.run_command("sh", "-c", command, expected_status=expected_status,
+                                     environment={"no_proxy": "*"})
 
 
 def test_full_cluster_is_not_healthy(cluster):
