@@ -188,8 +188,11 @@ char* Call::StoreWrite(char* destination, ItemIndex index, uint64_t time_ms,
                      .timestamp_ms = time_ms + state.clock_offset_ms.value_or(clock_offset_ms)};
   }
   const WriteItem& item = batch_.writes[index];
-  const uint64_t flags =
-      (is_retry ? protocol::kRetryFlag : 0) | (HasOptions(item) ? protocol::kOptionsFlag : 0);
+  // A slot remembers only the failure of a retry, and the caller may repeat its ID after any
+  // result.
+  const bool needs_logged_failure = item.id.nonce != 0 && item.condition != Condition::kNone;
+  const uint64_t flags = (is_retry || needs_logged_failure ? protocol::kRetryFlag : 0) |
+                         (HasOptions(item) ? protocol::kOptionsFlag : 0);
   destination = StoreFixed(destination, protocol::WriteItemHeader{state.request, flags});
   if (HasOptions(item)) {
     destination = StoreBytes(StoreFixed(destination, MakeOptions(item)), item.expected_value);

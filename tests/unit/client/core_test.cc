@@ -335,6 +335,16 @@ TEST_F(CoreTest, NeverReplacesTheCallersWriteId) {
   }
 }
 
+TEST_F(CoreTest, HasTheFailureOfACallersWriteIdLogged) {
+  WriteItem item{.key = "b", .condition = Condition::kIfPresent, .id = core_.CreateWriteId()};
+  SubmitWrites({&item, 1});
+  const RequestFrame frame = WaitForRequest("n0");
+  EXPECT_EQ(frame.items[0].write_header.flags, protocol::kRetryFlag | protocol::kOptionsFlag);
+  Deliver("n0",
+          EncodeResult(frame.header.tag, 0, KeyStatus::kRequestIdRejected, AsBytes(kServerTimeMs)));
+  EXPECT_EQ(item.status, Status::kInvalidItem);  // No earlier attempt can have taken effect.
+}
+
 TEST_F(CoreTest, AcknowledgesNoWriteIdThatItHasNotSent) {
   for (const size_t id_index : {0, 1}) {
     std::vector<WriteItem> items = {{"b", "old"}, {"b", "new"}};

@@ -49,6 +49,9 @@ inline std::optional<RequestFrame> TakeRequestFrame(std::string& input) {
       continue;
     }
     item.write_header = reader.ReadFixed<protocol::WriteItemHeader>();
+    if ((item.write_header.flags & protocol::kOptionsFlag) != 0) {
+      reader.ReadBytes(reader.ReadFixed<protocol::WriteOptions>().expected_value_size);
+    }
     const protocol::Mutation mutation = protocol::ReadMutation(reader);
     item.key = mutation.key;
     if (mutation.type == protocol::MutationType::kPut) item.value = mutation.value;
