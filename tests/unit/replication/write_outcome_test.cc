@@ -233,6 +233,24 @@ TEST_F(WriteOutcomeTest, FirstAttemptFarBehindAnEarlierLeadersClockIsRejected) {
   EXPECT_EQ(Write(1, "k", "v3", {3, 59'500}), KeyStatus::kOk);
 }
 
+// Expected to fail: the leader cannot tell a clock that has stopped from a slow link.
+TEST_F(WriteOutcomeTest, DISABLED_RetryOfAClientWithALaggingClockHasAnOutcome) {
+  ASSERT_EQ(Write(0, "k", "v2", {1, 1000}), KeyStatus::kOk);
+  for (uint64_t nonce = 2; nonce <= 20; ++nonce) {
+    ASSERT_EQ(Write(0, "k", "v2", {nonce, 5000}), KeyStatus::kOk);
+  }
+  if (Write(0, "k", "v3", {21, 2000}) == KeyStatus::kRequestIdRejected) return;
+  EXPECT_EQ(Write(0, "k", "v4", {22, 2001}, /*is_retry=*/true), KeyStatus::kOk);
+}
+
+// Expected to fail: the highest timestamp of an idle core does not advance.
+TEST_F(WriteOutcomeTest, DISABLED_ClockThatFollowsAHighTimestampStaysAccepted) {
+  constexpr uint64_t kTimestampMs = 7'200'000;
+  ASSERT_EQ(Write(0, "k", "v2", {1, kTimestampMs}, /*is_retry=*/true), KeyStatus::kOk);
+  RunFor(seconds(6));
+  EXPECT_EQ(Write(0, "k", "v3", {2, kTimestampMs + 6000}), KeyStatus::kOk);
+}
+
 TEST_F(WriteOutcomeTest, TimestampFarInTheFutureIsRejected) {
   EXPECT_EQ(Write(0, "k", "v2", {1, UINT64_MAX}), KeyStatus::kRequestIdRejected);
 }
