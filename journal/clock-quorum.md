@@ -39,7 +39,7 @@ survivors still overrule a step of one wall clock, but a paused node no longer v
 |---|---|
 | A round of heartbeats to a quorum for each batch of writes | Sound, but it costs the control loop a message for every peer. It is only the fallback, after 10 ms. |
 | A confirmation from one other voter, on the serving cores | My first version. Two of five nodes that paused together confirmed each other, and then no failover is possible either. A test on real processes showed keys 3 s early. |
-| From both, unless one is in another rack or a quorum with the leader | Chosen. |
+| From both, unless one is in another rack or a quorum with the leader | Chosen, and later [replaced by a quorum](paused-replicas-confirm-each-other.md). |
 | Refuse a held write whose time has changed | Every correction would be an error for a RESP client. Computing the time at the append needs none. |
 | Count the nodes that are marked down as voters | Safer, but with three of five down, the other two could not even answer a read of an expired key. |
 | A majority of each rack gives its vote | Two wrong nodes in different racks of two then tie both. Sharing the rack's weight has no such case. |
@@ -75,8 +75,8 @@ The first 500 seeds passed. Seeds up to 30,000 then found two faults in my desig
 | A spare node with a wrong clock, alone in its rack, made a data node refuse all expiry times (a regression). | It had the weight of a rack. | Only nodes with replicas vote. |
 | After a pause with stopped clocks, `GET` returned an expired key and `PERSIST` revived it. | Only "expired" was checked against the votes. | A key is live only by the upper bound, plus any pause that an answer has shown. Conditions on expiring keys await a confirmation (`test_key_that_expires_during_a_pause_is_not_live_afterwards`). |
 
-Two of its finds stay open, and were only reasoned through. Without racks, 16 wrong clocks of 40 were most of some nodes' peers, and 262 keys were deleted. Preferring
-the monotonic votes to such a majority would keep a whole cluster on a wrong time after a suspend. With two racks, the loss of the one that has etcd refuses expiry
+Its find of a [wrong minority that is most of a node's peers](wrong-minority-is-most-peers.md) later made every data node a voter.
+One find stays open, and was only reasoned through. With two racks, the loss of the one that has etcd refuses expiry
 times, since the survivors cannot tell that from being a wrong rack that is cut off.
 
 ## Cost
@@ -91,10 +91,10 @@ times, since the survivors cannot tell that from being a wrong rack that is cut 
 ## What remains
 
 - Wrong clocks decide once they are most of the voters that are not marked down.
-- Nodes that hold all replicas of a slot, or replicas in two racks, confirm each other if their clocks stop together.
+- The nodes of a quorum [confirm each other](paused-replicas-confirm-each-other.md) if their clocks stop together.
 - If the peers of a first upgraded node refuse its probe, and most etcd endpoints share its wrong clock, nothing can show the error.
 - A sample can be 750 ms old when it is received. A node whose own clock is wrong can then compute an expiry time that much earlier.
-- Until the votes have corrected a resumed leader, its `TTL` replies are too high, and a scan or a follower can return a key that expired during the pause.
+- A read can [briefly miss a pause](reads-miss-a-pause.md) of both its leader and the voter that confirms it.
 
 **Tests.** `ClusterClockRandomTest`, `ClusterClockTest`, `WrongMinorityTest`, `ConditionalWriteTest.HeldWritesUseOnlyTheVerifiedTimeOfTheirRelease`,
 `test_paused_clock.py`, and `test_first_upgraded_node_with_a_wrong_clock_expires_no_key_if_it_cannot_read_other_clocks`.
