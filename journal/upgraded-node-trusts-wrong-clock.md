@@ -21,6 +21,12 @@ then trusted its clock, since refusing would break plain use in those clusters t
 endpoint. If most agree with its clock, the refusing peers vote with that clock, and otherwise not at all. The header has a resolution of 1 s.
 The [voters](clock-quorum.md) now include every peer of 0.2.0, with its rack, so all are asked.
 
+**Open: etcd shares the wrong time.** The node then deletes keys early, which
+`test_first_upgraded_node_expires_no_key_early_if_etcd_shares_its_wrong_clock` shows as an expected failure. I tried giving the refusing peers no votes.
+That test passed, but `test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks` failed: with correct clocks, a program of 0.2.0 could write no
+expiry time during the upgrade. I reverted it. 0.2.0 states its time only on its client port, so the node reads the same clocks in both cases. Keys that a
+0.2.0 leader has not deleted could hint at a clock that is ahead, but a backlog of deletions looks the same. That was not tried.
+
 **Cost.** One connection per second from each upgraded node to each such peer, during an upgrade.
 
 **Tests.** `test_first_upgraded_node_does_not_trust_a_wrong_clock`, `test_first_upgraded_node_expires_keys_if_it_cannot_read_other_clocks` and
