@@ -10,6 +10,6 @@ keeps a saturated cluster, whose nodes trail in turn, from changing the map.
 
 Suspending one end was the alternative. By reading, it would be readmitted after each probation, take its leaderships back and get the other end suspended.
 
-**Remains.** If the third voter fails meanwhile, the two cannot commit, and no spare node replaces either.
+The link itself now [falls back to small packets](large-packet-loss-stops-two-voters.md).
 
 **Test.** `SuspensionTest.EndsOfALinkThatKeepTrailingAreNamed`.

@@ -19,4 +19,5 @@ in one of seven ticks, for the next 5 s. First attempts are not limited.
 
 The same tester restarted one node under writes, at 24 to 32 Mbit/s. Calls stalled for 6 to 20 s in 9 of 9 runs; 56 Mbit/s passed. With the fix, two runs
 still had two failed calls each and delays of 11 and 15 s, though both clusters became healthy. While thousands of slots were reconfigured at once, the link stayed
-saturated. At 16 Mbit/s the restart timed out after 120 s. Pacing reconfigurations by a link's backlog is untried. `test_restart_on_a_slow_link_only_delays_calls` shows it.
+saturated. At 16 Mbit/s the restart timed out after 120 s. Pacing reconfigurations by a link's backlog is untried. `test_restart_on_a_slow_link_only_delays_calls` shows it:
+at 16 Mbit/s, the node has not rejoined after 30 s.

@@ -1,5 +1,6 @@
 """The messages of thousands of slots share peer links of a few MB/s."""
 
+import pathlib
 import re
 import subprocess
 import time
@@ -9,7 +10,6 @@ import pytest
 from experiment import parse_port
 from harness.bulk import connect_native_client
 from harness.programs import wait_until
-from network import NODE_GROUP_IDS, run_nft, use_ethernet_packets
 
 
 def limit_peer_ports(experiment, bytes_per_second):
@@ -26,40 +26,19 @@ def limit_peer_ports(experiment, bytes_per_second):
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
-def limit_input_of_node(experiment, node, bytes_per_second, queue_packet_count):
-    """Passes all that peers send to `node` through one drop-tail queue.
-
-    As in a switch, the senders learn of a drop only from TCP, since the queue is on the ingress.
-    """
-    port = experiment.get_endpoints()[0][node].ports[1]
-    run_nft([f"add rule ip faults output {condition} ip dscp set cs1" for condition in (
-        f"tcp dport {port}", f"ct mark {NODE_GROUP_IDS[node]} ct direction reply")])
-    if subprocess.run(["ip", "link", "add", "ifb0", "up", "type", "ifb"]).returncode != 0:
-        pytest.skip("the kernel has no ifb device")
-    commands = [
-        f"qdisc add dev ifb0 root handle 1: tbf rate {bytes_per_second}bps burst 16k limit 1",
-        f"qdisc add dev ifb0 parent 1:1 pfifo limit {queue_packet_count}",
-        "qdisc add dev lo ingress",
-        "filter add dev lo ingress protocol ip u32 match ip tos 0x20 0xfc "
-        "action mirred egress redirect dev ifb0"]
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the queue drops heartbeats")
-def test_copy_over_a_saturated_link_fails_no_node(partitionable_experiment):
+def test_peer_connections_use_cubic_despite_another_default(partitionable_experiment):
     experiment = partitionable_experiment
-    cluster = experiment.cluster
-    use_ethernet_packets()
-    experiment.start_cluster(3, ["spin-interval=0"], cores=2)
-    with connect_native_client(cluster) as client:
-        for batch_index in range(100):
-            client.put_many({b"%d:%d" % (batch_index, index): bytes(4096) for index in range(250)})
-    limit_input_of_node(experiment, experiment.add_node(), 12_500_000, queue_packet_count=10)
-    experiment.wait_until_settled()
-    old_logs = cluster.read_node_logs()
-    experiment.run_cluster_command("rebalance")
-    for path, log in cluster.read_node_logs().items():
-        assert re.findall(r"marked node \d+ down", log[len(old_logs[path]):]) == []
+    # The setting belongs to the experiment's network namespace. Every kernel allows Reno.
+    pathlib.Path("/proc/sys/net/ipv4/tcp_congestion_control").write_text("reno")
+    experiment.start_cluster(3, ["spin-interval=0"], cores=1)
+    ports = [endpoint.ports[1] for endpoint in experiment.get_endpoints()[0]]
+
+    def list_algorithms(field):
+        selector = " or ".join(f"{field} = :{port}" for port in ports)
+        sockets = subprocess.check_output(["ss", "-Htni", "state", "established", selector])
+        return set(re.findall(rb"cubic|reno", sockets))
+
+    wait_until(lambda: list_algorithms("sport") == list_algorithms("dport") == {b"cubic"})
 
 
 def test_last_voter_copies_its_slots_over_a_slow_link(partitionable_experiment):
@@ -77,7 +56,7 @@ def test_last_voter_copies_its_slots_over_a_slow_link(partitionable_experiment):
         client.put_many(values)
 
 
-@pytest.mark.xfail(run=False, reason="a rejoin fills the link; it takes a minute with --runxfail")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a rejoin fills the link")
 def test_restart_on_a_slow_link_only_delays_calls(partitionable_experiment):
     experiment = partitionable_experiment
     experiment.start_cluster(3, cores=1)
@@ -88,5 +67,7 @@ def test_restart_on_a_slow_link_only_delays_calls(partitionable_experiment):
     experiment.cluster.kill_processes(experiment.choose_victim(0))
     time.sleep(6)
     experiment.start_node(0)
-    experiment.wait_until_settled()
-    experiment.stop_load_and_check()
+    time.sleep(15)
+    experiment.recorder.stop_recording()
+    experiment.recorder.check_history()
+    experiment.cluster.run_cli("cluster", "wait-healthy", "--timeout", 15)

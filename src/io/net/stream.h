@@ -79,6 +79,9 @@ class Stream {
   // Sets the class of the tasks that deliver input and send output. The default is kCommit.
   virtual void SetWorkClass(WorkClass work_class) = 0;
 
+  // Optional. Selects CUBIC, which unlike BBR slows down when a queue of the path overflows.
+  virtual void UseLossBasedCongestionControl() {}
+
   // Limits each read of the socket to `size` bytes, so that further input stays in the kernel.
   // Requires: `size` is from 1 to kMaxReceiveBytes, which is the default.
   virtual void SetReceiveLimit(size_t size) = 0;

@@ -82,6 +82,12 @@ size_t UringStream::QueryUnacknowledgedBytes() const {
   return bytes;
 }
 
+// If the system does not allow CUBIC, the socket keeps the default.
+void UringStream::UseLossBasedCongestionControl() {
+  constexpr std::string_view kAlgorithm = "cubic";
+  setsockopt(descriptor_.Get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+}
+
 size_t UringStream::PollSendBuffer(size_t size) {
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t memory_size = sizeof(memory);

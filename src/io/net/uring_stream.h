@@ -46,6 +46,7 @@ class UringStream final : public BufferedStream, Job, CompletionHandler {
   bool HasPendingInput() const override { return is_readable_ || HasReadAheadInput(); }
   void ShutDownOutput() override;
   size_t QueryUnacknowledgedBytes() const override;
+  void UseLossBasedCongestionControl() override;
 
   void Adopt(KernelSocket& socket);
   // Unless `max_segment_bytes` is 0, it limits the TCP segments of both directions.

@@ -33,6 +33,7 @@ void PeerAcceptor::Handshake::Start(std::list<Handshake>::iterator position, Soc
   timeout_timer_->Start(kHandshakeTimeout);
   session_.hellos.acceptor = MakeHello(acceptor_.identity_, loop);
   stream_ = loop.Adopt(std::move(socket), *this);
+  stream_->UseLossBasedCongestionControl();
   stream_->SetReceiveLimit(kReceiveLimitBytes);
   stream_->Write(AsBytes(session_.hellos.acceptor));
 }

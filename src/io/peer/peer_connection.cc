@@ -114,6 +114,8 @@ absl::Status PeerConnection::ReceiveHello(std::string_view& input) {
         fmt::format("node {} listens at the address", session_.hellos.acceptor.node));
   }
   peer_.member.incarnation = session_.hellos.acceptor.incarnation;
+  // A copy must not keep a queue overflowing that heartbeats also pass.
+  stream_->UseLossBasedCongestionControl();
   // The proofs cover the hello's flags, so clearing them in transit fails the handshake.
   session_.is_encrypted = identity_.security.dialer_tls.IsEnabled() &&
                           (session_.hellos.acceptor.flags & PeerHello::kSupportsTls) != 0;
