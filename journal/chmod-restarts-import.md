@@ -26,7 +26,22 @@ A refusal names `--resume` or `--restart`. Files that differ in a row that was s
 If the outcome of that deletion is unknown, the command now succeeds with a message. A checkpoint of 0.2.0 still expires after 24 hours.
 
 **Cost.** A checksum of each row, and four more requests per import. After a change of attributes, the sent rows are read again. A job that is
-repeated a day later stops until it gets a flag. A command that is never finished leaves up to four keys, of up to about 130 KB. The checkpoint has version 4.
+repeated a day later stops until it gets a flag. A command that is never finished leaves up to five keys, with up to about 130 KB in all. The checkpoint has version 4.
 
 **Tests.** `test_import_resumes_after_changes_of_file_attributes`, `test_*_that_may_be_a_repetition_is_refused` and `test_import_notices_a_change_of_one_written_row` in
 `tests/integration/test_bulk_ownership.py`, and `test_interrupted_import_of_the_release_is_not_repeated_by_default`.
+
+## Three cases that the fix missed
+
+An independent model tester of the fix showed them.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A regression: version 1 was regenerated in a new directory to roll version 2 back, and resumed | Only the directory's key recorded the other import | Files with other attributes are refused once [another import](resumed-import-mixes-two-inputs.md) has begun. |
+| After a row was appended, the import wrote everything again | Each key that finds the checkpoint depended on the files' ends | Another key depends only on the first ID and row. It costs three requests. |
+| A run that was paused in its sync stopped the import of its regenerated files | It checked its files only after it had superseded that import | It checks them first. |
+
+A run that is paused before its first save is not stopped by the import of a copy from other paths. They count as concurrent imports, so its rows can replace later puts.
+A marker without the paths would also stop the workers that each import their own copy into a new table.
+
+**Tests.** `test_import_of_*` in `tests/integration/test_bulk_ownership.py`.

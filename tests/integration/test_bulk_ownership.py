@@ -144,6 +144,39 @@ def test_import_resumes_after_another_unless_that_replaced_its_rows(cluster, cli
     numpy.testing.assert_array_equal(table.get_rows(IDS)[0], ONES)
 
 
+def test_import_of_extended_files_is_refused(cluster, client, tmp_path):
+    table, command = prepare_import(client, tmp_path)
+    files = ArrayFiles(tmp_path, "ones").save_arrays(IDS[:-1], ONES[:-1])
+    kill_process_when(*start_slowly(cluster, command))
+    expected_rows = change_written_rows(table)
+    files.save_arrays(IDS, ONES)
+    assert "other contents" in get_error(cluster, *command)
+    cluster.run_cli(*command, "--resume")
+    numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
+
+
+def test_import_of_regenerated_files_is_refused_after_another(cluster, client, tmp_path):
+    _, command = prepare_import(client, tmp_path)
+    kill_process_when(*start_slowly(cluster, command))
+    import_arrays(cluster, tmp_path, "items", [0], ONES[:1] + 1)
+    ArrayFiles(tmp_path, "ones").save_arrays(IDS, ONES)
+    assert "another import" in get_error(cluster, *command)
+
+
+def test_import_of_changed_files_does_not_take_the_checkpoint(cluster, client, tmp_path):
+    _, command = prepare_import(client, tmp_path)
+
+    def change_files(body):
+        ArrayFiles(tmp_path, "ones").save_arrays(IDS[1:], ONES[1:])
+        return True
+
+    with open_batch_proxy(cluster) as proxy:
+        proxy.filter_write = change_files
+        error = cluster.programs.get_error("slotkv", *command, "--seed", proxy.seed)
+    assert "changed during the import" in error
+    assert list(client.scan_keys(b"slotkv:checkpoint:")) == []
+
+
 def test_import_notices_a_change_of_one_written_row(cluster, client, tmp_path):
     table, command = prepare_import(client, tmp_path)
     changed_row = 200  # No sample of the file covers it.

@@ -65,7 +65,15 @@ class ImportInput {
   // read. It can take as long as writing the files.
   std::string CaptureVersion() {
     checksums_ = TrackMappedWrites();
+    CheckUnchanged();  // Otherwise this run could supersede the import of the new contents.
     return fmt::format("{}+{}", attributes_, checksums_);
+  }
+
+  // Returns whether the files begin with the rows that the runs of `state` may have sent.
+  bool HasSentRows(const WriteCheckpoint::State& state, size_t row_bytes) {
+    const uint64_t sent_count = state.GetReservedPosition();
+    return sent_count <= rows.GetRowCount() &&
+           ComputePrefixChecksum(sent_count, row_bytes) == state.input_checksum;
   }
 
   uint64_t ComputePrefixChecksum(uint64_t row_count, size_t row_bytes) {
@@ -222,6 +230,13 @@ std::string GetLatestImportKey(const TableInfo& info) {
   return fmt::format("{}latest:{}", kCheckpointKeyPrefix, info.table_id);
 }
 
+// Returns the key that has the task name of the latest import with the first ID and row of `input`.
+std::string ComputeFirstRowKey(ImportInput& input, const TableInfo& info) {
+  return fmt::format("{}first-row:{}:{:016x}", kCheckpointKeyPrefix, info.table_id,
+                     input.ComputePrefixChecksum(std::min<uint64_t>(input.rows.GetRowCount(), 1),
+                                                 info.schema.GetRowBytes()));
+}
+
 std::optional<std::string> ReadTaskName(Client& client, const std::string& key) {
   std::string task_name;
   const Status status = client.Get(key, task_name);
@@ -247,9 +262,10 @@ WriteCheckpoint LoadOtherCheckpoint(Client& client, const std::string& task_name
   return {client, task_name, std::string(kSupersededVersion), /*should_restart=*/true, timeout};
 }
 
-// Files that were moved or copied keep the task name of their unfinished import.
-std::string ChooseTaskName(Client& client, const ImportName& name, const TableInfo& info,
-                           std::chrono::microseconds timeout) {
+// Files that were moved, copied or changed after the sent rows keep the task name of their
+// unfinished import.
+std::string ChooseTaskName(Client& client, ImportInput& input, const ImportName& name,
+                           const TableInfo& info, std::chrono::microseconds timeout) {
   const std::optional<std::string> earlier_name = ReadTaskName(client, name.GetSamplesKey(info));
   if (earlier_name && !info.is_importing) {
     const std::string version =
@@ -258,7 +274,17 @@ std::string ChooseTaskName(Client& client, const ImportName& name, const TableIn
       return *earlier_name;
     }
   }
-  return name.GetTaskName(info);
+  std::string own_name = name.GetTaskName(info);
+  const std::string other_name =
+      ReadTaskName(client, ComputeFirstRowKey(input, info)).value_or(own_name);
+  const auto is_continued = [&](const std::string& task_name) {
+    const std::optional<WriteCheckpoint::State> state =
+        LoadOtherCheckpoint(client, task_name, timeout).GetStateOfAnyInput();
+    return state && state->GetReservedPosition() > 0 &&
+           input.HasSentRows(*state, info.schema.GetRowBytes());
+  };
+  if (info.is_importing || other_name == own_name) return own_name;
+  return is_continued(other_name) && !is_continued(own_name) ? other_name : own_name;
 }
 
 // An earlier import whose IDs have been regenerated has another checkpoint. This stops that run and
@@ -327,7 +353,8 @@ std::optional<std::string_view> FindAmbiguity(const WriteCheckpoint& checkpoint,
   if (!version.starts_with(name.GetSamplesAndPathsPrefix())) return "its files had other paths";
   if (checkpoint.IsStale()) return kStaleCheckpointCause;
   if (run.follows_other_import &&
-      AreRowsReplaced(run.input, run.table, checkpoint.GetStateOfAnyInput()->written_position)) {
+      (checkpoint.GetStateOfOtherInput() ||
+       AreRowsReplaced(run.input, run.table, checkpoint.GetState()->written_position))) {
     return "another import may have replaced that part";
   }
   return std::nullopt;
@@ -340,9 +367,7 @@ bool ShouldResume(const WriteCheckpoint& checkpoint, const ImportRun& run) {
   const uint64_t sent_count = state.GetReservedPosition();
   if (run.flags.should_restart || sent_count == 0) return false;
   if (checkpoint.GetStateOfOtherInput() &&
-      (sent_count > run.input.rows.GetRowCount() ||
-       run.input.ComputePrefixChecksum(sent_count, info.schema.GetRowBytes()) !=
-           state.input_checksum)) {
+      !run.input.HasSentRows(state, info.schema.GetRowBytes())) {
     fmt::print(stderr,
                "Starting from the beginning: the files have changed since the interrupted "
                "import, whose rows remain in the table.\n");
@@ -424,7 +449,7 @@ void RunImport(const ImportFlags& flags) {
   WriteCheckpoint(client, import_name.GetLegacyTaskName(info), {}, flags.should_restart, timeout)
       .Remove();
   const std::string input_version = import_name.GetSamplesAndPathsPrefix() + input.CaptureVersion();
-  const std::string task_name = ChooseTaskName(client, import_name, info, timeout);
+  const std::string task_name = ChooseTaskName(client, input, import_name, info, timeout);
   const std::string directory_key = import_name.GetDirectoryKey(info);
   const std::string samples_key = import_name.GetSamplesKey(info);
   WriteCheckpoint checkpoint(client, task_name, input_version, flags.should_restart, timeout);
@@ -435,6 +460,8 @@ void RunImport(const ImportFlags& flags) {
   SupersedeImportOfOtherIds(client, directory_key, task_name, timeout);
   WriteTaskName(client, samples_key, task_name);
   WriteTaskName(client, latest_key, task_name);
+  const std::string first_row_key = ComputeFirstRowKey(input, info);
+  WriteTaskName(client, first_row_key, task_name);
   WriteToTables(row_client, {&table, 1}, flags.max_rate, [&] {
     ResumableWriter writer(row_client, checkpoint,
                            {.max_rate = flags.max_rate,
@@ -456,6 +483,7 @@ void RunImport(const ImportFlags& flags) {
   std::fflush(stdout);  // The removal can take as long as the timeout.
   RemoveTaskName(client, samples_key, task_name);
   RemoveTaskName(client, latest_key, task_name);
+  RemoveTaskName(client, first_row_key, task_name);
 }
 
 }  // namespace
