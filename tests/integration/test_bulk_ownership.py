@@ -1,5 +1,6 @@
 """An import or restore that was interrupted, paused or superseded reverts no client's write."""
 
+import contextlib
 import os
 import shutil
 import threading
@@ -12,6 +13,7 @@ from harness.bulk import (CHECKPOINT_PATTERN, ArrayFiles, connect_native_client,
                           get_error, get_write_position, import_arrays, import_client_package,
                           kill_process_when, pause_process_when, pause_with_unwritten_batches,
                           start_cli)
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import KIB, MIB, finish_process, wait_until
 
 ROW_COUNT = 20_000
@@ -261,18 +263,15 @@ def test_superseded_runs_stop(cluster, client, tmp_path, flags):
     numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
 
 
-@pytest.mark.parametrize("name", ["import", "restore"])
-def test_run_that_is_superseded_before_its_first_save_stops(cluster, client, tmp_path, name):
-    if name == "import":
-        table, command = prepare_import(client, tmp_path)
-    else:
-        command = [*prepare_restore(cluster, client, tmp_path / "all.dump"), "--merge"]
-    is_save_delayed, is_superseded = threading.Event(), threading.Event()
+@contextlib.contextmanager
+def delay_first_save(cluster, command):
+    """Yields the process of `command`, and a function that lets its checkpoint reach the node."""
+    is_save_delayed, is_released = threading.Event(), threading.Event()
 
     def delay_save(body):
-        if b"slotkv:checkpoint:" + name.encode() in body:
+        if b"slotkv:checkpoint:" + command[0].encode() in body:
             is_save_delayed.set()
-            wait_until(is_superseded.is_set)
+            wait_until(is_released.is_set)
         return True
 
     with open_batch_proxy(cluster) as proxy:
@@ -280,13 +279,35 @@ def test_run_that_is_superseded_before_its_first_save_stops(cluster, client, tmp
         process = cluster.programs.start_process(
             "slotkv", *command, "--timeout=3600", "--seed", proxy.seed)
         wait_until(is_save_delayed.is_set)
+        yield process, is_released.set
+
+
+@pytest.mark.parametrize("name", ["import", "restore"])
+def test_run_that_is_superseded_before_its_first_save_stops(cluster, client, tmp_path, name):
+    if name == "import":
+        table, command = prepare_import(client, tmp_path)
+    else:
+        command = [*prepare_restore(cluster, client, tmp_path / "all.dump"), "--merge"]
+    with delay_first_save(cluster, command) as (process, release_save):
         cluster.run_cli(*command)
         if name == "import":
             table.delete_rows([0])
         client.delete(KEYS[0])
-        is_superseded.set()
+        release_save()
         assert "another run has taken over" in finish_process(process, expected_status=1).stderr
     assert not (table.get_rows([0])[1][0] if name == "import" else client.get(KEYS[0]))
+
+
+@mark_known_bug("imports from different paths count as concurrent ones", strict=True)
+def test_import_of_a_copy_stops_one_that_has_not_saved(cluster, client, tmp_path):
+    table, command = prepare_import(client, tmp_path)
+    with delay_first_save(cluster, command) as (process, release_save):
+        import_arrays(cluster, tmp_path, "items", IDS, ONES)
+        table.delete_rows([0])
+        release_save()
+        process.communicate()
+    with expect_known_bug():
+        assert not table.get_rows([0])[1][0]
 
 
 @pytest.mark.parametrize("case", ["same input", "changed input", "repeated IDs"])
