@@ -202,7 +202,8 @@ def test_foreign_file_with_other_epochs_is_refused_at_the_upgrade(cluster):
     cluster.run_cli("cluster", "verify")
 
 
-@pytest.mark.xfail(strict=False, reason="a file of format 1 or 2 does not name its cluster")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a file of format 1 or 2 does not name its cluster")
 def test_foreign_file_without_long_keys_is_not_served_after_the_upgrade(cluster):
     """Another cluster of 0.2.0 wrote the file, with the value b"foreign" for each short key.
 

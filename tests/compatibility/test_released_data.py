@@ -94,7 +94,7 @@ def copy_to_full_file_system(cluster, tmp_path, sparse_mode, free_bytes=0):
 @pytest.mark.parametrize("release, timeout_seconds", [
     ("0.2.0", TIMEOUT_SECONDS),
     pytest.param("0.1.0", 10, marks=pytest.mark.xfail(
-        strict=False, reason="the new file slot_maps needs space")),
+        strict=False, raises=AssertionError, reason="the new file slot_maps needs space")),
 ])
 def test_upgrade_needs_no_free_space(cluster, tmp_path, release, timeout_seconds):
     extract_cluster(cluster, release)
@@ -146,7 +146,8 @@ def test_sparse_copy_waits_for_free_space(cluster, tmp_path):
         assert list(cluster.directory.glob("*/data/*.damaged")) == []
 
 
-@pytest.mark.xfail(strict=False, reason="slot_maps counts against `disk` only in a new directory")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="slot_maps counts against `disk` only in a new directory")
 def test_empty_node_replaces_a_full_upgraded_one(cluster):
     extract_cluster(cluster, "0.2.0")
     cluster.run_local("start")

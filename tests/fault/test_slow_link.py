@@ -68,6 +68,6 @@ def test_restart_on_a_slow_link_only_delays_calls(partitionable_experiment):
     time.sleep(6)
     experiment.start_node(0)
     time.sleep(15)
-    experiment.recorder.stop_recording()
-    experiment.recorder.check_history()
     experiment.cluster.run_cli("cluster", "wait-healthy", "--timeout", 15)
+    experiment.wait_until_settled()
+    experiment.stop_load_and_check()

@@ -13,7 +13,7 @@ from test_node_sizes import connect_fleet
 @pytest.mark.parametrize("memory_mib", [
     128,
     pytest.param(96, marks=pytest.mark.xfail(
-        strict=False, reason="its index cannot spare the whole margin")),
+        strict=False, raises=AssertionError, reason="its index cannot spare the whole margin")),
 ])
 def test_small_node_stays_within_memory_while_a_peer_rejoins(cluster, memory_mib):
     cluster.create(cores=2, memory=memory_mib * MIB, disk=1024 * MIB)
