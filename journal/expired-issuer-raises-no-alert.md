@@ -7,11 +7,12 @@ and `/health` and `/restartable` stayed 200.
 
 **Cause.** The metric had the expiry time of the leaf alone, and no health check read it.
 
-**Fix.** The metric has the earliest time of the certificates that the node sends, and of the last trusted CA that has issued one of them. The earliest time in the files would be wrong, since a CA file also holds
+**Fix.** The metric has the earliest time on the longest-lived path from the leaf, through the certificates that the node sends, to a CA. The earliest time in the files would be wrong, since a CA file also holds
 the retired CA during a rotation. `/health` and `/restartable` fail after that time. `/ready` does not: the open connections still work, and clients may have another path to a CA.
 
-**A failed attempt.** The first fix took the path that OpenSSL builds at load time. An independent model tester of that change renewed a CA with its key. With both versions in the CA file,
-`/health` failed once the old one had expired, although handshakes then select the new one. And a trusted renewal of the intermediate hid the old one that the node still sent. The test has both cases now.
+**Two failed attempts.** The first fix took the path that OpenSSL builds at load time. An independent model tester of that change renewed a CA with its key. With both versions in the CA file,
+`/health` failed once the old one had expired, although handshakes then select the new one. And a trusted renewal of the intermediate hid the old one that the node still sent. 
+The second took every certificate that is sent. Another tester of that change got 503 from an expired one that no handshake uses. The test has all three cases.
 
 **Not covered.** The certificates of etcd and of clients have no such metric. Without peer TLS, a node does not know its root CA.
 

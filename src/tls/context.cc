@@ -38,29 +38,43 @@ int64_t GetNotAfterTime(const X509* certificate) {
   return timegm(&end);
 }
 
-// Returns when a certificate that `handle` sends expires, or else the last of the trusted CAs that
-// have issued one of them. A CA file may have a CA beside its renewal.
+std::vector<X509*> ListCertificates(const STACK_OF(X509) * stack) {
+  std::vector<X509*> certificates(std::max(sk_X509_num(stack), 0));
+  int index = 0;
+  for (X509*& certificate : certificates) certificate = sk_X509_value(stack, index++);
+  return certificates;
+}
+
+// Returns the expiry time of the longest-lived path from `certificate` through `sent` to a CA.
+int64_t FindPathExpiryTime(X509* certificate, std::vector<X509*> sent,
+                           const std::vector<X509*>& trusted) {
+  const auto is_issuer = [&](X509* other) {
+    return X509_check_issued(other, certificate) == X509_V_OK;
+  };
+  std::vector<X509*> issuers;
+  std::ranges::copy_if(sent, std::back_inserter(issuers), is_issuer);
+  std::erase_if(sent, is_issuer);
+  std::optional<int64_t> issuer_time;
+  for (X509* const issuer : issuers) {
+    issuer_time = std::max(issuer_time.value_or(0), FindPathExpiryTime(issuer, sent, trusted));
+  }
+  for (X509* const authority : trusted) {
+    // A client that trusts only the root depends on the intermediate CA that is sent.
+    if (is_issuer(authority) && (issuers.empty() || X509_self_signed(authority, 0) == 1)) {
+      issuer_time = std::max(issuer_time.value_or(0), GetNotAfterTime(authority));
+    }
+  }
+  return std::min(GetNotAfterTime(certificate), issuer_time.value_or(INT64_MAX));
+}
+
 int64_t FindChainExpiryTime(SSL_CTX* handle) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(handle, &intermediates);
-  std::vector<X509*> chain = {SSL_CTX_get0_certificate(handle)};
-  for (int index = 0; index < sk_X509_num(intermediates); ++index) {
-    chain.push_back(sk_X509_value(intermediates, index));
-  }
-  std::optional<int64_t> trust_end_time;
   STACK_OF(X509)* const authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(handle));
-  for (int index = 0; index < sk_X509_num(authorities); ++index) {
-    X509* const authority = sk_X509_value(authorities, index);
-    const auto is_issued = [&](X509* sent) {
-      return X509_check_issued(authority, sent) == X509_V_OK;
-    };
-    if (std::ranges::any_of(chain, is_issued)) {
-      trust_end_time = std::max(trust_end_time.value_or(0), GetNotAfterTime(authority));
-    }
-  }
+  const int64_t expiry_time =
+      FindPathExpiryTime(SSL_CTX_get0_certificate(handle), ListCertificates(intermediates),
+                         ListCertificates(authorities));
   sk_X509_pop_free(authorities, X509_free);
-  int64_t expiry_time = trust_end_time.value_or(INT64_MAX);
-  for (const X509* const sent : chain) expiry_time = std::min(expiry_time, GetNotAfterTime(sent));
   return expiry_time;
 }
 
