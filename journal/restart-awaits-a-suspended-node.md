@@ -8,4 +8,6 @@
 
 **Fix.** The loop also ends if this node is suspended because it is full. The endpoint is unchanged, since its 200 promises three live voters.
 
+My first pattern matched a full index and a full file system, but not the `disk` limit that had shown the bug. I had not rerun that case; an independent model tester of the change did.
+
 **Test.** `test_node_with_a_full_index_is_suspended_and_fails_no_put` runs the runbook's condition against the suspended node and a voter.

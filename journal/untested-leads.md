@@ -11,6 +11,7 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 - A probe of a 0.2.0 node that takes over 400 ms gives no clock vote, and etcd's clock is then not used either.
 - At a round trip of 300 ms, a restart once stopped all writes.
 - A run with two full nodes left 15 slots with two voters. A lossy controller sometimes gets a healthy node marked down, and keeps it down.
+- Once, four clients got unknown outcomes when a node paused for 1.5 s, 32 s after another had restarted with 6.5 million keys.
 
 ## Control plane
 
@@ -33,8 +34,10 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 ## The project's own checks
 
 - The simulator runs `force-recover` with one lost node only, and cuts nodes without slots off only in random splits.
+- With another index hash, seed 86 of `StorageModelTest.MatchesSpecificationAcrossCrashes` left an entry that never became durable. The hash only reorders keys, so the stall may exist without it.
+- `test_nodes_that_pause_together_do_not_confirm_each_others_clocks` also passes if all of its queued writes are refused.
 - `ValuesAboveTheirEstimateWaitForMemory` allows 4.35 MiB instead of its first 3 MiB, since a returned value may overdraw the budget to avoid a deadlock.
 - `FollowerStopsReadingBeforeItDropsItsContents` no longer isolates `StopReads()`.
 - `make demo` fails if its generator drops batches, so a saturated disk fails CI. That happened once beside ten other test runs, with lookups of 4.9 s.
 - A second model reader found tests that are weaker than they need be:
-  - `SilentVoterMayHaveFormedAConfigurationWithASilentSpareNode` no longer forms one. Most expected-to-fail tests lack `raises=`, and so also hide errors in their set-up.
+  - `SilentVoterMayHaveFormedAConfigurationWithASilentSpareNode` no longer forms one. Some expected-to-fail tests still hide a failed assertion in their set-up.
