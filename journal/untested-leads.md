@@ -34,7 +34,7 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 ## The project's own checks
 
 - The simulator runs `force-recover` with one lost node only, and cuts nodes without slots off only in random splits.
-- With another index hash, seed 86 of `StorageModelTest.MatchesSpecificationAcrossCrashes` left an entry that never became durable. The hash only reorders keys, so the stall may exist without it.
+- With another index hash, seed 86 of `StorageModelTest.MatchesSpecificationAcrossCrashes` left an entry that never became durable. The hash only reorders keys, so the stall may exist without it. It was a delete on a partition of 158 KiB, in a full file system, with 130% of its capacity live.
 - `test_nodes_that_pause_together_do_not_confirm_each_others_clocks` also passes if all of its queued writes are refused.
 - `ValuesAboveTheirEstimateWaitForMemory` allows 4.35 MiB instead of its first 3 MiB, since a returned value may overdraw the budget to avoid a deadlock.
 - `FollowerStopsReadingBeforeItDropsItsContents` no longer isolates `StopReads()`.

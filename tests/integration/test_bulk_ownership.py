@@ -146,6 +146,13 @@ def test_import_resumes_after_another_unless_that_replaced_its_rows(cluster, cli
     numpy.testing.assert_array_equal(table.get_rows(IDS)[0], ONES)
 
 
+def test_import_is_refused_after_another_has_replaced_one_row(cluster, client, tmp_path):
+    _, command = prepare_import(client, tmp_path)
+    kill_process_when(*start_slowly(cluster, command))
+    import_arrays(cluster, tmp_path, "items", IDS[1:2], ONES[:1] + 1)
+    assert "another import" in get_error(cluster, *command)
+
+
 def test_import_of_extended_files_is_refused(cluster, client, tmp_path):
     table, command = prepare_import(client, tmp_path)
     files = ArrayFiles(tmp_path, "ones").save_arrays(IDS[:-1], ONES[:-1])

@@ -309,28 +309,30 @@ void SupersedeImportOfOtherIds(Client& client, const std::string& directory_key,
   WriteTaskName(client, directory_key, task_name);
 }
 
-// Returns whether `table` lacks the input's value for most of a sample of the first `row_count`
-// rows.
+// Returns whether `table` lacks the input's value for any of the first `row_count` rows.
 bool AreRowsReplaced(ImportInput& input, const Table& table, uint64_t row_count) {
-  const size_t sample_count = std::min<uint64_t>(row_count, 64);
+  constexpr uint64_t kMaxBatchSize = 2048;
   const size_t row_bytes = table.GetInfo().schema.GetRowBytes();
-  std::vector<char> input_row(row_bytes);
-  std::vector<char> stored_row(row_bytes);
-  size_t replaced_count = 0;
-  for (size_t index = 0; index < sample_count; ++index) {
-    const uint64_t row = row_count * index / sample_count;
-    uint64_t id = 0;
-    input.ids.ReadIds(row, {&id, 1});
-    input.rows.ReadRows(row, input_row);
-    Status status = Status::kOk;
-    table.GetRows({&id, 1}, stored_row, {&status, 1});
-    if (status != Status::kOk && status != Status::kNotFound &&
-        status != Status::kRowSizeMismatch) {
-      ThrowError("a read failed: {} Repeat the command to resume.", DescribeStatus(status));
+  Progress progress("Compared", "rows");
+  for (uint64_t row = 0; row < row_count;) {
+    std::vector<uint64_t> ids(std::min({kMaxBatchSize, kMiB / row_bytes + 1, row_count - row}));
+    std::vector<char> input_rows(ids.size() * row_bytes);
+    std::vector<char> stored_rows(input_rows.size());
+    std::vector<Status> statuses(ids.size());
+    input.ids.ReadIds(row, ids);
+    input.rows.ReadRows(row, input_rows);
+    table.GetRows(ids, stored_rows, statuses);
+    for (const Status status : statuses) {
+      if (status == Status::kNotFound || status == Status::kRowSizeMismatch) return true;
+      if (status != Status::kOk) {
+        ThrowError("a read failed: {} Repeat the command to resume.", DescribeStatus(status));
+      }
     }
-    replaced_count += status != Status::kOk || stored_row != input_row ? 1 : 0;
+    if (stored_rows != input_rows) return true;
+    row += ids.size();
+    progress.Update(row, static_cast<double>(row) / static_cast<double>(row_count));
   }
-  return replaced_count > sample_count / 2;
+  return false;
 }
 
 struct ImportRun {
