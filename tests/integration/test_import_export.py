@@ -10,8 +10,9 @@ import subprocess
 import numpy
 import pytest
 
-from harness.bulk import (ArrayFiles, export_table, get_error, get_write_position,
-                          import_arrays, kill_process_when, list_tables, make_rows, start_cli)
+from harness.bulk import (ArrayFiles, connect_native_client, export_table, get_error,
+                          get_write_position, import_arrays, kill_process_when, list_tables,
+                          make_rows, start_cli)
 
 IDS = numpy.arange(300) * 7
 ROWS = make_rows(len(IDS), 70)
@@ -26,6 +27,13 @@ def encode_array(array, version=None):
     output = io.BytesIO()
     numpy.lib.format.write_array(output, numpy.asanyarray(array), version)
     return output.getvalue()
+
+
+def encode_with_descriptor(array, descriptor):
+    output = io.BytesIO()
+    numpy.lib.format.write_array_header_1_0(
+        output, {"descr": descriptor, "fortran_order": False, "shape": array.shape})
+    return output.getvalue() + array.tobytes()
 
 
 def encode_archive(save):
@@ -55,6 +63,22 @@ def test_arrays_make_the_round_trip(shared_cluster, tmp_path, table, dtype, orde
     export_table(shared_cluster, tmp_path, table).assert_contents(IDS, rows)
     assert list_tables(shared_cluster)[table] == {
         "dtype": rows.dtype.name, "dimension": 70, "state": "live"}
+
+
+def test_every_numpy_name_and_character_code_of_a_dtype_is_accepted(shared_cluster, tmp_path):
+    names = [name for name in numpy.sctypeDict if isinstance(name, str)]
+    descriptors = names + [order + name for name in names if len(name) == 1 for order in "<>="]
+    files = ArrayFiles(tmp_path, "input").save_arrays(IDS[:3], ROWS)
+    with connect_native_client(shared_cluster) as client:
+        for index, descriptor in enumerate(descriptors):
+            dtype = numpy.dtype(descriptor)
+            if dtype.kind not in "iuf" or dtype.itemsize > 8:
+                continue
+            rows = make_rows(3, 2, dtype, seed=index)
+            files.rows.write_bytes(encode_with_descriptor(rows, descriptor))
+            shared_cluster.run_cli("import", "--table", f"alias_{dtype.name}", *files.flags)
+            stored_rows, _ = client.open_table(f"alias_{dtype.name}", dtype).get_rows(IDS[:3])
+            assert stored_rows.tolist() == rows.tolist(), descriptor
 
 
 @pytest.mark.parametrize("ids, export_dtype", [
@@ -102,6 +126,9 @@ INVALID_FILES = {
     "complex": ("rows", encode_array(ROWS.astype(complex)), "complex numbers"),
     "long double": ("rows", encode_array(ROWS.astype(numpy.longdouble)), "long doubles"),
     "boolean": ("rows", encode_array(ROWS > 0), "booleans"),
+    "boolean by name": ("rows", encode_with_descriptor(ROWS > 0, "?"), "booleans"),
+    "unknown dtype": ("rows", encode_with_descriptor(ROWS, "float8"), "unknown elements"),
+    "subarray": ("rows", encode_with_descriptor(ROWS, ("<f4", (1,))), "dtype is a tuple"),
     "string IDs": ("ids", encode_array(IDS.astype(str)), "strings"),
     "float IDs": ("ids", encode_array(IDS * 1.0), "float64 of shape (300,); expected integers"),
     "transposed IDs": ("ids", encode_array([IDS]), "shape (1, 300); expected"),

@@ -34,16 +34,56 @@ constexpr Explanation kOtherFormats[] = {
 
 constexpr Explanation kOtherKinds[] = {
     {"O", "pickled Python objects"},
-    {"b", "booleans"},
+    {"b1", "booleans"},
     {"c", "complex numbers"},
-    {"f", "long doubles"},
+    {"f12", "long doubles"},
+    {"f16", "long doubles"},
     {"U", "strings"},
     {"S", "strings"},
     {"M", "dates"},
+    {"datetime64", "dates"},
     {"m", "durations"},
+    {"timedelta64", "durations"},
     {"V", "opaque bytes, such as bfloat16"},
     {"", "unknown elements"},
 };
+
+struct TypeAliases {
+  std::string_view code;
+  std::string_view aliases;  // Each is enclosed in spaces.
+};
+
+// The other strings that numpy.dtype() accepts. The C types have their sizes on 64-bit Linux; a
+// file with other sizes fails CheckDataSize().
+constexpr TypeAliases kTypeAliases[] = {
+    {"f2", " e half float16 "},
+    {"f4", " f single float32 "},
+    {"f8", " d double float float_ float64 "},
+    {"i1", " b byte int8 "},
+    {"i2", " h short int16 "},
+    {"i4", " i intc int32 "},
+    {"i8", " l n p q int int_ int0 intp long longlong int64 "},
+    {"u1", " B ubyte uint8 "},
+    {"u2", " H ushort uint16 "},
+    {"u4", " I uintc uint32 "},
+    {"u8", " L N P Q uint uint0 uintp ulong ulonglong uint64 "},
+    {"b1", " ? bool bool_ bool8 "},
+    {"c8", " F D G complex csingle cdouble clongdouble complex64 complex128 complex256 "},
+    {"f16", " g longdouble longfloat float128 "},
+    {"O", " object object_ "},
+    {"S", " a c bytes bytes_ str str_ unicode "},
+    {"V", " void "},
+};
+
+// Returns the kind and size, such as "f4", for a dtype's character code or name.
+std::string_view ResolveTypeAlias(std::string_view name) {
+  const std::string word = fmt::format(" {} ", name);
+  const auto* const entry = std::ranges::find_if(kTypeAliases, [&](const TypeAliases& row) {
+    return row.aliases.find(word) != std::string_view::npos;
+  });
+  const bool is_alias = entry != std::end(kTypeAliases) && name.find(' ') == std::string_view::npos;
+  return is_alias ? entry->code : name;
+}
 
 std::string_view FindExplanation(std::span<const Explanation> table, std::string_view bytes) {
   return std::ranges::find_if(table, [&](const auto& row) { return bytes.starts_with(row.prefix); })
@@ -57,7 +97,8 @@ std::string GetTypeCode(DataType dtype) {
 
 void ParseDescriptor(std::string_view descriptor, NpyHeader& header) {
   header.is_big_endian = descriptor.starts_with('>');
-  const std::string_view code = descriptor.substr(descriptor.find_first_of("<>|=") == 0 ? 1 : 0);
+  const std::string_view code =
+      ResolveTypeAlias(descriptor.substr(descriptor.find_first_of("<>|=") == 0 ? 1 : 0));
   for (int index = 0; index <= static_cast<int>(DataType::kUint64); ++index) {
     header.dtype = static_cast<DataType>(index);
     if (code == GetTypeCode(header.dtype)) return;
@@ -81,6 +122,7 @@ class DictionaryParser {
       ExpectToken(":");
       if (key == "descr") {
         if (ConsumeToken("[")) ThrowError("it is a structured array; save each field by itself");
+        if (ConsumeToken("(")) ThrowError("its dtype is a tuple; save the array with numpy.save");
         ParseDescriptor(ParseString(), header);
       } else if (key == "fortran_order") {
         header.is_fortran_order = ConsumeToken("True");
