@@ -3,7 +3,7 @@
 import array
 import ctypes
 import operator
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -15,7 +15,19 @@ _ID_DTYPES = (np.dtype(np.int64), np.dtype(np.uint64))
 _BUFFER_TYPES = (memoryview, bytearray, array.array, ctypes.Array)
 
 
+def _check_unmasked(value: Any, parameter: str) -> None:
+    if isinstance(value, np.ndarray):
+        is_masked = isinstance(value, np.ma.MaskedArray) and bool(np.any(value.mask))
+    else:
+        # In this protocol, True marks a valid element. NumPy ignores the entry.
+        validity_mask = getattr(value, "__array_interface__", {}).get("mask")
+        is_masked = validity_mask is not None and not np.all(validity_mask)
+    if is_masked:
+        raise ValueError(f"{parameter} has masked elements; remove or fill them")
+
+
 def _convert_id(value: Any) -> int:
+    _check_unmasked(value, "ids")
     if isinstance(value, (bool, np.bool_)) or not hasattr(value, "__index__"):
         raise TypeError(f"ids must be integers in an array or list, not {type(value).__name__}")
     row_id = operator.index(value)
@@ -26,32 +38,55 @@ def _convert_id(value: Any) -> int:
 
 def _is_typed(value: object) -> bool:
     """Returns whether `value` has a dtype of its own, unlike Python's numbers and their lists."""
-    attributes = ("dtype", "__array__", "__array_interface__")
+    attributes = ("dtype", "__array__", "__array_interface__", "__array_struct__")
     return isinstance(value, _BUFFER_TYPES) or any(hasattr(value, name) for name in attributes)
 
 
+def _read_array(value: Any, parameter: str, should_copy: bool) -> NDArray[Any]:
+    """Converts the typed `value`, and raises ValueError if it has masked elements."""
+    if not isinstance(value, np.ndarray):
+        _check_unmasked(value, parameter)
+        value = np.asanyarray(value)  # Unlike asarray(), it keeps a mask from __array__().
+    _check_unmasked(value, parameter)
+    return np.array(value, order="C") if should_copy else np.asarray(value)
+
+
+def _read_values(values: Any, parameter: str, should_copy: bool) -> Any:
+    """Evaluates `values` once, and returns it as an ndarray, a scalar, or nested lists of those.
+
+    A user-defined sequence or __array__() may refill one buffer for each element, so each nested
+    array is copied before the next is evaluated. `should_copy` applies to a top-level array.
+    """
+    if isinstance(values, (int, float, np.generic, str, bytes, range)):
+        return values
+    if type(values) in (list, tuple):
+        if set(map(type, values)) <= {int, float}:
+            return values
+    elif _is_typed(values):
+        return _read_array(values, parameter, should_copy)
+    elif isinstance(values, Mapping) or not (
+        hasattr(values, "__len__") and hasattr(values, "__getitem__")
+    ):
+        return values
+    return [_read_values(value, parameter, True) for value in values]
+
+
 def _iterate_elements(values: Any) -> Iterator[Any]:
-    """Yields the elements of the nested lists `values`, except in lists of only int or float."""
-    if not isinstance(values, Sequence) or isinstance(values, (str, range, *_BUFFER_TYPES)):
+    """Yields the leaves of a result of _read_values(), except in lists of only int or float."""
+    if not isinstance(values, (list, tuple, range)):
         yield values
-    elif not set(map(type, values)) <= {int, float}:
+    elif isinstance(values, list) and not set(map(type, values)) <= {int, float}:
         for value in values:
             yield from _iterate_elements(value)
 
 
-def _convert_to_array(values: ArrayLike, parameter: str) -> NDArray[Any]:
-    for element in _iterate_elements(values):
-        if isinstance(element, np.ma.MaskedArray) and np.any(element.mask):
-            raise ValueError(f"{parameter} has masked elements; remove or fill them")
-    return np.asarray(values)
-
-
-def convert_ids(ids: ArrayLike) -> NDArray[Any]:
+def convert_ids(ids: ArrayLike, should_copy: bool = False) -> NDArray[Any]:
     """Returns an array of 64-bit integers in native byte order that has the shape of `ids`."""
     if type(ids) is np.ndarray:
-        values = ids
+        values = ids.copy() if should_copy else ids
     else:
-        values = _convert_to_array(ids, "ids")
+        ids = _read_values(ids, "ids", True)
+        values = np.asarray(ids)
         # Beside integers, NumPy would take booleans for 0 and 1.
         for element in _iterate_elements(ids) if values.dtype.kind in "iu" else ():
             if not isinstance(element, np.integer) and np.asarray(element).dtype.kind == "b":
@@ -70,9 +105,11 @@ def convert_ids(ids: ArrayLike) -> NDArray[Any]:
 
 def _check_dtype(actual: np.dtype[Any], expected: np.dtype[Any]) -> None:
     if actual != expected and actual.newbyteorder() != expected:
+        # astype() fails for an object array of vectors, such as a pandas column.
+        expression = "numpy.stack(rows)" if actual.kind == "O" else "rows"
         raise SchemaMismatchError(
             f"rows has dtype {actual} and the table has {expected}; "
-            f"to convert, pass rows.astype('{expected}')"
+            f"to convert, pass {expression}.astype('{expected}')"
         )
 
 
@@ -110,8 +147,8 @@ def _convert_to_integers(
 def _convert_numbers(rows: ArrayLike, values: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
     """Converts the list `rows`, which NumPy reads as `values`. Only a float may be rounded."""
     for element in _iterate_elements(rows):
-        if _is_typed(element) and np.ndim(element) > 0:
-            _check_dtype(np.asarray(element).dtype, dtype)
+        if isinstance(element, np.ndarray) and element.ndim > 0:
+            _check_dtype(element.dtype, dtype)
     if values.dtype.kind in "iuf":
         convert = _convert_to_floats if dtype.kind == "f" else _convert_to_integers
         if (converted := convert(rows, values, dtype)) is not None:
@@ -123,7 +160,9 @@ def convert_rows(
     rows: ArrayLike, dtype: np.dtype[Any], shape: tuple[int, ...], should_copy: bool
 ) -> NDArray[Any]:
     """Returns `rows` as a C-contiguous array, if it has `dtype` in any byte order and `shape`."""
-    values = _convert_to_array(rows, "rows")
+    if should_copy or type(rows) is not np.ndarray:
+        rows = _read_values(rows, "rows", should_copy)
+    values = np.asarray(rows)
     if not _is_typed(rows):
         if values.size == 0 and 0 in shape:
             return np.empty(shape, dtype)
@@ -131,7 +170,7 @@ def convert_rows(
     _check_dtype(values.dtype, dtype)
     if values.shape != shape:
         raise SchemaMismatchError(f"rows has shape {values.shape}; ids and the table need {shape}")
-    return values.astype(dtype, "C", copy=should_copy)
+    return values.astype(dtype, "C", copy=False)
 
 
 def check_output(out: NDArray[Any], dtype: np.dtype[Any], shape: tuple[int, ...]) -> None:
@@ -144,3 +183,5 @@ def check_output(out: NDArray[Any], dtype: np.dtype[Any], shape: tuple[int, ...]
         )
     if not out.flags.writeable:
         raise ValueError("out is read-only")
+    if type(out) is not np.ndarray:
+        _check_unmasked(out, "out")

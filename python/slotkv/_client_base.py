@@ -96,9 +96,9 @@ class ClientBase:
         return value, _UNIX_EPOCH + expiry_ms * _MILLISECOND if expiry_ms else None
 
     def _scan_pages(
-        self, prefix: Bytes, max_key_size: int, includes_values: bool, timeout: float | None
+        self, prefix: Bytes, includes_values: bool, timeout: float | None
     ) -> Iterator[list[tuple[bytes, bytes]]]:
-        scan = _native.Scan(prefix, max_key_size, includes_values)
+        scan = _native.Scan(prefix, _requests.MAX_KEY_BYTES, includes_values)
         while not scan.is_done():
             status, entries = scan.read_entries(*self._session.wait_for_connection(timeout))
             _requests.check_status(status)
@@ -137,7 +137,8 @@ class ClientBase:
 
     def _drop_table(self, name: str) -> None:
         for info in self._session.get_connection().drop_table(name):
-            for entries in self._scan_pages(info.key_prefix, _requests.ROW_KEY_BYTES, False, None):
+            for entries in self._scan_pages(info.key_prefix, False, None):
+                entries = [entry for entry in entries if len(entry[0]) <= _requests.ROW_KEY_BYTES]
                 for start in range(0, len(entries), _requests.MAX_BATCH_KEYS):
                     keys = [key for key, _ in entries[start:start + _requests.MAX_BATCH_KEYS]]
                     self._session.execute(_requests.prepare_delete_many(keys), None)

@@ -118,16 +118,20 @@ def prepare_put(
 def prepare_put_many(items: Pairs, ttl: TimeToLive) -> Request[None]:
     keys: list[Bytes] = []
     values: list[Bytes] = []
-    if isinstance(items, Mapping):
+    if type(items) is dict:
         keys += items.keys()
         values += items.values()
     else:
-        for pair in items:
-            if isinstance(pair, str):  # One with two characters would unpack without an error.
+        # An iterator may refill one buffer, so each buffer is copied before the iterator advances.
+        for pair in items.items() if isinstance(items, Mapping) else items:
+            if type(pair) is tuple:
+                key, value = pair
+            elif isinstance(pair, str):  # One with two characters would unpack without an error.
                 raise TypeError("items must be a mapping or (key, value) pairs, but contains a str")
-            key, value = pair
-            keys.append(key)
-            values.append(value)
+            else:
+                key, value = map(copy_bytes, pair)
+            keys.append(key if type(key) is bytes else copy_bytes(key))
+            values.append(value if type(value) is bytes else copy_bytes(value))
     call = _native.WriteCall(keys, values, convert_time_to_live(ttl), False, False, False, None)
     return Request(call, lambda: None)
 

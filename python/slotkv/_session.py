@@ -4,12 +4,13 @@ import asyncio
 import concurrent.futures
 import contextlib
 import dataclasses
+import functools
 import os
 import sys
 import threading
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
-from typing import Any
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from typing import Any, NoReturn, ParamSpec
 
 from slotkv import _native
 from slotkv._dispatcher import get_dispatcher
@@ -18,6 +19,8 @@ from slotkv.errors import ClientClosedError, RequestError, Status, create_reques
 
 Path = str | os.PathLike[str]
 ConnectionAndTimeout = tuple[_native.Connection, float | None]
+AsyncResult = Coroutine[Any, Any, Result]
+_Parameters = ParamSpec("_Parameters")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -204,6 +207,29 @@ class Session:
         if timeout is not None:
             timeout = max(0.0, timeout - (time.monotonic() - start_time))
         return connection, timeout
+
+
+async def _raise_error(error: Exception) -> NoReturn:
+    raise error
+
+
+def defer_errors(
+    method: Callable[_Parameters, AsyncResult[Result]]
+) -> Callable[_Parameters, AsyncResult[Result]]:
+    """Makes `method` raise its exceptions when its result is awaited, like an `async def`.
+
+    An `async def` reads its arguments only when it is first awaited, after the caller may have
+    refilled a buffer. So a method that takes buffers copies them, and then returns a coroutine.
+    """
+
+    @functools.wraps(method)
+    def call_method(*args: _Parameters.args, **kwargs: _Parameters.kwargs) -> AsyncResult[Result]:
+        try:
+            return method(*args, **kwargs)
+        except Exception as error:
+            return _raise_error(error)
+
+    return call_method
 
 
 async def read_in_thread(read: Callable[[float | None], Result], timeout: float | None) -> Result:

@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from slotkv import _requests
 from slotkv._client_base import ClientBase, ValueAndExpiry
 from slotkv._requests import Bytes, Pairs, TimeToLive
-from slotkv._session import iterate_in_thread, read_in_thread
+from slotkv._session import AsyncResult, defer_errors, iterate_in_thread, read_in_thread
 from slotkv.table import AsyncTable, RowsAndMask, prepare_get_rows, prepare_put_rows
 
 
@@ -31,20 +31,30 @@ class AsyncClient(ClientBase):
     async def close(self) -> None:
         self._session.close()
 
-    async def get(self, key: Bytes, *, timeout: float | None = None) -> bytes | None:
-        return await self._session.execute_async(_requests.prepare_get(key), timeout)
+    @defer_errors
+    def get(self, key: Bytes, *, timeout: float | None = None) -> AsyncResult[bytes | None]:
+        return self._session.execute_async(_requests.prepare_get(key), timeout)
 
-    async def get_many(
+    @defer_errors
+    def get_many(
         self, keys: Iterable[Bytes], *, timeout: float | None = None
-    ) -> list[bytes | None]:
-        return await self._session.execute_async(_requests.prepare_get_many(keys), timeout)
+    ) -> AsyncResult[list[bytes | None]]:
+        return self._session.execute_async(_requests.prepare_get_many(keys), timeout)
 
-    async def get_with_expiry(self, key: Bytes, *, timeout: float | None = None) -> ValueAndExpiry:
-        key = _requests.copy_bytes(key)
-        _, remaining = await self._session.wait_for_connection_async(timeout)
-        return await read_in_thread(partial(self._get_with_expiry, key), remaining)
+    @defer_errors
+    def get_with_expiry(
+        self, key: Bytes, *, timeout: float | None = None
+    ) -> AsyncResult[ValueAndExpiry]:
+        read_value = partial(self._get_with_expiry, _requests.copy_bytes(key))
 
-    async def put(
+        async def connect_and_read() -> ValueAndExpiry:
+            _, remaining = await self._session.wait_for_connection_async(timeout)
+            return await read_in_thread(read_value, remaining)
+
+        return connect_and_read()
+
+    @defer_errors
+    def put(
         self,
         key: Bytes,
         value: Bytes,
@@ -55,54 +65,55 @@ class AsyncClient(ClientBase):
         if_present: bool = False,
         if_equal: Bytes | None = None,
         timeout: float | None = None,
-    ) -> bool:
+    ) -> AsyncResult[bool]:
         request = _requests.prepare_put(key, value, ttl, keep_ttl, if_absent, if_present, if_equal)
-        return await self._session.execute_async(request, timeout)
+        return self._session.execute_async(request, timeout)
 
-    async def put_many(
+    @defer_errors
+    def put_many(
         self, items: Pairs, *, ttl: TimeToLive = None, timeout: float | None = None
-    ) -> None:
-        await self._session.execute_async(_requests.prepare_put_many(items, ttl), timeout)
+    ) -> AsyncResult[None]:
+        return self._session.execute_async(_requests.prepare_put_many(items, ttl), timeout)
 
-    async def delete(
+    @defer_errors
+    def delete(
         self, key: Bytes, *, if_equal: Bytes | None = None, timeout: float | None = None
-    ) -> bool:
-        return await self._session.execute_async(_requests.prepare_delete(key, if_equal), timeout)
+    ) -> AsyncResult[bool]:
+        return self._session.execute_async(_requests.prepare_delete(key, if_equal), timeout)
 
-    async def delete_many(self, keys: Iterable[Bytes], *, timeout: float | None = None) -> None:
-        await self._session.execute_async(_requests.prepare_delete_many(keys), timeout)
+    @defer_errors
+    def delete_many(
+        self, keys: Iterable[Bytes], *, timeout: float | None = None
+    ) -> AsyncResult[None]:
+        return self._session.execute_async(_requests.prepare_delete_many(keys), timeout)
 
-    async def scan(
+    def scan(
         self, prefix: Bytes = b"", *, timeout: float | None = None
     ) -> AsyncIterator[tuple[bytes, bytes]]:
-        prefix = _requests.copy_bytes(prefix)
-        pages = self._scan_pages(prefix, _requests.MAX_KEY_BYTES, True, timeout)
-        async for entries in iterate_in_thread(pages):
-            for entry in entries:
-                yield entry
+        pages = self._scan_pages(_requests.copy_bytes(prefix), True, timeout)
+        return (entry async for entries in iterate_in_thread(pages) for entry in entries)
 
-    async def scan_keys(
+    def scan_keys(
         self, prefix: Bytes = b"", *, timeout: float | None = None
     ) -> AsyncIterator[bytes]:
-        prefix = _requests.copy_bytes(prefix)
-        pages = self._scan_pages(prefix, _requests.MAX_KEY_BYTES, False, timeout)
-        async for entries in iterate_in_thread(pages):
-            for key, _ in entries:
-                yield key
+        pages = self._scan_pages(_requests.copy_bytes(prefix), False, timeout)
+        return (key async for entries in iterate_in_thread(pages) for key, _ in entries)
 
-    async def get_rows(
+    @defer_errors
+    def get_rows(
         self, requests: Iterable[tuple[AsyncTable, ArrayLike]], timeout: float | None = None
-    ) -> list[RowsAndMask]:
-        return await self._session.execute_async(prepare_get_rows(AsyncTable, requests), timeout)
+    ) -> AsyncResult[list[RowsAndMask]]:
+        return self._session.execute_async(prepare_get_rows(AsyncTable, requests), timeout)
 
-    async def put_rows(
+    @defer_errors
+    def put_rows(
         self,
         requests: Iterable[tuple[AsyncTable, ArrayLike, ArrayLike]],
         timeout: float | None = None,
         *,
         ttl: TimeToLive = None,
-    ) -> None:
-        await self._session.execute_async(prepare_put_rows(AsyncTable, requests, ttl), timeout)
+    ) -> AsyncResult[None]:
+        return self._session.execute_async(prepare_put_rows(AsyncTable, requests, ttl), timeout)
 
     async def create_table(self, name: str, dtype: DTypeLike, dimension: int) -> AsyncTable:
         return await asyncio.to_thread(

@@ -84,14 +84,13 @@ class Client(ClientBase):
 
         A key that exists throughout is yielded once; after a failover or migration, maybe again.
         """
-        for entries in self._scan_pages(prefix, _requests.MAX_KEY_BYTES, True, timeout):
-            yield from entries
+        pages = self._scan_pages(_requests.copy_bytes(prefix), True, timeout)
+        return (entry for entries in pages for entry in entries)
 
     def scan_keys(self, prefix: Bytes = b"", *, timeout: float | None = None) -> Iterator[bytes]:
         """Like scan(), without the values."""
-        for entries in self._scan_pages(prefix, _requests.MAX_KEY_BYTES, False, timeout):
-            for key, _ in entries:
-                yield key
+        pages = self._scan_pages(_requests.copy_bytes(prefix), False, timeout)
+        return (key for entries in pages for key, _ in entries)
 
     def get_rows(
         self, requests: Iterable[tuple[Table, ArrayLike]], timeout: float | None = None

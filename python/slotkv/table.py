@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from slotkv import _arrays, _native
 from slotkv._requests import ROW_KEY_BYTES, Request, TimeToLive, check_status, convert_time_to_live
-from slotkv._session import Session, iterate_in_thread
+from slotkv._session import AsyncResult, Session, defer_errors, iterate_in_thread
 
 RowsAndMask = tuple[NDArray[Any], NDArray[np.bool_]]
 IdsAndRows = tuple[NDArray[np.int64], NDArray[Any]]
@@ -72,14 +72,14 @@ class _TableBase:
 
         return Request(call, build_result)
 
-    def _convert_put(self, ids: ArrayLike, rows: ArrayLike) -> _NativeRequest:
-        id_array = _arrays.convert_ids(ids)
+    def _convert_put(self, ids: ArrayLike, rows: ArrayLike, should_copy: bool) -> _NativeRequest:
+        id_array = _arrays.convert_ids(ids, should_copy)
         shape = (*id_array.shape, self._dimension)
-        row_array = _arrays.convert_rows(rows, self._dtype, shape, self._is_async)
+        row_array = _arrays.convert_rows(rows, self._dtype, shape, should_copy or self._is_async)
         return self._info, id_array, row_array, self._cluster_id
 
     def _prepare_put(self, ids: ArrayLike, rows: ArrayLike, ttl: TimeToLive) -> Request[None]:
-        request = self._convert_put(ids, rows)
+        request = self._convert_put(ids, rows, False)
         call = _native.RowCall([request], _PUT, False, convert_time_to_live(ttl))
         return Request(call, lambda: None)
 
@@ -143,23 +143,26 @@ class AsyncTable(_TableBase):
 
     _is_async = True
 
-    async def get_rows(
+    @defer_errors
+    def get_rows(
         self, ids: ArrayLike, *, out: NDArray[Any] | None = None, timeout: float | None = None
-    ) -> RowsAndMask:
-        return await self._session.execute_async(self._prepare_get(ids, out), timeout)
+    ) -> AsyncResult[RowsAndMask]:
+        return self._session.execute_async(self._prepare_get(ids, out), timeout)
 
-    async def put_rows(
+    @defer_errors
+    def put_rows(
         self,
         ids: ArrayLike,
         rows: ArrayLike,
         *,
         ttl: TimeToLive = None,
         timeout: float | None = None,
-    ) -> None:
-        await self._session.execute_async(self._prepare_put(ids, rows, ttl), timeout)
+    ) -> AsyncResult[None]:
+        return self._session.execute_async(self._prepare_put(ids, rows, ttl), timeout)
 
-    async def delete_rows(self, ids: ArrayLike, *, timeout: float | None = None) -> None:
-        await self._session.execute_async(self._prepare_delete(ids), timeout)
+    @defer_errors
+    def delete_rows(self, ids: ArrayLike, *, timeout: float | None = None) -> AsyncResult[None]:
+        return self._session.execute_async(self._prepare_delete(ids), timeout)
 
     def scan_rows(self, *, timeout: float | None = None) -> AsyncIterator[IdsAndRows]:
         return iterate_in_thread(self._scan_rows(timeout))
@@ -189,16 +192,22 @@ def _describe_row(requests: list[_NativeRequest], row_index: int) -> str:
     return f'index {row_index} of requests[{index}], table "{info.name}"'
 
 
+def _is_lazy(iterable: Iterable[Any]) -> bool:
+    """Returns whether iterating can run the caller's code, which may refill an earlier array."""
+    return type(iterable) is not tuple and type(iterable) is not list
+
+
 def prepare_get_rows(
     table_class: type[_TableBase], requests: Iterable[tuple[_TableBase, ArrayLike]]
 ) -> Request[list[RowsAndMask]]:
     converted: list[_NativeRequest] = []
+    is_lazy = _is_lazy(requests)
     for request in requests:
         try:
             table, ids = request
             if not isinstance(table, table_class):
                 raise TypeError
-            id_array = _arrays.convert_ids(ids)
+            id_array = _arrays.convert_ids(ids, is_lazy or type(request) is not tuple)
             converted.append((table._info, id_array, table._dtype, table._cluster_id))
         except (TypeError, ValueError) as error:
             raise _locate_error(error, len(converted), request, table_class, ["ids"]) from None
@@ -214,12 +223,14 @@ def prepare_put_rows(
     ttl: TimeToLive,
 ) -> Request[None]:
     converted: list[_NativeRequest] = []
+    is_lazy = _is_lazy(requests)
     for request in requests:
         try:
             table, ids, rows = request
             if not isinstance(table, table_class):
                 raise TypeError
-            converted.append(table._convert_put(ids, rows))
+            should_copy = is_lazy or _is_lazy(request) or not isinstance(rows, np.ndarray)
+            converted.append(table._convert_put(ids, rows, should_copy))
         except (TypeError, ValueError) as error:
             fields = ["ids", "rows"]
             raise _locate_error(error, len(converted), request, table_class, fields) from None
