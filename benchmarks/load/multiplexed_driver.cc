@@ -1,5 +1,6 @@
 // Many native clients that share one thread and one epoll instance. With a slotkv::Client each,
-// every poll would cost a system call per request in flight (journal/fleet-machine.md).
+// every poll would cost a system call per request in flight
+// (journal/measurements/cluster/fleet-machine.md).
 #include <deque>
 #include <random>
 

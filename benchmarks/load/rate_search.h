@@ -9,7 +9,7 @@ namespace slotkv::bench {
 // Finds the rate at which trials change from passing to failing, although any one trial may give
 // the opposite result. It is a probabilistic bisection: each result shifts a distribution over the
 // threshold, and the next trial runs at its median. An unexpected pass and an unexpected failure
-// have the same weight (journal/load-generator.md).
+// have the same weight (journal/decisions/tooling/load-generator.md).
 class RateSearch {
  public:
   explicit RateSearch(double max_rate) : max_rate_(max_rate) {}

@@ -73,7 +73,8 @@ void BenchmarkHitRatio(benchmark::State& state, const Traffic& traffic) {
 }
 
 // The node is next to lead as many rows as it leads, and its cache is offered one in `range(0)` of
-// their lookups. It then takes over half of those rows. See journal/cache-warming.md.
+// their lookups. It then takes over half of those rows. See
+// journal/decisions/storage/cache-warming.md.
 void BenchmarkTakeover(benchmark::State& state) {
   BenchmarkIndex index(2 * kKeyCount * 30 + Traffic().cache_bytes, kSlotCount / 8);
   index.Load(2 * kKeyCount, /*has_values=*/false);

@@ -10,7 +10,7 @@ namespace slotkv {
 namespace {
 
 // The library leaves the upper halves of the vector registers in use, which slows down all later
-// SSE code (journal/write-path.md).
+// SSE code (journal/decisions/replication/write-path.md).
 void ClearUpperRegisters() {
 #ifdef __x86_64__
   if (__builtin_cpu_supports("avx")) asm volatile("vzeroupper");

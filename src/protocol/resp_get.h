@@ -1,4 +1,5 @@
-// A shortcut past RespRequestParser for the most frequent command (journal/read-throughput.md).
+// A shortcut past RespRequestParser for the most frequent command
+// (journal/decisions/frontend/read-throughput.md).
 #pragma once
 
 #include <absl/strings/ascii.h>

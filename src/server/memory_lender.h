@@ -12,8 +12,8 @@
 namespace slotkv::server {
 
 // Lends the memory that the node's reserves leave idle to its full caches, and recalls it as the
-// reserves fill (journal/memory-lending.md). It keeps the resident memory a margin below the limit,
-// which covers what the cores can allocate before a recall takes effect.
+// reserves fill (journal/decisions/storage/memory-lending.md). It keeps the resident memory a
+// margin below the limit, which covers what the cores can allocate before a recall takes effect.
 //
 // Only its core changes a loan. The polling thread sends requests and holds no lock, so a core can
 // recall its loans wherever that thread has stalled. The lender must outlive the tasks it posts.

@@ -88,7 +88,8 @@ absl::StatusOr<NodeIdentity> CreateIdentity(io::FileSystem& file_system,
                                             const IdentityOptions& options) {
   SLOTKV_RETURN_IF_ERROR(storage::CheckFileIsNew(file_system, kFileName));
   const size_t min_count = storage::GetMinimumPartitionCount(options.store_bytes);
-  // More partitions share fewer commits, each of which is padded (journal/resource-defaults.md).
+  // More partitions share fewer commits, each of which is padded
+  // (journal/decisions/tooling/resource-defaults.md).
   constexpr size_t kMaxDefaultWriterCount = 16;
   const size_t writer_count = std::min(options.core_count, kMaxDefaultWriterCount);
   const size_t count =

@@ -10,7 +10,7 @@ namespace slotkv::storage {
 
 // Provides a partition's large I/O buffers from one huge page, as long as that has room, and from
 // the heap otherwise. A transfer from ordinary pages takes one entry of the device's queue for each
-// 4 KiB, so a few of them fill it (journal/cleaner-pipeline.md).
+// 4 KiB, so a few of them fill it (journal/decisions/storage/cleaner-pipeline.md).
 // Buffers may outlive the pool. Threads: one, which also destroys the buffers.
 class DirectBufferPool {
  public:

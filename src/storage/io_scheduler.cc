@@ -263,7 +263,8 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
 
   // Returns the size of a piece of `io_class`, and the cost in flight at which it issues no more.
   // Lookups lower their depth when the latency rises, whoever causes that. A transfer with a fixed
-  // depth would therefore take most of a saturated device (journal/rejoin-stalls.md).
+  // depth would therefore take most of a saturated device
+  // (journal/decisions/replication/rejoin-stalls.md).
   std::pair<size_t, size_t> GetBackgroundLimits(IoClass io_class, Instant now) const {
     if (GetWorkClass(io_class) == io::WorkClass::kTransfer &&
         now < device_.congestion_end_time.load(std::memory_order_relaxed)) {

@@ -13,8 +13,9 @@
 namespace slotkv::tools {
 
 // Runs a MemoryLender on a thread of its own. If that thread is late while the resident memory
-// approaches the limit, the serving cores recall the loans instead (journal/memory-lending.md).
-// Construct it before Runtime::Start(), and destroy it after Runtime::Stop().
+// approaches the limit, the serving cores recall the loans instead
+// (journal/decisions/storage/memory-lending.md). Construct it before Runtime::Start(), and destroy
+// it after Runtime::Stop().
 class LenderThread {
  public:
   // Any thread calls `read_resident_bytes`, which returns zero if the size is unknown.

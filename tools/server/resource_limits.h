@@ -1,5 +1,5 @@
 // What the process may use, and the serving threads and memory that fit within it.
-// See journal/resource-defaults.md.
+// See journal/decisions/tooling/resource-defaults.md.
 #pragma once
 
 #include <cstdint>

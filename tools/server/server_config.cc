@@ -188,7 +188,7 @@ constexpr auto kKeys = std::to_array<Key>({
      [](Config& config, Text text) { config.runtime.spin_interval = ParseDuration(text, {}); }},
     // Half as many partitions as cores dedicates cores to writes. Lookups then cost up to 10% less,
     // but the peak of puts falls by a third, so it suits only loads with few puts
-    // (journal/dedicated-cores.md).
+    // (journal/decisions/frontend/dedicated-cores.md).
     {"partitions", "", "Number of partitions of a new data directory; default: cores, at most 16",
      [](Config& config, Text text) {
        config.node.partition_count = ParseInteger(text, 1, kMaxCoreCount);

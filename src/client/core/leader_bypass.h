@@ -1,4 +1,5 @@
-// Sends the gets of an unresponsive leader to its followers as well (journal/leaderless-reads.md).
+// Sends the gets of an unresponsive leader to its followers as well
+// (journal/decisions/replication/leaderless-reads.md).
 //
 // These *leaderless* requests are additional attempts. The request to the leader stays outstanding,
 // so a false suspicion delays nothing, and a refusal sends nothing to the leader twice.

@@ -11,8 +11,8 @@ namespace slotkv::client {
 
 // Assigns items to few nodes. A node is *dominant* if it is the only candidate of an item, or the
 // only one that can also answer another item. Some minimum cover contains it, so such nodes are
-// taken first, and otherwise the node with the most items (journal/replica-choice.md).
-// It keeps its buffers between calls.
+// taken first, and otherwise the node with the most items
+// (journal/decisions/client/replica-choice.md). It keeps its buffers between calls.
 class NodeCover {
  public:
   // The nodes that can answer one item. At least one differs from kNoNode, and none repeats.

@@ -1,6 +1,7 @@
 // Sends gets to followers as well as leaders: it covers a batch with few nodes, spreads a hot slot
 // over its replicas, and hedges a batch that awaits a slow node. A node answers only if the answer
-// is linearizable, so these choices affect speed alone (journal/follower-reads.md).
+// is linearizable, so these choices affect speed alone
+// (journal/decisions/replication/follower-reads.md).
 #pragma once
 
 #include <bitset>

@@ -18,7 +18,7 @@ namespace slotkv::client {
 //
 // Output for a socket that is already queued shares that socket's next send(). This merges the
 // messages of concurrent batches. Each request stays a frame of its own, and is sent after its call
-// began, so merging cannot return an older value (journal/client-fanout.md).
+// began, so merging cannot return an older value (journal/decisions/client/client-fanout.md).
 //
 // Threads: every method is thread-safe.
 class SendQueue {

@@ -8,7 +8,8 @@
 namespace slotkv::client {
 namespace {
 
-// A get of 65,536 rows in one batch costs 1.8 times as much per row. See journal/python-client.md.
+// A get of 65,536 rows in one batch costs 1.8 times as much per row. See
+// journal/decisions/client/python-client.md.
 constexpr size_t kMaxBatchRowCount = 16384;
 constexpr size_t kMaxBatchRowBytes = size_t{8} << 20;
 // The renewal that confirms a batch gets at least this part of the call's timeout.

@@ -13,7 +13,8 @@ namespace slotkv::client {
 
 // The state that the copies of a Table share: the time at which the catalog last listed the table.
 // A handle works for kDuration after that time, and DropTable() waits for longer. So a call needs
-// no catalog request of its own. See journal/tables.md. Threads: every method is thread-safe.
+// no catalog request of its own. See journal/decisions/tables/tables.md.
+// Threads: every method is thread-safe.
 class TableLease {
  public:
   using List = std::vector<std::shared_ptr<TableLease>>;

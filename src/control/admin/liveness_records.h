@@ -2,7 +2,8 @@
 //
 // A node that is marked down may only be beyond a network partition, where it can serve a slot with
 // a second voter (see PairFailover). While a slot seems to need recovery, each such node, and each
-// node that hears it, keeps changing that node's record in etcd. See journal/partitions.md.
+// node that hears it, keeps changing that node's record in etcd. See
+// journal/decisions/control/partitions.md.
 #pragma once
 
 #include <list>

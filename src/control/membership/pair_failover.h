@@ -3,7 +3,7 @@
 // In a network partition the controller marks one side down, and cannot configure a slot that has
 // two of its voters there. A voter that is marked down then publishes and activates a configuration
 // of the two by itself. Like a second controller it is harmless, since each commit is a
-// compare-and-swap. See journal/partitions.md.
+// compare-and-swap. See journal/decisions/control/partitions.md.
 #pragma once
 
 #include <deque>

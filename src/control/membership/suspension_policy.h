@@ -2,7 +2,7 @@
 //
 // A node cannot decide that by itself, since all nodes may be full or slow at once. It is suspended
 // only while each of its slots has two other voters that are better off. It stays a learner, so its
-// leaders go on measuring it under the real load. See journal/suspension.md.
+// leaders go on measuring it under the real load. See journal/decisions/control/suspension.md.
 #pragma once
 
 #include <map>

@@ -1,5 +1,6 @@
 // Moves the leadership of busy slots from an overloaded node to their followers. It changes only
-// the order of targets, so no data moves. No I/O. See journal/leader-balancing.md.
+// the order of targets, so no data moves. No I/O. See
+// journal/decisions/control/leader-balancing.md.
 #pragma once
 
 #include <map>

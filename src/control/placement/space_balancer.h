@@ -1,4 +1,5 @@
-// Retargets the replicas for which a node has no room. No I/O. See journal/full-nodes.md.
+// Retargets the replicas for which a node has no room. No I/O. See
+// journal/decisions/replication/full-nodes.md.
 #pragma once
 
 #include <map>

@@ -9,8 +9,9 @@ namespace slotkv::frontend {
 
 class Core;
 
-// Moves connections from a busy core to a less busy one (journal/connection-balancing.md). Load is
-// the time that reads and commits took during one tick. Threads: its core.
+// Moves connections from a busy core to a less busy one
+// (journal/decisions/frontend/connection-balancing.md). Load is the time that reads and commits
+// took during one tick. Threads: its core.
 class ConnectionBalancer {
  public:
   // The time that one connection took during one tick.

@@ -8,7 +8,7 @@
 namespace slotkv::frontend {
 
 // Chooses the core of a new connection by the cores' recent loads
-// (journal/connection-balancing.md).
+// (journal/decisions/frontend/connection-balancing.md).
 class ConnectionPlacer {
  public:
   struct CoreSample {

@@ -52,7 +52,8 @@ class FlowControl {
   // Records that a stalled write would delay reads that may overtake it.
   void RecordUnorderedRead() { has_unordered_reads_ = true; }
   // A throttled connection runs as maintenance and has a small backlog. The commit latency then
-  // paces its writes, and rises with the load of any of their replicas (journal/write-pacing.md).
+  // paces its writes, and rises with the load of any of their replicas
+  // (journal/decisions/frontend/write-pacing.md).
   void SetThrottled(bool is_throttled) { is_throttled_ = is_throttled; }
   // Admits a step that needs `bytes` for a reply or an operation.
   bool AdmitStep(size_t bytes);

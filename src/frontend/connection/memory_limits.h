@@ -1,4 +1,4 @@
-// How the frontend divides its memory (journal/client-memory.md).
+// How the frontend divides its memory (journal/decisions/frontend/client-memory.md).
 #pragma once
 
 #include <algorithm>

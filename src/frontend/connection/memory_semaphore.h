@@ -1,4 +1,5 @@
-// The byte semaphore that bounds the memory of client connections (journal/client-memory.md).
+// The byte semaphore that bounds the memory of client connections
+// (journal/decisions/frontend/client-memory.md).
 #pragma once
 
 #include <array>

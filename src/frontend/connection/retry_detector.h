@@ -1,5 +1,5 @@
 // Tells the retry of a refused pipeline from the rest of that pipeline, and from a new one.
-// See journal/commands-overtake-a-refused-command.md.
+// See journal/bugs/frontend/commands-overtake-a-refused-command.md.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // Keeps the requests of one connection in order within each slot, also when one is refused.
-// See journal/commands-overtake-a-refused-command.md.
+// See journal/bugs/frontend/commands-overtake-a-refused-command.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

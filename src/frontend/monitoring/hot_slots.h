@@ -9,7 +9,7 @@
 namespace slotkv::frontend {
 
 // The slots that dominate a node's lookups. Clients are told to spread them over their replicas
-// (journal/follower-reads.md). It fits in one lock-free atomic.
+// (journal/decisions/replication/follower-reads.md). It fits in one lock-free atomic.
 class alignas(8) HotSlots {
  public:
   bool IsEmpty() const { return slots_.front() == kNoSlot; }

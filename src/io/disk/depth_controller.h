@@ -8,8 +8,9 @@
 namespace slotkv::io {
 
 // Finds how many reads one core may have in a device for their mean latency to meet a target
-// (journal/io-scheduler.md). Cores that share a device observe the same latency, so they converge
-// on equal depths without communicating, as delay-based congestion control does in a network.
+// (journal/decisions/storage/io-scheduler.md). Cores that share a device observe the same latency,
+// so they converge on equal depths without communicating, as delay-based congestion control does in
+// a network.
 class DepthController {
  public:
   static constexpr uint32_t kMinDepth = 4;

@@ -19,8 +19,9 @@ struct alignas(kCacheLineBytes) LookupActivity {
   std::atomic<Duration> min_latency{kUnknownLatency};
 };
 
-// One core's view of the lookups of all cores on one device (journal/io-scheduler.md). It writes
-// only its own activity, and reads the others' at most once per millisecond. Threads: its core.
+// One core's view of the lookups of all cores on one device
+// (journal/decisions/storage/io-scheduler.md). It writes only its own activity, and reads the
+// others' at most once per millisecond. Threads: its core.
 class LookupMonitor {
  public:
   static constexpr double kMaxBackgroundRate = 512 * kMiB;

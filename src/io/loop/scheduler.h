@@ -16,7 +16,8 @@ class Job : public DeadlineQueue::Entry {
   ~Job() = default;
 };
 
-// Divides the time of one event loop between the classes of work (journal/scheduler.md).
+// Divides the time of one event loop between the classes of work
+// (journal/decisions/frontend/scheduler.md).
 //
 // The jobs of one class run in order. A class has priority over the later classes until it is ahead
 // of its share by a bounded lead. So a burst of reads overtakes all other work, and classes that

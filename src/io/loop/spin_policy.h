@@ -6,7 +6,7 @@
 
 namespace slotkv::io {
 
-// Decides whether an idle loop polls or sleeps (journal/event-loop.md).
+// Decides whether an idle loop polls or sleeps (journal/decisions/frontend/event-loop.md).
 //
 // The loop polls while its rounds of events are on average less than `interval` apart, or those
 // with reads less than kReadIntervalFactor times that. So steady traffic never pays for a wake-up,

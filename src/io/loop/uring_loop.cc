@@ -240,7 +240,7 @@ void UringLoop::RunTasks() {
 
 void UringLoop::SpinOrSleep() {
   const Instant now = scheduler_.GetTime();
-  // Polling cannot speed up a saturated device (journal/flash-read-cost.md).
+  // Polling cannot speed up a saturated device (journal/decisions/storage/flash-read-cost.md).
   if (scheduler_.GetSaturatingReadCount() == 0 &&
       spin_policy_.ShouldSpin(now, !disk_queue_.IsEmpty())) {
     if (now - idle_start_time_ < kYieldInterval) return;

@@ -44,7 +44,8 @@ class StreamHandler {
 // buffer. The stream does not limit its buffers: the handler does.
 class Stream {
  public:
-  // Below this size, a copy into a pooled buffer is faster (journal/read-throughput.md).
+  // Below this size, a copy into a pooled buffer is faster
+  // (journal/decisions/frontend/read-throughput.md).
   static constexpr size_t kMinDirectWriteBytes = 256 * kKiB;
   static constexpr size_t kMaxReceiveBytes = 128 * kKiB;  // Of one read of the socket.
 

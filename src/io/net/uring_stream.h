@@ -36,7 +36,8 @@ struct StreamContext {
 
 // The ring reports readiness, and the stream calls recv() and send() itself. So all streams receive
 // into one cache-warm buffer, and the kernel never holds a buffer of a stream.
-// journal/socket-io.md compares this with receiving and sending through the ring.
+// journal/decisions/frontend/socket-io.md compares this with receiving and sending through the
+// ring.
 class UringStream final : public BufferedStream, Job, CompletionHandler {
  public:
   // Until it is given a socket, the stream only buffers output.

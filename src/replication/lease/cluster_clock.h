@@ -18,7 +18,7 @@ inline constexpr Duration kWallClockTolerance = std::chrono::seconds(1);
 // A sample votes for this long after the heartbeat that it answers was sent.
 inline constexpr Duration kClockSampleLifetime = std::chrono::milliseconds(750);
 
-// The Unix time by which keys expire (journal/clock-quorum.md).
+// The Unix time by which keys expire (journal/decisions/clocks/clock-quorum.md).
 //
 // The *voters* are this node and the other data nodes, except silent ones that are marked down. A
 // *quorum* has two voters or more, and over half of the weight of all. The votes give two bounds:

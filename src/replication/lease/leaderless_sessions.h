@@ -11,7 +11,8 @@
 
 namespace slotkv::replication {
 
-// Serves reads at a follower whose leader is silent (journal/leaderless-reads.md).
+// Serves reads at a follower whose leader is silent
+// (journal/decisions/replication/leaderless-reads.md).
 //
 // Every commit needs one of the two followers. In a *session*, one core of a follower asks one core
 // of its partner for their logs, and grants itself each slot whose entries it has all applied. That

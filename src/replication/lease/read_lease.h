@@ -1,4 +1,4 @@
-// The state of linearizable reads from followers (journal/follower-reads.md).
+// The state of linearizable reads from followers (journal/decisions/replication/follower-reads.md).
 //
 // A *read lease* is a promise from one core of a leader to one core of a follower. Under it, the
 // follower obtains a *grant* for each slot that clients read from it. While a grant lasts, the

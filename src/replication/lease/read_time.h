@@ -1,4 +1,5 @@
-// Relates a read to the leases of a node whose clock may have stopped (journal/frozen-clocks.md).
+// Relates a read to the leases of a node whose clock may have stopped
+// (journal/decisions/clocks/frozen-clocks.md).
 //
 // A lease covers a read if the read began before the lease ended in real time. A hypervisor can
 // stop a guest's clock, so the time that a node measures is only a lower bound on real time. An

@@ -1,5 +1,5 @@
 // Lets the leader of a pending configuration serve while its activation is late, as in an outage of
-// etcd (journal/etcd-outage-during-reconfiguration.md).
+// etcd (journal/bugs/replication/etcd-outage-during-reconfiguration.md).
 //
 // The leader cannot know whether the next seal will be of the active or of the pending
 // configuration, so it serves under a *joint quorum*, which intersects both: every commit and every

@@ -12,7 +12,8 @@ namespace slotkv::replication {
 
 // The disk space and index memory that a core sets aside for the data that its learners have yet to
 // receive. A leader states the slot's size in its probes, and sends nothing else until one is
-// answered, so a replica that does not fit costs no transfer. See journal/space-reservation.md.
+// answered, so a replica that does not fit costs no transfer. See
+// journal/decisions/replication/space-reservation.md.
 class SpaceReservations {
  public:
   explicit SpaceReservations(const CoreServices& core)

@@ -1,6 +1,7 @@
 // A *stream* carries the new entries of all slots that one core leads and one other core follows
-// (journal/replication-streams.md). The leader numbers them and sends them in blocks. The follower
-// answers with ranges of indexes that are durable, and the leader with ranges that are committed.
+// (journal/decisions/replication/replication-streams.md). The leader numbers them and sends them in
+// blocks. The follower answers with ranges of indexes that are durable, and the leader with ranges
+// that are committed.
 //
 // A range means exactly one append reply, or one commit notice, for each entry in it, and an index
 // is added only when that message could be sent. It says nothing about any other entry. So an entry
@@ -25,7 +26,8 @@ class StreamSender {
   // Returns whether the stream to `peer`, and its link, can take another entry.
   static bool HasRoom(const Peer& peer);
   // Returns whether the uncommitted entries of the stream take less than the *credit* that `peer`
-  // has granted it. A stream without such entries always has credit (journal/flow-control.md).
+  // has granted it. A stream without such entries always has credit
+  // (journal/decisions/replication/flow-control.md).
   bool HasCredit(Peer& peer);
   // Requires: each of `peers` has room, `replica` is serving, and `entry` is its last one.
   void SendEntry(std::span<Peer* const> peers, const Replica& replica,

@@ -13,7 +13,7 @@ namespace slotkv::replication {
 
 // Sends a returning node the entries that it has missed in one sequential pass over a partition's
 // log, for all of the partition's slots at once. That needs no random read per entry, and reaches
-// back beyond the retained log. See journal/catch-up.md.
+// back beyond the retained log. See journal/decisions/replication/catch-up.md.
 //
 // A pass only advances the followers' next sequences, and may end at any time. The TransferQueue
 // then replays or copies what each slot still lacks.

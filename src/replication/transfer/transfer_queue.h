@@ -21,7 +21,8 @@ namespace slotkv::replication {
 // others wait in order of arrival.
 //
 // An active catch-up always ends: each step lets the slot's writers append fewer entries than it
-// has replayed, or a number in proportion to what it has copied. See journal/catch-up.md.
+// has replayed, or a number in proportion to what it has copied. See
+// journal/decisions/replication/catch-up.md.
 class TransferQueue {
  public:
   TransferQueue(const CoreServices& core, const RequestTable& request_table,

@@ -14,8 +14,8 @@ namespace slotkv::replication {
 
 // Resolves conditional writes against the end of a slot's log: its committed contents, overlaid by
 // its uncommitted entries. A write that needs a value from flash is held meanwhile, and with it the
-// later writes of its slot, so the value cannot change (journal/conditional-writes.md).
-// Threads: the owner core.
+// later writes of its slot, so the value cannot change
+// (journal/decisions/replication/conditional-writes.md). Threads: the owner core.
 class ConditionEvaluator final : private storage::FlashReadHandler {
  public:
   enum class Verdict : uint8_t {

@@ -7,8 +7,9 @@
 
 namespace slotkv::replication {
 
-// Finds the other attempts of a write in its slot's log (journal/write-deduplication.md).
-// Each method requires that `replica` is serving.
+// Finds the other attempts of a write in its slot's log
+// (journal/decisions/replication/write-deduplication.md). Each method requires that `replica` is
+// serving.
 class Deduplicator {
  public:
   Deduplicator(const ReplicatorHost& host, const RequestTable& request_table)

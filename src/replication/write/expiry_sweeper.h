@@ -14,7 +14,7 @@ namespace slotkv::replication {
 
 // Deletes the expired keys that nobody reads. It visits the slots that this core leads in rounds,
 // and scans the expiry times, which are in memory, of those whose earliest time has passed. It has
-// no timer while no key has an expiry time (journal/expiry.md).
+// no timer while no key has an expiry time (journal/decisions/clocks/expiry.md).
 // Threads: that core.
 class ExpirySweeper {
  public:

@@ -15,7 +15,7 @@ namespace slotkv::replication {
 // Decides whether a client's write is appended, held, deduplicated, redirected or refused.
 //
 // The puts of a hot key are *deferred* until the streams are flushed, and then share one entry that
-// has the last value and all request IDs (journal/put-absorption.md).
+// has the last value and all request IDs (journal/decisions/replication/put-absorption.md).
 class WriteAdmission {
  public:
   WriteAdmission(const CoreServices& core, ReadGate& read_gate, const RequestTable& request_table,

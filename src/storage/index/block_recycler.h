@@ -12,7 +12,7 @@ namespace slotkv::storage {
 // Passes the block of an overwritten value to a later replacement of the same size and eviction
 // queue, after a grace period. The block keeps its position in that queue. Unlinking, freeing and
 // allocating it would visit up to eight other blocks, each a cache and TLB miss
-// (journal/cache-replacement.md). Threads: the owner core.
+// (journal/decisions/storage/cache-replacement.md). Threads: the owner core.
 class BlockRecycler {
  public:
   // The block that a replacement needs.

@@ -4,7 +4,8 @@ namespace slotkv::storage {
 namespace {
 
 constexpr size_t kMemoryBytesPerGhost = 512;
-// A third of the usual length, which misses less on steady traffic: see journal/cache-policy.md.
+// A third of the usual length, which misses less on steady traffic: see
+// journal/decisions/storage/cache-policy.md.
 constexpr size_t kProbationDivisor = 30;
 
 uint16_t GetFingerprint(uint64_t hash) { return std::max<uint16_t>(hash, 1); }

@@ -11,9 +11,9 @@
 namespace slotkv::storage {
 
 // The expiry times of a partition's keys. Each table of keys has a second table of the same kind,
-// with an entry only for each key that expires, so other keys pay nothing (journal/expiry.md).
-// The caller keeps the version of a slot odd around changes to its live table.
-// Threads: the owner core.
+// with an entry only for each key that expires, so other keys pay nothing
+// (journal/decisions/clocks/expiry.md). The caller keeps the version of a slot odd around changes
+// to its live table. Threads: the owner core.
 class ExpiryTables {
  public:
   // `live_tables` has all slots of the node. Readers search them like the tables of keys.

@@ -20,7 +20,7 @@ struct KeyCode {
 
 // Maps keys to codes. A key of up to kMaxExactKeyBytes has a code of its own. The code of a longer
 // key is a keyed digest of 96 bits: over the choice of the secret, any two keys have the same code
-// with a probability of at most 2^-96 (journal/index-layout.md).
+// with a probability of at most 2^-96 (journal/decisions/storage/index-layout.md).
 //
 // A key is a tail of 80 bits and a head, which is the rest and the size. A strongly universal hash
 // of the head gives 80 bits that mask the tail and a fingerprint of 16 bits. Keys with the same

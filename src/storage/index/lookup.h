@@ -46,7 +46,7 @@ struct Lookup {
 
 // A loop that copies the values of `lookups` in order calls this before it copies value `index`.
 // The TLB miss of one value, the cache misses of another and the copy of a third then overlap
-// (journal/read-throughput.md).
+// (journal/decisions/frontend/read-throughput.md).
 inline void PrefetchValuesAhead(std::span<const Lookup> lookups, size_t index) {
   const auto visit_ahead = [&](size_t distance, auto prefetch) {
     const size_t end = std::min(lookups.size(), index + distance + 1);

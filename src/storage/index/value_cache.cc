@@ -20,7 +20,7 @@ constexpr size_t kBatchBytes = 64 * kKiB;  // Of retired blocks, per examination
 constexpr int kMaxStepCount = 16;          // Blocks per call. Each costs a few cache misses.
 constexpr int kReclaimStepCount = 4;       // Above the mean number that a change retires.
 
-// See journal/cache-policy.md for both.
+// See journal/decisions/storage/cache-policy.md for both.
 constexpr size_t kLargeMissCost = 4;  // Of a large value, in misses of small ones.
 // Admission is stricter than retention, since a sweep evicts popular values along with the others.
 constexpr size_t kAdmissionAgeDivisor = 8;

@@ -9,7 +9,8 @@ namespace slotkv::storage {
 // Gives the next few segments of the sparse file disk space before they are needed, so that a later
 // write to them cannot run out of it. While the log is written slowly, it fills them with zeros: a
 // commit then changes no file system metadata, which halves its latency. While it is written fast,
-// it only allocates, because zeros would take half of the device (journal/file-growth.md).
+// it only allocates, because zeros would take half of the device
+// (journal/decisions/storage/file-growth.md).
 class SegmentPreparer {
  public:
   SegmentPreparer(PartitionContext& context, SegmentTable& segments);

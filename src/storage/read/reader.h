@@ -90,7 +90,8 @@ struct ReaderContext {
   EpochDomain* segment_domain = nullptr;
   IoScheduler* scheduler = nullptr;  // This core's.
   size_t core_count = 1;
-  // The physical sector. Reading a part of one is slower (journal/flash-read-cost.md).
+  // The physical sector. Reading a part of one is slower
+  // (journal/decisions/storage/flash-read-cost.md).
   uint32_t sector_bytes = 512;
   size_t memory_bytes = 0;  // For read buffers and values in transit to other cores' caches.
 };

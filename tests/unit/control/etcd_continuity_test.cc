@@ -358,7 +358,7 @@ TEST_F(LastVoterTest, RestartsBesideAnEmptyPartner) {
   EXPECT_TRUE(cluster_.WaitUntilSettled());
 }
 
-// An open bug. See journal/backup-revives-old-leader.md.
+// An open bug. See journal/bugs/control/backup-revives-old-leader.md.
 TEST_F(LastVoterTest, DISABLED_ReturnsEmptyToNodesThatHaveRestarted) {
   AddFailedNode();
   cluster_.KillNode(1);

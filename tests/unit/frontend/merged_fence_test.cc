@@ -99,7 +99,7 @@ TEST_F(MergedFenceTest, NoRetryOvertakesAnEarlierCommand) {
   for (const std::string& key : deleted_keys) ASSERT_FALSE(GetNode().entries.contains(key)) << key;
 }
 
-// journal/merged-fences.md shows why this conflicts with the previous test.
+// journal/bugs/frontend/merged-fences.md shows why this conflicts with the previous test.
 TEST_F(MergedFenceTest, DISABLED_RefusesOnlyWithRetryableErrors) {
   TestClient& client = Connect();
   const std::vector<std::string> commands = ListCommands("SET", " v");

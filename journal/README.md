@@ -1,0 +1,375 @@
+# Journal
+
+Each entry describes the code at the time of its writing; [docs/](../docs) describes today's.
+`scripts/write_journal_index.sh` generates this index.
+
+| Directory | An entry has |
+|---|---|
+| [decisions](#decisions) | A problem, every option that was tried with its numbers, and the reason for the choice |
+| [measurements](#measurements) | The method and the results of a benchmark or of a check |
+| [bugs](#bugs) | A symptom, its cause, and each attempt to fix it |
+
+## Decisions
+
+### decisions/client
+
+- [The client's cost of sending one batch to many nodes](decisions/client/client-fanout.md)
+- [The client: threading, retries and CPU cost](decisions/client/client.md)
+- [The Python client](decisions/client/python-client.md)
+- [When the client chooses among replicas by itself](decisions/client/replica-choice.md)
+
+### decisions/clocks
+
+- [One rule for the time by which keys expire](decisions/clocks/clock-quorum.md)
+- [Expiry](decisions/clocks/expiry.md)
+- [Expiry at a follower](decisions/clocks/follower-expiry.md)
+- [Reads on a machine whose clock stops](decisions/clocks/frozen-clocks.md)
+
+### decisions/control
+
+- [Costs that grew with the cluster](decisions/control/control-plane-scaling.md)
+- [An etcd that is slow, full, rebuilt or on one host](decisions/control/etcd-faults.md)
+- [Heartbeats and failure detection](decisions/control/failure-detection.md)
+- [Moving leaders off an overloaded node](decisions/control/leader-balancing.md)
+- [Surviving the loss or rollback of etcd](decisions/control/metadata-recovery.md)
+- [Slots with two voters beyond a partition](decisions/control/partitions.md)
+- [Placement and the size of the map](decisions/control/placement.md)
+- [Registration: batches, duplicates and removed nodes](decisions/control/registration.md)
+- [Suspending a full, slow or trailing voter](decisions/control/suspension.md)
+
+### decisions/frontend
+
+- [The memory of client connections](decisions/frontend/client-memory.md)
+- [One read path and one write path for two protocols](decisions/frontend/client-request-paths.md)
+- [Moving connections by measured time](decisions/frontend/connection-balancing.md)
+- [Dedicating cores to writes](decisions/frontend/dedicated-cores.md)
+- [When a loop polls, and how loops exchange tasks](decisions/frontend/event-loop.md)
+- [Nodes that forward the keys of a get](decisions/frontend/forwarding.md)
+- [Monitoring](decisions/frontend/monitoring.md)
+- [A share for writes in a saturated loop](decisions/frontend/overload.md)
+- [Parsing, hashing and copying a put once](decisions/frontend/parse-once.md)
+- [Reads ahead of background work](decisions/frontend/read-latency.md)
+- [The throughput of cached reads](decisions/frontend/read-throughput.md)
+- [Requests that have expired](decisions/frontend/request-deadlines.md)
+- [Scans for clients](decisions/frontend/scan.md)
+- [One scheduler for each core](decisions/frontend/scheduler.md)
+- [How a loop receives and sends](decisions/frontend/socket-io.md)
+- [What stock clients are told](decisions/frontend/stock-clients.md)
+- [Lookups beside a bulk writer](decisions/frontend/write-pacing.md)
+
+### decisions/replication
+
+- [Catch-up that converges](decisions/replication/catch-up.md)
+- [One cache line per slot, one buffer per core, and shorter tasks](decisions/replication/compact-replicas.md)
+- [Conditional writes](decisions/replication/conditional-writes.md)
+- [Recovering a slot whose last replica has a corrupt record](decisions/replication/corrupt-last-replica.md)
+- [Flow control without deadlock](decisions/replication/flow-control.md)
+- [Reads from followers](decisions/replication/follower-reads.md)
+- [Keeping slots available on full nodes](decisions/replication/full-nodes.md)
+- [Linearizable reads without a leader](decisions/replication/leaderless-reads.md)
+- [Moving slots without disturbing reads](decisions/replication/migration.md)
+- [The peer transport](decisions/replication/peer-transport.md)
+- [Entry types, and absorbing the puts of a hot key](decisions/replication/put-absorption.md)
+- [Lookups during a reconfiguration](decisions/replication/reconfiguration-latency.md)
+- [Remembering damage and repairing single records](decisions/replication/record-repair.md)
+- [Lookup stalls while a node rejoins](decisions/replication/rejoin-stalls.md)
+- [The components of the replicator](decisions/replication/replication-components.md)
+- [Per-slot replication](decisions/replication/replication-protocol.md)
+- [Replication by streams](decisions/replication/replication-streams.md)
+- [Reserving space before a replica is placed](decisions/replication/space-reservation.md)
+- [Exactly-once retries](decisions/replication/write-deduplication.md)
+- [Removing needless unknown outcomes](decisions/replication/write-outcomes.md)
+- [The CPU cost of a replicated write](decisions/replication/write-path.md)
+
+### decisions/security
+
+- [Roles, rotation and unauthenticated connections](decisions/security/access-control.md)
+- [TLS](decisions/security/tls.md)
+
+### decisions/storage
+
+- [The cache's allocator and policy](decisions/storage/cache-policy.md)
+- [Replacing and relocating a cached value](decisions/storage/cache-replacement.md)
+- [Warm caches after a failover or a restart](decisions/storage/cache-warming.md)
+- [Cleaning without reads or dead lookups](decisions/storage/cleaner-bytes.md)
+- [A cleaner that keeps up with the writers](decisions/storage/cleaner-pipeline.md)
+- [A sync per commit, a commit window or a shared sync](decisions/storage/commit-syncs.md)
+- [Trusting a data directory only if it is whole](decisions/storage/data-directory.md)
+- [Growing a partition's file beside commits](decisions/storage/file-growth.md)
+- [The CPU cost of reads from a saturated device](decisions/storage/flash-read-cost.md)
+- [The layout of the index](decisions/storage/index-layout.md)
+- [Sharing the device, and reading from flash](decisions/storage/io-scheduler.md)
+- [The digest of long keys](decisions/storage/key-digest.md)
+- [The CPU cost of a put in the frontend and the log](decisions/storage/log-path.md)
+- [Ordering the log for recovery](decisions/storage/log-recovery.md)
+- [Group commit, cleaning and reserved space](decisions/storage/log-space.md)
+- [Lending idle memory to the cache](decisions/storage/memory-lending.md)
+- [Less regular workloads on flash](decisions/storage/mixed-workloads.md)
+- [Aligning writes to physical sectors](decisions/storage/write-alignment.md)
+
+### decisions/tables
+
+- [Import, export, dump and restore](decisions/tables/bulk-data.md)
+- [One call for the rows of several tables](decisions/tables/multi-table-calls.md)
+- [Tables](decisions/tables/tables.md)
+
+### decisions/tooling
+
+- [The duration of CI](decisions/tooling/ci-duration.md)
+- [The whole-cluster simulator, and what it found](decisions/tooling/cluster-simulation.md)
+- [The real-process fault harness](decisions/tooling/fault-harness.md)
+- [The linearizability checker](decisions/tooling/linearizability-checker.md)
+- [The load generator: verifying every answer without becoming the bottleneck](decisions/tooling/load-generator.md)
+- [Local clusters, configuration, lint and integration tests](decisions/tooling/operations-tooling.md)
+- [Default cores, partitions and memory](decisions/tooling/resource-defaults.md)
+
+## Measurements
+
+### measurements/cluster
+
+- [Baseline](measurements/cluster/baseline.md)
+- [Checks of the final code](measurements/cluster/checks-of-the-final-code.md)
+- [Comparing a large node with one-core nodes](measurements/cluster/core-scaling.md)
+- [What the last fixes of 0.3.0 cost the main job](measurements/cluster/cost-of-the-last-fixes.md)
+- [The latency of a batch on 24 and 200 nodes](measurements/cluster/fleet-latency.md)
+- [The load of one machine of the fleet](measurements/cluster/fleet-machine.md)
+- [What limits the main job after each part of the new write path](measurements/cluster/main-job-limits.md)
+- [Measurements for release 0.3.0](measurements/cluster/measurements-0.3.0.md)
+- [A recorded check of release 0.3.0 on separate machines](measurements/cluster/recorded-check-0.3.0.md)
+- [A recorded check through the Python client and the bulk commands](measurements/cluster/recorded-client-check.md)
+- [Release 0.3.0 on 3 to 200 machines](measurements/cluster/separate-machines-0.3.0.md)
+- [Long simulator runs](measurements/cluster/simulation-runs.md)
+
+### measurements/storage
+
+- [How close the flash paths are to the device](measurements/storage/device-limits.md)
+
+## Bugs
+
+### bugs/client
+
+- [`AsyncClient.get_with_expiry` outlasted its timeout](bugs/client/async-expiry-read-ignores-timeout.md)
+- [An asynchronous call read a reused key buffer](bugs/client/async-key-not-copied.md)
+- [A client read from and wrote to another cluster](bugs/client/client-follows-other-cluster.md)
+- [A native client could not find a provisional leader](bugs/client/client-misses-provisional-leader.md)
+- [A follower that refused the password failed a get](bugs/client/follower-refusal-fails-get.md)
+- [A forked worker blocked forever in its first TLS call](bugs/client/fork-inherits-openssl-lock.md)
+- [Workers that were forked from C returned each other's rows](bugs/client/fork-without-python-hooks.md)
+- [An interrupt left asynchronous calls pending for ever](bugs/client/interrupt-loses-futures.md)
+- [A Python call that had to connect ignored its timeout](bugs/client/lazy-connect-ignores-timeout.md)
+- [Lists of rows were cast and rounded](bugs/client/list-rows-cast.md)
+- [A repeated `WriteId` applied again if its batch had repeated the key](bugs/client/merged-item-loses-its-write-id.md)
+- [A NumPy time to live wrapped around](bugs/client/numpy-ttl-wraps.md)
+- [Python aborted at exit while a daemon thread was in a call](bugs/client/python-abort-at-exit.md)
+- [Python used another cluster's table handle on its own cluster](bugs/client/python-accepts-foreign-table.md)
+- [Python's first call failed with a NumPy timeout, or at exit](bugs/client/python-first-call-fails.md)
+- [Python raised IndexError and OverflowError](bugs/client/python-wrong-exceptions.md)
+- [A repeated write reported "no effect" although it was applied](bugs/client/repeated-write-reports-no-effect.md)
+- [Retries filled a slow link, and a failover made no progress](bugs/client/retries-fill-slow-link.md)
+- [A scan of large values never advanced](bugs/client/scan-discards-late-pages.md)
+- [A seed name was tried only at its first address](bugs/client/seed-name-one-address.md)
+- [Gets with a short timeout never used leaderless reads](bugs/client/short-timeouts-never-bypass.md)
+- [A silent node slowed the gets for healthy nodes](bugs/client/silent-node-slows-other-gets.md)
+- [Ctrl-C took up to 10 s](bugs/client/slow-keyboard-interrupt.md)
+- [A large write never completed on a slow link](bugs/client/slow-link-never-completes.md)
+- [Rare calls with short timeouts never finished a handshake](bugs/client/sparse-calls-never-connect.md)
+- [A leader's client port is unreachable (partly open)](bugs/client/unreachable-client-port.md)
+
+### bugs/clocks
+
+- [A dead peer's last sample confirmed a wrong clock](bugs/clocks/dead-peer-confirms-wrong-clock.md)
+- [DEL counted an expired key on a leader whose clock was behind](bugs/clocks/del-counts-expired-key.md)
+- [A write with a time to live waits 10 ms beside a dead node (open)](bugs/clocks/expiring-write-awaits-a-dead-voter.md)
+- [Keys expired early after a pause during an upgrade (open)](bugs/clocks/expiry-during-an-upgrade.md)
+- [The first sample after a pause verified a wrong clock](bugs/clocks/first-sample-verifies-wrong-clock.md)
+- [A follower's PTTL was low by a round trip](bugs/clocks/follower-ttl-is-low.md)
+- [Replicas that paused together confirmed each other's clocks](bugs/clocks/paused-replicas-confirm-each-other.md)
+- [`TTL`, scans and followers missed a pause of the leader](bugs/clocks/reads-miss-a-pause.md)
+- [One request's timestamp made other clients' writes fail](bugs/clocks/request-timestamp-poisons-partition.md)
+- [A client's request timestamps can stay wrong (open)](bugs/clocks/request-timestamps-drift.md)
+- [A scan did not advance among many expired keys](bugs/clocks/scan-stalls-on-expired-keys.md)
+- [The expiry sweeper appended to slots without a quorum](bugs/clocks/sweeper-appends-without-a-quorum.md)
+- [During an upgrade, a node that awaited clock votes trusted its wrong clock](bugs/clocks/upgrade-trusts-clock-that-awaits-votes.md)
+- [The first upgraded node trusted its wrong wall clock](bugs/clocks/upgraded-node-trusts-wrong-clock.md)
+- [A wrong minority was most of one node's peers](bugs/clocks/wrong-minority-is-most-peers.md)
+- [One rack with wrong clocks made the other racks delete keys](bugs/clocks/wrong-rack-outvotes-right-clocks.md)
+- [One wrong wall clock deleted a third of the expiring keys](bugs/clocks/wrong-wall-clock-deletes-keys.md)
+
+### bugs/control
+
+- [Administration commands could act on another cluster](bugs/control/admin-commands-follow-reused-address.md)
+- [An etcd backup, a stale leader and an empty node rolled slots back](bugs/control/backup-revives-old-leader.md)
+- [Leads in the control plane and its tools](bugs/control/control-plane-leads.md)
+- [Each change of the controller restarts the repair delay](bugs/control/controller-change-restarts-repair-delay.md)
+- [A copy that saturated a link got a node marked down](bugs/control/copy-drops-heartbeats.md)
+- [A node in a crash loop was never replaced](bugs/control/crash-loop-prevents-repair.md)
+- [Two damaged replicas stayed unavailable beside an empty node](bugs/control/damaged-pair-awaits-an-empty-node.md)
+- [A controller that heard none of its peers kept its role](bugs/control/disconnected-controller-keeps-its-role.md)
+- [`rebalance --cancel` did not end a drain that had not fitted](bugs/control/failed-drain-cannot-be-cancelled.md)
+- [Voters that were cut off or paused kept writing after `force-recover`](bugs/control/force-recover-beside-running-voters.md)
+- [`force-recover` emptied slots silently, and ignored intact replicas](bugs/control/force-recover-empties-slots.md)
+- [Two voters could not commit over a link that dropped large packets](bugs/control/large-packet-loss-stops-two-voters.md)
+- [A second failure stopped slots for the whole repair delay](bugs/control/last-voter-awaits-repair-delay.md)
+- [Slots with one live voter raised no critical alert](bugs/control/last-voter-counts-as-reconfiguring.md)
+- [A learner's failed link got a healthy voter marked down](bugs/control/learner-link-evicts-voter.md)
+- [The recovery from a mistaken `cluster init` never worked](bugs/control/mistaken-init-blocks-restore.md)
+- [Voters that got none of each other's writes counted as healthy](bugs/control/mutually-trailing-voters-count-as-healthy.md)
+- [Empty new nodes marked every data node down](bugs/control/new-nodes-depose-data-nodes.md)
+- [The first node of a new rack received every slot](bugs/control/new-rack-takes-every-slot.md)
+- [A node that answered heartbeats but could not replicate was never replaced](bugs/control/node-that-cannot-replicate-stays-up.md)
+- [Two overlapping drains put two voters in one rack](bugs/control/overlapping-drains-share-rack.md)
+- [The rejoin delay of a flapping node kept slots stopped](bugs/control/rejoin-delay-keeps-slots-stopped.md)
+- [Nodes never learned of a replaced etcd member](bugs/control/replaced-etcd-members-are-unknown.md)
+- [A replacement machine waited for nodes that could not mark its predecessor down](bugs/control/replacement-awaits-spare-nodes.md)
+- [A node that died while etcd was paused did not rejoin (open)](bugs/control/restart-after-an-etcd-pause.md)
+- [`restore-metadata` counted empty nodes and old lists as witnesses](bugs/control/restore-counts-false-witnesses.md)
+- [`restore-metadata` brought a removed node back](bugs/control/restore-revives-removed-node.md)
+- [One machine with etcd and a leader came back old, and a put was lost](bugs/control/rollback-to-before-an-activation.md)
+- [A target that the map's nodes lack aborted the controller](bugs/control/target-without-a-node-aborts-controller.md)
+- [A leader with an unreadable disk was asked to lead again](bugs/control/unreadable-leader-is-asked-to-lead.md)
+- [One unreadable sector in `slot_maps` stopped every start](bugs/control/unreadable-slot-map.md)
+- [`/health` passed on a node that could not register](bugs/control/unregistered-node-reports-health.md)
+
+### bugs/frontend
+
+- [A core's busy time started at the machine's uptime](bugs/frontend/busy-time-starts-at-uptime.md)
+- [Later commands overtook a redirected or refused one](bugs/frontend/commands-overtake-a-refused-command.md)
+- [Pipelines of EXPIRE timed out on a healthy cluster](bugs/frontend/expire-pipelines-time-out.md)
+- [A node kept serving a batch of gets after its timeout](bugs/frontend/expired-get-frame-continues.md)
+- [valkey-glide stops answering if a scan overlaps a redirect (open)](bugs/frontend/glide-deadlocks-in-a-scan.md)
+- [One HTTP request crashed a node](bugs/frontend/http-range-header-overflows-the-stack.md)
+- [A replaced leader answered TRYAGAIN without end](bugs/frontend/isolated-leader-never-redirects.md)
+- [A maximal MGET exceeds the memory of a small node](bugs/frontend/maximal-mget-exceeds-small-nodes.md)
+- [The fences of many connections exceeded memory, and merging them lost the order](bugs/frontend/merged-fences.md)
+- [An MGET within its limit was refused if its values were on flash](bugs/frontend/mget-limit-counts-record-overhead.md)
+- [MGETs starved the other flash reads of their core](bugs/frontend/mgets-starve-flash-reads.md)
+- [Monitoring commands were outside the memory budget](bugs/frontend/monitoring-replies-exceed-memory.md)
+- [node-redis waits for a dead node (open)](bugs/frontend/node-redis-awaits-a-dead-node.md)
+- [The input of paused connections exceeded a small node's memory](bugs/frontend/paused-connections-exceed-memory.md)
+- [The holds of a pipeline added up, and refused healthy slots](bugs/frontend/pipeline-holds-add-up.md)
+- [Pipelined GETs returned an older value after a newer one](bugs/frontend/pipelined-gets-go-backwards.md)
+- [QUIT dropped the replies that a client read slowly](bugs/frontend/quit-drops-slowly-read-replies.md)
+- [redis-py 4.3 keeps failing after one failover (open)](bugs/frontend/redis-py-keeps-a-foreign-connection.md)
+- [RESP SCAN ended normally without the keys of a slot that had moved](bugs/frontend/resp-scan-misses-a-moved-slot.md)
+- [The values that writes return were outside the memory budget](bugs/frontend/returned-values-exceed-memory.md)
+- [A stock client's scan missed the node that had replaced another](bugs/frontend/scan-misses-replacement-node.md)
+- [Slow HTTP clients kept health checks from being answered](bugs/frontend/slow-http-clients-block-health-checks.md)
+- [The smallest nodes accepted 736 clients instead of 4,096](bugs/frontend/smallest-node-accepts-too-few-clients.md)
+- [A client with an old map scanned only two of three nodes](bugs/frontend/stale-client-scans-too-few-nodes.md)
+- [A node closed clients that read steadily](bugs/frontend/steady-reader-is-closed.md)
+- [A stock client's resend applies a write twice](bugs/frontend/stock-clients-resend-applied-writes.md)
+- [A node's topology contradicted its own redirect](bugs/frontend/topology-contradicts-a-redirect.md)
+- [Requests for an unavailable slot stalled other clients](bugs/frontend/unavailable-slot-stalls-other-clients.md)
+
+### bugs/replication
+
+- [A conditional write took effect and was reported as failed](bugs/replication/applied-condition-reported-as-failed.md)
+- [A cold start waited for a replay to a voter with an empty disk](bugs/replication/cold-start-awaits-empty-voter.md)
+- [After a power loss, a slot waits for its third replica](bugs/replication/cold-start-needs-three-replicas.md)
+- [A rolling upgrade from 0.1.0 blocked slots](bugs/replication/direct-upgrade-from-first-release.md)
+- [A follower that could not use its read lease stalled writes every 1.4 s](bugs/replication/distant-follower-stalls-writes.md)
+- [An outage of etcd stopped the slots that were reconfiguring](bugs/replication/etcd-outage-during-reconfiguration.md)
+- [A quick restart disabled leaderless reads for that node's next failure](bugs/replication/fast-restart-disables-leaderless-reads.md)
+- [A first attempt took effect after its retry had been rejected](bugs/replication/first-attempt-outlives-rejected-retry.md)
+- [Deletes failed on a disk that filled while etcd was down](bugs/replication/full-disk-without-etcd-blocks-deletes.md)
+- [A put that only the leader's index could take blocked the deletes behind it](bugs/replication/full-follower-blocks-deletes.md)
+- [A full voter waited for a confirmation that 0.2.0 never sends](bugs/replication/full-voter-awaits-old-release.md)
+- [A full voter dropped its replica while another voter had an empty disk](bugs/replication/full-voter-drops-second-copy.md)
+- [A full voter kept its outdated contents while a slot had recovery sources](bugs/replication/full-voter-keeps-outdated-contents.md)
+- [A write that had been held got an unknown outcome right after its append](bugs/replication/held-write-times-out-at-its-append.md)
+- [An empty pending leader delayed a cold start as a follower](bugs/replication/lagging-leader-delays-cold-start.md)
+- [A node deleted the last replica of a slot because the map did not name it](bugs/replication/last-replica-deleted-as-unnamed.md)
+- [A leaderless session could outlast the leader's return](bugs/replication/leaderless-session-never-ends.md)
+- [A planned move gave large batches an unknown outcome](bugs/replication/move-forgets-request-ids.md)
+- [A node of an earlier release could join an upgraded cluster](bugs/replication/old-release-joins-upgraded-cluster.md)
+- [An entry that the only other voter refused blocked its slot's deletes](bugs/replication/refused-entry-blocks-deletes.md)
+- [A corrupt record was never repaired on a full cluster](bugs/replication/repair-waits-on-a-full-disk.md)
+- [A repeated write ID applied a write whose condition had failed](bugs/replication/repeated-id-applies-a-failed-write.md)
+- [A repeated forced recovery left replicas that differed](bugs/replication/repeated-recovery-diverges.md)
+- [A restarting node described an empty cluster](bugs/replication/restarting-node-reports-an-empty-map.md)
+- [A resumed import or restore reverted newer writes](bugs/replication/resumed-write-reverts-newer-writes.md)
+- [The retries of one slot took quadratic time](bugs/replication/retries-take-quadratic-time.md)
+- [A reused epoch can leave a conflicting entry](bugs/replication/reused-epoch-leaves-conflicting-entry.md)
+- [A small node exceeds its memory while a peer rejoins](bugs/replication/small-node-exceeds-memory-in-a-rejoin.md)
+- [Five delays that had no explanation](bugs/replication/unexplained-delays.md)
+- [Leads that are not yet bugs](bugs/replication/untested-leads.md)
+
+### bugs/security
+
+- [A reload accepted a certificate that every client refused](bugs/security/certificate-lacks-client-host.md)
+- [The expiry of a CA raised no alert](bugs/security/expired-issuer-raises-no-alert.md)
+- [Removing a password stalled every writer of a core for 5 s](bugs/security/removed-password-stalls-writers.md)
+- [A password rotation made a node ignore a busy client for 2 s](bugs/security/revoked-client-is-ignored.md)
+- [The runbook left etcd open, and made every client an administrator](bugs/security/runbook-leaves-etcd-open.md)
+- [Stalled TLS handshakes kept new clients out](bugs/security/stalled-tls-handshakes-lock-clients-out.md)
+
+### bugs/storage
+
+- [Readers raced with a sweep on the size of a cache block](bugs/storage/cache-block-size-race.md)
+- [A cluster that was 60% full refused puts](bugs/storage/capacity-falls-during-cleaning.md)
+- [One corrupt byte turned a retained entry into an empty one](bugs/storage/corrupt-frame-becomes-empty-entry.md)
+- [The cleaner gave a corrupt record of an unfinished copy another record's expiry time](bugs/storage/corrupt-record-of-a-copy-loses-its-expiry.md)
+- [Deleting a `.damaged` file freed no space](bugs/storage/deleted-damaged-file-keeps-its-space.md)
+- [Puts were refused while the fill ratio was far below 1](bugs/storage/disk-full-below-the-reported-limit.md)
+- [Two keys with one index hash stopped scans, copies and leader transfers](bugs/storage/equal-hashes-stop-cursors.md)
+- [Puts got OOM at 58% of the index after keys had lost their expiry times](bugs/storage/expiry-slabs-stay-unused.md)
+- [The repair of corrupt footers took over a minute on a partition that was 78% full](bugs/storage/footer-repair-drops-one-slot-at-a-time.md)
+- [One large write on a nearly full disk blocked the deletes that would have made room](bugs/storage/large-entries-on-a-full-disk.md)
+- [A maximal MSET timed out while the cache handed memory to the index](bugs/storage/large-mset-waits-for-the-cache.md)
+- [Damage that no scrub looked at discarded the partition at the next restart](bugs/storage/latent-damage-in-the-replay-window.md)
+- [Commit marks used up the last space of a full partition](bugs/storage/marks-exhaust-the-log.md)
+- [Recovery overwrote a partition file that it could not explain](bugs/storage/recovery-overwrites-an-unknown-file.md)
+- [One refused MSET kept a node suspended](bugs/storage/refused-mset-leaves-the-index-full.md)
+- [A node could not restart with the keys that it had just held](bugs/storage/restart-overflows-the-index.md)
+- [A partition that recovery set aside raised no alert](bugs/storage/set-aside-partition-raises-no-alert.md)
+- [Bytes of an earlier write passed their checksums](bugs/storage/stale-pages-and-batches.md)
+- [A node could not start on a full file system, or with one unreadable sector](bugs/storage/start-without-space-or-with-a-bad-sector.md)
+- [A power loss discarded every replica if its torn sectors were unreadable](bugs/storage/unreadable-torn-sector.md)
+- [After an upgrade, a disk of 1 MB values that was 84% full refused every put](bugs/storage/upgrade-fills-a-disk-of-large-values.md)
+- [A recalled loan evicted rows that fit without it](bugs/storage/warm-cache-test-misses-its-ratio.md)
+
+### bugs/tables
+
+- [A restore after an abandoned one skipped the keys](bugs/tables/abandoned-restore-resumes.md)
+- [Puts of catalog keys used up the space for deletes](bugs/tables/catalog-puts-exhaust-the-reserve.md)
+- [One unavailable catalog slot fails a whole table (open)](bugs/tables/catalog-slot-stops-table.md)
+- [A repeated import or restore started again, and reverted newer writes](bugs/tables/chmod-restarts-import.md)
+- [A put that outlasted a drop left its row behind](bugs/tables/delayed-put-outlasts-drop.md)
+- [`table drop` could fail after it had finished](bugs/tables/drop-fails-after-it-has-finished.md)
+- [A table could not be dropped on a full cluster](bugs/tables/drop-fails-on-full-cluster.md)
+- [A dump shortened the largest expiry time](bugs/tables/dump-shortens-expiry.md)
+- [A dump had half of a table](bugs/tables/dump-splits-table.md)
+- [An export that was killed while it renamed its files left no usable pair](bugs/tables/export-interrupted-between-renames.md)
+- [An import exceeds its rate after a drain (open)](bugs/tables/import-exceeds-its-rate-after-a-drain.md)
+- [`import` missed changes made through `numpy.memmap`](bugs/tables/import-misses-mapped-writes.md)
+- [Imports from equal paths on two machines published an incomplete table](bugs/tables/imports-share-a-path.md)
+- [`export --resume` published files of any age](bugs/tables/late-export-resumes-its-renames.md)
+- [A replaced restore reverted puts after a change of leader](bugs/tables/late-retry-reaches-another-leader.md)
+- [A long call for several tables lost its answered rows](bugs/tables/multi-table-timeout-loses-rows.md)
+- [A client of 0.2.0 turned an importing table into a dropped one](bugs/tables/old-client-discards-import.md)
+- [A drop of 0.2.0 emptied a table that was being imported](bugs/tables/old-drop-empties-hidden-table.md)
+- [A run that was paused before its first checkpoint wrote everything again](bugs/tables/paused-run-starts-after-its-repetition.md)
+- [A periodic dump silently continued a failed one](bugs/tables/periodic-dump-is-stale.md)
+- [The progress line overwrote a dump's header](bugs/tables/progress-line-corrupts-dump.md)
+- [A drop that reported "no effect" had dropped the table](bugs/tables/refused-drop-takes-effect.md)
+- [`restore --merge` deleted live keys](bugs/tables/restore-deletes-live-keys.md)
+- [A restore brought table IDs back](bugs/tables/restore-reuses-table-ids.md)
+- [An import that was repeated after another one mixed both](bugs/tables/resumed-import-mixes-two-inputs.md)
+- [A repeated restore skipped deleted keys that had expiry times](bugs/tables/resumed-restore-skips-expiring-keys.md)
+- [A run that was refused for space twice needed `--overwrite`](bugs/tables/second-refusal-needs-overwrite.md)
+- [A second dump or export rewrote the published output](bugs/tables/second-run-rewrites-published-output.md)
+- [A paused restore kept writing, and two restores mixed their rows](bugs/tables/superseded-restore-keeps-writing.md)
+- [A table's lease did not end while its machine was suspended](bugs/tables/table-lease-survives-suspend.md)
+
+### bugs/tooling
+
+- [Two fault tests failed while their machine was being suspended](bugs/tooling/fault-tests-assume-a-steady-wall-clock.md)
+- [The ioredis test program sometimes never exited](bugs/tooling/ioredis-test-never-exits.md)
+- [A stopped local cluster could not recover from the loss of etcd's data](bugs/tooling/local-start-after-etcd-loss.md)
+- [`local start` failed after `remove-node`](bugs/tooling/local-start-after-remove-node.md)
+- [`put` stored a truncated value after a read error](bugs/tooling/put-stores-truncated-input.md)
+- [The runbook's restart of a full cluster waited for its last node](bugs/tooling/restart-awaits-a-suspended-node.md)
+- [A failed start made its settings permanent](bugs/tooling/settings-that-a-failed-start-made-permanent.md)
+- [The slow log's test raced with the first lease](bugs/tooling/slow-log-test-raced-with-first-lease.md)
+- [The operator's tools reported health that they did not know of](bugs/tooling/tools-report-false-health.md)
+- [`verify` never passed while a few rows were rewritten](bugs/tooling/verify-with-hot-rows.md)
