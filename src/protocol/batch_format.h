@@ -21,11 +21,14 @@ enum class FrameType : uint8_t {
   kScan = 5,       // Body: `item_count` times a ScanItemHeader and a key prefix.
   // Like kGet. The payload of each kOk is the value and its uint64_t expiry time, or zero.
   kGetWithExpiry = 6,
+  kReadCatalog = 7,    // Body: a CatalogQuery.
+  kChangeCatalog = 8,  // Body: a ClientCommand.
 
-  kHelloReply = 129,  // Body: HelloReply.
-  kRoutes = 130,      // Body: an encoded RoutingTable, or nothing if the server's is not newer.
-  kResults = 131,     // Body: `item_count` times a ResultHeader and its payload.
-  kError = 132,       // Body: an ErrorCode and a message. Nothing of the request took effect.
+  kHelloReply = 129,    // Body: HelloReply.
+  kRoutes = 130,        // Body: an encoded RoutingTable, or nothing if the server's is not newer.
+  kResults = 131,       // Body: `item_count` times a ResultHeader and its payload.
+  kError = 132,         // Body: an ErrorCode and a message. Nothing of the request took effect.
+  kCatalogReply = 133,  // Body: a CatalogReply.
 };
 
 // FrameHeader::flags. Of kHelloReply: the node accepts this flag. Of kGet and kGetWithExpiry: a
@@ -48,6 +51,8 @@ inline constexpr uint32_t kTimingRevision = 1;
 // FrameHeader::flags of kWrite, to a node that accepts kTimingFlag: the writes yield to all other
 // requests while the node serves lookups.
 inline constexpr uint8_t kLowPriorityFlag = 128;
+// Of kGet and kGetWithExpiry: each key is that of a row, so the node checks its table.
+inline constexpr uint8_t kRowKeysFlag = 64;
 
 struct FrameHeader {
   uint8_t magic = kBatchMagic;
@@ -101,6 +106,10 @@ struct WriteItemHeader {
 inline constexpr uint64_t kRetryFlag = 1;
 // WriteOptions and the expected value precede the mutation.
 inline constexpr uint64_t kOptionsFlag = 2;
+// The key is that of a row, so the slot's leader checks its table.
+inline constexpr uint64_t kRowFlag = 128;
+// The bits from this one up hold a WriterToken, which the slot's leader checks unless it is zero.
+inline constexpr int kWriterTokenShift = 16;
 
 enum class WriteCondition : uint8_t { kNone, kIfAbsent, kIfPresent, kIfEqual };
 
@@ -132,6 +141,8 @@ enum class KeyStatus : uint8_t {
   kIndexFull = 9,
   kConditionFailed = 10,  // Also decides every other attempt of the write.
   kUnsupported = 11,      // The write has an expiry time, which some node could not store.
+  kTableDropped = 12,
+  kTokenRevoked = 13,
 };
 
 // ResultHeader::flags of a get: its slot dominates the node's load, so followers should share it.

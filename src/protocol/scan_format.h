@@ -20,6 +20,8 @@ struct ScanPosition {
 // The key prefix follows it.
 struct ScanItemHeader {
   static constexpr uint16_t kValuesFlag = 1;
+  // The prefix starts with that of a table, which the node checks.
+  static constexpr uint16_t kTableFlag = 128;
 
   ScanPosition position;
   SlotId slot;

@@ -21,11 +21,14 @@ Role GetRequiredRole(protocol::FrameType type) {
     case kGet:
     case kGetWithExpiry:
     case kScan:
+    case kReadCatalog:
       return Role::kReadOnly;
     case kWrite:
+    case kChangeCatalog:
       return Role::kReadWrite;
     case kHelloReply:
     case kRoutes:
+    case kCatalogReply:
     case kResults:
     case kError:
       break;

@@ -1,0 +1,152 @@
+#include "protocol/catalog/catalog.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace slotkv::protocol {
+
+std::optional<Catalog> Catalog::Decode(std::string_view snapshot) {
+  ByteReader reader(snapshot);
+  Catalog catalog;
+  ReadField(reader, catalog.state_);
+  while (!reader.IsAtEnd()) {
+    TableRecord table;
+    ReadField(reader, table);
+    if (table.id > catalog.GetLastTableId() || catalog.tables_.contains(table.id)) {
+      return std::nullopt;
+    }
+    catalog.AddTable(std::move(table));
+  }
+  if (!reader.IsValid()) return std::nullopt;
+  return catalog;
+}
+
+std::string Catalog::Encode() const {
+  std::string snapshot = EncodeRecord(state_);
+  for (const auto& [table_id, table] : tables_) AppendField(snapshot, table);
+  return snapshot;
+}
+
+void Catalog::RecordBarrier(CatalogVersion version) {
+  state_.barrier_version = std::max(state_.barrier_version, version);
+}
+
+const TableRecord* Catalog::FindTable(TableId table_id) const {
+  const auto entry = tables_.find(table_id);
+  return entry == tables_.end() ? nullptr : &entry->second;
+}
+
+std::vector<const TableRecord*> Catalog::ListTables(std::string_view name) const {
+  std::vector<const TableRecord*> tables;
+  const uint64_t name_hash = ComputeChecksum(name);
+  for (auto entry = name_index_.lower_bound({name_hash, 0});
+       entry != name_index_.end() && entry->first == name_hash; ++entry) {
+    const TableRecord& table = tables_.at(entry->second);
+    if (table.definition.name == name) tables.push_back(&table);
+  }
+  return tables;
+}
+
+const TableRecord* Catalog::FindServedTable(std::string_view name) const {
+  const std::vector<const TableRecord*> tables = ListTables(name);
+  const auto table = std::ranges::find_if(tables, &TableRecord::IsServed);
+  return table == tables.end() ? nullptr : *table;
+}
+
+void Catalog::RaiseLastTableId(TableId table_id) {
+  state_.last_table_id = std::max(state_.last_table_id, table_id);
+}
+
+std::optional<CommandResult> Catalog::CheckCapacity(size_t table_count) const {
+  if (tables_.size() + table_count <= kMaxTableCount &&
+      state_.last_table_id + table_count <= kMaxTableId) {
+    return std::nullopt;
+  }
+  return CommandResult::Refuse(
+      CatalogStatus::kLimitExceeded,
+      fmt::format("the catalog has {} tables and the last table ID {}; the limits are {} and {}",
+                  tables_.size(), state_.last_table_id, kMaxTableCount, kMaxTableId));
+}
+
+const TableRecord& Catalog::AddTable(TableRecord table) {
+  const TableId table_id = table.id;
+  RaiseLastTableId(table_id);
+  name_index_.emplace(ComputeChecksum(table.definition.name), table_id);
+  if (table.state == TableState::kDropping) dropping_table_ids_.insert(table_id);
+  return tables_.emplace(table_id, std::move(table)).first->second;
+}
+
+void Catalog::MarkTableLive(TableId table_id) {
+  TableRecord& table = tables_.at(table_id);
+  table.state = TableState::kLive;
+  table.restore_id = 0;
+}
+
+void Catalog::MarkTableDropping(TableId table_id) {
+  TableRecord& table = tables_.at(table_id);
+  table.state = TableState::kDropping;
+  table.restore_id = 0;
+  table.drop_version = state_.revocation_version = state_.version;
+  dropping_table_ids_.insert(table_id);
+  while (true) {
+    const auto job = std::ranges::find(state_.jobs, table_id, &JobRecord::table_id);
+    if (job == state_.jobs.end()) return;
+    EndJob(job->token, /*is_finished=*/false);
+  }
+}
+
+void Catalog::MarkTableDropped(TableId table_id, uint64_t deleted_row_count) {
+  TableRecord& table = tables_.at(table_id);
+  table.state = TableState::kDropped;
+  table.deleted_row_count = deleted_row_count;
+  dropping_table_ids_.erase(table_id);
+}
+
+void Catalog::RemoveTable(TableId table_id) {
+  name_index_.erase({ComputeChecksum(tables_.at(table_id).definition.name), table_id});
+  tables_.erase(table_id);
+  state_.last_forgotten_table_id = std::max(state_.last_forgotten_table_id, table_id);
+}
+
+void Catalog::SetMaxDeleteRate(TableId table_id, uint64_t max_delete_rate) {
+  tables_.at(table_id).max_delete_rate = max_delete_rate;
+}
+
+const JobRecord* Catalog::FindJob(WriterToken token) const {
+  const auto job = std::ranges::find(state_.jobs, token, &JobRecord::token);
+  return job == state_.jobs.end() ? nullptr : &*job;
+}
+
+const JobRecord& Catalog::AddJob(JobRecord job) {
+  job.token = state_.version;
+  return state_.jobs.emplace_back(std::move(job));
+}
+
+void Catalog::EndJob(WriterToken token, bool is_finished) {
+  if (state_.ended_jobs.size() >= kMaxEndedJobCount) {
+    state_.forgotten_job_version =
+        std::max(state_.forgotten_job_version, state_.ended_jobs.front().end_version);
+    state_.ended_jobs.erase(state_.ended_jobs.begin());
+  }
+  const auto job = std::ranges::find(state_.jobs, token, &JobRecord::token);
+  state_.ended_jobs.push_back({.token = token,
+                               .table_id = job->table_id,
+                               .name_hash = ComputeChecksum(job->name),
+                               .input_id = job->input_id,
+                               .end_version = state_.version,
+                               .is_finished = is_finished});
+  state_.jobs.erase(job);
+  state_.revocation_version = state_.version;
+}
+
+void Catalog::RecordLostCommands(TableId last_table_id) {
+  while (!state_.jobs.empty()) EndJob(state_.jobs.front().token, /*is_finished=*/false);
+  RaiseLastTableId(last_table_id);
+  state_.last_forgotten_table_id = state_.last_table_id;
+  state_.forgotten_job_version = state_.revocation_version = state_.version;
+}
+
+}  // namespace slotkv::protocol

@@ -1,0 +1,108 @@
+// The table catalog: a deterministic state machine, of which every node has a replica.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "protocol/catalog/catalog_records.h"
+
+namespace slotkv::protocol {
+
+// The outcome of one command.
+struct CommandResult {
+  static CommandResult Refuse(CatalogStatus status, std::string message) {
+    return {{.status = status, .message = std::move(message)}};
+  }
+
+  CatalogReply reply;
+  // If not zero, the reply waits until Catalog::GetBarrierVersion() has reached this version.
+  CatalogVersion awaited_barrier_version = 0;
+};
+
+// A *revocation* is a change after which nodes refuse writes that they admitted before: the drop of
+// a table, or the end of a job. A *barrier* for a version has completed once every voter has a
+// catalog of at least that version, and no write that an older catalog admitted can still commit.
+//
+// Any change of the tables invalidates the pointers and references to their records.
+class Catalog {
+ public:
+  static constexpr size_t kMaxEndedJobCount = 1024;
+
+  // Returns nullopt if `snapshot` is malformed.
+  static std::optional<Catalog> Decode(std::string_view snapshot);
+  std::string Encode() const;
+
+  // While a command executes, this is the version that results from it.
+  CatalogVersion GetVersion() const { return state_.version; }
+  void SetVersion(CatalogVersion version) { state_.version = version; }
+  CatalogVersion GetRevocationVersion() const { return state_.revocation_version; }  // The latest.
+  CatalogVersion GetBarrierVersion() const { return state_.barrier_version; }
+  void RecordBarrier(CatalogVersion version);
+
+  const absl::btree_map<TableId, TableRecord>& GetTables() const { return tables_; }
+  const TableRecord* FindTable(TableId table_id) const;
+  // Returns the tables of `name` in order of ID.
+  std::vector<const TableRecord*> ListTables(std::string_view name) const;
+  // At most one table of a name is served.
+  const TableRecord* FindServedTable(std::string_view name) const;
+  const absl::btree_set<TableId>& GetDroppingTableIds() const { return dropping_table_ids_; }
+  // No table has had a higher ID.
+  TableId GetLastTableId() const { return state_.last_table_id; }
+  void RaiseLastTableId(TableId table_id);
+  // No table whose record was removed had a higher ID.
+  TableId GetLastForgottenTableId() const { return state_.last_forgotten_table_id; }
+
+  // Returns the refusal for `table_count` more tables with new IDs, if they exceed a limit.
+  std::optional<CommandResult> CheckCapacity(size_t table_count) const;
+  // Requires: `table.id` exceeds GetLastTableId(), unless the catalog is being migrated or decoded.
+  const TableRecord& AddTable(TableRecord table);
+  // Each requires that the table has the preceding state; a drop may also skip kLive.
+  void MarkTableLive(TableId table_id);
+  void MarkTableDropping(TableId table_id);  // Also ends the table's jobs.
+  void MarkTableDropped(TableId table_id, uint64_t deleted_row_count);
+  void RemoveTable(TableId table_id);
+  void SetMaxDeleteRate(TableId table_id, uint64_t max_delete_rate);
+
+  const std::vector<JobRecord>& GetJobs() const { return state_.jobs; }  // In order of token.
+  const JobRecord* FindJob(WriterToken token) const;
+  // Gives `job` the token GetVersion(). Requires: the command has added no other job.
+  const JobRecord& AddJob(JobRecord job);
+  // Revokes `token`. Requires: FindJob(`token`) is not null.
+  void EndJob(WriterToken token, bool is_finished);
+  // The last kMaxEndedJobCount, in the order in which they ended.
+  const std::vector<EndedJob>& GetEndedJobs() const { return state_.ended_jobs; }
+  // No job that GetEndedJobs() omits has ended after this version.
+  CatalogVersion GetForgottenJobVersion() const { return state_.forgotten_job_version; }
+
+  // Accounts for lost commands, which may have assigned any token below GetVersion() and any ID up
+  // to `last_table_id`: ends every job, and treats the unknown tables and jobs as forgotten.
+  void RecordLostCommands(TableId last_table_id);
+
+  bool operator==(const Catalog&) const = default;
+
+ private:
+  struct State {
+    static auto GetFields(auto& self) {
+      return std::tie(self.version, self.revocation_version, self.barrier_version,
+                      self.last_table_id, self.last_forgotten_table_id, self.forgotten_job_version,
+                      self.jobs, self.ended_jobs);
+    }
+    bool operator==(const State&) const = default;
+
+    CatalogVersion version = 0;
+    CatalogVersion revocation_version = 0;
+    CatalogVersion barrier_version = 0;
+    TableId last_table_id = 0;
+    TableId last_forgotten_table_id = 0;
+    CatalogVersion forgotten_job_version = 0;
+    std::vector<JobRecord> jobs;
+    std::vector<EndedJob> ended_jobs;
+  };
+
+  State state_;
+  absl::btree_map<TableId, TableRecord> tables_;
+  absl::btree_set<std::pair<uint64_t, TableId>> name_index_;  // By the checksum of the name.
+  absl::btree_set<TableId> dropping_table_ids_;
+};
+
+}  // namespace slotkv::protocol

@@ -1,0 +1,207 @@
+// The records of the table catalog, and the requests that read and change it. Each is encoded by
+// base/field_codec.h. See docs/formats/tables.md.
+#pragma once
+
+#include "base/field_codec.h"
+#include "base/types.h"
+#include "protocol/catalog/row_key.h"
+
+namespace slotkv::protocol {
+
+inline constexpr size_t kMaxTableCount = 100'000;
+inline constexpr size_t kMaxTableNameBytes = 128;
+inline constexpr size_t kMaxCatalogRequestBytes = 16 * kKiB;
+
+// In the order of slotkv::DataType.
+enum class ElementType : uint8_t {
+  kFloat16,
+  kFloat32,
+  kFloat64,
+  kInt8,
+  kInt16,
+  kInt32,
+  kInt64,
+  kUint8,
+  kUint16,
+  kUint32,
+  kUint64,
+  kMaxValue = kUint64,
+};
+
+struct TableDefinition {
+  static auto GetFields(auto& self) { return std::tie(self.name, self.dtype, self.dimension); }
+  bool operator==(const TableDefinition&) const = default;
+
+  std::string name;
+  ElementType dtype = ElementType::kFloat32;
+  uint32_t dimension = 0;
+};
+
+// A table only moves to later states.
+enum class TableState : uint8_t {
+  kImporting,  // Nodes serve its rows, but clients do not open it.
+  kLive,
+  kDropping,  // Nodes refuse its requests, and delete its rows after a barrier.
+  kDropped,   // No slot has a row of it. The record stays until ForgetTable.
+  kMaxValue = kDropped,
+};
+
+struct TableRecord {
+  static auto GetFields(auto& self) {
+    return std::tie(self.id, self.definition, self.state, self.restore_id, self.drop_version,
+                    self.max_delete_rate, self.deleted_row_count, self.attributes);
+  }
+  bool operator==(const TableRecord&) const = default;
+  bool IsServed() const { return state <= TableState::kLive; }
+
+  TableId id = 0;
+  TableDefinition definition;
+  TableState state = TableState::kLive;
+  uint64_t restore_id = 0;  // In kImporting: the `input_id` of the restore that owns it, or zero.
+  CatalogVersion drop_version = 0;  // At which it entered kDropping.
+  uint64_t max_delete_rate = 0;     // In kDropping: rows per second, or zero for no limit.
+  // In kDropped. It omits the deletes of a leader that failed before it had finished a slot.
+  uint64_t deleted_row_count = 0;
+  // Reserved for optional, tagged properties. Nodes store and return it, and nothing sets it yet.
+  std::string attributes;
+};
+
+// One run of an import or a restore.
+struct JobRecord {
+  static auto GetFields(auto& self) {
+    return std::tie(self.token, self.table_id, self.name, self.input_id, self.run_id);
+  }
+  bool operator==(const JobRecord&) const = default;
+
+  WriterToken token = 0;
+  TableId table_id = 0;  // Zero for a restore.
+  std::string name;
+  uint64_t input_id = 0;  // Identifies the contents of the input.
+  uint64_t run_id = 0;    // Random. A repeated BeginJob of the run gets the same token.
+};
+
+struct EndedJob {
+  static auto GetFields(auto& self) {
+    return std::tie(self.token, self.table_id, self.name_hash, self.input_id, self.end_version,
+                    self.is_finished);
+  }
+  bool operator==(const EndedJob&) const = default;
+
+  WriterToken token = 0;
+  TableId table_id = 0;
+  uint64_t name_hash = 0;  // ComputeChecksum() of the job's name.
+  uint64_t input_id = 0;
+  CatalogVersion end_version = 0;
+  bool is_finished = false;  // Otherwise it was superseded, or its table was dropped.
+};
+
+// The body of FrameType::kReadCatalog. The read is linearizable, and needs neither etcd nor a slot.
+struct CatalogQuery {
+  static auto GetFields(auto& self) {
+    return std::tie(self.name, self.first_table_id, self.includes_jobs);
+  }
+
+  std::string name;            // Selects the tables of this name, in any state. Empty: all tables.
+  TableId first_table_id = 0;  // Selects the tables from this ID on.
+  bool includes_jobs = false;
+};
+
+// Clients send the commands from here to FinishJob. Executing one again, at any later time, does no
+// harm.
+
+// Returns the served table of that name, whatever its definition and state, or else a new live one.
+struct CreateTable {
+  static auto GetFields(auto& self) { return std::tie(self.definition, self.last_table_id); }
+
+  TableDefinition definition;
+  // From a read that found no such table. The command gets kConflict if a table with a higher ID
+  // may have had the name since, so a delayed copy of it cannot bring a dropped table back.
+  TableId last_table_id = 0;
+};
+
+// Ends the table's jobs and returns the table, after a barrier. kNotFound if it has no record.
+struct DropTable {
+  static auto GetFields(auto& self) { return std::tie(self.table_id, self.max_delete_rate); }
+
+  TableId table_id = 0;
+  uint64_t max_delete_rate = 0;  // Replaces that of an earlier command.
+};
+
+// Removes the record of a table in kDropped, if there is one. kConflict in any other state.
+struct ForgetTable {
+  static auto GetFields(auto& self) { return std::tie(self.table_id); }
+
+  TableId table_id = 0;
+};
+
+// job_rules.h has the rules of these three.
+struct BeginJob {
+  static auto GetFields(auto& self) {
+    return std::tie(self.definition, self.name, self.input_id, self.run_id, self.start_version);
+  }
+
+  std::optional<TableDefinition> definition;  // nullopt for a restore.
+  std::string name;
+  uint64_t input_id = 0;
+  uint64_t run_id = 0;
+  CatalogVersion start_version = 0;
+};
+
+struct AddTables {
+  struct Table {
+    static auto GetFields(auto& self) { return std::tie(self.definition, self.preferred_id); }
+
+    TableDefinition definition;
+    TableId preferred_id = 0;
+  };
+
+  static auto GetFields(auto& self) {
+    return std::tie(self.token, self.tables, self.min_last_table_id);
+  }
+
+  WriterToken token = 0;
+  std::vector<Table> tables;
+  TableId min_last_table_id = 0;
+};
+
+struct FinishJob {
+  static auto GetFields(auto& self) { return std::tie(self.token); }
+
+  WriterToken token = 0;
+};
+
+// The body of FrameType::kChangeCatalog.
+using ClientCommand =
+    std::variant<CreateTable, DropTable, ForgetTable, BeginJob, AddTables, FinishJob>;
+
+enum class CatalogStatus : uint8_t {
+  kOk,
+  kUnavailable,  // The command may or may not take effect. Send it again, to any node.
+  kInvalidArgument,
+  kNotFound,
+  kConflict,
+  kSchemaMismatch,
+  kSuperseded,  // The job's token is revoked, or another run has overtaken it.
+  kLimitExceeded,
+  kMaxValue = kLimitExceeded,
+};
+
+// The body of FrameType::kCatalogReply.
+struct CatalogReply {
+  static auto GetFields(auto& self) {
+    return std::tie(self.status, self.message, self.version, self.last_table_id, self.token,
+                    self.tables, self.next_table_id, self.jobs, self.ended_jobs);
+  }
+
+  CatalogStatus status = CatalogStatus::kOk;
+  std::string message;  // In English, unless the status is kOk.
+  CatalogVersion version = 0;
+  TableId last_table_id = 0;
+  WriterToken token = 0;            // Of BeginJob.
+  std::vector<TableRecord> tables;  // Of a query: in order of ID.
+  TableId next_table_id = 0;        // The `first_table_id` of a query's next page, or zero.
+  std::vector<JobRecord> jobs;
+  std::vector<EndedJob> ended_jobs;
+};
+
+}  // namespace slotkv::protocol
