@@ -137,7 +137,8 @@ void Catalog::EndJob(WriterToken token, bool is_finished) {
                                .name_hash = ComputeChecksum(job->name),
                                .input_id = job->input_id,
                                .end_version = state_.version,
-                               .is_finished = is_finished});
+                               .is_finished = is_finished,
+                               .run_id = job->run_id});
   state_.jobs.erase(job);
   state_.revocation_version = state_.version;
 }

@@ -83,7 +83,7 @@ struct JobRecord {
 struct EndedJob {
   static auto GetFields(auto& self) {
     return std::tie(self.token, self.table_id, self.name_hash, self.input_id, self.end_version,
-                    self.is_finished);
+                    self.is_finished, self.run_id);
   }
   bool operator==(const EndedJob&) const = default;
 
@@ -93,6 +93,7 @@ struct EndedJob {
   uint64_t input_id = 0;
   CatalogVersion end_version = 0;
   bool is_finished = false;  // Otherwise it was superseded, or its table was dropped.
+  uint64_t run_id = 0;
 };
 
 // The body of FrameType::kReadCatalog. The read is linearizable, and needs neither etcd nor a slot.
@@ -137,14 +138,16 @@ struct ForgetTable {
 // job_rules.h has the rules of these three.
 struct BeginJob {
   static auto GetFields(auto& self) {
-    return std::tie(self.definition, self.name, self.input_id, self.run_id, self.start_version);
+    return std::tie(self.definition, self.name, self.input_id, self.run_id, self.start_version,
+                    self.replaced_token);
   }
 
   std::optional<TableDefinition> definition;  // nullopt for a restore.
   std::string name;
   uint64_t input_id = 0;
   uint64_t run_id = 0;
-  CatalogVersion start_version = 0;
+  CatalogVersion start_version = 0;  // Of the first catalog read of the run.
+  WriterToken replaced_token = 0;    // If not zero, the job of this token conflicts too.
 };
 
 struct AddTables {

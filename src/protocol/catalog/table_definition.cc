@@ -41,4 +41,16 @@ std::optional<std::string> CheckTableDefinition(const TableDefinition& definitio
                      max_dimension);
 }
 
+std::optional<std::string> CompareTableDefinitions(const TableDefinition& actual,
+                                                   const TableDefinition& expected) {
+  if (actual == expected) return std::nullopt;
+  const auto describe_rows = [](const TableDefinition& definition) {
+    return fmt::format("dtype {} and dimension {}",
+                       kElementTypes.at(static_cast<size_t>(definition.dtype)).name,
+                       definition.dimension);
+  };
+  return fmt::format("table {} has {}, not {}", QuoteText(actual.name), describe_rows(actual),
+                     describe_rows(expected));
+}
+
 }  // namespace slotkv::protocol

@@ -36,5 +36,8 @@ std::string QuoteText(std::string_view text);
 // Each returns an error message, or nullopt if its argument is valid.
 std::optional<std::string> CheckTableName(std::string_view name);
 std::optional<std::string> CheckTableDefinition(const TableDefinition& definition);
+// Returns an error message, or nullopt if the two definitions of one name are equal.
+std::optional<std::string> CompareTableDefinitions(const TableDefinition& actual,
+                                                   const TableDefinition& expected);
 
 }  // namespace slotkv::protocol

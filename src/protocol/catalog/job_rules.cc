@@ -1,0 +1,208 @@
+#include "protocol/catalog/job_rules.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "protocol/catalog/table_definition.h"
+
+namespace slotkv::protocol {
+namespace {
+
+using enum CatalogStatus;
+
+CommandResult RefuseAsSuperseded() {
+  return CommandResult::Refuse(
+      kSuperseded, "another run has taken over, or the table was dropped; this run stops");
+}
+
+// Selects the jobs that conflict with a BeginJob.
+class ConflictFilter {
+ public:
+  ConflictFilter(const BeginJob& command, TableId table_id)
+      : command_(command), table_id_(table_id), name_hash_(ComputeChecksum(command.name)) {}
+
+  bool operator()(const JobRecord& job) const { return Matches(job, ComputeChecksum(job.name)); }
+  bool operator()(const EndedJob& job) const { return Matches(job, job.name_hash); }
+
+ private:
+  bool Matches(const auto& job, uint64_t name_hash) const {
+    return job.table_id == table_id_ &&
+           (table_id_ == 0 || name_hash == name_hash_ || job.input_id == command_.input_id ||
+            job.token == command_.replaced_token);
+  }
+
+  const BeginJob& command_;
+  const TableId table_id_;
+  const uint64_t name_hash_;
+};
+
+// `table` is the served table that `command` names, or null.
+std::optional<CommandResult> CheckTarget(const BeginJob& command, const TableRecord* table,
+                                         const Catalog& catalog) {
+  if (command.name.size() > kMaxJobNameBytes || command.input_id == 0 || command.run_id == 0) {
+    return CommandResult::Refuse(
+        kInvalidArgument,
+        fmt::format("a job needs a name of at most {} bytes, and a nonzero input_id and run_id",
+                    kMaxJobNameBytes));
+  }
+  if (!command.definition) return std::nullopt;
+  if (const auto error = CheckTableDefinition(*command.definition)) {
+    return CommandResult::Refuse(kInvalidArgument, *error);
+  }
+  if (table == nullptr) return catalog.CheckCapacity(1);
+  if (const auto error = CompareTableDefinitions(table->definition, *command.definition)) {
+    return CommandResult::Refuse(kSchemaMismatch, *error);
+  }
+  if (table->restore_id == 0) return std::nullopt;
+  return CommandResult::Refuse(
+      kConflict, fmt::format("table {} is being written by another command (restore of dump "
+                             "{:016x}); finish that command, or drop the table",
+                             table->definition.name, table->restore_id));
+}
+
+bool IsOvertaken(const BeginJob& command, const ConflictFilter& conflicts, const Catalog& catalog) {
+  const auto has_begun_since = [&](const JobRecord& job) {
+    return job.token > command.start_version && conflicts(job);
+  };
+  // A delayed copy of the command has no conflict if its table was dropped, but has its `run_id`.
+  const auto has_ended_since = [&](const EndedJob& job) {
+    return job.end_version > command.start_version &&
+           (conflicts(job) || job.run_id == command.run_id);
+  };
+  return catalog.GetForgottenJobVersion() > command.start_version ||
+         std::ranges::any_of(catalog.GetJobs(), has_begun_since) ||
+         std::ranges::any_of(catalog.GetEndedJobs(), has_ended_since);
+}
+
+// Returns the tokens that `new_job` revokes, or nullopt if it cannot fit in kMaxEncodedJobBytes.
+std::optional<std::vector<WriterToken>> SelectRevokedTokens(const JobRecord& new_job,
+                                                            const ConflictFilter& conflicts,
+                                                            const Catalog& catalog) {
+  std::vector<WriterToken> tokens;
+  size_t encoded_bytes = EncodeRecord(new_job).size();
+  for (const JobRecord& job : catalog.GetJobs()) {
+    if (conflicts(job)) {
+      tokens.push_back(job.token);
+    } else {
+      encoded_bytes += EncodeRecord(job).size();
+    }
+  }
+  for (const JobRecord& job : catalog.GetJobs()) {
+    if (encoded_bytes <= kMaxEncodedJobBytes) break;
+    const TableRecord* const table = catalog.FindTable(job.table_id);
+    if (conflicts(job) || table == nullptr || table->state != TableState::kLive) continue;
+    tokens.push_back(job.token);
+    encoded_bytes -= EncodeRecord(job).size();
+  }
+  if (encoded_bytes > kMaxEncodedJobBytes) return std::nullopt;
+  return tokens;
+}
+
+// Every write of a finished job has committed, so only the others need a barrier.
+CommandResult MakeBeginResult(const BeginJob& command, const JobRecord& job,
+                              const Catalog& catalog) {
+  CommandResult result{.reply = {.token = job.token},
+                       .awaited_barrier_version = catalog.GetForgottenJobVersion()};
+  if (job.table_id != 0) result.reply.tables.push_back(*catalog.FindTable(job.table_id));
+  const ConflictFilter conflicts(command, job.table_id);
+  for (const EndedJob& ended_job : catalog.GetEndedJobs()) {
+    if (ended_job.is_finished || !conflicts(ended_job)) continue;
+    result.awaited_barrier_version =
+        std::max(result.awaited_barrier_version, ended_job.end_version);
+  }
+  return result;
+}
+
+std::vector<JobRecord> ListJobs(const Catalog& catalog, TableId table_id) {
+  std::vector<JobRecord> jobs;
+  std::ranges::copy_if(catalog.GetJobs(), std::back_inserter(jobs),
+                       [&](const JobRecord& job) { return job.table_id == table_id; });
+  return jobs;
+}
+
+void PublishRestoredTables(uint64_t restore_id, Catalog& catalog) {
+  std::vector<TableId> table_ids;
+  for (const auto& [table_id, table] : catalog.GetTables()) {
+    if (table.restore_id != 0 && table.restore_id == restore_id) table_ids.push_back(table_id);
+  }
+  for (const TableId table_id : table_ids) catalog.MarkTableLive(table_id);
+}
+
+}  // namespace
+
+CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog) {
+  const TableRecord* const table =
+      command.definition ? catalog.FindServedTable(command.definition->name) : nullptr;
+  if (auto refusal = CheckTarget(command, table, catalog)) return *std::move(refusal);
+  const auto own_job = std::ranges::find(catalog.GetJobs(), command.run_id, &JobRecord::run_id);
+  if (own_job != catalog.GetJobs().end()) return MakeBeginResult(command, *own_job, catalog);
+
+  JobRecord job{.name = command.name, .input_id = command.input_id, .run_id = command.run_id};
+  if (command.definition)
+    job.table_id = table != nullptr ? table->id : catalog.GetLastTableId() + 1;
+  const ConflictFilter conflicts(command, job.table_id);
+  if (IsOvertaken(command, conflicts, catalog)) return RefuseAsSuperseded();
+  const auto revoked_tokens = SelectRevokedTokens(job, conflicts, catalog);
+  if (!revoked_tokens) {
+    return CommandResult::Refuse(
+        kLimitExceeded,
+        fmt::format("{} imports of new tables are unfinished; finish them, or drop their tables",
+                    catalog.GetJobs().size()));
+  }
+  for (const WriterToken token : *revoked_tokens) catalog.EndJob(token, /*is_finished=*/false);
+  if (command.definition && table == nullptr) {
+    catalog.AddTable({job.table_id, *command.definition, TableState::kImporting});
+  }
+  return MakeBeginResult(command, catalog.AddJob(std::move(job)), catalog);
+}
+
+CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog) {
+  const JobRecord* const job = catalog.FindJob(command.token);
+  if (job == nullptr || job->table_id != 0) return RefuseAsSuperseded();
+  // A dump must not use up the cluster's IDs.
+  constexpr TableId kMaxRequestedId = kMaxTableId / 4 * 3;
+  CommandResult result;
+  for (const auto& [definition, preferred_id] : command.tables) {
+    if (const auto error = CheckTableDefinition(definition)) {
+      return CommandResult::Refuse(kInvalidArgument, *error);
+    }
+    const TableRecord* table = catalog.FindServedTable(definition.name);
+    if (table == nullptr) {
+      if (auto refusal = catalog.CheckCapacity(1)) return *std::move(refusal);
+      const TableId last_id = catalog.GetLastTableId();
+      const TableId table_id =
+          preferred_id > last_id && preferred_id <= kMaxRequestedId
+              ? preferred_id
+              : std::max(last_id, std::min(command.min_last_table_id, kMaxRequestedId)) + 1;
+      table = &catalog.AddTable({table_id, definition, TableState::kImporting, job->input_id});
+    } else if (table->restore_id != job->input_id || table->definition != definition) {
+      return CommandResult::Refuse(
+          kConflict,
+          fmt::format(
+              "the cluster has the table {}, and this restore cannot continue it; drop it first",
+              definition.name));
+    }
+    result.reply.tables.push_back(*table);
+  }
+  return result;
+}
+
+CommandResult ExecuteCommand(const FinishJob& command, Catalog& catalog) {
+  if (const JobRecord* const job = catalog.FindJob(command.token)) {
+    if (job->table_id == 0) {
+      PublishRestoredTables(job->input_id, catalog);
+    } else if (ListJobs(catalog, job->table_id).size() == 1) {
+      catalog.MarkTableLive(job->table_id);
+    }
+    catalog.EndJob(command.token, /*is_finished=*/true);
+  }
+  const auto job = std::ranges::find(catalog.GetEndedJobs(), command.token, &EndedJob::token);
+  if (job == catalog.GetEndedJobs().end() || !job->is_finished) return RefuseAsSuperseded();
+  const TableRecord* const table = catalog.FindTable(job->table_id);
+  if (table == nullptr || table->state != TableState::kImporting) return {};
+  return {{.jobs = ListJobs(catalog, job->table_id)}};
+}
+
+}  // namespace slotkv::protocol

@@ -1,0 +1,29 @@
+// The commands of imports and restores. See docs/formats/tables.md.
+//
+// Two jobs *conflict* if both are restores, or if they import into one table and have the same name
+// or the same `input_id`. Of two conflicting runs, the one that begins later revokes the other's
+// token. A run cannot begin once a conflicting one has begun or ended since its `start_version`. So
+// a run that was paused at any point writes nothing after its successor has received a token.
+#pragma once
+
+#include "protocol/catalog/catalog.h"
+
+namespace slotkv::protocol {
+
+inline constexpr size_t kMaxJobNameBytes = 512;
+// At this limit, a new job ends the oldest import into a live table, or else is refused.
+inline constexpr size_t kMaxEncodedJobBytes = 256 * kKiB;
+
+// Returns the token and, for an import, the table, which it creates in kImporting if it is absent.
+// The reply waits until no write of a conflicting job can commit.
+CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog);
+
+// Returns one table in kImporting for each of the command, and creates those that the restore does
+// not own yet. A new table gets its `preferred_id` if that exceeds every earlier ID, and otherwise
+// an ID above `min_last_table_id`. A refusal may follow the creation of some tables.
+CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog);
+
+// Makes the job's tables live, or else returns the other jobs that keep its table in kImporting.
+CommandResult ExecuteCommand(const FinishJob& command, Catalog& catalog);
+
+}  // namespace slotkv::protocol
