@@ -101,6 +101,14 @@ void LogPartition::Append(SlotId slot, const protocol::LogEntry& entry) {
   writer_.QueueEntry(state, entry.mutations);
 }
 
+void LogPartition::StoreClock(const StoredClock& clock) {
+  writer_.QueueClock(slots_.GetOrCreate(clock.slot),
+                     {.slot = clock.slot,
+                      .boot_id = clock.boot_id,
+                      .slot_time_ns = clock.slot_time.count(),
+                      .monotonic_time_ns = clock.monotonic_time.time_since_epoch().count()});
+}
+
 protocol::LogEntry LogPartition::GetUncommittedEntry(SlotId slot, Sequence sequence) const {
   const SlotState* const state = slots_.Find(slot);
   const PendingEntry* const entry = state == nullptr ? nullptr : state->FindUncommitted(sequence);

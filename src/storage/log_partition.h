@@ -34,6 +34,7 @@ class LogPartition final : public Partition, public RecordSource {
   }
 
   void Append(SlotId slot, const protocol::LogEntry& entry) override;
+  void StoreClock(const StoredClock& clock) override;
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
   void Prefetch(SlotId slot, PrefetchStage stage) const override;
   uint32_t CommitNextEntry(SlotId slot, CachePriority priority, Instant write_time) override;

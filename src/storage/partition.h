@@ -23,6 +23,7 @@
 #include "storage/index/index.h"
 #include "storage/read/scan_query.h"
 #include "storage/space_usage.h"
+#include "storage/stored_clock.h"
 
 namespace slotkv::storage {
 
@@ -107,7 +108,8 @@ struct RecoveryReport {
     protocol::RequestId id;
   };
 
-  std::vector<SlotId> slots;  // Those that the partition holds.
+  std::vector<SlotId> slots;        // Those that the partition holds.
+  std::vector<StoredClock> clocks;  // The last of each slot that has had one.
   // The request IDs of recently committed entries, in each slot's log order.
   std::vector<Request> recent_requests;
   // At least the timestamp of every other request that was ever committed or installed.
@@ -159,6 +161,10 @@ class Partition {
   // the entry there, which has another epoch, and all later ones are discarded.
   // Requires: admission; committed.sequence < entry's sequence <= last.sequence + 1.
   virtual void Append(SlotId slot, const protocol::LogEntry& entry) = 0;
+
+  // Replaces the stored clock of its slot. It becomes durable in call order with the entries and
+  // the installations, and outlives the slot's contents.
+  virtual void StoreClock(const StoredClock& clock) = 0;
 
   // Returns an uncommitted entry, whose mutations are valid until the next non-const call. Takes
   // constant time. Requires: committed.sequence < `sequence` <= last.sequence.

@@ -39,6 +39,19 @@ SlotState& SlotTable::GetOrCreate(SlotId slot) {
   return states_[positions_[slot] - 1];
 }
 
+const LoggedClock* SlotTable::FindClock(const SlotState& state) const {
+  if (clocks_.empty()) return nullptr;
+  const LoggedClock& clock = clocks_[&state - states_.data()];
+  return clock.ordinal == 0 ? nullptr : &clock;
+}
+
+void SlotTable::SetClock(const SlotState& state, const ClockFrame& frame, SegmentOrdinal ordinal) {
+  if (FindClock(state) == nullptr) ++clock_count_;
+  clocks_.resize(states_.capacity());
+  clocks_[&state - states_.data()] = {ordinal, frame.boot_id, frame.slot_time_ns,
+                                      frame.monotonic_time_ns};
+}
+
 std::optional<TableId> SlotTable::FindTable(const FooterEntry& entry) const {
   const SlotState* const state = Find(entry.slot);
   if (state == nullptr) return std::nullopt;

@@ -25,6 +25,7 @@ struct alignas(kCacheLineBytes) SlotState {
   // Otherwise every uncommitted entry has the epoch of `committed`, which saves a cache miss.
   bool may_have_other_epoch : 1 = false;
   bool has_corrupt_records : 1 = false;  // In either generation. See DamageTable.
+  bool should_repeat_clock : 1 = false;  // With its next mark.
   ReplicaGeneration generation = 0;
   ReplicaGeneration copy_generation = 0;
   SegmentOrdinal mark_ordinal = 0;  // Of the segment with its newest mark.
@@ -62,6 +63,18 @@ struct alignas(kCacheLineBytes) SlotState {
 };
 static_assert(sizeof(SlotState) == kCacheLineBytes);
 
+// The newest kClock frame of a slot.
+struct LoggedClock {
+  ClockFrame MakeFrame(SlotId slot) const {
+    return {FrameType::kClock, 0, slot, boot_id, slot_time_ns, monotonic_time_ns};
+  }
+
+  SegmentOrdinal ordinal = 0;  // Of the segment that has it.
+  BootId boot_id = 0;
+  int64_t slot_time_ns = 0;
+  int64_t monotonic_time_ns = 0;
+};
+
 // The logs of a partition's slots. A slot gets a state when it is first used, at a fixed address.
 class SlotTable {
  public:
@@ -85,6 +98,11 @@ class SlotTable {
   const RetainedLog::Chain& GetRetainedChain(const SlotState& state) const {
     return retained_chains_[&state - states_.data()];
   }
+
+  // Returns null unless the log has a clock of `state`.
+  const LoggedClock* FindClock(const SlotState& state) const;
+  void SetClock(const SlotState& state, const ClockFrame& frame, SegmentOrdinal ordinal);
+  size_t GetClockCount() const { return clock_count_; }
 
   // Returns the table that holds the keys of `entry`'s generation, or nullopt if it is gone.
   std::optional<TableId> FindTable(const FooterEntry& entry) const;
@@ -132,6 +150,8 @@ class SlotTable {
   std::pmr::vector<uint16_t> positions_;  // One more than each slot's index in `states_`, or zero.
   std::pmr::vector<SlotState> states_;
   std::pmr::vector<RetainedLog::Chain> retained_chains_;  // One for each of `states_`.
+  std::vector<LoggedClock> clocks_;                       // The same, once any slot has a clock.
+  size_t clock_count_ = 0;
   uint64_t max_discarded_id_ = 0;
   absl::flat_hash_map<SlotId, Sequence> max_discarded_sequences_;
 };

@@ -34,10 +34,9 @@ LogAddress BatchBuilder::GetAddress() const {
   return MakeLogAddress(segments_[segment_].entry.ordinal, body_offset_ + size_);
 }
 
-bool BatchBuilder::HasRoomForMark() const {
-  return size_ + sizeof(SlotMark) <= capacity_ &&
-         CanHold(context_.geometry, body_offset_, size_ + sizeof(SlotMark),
-                 segments_[segment_].record_count);
+bool BatchBuilder::HasRoomForMark(size_t size) const {
+  return size_ + size <= capacity_ &&
+         CanHold(context_.geometry, body_offset_, size_ + size, segments_[segment_].record_count);
 }
 
 bool BatchBuilder::HasRoom(uint64_t size, uint32_t record_count) const {
@@ -53,6 +52,11 @@ bool BatchBuilder::HasRoomWhenEmpty(uint64_t size, uint32_t record_count) const 
 void BatchBuilder::AddMark(const SlotMark& mark) {
   StoreFixed(GetEnd(), mark);
   size_ += sizeof(mark);
+}
+
+void BatchBuilder::AddClock(const ClockFrame& clock) {
+  StoreFixed(GetEnd(), clock);
+  size_ += sizeof(clock);
 }
 
 void BatchBuilder::BeginFrame() {

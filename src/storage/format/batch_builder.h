@@ -27,7 +27,8 @@ class BatchBuilder {
   // Returns the address of the next frame.
   LogAddress GetAddress() const;
 
-  bool HasRoomForMark() const;
+  // Unlike HasRoom(), it uses the reserve for marks.
+  bool HasRoomForMark(size_t size) const;
   // Returns whether `size` bytes that contain `record_count` records can be added, and leave
   // SegmentTable::GetMarkReserveBytes().
   bool HasRoom(uint64_t size, uint32_t record_count) const;
@@ -36,6 +37,7 @@ class BatchBuilder {
 
   // The following require room.
   void AddMark(const SlotMark& mark);
+  void AddClock(const ClockFrame& clock);
   void BeginFrame();
   // Requires: `mutation` was decoded by ReadMutation().
   Location AddRecord(const protocol::Mutation& mutation);

@@ -51,8 +51,12 @@ std::optional<Frame> ConsumeFrame(std::string_view& bytes, Salt salt) {
   ByteReader reader(bytes);
   Frame frame;
   const auto type = ByteReader(bytes).ReadFixed<FrameType>();
-  if (type < FrameType::kEntry || type > FrameType::kMark) return std::nullopt;
-  if (type == FrameType::kMark) {
+  if (type == FrameType::kClock) {
+    frame.clock = reader.ReadFixed<ClockFrame>();
+    frame.header.mark = {.type = type, .slot = frame.clock.slot};
+  } else if (type < FrameType::kEntry || type > FrameType::kMark) {
+    return std::nullopt;
+  } else if (type == FrameType::kMark) {
     frame.header.mark = reader.ReadFixed<SlotMark>();
   } else {
     frame.header = reader.ReadFixed<FrameHeader>();

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/boot_id.h"
 #include "protocol/mutation.h"
 #include "storage/format/geometry.h"
 #include "storage/format/record.h"
@@ -36,6 +37,7 @@ enum class FrameType : uint8_t {
   kCopy = 4,          // Mutations of an uninstalled copy.
   kInstall = 5,       // The slot is now `generation`, committed through `position`.
   kMark = 6,          // Like kInstall, but encoded as a SlotMark.
+  kClock = 8,         // Encoded as a ClockFrame.
 };
 
 inline constexpr uint8_t kFirstFragment = 1;
@@ -51,6 +53,17 @@ struct SlotMark {
   ReplicaGeneration generation = 0;
   LogPosition position;
 };
+
+// A StoredClock. The last one of a slot counts.
+struct ClockFrame {
+  FrameType type = FrameType::kClock;
+  uint8_t reserved = 0;
+  SlotId slot = 0;
+  BootId boot_id = 0;
+  int64_t slot_time_ns = 0;
+  int64_t monotonic_time_ns = 0;
+};
+static_assert(sizeof(ClockFrame) == 24);
 
 struct FrameHeader {
   SlotMark mark;
@@ -70,9 +83,10 @@ struct Frame {
     return {header.mark.position, header.request, mutations, type, absorbed_requests};
   }
 
-  FrameHeader header;        // Only `mark` is set for kMark.
+  FrameHeader header;        // Only `mark` is set for kMark, and its type and slot for kClock.
   std::string_view records;  // Not verified.
   std::string_view absorbed_requests;
+  ClockFrame clock;  // For kClock.
 };
 
 // Where bytes are stored. Every checksum depends on it.

@@ -29,8 +29,10 @@ bool LogSealer::CanSeal() const {
 
 size_t LogSealer::GetWindowSize(bool is_space_short) const {
   const Geometry& geometry = context_.geometry;
-  // An idle slot's mark is rewritten once per window. Marks alone must not keep the log moving.
-  const size_t marks_bytes = slots_.GetStates().size() * sizeof(SlotMark);
+  // An idle slot's mark and clock are rewritten once per window. They alone must not keep the log
+  // moving.
+  const size_t marks_bytes =
+      slots_.GetStates().size() * sizeof(SlotMark) + slots_.GetClockCount() * sizeof(ClockFrame);
   const size_t min_size = 4 * marks_bytes / geometry.segment_bytes;
   if (is_space_short) return min_size;
   const size_t economical_size =
@@ -84,7 +86,12 @@ void LogSealer::QueueMarks() {
   const std::span<SlotState> states = slots_.GetStates();
   for (size_t& index = *next_state_index_; index < states.size();) {
     SlotState& state = states[index++];
-    if (state.generation != 0 && state.mark_ordinal < replay_ordinal_) writer_.QueueMark(state);
+    const LoggedClock* const clock = slots_.FindClock(state);
+    state.should_repeat_clock = clock != nullptr && clock->ordinal < replay_ordinal_;
+    if (state.should_repeat_clock ||
+        (state.generation != 0 && state.mark_ordinal < replay_ordinal_)) {
+      writer_.QueueMark(state);
+    }
     if (index % kSlotCountPerStep == 0 && context_.ShouldYield()) return context_.SchedulePoll();
   }
   next_state_index_.reset();

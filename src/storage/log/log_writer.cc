@@ -104,6 +104,11 @@ void LogWriter::QueueInstall(SlotState& state, LogPosition position, uint64_t ma
   Schedule();
 }
 
+void LogWriter::QueueClock(SlotState& state, const ClockFrame& clock) {
+  queue_.Push({&state, std::make_unique<ClockFrame>(clock)});
+  Schedule();
+}
+
 void LogWriter::QueueCarry(SlotState& state) {
   ++carry_count_;
   queue_.Push({&state, std::make_unique<Carry>()});
@@ -262,13 +267,18 @@ void LogWriter::CompleteFlushes() {
 }
 
 bool LogWriter::FormatMark() {
-  if (!batch_.HasRoomForMark()) return false;
+  const bool has_clock = marks_.GetFirst()->should_repeat_clock;
+  if (!batch_.HasRoomForMark(sizeof(SlotMark) + (has_clock ? sizeof(ClockFrame) : 0))) return false;
   if (marks_.GetSize() > kPrefetchedFrameCount) {
     PrefetchLine<Access::kWrite>(marks_[kPrefetchedFrameCount]);
   }
   SlotState& state = *marks_.Pop();
   state.is_mark_queued = false;
   ++formatted_mark_count_;
+  if (has_clock) {
+    state.should_repeat_clock = false;
+    AddClock(state, slots_.FindClock(state)->MakeFrame(state.slot));
+  }
   if (state.is_installing) return true;  // The kInstall frame in this batch supersedes the mark.
   batch_.AddMark({.flags = state.has_corrupt_records ? kCorruptRecordsFlag : uint8_t{0},
                   .slot = state.slot,
@@ -347,6 +357,17 @@ bool LogWriter::Format(SlotState& state, std::unique_ptr<Carry>& carry) {
                                     state.generation,
                                     {.sequence = state.committed.sequence + 1}},
                            .request = {.nonce = carry->start_address}});
+}
+
+bool LogWriter::Format(SlotState& state, std::unique_ptr<ClockFrame>& clock) {
+  if (!batch_.HasRoom(sizeof(ClockFrame), 0)) return false;
+  AddClock(state, *clock);
+  return true;
+}
+
+void LogWriter::AddClock(const SlotState& state, const ClockFrame& clock) {
+  batch_.AddClock(clock);
+  slots_.SetClock(state, clock, segments_[batch_.GetSegment()].entry.ordinal);
 }
 
 bool LogWriter::FormatEntry(FrameType type, const SlotState& state, const PendingEntry& entry,

@@ -34,6 +34,7 @@ class LogWriter {
   void QueueCopy(SlotState& state, std::string_view mutations);
   void QueueInstall(SlotState& state, LogPosition position, uint64_t max_timestamp_ms,
                     Callback<void()> on_done);
+  void QueueClock(SlotState& state, const ClockFrame& clock);
   // Writes the uncommitted entries of `state` again, so that their segments can be sealed.
   void QueueCarry(SlotState& state);
 
@@ -87,7 +88,9 @@ class LogWriter {
   };
   struct Item {
     SlotState* state;
-    std::variant<EntryItem, CopyItem, std::unique_ptr<Install>, std::unique_ptr<Carry>> operation;
+    std::variant<EntryItem, CopyItem, std::unique_ptr<Install>, std::unique_ptr<Carry>,
+                 std::unique_ptr<ClockFrame>>
+        operation;
   };
   struct Flush {
     uint64_t mark_count;
@@ -119,18 +122,22 @@ class LogWriter {
   bool Format(SlotState& state, CopyItem& item);
   bool Format(SlotState& state, std::unique_ptr<Install>& install);
   bool Format(SlotState& state, std::unique_ptr<Carry>& carry);
+  bool Format(SlotState& state, std::unique_ptr<ClockFrame>& clock);
   bool FormatEntry(FrameType type, const SlotState& state, const PendingEntry& entry,
                    Placement& placement);
   template <typename Visitor>
   std::optional<Location> FormatFragment(FrameHeader header, const PendingEntry& entry,
                                          Visitor visit_record);
   bool FormatEmptyFrame(const FrameHeader& header);
+  // Requires: the batch has room.
+  void AddClock(const SlotState& state, const ClockFrame& clock);
 
   // Each is called once the item is durable.
   void Complete(SlotState& state, EntryItem& item);
   void Complete(SlotState& state, CopyItem& item);
   void Complete(SlotState& state, std::unique_ptr<Install>& install);
   void Complete(SlotState& state, std::unique_ptr<Carry>& carry);
+  static void Complete(SlotState& /*state*/, std::unique_ptr<ClockFrame>& /*clock*/) {}
 
   PartitionContext& context_;
   SegmentTable& segments_;

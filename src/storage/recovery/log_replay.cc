@@ -47,6 +47,7 @@ void LogReplay::AnalyzeFrame(const LocatedFrame& frame, SegmentOrdinal ordinal) 
   segments_.header.last_generation = std::max(segments_.header.last_generation, mark.generation);
   if (mark.type == FrameType::kCopy) return;
   SlotState& state = slots_.GetOrCreate(mark.slot);
+  if (mark.type == FrameType::kClock) return slots_.SetClock(state, frame.clock, ordinal);
   if (state.generation != mark.generation) {
     slots_.ResetLog(state, mark.generation, {});
     histories_.erase(mark.slot);
@@ -202,6 +203,10 @@ RecoveryReport LogReplay::CreateReport() {
                             forgotten_timestamp_ms_, segments_.header.forgotten_timestamp_ms)};
   for (const SlotState& state : slots_.GetStates()) {
     if (state.generation != 0) report.slots.push_back(state.slot);
+    if (const LoggedClock* const clock = slots_.FindClock(state)) {
+      report.clocks.push_back({state.slot, clock->boot_id, Duration(clock->slot_time_ns),
+                               Instant(Duration(clock->monotonic_time_ns))});
+    }
   }
   std::ranges::sort(report.slots);
   return report;

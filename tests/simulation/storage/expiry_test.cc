@@ -48,6 +48,27 @@ TEST(StorageExpiryTest, CleanerKeepsEveryRecordOfALargeFooterWithExpiryTimes) {
   EXPECT_TRUE(node.Scan(kSlot) == expected_contents);
 }
 
+TEST(StorageExpiryTest, ClockIsDurableWithTheNextEntry) {
+  TestNode node;
+  const StoredClock clock{kSlot, 5, Duration(6), Instant(Duration(7))};
+  node.GetPartition().StoreClock({.slot = kSlot, .slot_time = Duration(100)});
+  node.Write(kSlot, EncodePut("first", "@value"));
+  node.GetPartition().StoreClock(clock);
+  node.Append(kSlot, EncodePut("second", "@value"));
+  EXPECT_EQ(node.Restart().clocks, std::vector{clock});
+}
+
+TEST(StorageExpiryTest, ClockOfAnIdleSlotOutlivesItsSegment) {
+  TestNode node;
+  const StoredClock clock{kSlot, 5, Duration(6), Instant(Duration(7))};
+  node.GetPartition().StoreClock(clock);
+  node.Write(kSlot, EncodePut("key", "@value"));
+  for (int round = 0; round < 3; ++round) {
+    node.CleanSegments(50);
+    EXPECT_EQ(node.Restart().clocks, std::vector{clock});
+  }
+}
+
 TEST(StorageExpiryTest, DeleteDoesNotCountAnExpiredKey) {
   TestNode node;
   std::string put;

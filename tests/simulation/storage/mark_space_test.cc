@@ -11,10 +11,14 @@ using namespace std::chrono_literals;
 
 constexpr SlotId kDataSlot = 0;
 
-class MarkSpaceTest : public testing::Test {
+// The parameter is whether every slot has a clock, which is repeated with its marks.
+class MarkSpaceTest : public testing::TestWithParam<bool> {
  protected:
   MarkSpaceTest() {
     node_.options = {.memory_bytes = 28 * kMiB, .disk_bytes = 64 * kMiB};
+    for (SlotId slot = 0; GetParam() && slot < kSlotCount; ++slot) {
+      node_.GetPartition().StoreClock({.slot = slot, .slot_time = 1h});
+    }
     // Deleting one of these makes its segment just worth cleaning.
     const std::string value(30000, 'v');
     while (node_.TryWrite(kDataSlot, EncodePut(std::to_string(key_count_), value)) ==
@@ -72,13 +76,13 @@ class MarkSpaceTest : public testing::Test {
   Epoch epoch_ = 1;
 };
 
-TEST_F(MarkSpaceTest, EverySlotCommitsAtOnce) {
+TEST_P(MarkSpaceTest, EverySlotCommitsAtOnce) {
   AppendDeletes(20);
   ExhaustLog();
   CommitAllAndExpectProgress();
 }
 
-TEST_F(MarkSpaceTest, EverySlotCommitsOneEntryPerPassOfTheCleaner) {
+TEST_P(MarkSpaceTest, EverySlotCommitsOneEntryPerPassOfTheCleaner) {
   AppendDeletes(20);
   ExhaustLog();
   for (int round = 0; round < 20; ++round) {
@@ -88,12 +92,14 @@ TEST_F(MarkSpaceTest, EverySlotCommitsOneEntryPerPassOfTheCleaner) {
   CommitAllAndExpectProgress();
 }
 
-TEST_F(MarkSpaceTest, OneEntryCommitsPerPassOfTheCleaner) {
+TEST_P(MarkSpaceTest, OneEntryCommitsPerPassOfTheCleaner) {
   AppendDeletes(300);
   ExhaustLog();
   while (CommitNextEntry(kDataSlot)) node_.world.RunFor(200ms);
   CommitAllAndExpectProgress();
 }
+
+INSTANTIATE_TEST_SUITE_P(, MarkSpaceTest, testing::Bool());
 
 }  // namespace
 }  // namespace slotkv::storage

@@ -23,6 +23,7 @@ struct FakeDisk {
   storage::SlotLogState log;
   std::map<std::string, std::string> contents;
   std::vector<storage::CorruptRecord> corrupt_records;  // Those that have been detected.
+  std::vector<storage::StoredClock> clocks;             // At most one.
   bool has_corrupt_footer = false;
 };
 
@@ -74,6 +75,7 @@ class FakePartition final : public storage::Partition {
     return protocol::ReadMutation(reader).type == protocol::MutationType::kPut;
   }
   void Append(SlotId slot, const protocol::LogEntry& entry) override;
+  void StoreClock(const storage::StoredClock& clock) override { disk_.clocks = {clock}; }
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
   void Prefetch(SlotId /*slot*/, storage::PrefetchStage /*stage*/) const override {}
   uint32_t CommitNextEntry(SlotId slot, storage::CachePriority priority,

@@ -1,0 +1,1 @@
+slotkv_add_test(clock_test slotkv_replication)
