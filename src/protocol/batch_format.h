@@ -143,6 +143,7 @@ enum class KeyStatus : uint8_t {
   kUnsupported = 11,      // The write has an expiry time, which some node could not store.
   kTableDropped = 12,
   kTokenRevoked = 13,
+  kPossibleResend = 13,  // Only for a write with a WriteOrigin, and never sent in this protocol.
 };
 
 // ResultHeader::flags of a get: its slot dominates the node's load, so followers should share it.

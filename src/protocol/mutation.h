@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/types.h"
 #include "protocol/limits.h"
+#include "protocol/write_origin.h"
 
 namespace slotkv::protocol {
 
@@ -117,10 +118,24 @@ struct LogEntry {
   // Calls `visit(request)` for the absorbed requests, and then for the entry's own.
   template <typename Visitor>
   void VisitRequests(Visitor visit) const {
-    for (size_t offset = 0; offset < absorbed_requests.size(); offset += sizeof(RequestId)) {
+    for (size_t offset = 0, end = FindSeparator(); offset < end; offset += sizeof(RequestId)) {
       visit(LoadFixed<RequestId>(absorbed_requests.data() + offset));
     }
     visit(request);
+  }
+  // Returns the encoded WriteOrigins of the entry's RESP writes.
+  std::string_view GetOrigins() const {
+    return absorbed_requests.substr(
+        std::min(FindSeparator() + sizeof(RequestId), absorbed_requests.size()));
+  }
+  // Returns the offset of the zero RequestId in `absorbed_requests`, or their size.
+  size_t FindSeparator() const {
+    size_t offset = 0;
+    while (offset < absorbed_requests.size() &&
+           LoadFixed<RequestId>(absorbed_requests.data() + offset).nonce != 0) {
+      offset += sizeof(RequestId);
+    }
+    return offset;
   }
 
   LogPosition position;
@@ -128,7 +143,8 @@ struct LogEntry {
   std::string_view mutations;  // Satisfies AreMutationsValid(); at most kMaxEntryBytes.
   EntryType type = EntryType::kWrite;
   // Up to kMaxAbsorbedCount encoded RequestIds of puts that `mutations` overwrite. They take effect
-  // immediately before it, and have no entries of their own.
+  // immediately before it, and have no entries of their own. A zero RequestId and
+  // WriteOrigins may follow, within the same limit on the size.
   std::string_view absorbed_requests;
 };
 

@@ -34,6 +34,7 @@ struct WriteOperation {
   std::string_view mutations;
   WriteObserver* observer = nullptr;
   ConditionalWrite* conditional = nullptr;
+  const protocol::WriteOrigin* resp_origin = nullptr;  // Null for a native write.
   Instant client_deadline = Instant::max();  // From then on it is refused instead of appended.
   // If not zero, the replicator overwrites the expiry time in `mutations`, which must be writable.
   uint64_t time_to_live_ms = 0;

@@ -1,0 +1,60 @@
+// Where a RESP write comes from. The slot's replicas keep it until the client has the reply, and so
+// recognize a resend (docs/resends.md).
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/types.h"
+
+namespace slotkv::protocol {
+
+enum class OriginKind : uint8_t {
+  kWrite = 0,
+  // Stands for any write of the connection through `sequence`, to the slot of `fingerprint`.
+  kSlotSummary = 1,
+  kSummary = 2,  // The same for all slots.
+  kSettled = 3,  // No write of the connection through `sequence` has to be remembered.
+};
+
+// WriteOrigin::flags.
+inline constexpr uint8_t kHungUpFlag = 1;     // The client had already closed its side.
+inline constexpr uint8_t kPipelinedFlag = 2;  // The connection had other commands in flight.
+
+struct WriteOrigin {
+  static constexpr int kSlotShift = 50;
+  static constexpr int kSourceShift = 40;
+  static constexpr uint64_t kSourceCount = uint64_t{1} << (kSlotShift - kSourceShift);
+  // The leader sets it in the fingerprint of a write that has changed nothing.
+  static constexpr uint64_t kNoEffectBit = 1;
+
+  static uint64_t MakeFingerprint(SlotId slot, uint64_t source_id, uint64_t command_hash) {
+    return uint64_t{slot} << kSlotShift | source_id % kSourceCount << kSourceShift |
+           (command_hash >> (64 - kSourceShift) & ~kNoEffectBit);
+  }
+  SlotId GetSlot() const { return fingerprint >> kSlotShift; }
+  uint16_t GetSource() const { return (fingerprint >> kSourceShift) % kSourceCount; }
+
+  bool operator==(const WriteOrigin&) const = default;
+
+  uint64_t fingerprint = 0;    // Equal for equal commands from one client address.
+  uint64_t connection_id = 0;  // Unique in the cluster.
+  uint64_t sequence = 0;  // Its start in ns of the clock of `node`. Increases within a connection.
+  NodeId node = 0;        // With `core`, it has the connection.
+  LoopIndex core = 0;
+  OriginKind kind = OriginKind::kWrite;
+  uint8_t flags = 0;
+  uint16_t reserved = 0;
+};
+static_assert(sizeof(WriteOrigin) == 32);
+
+// Calls `visit(origin)` for each whole WriteOrigin in `origins`.
+template <typename Visitor>
+void VisitOrigins(std::string_view origins, Visitor visit) {
+  for (; origins.size() >= sizeof(WriteOrigin); origins.remove_prefix(sizeof(WriteOrigin))) {
+    visit(LoadFixed<WriteOrigin>(origins.data()));
+  }
+}
+
+}  // namespace slotkv::protocol
