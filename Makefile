@@ -1,8 +1,6 @@
 # Shortcuts over the CMake presets. Each target first installs the Debian packages that it lacks.
 JOBS := $(shell scripts/count_jobs.sh)
 FUZZ_SECONDS := 10
-# Release 0.2.0.
-RELEASED_COMMIT := b89ee76
 
 INSTALL := scripts/install_packages.sh
 # Each integration test runs a cluster, which keeps several processors busy.
@@ -23,7 +21,7 @@ LABELS_tsan := unit
 CTEST_FLAGS_asan := --exclude-regex AcceptsAgainAfterRunningOutOfDescriptors
 
 .PHONY: build demo test test-asan test-tsan fuzz lint format package test-packages test-clients \
-	test-upgrade clean
+	clean
 .NOTPARALLEL:
 
 build:
@@ -44,17 +42,6 @@ test-asan test-tsan: test-%:
 	$(call BUILD,$*) --target $(SMOKE_PROGRAMS) $(TESTS_$*)
 	$(call CTEST,$*) --label-regex '$(LABELS_$*)' $(CTEST_FLAGS_$*)
 	$(call PYTEST,$*) -m smoke
-
-# Builds the previous release from the git history, and upgrades a loaded cluster from it.
-test-upgrade: build
-	@$(INSTALL) test ci
-	git archive --prefix=build/$(RELEASED_COMMIT)/ $(RELEASED_COMMIT) | tar --extract
-	$(MAKE) -C build/$(RELEASED_COMMIT) build
-	$(call BUILD,test) --target slotkv_python
-	PYTHONPATH=$(CURDIR)/build/test/python \
-		/usr/bin/python3 -m pytest tests/fault/rolling_upgrade.py --bin-directory=build/release/bin \
-		--released-bin-directory=$(CURDIR)/build/$(RELEASED_COMMIT)/build/release/bin \
-		--basetemp=build/release/integration $(PYTEST_FLAGS)
 
 fuzz:
 	@$(INSTALL) build clang

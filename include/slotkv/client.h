@@ -37,7 +37,7 @@ enum class Status : uint8_t {
   // A time to live or an expiry time is out of range or contradicts the rest of the item, or the
   // batch repeats a key and one of its items has a condition or an ID, or keeps the expiry time.
   kInvalidItem,
-  kUnsupported,  // A node of the cluster must be upgraded first.
+  kUnsupported,  // Never returned. Kept for source compatibility.
   kInvalidSlot,
   kWrongCluster,  // The call timed out, and only nodes of another cluster answer.
   kWrongProcess,  // The client was created before a fork(), and this is the child.

@@ -22,8 +22,7 @@ const Table& Connection::GetTable(const TableInfo& info) {
 }
 
 const Table& Connection::GetTable(const TableInfo& info, std::string_view cluster_id) {
-  const std::string& own_id = client_->GetClusterId();  // Empty if the seed runs release 0.1.0.
-  if (cluster_id == own_id || cluster_id.empty() || own_id.empty()) return GetTable(info);
+  if (cluster_id == client_->GetClusterId() || cluster_id.empty()) return GetTable(info);
   // This cluster may have a table with that ID, as after a restore. No table has the ID 0.
   const TableInfo absent_info{.schema = info.schema, .table_id = 0};
   return foreign_tables_

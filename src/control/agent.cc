@@ -17,7 +17,6 @@
 #include "control/metadata/map_replica.h"
 #include "control/metadata/metadata_client.h"
 #include "control/placement/slot_rules.h"
-#include "protocol/feature_level.h"
 
 namespace slotkv::control {
 namespace {
@@ -57,8 +56,7 @@ bool IsNeededAsVoter(const SlotMap& map, Member self) {
 }
 
 AgentOptions AddRegistrationToken(AgentOptions options, io::EventLoop& loop) {
-  options.info.registration_token = protocol::MakeRegistrationToken(
-      protocol::kOwnFeatureLevel, static_cast<uint32_t>(loop.GetRandom()));
+  options.info.registration_token = loop.GetRandom();
   return options;
 }
 
@@ -361,10 +359,8 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     monitor_->SendHeartbeats();
     FailureReport report{
         .origin = self_, .suspects = monitor_->ListSuspects(), .requests_rejoin = ShouldRejoin()};
-    if (protocol::GetClusterFeatureLevel(GetMap()) >= protocol::FeatureLevel::kThirdRelease) {
-      report.health = context_.host.BuildHealthReport();
-      report.health.has_lossy_network = monitor_->HasLossyNetwork();
-    }
+    report.health = context_.host.BuildHealthReport();
+    report.health.has_lossy_network = monitor_->HasLossyNetwork();
     if (report != FailureReport{.origin = self_}) {
       SendToController(report);
       for (const NodeId standby : ListStandbys(GetMap())) DeliverReport(standby, report);

@@ -7,7 +7,7 @@ using protocol::AppendMember;
 using protocol::ReadMember;
 using protocol::SlotReport;
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 constexpr size_t kMaxDeltaCount = 1024;
 
 void AppendFlag(std::string& output, bool flag) { AppendVarint(output, flag ? 1 : 0); }
@@ -26,12 +26,13 @@ void AppendBody(std::string& output, const Heartbeat& heartbeat) {
   AppendVarint(output, static_cast<uint64_t>(heartbeat.kind));
   AppendFlag(output, heartbeat.is_controlling);
   AppendFlag(output, heartbeat.hears_controller);
-  if (heartbeat.extension) AppendFixed(output, *heartbeat.extension);
-}
-
-std::optional<Heartbeat::Extension> ReadHeartbeatExtension(ByteReader& reader) {
-  if (reader.IsAtEnd()) return std::nullopt;
-  return reader.ReadFixed<Heartbeat::Extension>();
+  AppendVarint(output, heartbeat.unix_time_ms);
+  AppendFixed(output, heartbeat.commit_offer_id);
+  AppendVarint(output, heartbeat.round_index);
+  AppendFixed(output, heartbeat.loss_count);
+  AppendFlag(output, heartbeat.hears_second_witness);
+  AppendFlag(output, heartbeat.is_witness);
+  AppendFlag(output, heartbeat.has_confirmed_map);
 }
 
 Message ReadHeartbeat(ByteReader& reader) {
@@ -43,7 +44,13 @@ Message ReadHeartbeat(ByteReader& reader) {
                        reader.ReadVarint(static_cast<uint64_t>(HeartbeatKind::kReply))),
                    .is_controlling = ReadFlag(reader),
                    .hears_controller = ReadFlag(reader),
-                   .extension = ReadHeartbeatExtension(reader)};
+                   .unix_time_ms = reader.ReadVarint(),
+                   .commit_offer_id = reader.ReadFixed<uint64_t>(),
+                   .round_index = static_cast<uint32_t>(reader.ReadVarint(UINT32_MAX)),
+                   .loss_count = reader.ReadFixed<uint8_t>(),
+                   .hears_second_witness = ReadFlag(reader),
+                   .is_witness = ReadFlag(reader),
+                   .has_confirmed_map = ReadFlag(reader)};
 }
 
 void AppendBody(std::string& output, const MapRequest& request) {
@@ -96,7 +103,7 @@ void AppendBody(std::string& output, const FailureReport& report) {
   AppendFlag(output, report.needs_relay);
   AppendVarint(output, report.suspects.size());
   for (const Member suspect : report.suspects) AppendMember(output, suspect);
-  if (report.health != protocol::HealthReport{}) AppendHealth(output, report.health);
+  AppendHealth(output, report.health);
 }
 
 Message ReadFailureReport(ByteReader& reader) {
@@ -105,7 +112,7 @@ Message ReadFailureReport(ByteReader& reader) {
                        .needs_relay = ReadFlag(reader)};
   report.suspects.resize(reader.ReadVarint(kMaxNodeCount));
   for (Member& suspect : report.suspects) suspect = ReadMember(reader);
-  if (!reader.IsAtEnd()) report.health = ReadHealth(reader);
+  report.health = ReadHealth(reader);
   return report;
 }
 
@@ -145,7 +152,6 @@ protocol::RequestRates ReadRates(ByteReader& reader) {
 void AppendBody(std::string& output, const protocol::LoadReport& report) {
   AppendVarint(output, report.busy_percent);
   AppendVarint(output, report.space_percent);
-  AppendFlag(output, false);  // The slow disk flag of release 0.2.0.
   AppendRates(output, report.rates);
   AppendVarint(output, report.slots.size());
   for (const protocol::SlotLoad& load : report.slots) {
@@ -157,7 +163,6 @@ void AppendBody(std::string& output, const protocol::LoadReport& report) {
 Message ReadLoadReport(ByteReader& reader) {
   protocol::LoadReport report{.busy_percent = static_cast<uint32_t>(reader.ReadVarint(100)),
                               .space_percent = static_cast<uint32_t>(reader.ReadVarint(100))};
-  ReadFlag(reader);
   report.rates = ReadRates(reader);
   report.slots.resize(reader.ReadVarint(protocol::kMaxReportedSlotCount));
   for (protocol::SlotLoad& load : report.slots) {

@@ -22,19 +22,6 @@ enum class HeartbeatKind : uint8_t {
 
 // Both a heartbeat and the reply to the receiver's latest heartbeat.
 struct Heartbeat {
-  // Release 0.2.0 refuses a heartbeat that has it.
-  struct Extension {
-    uint64_t unix_time_ms = 0;
-    uint64_t commit_offer_id = 0;  // For the receiver's entries. See replication::CommitOfferId.
-    uint32_t round_index = 0;      // Of the sender's latest round of periodic heartbeats.
-    uint8_t loss_count = 0;  // In how many of its last 32 rounds it missed one of the receiver.
-    uint8_t hears_second_witness = 0;  // 0 or 1. See PeerMonitor::HasSecondWitness().
-    uint8_t is_witness = 0;            // 0 or 1. See PeerMonitor::SetWitness().
-    uint8_t has_confirmed_map = 0;     // 0 or 1. It does not rest on this flag of another node.
-
-    bool operator==(const Extension&) const = default;
-  };
-
   Instant send_time;  // By the sender's clock.
   MapVersion map_version = 0;
   // The heartbeat that this one answers. `echo_incarnation` is zero if there is none.
@@ -43,7 +30,13 @@ struct Heartbeat {
   HeartbeatKind kind = HeartbeatKind::kPeriodic;
   bool is_controlling = false;    // The sender is the controller and can reach etcd.
   bool hears_controller = false;  // The sender has just had a reply from a working controller.
-  std::optional<Extension> extension;
+  uint64_t unix_time_ms = 0;
+  uint64_t commit_offer_id = 0;  // For the receiver's entries. See replication::CommitOfferId.
+  uint32_t round_index = 0;      // Of the sender's latest round of periodic heartbeats.
+  uint8_t loss_count = 0;        // In how many of its last 32 rounds it missed one of the receiver.
+  bool hears_second_witness = false;  // See PeerMonitor::HasSecondWitness().
+  bool is_witness = false;            // See PeerMonitor::SetWitness().
+  bool has_confirmed_map = false;     // It does not rest on this flag of another node.
 
   bool operator==(const Heartbeat&) const = default;
 };

@@ -43,7 +43,7 @@ struct CoreStats {
 };
 
 // Asks the host for a round of heartbeats. Their replies cover the reads of slots with overdue
-// entries, and confirm earlier reads if a voter runs release 0.2.0.
+// entries.
 class ConfirmationRequest final : private io::Task {
  public:
   explicit ConfirmationRequest(server::FrontendHost& host) : host_(host) {}

@@ -11,7 +11,7 @@
 namespace slotkv::protocol {
 
 inline constexpr uint8_t kBatchMagic = 0xB5;  // Distinguishes the protocol from RESP.
-inline constexpr uint8_t kBatchVersion = 1;
+inline constexpr uint8_t kBatchVersion = 2;
 
 enum class FrameType : uint8_t {
   kHello = 1,      // Body: the password. Required first only if the server has a password.
@@ -24,7 +24,7 @@ enum class FrameType : uint8_t {
   kReadCatalog = 7,    // Body: a CatalogQuery.
   kChangeCatalog = 8,  // Body: a ClientCommand.
 
-  kHelloReply = 129,    // Body: HelloReply.
+  kHelloReply = 129,    // Body: HelloReply, HelloExtension and the cluster's ID.
   kRoutes = 130,        // Body: an encoded RoutingTable, or nothing if the server's is not newer.
   kResults = 131,       // Body: `item_count` times a ResultHeader and its payload.
   kError = 132,         // Body: an ErrorCode and a message. Nothing of the request took effect.
@@ -34,22 +34,16 @@ enum class FrameType : uint8_t {
 // FrameHeader::flags. Of kHelloReply: the node accepts this flag. Of kGet and kGetWithExpiry: a
 // follower may answer. Of kGetRoutes: the routing table is to include the followers.
 inline constexpr uint8_t kFollowerReadsFlag = 1;
-// Of a get, write or scan: the body begins with a RequestTiming. Of kHelloReply: the node accepts
-// this flag, and a HelloExtension and the cluster's ID follow the HelloReply.
+// Of a get, write or scan: the body begins with a RequestTiming.
 inline constexpr uint8_t kTimingFlag = 2;
 // Of kResults: the node has nearly all of its values in memory, also those that it only follows,
 // and CPU time to spare for the cost that follower reads add to writes.
 inline constexpr uint8_t kFollowerReadyFlag = 4;
-// Of kGet and kGetWithExpiry, to a node that accepts kTimingFlag: the keys' leaders do not respond
-// to the client, so their followers should prepare to answer without them.
+// Of kGet and kGetWithExpiry: the keys' leaders do not respond to the client, so their followers
+// should prepare to answer without them.
 inline constexpr uint8_t kLeaderlessFlag = 8;
-// Of kHelloReply with kTimingFlag: every node of the cluster reports the cluster's ID.
-inline constexpr uint8_t kAllNodesIdentifiedFlag = 16;
-// FrameHeader::item_count of a kHello whose client knows kTimingFlag. Release 0.2.0 ignores that
-// field, but refuses unknown flags.
-inline constexpr uint32_t kTimingRevision = 1;
-// FrameHeader::flags of kWrite, to a node that accepts kTimingFlag: the writes yield to all other
-// requests while the node serves lookups.
+// FrameHeader::flags of kWrite: the writes yield to all other requests while the node serves
+// lookups.
 inline constexpr uint8_t kLowPriorityFlag = 128;
 // Of kGet and kGetWithExpiry: each key is that of a row, so the node checks its table.
 inline constexpr uint8_t kRowKeysFlag = 64;
@@ -140,7 +134,6 @@ enum class KeyStatus : uint8_t {
   kDiskFull = 8,
   kIndexFull = 9,
   kConditionFailed = 10,  // Also decides every other attempt of the write.
-  kUnsupported = 11,      // The write has an expiry time, which some node could not store.
   kTableDropped = 12,
   kTokenRevoked = 13,
   kPossibleResend = 13,  // Only for a write with a WriteOrigin, and never sent in this protocol.

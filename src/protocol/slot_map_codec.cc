@@ -4,15 +4,13 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
-#include "protocol/feature_level.h"
 
 namespace slotkv::protocol {
 namespace {
 
-// Both have the same layout. Earlier releases cannot read the second, and so cannot register in a
-// cluster whose nodes have all been upgraded.
-constexpr uint8_t kMixedFormatVersion = 1;
-constexpr uint8_t kFormatVersion = 2;
+// etcd and the map files of an upgraded cluster still hold maps of the earlier versions.
+constexpr uint8_t kMinFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 3;
 // One varint holds the state of a node in these low bits, and its impairment above them.
 constexpr int kNodeStateBitCount = 2;
 constexpr uint64_t kNodeStateMask = (1 << kNodeStateBitCount) - 1;
@@ -145,11 +143,11 @@ absl::StatusOr<MapDelta> DecodeMapDelta(std::string_view bytes) {
     return absl::InvalidArgumentError("slot map has an invalid checksum");
   }
   ByteReader reader(body);
-  if (const auto format_version = reader.ReadFixed<uint8_t>();
-      format_version != kFormatVersion && format_version != kMixedFormatVersion) {
+  const auto format_version = reader.ReadFixed<uint8_t>();
+  if (format_version < kMinFormatVersion || format_version > kFormatVersion) {
     return absl::InvalidArgumentError(
-        fmt::format("slot map has format version {}; this build reads {} and {}", format_version,
-                    kMixedFormatVersion, kFormatVersion));
+        fmt::format("slot map has format version {}; this build reads {} to {}", format_version,
+                    kMinFormatVersion, kFormatVersion));
   }
   MapDelta delta{.base = reader.ReadFixed<MapStamp>()};
   SlotMap& changes = delta.changes;
@@ -209,9 +207,7 @@ SlotMap CreateEmptyMap() { return {.ranges = {{.first = 0, .last = kSlotCount - 
 
 std::string EncodeMapDelta(const SlotMap& base, const SlotMap& next) {
   std::string output;
-  const bool is_upgraded =
-      !next.nodes.empty() && GetClusterFeatureLevel(next) >= FeatureLevel::kThirdRelease;
-  AppendFixed(output, is_upgraded ? kFormatVersion : kMixedFormatVersion);
+  AppendFixed(output, kFormatVersion);
   AppendFixed(output, GetStamp(base));
   AppendFixed(output, GetStamp(next));
   AppendString(output, next.cluster_id);

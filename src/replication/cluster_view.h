@@ -3,7 +3,6 @@
 #include <memory>
 #include <utility>
 
-#include "protocol/feature_level.h"
 #include "protocol/slot_map.h"
 
 namespace slotkv::replication {
@@ -18,21 +17,17 @@ class ClusterView {
     return map_->GetAssignment(slot);
   }
   Member GetSelf() const { return self_; }
-  // Returns whether every node of the map supports `level`.
-  bool HasFeatureLevel(protocol::FeatureLevel level) const { return feature_level_ >= level; }
 
   // Returns the previous map. Requires: `map` names this process as the incarnation of `node`.
   std::shared_ptr<const protocol::SlotMap> ReplaceMap(std::shared_ptr<const protocol::SlotMap> map,
                                                       NodeId node) {
     self_ = map->GetCurrentMember(node);
-    feature_level_ = protocol::GetClusterFeatureLevel(*map);
     return std::exchange(map_, std::move(map));
   }
 
  private:
   std::shared_ptr<const protocol::SlotMap> map_;
   Member self_;
-  protocol::FeatureLevel feature_level_{};
 };
 
 }  // namespace slotkv::replication

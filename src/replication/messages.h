@@ -67,7 +67,7 @@ inline constexpr uint8_t kInvalidatedFlag = 16;  // Through `durable_sequence`. 
 // MessageHeader::flags of kFetchReply and kCopyChunk: the sender now waits for the receiver.
 inline constexpr uint8_t kEndOfBatchFlag = 1;
 // MessageHeader::flags of kSeal: the old leader may go on reading. If it does, its kSealReply has
-// the flag too, and is no answer to the seal. Release 0.2.0 ignores the flag.
+// the flag too, and is no answer to the seal.
 inline constexpr uint8_t kSharedLeaseFlag = 1;
 // MessageHeader::flags of kCommitNotice: the first entry of `epoch` follows `committed`.
 inline constexpr uint8_t kTakeoverFlag = 1;
@@ -184,7 +184,7 @@ struct CopyReply {
 struct ReadLeaseMessage {
   MessageHeader header;
   uint64_t lease_id = 0;
-  uint64_t grant_id = 0;  // kLeaseReply: the leader's Unix time in ms, or 0 from release 0.2.0.
+  uint64_t grant_id = 0;  // kLeaseReply: the leader's Unix time in ms.
   // kLeaseRequest: the follower's count of such requests. kGrantReply: no later entry has
   // committed. kInvalidate: the last entry to invalidate.
   Sequence sequence = 0;

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/checksum.h"
-#include "protocol/feature_level.h"
 #include "protocol/slot_hash.h"
 
 namespace slotkv::server {
@@ -58,7 +57,6 @@ absl::Status DigestService::ParseRequest(const json& request, const protocol::Sl
         fmt::format("\"listed_buckets\" has {} entries; the limit is {}", listed_buckets.size(),
                     kMaxListedBucketCount));
   }
-  covers_expiry_times_ = GetClusterFeatureLevel(map) >= protocol::FeatureLevel::kThirdRelease;
   slots_.clear();
   size_t remaining_bucket_count = kMaxTotalBucketCount;
   for (const auto& [slot, bucket_count] : pairs) {
@@ -97,7 +95,6 @@ void DigestService::SendReply() {
          {"key_count", digest.key_count},
          {"digests", digest.digests},
          {"sequence", digest.is_unchanged ? json(digest.start_position.sequence) : json()},
-         {"covers_expiry_times", covers_expiry_times_},
          {"is_readable", digest.is_readable}});
     if (digest.listed_buckets.empty()) continue;
     const bool is_complete =
@@ -122,10 +119,9 @@ void DigestService::CollectPositions(LoopIndex core, json reply, ReplyCallback o
       });
 }
 
-void DigestService::AddRecord(SlotDigest& digest, const protocol::Mutation& put) const {
+void DigestService::AddRecord(SlotDigest& digest, const protocol::Mutation& put) {
   const uint64_t key_hash = ComputeChecksum(put.key);
-  const uint64_t checksum =
-      ComputeChecksum(put.value, key_hash + (covers_expiry_times_ ? put.expiry_time_ms : 0));
+  const uint64_t checksum = ComputeChecksum(put.value, key_hash + put.expiry_time_ms);
   const size_t bucket = key_hash % digest.digests.size();
   digest.digests[bucket] += checksum;
   if (digest.listed_buckets.contains(bucket) &&

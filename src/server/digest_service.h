@@ -7,11 +7,10 @@
 //
 //   {"slot": 7, "key_count": 310, "digests": [...],
 //    "sequence": 412,      The commit sequence, or null if it changed during the scan.
-//    "covers_expiry_times": true,
 //    "is_readable": true}  False if a record is corrupt or the replica was replaced meanwhile.
 //
 // A hash of the key selects a bucket, whose digest is the sum of the checksums of its records.
-// These cover the expiry times once every node runs release 0.3.0. If the request has
+// These cover the expiry times. If the request has
 // "listed_buckets": [[SLOT, BUCKET], ...], each object also has the records of those buckets, as
 // "records": [[KEY_HASH, CHECKSUM], ...], or null if they are too many.
 //
@@ -74,7 +73,7 @@ class DigestService {
 
   absl::Status ParseRequest(const nlohmann::json& request, const protocol::SlotMap& map,
                             Member self);
-  void AddRecord(SlotDigest& digest, const protocol::Mutation& put) const;
+  static void AddRecord(SlotDigest& digest, const protocol::Mutation& put);
   void StartScans();
   void SendReply();
 
@@ -93,7 +92,6 @@ class DigestService {
 
   ReplyCallback on_done_;  // Null between requests.
   std::vector<SlotDigest> slots_;
-  bool covers_expiry_times_ = false;
   size_t started_count_ = 0;
   size_t finished_count_ = 0;
 };

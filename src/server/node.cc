@@ -10,7 +10,6 @@
 #include "control/metadata/map_file.h"
 #include "frontend/frontend.h"
 #include "io/peer/peer_transport.h"
-#include "server/clock_probe.h"
 #include "server/digest_service.h"
 #include "server/health_monitor.h"
 #include "server/load_monitor.h"
@@ -77,7 +76,6 @@ class WiredNode final : public Node,
   void SetSecurity(const SecurityOptions& security) override {
     frontend_->SetAccessPolicy(security.clients);
     network_->SetSecurity(security.peers);
-    clock_probe_.SetSecurity(security);
     certificate_expiry_time_ = FindCertificateExpiryTime(security);
   }
 
@@ -295,7 +293,6 @@ class WiredNode final : public Node,
     map_ = map;
     published_map_version_.store(map->version);
     join_tracker_.ApplyMap(*map);
-    clock_probe_.SetMap(map);
     frontend_->PublishMap(map);
     for (size_t index = 0; index < cores_.size(); ++index) {
       environment_.control_loop.Post(index, [&core = *cores_[index], map] { core.ApplyMap(map); });
@@ -416,8 +413,6 @@ class WiredNode final : public Node,
   std::optional<HealthMonitor> health_monitor_;
   std::optional<LoadMonitor> load_monitor_;
   std::optional<ReplicationMonitor> replication_monitor_;
-  ClockProbe clock_probe_{environment_.control_loop, leases_.GetClusterClock(),
-                          environment_.metadata_store, options_.security};
   JoinTracker join_tracker_{options_.node};
   uint64_t certificate_expiry_time_ = FindCertificateExpiryTime(options_.security);
 

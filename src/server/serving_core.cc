@@ -94,8 +94,11 @@ void ServingCore::SendClockRequests() {
   bool needs_heartbeats = false;
   for (const NodeId node : std::exchange(queued_clock_voters_, {})) {
     clock_request_times_[node] = now;
-    needs_heartbeats |=
-        !clock_.CanSlotVotersConfirm() || !confirmations_.SendConfirmationRequest(node, now);
+    if (clock_.CanSlotVotersConfirm()) {
+      confirmations_.SendConfirmationRequest(node, now);
+    } else {
+      needs_heartbeats = true;
+    }
   }
   if (needs_heartbeats) RequestHeartbeats(now);
 }

@@ -132,7 +132,6 @@ std::string DescribeAvailabilityProblem(const nlohmann::json& status) {
 
 std::vector<std::string> ListHealthProblems(const nlohmann::json& status) {
   if (status.at("healthy")) return {};
-  // A node of release 0.2.0 lists no problems.
   auto problems = status.value("problems", std::vector<std::string>());
   if (const std::string problem = DescribeReplicationProblem(status); !problem.empty()) {
     problems.insert(problems.begin(), problem);

@@ -83,26 +83,8 @@ class ClusterSession {
     }
   }
 
-  // Sends all later requests to one node. Returns whether it runs release 0.3.0 or later.
-  bool SwitchToUpgradedNode() {
-    addresses_.clear();
-    const auto is_upgraded = [](const json& status) { return status.contains("metadata_risk"); };
-    if (is_upgraded(initial_status_)) return true;
-    if (initial_status_.at("nodes").empty()) {
-      ThrowError("{} runs an earlier release and has no slot map; pass another node as --seed",
-                 client_.address);
-    }
-    for (const json& node : initial_status_.at("nodes")) {
-      try {
-        if (!is_upgraded(CreateClient(node).GetStatus())) continue;
-      } catch (const std::exception&) {
-        continue;
-      }
-      client_.address = node.at("address");
-      return true;
-    }
-    return false;
-  }
+  // Sends all later requests to the current node, even if it fails.
+  void DisableFailover() { addresses_.clear(); }
 
  private:
   void SwitchNode() {
@@ -248,7 +230,7 @@ json FindHolders(const ClusterSession& session, const json& status, const json& 
     try {
       reply = session.CreateClient(node).Execute({{"command", "digest"}, {"positions", true}});
     } catch (const ReplyError& error) {
-      ThrowError("node {} does not list its replicas; upgrade or stop it: {}", id, error.what());
+      ThrowError("node {} does not list its replicas; stop it: {}", id, error.what());
     }
     if (reply.at("node") != id) {
       ThrowError("node {} answers at the address of node {}", reply.at("node").dump(), id);
@@ -366,11 +348,7 @@ void RunForceRecover(const ChangeFlags& flags) {
 
 void RunRestoreMetadata(const ChangeFlags& flags) {
   ClusterSession session(flags);
-  if (!session.SwitchToUpgradedNode() && !flags.is_confirmed) {
-    ThrowError(
-        "no node of release 0.3.0 or later answers, and an earlier release can restore an outdated "
-        "slot map if a node has an empty disk; upgrade one node, and repeat the command");
-  }
+  session.DisableFailover();
   const json reply = session.Execute(
       {{"command", "restore-metadata"}, {"force", flags.is_confirmed}}, flags.timeout_seconds);
   const json& witnesses = reply.at("witnesses");

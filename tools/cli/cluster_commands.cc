@@ -21,11 +21,6 @@ void PrintStatus(const nlohmann::json& status) {
         "node that is up and has room.\n",
         slot_count);
   }
-  // A node of release 0.2.0 does not list this as a problem.
-  if (status.at("metadata") != "available" && !status.contains("problems")) {
-    fmt::print("The metadata in etcd is {}, so no slot can fail over.\n",
-               status.at("metadata").get<std::string>());
-  }
   if (const std::string risk = status.value("metadata_risk", ""); !risk.empty()) {
     fmt::print("Warning: {}.\n", risk);
   }

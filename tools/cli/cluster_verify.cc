@@ -85,10 +85,6 @@ void CompareReplicas(const std::vector<json>& replicas, SlotState& state) {
       return get_field(replica) == get_field(replicas.front());
     });
   };
-  // The nodes learn of the last upgrade one after the other.
-  if (!all_agree([](const json& replica) { return replica.value("covers_expiry_times", false); })) {
-    return;
-  }
   state.key_count = replicas.front().at("key_count");
   const bool is_same_position =
       !replicas.front().at("sequence").is_null() &&

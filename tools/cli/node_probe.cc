@@ -27,7 +27,7 @@ std::map<std::string, double> ParseInfo(const std::string& info) {
   return counters;
 }
 
-// A node of an earlier release lacks some fields.
+// Returns zero if `values` lacks `name`.
 double GetValue(const std::map<std::string, double>& values, const std::string& name) {
   const auto entry = values.find(name);
   return entry == values.end() ? 0 : entry->second;
@@ -132,7 +132,7 @@ NodeReport NodeProbe::QueryNode() {
   return report;
 }
 
-json NodeProbe::QueryHotSpots(const char* subcommand) try {
+json NodeProbe::QueryHotSpots(const char* subcommand) {
   json entries = json::array();
   const std::string text = connection_->Execute({"SLOTKV", subcommand});
   for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
@@ -143,8 +143,6 @@ json NodeProbe::QueryHotSpots(const char* subcommand) try {
     if (fields.size() > 3) entries.back()["key"] = fields.back();
   }
   return entries;
-} catch (const ReplyError&) {
-  return json::array();  // The node is of an earlier release.
 }
 
 }  // namespace slotkv::tools

@@ -106,7 +106,7 @@ void RespConnection::ThrowSocketError(std::string_view operation) const {
 std::string GetInfoField(const std::string& info, std::string_view name) {
   const std::string prefix = fmt::format("\n{}:", name);
   const size_t offset = info.find(prefix);
-  if (offset == std::string::npos) ThrowError("INFO lacks the field {}; upgrade every node", name);
+  if (offset == std::string::npos) ThrowError("INFO lacks the field {}", name);
   return info.substr(offset + prefix.size(), info.find('\r', offset) - offset - prefix.size());
 }
 

@@ -107,8 +107,6 @@ void NativeRecorder::FinishOperation(Operation& operation, Status status) {
   if (status == Status::kOk || status == Status::kNotFound || status == Status::kConditionFailed) {
     operation.outcome = Outcome::kOk;
     if (operation.options) operation.options->has_passed = status == Status::kOk;
-  } else if (status == Status::kUnsupported) {
-    operation.outcome = Outcome::kFailed;  // Expected during a rolling upgrade.
   } else {
     operation.outcome = status == Status::kUnknownOutcome ? Outcome::kUnknown : Outcome::kFailed;
     operation.error = DescribeStatus(status);

@@ -209,7 +209,7 @@ constexpr auto kKeys = std::to_array<Key>({
      [](Config& config, Text text) {
        config.node.should_balance_leaders = ParseChoice<bool>(text, {{"on", true}, {"off", false}});
      }},
-    {"write_pacing", "on", "Has no effect; accepted for configurations of version 0.2.0",
+    {"write_pacing", "on", "Has no effect; accepted so that earlier configuration files stay valid",
      [](Config&, Text text) {
        ParseChoice<bool>(text, {{"on", true}, {"off", false}});
      }},

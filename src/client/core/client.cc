@@ -73,7 +73,7 @@ std::string_view DescribeStatus(Status status) {
              "other, or repeats the key of a conditional item, or of one with a WriteId, in its "
              "batch.";
     case Status::kUnsupported:
-      return "Expiry, conditions and scans need every node upgraded; the operation had no effect.";
+      return "The operation is not supported, and had no effect.";
     case Status::kInvalidSlot:
       return "The slot of a scan cursor exceeds the limit of 16383.";
     case Status::kWrongCluster:

@@ -80,7 +80,6 @@ class Core final : private LinkObserver {
   void OnHotSlot(SlotId slot) override { read_router_.OnHotSlot(slot); }
   void OnRoutingTable(protocol::RoutingTable table) override;
   void OnLinkFailed() override;
-  void OnLinkTimerDue() override { ScheduleTimer(Instant::min()); }
 
   NodeLink& GetOrCreateLink(const std::string& address);
   NodeLink* FindLink(NodeId node) const {

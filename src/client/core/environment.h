@@ -34,11 +34,6 @@ class Connection {
   virtual void CommitOutput(size_t size) = 0;
   // Starts to send the queued output.
   virtual void Flush() = 0;
-  // Opens a connection for RESP to the socket address that this one has reached. Returns null if
-  // the environment has no RESP. Requires: this connection has received input.
-  virtual std::unique_ptr<Connection> ConnectForResp(ConnectionHandler& /*handler*/) {
-    return nullptr;
-  }
 };
 
 class Environment {

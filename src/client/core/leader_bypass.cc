@@ -95,7 +95,7 @@ void LeaderBypass::QueueAtFollower(Call& call, ItemIndex index, Instant min_susp
   NodeLink* const link = context_.FindLink(replicas[1 + call.bypass.retry_count % 2]);
   std::vector<bool>& has_attempt = call.bypass.has_attempt;
   has_attempt.resize(call.GetItemCount());
-  if (link == nullptr || !link->MayServeLeaderlessReads() || has_attempt[index]) return;
+  if (link == nullptr || !link->MayServeFollowerReads() || has_attempt[index]) return;
   has_attempt[index] = true;
   if (link->GetRequests().AddItem(call, index, ReadTarget::kLeaderlessFollower)) {
     context_.links_to_send.push_back(link);

@@ -41,8 +41,6 @@ std::optional<Status> FindFinalStatus(KeyStatus status) {
       return Status::kIndexFull;
     case KeyStatus::kConditionFailed:
       return Status::kConditionFailed;
-    case KeyStatus::kUnsupported:
-      return Status::kUnsupported;
     default:
       return std::nullopt;
   }
@@ -66,8 +64,7 @@ void NodeLink::Send(Instant now) {
     connection_ = context_.environment.Connect(address_, *this);
     ++context_.connecting_link_count;
     context_.environment.RefreshPassword(context_.password);
-    QueueControlFrame({.type = FrameType::kHello, .item_count = protocol::kTimingRevision},
-                      context_.password);
+    QueueControlFrame({.type = FrameType::kHello}, context_.password);
   }
   if (is_established_) {
     if (routes_request_ && !is_awaiting_routes_) {
@@ -85,7 +82,6 @@ void NodeLink::Send(Instant now) {
 }
 
 Instant NodeLink::HandleTimers(Instant now) {
-  if (cluster_id_query_ != nullptr) PollClusterIdQuery();
   if (std::exchange(has_new_input_, false)) progress_time_ = now;
   const Duration timeout = GetSilenceTimeout(now);
   if (IsAwaitingReply() && now >= progress_time_ + timeout) {
@@ -110,7 +106,6 @@ Instant NodeLink::HandleTimers(Instant now) {
 void NodeLink::Close() {
   if (connection_ != nullptr && !is_established_) --context_.connecting_link_count;
   connection_.reset();
-  is_awaiting_cluster_id_ = false;
   is_established_ = false;
   is_follower_ready_ = false;
   is_slow_ = false;
@@ -138,16 +133,14 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
   char* const body = frame + sizeof(FrameHeader);
   char* end = body;
   uint8_t flags = GetFrameFlags(request.has_follower_read);
-  if (hello_extension_) {
-    flags |= protocol::kTimingFlag | (request.is_leaderless ? protocol::kLeaderlessFlag : 0);
-    protocol::RequestTiming timing;
-    if (hello_extension_->AcceptsClock(context_.clock_id)) {
-      timing.send_time_ns = now.time_since_epoch().count();
-    }
-    timing.timeout_ns = (call.deadline - now).count();
-    end = StoreFixed(end, timing);
-    if (call.IsWrite() && context_.has_low_write_priority) flags |= protocol::kLowPriorityFlag;
+  flags |= protocol::kTimingFlag | (request.is_leaderless ? protocol::kLeaderlessFlag : 0);
+  protocol::RequestTiming timing;
+  if (hello_extension_.AcceptsClock(context_.clock_id)) {
+    timing.send_time_ns = now.time_since_epoch().count();
   }
+  timing.timeout_ns = (call.deadline - now).count();
+  end = StoreFixed(end, timing);
+  if (call.IsWrite() && context_.has_low_write_priority) flags |= protocol::kLowPriorityFlag;
   if (call.IsWrite()) {
     const uint64_t time_ms = ToMilliseconds(now);
     for (const ItemIndex index : request.items) {
@@ -219,47 +212,21 @@ bool NodeLink::HandleHelloReply(uint8_t flags, std::string_view body) {
   ByteReader reader(body);
   const auto reply = reader.ReadFixed<protocol::HelloReply>();
   serves_follower_reads_ = (flags & protocol::kFollowerReadsFlag) != 0;
-  hello_extension_.reset();
-  if ((flags & protocol::kTimingFlag) != 0) {
-    hello_extension_ = reader.ReadFixed<protocol::HelloExtension>();
-  }
-  if (is_established_ || is_awaiting_cluster_id_ || !reader.IsValid()) return false;
+  hello_extension_ = reader.ReadFixed<protocol::HelloExtension>();
+  if (is_established_ || !reader.IsValid()) return false;
   if (reply.map_version == 0) {
     // Its cluster is not known yet, and it could later serve another one over this connection.
     Fail(std::string(kNoSlotMap));
     return true;
   }
-  node_clock_offset_ms_ = ComputeClockOffset(reply.unix_time_ms);
-  if (!hello_extension_ && !context_.requires_cluster_id) {
-    cluster_id_query_ = ClusterIdQuery::Start(*connection_, context_.password,
-                                              [this] { context_.observer.OnLinkTimerDue(); });
-    is_awaiting_cluster_id_ = cluster_id_query_ != nullptr;
-    if (is_awaiting_cluster_id_) return true;
-  }
-  const size_t id_offset = sizeof(reply) + sizeof(protocol::HelloExtension);
-  FinishHandshake(hello_extension_ ? body.substr(id_offset) : std::string_view());
-  if (is_established_ && (flags & protocol::kAllNodesIdentifiedFlag) != 0) {
-    context_.requires_cluster_id = true;
-  }
-  return true;
-}
-
-void NodeLink::FinishHandshake(std::string_view cluster_id) {
-  if (!CheckClusterId(cluster_id)) return;
+  if (!CheckClusterId(body.substr(sizeof(reply) + sizeof(hello_extension_)))) return true;
   --context_.connecting_link_count;
   is_established_ = true;
   is_rejected_ = false;
   is_of_other_cluster_ = false;
-  context_.clock_offset_ms = std::max(context_.clock_offset_ms, node_clock_offset_ms_);
-}
-
-void NodeLink::PollClusterIdQuery() {
-  if (is_awaiting_cluster_id_ && !cluster_id_query_->IsDone()) return;
-  const std::unique_ptr<ClusterIdQuery> query = std::move(cluster_id_query_);
-  if (!std::exchange(is_awaiting_cluster_id_, false)) return;
-  if (!query->GetProblem().empty()) return Fail(query->GetProblem());
-  has_new_input_ = true;
-  FinishHandshake(query->GetClusterId());
+  context_.clock_offset_ms =
+      std::max(context_.clock_offset_ms, ComputeClockOffset(reply.unix_time_ms));
+  return true;
 }
 
 bool NodeLink::HandleRoutes(std::string_view body) {
@@ -388,13 +355,9 @@ bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
 
 bool NodeLink::CheckClusterId(std::string_view cluster_id) {
   if (context_.cluster_id.empty()) context_.cluster_id = cluster_id;
-  if (cluster_id == context_.cluster_id || (cluster_id.empty() && !context_.requires_cluster_id)) {
-    return true;
-  }
-  Fail(fmt::format(
-      "the node belongs to {}, not to cluster {}",
-      cluster_id.empty() ? "a cluster of an older release" : "cluster " + QuoteBytes(cluster_id),
-      QuoteBytes(context_.cluster_id)));
+  if (cluster_id == context_.cluster_id) return true;
+  Fail(fmt::format("the node belongs to cluster {}, not to cluster {}", QuoteBytes(cluster_id),
+                   QuoteBytes(context_.cluster_id)));
   is_rejected_ = true;
   is_of_other_cluster_ = true;
   return false;

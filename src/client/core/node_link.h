@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "client/core/call.h"
-#include "client/core/cluster_id_query.h"
 #include "client/core/environment.h"
 #include "client/core/request_table.h"
 #include "protocol/batch_format.h"
@@ -30,8 +29,6 @@ class LinkObserver {
   virtual void OnHotSlot(SlotId slot) = 0;
   virtual void OnRoutingTable(protocol::RoutingTable table) = 0;
   virtual void OnLinkFailed() = 0;
-  // The link needs a call of HandleTimers() now.
-  virtual void OnLinkTimerDue() = 0;
 };
 
 struct LinkContext {
@@ -43,7 +40,6 @@ struct LinkContext {
   bool has_low_write_priority = false;
   // The first that a node has reported, unless the options have one. Others' nodes are not used.
   std::string cluster_id;
-  bool requires_cluster_id = false;  // A node that reports none is not of this cluster.
   size_t connecting_link_count = 0;  // Links with a connection whose handshake is incomplete.
   // The timestamp of a new request minus the client's clock. A slot remembers the timestamps of its
   // earlier leaders, and could not tell a retry with a lower one from a forgotten request, so this
@@ -93,11 +89,8 @@ class NodeLink final : private ConnectionHandler {
   // Records that the node is late with a reply. Its next input revokes that.
   void MarkSlow() { is_slow_ = IsAwaitingReply(); }
   bool IsResponsive() const { return !is_slow_ && !HasFailed(); }
-  // Both are true also before the first handshake.
+  // True also before the first handshake.
   bool MayServeFollowerReads() const { return serves_follower_reads_; }
-  bool MayServeLeaderlessReads() const {
-    return serves_follower_reads_ && (!is_established_ || hello_extension_.has_value());
-  }
   // Returns whether the node's latest results had protocol::kFollowerReadyFlag.
   bool IsFollowerReady() const { return is_follower_ready_; }
   // Returns whether the last failure was one that a retry does not resolve.
@@ -140,10 +133,6 @@ class NodeLink final : private ConnectionHandler {
                     std::string_view payload);
   bool HandleError(uint32_t tag, std::string_view body);
 
-  // Establishes the link if the node is of the client's cluster, and fails it otherwise.
-  void FinishHandshake(std::string_view cluster_id);
-  // A handler may destroy only its own connection, so HandleTimers() calls this.
-  void PollClusterIdQuery();
   // Fails the link, and returns false, unless the node is of the client's cluster.
   bool CheckClusterId(std::string_view cluster_id);
   uint64_t ComputeClockOffset(uint64_t node_time_ms) const;
@@ -162,14 +151,11 @@ class NodeLink final : private ConnectionHandler {
   std::optional<MapVersion> routes_request_;
 
   std::unique_ptr<Connection> connection_;
-  uint64_t node_clock_offset_ms_ = 0;  // By the latest handshake.
-  std::unique_ptr<ClusterIdQuery> cluster_id_query_;
-  bool is_awaiting_cluster_id_ = false;  // Otherwise that query is of a closed connection.
   bool is_established_ = false;
   bool is_awaiting_routes_ = false;
   bool serves_follower_reads_ = true;
   bool is_follower_ready_ = false;
-  std::optional<protocol::HelloExtension> hello_extension_;  // If the node accepts RequestTiming.
+  protocol::HelloExtension hello_extension_;
   bool is_slow_ = false;
   // Since the last HandleTimers(). A flag saves a clock read per reply.
   bool has_new_input_ = false;

@@ -44,16 +44,6 @@ class TcpNetwork::TcpConnection final : public Connection {
     }
   }
 
-  // Connects to the socket address that `other` has reached.
-  TcpConnection(const TcpConnection& other, ConnectionHandler& handler)
-      : network_(other.network_),
-        handler_(handler),
-        host_(other.host_),
-        resolution_(other.resolution_),
-        untried_addresses_{other.socket_address_} {
-    HandleFailure({});
-  }
-
   ~TcpConnection() override {
     CloseSocket();
     std::erase(network_.failed_connections_, this);
@@ -72,10 +62,6 @@ class TcpNetwork::TcpConnection final : public Connection {
     if (output.GetContents().empty()) return;
     network_.send_queue_.Add(socket_, output);
     network_.has_new_output_ = true;
-  }
-
-  std::unique_ptr<Connection> ConnectForResp(ConnectionHandler& handler) override {
-    return std::make_unique<TcpConnection>(*this, handler);
   }
 
   // Uses only fields that Flush() does not change.
@@ -137,7 +123,6 @@ class TcpNetwork::TcpConnection final : public Connection {
     CloseSocket();
     for (; !untried_addresses_.empty(); reason = DescribeErrno()) {
       const addrinfo& address = *untried_addresses_.front();
-      socket_address_ = &address;
       untried_addresses_.erase(untried_addresses_.begin());
       socket_ = std::make_shared<SendQueue::Socket>(
           FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
@@ -262,7 +247,6 @@ class TcpNetwork::TcpConnection final : public Connection {
   const std::string host_;
   const std::shared_ptr<Resolution> resolution_;
   const size_t attempt_index_ = 0;
-  const addrinfo* socket_address_ = nullptr;  // Of `socket_`.
   std::vector<const addrinfo*> untried_addresses_;
   std::shared_ptr<SendQueue::Socket> socket_;
   bool is_connected_ = false;  // From then on, the send queue has the output and sets EPOLLOUT.

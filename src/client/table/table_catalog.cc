@@ -120,24 +120,6 @@ void WaitForLeaseExpiry(const Client& client) {
   }
 }
 
-// A drop cannot be undone, and cannot delete the rows while a node of release 0.1.0 leads a slot.
-// This reads one page of a sample of the slots. A slot that is unavailable may be back in time.
-void CheckScansAreSupported(Client& client, const TableInfo& info) {
-  constexpr size_t kSlotStride = 61;
-  std::vector<ScanItem> items(kSlotCount / kSlotStride);
-  for (size_t index = 0; index < items.size(); ++index)
-    items[index].cursor.slot = index * kSlotStride;
-  client.ScanBatch({.key_prefix = info.GetKeyPrefix(), .max_key_size = 0, .includes_values = false},
-                   items, std::chrono::seconds(1));
-  for (const ScanItem& item : items) {
-    if (item.status == Status::kOk || item.status == Status::kTimeout) continue;
-    throw TableError(TableError::Code::kRequestFailed,
-                     fmt::format("table \"{}\" was not dropped, because a scan failed: {}",
-                                 info.schema.name, DescribeStatus(item.status)),
-                     item.status);
-  }
-}
-
 // A put that does not see this mark has arrived before the scan of the rows. Any other put deletes
 // its rows itself.
 void MarkTablesAsUnused(Client& client, std::string_view name, std::span<const TableInfo> tables) {
@@ -325,7 +307,6 @@ std::vector<TableInfo> DropTable(Client& client, std::string_view name) {
     if (dropped_tables.empty()) {
       TableInfo* const info = transaction.shard.FindCurrentTable(name);
       if (info == nullptr) ThrowNotFound(name);
-      CheckScansAreSupported(client, *info);
       info->is_dropped = true;
       info->is_importing = false;
       if (!transaction.Commit()) continue;

@@ -16,11 +16,11 @@ class LinkQuality {
     loss_rounds_ <<= 1;
   }
 
-  void RecordPeriodicHeartbeat(const Heartbeat::Extension& extension) {
-    if (extension.round_index <= peer_round_index_) return;
-    if (peer_round_index_ != 0 && extension.round_index > peer_round_index_ + 1) loss_rounds_ |= 1;
-    peer_round_index_ = extension.round_index;
-    peer_loss_count_ = extension.loss_count;
+  void RecordPeriodicHeartbeat(const Heartbeat& heartbeat) {
+    if (heartbeat.round_index <= peer_round_index_) return;
+    if (peer_round_index_ != 0 && heartbeat.round_index > peer_round_index_ + 1) loss_rounds_ |= 1;
+    peer_round_index_ = heartbeat.round_index;
+    peer_loss_count_ = heartbeat.loss_count;
   }
 
   uint8_t GetLossCount() const { return std::popcount(loss_rounds_); }

@@ -5,7 +5,6 @@
 #include "base/instrumentation.h"
 #include "control/membership/clock_voters.h"
 #include "control/placement/slot_rules.h"
-#include "protocol/feature_level.h"
 
 namespace slotkv::control {
 namespace {
@@ -245,8 +244,8 @@ void PeerMonitor::SendClockConfirmationRound() {
 }
 
 void PeerMonitor::RecordClockSample(Member sender, const Heartbeat& answer) {
-  replication::ClusterClock::Sample sample{sender.incarnation, answer.echo_time, answer.send_time};
-  if (answer.extension) sample.unix_time_ms = answer.extension->unix_time_ms;
+  const replication::ClusterClock::Sample sample{sender.incarnation, answer.echo_time,
+                                                 answer.send_time, answer.unix_time_ms};
   leases_.GetClusterClock().RecordSample(sender.node, sample, loop_.GetUnixTimeMs(),
                                          loop_.GetTime());
 }
@@ -258,23 +257,19 @@ void PeerMonitor::SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind) {
                       .map_version = map_->version,
                       .kind = kind,
                       .is_controlling = is_controlling_,
-                      .hears_controller = HearsController()};
+                      .hears_controller = HearsController(),
+                      .unix_time_ms = loop_.GetUnixTimeMs(),
+                      .round_index = round_index_,
+                      .loss_count = peer.link_quality.GetLossCount(),
+                      .hears_second_witness = hears_second_witness_,
+                      .is_witness = is_witness_};
   if (echo_time) {
     leases_.RecordSupportGiven(node, heartbeat.send_time);
     heartbeat.echo_incarnation = peer.incarnation;
     heartbeat.echo_time = *echo_time;
   }
-  const protocol::NodeInfo* const info = map_->FindNode(node);
-  if (info != nullptr && GetFeatureLevel(*info) >= protocol::FeatureLevel::kThirdRelease) {
-    heartbeat.extension = {
-        .unix_time_ms = loop_.GetUnixTimeMs(),
-        .commit_offer_id = leases_.GetCommitOfferId(node),
-        .round_index = round_index_,
-        .loss_count = peer.link_quality.GetLossCount(),
-        .hears_second_witness = static_cast<uint8_t>(hears_second_witness_),
-        .is_witness = static_cast<uint8_t>(is_witness_),
-        .has_confirmed_map = static_cast<uint8_t>(heartbeat.send_time < map_confirmation_expiry_)};
-  }
+  heartbeat.commit_offer_id = leases_.GetCommitOfferId(node);
+  heartbeat.has_confirmed_map = heartbeat.send_time < map_confirmation_expiry_;
   ++sent_heartbeat_count_;
   SendMessage(transport_, node, heartbeat);
 }
@@ -295,13 +290,11 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
   }
   Peer& peer = entry->second;
   peer.hears_controller = heartbeat.hears_controller;
-  peer.is_witness = !heartbeat.extension || heartbeat.extension->is_witness != 0;
-  // Release 0.2.0 cannot say so, and its last voter must not wait during an upgrade.
-  peer.hears_second_witness =
-      !heartbeat.extension || heartbeat.extension->hears_second_witness != 0;
-  peer.has_confirmed_map = heartbeat.extension && heartbeat.extension->has_confirmed_map != 0;
-  if (heartbeat.extension && heartbeat.kind == HeartbeatKind::kPeriodic) {
-    peer.link_quality.RecordPeriodicHeartbeat(*heartbeat.extension);
+  peer.is_witness = heartbeat.is_witness;
+  peer.hears_second_witness = heartbeat.hears_second_witness;
+  peer.has_confirmed_map = heartbeat.has_confirmed_map;
+  if (heartbeat.kind == HeartbeatKind::kPeriodic) {
+    peer.link_quality.RecordPeriodicHeartbeat(heartbeat);
   }
   if (is_answer && heartbeat.echo_time > peer.answered_time) {
     peer.answered_time = heartbeat.echo_time;
@@ -310,10 +303,8 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
         heartbeat.map_version >= map_->version) {
       shared_map_ = map_;
     }
-    if (heartbeat.extension) {
-      leases_.RecordUnixTime(sender.node, heartbeat.extension->unix_time_ms, heartbeat.echo_time);
-      leases_.RecordCommitOfferId(sender.node, heartbeat.extension->commit_offer_id, now);
-    }
+    leases_.RecordUnixTime(sender.node, heartbeat.unix_time_ms, heartbeat.echo_time);
+    leases_.RecordCommitOfferId(sender.node, heartbeat.commit_offer_id, now);
     RecordClockSample(sender, heartbeat);
     if (applied_version_ >= sender.incarnation) {
       leases_.RecordHeartbeatReply(sender.node, heartbeat.echo_time);

@@ -6,7 +6,6 @@
 
 #include "base/instrumentation.h"
 #include "control/membership/data_nodes.h"
-#include "protocol/feature_level.h"
 
 namespace slotkv::control {
 namespace {
@@ -59,28 +58,8 @@ void Registrar::StartAttempt() {
   if (!replica_.IsInitialized()) return attempt_timer_->Start(kLoadPollInterval);
   metadata_.RefreshMap([this](const absl::Status& status) {
     if (is_stopped_) return;
-    if (status.ok()) return CheckReleases();
+    if (status.ok()) return CheckAdmission();
     stopped_incarnation_ = 0;  // A paused process may resume during an outage of etcd.
-    attempt_timer_->Start(kRetryDelay);
-  });
-}
-
-// Release 0.1.0 takes the entries of this one for damage.
-void Registrar::CheckReleases() {
-  std::vector<NodeId> nodes;
-  for (const auto& [node, info] : replica_.GetMap()->nodes) {
-    if (node != node_ && GetFeatureLevel(info) == protocol::FeatureLevel::kFirstRelease) {
-      nodes.push_back(node);
-    }
-  }
-  if (nodes.empty()) return CheckAdmission();
-  probe_.ProbeNodes(*replica_.GetMap(), nodes, [this](const std::set<NodeId>& running_nodes) {
-    if (is_stopped_) return;
-    if (running_nodes.empty()) return CheckAdmission();
-    if (std::exchange(awaited_old_nodes_, running_nodes) != running_nodes) {
-      spdlog::warn("node {}: waiting until nodes {} of release 0.1.0 have stopped or run 0.2.0",
-                   node_, fmt::join(running_nodes, ", "));
-    }
     attempt_timer_->Start(kRetryDelay);
   });
 }

@@ -24,7 +24,6 @@ class Registrar {
 
  private:
   void StartAttempt();
-  void CheckReleases();
   void CheckAdmission();
   void ProbePredecessor(const protocol::NodeInfo& predecessor);
   void CommitRegistration(Incarnation replaced_incarnation);
@@ -41,7 +40,6 @@ class Registrar {
   // The registration token of the last process that stored a map in this data directory.
   std::optional<uint64_t> stored_token_;
   Incarnation stopped_incarnation_ = 0;  // A probe found that it is not running.
-  std::set<NodeId> awaited_old_nodes_;   // Those that the log has named.
   Incarnation awaited_incarnation_ = 0;  // The wait for its end has been logged.
   int conflict_count_ = 0;
   bool is_stopped_ = false;

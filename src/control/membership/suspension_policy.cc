@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/instrumentation.h"
-#include "protocol/feature_level.h"
 
 namespace slotkv::control {
 namespace {
@@ -82,9 +81,6 @@ void SuspensionPolicy::RecordSlotReports(std::span<const protocol::SlotReport> r
 }
 
 Instant SuspensionPolicy::UpdateNodeStates(SlotMap& map, Instant now) {
-  if (protocol::GetClusterFeatureLevel(map) < protocol::FeatureLevel::kThirdRelease) {
-    return Instant::max();
-  }
   std::erase_if(records_, [&](const auto& entry) {
     const auto& [member, record] = entry;
     return !map.IsCurrent(member) ||

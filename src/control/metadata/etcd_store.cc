@@ -64,16 +64,6 @@ class EtcdClient {
     StartTransfer(call, now);
   }
 
-  // The response has the endpoint's Unix time in seconds as "date".
-  void StartDateCall(size_t endpoint_index, ResponseCallback on_done, Instant now) {
-    StartTransfer(calls_.emplace_back(Call{.path = kMemberListPath,
-                                           .request = "{}",
-                                           .endpoint_index = endpoint_index,
-                                           .on_done = std::move(on_done),
-                                           .returns_date = true}),
-                  now);
-  }
-
   // Transfers what it can without blocking, and completes the calls that ended or timed out.
   void Poll(Instant now) {
     int count = 0;
@@ -99,7 +89,6 @@ class EtcdClient {
     std::string request;
     size_t endpoint_index = 0;
     ResponseCallback on_done;  // Null once the call has timed out.
-    bool returns_date = false;
     Stage stage = Stage::kFirstAttempt;
     std::string credentials;  // The request of kAuthentication.
 
@@ -202,11 +191,6 @@ class EtcdClient {
       if (status.ok()) return false;
       response = status;
     }
-    if (curl_header* date = nullptr;
-        call.returns_date && response.ok() &&
-        curl_easy_header(call.handle.get(), "Date", 0, CURLH_HEADER, -1, &date) == CURLHE_OK) {
-      response = json{{"date", curl_getdate(date->value, nullptr)}};
-    }
     CompleteCall(call, response);
     return true;
   }
@@ -238,7 +222,7 @@ class EtcdClient {
     ResponseCallback on_done = std::exchange(call.on_done, nullptr);
     if (response.ok()) return on_done(response);
     const absl::Status& status = response.status();
-    if (!absl::IsResourceExhausted(status) && !call.returns_date) {
+    if (!absl::IsResourceExhausted(status)) {
       endpoint_index_ = (call.endpoint_index + 1) % endpoints_.size();
       // A token contains a Raft index. A rebuilt etcd waits for that index and never answers.
       token_.clear();
@@ -307,25 +291,6 @@ class EtcdStore final : public GatewayStore {
       : GatewayStore(std::move(endpoints), std::move(access), kMinEtcdTimeout),
         loop_(loop),
         timer_(loop.CreateTimer([this] { Poll(); })) {}
-
-  void ReadMemberTimes(Callback<void(const MemberTimes&)> on_done) override {
-    const size_t count = GetClient().GetEndpoints().size();
-    const auto state = std::make_shared<std::pair<MemberTimes, decltype(on_done)>>(
-        MemberTimes{}, std::move(on_done));
-    const auto record_time = [this, state, count](const Response& response) {
-      auto& [times, on_all_done] = *state;
-      times.emplace_back();
-      if (response.ok() && response->contains("date")) {
-        times.back() = {std::chrono::seconds(response->at("date").get<int64_t>()), loop_.GetTime()};
-      }
-      if (times.size() == count) on_all_done(times);
-    };
-    last_start_time_ = loop_.GetTime();
-    for (size_t index = 0; index < count; ++index) {
-      GetClient().StartDateCall(index, record_time, last_start_time_);
-    }
-    timer_->Start(0ms);
-  }
 
  private:
   void SendRequest(const char* path, std::string request, ResponseCallback on_done) override {

@@ -8,7 +8,6 @@
 #include "base/instrumentation.h"
 #include "control/metadata/map_merge.h"
 #include "control/placement/slot_rules.h"
-#include "protocol/feature_level.h"
 
 namespace slotkv::control {
 namespace {
@@ -38,9 +37,7 @@ std::set<NodeId> ListMissingWitnesses(const StoredMap& stored) {
     }
   }
   // A voter may have formed later configurations with any node, and lost its record of them.
-  // A node of an earlier release does not list itself as empty, and drops the list.
-  if (protocol::GetClusterFeatureLevel(*stored.map) < protocol::FeatureLevel::kThirdRelease ||
-      std::ranges::any_of(stored.fence.empty_nodes,
+  if (std::ranges::any_of(stored.fence.empty_nodes,
                           [&](NodeId node) { return nodes.contains(node); })) {
     for (const auto& [node, info] : stored.map->nodes) nodes.insert(node);
   }

@@ -47,12 +47,6 @@ struct TransactionResult {
   std::vector<KeyValue> values;  // Of all reads, each in key order.
 };
 
-struct MemberTime {
-  std::chrono::seconds unix_time;
-  Instant read_time;
-};
-using MemberTimes = std::vector<std::optional<MemberTime>>;  // nullopt for a failed endpoint.
-
 class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
@@ -67,8 +61,6 @@ class MetadataStore {
   // Reads a clock in whole seconds that advances only while one leader of etcd runs, and goes back
   // at an election. Calls `on_done` as Execute() does.
   virtual void ReadUptime(Callback<void(absl::StatusOr<Duration>)> on_done) = 0;
-  // Optional. Reads the wall clock of each endpoint.
-  virtual void ReadMemberTimes(Callback<void(const MemberTimes&)> on_done) { on_done({}); }
 };
 
 }  // namespace slotkv::control

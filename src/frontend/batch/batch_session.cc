@@ -5,7 +5,6 @@
 #include "base/check.h"
 #include "frontend/batch/frame_prefetch.h"
 #include "frontend/core.h"
-#include "protocol/feature_level.h"
 #include "protocol/routing_table.h"
 
 namespace slotkv::frontend {
@@ -457,14 +456,8 @@ void BatchSession::ExecuteHello(std::string_view password) {
                      .flags = serves_followers ? protocol::kFollowerReadsFlag : uint8_t{0},
                      .tag = header_.tag};
   std::string body(AsBytes(reply));
-  if (header_.item_count >= protocol::kTimingRevision) {
-    header.flags |= protocol::kTimingFlag;
-    AppendFixed(body, protocol::HelloExtension{core_.GetNode().options.clock_id});
-    body += core_.GetMap().cluster_id;
-    if (protocol::GetClusterFeatureLevel(core_.GetMap()) >= protocol::FeatureLevel::kThirdRelease) {
-      header.flags |= protocol::kAllNodesIdentifiedFlag;
-    }
-  }
+  AppendFixed(body, protocol::HelloExtension{core_.GetNode().options.clock_id});
+  body += core_.GetMap().cluster_id;
   header.body_size = body.size();
   connection_.GetStream().Write(AsBytes(header));
   connection_.GetStream().Write(body);
@@ -507,11 +500,8 @@ BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
 
 inline BatchSession::Result BatchSession::GetWriteResult(const WritePart& write) const {
   if (write.status == KeyStatus::kMoved) return GetMovedResult(write.slot, write.leader);
-  // A later leader of release 0.2.0 ignores the logged refusal, and may append an earlier attempt.
-  const bool is_final_refusal =
-      write.is_retry &&
-      (write.status == KeyStatus::kDiskFull || write.status == KeyStatus::kIndexFull) &&
-      protocol::GetClusterFeatureLevel(core_.GetMap()) >= protocol::FeatureLevel::kThirdRelease;
+  const bool is_final_refusal = write.is_retry && (write.status == KeyStatus::kDiskFull ||
+                                                   write.status == KeyStatus::kIndexFull);
   return {.status = write.status,
           .accepted_timestamp_ms = write.accepted_timestamp_ms,
           .flags = is_final_refusal ? protocol::kFinalRefusalFlag : uint8_t{0}};

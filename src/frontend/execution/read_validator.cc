@@ -65,10 +65,6 @@ Instant ReadValidator::RequestConfirmation(const ReadClaim& claim, Instant now) 
 Instant ReadValidator::QueueRequest(NodeId node, Instant arrival_time, Instant now) {
   if (node >= voters_.size()) voters_.resize(node + 1);
   Voter& voter = voters_[node];
-  if (voter.uses_heartbeats &&
-      gate_.GetLeases().GetReceivedSupportTime(node) >= voter.wait_start_time) {
-    voter.wait_start_time = Instant::max();
-  }
   const bool is_in_flight =
       voter.request_time > arrival_time && now < voter.request_time + kHedgeDelay;
   if (!is_in_flight && !std::exchange(voter.is_queued, true)) {
@@ -85,8 +81,7 @@ void ReadValidator::SendQueuedRequests() {
     voter.is_queued = false;
     voter.request_time = now;
     voter.wait_start_time = std::min(voter.wait_start_time, now);
-    voter.uses_heartbeats = !channel_.SendConfirmationRequest(node, now);
-    if (voter.uses_heartbeats) node_.confirmation.Send(loop_);
+    channel_.SendConfirmationRequest(node, now);
   }
   stats_.confirmation_count.Add(queued_nodes_.size());
   queued_nodes_.clear();

@@ -62,7 +62,6 @@ class ReadValidator {
     Instant request_time = Instant::min();     // Of the latest request.
     Instant wait_start_time = Instant::max();  // No unanswered request is older.
     bool is_queued = false;
-    bool uses_heartbeats = false;  // It runs release 0.2.0.
   };
 
   bool HasConfirmed(NodeId node, const ReadClaim& claim) const {

@@ -15,9 +15,6 @@ using std::chrono::milliseconds;
 constexpr Duration kMaxError = kWallClockTolerance / 2;
 // A peer's monotonic clock may gain this much on its anchor before that counts as a pause.
 constexpr Duration kMaxUndetectedPause = milliseconds(100);
-// The delay of a probe is not part of Verdict::max_delay, and must not outvote a correct clock.
-constexpr Duration kMaxProbeDelay = milliseconds(400);
-static_assert(kMaxProbeDelay < kMaxError);
 // The monotonic votes would keep the error of an agreement among samples with a longer delay.
 constexpr Duration kMaxAgreementDelay = milliseconds(250);
 constexpr Duration kUpdateInterval = milliseconds(50);
@@ -91,24 +88,17 @@ void ClusterClock::RecordSample(NodeId node, const Sample& sample, uint64_t wall
   peer.request_time = sample.request_time;
   peer.delay = now - sample.request_time;
   peer.monotonic_offset = sample.monotonic_time - now;
-  peer.needs_probe = !sample.unix_time_ms;
 
-  const std::optional<Probe> probe = std::exchange(peer.probe, std::nullopt);
   if (was_silent || peer.monotonic_offset - peer.anchor > kMaxUndetectedPause) {
     if (!was_silent) SLOTKV_PROBE("replication.monotonic_clock_jump");
     anchors_[node].anchor.store(Duration::min());
     peer.anchor = Duration::max();
     peer.anchor_time = now;
-  } else if (probe && probe->delay + (peer.anchor - peer.monotonic_offset) <= kMaxProbeDelay) {
-    // Neither monotonic clock has jumped around the probe.
-    peer.wall_base = probe->wall_offset - peer.anchor;
   }
   peer.anchor = std::min(peer.anchor, sample.monotonic_time - sample.request_time);
-  if (sample.unix_time_ms) {
-    peer.wall_base = ComputeOffset(*sample.unix_time_ms, sample.monotonic_time);
-  }
+  peer.wall_base = ComputeOffset(sample.unix_time_ms, sample.monotonic_time);
 
-  if (!was_current || probe || peer.anchor_time == now || now >= next_update_time_) {
+  if (!was_current || peer.anchor_time == now || now >= next_update_time_) {
     UpdateVerdict(ComputeOffset(wall_time_ms, now), now);
   }
   if (!IsConfirmation(node, sample, now)) return;
@@ -120,21 +110,6 @@ void ClusterClock::RecordSample(NodeId node, const Sample& sample, uint64_t wall
           ComputeBounds(Scope::kHeartbeatPeers, Duration::max(), get_confirmed_time, now)) {
     quorum_confirmed_time_.store(Instant(times->lower));
   }
-}
-
-void ClusterClock::RecordProbe(NodeId node, uint64_t unix_time_ms, Instant request_time,
-                               Instant now) {
-  if (const auto entry = peers_.find(node); entry != peers_.end()) {
-    entry->second.probe = {ComputeOffset(unix_time_ms, now), now - request_time};
-  }
-}
-
-std::vector<NodeId> ClusterClock::ListPeersToProbe(Instant now) const {
-  std::vector<NodeId> nodes;
-  for (const auto& [node, peer] : peers_) {
-    if (peer.needs_probe && IsCurrent(peer, now)) nodes.push_back(node);
-  }
-  return nodes;
 }
 
 std::vector<NodeId> ClusterClock::ListVotersToPoll(uint32_t round_index, Instant now) const {

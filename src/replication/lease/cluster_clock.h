@@ -70,7 +70,7 @@ class ClusterClock {
     Incarnation incarnation = 0;
     Instant request_time;
     Instant monotonic_time;
-    std::optional<uint64_t> unix_time_ms;  // Release 0.2.0 states none.
+    uint64_t unix_time_ms = 0;
   };
 
   // `rack_sizes` has the number of running nodes in each rack of the cluster, by `rack_id`. The
@@ -79,10 +79,6 @@ class ClusterClock {
   void SetVoters(std::span<const Voter> voters, std::vector<uint32_t> rack_sizes);
   // In every method, `wall_time_ms` is the time of this node's wall clock at `now`.
   void RecordSample(NodeId node, const Sample& sample, uint64_t wall_time_ms, Instant now);
-  // Records the time that `node` has stated since `request_time`, for its samples that have none.
-  void RecordProbe(NodeId node, uint64_t unix_time_ms, Instant request_time, Instant now);
-  // Returns the voters that answer heartbeats without a time.
-  std::vector<NodeId> ListPeersToProbe(Instant now) const;
   // Returns the voters to ask for a sample in this round of heartbeats, beside the heartbeat peers.
   std::vector<NodeId> ListVotersToPoll(uint32_t round_index, Instant now) const;
 
@@ -143,11 +139,6 @@ class ClusterClock {
     uint32_t has_all_votes = 0;  // Also of the nodes that are marked down.
   };
 
-  struct Probe {
-    Duration wall_offset;
-    Duration delay;
-  };
-
   struct Peer {
     bool IsInScope(Scope scope) const {
       return voter.is_heartbeat_peer || scope == Scope::kAllVoters;
@@ -165,8 +156,6 @@ class ClusterClock {
     // Its Unix time minus its monotonic time: by its wall clock, and by the last agreement.
     std::optional<Duration> wall_base;
     std::optional<Duration> agreed_base;
-    std::optional<Probe> probe;  // Recorded since the last sample.
-    bool needs_probe = false;
   };
 
   struct SharedAnchor {

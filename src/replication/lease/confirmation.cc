@@ -4,7 +4,6 @@
 
 #include "base/bytes.h"
 #include "base/instrumentation.h"
-#include "protocol/feature_level.h"
 #include "replication/messages.h"
 
 namespace slotkv::replication {
@@ -52,17 +51,15 @@ bool ConfirmationExchange::HandleMessage(const io::PeerSender& sender, std::stri
   return true;
 }
 
-bool ConfirmationExchange::SendConfirmationRequest(NodeId node, Instant now) {
+void ConfirmationExchange::SendConfirmationRequest(NodeId node, Instant now) {
   const protocol::NodeInfo* const info = map_ == nullptr ? nullptr : map_->FindNode(node);
-  if (info == nullptr) return true;
-  if (protocol::GetFeatureLevel(*info) < protocol::FeatureLevel::kThirdRelease) return false;
+  if (info == nullptr) return;
   const ConfirmationMessage request{.header = {MessageType::kConfirmationRequest},
                                     .request_time_ns = now.time_since_epoch().count(),
                                     .incarnation = self_.incarnation};
   // Between nodes of equal size, replication uses the same connection.
   const auto peer_core = static_cast<LoopIndex>(core_ % info->core_count);
   host_.GetLink({node, peer_core}).Send(AsBytes(request), {});
-  return true;
 }
 
 bool ConfirmationExchange::IsClockConfirmed(std::span<const NodeId> voters,

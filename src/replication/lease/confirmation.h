@@ -28,8 +28,8 @@ class ConfirmationChannel {
 
   // Call it before the loops start. `handler` receives each confirmation.
   virtual void SetConfirmationHandler(Handler handler) = 0;
-  // The request may be lost. Returns false if `node` runs release 0.2.0, whose cores do not answer.
-  virtual bool SendConfirmationRequest(NodeId node, Instant now) = 0;
+  // The request may be lost.
+  virtual void SendConfirmationRequest(NodeId node, Instant now) = 0;
 };
 
 class ConfirmationExchange final : public ConfirmationChannel {
@@ -52,7 +52,7 @@ class ConfirmationExchange final : public ConfirmationChannel {
   bool IsClockConfirmed(std::span<const NodeId> voters, Instant arrival_time) const;
 
   void SetConfirmationHandler(Handler handler) override { handler_ = std::move(handler); }
-  bool SendConfirmationRequest(NodeId node, Instant now) override;
+  void SendConfirmationRequest(NodeId node, Instant now) override;
 
  private:
   struct Reply {

@@ -19,8 +19,7 @@ std::optional<FollowerCommitter::Group> FollowerCommitter::FindGroup(
   const auto& voters = assignment.active.voters;
   const Member self = core_.cluster.GetSelf();
   if (voters.size() != protocol::kReplicaCount || (voters[1] != self && voters[2] != self) ||
-      !assignment.recovery_sources.empty() ||
-      !core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
+      !assignment.recovery_sources.empty()) {
     return std::nullopt;
   }
   const Group group{voters[0], voters[voters[1] == self ? 2 : 1]};

@@ -223,7 +223,7 @@ void GrantHolder::RenewLeaseForReads(HeldLease& lease) const {
 }
 
 void GrantHolder::RecordLeaderClock(HeldLease& lease, uint64_t unix_time_ms) const {
-  if (unix_time_ms == 0 || SLOTKV_PLANTED_BUG("expire_by_follower_clock")) {
+  if (SLOTKV_PLANTED_BUG("expire_by_follower_clock")) {
     unix_time_ms = core_.host.GetUnixTimeMs();
   }
   // The leader has read its clock between the request and now, and rounded down.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "protocol/feature_level.h"
 
 namespace slotkv::replication {
 namespace {
@@ -40,8 +39,7 @@ bool TickJointQuorum(const CoreServices& core, Replica& replica) {
   Leadership& leadership = *replica.GetLeadership();
   const protocol::SlotAssignment& assignment = core.cluster.GetAssignment(replica.slot);
   // The seal of a recovery does not rely on the active voters.
-  if (!IsEpochPending(assignment, replica) || !assignment.recovery_sources.empty() ||
-      !core.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
+  if (!IsEpochPending(assignment, replica) || !assignment.recovery_sources.empty()) {
     return false;
   }
   if (leadership.activation_tick_count < kActivationTimeoutTickCount) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "protocol/feature_level.h"
 #include "replication/write/write_outcome.h"
 
 namespace slotkv::replication {
@@ -161,12 +160,6 @@ bool ReplicaDisposal::ConfirmOtherHolders(const Replica& replica) {
   for (const Member voter : core_.cluster.GetAssignment(replica.slot).active.voters) {
     if (voter.node == core_.cluster.GetSelf().node || voter.node == replica.GetLeader().node ||
         protocol::ContainsNode(GetConfirmedHolders(replica), voter.node)) {
-      continue;
-    }
-    // Release 0.2.0 does not answer, but the process that was activated has held its log since.
-    const protocol::SlotMap& map = core_.cluster.GetMap();
-    if (map.IsResponsive(voter) &&
-        GetFeatureLevel(*map.FindNode(voter.node)) < protocol::FeatureLevel::kThirdRelease) {
       continue;
     }
     are_all_confirmed = false;

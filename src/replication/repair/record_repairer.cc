@@ -5,7 +5,6 @@
 #include <string>
 
 #include "base/instrumentation.h"
-#include "protocol/feature_level.h"
 
 namespace slotkv::replication {
 namespace {
@@ -93,10 +92,7 @@ void RecordRepairer::HandleMessage(Member sender, const MessageHeader& header,
 }
 
 Member RecordRepairer::SelectSource(const Replica& replica, uint32_t attempt_index) const {
-  if (!core_.cluster.HasMap() || replica.NeedsCopy() ||
-      !core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
-    return {};
-  }
+  if (!core_.cluster.HasMap() || replica.NeedsCopy()) return {};
   if (!replica.IsLeader()) return replica.GetLeader();
   if (!replica.IsServing()) return {};
   absl::InlinedVector<Member, protocol::kReplicaCount> voters;

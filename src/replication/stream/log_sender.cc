@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "protocol/feature_level.h"
 #include "replication/lease/grantor.h"
 #include "replication/stream/follower_messages.h"
 
@@ -18,8 +17,7 @@ constexpr Sequence kMaxAwaitedReplayEntryCount = 100;
 
 // A learner to which nothing is being sent is also asked to reserve space for the slot.
 void ProbeFollower(Replica& replica, Progress& progress) {
-  if (progress.IsVoter() || progress.GetMode() != Mode::kProbing ||
-      progress.GetFeatureLevel() < protocol::FeatureLevel::kThirdRelease) {
+  if (progress.IsVoter() || progress.GetMode() != Mode::kProbing) {
     return SendProbe(replica, progress);
   }
   const AppendMessage probe{.header = MakeHeader(MessageType::kPlacementProbe, replica),
@@ -62,8 +60,7 @@ void LogSender::UpdateFollowers(Replica& replica, const protocol::SlotAssignment
     if (member.node == core_.cluster.GetSelf().node || leadership.FindProgress(member) != nullptr)
       continue;
     Progress& progress = leadership.AddFollower(
-        {member, *core_.peers.FindPeer(member.node, replica.slot), configuration.HasVoter(member),
-         GetFeatureLevel(*core_.cluster.GetMap().FindNode(member.node))});
+        {member, *core_.peers.FindPeer(member.node, replica.slot), configuration.HasVoter(member)});
     if (leadership.IsReplicating()) ProbeFollower(replica, progress);
     core_.sweeps.ScheduleRetry(replica);
   }

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/types.h"
-#include "protocol/feature_level.h"
 #include "replication/stream/lag_tracker.h"
 #include "replication/stream/peer.h"
 
@@ -23,13 +22,12 @@ class Progress {
   };
 
   // Starts in kProbing.
-  Progress(Member member, Peer& peer, bool is_voter, protocol::FeatureLevel feature_level)
-      : member_(member), peer_(&peer), is_voter_(is_voter), feature_level_(feature_level) {}
+  Progress(Member member, Peer& peer, bool is_voter)
+      : member_(member), peer_(&peer), is_voter_(is_voter) {}
 
   Member GetMember() const { return member_; }
   Peer& GetPeer() const { return *peer_; }
   bool IsVoter() const { return is_voter_; }
-  protocol::FeatureLevel GetFeatureLevel() const { return feature_level_; }
   // A suspended learner is not promoted, and no writer waits for it.
   bool IsSuspended() const { return is_suspended_; }
   void SetSuspended(bool is_suspended);
@@ -61,8 +59,7 @@ class Progress {
   Sequence GetNextSequence() const { return next_sequence_; }
   // Returns whether a stream may carry the entry at `sequence`.
   bool CanStream(Sequence sequence) const {
-    return mode_ == Mode::kStreaming && next_sequence_ == sequence &&
-           feature_level_ >= protocol::FeatureLevel::kThirdRelease;
+    return mode_ == Mode::kStreaming && next_sequence_ == sequence;
   }
   void RecordSentEntry() { ++next_sequence_; }
   Sequence GetDurableSequence() const { return durable_sequence_; }
@@ -99,7 +96,6 @@ class Progress {
   bool is_voter_;
   bool is_suspended_ = false;
   Mode mode_ = Mode::kProbing;
-  protocol::FeatureLevel feature_level_;
   bool is_reported_ready_ = false;
   bool has_needed_copy_ = false;
   bool has_had_sequential_replay_ = false;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "protocol/feature_level.h"
 #include "replication/lease/read_gate.h"
 
 namespace slotkv::replication {
@@ -183,10 +182,7 @@ bool VoterHealth::ConfirmShortage(SlotId slot) {
   const auto is_full = [&](Member voter) {
     return map.IsLive(voter) && protocol::IsSpaceShortage(map.nodes.at(voter.node).impairment);
   };
-  if (std::ranges::any_of(map.GetAssignment(slot).active.voters, is_full) ||
-      !core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
-    return true;
-  }
+  if (std::ranges::any_of(map.GetAssignment(slot).active.voters, is_full)) return true;
   const Instant now = core_.host.GetTime();
   if (std::exchange(last_shortage_time_, now) < now - kMaxShortageGap) shortage_start_time_ = now;
   return now - shortage_start_time_ >= kShortageDecisionTimeout;

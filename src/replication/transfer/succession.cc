@@ -96,8 +96,6 @@ void SuccessorWarmer::HandleCacheFill(Replica& replica, const CommitNotice& mess
 }
 
 CacheState SuccessorWarmer::PollCacheState(const Progress& successor) const {
-  if (successor.GetFeatureLevel() < protocol::FeatureLevel::kThirdRelease)
-    return CacheState::kPartial;
   return successor.GetPeer().cache_state.PollState(successor.GetPeer(), core_.host.GetTime());
 }
 

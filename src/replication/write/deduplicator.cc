@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "replication/write/second_release_entry.h"
 
 namespace slotkv::replication {
 namespace {
@@ -57,12 +56,11 @@ Instant Deduplicator::FreeIndexes(Instant now) {
 
 std::optional<protocol::EntryType> Deduplicator::FindUncommittedOutcome(
     const Replica& replica, protocol::RequestId request) {
-  const RequestMatcher matcher(request);
   const storage::SlotLogState log = replica.GetLogState();
   if (log.last.sequence - log.committed.sequence <= kMaxLinearSearchLength) {
     std::optional<protocol::EntryType> outcome;
     VisitUncommittedRequests(replica, 0, [&](uint64_t nonce, Sequence, protocol::EntryType type) {
-      if (const auto match = matcher.MatchEntry(nonce, type)) outcome = match;
+      if (nonce == request.nonce) outcome = type;
     });
     return outcome;
   }
@@ -71,7 +69,7 @@ std::optional<protocol::EntryType> Deduplicator::FindUncommittedOutcome(
                            [&](uint64_t nonce, Sequence sequence, protocol::EntryType type) {
                              indexes.uncommitted.Add(nonce, {sequence, type});
                            });
-  const std::optional<NonceIndex::Outcome> outcome = indexes.uncommitted.Find(matcher);
+  const std::optional<NonceIndex::Outcome> outcome = indexes.uncommitted.Find(request.nonce);
   if (!outcome || outcome->order <= log.committed.sequence) return std::nullopt;
   return outcome->type;
 }

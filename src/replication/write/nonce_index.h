@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "replication/write/second_release_entry.h"
+#include "protocol/mutation.h"
 
 namespace slotkv::replication {
 
@@ -25,16 +25,10 @@ class NonceIndex {
     if (outcome.order > known.order) known = outcome;
   }
 
-  // Returns the latest outcome of the request of `matcher`.
-  std::optional<Outcome> Find(const RequestMatcher& matcher) const {
-    std::optional<Outcome> latest;
-    for (const uint64_t nonce : matcher.GetNonces()) {
-      const auto entry = outcomes_.find(nonce);
-      if (entry != outcomes_.end() && (!latest || entry->second.order > latest->order)) {
-        latest = {entry->second.order, *matcher.MatchEntry(nonce, entry->second.type)};
-      }
-    }
-    return latest;
+  // Returns the latest outcome of the request with `nonce`.
+  std::optional<Outcome> Find(uint64_t nonce) const {
+    const auto entry = outcomes_.find(nonce);
+    return entry == outcomes_.end() ? std::nullopt : std::optional(entry->second);
   }
 
  private:

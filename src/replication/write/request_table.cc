@@ -6,7 +6,6 @@
 
 #include "base/bytes.h"
 #include "base/instrumentation.h"
-#include "replication/write/second_release_entry.h"
 
 namespace slotkv::replication {
 
@@ -34,13 +33,11 @@ void RequestTable::Record(RequestHistory& history, protocol::RequestId request,
 
 std::optional<RequestTable::SearchResult> RequestTable::Search(RequestHistory history,
                                                                protocol::RequestId request) const {
-  const RequestMatcher matcher(request);
   for (size_t length = 0; request.timestamp_ms <= history.max_timestamp_ms; ++length) {
     if (length == kMaxLinearSearchLength) return std::nullopt;
     const Entry* const entry = FindNewestEntry(history);
     if (entry == nullptr) return SearchResult{.may_be_forgotten = true};
-    if (const auto outcome = matcher.MatchEntry(entry->nonce, entry->type))
-      return SearchResult{outcome};
+    if (entry->nonce == request.nonce) return SearchResult{entry->type};
     history = entry->GetPrevious();
   }
   return SearchResult{};
@@ -62,7 +59,7 @@ RequestTable::SearchResult RequestTable::Search(RequestHistory history, protocol
   if (indexed_end == 0 || history.newest_index > indexed_end) index.older = history;
   while (request.timestamp_ms <= index.older.max_timestamp_ms && add_newest_entry(index.older)) {
   }
-  if (const auto outcome = index.nonces.Find(RequestMatcher(request))) return {outcome->type};
+  if (const auto outcome = index.nonces.Find(request.nonce)) return {outcome->type};
   return {.may_be_forgotten = request.timestamp_ms <= index.older.max_timestamp_ms};
 }
 

@@ -7,7 +7,6 @@
 #include "base/instrumentation.h"
 #include "protocol/catalog_key.h"
 #include "replication/stream/replica_prefetch.h"
-#include "replication/write/second_release_entry.h"
 #include "replication/write/write_outcome.h"
 
 namespace slotkv::replication {
@@ -324,9 +323,6 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation
     // If this attempt times out, it is refused as retryable. The next one is then a first attempt
     // again, for which nothing searches, so a retry must not take this failure for its outcome.
     if (!operation.is_retry) entry.request = {};
-    if (!core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
-      entry = EncodeForSecondRelease(entry, operation.slot);
-    }
   }
   operation.position = decision.action == Action::kAppend
                            ? log_sender_.AppendAndSend(*replica, entry, now)
@@ -351,8 +347,7 @@ bool WriteAdmission::DetectHotKey(const Replica& replica, const WriteOperation& 
   if (!key || operation.is_retry) return false;
   const auto hash = static_cast<uint16_t>(ComputeChecksum(*key));
   return std::exchange(last_key_hashes_[replica.slot % last_key_hashes_.size()], hash) == hash &&
-         !replica.appended_writes->IsEmpty() &&
-         core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease);
+         !replica.appended_writes->IsEmpty();
 }
 
 WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instant now) const {
@@ -363,10 +358,7 @@ WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instan
            ((!write->is_retry && deduplicator_.IsNewRequest(replica, *write)) ||
             SLOTKV_PLANTED_BUG("absorb_duplicate"));
   };
-  if (!key || !replica.IsServing() || !is_in_run(run.last) ||
-      !core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
-    return run;
-  }
+  if (!key || !replica.IsServing() || !is_in_run(run.last)) return run;
   // Otherwise each new put would postpone the run until its own confirmation.
   const SlotRoute route = read_gate_.GetRoute(replica.slot);
   while (run.absorbed_count < protocol::kMaxAbsorbedCount && is_in_run(run.last->next) &&

@@ -1,7 +1,6 @@
 #include "replication/write/write_outcome.h"
 
 #include "base/instrumentation.h"
-#include "protocol/feature_level.h"
 
 namespace slotkv::replication {
 namespace {
@@ -26,8 +25,7 @@ void WriteOutcomes::FinishAppendedWrites(Replica& replica, LogPosition position,
 }
 
 void WriteOutcomes::RequestTakeoverNotice(const Replica& replica) const {
-  if (!replica.appended_writes->IsEmpty() && replica.GetLeaderPeer() != nullptr &&
-      core_.cluster.HasFeatureLevel(protocol::FeatureLevel::kThirdRelease)) {
+  if (!replica.appended_writes->IsEmpty() && replica.GetLeaderPeer() != nullptr) {
     SendMessage(*replica.GetLeaderPeer(), MakeHeader(MessageType::kTakeoverRequest, replica));
   }
 }

@@ -9,6 +9,7 @@ import time
 FRAME_HEADER = struct.Struct("<BBBBIII")
 RESULT_HEADER = struct.Struct("<HBBI")
 BATCH_MAGIC = 0xB5
+BATCH_VERSION = 2
 FOLLOWER_READS_FLAG = 1
 NO_NODE = 65535
 SLOT_COUNT = 16384
@@ -28,7 +29,8 @@ def encode_command(*arguments):
     return b"*%d\r\n" % len(arguments) + b"".join(bulk_strings)
 
 
-def encode_frame(frame_type, body=b"", item_count=0, version=1, body_size=None, flags=0):
+def encode_frame(frame_type, body=b"", item_count=0, version=BATCH_VERSION,
+                 body_size=None, flags=0):
     body_size = len(body) if body_size is None else body_size
     header = FRAME_HEADER.pack(BATCH_MAGIC, version, frame_type, flags, body_size, 1, item_count)
     return header + body

@@ -4,7 +4,6 @@
 #include <array>
 
 #include "tests/unit/client/fake_environment.h"
-#include "tests/unit/client/scripted_server.h"
 
 namespace slotkv::client {
 namespace {
@@ -14,17 +13,8 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 using testing::HasSubstr;
 
-// An empty `cluster_id` stands for a node of release 0.2.0.
-std::string EncodeHello(std::string_view cluster_id,
-                        uint8_t flags = protocol::kAllNodesIdentifiedFlag, MapVersion version = 1) {
-  if (cluster_id.empty() && version > 0) return EncodeHelloReply(1);
-  std::string body(AsBytes(protocol::HelloReply{1, version}));
-  AppendFixed(body, protocol::HelloExtension{});
-  body += cluster_id;
-  const protocol::FrameHeader header{.type = FrameType::kHelloReply,
-                                     .flags = static_cast<uint8_t>(protocol::kTimingFlag | flags),
-                                     .body_size = static_cast<uint32_t>(body.size())};
-  return std::string(AsBytes(header)) + body;
+std::string EncodeHello(std::string_view cluster_id, MapVersion version = 1) {
+  return EncodeHelloReply(1, cluster_id, version);
 }
 
 // Node "n1" leads every slot. Each address answers with its element of `hello_replies_`.
@@ -68,18 +58,12 @@ class ClusterIdTest : public testing::Test {
 
 TEST_F(ClusterIdTest, SendsNoItemToANodeThatMayBeOfAnotherCluster) {
   StartCore({.seeds = {"n0"}});
-  for (const std::string& reply : {EncodeHello("other"), EncodeHello(""), EncodeHello("", 0, 0)}) {
+  for (const std::string& reply : {EncodeHello("other"), EncodeHello(""), EncodeHello("", 0)}) {
     hello_replies_["n1"] = reply;
     EXPECT_EQ(PutKey(), Status::kTimeout);
     EXPECT_EQ(write_count_, 0);
   }
   hello_replies_["n1"] = EncodeHello("own");
-  EXPECT_EQ(PutKey(), Status::kOk);
-}
-
-TEST_F(ClusterIdTest, UsesANodeOfThePreviousReleaseDuringAnUpgrade) {
-  hello_replies_ = {{"n0", EncodeHello("own", 0)}, {"n1", EncodeHello("")}};
-  StartCore({.seeds = {"n0"}});
   EXPECT_EQ(PutKey(), Status::kOk);
 }
 
@@ -121,26 +105,6 @@ TEST_F(ClusterIdTest, DISABLED_OutdatedSeedThatAnswersAloneIsNotBelieved) {
   StartCore({.seeds = {"n0", "silent seed of the own cluster"}});
   PutKey();
   EXPECT_EQ(write_count_, 0);
-}
-
-TEST(ClusterIdQueryTest, SendsNoItemToAnOldNodeOfAnotherCluster) {
-  ScriptedServer seed;
-  std::array<ScriptedServer, 1> leaders;
-  seed.SetLeaders(leaders);
-  Client client(seed.MakeClientOptions());
-  EXPECT_EQ(client.GetClusterId(), "own");
-  std::array items = {WriteItem{"key", "value"}};
-  for (const std::string_view cluster_id : {"other", ""}) {
-    leaders[0].SetClusterId(cluster_id);
-    // The second handshake from now follows a whole query.
-    for (const int count = leaders[0].GetHelloCount(); leaders[0].GetHelloCount() < count + 2;) {
-      client.WriteBatch(items, milliseconds(50));
-      ASSERT_EQ(items[0].status, Status::kTimeout) << cluster_id;
-    }
-  }
-  leaders[0].SetClusterId("own");
-  std::string value;
-  EXPECT_EQ(client.Get("key", value), Status::kNotFound);
 }
 
 }  // namespace

@@ -119,11 +119,8 @@ TEST_F(CoreTest, SendsItsTimeOnlyToANodeWithAnotherClock) {
   const Instant deadline = environment_.GetTime() + seconds(10);
   SubmitGets(items, seconds(10));
   for (const uint64_t clock_id : {GetClockId(), kUnknownClockId, GetClockId() - 1, uint64_t{0}}) {
-    EXPECT_EQ(environment_.TakeFrame("n1").value().header.item_count, protocol::kTimingRevision);
-    std::string body(AsBytes(protocol::HelloReply{kServerTimeMs, 1}));
-    std::string reply = EncodeFrame(FrameType::kHelloReply, body.append(AsBytes(clock_id)));
-    reply[offsetof(protocol::FrameHeader, flags)] = protocol::kTimingFlag;
-    Deliver("n1", reply);
+    EXPECT_EQ(environment_.TakeFrame("n1").value().header.type, FrameType::kHello);
+    Deliver("n1", EncodeHelloReply(kServerTimeMs, "own", 1, {clock_id}));
     const protocol::RequestTiming timing = FindRequest("n1").value().timing;
     const Instant now = environment_.GetTime();
     const bool may_share_clock = clock_id == GetClockId() || clock_id == kUnknownClockId;
@@ -132,8 +129,6 @@ TEST_F(CoreTest, SendsItsTimeOnlyToANodeWithAnotherClock) {
     environment_.Close("n1");
     AdvanceTime(NodeLink::kMaxReconnectDelay);
   }
-  EXPECT_EQ(FindRequest("n1").value().header.flags, 0)
-      << "a node of release 0.2.0 refuses the flag";
 }
 
 TEST_F(CoreTest, SendsNoExpiredWrite) {
@@ -444,7 +439,7 @@ TEST(CoreBootstrapTest, ExplainsWhyEachSeedFailed) {
   environment.AdvanceTime(core, Core::kRefreshInterval);
   environment.Deliver("down", std::string(AsBytes(protocol::FrameHeader{.version = 7})));
   EXPECT_TRUE(core.AreAllSeedsRejected());
-  EXPECT_THAT(core.DescribeSeedProblems(), HasSubstr("protocol version 7, not 1"));
+  EXPECT_THAT(core.DescribeSeedProblems(), HasSubstr("protocol version 7, not 2"));
 }
 
 TEST_F(CoreTest, LargeWriteOnASlowLinkGetsMoreTimeAfterEachSilence) {

@@ -63,17 +63,10 @@ class FollowerReadClientTest : public testing::Test {
       while (std::optional<RequestFrame> frame = environment_.TakeFrame(GetAddress(node))) {
         if (frame->header.type == FrameType::kHello) {
           std::string reply = EncodeHelloReply(1);
-          if (node != released_node_) reply[offsetof(protocol::FrameHeader, flags)] = 1;
-          if (accepts_timing_) {
-            reply = EncodeFrame(FrameType::kHelloReply,
-                                std::string(AsBytes(protocol::HelloReply{0, 1}))
-                                    .append(sizeof(protocol::HelloExtension), '\0'));
-            reply[offsetof(protocol::FrameHeader, flags)] =
-                kFollowerReadsFlag | protocol::kTimingFlag;
-          }
+          if (node != leader_only_node_) reply[offsetof(protocol::FrameHeader, flags)] = 1;
           environment_.Deliver(GetAddress(node), reply);
         } else if (frame->header.type == FrameType::kGetRoutes) {
-          EXPECT_EQ(frame->header.flags, node != released_node_ ? kFollowerReadsFlag : 0);
+          EXPECT_EQ(frame->header.flags, node != leader_only_node_ ? kFollowerReadsFlag : 0);
           ++routes_request_count_;
           if (node == silent_node_) continue;
           environment_.Deliver(GetAddress(node), EncodeRoutesWithFollowers(map_version_));
@@ -140,9 +133,8 @@ class FollowerReadClientTest : public testing::Test {
   }
 
   std::set<NodeId> ready_nodes_;
-  NodeId released_node_ = kNoNode;
+  NodeId leader_only_node_ = kNoNode;
   NodeId silent_node_ = kNoNode;  // It answers no probe.
-  bool accepts_timing_ = false;
   MapVersion map_version_ = 5;
   size_t routes_request_count_ = 0;
   std::deque<std::string> strings_;
@@ -156,7 +148,7 @@ TEST_F(FollowerReadClientTest, OneNodeCoversABatchOfThreeLeaders) {
   StartCore(FollowerReads::kAllSlots);
   const std::vector<Request> requests = SubmitGets({"a", "b", "c", "d"});
   ASSERT_THAT(requests, SizeIs(1));
-  EXPECT_EQ(requests[0].frame.header.flags, kFollowerReadsFlag);
+  EXPECT_EQ(requests[0].frame.header.flags, kFollowerReadsFlag | protocol::kTimingFlag);
   Answer(requests[0], "value");
   EXPECT_EQ(completions_.count, 1);
 }
@@ -183,7 +175,9 @@ TEST_F(FollowerReadClientTest, AutoUsesAFollowerOnlyWhileItIsReady) {
   ReadBatch(3);
   EXPECT_THAT(SubmitGets({"a", "b", "c"}), SizeIs(3));
   AdvanceTime(HedgePolicy::kMaxDelay);
-  EXPECT_THAT(TakeRequests(), SizeIs(0));
+  for (const Request& request : TakeRequests()) {
+    EXPECT_NE(request.frame.header.flags & protocol::kLeaderlessFlag, 0) << "a get was hedged";
+  }
 }
 
 TEST_F(FollowerReadClientTest, AutoSendsSmallAndLargeBatchesToLeaders) {
@@ -279,7 +273,7 @@ TEST_F(FollowerReadClientTest, RefusedSlotGoesToItsLeaderForOnePeriod) {
 }
 
 TEST_F(FollowerReadClientTest, NodeWithoutTheFeatureGetsOnlyTheSlotsThatItLeads) {
-  released_node_ = 2;
+  leader_only_node_ = 2;
   StartCore(FollowerReads::kAllSlots);
   EXPECT_THAT(ReadRepeatedly("b", 100), ElementsAre(0, 1));
   EXPECT_THAT(ReadRepeatedly("a", 100), ElementsAre(0, 1, 2));
@@ -287,10 +281,7 @@ TEST_F(FollowerReadClientTest, NodeWithoutTheFeatureGetsOnlyTheSlotsThatItLeads)
 
 class LeaderBypassTest : public FollowerReadClientTest {
  protected:
-  void SetUp() override {
-    accepts_timing_ = true;
-    StartCore(FollowerReads::kHotSlots);
-  }
+  void SetUp() override { StartCore(FollowerReads::kHotSlots); }
 
   // Returns the gets that are sent within `duration`.
   std::vector<Request> RunFor(Duration duration) {

@@ -58,15 +58,9 @@ class ScriptedServer {
     const std::lock_guard lock(mutex_);
     silent_key_ = key;
   }
-  // Like release 0.2.0, it reports the ID only in INFO. With an empty one, it refuses that command.
-  void SetClusterId(std::string_view cluster_id) {
-    const std::lock_guard lock(mutex_);
-    cluster_id_ = cluster_id;
-  }
   // Scans of `slot` get no answer. -1: none.
   void SetSilentSlot(int slot) { silent_slot_ = slot; }
   int GetHelloCount() const { return hello_count_; }
-  void RefuseScans() { refuses_scans_ = true; }
   void SetReplyDelay(Duration delay) { reply_delay_ = delay; }
 
  private:
@@ -83,26 +77,12 @@ class ScriptedServer {
     for (ssize_t size = 0; (size = recv(socket.Get(), buffer.data(), buffer.size(), 0)) > 0;) {
       input.append(buffer.data(), size);
       std::string output;
-      if (input.starts_with('*')) {
-        if (input.ends_with("PING\r\n")) AnswerInfoCommand(socket, input);
-        continue;
-      }
       while (const std::optional<RequestFrame> frame = TakeRequestFrame(input)) {
         if (!AppendReplies(*frame, output)) return;
       }
       std::this_thread::sleep_for(reply_delay_.load());
       send(socket.Get(), output.data(), output.size(), MSG_NOSIGNAL);
     }
-  }
-
-  void AnswerInfoCommand(const FileDescriptor& socket, std::string_view commands) {
-    const std::lock_guard lock(mutex_);
-    SLOTKV_CHECK(commands.find("\r\nsecret\r\nINFO cluster\r\n") != std::string_view::npos);
-    const std::string info = fmt::format("# Cluster\r\ncluster_id:{}\r\n", cluster_id_);
-    const std::string output =
-        cluster_id_.empty() ? "+OK\r\n-ERR refused\r\n+PONG\r\n"
-                            : fmt::format("+OK\r\n${}\r\n{}\r\n+PONG\r\n", info.size(), info);
-    send(socket.Get(), output.data(), output.size(), MSG_NOSIGNAL);
   }
 
   // Returns false to close the connection.
@@ -125,9 +105,7 @@ class ScriptedServer {
       if (item.key == silent_key_) continue;
       if (frame.header.type == protocol::FrameType::kScan) {
         if (item.scan_header.slot == silent_slot_) continue;
-        output += refuses_scans_
-                      ? EncodeResult(tag, index, protocol::KeyStatus::kUnsupported)
-                      : EncodeResult(tag, index, protocol::KeyStatus::kOk, EncodeScanPage(item));
+        output += EncodeResult(tag, index, protocol::KeyStatus::kOk, EncodeScanPage(item));
         continue;
       }
       std::optional<std::string>& value = values_[item.key];
@@ -150,10 +128,8 @@ class ScriptedServer {
   std::atomic<Duration> reply_delay_{};
   std::atomic<int> hello_count_{0};
   std::atomic<int> silent_slot_{-1};
-  std::atomic<bool> refuses_scans_{false};
   std::mutex mutex_;
   std::string silent_key_ = "silent";
-  std::string cluster_id_ = "own";
   std::vector<std::string> addresses_;
   std::map<std::string, std::optional<std::string>> values_;
   std::jthread accept_thread_;

@@ -69,9 +69,12 @@ inline std::string EncodeFrame(protocol::FrameType type, std::string_view body, 
   return std::string(AsBytes(header)).append(body);
 }
 
-inline std::string EncodeHelloReply(uint64_t unix_time_ms) {
-  return EncodeFrame(protocol::FrameType::kHelloReply,
-                     AsBytes(protocol::HelloReply{unix_time_ms, 1}));
+inline std::string EncodeHelloReply(uint64_t unix_time_ms, std::string_view cluster_id = "own",
+                                    MapVersion map_version = 1,
+                                    protocol::HelloExtension extension = {}) {
+  std::string body(AsBytes(protocol::HelloReply{unix_time_ms, map_version}));
+  AppendFixed(body, extension);
+  return EncodeFrame(protocol::FrameType::kHelloReply, body.append(cluster_id));
 }
 
 inline std::string EncodeError(uint32_t tag, protocol::ErrorCode code, std::string_view message) {

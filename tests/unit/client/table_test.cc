@@ -87,12 +87,5 @@ TEST_F(MultiTableTest, AnsweredRowsKeepTheirResultsAtATimeoutThatOutlastsTheLeas
   EXPECT_THAT(user_rows_, ElementsAre('a', 0));
 }
 
-TEST_F(MultiTableTest, DropThatCannotScanLeavesTheTableLive) {
-  server_.RefuseScans();
-  EXPECT_THAT([&] { DropTable(client_, "items"); },
-              ThrowsMessage<TableError>(HasSubstr("was not dropped")));
-  EXPECT_EQ(OpenTable(client_, "items").GetInfo(), items_.GetInfo());
-}
-
 }  // namespace
 }  // namespace slotkv::client

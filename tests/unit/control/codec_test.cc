@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "control/messages.h"
-#include "protocol/feature_level.h"
 #include "tests/simulation/world/random.h"
 #include "tests/unit/control/test_maps.h"
 
@@ -106,16 +105,6 @@ TEST(MessageCodecTest, DecodesWhatItEncodesAndRejectsTruncation) {
     EXPECT_TRUE(DecodeMessage(bytes) == message) << message.index();
     EXPECT_FALSE(DecodeMessage(bytes.substr(0, bytes.size() - 1))) << message.index();
   }
-}
-
-TEST(MapFormatTest, EarlierReleasesReadTheMapOnlyWhileOneOfTheirNodesIsInIt) {
-  protocol::SlotMap map = CreateActiveMap(3);
-  for (auto& [node, info] : map.nodes) {
-    EXPECT_EQ(protocol::EncodeSlotMap(map).front(), 1);
-    info.registration_token = protocol::MakeRegistrationToken(protocol::kOwnFeatureLevel, node);
-  }
-  EXPECT_EQ(protocol::EncodeSlotMap(map).front(), 2);
-  EXPECT_TRUE(protocol::DecodeSlotMap(protocol::EncodeSlotMap(map)).value() == map);
 }
 
 }  // namespace

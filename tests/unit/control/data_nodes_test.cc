@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "control/metadata/bootstrap.h"
-#include "protocol/feature_level.h"
 #include "protocol/slot_map_codec.h"
 #include "tests/unit/control/agent_cluster.h"
 
@@ -138,24 +137,6 @@ TEST_F(LostMetadataTest, EmptyVoterMakesTheRestoreAwaitEveryNode) {
   cluster_.StartNode(2);
   EXPECT_EQ(RestoreMetadata(1), absl::OkStatus());
   EXPECT_TRUE(cluster_.WaitUntilSettled());
-}
-
-TEST_F(LostMetadataTest, NodeOfAnEarlierReleaseMakesTheRestoreAwaitEveryNode) {
-  StopNodeAndFailOver(2);
-  cluster_.KillNode(2);
-  const SlotMap base = cluster_.ReadMap();
-  SlotMap next = base;
-  ++next.version;
-  next.nodes.at(2).incarnation = next.version;
-  next.nodes.at(2).registration_token =
-      protocol::MakeRegistrationToken(protocol::FeatureLevel::kSecondRelease, 0);
-  MapStore(cluster_.etcd.GetDirectClient(), "slotkv")
-      .Commit(base, next, protocol::EncodeMapDelta(base, next), {}, [](auto) {});
-  world_.RunFor(3s);
-  cluster_.etcd.SetContents({});
-  EXPECT_THAT(RestoreMetadata(1).ToString(), HasSubstr("nodes 2 have not stored"));
-  cluster_.StartNode(2);
-  EXPECT_EQ(RestoreMetadata(1), absl::OkStatus());
 }
 
 TEST_F(LostMetadataTest, WitnessesInABackupOfAnEarlierFenceDoNotCount) {

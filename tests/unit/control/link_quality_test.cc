@@ -8,11 +8,11 @@ namespace {
 TEST(LinkQualityTest, IsLossyAfterThreeLossesInEitherDirection) {
   struct TestCase {
     const char* name;
-    std::vector<Heartbeat::Extension> heartbeats;
+    std::vector<Heartbeat> heartbeats;
     bool is_lossy;
   };
   const auto make_heartbeats = [](std::initializer_list<uint32_t> round_indexes) {
-    std::vector<Heartbeat::Extension> heartbeats;
+    std::vector<Heartbeat> heartbeats;
     for (const uint32_t index : round_indexes) heartbeats.push_back({.round_index = index});
     return heartbeats;
   };
@@ -23,7 +23,7 @@ TEST(LinkQualityTest, IsLossyAfterThreeLossesInEitherDirection) {
       {"three outgoing losses", {{.round_index = 1, .loss_count = 3}}, true}};
   for (const auto& [name, heartbeats, is_lossy] : test_cases) {
     LinkQuality quality;
-    for (const Heartbeat::Extension& heartbeat : heartbeats) {
+    for (const Heartbeat& heartbeat : heartbeats) {
       quality.RecordPeriodicHeartbeat(heartbeat);
       quality.RecordRound(/*has_fresh_answer=*/true);
     }

@@ -4,7 +4,6 @@
 #include "control/placement/rack_rule.h"
 #include "control/placement/reconciler.h"
 #include "control/placement/slot_rules.h"
-#include "protocol/feature_level.h"
 #include "tests/unit/control/test_maps.h"
 
 namespace slotkv::control {

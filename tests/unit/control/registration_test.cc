@@ -112,25 +112,6 @@ TEST_F(RegistrationTest, MachineIsReplacedEvenIfOnlyNodesWithoutDataRun) {
   EXPECT_TRUE(WaitUntilLive(replacement, 10s));
 }
 
-TEST_F(RegistrationTest, NodeWaitsWhileANodeOfTheFirstReleaseRuns) {
-  // Node 2 goes on running, since it never sees the map that takes its feature level away.
-  cluster_.etcd.Partition(cluster_.GetMachine(2));
-  for (const NodeId node : {0, 1}) cluster_.KillNode(node);
-  const SlotMap base = cluster_.ReadMap();
-  SlotMap next = base;
-  ++next.version;
-  next.nodes.at(2).incarnation = next.version;
-  next.nodes.at(2).registration_token = 1;
-  MapStore(cluster_.etcd.GetDirectClient(), "slotkv")
-      .Commit(base, next, protocol::EncodeMapDelta(base, next), {}, [](auto) {});
-
-  for (const NodeId node : {0, 1}) cluster_.StartNode(node);
-  EXPECT_FALSE(WaitUntilLive(cluster_.GetProcess(0), 5s));
-  cluster_.etcd.HealAll();
-  cluster_.StartNode(2);
-  EXPECT_TRUE(cluster_.WaitUntilSettled(5s));
-}
-
 TEST_F(RegistrationTest, RemovedNodeStaysOutUntilItsDirectoryIsEmptied) {
   cluster_.StartNode(3);
   ASSERT_TRUE(cluster_.WaitUntilSettled());

@@ -145,17 +145,11 @@ TEST_F(BatchTest, EachWriteHasItsOwnStatus) {
   EXPECT_FALSE(node.submitted_writes.back().is_retry);
 }
 
-TEST_F(BatchTest, RefusalOfARetryIsFinalOnlyOnceEveryNodeIsUpgraded) {
+TEST_F(BatchTest, RefusalOfARetryIsFinal) {
   GetNode().write_status = KeyStatus::kDiskFull;
   TestClient& client = Connect();
-  const auto get_result_flags = [&](MapVersion version, protocol::FeatureLevel level) {
-    GetNode().PublishMap(version, 10000, level);
-    world_.RunFor(std::chrono::milliseconds(10));
-    client.Send(EncodeWrites(1, {{MutationType::kPut, "k", "v"}}, protocol::kRetryFlag));
-    return LoadFixed<protocol::ResultHeader>(client.ReadFrame().body.data()).flags;
-  };
-  EXPECT_EQ(get_result_flags(6, protocol::FeatureLevel::kSecondRelease), 0);
-  EXPECT_EQ(get_result_flags(7, protocol::FeatureLevel::kThirdRelease),
+  client.Send(EncodeWrites(1, {{MutationType::kPut, "k", "v"}}, protocol::kRetryFlag));
+  EXPECT_EQ(LoadFixed<protocol::ResultHeader>(client.ReadFrame().body.data()).flags,
             protocol::kFinalRefusalFlag);
 }
 
@@ -261,9 +255,9 @@ TEST_F(BatchTest, EmptyBatchGetsAnEmptyFrame) {
 TEST_F(BatchTest, UnsupportedVersionClosesTheConnection) {
   TestClient& client = Connect();
   std::string frame = EncodeGets(1, {"a"});
-  frame[1] = 2;
+  frame[1] = 1;
   client.Send(frame);
-  ExpectError(client, 1, ErrorCode::kUnsupportedVersion, "version 2");
+  ExpectError(client, 1, ErrorCode::kUnsupportedVersion, "version 1 is not supported; expected 2");
   EXPECT_TRUE(client.WaitUntilClosed());
 }
 

@@ -106,13 +106,11 @@ class FakeNode::FakeCore final : public storage::Reader,
 
   void SetConfirmationHandler(Handler handler) override { on_confirmation_ = std::move(handler); }
 
-  bool SendConfirmationRequest(NodeId node, Instant now) override {
-    if (!node_.is_peer_upgraded) return false;
+  void SendConfirmationRequest(NodeId node, Instant now) override {
     ++node_.confirmation_count;
     if (node_.is_peer_reachable) {
       RunAfter(loop_, timers_, 200us, [this, node, now] { on_confirmation_(node, now); });
     }
-    return true;
   }
 
  private:
@@ -218,16 +216,14 @@ void FakeNode::SetRoute(std::string_view key, SlotRoute::Kind kind) {
   gate_.SetRoute(protocol::ComputeSlot(key), kind, {kPeer, kPeer});
 }
 
-void FakeNode::PublishMap(MapVersion version, SlotId peer_first_slot,
-                          protocol::FeatureLevel level) {
+void FakeNode::PublishMap(MapVersion version, SlotId peer_first_slot) {
   auto map = std::make_shared<protocol::SlotMap>();
   map->version = version;
   map->cluster_id = "test";
   for (const NodeId node : {kSelf, kPeer}) {
     map->nodes[node] = {.incarnation = 1,
                         .client_address = fmt::format("node{}:7000", node),
-                        .peer_address = fmt::format("node{}:7001", node),
-                        .registration_token = protocol::MakeRegistrationToken(level, 0)};
+                        .peer_address = fmt::format("node{}:7001", node)};
     if (node == kPeer && peer_first_slot == kSlotCount) continue;
     protocol::SlotRange& range = map->ranges.emplace_back();
     range.first = node == kSelf ? 0 : peer_first_slot;

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "frontend/frontend.h"
-#include "protocol/feature_level.h"
 
 namespace slotkv::frontend {
 
@@ -40,8 +39,7 @@ class FakeNode final : private storage::Store,
   replication::FollowerGate& GetFollowerGate() { return gate_.GetFollowerGate(); }
   replication::AppendTimeTable& GetAppendTimes() { return gate_.GetAppendTimes(); }
   // Publishes a map in which this node leads the slots below `peer_first_slot`.
-  void PublishMap(MapVersion version, SlotId peer_first_slot,
-                  protocol::FeatureLevel level = protocol::FeatureLevel::kFirstRelease);
+  void PublishMap(MapVersion version, SlotId peer_first_slot);
   // Publishes the latest map with the changes of `change_map`.
   void ChangeMap(absl::FunctionRef<void(protocol::SlotMap&)> change_map);
 
@@ -58,7 +56,6 @@ class FakeNode final : private storage::Store,
   bool are_writes_paused = false;
   std::set<SlotId> paused_slots;  // Their writes do not commit, although their routes serve.
   bool is_peer_reachable = true;
-  bool is_peer_upgraded = true;  // Otherwise only heartbeats confirm reads.
   protocol::KeyStatus write_status = protocol::KeyStatus::kOk;
 
   size_t prefetched_key_count = 0;

@@ -131,14 +131,6 @@ TEST_F(FrozenClockTest, ShortPausesAddUp) {
   }
 }
 
-TEST_F(FrozenClockTest, HeartbeatsConfirmReadsWhileTheVoterRunsAnEarlierRelease) {
-  GetNode().is_peer_upgraded = false;
-  TestClient& client = Connect();
-  for (int count = 0; count < 100; ++count) EXPECT_EQ(client.Execute({"GET", "k"}), "$-1\r\n");
-  EXPECT_GE(GetNode().confirmation_count, 100);
-  EXPECT_EQ(GetStatistic("held_reads"), 0);
-}
-
 TEST_F(FrozenClockTest, ConnectionThatClosesWhileItAwaitsAConfirmationIsFreed) {
   GetNode().is_peer_reachable = false;
   TestClient& client = Connect();

@@ -379,22 +379,6 @@ TEST_F(FullVoterTest, KeepsItsContentsWhileAnotherVoterHasAnEmptyDisk) {
   EXPECT_TRUE(Activate());
 }
 
-TEST_F(CatchUpTest, FullVoterDoesNotAwaitTheConfirmationOfRelease020) {
-  Restart(1, {}, protocol::FeatureLevel::kSecondRelease);
-  ASSERT_TRUE(Reconfigure({0, 1, 2}));
-  Isolate(2);
-  RequireCopies();
-  GetPartition(2).SetKeyLimit(GetDisk(0).contents.size());
-  GetPartition(2).SetDiskFull(true);
-  Propose({0, 2});
-  Heal();
-  WithholdMessages(
-      [](NodeId, NodeId, MessageType type) { return type == MessageType::kHolderRequest; });
-  RunFor(seconds(5));
-  EXPECT_EQ(GetDisk(2).contents, GetDisk(0).contents);
-  EXPECT_TRUE(Activate());
-}
-
 TEST_F(CatchUpTest, CopyHasTheRequestIdsOfTenThousandWrites) {
   SetRequestTableBytes(kMiB);
   for (const NodeId node : {3, 4}) Restart(node);

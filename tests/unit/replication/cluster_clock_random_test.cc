@@ -41,7 +41,6 @@ struct Write {
 struct Node {
   uint32_t rack_id = 0;
   bool is_faulty = false;
-  bool is_second_release = false;
   bool is_down = false;  // In the map.
   bool is_removed = false;
   int side = 0;  // Of a partition.
@@ -65,11 +64,9 @@ class ClockScenario {
       : random_(seed),
         has_polled_voters_(has_polled_voters),
         nodes_(has_polled_voters ? DrawInteger(6, 12) : DrawInteger(3, 9)) {
-    const bool is_upgrading = DrawInteger(0, 3) == 0;
     const int64_t rack_count = DrawInteger(1, 4);
     for (Node& node : nodes_) {
       node.rack_id = DrawInteger(1, rack_count);
-      node.is_second_release = is_upgrading && DrawInteger(0, 2) != 0;
       node.phase = DrawInteger(0, kHeartbeatInterval / kTick - 1) * kTick;
       node.now = Instant(DrawDuration(100h));
       node.wall_error = DrawDuration(2 * kMaxSkew) - kMaxSkew;
@@ -97,11 +94,10 @@ class ClockScenario {
       if (node.is_down && !node.is_removed && CompareFaultyWeight() >= 0) StartNode(node);
     }
     PublishMap();
-    // Polled voters of release 0.2.0 are probed only once the heartbeat peers have voted.
     RunFor(kMaxRecoveryDuration * (has_polled_voters_ ? 2 : 1));
     if (CompareFaultyWeight() >= 0 || testing::Test::HasFailure()) return;
     for (const Node& node : nodes_) {
-      if (node.clock == nullptr || node.is_second_release) continue;
+      if (node.clock == nullptr) continue;
       EXPECT_GT(node.last_write_time, time_ - 3 * kHeartbeatInterval) << "node " << GetId(node);
     }
   }
@@ -219,7 +215,6 @@ class ClockScenario {
         node.resume_time = time_ + duration;
         return;
       case 5:
-        node.is_second_release &= affects_all;
         return StartNode(node);
       case 6:
         return node.clock.reset();
@@ -273,13 +268,6 @@ class ClockScenario {
       node.clock->RecordSample(heartbeat.sender, heartbeat.sample, GetWallTimeMs(node), node.now);
       CheckSafety(node);
     }
-    if (time_ % 1s == node.phase) {
-      for (const NodeId id : node.clock->ListPeersToProbe(node.now)) {
-        const Node& peer = nodes_[id];
-        if (peer.clock == nullptr || peer.side != node.side || time_ < peer.resume_time) continue;
-        node.clock->RecordProbe(id, GetWallTimeMs(peer), node.now, node.now);
-      }
-    }
     if (time_ % kHeartbeatInterval == node.phase) SendHeartbeats(node);
   }
 
@@ -294,7 +282,7 @@ class ClockScenario {
       const Duration delay = DrawDuration(DrawInteger(0, 99) == 0 ? 2 * kTick : kTick);
       Heartbeat heartbeat{
           GetId(node), time_ + delay, 0, {node.incarnation, {}, node.now}, needs_answer};
-      if (!node.is_second_release) heartbeat.sample.unix_time_ms = GetWallTimeMs(node);
+      heartbeat.sample.unix_time_ms = GetWallTimeMs(node);
       if (const auto request = node.unanswered.extract(GetId(peer))) {
         heartbeat.echo_incarnation = request.mapped().sample.incarnation;
         heartbeat.sample.request_time = request.mapped().sample.monotonic_time;
@@ -304,7 +292,7 @@ class ClockScenario {
   }
 
   void CheckSafety(Node& node) {
-    if (node.is_second_release || testing::Test::HasFailure()) return;
+    if (testing::Test::HasFailure()) return;
     const bool is_confirmed =
         node.write && node.clock->IsConfirmed(node.write->slot_voters, node.write->arrival_time,
                                               [](NodeId) { return false; });

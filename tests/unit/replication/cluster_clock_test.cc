@@ -304,20 +304,6 @@ TEST_F(ClusterClockTest, IgnoresDelayedHeartbeats) {
   }
 }
 
-TEST_F(ClusterClockTest, ProbedRackOfTheSecondReleaseHasOneVote) {
-  SetPeers({{1, 7}, {2, 7}, {3, 7}, {4, 7}, {5, 8}});
-  for (int round = 0; round < 3; ++round, now_ += 100ms) {
-    for (const NodeId node : clock_.ListPeersToProbe(now_)) {
-      clock_.RecordProbe(node, GetWallTimeMs(node == 5 ? 0h : 2h), now_, now_);
-    }
-    for (const NodeId node : {1, 2, 3, 4, 5}) {
-      clock_.RecordSample(node, {1, now_, now_}, GetWallTimeMs(), now_);
-      EXPECT_LE(ReadTime({}).min_unix_time_ms, GetWallTimeMs());
-    }
-  }
-  EXPECT_TRUE(IsCorrectTimeVerified());
-}
-
 // This node and one peer have the same wrong time. The parameter is the rack of each peer.
 class WrongMinorityTest : public ClusterClockTest,
                           public testing::WithParamInterface<std::map<NodeId, uint32_t>> {

@@ -194,22 +194,6 @@ TEST_F(ConditionalWriteTest, CopyCarriesTheFailureOfARetry) {
             KeyStatus::kConditionFailed);
 }
 
-TEST_F(ConditionalWriteTest, FailureBesideTheSecondReleaseHasItsEncodingAndOutlastsTheUpgrade) {
-  Restart(4, {}, protocol::FeatureLevel::kSecondRelease);
-  RunFor(milliseconds(100));
-  SubmitIf(0, WriteCondition::kIfPresent, kPut, kRequest, true);
-  RunFor(milliseconds(10));
-  const FakeDisk::Entry entry = GetDisk(1).entries.rbegin()->second;
-  EXPECT_EQ(entry.type, protocol::EntryType::kWrite);
-  EXPECT_EQ(entry.request.nonce, kRequest.nonce * 0x9E3779B97F4A7C17);
-  EXPECT_NE(entry.mutations, "");
-
-  Restart(4);
-  ASSERT_TRUE(Reconfigure({1, 0, 2}));
-  EXPECT_EQ(SubmitIf(1, WriteCondition::kIfPresent, kPut, kRequest).status,
-            KeyStatus::kConditionFailed);
-}
-
 TEST_F(ConditionalWriteTest, IsNotAbsorbedAndSeesTheDeferredPuts) {
   for (const char* const value : {"1", "2"}) SubmitInBatch(0, kTestSlot, "x", value);
   const ScriptedWrite& write = SubmitIf(0, WriteCondition::kIfAbsent, kPut);

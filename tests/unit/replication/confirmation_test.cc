@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/feature_level.h"
-
 namespace slotkv::replication {
 namespace {
 
@@ -61,14 +59,13 @@ class ConfirmationTest : public testing::Test {
       protocol::NodeInfo& info = map_.nodes[node];
       info.incarnation = 1;
       info.core_count = 1;
-      info.registration_token = protocol::MakeRegistrationToken(protocol::kOwnFeatureLevel, 0);
     }
     leader_.ApplyMap(map_);
     voter_.ApplyMap(map_);
   }
 
   void DeliverRequest(Instant time) {
-    EXPECT_TRUE(leader_.exchange.SendConfirmationRequest(1, time));
+    leader_.exchange.SendConfirmationRequest(1, time);
     EXPECT_TRUE(voter_.exchange.HandleMessage({{0, 1}}, leader_.message));
   }
   void DeliverReply() { EXPECT_TRUE(leader_.exchange.HandleMessage({{1, 1}}, voter_.message)); }

@@ -83,14 +83,6 @@ TEST_F(LeaderlessReadTest, LeaderThatAnswersItsProbeIsNotBypassed) {
   EXPECT_EQ(GetReplicator(1).GetLeaderlessSessionCount(), 0);
 }
 
-TEST_F(LeaderlessReadTest, NoSessionStartsWhileANodeRunsTheSecondRelease) {
-  Restart(4, {}, protocol::FeatureLevel::kSecondRelease);
-  RunFor(milliseconds(10));
-  Isolate(0);
-  SuspectLeaderAt(1);
-  EXPECT_EQ(GetReplicator(1).GetLeaderlessSessionCount(), 0);
-}
-
 TEST_F(LeaderlessReadTest, EachReadNeedsTheConfirmationOfThePartner) {
   CommitWithoutLeader();
   Disconnect(1, 2);

@@ -126,13 +126,5 @@ TEST_F(ProvisionalActivationTest, LeaderThatKeepsNoFollowerAwaitsTheActivation) 
   EXPECT_EQ(Write(0, "k", "v2"), std::nullopt);
 }
 
-TEST_F(ProvisionalActivationTest, LeaderAwaitsTheActivationBesideRelease020) {
-  Restart(4, {}, protocol::FeatureLevel::kSecondRelease);
-  Propose({1, 0, 2});
-  RunFor(seconds(3));
-  ASSERT_TRUE(HasReport(ReportType::kActivate, 1));
-  EXPECT_EQ(Write(1, "k", "v2"), std::nullopt);
-}
-
 }  // namespace
 }  // namespace slotkv::replication

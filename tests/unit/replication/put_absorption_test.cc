@@ -99,14 +99,5 @@ TEST_F(PutAbsorptionTest, RequestWhoseRetryWasRefusedIsNotAbsorbed) {
   EXPECT_EQ(Read(0, "k"), "3");
 }
 
-TEST_F(PutAbsorptionTest, EachPutHasAnEntryBesideTheSecondRelease) {
-  Restart(4, {}, protocol::FeatureLevel::kSecondRelease);
-  RunFor(milliseconds(100));
-  const Sequence start_sequence = GetLastSequence();
-  SubmitPuts(4);
-  RunFor(milliseconds(10));
-  EXPECT_EQ(GetLastSequence(), start_sequence + 4);
-}
-
 }  // namespace
 }  // namespace slotkv::replication

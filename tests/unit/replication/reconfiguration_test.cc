@@ -145,7 +145,8 @@ TEST_F(ReconfigurationTest, ActivationNeedsTheEpochStartOnEveryNewVoter) {
 }
 
 TEST_F(ReconfigurationTest, NothingIsCommittedInAPendingEpoch) {
-  Restart(4, {}, protocol::FeatureLevel::kSecondRelease);  // Prevents a provisional activation.
+  // Prevents a provisional activation.
+  WithholdMessages([](NodeId, NodeId, MessageType type) { return type == MessageType::kPromise; });
   StallDisk(1);
   StallDisk(2);
   const ScriptedWrite& appended = Submit(0, "k", "v2");

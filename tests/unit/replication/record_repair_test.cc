@@ -83,14 +83,6 @@ TEST_F(RecordRepairTest, RecurringDamageThatOverwritesEndIsReported) {
   EXPECT_TRUE(HasReport(ReportType::kDamaged, 0));
 }
 
-TEST_F(RecordRepairTest, NodesOfTheSecondReleaseGetNoRequest) {
-  Restart(4, {}, protocol::FeatureLevel::kSecondRelease);
-  GetPartition(1).DetectCorruptRecord("k");
-  RunFor(milliseconds(200));
-  EXPECT_TRUE(IsDamaged(1));
-  EXPECT_TRUE(HasReport(ReportType::kDamaged, 1));
-}
-
 TEST_F(RecordRepairTest, RestartedReplicaIsStillReplaced) {
   GetPartition(2).DetectCorruptRecord("k");
   Restart(2);

@@ -180,11 +180,9 @@ bool ScriptedCluster::Reconfigure(const protocol::NodeList& voters, Duration tim
   return false;
 }
 
-void ScriptedCluster::Restart(NodeId node, std::optional<FakeDisk> disk,
-                              protocol::FeatureLevel level) {
+void ScriptedCluster::Restart(NodeId node, std::optional<FakeDisk> disk) {
   BeginMapVersion();
   map_.nodes[node].incarnation = map_.version;
-  map_.nodes[node].registration_token = protocol::MakeRegistrationToken(level, 0);
   processes_[node] = std::make_unique<Process>(*this, Member{node, map_.version},
                                                disk ? *disk : GetPartition(node).GetDisk());
 }

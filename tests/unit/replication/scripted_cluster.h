@@ -11,7 +11,6 @@
 #include <string>
 #include <vector>
 
-#include "protocol/feature_level.h"
 #include "replication/replicator.h"
 #include "tests/unit/replication/fake_partition.h"
 
@@ -69,8 +68,7 @@ class ScriptedCluster {
   bool Reconfigure(const protocol::NodeList& voters, Duration timeout = std::chrono::seconds(2));
 
   // Starts a new incarnation, on the durable part of the node's disk or on `disk`.
-  void Restart(NodeId node, std::optional<FakeDisk> disk = {},
-               protocol::FeatureLevel level = protocol::kOwnFeatureLevel);
+  void Restart(NodeId node, std::optional<FakeDisk> disk = {});
   // Drops the messages and heartbeats between `node` and all others, and withholds maps from it.
   void Isolate(NodeId node);
   // Drops the messages and heartbeats between two nodes.

@@ -275,16 +275,5 @@ TEST_F(SingleSlotStreamTest, RestartedLeaderIgnoresARangeForItsEarlierProcess) {
   EXPECT_THAT(TakeMessageCounts(), Contains(Pair(kDurableRange, 2)));
 }
 
-TEST_F(SingleSlotStreamTest, FollowerOfTheSecondReleaseGetsPerSlotMessages) {
-  Restart(1, {}, protocol::FeatureLevel::kSecondRelease);
-  ASSERT_TRUE(Reconfigure({0, 1, 2}));
-  RunFor(seconds(1));
-  TakeMessageCounts();
-  EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
-  EXPECT_THAT(TakeMessageCounts(),
-              testing::IsSupersetOf({Pair(kStreamBlock, 1), Pair(kAppend, 1)}));
-  for (const NodeId node : {1, 2}) EXPECT_EQ(GetDisk(node).contents.at("k"), "v2");
-}
-
 }  // namespace
 }  // namespace slotkv::replication
