@@ -72,7 +72,7 @@ class SlotkvCluster(Server):
 
     def list_led_slots(self) -> list[int]:
         """Returns the slots that node 0 leads."""
-        return [slot for first, last, leader, *_ in execute_command(self.port, "CLUSTER", "SLOTS")
+        return [slot for first, last, leader in execute_command(self.port, "SLOTKV", "LEADERS")
                 if leader[1] == self.port for slot in range(first, last + 1)]
 
     def list_metrics_addresses(self) -> list[str]:

@@ -38,12 +38,16 @@ SlotRange ParseSlotRange(std::span<const RespValue> fields) {
   return range;
 }
 
-Topology FetchTopology(const std::string& seed, const Workload& workload) {
+Topology FetchTopology(const std::string& seed, const Workload& workload, TopologyView view) {
   RespSession session(seed, workload);
   if (const RespValue reply = session.Execute({"PING"})[0]; reply.type == RespValue::Type::kError) {
     throw ConnectionError(fmt::format("{} answered PING with {:?}", seed, reply.text));
   }
-  std::span<const RespValue> values = session.Execute({"CLUSTER", "SLOTS"});
+  std::span<const RespValue> values;
+  if (view == TopologyView::kLeaders) values = session.Execute({"SLOTKV", "LEADERS"});
+  if (values.empty() || values[0].type == RespValue::Type::kError) {
+    values = session.Execute({"CLUSTER", "SLOTS"});
+  }
   if (values[0].type == RespValue::Type::kError) return {false, {{0, kSlotCount - 1, {seed}}}};
   Topology topology{true, {}};
   for (values = values.subspan(1); !values.empty();) {
@@ -79,11 +83,11 @@ std::span<const RespValue> RespSession::ExecuteCommand(
   return parser_.GetValues();
 }
 
-Topology DiscoverTopology(const Workload& workload) {
+Topology DiscoverTopology(const Workload& workload, TopologyView view) {
   std::string causes;
   for (const std::string& seed : workload.seeds) {
     try {
-      return FetchTopology(seed, workload);
+      return FetchTopology(seed, workload, view);
     } catch (const ConnectionError& error) {
       causes += fmt::format("; {}", error.what());
     }

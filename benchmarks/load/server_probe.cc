@@ -53,7 +53,7 @@ ServerFields ParseFields(const std::string& text) {
 std::vector<std::string> ListServers(const Workload& workload) {
   if (workload.protocol == Protocol::kMemcached) return {workload.seeds.at(0)};
   std::set<std::string> addresses;
-  for (const SlotRange& range : DiscoverTopology(workload).ranges) {
+  for (const SlotRange& range : DiscoverTopology(workload, TopologyView::kLeaders).ranges) {
     addresses.insert(range.addresses.begin(), range.addresses.end());
   }
   return {addresses.begin(), addresses.end()};

@@ -11,6 +11,7 @@
 #include "frontend/auth/access_policy.h"
 #include "frontend/monitoring/host_statistics.h"
 #include "frontend/monitoring/slot_sampler.h"
+#include "frontend/resp/resp_topology.h"
 #include "io/loop/event_loop.h"
 #include "protocol/load_report.h"
 #include "protocol/slot_map.h"
@@ -42,6 +43,7 @@ struct FrontendOptions {
   NodeId node = kNoNode;
   std::string listen_address;
   ClientAccessPolicy access;  // The first one.
+  RespTopology resp_topology = RespTopology::kLeaders;
   size_t partition_count = 1;
   size_t max_connection_count = 10000;
   size_t memory_bytes = 0;  // For all connections, requests and replies.

@@ -11,6 +11,7 @@
 #include "control/metadata/map_file.h"
 #include "control/metadata/metadata_store.h"
 #include "frontend/auth/access_policy.h"
+#include "frontend/resp/resp_topology.h"
 #include "io/disk/file_system.h"
 #include "io/loop/event_loop.h"
 #include "io/peer/peer_transport.h"
@@ -34,6 +35,7 @@ struct NodeOptions {
   std::string peer_listen_address;
   std::string peer_advertised_address;
   SecurityOptions security;
+  RespTopology resp_topology = RespTopology::kLeaders;
   size_t partition_count = 0;  // Applies to a new data directory. Zero: one per core, up to 16.
   size_t memory_bytes = 0;     // The limit of the whole process.
   uint64_t disk_bytes = 0;

@@ -260,9 +260,7 @@ def kill_party_of_migration(experiment, party):
     command.communicate()
     experiment.wait_until_settled()
     first_slot = int(slots.partition("-")[0])
-    slot_ranges = cluster.connect_to_node().execute_command("CLUSTER", "SLOTS")
-    leader = next(leader for first, last, leader, *_ in slot_ranges if first <= first_slot <= last)
-    assert leader[1] == cluster.base_port + target
+    assert cluster.list_leaders()[first_slot] == target
 
 
 def add_node(experiment):

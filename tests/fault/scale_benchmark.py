@@ -225,7 +225,7 @@ def test_hot_slots_of_one_node(experiment, leader_balancing):
     experiment.start_cluster(3, [f"leader-balancing={leader_balancing}"], cores=1,
                              memory=256 * MIB, disk=512 * MIB)
     hot_slots = ",".join(f"{first}-{last}" for first, last, leader, *_
-                         in cluster.connect_to_node().execute_command("CLUSTER", "SLOTS")
+                         in cluster.connect_to_node().execute_command("SLOTKV", "LEADERS")
                          if leader[1] == cluster.base_port)
     bench = Bench(cluster, "hot_partition", key_count=200_000, hot_slots=hot_slots, hot_share=0.8,
                   hot_key_count=120, lookups_per_update="inf", threads=11, depth=4)

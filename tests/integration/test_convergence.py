@@ -27,7 +27,7 @@ def make_large_entry(tag, entry_bytes):
 
 def find_leader(cluster):
     """Returns the leader of the one slot that has keys."""
-    return max(range(3), key=lambda node: cluster.connect_to_node(node).dbsize())
+    return max(range(3), key=cluster.count_led_keys)
 
 
 def get_appended_bytes(cluster, node):

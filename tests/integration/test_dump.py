@@ -29,9 +29,7 @@ def list_unfinished_slots(checkpoint_path):
 
 
 def find_leader(cluster, slot):
-    ranges = cluster.connect_to_node(0).execute_command("CLUSTER", "SLOTS")
-    port = next(leader[1] for first, last, leader, *_ in ranges if first <= slot <= last)
-    return port - cluster.base_port
+    return cluster.list_leaders()[slot]
 
 
 def test_dump_restores_into_a_cluster_of_another_size(cluster, other_cluster, tmp_path):

@@ -110,7 +110,8 @@ def test_unread_keys_are_reclaimed_on_every_replica_also_after_a_restart(cluster
     wait_until(lambda: sum_field(cluster, "key_count") == 3 * 200)
     assert sum_field(cluster, "expiring_key_count") == 3 * 100
     cluster.wait_until_settled()
-    assert sum(cluster.connect_to_node(node).info()["db0"]["expires"] for node in range(3)) == 100
+    assert sum(cluster.connect_to_node(node).info()["led_expiring_keys"]
+               for node in range(3)) == 100
 
 
 def test_expiry_times_survive_migration_and_failover(cluster):

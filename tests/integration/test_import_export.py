@@ -256,7 +256,7 @@ def test_killed_drop_resumes_and_spares_other_tables(cluster, tmp_path):
         import_arrays(cluster, tmp_path, name, IDS, ROWS)
 
     def count_keys():
-        return sum(cluster.connect_to_node(node).dbsize() for node in range(3))
+        return sum(cluster.count_led_keys(node) for node in range(3))
 
     key_count = count_keys()
     kill_process_when(start_cli(cluster, "table", "drop", "dropped", "--max-rate=10"),

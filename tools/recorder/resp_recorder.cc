@@ -99,7 +99,8 @@ void RespRecorder::RefreshMap(Random& random) {
       first_addresses_ = FetchFollowerAddresses(connection_options_);
       return;
     }
-    for (const bench::SlotRange& range : bench::DiscoverTopology(connection_options_).ranges) {
+    for (const bench::SlotRange& range :
+         bench::DiscoverTopology(connection_options_, bench::TopologyView::kLeaders).ranges) {
       std::fill(first_addresses_.begin() + range.first_slot,
                 first_addresses_.begin() + range.last_slot + 1, range.addresses.front());
     }

@@ -70,6 +70,8 @@ class InfoBuilder {
   }
 
   void AddClusterFields() {
+    AddField("led_keys", CountLedKeys(node_));
+    AddField("led_expiring_keys", CountLedKeys(node_, /*only_expiring=*/true));
     AddField("cluster_enabled", 1);
     AddField("cluster_id", node_.map->cluster_id);
   }
@@ -88,9 +90,10 @@ class InfoBuilder {
 
   void AddKeyspaceFields() {
     const uint64_t key_count = CountLedKeys(node_);
-    if (key_count > 0)
-      AddField("db0", fmt::format("keys={},expires={},avg_ttl=0", key_count,
-                                  CountLedKeys(node_, /*only_expiring=*/true)));
+    const uint64_t expiring_key_count = CountLedKeys(node_, /*only_expiring=*/true);
+    if (key_count > 0) {
+      AddField("db0", fmt::format("keys={},expires={},avg_ttl=0", key_count, expiring_key_count));
+    }
   }
 
  private:

@@ -76,6 +76,8 @@ constexpr CommandSpec kSlowLogCommands[] = {
 constexpr CommandSpec kSlotkvCommands[] = {
     {"slotkv|hotkeys", 2, ExecuteHotKeys, "server", "Lists this node's busiest keys.", kRead},
     {"slotkv|hotslots", 2, ExecuteHotSlots, "server", "Lists this node's busiest slots.", kAnyRole},
+    {"slotkv|leaders", 2, ExecuteTopology<TopologyFormat::kSlots>, "cluster",
+     "Lists the leader of each slot range.", kAnyRole},
     {"slotkv|status", 2, ExecuteStatus, "cluster", "Describes the cluster in JSON.", kAnyRole},
     {"slotkv|admin", 3, ExecuteAdmin, "cluster", "Executes a JSON administration request.", kAdmin},
 };

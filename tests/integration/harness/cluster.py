@@ -115,16 +115,24 @@ class Cluster:
             "127.0.0.1", self.base_port, socket_timeout=TIMEOUT_SECONDS, **options
         )
 
+    def list_leaders(self, node=0, **options):
+        """Returns the ID of each slot's leader, by the map of `node`."""
+        ranges = self.connect_to_node(node, **options).execute_command("SLOTKV", "LEADERS")
+        leaders = [None] * redis.crc.REDIS_CLUSTER_HASH_SLOTS
+        for first_slot, last_slot, (_, port, *_) in ranges:
+            for slot in range(first_slot, last_slot + 1):
+                leaders[slot] = port - self.base_port
+        return leaders
+
+    def count_led_keys(self, node):
+        """Returns the number of keys in the slots that `node` leads."""
+        return self.connect_to_node(node).info("cluster")["led_keys"]
+
     def list_keys_of_leader(self, node, key_count, prefix="key", **options):
         """Returns `key_count` keys whose slots `node` leads now."""
-        client = self.connect_to_node(node, **options)
-        slot_ranges = [
-            range(first_slot, last_slot + 1)
-            for first_slot, last_slot, leader, *_ in client.execute_command("CLUSTER", "SLOTS")
-            if leader[1] == self.base_port + node
-        ]
-        assert slot_ranges, f"node {node} leads no slot"
-        slots = set(itertools.chain(*slot_ranges))
+        leaders = self.list_leaders(node, **options)
+        slots = {slot for slot, leader in enumerate(leaders) if leader == node}
+        assert slots, f"node {node} leads no slot"
         keys = (f"{prefix}-{index}".encode() for index in itertools.count())
         matching_keys = (key for key in keys if redis.crc.key_slot(key) in slots)
         return list(itertools.islice(matching_keys, key_count))
