@@ -13,8 +13,6 @@ def pytest_addoption(parser):
                      help="selects the faults, their victims and the recorded operations")
     parser.addoption("--duration-seconds", type=float, default=60,
                      help="of long_run.py, and of each saturated load in failover_benchmark.py")
-    parser.addoption("--released-bin-directory",
-                     help="absolute path of the programs that rolling_upgrade.py starts from")
     parser.addoption("--settle-seconds", type=float, default=45,
                      help="before scale_benchmark.py measures idle nodes; idle connections close")
     parser.addoption("--round-count", type=int, default=1,

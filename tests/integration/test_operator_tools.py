@@ -133,8 +133,7 @@ def test_cancel_succeeds_although_the_rack_rule_moves_replicas_again(programs):
     assert b"Cancelled the moves of 5 replicas" in result.stdout
 
 
-@pytest.mark.parametrize("first_reply", ["busy", "digests without expiry times"])
-def test_verify_repeats_a_request_whose_reply_is_no_evidence(programs, first_reply):
+def test_verify_repeats_a_request_whose_reply_is_no_evidence(programs):
     request_counts = [0] * 3
 
     def build_reply(node, request):
@@ -142,52 +141,16 @@ def test_verify_repeats_a_request_whose_reply_is_no_evidence(programs, first_rep
             return {"cluster_id": "fake",
                     "nodes": [{"state": "up", "address": address} for address in addresses]}
         request_counts[node] += 1
-        is_first = node == 2 and request_counts[node] == 1
-        if is_first and first_reply == "busy":
+        if node == 2 and request_counts[node] == 1:
             return "TRYAGAIN another digest request is running"
         return {"replicas": [
-            {"slot": slot, "key_count": 1, "digests": [int(is_first)] * bucket_count, "sequence": 1,
-             "is_readable": True, "covers_expiry_times": not is_first}
+            {"slot": slot, "key_count": 1, "digests": [0] * bucket_count, "sequence": 1,
+             "is_readable": True}
             for slot, bucket_count in request["slots"]]}
 
     with serve_admin_requests(3, build_reply) as addresses:
         result = programs.run_command("slotkv", "cluster", "verify", "--seed", addresses[0])
     assert f"equal: {SLOT_COUNT} keys".encode() in result.stdout
-
-
-def test_restore_avoids_a_seed_of_an_earlier_release(programs):
-    restoring_nodes = []
-
-    def build_reply(node, request):
-        if request["command"] == "restore-metadata":
-            restoring_nodes.append(node)
-            return {"version": 2, "witnesses": [0, 1]}
-        nodes = [{"id": index, "state": "up", "address": addresses[index]} for index in range(2)]
-        return ({"cluster_id": "fake", "nodes": nodes},
-                {"cluster_id": "fake", "nodes": nodes, "metadata_risk": ""},
-                {"cluster_id": "", "nodes": []})[node]
-
-    command = ["slotkv", "cluster", "restore-metadata", "--seed"]
-    with serve_admin_requests(3, build_reply) as addresses:
-        programs.run_command(*command, addresses[0])
-        assert "has no slot map" in programs.get_error(*command, addresses[2])
-    assert restoring_nodes == [1]
-
-
-def test_restore_is_refused_unless_forced_while_no_upgraded_node_answers(programs):
-    force_flags = []
-
-    def build_reply(_node, request):
-        if request["command"] == "restore-metadata":
-            force_flags.append(request["force"])
-            return {"version": 2, "witnesses": [0]}
-        return {"cluster_id": "fake", "nodes": [{"id": 0, "state": "up", "address": addresses[0]}]}
-
-    with serve_admin_requests(1, build_reply) as addresses:
-        command = ["slotkv", "cluster", "restore-metadata", "--seed", addresses[0]]
-        assert "upgrade one node" in programs.get_error(*command)
-        programs.run_command(*command, "--force")
-    assert force_flags == [True]
 
 
 def test_commands_ignore_another_cluster_at_the_address_of_a_node(cluster, other_cluster):

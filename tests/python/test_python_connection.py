@@ -235,33 +235,3 @@ def test_get_with_expiry_times_out_while_the_executor_is_busy(shared_cluster):
             assert await blocker
 
     asyncio.run(read_key())
-
-
-def test_client_without_a_cluster_id_accepts_the_table_of_another_client(shared_cluster, table):
-    async def forward_bytes(reader, writer, rewrite):
-        while data := await reader.read(65536):
-            writer.write(rewrite(data))
-        writer.close()
-
-    def remove_hello_revision(data):
-        return data[:12] + bytes(4) + data[16:] if data.startswith(b"\xb5\x01\x01") else data
-
-    async def serve_like_first_release(reader, writer):
-        """That release reports its cluster's ID neither in the handshake nor in INFO."""
-        node_reader, node_writer = await asyncio.open_connection(*shared_cluster.seed.split(":"))
-        await asyncio.gather(
-            forward_bytes(reader, node_writer, remove_hello_revision),
-            forward_bytes(node_reader, writer, lambda data: data.replace(b"_id:", b"_xx:")),
-            return_exceptions=True)
-
-    def read_row(port):
-        with slotkv.Client(f"127.0.0.1:{port}", password="", timeout=120) as client:
-            assert client._session.cluster_id == b""
-            return client.get_rows([(table, [1])])[0][1].all()
-
-    async def read_through_proxy():
-        async with await asyncio.start_server(serve_like_first_release, "127.0.0.1", 0) as server:
-            return await asyncio.to_thread(read_row, server.sockets[0].getsockname()[1])
-
-    table.put_rows([1], np.ones((1, 4), "float32"))
-    assert asyncio.run(read_through_proxy())

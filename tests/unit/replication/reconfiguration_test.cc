@@ -145,8 +145,6 @@ TEST_F(ReconfigurationTest, ActivationNeedsTheEpochStartOnEveryNewVoter) {
 }
 
 TEST_F(ReconfigurationTest, NothingIsCommittedInAPendingEpoch) {
-  // Prevents a provisional activation.
-  WithholdMessages([](NodeId, NodeId, MessageType type) { return type == MessageType::kPromise; });
   StallDisk(1);
   StallDisk(2);
   const ScriptedWrite& appended = Submit(0, "k", "v2");
@@ -155,7 +153,8 @@ TEST_F(ReconfigurationTest, NothingIsCommittedInAPendingEpoch) {
   RunFor(milliseconds(5));
   Heal();
   const ScriptedWrite& held = Submit(0, "other", "v1");
-  RunFor(seconds(1));
+  RunFor(4 * kRetryTickInterval);  // A provisional activation needs five ticks.
+  ASSERT_TRUE(HasReport(ReportType::kActivate, 0));
   EXPECT_EQ(appended.status, std::nullopt);
   EXPECT_EQ(held.status, std::nullopt);
   EXPECT_EQ(Read(0, "k"), "v1");
