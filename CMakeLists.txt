@@ -10,6 +10,7 @@ option(SLOTKV_INSTRUMENTED "Compile in coverage probes and planted bugs; for tes
 
 include(cmake/targets.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_headers.cmake)
 
 if(SLOTKV_BUILD_FUZZERS)
   set(exclusion EXCLUDE_FROM_ALL)  # Only the libraries that a fuzzer links are built.
@@ -19,7 +20,8 @@ endif()
 # shared objects. Without interposition, the compiler still inlines their functions.
 foreach(component base tls protocol client)
   add_subdirectory(src/${component} ${exclusion})
-  set_target_properties(slotkv_${component} PROPERTIES POSITION_INDEPENDENT_CODE ON)
+  set_target_properties(slotkv_${component} PROPERTIES POSITION_INDEPENDENT_CODE ON
+                                                       DISABLE_PRECOMPILE_HEADERS ON)
   target_compile_options(slotkv_${component} PRIVATE -fno-semantic-interposition)
 endforeach()
 

@@ -34,6 +34,7 @@ function(slotkv_add_library name)
   slotkv_list_sources(sources)
   add_library(${name} STATIC ${sources})
   target_link_libraries(${name} PUBLIC ${ARGN})
+  target_precompile_headers(${name} REUSE_FROM slotkv_headers)
 endfunction()
 
 # slotkv_add_test(NAME DEPENDENCY...) builds the current directory as one GoogleTest program.
@@ -42,6 +43,7 @@ function(slotkv_add_test name)
   slotkv_list_sources(sources)
   add_executable(${name} ${sources})
   target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  target_precompile_headers(${name} REUSE_FROM slotkv_test_headers)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH parent)
   cmake_path(GET parent FILENAME label)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
