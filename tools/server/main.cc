@@ -53,14 +53,11 @@ void ConfigureDescriptorLimit(ServerConfig& config) {
   }
 }
 
-// Blocks the signals that the main thread waits for. Threads that start later inherit the mask.
-sigset_t BlockSignals() {
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);
+// Keeps `signal_numbers` pending until sigwait(). Threads that start later inherit the mask.
+sigset_t BlockSignals(std::initializer_list<int> signal_numbers) {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, kExitSignal})
-    sigaddset(&signals, signal_number);
+  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
@@ -90,7 +87,9 @@ void ReloadSecurity(const ServerConfigLoader& loader, const server::NodeOptions&
 
 // Returns the exit status.
 int RunNode(ServerConfig config, const ServerConfigLoader& loader) {
-  const sigset_t signals = BlockSignals();
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  const sigset_t signals = BlockSignals({SIGTERM, SIGINT, SIGHUP, kExitSignal});
   std::promise<absl::Status> exit_promise;
   std::future<absl::Status> exit_status = exit_promise.get_future();
   const auto on_exit = [&exit_promise](const absl::Status& status) {
@@ -146,6 +145,7 @@ int RunNode(ServerConfig config, const ServerConfigLoader& loader) {
 }
 
 int RunProgram(int argc, char** argv) {
+  BlockSignals({SIGHUP});  // A reload that is requested during the start runs after it.
   ConfigureAllocator();
   umask(S_IRWXG | S_IRWXO);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("slotkv-server"));
