@@ -1,12 +1,14 @@
 #include "tls/handshake.h"
 
 #include <absl/strings/escaping.h>
+#include <endian.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/check.h"
 #include "tls/openssl.h"
 
@@ -20,13 +22,41 @@ absl::Status MakeError(fmt::format_string<Arguments...> format, Arguments&&... a
   return absl::UnauthenticatedError(fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
-// Returns whether the ClientHello `record` holds its whole message. OpenSSL allocates whatever size
-// a message declares, up to 128 KiB.
-bool IsMessageWhole(std::string_view record) {
-  const std::string_view message = record.substr(kRecordHeaderBytes);
-  return message.size() >= 4 && message[1] == 0 &&
-         static_cast<uint8_t>(message[2]) * 256U + static_cast<uint8_t>(message[3]) ==
-             message.size() - 4;
+// GetUnitSize() for a ClientHello. OpenSSL allocates whatever size a message declares, up to
+// 128 KiB, so it gets the message only once that is complete.
+absl::StatusOr<size_t> GetClientHelloSize(std::string_view input) {
+  constexpr size_t kMessageHeaderBytes = 4;  // The type, and a big-endian size of 24 bits.
+  std::string header;
+  size_t received_bytes = 0;  // Of the message.
+  size_t message_bytes = kMessageHeaderBytes;
+  size_t offset = 0;
+  const auto make_size_error = [] {
+    return MakeError("the ClientHello exceeds the limit of {} bytes",
+                     Handshake::kMaxClientHelloBytes);
+  };
+  while (received_bytes < message_bytes) {
+    if (offset + kRecordHeaderBytes + message_bytes - received_bytes >
+        Handshake::kMaxClientHelloBytes) {
+      return make_size_error();
+    }
+    const std::string_view rest = input.substr(offset);
+    if (rest.size() < kRecordHeaderBytes) return SIZE_MAX;
+    if (!StartsHandshake(rest.front())) return MakeError("a TLS record interrupts the ClientHello");
+    const size_t record_bytes = GetRecordSize(rest);
+    offset += record_bytes;
+    if (offset > Handshake::kMaxClientHelloBytes) return make_size_error();
+    if (offset > input.size()) return SIZE_MAX;
+    const std::string_view fragment = rest.substr(0, record_bytes).substr(kRecordHeaderBytes);
+    received_bytes += fragment.size();
+    header += fragment.substr(0, kMessageHeaderBytes - header.size());
+    if (header.size() == kMessageHeaderBytes) {
+      message_bytes =
+          kMessageHeaderBytes + (be32toh(LoadFixed<uint32_t>(header.data())) & 0xffffff);
+    }
+  }
+  if (received_bytes > message_bytes)
+    return MakeError("data follows the ClientHello in its record");
+  return offset;
 }
 
 }  // namespace
@@ -55,30 +85,26 @@ Handshake::Handshake(std::shared_ptr<const Context> context, const std::string& 
 
 Handshake::~Handshake() { SSL_free(handle_); }
 
-// OpenSSL gets one record at a time, so that it never takes one that follows the handshake.
+// OpenSSL gets one unit at a time, so that it never takes a record that follows the handshake.
 absl::StatusOr<std::unique_ptr<RecordLayer>> Handshake::Advance(std::string_view& input,
                                                                 std::string& output) {
   if (context_->GetSide() == Side::kClient && SSL_in_before(handle_) == 1) {
     SLOTKV_RETURN_IF_ERROR(RunOpenSsl({}, output));
   }
   while (!input.empty()) {
-    SLOTKV_RETURN_IF_ERROR(CheckRecordStart(context_->GetSide(), input));
-    const size_t size = GetRecordSize(input);
-    if (size > input.size()) break;
-    const std::string_view record = input.substr(0, size);
-    input.remove_prefix(size);
-    if (context_->GetSide() == Side::kServer && StartsHandshake(record.front()) &&
-        !IsMessageWhole(record)) {
-      return MakeError("the ClientHello is not exactly one TLS record");
-    }
-    SLOTKV_RETURN_IF_ERROR(RunOpenSsl(record, output));
+    const absl::StatusOr<size_t> size = GetUnitSize(context_->GetSide(), input);
+    SLOTKV_RETURN_IF_ERROR(size.status());
+    if (*size > input.size()) break;
+    const std::string_view unit = input.substr(0, *size);
+    input.remove_prefix(*size);
+    SLOTKV_RETURN_IF_ERROR(RunOpenSsl(unit, output));
     if (SSL_is_init_finished(handle_) == 1)
       return std::make_unique<RecordLayer>(std::exchange(handle_, nullptr));
   }
   return nullptr;
 }
 
-absl::Status Handshake::CheckRecordStart(Side side, std::string_view input) {
+absl::StatusOr<size_t> Handshake::GetUnitSize(Side side, std::string_view input) {
   const auto type = static_cast<RecordType>(input.front());
   if (type < RecordType::kChangeCipherSpec || type > RecordType::kApplicationData) {
     // What a client sends in plaintext can be a password, so only a server's bytes are quoted.
@@ -86,17 +112,16 @@ absl::Status Handshake::CheckRecordStart(Side side, std::string_view input) {
     return MakeError("the port does not use TLS; it sent \"{}\"",
                      absl::CHexEscape({input.data(), std::min(input.size(), kMaxQuotedBytes)}));
   }
-  const size_t limit = side == Side::kServer && type == RecordType::kHandshake
-                           ? kMaxClientHelloBytes
-                           : RecordLayer::kMaxRecordBytes;
-  if (input.size() < kRecordHeaderBytes || GetRecordSize(input) <= limit) return absl::OkStatus();
-  return MakeError("a TLS handshake record of {} bytes exceeds the limit of {} bytes",
-                   GetRecordSize(input), limit);
+  if (side == Side::kServer && type == RecordType::kHandshake) return GetClientHelloSize(input);
+  const size_t size = GetRecordSize(input);
+  if (input.size() < kRecordHeaderBytes || size <= RecordLayer::kMaxRecordBytes) return size;
+  return MakeError("a TLS handshake record of {} bytes exceeds the limit of {} bytes", size,
+                   RecordLayer::kMaxRecordBytes);
 }
 
-absl::Status Handshake::RunOpenSsl(std::string_view record, std::string& output) {
+absl::Status Handshake::RunOpenSsl(std::string_view unit, std::string& output) {
   ERR_clear_error();
-  BIO_write(SSL_get_rbio(handle_), record.data(), static_cast<int>(record.size()));
+  BIO_write(SSL_get_rbio(handle_), unit.data(), static_cast<int>(unit.size()));
   const int error = SSL_get_error(handle_, SSL_do_handshake(handle_));
   char* bytes = nullptr;
   const auto size = BIO_get_mem_data(SSL_get_wbio(handle_), &bytes);

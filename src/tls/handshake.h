@@ -16,7 +16,7 @@ namespace slotkv::tls {
 // Threads: one at a time. A step takes up to a few milliseconds.
 class Handshake {
  public:
-  // A server refuses a larger ClientHello record.
+  // A server refuses a ClientHello whose records are larger in total.
   static constexpr size_t kMaxClientHelloBytes = 4 * kKiB;
   // What one handshake allocates at most.
   static constexpr size_t kMemoryBytes = 128 * kKiB;
@@ -27,18 +27,19 @@ class Handshake {
   Handshake& operator=(const Handshake&) = delete;
   ~Handshake();
 
-  // Removes the handshake's whole records from the start of `input`, and appends the answer to
+  // Removes the handshake's whole units from the start of `input`, and appends the answer to
   // `output`, also after an error. A client's first call needs no input. Returns the record layer
   // once the handshake is complete, and null before. An error is final, and is kUnauthenticated.
   absl::StatusOr<std::unique_ptr<RecordLayer>> Advance(std::string_view& input,
                                                        std::string& output);
 
-  // Fails if `side` cannot accept a record that starts like `input`, which is not empty. Takes no
-  // time, unlike Advance(), which also checks this.
-  static absl::Status CheckRecordStart(Side side, std::string_view input);
+  // Returns the size of the unit at the start of `input`, which is not empty, or more than
+  // input.size() if the unit is incomplete. A unit is all records of a ClientHello, or one other
+  // record. Fails if `side` cannot accept the unit. Takes no time, unlike Advance().
+  static absl::StatusOr<size_t> GetUnitSize(Side side, std::string_view input);
 
  private:
-  absl::Status RunOpenSsl(std::string_view record, std::string& output);
+  absl::Status RunOpenSsl(std::string_view unit, std::string& output);
   absl::Status DescribeFailure() const;
 
   const std::shared_ptr<const Context> context_;

@@ -46,11 +46,11 @@ std::unique_ptr<tls::RecordLayer> StreamHandshake::Receive(std::string_view& inp
   input.remove_prefix(std::exchange(job_->consumed_bytes, 0));
   if (*job_->result != nullptr) return *std::move(job_->result);
   if (input.empty()) return nullptr;
-  if (absl::Status status = tls::Handshake::CheckRecordStart(job_->context->GetSide(), input);
-      !status.ok()) {
-    Fail(std::move(status));
+  const absl::StatusOr<size_t> size = tls::Handshake::GetUnitSize(job_->context->GetSide(), input);
+  if (!size.ok()) {
+    Fail(size.status());
     input = {};
-  } else if (tls::GetRecordSize(input) <= input.size()) {
+  } else if (*size <= input.size()) {
     StartStep(input);
   }
   return nullptr;

@@ -59,13 +59,43 @@ TEST_F(HandshakeTest, VerifiesTheCaAndTheNameOfBothSides) {
 
 TEST_F(HandshakeTest, ServerRefusesAClientHelloThatNeedsMuchMemory) {
   for (const auto& [record, expected_error] :
-       {std::pair{"\x16\3\1\0\4\1\2\0\0"sv, "not exactly one TLS record"},
-        {"\x16\3\1\0\1\1"sv, "not exactly one TLS record"},
+       {std::pair{"\x16\3\1\0\4\1\2\0\0"sv, "exceeds the limit of 4096 bytes"},
+        {"\x16\3\1\0\1\1\x16\3\1\0\3\2\0\0"sv, "exceeds the limit of 4096 bytes"},
+        {"\x16\3\1\0\x08\1\0\0\0\1\2\0\0"sv, "data follows the ClientHello"},
+        {"\x16\3\1\0\1\1\x17\3\3\0\1"sv, "interrupts the ClientHello"},
         {"\x16\3\1\x10\0"sv, "exceeds the limit of 4096 bytes"}}) {
     Handshake server(certificates_.CreateContext(Side::kServer, "", "node"), "");
     std::string_view input = record;
     std::string output;
     EXPECT_THAT(GetMessage(server.Advance(input, output).status()), HasSubstr(expected_error));
+  }
+}
+
+TEST_F(HandshakeTest, ServerAcceptsAFragmentedClientHello) {
+  for (const size_t fragment_bytes : {1, 3, 4, 100}) {
+    SCOPED_TRACE(fragment_bytes);
+    Handshake client(certificates_.CreateContext(Side::kClient, "ca.pem", ""), "localhost");
+    Handshake server(certificates_.CreateContext(Side::kServer, "", "node"), "");
+    std::string_view input;
+    std::string hello;
+    ASSERT_TRUE(client.Advance(input, hello).ok());
+    std::string records;
+    for (size_t offset = kRecordHeaderBytes; offset < hello.size(); offset += fragment_bytes) {
+      const std::string fragment = hello.substr(offset, fragment_bytes);
+      records.append(hello, 0, 3).append({'\0', static_cast<char>(fragment.size())}) += fragment;
+    }
+
+    std::string server_flight;
+    for (size_t size = 1; size <= records.size(); ++size) {
+      input = std::string_view(records).substr(0, size);
+      ASSERT_EQ(server.Advance(input, server_flight).status(), absl::OkStatus());
+      ASSERT_EQ(input.size(), size % records.size());
+    }
+    std::string client_flight;
+    input = server_flight;
+    EXPECT_NE(client.Advance(input, client_flight).value(), nullptr);
+    input = client_flight;
+    EXPECT_NE(server.Advance(input, server_flight).value(), nullptr);
   }
 }
 
