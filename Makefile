@@ -50,7 +50,7 @@ fuzz:
 
 lint:
 	@$(INSTALL) build test clang lint
-	cmake --preset asan -B build/lint --log-level=WARNING -DSLOTKV_BUILD_MICROBENCHMARKS=ON
+	cmake --preset lint --log-level=WARNING
 	scripts/lint.sh check $(JOBS)
 
 format:
