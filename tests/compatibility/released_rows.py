@@ -4,8 +4,6 @@ import json
 import pathlib
 import tarfile
 
-import numpy
-
 from harness.programs import MAX_KEY_BYTES, MAX_VALUE_BYTES
 
 FIXTURE_DIRECTORY = pathlib.Path(__file__).parent / "fixtures"
@@ -15,11 +13,8 @@ ARCHIVE_PEER_PORTS = range(ARCHIVE_BASE_PORT + 40, ARCHIVE_BASE_PORT + 43)
 KEY_SIZES = (8, 15, 16, 17, 64, MAX_KEY_BYTES)
 EXPIRING_KEY_PREFIX = b"ttl-"
 FIRST_EXPIRY_TIME_MS = 2**42  # In the year 2109.
-# A dump has the rows of its release's archive, and this table.
+# A dump has the rows of its release's archive.
 DUMP_SUFFIX = ".dump.xz"
-TABLE_NAME = "items"
-TABLE_IDS = numpy.arange(-50, 50, dtype="int64") * 2**55
-TABLE_ROWS = numpy.arange(400, dtype="float32").reshape(100, 4)
 
 
 def list_releases(suffix=".tar.xz"):

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import json
 import lzma
 import os
 import re
@@ -13,28 +12,32 @@ import time
 import pytest
 import redis
 
-from harness.bulk import export_table
+from harness.bulk import list_tables, read_values, start_cli
 from harness.programs import (
     KIB, MAX_KEY_BYTES, MAX_VALUE_BYTES, TIMEOUT_SECONDS, finish_process, wait_until
 )
 from released_rows import (
-    DUMP_SUFFIX, EXPIRING_KEY_PREFIX, TABLE_IDS, TABLE_NAME, TABLE_ROWS, build_rows, check_rows,
-    extract_cluster, get_dump_path, list_releases, write_rows
+    DUMP_SUFFIX, EXPIRING_KEY_PREFIX, build_rows, check_rows, extract_cluster, get_dump_path,
+    list_releases, write_rows
 )
+from released_tables import build_table_arrays, check_tables, get_table_states, is_row_key
 
 pytestmark = pytest.mark.usefixtures("closed_archive_ports")
 
 
 @pytest.mark.parametrize("release", list_releases())
-def test_released_cluster_opens_and_accepts_writes(cluster, release):
+def test_released_cluster_opens_and_accepts_writes(cluster, tmp_path, release):
     extract_cluster(cluster, release)
     rows = build_rows(release)
 
     cluster.run_local("start")
     cluster.wait_until_settled()
     check_rows(cluster.connect_to_cluster(), rows)
-    report = json.loads(cluster.run_cli("cluster", "verify", "--json").stdout)
-    assert report["key_count"] == sum(value is not None for value in rows.values())
+    check_tables(cluster, tmp_path, get_table_states(release))
+    cluster.run_cli("cluster", "verify")
+    plain_keys = {key for key in read_values(cluster)
+                  if not is_row_key(key) and not key.startswith(b"slotkv:")}
+    assert plain_keys == {key for key, value in rows.items() if value is not None}
     assert list(cluster.directory.glob("*/data/*.damaged")) == []
 
     changes = {key: b"new" if rows[key] is None else None for key in list(rows)[::2]}
@@ -43,6 +46,21 @@ def test_released_cluster_opens_and_accepts_writes(cluster, release):
     cluster.run_local("stop")
     cluster.run_local("start")
     check_rows(cluster.connect_to_cluster(), rows | changes)
+    check_tables(cluster, tmp_path, get_table_states(release))
+
+
+def test_dropping_the_unfinished_tables_leaves_only_the_rows_of_live_ones(cluster, tmp_path):
+    extract_cluster(cluster, "0.3.0")
+    cluster.run_local("start")
+    states = get_table_states("0.3.0")
+    live_states = {name: state for name, state in states.items() if state == "live"}
+    for name in states.keys() - live_states.keys():
+        # The command fails if the cluster has already finished an interrupted drop.
+        start_cli(cluster, "table", "drop", name).communicate(timeout=TIMEOUT_SECONDS)
+    expected_count = sum(len(build_table_arrays(name)[0]) for name in live_states)
+    wait_until(lambda: sum(map(is_row_key, read_values(cluster))) == expected_count)
+    wait_until(lambda: list_tables(cluster).keys() == live_states.keys())
+    check_tables(cluster, tmp_path, live_states)
 
 
 @pytest.mark.parametrize("release", list_releases(DUMP_SUFFIX))
@@ -52,7 +70,7 @@ def test_released_dump_is_restored(cluster, tmp_path, release):
     cluster.create()
     cluster.run_cli("restore", path)
     check_rows(cluster.connect_to_cluster(), build_rows(release))
-    export_table(cluster, tmp_path, TABLE_NAME).assert_contents(TABLE_IDS, TABLE_ROWS)
+    check_tables(cluster, tmp_path, get_table_states(release, is_dump=True))
 
 
 def fill_file_system(directory):
