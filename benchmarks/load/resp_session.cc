@@ -62,8 +62,8 @@ Topology FetchTopology(const std::string& seed, const Workload& workload, Topolo
 RespSession::RespSession(const std::string& address, const Workload& workload)
     : connection_(std::make_unique<Connection>(address, workload.access)),
       timeout_(ToDuration(workload.timeout_seconds)) {
-  if (workload.access.password.empty()) return;
-  const RespValue reply = Execute({"AUTH", workload.access.password})[0];
+  if (workload.access.GetRespPassword().empty()) return;
+  const RespValue reply = Execute({"AUTH", workload.access.GetRespPassword()})[0];
   if (reply.type == RespValue::Type::kError) {
     throw ConnectionError(fmt::format("{} rejected the password: {:?}", address, reply.text));
   }

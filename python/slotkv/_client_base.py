@@ -41,6 +41,7 @@ class ClientBase:
         spin_duration: float = 200e-6,
         follower_reads: FollowerReads | None = None,
         send_thread_count: int = 3,
+        cluster_id: str | None = None,
     ) -> None:
         """
         seeds: HOST:PORT of one or more nodes, as a list or separated by commas.
@@ -51,6 +52,7 @@ class ClientBase:
         spin_duration: Seconds for which a waiting thread busy-polls before it sleeps.
         follower_reads: Which gets may go to a follower. By default, as in the C++ client.
         send_thread_count: Threads, per I/O thread, that share the sends of a batch for many nodes.
+        cluster_id: The only cluster to use. By default, that of the password or of the seeds.
         """
         seed_list = seeds.split(",") if isinstance(seeds, str) else list(seeds)
         # These checks precede the native module's, whose message would quote the password.
@@ -58,6 +60,8 @@ class ClientBase:
             raise TypeError(f"seeds must be HOST:PORT strings, not {seed_list!r}")
         if not (tls is None or isinstance(tls, TlsOptions)):
             raise TypeError(f"tls must be a slotkv.TlsOptions or None, not {type(tls).__name__}")
+        if not (cluster_id is None or isinstance(cluster_id, str)):
+            raise TypeError(f"cluster_id must be a str or None, not {type(cluster_id).__name__}")
         if not 1 <= operator.index(io_thread_count) <= 256:
             raise ValueError(f"io_thread_count is {io_thread_count}; it must be 1 to 256")
         if not 0 <= operator.index(send_thread_count) <= 16:
@@ -77,7 +81,9 @@ class ClientBase:
             None if follower_reads is None else choices.index(follower_reads),
             send_thread_count,
         )
-        self._session = Session(connection_arguments, float(spin_duration))
+        self._session = Session(
+            connection_arguments, float(spin_duration), (cluster_id or "").encode()
+        )
         if self._should_connect_at_once:
             try:
                 self._session.get_connection()

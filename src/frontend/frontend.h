@@ -66,6 +66,7 @@ struct FrontendContext {
   // By core. Needed only if `read_gate` allows reads from followers.
   std::vector<replication::GrantRequester*> grant_requesters;
   std::vector<replication::ConfirmationChannel*> confirmation_channels;  // By core.
+  std::string stored_cluster_id;  // Of the data directory at the start; empty for a new one.
 };
 
 // Threads: the control loop, which accepts connections and hands them to the cores.

@@ -90,6 +90,7 @@ enum class ErrorCode : uint8_t {
   kOverloaded = 5,  // Retryable.
   kPermissionDenied = 6,
   kTlsRequired = 7,
+  kWrongCluster = 8,  // The password is pinned to another cluster.
 };
 
 struct WriteItemHeader {

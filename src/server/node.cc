@@ -217,6 +217,7 @@ class WiredNode final : public Node,
       context.grant_requesters.push_back(&core->GetGrantRequester());
       context.confirmation_channels.push_back(&core->GetConfirmationExchange());
     }
+    context.stored_cluster_id = identity_.cluster_id.value_or("");
     return Assign(frontend_, Frontend::Create(options, context));
   }
 

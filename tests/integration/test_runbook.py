@@ -7,7 +7,7 @@ import textwrap
 RUNBOOK_PATH = pathlib.Path(__file__).parents[2] / "docs/runbook.md"
 
 
-def test_deployment_restricts_etcd_and_the_admin_role(cluster, tmp_path):
+def test_deployment_restricts_etcd_and_the_admin_role(cluster, other_cluster, tmp_path):
     blocks = re.findall(r"```sh\n(.*?)```", RUNBOOK_PATH.read_text(), re.DOTALL)
     set_up_script, node_script = map(textwrap.dedent, blocks[:2])
     cluster.create(cores=1)
@@ -30,8 +30,14 @@ def test_deployment_restricts_etcd_and_the_admin_role(cluster, tmp_path):
     def run_cli(password_name, *arguments, **options):
         return cluster.run_cli(*arguments, "--password-file", tmp_path / password_name, **options)
 
-    run_cli("read-only-password", "cluster", "wait-healthy")
-    run_cli("password", "put", "key", "value")
-    assert "NOPERM" in run_cli("password", "cluster", "rebalance", expected_status=1).stderr
-    run_cli("admin-password", "cluster", "rebalance")
+    run_cli("client-read-only-password", "cluster", "wait-healthy")
+    run_cli("client-password", "put", "key", "value")
+    assert "NOPERM" in run_cli("client-password", "cluster", "rebalance", expected_status=1).stderr
+    run_cli("client-admin-password", "cluster", "rebalance")
     assert "user name is empty" in cluster.programs.get_error(*etcdctl, "del", "/slotkv/head")
+
+    other_cluster.programs.environment["SLOTKV_PASSWORD"] = (tmp_path / "password").read_text()
+    other_cluster.create(cores=1)
+    result = other_cluster.run_cli("put", "key", "value", "--password-file",
+                                   tmp_path / "client-password", expected_status=1)
+    assert "does not belong to cluster" in result.stderr

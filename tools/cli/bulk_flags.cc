@@ -75,7 +75,7 @@ ClientOptions BulkFlags::MakeClientOptions() const {
 
 ClientOptions BulkFlags::MakeWriterOptions(std::string cluster_id) const {
   ClientOptions options = MakeClientOptions();
-  options.cluster_id = std::move(cluster_id);
+  if (!cluster_id.empty()) options.cluster_id = std::move(cluster_id);
   options.has_low_write_priority = std::isinf(max_rate);
   return options;
 }

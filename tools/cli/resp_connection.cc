@@ -16,7 +16,8 @@ RespConnection::RespConnection(std::string address, const ClientAccess& access,
                                std::chrono::seconds timeout)
     : address_(std::move(address)), tls_(access.StartTlsSession(address_)) {
   Connect(timeout);
-  if (!access.password.empty()) Execute({"AUTH", "default", access.password});
+  const std::string password = access.GetRespPassword();
+  if (!password.empty()) Execute({"AUTH", "default", password});
 }
 
 std::string RespConnection::Execute(std::initializer_list<std::string_view> arguments) {
@@ -42,6 +43,10 @@ std::string RespConnection::Execute(std::initializer_list<std::string_view> argu
   if (reply.type != protocol::RespValue::Type::kError) return std::string(reply.text);
   if (reply.text.starts_with("NOAUTH")) {
     ThrowError("{} needs a password; use --password-file or ${}", address_, kPasswordVariable);
+  }
+  if (reply.text.starts_with("LOADING")) {
+    throw std::system_error(std::make_error_code(std::errc::resource_unavailable_try_again),
+                            fmt::format("{}: {}", address_, reply.text));
   }
   throw ReplyError(std::string(reply.text));
 }

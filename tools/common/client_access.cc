@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/address.h"
+#include "base/cluster_id.h"
 #include "base/secrets.h"
 #include "tls/client_session.h"
 #include "tools/common/errors.h"
@@ -33,6 +34,11 @@ constexpr auto kTlsFlags = std::to_array<TlsFlag>({
 
 }  // namespace
 
+std::string ClientAccess::GetRespPassword() const {
+  const std::string prefix = cluster_id + ':';
+  return cluster_id.empty() || password.starts_with(prefix) ? password : prefix + password;
+}
+
 std::unique_ptr<tls::ClientSession> ClientAccess::StartTlsSession(
     const std::string& address) const {
   if (tls_context == nullptr) return nullptr;
@@ -47,6 +53,9 @@ void ClientAccessFlags::AddTo(CLI::App& command) {
                   fmt::format("File with the password; default: ${}, ${} or ${}",
                               kAdminPasswordVariable, kPasswordVariable, kReadOnlyPasswordVariable))
       ->group(kGroup);
+  command.add_option("--cluster-id", cluster_id, "Refuse the nodes of any other cluster")
+      ->envname("SLOTKV_CLUSTER_ID")
+      ->group(kGroup);
   command.add_flag("--tls", is_tls_enabled, "Use TLS")->group(kGroup);
   for (const TlsFlag& flag : kTlsFlags) {
     command
@@ -57,7 +66,10 @@ void ClientAccessFlags::AddTo(CLI::App& command) {
 }
 
 ClientAccess ClientAccessFlags::Load() const {
-  ClientAccess access;
+  if (!cluster_id.empty() && !IsClusterId(cluster_id)) {
+    ThrowError("--cluster-id is {:?}; it must have 32 lowercase hexadecimal digits", cluster_id);
+  }
+  ClientAccess access{.cluster_id = cluster_id};
   for (const char* const variable :
        {kAdminPasswordVariable, kPasswordVariable, kReadOnlyPasswordVariable}) {
     const Secrets passwords = GetValueOrThrow(ReadSecrets(password_file, variable));

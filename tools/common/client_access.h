@@ -28,8 +28,11 @@ struct ClientAccess {
     return {.seeds = std::move(seeds),
             .password = password_file.empty() ? password : "",
             .password_file = password_file,
-            .tls = tls};
+            .tls = tls,
+            .cluster_id = cluster_id};
   }
+  // Returns the password for AUTH, pinned to `cluster_id`. Empty if there is neither.
+  std::string GetRespPassword() const;
   // Returns the TLS session for a new connection to `address`, or null if TLS is off.
   std::unique_ptr<tls::ClientSession> StartTlsSession(const std::string& address) const;
 
@@ -37,6 +40,7 @@ struct ClientAccess {
   std::string password_file;  // If it can be read again, so that a client follows a rotation.
   std::optional<TlsOptions> tls;
   std::shared_ptr<const tls::Context> tls_context;
+  std::string cluster_id;  // Empty: any cluster that accepts the password.
 };
 
 struct ClientAccessFlags {
@@ -47,6 +51,7 @@ struct ClientAccessFlags {
   ClientAccess Load() const;
 
   std::string password_file;
+  std::string cluster_id;
   bool is_tls_enabled = false;  // Any field of `tls` also enables it.
   TlsOptions tls;
 };

@@ -19,7 +19,6 @@ Core::Core(const CoreOptions& options, Environment& environment)
                options.follower_reads != FollowerReads::kOff,
                options.has_low_write_priority,
                options.cluster_id},
-      is_cluster_chosen_by_seeds_(options.cluster_id.empty()),
       max_seed_wait_(options.max_seed_wait),
       leaders_(kSlotCount, kNoNode),
       read_router_(options.follower_reads, options.min_auto_fanout, router_context_) {
@@ -116,7 +115,7 @@ bool Core::AreAllSeedsRejected() const {
 }
 
 bool Core::HasConflictingSeeds() const {
-  return is_cluster_chosen_by_seeds_ &&
+  return !context_.is_cluster_pinned &&
          std::ranges::any_of(seed_links_, &NodeLink::IsOfOtherCluster);
 }
 
@@ -207,7 +206,7 @@ void Core::BypassSilentLeaders(Instant now) {
 }
 
 bool Core::AwaitSeeds(Instant now) {
-  if (HasRoutingTable() || !is_cluster_chosen_by_seeds_ || GetClusterId().empty()) return false;
+  if (HasRoutingTable() || context_.is_cluster_pinned || GetClusterId().empty()) return false;
   if (HasConflictingSeeds()) return true;
   if (!seed_wait_end_) seed_wait_end_ = now + max_seed_wait_;
   const auto has_answered = [](const NodeLink* link) {

@@ -111,7 +111,6 @@ class Core final : private LinkObserver {
   std::vector<NodeLink*> seed_links_;
   std::vector<NodeLink*> links_by_node_;  // Null for an ID that the routing table lacks.
 
-  const bool is_cluster_chosen_by_seeds_;
   const Duration max_seed_wait_;
   std::optional<Instant> seed_wait_end_;
   MapVersion version_ = 0;

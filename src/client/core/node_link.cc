@@ -335,6 +335,9 @@ bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
                     QuoteBytes(body.substr(1)));
     if (code == ErrorCode::kOverloaded || code == ErrorCode::kLimitExceeded) {
       Fail(std::move(problem));
+    } else if (code == ErrorCode::kWrongCluster) {
+      context_.is_cluster_pinned = true;
+      RejectOtherCluster(std::move(problem));
     } else {
       Reject(ConvertErrorCode(code), std::move(problem));
     }
@@ -356,11 +359,15 @@ bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
 bool NodeLink::CheckClusterId(std::string_view cluster_id) {
   if (context_.cluster_id.empty()) context_.cluster_id = cluster_id;
   if (cluster_id == context_.cluster_id) return true;
-  Fail(fmt::format("the node belongs to cluster {}, not to cluster {}", QuoteBytes(cluster_id),
-                   QuoteBytes(context_.cluster_id)));
+  RejectOtherCluster(fmt::format("the node belongs to cluster {}, not to cluster {}",
+                                 QuoteBytes(cluster_id), QuoteBytes(context_.cluster_id)));
+  return false;
+}
+
+void NodeLink::RejectOtherCluster(std::string problem) {
+  Fail(std::move(problem));
   is_rejected_ = true;
   is_of_other_cluster_ = true;
-  return false;
 }
 
 uint64_t NodeLink::ComputeClockOffset(uint64_t node_time_ms) const {

@@ -40,6 +40,8 @@ struct LinkContext {
   bool has_low_write_priority = false;
   // The first that a node has reported, unless the options have one. Others' nodes are not used.
   std::string cluster_id;
+  // An option or the password names the cluster, so a seed of another one is no conflict.
+  bool is_cluster_pinned = !cluster_id.empty();
   size_t connecting_link_count = 0;  // Links with a connection whose handshake is incomplete.
   // The timestamp of a new request minus the client's clock. A slot remembers the timestamps of its
   // earlier leaders, and could not tell a retry with a lower one from a forgotten request, so this
@@ -135,6 +137,7 @@ class NodeLink final : private ConnectionHandler {
 
   // Fails the link, and returns false, unless the node is of the client's cluster.
   bool CheckClusterId(std::string_view cluster_id);
+  void RejectOtherCluster(std::string problem);
   uint64_t ComputeClockOffset(uint64_t node_time_ms) const;
   // Lowers the clock offset only if `rejected_time_ms` was too far ahead for the node.
   void AdoptAcceptedTime(uint64_t accepted_time_ms, uint64_t rejected_time_ms);

@@ -4,10 +4,21 @@
 
 #include <utility>
 
+#include "frontend/core.h"
+
 namespace slotkv::frontend {
 namespace {
 
 constexpr Duration kLogInterval = std::chrono::seconds(1);
+
+absl::Status CheckClusterId(Core& core, std::string_view expected_id) {
+  const std::string& own_id = core.GetMap().version == 0 ? core.GetNode().context.stored_cluster_id
+                                                         : core.GetMap().cluster_id;
+  if (own_id == expected_id) return absl::OkStatus();
+  if (own_id.empty()) return absl::UnavailableError("the node has not joined a cluster yet");
+  return absl::FailedPreconditionError(
+      fmt::format("the node does not belong to cluster {}", expected_id));
+}
 
 }  // namespace
 
@@ -58,21 +69,34 @@ void AccessControl::SetTransport(ClientState& client, Transport transport) {
   CountTransport(transport, +1);
 }
 
-bool AccessControl::Authenticate(Connection& connection, std::string_view user,
-                                 std::string_view password) {
+absl::Status AccessControl::Authenticate(Connection& connection, std::string_view user,
+                                         std::string_view password) {
   ClientState& client = connection.GetClient();
-  const PasswordDigest digest = ComputePasswordDigest(password);
+  PasswordDigest digest = ComputePasswordDigest(password);
+  // A configured password can itself have the form of a pinned one.
+  const bool is_configured =
+      policy_.RequiresPassword() && credentials_.FindRole(kDefaultUser, digest).has_value();
+  if (const auto pinned = ParsePinnedPassword(password); pinned && !is_configured) {
+    if (absl::Status status = CheckClusterId(connection.GetCore(), pinned->cluster_id);
+        !status.ok()) {
+      stats_.authentication_failure_count.Add();
+      // A node without passwords would run the commands that are pipelined behind this one.
+      connection.CloseAfterReplies();
+      return status;
+    }
+    digest = ComputePasswordDigest(pinned->secret);
+  }
   const std::optional<Role> role = credentials_.FindRole(user, digest);
   if (!role.has_value()) {
     stats_.authentication_failure_count.Add();
     if (++client.authentication_failure_count >= kMaxFailureCount) connection.CloseAfterReplies();
-    return false;
+    return absl::UnauthenticatedError("the password is incorrect");
   }
   client.is_authenticated = true;
   client.role = *role;
   client.password_digest = digest;
   RemoveUnauthenticatedConnection(client.id);
-  return true;
+  return absl::OkStatus();
 }
 
 void AccessControl::AuthenticateWithoutPassword(Connection& connection) {

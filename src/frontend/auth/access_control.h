@@ -47,8 +47,11 @@ class AccessControl {
   // Requires: the transport is kUnknown.
   void SetTransport(ClientState& client, Transport transport);
 
-  // A failure leaves the connection's role as it was.
-  bool Authenticate(Connection& connection, std::string_view user, std::string_view password);
+  // Returns kUnauthenticated for a wrong password, which leaves the connection's role as it was.
+  // Closes the connection if a pinned password names another cluster (kFailedPrecondition), or if
+  // the node does not know its cluster yet (kUnavailable).
+  absl::Status Authenticate(Connection& connection, std::string_view user,
+                            std::string_view password);
   // For a connection whose transport is established. Does nothing if a password is required.
   void AuthenticateWithoutPassword(Connection& connection);
   // Returns whether `client` has `required_role`, and counts a denial.

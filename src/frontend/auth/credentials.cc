@@ -4,6 +4,7 @@
 #include <openssl/sha.h>
 
 #include "base/check.h"
+#include "base/cluster_id.h"
 
 namespace slotkv::frontend {
 
@@ -34,6 +35,13 @@ Role GetRequiredRole(protocol::FrameType type) {
       break;
   }
   return Role::kAdmin;
+}
+
+std::optional<PinnedPassword> ParsePinnedPassword(std::string_view password) {
+  const size_t separator_index = password.find(':');
+  const std::string_view cluster_id = password.substr(0, separator_index);
+  if (separator_index == std::string_view::npos || !IsClusterId(cluster_id)) return std::nullopt;
+  return PinnedPassword{cluster_id, password.substr(separator_index + 1)};
 }
 
 PasswordDigest ComputePasswordDigest(std::string_view password) {

@@ -21,6 +21,14 @@ inline constexpr std::string_view kDefaultUser = "default";
 std::string_view GetUserName(Role role);
 Role GetRequiredRole(protocol::FrameType type);
 
+// A password of the form CLUSTER_ID:SECRET, which only that cluster accepts.
+struct PinnedPassword {
+  std::string_view cluster_id;  // 32 hexadecimal digits.
+  std::string_view secret;
+};
+
+std::optional<PinnedPassword> ParsePinnedPassword(std::string_view password);
+
 using PasswordDigest = std::array<unsigned char, 32>;
 
 PasswordDigest ComputePasswordDigest(std::string_view password);

@@ -442,8 +442,13 @@ void BatchSession::WriteLargeValue(size_t item_index, std::string_view value) {
 }
 
 void BatchSession::ExecuteHello(std::string_view password) {
-  if (!core_.GetAccessControl().Authenticate(connection_, kDefaultUser, password)) {
-    return WriteError({ErrorCode::kUnauthenticated, "the password is incorrect"});
+  if (const absl::Status status =
+          core_.GetAccessControl().Authenticate(connection_, kDefaultUser, password);
+      !status.ok()) {
+    return WriteError({absl::IsUnauthenticated(status) ? ErrorCode::kUnauthenticated
+                       : absl::IsUnavailable(status)   ? ErrorCode::kOverloaded
+                                                       : ErrorCode::kWrongCluster,
+                       std::string(status.message())});
   }
   // A retry is recognized only if its timestamp exceeds those that its slot has forgotten, which
   // may come from a clock that was ahead.

@@ -28,12 +28,15 @@ std::optional<int64_t> ParseInteger(std::string_view text) {
 // These two add an error to the reply if they return false.
 
 bool Authenticate(CommandCall& call, std::string_view user, std::string_view password) {
-  if (!GetCore(call).GetAccessControl().Authenticate(call.session.GetConnection(), user,
-                                                     password)) {
+  const absl::Status status =
+      GetCore(call).GetAccessControl().Authenticate(call.session.GetConnection(), user, password);
+  if (absl::IsUnauthenticated(status)) {
     call.reply.AddError("WRONGPASS invalid username-password pair or user is disabled.");
-    return false;
+  } else if (!status.ok()) {
+    call.reply.AddError(fmt::format("{} {}", absl::IsUnavailable(status) ? "LOADING" : "WRONGPASS",
+                                    std::string(status.message())));
   }
-  return true;
+  return status.ok();
 }
 
 bool CheckAttribute(CommandCall& call, std::string_view label, std::string_view value) {
@@ -80,7 +83,8 @@ void ExecuteQuit(CommandCall& call) {
 void ExecuteAuth(CommandCall& call) {
   const Arguments arguments = call.arguments;
   if (arguments.size() > 3) return call.reply.AddError("ERR syntax error");
-  if (arguments.size() == 2 && !GetCore(call).GetAccessControl().GetPolicy().RequiresPassword()) {
+  if (arguments.size() == 2 && !GetCore(call).GetAccessControl().GetPolicy().RequiresPassword() &&
+      !ParsePinnedPassword(arguments[1])) {
     // Clients recognize the first sentence of this error.
     return call.reply.AddError(
         "ERR AUTH <password> called without any password configured for the default user. Are you "

@@ -100,11 +100,18 @@ TEST_F(ClusterIdTest, GivenClusterIdOverridesAnOutdatedSeed) {
 }
 
 // Open: the client gets the same replies as one whose first seed is right and whose second is down.
-TEST_F(ClusterIdTest, DISABLED_OutdatedSeedThatAnswersAloneIsNotBelieved) {
-  hello_replies_ = {{"n0", EncodeHello("other")}, {"n1", EncodeHello("other")}};
-  StartCore({.seeds = {"n0", "silent seed of the own cluster"}});
-  PutKey();
+TEST_F(ClusterIdTest, OutdatedSeedThatAnswersAloneIsNotBelieved) {
+  const protocol::FrameHeader header{.type = FrameType::kError, .body_size = 1};
+  std::string refusal(AsBytes(header));
+  AppendFixed(refusal, protocol::ErrorCode::kWrongCluster);
+  hello_replies_ = {{"outdated", refusal}};
+  StartCore({.seeds = {"outdated", "n0"}});
+  EXPECT_NE(PutKey(), Status::kOk);
   EXPECT_EQ(write_count_, 0);
+
+  hello_replies_["n0"] = hello_replies_["n1"] = EncodeHello("own");
+  RunNodes(seconds(10));
+  EXPECT_EQ(PutKey(), Status::kOk);
 }
 
 }  // namespace
