@@ -1,12 +1,15 @@
 # Shortcuts over the CMake presets. Each target first installs the Debian packages that it lacks.
 JOBS := $(shell scripts/count_jobs.sh)
 FUZZ_SECONDS := 10
+PORT_RANGE ?= 27000-29999
 
 INSTALL := scripts/install_packages.sh
 # Each integration test runs a cluster, which keeps several processors busy.
-PYTEST = /usr/bin/python3 -m pytest tests/integration tests/fault tests/compatibility \
-	--numprocesses=$(shell echo $$((($(JOBS) + 5) / 6))) --dist=loadgroup \
-	--bin-directory=build/$(1)/bin --basetemp=build/$(1)/integration $(PYTEST_FLAGS)
+PYTEST = /usr/bin/python3 -m pytest --numprocesses=$(shell echo $$((($(JOBS) * 3 + 7) / 8))) \
+	--dist=loadgroup --port-range=$(PORT_RANGE) --bin-directory=build/$(1)/bin \
+	--basetemp=build/$(1)/integration $(PYTEST_FLAGS)
+# The longest tests start first.
+CLUSTER_TESTS := tests/fault tests/integration tests/compatibility
 BUILD = cmake --preset $(1) --log-level=WARNING && cmake --build build/$(1) --parallel $(JOBS)
 CTEST = ctest --test-dir build/$(1) --parallel $(JOBS) --output-on-failure --no-tests=error \
 	--timeout 900
@@ -20,8 +23,8 @@ LABELS_tsan := unit
 # UBSan needs free file descriptors to check a dynamic type, and this test exhausts them.
 CTEST_FLAGS_asan := --exclude-regex AcceptsAgainAfterRunningOutOfDescriptors
 
-.PHONY: build demo test test-asan test-tsan fuzz lint format package test-packages test-clients \
-	clean
+.PHONY: build build-asan build-tsan build-fuzz demo test test-asan test-tsan fuzz lint format \
+	package test-packages test-clients clean
 .NOTPARALLEL:
 
 build:
@@ -35,17 +38,21 @@ test:
 	@$(INSTALL) build test
 	$(call BUILD,test)
 	$(call CTEST,test)
-	$(call PYTEST,test) tests/python
+	$(call PYTEST,test) $(CLUSTER_TESTS) tests/python
 
-test-asan test-tsan: test-%:
+build-asan build-tsan: build-%:
 	@$(INSTALL) build test clang
 	$(call BUILD,$*) --target $(SMOKE_PROGRAMS) $(TESTS_$*)
-	$(call CTEST,$*) --label-regex '$(LABELS_$*)' $(CTEST_FLAGS_$*)
-	$(call PYTEST,$*) -m smoke
 
-fuzz:
+test-asan test-tsan: test-%: build-%
+	$(call CTEST,$*) --label-regex '$(LABELS_$*)' $(CTEST_FLAGS_$*)
+	$(call PYTEST,$*) $(CLUSTER_TESTS) -m smoke
+
+build-fuzz:
 	@$(INSTALL) build clang
 	$(call BUILD,fuzz)
+
+fuzz: build-fuzz
 	scripts/run_fuzzers.sh $(FUZZ_SECONDS) $(JOBS)
 
 lint:
@@ -62,12 +69,12 @@ package: build
 	rm -rf build/packages build/wheel/lib.*
 	cpack --config build/release/CPackConfig.cmake -B build/packages
 	rm -r build/packages/_CPack_Packages
-	CMAKE_CXX_COMPILER_LAUNCHER=ccache /usr/bin/python3 -m pip wheel --no-build-isolation \
-		--no-deps --no-index --wheel-dir build/packages .
+	CMAKE_CXX_COMPILER_LAUNCHER=$(CURDIR)/scripts/run_ccache.sh /usr/bin/python3 -m pip wheel \
+		--no-build-isolation --no-deps --no-index --wheel-dir build/packages .
 
 test-packages: package
 	@$(INSTALL) test
-	scripts/check_packages.sh $(PYTEST_FLAGS)
+	scripts/check_packages.sh --port-range=$(PORT_RANGE) $(PYTEST_FLAGS)
 
 # Needs npm and micromamba, which fetch the clients, Valkey and NumPy 2.
 test-clients:
@@ -78,14 +85,14 @@ test-clients:
 		node-redis5@npm:redis@5 @valkey/valkey-glide@2
 	micromamba create --yes --quiet --prefix $(CURDIR)/build/valkey --channel conda-forge \
 		'valkey-server>=9' 'redis-py>=7'
-	/usr/bin/python3 -m pytest tests/clients tests/integration/test_differential.py \
-		--basetemp=build/test/clients --valkey-server=$(CURDIR)/build/valkey/bin/valkey-server \
-		$(PYTEST_FLAGS)
+	$(call PYTEST,test) tests/clients tests/integration/test_differential.py \
+		--basetemp=build/test/clients --valkey-server=$(CURDIR)/build/valkey/bin/valkey-server
 	micromamba create --yes --quiet --prefix $(CURDIR)/build/numpy2 --channel conda-forge \
 		python=3.11 'numpy>=2' psutil pytest pytest-xdist redis-py
 	build/numpy2/bin/python -m pytest tests/python/test_python_arguments.py \
 		tests/python/test_python_tables.py tests/python/test_python_multi_table.py \
-		--numprocesses=3 --dist=loadgroup --basetemp=build/test/numpy2 $(PYTEST_FLAGS)
+		--numprocesses=3 --dist=loadgroup --port-range=$(PORT_RANGE) --basetemp=build/test/numpy2 \
+		$(PYTEST_FLAGS)
 
 clean:
 	rm -rf build

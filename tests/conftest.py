@@ -35,10 +35,11 @@ def pytest_configure(config):
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """Gives each module to one worker, but lets the long fault tests run in parallel."""
+    """Gives the tests of a module that share a fixture to one worker."""
     for item in items:
-        suffix = item.originalname if "experiment" in item.fixturenames else ""
-        item.add_marker(pytest.mark.xdist_group(item.path.stem + suffix))
+        definitions = item._fixtureinfo.name2fixturedefs.values()
+        if any(definition[-1].scope == "module" for definition in definitions):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
 @pytest.fixture
