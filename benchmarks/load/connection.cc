@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
-#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -12,7 +11,7 @@
 #include <cerrno>
 #include <cstring>
 
-#include "base/address.h"
+#include "base/host_lookup.h"
 #include "base/types.h"
 #include "tls/client_session.h"
 
@@ -26,15 +25,10 @@ constexpr size_t kMaxInputBytes = kGiB + 64 * kMiB;  // Above the value buffer l
 int Connect(const std::string& address) {
   const absl::StatusOr<Address> parsed = ParseAddress(address);
   if (!parsed.ok()) throw ConnectionError(std::string(parsed.status().message()));
-  const std::string port = std::to_string(parsed->port);
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* candidates = nullptr;
-  if (const int code = getaddrinfo(parsed->host.c_str(), port.c_str(), &hints, &candidates)) {
-    throw ConnectionError(fmt::format("cannot resolve {:?}: {}", address, gai_strerror(code)));
-  }
-  const absl::Cleanup free_candidates = [candidates] { freeaddrinfo(candidates); };
+  const absl::StatusOr<SocketAddressList> candidates = LookUpHost(*parsed);
+  if (!candidates.ok()) throw ConnectionError(std::string(candidates.status().message()));
   int error = 0;
-  for (const addrinfo* candidate = candidates; candidate != nullptr;
+  for (const addrinfo* candidate = candidates->get(); candidate != nullptr;
        candidate = candidate->ai_next) {
     const int descriptor = socket(candidate->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
     error = errno;

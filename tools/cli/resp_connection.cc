@@ -1,11 +1,10 @@
 #include "tools/cli/resp_connection.h"
 
-#include <netdb.h>
 #include <sys/socket.h>
 
 #include <memory>
 
-#include "base/address.h"
+#include "base/host_lookup.h"
 #include "base/types.h"
 #include "protocol/resp_reply.h"
 #include "tools/common/errors.h"
@@ -53,15 +52,10 @@ std::string RespConnection::Execute(std::initializer_list<std::string_view> argu
 
 void RespConnection::Connect(std::chrono::seconds timeout) {
   const Address address = GetValueOrThrow(ParseAddress(address_));
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* first_entry = nullptr;
-  const int result =
-      getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &first_entry);
-  if (result != 0) ThrowError("cannot resolve {}: {}", address_, gai_strerror(result));
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> entries(first_entry, freeaddrinfo);
+  const SocketAddressList entries = GetValueOrThrow(LookUpHost(address));
 
   const timeval socket_timeout{.tv_sec = timeout.count()};
-  for (const addrinfo* entry = first_entry; entry != nullptr; entry = entry->ai_next) {
+  for (const addrinfo* entry = entries.get(); entry != nullptr; entry = entry->ai_next) {
     socket_ = FileDescriptor(socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
     for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
       setsockopt(socket_.Get(), SOL_SOCKET, option, &socket_timeout, sizeof(socket_timeout));

@@ -11,23 +11,15 @@
 namespace slotkv::client {
 namespace {
 
-// Returns the result of getaddrinfo().
-int LookUpHost(const Address& address, int flags, Resolution& resolution) {
-  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* addresses = nullptr;
-  const int result =
-      getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &addresses);
-  if (result == 0) resolution.addresses.reset(addresses);
-  return result;
-}
-
 void StartLookup(const Address& address, const std::shared_ptr<Resolution>& resolution) {
   const auto done_event = std::make_shared<FileDescriptor>(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (done_event->Get() < 0) throw std::system_error(errno, std::generic_category());
   resolution->done_event = done_event;
   std::thread([address, resolution, done_event] {
-    if (const int result = LookUpHost(address, 0, *resolution); result != 0) {
-      resolution->error = fmt::format("cannot resolve the host: {}", gai_strerror(result));
+    if (auto addresses = LookUpHost(address); addresses.ok()) {
+      resolution->addresses = *std::move(addresses);
+    } else {
+      resolution->error = std::string(addresses.status().message());
     }
     resolution->is_done = true;
     eventfd_write(done_event->Get(), 1);
@@ -41,7 +33,9 @@ std::shared_ptr<Resolution> ResolveAddress(const std::string& address) {
   const absl::StatusOr<Address> parsed_address = ParseAddress(address);
   if (!parsed_address.ok()) {
     resolution->error = std::string(parsed_address.status().message());
-  } else if (LookUpHost(*parsed_address, AI_NUMERICHOST, *resolution) != 0) {
+  } else if (auto addresses = LookUpHost(*parsed_address, AI_NUMERICHOST); addresses.ok()) {
+    resolution->addresses = *std::move(addresses);
+  } else {
     try {
       StartLookup(*parsed_address, resolution);
       return resolution;

@@ -1,9 +1,10 @@
 #include "io/net/resolver.h"
 
 #include <fmt/core.h>
-#include <netdb.h>
 
 #include <cstring>
+
+#include "base/host_lookup.h"
 
 namespace slotkv::io {
 namespace {
@@ -14,22 +15,14 @@ constexpr size_t kMaxRequestsPerAddress = 4096;
 }  // namespace
 
 absl::StatusOr<SocketAddress> ResolveAddress(const Address& address, ResolveMode mode) {
-  const addrinfo hints{
-      .ai_flags = AI_NUMERICSERV | (mode == ResolveMode::kNumericOnly ? AI_NUMERICHOST : 0),
-      .ai_socktype = SOCK_STREAM};
-  addrinfo* results = nullptr;
-  const int error =
-      getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &results);
-  if (error != 0) {
-    return absl::UnavailableError(
-        fmt::format("cannot resolve {}: {}", address.host, gai_strerror(error)));
-  }
-  const addrinfo* selected = results;
+  const absl::StatusOr<SocketAddressList> results =
+      LookUpHost(address, mode == ResolveMode::kNumericOnly ? AI_NUMERICHOST : 0);
+  if (!results.ok()) return results.status();
+  const addrinfo* selected = results->get();
   while (selected != nullptr && selected->ai_family != AF_INET) selected = selected->ai_next;
-  if (selected == nullptr) selected = results;
+  if (selected == nullptr) selected = results->get();
   SocketAddress result{.size = selected->ai_addrlen};
   std::memcpy(&result.storage, selected->ai_addr, result.size);
-  freeaddrinfo(results);
   return result;
 }
 
