@@ -403,8 +403,8 @@ template <bool kIncludesExpiry>
 void BatchSession::WriteStageResults(size_t count) {
   const ReadStage& stage = core_.GetReadPath().GetStage();
   const auto get_result = [&](size_t index) {
-    Result result =
-        GetReadResult(stage.statuses[index], stage.lookups[index], stage.routes[index].nodes[0]);
+    Result result = GetReadResult(stage.statuses[index], stage.lookups[index],
+                                  stage.tickets[index].route.nodes[0]);
     if (kIncludesExpiry) result.AddExpiryTime(stage.lookups[index]);
     return result;
   };

@@ -27,25 +27,6 @@ bool RequestGrant(NodeState& node, io::EventLoop& loop, SlotId slot, Instant now
   return gate.MayAwaitGrant(slot, now);
 }
 
-// Returns whether the index lacks no write of the keys that had committed when `read` arrived.
-bool IsIndexCurrent(const FollowerGate& gate, PendingRead& read, uint16_t version) {
-  const SlotId slot = read.GetSlot();
-  if (std::ranges::none_of(read.lookups, [&](const storage::Lookup& lookup) {
-        return gate.IsInvalidated(lookup.key);
-      })) {
-    return true;
-  }
-  // A key that is written continuously is always invalidated, so only earlier writes are awaited.
-  std::optional<Sequence>& awaited_sequence = read.state.awaited_sequence;
-  if (!awaited_sequence) {
-    const Sequence sequence = gate.GetInvalidatedSequence(slot);
-    if (!gate.Validate(slot, version, read.state.time)) return false;
-    awaited_sequence = sequence;
-  }
-  return gate.GetAppliedSequence(slot) >= *awaited_sequence ||
-         SLOTKV_PLANTED_BUG("skip_commit_wait_on_follower");
-}
-
 }  // namespace
 
 void RequestLeaseRenewal(NodeState& node, io::EventLoop& loop, SlotId slot, Instant arrival_time) {
@@ -55,36 +36,21 @@ void RequestLeaseRenewal(NodeState& node, io::EventLoop& loop, SlotId slot, Inst
   }
 }
 
-SlotRoute RouteFollowerRead(NodeState& node, io::EventLoop& loop, PendingRead& read,
-                            SlotRoute slot_route) {
-  const FollowerGate& gate = node.context.read_gate.GetFollowerGate();
-  const PendingRead::State& state = read.state;
-  if (!gate.IsEnabled() || state.has_met_corruption || state.needs_leader) return slot_route;
-  const SlotId slot = read.GetSlot();
-  if (const auto route = node.context.read_gate.FindLeaderlessRoute(slot, slot_route, state.time)) {
-    return *route;
-  }
-  if (slot_route.kind == SlotRoute::Kind::kHold || !state.allows_follower) return slot_route;
-  const uint16_t version = gate.GetVersion(slot);
-  const bool is_covered =
-      FollowerGate::IsGranted(version) && gate.Validate(slot, version, state.time);
-  if (is_covered && IsIndexCurrent(gate, read, version)) return slot_route.ToFollowerRoute(version);
-
+bool PrepareFollowerWait(NodeState& node, io::EventLoop& loop, const PendingRead& read,
+                         const replication::ReadTicket& ticket) {
+  using Obstacle = replication::ReadTicket::Obstacle;
   const Instant now = loop.GetTime();
-  if (now >= state.hold_time.value_or(now) + replication::kFollowerWaitTimeout) {
+  if (now >= read.state.hold_time.value_or(now) + replication::kFollowerWaitTimeout) {
     SLOTKV_PROBE("frontend.follower_read_timed_out");
-    return slot_route;
+    return false;
   }
-  if (!FollowerGate::IsGranted(version)) {
-    return RequestGrant(node, loop, slot, now) ? SlotRoute{} : slot_route;
+  if (ticket.obstacle == Obstacle::kNoGrant) return RequestGrant(node, loop, ticket.slot, now);
+  if (ticket.obstacle == Obstacle::kOldReadLease) {
+    RequestLeaseRenewal(node, loop, ticket.slot, read.state.time.arrival_time);
+  } else {
+    SLOTKV_PROBE("frontend.follower_read_awaits_commit");
   }
-  if (!is_covered) {
-    RequestLeaseRenewal(node, loop, slot, state.time.arrival_time);
-    return {};
-  }
-  SLOTKV_PROBE("frontend.follower_read_awaits_commit");
-  gate.RecordContention(slot);
-  return {};
+  return true;
 }
 
 bool ResolveLeaderTime(const FollowerGate& gate, PendingRead& read, Instant now) {

@@ -7,11 +7,10 @@
 
 namespace slotkv::frontend {
 
-// Returns the route for one attempt of `read` at a node whose `slot_route` is not kServe: kServe,
-// kHold while it awaits a grant or a commit, or else `slot_route`. Requests the grant if there is
-// none. Threads: that of `loop`.
-replication::SlotRoute RouteFollowerRead(NodeState& node, io::EventLoop& loop, PendingRead& read,
-                                         replication::SlotRoute slot_route);
+// Requests the grant or the renewal that `ticket`, of a node that does not lead the slot, lacks.
+// Returns whether `read` should wait here instead of being redirected. Threads: that of `loop`.
+bool PrepareFollowerWait(NodeState& node, io::EventLoop& loop, const PendingRead& read,
+                         const replication::ReadTicket& ticket);
 
 // For a valid lookup under a grant, by a `read` of a time to live. Sets its `unix_time_ms` to a
 // time that the leader's clock has shown since its arrival. Returns false if none is known yet: the

@@ -12,7 +12,7 @@
 #include "base/prefetch.h"
 #include "base/transient_allocator.h"
 #include "io/loop/event_loop.h"
-#include "replication/lease/read_gate.h"
+#include "replication/lease/read_authority.h"
 #include "replication/write/write_operation.h"
 #include "storage/read/reader.h"
 
@@ -86,7 +86,7 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     bool has_met_corruption = false;
     bool has_met_expired_key = false;
     bool has_requested_confirmation = false;
-    bool allows_follower = false;
+    replication::ReadScope scope{};
     bool needs_leader = false;  // Under a grant, it has met an expired key or an uncertain time.
     bool is_bulk = false;
     replication::SlotRoute route;  // Of the last attempt. For kMoved, it names the leader.
@@ -98,12 +98,10 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     replication::ReadTime time;
     // Of the last attempt, if that has to wait for its slot. See ReadWaiters::Waiter.
     std::optional<replication::SlotRoute> awaited_route;
-    // The route that the origin has validated. The owner core does not know its confirmations.
-    replication::SlotRoute validated_route;
+    replication::ReadProgress progress;
     uint64_t unix_time_ms = 0;  // Read once, when a key with an expiry time is first found.
     std::optional<Instant> hold_time;
     Instant client_deadline = Instant::max();
-    std::optional<Sequence> awaited_sequence;  // At a follower: no later entry had committed.
   } state;
   Callback<void()> release_locations;  // Set if the flash reads start in several windows.
   std::string keys;

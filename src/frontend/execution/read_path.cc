@@ -11,6 +11,8 @@ namespace slotkv::frontend {
 namespace {
 
 using namespace std::chrono_literals;
+using replication::ReadScope;
+using replication::ReadTicket;
 using replication::SlotRoute;
 using storage::Lookup;
 
@@ -48,6 +50,11 @@ bool ExceedsMultiGetLimit(std::span<const Lookup> lookups) {
     bytes += GetValueCapacity(lookup) - std::min(GetValueCapacity(lookup), overhead_bytes);
   }
   return bytes > protocol::kMaxMultiGetBytes;
+}
+
+ReadScope GetReadScope(Connection& connection) {
+  return connection.GetClient().is_read_only ? ReadScope::kFollower
+                                             : ReadScope::kLeaderlessFollower;
 }
 
 size_t GetKeyBytes(const PendingRead& read) {
@@ -102,7 +109,7 @@ ReadPath::ReadPath(NodeState& node, io::EventLoop& loop, CoreStats& stats)
       stats_(stats),
       reader_(node.context.store.GetReader(loop.GetIndex())),
       gate_(node.context.read_gate),
-      waiters_(node, loop, stats),
+      waiters_(node, loop, stats, authority_),
       pool_(node.limits.pool_bytes),
       retry_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { RetryScheduledReads(); })) {}
 
@@ -130,20 +137,19 @@ bool ReadPath::ResolveReplyTime(PendingRead& read) const {
          ResolveLeaderTime(gate_.GetFollowerGate(), read, loop_.GetTime());
 }
 
-inline ReadPath::Verdict ReadPath::DecideRead(const ReadClaim& claim,
+inline ReadPath::Verdict ReadPath::DecideRead(const ReadTicket& ticket,
+                                              const replication::ReadTime& time,
                                               std::span<const Lookup> lookups,
-                                              uint64_t& unix_time_ms, bool is_validated) {
-  if (claim.route.kind == SlotRoute::Kind::kRedirect) return Verdict::kMoved;
-  if (claim.route.kind == SlotRoute::Kind::kHold) return Verdict::kAwaitsSlot;
+                                              uint64_t& unix_time_ms) {
+  if (ticket.route.kind == SlotRoute::Kind::kRedirect) return Verdict::kMoved;
+  if (ticket.route.kind == SlotRoute::Kind::kHold) return Verdict::kAwaitsSlot;
   if (lookups.front().result == Lookup::Result::kContended) return Verdict::kContended;
-  if (!(is_validated ? gate_.IsCurrent(claim.slot, claim.route) : validator_.Validate(claim))) {
-    return Verdict::kAwaitsSlot;
-  }
+  if (!authority_.ValidateRead(ticket, time)) return Verdict::kAwaitsSlot;
   for (const Lookup& lookup : lookups) {
     if (lookup.expiry_time_ms == 0) [[likely]] {
       continue;
     }
-    if (unix_time_ms == 0) unix_time_ms = GetUnixTimeMs(claim.slot, claim.route);
+    if (unix_time_ms == 0) unix_time_ms = GetUnixTimeMs(ticket.slot, ticket.route);
     if (lookup.IsExpired(unix_time_ms) && !SLOTKV_PLANTED_BUG("read_ignores_expiry")) {
       return Verdict::kExpired;
     }
@@ -155,34 +161,27 @@ size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTim
   const size_t allowance = connection.GetFlowControl().AdmitStage();
   if (allowance == 0) return 0;
   stage_.time = time;
-  RouteStage(connection);
+  BeginStageReads(connection);
   if (StallForConfirmation(connection)) return 0;
-  const bool may_be_overdue = validator_.MayHaveOverdueEntries(time);
-  if (may_be_overdue) MarkOverdueKeys();
   LookUpServedKeys();
   uint64_t unix_time_ms = 0;
   size_t total_bytes = 0;
   size_t ready_count = 0;
   size_t follower_count = 0;
   size_t count = 0;
-  ReadClaim claim{.time = time};
   while (count < stage_.size && total_bytes <= allowance) {
     Lookup& lookup = stage_.lookups[count];
-    claim.slot = lookup.slot;
-    claim.route = stage_.routes[count];
+    const ReadTicket& ticket = stage_.tickets[count];
     uint64_t leader_time_ms = 0;  // The slots that this node follows have different leaders.
-    const Verdict verdict =
-        may_be_overdue && stage_.has_overdue_entry[count]
-            ? Verdict::kAwaitsSlot
-            : DecideRead(claim, {&lookup, 1},
-                         claim.route.IsLedElsewhere() ? leader_time_ms : unix_time_ms);
+    const Verdict verdict = DecideRead(
+        ticket, time, {&lookup, 1}, ticket.route.IsLedElsewhere() ? leader_time_ms : unix_time_ms);
     ReadStatus status = ReadStatus::kReady;
     size_t bytes = kResultOverheadBytes;
     if (lookup.key.size() > protocol::kMaxKeyBytes) {
       status = ReadStatus::kTooLarge;
     } else if (verdict != Verdict::kValid) {
       // The next stage begins with this key, and stalls.
-      if (verdict == Verdict::kAwaitsSlot && count > 0 && ExpectsConfirmation(claim)) break;
+      if (verdict == Verdict::kAwaitsSlot && count > 0 && ExpectsConfirmation(count)) break;
       status = verdict == Verdict::kMoved ? ReadStatus::kMoved : ReadStatus::kHeld;
     } else if (lookup.result == Lookup::Result::kCached) {
       bytes += lookup.value.size();
@@ -203,7 +202,7 @@ size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTim
     }
     stage_.statuses[count++] = status;
     ready_count += status == ReadStatus::kReady ? 1 : 0;
-    follower_count += claim.route.access == SlotRoute::Access::kFollowerRead ? 1 : 0;
+    follower_count += ticket.route.access == SlotRoute::Access::kFollowerRead ? 1 : 0;
     total_bytes += bytes;
   }
   stats_.follower_read_count.Add(follower_count);
@@ -229,7 +228,7 @@ PendingRead& ReadPath::DeferKey(Connection& connection, size_t index, Instant de
   if (read.state.status != ReadStatus::kOnFlash) {
     // Otherwise its first retry finds what it waits for.
     const SlotRoute route = gate_.GetRoute(lookup.slot);
-    if (route.kind == SlotRoute::Kind::kHold && route == stage_.routes[index]) {
+    if (route.kind == SlotRoute::Kind::kHold && route == stage_.tickets[index].route) {
       read.state.awaited_route = route;
     }
     HoldRead(read);
@@ -270,7 +269,7 @@ PendingRead& ReadPath::CreateRead(Connection& connection, OperationType type, Sl
   connection.AddOperation();
   read.state = {.origin = this,
                 .executor = this,
-                .allows_follower = connection.GetClient().is_read_only,
+                .scope = GetReadScope(connection),
                 .is_bulk = keys.size() > ReadStage::kCapacity,
                 .time = gate_.GetReadTime(connection.GetArrivalTime())};
   read.keys.clear();
@@ -314,48 +313,40 @@ bool ReadPath::StartRead(PendingRead& read, bool may_hold) {
   return must_wait && may_hold;
 }
 
-void ReadPath::RouteStage(Connection& connection) {
-  const std::span<Lookup> lookups(stage_.lookups.data(), stage_.size);
-  bool serves_all_keys = true;
+void ReadPath::BeginStageReads(Connection& connection) {
+  confirmations_.MonitorAppendTimes(stage_.time);
+  const ReadScope scope = GetReadScope(connection);
+  const std::span<const Lookup> lookups(stage_.lookups.data(), stage_.size);
   for (size_t index = 0; index < lookups.size(); ++index) {
-    const SlotRoute route = gate_.GetRoute(lookups[index].slot);
-    stage_.routes[index] = route;
-    serves_all_keys &= route.kind == SlotRoute::Kind::kServe;
-  }
-  if (serves_all_keys) return;
-  for (size_t index = 0; index < lookups.size(); ++index) {
-    SlotRoute& route = stage_.routes[index];
-    if (route.kind == SlotRoute::Kind::kServe) continue;
-    if (const auto leaderless_route =
-            gate_.FindLeaderlessRoute(lookups[index].slot, route, stage_.time)) {
-      route = *leaderless_route;
-    } else if (route.kind == SlotRoute::Kind::kRedirect && connection.GetClient().is_read_only) {
-      route = gate_.GetFollowerRoute(lookups[index].slot, lookups[index].key, route,
-                                     connection.GetArrivalTime());
-    }
+    stage_.tickets[index] =
+        authority_.BeginRead(lookups[index].slot, stage_.time, scope, lookups.subspan(index, 1));
   }
 }
 
-bool ReadPath::ExpectsConfirmation(const ReadClaim& claim) {
-  if (claim.route.kind != SlotRoute::Kind::kServe) return false;
+Instant ReadPath::RequestStageConfirmation(size_t index, Instant now) {
+  return confirmations_.RequestConfirmation(stage_.tickets[index], stage_.time.arrival_time, now);
+}
+
+bool ReadPath::ExpectsConfirmation(size_t index) {
+  if (!stage_.tickets[index].AllowsLookup()) return false;
   const Instant now = loop_.GetTime();
-  return now < validator_.RequestConfirmation(claim, now);
+  return now < RequestStageConfirmation(index, now);
 }
 
 bool ReadPath::StallForConfirmation(Connection& connection) {
-  const auto is_unconfirmed = [this](const ReadClaim& claim) {
-    return claim.route.kind == SlotRoute::Kind::kServe && !validator_.Validate(claim);
+  const auto& tickets = stage_.tickets;
+  const auto is_unconfirmed = [&](size_t index) {
+    return tickets[index].AllowsLookup() && !authority_.IsCovered(tickets[index], stage_.time);
   };
-  const ReadClaim first_claim = GetStageClaim(0);
-  if (!is_unconfirmed(first_claim)) return false;
+  if (!is_unconfirmed(0)) return false;
   const Instant now = loop_.GetTime();
-  const Instant deadline = validator_.RequestConfirmation(first_claim, now);
+  const Instant deadline = RequestStageConfirmation(0, now);
   if (now >= deadline) return false;
   for (size_t index = 1; index < stage_.size; ++index) {
-    const ReadClaim claim = GetStageClaim(index);
+    const SlotRoute route = tickets[index].route;
     const bool has_same_voters =
-        claim.route.HasSupporters() && claim.route.nodes == stage_.routes[index - 1].nodes;
-    if (!has_same_voters && is_unconfirmed(claim)) validator_.RequestConfirmation(claim, now);
+        route.HasSupporters() && route.nodes == tickets[index - 1].route.nodes;
+    if (!has_same_voters && is_unconfirmed(index)) RequestStageConfirmation(index, now);
   }
   connection.SetStall(Stall::kConfirmation);
   // A connection outlives its operations.
@@ -366,21 +357,15 @@ bool ReadPath::StallForConfirmation(Connection& connection) {
     if (connection.GetStall() == Stall::kConfirmation) return connection.Resume();
     connection.GetCore().Schedule(connection);
   };
-  waiters_.AddWaiter({first_claim, deadline, &connection, resume_connection}, now);
+  waiters_.AddWaiter({tickets.front(), stage_.time, deadline, &connection, resume_connection}, now);
   return true;
-}
-
-void ReadPath::MarkOverdueKeys() {
-  for (size_t index = 0; index < stage_.size; ++index) {
-    stage_.has_overdue_entry[index] = validator_.HasOverdueEntry(GetStageClaim(index));
-  }
 }
 
 void ReadPath::LookUpServedKeys() {
   const std::span<Lookup> lookups(stage_.lookups.data(), stage_.size);
   for (size_t begin = 0; begin < lookups.size();) {
     size_t end = begin;
-    while (end < lookups.size() && stage_.routes[end].kind == SlotRoute::Kind::kServe) ++end;
+    while (end < lookups.size() && stage_.tickets[end].AllowsLookup()) ++end;
     if (end > begin) reader_.LookUp(lookups.subspan(begin, end - begin));
     begin = std::max(end, begin + 1);
   }
@@ -389,27 +374,31 @@ void ReadPath::LookUpServedKeys() {
 void ReadPath::AttemptRead(PendingRead& read) {
   PendingRead::State& state = read.state;
   const SlotRoute slot_route = gate_.GetRoute(read.GetSlot());
-  SlotRoute route = slot_route;
+  confirmations_.MonitorAppendTimes(state.time);
+  const std::span<Lookup> lookups(read.lookups.data(), read.lookups.size());
+  const ReadScope scope =
+      state.has_met_corruption || state.needs_leader ? ReadScope::kLeader : state.scope;
+  ReadTicket ticket =
+      authority_.BeginRead(read.GetSlot(), state.time, scope, lookups, &state.progress);
+  const bool is_served = ticket.AllowsLookup();
+  if (!is_served && ticket.obstacle != ReadTicket::Obstacle::kNone) {
+    // `slot_route` precedes the ticket, so it can be of an earlier role.
+    const bool should_wait =
+        PrepareFollowerWait(node_, loop_, read, ticket) || !slot_route.IsLedElsewhere();
+    ticket.route = should_wait ? SlotRoute{} : slot_route;
+  }
+  const SlotRoute route = ticket.route;
   if (route.IsLedElsewhere() || state.route.IsLedElsewhere()) state.unix_time_ms = 0;
   // That bound falls once the clock is verified again.
   if (state.unix_time_ms != 0) {
     state.unix_time_ms = std::min(state.unix_time_ms, gate_.GetMaxUnixTimeMs(loop_));
   }
-  if (route.kind != SlotRoute::Kind::kServe) {
-    route = RouteFollowerRead(node_, loop_, read, route);
-    if (route.kind == SlotRoute::Kind::kServe) stats_.follower_read_count.Add(read.lookups.size());
-  }
-  const storage::Reader::Scope scope(reader_);
-  const std::span<Lookup> lookups(read.lookups.data(), read.lookups.size());
-  const bool is_served = route.kind == SlotRoute::Kind::kServe;
-  const ReadClaim claim{read.GetSlot(), route, state.time};
-  const bool is_validated = route == state.validated_route;
-  const bool is_overdue = !is_validated && validator_.AwaitsOverdueEntry(claim);
+  if (is_served && route.IsLedElsewhere()) stats_.follower_read_count.Add(lookups.size());
+  const storage::Reader::Scope reader_scope(reader_);
   if (is_served && !reader_.LookUpAtomically(lookups)) {
     lookups.front().result = Lookup::Result::kContended;
   }
-  Verdict verdict = is_overdue ? Verdict::kAwaitsSlot
-                               : DecideRead(claim, lookups, state.unix_time_ms, is_validated);
+  Verdict verdict = DecideRead(ticket, state.time, lookups, state.unix_time_ms);
   if (verdict == Verdict::kExpired && SLOTKV_PLANTED_BUG("expire_without_delete")) {
     lookups.front().result = Lookup::Result::kAbsent;
     verdict = Verdict::kValid;
@@ -523,10 +512,12 @@ void ReadPath::HoldRead(PendingRead& read) {
   const Instant hold_time = state.hold_time.emplace(state.hold_time.value_or(now));
   if (is_new) stats_.held_read_count.Add();
   if (const std::optional<SlotRoute> route = std::exchange(state.awaited_route, std::nullopt)) {
-    const Duration timeout = route->IsLedElsewhere() && !gate_.IsLeaderless(read.GetSlot(), *route)
+    const ReadTicket ticket{*route, read.GetSlot()};
+    const Duration timeout = route->IsLedElsewhere() && !authority_.IsLeaderless(ticket)
                                  ? replication::kFollowerWaitTimeout
                                  : replication::kHoldTimeout;
-    return waiters_.AddWaiter({.claim = {read.GetSlot(), *route, state.time},
+    return waiters_.AddWaiter({.ticket = ticket,
+                               .time = state.time,
                                .deadline = std::min(hold_time + timeout, state.client_deadline),
                                .connection = read.connection,
                                .on_wake = [this, &read] { RetryRead(read, loop_.GetTime()); }},
@@ -587,11 +578,7 @@ void ReadPath::RetryRead(PendingRead& read, Instant now) {
   }
   if (should_forward) {
     SLOTKV_PROBE("frontend.read_forwarded");
-    const ReadClaim claim{read.GetSlot(), gate_.GetRoute(read.GetSlot()), state.time};
-    if (claim.route.HasSupporters() && validator_.Validate(claim) &&
-        !validator_.AwaitsOverdueEntry(claim)) {
-      state.validated_route = claim.route;
-    }
+    authority_.PrepareForOtherCore(read.GetSlot(), state.time, state.progress);
     state.executor = &node_.cores[owner]->GetReadPath();
     loop_.Send(owner, read);
   } else {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <span>
 #include <vector>
 
@@ -31,8 +30,7 @@ struct ReadStage {
   bool is_bulk = false;  // Whether the keys are part of a request that exceeds one stage.
   replication::ReadTime time;
   std::array<storage::Lookup, kCapacity> lookups;
-  std::array<replication::SlotRoute, kCapacity> routes;
-  std::bitset<kCapacity> has_overdue_entry;  // See ReadValidator::HasOverdueEntry().
+  std::array<replication::ReadTicket, kCapacity> tickets;
   std::array<ReadStatus, kCapacity> statuses;
   std::array<uint32_t, kCapacity> end_offsets;
 };
@@ -48,6 +46,7 @@ class ReadPath {
   ReadPath(NodeState& node, io::EventLoop& loop, CoreStats& stats);
 
   storage::Reader& GetReader() const { return reader_; }
+  const replication::ReadAuthority& GetAuthority() const { return authority_; }
   ReadWaiters& GetWaiters() { return waiters_; }
   SuspicionReporter& GetSuspicionReporter() { return suspicion_reporter_; }
   bool IsFlashCongested() const { return reader_.IsCongested(); }
@@ -93,21 +92,19 @@ class ReadPath {
   bool IsLeaderClockBehind(SlotId slot) const;
   // Returns whether the time is known from which the reply to `read` computes a time to live.
   bool ResolveReplyTime(PendingRead& read) const;
-  // Decides whether `lookups`, which were made if the route of `claim` is kServe, may be answered.
+  // Decides whether `lookups`, which were made if `ticket` allows that, may be answered.
   // Reads the clock into `unix_time_ms` when it is first needed.
-  Verdict DecideRead(const ReadClaim& claim, std::span<const storage::Lookup> lookups,
-                     uint64_t& unix_time_ms, bool is_validated = false);
+  Verdict DecideRead(const replication::ReadTicket& ticket, const replication::ReadTime& time,
+                     std::span<const storage::Lookup> lookups, uint64_t& unix_time_ms);
 
-  ReadClaim GetStageClaim(size_t index) const {
-    return {stage_.lookups[index].slot, stage_.routes[index], stage_.time};
-  }
-  void RouteStage(Connection& connection);
-  // Requests a confirmation. Returns whether it is about to arrive.
-  bool ExpectsConfirmation(const ReadClaim& claim);
+  void BeginStageReads(Connection& connection);
+  // Requests a confirmation for key `index` of the stage. Returns until when it is expected.
+  Instant RequestStageConfirmation(size_t index, Instant now);
+  // The same, but returns whether the confirmation is about to arrive.
+  bool ExpectsConfirmation(size_t index);
   // Stalls `connection` if the first key of the stage is about to get a confirmation. The requests
   // then wait in its input, which costs no lookup and no memory per key.
   bool StallForConfirmation(Connection& connection);
-  void MarkOverdueKeys();
   void LookUpServedKeys();
   // Makes one attempt on this core and sets the status of `read`.
   void AttemptRead(PendingRead& read);
@@ -132,8 +129,9 @@ class ReadPath {
   CoreStats& stats_;
   storage::Reader& reader_;
   const replication::ReadGate& gate_;
+  replication::ReadAuthority authority_{gate_};
   ReadWaiters waiters_;
-  ReadValidator& validator_ = waiters_.GetValidator();
+  ConfirmationRequester& confirmations_ = waiters_.GetConfirmations();
   SuspicionReporter suspicion_reporter_{node_, loop_};
   ReadStage stage_;
   OperationPool<PendingRead> pool_;

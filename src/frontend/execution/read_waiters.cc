@@ -12,7 +12,7 @@ using replication::SlotRoute;
 
 // Bounds how long a closed connection keeps its waiters.
 constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(100);
-constexpr Duration kMinCheckInterval = ReadValidator::kHedgeDelay;
+constexpr Duration kMinCheckInterval = ConfirmationRequester::kHedgeDelay;
 
 }  // namespace
 
@@ -27,10 +27,12 @@ void ReadWaiters::Queue::Run() {
   owner.CheckWaiters(*this);
 }
 
-ReadWaiters::ReadWaiters(NodeState& node, io::EventLoop& loop, CoreStats& stats)
+ReadWaiters::ReadWaiters(NodeState& node, io::EventLoop& loop, CoreStats& stats,
+                         replication::ReadAuthority& authority)
     : loop_(loop),
       gate_(node.context.read_gate),
-      validator_(node, loop, stats, [this] { CheckWaiters(confirmation_queue_); }),
+      authority_(authority),
+      confirmations_(node, loop, stats, authority, [this] { CheckWaiters(confirmation_queue_); }),
       wake_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { WakeReadyWaiters(); })) {}
 
 void ReadWaiters::ConnectSignals(NodeState& node) {
@@ -48,7 +50,7 @@ void ReadWaiters::ConnectSignals(NodeState& node) {
 }
 
 void ReadWaiters::AddWaiter(Waiter waiter, Instant now) {
-  const SlotRoute route = waiter.claim.route;
+  const SlotRoute route = waiter.ticket.route;
   Queue& queue = route.IsLedElsewhere()  ? follower_queue_
                  : route.HasSupporters() ? confirmation_queue_
                                          : route_queue_;
@@ -60,22 +62,19 @@ void ReadWaiters::AddWaiter(Waiter waiter, Instant now) {
 }
 
 Instant ReadWaiters::ContinueWait(const Waiter& waiter, Instant now) {
-  const ReadClaim& claim = waiter.claim;
-  if (claim.route.kind == SlotRoute::Kind::kHold) return now + kMaxCheckInterval;
+  if (waiter.ticket.route.kind == SlotRoute::Kind::kHold) return now + kMaxCheckInterval;
   Duration interval = waiter.deadline - now;
-  if (claim.route.kind == SlotRoute::Kind::kServe) {
-    validator_.RequestConfirmation(claim, now);
-    interval = std::min(interval, now - claim.time.arrival_time);  // An exponential backoff.
+  if (waiter.ticket.AllowsLookup()) {
+    confirmations_.RequestConfirmation(waiter.ticket, waiter.time.arrival_time, now);
+    interval = std::min(interval, now - waiter.time.arrival_time);  // An exponential backoff.
   }
   return now + std::clamp(interval, kMinCheckInterval, kMaxCheckInterval);
 }
 
 bool ReadWaiters::IsReady(const Waiter& waiter, Instant now) {
-  const ReadClaim& claim = waiter.claim;
-  return claim.route.kind == SlotRoute::Kind::kRedirect || now >= waiter.deadline ||
-         (claim.route.kind == SlotRoute::Kind::kServe && validator_.Validate(claim) &&
-          !validator_.AwaitsOverdueEntry(claim)) ||
-         !gate_.IsCurrent(claim.slot, claim.route) || waiter.connection->IsClosed();
+  if (waiter.ticket.AllowsLookup()) confirmations_.MonitorAppendTimes(waiter.time);
+  return waiter.ticket.route.kind == SlotRoute::Kind::kRedirect || now >= waiter.deadline ||
+         authority_.ShouldRepeatRead(waiter.ticket, waiter.time) || waiter.connection->IsClosed();
 }
 
 void ReadWaiters::ScheduleCheck(Queue& queue, Instant time, Instant now) {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/fifo_queue.h"
-#include "frontend/execution/read_validator.h"
+#include "frontend/execution/confirmation_requester.h"
 
 namespace slotkv::frontend {
 
@@ -17,19 +17,21 @@ class ReadWaiters {
   struct Waiter {
     // Its route says what is awaited. kHold: another route. kServe: validation, or another route.
     // kRedirect: a change of a grant, or a commit at this follower.
-    ReadClaim claim;
+    replication::ReadTicket ticket;
+    replication::ReadTime time;
     Instant deadline;
     const Connection* connection = nullptr;  // Must live until `on_wake`.
     // Runs once: after the awaited event, the deadline or the connection's close.
     Callback<void()> on_wake;
   };
 
-  ReadWaiters(NodeState& node, io::EventLoop& loop, CoreStats& stats);
+  ReadWaiters(NodeState& node, io::EventLoop& loop, CoreStats& stats,
+              replication::ReadAuthority& authority);
 
   // Makes the signals of the node's read gate wake the waiters of its cores.
   static void ConnectSignals(NodeState& node);
 
-  ReadValidator& GetValidator() { return validator_; }
+  ConfirmationRequester& GetConfirmations() { return confirmations_; }
   void AddWaiter(Waiter waiter, Instant now);
 
  private:
@@ -57,7 +59,8 @@ class ReadWaiters {
 
   io::EventLoop& loop_;
   replication::ReadGate& gate_;
-  ReadValidator validator_;
+  const replication::ReadAuthority& authority_;
+  ConfirmationRequester confirmations_;
   Queue route_queue_{*this, &gate_.GetSignal()};
   Queue follower_queue_{*this, &gate_.GetFollowerGate().GetSignal()};
   Queue confirmation_queue_{*this, nullptr};

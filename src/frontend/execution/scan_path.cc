@@ -195,22 +195,22 @@ void ScanPath::AdvanceScan(PendingScan& scan, Instant now) {
   }
   if (!scan.expired_puts.empty()) return SendToOwner(scan);
   NodeState& node = core_.GetNode();
+  ReadPath& read_path = core_.GetReadPath();
+  read_path.GetWaiters().GetConfirmations().MonitorAppendTimes(scan.time);
   for (size_t count = 0; count < kMaxSlotsPerAdvance; ++count) {
-    scan.route = gate_.GetRoute(scan.slot);
+    scan.ticket = read_path.GetAuthority().BeginRead(scan.slot, scan.time);
     if (scan.request.led_slots != nullptr && !scan.request.led_slots->slots[scan.slot]) {
       // Clients ask another node for this slot.
-    } else if (scan.route.kind == SlotRoute::Kind::kServe) {
-      const bool is_overdue = core_.GetReadPath().GetWaiters().GetValidator().AwaitsOverdueEntry(
-          {scan.slot, scan.route, scan.time});
+    } else if (scan.ticket.AllowsLookup()) {
       const uint64_t key_count = node.context.store.GetIndex()
                                      .GetPartition(GetPartitionIndex(node, scan.slot))
                                      .GetKeyCount(scan.slot);
-      if (is_overdue || !ValidateScan(scan)) return SuspendScan(scan, /*awaits_slot=*/true);
+      if (!ValidateScan(scan)) return SuspendScan(scan, /*awaits_slot=*/true);
       if (key_count > 0) return StartStep(scan);
-    } else if (scan.route.kind == SlotRoute::Kind::kHold) {
+    } else if (scan.ticket.route.kind == SlotRoute::Kind::kHold) {
       return SuspendScan(scan, /*awaits_slot=*/true);
     } else {
-      scan.leader = scan.route.nodes.front();
+      scan.leader = scan.ticket.route.nodes.front();
       return CompleteScan(scan, HasProgressed(scan) ? ReadStatus::kReady : ReadStatus::kMoved);
     }
     FinishSlot(scan);
@@ -280,8 +280,7 @@ void ScanPath::FinishStep(PendingScan& scan) {
 }
 
 bool ScanPath::ValidateScan(const PendingScan& scan) const {
-  return core_.GetReadPath().GetWaiters().GetValidator().Validate(
-      {scan.slot, scan.route, scan.time});
+  return core_.GetReadPath().GetAuthority().ValidateRead(scan.ticket, scan.time);
 }
 
 void ScanPath::SuspendScan(PendingScan& scan, bool awaits_slot) {
@@ -289,7 +288,8 @@ void ScanPath::SuspendScan(PendingScan& scan, bool awaits_slot) {
   ReleasePage(scan);
   if (awaits_slot) {
     return core_.GetReadPath().GetWaiters().AddWaiter(
-        {.claim = {scan.slot, scan.route, scan.time},
+        {.ticket = scan.ticket,
+         .time = scan.time,
          .deadline = scan.deadline,
          .connection = scan.connection,
          .on_wake = [this, &scan] { QueueScan(scan); }},

@@ -58,8 +58,8 @@ struct PendingScan final : Operation, io::Task {
   // The scan path's.
   Core* origin = nullptr;
   bool is_on_owner = false;
-  replication::SlotRoute route;  // As of before the step.
-  storage::ScanResult step;      // Without its puts, which begin at `step_offset` in `page`.
+  replication::ReadTicket ticket;  // As of before the step.
+  storage::ScanResult step;        // Without its puts, which begin at `step_offset` in `page`.
   size_t step_offset = 0;
   std::string
       expired_puts;  // Without values. `step` counts only once their deletes have committed.

@@ -344,7 +344,7 @@ size_t RespSession::ExecuteStage(size_t begin_offset) {
     } else if (status == ReadStatus::kTooLarge) {
       WriteError(FormatReadError(status, slot, kNoNode));
     } else {
-      RefuseCommand(slot, {ToKeyStatus(status), stage.routes[index].nodes[0]}, fingerprint);
+      RefuseCommand(slot, {ToKeyStatus(status), stage.tickets[index].route.nodes[0]}, fingerprint);
       // The stage ends before a key that the fence applies to.
       for (size_t later = index + 1; later < count; ++later) {
         if (stage.lookups[later].slot == slot && stage.statuses[later] != status) count = later;

@@ -32,8 +32,8 @@ class GrantRequester {
   virtual void SuspectLeader(SlotId slot) = 0;
 };
 
-// Decides on any core whether a lookup in a follower's index is linearizable. See read_lease.h.
-// A read calls GetVersion(), then IsInvalidated() for each key, looks the keys up, and calls
+// A follower's grants and invalidated keys, as every core sees them. See read_lease.h.
+// ReadAuthority calls GetVersion() and IsInvalidated() before a lookup, and afterwards
 // Validate(). That sequence writes no shared memory, apart from one flag per lease renewal.
 // Threads: the owner core of a slot calls the methods of the last group; every core the others.
 class FollowerGate {

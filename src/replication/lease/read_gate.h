@@ -1,9 +1,7 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <atomic>
-#include <optional>
 
 #include "base/instrumentation.h"
 #include "base/types.h"
@@ -62,8 +60,7 @@ struct alignas(8) SlotRoute {
   bool operator==(const SlotRoute&) const = default;
 };
 
-// Decides on any core whether a lookup in the local index is linearizable. A read calls GetRoute(),
-// looks up its keys if the route is kServe, then calls Validate().
+// The state on which the ReadAuthority of each core decides.
 // Threads: the owner core of a slot sets its route; every core reads.
 class ReadGate {
  public:
@@ -95,47 +92,10 @@ class ReadGate {
   const AppendTimeTable& GetAppendTimes() const { return append_times_; }
 
   SlotRoute GetRoute(SlotId slot) const { return routes_[slot].load(); }
-  // Returns whether `route`, from GetRoute() or GetFollowerRoute(), still holds.
-  bool IsCurrent(SlotId slot, SlotRoute route) const {
-    return route.access == SlotRoute::Access::kFollowerRead
-               ? follower_gate_.GetVersion(slot) == route.change_count
-               : GetRoute(slot) == route;
-  }
 
-  bool IsLeaderless(SlotId slot, SlotRoute route) const {
-    return route.access == SlotRoute::Access::kFollowerRead &&
-           follower_gate_.IsLeaderless(slot, route.change_count);
-  }
-  // Returns nullopt unless `slot` has a leaderless grant. Then returns kServe if that can cover a
-  // read of `time`, or else `route`, which is the result of GetRoute() and not kServe.
-  std::optional<SlotRoute> FindLeaderlessRoute(SlotId slot, SlotRoute route,
-                                               const ReadTime& time) const {
-    if (!follower_gate_.IsEnabled()) return std::nullopt;
-    const uint16_t version = follower_gate_.GetVersion(slot);
-    if (!follower_gate_.IsLeaderless(slot, version)) return std::nullopt;
-    return follower_gate_.IsInLeaderlessWindow(slot, time) ? route.ToFollowerRoute(version) : route;
-  }
-
-  // Returns the route for a read of `key` that a follower may answer: kServe, kHold if it should
-  // wait for a commit or a grant, or else `redirect`, which is the result of GetRoute().
-  SlotRoute GetFollowerRoute(SlotId slot, std::string_view key, SlotRoute redirect,
-                             Instant arrival_time) const {
-    if (!follower_gate_.IsEnabled()) return redirect;
-    const uint16_t version = follower_gate_.GetVersion(slot);
-    if (!FollowerGate::IsGranted(version)) {
-      return follower_gate_.MayAwaitGrant(slot, arrival_time) ? SlotRoute{} : redirect;
-    }
-    if (!follower_gate_.IsInvalidated(key)) return redirect.ToFollowerRoute(version);
-    follower_gate_.RecordContention(slot);
-    return {};
-  }
-
-  // Returns whether a lease covers a lookup that followed GetRoute(). If not, the caller obtains a
-  // confirmation, or holds the read and repeats it.
+  // Returns whether this node leads `slot` under a lease that covers `time`, and `route` still
+  // holds. Requires: `route` is from GetRoute(), and is kServe.
   bool Validate(SlotId slot, SlotRoute route, const ReadTime& time) const {
-    if (route.access == SlotRoute::Access::kFollowerRead) {
-      return follower_gate_.Validate(slot, route.change_count, time);
-    }
     const Instant required_time = time.GetMinRequestTime(kUsableLeaseDuration);
     const bool is_supported = route.access == SlotRoute::Access::kReadUntilExpiry
                                   ? time.IsCoveredBy(expiries_[slot].load(), kUsableLeaseDuration)
@@ -147,23 +107,6 @@ class ReadGate {
   }
   bool Validate(SlotId slot, SlotRoute route, Instant arrival_time) const {
     return Validate(slot, route, GetReadTime(arrival_time));
-  }
-
-  // Returns whether the followers may have committed an entry of `append_time` before a read of
-  // `time` began at its leader. `has_confirmed(node)` tells whether `node` has confirmed the read.
-  template <typename Predicate>
-  bool IsOverdue(Instant append_time, SlotRoute route, const ReadTime& time,
-                 Predicate has_confirmed) const {
-    if (append_time > time.min_append_time || route.kind != SlotRoute::Kind::kServe ||
-        route.IsLedElsewhere() || SLOTKV_PLANTED_BUG("read_beside_overdue_entry")) {
-      return false;
-    }
-    // A commit needs the offers of both followers, so the reply of either one excludes it.
-    return std::ranges::none_of(route.nodes, [&](NodeId node) {
-      // An offer is recorded before the reply that reports it, so it is read last.
-      return (leases_.GetAnsweredTime(node) > time.min_append_time || has_confirmed(node)) &&
-             append_time > leases_.GetCommitOfferTime(node);
-    });
   }
 
   void SetRoute(SlotId slot, SlotRoute::Kind kind, std::array<NodeId, 2> nodes,

@@ -246,49 +246,46 @@ std::optional<protocol::KeyStatus> ScriptedCluster::Write(NodeId node, const std
 }
 
 std::string ScriptedCluster::Read(NodeId node, const std::string& key) {
-  return LookUp(node, key, processes_[node]->read_gate.GetRoute(kTestSlot), now_);
+  return LookUp(node, key, BeginRead(node, key, ReadScope::kLeader, now_), now_);
 }
 
 std::string ScriptedCluster::ReadFromFollower(NodeId node, const std::string& key) {
-  const ReadGate& read_gate = processes_[node]->read_gate;
-  const SlotRoute redirect = read_gate.GetRoute(kTestSlot);
-  if (redirect.kind != SlotRoute::Kind::kRedirect) return "unavailable";
-  const SlotRoute route = read_gate.GetFollowerRoute(kTestSlot, key, redirect, now_);
-  const bool is_granted =
-      FollowerGate::IsGranted(read_gate.GetFollowerGate().GetVersion(kTestSlot));
-  return is_granted && route.kind == SlotRoute::Kind::kHold ? "invalidated"
-                                                            : LookUp(node, key, route, now_);
+  const ReadTicket ticket = BeginRead(node, key, ReadScope::kFollower, now_);
+  if (ticket.obstacle == ReadTicket::Obstacle::kInvalidatedKey) return "invalidated";
+  return ticket.route.IsLedElsewhere() ? LookUp(node, key, ticket, now_) : "unavailable";
 }
 
 std::string ScriptedCluster::ReadWithoutLeader(NodeId node, const std::string& key) {
   const ReadGate& read_gate = processes_[node]->read_gate;
   const Instant arrival_time = now_;
-  const std::optional<SlotRoute> route = read_gate.FindLeaderlessRoute(
-      kTestSlot, read_gate.GetRoute(kTestSlot), read_gate.GetReadTime(arrival_time));
-  if (!route) return "unavailable";
+  const ReadTicket ticket = BeginRead(node, key, ReadScope::kLeaderlessFollower, arrival_time);
+  if (!ReadAuthority(read_gate).IsLeaderless(ticket)) return "unavailable";
   RunFor(milliseconds(1));
   if (read_gate.GetFollowerGate().ClaimRenewal(kTestSlot, arrival_time)) {
     GetReplicator(node).RequestGrant(kTestSlot);
   }
   RunFor(milliseconds(2));
-  return LookUp(node, key, *route, arrival_time);
+  return LookUp(node, key, ticket, arrival_time);
 }
 
 std::string ScriptedCluster::ContinueReadWithoutLeader(NodeId node, const std::string& key,
                                                        Instant arrival_time) {
-  const ReadGate& read_gate = processes_[node]->read_gate;
-  const std::optional<SlotRoute> route =
-      read_gate.FindLeaderlessRoute(kTestSlot, {}, read_gate.GetReadTime(arrival_time));
-  return LookUp(node, key, route.value_or(SlotRoute{}), arrival_time);
+  const ReadTicket ticket = BeginRead(node, key, ReadScope::kLeaderlessFollower, arrival_time);
+  return ticket.route.IsLedElsewhere() ? LookUp(node, key, ticket, arrival_time) : "unavailable";
 }
 
-std::string ScriptedCluster::LookUp(NodeId node, const std::string& key, SlotRoute route,
+ReadTicket ScriptedCluster::BeginRead(NodeId node, const std::string& key, ReadScope scope,
+                                      Instant arrival_time) {
+  const ReadGate& read_gate = processes_[node]->read_gate;
+  const storage::Lookup lookup{.key = key, .slot = kTestSlot};
+  return ReadAuthority(read_gate).BeginRead(kTestSlot, read_gate.GetReadTime(arrival_time), scope,
+                                            {&lookup, 1});
+}
+
+std::string ScriptedCluster::LookUp(NodeId node, const std::string& key, const ReadTicket& ticket,
                                     Instant arrival_time) {
   const ReadGate& read_gate = processes_[node]->read_gate;
-  const ReadTime time = read_gate.GetReadTime(arrival_time);
-  if (route.kind != SlotRoute::Kind::kServe || !read_gate.Validate(kTestSlot, route, time) ||
-      read_gate.IsOverdue(read_gate.GetAppendTimes().GetOldestAppendTime(kTestSlot), route, time,
-                          [](NodeId) { return false; })) {
+  if (!ReadAuthority(read_gate).ValidateRead(ticket, read_gate.GetReadTime(arrival_time))) {
     return "unavailable";
   }
   const auto& contents = GetPartition(node).GetDisk().contents;

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/lease/read_authority.h"
 #include "replication/replicator.h"
 #include "tests/unit/replication/fake_partition.h"
 
@@ -137,7 +138,9 @@ class ScriptedCluster {
 
   protocol::SlotAssignment& BeginMapVersion();
   bool AreConnected(NodeId first, NodeId second) const;
-  std::string LookUp(NodeId node, const std::string& key, SlotRoute route, Instant arrival_time);
+  ReadTicket BeginRead(NodeId node, const std::string& key, ReadScope scope, Instant arrival_time);
+  std::string LookUp(NodeId node, const std::string& key, const ReadTicket& ticket,
+                     Instant arrival_time);
   void ExchangeHeartbeats(Process& sender);
   void Step(Process& process);
 
