@@ -41,6 +41,7 @@ enum class Status : uint8_t {
   kInvalidSlot,
   kWrongCluster,  // The call timed out, and only nodes of another cluster answer.
   kWrongProcess,  // The client was created before a fork(), and this is the child.
+  kSuperseded,    // Only for an import or restore: another run has taken over.
 };
 
 // Returns a sentence that describes `status` and names the limit, if any.
@@ -48,6 +49,9 @@ std::string_view DescribeStatus(Status status);
 
 struct ScanItem;  // See scan.h.
 struct ScanOptions;
+namespace client {
+class BatchAccess;
+}
 
 struct GetItem {
   std::string_view key;
@@ -200,6 +204,7 @@ class Client {
   void Poll(std::chrono::microseconds max_wait = {});
 
  private:
+  friend class client::BatchAccess;
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };

@@ -21,6 +21,9 @@ struct ScanOptions {
   // Longer keys are omitted. With 16 or less, the node need not read them from flash to tell.
   size_t max_key_size = 1024;
   bool includes_values = true;
+  // `key_prefix` is from TableInfo::GetKeyPrefix(), and a page of a dropped table gets
+  // kTableDropped.
+  bool is_table_scan = false;
 };
 
 // A position in one slot. It never expires, and any client of the cluster can continue from it.

@@ -102,6 +102,7 @@ void Batch::SetAllStatuses(Status status) const {
     ValidateScanItem(*scan_options, item);
     item.status = status;
   }
+  if (catalog_request != nullptr) catalog_request->status = status;
 }
 
 void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
@@ -118,6 +119,9 @@ void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
     AddItems(batch.writes, hash_table);
   } else if (IsScan()) {
     AddScans();
+  } else if (IsCatalogRequest()) {
+    items_.assign(1, {.encoded_size = static_cast<uint32_t>(GetCatalogRequest().body.size()),
+                      .is_unfinished = true});
   } else {
     AddItems(batch.gets, hash_table);
   }
@@ -192,7 +196,9 @@ char* Call::StoreWrite(char* destination, ItemIndex index, uint64_t time_ms,
   // result.
   const bool needs_logged_failure = item.id.nonce != 0 && item.condition != Condition::kNone;
   const uint64_t flags = (is_retry || needs_logged_failure ? protocol::kRetryFlag : 0) |
-                         (HasOptions(item) ? protocol::kOptionsFlag : 0);
+                         (HasOptions(item) ? protocol::kOptionsFlag : 0) |
+                         (HasRowKeys() ? protocol::kRowFlag : 0) |
+                         batch_.writer_token << protocol::kWriterTokenShift;
   destination = StoreFixed(destination, protocol::WriteItemHeader{state.request, flags});
   if (HasOptions(item)) {
     destination = StoreBytes(StoreFixed(destination, MakeOptions(item)), item.expected_value);
@@ -246,6 +252,13 @@ bool Call::TakeExpiryTime(ItemIndex index, std::string_view& payload) {
 void Call::Finish(ItemIndex index, Status status) {
   items_[index].is_unfinished = false;
   --unfinished_count_;
+  if (IsCatalogRequest()) {
+    const bool may_take_effect = GetFrameType() == protocol::FrameType::kChangeCatalog &&
+                                 (status == Status::kTimeout || status == Status::kCancelled ||
+                                  status == Status::kWrongCluster);
+    GetCatalogRequest().status = may_take_effect ? Status::kUnknownOutcome : status;
+    return;
+  }
   if (IsWrite() && status != Status::kOk && status != Status::kConditionFailed &&
       write_states_[index].open_attempt_count > 0) {
     status = Status::kUnknownOutcome;

@@ -9,12 +9,21 @@
 #include "base/types.h"
 #include "client/core/random_source.h"
 #include "protocol/batch_format.h"
+#include "protocol/catalog/catalog_records.h"
 #include "slotkv/client.h"
 #include "slotkv/scan.h"
 
 namespace slotkv::client {
 
-// What a caller submits. It has gets, writes or scans, and only one of them.
+// A query or a command for the table catalog. Any node answers it, and repeating it does no harm.
+struct CatalogRequest {
+  protocol::FrameType type = protocol::FrameType::kReadCatalog;
+  std::string body;
+  Status status = Status::kOk;
+  protocol::CatalogReply reply;  // The latest. With kOk, its status is not kUnavailable.
+};
+
+// What a caller submits. It has gets, writes, scans or a catalog request, and only one of them.
 struct Batch {
   std::span<GetItem> gets;
   std::span<WriteItem> writes;
@@ -22,8 +31,13 @@ struct Batch {
   std::span<ExpiryTime> expiry_times;  // Empty, or receives the expiry time of each get.
   std::span<ScanItem> scans;
   const ScanOptions* scan_options = nullptr;
+  CatalogRequest* catalog_request = nullptr;
+  bool has_row_keys = false;  // If so, nodes refuse the gets or writes of a dropped table.
+  protocol::WriterToken writer_token = 0;  // If not zero, nodes refuse writes once it is revoked.
 
-  size_t GetItemCount() const { return gets.size() + writes.size() + scans.size(); }
+  size_t GetItemCount() const {
+    return gets.size() + writes.size() + scans.size() + (catalog_request != nullptr ? 1 : 0);
+  }
   void SetAllStatuses(Status status) const;
 };
 
@@ -79,7 +93,11 @@ class Call {
   bool IsWrite() const { return !batch_.writes.empty(); }
   bool IsGet() const { return !batch_.gets.empty(); }
   bool IsScan() const { return !batch_.scans.empty(); }
+  bool IsCatalogRequest() const { return batch_.catalog_request != nullptr; }
+  CatalogRequest& GetCatalogRequest() const { return *batch_.catalog_request; }
+  bool HasRowKeys() const { return batch_.has_row_keys; }
   protocol::FrameType GetFrameType() const {
+    if (IsCatalogRequest()) return GetCatalogRequest().type;
     if (IsScan()) return protocol::FrameType::kScan;
     if (IsWrite()) return protocol::FrameType::kWrite;
     return HasExpiryTimes() ? protocol::FrameType::kGetWithExpiry : protocol::FrameType::kGet;
@@ -91,6 +109,8 @@ class Call {
   // Distinguishes the batches for which this object is reused.
   uint64_t GetGeneration() const { return generation_; }
   SlotId GetSlot(ItemIndex index) const { return items_[index].slot; }
+  // A catalog request is one item, which goes to the leader of `slot`.
+  void SetCatalogSlot(SlotId slot) { items_.front().slot = slot; }
   size_t GetEncodedSize(ItemIndex index) const { return items_[index].encoded_size; }
 
   // Each encodes one attempt and returns the address that follows it.

@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "base/secrets.h"
+#include "client/core/batch_access.h"
 #include "client/core/driver.h"
 #include "client/core/fork_count.h"
 #include "protocol/limits.h"
@@ -82,6 +83,8 @@ std::string_view DescribeStatus(Status status) {
     case Status::kWrongProcess:
       return "The client was created before a fork(); the child must create its own. The operation "
              "had no effect.";
+    case Status::kSuperseded:
+      return "Another run has taken over, or the table was dropped; the write had no effect.";
   }
   return "The status is invalid.";
 }
@@ -231,6 +234,17 @@ void Client::ScanBatchAsync(const ScanOptions& options, std::span<ScanItem> item
   implementation_->Submit(
       {.timeout = implementation_->GetTimeout(timeout), .scans = items, .scan_options = &options},
       std::move(on_done));
+}
+
+void client::BatchAccess::Execute(Client& client, Batch batch, Client::Timeout timeout) {
+  batch.timeout = client.implementation_->GetTimeout(timeout);
+  client.implementation_->Execute(batch);
+}
+
+void client::BatchAccess::Submit(Client& client, Batch batch, Client::Completion on_done,
+                                 Client::Timeout timeout) {
+  batch.timeout = client.implementation_->GetTimeout(timeout);
+  client.implementation_->Submit(batch, std::move(on_done));
 }
 
 void Client::Poll(std::chrono::microseconds max_wait) {

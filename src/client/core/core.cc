@@ -74,6 +74,7 @@ void Core::HandleTimers() {
   bool is_stalled = !HasRoutingTable() && !is_cancelled_;
   for (size_t index = 0; index < active_call_count_; ++index) {
     Call& call = *calls_[index];
+    if (call.IsCatalogRequest()) RerouteCatalogRequest(call, now);
     if (now >= call.hedge.time) read_router_.HedgeCall(call, now);
     ScheduleTimer(call.hedge.time);
     if (!call.unrouted_items.empty() && now >= call.retry_time) RouteItems(call, now);
@@ -180,6 +181,7 @@ void Core::ScheduleRetry(Call& call, Instant now) {
 }
 
 void Core::RouteItems(Call& call, Instant now) {
+  if (call.IsCatalogRequest()) call.SetCatalogSlot(DrawCatalogSlot(now));
   std::erase_if(call.unrouted_items, [&](ItemIndex index) {
     if (!call.IsUnfinished(index)) return true;  // By a hedge.
     NodeLink* const link = FindLink(leaders_[call.GetSlot(index)]);
@@ -188,6 +190,30 @@ void Core::RouteItems(Call& call, Instant now) {
     return true;
   });
   if (!call.unrouted_items.empty()) ScheduleRetry(call, now);
+}
+
+bool Core::IsLeaderResponsive(SlotId slot, Instant now) const {
+  const NodeLink* const link = FindLink(leaders_[slot]);
+  return link != nullptr && !link->HasFailed() &&
+         !link->IsSilentSince(now - NodeLink::kProbeDelay - kStallTime);
+}
+
+SlotId Core::DrawCatalogSlot(Instant now) {
+  constexpr int kMaxDrawCount = 32;
+  for (int draw_count = 1;; ++draw_count) {
+    const auto slot = static_cast<SlotId>(random_.DrawNonZero() % kSlotCount);
+    if (draw_count == kMaxDrawCount || IsLeaderResponsive(slot, now)) return slot;
+  }
+}
+
+void Core::RerouteCatalogRequest(Call& call, Instant now) {
+  if (!call.unrouted_items.empty() || IsLeaderResponsive(call.GetSlot(0), now)) return;
+  // A request that was sent stays, since its node may only be distant.
+  NodeLink* const link = FindLink(leaders_[call.GetSlot(0)]);
+  if (link != nullptr && !link->IsEstablished()) {
+    link->GetRequests().RemoveItems([&](Call& other, ItemIndex) { return &other == &call; });
+  }
+  OnItemReturned(call, 0);
 }
 
 void Core::BypassSilentLeaders(Instant now) {

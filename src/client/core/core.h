@@ -90,6 +90,12 @@ class Core final : private LinkObserver {
 
   // Queues the unrouted items of `call` at their leaders, and lists those in `links_to_send_`.
   void RouteItems(Call& call, Instant now);
+  // Returns whether the leader of `slot` has neither failed nor missed a probe.
+  bool IsLeaderResponsive(SlotId slot, Instant now) const;
+  // Returns a random slot, if possible one with a responsive leader.
+  SlotId DrawCatalogSlot(Instant now);
+  // Lets another node answer the catalog request of `call` if its present one is unresponsive.
+  void RerouteCatalogRequest(Call& call, Instant now);
   // Runs the timers of `leader_bypass_`.
   void BypassSilentLeaders(Instant now);
   // Returns whether the first routing table has to wait, because a seed may be of another cluster.

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <functional>
 #include <limits>
 
 #include "base/bytes.h"
@@ -41,6 +43,10 @@ std::optional<Status> FindFinalStatus(KeyStatus status) {
       return Status::kIndexFull;
     case KeyStatus::kConditionFailed:
       return Status::kConditionFailed;
+    case KeyStatus::kTableDropped:
+      return Status::kTableDropped;
+    case KeyStatus::kTokenRevoked:
+      return Status::kSuperseded;
     default:
       return std::nullopt;
   }
@@ -129,6 +135,10 @@ void NodeLink::QueueControlFrame(FrameHeader header, std::string_view body) {
 
 void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
   Call& call = *request.call;
+  if (call.IsCatalogRequest()) {
+    return QueueControlFrame({.type = call.GetFrameType(), .tag = request.tag},
+                             call.GetCatalogRequest().body);
+  }
   char* const frame = connection_->ReserveOutput(request.max_frame_bytes);
   char* const body = frame + sizeof(FrameHeader);
   char* end = body;
@@ -141,6 +151,7 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
   timing.timeout_ns = (call.deadline - now).count();
   end = StoreFixed(end, timing);
   if (call.IsWrite() && context_.has_low_write_priority) flags |= protocol::kLowPriorityFlag;
+  if (call.IsGet() && call.HasRowKeys()) flags |= protocol::kRowKeysFlag;
   if (call.IsWrite()) {
     const uint64_t time_ms = ToMilliseconds(now);
     for (const ItemIndex index : request.items) {
@@ -201,6 +212,8 @@ bool NodeLink::HandleFrame(const FrameHeader& header, std::string_view body) {
       return HandleHelloReply(header.flags, body);
     case FrameType::kRoutes:
       return HandleRoutes(body);
+    case FrameType::kCatalogReply:
+      return HandleCatalogReply(header.tag, body);
     case FrameType::kError:
       return HandleError(header.tag, body);
     default:
@@ -242,6 +255,25 @@ bool NodeLink::HandleRoutes(std::string_view body) {
   return true;
 }
 
+bool NodeLink::HandleCatalogReply(uint32_t tag, std::string_view body) {
+  Request* const request = requests_.FindSentRequest(tag);
+  std::optional<protocol::CatalogReply> reply = DecodeRecord<protocol::CatalogReply>(body);
+  if (request == nullptr || !reply) return false;
+  Call& call = *request->call;
+  if (std::ranges::any_of(request->items, std::bind_front(&Request::IsAwaited, request))) {
+    if (!call.IsCatalogRequest()) return false;
+    call.GetCatalogRequest().reply = *std::move(reply);
+    if (call.GetCatalogRequest().reply.status == protocol::CatalogStatus::kUnavailable) {
+      context_.observer.OnItemReturned(call, 0);
+    } else {
+      FinishItem(call, 0, Status::kOk);
+    }
+  }
+  failure_count_ = 0;
+  requests_.ReleaseSentRequest(*request);
+  return true;
+}
+
 bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
   Request* const request = requests_.FindSentRequest(header.tag);
   if (request == nullptr) return false;
@@ -276,6 +308,7 @@ bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
 bool NodeLink::HandleResult(const Request& request, ItemIndex index, KeyStatus status,
                             std::string_view payload) {
   Call& call = *request.call;
+  if (call.IsCatalogRequest()) return false;
   switch (status) {
     case KeyStatus::kOk:
       if (call.IsWrite()) {

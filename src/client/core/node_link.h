@@ -130,6 +130,7 @@ class NodeLink final : private ConnectionHandler {
   bool HandleFrame(const protocol::FrameHeader& header, std::string_view body);
   bool HandleHelloReply(uint8_t flags, std::string_view body);
   bool HandleRoutes(std::string_view body);
+  bool HandleCatalogReply(uint32_t tag, std::string_view body);
   bool HandleResults(const protocol::FrameHeader& header, std::string_view body);
   bool HandleResult(const Request& request, ItemIndex index, protocol::KeyStatus status,
                     std::string_view payload);

@@ -50,7 +50,7 @@ class CoreTest : public testing::Test {
   // Answers handshakes, and requests for routes with `routes_`. Returns the next get or write.
   std::optional<RequestFrame> FindRequest(const std::string& address) {
     while (std::optional<RequestFrame> frame = environment_.TakeFrame(address)) {
-      if (!frame->items.empty()) return frame;
+      if (frame->header.tag != 0) return frame;
       const bool is_hello = frame->header.type == FrameType::kHello;
       Deliver(address, is_hello ? EncodeHelloReply(kServerTimeMs) : routes_);
     }
@@ -90,6 +90,54 @@ class CoreTest : public testing::Test {
 };
 
 auto HasKey(std::string_view key) { return Field(&RequestItem::key, key); }
+
+TEST_F(CoreTest, CatalogRequestAvoidsASilentNodeAndIsRepeatedWhileUnavailable) {
+  using protocol::CatalogStatus;
+  for (uint64_t version = 1; version <= 8; ++version) {
+    CatalogRequest request{FrameType::kChangeCatalog, "command"};
+    ASSERT_TRUE(core_.Submit({.timeout = seconds(10), .catalog_request = &request}, completions_));
+    for (const CatalogStatus status : {CatalogStatus::kUnavailable, CatalogStatus::kConflict}) {
+      const RequestFrame frame = WaitForRequest("n0");
+      EXPECT_EQ(frame.body, "command");
+      const protocol::CatalogReply reply{.status = status, .version = version};
+      Deliver("n0", EncodeFrame(FrameType::kCatalogReply, EncodeRecord(reply), frame.header.tag));
+    }
+    ASSERT_EQ(completions_.count, version);
+    EXPECT_EQ(request.status, Status::kOk);
+    EXPECT_EQ(request.reply.version, version);
+  }
+}
+
+TEST_F(CoreTest, OnlyACatalogCommandHasAnUnknownOutcomeAtItsTimeout) {
+  std::array requests = {CatalogRequest{FrameType::kReadCatalog},
+                         CatalogRequest{FrameType::kChangeCatalog}};
+  for (CatalogRequest& request : requests) {
+    ASSERT_TRUE(core_.Submit({.timeout = seconds(5), .catalog_request = &request}, completions_));
+  }
+  AdvanceTime(seconds(5));
+  EXPECT_EQ(requests[0].status, Status::kTimeout);
+  EXPECT_EQ(requests[1].status, Status::kUnknownOutcome);
+}
+
+TEST_F(CoreTest, SendsTheRowFlagAndWriterTokenAndReportsTheirRefusals) {
+  WriteItem write{"b", "value"};
+  ASSERT_TRUE(core_.Submit(
+      {.writes = {&write, 1}, .timeout = seconds(1), .has_row_keys = true, .writer_token = 7},
+      completions_));
+  RequestFrame frame = WaitForRequest("n0");
+  EXPECT_EQ(frame.items.at(0).write_header.flags,
+            protocol::kRowFlag | 7 << protocol::kWriterTokenShift);
+  Deliver("n0", EncodeResult(frame.header.tag, 0, KeyStatus::kTokenRevoked));
+  EXPECT_EQ(write.status, Status::kSuperseded);
+
+  GetItem get = MakeGet("b");
+  ASSERT_TRUE(
+      core_.Submit({.gets = {&get, 1}, .timeout = seconds(1), .has_row_keys = true}, completions_));
+  frame = WaitForRequest("n0");
+  EXPECT_NE(frame.header.flags & protocol::kRowKeysFlag, 0);
+  Deliver("n0", EncodeResult(frame.header.tag, 0, KeyStatus::kTableDropped));
+  EXPECT_EQ(get.status, Status::kTableDropped);
+}
 
 TEST_F(CoreTest, SendsOneFramePerNodeAndDuplicateKeysOnce) {
   EXPECT_FALSE(environment_.IsConnected("n1"));
