@@ -90,6 +90,11 @@ bool Deduplicator::IsNewRequest(const Replica& replica, const WriteOperation& op
 }
 
 WriteDecision Deduplicator::Deduplicate(const Replica& replica, WriteOperation& operation) {
+  if (operation.request.timestamp_ms > request_table_.GetMaxTimestampMs() &&
+      !IsTimestampTooHigh(operation)) {
+    newest_timestamp_ms_ = operation.request.timestamp_ms;
+    newest_deadline_ = operation.deadline;
+  }
   if (IsNewRequest(replica, operation)) return {Action::kAppend};
   if (!IsTimestampAccepted(replica, operation)) return RejectRequestId(replica, operation);
   if (const auto outcome = FindUncommittedOutcome(replica, operation.request)) {
@@ -121,7 +126,12 @@ uint64_t Deduplicator::GetRetryBoundMs(const Replica& replica, uint64_t timestam
 
 bool Deduplicator::IsTimestampTooHigh(const WriteOperation& operation) const {
   const uint64_t timestamp_ms = operation.request.timestamp_ms;
-  return timestamp_ms > request_table_.GetMaxTimestampMs() + kMaxTimestampLeadMs &&
+  if (timestamp_ms <= request_table_.GetMaxTimestampMs() + kMaxTimestampLeadMs) return false;
+  // The clients' clocks have advanced while this core was idle, even if the wall clock is behind.
+  const uint64_t idle_time_ms =
+      std::max(operation.deadline - newest_deadline_, Duration()) / std::chrono::milliseconds(1);
+  return (newest_timestamp_ms_ == 0 ||
+          timestamp_ms > newest_timestamp_ms_ + idle_time_ms + kMaxTimestampLeadMs) &&
          timestamp_ms >
              host_.GetUnixTimeMs() + (operation.is_retry ? kMaxRetryLeadMs : kMaxTimestampLeadMs);
 }

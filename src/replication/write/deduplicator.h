@@ -50,6 +50,9 @@ class Deduplicator {
   absl::flat_hash_map<SlotId, SlotIndexes> indexes_;
   Instant index_expiry_ = Instant::max();
   uint64_t compact_retry_bound_ms_ = 0;  // For all compact replicas.
+  // Of the last accepted write whose timestamp exceeded all committed ones.
+  uint64_t newest_timestamp_ms_ = 0;
+  Instant newest_deadline_;
 };
 
 }  // namespace slotkv::replication

@@ -243,8 +243,7 @@ TEST_F(WriteOutcomeTest, DISABLED_RetryOfAClientWithALaggingClockHasAnOutcome) {
   EXPECT_EQ(Write(0, "k", "v4", {22, 2001}, /*is_retry=*/true), KeyStatus::kOk);
 }
 
-// Expected to fail: the highest timestamp of an idle core does not advance.
-TEST_F(WriteOutcomeTest, DISABLED_ClockThatFollowsAHighTimestampStaysAccepted) {
+TEST_F(WriteOutcomeTest, ClockThatFollowsAHighTimestampStaysAccepted) {
   constexpr uint64_t kTimestampMs = 7'200'000;
   ASSERT_EQ(Write(0, "k", "v2", {1, kTimestampMs}, /*is_retry=*/true), KeyStatus::kOk);
   RunFor(seconds(6));
