@@ -11,6 +11,8 @@
 
 namespace slotkv::replication {
 
+class OriginStore;
+
 // The clock, tables and queues of one core. None of them implements a rule of the protocol. The
 // components that do receive each other as constructor arguments, in the order of replicator.h.
 struct CoreServices {
@@ -22,6 +24,7 @@ struct CoreServices {
   PeerTable& peers;
   ReplicaSweeps& sweeps;
   ReportQueue& reports;
+  OriginStore& origins;
 };
 
 }  // namespace slotkv::replication

@@ -128,8 +128,10 @@ bool MessageDispatcher::DispatchToFollower(Replica& replica, MessageType type, B
     }
     case MessageType::kCopyEnd: {
       const auto chunk = reader.ReadFixed<CopyChunk>();
-      return !RequestTable::IsValidExport(reader.GetRemainder()) ||
-             copy_receiver_.HandleCopyChunk(replica, chunk, reader.GetRemainder());
+      const std::string_view payload = reader.GetRemainder();
+      reader.ReadBytes(reader.ReadFixed<uint32_t>());
+      return !reader.IsValid() || !RequestTable::IsValidExport(reader.GetRemainder()) ||
+             copy_receiver_.HandleCopyChunk(replica, chunk, payload);
     }
     case MessageType::kCacheFill: {
       const auto message = reader.ReadFixed<CommitNotice>();

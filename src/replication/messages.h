@@ -55,6 +55,8 @@ enum class MessageType : uint8_t {
   kForwardedEntry = 54,       // AppendMessage, between two followers.
   kConfirmationRequest = 60,  // ConfirmationMessage. Concerns the sending core, not a slot.
   kConfirmationReply = 61,
+  kDeliveryQuery = 70,  // DeliveryMessage, between any two cores.
+  kDeliveryReport = 71,
   kPlacementProbe = 32,  // PlacementProbe, from the leader.
 };
 
@@ -164,7 +166,8 @@ struct FetchRequest {
   Sequence first_sequence = 0;
 };
 
-// The payload of kCopyChunk is mutations; that of kCopyEnd is an exported RequestHistory.
+// The payload of kCopyChunk is mutations; that of kCopyEnd is a uint32_t size, that many
+// bytes of protocol::WriteOrigins, and an exported RequestHistory.
 struct CopyChunk {
   MessageHeader header;
   uint64_t copy_id = 0;  // Increases with each copy that a leader starts.

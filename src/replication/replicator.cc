@@ -28,6 +28,7 @@ void Replicator::AddRecoveredSlots(const storage::RecoveryReport& report) {
     forgotten_retry_expiry_ =
         std::max(forgotten_retry_expiry_, GetRetryExpiry(host_, report.forgotten_timestamp_ms));
   }
+  origins_.RecordRecovery(report);
   // The replicas of a partition that was set aside are unknown, so they count as one.
   if (!report.damage.ok()) damaged_replica_count_.Add();
   for (const SlotId slot : report.slots) {
@@ -73,6 +74,10 @@ bool Replicator::HandleMessage(const io::PeerSender& sender, std::string_view me
   }
   if (header.type == MessageType::kRepairRequest || header.type == MessageType::kRepairReply) {
     record_repairer_.HandleMessage(sender.member, header, message);
+    return true;
+  }
+  if (header.type == MessageType::kDeliveryQuery || header.type == MessageType::kDeliveryReport) {
+    HandleDeliveryMessage(message);
     return true;
   }
   if (header.type == MessageType::kCacheStateRequest) {
@@ -135,6 +140,7 @@ void Replicator::Poll() {
   transfers_.Poll(now);
   expiry_sweeper_.Poll(now);
   if (cluster_.HasMap()) pressure_exchange_.Update();
+  origins_.Poll(now);
   reports_.SubmitIfDue(now);
 
   poll_timer_.RequestPoll(pressure_exchange_.GetDueTime());

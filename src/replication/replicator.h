@@ -15,6 +15,7 @@
 #include "replication/reconfiguration/seal_responder.h"
 #include "replication/reconfiguration/space_reservations.h"
 #include "replication/repair/record_repairer.h"
+#include "replication/resend/origin_store.h"
 #include "replication/stream/committer.h"
 #include "replication/stream/follower.h"
 #include "replication/stream/follower_admission.h"
@@ -86,6 +87,13 @@ class Replicator final : public WriteSink,
     expiry_sweeper_.DeleteExpiredKeys(slot, keys);
   }
 
+  void SetDeliveryReporter(DeliveryReporter& reporter) override {
+    origins_.GetPoller().SetReporter(reporter);
+  }
+  void HandleDeliveryMessage(std::string_view message) override {
+    if (origins_.GetPoller().HandleMessage(message)) write_admission_.OnDeliveryReport();
+  }
+
   void RequestGrant(SlotId slot) override;
   void SuspectLeader(SlotId slot) override { leaderless_sessions_.SuspectLeader(slot); }
 
@@ -94,6 +102,10 @@ class Replicator final : public WriteSink,
   void OnClockConfirmed() { write_admission_.OnClockConfirmed(); }
   void OnDamage(SlotId slot) override;
   void OnFailure(const absl::Status& status) override;
+  std::string CarryOrigins(size_t partition_index, uint32_t min_ordinal,
+                           size_t max_bytes) override {
+    return origins_.CarryOrigins(partition_index, min_ordinal, max_bytes);
+  }
 
  private:
   // Requires: `type` is from kStreamBlock to kCommittedRange.
@@ -113,8 +125,9 @@ class Replicator final : public WriteSink,
   ReplicaTable replicas_{options_.partitions, options_.replica_memory};
   ReplicaSweeps sweeps_{poll_timer_};
   ReportQueue reports_{host_, poll_timer_};
-  const CoreServices core_{options_,  host_,  poll_timer_, cluster_,
-                           replicas_, peers_, sweeps_,     reports_};
+  const CoreServices core_{options_, host_,   poll_timer_, cluster_, replicas_,
+                           peers_,   sweeps_, reports_,    origins_};
+  OriginStore origins_{core_};
 
   // Each component calls only those above it.
   RequestTable request_table_{options_.request_table_bytes};

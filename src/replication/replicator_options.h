@@ -27,6 +27,7 @@ struct ReplicatorOptions {
   storage::Index* index = nullptr;
   storage::Reader* reader = nullptr;
   size_t request_table_bytes = 0;
+  size_t resend_guard_bytes = 0;
   // Above this backlog in a link, writers wait for a responsive voter, and other followers are left
   // to catch up later.
   size_t link_window_bytes = kMiB;

@@ -63,6 +63,11 @@ absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t cor
   // The reserves of a larger node are never all in use, and so provide the margin.
   const size_t margin_bytes = options.process_overhead_bytes * 6 / 5;
   budget.margin_bytes = margin_bytes - std::min(margin_bytes, options.memory_bytes / 16);
+  budget.resend_guard_bytes = options.resend_guard_bytes;
+  if (budget.resend_guard_bytes == 0) {
+    budget.resend_guard_bytes = std::min(options.memory_bytes / 128 / core_count, 8 * kMiB);
+    budget.margin_bytes += core_count * budget.resend_guard_bytes;
+  }
   return budget;
 }
 

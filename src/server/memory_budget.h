@@ -21,6 +21,7 @@ struct MemoryBudget {
   size_t frontend_bytes = 0;
   size_t connection_reserve_bytes = 0;  // See FrontendOptions.
   size_t request_table_bytes = 0;       // Per core.
+  size_t resend_guard_bytes = 0;        // Per core. A part of `margin_bytes`.
   size_t link_window_bytes = 0;         // Per peer link.
   // A small node takes memory only for the slots that it holds.
   bool should_prefault_replicas = false;

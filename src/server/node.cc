@@ -180,6 +180,7 @@ class WiredNode final : public Node,
                                              .index = &store_->GetIndex(),
                                              .reader = &store_->GetReader(loop->GetIndex()),
                                              .request_table_bytes = budget_.request_table_bytes,
+                                             .resend_guard_bytes = budget_.resend_guard_bytes,
                                              .link_window_bytes = budget_.link_window_bytes,
                                              .replica_memory = replica_memory};
       options.partitions.resize(identity_.partition_count);

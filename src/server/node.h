@@ -56,6 +56,7 @@ struct NodeOptions {
   size_t max_entry_bytes = protocol::kMaxEntryBytes;
   size_t max_uncommitted_bytes = SIZE_MAX;
   size_t min_request_table_bytes = 0;  // Of each core. What it adds is outside `memory_bytes`.
+  size_t resend_guard_bytes = 0;  // Of each core, outside `memory_bytes`. Zero: a share of that.
   size_t process_overhead_bytes = 20 * kMiB;  // Code, stacks, libraries and the slot map.
   uint64_t map_file_bytes = control::MapFile::kFileBytes;  // Its part of `disk_bytes`.
 };

@@ -85,6 +85,10 @@ class LogPartition final : public Partition, public RecordSource {
   void BeginCopy(SlotId slot) override;
   void AppendToCopy(SlotId slot, std::string_view mutations) override;
   void AbortCopy(SlotId slot) override;
+  void AppendOrigins(std::string_view origins) override { writer_.QueueOrigins(origins); }
+  uint32_t GetLogOrdinal() const override {
+    return segments_.unsealed_log.empty() ? 0 : segments_.GetOrdinal(segments_.unsealed_log.back());
+  }
   void InstallCopy(SlotId slot, LogPosition position, uint64_t max_timestamp_ms,
                    Callback<void()> on_done) override;
   void DropSlot(SlotId slot) override;

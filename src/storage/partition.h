@@ -99,6 +99,12 @@ class PartitionListener {
   virtual void OnDamage(SlotId slot) = 0;
   // A write or sync has failed. Nothing becomes durable any more.
   virtual void OnFailure(const absl::Status& status) = 0;
+  // Recovery will soon skip the log segments below `min_ordinal`. Returns up to `max_bytes` of
+  // encoded protocol::WriteOrigins that it must still report.
+  virtual std::string CarryOrigins(size_t /*partition_index*/, uint32_t /*min_ordinal*/,
+                                   size_t /*max_bytes*/) {
+    return {};
+  }
 };
 
 struct RecoveryReport {
@@ -114,6 +120,8 @@ struct RecoveryReport {
   std::vector<Request> recent_requests;
   // At least the timestamp of every other request that was ever committed or installed.
   uint64_t forgotten_timestamp_ms = 0;
+  // The encoded protocol::WriteOrigins of the log, without those that a kSettled one covers.
+  std::string unsettled_origins;
   // Not OK if damage may have hidden a record. The file was then set aside, and the partition is
   // empty.
   absl::Status damage;
@@ -165,6 +173,12 @@ class Partition {
   // Replaces the stored clock of its slot. It becomes durable in call order with the entries and
   // the installations, and outlives the slot's contents.
   virtual void StoreClock(const StoredClock& clock) = 0;
+
+  // Logs encoded protocol::WriteOrigins within about 100 ms, and before any later installation of a
+  // copy, unless the log has run out of segments. Requires: all or none of them are kSettled.
+  virtual void AppendOrigins(std::string_view /*origins*/) {}
+  // Returns a lower bound on the ordinal of the segment that will hold what is appended next.
+  virtual uint32_t GetLogOrdinal() const { return 0; }
 
   // Returns an uncommitted entry, whose mutations are valid until the next non-const call. Takes
   // constant time. Requires: committed.sequence < `sequence` <= last.sequence.

@@ -65,6 +65,7 @@ void BufferedStream::Flush() {
     must_report_drain_ = sent_bytes == output_bytes_;
     if (is_writable_ && sent_bytes < output_bytes_) RequestService();
   }
+  has_discarded_output_ |= !failure_.ok() && output_bytes_ > 0;
   ConsumeOutput(failure_.ok() ? sent_bytes : output_bytes_);
 }
 
@@ -85,6 +86,14 @@ size_t BufferedStream::PollOutput(size_t size) {
   const size_t free_bytes = PollSendBuffer(size);
   is_output_polled_ |= free_bytes == 0;
   return free_bytes;
+}
+
+DeliveryState BufferedStream::QueryDelivery() const {
+  DeliveryState state = QuerySocketDelivery();
+  state.pending_bytes += output_bytes_ + (has_discarded_output_ ? 1 : 0);
+  state.has_hung_up |= has_input_ended_;
+  state.has_failed |= !failure_.ok();
+  return state;
 }
 
 void BufferedStream::PauseInput() {

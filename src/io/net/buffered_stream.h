@@ -32,6 +32,8 @@ class BufferedStream : public Stream {
   void WriteDirectly(std::string_view bytes) final;
   size_t PollOutput(size_t size) final;
   size_t GetOutputBytes() const final { return output_bytes_; }
+  DeliveryState QueryDelivery() const final;
+  bool HasPeerHungUp() const override { return has_input_ended_; }
   size_t GetMemoryBytes() const override { return memory_bytes_; }
   void SetWorkClass(WorkClass work_class) override { work_class_ = work_class; }
   void SetReceiveLimit(size_t size) override { receive_limit_ = size; }
@@ -56,6 +58,8 @@ class BufferedStream : public Stream {
   // Like PollOutput(), for a stream without output. If it returns 0, IsOutputPolled() holds, and
   // the subclass must call SetWritable() or SetFailure() later.
   virtual size_t PollSendBuffer(size_t size) = 0;
+  // Like QueryDelivery(), without the output that the socket has not taken.
+  virtual DeliveryState QuerySocketDelivery() const = 0;
   // Arranges to read the socket's pending input, if IsInputNeeded() holds then.
   virtual void ResumeReceiving() = 0;
   // Releases the socket. Returns null if it is still in use; the subclass then calls
@@ -122,6 +126,7 @@ class BufferedStream : public Stream {
   bool must_offer_input_ = false;
   bool must_report_drain_ = false;
   bool has_input_ended_ = false;
+  bool has_discarded_output_ = false;
   bool is_end_reported_ = false;
   bool is_failure_reported_ = false;
 };

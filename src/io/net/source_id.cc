@@ -15,9 +15,13 @@ uint64_t ComputeSourceId(const DetachedSocket& socket) {
                                               reinterpret_cast<sockaddr*>(&address), &size) != 0) {
     return 0;
   }
-  return ComputeChecksum(address.ss_family == AF_INET6
-                             ? AsBytes(reinterpret_cast<const sockaddr_in6&>(address).sin6_addr)
-                             : AsBytes(reinterpret_cast<const sockaddr_in&>(address).sin_addr));
+  if (address.ss_family != AF_INET6) {
+    return ComputeChecksum(AsBytes(reinterpret_cast<const sockaddr_in&>(address).sin_addr));
+  }
+  // An IPv4 client has the same ID at a node that listens on both address families.
+  const in6_addr& host = reinterpret_cast<const sockaddr_in6&>(address).sin6_addr;
+  return ComputeChecksum(
+      AsBytes(host).substr(IN6_IS_ADDR_V4MAPPED(&host) ? sizeof(host) - sizeof(in_addr) : 0));
 }
 
 }  // namespace slotkv::io

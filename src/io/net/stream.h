@@ -19,6 +19,17 @@ class DetachedSocket {
 };
 using Socket = std::unique_ptr<DetachedSocket>;
 
+// How much of a connection's output has reached the peer's host.
+struct DeliveryState {
+  // The output so far is acknowledged once `acknowledged_bytes` has grown by `pending_bytes`, which
+  // is an upper bound and is zero only if all of it is.
+  uint64_t acknowledged_bytes = 0;
+  uint64_t pending_bytes = 0;
+  Duration input_idle_time{};  // Since the kernel last received input.
+  bool has_hung_up = false;    // The peer has closed its side. Unread input may remain.
+  bool has_failed = false;
+};
+
 // A handler may destroy its stream in OnReceive(), OnOutputDrained() and OnClose().
 class StreamHandler {
  public:
@@ -70,6 +81,13 @@ class Stream {
   virtual size_t GetOutputBytes() const = 0;
   // Returns how much of the output that the kernel has taken the peer has not acknowledged yet.
   virtual size_t QueryUnacknowledgedBytes() const { return 0; }
+  // Asks the kernel, and so also shows events that the handler has yet to be told about.
+  virtual DeliveryState QueryDelivery() const = 0;
+  // Returns whether the loop has noticed that the peer has closed its side. Makes no system call.
+  virtual bool HasPeerHungUp() const = 0;
+  // Optional. While it is set, each send takes at least two segments, which the peer acknowledges
+  // as soon as it has read them. It may delay the acknowledgement of a single one by 40 ms or more.
+  virtual void SetPromptAcknowledgement(bool /*is_prompt*/) {}
   // Returns the capacity of the input and output buffers that this stream holds.
   virtual size_t GetMemoryBytes() const = 0;
   // Returns whether the stream holds input that it has not delivered: the start of a TLS record.

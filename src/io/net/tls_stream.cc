@@ -67,6 +67,12 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   size_t QueryUnacknowledgedBytes() const override {
     return transport_->QueryUnacknowledgedBytes();
   }
+  bool HasPeerHungUp() const override {
+    return BufferedStream::HasPeerHungUp() || transport_->HasPeerHungUp();
+  }
+  void SetPromptAcknowledgement(bool is_prompt) override {
+    transport_->SetPromptAcknowledgement(is_prompt);
+  }
   bool HasUndeliveredInput() const override { return has_undelivered_input_; }
   bool HasPendingInput() const override {
     return has_undelivered_input_ || HasReadAheadInput() || transport_->HasPendingInput();
@@ -121,6 +127,13 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
   size_t PollSendBuffer(size_t size) override {
     return transport_->PollOutput(RecordLayer::EstimateEncryptedSize(size));
+  }
+
+  DeliveryState QuerySocketDelivery() const override {
+    DeliveryState state = transport_->QueryDelivery();
+    // Bounds the framing that the buffered plaintext will get.
+    if (GetOutputBytes() > 0) state.pending_bytes += GetOutputBytes() / 8 + kKiB;
+    return state;
   }
 
   void PauseTransport() {

@@ -13,6 +13,8 @@
 #include <system_error>
 #include <utility>
 
+#include "io/net/tcp_delivery.h"
+
 namespace slotkv::io {
 
 FileDescriptor CreateTcpSocket(const SocketAddress& address) {
@@ -64,17 +66,40 @@ std::weak_ptr<UringStream*> UringStream::GetWeakReference() {
 }
 
 size_t UringStream::SendToSocket(std::span<iovec> pieces, size_t total_bytes) {
-  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-  const ssize_t result =
-      pieces.size() == 1 ? send(descriptor_.Get(), pieces[0].iov_base, total_bytes, MSG_NOSIGNAL)
-                         : sendmsg(descriptor_.Get(), &message, MSG_NOSIGNAL);
-  if (result < 0 && errno != EAGAIN) FailWithError(errno);
-  const size_t sent_bytes = std::max<ssize_t>(result, 0);
+  size_t sent_bytes = 0;
+  if (splits_output_ && total_bytes > 1) [[unlikely]] {
+    // MSG_EOR keeps the last byte out of the first segment. MSG_MORE holds that segment back until
+    // the second follows, so that the peer wakes up once.
+    iovec last_byte{static_cast<char*>(pieces.back().iov_base) + --pieces.back().iov_len, 1};
+    sent_bytes = SendPieces(pieces, MSG_MORE | MSG_EOR);
+    if (sent_bytes == total_bytes - 1) sent_bytes += SendPieces({&last_byte, 1}, 0);
+  } else {
+    sent_bytes = SendPieces(pieces, 0);
+  }
   is_send_blocked_ = sent_bytes < total_bytes;
   return sent_bytes;
 }
 
-void UringStream::ShutDownOutput() { shutdown(descriptor_.Get(), SHUT_WR); }
+size_t UringStream::SendPieces(std::span<iovec> pieces, int flags) {
+  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  const ssize_t result =
+      pieces.size() == 1
+          ? send(descriptor_.Get(), pieces[0].iov_base, pieces[0].iov_len, flags | MSG_NOSIGNAL)
+          : sendmsg(descriptor_.Get(), &message, flags | MSG_NOSIGNAL);
+  if (result < 0 && errno != EAGAIN) FailWithError(errno);
+  return std::max<ssize_t>(result, 0);
+}
+
+void UringStream::ShutDownOutput() {
+  has_shut_down_ = true;
+  shutdown(descriptor_.Get(), SHUT_WR);
+}
+
+DeliveryState UringStream::QuerySocketDelivery() const {
+  DeliveryState state = QueryTcpDelivery(descriptor_.Get());
+  if (has_shut_down_) state.has_failed = has_error_;
+  return state;
+}
 
 size_t UringStream::QueryUnacknowledgedBytes() const {
   int bytes = 0;

@@ -47,6 +47,8 @@ class UringStream final : public BufferedStream, Job, CompletionHandler {
   bool HasPendingInput() const override { return is_readable_ || HasReadAheadInput(); }
   void ShutDownOutput() override;
   size_t QueryUnacknowledgedBytes() const override;
+  bool HasPeerHungUp() const override { return has_hung_up_; }
+  void SetPromptAcknowledgement(bool is_prompt) override { splits_output_ = is_prompt; }
   void UseLossBasedCongestionControl() override;
 
   void Adopt(KernelSocket& socket);
@@ -67,10 +69,12 @@ class UringStream final : public BufferedStream, Job, CompletionHandler {
   void ScheduleService() override { context_.scheduler.Enqueue(*this, GetWorkClass()); }
   size_t SendToSocket(std::span<iovec> pieces, size_t total_bytes) override;
   size_t PollSendBuffer(size_t size) override;
+  DeliveryState QuerySocketDelivery() const override;
   void ResumeReceiving() override;
   std::unique_ptr<BufferedSocket> ReleaseSocket() override;
   void OnCompletion(int result, bool is_last) override;
 
+  size_t SendPieces(std::span<iovec> pieces, int flags);
   void StartPoll();
   void CancelPoll();
   // While this is set, the socket is writable only once it has transmitted everything.
@@ -89,6 +93,8 @@ class UringStream final : public BufferedStream, Job, CompletionHandler {
   bool is_readable_ = false;
   bool has_hung_up_ = false;  // A short read no longer means that recv() would block.
   bool has_error_ = false;
+  bool has_shut_down_ = false;
+  bool splits_output_ = false;
 };
 
 }  // namespace slotkv::io

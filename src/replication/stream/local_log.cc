@@ -6,6 +6,7 @@
 #include "replication/entry_codec.h"
 #include "replication/lease/grantee.h"
 #include "replication/lease/read_gate.h"
+#include "replication/resend/origin_store.h"
 #include "replication/transfer/copy_sender.h"
 
 namespace slotkv::replication {
@@ -97,6 +98,7 @@ AcceptResult LocalLog::AcceptEntry(Replica& replica, const AppendMessage& messag
                  : follower_admission_.AdmitReplicatedWrite(replica, entry.mutations, is_committed);
     if (result != AcceptResult::kAppended) return result;
     if (has_sequence) SLOTKV_PROBE("replication.suffix_replaced");
+    core_.origins.RecordEntry(replica, entry);
     replica.partition.Append(replica.slot, entry);
   }
   replica.commits.RecordMatch(position.sequence);

@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/lease/grantor.h"
+#include "replication/resend/origin_store.h"
 #include "replication/stream/follower_messages.h"
 
 namespace slotkv::replication {
@@ -72,6 +73,7 @@ void LogSender::UpdateFollowers(Replica& replica, const protocol::SlotAssignment
 LogPosition LogSender::AppendAndSend(Replica& replica, protocol::LogEntry entry, Instant now) {
   const Sequence sequence = replica.GetLogState().last.sequence + 1;
   entry.position = {replica.GetEpoch(), sequence};
+  core_.origins.RecordEntry(replica, entry);
   replica.partition.Append(replica.slot, entry);
   if (replica.IsCompact() || (replica.IsServing() && replica.GetLeadership()->GetVoterCount() ==
                                                          protocol::kReplicaCount)) {

@@ -2,6 +2,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/lease/grantee.h"
+#include "replication/resend/origin_store.h"
 #include "replication/write/write_outcome.h"
 
 namespace slotkv::replication {
@@ -77,8 +78,7 @@ void CopyReceiver::FinishInstallation(const CopyChunk& end) {
   SendCopyReply(replica, end);
 }
 
-void CopyReceiver::InstallCopy(Replica& replica, const CopyChunk& end,
-                               std::string_view exported_requests) {
+void CopyReceiver::InstallCopy(Replica& replica, const CopyChunk& end, std::string_view payload) {
   // The leader acted on an outdated reply. Installing would discard acknowledged entries.
   if (!replica.NeedsCopy() && replica.HoldsCommittedPosition(end.committed)) {
     SLOTKV_PROBE("replication.copy_unnecessary");
@@ -87,7 +87,10 @@ void CopyReceiver::InstallCopy(Replica& replica, const CopyChunk& end,
     SendCopyReply(replica, end);
     return;
   }
-  RequestHistory requests = request_table_.Import(exported_requests, core_.host.GetUnixTimeMs());
+  ByteReader reader(payload);
+  core_.origins.RecordCopy(replica, reader.ReadBytes(reader.ReadFixed<uint32_t>()));
+  RequestHistory requests =
+      request_table_.Import(reader.GetRemainder(), core_.host.GetUnixTimeMs());
   if (SLOTKV_PLANTED_BUG("copy_omits_request_ids")) requests = {};
   replica.InstallCopy(end.committed, requests, [this, end] { FinishInstallation(end); });
 }

@@ -37,7 +37,7 @@ class CopyReceiver {
   void SendCopyReply(Replica& replica, const CopyChunk& chunk, uint8_t flags = 0) const;
   void RefuseCopy(Replica& replica, const CopyChunk& chunk);
   void FinishInstallation(const CopyChunk& end);
-  void InstallCopy(Replica& replica, const CopyChunk& end, std::string_view exported_requests);
+  void InstallCopy(Replica& replica, const CopyChunk& end, std::string_view payload);
 
   const CoreServices core_;
   RequestTable& request_table_;

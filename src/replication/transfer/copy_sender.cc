@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "replication/resend/origin_store.h"
 
 namespace slotkv::replication {
 namespace {
@@ -42,7 +43,10 @@ bool CopySender::SendBufferedMutations(const Replica& replica) {
   const size_t max_bytes = std::max<size_t>(peer_.link_window_bytes, 64 * kKiB);
   const std::string requests = request_table_.Export(replica.GetRequests(), max_bytes);
   if (requests.size() > max_bytes) omitted_timestamp_ms_ = LoadFixed<uint64_t>(requests.data());
-  return SendChunk(replica, MessageType::kCopyEnd, requests);
+  const std::string origins = origins_.ExportSlot(replica.slot, max_bytes / 2);
+  std::string payload;
+  AppendFixed(payload, static_cast<uint32_t>(origins.size()));
+  return SendChunk(replica, MessageType::kCopyEnd, payload.append(origins).append(requests));
 }
 
 bool CopySender::SendScannedValues(const Replica& replica, std::string_view puts,

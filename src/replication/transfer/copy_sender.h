@@ -9,6 +9,8 @@
 
 namespace slotkv::replication {
 
+class OriginTable;
+
 // The leader's end of one copy of a slot, during which writes go on.
 //
 // The copy is a stream of mutations: the scanned values and, in log order, every entry that commits
@@ -18,8 +20,8 @@ namespace slotkv::replication {
 // Each method that sends returns false if the link has dropped a message, which ends the copy.
 class CopySender {
  public:
-  CopySender(const RequestTable& request_table, Peer& peer, uint64_t id)
-      : request_table_(request_table), peer_(peer), id_(id) {}
+  CopySender(const RequestTable& request_table, const OriginTable& origins, Peer& peer, uint64_t id)
+      : request_table_(request_table), origins_(origins), peer_(peer), id_(id) {}
 
   uint64_t GetId() const { return id_; }
   storage::ScanCursor GetCursor() const { return cursor_; }
@@ -48,6 +50,7 @@ class CopySender {
   bool SendChunk(const Replica& replica, MessageType type, std::string_view payload);
 
   const RequestTable& request_table_;
+  const OriginTable& origins_;
   Peer& peer_;
   uint64_t id_;
   storage::ScanCursor cursor_;

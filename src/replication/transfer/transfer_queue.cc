@@ -5,6 +5,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/lease/read_gate.h"
+#include "replication/resend/origin_store.h"
 #include "replication/stream/follower_messages.h"
 #include "replication/transfer/copy_sender.h"
 #include "replication/transfer/succession.h"
@@ -273,7 +274,8 @@ void TransferQueue::StartTransfer(PeerQueue& queue, Peer& peer, Kind kind, Insta
 void TransferQueue::BeginCopy(Transfer& transfer, Progress& progress) {
   SLOTKV_PROBE("replication.copy_started");
   transfer.key_sum.reset();
-  progress.SetCopy(transfer.copy.emplace(request_table_, transfer.peer, next_copy_id_++));
+  progress.SetCopy(transfer.copy.emplace(request_table_, core_.origins.GetTable(), transfer.peer,
+                                         next_copy_id_++));
 }
 
 Progress* TransferQueue::FindFollower(const Transfer& transfer) const {

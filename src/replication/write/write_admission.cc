@@ -7,6 +7,7 @@
 #include "base/instrumentation.h"
 #include "protocol/catalog_key.h"
 #include "replication/stream/replica_prefetch.h"
+#include "replication/write/entry_trailer.h"
 #include "replication/write/write_outcome.h"
 
 namespace slotkv::replication {
@@ -61,6 +62,7 @@ void WriteAdmission::AdmitWrite(WriteOperation& operation, Instant now) {
   operation.status_on_commit = KeyStatus::kOk;
   // Nothing checks the timestamp of a write without deduplication, so it must not be stored.
   if (operation.request.nonce == 0) operation.request = {};
+  if (operation.resp_origin != nullptr && resend_guard_.ParkIfBlocked(operation)) return;
   Replica* replica = core_.replicas.FindReplica(operation.slot);
   if (replica != nullptr && !replica->HasHeldWrites() && DetectHotKey(*replica, operation)) {
     deferral_sweep_.Push(operation.slot);
@@ -123,7 +125,17 @@ void WriteAdmission::Poll(Instant now) {
                 [this](Replica& replica) { ReleaseHeldWrites(replica); });
   ContinueSweep(core_, clock_sweep_, now, [this](Replica& replica) { ReleaseHeldWrites(replica); });
   ReleaseCongestedWrites(now);
+  resend_guard_.Poll(now);
   core_.poll_timer.RequestPoll(deduplicator_.FreeIndexes(now));
+}
+
+void WriteAdmission::ReadmitWrites(WriteQueue writes) {
+  Replica& replica = core_.replicas.GetOrCreateReplica(writes.GetFirst().slot);
+  replica.Expand();
+  ExpireWrites(writes, core_.host.GetTime(), KeyStatus::kUnavailable);
+  while (!writes.IsEmpty()) replica.held_writes.GetMutable().Push(writes.Pop());
+  core_.sweeps.ScheduleRetry(replica);
+  ReleaseHeldWrites(replica);
 }
 
 void WriteAdmission::ReleaseCongestedWrites(Instant now) {
@@ -293,8 +305,14 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   decision.mutations = operation.mutations;
   if (operation.conditional != nullptr) {
     decision = DecideCondition(*replica, operation, route);
-    if (decision.action != Action::kAppend) return decision;
+    if (decision.action == Action::kHold || decision.status == KeyStatus::kUnavailable) {
+      return decision;
+    }
   }
+  if (operation.resp_origin != nullptr) {
+    decision = resend_guard_.CheckWrite(*replica, operation, decision, now);
+  }
+  if (decision.action != Action::kAppend) return decision;
   switch (CheckAdmission(*replica, decision.mutations)) {
     case storage::Admission::kAdmitted:
       return decision;
@@ -312,12 +330,20 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
 
 void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation,
                                      WriteDecision decision, Instant now) {
+  if (decision.action == Action::kPark) {
+    return resend_guard_.ParkWrite(operation, replica->held_writes.GetMutable(), now);
+  }
   if (decision.action == Action::kFinish) {
     FinishWrite(operation, decision.status);
     return;
   }
   if (operation.is_retry) replica->GetLeadership()->RecordRetry(operation.request.timestamp_ms);
   protocol::LogEntry entry{.request = operation.request, .mutations = decision.mutations};
+  EntryTrailer trailer;
+  if (operation.resp_origin != nullptr) {
+    trailer.AddOrigin(*operation.resp_origin, decision.has_effect);
+    entry.absorbed_requests = trailer.GetBytes();
+  }
   if (decision.status != KeyStatus::kOk && !SLOTKV_PLANTED_BUG("log_failure_as_write")) {
     entry.type = GetEntryType(decision.status);
     // If this attempt times out, it is refused as retryable. The next one is then a first attempt
@@ -350,11 +376,24 @@ bool WriteAdmission::DetectHotKey(const Replica& replica, const WriteOperation& 
          !replica.appended_writes->IsEmpty();
 }
 
-WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instant now) const {
+WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instant now) {
   PutRun run{&replica.held_writes->GetFirst()};
   const std::optional<std::string_view> key = GetPlainPutKey(*run.last);
+  // The resend guard checks only the last write of a run, against the entries before the run.
+  absl::InlinedVector<uint64_t, EntryTrailer::kMaxRespWriteCount> fingerprints;
+  const auto add_origin = [&](const WriteOperation& write) {
+    if (write.resp_origin != nullptr) {
+      const uint64_t fingerprint = write.resp_origin->fingerprint;
+      if (std::ranges::count(fingerprints, fingerprint) > 0 || !resend_guard_.IsUnrelated(write)) {
+        return false;
+      }
+      fingerprints.push_back(fingerprint);
+    }
+    return fingerprints.empty() || run.absorbed_count + 2 < EntryTrailer::kMaxRespWriteCount;
+  };
   const auto is_in_run = [&](const WriteOperation* write) {
     return write != nullptr && GetPlainPutKey(*write) == key && now < write->client_deadline &&
+           add_origin(*write) &&
            ((!write->is_retry && deduplicator_.IsNewRequest(replica, *write)) ||
             SLOTKV_PLANTED_BUG("absorb_duplicate"));
   };
@@ -370,18 +409,19 @@ WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instan
 
 void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, Instant now) {
   SLOTKV_PROBE("replication.puts_absorbed");
-  std::array<char, protocol::kMaxAbsorbedCount * sizeof(protocol::RequestId)> requests;
-  char* end = requests.data();
-  for (const WriteOperation* write = &replica.held_writes->GetFirst(); write != run.last;
-       write = write->next) {
-    if (write->request.nonce != 0) end = StoreFixed(end, write->request);
+  EntryTrailer trailer;
+  const WriteOperation* const first = &replica.held_writes->GetFirst();
+  for (const WriteOperation* write = first; write != run.last; write = write->next) {
+    trailer.AddAbsorbedRequest(write->request);
   }
-  const LogPosition position =
-      log_sender_.AppendAndSend(replica,
-                                {.request = run.last->request,
-                                 .mutations = run.last->mutations,
-                                 .absorbed_requests = {requests.data(), end}},
-                                now);
+  for (const WriteOperation* write = first; write != run.last->next; write = write->next) {
+    if (write->resp_origin != nullptr) trailer.AddOrigin(*write->resp_origin, /*has_effect=*/true);
+  }
+  const LogPosition position = log_sender_.AppendAndSend(replica,
+                                                         {.request = run.last->request,
+                                                          .mutations = run.last->mutations,
+                                                          .absorbed_requests = trailer.GetBytes()},
+                                                         now);
   for (size_t index = 0; index <= run.absorbed_count; ++index) {
     WriteOperation& write = replica.held_writes.GetMutable().Pop();
     write.position = position;

@@ -4,6 +4,7 @@
 
 #include "replication/core_services.h"
 #include "replication/lease/read_gate.h"
+#include "replication/resend/resend_guard.h"
 #include "replication/stream/log_sender.h"
 #include "replication/stream/voter_health.h"
 #include "replication/transfer/transfer_queue.h"
@@ -47,6 +48,7 @@ class WriteAdmission {
   // Call it when a partition may have room again.
   void OnWritable() { congestion_sweep_.StartEarly(); }
   void OnClockConfirmed() { clock_sweep_.StartEarly(); }
+  void OnDeliveryReport() { resend_guard_.OnReport(); }
   // Refuses the held writes whose deadline has passed.
   static void ExpireHeldWrites(Replica& replica, Instant now) {
     ExpireWrites(replica.held_writes.GetMutable(), now, protocol::KeyStatus::kUnavailable);
@@ -91,8 +93,9 @@ class WriteAdmission {
   // Requires: no caller holds a reference into the Leadership of `replica`.
   void CompactIfPossible(Replica& replica);
   // Returns the longest run that starts with the first held write of `replica`.
-  PutRun FindPutRun(const Replica& replica, Instant now) const;
+  PutRun FindPutRun(const Replica& replica, Instant now);
   void AppendPutRun(Replica& replica, PutRun run, Instant now);
+  void ReadmitWrites(WriteQueue writes);
   void ReleaseCongestedWrites(Instant now);
 
   const CoreServices core_;
@@ -103,6 +106,8 @@ class WriteAdmission {
   TransferQueue& transfers_;
   LogSender& log_sender_;
   ConditionEvaluator evaluator_{core_, [this](Replica& replica) { ReleaseHeldWrites(replica); }};
+  ResendGuard resend_guard_{core_, core_.origins,
+                            [this](WriteQueue writes) { ReadmitWrites(writes); }};
   SlotSweep congestion_sweep_{core_.poll_timer};  // Serving leaders that hold writes.
   SlotSweep deferral_sweep_{core_.poll_timer};    // Replicas whose held writes are ready.
   SlotSweep clock_sweep_{core_.poll_timer};       // Those whose first one awaits the ClusterClock.

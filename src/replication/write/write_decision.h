@@ -11,12 +11,13 @@ namespace slotkv::replication {
 
 // What to do with a write now.
 struct WriteDecision {
-  enum class Action : uint8_t { kHold, kFinish, kAppend, kAwaitLastEntry };
+  enum class Action : uint8_t { kHold, kPark, kFinish, kAppend, kAwaitLastEntry };
 
   Action action;
   // Unless for kFinish, it is reported after the commit.
   protocol::KeyStatus status = protocol::KeyStatus::kOk;
   std::string_view mutations;  // For kAppend.
+  bool has_effect = true;      // ResendGuard resets it if it knows that the keys stay as they are.
 };
 
 // The status of a request, by the type of its entry.

@@ -10,6 +10,7 @@
 
 namespace slotkv::replication {
 
+class DeliveryReporter;
 struct WriteOperation;
 
 class WriteObserver {
@@ -40,8 +41,8 @@ struct WriteOperation {
   uint64_t time_to_live_ms = 0;
 
   // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull,
-  // kIndexFull or kConditionFailed. For a retry, kDiskFull and kIndexFull also decide
-  // every other attempt.
+  // kIndexFull, kConditionFailed or kPossibleResend. For a retry, kDiskFull and kIndexFull also
+  // decide every other attempt.
   protocol::KeyStatus status = protocol::KeyStatus::kOk;
   NodeId leader = kNoNode;             // For kMoved.
   uint32_t deleted_key_count = 0;      // For kOk, unless the write was deduplicated.
@@ -71,6 +72,10 @@ class WriteSink {
 
   // Returns the highest timestamp of the requests that the core's slots remember or have forgotten.
   virtual uint64_t GetMaxRequestTimestampMs() const { return 0; }
+
+  // Optional. Connects the core's frontend, and passes on a message that a frontend has posted.
+  virtual void SetDeliveryReporter(DeliveryReporter& /*reporter*/) {}
+  virtual void HandleDeliveryMessage(std::string_view /*message*/) {}
 
   // Starts to delete those of `keys` that have expired, if that is possible now. The caller looks
   // them up again later, and repeats the call until they are gone.

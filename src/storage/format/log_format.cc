@@ -54,7 +54,7 @@ std::optional<Frame> ConsumeFrame(std::string_view& bytes, Salt salt) {
   if (type == FrameType::kClock) {
     frame.clock = reader.ReadFixed<ClockFrame>();
     frame.header.mark = {.type = type, .slot = frame.clock.slot};
-  } else if (type < FrameType::kEntry || type > FrameType::kMark) {
+  } else if (type < FrameType::kEntry || type > FrameType::kOrigins) {
     return std::nullopt;
   } else if (type == FrameType::kMark) {
     frame.header.mark = reader.ReadFixed<SlotMark>();

@@ -37,6 +37,7 @@ enum class FrameType : uint8_t {
   kCopy = 4,          // Mutations of an uninstalled copy.
   kInstall = 5,       // The slot is now `generation`, committed through `position`.
   kMark = 6,          // Like kInstall, but encoded as a SlotMark.
+  kOrigins = 7,       // Only the protocol::WriteOrigins of an entry, for any slots.
   kClock = 8,         // Encoded as a ClockFrame.
 };
 

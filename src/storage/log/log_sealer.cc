@@ -4,6 +4,8 @@ namespace slotkv::storage {
 namespace {
 
 constexpr size_t kSlotCountPerStep = 256;
+// Carried origins take at most this fraction of a segment, so they cannot keep the log moving.
+constexpr size_t kCarriedOriginDivisor = 16;
 
 }  // namespace
 
@@ -76,6 +78,11 @@ void LogSealer::Advance(bool should_seal, size_t window_size) {
       segments_.GetOrdinal(first_index < segments_.sealed_log.size()
                                ? segments_.sealed_log[first_index]
                                : segments_.unsealed_log[first_index - segments_.sealed_log.size()]);
+  if (replay_ordinal_ > segments_.header.replay_ordinal) {
+    writer_.QueueOrigins(
+        context_.listener->CarryOrigins(context_.partition_index, replay_ordinal_,
+                                        context_.geometry.segment_bytes / kCarriedOriginDivisor));
+  }
   is_advancing_ = true;
   should_seal_ = should_seal;
   next_state_index_ = 0;

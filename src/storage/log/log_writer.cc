@@ -14,6 +14,8 @@ constexpr size_t kMaxDelayedBatchBytes = 256 * kKiB;
 
 constexpr size_t kMaxImmediateEntryBytes = 8 * kKiB;
 constexpr size_t kPrefetchedFrameCount = 16;
+// With its headers, such a frame fits in the smallest batch.
+constexpr size_t kOriginBytesPerFrame = 12 * sizeof(protocol::WriteOrigin);
 
 FrameHeader MakeFrameHeader(FrameType type, const SlotState& state, const PendingEntry& entry,
                             uint8_t flags = 0) {
@@ -55,6 +57,7 @@ void LogWriter::Poll() {
     });
   }
   if (segments_.GetMarkReserveBytes() == 0 && !is_registering_spare_) is_waiting_for_spare_ = false;
+  if (segments_.GetMarkReserveBytes() == 0) QueueOriginFrames();
   if (segments_.unsealed_log.empty()) SwitchSegment();
   if (HasWork()) Schedule();
 }
@@ -99,6 +102,7 @@ void LogWriter::QueueCopy(SlotState& state, std::string_view mutations) {
 
 void LogWriter::QueueInstall(SlotState& state, LogPosition position, uint64_t max_timestamp_ms,
                              Callback<void()> on_done) {
+  if (queued_origin_frame_count_ > 0) OrderMarksBeforeItems();
   queue_.Push(
       {&state, std::make_unique<Install>(Install{position, max_timestamp_ms, std::move(on_done)})});
   Schedule();
@@ -120,6 +124,28 @@ void LogWriter::QueueMark(SlotState& state) {
   marks_.Push(&state);
   ++queued_mark_count_;
   mark_timer_->StartIfInactive(kMarkDelay);
+}
+
+void LogWriter::QueueOrigins(std::string_view origins) {
+  // Only settlements continue while the log takes no writes, and omitting them is safe.
+  if (ByteReader(origins).ReadFixed<protocol::WriteOrigin>().kind ==
+          protocol::OriginKind::kSettled &&
+      origin_frames_.size() * kOriginBytesPerFrame >= context_.geometry.segment_bytes / 2) {
+    return;
+  }
+  for (size_t offset = 0; offset < origins.size(); offset += kOriginBytesPerFrame) {
+    origin_frames_.emplace_back(AsBytes(protocol::RequestId{}))
+        .append(origins.substr(offset, kOriginBytesPerFrame));
+  }
+  QueueOriginFrames();
+}
+
+void LogWriter::QueueOriginFrames() {
+  for (; queued_origin_frame_count_ < origin_frames_.size(); ++queued_origin_frame_count_) {
+    marks_.Push(nullptr);
+    ++queued_mark_count_;
+    mark_timer_->StartIfInactive(kMarkDelay);
+  }
 }
 
 void LogWriter::FlushMarks(Callback<void()> on_done) {
@@ -266,7 +292,24 @@ void LogWriter::CompleteFlushes() {
   }
 }
 
+bool LogWriter::FormatOrigins() {
+  if (batch_.HasRoom(sizeof(FrameHeader) + origin_frames_.front().size(), 0)) {
+    batch_.BeginFrame();
+    const auto first_slot = static_cast<SlotId>(context_.partition_index);
+    batch_.EndFrame({.mark = {.type = FrameType::kOrigins, .slot = first_slot}},
+                    origin_frames_.front());
+    origin_frames_.pop_front();
+  } else if (segments_.GetMarkReserveBytes() == 0) {
+    return false;
+  }
+  marks_.Pop();
+  --queued_origin_frame_count_;
+  ++formatted_mark_count_;
+  return true;
+}
+
 bool LogWriter::FormatMark() {
+  if (marks_.GetFirst() == nullptr) return FormatOrigins();
   const bool has_clock = marks_.GetFirst()->should_repeat_clock;
   if (!batch_.HasRoomForMark(sizeof(SlotMark) + (has_clock ? sizeof(ClockFrame) : 0))) return false;
   if (marks_.GetSize() > kPrefetchedFrameCount) {

@@ -40,6 +40,9 @@ class LogWriter {
 
   // Writes a mark for `state` into the padding of a batch, or else after a delay.
   void QueueMark(SlotState& state);
+  // Writes encoded protocol::WriteOrigins like marks. While only the space for marks is left, they
+  // wait without delaying those.
+  void QueueOrigins(std::string_view origins);
   // Makes the marks that have been queued durable no later than any item that is queued from now
   // on. Recovery would otherwise need index memory for both the removed keys and the new ones.
   void OrderMarksBeforeItems() { ordered_mark_count_ = queued_mark_count_; }
@@ -100,6 +103,7 @@ class LogWriter {
   static PendingEntry* FindEntry(const SlotState& state, const EntryItem& item);
 
   bool FormatAtOnce(SlotState& state, PendingEntry& entry, std::string_view mutations);
+  void QueueOriginFrames();
   void Schedule();
   void PrefetchNextFrames() const;
   static void PrefetchStates(std::span<const Item> items);
@@ -117,6 +121,7 @@ class LogWriter {
   // Each returns false if the batch is full before it has finished, and continues when called
   // again.
   bool FormatMark();
+  bool FormatOrigins();
   bool FormatItem();
   bool Format(SlotState& state, EntryItem& item);
   bool Format(SlotState& state, CopyItem& item);
@@ -161,7 +166,9 @@ class LogWriter {
   std::vector<SlotId> durable_slots_;
   std::vector<Callback<void()>> install_callbacks_;
 
-  FifoQueue<SlotState*> marks_;
+  FifoQueue<SlotState*> marks_;  // Null stands for the first of `origin_frames_`.
+  std::deque<std::string> origin_frames_;
+  size_t queued_origin_frame_count_ = 0;  // The nulls in `marks_`.
   uint64_t queued_mark_count_ = 0;
   uint64_t due_mark_count_ = 0;
   uint64_t ordered_mark_count_ = 0;  // These become due with the next item.

@@ -46,6 +46,13 @@ void LogReplay::AnalyzeFrame(const LocatedFrame& frame, SegmentOrdinal ordinal) 
   const SlotMark& mark = frame.header.mark;
   segments_.header.last_generation = std::max(segments_.header.last_generation, mark.generation);
   if (mark.type == FrameType::kCopy) return;
+  if (mark.type == FrameType::kOrigins) {
+    return protocol::VisitOrigins(frame.MakeEntry().GetOrigins(), [this](const auto& origin) {
+      if (origin.kind != protocol::OriginKind::kSettled) return;
+      uint64_t& sequence = settled_sequences_[origin.connection_id];
+      sequence = std::max(sequence, origin.sequence);
+    });
+  }
   SlotState& state = slots_.GetOrCreate(mark.slot);
   if (mark.type == FrameType::kClock) return slots_.SetClock(state, frame.clock, ordinal);
   if (state.generation != mark.generation) {
@@ -127,6 +134,12 @@ bool LogReplay::RestoreLogs(const LogScanner::Batch& batch) {
     if (mark.type == FrameType::kInstall || mark.generation != slots_.GetGeneration(mark.slot)) {
       frame.MakeEntry().VisitRequests([this](protocol::RequestId request) { Forget(request); });
     }
+    protocol::VisitOrigins(frame.MakeEntry().GetOrigins(), [this](const auto& origin) {
+      const auto settled = settled_sequences_.find(origin.connection_id);
+      if (settled == settled_sequences_.end() || origin.sequence > settled->second) {
+        AppendFixed(unsettled_origins_, origin);
+      }
+    });
     if (!IsInFinalLog(frame)) return true;
     SlotState& state = slots_.GetOrCreate(mark.slot);
     if (mark.position.sequence <= state.committed.sequence) {
@@ -199,8 +212,9 @@ void LogReplay::Forget(const protocol::RequestId& request) {
 
 RecoveryReport LogReplay::CreateReport() {
   RecoveryReport report{.recent_requests = {requests_.begin(), requests_.end()},
-                        .forgotten_timestamp_ms = std::max(
-                            forgotten_timestamp_ms_, segments_.header.forgotten_timestamp_ms)};
+                        .forgotten_timestamp_ms = std::max(forgotten_timestamp_ms_,
+                                                           segments_.header.forgotten_timestamp_ms),
+                        .unsettled_origins = std::move(unsettled_origins_)};
   for (const SlotState& state : slots_.GetStates()) {
     if (state.generation != 0) report.slots.push_back(state.slot);
     if (const LoggedClock* const clock = slots_.FindClock(state)) {

@@ -80,6 +80,8 @@ class LogReplay {
   RetainedLog::Entry committed_fragments_;
   std::deque<RecoveryReport::Request> requests_;
   uint64_t forgotten_timestamp_ms_ = 0;
+  absl::flat_hash_map<uint64_t, uint64_t> settled_sequences_;  // By connection ID.
+  std::string unsettled_origins_;
 };
 
 }  // namespace slotkv::storage

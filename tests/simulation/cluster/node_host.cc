@@ -36,6 +36,7 @@ NodeHost::NodeHost(RunContext& context, SimulatedEtcd& etcd, NodeId node, std::s
               .max_extra_index_bytes = scenario.has_tiny_index ? 0 : SIZE_MAX,
               .min_hot_slot_read_rate = 1,
               .max_entry_bytes = kMaxEntryBytes,
+              .resend_guard_bytes = scenario.GetResendGuardBytes(),
               .process_overhead_bytes = 0,
               .map_file_bytes = 0};
   constexpr size_t kMinUncommittedBytes = kMaxEntryBytes / 8;

@@ -17,6 +17,7 @@ inline constexpr size_t kMaxEntryBytes = 2 * kKiB;
 struct Scenario {
   bool MayFillNodes() const { return may_fill_disks || may_fill_index; }
   bool StartsWithData() const { return MayFillNodes() || has_cold_data || has_mass_deletion; }
+  size_t GetResendGuardBytes() const { return has_tiny_index ? 8 * kKiB : 256 * kKiB; }
 
   size_t node_count = 0;
   size_t initial_node_count = 0;  // The other nodes hold no slots until they are moved there.

@@ -25,6 +25,7 @@ void Endpoint::Send(std::string_view bytes) {
   Network& network = connection_.network_;
   Random& random = network.events_.GetScheduler().GetRandom();
   network.sent_bytes_ += bytes.size();
+  sent_bytes_ += bytes.size();
   peer_.unread_bytes_ += bytes.size();
   while (!bytes.empty()) {
     const size_t size = random.DrawBool(network.conditions_.fragmentation_probability)
@@ -46,6 +47,16 @@ std::string Endpoint::TakeInput(size_t max_bytes) {
   input_.resize(input_.size() - remainder.size());
   unread_bytes_ -= input_.size();
   return std::exchange(input_, std::move(remainder));
+}
+
+io::DeliveryState Endpoint::QueryDelivery() {
+  Network& network = connection_.network_;
+  if (!connection_.is_black_hole_ && network.IsReachable(peer_.machine_, machine_)) {
+    acknowledged_bytes_ = peer_.received_bytes_;
+  }
+  return {acknowledged_bytes_, sent_bytes_ - acknowledged_bytes_,
+          network.events_.GetScheduler().GetTime() - receive_time_, has_input_ended_,
+          !failure_.ok()};
 }
 
 void Endpoint::Close() {
@@ -95,6 +106,8 @@ void Endpoint::HandleSegment(const Segment& segment) {
     if (segment.kind != SegmentKind::kFinish) Transmit(SegmentKind::kReset);
   } else if (segment.kind == SegmentKind::kData) {
     input_ += segment.bytes;
+    received_bytes_ += segment.bytes.size();
+    receive_time_ = connection_.network_.events_.GetScheduler().GetTime();
   } else if (segment.kind == SegmentKind::kFinish) {
     has_input_ended_ = true;
   } else if (segment.kind == SegmentKind::kAccept) {

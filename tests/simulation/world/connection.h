@@ -27,6 +27,8 @@ class Endpoint {
   bool HasInput() const { return !input_.empty(); }
   bool HasInputEnded() const { return has_input_ended_; }
   const absl::Status& GetFailure() const { return failure_; }
+  // An acknowledgement takes no time, but needs a route.
+  io::DeliveryState QueryDelivery();
   void ShutDownOutput() { Transmit(SegmentKind::kFinish); }  // Like shutdown(SHUT_WR).
   void Close();
 
@@ -55,6 +57,10 @@ class Endpoint {
   Event arrival_event_;
   std::string input_;
   size_t unread_bytes_ = 0;  // In `input_` and in `incoming_segments_`.
+  uint64_t sent_bytes_ = 0;
+  uint64_t acknowledged_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
+  Instant receive_time_;  // Of the last data.
   bool is_established_ = false;
   bool is_awaiting_delivery_ = false;
   bool is_closed_ = false;

@@ -26,6 +26,10 @@ class SimulatedStream final : public io::BufferedStream {
     if (endpoint_ != nullptr && !events_.IsStopped()) endpoint_->ShutDownOutput();
   }
 
+  bool HasPeerHungUp() const override {
+    return endpoint_ == nullptr || endpoint_->HasInputEnded() || !endpoint_->GetFailure().ok();
+  }
+
   // Closes the socket, as the kernel does when the process ends.
   void CloseSocket() { endpoint_ = {}; }
 
@@ -33,6 +37,10 @@ class SimulatedStream final : public io::BufferedStream {
   void ScheduleService() override { service_job_.Schedule(Duration::zero()); }
   size_t SendToSocket(std::span<iovec> pieces, size_t total_bytes) override;
   size_t PollSendBuffer(size_t size) override;
+  io::DeliveryState QuerySocketDelivery() const override {
+    if (endpoint_ == nullptr) return {.pending_bytes = 1, .has_failed = true};
+    return endpoint_->QueryDelivery();
+  }
   void ResumeReceiving() override;
   std::unique_ptr<io::BufferedSocket> ReleaseSocket() override;
   void PollSocket();

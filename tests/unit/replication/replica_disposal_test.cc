@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "replication/resend/origin_store.h"
 #include "tests/unit/replication/fake_partition.h"
 #include "tests/unit/replication/mock_host.h"
 
@@ -58,8 +59,9 @@ class ReplicaDisposalTest : public testing::Test {
   PeerTable peers_{host_, cluster_, options_.link_window_bytes};
   ReplicaSweeps sweeps_{poll_timer_};
   ReportQueue reports_{host_, poll_timer_};
-  const CoreServices core_{options_,  host_,  poll_timer_, cluster_,
-                           replicas_, peers_, sweeps_,     reports_};
+  const CoreServices core_{options_, host_,   poll_timer_, cluster_, replicas_,
+                           peers_,   sweeps_, reports_,    origins_};
+  OriginStore origins_{core_};
   SpaceReservations learner_space_{core_};
   ReplicaDisposal disposal_{core_, learner_space_, [](SlotId) {}};
 };

@@ -1,0 +1,34 @@
+#include "io/net/tcp_delivery.h"
+
+// The tcp_info of <netinet/tcp.h> lacks the byte counts, and the two headers conflict.
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+
+namespace slotkv::io {
+namespace {
+
+// Values of tcp_info::tcpi_state, which only <netinet/tcp.h> names.
+enum TcpState : uint8_t { kEstablished = 1, kFinWait1 = 4, kFinWait2 = 5, kClose = 7 };
+
+}  // namespace
+
+DeliveryState QueryTcpDelivery(int descriptor) {
+  // In this order, an acknowledgement between the calls overestimates the end of the output.
+  int pending_bytes = 0;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (ioctl(descriptor, SIOCOUTQ, &pending_bytes) != 0 ||
+      getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return {.pending_bytes = 1, .has_failed = true};
+  }
+  return {.acknowledged_bytes = info.tcpi_bytes_acked,
+          .pending_bytes = static_cast<uint64_t>(pending_bytes),
+          .input_idle_time = std::chrono::milliseconds(info.tcpi_last_data_recv),
+          .has_hung_up = info.tcpi_state != kEstablished && info.tcpi_state != kFinWait1 &&
+                         info.tcpi_state != kFinWait2,
+          .has_failed = info.tcpi_state == kClose};
+}
+
+}  // namespace slotkv::io

@@ -1,0 +1,55 @@
+// How a slot's replica asks the core of a RESP connection which replies its client has received.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "io/peer/peer_transport.h"
+#include "replication/messages.h"
+
+namespace slotkv::replication {
+
+// MessageHeader::flags of both messages.
+inline constexpr uint8_t kAwaitedFlag = 1;   // A write waits for the report.
+inline constexpr uint8_t kPressureFlag = 2;  // The requester needs the report to free memory.
+
+// The payload of kDeliveryQuery is connection IDs, and that of kDeliveryReport is DeliveryReports.
+struct DeliveryMessage {
+  MessageHeader header;
+  io::PeerEndpoint requester;
+  io::PeerEndpoint reporter;
+  Instant query_time;  // By the requester's clock.
+};
+
+enum class ClientLiveness : uint64_t {
+  kOpen = 0,
+  kHungUp = 1,   // The client has closed its side, and a write has no reply yet.
+  kClosing = 2,  // The same without such a write. One of the final two states follows soon.
+  kClosed = 3,   // The client has received every reply.
+  kLost = 4,     // The connection has ended, and the client may lack replies.
+};
+
+// Sequences and times are in ns of the reporter's clock, like protocol::WriteOrigin::sequence.
+struct DeliveryReport {
+  uint64_t connection_id = 0;
+  ClientLiveness liveness = ClientLiveness::kOpen;
+  uint64_t acknowledged_sequence = 0;  // The client's host has the replies through this write.
+  uint64_t consumed_sequence = 0;      // The client has gone on after the replies through this one.
+  uint64_t alive_time = 0;             // The client had not given up the connection by then.
+  uint64_t report_time = 0;
+};
+
+// The frontend of one core. Threads: that core.
+class DeliveryReporter {
+ public:
+  virtual ~DeliveryReporter() = default;
+
+  // Appends a DeliveryReport to `reports`, unless the connection is between two cores. Returns the
+  // core to ask instead, or this one. `flags` are those of the query.
+  virtual LoopIndex ReportDelivery(uint64_t connection_id, uint8_t flags, std::string& reports) = 0;
+  // Passes `message` to WriteSink::HandleDeliveryMessage() of `core`, in a later task. It follows
+  // the connections that this core has sent there.
+  virtual void PostDeliveryMessage(LoopIndex core, std::string message) = 0;
+};
+
+}  // namespace slotkv::replication

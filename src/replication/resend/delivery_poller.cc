@@ -1,0 +1,122 @@
+#include "replication/resend/delivery_poller.h"
+
+namespace slotkv::replication {
+namespace {
+
+constexpr size_t kMaxQueryBytes = 64 * sizeof(uint64_t);  // Keeps the task that answers it short.
+constexpr Duration kMaxPollInterval = std::chrono::seconds(5);
+// A slower report bounds the clock offset too loosely to show which write has started first.
+constexpr Duration kMaxRoundTripTime = std::chrono::milliseconds(500);
+
+}  // namespace
+
+void DeliveryPoller::RequestReport(OriginConnection& connection) {
+  if (!std::exchange(connection.is_requested, true)) requested_ids_.push_back(connection.id);
+}
+
+void DeliveryPoller::SendAwaitedQueries(Instant now) {
+  Queries queries;
+  for (const uint64_t id : requested_ids_) {
+    const auto entry = table_.GetConnections().find(id);
+    if (entry == table_.GetConnections().end()) continue;
+    entry->second.is_requested = false;
+    AppendFixed(queries[entry->second.reporter], id);
+  }
+  requested_ids_.clear();
+  SendQueries({{MessageType::kDeliveryQuery, kAwaitedFlag}, GetSelf(), {}, now}, queries);
+}
+
+void DeliveryPoller::SendPeriodicQueries(uint8_t flags, Instant now) {
+  Queries queries;
+  for (auto& [id, connection] : table_.GetConnections()) {
+    const Duration interval = std::min((now - connection.write_time) / 4, kMaxPollInterval);
+    if (connection.HasEnded() || now - connection.poll_time < interval) continue;
+    connection.poll_time = now;
+    AppendFixed(queries[connection.reporter], id);
+  }
+  SendQueries({{MessageType::kDeliveryQuery, flags}, GetSelf(), {}, now}, queries);
+}
+
+void DeliveryPoller::SendQueries(DeliveryMessage query, const Queries& queries) {
+  for (const auto& [reporter, ids] : queries) {
+    query.reporter = reporter;
+    for (size_t offset = 0; offset < ids.size(); offset += kMaxQueryBytes) {
+      SendMessage(query, std::string_view(ids).substr(offset, kMaxQueryBytes));
+    }
+  }
+}
+
+void DeliveryPoller::SendMessage(const DeliveryMessage& message, std::string_view payload) {
+  if (!core_.cluster.HasMap() || reporter_ == nullptr) return;
+  const protocol::NodeInfo* const info = core_.cluster.GetMap().FindNode(message.reporter.node);
+  if (info == nullptr || info->core_count == 0) return;
+  const io::PeerEndpoint relay{message.reporter.node,
+                               static_cast<LoopIndex>(message.requester.loop % info->core_count)};
+  io::PeerEndpoint next =
+      message.header.type == MessageType::kDeliveryQuery ? message.reporter : message.requester;
+  if (next.node != GetSelf().node && relay != GetSelf()) next = relay;
+  if (next.node != GetSelf().node) {
+    if (core_.cluster.GetMap().FindNode(next.node) != nullptr) {
+      core_.host.GetLink(next).Send(AsBytes(message), payload);
+    }
+  } else if (next.loop < core_.options.core_count) {
+    reporter_->PostDeliveryMessage(next.loop, std::string(AsBytes(message)).append(payload));
+  } else if (message.header.type == MessageType::kDeliveryQuery) {
+    AnswerQuery(message, ByteReader(payload));  // It is for an earlier process with more cores.
+  }
+}
+
+bool DeliveryPoller::HandleMessage(std::string_view bytes) {
+  ByteReader reader(bytes);
+  const auto message = reader.ReadFixed<DeliveryMessage>();
+  if (!reader.IsValid() || reporter_ == nullptr) return false;
+  const bool is_query = message.header.type == MessageType::kDeliveryQuery;
+  if ((is_query ? message.reporter : message.requester) != GetSelf()) {
+    if (message.reporter.node == GetSelf().node) SendMessage(message, reader.GetRemainder());
+    return false;
+  }
+  if (is_query) {
+    AnswerQuery(message, reader);
+    return false;
+  }
+  ApplyReports(message, reader);
+  return (message.header.flags & kAwaitedFlag) != 0;
+}
+
+void DeliveryPoller::AnswerQuery(DeliveryMessage message, ByteReader ids) {
+  std::string reports;
+  Queries moved_queries;
+  while (ids.GetRemainder().size() >= sizeof(uint64_t)) {
+    const auto id = ids.ReadFixed<uint64_t>();
+    const LoopIndex core = reporter_->ReportDelivery(id, message.header.flags, reports);
+    if (core != GetSelf().loop) AppendFixed(moved_queries[{GetSelf().node, core}], id);
+  }
+  SendQueries(message, moved_queries);
+  message.header.type = MessageType::kDeliveryReport;
+  if (!reports.empty()) SendMessage(message, reports);
+}
+
+void DeliveryPoller::ApplyReports(const DeliveryMessage& message, ByteReader reports) {
+  const Instant now = core_.host.GetTime();
+  while (reports.GetRemainder().size() >= sizeof(DeliveryReport)) {
+    const auto report = reports.ReadFixed<DeliveryReport>();
+    const auto entry = table_.GetConnections().find(report.connection_id);
+    if (entry == table_.GetConnections().end() || report.liveness > ClientLiveness::kLost ||
+        report.report_time > INT64_MAX / 4 || report.alive_time > INT64_MAX / 4) {
+      continue;
+    }
+    OriginConnection& connection = entry->second;
+    table_.ApplyReport(connection, report);
+    if ((message.header.flags & kAwaitedFlag) == 0 || message.query_time < connection.query_time ||
+        message.query_time < now - kMaxRoundTripTime || message.query_time > now) {
+      continue;
+    }
+    const Instant report_time{Duration(report.report_time)};
+    connection.query_time = message.query_time;
+    connection.min_clock_offset = message.query_time - report_time;
+    connection.max_clock_offset = now - report_time;
+    connection.alive_time = report.alive_time;
+  }
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bitset>
+#include <vector>
+
+#include "base/checksum.h"
+#include "protocol/write_origin.h"
+
+namespace slotkv::replication {
+
+// A Bloom filter of the fingerprints for which an OriginTable has no room. It takes its memory only
+// while it is not empty.
+class FingerprintFilter {
+ public:
+  explicit FingerprintFilter(size_t memory_bytes)
+      : bit_count_(std::max<size_t>(memory_bytes, 1) * 8) {}
+
+  void AddWrite(const protocol::WriteOrigin& origin) {
+    bits_.resize(bit_count_);
+    for (const size_t index : ComputeIndexes(origin)) bits_[index] = true;
+    slots_[origin.GetSlot()] = true;
+  }
+  // Adds every fingerprint of `slot`.
+  void AddSlot(SlotId slot) { slots_[slot] = whole_slots_[slot] = true; }
+  void AddAllSlots() { slots_ = whole_slots_.set(); }
+  void Clear() { *this = FingerprintFilter(bit_count_ / 8); }
+
+  bool HasSlot(SlotId slot) const { return slots_[slot]; }
+  bool MayContain(const protocol::WriteOrigin& origin) const {
+    return slots_[origin.GetSlot()] &&
+           (whole_slots_[origin.GetSlot()] ||
+            std::ranges::all_of(ComputeIndexes(origin),
+                                [&](size_t index) { return bits_[index]; }));
+  }
+
+ private:
+  std::array<size_t, 6> ComputeIndexes(const protocol::WriteOrigin& origin) const {
+    const uint64_t fingerprint = origin.fingerprint & ~protocol::WriteOrigin::kNoEffectBit;
+    std::array<size_t, 6> indexes{};
+    for (size_t seed = 0; seed < indexes.size(); ++seed) {
+      indexes[seed] = ComputeChecksum(AsBytes(fingerprint), seed) % bit_count_;
+    }
+    return indexes;
+  }
+
+  size_t bit_count_;
+  std::vector<bool> bits_;
+  std::bitset<kSlotCount> slots_;  // Those with any fingerprint.
+  std::bitset<kSlotCount> whole_slots_;
+};
+
+}  // namespace slotkv::replication

@@ -1,0 +1,313 @@
+#include "replication/resend/origin_table.h"
+
+#include "base/instrumentation.h"
+
+namespace slotkv::replication {
+namespace {
+
+using protocol::OriginKind;
+using protocol::WriteOrigin;
+
+// The settled records then take at most a quarter of the table.
+constexpr size_t kSweepCountPerRecord = 4;
+constexpr size_t kSweepCountPerStep = 128;
+constexpr Duration kExpirySweepInterval = std::chrono::seconds(10);
+// A connection with at most this many records keeps them while busier ones cause memory pressure.
+constexpr uint32_t kProtectedRecordCount = 16;
+
+WriteOrigin MakeOrigin(const OriginConnection& connection, OriginKind kind, uint64_t fingerprint,
+                       uint64_t sequence) {
+  return {fingerprint, connection.id, sequence, connection.reporter.node, connection.reporter.loop,
+          kind};
+}
+
+// Returns a summary for any connection and address. Its ID is new, so no settlement covers it.
+WriteOrigin MakeAnonymous(WriteOrigin summary) {
+  summary.connection_id = ComputeChecksum(AsBytes(summary));
+  summary.sequence = 1;
+  summary.node = kNoNode;
+  return summary;
+}
+
+}  // namespace
+
+OriginTable::OriginTable(size_t memory_bytes)
+    : capacity_(memory_bytes / 4 * 3 / kRecordBytes), filter_(memory_bytes / 4) {}
+
+OriginConnection& OriginTable::GetConnection(const WriteOrigin& origin) {
+  const auto [entry, is_new] = connections_.try_emplace(origin.connection_id);
+  OriginConnection& connection = entry->second;
+  if (is_new) {
+    connection.id = origin.connection_id;
+    connection.source = origin.GetSource();
+    if (origin.node == kNoNode) connection.liveness = ClientLiveness::kLost;
+  }
+  connection.reporter = {origin.node, origin.core};
+  return connection;
+}
+
+void OriginTable::AddOrigin(const WriteOrigin& origin, uint32_t ordinal, Instant now) {
+  if (origin.kind == OriginKind::kWrite) {
+    AddRecord(origin, {.ordinal = ordinal}, now);
+  } else if (origin.kind == OriginKind::kSlotSummary) {
+    filter_.AddSlot(origin.GetSlot());
+    AddSummary(origin, now);
+  } else if (origin.kind == OriginKind::kSummary) {
+    filter_.AddAllSlots();
+    AddSummary(origin, now);
+  }
+}
+
+void OriginTable::AddRecord(const WriteOrigin& origin, Record record, Instant now) {
+  if (GetUsage() > capacity_ / 4) SweepRecords(kSweepCountPerRecord, now);
+  // The rest of the capacity is for the connections of summaries.
+  if (GetUsage() + kConnectionCost >= capacity_ / 8 * 7) {
+    SLOTKV_PROBE("resend.write_summarized");
+    if (SLOTKV_PLANTED_BUG("full_guard_drops_write")) return;
+    filter_.AddWrite(origin);
+    return AddSummary(origin, now);
+  }
+  OriginConnection& connection = GetConnection(origin);
+  connection.write_time = now;
+  // The log must have the settlement after the write.
+  connection.is_settlement_unsaved |= origin.sequence <= connection.settled_sequence;
+  record.fingerprint = origin.fingerprint;
+  record.connection_id = origin.connection_id;
+  record.sequence = origin.sequence;
+  record.time_seconds = std::chrono::ceil<std::chrono::seconds>(now.time_since_epoch()).count();
+  connection.reference_count += records_.insert(record).second ? 1 : 0;
+}
+
+bool OriginTable::HasRoomForConnection(uint64_t id) const {
+  return GetUsage() + kConnectionCost <= capacity_ || connections_.contains(id);
+}
+
+void OriginTable::AddSummary(WriteOrigin origin, Instant now) {
+  if (!HasRoomForConnection(origin.connection_id)) {
+    origin = MakeAnonymous(origin);
+    if (connections_.contains(overflow_connection_id_)) {
+      origin.connection_id = overflow_connection_id_;
+    }
+    overflow_connection_id_ = origin.connection_id;
+  }
+  OriginConnection& connection = GetConnection(origin);
+  connection.summarized_sequence = std::max(connection.summarized_sequence, origin.sequence);
+  connection.is_settlement_unsaved |= origin.sequence <= connection.settled_sequence;
+  connection.summary_time = connection.write_time = now;
+}
+
+void OriginTable::ApplyReport(OriginConnection& connection, const DeliveryReport& report) {
+  if (report.acknowledged_sequence > connection.acknowledged_sequence) {
+    connection.acknowledged_sequence = report.acknowledged_sequence;
+    connection.wait_start_time = Instant::max();
+  }
+  if (!connection.HasEnded()) connection.liveness = report.liveness;
+  if (report.liveness == ClientLiveness::kClosed) return Settle(connection, UINT64_MAX);
+  const bool is_acknowledgement_enough =
+      connection.HasSummary() || SLOTKV_PLANTED_BUG("forget_unread_reply");
+  Settle(connection,
+         is_acknowledgement_enough ? report.acknowledged_sequence : report.consumed_sequence);
+}
+
+void OriginTable::Settle(OriginConnection& connection, uint64_t sequence) {
+  if (sequence <= connection.settled_sequence) return;
+  connection.settled_sequence = sequence;
+  connection.is_settlement_unsaved = true;
+  unswept_count_ = records_.size();
+}
+
+bool OriginTable::MayContain(const WriteOrigin& origin) const {
+  const auto record = records_.lower_bound({origin.fingerprint});
+  return filter_.MayContain(origin) ||
+         (record != records_.end() &&
+          record->fingerprint <= (origin.fingerprint | WriteOrigin::kNoEffectBit));
+}
+
+void OriginTable::VisitMatches(const WriteOrigin& origin, bool includes_ineffective,
+                               absl::FunctionRef<bool(const Match&)> visit) {
+  if (!VisitRecords(origin.fingerprint, origin.connection_id, visit) ||
+      (includes_ineffective && !VisitRecords(origin.fingerprint | WriteOrigin::kNoEffectBit,
+                                             origin.connection_id, visit)) ||
+      !filter_.MayContain(origin)) {
+    return;
+  }
+  for (auto& [id, connection] : connections_) {
+    if (id == origin.connection_id || !connection.HasSummary() ||
+        (connection.source != origin.GetSource() && connection.reporter.node != kNoNode)) {
+      continue;
+    }
+    if (!visit({connection, origin.fingerprint, 0, connection.acknowledged_sequence + 1})) return;
+  }
+}
+
+bool OriginTable::VisitRecords(uint64_t fingerprint, uint64_t excluded_id,
+                               absl::FunctionRef<bool(const Match&)> visit) {
+  for (auto record = records_.lower_bound({fingerprint});
+       record != records_.end() && record->fingerprint == fingerprint;) {
+    OriginConnection& connection = connections_.at(record->connection_id);
+    const auto is_of_connection = [&] {
+      return record != records_.end() && record->fingerprint == fingerprint &&
+             record->connection_id == connection.id;
+    };
+    // Returns the connection's next sequence after `sequence`, or UINT64_MAX.
+    const auto skip_through = [&](uint64_t sequence) {
+      if (is_of_connection() && record->sequence <= sequence) {
+        record = records_.upper_bound({fingerprint, connection.id, sequence});
+      }
+      return is_of_connection() ? record->sequence : UINT64_MAX;
+    };
+    const Match match{connection, fingerprint, skip_through(connection.settled_sequence),
+                      skip_through(connection.acknowledged_sequence)};
+    if (connection.id != excluded_id && match.sequence != UINT64_MAX && !visit(match)) return false;
+    skip_through(UINT64_MAX);
+  }
+  return true;
+}
+
+void OriginTable::RecordRefusal(const WriteOrigin& origin, const Match& match, Instant now) {
+  match.connection.reference_count -=
+      records_.erase({match.fingerprint, match.connection.id, match.sequence});
+  if (match.sequence == 0 || SLOTKV_PLANTED_BUG("forget_refused_resend")) return;
+  WriteOrigin replacement = origin;
+  replacement.fingerprint = match.fingerprint;
+  AddRecord(replacement, {.is_refusal = 1}, now);
+}
+
+bool OriginTable::HasRefusal(const WriteOrigin& origin) const {
+  return std::ranges::any_of(std::array{uint64_t{0}, WriteOrigin::kNoEffectBit}, [&](uint64_t bit) {
+    const auto record =
+        records_.find({origin.fingerprint | bit, origin.connection_id, origin.sequence});
+    return record != records_.end() && record->is_refusal != 0;
+  });
+}
+
+std::string OriginTable::ExportSlot(SlotId slot, size_t max_bytes) const {
+  std::vector<const Record*> records;
+  for (auto record = records_.lower_bound({WriteOrigin::MakeFingerprint(slot, 0, 0)});
+       record != records_.end() && WriteOrigin{record->fingerprint}.GetSlot() == slot; ++record) {
+    records.push_back(&*record);
+  }
+  return EncodeOrigins(records, OriginKind::kSlotSummary, slot, max_bytes);
+}
+
+std::string OriginTable::CarryOrigins(absl::FunctionRef<bool(SlotId)> includes_slot,
+                                      uint32_t min_ordinal, uint32_t new_ordinal,
+                                      size_t max_bytes) {
+  std::vector<const Record*> records;
+  for (const Record& record : records_) {
+    if (record.ordinal < min_ordinal && includes_slot(WriteOrigin{record.fingerprint}.GetSlot())) {
+      records.push_back(&record);
+    }
+  }
+  std::string origins = EncodeOrigins(records, OriginKind::kSummary, 0, max_bytes);
+  for (const Record* const record : records) record->ordinal = new_ordinal;
+  return origins;
+}
+
+std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, OriginKind summary_kind,
+                                       SlotId slot, size_t max_bytes) const {
+  const size_t max_count = std::max<size_t>(max_bytes / sizeof(WriteOrigin), 4);
+  const size_t max_summary_count = max_count / 4;
+  const size_t max_record_count = max_count - max_summary_count;
+  const auto is_acknowledged = [&](const Record* record) {
+    return record->sequence <= connections_.at(record->connection_id).acknowledged_sequence;
+  };
+  std::erase_if(records, [&](const Record* record) {
+    return record->sequence <= connections_.at(record->connection_id).settled_sequence;
+  });
+  if (records.size() > max_record_count) {
+    std::erase_if(records, [&](const Record* record) {
+      return is_acknowledged(record) &&
+             connections_.at(record->connection_id).reference_count > kProtectedRecordCount;
+    });
+    if (std::cmp_greater(std::ranges::count_if(records, is_acknowledged), max_record_count)) {
+      std::erase_if(records, is_acknowledged);
+    }
+  }
+
+  std::map<uint64_t, uint64_t> summarized_sequences;  // By connection ID.
+  if (summary_kind == OriginKind::kSummary || filter_.HasSlot(slot)) {
+    for (const auto& [id, connection] : connections_) {
+      if (connection.HasSummary()) summarized_sequences[id] = connection.summarized_sequence;
+    }
+  }
+  for (; records.size() > max_record_count; records.pop_back()) {
+    uint64_t& sequence = summarized_sequences[records.back()->connection_id];
+    sequence = std::max(sequence, records.back()->sequence);
+  }
+
+  std::string origins;
+  for (const Record* const record : records) {
+    AppendFixed(origins, MakeOrigin(connections_.at(record->connection_id), OriginKind::kWrite,
+                                    record->fingerprint, record->sequence));
+  }
+  for (const auto& [id, sequence] : summarized_sequences) {
+    const OriginConnection& connection = connections_.at(id);
+    const WriteOrigin summary =
+        MakeOrigin(connection, summary_kind,
+                   WriteOrigin::MakeFingerprint(slot, connection.source, 0), sequence);
+    if (summarized_sequences.size() > max_summary_count) {
+      AppendFixed(origins, MakeAnonymous(summary));
+      break;
+    }
+    AppendFixed(origins, summary);
+  }
+  return origins;
+}
+
+std::string OriginTable::FinishInterval(Instant now) {
+  std::string settlements;
+  bool has_summary = false;
+  for (auto& [id, connection] : connections_) {
+    if (now >= connection.summary_time + kMinResendWindow) {
+      Settle(connection, connection.summarized_sequence);
+    }
+    has_summary |= connection.HasSummary();
+    if (std::exchange(connection.is_settlement_unsaved, false)) {
+      AppendFixed(settlements,
+                  MakeOrigin(connection, OriginKind::kSettled, 0, connection.settled_sequence));
+    }
+  }
+  std::erase_if(connections_, [](const auto& entry) {
+    return entry.second.reference_count == 0 && !entry.second.HasSummary();
+  });
+  if (!has_summary) filter_.Clear();
+  if (now >= expiry_sweep_time_) {
+    expiry_sweep_time_ = now + kExpirySweepInterval;
+    unswept_count_ = records_.size();
+  }
+  return settlements;
+}
+
+bool OriginTable::ContinueSweep(Instant now) {
+  if (unswept_count_ > 0) SweepRecords(kSweepCountPerStep, now);
+  return unswept_count_ > 0;
+}
+
+void OriginTable::SweepRecords(size_t count, Instant now) {
+  unswept_count_ -= std::min(unswept_count_, count);
+  const bool is_nearly_full = GetUsage() > capacity_ / 4 * 3;
+  const bool is_half_full = GetUsage() > capacity_ / 2;
+  auto record = records_.lower_bound(sweep_cursor_);
+  for (count = std::min(count, records_.size()); count > 0; --count) {
+    if (record == records_.end()) record = records_.begin();
+    OriginConnection& connection = connections_.at(record->connection_id);
+    if (is_nearly_full || (is_half_full && !connection.HasEnded() &&
+                           connection.reference_count > kProtectedRecordCount)) {
+      Settle(connection, connection.acknowledged_sequence);
+    }
+    if (now - Instant(std::chrono::seconds(int64_t{record->time_seconds})) >=
+        (is_nearly_full ? kMinResendWindow : kResendWindow)) {
+      Settle(connection, record->sequence);
+    }
+    if (record->sequence > connection.settled_sequence) {
+      ++record;
+    } else {
+      --connection.reference_count;
+      record = records_.erase(record);
+    }
+  }
+  sweep_cursor_ = record == records_.end() ? Record{} : *record;
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <string>
+#include <tuple>
+
+#include "protocol/write_origin.h"
+#include "replication/resend/delivery_messages.h"
+#include "replication/resend/fingerprint_filter.h"
+
+namespace slotkv::replication {
+
+// A write whose reply may be lost is remembered for this long, or for kMinResendWindow if memory is
+// short. Linux gives up a connection after 15.4 min of retransmissions.
+inline constexpr Duration kResendWindow = std::chrono::minutes(20);
+inline constexpr Duration kMinResendWindow = std::chrono::seconds(60);
+
+// What a replica knows about the connection of a RESP client.
+struct OriginConnection {
+  bool HasSummary() const { return summarized_sequence > settled_sequence; }
+  bool HasEnded() const { return liveness >= ClientLiveness::kClosed; }
+
+  uint64_t id = 0;
+  io::PeerEndpoint reporter;  // Without a node, the connection stands for any number of others.
+  uint16_t source = 0;        // See protocol::WriteOrigin::GetSource().
+  bool is_settlement_unsaved = false;
+  bool is_requested = false;     // For DeliveryPoller, as are the times below.
+  uint32_t reference_count = 0;  // Its records, and the queues of its parked writes.
+  ClientLiveness liveness = ClientLiveness::kOpen;
+  uint64_t acknowledged_sequence = 0;
+  uint64_t settled_sequence = 0;     // The writes through it are forgotten.
+  uint64_t summarized_sequence = 0;  // Of the last write that is only in the filter.
+  Instant summary_time;
+  Instant write_time;  // When its last write was added.
+  Instant poll_time;
+  // Of the last awaited report. The reporter's clock plus an offset from `min_clock_offset` to
+  // `max_clock_offset` is this node's.
+  Instant query_time = Instant::min();
+  Duration min_clock_offset{};
+  Duration max_clock_offset{};
+  uint64_t alive_time = 0;
+  Instant wait_start_time = Instant::max();  // Writes have waited since then, without progress.
+};
+
+// The RESP writes of one core's slots whose replies may not have been delivered. A write is
+// *settled*, and forgotten, once its client has consumed the reply or the window has passed. Under
+// memory pressure, an acknowledgement by the client's host suffices. A write that still does not
+// fit is *summarized*: its connection then stands for every fingerprint of its address in a filter.
+class OriginTable {
+ public:
+  // The oldest unsettled writes of one connection that equal another connection's write.
+  struct Match {
+    OriginConnection& connection;
+    uint64_t fingerprint;
+    uint64_t sequence;                 // Zero for a summary.
+    uint64_t unacknowledged_sequence;  // A lower bound, or UINT64_MAX if all are acknowledged.
+  };
+
+  explicit OriginTable(size_t memory_bytes);
+
+  size_t GetCapacity() const { return capacity_; }  // In records, like GetUsage().
+  size_t GetUsage() const { return records_.size() + kConnectionCost * connections_.size(); }
+  std::map<uint64_t, OriginConnection>& GetConnections() { return connections_; }
+  // The result may exceed the capacity, and is valid until FinishInterval().
+  OriginConnection& GetConnection(const protocol::WriteOrigin& origin);
+
+  // `ordinal` is at most that of the log segment that will hold `origin`.
+  void AddOrigin(const protocol::WriteOrigin& origin, uint32_t ordinal, Instant now);
+  void ApplyReport(OriginConnection& connection, const DeliveryReport& report);
+
+  // Returns false only if no connection has the write of `origin`.
+  bool MayContain(const protocol::WriteOrigin& origin) const;
+  // Calls `visit` for the other connections with the write of `origin`, until it returns false.
+  // Writes that had no effect count only if `includes_ineffective`.
+  void VisitMatches(const protocol::WriteOrigin& origin, bool includes_ineffective,
+                    absl::FunctionRef<bool(const Match&)> visit);
+  // Replaces one write of `match` by `origin`, which is refused as its resend. If that reply is
+  // lost too, the next resend matches `origin`.
+  void RecordRefusal(const protocol::WriteOrigin& origin, const Match& match, Instant now);
+  bool HasRefusal(const protocol::WriteOrigin& origin) const;
+
+  // Both encode at most `max_bytes` of unsettled writes for AddOrigin(): those of `slot`, or those
+  // of the slots of `includes_slot` that only log segments below `min_ordinal` hold. The latter are
+  // from then on in the segment `new_ordinal` or a later one.
+  std::string ExportSlot(SlotId slot, size_t max_bytes) const;
+  std::string CarryOrigins(absl::FunctionRef<bool(SlotId)> includes_slot, uint32_t min_ordinal,
+                           uint32_t new_ordinal, size_t max_bytes);
+
+  // Returns the settlements since the last call as encoded origins, and drops unused connections.
+  std::string FinishInterval(Instant now);
+  // Frees some settled records. Returns whether more may remain.
+  bool ContinueSweep(Instant now);
+
+ private:
+  struct Record {
+    auto GetKey() const { return std::tie(fingerprint, connection_id, sequence); }
+    bool operator<(const Record& other) const { return GetKey() < other.GetKey(); }
+
+    uint64_t fingerprint = 0;
+    uint64_t connection_id = 0;
+    uint64_t sequence = 0;
+    mutable uint32_t ordinal = 0;
+    uint32_t time_seconds : 31 = 0;  // Rounded up.
+    uint32_t is_refusal : 1 = 0;
+  };
+  static constexpr size_t kRecordBytes = 2 * sizeof(Record);  // A B-tree node can be half empty.
+  static constexpr size_t kConnectionCost = 3;
+
+  void AddRecord(const protocol::WriteOrigin& origin, Record record, Instant now);
+  void AddSummary(protocol::WriteOrigin origin, Instant now);
+  bool HasRoomForConnection(uint64_t id) const;
+  void Settle(OriginConnection& connection, uint64_t sequence);
+  void SweepRecords(size_t count, Instant now);
+  bool VisitRecords(uint64_t fingerprint, uint64_t excluded_id,
+                    absl::FunctionRef<bool(const Match&)> visit);
+  // Leaves in `records` those that are encoded one by one.
+  std::string EncodeOrigins(std::vector<const Record*>& records, protocol::OriginKind summary_kind,
+                            SlotId slot, size_t max_bytes) const;
+
+  size_t capacity_;
+  absl::btree_set<Record> records_;  // Includes settled ones until the sweep reaches them.
+  std::map<uint64_t, OriginConnection> connections_;
+  FingerprintFilter filter_;
+  uint64_t overflow_connection_id_ = 0;  // Stands for the connections that did not fit.
+  Record sweep_cursor_;
+  size_t unswept_count_ = 0;
+  Instant expiry_sweep_time_;
+};
+
+}  // namespace slotkv::replication

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/write_origin.h"
+
+namespace slotkv::replication {
+
+// When each recent RESP write was last seen, whether or not its reply was delivered. A first
+// attempt that its resend has overtaken is recognized by this. It keeps two generations, and drops
+// the older when the newer is full.
+class RecentWrites {
+ public:
+  explicit RecentWrites(size_t memory_bytes)
+      : generation_size_(
+            std::bit_floor(std::max<size_t>(memory_bytes / 2 / kSlotBytes, 8)) / 8 * 7 - 1) {}
+
+  void AddWrite(const protocol::WriteOrigin& origin, Instant now) {
+    if (newer_.size() >= generation_size_) {
+      RecordGap(std::exchange(older_end_time_, now));
+      older_.swap(newer_);
+      newer_.clear();
+      newer_.reserve(generation_size_);
+    }
+    Entry& entry = newer_[origin.fingerprint & ~protocol::WriteOrigin::kNoEffectBit];
+    entry = {origin.connection_id, now, entry.GetTimeOfOthers(origin.connection_id)};
+  }
+  // Records that writes through `time` may be missing.
+  void RecordGap(Instant time) { gap_end_time_ = std::max(gap_end_time_, time); }
+  Instant GetGapEndTime() const { return gap_end_time_; }
+
+  // Returns when another connection last sent the write of `origin`, or Instant::min().
+  Instant FindTimeOfOthers(const protocol::WriteOrigin& origin) const {
+    Instant time = Instant::min();
+    for (const Generation* const generation : {&newer_, &older_}) {
+      const auto entry = generation->find(origin.fingerprint);
+      if (entry == generation->end()) continue;
+      time = std::max(time, entry->second.GetTimeOfOthers(origin.connection_id));
+    }
+    return time;
+  }
+
+ private:
+  struct Entry {
+    Instant GetTimeOfOthers(uint64_t id) const { return id == connection_id ? other_time : time; }
+
+    uint64_t connection_id = 0;
+    Instant time = Instant::min();
+    Instant other_time = Instant::min();  // Of the last write that was not from `connection_id`.
+  };
+  using Generation = absl::flat_hash_map<uint64_t, Entry>;
+  static constexpr size_t kSlotBytes = sizeof(Generation::value_type) + 1;
+
+  size_t generation_size_;
+  Generation newer_;
+  Generation older_;
+  Instant older_end_time_ = Instant::min();
+  Instant gap_end_time_ = Instant::min();
+};
+
+}  // namespace slotkv::replication

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "replication/resend/origin_store.h"
+#include "replication/resend/resend_rules.h"
+#include "replication/resend/write_effect.h"
+
+namespace slotkv::replication {
+
+// Keeps a leader from applying two attempts of one RESP command (docs/resends.md). A write that
+// equals a recent one of another connection is *parked* until reports about the two connections
+// show that it is a command of its own, and is otherwise refused. The later writes of its
+// connection and slot are parked behind it; no other write waits.
+class ResendGuard {
+ public:
+  // `on_release` takes back parked writes of one slot, and must decide them again.
+  ResendGuard(const CoreServices& core, OriginStore& store, Callback<void(WriteQueue)> on_release)
+      : core_(core), store_(store), table_(store.GetTable()), on_release_(std::move(on_release)) {}
+
+  // The following require that `operation` has an origin, and that `replica` is serving.
+
+  // Returns whether CheckWrite() would return any decision unchanged.
+  bool IsUnrelated(const WriteOperation& operation);
+  // Returns `decision`, which resolves `operation`, or kPark, or a refusal with kPossibleResend.
+  WriteDecision CheckWrite(Replica& replica, const WriteOperation& operation,
+                           WriteDecision decision, Instant now);
+  // Takes `operation` after kPark, and those of `held_writes` that must follow it.
+  void ParkWrite(WriteOperation& operation, WriteQueue& held_writes, Instant now);
+
+  // Takes `operation`, and returns true, if an earlier write of its connection and slot is parked.
+  bool ParkIfBlocked(WriteOperation& operation);
+  // Call it when a report has arrived that a write awaits.
+  void OnReport();
+  void Poll(Instant now);
+
+ private:
+  struct ParkedWrites {
+    WriteQueue writes;
+    WriteEffect effect = WriteEffect::kChange;  // Of the first.
+  };
+  struct Finding {
+    Evidence evidence = Evidence::kDistinct;
+    std::optional<OriginTable::Match> match;  // For kInDoubt: the write that it may repeat.
+  };
+
+  // Requests the reports that are missing: all of them, or if `is_parked`, the first few.
+  Finding ExamineWrite(const WriteOperation& operation, WriteEffect effect, bool is_parked,
+                       Instant now);
+  // Returns kInDoubt in place of kIncomplete once the reports about `connection` have shown no
+  // progress for too long.
+  Evidence AwaitReport(OriginConnection& connection, Evidence evidence, Instant now);
+  void ReleaseWrites(Instant now);
+
+  const CoreServices core_;
+  OriginStore& store_;
+  OriginTable& table_;
+  Callback<void(WriteQueue)> on_release_;
+  std::map<std::pair<uint64_t, SlotId>, ParkedWrites> parked_;  // By connection ID and slot.
+  WriteEffect last_effect_ = WriteEffect::kChange;              // Of the last kPark.
+  bool has_new_report_ = false;
+  Instant park_time_;   // Of the last ParkWrite().
+  Instant query_time_;  // When the missing reports are next requested.
+};
+
+}  // namespace slotkv::replication

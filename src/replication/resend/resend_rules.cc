@@ -1,0 +1,74 @@
+#include "replication/resend/resend_rules.h"
+
+#include "base/instrumentation.h"
+
+namespace slotkv::replication {
+namespace {
+
+// A client that closes its side this soon after its last sign of life has not timed out: it has
+// sent its last command.
+constexpr Duration kMaxHalfCloseDelay = std::chrono::milliseconds(100);
+// A write that takes longer to reach its leader may have been given up, although its node has not
+// seen the connection end.
+constexpr Duration kMaxTransitTime = std::chrono::seconds(1);
+
+// The bounds of this node's clock when that of the reporter of `connection` showed `time`.
+Instant GetMinLocalTime(const OriginConnection& connection, uint64_t time) {
+  return Instant(Duration(time + connection.min_clock_offset.count()));
+}
+Instant GetMaxLocalTime(const OriginConnection& connection, uint64_t time) {
+  return Instant(Duration(time + connection.max_clock_offset.count()));
+}
+
+}  // namespace
+
+Evidence CheckForResend(const ArrivedWrite& write, const OriginTable::Match& match) {
+  const OriginConnection& other = match.connection;
+  if (other.liveness == ClientLiveness::kLost) return Evidence::kInDoubt;
+  // Only a report from after the arrival shows a reset that preceded the resend.
+  if ((other.query_time < write.arrival_time && !SLOTKV_PLANTED_BUG("trust_old_report")) ||
+      other.liveness == ClientLiveness::kClosing) {
+    return Evidence::kIncomplete;
+  }
+  const bool is_open = other.liveness == ClientLiveness::kOpen;
+  if (is_open && (match.unacknowledged_sequence == UINT64_MAX ||
+                  SLOTKV_PLANTED_BUG("trust_open_connection"))) {
+    return Evidence::kDistinct;
+  }
+  if (write.connection.query_time < write.arrival_time ||
+      (!is_open && write.connection.liveness == ClientLiveness::kOpen)) {
+    return Evidence::kIncomplete;
+  }
+  // A resend starts after its first attempt. Replies are in order, so two pipelines would deadlock
+  // if a write also awaited the replies of writes that have started later.
+  const uint64_t awaited_sequence =
+      is_open ? match.unacknowledged_sequence : other.acknowledged_sequence + 1;
+  const bool has_started_earlier =
+      other.reporter.node == write.origin.node
+          ? awaited_sequence < write.origin.sequence
+          : GetMaxLocalTime(other, awaited_sequence) <
+                GetMinLocalTime(write.connection, write.origin.sequence);
+  return has_started_earlier ? Evidence::kIncomplete : Evidence::kDistinct;
+}
+
+Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Instant gap_end_time,
+                             Instant now) {
+  const OriginConnection& connection = write.connection;
+  if (SLOTKV_PLANTED_BUG("apply_late_attempt")) return Evidence::kDistinct;
+  if (connection.query_time < write.arrival_time) return Evidence::kIncomplete;
+  bool is_in_doubt = false;
+  if (connection.liveness == ClientLiveness::kOpen) {
+    is_in_doubt =
+        other_time > GetMinLocalTime(connection, write.origin.sequence) &&
+        write.arrival_time - kMaxTransitTime > GetMaxLocalTime(connection, write.origin.sequence);
+  } else {
+    const Instant alive_time = GetMaxLocalTime(connection, connection.alive_time);
+    is_in_doubt =
+        std::max(other_time, gap_end_time) > GetMinLocalTime(connection, connection.alive_time) &&
+        (connection.HasEnded() || write.arrival_time - kMaxHalfCloseDelay > alive_time ||
+         now - kMaxTransitTime > alive_time);
+  }
+  return is_in_doubt ? Evidence::kInDoubt : Evidence::kDistinct;
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,206 @@
+#include "replication/resend/origin_table.h"
+
+#include <gtest/gtest.h>
+
+#include "replication/resend/recent_writes.h"
+#include "replication/resend/resend_rules.h"
+
+namespace slotkv::replication {
+namespace {
+
+using namespace std::chrono_literals;
+using enum ClientLiveness;
+using enum Evidence;
+using protocol::WriteOrigin;
+
+constexpr Instant kStartTime{1000s};
+constexpr SlotId kSlot = 5;
+constexpr uint64_t kResendConnection = 1'000'000;
+
+WriteOrigin MakeWrite(uint64_t command, uint64_t connection_id, uint64_t sequence,
+                      uint64_t source_id = 0) {
+  return {WriteOrigin::MakeFingerprint(kSlot, source_id, ComputeChecksum(AsBytes(command))),
+          connection_id, sequence};
+}
+
+std::optional<OriginTable::Match> FindMatch(OriginTable& table, const WriteOrigin& origin) {
+  std::optional<OriginTable::Match> result;
+  table.VisitMatches(origin, /*includes_ineffective=*/true, [&](const OriginTable::Match& match) {
+    result.emplace(match);
+    return false;
+  });
+  return result;
+}
+
+bool Remembers(OriginTable& table, uint64_t command) {
+  const WriteOrigin origin = MakeWrite(command, kResendConnection, 1);
+  return table.MayContain(origin) && FindMatch(table, origin).has_value();
+}
+
+class OriginTableTest : public testing::Test {
+ protected:
+  void ApplyReport(const DeliveryReport& report) {
+    table_.ApplyReport(table_.GetConnections().at(report.connection_id), report);
+  }
+  void Sweep(Instant now) {
+    table_.FinishInterval(now);
+    while (table_.ContinueSweep(now)) {
+    }
+    table_.FinishInterval(now);
+  }
+
+  OriginTable table_{64 * kKiB};
+};
+
+TEST_F(OriginTableTest, ForgetsConsumedWritesButNotAcknowledgedOnes) {
+  for (uint64_t index = 1; index <= 3; ++index) {
+    table_.AddOrigin(MakeWrite(index, 1, index), 0, kStartTime);
+  }
+  EXPECT_FALSE(FindMatch(table_, MakeWrite(1, 1, 4))) << "a connection resends nothing itself";
+  ApplyReport({.connection_id = 1, .acknowledged_sequence = 2, .consumed_sequence = 1});
+  EXPECT_FALSE(Remembers(table_, 1));
+  EXPECT_TRUE(Remembers(table_, 2));
+  ApplyReport({.connection_id = 1, .liveness = kClosed});
+  Sweep(kStartTime);
+  EXPECT_EQ(table_.GetUsage(), 0);
+}
+
+TEST_F(OriginTableTest, KeepsALostWriteForTheWindow) {
+  table_.AddOrigin(MakeWrite(1, 1, 1), 0, kStartTime);
+  Sweep(kStartTime + kResendWindow - 1ms);
+  EXPECT_TRUE(Remembers(table_, 1));
+  Sweep(kStartTime + kResendWindow + 10s);
+  EXPECT_EQ(table_.GetUsage(), 0);
+}
+
+TEST_F(OriginTableTest, RefusalMovesTheDoubtToTheConnectionOfTheResend) {
+  table_.AddOrigin(MakeWrite(1, 1, 1), 0, kStartTime);
+  const WriteOrigin resend = MakeWrite(1, 2, 7);
+  table_.RecordRefusal(resend, FindMatch(table_, resend).value(), kStartTime);
+  EXPECT_TRUE(table_.HasRefusal(resend));
+  EXPECT_FALSE(FindMatch(table_, MakeWrite(1, 2, 8)));
+  EXPECT_EQ(FindMatch(table_, MakeWrite(1, 3, 1)).value().connection.id, 2);
+}
+
+TEST_F(OriginTableTest, BusyConnectionDoesNotDisplaceTheUnreadReplyOfAnother) {
+  table_.AddOrigin(MakeWrite(0, 1, 1), 0, kStartTime);
+  ApplyReport({.connection_id = 1, .acknowledged_sequence = 1});
+  for (uint64_t index = 1; index < 100 * table_.GetCapacity(); ++index) {
+    table_.AddOrigin(MakeWrite(index, 2, index), 0, kStartTime);
+    if (index % 32 == 0) ApplyReport({.connection_id = 2, .acknowledged_sequence = index});
+    ASSERT_FALSE(table_.GetConnections().at(2).HasSummary());
+  }
+  EXPECT_TRUE(Remembers(table_, 0));
+}
+
+TEST_F(OriginTableTest, FullTableAndItsExportsLoseNoUnacknowledgedWrite) {
+  for (const uint64_t connection_count : {1, 10, 5000}) {
+    SCOPED_TRACE(connection_count);
+    OriginTable table(64 * kKiB);
+    const uint64_t write_count = 10 * table.GetCapacity();
+    for (uint64_t index = 1; index <= write_count; ++index) {
+      table.AddOrigin(MakeWrite(index, 1 + index % connection_count, index), 0, kStartTime);
+      ASSERT_LE(table.GetUsage(), table.GetCapacity() + 3);
+    }
+    for (const std::string& origins :
+         {table.ExportSlot(kSlot, 4 * kKiB),
+          table.CarryOrigins([](SlotId) { return true; }, 1, 2, 4 * kKiB)}) {
+      ASSERT_LE(origins.size(), 4 * kKiB);
+      OriginTable receiver(64 * kKiB);
+      protocol::VisitOrigins(origins,
+                             [&](auto origin) { receiver.AddOrigin(origin, 0, kStartTime); });
+      for (uint64_t index = 1; index <= write_count; ++index) {
+        ASSERT_TRUE(Remembers(table, index) && Remembers(receiver, index)) << index;
+      }
+    }
+  }
+}
+
+TEST_F(OriginTableTest, SummaryMatchesFewOtherWritesAndExpires) {
+  const uint64_t write_count = 10 * table_.GetCapacity();
+  for (uint64_t index = 1; index <= write_count; ++index) {
+    table_.AddOrigin(MakeWrite(index, 1, index), 0, kStartTime);
+  }
+  size_t match_count = 0;
+  for (uint64_t index = 1; index <= 10'000; ++index) {
+    match_count += Remembers(table_, write_count + index) ? 1 : 0;
+  }
+  EXPECT_LT(match_count, 10);
+  Sweep(kStartTime + kMinResendWindow);
+  EXPECT_FALSE(Remembers(table_, write_count));
+}
+
+TEST(RecentWritesTest, KnowsEachWriteOrAGapThatCoversIt) {
+  RecentWrites writes(4 * kKiB);
+  const auto get_time = [](int64_t index) { return kStartTime + index * 1ms; };
+  for (int64_t index = 0; index < 1000; ++index) {
+    writes.AddWrite(MakeWrite(index, 1, 1), get_time(index));
+    writes.AddWrite(MakeWrite(index, 2, 1), get_time(index));
+  }
+  EXPECT_LT(writes.GetGapEndTime(), get_time(990));
+  for (int64_t index = 0; index < 1000; ++index) {
+    EXPECT_GE(std::max(writes.FindTimeOfOthers(MakeWrite(index, 2, 2)), writes.GetGapEndTime()),
+              get_time(index));
+  }
+}
+
+TEST(ResendRulesTest, WriteAwaitsOnlyTheRepliesOfEarlierWrites) {
+  struct TestCase {
+    std::string_view name;
+    ClientLiveness liveness;
+    uint64_t unacknowledged_sequence;  // The write has sequence 10.
+    Duration report_age;
+    Evidence expected;
+  };
+  const std::vector<TestCase> test_cases = {
+      {"acknowledged", kOpen, UINT64_MAX, 0ms, kDistinct},
+      {"acknowledged by an old report", kOpen, UINT64_MAX, 1ms, kIncomplete},
+      {"earlier and unacknowledged", kOpen, 9, 0ms, kIncomplete},
+      {"later and unacknowledged", kOpen, 11, 0ms, kDistinct},
+      {"later, of a client that has hung up", kHungUp, 11, 0ms, kIncomplete},
+      {"acknowledged, but a reset may follow", kClosing, UINT64_MAX, 0ms, kIncomplete},
+      {"acknowledged before a reset", kLost, UINT64_MAX, 1ms, kInDoubt},
+  };
+  const WriteOrigin origin = MakeWrite(1, 2, 10);
+  const OriginConnection connection{.query_time = kStartTime};
+  for (const TestCase& test_case : test_cases) {
+    OriginConnection other{.liveness = test_case.liveness,
+                           .query_time = kStartTime - test_case.report_age};
+    EXPECT_EQ(CheckForResend({origin, connection, kStartTime},
+                             {other, origin.fingerprint, 1, test_case.unacknowledged_sequence}),
+              test_case.expected)
+        << test_case.name;
+  }
+}
+
+TEST(ResendRulesTest, OnlyADelayedWriteCanHaveBeenOvertaken) {
+  struct TestCase {
+    std::string_view name;
+    ClientLiveness liveness;
+    Duration delay;
+    Duration other_delay;  // From the start of the write to the equal one.
+    Evidence expected;
+  };
+  const std::vector<TestCase> test_cases = {
+      {"open and prompt", kOpen, 500ms, 1ms, kDistinct},
+      {"open and delayed", kOpen, 2s, 1ms, kInDoubt},
+      {"open and delayed, after the other", kOpen, 2s, -1ms, kDistinct},
+      {"half-closed and prompt", kHungUp, 5ms, 1ms, kDistinct},
+      {"half-closed and delayed", kHungUp, 500ms, 1ms, kInDoubt},
+      {"half-closed and delayed, after the other", kHungUp, 500ms, -1ms, kDistinct},
+      {"reset", kLost, 5ms, 1ms, kInDoubt},
+  };
+  const uint64_t start_ns = kStartTime.time_since_epoch().count();
+  for (const TestCase& test_case : test_cases) {
+    const Instant now = kStartTime + test_case.delay;
+    const OriginConnection connection{
+        .liveness = test_case.liveness, .query_time = now, .alive_time = start_ns};
+    EXPECT_EQ(CheckForLateAttempt({MakeWrite(1, 1, start_ns), connection, now},
+                                  kStartTime + test_case.other_delay, Instant::min(), now),
+              test_case.expected)
+        << test_case.name;
+  }
+}
+
+}  // namespace
+}  // namespace slotkv::replication
