@@ -101,6 +101,17 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     if (IsRunning()) monitor_->RequestClockConfirmation();
   }
 
+  void SynchronizeMap(Callback<void(absl::Status)> on_done) override {
+    metadata_.RefreshMap([this, on_done = std::move(on_done)](absl::Status status) mutable {
+      if (!status.ok() || published_version_ >= GetMap().version) return on_done(status);
+      waiters_.emplace(GetMap().version, std::move(on_done));
+    });
+  }
+
+  void UpdateMap(MetadataClient::MapChange change, Callback<void(absl::Status)> on_done) override {
+    metadata_.UpdateMap(std::move(change), std::move(on_done));
+  }
+
   void SubmitReports(std::vector<protocol::SlotReport> reports) override {
     if (!IsRunning()) return;
     pair_failover_->HandleReports(reports);
@@ -225,6 +236,10 @@ class AgentImpl final : public Agent, private io::PeerHandler {
       ScheduleHeartbeatRound();
     }
     context_.host.PublishMap(map);
+    published_version_ = map->version;
+    while (!waiters_.empty() && waiters_.begin()->first <= published_version_) {
+      waiters_.extract(waiters_.begin()).mapped()(absl::OkStatus());
+    }
     if (is_first) AnnounceMap();
     CheckShutdown();
   }
@@ -304,6 +319,10 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   void HandleMessage(Member sender, LoadRequest /*request*/) {
     SendMessage(context_.transport, sender.node, load_);
+  }
+
+  void HandleMessage(Member sender, const CatalogEnvelope& envelope) {
+    context_.host.OnCatalogMessage(sender, envelope.bytes);
   }
 
   // Handles a FailureReport or a SlotReportBatch.
@@ -428,6 +447,8 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   MapVersion requested_version_ = 0;
 
   RejoinPolicy rejoin_policy_;
+  MapVersion published_version_ = 0;
+  std::multimap<MapVersion, Callback<void(absl::Status)>> waiters_;
 
   Callback<void()> on_shutdown_;
   int failed_stop_count_ = 0;

@@ -38,6 +38,7 @@ class AgentHost {
   // Returns false while a core or the disk is stuck.
   virtual bool IsHealthy() const = 0;
   virtual protocol::HealthReport BuildHealthReport() const = 0;
+  virtual void OnCatalogMessage(Member /*sender*/, std::string_view /*bytes*/) {}
   // The process must exit, for example because a newer incarnation has registered.
   virtual void OnFatalError(const absl::Status& status) = 0;
 };
@@ -78,6 +79,12 @@ class Agent {
   virtual void RequestConfirmation() = 0;
   // Sends heartbeats to all peers soon, for replication::ClusterClock::IsConfirmed().
   virtual void RequestClockConfirmation() = 0;
+
+  // Succeeds once the published map includes every map that any node published before the call.
+  virtual void SynchronizeMap(Callback<void(absl::Status)> on_done) = 0;
+  // Commits what `change` does to a copy of the latest map that has the next version.
+  virtual void UpdateMap(Callback<absl::Status(protocol::SlotMap&)> change,
+                         Callback<void(absl::Status)> on_done) = 0;
 
   virtual void SubmitReports(std::vector<protocol::SlotReport> reports) = 0;
   // Sends `report` to the controller, unless the node is idle and its disk needs no attention.

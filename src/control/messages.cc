@@ -175,10 +175,18 @@ void AppendBody(std::string& /*output*/, LoadRequest /*request*/) {}
 
 Message ReadLoadRequest(ByteReader& /*reader*/) { return LoadRequest{}; }
 
+void AppendBody(std::string& output, const CatalogEnvelope& envelope) {
+  AppendString(output, envelope.bytes);
+}
+
+Message ReadCatalogEnvelope(ByteReader& reader) {
+  return CatalogEnvelope{std::string(reader.ReadString())};
+}
+
 // In the order of the alternatives of Message, whose index is the type on the wire.
 constexpr std::array kBodyReaders = {ReadHeartbeat,     ReadMapRequest,      ReadMapUpdate,
                                      ReadFailureReport, ReadSlotReportBatch, ReadLoadReport,
-                                     ReadLoadRequest};
+                                     ReadLoadRequest,   ReadCatalogEnvelope};
 static_assert(kBodyReaders.size() == std::variant_size_v<Message>);
 
 }  // namespace

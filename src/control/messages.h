@@ -77,8 +77,15 @@ struct LoadRequest {
   bool operator==(const LoadRequest&) const = default;
 };
 
+// An encoded CatalogMessage, for the node's CatalogService.
+struct CatalogEnvelope {
+  std::string bytes;
+
+  bool operator==(const CatalogEnvelope&) const = default;
+};
+
 using Message = std::variant<Heartbeat, MapRequest, MapUpdate, FailureReport, SlotReportBatch,
-                             protocol::LoadReport, LoadRequest>;
+                             protocol::LoadReport, LoadRequest, CatalogEnvelope>;
 
 std::string EncodeMessage(const Message& message);
 

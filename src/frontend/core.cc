@@ -105,6 +105,8 @@ void Core::RecycleOperation(Operation& operation) {
     case OperationType::kControl:
       --control_operation_counts_[static_cast<ControlOperation&>(operation).is_administrative];
       return control_operations_.Release(static_cast<ControlOperation&>(operation));
+    case OperationType::kCatalog:
+      return catalog_path_.Recycle(static_cast<CatalogOperation&>(operation));
     case OperationType::kScan:
       return scan_path_.Recycle(static_cast<PendingScan&>(operation));
     case OperationType::kPut:

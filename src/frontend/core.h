@@ -8,6 +8,7 @@
 #include "frontend/auth/access_control.h"
 #include "frontend/connection/connection.h"
 #include "frontend/connection/progress_monitor.h"
+#include "frontend/execution/catalog_path.h"
 #include "frontend/execution/read_path.h"
 #include "frontend/execution/scan_path.h"
 #include "frontend/execution/write_path.h"
@@ -33,6 +34,10 @@ class alignas(kCacheLineBytes) Core {
   ReadPath& GetReadPath() { return read_path_; }
   WritePath& GetWritePath() { return write_path_; }
   ScanPath& GetScanPath() { return scan_path_; }
+  CatalogPath& GetCatalogPath() { return catalog_path_; }
+  const protocol::TableView& GetTables() const {
+    return node_.context.write_sinks[loop_.GetIndex()]->GetTables();
+  }
   AccessControl& GetAccessControl() { return access_control_; }
   RequestMonitor& GetRequestMonitor() { return request_monitor_; }
   MemorySemaphore& GetSemaphore() { return semaphore_; }
@@ -99,6 +104,7 @@ class alignas(kCacheLineBytes) Core {
   ReadPath read_path_;
   WritePath write_path_;
   ScanPath scan_path_{*this};
+  CatalogPath catalog_path_{*this};
   OperationPool<ControlOperation> control_operations_{0};
   std::array<size_t, 2> control_operation_counts_{};  // By `is_administrative`.
   protocol::RespCommand command_;

@@ -13,6 +13,7 @@
 #include "frontend/monitoring/slot_sampler.h"
 #include "frontend/resp/resp_topology.h"
 #include "io/loop/event_loop.h"
+#include "protocol/catalog/catalog_request.h"
 #include "protocol/load_report.h"
 #include "protocol/slot_map.h"
 #include "replication/lease/confirmation.h"
@@ -31,6 +32,10 @@ class FrontendHost {
   virtual void RequestConfirmation() = 0;
   virtual void ExecuteAdminRequest(const std::string& request,
                                    Callback<void(absl::StatusOr<std::string>)> on_done) = 0;
+
+  // See control::CatalogService.
+  virtual void ExecuteCatalogRequest(protocol::CatalogRequest request,
+                                     Callback<void(const protocol::CatalogReply&)> on_done) = 0;
 
   virtual const protocol::LoadReport& GetLoadReport() const = 0;
   virtual ReplicationStatistics GetReplicationStatistics() const = 0;

@@ -105,6 +105,7 @@ inline constexpr uint64_t kOptionsFlag = 2;
 inline constexpr uint64_t kRowFlag = 128;
 // The bits from this one up hold a WriterToken, which the slot's leader checks unless it is zero.
 inline constexpr int kWriterTokenShift = 16;
+inline constexpr uint64_t kCatalogCheckMask = kRowFlag | UINT64_MAX << kWriterTokenShift;
 
 enum class WriteCondition : uint8_t { kNone, kIfAbsent, kIfPresent, kIfEqual };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "protocol/catalog/catalog_request.h"
 #include "protocol/scan_format.h"
 
 namespace slotkv::protocol {
@@ -29,25 +30,28 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
                                   header.version, kBatchVersion),
                       true};
   }
-  if (header.type < FrameType::kHello || header.type > FrameType::kGetWithExpiry) {
+  if (header.type < FrameType::kHello || header.type > FrameType::kChangeCatalog) {
     return FrameError{ErrorCode::kMalformed,
                       fmt::format("frame type {} is not a request", static_cast<int>(header.type))};
   }
   const bool is_get = header.type == FrameType::kGet || header.type == FrameType::kGetWithExpiry;
   const bool may_use_followers = is_get || header.type == FrameType::kGetRoutes;
+  const bool is_catalog_request = IsCatalogRequest(header.type);
   const int valid_flags = (may_use_followers ? kFollowerReadsFlag : 0) |
-                          (is_get ? kLeaderlessFlag : 0) |
-                          (header.type >= FrameType::kGet ? kTimingFlag : 0);
+                          (is_get ? kLeaderlessFlag | kRowKeysFlag : 0) |
+                          (header.type >= FrameType::kGet && !is_catalog_request ? kTimingFlag : 0);
   const int valid_write_flags = header.type == FrameType::kWrite ? kLowPriorityFlag : 0;
   if ((header.flags & ~(valid_flags | valid_write_flags)) != 0) {
     return FrameError{ErrorCode::kMalformed,
                       fmt::format("flags {:#04x} are not valid for frame type {}", header.flags,
                                   static_cast<int>(header.type))};
   }
-  if (const size_t size = sizeof(FrameHeader) + header.body_size; size > kMaxRequestBytes) {
+  const size_t max_size =
+      is_catalog_request ? sizeof(FrameHeader) + kMaxCatalogRequestBytes : kMaxRequestBytes;
+  if (const size_t size = sizeof(FrameHeader) + header.body_size; size > max_size) {
     return FrameError{
         ErrorCode::kLimitExceeded,
-        fmt::format("a frame of {} bytes exceeds the limit of {} bytes", size, kMaxRequestBytes)};
+        fmt::format("a frame of {} bytes exceeds the limit of {} bytes", size, max_size)};
   }
   if (header.item_count > kMaxBatchKeys) {
     return FrameError{ErrorCode::kLimitExceeded,
@@ -73,6 +77,10 @@ std::optional<FrameError> CheckRequestBody(const FrameHeader& header, std::strin
       break;
     case FrameType::kGetRoutes:
       reader.ReadFixed<MapVersion>();
+      break;
+    case FrameType::kReadCatalog:
+    case FrameType::kChangeCatalog:
+      if (!DecodeCatalogRequest(header.type, reader.ReadBytes(body.size()))) reader.Fail();
       break;
     default:
       return std::nullopt;

@@ -52,7 +52,8 @@ inline WriteItem ReadWriteItem(ByteReader& reader) {
     item.expected_value = reader.ReadBytes(item.options.expected_value_size);
   }
   item.mutation = ReadMutation(reader);
-  if ((item.header.flags & ~(kRetryFlag | kOptionsFlag)) != 0 || item.mutation.HasExpiry() ||
+  if ((item.header.flags & ~(kCatalogCheckMask | kRetryFlag | kOptionsFlag)) != 0 ||
+      item.mutation.HasExpiry() ||
       (has_options && !AreWriteOptionsValid(item.options, item.mutation))) {
     reader.Fail();
   }

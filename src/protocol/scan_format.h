@@ -50,7 +50,8 @@ struct ScanItem {
 // Decodes one item of a kScan frame, or fails `reader`.
 inline ScanItem ReadScanItem(ByteReader& reader) {
   const auto header = reader.ReadFixed<ScanItemHeader>();
-  if (header.slot >= kSlotCount || (header.flags & ~ScanItemHeader::kValuesFlag) != 0 ||
+  if (header.slot >= kSlotCount ||
+      (header.flags & ~(ScanItemHeader::kValuesFlag | ScanItemHeader::kTableFlag)) != 0 ||
       header.prefix_size > kMaxKeyBytes) {
     reader.Fail();
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "protocol/catalog/catalog_head.h"
 #include "protocol/health_report.h"
 
 namespace slotkv::protocol {
@@ -138,6 +139,7 @@ struct SlotMap {
   // Not empty until slots [0, initial_slot_count) have been placed on these nodes.
   std::vector<NodeId> initial_nodes;
   size_t initial_slot_count = 0;
+  CatalogHead catalog;
 
   const SlotAssignment& GetAssignment(SlotId slot) const {
     return std::ranges::lower_bound(ranges, slot, {}, &SlotRange::last)->assignment;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/field_codec.h"
 
 namespace slotkv::protocol {
 namespace {
@@ -11,13 +12,15 @@ namespace {
 // etcd and the map files of an upgraded cluster still hold maps of the earlier versions.
 constexpr uint8_t kMinFormatVersion = 1;
 constexpr uint8_t kFormatVersion = 3;
+constexpr uint8_t kFirstCatalogFormatVersion = 3;  // Before it, the table catalog was in keys.
 // One varint holds the state of a node in these low bits, and its impairment above them.
 constexpr int kNodeStateBitCount = 2;
 constexpr uint64_t kNodeStateMask = (1 << kNodeStateBitCount) - 1;
 
 struct MapDelta {
   MapStamp base;
-  SlotMap changes;  // Holds only the nodes and ranges that differ from the base.
+  SlotMap changes;                     // Holds only the nodes and ranges that differ from the base.
+  std::optional<CatalogHead> catalog;  // nullopt if it is unchanged.
   std::vector<NodeId> removed_nodes;
 };
 
@@ -159,6 +162,11 @@ absl::StatusOr<MapDelta> DecodeMapDelta(std::string_view bytes) {
   const bool awaits_placement = !changes.initial_nodes.empty();
   if (awaits_placement && changes.initial_nodes.size() < kReplicaCount) reader.Fail();
   changes.initial_slot_count = reader.ReadVarint(awaits_placement ? kSlotCount : 0);
+  if (format_version >= kFirstCatalogFormatVersion) {
+    ReadField(reader, delta.catalog);
+  } else {
+    delta.catalog = {.migration_stage = MigrationStage::kCopying};
+  }
   delta.removed_nodes = ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
   for (const NodeId node : ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount)) {
     changes.nodes[node] = ReadNodeInfo(reader, changes.version);
@@ -216,6 +224,7 @@ std::string EncodeMapDelta(const SlotMap& base, const SlotMap& next) {
   if (has_controller) AppendMember(output, next.controller);
   AppendNodeIds(output, next.initial_nodes);
   AppendVarint(output, next.initial_slot_count);
+  AppendField(output, next.catalog == base.catalog ? std::nullopt : std::optional(next.catalog));
   AppendNodeChanges(output, base, next);
   AppendRangeChanges(output, base, next);
   AppendFixed(output, ComputeChecksum(output));
@@ -239,6 +248,7 @@ absl::Status ApplyMapDelta(std::string_view delta, SlotMap& map) {
   SlotMap& next = decoded->changes;
   for (const NodeId node : decoded->removed_nodes) map.nodes.erase(node);
   next.nodes.merge(map.nodes);
+  next.catalog = std::move(decoded->catalog).value_or(std::move(map.catalog));
   next.ranges =
       next.ranges.empty() ? std::move(map.ranges) : OverlayRanges(map.ranges, next.ranges);
   map = std::move(next);

@@ -126,6 +126,7 @@ void Replicator::Poll() {
   grant_holder_.PollHeldLeases(now);
   leaderless_sessions_.Poll(now);
   expiry_sweeper_.RetryRefusedDeletes();
+  slot_tasks_.Poll(now);
   write_admission_.Poll(now);
   committer_.SendDueCommitNotices(now);
   reconfigurator_.Poll(now);

@@ -25,6 +25,8 @@
 #include "replication/stream/stream_receiver.h"
 #include "replication/stream/stream_sender.h"
 #include "replication/stream/voter_health.h"
+#include "replication/table/legacy_key_access.h"
+#include "replication/table/slot_task_runner.h"
 #include "replication/transfer/copy_receiver.h"
 #include "replication/transfer/succession.h"
 #include "replication/transfer/transfer_queue.h"
@@ -75,6 +77,16 @@ class Replicator final : public WriteSink,
   uint64_t GetLeaderlessSessionCount() const { return leaderless_sessions_.GetSessionCount(); }
   uint64_t GetDamagedReplicaCount() const { return damaged_replica_count_.Get(); }
   uint64_t GetExpiredKeyCount() const { return expiry_sweeper_.GetExpiredKeyCount(); }
+
+  // See SlotTaskRunner.
+  void SetTables(std::shared_ptr<const protocol::TableView> tables,
+                 SlotTaskRunner::ProgressCallback on_progress) {
+    slot_tasks_.SetTables(std::move(tables), std::move(on_progress));
+  }
+  const protocol::TableView& GetTables() const override { return write_admission_.GetTables(); }
+  void AccessLegacyKey(std::string_view key, bool should_delete, LegacyValueCallback on_done) {
+    replication::AccessLegacyKey(core_, write_admission_, key, should_delete, std::move(on_done));
+  }
 
   // Does a bounded amount of the work that is due.
   void Poll();
@@ -156,6 +168,7 @@ class Replicator final : public WriteSink,
   WriteAdmission write_admission_{core_,          read_gate_, request_table_, voter_health_,
                                   stream_sender_, transfers_, log_sender_};
   ExpirySweeper expiry_sweeper_{core_, read_gate_, write_admission_};
+  SlotTaskRunner slot_tasks_{core_, read_gate_, write_admission_};
   RecordRepairer record_repairer_{core_, write_admission_};
   Follower follower_{core_, disposal_, local_log_};
   CopyReceiver copy_receiver_{core_,     request_table_,      learner_space_,

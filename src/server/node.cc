@@ -14,6 +14,7 @@
 #include "server/health_monitor.h"
 #include "server/load_monitor.h"
 #include "server/memory_budget.h"
+#include "server/node_catalog.h"
 #include "server/node_conditions.h"
 #include "server/node_identity.h"
 #include "server/replication_monitor.h"
@@ -61,6 +62,7 @@ class WiredNode final : public Node,
     SLOTKV_RETURN_IF_ERROR(CreateCores());
     SLOTKV_RETURN_IF_ERROR(CreateFrontend());
     CreateAgent();
+    CreateCatalog();
     CreateCoreMonitors();
     CreateLoadMonitor();
     digest_service_ = std::make_unique<DigestService>(environment_.control_loop, environment_.loops,
@@ -93,6 +95,7 @@ class WiredNode final : public Node,
     }
     if (is_shutting_down_) return "the node is shutting down";
     if (!join_tracker_.GetProblem().empty()) return join_tracker_.GetProblem();
+    if (!catalog_->DescribeProblem().empty()) return std::string(catalog_->DescribeProblem());
     if (!AreCachesWarm()) return "the node is reading its rows into the cache";
     const nlohmann::json status = agent_->GetStatus();
     std::string problem = DescribeReadinessProblem(*map_, options_.node, status);
@@ -241,6 +244,17 @@ class WiredNode final : public Node,
                                               .host = *this});
   }
 
+  void CreateCatalog() {
+    catalog_.emplace(NodeCatalog::Context{.node = options_.node,
+                                          .partition_count = identity_.partition_count,
+                                          .control_loop = environment_.control_loop,
+                                          .loops = environment_.loops,
+                                          .cores = cores_,
+                                          .file_system = environment_.file_system,
+                                          .transport = network_->GetTransport(kControlLoop),
+                                          .agent = *agent_});
+  }
+
   void CreateCoreMonitors() {
     std::vector<const replication::Replicator*> replicators;
     replicators.reserve(cores_.size());
@@ -296,6 +310,7 @@ class WiredNode final : public Node,
     map_ = map;
     published_map_version_.store(map->version);
     join_tracker_.ApplyMap(*map);
+    catalog_->SetMap(map);
     frontend_->PublishMap(map);
     for (size_t index = 0; index < cores_.size(); ++index) {
       environment_.control_loop.Post(index, [&core = *cores_[index], map] { core.ApplyMap(map); });
@@ -340,6 +355,15 @@ class WiredNode final : public Node,
     } else {
       agent_->ExecuteAdminRequest(request, std::move(on_done));
     }
+  }
+
+  void ExecuteCatalogRequest(protocol::CatalogRequest request,
+                             Callback<void(const protocol::CatalogReply&)> on_done) override {
+    catalog_->GetService().ExecuteRequest(std::move(request), std::move(on_done));
+  }
+
+  void OnCatalogMessage(Member sender, std::string_view bytes) override {
+    catalog_->GetService().HandleMessage(sender, bytes);
   }
 
   const protocol::LoadReport& GetLoadReport() const override { return load_monitor_->GetReport(); }
@@ -413,6 +437,7 @@ class WiredNode final : public Node,
   std::unique_ptr<Frontend> frontend_;
   std::unique_ptr<control::Agent> agent_;
   std::unique_ptr<DigestService> digest_service_;
+  std::optional<NodeCatalog> catalog_;
   std::optional<HealthMonitor> health_monitor_;
   std::optional<LoadMonitor> load_monitor_;
   std::optional<ReplicationMonitor> replication_monitor_;

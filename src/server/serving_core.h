@@ -37,6 +37,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   replication::WriteSink& GetWriteSink() { return replicator_; }
   replication::GrantRequester& GetGrantRequester() { return replicator_; }
   replication::ConfirmationExchange& GetConfirmationExchange() { return confirmations_; }
+  replication::Replicator& GetReplicator() { return replicator_; }
   const replication::Replicator& GetReplicator() const { return replicator_; }
 
   // Recovers the core's partitions, and tells the listener about each.

@@ -60,7 +60,8 @@ def test_creation_resumes_after_a_crash_at_each_file(cluster):
     cluster.create()
     cluster.run_cli("put", "a key above sixteen bytes", "value")
     directory = cluster.get_data_directory(2)
-    names = ["identity.json", "storage.layout", "partition-0.data", "partition-1.data", "slot_maps"]
+    names = ["identity.json", "storage.layout", "partition-0.data", "partition-1.data", "slot_maps",
+             "table_catalog"]
     for index, interrupted_name in enumerate(names):
         cluster.kill_processes(2)
         for name in names[index + 1:]:

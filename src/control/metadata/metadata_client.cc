@@ -402,6 +402,7 @@ void MetadataClient::RestoreMetadata(bool is_forced,
     }
     SlotMap map = *stored->map;
     map.version += kRestoreVersionGap;
+    map.catalog.ConfirmBatch(map.version);
     AddPendingFollowersAsSources(map, stored->fence.witnesses);
     map.commit_id = loop_.GetRandom();
     store_.Replace(stored->head, map, {},

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "frontend/batch/frame_prefetch.h"
 #include "frontend/core.h"
+#include "protocol/catalog/table_view.h"
 #include "protocol/routing_table.h"
 
 namespace slotkv::frontend {
@@ -100,6 +101,7 @@ void BatchSession::RefuseRequest(Refusal refusal) {
 }
 
 void BatchSession::OnOperationDone(Operation& operation) {
+  if (operation.type == OperationType::kCatalog) return FinishCatalogRequest(operation);
   results_.Push(operation);
   const auto entry = operation_counts_.find(operation.tag);
   if (--entry->second > 0) {
@@ -201,6 +203,10 @@ size_t BatchSession::BeginFrame(std::string_view input) {
     ExecuteHello(body);
     return frame_size;
   }
+  if (protocol::IsCatalogRequest(header_.type)) {
+    StartCatalogRequest(body);
+    return frame_size;
+  }
   if (header_.type == FrameType::kGetRoutes) {
     return ExecuteGetRoutes(LoadFixed<MapVersion>(body.data())) ? frame_size : 0;
   }
@@ -248,6 +254,7 @@ size_t BatchSession::ProcessGets(std::string_view items) {
   stage.is_bulk = header_.item_count > ReadStage::kCapacity;
   const storage::Reader::Scope scope(path.GetReader());
   const size_t count = path.ResolveStage(connection_, read_time_);
+  if ((header_.flags & protocol::kRowKeysFlag) != 0) CheckStageTables(count);
   DeferKeys(count);
   // A large value ends its stage, so only the last one is checked.
   const bool includes_expiry = header_.type == FrameType::kGetWithExpiry;
@@ -278,10 +285,10 @@ size_t BatchSession::ProcessWrites(std::string_view items) {
         mutation.key.size() > protocol::kMaxKeyBytes || memory_bytes > max_memory_bytes) {
       break;
     }
-    writes.push_back({protocol::GetEncodedBytes(mutation), header.request,
-                      protocol::ComputeSlot(mutation.key),
-                      static_cast<uint16_t>(item_index_ + writes.size()),
-                      (header.flags & protocol::kRetryFlag) != 0});
+    writes.push_back(
+        {protocol::GetEncodedBytes(mutation), header.request, protocol::ComputeSlot(mutation.key),
+         static_cast<uint16_t>(item_index_ + writes.size()),
+         (header.flags & protocol::kRetryFlag) != 0, header.flags & protocol::kCatalogCheckMask});
   }
   // A loop of its own overlaps the cache misses of the routes.
   const auto is_held = [&](const PlainWrite& write) {
@@ -338,6 +345,7 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
     }
     write->frame_item_index = item_index_;
     write->request = item.header.request;
+    write->catalog_checks = item.header.flags & protocol::kCatalogCheckMask;
     write->client_deadline = deadline_;
     write->is_retry = (item.header.flags & protocol::kRetryFlag) != 0;
     AddOperation(*write, item_index_);
@@ -354,10 +362,11 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
 
 size_t BatchSession::ProcessScans(std::string_view items) {
   ByteReader reader(items);
-  PendingScan* const scan =
-      core_.GetScanPath().StartItem(connection_, protocol::ReadScanItem(reader), read_time_);
+  const protocol::ScanItem item = protocol::ReadScanItem(reader);
+  PendingScan* const scan = core_.GetScanPath().StartItem(connection_, item, read_time_);
   if (scan == nullptr) return 0;
   AddOperation(*scan, item_index_++);
+  scan->needs_table_check = (item.header.flags & protocol::ScanItemHeader::kTableFlag) != 0;
   return items.size() - reader.GetRemainder().size();
 }
 
@@ -383,6 +392,21 @@ size_t BatchSession::RefuseReads(std::string_view items) {
   }
   CommitReply(body_size);
   return items.size() - reader.GetRemainder().size();
+}
+
+void BatchSession::CheckStageTables(size_t count) {
+  ReadStage& stage = core_.GetReadPath().GetStage();
+  const protocol::TableView& tables = core_.GetTables();
+  for (size_t index = 0; index < count; ++index) {
+    const KeyStatus refusal = tables.CheckRow(stage.lookups[index].key);
+    if (refusal == KeyStatus::kOk || SLOTKV_PLANTED_BUG("get_skips_table_check")) continue;
+    ReadStatus& status = stage.statuses[index];
+    if (refusal == KeyStatus::kTableDropped && status != ReadStatus::kOnFlash) {
+      status = ReadStatus::kTableDropped;
+    } else if (status == ReadStatus::kReady) {
+      status = ReadStatus::kUnavailable;
+    }
+  }
 }
 
 void BatchSession::DeferKeys(size_t count) {
@@ -481,12 +505,36 @@ bool BatchSession::ExecuteGetRoutes(MapVersion known_version) {
   return true;
 }
 
+void BatchSession::StartCatalogRequest(std::string_view body) {
+  if (!core_.GetCatalogPath().StartRequest(connection_, header_, body)) {
+    WriteReply(FrameType::kCatalogReply, EncodeCatalogOverloadReply());
+  }
+}
+
+void BatchSession::FinishCatalogRequest(Operation& operation) {
+  const std::string& reply = static_cast<CatalogOperation&>(operation).reply;
+  StoreBytes(BeginReply(FrameType::kCatalogReply, operation.tag, 0, reply.size()), reply);
+  CommitReply(reply.size());
+  connection_.ReleaseOperation(operation);
+}
+
 void BatchSession::AddOperation(Operation& operation, size_t item_index) {
   operation.tag = header_.tag;
   operation.item_index = item_index;
+  operation.needs_table_check = (header_.flags & protocol::kRowKeysFlag) != 0;
   if (header_.type == FrameType::kGetWithExpiry)
     operation.reply_format = ReplyFormat::kValueWithExpiry;
   ++operation_counts_[header_.tag];
+}
+
+BatchSession::Result BatchSession::CheckTable(const Operation& operation, std::string_view key,
+                                              const Result& result) const {
+  if (!operation.needs_table_check || result.status == KeyStatus::kMoved ||
+      SLOTKV_PLANTED_BUG("deferred_read_skips_table_check")) {
+    return result;
+  }
+  const KeyStatus refusal = core_.GetTables().CheckRow(key);
+  return refusal == KeyStatus::kOk ? result : Result{refusal};
 }
 
 BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
@@ -496,10 +544,12 @@ BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
         GetReadResult(read.state.status, read.lookups.front(), read.state.route.nodes[0]);
     if (read.reply_format == ReplyFormat::kValueWithExpiry)
       result.AddExpiryTime(read.lookups.front());
-    return result;
+    return CheckTable(read, read.lookups.front().key, result);
   }
   const auto& scan = static_cast<const PendingScan&>(operation);
-  if (scan.status == ReadStatus::kReady) return {KeyStatus::kOk, scan.page};
+  if (scan.status == ReadStatus::kReady) {
+    return CheckTable(scan, scan.request.key_prefix, {KeyStatus::kOk, scan.page});
+  }
   return GetReadResult(scan.status, {.slot = scan.slot}, scan.leader);
 }
 
@@ -520,6 +570,7 @@ inline BatchSession::Result BatchSession::GetReadResult(ReadStatus status,
     return {is_absent ? KeyStatus::kNotFound : KeyStatus::kOk, lookup.value};
   }
   if (status == ReadStatus::kMoved) return GetMovedResult(lookup.slot, leader);
+  if (status == ReadStatus::kTableDropped) return {KeyStatus::kTableDropped};
   return {status == ReadStatus::kTooLarge ? KeyStatus::kKeyTooLarge : KeyStatus::kUnavailable};
 }
 

@@ -36,6 +36,10 @@ class BatchSession final : public Session {
   bool HasFrameExpired() const;
 
   replication::ReadTime ComputeReadTime(const protocol::RequestTiming& timing);
+  // Fails those of the first `count` keys of the stage whose tables this core does not serve. The
+  // rows of a table are deleted only once every core refuses it, so a check that does not precede
+  // the lookup's task never lets a deleted row pass as absent.
+  void CheckStageTables(size_t count);
   // Defers those of the first `count` keys of the stage that need it.
   void DeferKeys(size_t count);
   // Answers the others in one frame.
@@ -44,9 +48,13 @@ class BatchSession final : public Session {
   // Sends `value` from the cache, in a frame of its own.
   void WriteLargeValue(size_t item_index, std::string_view value);
   void ExecuteHello(std::string_view password);
+  void StartCatalogRequest(std::string_view body);
+  void FinishCatalogRequest(Operation& operation);
   bool ExecuteGetRoutes(MapVersion known_version);  // Returns false if the connection has stalled.
 
   void AddOperation(Operation& operation, size_t item_index);
+  // Returns `result`, unless `operation` reads a table that this core does not serve now.
+  Result CheckTable(const Operation& operation, std::string_view key, const Result& result) const;
   Result GetResult(const Operation& operation) const;
   // Both call `visit(item_index, result)`: for each unanswered item, and for each of `parts`.
   template <typename Visitor>

@@ -22,7 +22,16 @@ class Connection;
 class ReadPath;
 class WritePath;
 
-enum class OperationType : uint8_t { kGet, kMultiGet, kExists, kPut, kDelete, kControl, kScan };
+enum class OperationType : uint8_t {
+  kGet,
+  kMultiGet,
+  kExists,
+  kPut,
+  kDelete,
+  kControl,
+  kScan,
+  kCatalog
+};
 
 // For the operations whose type does not decide the form of their reply.
 enum class ReplyFormat : uint8_t {
@@ -43,8 +52,9 @@ struct Operation {
   bool is_held = false;  // Its memory is charged as held, not as part of the backlog.
   bool is_done = false;
   ReplyFormat reply_format = ReplyFormat::kDefault;
-  uint16_t item_index = 0;  // Batch protocol.
-  uint32_t tag = 0;         // Batch protocol. In RESP, the fingerprint of the command.
+  uint16_t item_index = 0;         // Batch protocol.
+  bool needs_table_check = false;  // Batch protocol: of a get or a scan, when it is answered.
+  uint32_t tag = 0;                // Batch protocol. In RESP, the fingerprint of the command.
   uint32_t charged_bytes = 0;
   uint32_t pool_index = 0;
   Connection* connection = nullptr;
@@ -58,8 +68,9 @@ enum class ReadStatus : uint8_t {
   kHeld,     // To be repeated.
   kMoved,
   kUnavailable,
-  kTooLarge,   // A key, or the values of an MGET.
-  kOvertaken,  // RESP: it has failed, and a retry would see a later write of its connection.
+  kTableDropped,  // Batch protocol.
+  kTooLarge,      // A key, or the values of an MGET.
+  kOvertaken,     // RESP: it has failed, and a retry would see a later write of its connection.
 };
 
 // A read of one or more keys of one slot, at one instant.

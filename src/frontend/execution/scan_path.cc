@@ -162,12 +162,13 @@ PendingScan* ScanPath::StartItem(Connection& connection, const protocol::ScanIte
       order_id != 0 && order_id != GetOrderId() && !SLOTKV_PLANTED_BUG("scan_ignores_order");
   if (has_restarted) SLOTKV_PROBE("frontend.scan_restarted");
   PendingScan* const scan = StartScan(
-      connection, {.slot = item.header.slot,
-                   .next_hash = has_restarted ? 0 : next_hash,
-                   .has_restarted = has_restarted,
-                   .includes_values = item.header.flags == protocol::ScanItemHeader::kValuesFlag,
-                   .key_prefix = std::string(item.key_prefix),
-                   .max_key_size = item.header.max_key_size});
+      connection,
+      {.slot = item.header.slot,
+       .next_hash = has_restarted ? 0 : next_hash,
+       .has_restarted = has_restarted,
+       .includes_values = (item.header.flags & protocol::ScanItemHeader::kValuesFlag) != 0,
+       .key_prefix = std::string(item.key_prefix),
+       .max_key_size = item.header.max_key_size});
   if (scan != nullptr) scan->time = time;
   return scan;
 }

@@ -222,6 +222,7 @@ bool WritePath::StartWrites(Connection& connection, std::span<const PlainWrite> 
     part.frame_item_index = write.frame_item_index;
     part.slot = write.slot;
     part.is_retry = write.is_retry;
+    part.catalog_checks = write.catalog_checks;
     part.request = write.request;
     part.client_deadline = client_deadline;
     part.mutations = {group.next_mutation, write.mutation.size()};

@@ -27,6 +27,7 @@ struct PlainWrite {
   SlotId slot;
   uint16_t frame_item_index;
   bool is_retry;
+  uint64_t catalog_checks = 0;
 };
 
 // Returns whether the leader must evaluate `rule`, instead of appending `mutation` as it is.

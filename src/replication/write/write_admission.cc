@@ -5,7 +5,6 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
-#include "protocol/catalog_key.h"
 #include "replication/stream/replica_prefetch.h"
 #include "replication/write/entry_trailer.h"
 #include "replication/write/write_outcome.h"
@@ -160,7 +159,7 @@ void WriteAdmission::ReleaseCongestedWrites(Instant now) {
 storage::Admission WriteAdmission::CheckVoter(const Replica& replica, Peer& peer,
                                               std::string_view mutations) const {
   if (*peer.pressure != storage::Pressure{} && core_.host.GetTime() < peer.pressure->expiry) {
-    if (peer.pressure->is_disk_full && HasPut(mutations) && !protocol::IsCatalogUpdate(mutations)) {
+    if (peer.pressure->is_disk_full && HasPut(mutations)) {
       return peer.pressure->is_repairing ? storage::Admission::kBusy
                                          : storage::Admission::kDiskFull;
     }
@@ -207,6 +206,19 @@ storage::Admission WriteAdmission::CheckAdmission(Replica& replica, std::string_
   return IsRefusal(admission) && !voter_health_.ConfirmShortage(replica.slot)
              ? storage::Admission::kBusy
              : admission;
+}
+
+KeyStatus WriteAdmission::CheckCatalog(const WriteOperation& operation) const {
+  if (operation.catalog_checks == 0) return KeyStatus::kOk;
+  if ((operation.catalog_checks & protocol::kRowFlag) != 0 &&
+      !SLOTKV_PLANTED_BUG("write_skips_table_check")) {
+    ByteReader reader(operation.mutations);
+    const KeyStatus status = tables_->CheckRow(protocol::ReadMutation(reader).key);
+    if (status != KeyStatus::kOk) return status;
+  }
+  const protocol::WriterToken token = operation.catalog_checks >> protocol::kWriterTokenShift;
+  return token == 0 || SLOTKV_PLANTED_BUG("write_skips_token_check") ? KeyStatus::kOk
+                                                                     : tables_->CheckToken(token);
 }
 
 WriteDecision WriteAdmission::HoldAndPoll(const Replica& replica) {
@@ -298,6 +310,12 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   }
 
   WriteDecision decision = deduplicator_.Deduplicate(*replica, operation);
+  // A duplicate gets its true outcome. A refusal by the catalog is not logged, because the next run
+  // of a job repeats the request IDs with its own token.
+  if (decision.action != Action::kAppend) return decision;
+  if (const KeyStatus status = CheckCatalog(operation); status != KeyStatus::kOk) {
+    return {Action::kFinish, status};
+  }
   if (decision.action == Action::kAppend && HasExpiryTime(operation)) {
     decision = AssignExpiryTime(operation, route);
   }
@@ -393,7 +411,7 @@ WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instan
   };
   const auto is_in_run = [&](const WriteOperation* write) {
     return write != nullptr && GetPlainPutKey(*write) == key && now < write->client_deadline &&
-           add_origin(*write) &&
+           CheckCatalog(*write) == KeyStatus::kOk && add_origin(*write) &&
            ((!write->is_retry && deduplicator_.IsNewRequest(replica, *write)) ||
             SLOTKV_PLANTED_BUG("absorb_duplicate"));
   };

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "protocol/catalog/table_view.h"
 #include "replication/core_services.h"
 #include "replication/lease/read_gate.h"
 #include "replication/resend/resend_guard.h"
@@ -31,6 +32,10 @@ class WriteAdmission {
         log_sender_(log_sender) {}
 
   void AdmitWrite(WriteOperation& operation, Instant now);
+
+  // `tables` decides every later append, also that of a write which is held now.
+  void SetTables(std::shared_ptr<const protocol::TableView> tables) { tables_ = std::move(tables); }
+  const protocol::TableView& GetTables() const { return *tables_; }
 
   // Retries the held writes of `replica` in order. Returns false if one still has to wait. If the
   // task should yield, the next poll continues.
@@ -67,6 +72,8 @@ class WriteAdmission {
   storage::Admission CheckVoter(const Replica& replica, Peer& peer,
                                 std::string_view mutations) const;
   storage::Admission CheckAdmission(Replica& replica, std::string_view mutations);
+  // Returns kOk, or the status with which the catalog refuses the table or token of `operation`.
+  protocol::KeyStatus CheckCatalog(const WriteOperation& operation) const;
   WriteDecision HoldAndPoll(const Replica& replica);
   WriteDecision HoldForClock(SlotId slot);
   // Returns whether the clock is confirmed for `operation`, and otherwise requests that.
@@ -105,6 +112,7 @@ class WriteAdmission {
   StreamSender& stream_sender_;
   TransferQueue& transfers_;
   LogSender& log_sender_;
+  std::shared_ptr<const protocol::TableView> tables_ = std::make_shared<protocol::TableView>();
   ConditionEvaluator evaluator_{core_, [this](Replica& replica) { ReleaseHeldWrites(replica); }};
   ResendGuard resend_guard_{core_, core_.origins,
                             [this](WriteQueue writes) { ReadmitWrites(writes); }};

@@ -8,6 +8,10 @@
 #include "protocol/mutation.h"
 #include "replication/write/conditional_write.h"
 
+namespace slotkv::protocol {
+class TableView;
+}  // namespace slotkv::protocol
+
 namespace slotkv::replication {
 
 class DeliveryReporter;
@@ -35,14 +39,15 @@ struct WriteOperation {
   std::string_view mutations;
   WriteObserver* observer = nullptr;
   ConditionalWrite* conditional = nullptr;
+  uint64_t catalog_checks = 0;  // The item's flags within protocol::kCatalogCheckMask.
   const protocol::WriteOrigin* resp_origin = nullptr;  // Null for a native write.
   Instant client_deadline = Instant::max();  // From then on it is refused instead of appended.
   // If not zero, the replicator overwrites the expiry time in `mutations`, which must be writable.
   uint64_t time_to_live_ms = 0;
 
   // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull,
-  // kIndexFull, kConditionFailed or kPossibleResend. For a retry, kDiskFull and kIndexFull also
-  // decide every other attempt.
+  // kIndexFull, kConditionFailed, kPossibleResend, kTableDropped or kTokenRevoked. For a retry,
+  // kDiskFull and kIndexFull also decide every other attempt.
   protocol::KeyStatus status = protocol::KeyStatus::kOk;
   NodeId leader = kNoNode;             // For kMoved.
   uint32_t deleted_key_count = 0;      // For kOk, unless the write was deduplicated.
@@ -69,6 +74,9 @@ class WriteSink {
   virtual void SubmitWrite(WriteOperation& operation, Instant now) = 0;
   // Optional. Sends a batch of submitted writes to the followers ahead of the core's other work.
   virtual void FlushWrites(Instant /*now*/) {}
+
+  // Returns the tables as this core knows them. The result is valid during the current task.
+  virtual const protocol::TableView& GetTables() const = 0;
 
   // Returns the highest timestamp of the requests that the core's slots remember or have forgotten.
   virtual uint64_t GetMaxRequestTimestampMs() const { return 0; }

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/instrumentation.h"
-#include "protocol/catalog_key.h"
 
 namespace slotkv::storage {
 namespace {
@@ -96,35 +95,27 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
   const MutationCounts counts = CountMutations(mutations);
   if (counts.has_expiry) context_.index.ExpectExpiringKeys();
   const auto size = static_cast<int64_t>(counts.GetLogBytes());
-  const bool has_puts = counts.put_count > 0 && !IsCatalogOverwrite(slot, mutations);
+  const bool has_puts = counts.put_count > 0;
   // The repair of a corrupt record adds no live bytes.
   if (has_puts && space_.IsAtCapacity(origin, size) &&
-      (is_leader || !IsOverwrite(slot, mutations, /*max_growth_bytes=*/0))) {
+      (is_leader || !IsOverwrite(slot, mutations))) {
     return contents_.IsCollecting() ? Admission::kBusy : Admission::kDiskFull;
   }
-  if (counts.put_count > 0) {
+  if (has_puts) {
     const Admission admission = CheckIndex(slot, mutations, counts.put_count, origin);
     if (admission != Admission::kAdmitted) return admission;
   }
   return CheckHeadroom(size, has_puts, origin);
 }
 
-bool AdmissionControl::IsCatalogOverwrite(SlotId slot, std::string_view mutations) const {
-  if (!protocol::IsCatalogUpdate(mutations)) return false;
-  const bool may_grow = IsSpaceExpected() || space_.GetHeadroom() + space_.GetUncommittedReserve() >
-                                                 -space_.GetDeleteReserve() * 3 / 4;
-  return IsOverwrite(slot, mutations, may_grow ? kRecordAlignment : 0);
-}
-
-bool AdmissionControl::IsOverwrite(SlotId slot, std::string_view mutations,
-                                   uint32_t max_growth_bytes) const {
+bool AdmissionControl::IsOverwrite(SlotId slot, std::string_view mutations) const {
   const SlotState* const state = slots_.Find(slot);
   if (state == nullptr || state->copy_generation != 0)
     return false;  // A copy replaces nothing yet.
   ByteReader reader(mutations);
   const protocol::Mutation put = protocol::ReadMutation(reader);
   const auto location = context_.index.Find({slot}, MakeIndexKey(put.key, context_.digest_secret));
-  return reader.IsAtEnd() && location && GetRecordSize(put) <= location->size + max_growth_bytes;
+  return reader.IsAtEnd() && location && GetRecordSize(put) <= location->size;
 }
 
 // Why these limits cannot deadlock, whatever the entry sizes and the other nodes' limits:

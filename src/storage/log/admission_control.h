@@ -28,12 +28,9 @@ class AdmissionControl {
 
  private:
   Admission Decide(SlotId slot, std::string_view mutations, WriteOrigin origin);
-  // Returns whether `mutations` replace a shard of the table catalog by one that is at most a few
-  // bytes larger, as a drop does. Such an entry is admitted like a delete.
-  bool IsCatalogOverwrite(SlotId slot, std::string_view mutations) const;
   // Returns whether `mutations`, which have a put, only replace one committed record by one that is
-  // at most `max_growth_bytes` larger.
-  bool IsOverwrite(SlotId slot, std::string_view mutations, uint32_t max_growth_bytes) const;
+  // not larger.
+  bool IsOverwrite(SlotId slot, std::string_view mutations) const;
   // Returns the memory of uncommitted entries at which `origin` is refused.
   size_t GetMemoryLimit(WriteOrigin origin) const;
   bool MustYieldMemory(SlotId slot, std::string_view mutations) const;

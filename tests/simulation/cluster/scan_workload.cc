@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "protocol/catalog/row_key.h"
+
 namespace slotkv::simulation {
 namespace {
 
@@ -58,6 +60,8 @@ void ScanWorkload::HandlePage() {
     }
   }
   for (const ScanEntry& entry : item_.entries) {
+    // The TableWorkload checks these.
+    if (context_.scenario.has_tables && protocol::DecodeRowKeyPrefix(entry.key) != 0) continue;
     if (!matching_keys.contains(entry.key) || !returned_keys_.emplace(entry.key).second) {
       return context_.Fail(fmt::format("the scan of slot {} repeats or must not return key {}",
                                        item_.cursor.slot, entry.key));

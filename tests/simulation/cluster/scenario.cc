@@ -67,6 +67,7 @@ Scenario DrawScenario(Random& random) {
                                  scenario.conditional_probability > 0 && !scenario.MayFillNodes() &&
                                  random.DrawBool(0.05);
   scenario.has_memory_loans = random.DrawBool(0.3);
+  scenario.has_tables = !scenario.has_only_clock_skew && random.DrawBool(0.15);
   if (scenario.MayFillNodes() || scenario.has_only_clock_skew) return scenario;
 
   scenario.has_growing_data =
@@ -112,6 +113,7 @@ Scenario DrawScenario(Random& random) {
                                 !scenario.has_unequal_nodes && !scenario.has_large_entries &&
                                 scenario.read_mode != kConfirm && random.DrawBool(0.05);
   if (scenario.has_leader_outages) {
+    scenario.has_tables = false;
     scenario.native_client_count = 3;
     scenario.follower_reads =
         DrawOneOf(random, {FollowerReads::kHotSlots, FollowerReads::kAllSlots});
@@ -151,6 +153,7 @@ std::string DescribeScenario(const Scenario& scenario) {
       {scenario.follower_reads != FollowerReads::kOff, "follower reads"},
       {scenario.conditional_probability > 0, "conditions and expiry"},
       {scenario.has_memory_loans, "memory loans"},
+      {scenario.has_tables, "tables"},
       {scenario.has_growing_data, "growing data"},
       {scenario.has_mass_deletion, "mass deletion"},
       {scenario.has_cold_data, "cold data"},

@@ -69,6 +69,7 @@ struct Scenario {
   // slot keeps its leader, so its keys must expire on time at every replica.
   bool has_only_clock_skew = false;
   bool has_leader_outages = false;  // LeaderOutages replaces the FaultInjector.
+  bool has_tables = false;          // TableWorkloads run beside the other clients.
 };
 
 Scenario DrawScenario(Random& random);

@@ -9,6 +9,7 @@
 #include "tests/simulation/cluster/native_client.h"
 #include "tests/simulation/cluster/resp_client.h"
 #include "tests/simulation/cluster/scan_workload.h"
+#include "tests/simulation/cluster/table_workload.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -62,6 +63,9 @@ class Simulation {
     for (uint32_t id = 0; id < cluster_.client_machines.size(); ++id) {
       Machine& machine = *cluster_.client_machines[id];
       if (id < context_.scenario.native_client_count) {
+        if (context_.scenario.has_tables) {
+          table_workloads_.emplace_back(context_, fmt::format("table{}", id));
+        }
         native_clients_.emplace_back(context_, history_, machine, id);
       } else {
         resp_clients_.emplace_back(context_, history_, machine, id);
@@ -200,6 +204,7 @@ class Simulation {
     for (size_t count = 0; context_.scenario.has_hot_slot && count < kHotSlotWriterCount; ++count) {
       native_clients_.front().WriteSlotRepeatedly(/*slot=*/0);
     }
+    for (TableWorkload& workload : table_workloads_) workload.Start();
     scan_workload_.emplace(context_, history_, native_clients_.back()).Start();
     if (context_.scenario.has_leader_outages) {
       RunLeaderOutages();
@@ -213,12 +218,23 @@ class Simulation {
     for (NativeClient& client : native_clients_) client.StopWorkload();
     for (RespClient& client : resp_clients_) client.StopWorkload();
     scan_workload_->Stop();
+    FinishTableCycles();
     // Every time to live ends before the final crash moves a slot to another clock.
     if (context_.scenario.has_only_clock_skew) RunFor(seconds(4));
     // The calls that must succeed through single faults end before a power loss of all nodes.
     if (context_.scenario.must_stay_available) {
       WaitUntil([&] { return std::ranges::all_of(native_clients_, &NativeClient::IsIdle); },
                 kLivenessTimeout);
+    }
+  }
+
+  void FinishTableCycles() {
+    for (TableWorkload& workload : table_workloads_) workload.Stop();
+    for (TableWorkload& workload : table_workloads_) {
+      if (!WaitUntil([&] { return workload.IsIdle(); }, kLivenessTimeout) &&
+          !context_.HasFailed()) {
+        context_.Fail("without faults, no progress in " + workload.DescribeStep());
+      }
     }
   }
 
@@ -231,6 +247,9 @@ class Simulation {
     AccessAllRegisters(OperationType::kDelete);
     WaitUntilSettled();
     if (context_.random.DrawBool(0.2)) CheckOtherReplicas();
+    // One more cycle shows that the catalog has survived the final crashes.
+    for (TableWorkload& workload : table_workloads_) workload.Start();
+    FinishTableCycles();
     if (!context_.scenario.MayFillNodes()) AccessAllRegisters(OperationType::kPut);
     AccessAllRegisters(OperationType::kGet);
   }
@@ -304,6 +323,7 @@ class Simulation {
   std::optional<ScanWorkload> scan_workload_;
   std::deque<NativeClient> native_clients_;
   std::deque<RespClient> resp_clients_;
+  std::deque<TableWorkload> table_workloads_;
 };
 
 }  // namespace

@@ -462,17 +462,12 @@ TEST(PartitionTest, LargeValuesThatLeaveNoGapsFillTheDisk) {
   EXPECT_GT(FillDisk(node, kMiB), 512 * 90 / 100);
 }
 
-TEST(PartitionTest, FullDiskAdmitsAnUpdateOfTheTableCatalogThatBarelyGrows) {
+TEST(PartitionTest, FullDiskRefusesPutsOfFormerCatalogKeys) {
   TestNode node;
-  const std::string shard(900, 'v');
-  node.Write(kSlot, EncodePut("slotkv:tables:7", shard));
+  const std::string put = EncodePut("slotkv:tables:7", std::string(900, 'v'));
+  node.Write(kSlot, put);
   FillDisk(node, 500);
-  for (int count = 0; count < 20; ++count) {
-    node.Write(kSlot, EncodePut("slotkv:tables:7", shard + std::string(3 * count, 'd')));
-  }
-  EXPECT_EQ(node.TryWrite(kSlot, EncodePut("slotkv:tables:8", shard)), Admission::kDiskFull);
-  EXPECT_EQ(node.TryWrite(kSlot, EncodePut("slotkv:tables:7", shard + shard)),
-            Admission::kDiskFull);
+  EXPECT_EQ(node.TryWrite(kSlot, put), Admission::kDiskFull);
 }
 
 TEST(PartitionTest, LargeEntryTakesIndexMemoryFromTheCacheAtOnce) {

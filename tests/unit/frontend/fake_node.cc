@@ -88,6 +88,8 @@ class FakeNode::FakeCore final : public storage::Reader,
   bool IsCongested() const override { return node_.is_flash_congested; }
   const storage::ReaderStats& GetStats() const override { return stats_; }
 
+  const protocol::TableView& GetTables() const override { return node_.tables; }
+
   void DeleteExpiredKeys(SlotId slot, std::span<const std::string_view> keys) override {
     if (node_.gate_.GetRoute(slot).kind == replication::SlotRoute::Kind::kRedirect) return;
     for (const std::string_view key : keys) {

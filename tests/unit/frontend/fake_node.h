@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "frontend/frontend.h"
+#include "protocol/catalog/table_view.h"
 
 namespace slotkv::frontend {
 
@@ -48,6 +49,8 @@ class FakeNode final : private storage::Store,
   std::map<std::string, Entry, std::less<>> entries;
   replication::LeaseTable leases;
   protocol::LoadReport load_report;
+  protocol::TableView tables;
+  std::vector<Callback<void(const protocol::CatalogReply&)>> catalog_callbacks;
 
   Duration flash_delay = std::chrono::microseconds(100);  // Each read takes up to twice as long.
   Duration write_delay = std::chrono::microseconds(300);
@@ -81,6 +84,10 @@ class FakeNode final : private storage::Store,
   void RequestConfirmation() override;
   void RequestGrant(SlotId /*slot*/) override { ++grant_request_count; }
   void SuspectLeader(SlotId /*slot*/) override { ++suspicion_count; }
+  void ExecuteCatalogRequest(protocol::CatalogRequest /*request*/,
+                             Callback<void(const protocol::CatalogReply&)> on_done) override {
+    catalog_callbacks.push_back(std::move(on_done));
+  }
   void ExecuteAdminRequest(const std::string& request,
                            Callback<void(absl::StatusOr<std::string>)> on_done) override;
   const protocol::LoadReport& GetLoadReport() const override { return load_report; }

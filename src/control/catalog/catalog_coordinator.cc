@@ -1,0 +1,160 @@
+#include "control/catalog/catalog_coordinator.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "control/catalog/catalog_requests.h"
+
+namespace slotkv::control {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::CatalogHead;
+using protocol::MigrationStage;
+
+// A batch ends with the command that exceeds this size.
+constexpr size_t kMaxBatchBytes = 8 * kKiB;
+// An idle controller removes the last batch from the map after this long.
+constexpr Duration kBatchLifetime = 100ms;
+// A live node that misses a batch refuses table requests until it has a snapshot. To avoid that, a
+// batch stays in the map for up to this long.
+constexpr Duration kMaxInstallationDelay = 500ms;
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kProgressRequestInterval = 200ms;
+constexpr Duration kCommandLifetime = 3 * CatalogRequests::kResendInterval;
+constexpr size_t kMaxQueuedBytes = 512 * kKiB;
+
+}  // namespace
+
+CatalogCoordinator::CatalogCoordinator(const CatalogContext& context)
+    : context_(context), step_timer_(context.loop.CreateTimer([this] { TakeStep(); })) {}
+
+bool CatalogCoordinator::IsController() const {
+  return context_.map->controller == context_.map->GetCurrentMember(context_.node);
+}
+
+void CatalogCoordinator::Update() {
+  const CatalogHead& head = context_.GetHead();
+  if (std::exchange(head_version_, head.map_version) != head.map_version) {
+    head_time_ = context_.loop.GetTime();
+  }
+  std::erase_if(commands_, [&](const QueuedCommand& command) {
+    return std::ranges::count(head.batch.commands, command.bytes) > 0;
+  });
+  if (!IsController() || head.migration_stage == MigrationStage::kDone) {
+    migration_.reset();
+  } else if (!migration_ || migration_->GetStage() != head.migration_stage) {
+    migration_.emplace(context_, [this] { step_timer_->Start(0s); });
+  } else {
+    migration_->RemoveCommands(head.batch);
+  }
+  if (IsController() && HasWork()) step_timer_->Start(0s);
+}
+
+void CatalogCoordinator::HandleRequest(const CommandRequest& request) {
+  std::string bytes = EncodeRecord(protocol::LoggedCommand{request.request_id, request.command});
+  if (!IsController() || std::ranges::count(context_.GetHead().batch.commands, bytes) > 0) return;
+  const Instant expiry = context_.loop.GetTime() + kCommandLifetime;
+  size_t queued_bytes = 0;
+  for (QueuedCommand& command : commands_) {
+    if (command.bytes == bytes) {
+      command.expiry = expiry;
+      return;
+    }
+    queued_bytes += sizeof(command) + command.bytes.size();
+  }
+  if (queued_bytes < kMaxQueuedBytes) commands_.push_back({std::move(bytes), expiry});
+  step_timer_->Start(0s);
+}
+
+void CatalogCoordinator::HandleProgress(Member sender, NodeProgress progress) {
+  progress_.RecordProgress(sender, std::move(progress));
+  step_timer_->Start(0s);
+}
+
+void CatalogCoordinator::HandleLegacyKey(const LegacyKeyReply& reply) {
+  if (migration_) migration_->HandleReply(reply);
+}
+
+bool CatalogCoordinator::HasWork() const {
+  return !commands_.empty() || migration_ || !context_.GetHead().batch.commands.empty() ||
+         !protocol::ListSlotTasks(context_.replica.GetCatalog()).empty();
+}
+
+void CatalogCoordinator::TakeStep() {
+  const Instant now = context_.loop.GetTime();
+  std::erase_if(commands_, [&](const QueuedCommand& command) { return command.expiry <= now; });
+  if (!IsController() || !HasWork()) return;
+  step_timer_->Start(kPollInterval);
+  if (now >= next_progress_request_time_) RequestProgress();
+  std::optional<CatalogHead> head = now >= next_commit_time_ ? PlanHead() : std::nullopt;
+  if (!head) return;
+  next_commit_time_ = Instant::max();
+  context_.ReplaceHead(*std::move(head), [this](const absl::Status& status) {
+    const Duration delay = status.ok() ? 0s : kPollInterval;
+    next_commit_time_ = context_.loop.GetTime() + delay;
+    step_timer_->Start(delay);
+  });
+}
+
+// Nodes report each change by themselves. This replaces lost reports, and informs a new controller.
+void CatalogCoordinator::RequestProgress() {
+  next_progress_request_time_ = context_.loop.GetTime() + kProgressRequestInterval;
+  for (const auto& [node, info] : context_.map->nodes) {
+    if (info.state != protocol::NodeState::kDown)
+      context_.host.SendMessage(node, ProgressRequest{});
+  }
+}
+
+std::optional<CatalogHead> CatalogCoordinator::PlanHead() const {
+  if (!context_.replica.IsCurrent()) return std::nullopt;
+  CatalogHead head = context_.GetHead();
+  if (!std::exchange(head.is_confirmed, true)) return head;
+  if (!MayReplaceBatch()) return std::nullopt;
+
+  const protocol::CatalogStamp stamp = head.GetStamp();
+  const bool had_commands = !std::exchange(head.batch, {stamp, stamp}).commands.empty();
+  head.base_last_table_id = context_.replica.GetCatalog().GetLastTableId();
+  if (std::vector<std::string> commands = CollectCommands(); !commands.empty()) {
+    head.batch = protocol::MakeBatch(stamp, stamp.version, std::move(commands));
+    head.is_confirmed = false;
+    return head;
+  }
+  if (migration_ && migration_->IsFinished()) {
+    head.migration_stage = head.migration_stage == MigrationStage::kCopying
+                               ? MigrationStage::kDeletingKeys
+                               : MigrationStage::kDone;
+    return head;
+  }
+  if (had_commands && context_.loop.GetTime() >= head_time_ + kBatchLifetime) return head;
+  return std::nullopt;
+}
+
+bool CatalogCoordinator::MayReplaceBatch() const {
+  const protocol::CatalogBatch& batch = context_.GetHead().batch;
+  if (batch.commands.empty() || SLOTKV_PLANTED_BUG("replace_unstored_catalog_batch")) return true;
+  return progress_.IsStoredByMajority(*context_.map, batch.result.version) &&
+         (progress_.IsInstalledOnLiveNodes(*context_.map, batch.result.version) ||
+          context_.loop.GetTime() >= head_time_ + kMaxInstallationDelay);
+}
+
+std::vector<std::string> CatalogCoordinator::CollectCommands() const {
+  std::vector<std::string> commands;
+  size_t total_bytes = 0;
+  const auto add_command = [&](const std::string& bytes) {
+    if (total_bytes < kMaxBatchBytes) total_bytes += commands.emplace_back(bytes).size();
+  };
+  if (migration_) {
+    std::ranges::for_each(migration_->GetCommands(), add_command);
+    return commands;
+  }
+  for (const protocol::SlotTask& task : protocol::ListSlotTasks(context_.replica.GetCatalog())) {
+    if (auto command = progress_.FindCompletion(*context_.map, task.id)) {
+      add_command(EncodeRecord(protocol::LoggedCommand{.command = *std::move(command)}));
+    }
+  }
+  std::ranges::for_each(commands_, add_command, &QueuedCommand::bytes);
+  return commands;
+}
+
+}  // namespace slotkv::control

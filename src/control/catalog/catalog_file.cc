@@ -1,0 +1,158 @@
+#include "control/catalog/catalog_file.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/field_codec.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::CatalogBatch;
+
+constexpr size_t kRegionCount = 2;
+constexpr size_t kBlockBytes = 4 * kKiB;
+// Holds protocol::kMaxTableCount tables with names of the maximum length.
+constexpr size_t kRegionBytes = 20 * kMiB;
+
+struct RecordHeader {
+  uint64_t payload_size;
+  uint64_t checksum;
+};
+
+size_t GetRecordSize(size_t payload_size) {
+  return RoundUp(sizeof(RecordHeader) + std::min(payload_size, kRegionBytes), kBlockBytes);
+}
+
+// Bounds the bytes of snapshots that are written per byte of batches.
+size_t GetMaxBatchBytes(size_t snapshot_size) {
+  return RoundUp(64 * kKiB + snapshot_size / 8, kBlockBytes);
+}
+
+}  // namespace
+
+absl::Status CatalogFile::Open() {
+  if (file_) return absl::OkStatus();
+  const absl::StatusOr<io::FileHandle> file =
+      file_system_.OpenFile(kFileName, kRegionCount * kRegionBytes);
+  if (file.ok()) file_ = *file;
+  return file.status();
+}
+
+void CatalogFile::Load(LoadCallback on_done) {
+  if (!Open().ok()) return on_done(std::nullopt);  // Save() repeats it, and reports the error.
+  ReadRecord(std::make_unique<LoadState>(LoadState{std::move(on_done)}), kBlockBytes);
+}
+
+void CatalogFile::ReadRecord(std::unique_ptr<LoadState> load, size_t size) {
+  if (load->position.offset + size > kRegionBytes) return FinishRegion(std::move(load));
+  const uint64_t offset = load->position.region_index * kRegionBytes + load->position.offset;
+  buffer_ = storage::DirectBuffer(size);
+  loop_.Read(*file_, offset, buffer_.GetSpan(),
+             [this, load = std::move(load)](const absl::Status& status) mutable {
+               if (!status.ok()) return FinishRegion(std::move(load));
+               const size_t record_size =
+                   GetRecordSize(LoadFixed<RecordHeader>(buffer_.data()).payload_size);
+               if (record_size > buffer_.size()) return ReadRecord(std::move(load), record_size);
+               if (!AcceptRecord(*load)) return FinishRegion(std::move(load));
+               ReadRecord(std::move(load), kBlockBytes);
+             });
+}
+
+bool CatalogFile::AcceptRecord(LoadState& load) const {
+  Position& position = load.position;
+  const auto header = LoadFixed<RecordHeader>(buffer_.data());
+  const std::string_view payload = buffer_.GetView().substr(sizeof(header), header.payload_size);
+  if (ComputeChecksum(payload, position.checksum) != header.checksum) return false;
+  if (position.offset == 0) {
+    std::optional<Snapshot> snapshot = DecodeRecord<Snapshot>(payload);
+    if (!snapshot) return false;
+    position.generation = snapshot->generation;
+    position.stamp = snapshot->stamp;
+    position.max_offset = buffer_.size() + GetMaxBatchBytes(buffer_.size());
+    load.contents.snapshot = *std::move(snapshot);
+  } else {
+    auto batches = DecodeRecord<std::vector<CatalogBatch>>(payload);
+    if (!batches || batches->empty()) return false;
+    position.stamp = batches->back().result;
+    std::ranges::move(*batches, std::back_inserter(load.contents.batches));
+  }
+  position.offset += buffer_.size();
+  position.checksum = header.checksum;
+  return true;
+}
+
+void CatalogFile::FinishRegion(std::unique_ptr<LoadState> load) {
+  if (load->position.generation > end_.generation) {
+    end_ = load->position;
+    load->newest_contents = std::move(load->contents);
+  }
+  load->contents = {};
+  load->position = {.region_index = load->position.region_index + 1};
+  if (load->position.region_index < kRegionCount) return ReadRecord(std::move(load), kBlockBytes);
+  buffer_ = {};
+  if (!load->newest_contents) return load->on_done(std::nullopt);
+  // A process that was killed during a write can leave a record that is intact but not durable.
+  loop_.Sync(*file_, [load = std::move(load)](const absl::Status& status) {
+    load->on_done(status.ok() ? std::move(load->newest_contents) : std::nullopt);
+  });
+}
+
+void CatalogFile::Save(protocol::CatalogStamp stamp, const std::vector<CatalogBatch>& batches,
+                       absl::FunctionRef<std::string()> encode_snapshot, io::IoCallback on_done) {
+  if (absl::Status status = Open(); !status.ok()) return on_done(std::move(status));
+  if (!batches.empty() && batches.front().base == end_.stamp && batches.back().result == stamp) {
+    const std::string payload = EncodeRecord(batches);
+    if (end_.offset + GetRecordSize(payload.size()) <= std::min(end_.max_offset, kRegionBytes)) {
+      Position position = end_;
+      position.stamp = stamp;
+      return WriteRecord(position, payload, std::move(on_done));
+    }
+  }
+  std::string payload = EncodeRecord(Snapshot{end_.generation + 1, stamp, encode_snapshot()});
+  const size_t size = GetRecordSize(payload.size());
+  if (size > kRegionBytes) {
+    return on_done(absl::ResourceExhaustedError(
+        fmt::format("the table catalog has {} bytes; the limit is {}", size, kRegionBytes)));
+  }
+  const Position position{.region_index = 1 - end_.region_index,
+                          .max_offset = size + GetMaxBatchBytes(size),
+                          .generation = end_.generation + 1,
+                          .stamp = stamp};
+  // The next snapshot also holds what these batches add, and is followed by batches of its own.
+  AllocateRegions(
+      0, std::min(position.max_offset + GetMaxBatchBytes(size), kRegionBytes),
+      [this, position, payload = std::move(payload), on_done = std::move(on_done)]() mutable {
+        WriteRecord(position, payload, std::move(on_done));
+      });
+}
+
+void CatalogFile::AllocateRegions(size_t region_index, size_t size, Callback<void()> on_done) {
+  if (region_index == kRegionCount) return on_done();
+  loop_.Allocate(*file_, region_index * kRegionBytes, size,
+                 [=, this, on_done = std::move(on_done)](const absl::Status& /*status*/) mutable {
+                   AllocateRegions(region_index + 1, size, std::move(on_done));
+                 });
+}
+
+void CatalogFile::WriteRecord(Position position, std::string_view payload, io::IoCallback on_done) {
+  const uint64_t offset = position.region_index * kRegionBytes + position.offset;
+  buffer_ = storage::DirectBuffer::CreateZeroed(GetRecordSize(payload.size()));
+  position.checksum = ComputeChecksum(payload, position.checksum);
+  position.offset += buffer_.size();
+  StoreBytes(StoreFixed(buffer_.data(), RecordHeader{payload.size(), position.checksum}), payload);
+  loop_.Write(*file_, offset, buffer_.GetSpan(), io::WriteMode::kDurable,
+              [this, position, on_done = std::move(on_done)](absl::Status status) mutable {
+                buffer_ = {};
+                if (status.ok()) {
+                  end_ = position;
+                } else {
+                  end_.max_offset = 0;  // The next save avoids these sectors.
+                }
+                on_done(std::move(status));
+              });
+}
+
+}  // namespace slotkv::control

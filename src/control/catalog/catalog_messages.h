@@ -1,0 +1,73 @@
+// The messages between the catalog services of different nodes. See docs/formats/tables.md.
+#pragma once
+
+#include "base/field_codec.h"
+#include "protocol/catalog/catalog_commands.h"
+#include "protocol/catalog/slot_task.h"
+
+namespace slotkv::control {
+
+// To the controller. It is repeated until the sender has executed the command.
+struct CommandRequest {
+  static auto GetFields(auto& self) { return std::tie(self.request_id, self.command); }
+
+  uint64_t request_id = 0;
+  protocol::ClientCommand command;
+};
+
+// From the controller. The answer is a NodeProgress.
+struct ProgressRequest {
+  static auto GetFields(auto& /*self*/) { return std::tie(); }
+};
+
+// To the controller, also whenever it changes. Each field states a fact that stays true.
+struct NodeProgress {
+  static auto GetFields(auto& self) {
+    return std::tie(self.installed_version, self.stored_version, self.tasks);
+  }
+
+  protocol::CatalogVersion installed_version = 0;  // No core uses an older catalog.
+  protocol::CatalogVersion stored_version = 0;
+  std::vector<protocol::TaskProgress> tasks;
+};
+
+// The answer is a SnapshotPage.
+struct SnapshotRequest {
+  static auto GetFields(auto& self) { return std::tie(self.stamp, self.offset); }
+
+  protocol::CatalogStamp stamp;  // Of the earlier pages. Ignored if `offset` is zero.
+  uint64_t offset = 0;
+};
+
+struct SnapshotPage {
+  static auto GetFields(auto& self) {
+    return std::tie(self.head_version, self.stamp, self.total_size, self.offset, self.bytes);
+  }
+
+  MapVersion head_version = 0;  // CatalogHead::map_version at the sender.
+  protocol::CatalogStamp stamp;
+  uint64_t total_size = 0;  // Zero if the sender has only the outdated catalog `stamp`.
+  uint64_t offset = 0;
+  std::string bytes;
+};
+
+// From the controller to the leader of the key's slot. See replication::AccessLegacyKey().
+struct LegacyKeyRequest {
+  static auto GetFields(auto& self) { return std::tie(self.key, self.should_delete); }
+  bool operator==(const LegacyKeyRequest&) const = default;
+
+  std::string key;
+  bool should_delete = false;
+};
+
+struct LegacyKeyReply {
+  static auto GetFields(auto& self) { return std::tie(self.request, self.value); }
+
+  LegacyKeyRequest request;
+  std::optional<std::string> value;
+};
+
+using CatalogMessage = std::variant<CommandRequest, ProgressRequest, NodeProgress, SnapshotRequest,
+                                    SnapshotPage, LegacyKeyRequest, LegacyKeyReply>;
+
+}  // namespace slotkv::control

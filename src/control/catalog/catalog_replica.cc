@@ -1,0 +1,114 @@
+#include "control/catalog/catalog_replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/instrumentation.h"
+#include "protocol/catalog/catalog_commands.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::CatalogBatch;
+using protocol::CatalogStamp;
+
+// Without these, a node needs a snapshot instead.
+constexpr size_t kMaxRetainedBatchCount = 32;
+constexpr Duration kSaveRetryDelay = std::chrono::milliseconds(500);
+
+}  // namespace
+
+CatalogReplica::CatalogReplica(io::EventLoop& loop, io::FileSystem& file_system, Listener& listener)
+    : listener_(listener),
+      file_(loop, file_system),
+      save_timer_(loop.CreateTimer([this] { SaveCatalog(); })) {
+  loop.Post(loop.GetIndex(),
+            [this] { file_.Load([this](auto contents) { FinishLoad(std::move(contents)); }); });
+}
+
+void CatalogReplica::FinishLoad(std::optional<CatalogFile::Contents> contents) {
+  is_loaded_ = true;
+  if (auto catalog =
+          contents ? protocol::Catalog::Decode(contents->snapshot.bytes) : std::nullopt) {
+    catalog_ = *std::move(catalog);
+    stamp_ = contents->snapshot.stamp;
+    for (const CatalogBatch& batch : contents->batches) {
+      protocol::ExecuteBatch(batch, catalog_, [](uint64_t, const protocol::CommandResult&) {});
+      stamp_ = batch.result;
+    }
+    file_stamp_ = stamp_;
+  }
+  AdvanceToHead();
+  listener_.OnFileChanged();
+}
+
+void CatalogReplica::SetHead(const protocol::CatalogHead& head) {
+  head_stamp_ = head.GetStamp();
+  if (!head.batch.commands.empty() &&
+      (known_batches_.empty() || known_batches_.back().result != head.batch.result)) {
+    if (known_batches_.size() == kMaxRetainedBatchCount) known_batches_.pop_front();
+    known_batches_.push_back(head.batch);
+  }
+  AdvanceToHead();
+}
+
+bool CatalogReplica::InstallSnapshot(CatalogStamp stamp, std::string_view snapshot) {
+  auto catalog = FindBatches(stamp) ? protocol::Catalog::Decode(snapshot) : std::nullopt;
+  if (!catalog) return false;
+  SLOTKV_PROBE("catalog.snapshot_installed");
+  catalog_ = *std::move(catalog);
+  stamp_ = stamp;
+  unsaved_batches_.clear();
+  AdvanceToHead();
+  return true;
+}
+
+std::optional<std::vector<CatalogBatch>> CatalogReplica::FindBatches(CatalogStamp stamp) const {
+  std::vector<CatalogBatch> batches;
+  for (const CatalogBatch& batch : known_batches_) {
+    if (stamp != head_stamp_ && batch.base == stamp) stamp = batches.emplace_back(batch).result;
+  }
+  if (stamp != head_stamp_) return std::nullopt;
+  return batches;
+}
+
+void CatalogReplica::AdvanceToHead() {
+  auto batches = is_loaded_ ? FindBatches(stamp_) : std::nullopt;
+  if (!batches) return;
+  for (CatalogBatch& batch : *batches) {
+    protocol::ExecuteBatch(batch, catalog_, [&](uint64_t request_id, auto result) {
+      listener_.OnCommandExecuted(request_id, std::move(result));
+    });
+    stamp_ = batch.result;
+    if (unsaved_batches_.size() == kMaxRetainedBatchCount) unsaved_batches_.clear();
+    unsaved_batches_.push_back(std::move(batch));
+  }
+  std::erase_if(known_batches_, [&](const CatalogBatch& batch) { return batch.base != stamp_; });
+  if (file_stamp_ == stamp_) {
+    stored_version_ = stamp_.version;
+  } else {
+    save_timer_->StartIfInactive(Duration::zero());
+  }
+}
+
+void CatalogReplica::SaveCatalog() {
+  if (is_saving_ || file_stamp_ == stamp_) return;
+  is_saving_ = true;
+  if (SLOTKV_PLANTED_BUG("catalog_is_not_saved")) return FinishSave(stamp_, absl::OkStatus());
+  file_.Save(
+      stamp_, std::exchange(unsaved_batches_, {}), [this] { return catalog_.Encode(); },
+      [this, stamp = stamp_](const absl::Status& status) { FinishSave(stamp, status); });
+}
+
+void CatalogReplica::FinishSave(CatalogStamp stamp, const absl::Status& status) {
+  is_saving_ = false;
+  if (!std::exchange(has_save_failed_, !status.ok()) && !status.ok()) {
+    spdlog::error("cannot write {}: {}", CatalogFile::kFileName, status.ToString());
+  }
+  save_timer_->Start(status.ok() ? Duration::zero() : kSaveRetryDelay);
+  if (!status.ok()) return;
+  file_stamp_ = stamp;
+  stored_version_ = stamp.version;
+  listener_.OnFileChanged();
+}
+
+}  // namespace slotkv::control

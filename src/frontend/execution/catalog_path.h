@@ -1,0 +1,47 @@
+#pragma once
+
+#include "frontend/execution/operation.h"
+#include "protocol/batch_format.h"
+
+namespace slotkv::frontend {
+
+class Core;
+
+struct CatalogOperation final : Operation {
+  size_t GetMemoryBytes() const { return sizeof(*this) + reply.capacity(); }
+
+  std::string reply;  // An encoded CatalogReply.
+};
+
+// Passes the catalog requests of one core's connections to the control loop. A request can take
+// seconds, so it never stalls its connection.
+// Threads: that core.
+class CatalogPath {
+ public:
+  // Bounds the memory of the requests and replies.
+  static constexpr size_t kMaxOperationCount = 64;
+
+  explicit CatalogPath(Core& core) : core_(core) {}
+
+  // Returns false if the core already has kMaxOperationCount requests, or `connection` may hold no
+  // more. Requires: `header` and `body` are a valid kReadCatalog or kChangeCatalog frame.
+  bool StartRequest(Connection& connection, const protocol::FrameHeader& header,
+                    std::string_view body);
+  void Recycle(CatalogOperation& operation) {
+    --operation_count_;
+    pool_.Release(operation);
+  }
+
+ private:
+  // Threads: the control loop.
+  void PostReply(CatalogOperation& operation, std::string reply);
+
+  Core& core_;
+  OperationPool<CatalogOperation> pool_{0};
+  size_t operation_count_ = 0;
+};
+
+// Returns the encoded CatalogReply for a request that StartRequest() has refused.
+std::string EncodeCatalogOverloadReply();
+
+}  // namespace slotkv::frontend

@@ -1,0 +1,159 @@
+#include "protocol/catalog/catalog_commands.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/instrumentation.h"
+#include "protocol/catalog/job_rules.h"
+#include "protocol/catalog/legacy_catalog.h"
+#include "protocol/catalog/table_definition.h"
+
+namespace slotkv::protocol {
+namespace {
+
+constexpr size_t kMaxPageTableCount = 512;
+
+CommandResult ExecuteCommand(const CreateTable& command, Catalog& catalog) {
+  const std::string& name = command.definition.name;
+  if (auto error = CheckTableDefinition(command.definition)) {
+    return CommandResult::Refuse(CatalogStatus::kInvalidArgument, *std::move(error));
+  }
+  CommandResult result;
+  TableId last_id_of_name = catalog.GetLastForgottenTableId();
+  for (const TableRecord* const table : catalog.ListTables(name)) {
+    last_id_of_name = std::max(last_id_of_name, table->id);
+    // One name never has two tables that accept writes.
+    result.awaited_barrier_version = std::max(result.awaited_barrier_version, table->drop_version);
+    if (table->IsServed()) result.reply.tables = {*table};
+  }
+  if (!result.reply.tables.empty()) return result;
+  if (last_id_of_name > command.last_table_id && !SLOTKV_PLANTED_BUG("late_create_is_executed")) {
+    return CommandResult::Refuse(
+        CatalogStatus::kConflict,
+        fmt::format("table {} may have been created and dropped since the catalog was read",
+                    QuoteText(name)));
+  }
+  if (auto refusal = catalog.CheckCapacity(1)) return *std::move(refusal);
+  result.reply.tables = {
+      catalog.AddTable({.id = catalog.GetLastTableId() + 1, .definition = command.definition})};
+  return result;
+}
+
+CommandResult ExecuteCommand(const DropTable& command, Catalog& catalog) {
+  const TableRecord* const table = catalog.FindTable(command.table_id);
+  if (table == nullptr) {
+    return CommandResult::Refuse(CatalogStatus::kNotFound,
+                                 fmt::format("no table has the ID {}", command.table_id));
+  }
+  if (table->IsServed()) catalog.MarkTableDropping(command.table_id);
+  catalog.SetMaxDeleteRate(command.table_id, command.max_delete_rate);
+  const TableRecord& dropped = *catalog.FindTable(command.table_id);
+  return {.reply = {.tables = {dropped}}, .awaited_barrier_version = dropped.drop_version};
+}
+
+CommandResult ExecuteCommand(const ForgetTable& command, Catalog& catalog) {
+  const TableRecord* const table = catalog.FindTable(command.table_id);
+  if (table == nullptr) return {};
+  if (table->state != TableState::kDropped) {
+    return CommandResult::Refuse(
+        CatalogStatus::kConflict,
+        fmt::format("table {} may still have rows", QuoteText(table->definition.name)));
+  }
+  catalog.RemoveTable(command.table_id);
+  return {};
+}
+
+CommandResult ExecuteCommand(const ClientCommand& command, Catalog& catalog) {
+  return std::visit([&](const auto& body) { return ExecuteCommand(body, catalog); }, command);
+}
+
+CommandResult ExecuteCommand(const CompleteBarrier& command, Catalog& catalog) {
+  catalog.RecordBarrier(command.version);
+  return {};
+}
+
+CommandResult ExecuteCommand(const CompleteDrop& command, Catalog& catalog) {
+  if (catalog.GetDroppingTableIds().contains(command.table_id)) {
+    catalog.MarkTableDropped(command.table_id, command.deleted_row_count);
+  }
+  return {};
+}
+
+CommandResult ExecuteCommand(const MigrateTables& command, Catalog& catalog) {
+  for (const TableRecord& table : command.tables) {
+    if (catalog.FindTable(table.id) != nullptr) continue;
+    catalog.AddTable(table);
+    if (table.state == TableState::kDropping) catalog.MarkTableDropping(table.id);
+  }
+  catalog.RaiseLastTableId(command.last_table_id);
+  return {};
+}
+
+CommandResult ExecuteCommand(const MigrateJob& command, Catalog& catalog) {
+  const std::optional<uint64_t> dump_id = ParseLegacyRestoreName(command.name);
+  const TableId table_id = dump_id ? 0 : command.table_id;
+  if (std::ranges::none_of(catalog.GetJobs(), [&](const JobRecord& job) {
+        return job.table_id == table_id && job.name == command.name;
+      })) {
+    catalog.AddJob({.table_id = table_id, .name = command.name, .input_id = dump_id.value_or(0)});
+  }
+  return {};
+}
+
+CommandResult ExecuteCommand(const RecoverCatalog& command, Catalog& catalog) {
+  catalog.RecordLostCommands(command.last_table_id);
+  return {};
+}
+
+}  // namespace
+
+CatalogBatch MakeBatch(CatalogStamp base, CatalogVersion previous_version,
+                       std::vector<std::string> commands) {
+  const CatalogStamp result{previous_version + commands.size(),
+                            ComputeChecksum(EncodeRecord(commands), base.checksum)};
+  return {base, result, std::move(commands)};
+}
+
+void ExecuteBatch(const CatalogBatch& batch, Catalog& catalog,
+                  absl::FunctionRef<void(uint64_t, CommandResult)> on_result) {
+  CatalogVersion version = batch.result.version - batch.commands.size();
+  for (const std::string& bytes : batch.commands) {
+    catalog.SetVersion(++version);
+    const std::optional<LoggedCommand> logged = DecodeRecord<LoggedCommand>(bytes);
+    if (!logged) continue;
+    CommandResult result = std::visit(
+        [&](const auto& command) { return ExecuteCommand(command, catalog); }, logged->command);
+    result.reply.version = version;
+    result.reply.last_table_id = catalog.GetLastTableId();
+    on_result(logged->request_id, std::move(result));
+  }
+}
+
+CatalogReply ExecuteQuery(const CatalogQuery& query, const Catalog& catalog) {
+  CatalogReply reply{.version = catalog.GetVersion(), .last_table_id = catalog.GetLastTableId()};
+  // Returns false if `table` is left for the next page.
+  const auto add_table = [&](const TableRecord& table) {
+    if (reply.tables.size() == kMaxPageTableCount) {
+      reply.next_table_id = table.id;
+      return false;
+    }
+    reply.tables.push_back(table);
+    return true;
+  };
+  if (query.name.empty()) {
+    auto entry = catalog.GetTables().lower_bound(query.first_table_id);
+    while (entry != catalog.GetTables().end() && add_table(entry->second)) ++entry;
+  }
+  for (const TableRecord* const table : catalog.ListTables(query.name)) {
+    if (table->id >= query.first_table_id && !add_table(*table)) break;
+  }
+  if (query.includes_jobs) {
+    reply.jobs = catalog.GetJobs();
+    reply.ended_jobs = catalog.GetEndedJobs();
+  }
+  return reply;
+}
+
+}  // namespace slotkv::protocol

@@ -1,0 +1,71 @@
+// Executes commands and queries on a catalog. Every node replays the same commands, also from its
+// file, so the effect of a command is part of the stored format: a new rule needs a new command.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "protocol/catalog/catalog.h"
+#include "protocol/catalog/catalog_head.h"
+
+namespace slotkv::protocol {
+
+// Only nodes issue the following commands.
+
+struct CompleteBarrier {
+  static auto GetFields(auto& self) { return std::tie(self.version); }
+
+  CatalogVersion version = 0;
+};
+
+struct CompleteDrop {
+  static auto GetFields(auto& self) { return std::tie(self.table_id, self.deleted_row_count); }
+
+  TableId table_id = 0;
+  uint64_t deleted_row_count = 0;
+};
+
+// Adds those entries of a LegacyShard that the catalog lacks.
+struct MigrateTables {
+  static auto GetFields(auto& self) { return std::tie(self.tables, self.last_table_id); }
+
+  std::vector<TableRecord> tables;
+  TableId last_table_id = 0;
+};
+
+// Adds one line of a migrated table's list of unfinished imports as a job, unless that exists.
+struct MigrateJob {
+  static auto GetFields(auto& self) { return std::tie(self.table_id, self.name); }
+
+  TableId table_id = 0;
+  std::string name;
+};
+
+// Continues from an outdated catalog, after every replica of the current one was lost.
+struct RecoverCatalog {
+  static auto GetFields(auto& self) { return std::tie(self.last_table_id); }
+
+  TableId last_table_id = 0;
+};
+
+using CatalogCommand = std::variant<ClientCommand, CompleteBarrier, CompleteDrop, MigrateTables,
+                                    MigrateJob, RecoverCatalog>;
+
+struct LoggedCommand {
+  static auto GetFields(auto& self) { return std::tie(self.request_id, self.command); }
+
+  uint64_t request_id = 0;  // By which the node that has a client's request finds its result.
+  CatalogCommand command;
+};
+
+// Returns the batch of `commands` on the catalog `base`. Their versions follow `previous_version`.
+CatalogBatch MakeBatch(CatalogStamp base, CatalogVersion previous_version,
+                       std::vector<std::string> commands);
+
+// Executes the commands of `batch`, and calls `on_result` with the request ID and the result of
+// each. Requires: `catalog` is `batch.base`.
+void ExecuteBatch(const CatalogBatch& batch, Catalog& catalog,
+                  absl::FunctionRef<void(uint64_t, CommandResult)> on_result);
+
+CatalogReply ExecuteQuery(const CatalogQuery& query, const Catalog& catalog);
+
+}  // namespace slotkv::protocol

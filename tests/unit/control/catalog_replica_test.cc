@@ -1,0 +1,122 @@
+#include "control/catalog/catalog_replica.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/catalog/catalog_commands.h"
+#include "tests/simulation/world/world.h"
+
+namespace slotkv::control {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::CatalogHead;
+
+class CatalogReplicaTest : public testing::Test, public CatalogReplica::Listener {
+ protected:
+  CatalogReplicaTest() { LosePowerAndRestart(); }
+
+  void LosePowerAndRestart() {
+    machine_.LosePower();
+    replica_.reset();
+    process_ = machine_.StartProcess();
+    replica_.emplace(process_->GetControlLoop(), process_->GetFileSystem(), *this);
+    replica_->SetHead(head_);
+    EXPECT_TRUE(world_.RunUntil([&] { return replica_->IsLoaded(); }, 1s));
+  }
+
+  void AdvanceHead(protocol::ClientCommand command) {
+    const std::string bytes = EncodeRecord(protocol::LoggedCommand{0, std::move(command)});
+    head_.batch = protocol::MakeBatch(head_.GetStamp(), head_.GetStamp().version, {bytes});
+    protocol::ExecuteBatch(head_.batch, expected_, [](uint64_t, const protocol::CommandResult&) {});
+  }
+  void AddTableToHead() {
+    const protocol::TableId last_table_id = expected_.GetLastTableId();
+    AdvanceHead(protocol::CreateTable{
+        {std::to_string(last_table_id) + std::string(120, 'x'), {}, 1}, last_table_id});
+  }
+  bool StoreHead() {
+    replica_->SetHead(head_);
+    return world_.RunUntil([&] { return replica_->GetStoredVersion() == expected_.GetVersion(); },
+                           2s);
+  }
+  void RemoveBatchFromHead() { head_.batch = {head_.GetStamp(), head_.GetStamp()}; }
+
+  void OnCommandExecuted(uint64_t /*request_id*/, protocol::CommandResult /*result*/) override {}
+  void OnFileChanged() override {}
+
+  simulation::World world_{1};
+  simulation::Machine& machine_ = world_.AddMachine("node");
+  std::unique_ptr<simulation::Process> process_;
+  std::optional<CatalogReplica> replica_;
+  CatalogHead head_;
+  protocol::Catalog expected_;
+};
+
+TEST_F(CatalogReplicaTest, TornWriteLosesNoStoredVersion) {
+  for (int index = 0; index < 200; ++index) {
+    AddTableToHead();
+    replica_->SetHead(head_);
+    world_.RunFor(world_.GetRandom().DrawDuration({{}, 1ms}));
+    LosePowerAndRestart();
+    ASSERT_TRUE(replica_->IsCurrent());
+    ASSERT_EQ(replica_->GetCatalog(), expected_);
+    ASSERT_TRUE(StoreHead());
+  }
+}
+
+TEST_F(CatalogReplicaTest, ExecutesABatchOnlyOnceItIsConfirmed) {
+  AddTableToHead();
+  head_.is_confirmed = false;
+  replica_->SetHead(head_);
+  EXPECT_TRUE(replica_->IsCurrent());
+  EXPECT_EQ(replica_->GetCatalog(), protocol::Catalog());
+  head_.ConfirmBatch(2);
+  RemoveBatchFromHead();  // The node has skipped the confirming map.
+  replica_->SetHead(head_);
+  EXPECT_EQ(replica_->GetCatalog(), expected_);
+}
+
+TEST_F(CatalogReplicaTest, NeedsASnapshotAfterAMissedBatch) {
+  AddTableToHead();
+  const protocol::CatalogStamp stamp = head_.GetStamp();
+  const std::string snapshot = expected_.Encode();
+  for (int count = 0; count < 3; ++count) {
+    AddTableToHead();
+    replica_->SetHead(head_);
+  }
+  EXPECT_FALSE(replica_->IsCurrent());
+  EXPECT_FALSE(replica_->InstallSnapshot({stamp.version, stamp.checksum + 1}, snapshot));
+  EXPECT_FALSE(replica_->InstallSnapshot(stamp, snapshot.substr(0, snapshot.size() - 1)));
+  EXPECT_TRUE(replica_->InstallSnapshot(stamp, snapshot));
+  ASSERT_TRUE(StoreHead());
+  RemoveBatchFromHead();
+  LosePowerAndRestart();
+  EXPECT_EQ(replica_->GetCatalog(), expected_);
+}
+
+TEST_F(CatalogReplicaTest, StoresDropsOnAFullFileSystem) {
+  constexpr protocol::TableId kTableCount = 300;
+  while (expected_.GetLastTableId() < kTableCount) {
+    AddTableToHead();
+    ASSERT_TRUE(StoreHead());
+  }
+  machine_.GetDisk().GetConditions().capacity_bytes = machine_.GetDisk().GetAllocatedBytes();
+  for (protocol::TableId table_id = 1; table_id <= kTableCount; ++table_id) {
+    AdvanceHead(protocol::DropTable{table_id});
+    ASSERT_TRUE(StoreHead());
+  }
+}
+
+TEST_F(CatalogReplicaTest, ReportsNoVersionAsStoredWhileWritesFail) {
+  machine_.GetDisk().GetConditions().write_error_probability = 1;
+  AddTableToHead();
+  EXPECT_FALSE(StoreHead());
+  machine_.GetDisk().GetConditions().write_error_probability = 0;
+  ASSERT_TRUE(StoreHead());
+  RemoveBatchFromHead();
+  LosePowerAndRestart();
+  EXPECT_EQ(replica_->GetCatalog(), expected_);
+}
+
+}  // namespace
+}  // namespace slotkv::control
