@@ -138,7 +138,7 @@ enum class KeyStatus : uint8_t {
   kConditionFailed = 10,  // Also decides every other attempt of the write.
   kTableDropped = 12,
   kTokenRevoked = 13,
-  kPossibleResend = 13,  // Only for a write with a WriteOrigin, and never sent in this protocol.
+  kPossibleResend = 14,  // Only for a write with a WriteOrigin, and never sent in this protocol.
 };
 
 // ResultHeader::flags of a get: its slot dominates the node's load, so followers should share it.
