@@ -1,5 +1,7 @@
 #include "control/catalog/catalog_requests.h"
 
+#include <algorithm>
+
 #include "base/instrumentation.h"
 
 namespace slotkv::control {
@@ -55,7 +57,14 @@ std::optional<CatalogReply> CatalogRequests::AdvanceRequest(uint64_t request_id,
   const protocol::Catalog& catalog = context_.replica.GetCatalog();
   const auto* const query = std::get_if<CatalogQuery>(&request.body);
   if (query != nullptr && request.is_synchronized && context_.IsCatalogUsable()) {
-    return protocol::ExecuteQuery(*query, catalog);
+    // One name never has two tables that accept writes, so the new one appears after the barrier.
+    const auto awaits_barrier = [&](const protocol::TableRecord* table) {
+      return table->drop_version > catalog.GetBarrierVersion();
+    };
+    if (catalog.FindServedTable(query->name) == nullptr ||
+        std::ranges::none_of(catalog.ListTables(query->name), awaits_barrier)) {
+      return protocol::ExecuteQuery(*query, catalog);
+    }
   }
   if (request.result && (catalog.GetBarrierVersion() >= request.result->awaited_barrier_version ||
                          SLOTKV_PLANTED_BUG("reply_before_barrier"))) {
@@ -77,11 +86,11 @@ std::optional<CatalogReply> CatalogRequests::AdvanceRequest(uint64_t request_id,
 
 std::string_view CatalogRequests::DescribeDelay(const Request& request) const {
   if (!context_.IsCatalogUsable()) return context_.DescribeProblem();
-  if (std::holds_alternative<CatalogQuery>(request.body)) {
-    return "the node cannot reach a majority of the nodes";
-  }
-  return request.result ? "the change of the table catalog awaits a slot that is unavailable"
-                        : "a change of the table catalog needs etcd and a majority of the nodes";
+  const bool is_query = std::holds_alternative<CatalogQuery>(request.body);
+  if (is_query && !request.is_synchronized) return "the node cannot reach a majority of the nodes";
+  return is_query || request.result
+             ? "a change of the table catalog awaits a slot that is unavailable"
+             : "a change of the table catalog needs etcd and a majority of the nodes";
 }
 
 }  // namespace slotkv::control
