@@ -97,10 +97,6 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     if (IsRunning()) monitor_->RequestConfirmation();
   }
 
-  void RequestClockConfirmation() override {
-    if (IsRunning()) monitor_->RequestClockConfirmation();
-  }
-
   void SynchronizeMap(Callback<void(absl::Status)> on_done) override {
     metadata_.RefreshMap([this, on_done = std::move(on_done)](absl::Status status) mutable {
       if (!status.ok() || published_version_ >= GetMap().version) return on_done(status);

@@ -77,8 +77,6 @@ class Agent {
   virtual void RequestMap(MapVersion version, NodeId source) = 0;
   // Sends heartbeats as soon as possible, for reads in ReadMode::kConfirm.
   virtual void RequestConfirmation() = 0;
-  // Sends heartbeats to all peers soon, for replication::ClusterClock::IsConfirmed().
-  virtual void RequestClockConfirmation() = 0;
 
   // Succeeds once the published map includes every map that any node published before the call.
   virtual void SynchronizeMap(Callback<void(absl::Status)> on_done) = 0;

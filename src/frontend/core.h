@@ -9,6 +9,7 @@
 #include "frontend/connection/connection.h"
 #include "frontend/connection/progress_monitor.h"
 #include "frontend/execution/catalog_path.h"
+#include "frontend/execution/expiry_clock.h"
 #include "frontend/execution/read_path.h"
 #include "frontend/execution/scan_path.h"
 #include "frontend/execution/write_path.h"
@@ -27,7 +28,8 @@ class alignas(kCacheLineBytes) Core {
 
   NodeState& GetNode() const { return node_; }
   io::EventLoop& GetLoop() const { return loop_; }
-  // Returns the time by which keys expire. See replication::ClusterClock.
+  ExpiryClock GetExpiryClock() const { return {node_.context.read_gate, loop_}; }
+  // See replication::UnixTimeEstimator.
   uint64_t GetUnixTimeMs() const { return node_.context.read_gate.GetUnixTimeMs(loop_); }
   const MemoryLimits& GetLimits() const { return node_.limits; }
   const protocol::SlotMap& GetMap() const { return *map_; }

@@ -30,7 +30,8 @@ struct Mutation {
   MutationType type = MutationType::kPut;
   std::string_view key;
   std::string_view value;  // Empty for kDelete.
-  // The Unix time from which the leader deletes the key, or zero for none. Zero for kDelete.
+  // Zero for none, and for kDelete. In a log, it is the slot time after which the leader deletes
+  // the key (replication/clock/slot_time.h). Clients send and receive Unix times.
   uint64_t expiry_time_ms = 0;
 
   bool HasExpiry() const { return expiry_time_ms != 0; }
@@ -90,6 +91,12 @@ inline bool AreMutationsValid(std::string_view mutations) {
   return reader.IsValid();
 }
 
+// Requires: `mutations` are those of one write or entry, which has an expiry time only if it is a
+// single put.
+inline bool HasExpiryTime(std::string_view mutations) {
+  return !mutations.empty() && LoadFixed<MutationHeader>(mutations.data()).flags != 0;
+}
+
 // Identifies one write of a native client across its retries. All zero for other writes.
 // A slot remembers every ID with a timestamp above its floor and refuses the others, so clock skew
 // can cause a refusal but never a duplicate.
@@ -111,6 +118,8 @@ inline constexpr size_t kMaxAbsorbedCount = 63;
 struct LogEntry {
   // Returns whether this is the first entry of its epoch.
   bool IsEpochStart() const { return type == EntryType::kWrite && mutations.empty(); }
+  // Returns whether a replica must anchor its slot clock before it appends the entry.
+  bool NeedsTimeStamp() const { return HasExpiryTime(mutations) || IsEpochStart(); }
   // Returns the epoch of the preceding entry, or zero if that is unknown. The first entry of an
   // epoch has it in place of a timestamp, unless release 0.2.0 has appended it.
   Epoch GetPreviousEpoch() const { return IsEpochStart() ? request.timestamp_ms : position.epoch; }

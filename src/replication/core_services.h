@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/clock/slot_clock_table.h"
 #include "replication/cluster_view.h"
 #include "replication/peer_table.h"
 #include "replication/poll_timer.h"
@@ -16,6 +17,8 @@ class OriginStore;
 // The clock, tables and queues of one core. None of them implements a rule of the protocol. The
 // components that do receive each other as constructor arguments, in the order of replicator.h.
 struct CoreServices {
+  SlotTimeStamp ReadSlotClock(SlotId slot) const { return clocks.ReadClock(slot, host.GetTime()); }
+
   const ReplicatorOptions& options;
   ReplicatorHost& host;
   PollTimer& poll_timer;
@@ -25,6 +28,8 @@ struct CoreServices {
   ReplicaSweeps& sweeps;
   ReportQueue& reports;
   OriginStore& origins;
+  SlotClockTable& clocks;
+  PeerClocks& peer_clocks;
 };
 
 }  // namespace slotkv::replication

@@ -8,10 +8,12 @@
 
 namespace slotkv::replication {
 
-// Returns whether `payload` is that of a well-formed entry with the fields in `header`.
-inline bool IsValidEntry(const MessageHeader& header, std::string_view payload) {
+// Returns whether `payload` is that of a well-formed entry with the fields in `message`.
+inline bool IsValidEntry(const AppendMessage& message, std::string_view payload) {
+  const MessageHeader& header = message.header;
   const size_t absorbed_bytes = header.absorbed_count * sizeof(protocol::RequestId);
-  return static_cast<size_t>(header.entry_type) < protocol::kEntryTypeCount &&
+  return message.stamp.IsValid() &&
+         static_cast<size_t>(header.entry_type) < protocol::kEntryTypeCount &&
          header.absorbed_count <= protocol::kMaxAbsorbedCount && absorbed_bytes <= payload.size() &&
          payload.size() - absorbed_bytes <= protocol::kMaxEntryBytes &&
          protocol::AreMutationsValid(payload.substr(absorbed_bytes));

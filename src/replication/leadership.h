@@ -7,6 +7,7 @@
 #include <span>
 
 #include "protocol/slot_map.h"
+#include "replication/clock/slot_time.h"
 #include "replication/single_writer.h"
 #include "replication/stream/progress.h"
 #include "replication/write/uncommitted_keys.h"
@@ -20,6 +21,8 @@ struct Adoption {
     Member member;
     LogPosition last;
     LogPosition committed;
+    SlotTimeStamp stamp;  // Dated at its arrival, on this node's clock.
+    uint64_t unix_time_ms = 0;
   };
 
   protocol::Configuration active;

@@ -101,7 +101,7 @@ bool MessageDispatcher::DispatchToFollower(Replica& replica, MessageType type, B
     case MessageType::kAppend: {
       const auto message = reader.ReadFixed<AppendMessage>();
       const std::string_view payload = reader.GetRemainder();
-      return !reader.IsValid() || !IsValidEntry(message.header, payload) ||
+      return !reader.IsValid() || !IsValidEntry(message, payload) ||
              follower_.HandleAppend(replica, message, payload);
     }
     case MessageType::kPlacementProbe: {
@@ -130,7 +130,8 @@ bool MessageDispatcher::DispatchToFollower(Replica& replica, MessageType type, B
       const auto chunk = reader.ReadFixed<CopyChunk>();
       const std::string_view payload = reader.GetRemainder();
       reader.ReadBytes(reader.ReadFixed<uint32_t>());
-      return !reader.IsValid() || !RequestTable::IsValidExport(reader.GetRemainder()) ||
+      return !reader.IsValid() || !chunk.stamp.IsValid() ||
+             !RequestTable::IsValidExport(reader.GetRemainder()) ||
              copy_receiver_.HandleCopyChunk(replica, chunk, payload);
     }
     case MessageType::kCacheFill: {
@@ -163,7 +164,9 @@ bool MessageDispatcher::DispatchToLeader(Replica& replica, Member sender, Messag
     }
     case MessageType::kSealReply: {
       const auto reply = reader.ReadFixed<SealReply>();
-      if (reader.IsValid()) reconfigurator_.HandleSealReply(replica, sender, reply);
+      if (reader.IsValid() && reply.stamp.IsValid()) {
+        reconfigurator_.HandleSealReply(replica, sender, reply);
+      }
       return true;
     }
     case MessageType::kPromise:
@@ -172,7 +175,7 @@ bool MessageDispatcher::DispatchToLeader(Replica& replica, Member sender, Messag
     case MessageType::kFetchReply: {
       const auto message = reader.ReadFixed<AppendMessage>();
       const std::string_view payload = reader.GetRemainder();
-      return !reader.IsValid() || !IsValidEntry(message.header, payload) ||
+      return !reader.IsValid() || !IsValidEntry(message, payload) ||
              reconfigurator_.HandleFetchReply(replica, sender, message, payload);
     }
     default:

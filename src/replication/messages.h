@@ -7,6 +7,7 @@
 
 #include "base/types.h"
 #include "protocol/mutation.h"
+#include "replication/clock/slot_time.h"
 #include "storage/space_usage.h"
 
 namespace slotkv::replication {
@@ -33,10 +34,11 @@ enum class MessageType : uint8_t {
   kInvalidateReply = 18,
   kRevoke = 19,   // From the leader.
   kRelease = 20,  // From a follower, which no longer reads under this grant or an earlier one.
-  // These three concern the sending core, not a slot. See stream_sender.h.
+  // These four concern the sending core, not a slot. See stream_sender.h.
   kStreamBlock = 21,     // StreamBlock, from the leader.
   kDurableRange = 22,    // StreamRange, from the follower.
   kCommittedRange = 23,  // StreamRange, from the leader.
+  kStampEcho = 24,       // StampEcho, from the follower.
 
   kRepairRequest = 30,      // RepairRequest, between the leader and a voter. See record_repairer.h.
   kRepairReply = 31,        // RepairReply.
@@ -99,6 +101,7 @@ struct AppendMessage {
   Sequence previous_sequence = 0;
   Epoch entry_epoch = 0;  // Zero for a probe, which has no entry.
   protocol::RequestId request;
+  SlotTimeStamp stamp;  // See LogEntry::NeedsTimeStamp().
 };
 
 // A probe that a learner answers only once it has reserved space for the slot.
@@ -119,7 +122,7 @@ struct CommitNotice {
 };
 
 // The payload is up to kMaxBlockEntryCount entries with consecutive indexes, each a
-// StreamEntryHeader and its payload.
+// StreamEntryHeader, any SlotTimeStamp, and its payload.
 struct StreamBlock {
   MessageHeader header;
   uint64_t first_index = 0;
@@ -130,7 +133,8 @@ inline constexpr size_t kMaxBlockEntryCount = 32;
 struct StreamEntryHeader {
   SlotId slot = 0;
   // From the sender's commit, which is of the same epoch, to `position`. Zero if that does not fit.
-  uint16_t commit_distance = 0;
+  uint16_t commit_distance : 15 = 0;
+  uint16_t has_stamp : 1 = 0;
   uint32_t payload_bytes : 24 = 0;
   uint32_t entry_type : 2 = 0;
   uint32_t absorbed_count : 6 = 0;
@@ -146,6 +150,14 @@ struct StreamRange {
   uint64_t credit_bytes = 0;  // Of kDurableRange: the limit on uncommitted entries, or 0 for none.
 };
 
+// Tells the leader that it has sent a stamp before any later pause. See PeerClocks.
+struct StampEcho {
+  MessageHeader header;
+  Incarnation leader = 0;
+  Instant stamp_time;    // The stamp's `monotonic_time`.
+  Instant arrival_time;  // On the follower's clock.
+};
+
 struct SealReply {
   MessageHeader header;
   LogPosition last;
@@ -154,6 +166,8 @@ struct SealReply {
   // See lease_handover.h. Only the leader of the active configuration passes a lease.
   uint64_t passed_lease_ns = 0;   // For how long the receiver may serve reads at `committed`.
   uint64_t earlier_lease_ns = 0;  // For how long an earlier pending leader may.
+  SlotTimeStamp stamp;
+  uint64_t unix_time_ms = 0;
 };
 
 struct HolderRequest {
@@ -173,6 +187,7 @@ struct CopyChunk {
   uint64_t copy_id = 0;  // Increases with each copy that a leader starts.
   uint64_t chunk_index = 0;
   LogPosition committed;  // For kCopyEnd: the position that the copy reflects.
+  SlotTimeStamp stamp;    // For kCopyEnd.
 };
 
 // Answers a chunk with kEndOfBatchFlag, or kCopyEnd once the copy is installed.
@@ -187,12 +202,13 @@ struct CopyReply {
 struct ReadLeaseMessage {
   MessageHeader header;
   uint64_t lease_id = 0;
-  uint64_t grant_id = 0;  // kLeaseReply: the leader's Unix time in ms.
+  uint64_t grant_id = 0;
   // kLeaseRequest: the follower's count of such requests. kGrantReply: no later entry has
   // committed. kInvalidate: the last entry to invalidate.
   Sequence sequence = 0;
   // The follower's, which tells it the IDs of its own process from those of an earlier one.
   Incarnation incarnation = 0;
+  Instant reply_time;  // Of kLeaseReply, on the leader's clock.
 };
 
 // A reply repeats its request, with the sender's highest map version as the epoch.
@@ -227,6 +243,6 @@ struct FollowerLog {
   Sequence offered_sequence = 0;  // Zero without an offer.
 };
 
-static_assert(sizeof(MessageHeader) == 16 && sizeof(AppendMessage) == 64);
+static_assert(sizeof(MessageHeader) == 16 && sizeof(AppendMessage) == 80);
 
 }  // namespace slotkv::replication

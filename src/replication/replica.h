@@ -118,6 +118,10 @@ class alignas(kCacheLineBytes) Replica {
   // These describe the latest configuration, active or pending. Other epochs' messages are ignored.
   Epoch GetEpoch() const { return epoch_; }
   Member GetLeader() const { return leader_; }
+  // The same, from the first cache line. Requires: not IsLeader().
+  Member GetFollowedLeader() const {
+    return {static_cast<NodeId>(packed_leader_), packed_leader_ >> 16};
+  }
   Peer* GetLeaderPeer() const { return leader_peer_; }  // Null if the leader is on this node.
   bool HasLeaderPeer() const { return has_leader_peer_; }
   bool IsLeader() const { return is_leader_; }

@@ -36,6 +36,7 @@ void Replicator::AddRecoveredSlots(const storage::RecoveryReport& report) {
         request_table_.CreateHistory(RepairTimestamp(report.forgotten_timestamp_ms, time_ms)));
     if (replicas_.FindReplica(slot)->partition.IsDamaged(slot)) OnDamage(slot);
   }
+  clock_updater_.RestoreClocks(report.clocks);
   for (const auto& [slot, type, request] : report.recent_requests) {
     if (Replica* const replica = replicas_.FindReplica(slot)) {
       replica->RecordRequest(request_table_,
@@ -59,7 +60,7 @@ bool Replicator::HandleMessage(const io::PeerSender& sender, std::string_view me
   if (message.size() < sizeof(MessageHeader)) return true;
   const auto header = LoadFixed<MessageHeader>(message.data());
   leaderless_sessions_.RecordMessage(sender.member);
-  if (header.type >= MessageType::kStreamBlock && header.type <= MessageType::kCommittedRange) {
+  if (header.type >= MessageType::kStreamBlock && header.type <= MessageType::kStampEcho) {
     return HandleStreamMessage(sender, header.type, message);
   }
   if (header.type >= MessageType::kLeaseRequest && header.type <= MessageType::kRelease) {
@@ -103,6 +104,10 @@ bool Replicator::HandleStreamMessage(const io::PeerSender& sender, MessageType t
   if (type == MessageType::kStreamBlock) {
     return stream_receiver_.HandleBlock(peer, sender.member, message);
   }
+  if (type == MessageType::kStampEcho) {
+    stream_sender_.HandleStampEcho(sender.member, ByteReader(message).ReadFixed<StampEcho>());
+    return true;
+  }
   if (message.size() < sizeof(StreamRange)) return true;
   const auto range = LoadFixed<StreamRange>(message.data());
   if (type == MessageType::kDurableRange) {
@@ -140,6 +145,7 @@ void Replicator::Poll() {
   stream_sender_.Poll(now);
   transfers_.Poll(now);
   expiry_sweeper_.Poll(now);
+  clock_updater_.Poll(now);
   if (cluster_.HasMap()) pressure_exchange_.Update();
   origins_.Poll(now);
   reports_.SubmitIfDue(now);

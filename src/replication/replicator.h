@@ -3,6 +3,7 @@
 #include <memory>
 #include <string_view>
 
+#include "replication/clock/slot_clock_updater.h"
 #include "replication/core_services.h"
 #include "replication/lease/grantee.h"
 #include "replication/lease/grantor.h"
@@ -72,8 +73,7 @@ class Replicator final : public WriteSink,
   const ReplicatorOptions& GetOptions() const { return options_; }
   const Replica* FindReplica(SlotId slot) const { return replicas_.FindReplica(slot); }
   protocol::HealthReport AssessCoreHealth() const { return voter_health_.AssessCoreHealth(); }
-  // Threads: any, for all four.
-  const ClusterClock& GetClusterClock() const { return leases_.GetClusterClock(); }
+  // Threads: any, for all three.
   uint64_t GetLeaderlessSessionCount() const { return leaderless_sessions_.GetSessionCount(); }
   uint64_t GetDamagedReplicaCount() const { return damaged_replica_count_.Get(); }
   uint64_t GetExpiredKeyCount() const { return expiry_sweeper_.GetExpiredKeyCount(); }
@@ -120,7 +120,7 @@ class Replicator final : public WriteSink,
   }
 
  private:
-  // Requires: `type` is from kStreamBlock to kCommittedRange.
+  // Requires: `type` is from kStreamBlock to kStampEcho.
   bool HandleStreamMessage(const io::PeerSender& sender, MessageType type,
                            std::string_view message);
   void AdvanceLog(Replica& replica);
@@ -137,11 +137,21 @@ class Replicator final : public WriteSink,
   ReplicaTable replicas_{options_.partitions, options_.replica_memory};
   ReplicaSweeps sweeps_{poll_timer_};
   ReportQueue reports_{host_, poll_timer_};
-  const CoreServices core_{options_, host_,   poll_timer_, cluster_, replicas_,
-                           peers_,   sweeps_, reports_,    origins_};
+  const CoreServices core_{options_,
+                           host_,
+                           poll_timer_,
+                           cluster_,
+                           replicas_,
+                           peers_,
+                           sweeps_,
+                           reports_,
+                           origins_,
+                           read_gate_.GetSlotClocks(),
+                           leases_.GetPeerClocks()};
   OriginStore origins_{core_};
 
   // Each component calls only those above it.
+  SlotClockUpdater clock_updater_{core_};
   RequestTable request_table_{options_.request_table_bytes};
   SpaceReservations learner_space_{core_};
   VoterHealth voter_health_{core_, leases_};
@@ -152,7 +162,7 @@ class Replicator final : public WriteSink,
   GrantHolder grant_holder_{core_, read_gate_.GetFollowerGate()};
   Grantor grantor_{core_, read_gate_.GetFollowerGate()};
   FollowerAdmission follower_admission_{core_, learner_space_, voter_health_, disposal_};
-  LocalLog local_log_{core_, request_table_, outcomes_, follower_admission_};
+  LocalLog local_log_{core_, request_table_, outcomes_, follower_admission_, clock_updater_};
   FollowerCommitter follower_committer_{core_, leases_, local_log_};
   LeaderlessSessions leaderless_sessions_{core_, leases_, read_gate_.GetFollowerGate(),
                                           follower_committer_};
@@ -164,20 +174,21 @@ class Replicator final : public WriteSink,
   Instant forgotten_retry_expiry_ = Instant::min();
   SuccessorWarmer successor_warmer_{core_, local_log_};
   TransferQueue transfers_{core_, request_table_, successor_warmer_};
-  LogSender log_sender_{core_, stream_sender_, committer_, transfers_, append_times_};
+  LogSender log_sender_{core_,      stream_sender_, committer_,
+                        transfers_, append_times_,  clock_updater_};
   WriteAdmission write_admission_{core_,          read_gate_, request_table_, voter_health_,
-                                  stream_sender_, transfers_, log_sender_};
+                                  stream_sender_, transfers_, log_sender_,    clock_updater_};
   ExpirySweeper expiry_sweeper_{core_, read_gate_, write_admission_};
   SlotTaskRunner slot_tasks_{core_, read_gate_, write_admission_};
   RecordRepairer record_repairer_{core_, write_admission_};
   Follower follower_{core_, disposal_, local_log_};
-  CopyReceiver copy_receiver_{core_,     request_table_,      learner_space_,
-                              disposal_, follower_admission_, local_log_,
-                              transfers_};
+  CopyReceiver copy_receiver_{core_,      request_table_,      learner_space_,
+                              disposal_,  follower_admission_, local_log_,
+                              transfers_, clock_updater_};
   LeaseHandover handover_{core_, leases_, read_gate_, local_log_};
   SealResponder seal_responder_{core_, leases_, write_admission_, handover_};
-  Reconfigurator reconfigurator_{core_,       outcomes_, local_log_,     committer_,
-                                 log_sender_, handover_, seal_responder_};
+  Reconfigurator reconfigurator_{core_,       outcomes_, local_log_,      committer_,
+                                 log_sender_, handover_, seal_responder_, clock_updater_};
   MapApplier map_applier_{core_,           read_gate_,      cluster_,         learner_space_,
                           outcomes_,       disposal_,       grantor_,         successor_warmer_,
                           transfers_,      log_sender_,     write_admission_, handover_,

@@ -8,7 +8,6 @@
 #include "base/types.h"
 #include "io/peer/peer_transport.h"
 #include "protocol/slot_report.h"
-#include "replication/lease/cluster_clock.h"
 
 namespace slotkv::replication {
 
@@ -18,14 +17,10 @@ class ReplicatorHost {
   virtual ~ReplicatorHost() = default;
 
   virtual Instant GetTime() const = 0;
-  // These two read the ClusterClock.
+  // See UnixTimeEstimator.
   virtual uint64_t GetUnixTimeMs() const = 0;
-  virtual ClusterClock::Reading ReadClusterClock() const {
-    const uint64_t time_ms = GetUnixTimeMs();
-    return {time_ms, time_ms, {}, ClusterClock::State::kVerified};
-  }
-  // Returns whether the ClusterClock is confirmed for a write of `arrival_time`. Otherwise asks the
-  // other `voters` of its slot, and calls Replicator::OnClockConfirmed() for each reply.
+  // Returns whether one of `voters` has sent its monotonic time since `arrival_time`, which shows
+  // an earlier pause. Otherwise asks them, and calls Replicator::OnClockConfirmed() for each reply.
   virtual bool ConfirmClock(std::span<const NodeId> /*voters*/, Instant /*arrival_time*/) {
     return true;
   }

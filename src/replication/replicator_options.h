@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/arena.h"
+#include "base/boot_id.h"
 #include "base/types.h"
 #include "storage/partition.h"
 #include "storage/read/reader.h"
@@ -32,6 +33,7 @@ struct ReplicatorOptions {
   // to catch up later.
   size_t link_window_bytes = kMiB;
   std::shared_ptr<Arena> replica_memory;  // See ReplicaTable.
+  BootId boot_id = 0;                     // Of ReplicatorHost::GetTime().
 };
 
 }  // namespace slotkv::replication

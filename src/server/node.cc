@@ -185,7 +185,8 @@ class WiredNode final : public Node,
                                              .request_table_bytes = budget_.request_table_bytes,
                                              .resend_guard_bytes = budget_.resend_guard_bytes,
                                              .link_window_bytes = budget_.link_window_bytes,
-                                             .replica_memory = replica_memory};
+                                             .replica_memory = replica_memory,
+                                             .boot_id = environment_.boot_id};
       options.partitions.resize(identity_.partition_count);
       for (size_t index = options.core; index < identity_.partition_count; index += core_count) {
         options.partitions[index] = &store_->GetPartition(index);
@@ -259,7 +260,8 @@ class WiredNode final : public Node,
     std::vector<const replication::Replicator*> replicators;
     replicators.reserve(cores_.size());
     for (const auto& core : cores_) replicators.push_back(&core->GetReplicator());
-    replication_monitor_.emplace(environment_.control_loop, environment_.loops, replicators);
+    replication_monitor_.emplace(environment_.control_loop, environment_.loops, replicators,
+                                 leases_.GetUnixTimeEstimator());
     health_monitor_.emplace(environment_.control_loop, environment_.loops, replicators, *store_);
   }
 
@@ -344,7 +346,6 @@ class WiredNode final : public Node,
   void OnFatalError(const absl::Status& status) override { Exit(status); }
 
   void RequestConfirmation() override { agent_->RequestConfirmation(); }
-  void RequestClockConfirmation() override { agent_->RequestClockConfirmation(); }
 
   void ExecuteAdminRequest(const std::string& request,
                            Callback<void(absl::StatusOr<std::string>)> on_done) override {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/boot_id.h"
 #include "control/metadata/map_file.h"
 #include "control/metadata/metadata_store.h"
 #include "frontend/auth/access_policy.h"
@@ -70,6 +71,7 @@ struct NodeEnvironment {
   Callback<void(const absl::Status&)> on_exit;
   // Simulations wrap the network, to inject faults into single messages.
   std::function<decltype(io::PeerNetwork::Create)> create_peer_network = io::PeerNetwork::Create;
+  BootId boot_id = GetBootId();  // Of the loops' clock.
 };
 
 // Each implies the one before it.

@@ -7,22 +7,26 @@ namespace {
 
 constexpr size_t kSlotsPerTask = 128;
 static_assert(kSlotCount % kSlotsPerTask == 0);
+constexpr std::chrono::seconds kWallClockTolerance{1};
 constexpr Duration kClockLogInterval = std::chrono::minutes(1);
 
 }  // namespace
 
 ReplicationMonitor::ReplicationMonitor(
     io::EventLoop& control_loop, const std::vector<io::EventLoop*>& loops,
-    const std::vector<const replication::Replicator*>& replicators)
-    : control_loop_(control_loop) {
+    const std::vector<const replication::Replicator*>& replicators,
+    const replication::UnixTimeEstimator& unix_time)
+    : control_loop_(control_loop), unix_time_(unix_time) {
   for (size_t index = 0; index < loops.size(); ++index) {
     cores_.push_back({*loops[index], *replicators[index]});
   }
 }
 
-Duration ReplicationMonitor::GetWallClockError() const {
-  const Duration error = cores_.front().replicator.GetClusterClock().ReadTime(control_loop_).error;
-  return std::chrono::abs(error) > replication::kWallClockTolerance ? error : Duration::zero();
+std::chrono::milliseconds ReplicationMonitor::GetWallClockError() const {
+  const uint64_t own_time_ms = control_loop_.GetUnixTimeMs();
+  const std::chrono::milliseconds error(
+      own_time_ms - unix_time_.GetUnixTimeMs(own_time_ms, control_loop_.GetTime()));
+  return std::chrono::abs(error) > kWallClockTolerance ? error : std::chrono::milliseconds::zero();
 }
 
 void ReplicationMonitor::LogWallClockError() {
@@ -52,7 +56,7 @@ void ReplicationMonitor::Update(uint64_t change_count) {
 }
 
 ReplicationStatistics ReplicationMonitor::GetStatistics() const {
-  ReplicationStatistics statistics{.has_wrong_clock = GetWallClockError() == Duration{} ? 0U : 1U};
+  ReplicationStatistics statistics{.has_wrong_clock = GetWallClockError().count() == 0 ? 0U : 1U};
   for (const CoreState& core : cores_) {
     statistics.voter_lag_entries += core.lag.voter_entries;
     statistics.learner_lag_entries += core.lag.learner_entries;

@@ -14,7 +14,8 @@ class ReplicationMonitor {
  public:
   // `replicators` has one element per element of `loops`.
   ReplicationMonitor(io::EventLoop& control_loop, const std::vector<io::EventLoop*>& loops,
-                     const std::vector<const replication::Replicator*>& replicators);
+                     const std::vector<const replication::Replicator*>& replicators,
+                     const replication::UnixTimeEstimator& unix_time);
 
   // Logs any error of the wall clock. Starts a measurement, unless `change_count` is as before and
   // no follower was behind then.
@@ -36,12 +37,13 @@ class ReplicationMonitor {
     Lag lag;
   };
 
-  Duration GetWallClockError() const;
+  std::chrono::milliseconds GetWallClockError() const;
   void LogWallClockError();
   // Adds the slots from `first_slot` on to `lag`. Threads: the loop of `core`.
   static void MeasureSlots(CoreState& core, size_t first_slot, Lag lag);
 
   io::EventLoop& control_loop_;
+  const replication::UnixTimeEstimator& unix_time_;
   std::vector<CoreState> cores_;
   Instant next_clock_log_time_ = Instant::min();  // The minimum while the wall clock is right.
 };

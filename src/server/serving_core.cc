@@ -8,7 +8,7 @@ namespace slotkv::server {
 namespace {
 
 constexpr Duration kMinClockRequestInterval = std::chrono::microseconds(100);
-// A request can be lost, and a reply confirms nothing just after a start or a pause.
+// A request can be lost.
 constexpr Duration kClockRequestTimeout = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -19,7 +19,7 @@ ServingCore::ServingCore(const replication::ReplicatorOptions& options, io::Even
                          const std::atomic<MapVersion>& published_map_version,
                          CoreListener& listener)
     : loop_(loop),
-      clock_(leases.GetClusterClock()),
+      unix_time_(leases.GetUnixTimeEstimator()),
       transport_(transport),
       listener_(listener),
       partitions_(options.partitions),
@@ -75,10 +75,6 @@ void ServingCore::FinishRecovery(size_t partition_index,
 bool ServingCore::ConfirmClock(std::span<const NodeId> voters, Instant arrival_time) {
   if (confirmations_.IsClockConfirmed(voters, arrival_time)) return true;
   const Instant now = loop_.GetTime();
-  // The heartbeats of a quorum confirm in place of a silent voter.
-  if (now - std::max(arrival_time, heartbeat_request_time_) >= kClockRequestTimeout) {
-    RequestHeartbeats(now);
-  }
   for (const NodeId node : voters) {
     if (clock_request_times_[node] > std::max(arrival_time, now - kClockRequestTimeout)) continue;
     queued_clock_voters_.insert(node);
@@ -91,21 +87,10 @@ bool ServingCore::ConfirmClock(std::span<const NodeId> voters, Instant arrival_t
 void ServingCore::SendClockRequests() {
   const Instant now = loop_.GetTime();
   next_clock_request_time_ = now + kMinClockRequestInterval;
-  bool needs_heartbeats = false;
   for (const NodeId node : std::exchange(queued_clock_voters_, {})) {
     clock_request_times_[node] = now;
-    if (clock_.CanSlotVotersConfirm()) {
-      confirmations_.SendConfirmationRequest(node, now);
-    } else {
-      needs_heartbeats = true;
-    }
+    confirmations_.SendConfirmationRequest(node, now);
   }
-  if (needs_heartbeats) RequestHeartbeats(now);
-}
-
-void ServingCore::RequestHeartbeats(Instant now) {
-  heartbeat_request_time_ = now;
-  loop_.Post(kControlLoop, [this] { listener_.RequestClockConfirmation(); });
 }
 
 void ServingCore::SchedulePoll(Instant time) {

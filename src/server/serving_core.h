@@ -21,7 +21,6 @@ class CoreListener {
   virtual void OnCoreAppliedMap(LoopIndex core, MapVersion version) = 0;
   virtual void RequestMap(MapVersion version, NodeId source) = 0;
   virtual void SubmitReports(std::vector<protocol::SlotReport> reports) = 0;
-  virtual void RequestClockConfirmation() = 0;
   virtual void Exit(const absl::Status& status) = 0;
 };
 
@@ -48,13 +47,9 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   void FinishRecovery(size_t partition_index, absl::StatusOr<storage::RecoveryReport> report);
   void ContinueMapApplication();
   void SendClockRequests();
-  void RequestHeartbeats(Instant now);
 
   Instant GetTime() const override { return loop_.GetTime(); }
-  uint64_t GetUnixTimeMs() const override { return clock_.ReadTime(loop_).unix_time_ms; }
-  replication::ClusterClock::Reading ReadClusterClock() const override {
-    return clock_.ReadTime(loop_);
-  }
+  uint64_t GetUnixTimeMs() const override { return unix_time_.GetUnixTimeMs(loop_); }
   bool ConfirmClock(std::span<const NodeId> voters, Instant arrival_time) override;
   void SchedulePoll(Instant time) override;
   Duration GetBatchInterval() override { return loop_.GetScheduler().GetBatchInterval(); }
@@ -84,7 +79,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   std::optional<std::string> FindPeerAddress(NodeId node) override;
 
   io::EventLoop& loop_;
-  const replication::ClusterClock& clock_;
+  const replication::UnixTimeEstimator& unix_time_;
   io::PeerTransport& transport_;
   CoreListener& listener_;
   std::vector<storage::Partition*> partitions_;
@@ -98,7 +93,6 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   std::map<NodeId, Instant> clock_request_times_;  // Of the last request to each voter.
   std::set<NodeId> queued_clock_voters_;
   Instant next_clock_request_time_;
-  Instant heartbeat_request_time_;
   std::unique_ptr<io::Timer> clock_request_timer_;
 };
 

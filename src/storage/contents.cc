@@ -33,7 +33,7 @@ size_t Contents::GetMemoryBytes(size_t partition_count) {
 
 bool Contents::ApplyRecord(TableId table, ReplicaGeneration generation,
                            const protocol::Mutation& mutation, Location location,
-                           CachePriority priority, Instant write_time) {
+                           CachePriority priority, uint64_t expired_by_ms) {
   const SegmentIndex segment = context_.geometry.GetSegmentIndex(location.offset);
   const FooterEntry entry = MakeFooterEntry(table.slot, generation, mutation, segment, location);
   if (entry.IsTombstone()) {
@@ -43,11 +43,7 @@ bool Contents::ApplyRecord(TableId table, ReplicaGeneration generation,
     // For an absent key, an earlier tombstone covers any versions that remain on disk.
     if (!Erase(table, entry.GetKey())) return false;
     segments_.AddLogFooterEntry(segment, entry);
-    if (expiry_time_ms == 0) return true;
-    const Instant now = context_.loop.GetTime();
-    const auto age = std::chrono::floor<std::chrono::milliseconds>(
-        now - (write_time == Instant::max() ? now : write_time));
-    return expiry_time_ms + age.count() > context_.loop.GetUnixTimeMs();
+    return expiry_time_ms == 0 || expiry_time_ms > expired_by_ms;
   }
   location.has_expiry = mutation.HasExpiry();
   Set(table, entry.GetKey(), location, mutation.value, priority);

@@ -18,9 +18,9 @@ class Contents {
   static size_t GetMemoryBytes(size_t partition_count);
 
   // Applies the record at `location`, in an unsealed log segment, and lists it in that segment's
-  // footer. Returns whether it deleted a key that existed and had not expired by `write_time`.
+  // footer. Returns whether it deleted a key that existed and had not expired by `expired_by_ms`.
   bool ApplyRecord(TableId table, ReplicaGeneration generation, const protocol::Mutation& mutation,
-                   Location location, CachePriority priority, Instant write_time = Instant::max());
+                   Location location, CachePriority priority, uint64_t expired_by_ms = 0);
   // Returns the footer entry of the record at `location`, in the log segment `segment`.
   FooterEntry MakeFooterEntry(SlotId slot, ReplicaGeneration generation,
                               const protocol::Mutation& mutation, SegmentIndex segment,

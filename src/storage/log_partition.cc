@@ -133,7 +133,8 @@ void LogPartition::Prefetch(SlotId slot, PrefetchStage stage) const {
   }
 }
 
-uint32_t LogPartition::CommitNextEntry(SlotId slot, CachePriority priority, Instant write_time) {
+uint32_t LogPartition::CommitNextEntry(SlotId slot, CachePriority priority,
+                                       uint64_t expired_by_ms) {
   SlotState& state = slots_.GetOrCreate(slot);
   SLOTKV_CHECK(state.durable_count > 0, "slot {} has no durable entry after sequence {}", slot,
                state.committed.sequence);
@@ -149,8 +150,8 @@ uint32_t LogPartition::CommitNextEntry(SlotId slot, CachePriority priority, Inst
          offset < frame.offset + frame.size && !reader.IsAtEnd();) {
       const protocol::Mutation mutation = protocol::ReadMutation(reader);
       const Location location{offset, GetRecordSize(mutation)};
-      deleted_count +=
-          contents_.ApplyRecord({slot}, state.generation, mutation, location, priority, write_time);
+      deleted_count += contents_.ApplyRecord({slot}, state.generation, mutation, location, priority,
+                                             expired_by_ms);
       offset += location.size;
     }
   }

@@ -189,11 +189,11 @@ class Partition {
   virtual void Prefetch(SlotId slot, PrefetchStage stage) const = 0;
 
   // Applies the first uncommitted entry to the index, atomically for readers, and returns how many
-  // keys it deleted that had not expired by `write_time`, whose default stands for now. The commit
+  // keys it deleted that had no expiry time up to `expired_by_ms`. The commit
   // becomes durable within about 100 ms.
   // Requires: committed.sequence < durable_sequence.
   virtual uint32_t CommitNextEntry(SlotId slot, CachePriority priority,
-                                   Instant write_time = Instant::max()) = 0;
+                                   uint64_t expired_by_ms = 0) = 0;
 
   // Reads consecutive committed entries from `first_sequence` on: at least one, and about
   // `max_bytes` at most. They are valid during `on_done`. It gets none if the first is no longer

@@ -20,7 +20,6 @@ import slotkv
 from harness.bulk import ArrayFiles
 from harness.dump import read_dump
 from harness.programs import TIMEOUT_SECONDS
-from wall_clock import NEVER, WallClockMonitor
 
 KEY_PREFIX = "recorded:"
 # Half of the keys exceed the 16 bytes that the index stores inline. The first four share a slot.
@@ -32,6 +31,9 @@ COLD_KEY_PREFIX = "cold:"
 COLD_KEYS = [f"{COLD_KEY_PREFIX}{index}{'-' * 20 * (index % 2)}" for index in range(1500)]
 TIMES_TO_LIVE_MS = (5, 50, 500, 5000)
 CLOCK_TOLERANCE_MS = 2
+# A change of leader delays expiry by one message, and a restart of all replicas by up to 150 ms.
+MAX_LOST_TIME_MS = 500
+NEVER = 2**63 - 1
 REFUSALS = ("MOVED", "TRYAGAIN", "CLUSTERDOWN")
 
 
@@ -75,7 +77,6 @@ class ClientWorkload:
         self._value_ids = itertools.count(1)
         self._last_value_ids = {}  # By key; a likely operand of a successful comparison.
         self._operations = []
-        self._wall_clock = WallClockMonitor()
         self._is_stopping = threading.Event()
         self._executor = concurrent.futures.ThreadPoolExecutor(32)
         self._futures = []
@@ -113,7 +114,6 @@ class ClientWorkload:
         self._read_rows("final", self._table, ROW_IDS)
         path = self._output_directory / "history.jsonl"
         path.write_text("".join(json.dumps(operation) + "\n" for operation in self._operations))
-        self._wall_clock.adjust_history(path)
         counts = collections.Counter((operation["client"], operation["outcome"])
                                      for operation in self._operations)
         print(", ".join(f"{client} {outcome}: {count}"
@@ -189,7 +189,7 @@ class ClientWorkload:
                     arguments["keep_ttl"] = options["keeps_expiry"] = True
             yield operation, arguments
             if ttl_ms:
-                latest_time = time.monotonic_ns() + (ttl_ms + CLOCK_TOLERANCE_MS) * 10**6
+                latest_time = time.monotonic_ns() + (ttl_ms + MAX_LOST_TIME_MS) * 10**6
                 options["expires"] = [operation["start"] + (ttl_ms - CLOCK_TOLERANCE_MS) * 10**6,
                                       latest_time if operation["outcome"] == "ok" else NEVER]
 

@@ -7,7 +7,6 @@ import json
 import time
 
 from harness.programs import finish_process, format_flags
-from wall_clock import WallClockMonitor
 
 CHECK_TIMEOUT_SECONDS = 1800
 MIN_OVERLAP_NS = 100_000_000
@@ -32,7 +31,6 @@ class Recorder:
         self.client_kinds = ["native", "resp", "frozen", "reader", "conditional", "follower"]
         self._programs = programs
         self._history_path = history_path
-        self._wall_clock = WallClockMonitor()
         self._process = programs.start_process(
             "slotkv-record", *format_flags(history=history_path, **settings)
         )
@@ -52,7 +50,6 @@ class Recorder:
 
     def check_history(self):
         """Fails unless each key is linearizable and native clients saw errors only in outages."""
-        self._wall_clock.adjust_history(self._history_path)
         self._summarize_history()
         result = self._programs.run_command(
             "slotkv-check", self._history_path, timeout_seconds=CHECK_TIMEOUT_SECONDS

@@ -18,6 +18,8 @@ namespace {
 constexpr std::array kTypeNames = {"get", "put", "delete", "expire"};
 constexpr std::array kOutcomeNames = {"ok", "failed", "unknown"};
 constexpr uint64_t kInvalidValueId = UINT64_MAX;
+// A change of leader delays expiry by one message, and a restart of all replicas by up to 150 ms.
+constexpr int64_t kMaxLostTimeNs = 500'000'000;
 
 int64_t GetTime() {
   return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
@@ -35,6 +37,7 @@ nlohmann::json DescribeOptions(const Operation& operation, int64_t end_time) {
   checker::SetExpiryWindow(
       operation.start_time,
       operation.outcome == Outcome::kOk ? std::optional(end_time) : std::nullopt, options);
+  if (options.expiry && operation.outcome == Outcome::kOk) options.expiry->latest += kMaxLostTimeNs;
   return checker::FormatOptions(options, operation.outcome,
                                 [](uint64_t value_id) { return nlohmann::ordered_json(value_id); });
 }

@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "base/instrumentation.h"
-#include "control/membership/clock_voters.h"
 #include "control/placement/slot_rules.h"
 
 namespace slotkv::control {
@@ -22,8 +21,6 @@ constexpr Duration kMaxRoundGap = kHeartbeatInterval * 5 / 2;
 constexpr Duration kConnectionGracePeriod = 400ms;
 constexpr Duration kControllerWatchDuration = 5s;
 constexpr Duration kMinConfirmationInterval = 100us;
-// For each peer. It limits the control loop to 5,000 such heartbeats per second.
-constexpr Duration kMinClockConfirmationInterval = 200us;
 constexpr Duration kMaxConfirmationAge = 1s;  // Of the map.
 // Once etcd is available, a silent node is marked down within this time.
 constexpr Duration kMaxMarkingDelay = 3s;
@@ -123,9 +120,7 @@ PeerMonitor::PeerMonitor(Member self, const AgentContext& context, MapPointer st
       observation_start_time_(last_round_time_),
       controller_watch_start_time_(last_round_time_),
       last_confirmation_time_(last_round_time_),
-      confirmation_timer_(loop_.CreateTimer([this] { SendConfirmationRound(); })),
-      next_clock_confirmation_time_(last_round_time_),
-      clock_confirmation_timer_(loop_.CreateTimer([this] { SendClockConfirmationRound(); })) {}
+      confirmation_timer_(loop_.CreateTimer([this] { SendConfirmationRound(); })) {}
 
 void PeerMonitor::SetMap(MapPointer map) {
   const MapPointer previous_map = std::exchange(map_, std::move(map));
@@ -145,9 +140,11 @@ void PeerMonitor::SetMap(MapPointer map) {
   }
   data_nodes_ = DataNodes(*map_);
   const absl::btree_map<NodeId, bool> permanent_peers = FindPeers(*map_, data_nodes_, self_);
-  std::vector<NodeId> peer_nodes;
-  for (const auto& [node, is_follower] : permanent_peers) peer_nodes.push_back(node);
-  SetClockVoters(*map_, data_nodes_, self_.node, peer_nodes, leases_.GetClusterClock());
+  std::vector<NodeId> live_peers;
+  for (const auto& [node, is_follower] : permanent_peers) {
+    if (!IsMarkedDown(node)) live_peers.push_back(node);
+  }
+  leases_.GetPeerClocks().SetLivePeers(live_peers);
   absl::erase_if(peers_, [&](const auto& entry) {
     return !map_->IsCurrent({entry.first, entry.second.incarnation}) ||
            (!permanent_peers.contains(entry.first) && entry.first != map_->controller.node);
@@ -203,10 +200,6 @@ void PeerMonitor::SendHeartbeats() {
     peer.link_quality.RecordRound(HasJustAnswered(peer));
     SendHeartbeat(node, peer, HeartbeatKind::kPeriodic);
   }
-  for (const NodeId node : leases_.GetClusterClock().ListVotersToPoll(round_index_, now)) {
-    Peer voter;
-    SendHeartbeat(node, voter, HeartbeatKind::kProbe);
-  }
 }
 
 void PeerMonitor::ProbePeer(NodeId node) {
@@ -228,26 +221,13 @@ void PeerMonitor::SendConfirmationRound() {
   }
 }
 
-void PeerMonitor::RequestClockConfirmation() {
-  const Duration delay = next_clock_confirmation_time_ - loop_.GetTime();
-  clock_confirmation_timer_->StartIfInactive(std::max<Duration>(delay, 1ns));
-}
-
-void PeerMonitor::SendClockConfirmationRound() {
-  next_clock_confirmation_time_ = loop_.GetTime();
-  for (auto& [node, peer] : peers_) {
-    if (!peer.is_permanent || !data_nodes_.HasVoterOrTarget(node)) continue;
-    // The requests would otherwise accumulate on the link to a paused peer.
-    if (HasJustAnswered(peer)) SendHeartbeat(node, peer, HeartbeatKind::kProbe);
-    next_clock_confirmation_time_ += kMinClockConfirmationInterval;
-  }
-}
-
-void PeerMonitor::RecordClockSample(Member sender, const Heartbeat& answer) {
-  const replication::ClusterClock::Sample sample{sender.incarnation, answer.echo_time,
-                                                 answer.send_time, answer.unix_time_ms};
-  leases_.GetClusterClock().RecordSample(sender.node, sample, loop_.GetUnixTimeMs(),
-                                         loop_.GetTime());
+void PeerMonitor::RecordClocks(Member sender, const Heartbeat& heartbeat, bool is_answer) {
+  const replication::ClockSample sample{heartbeat.echo_time, heartbeat.send_time, loop_.GetTime()};
+  replication::PeerClocks& clocks = leases_.GetPeerClocks();
+  if (!is_answer) return clocks.DetectPause(sender, sample.peer_time, sample.reply_time);
+  clocks.RecordSample(sender, sample);
+  leases_.GetUnixTimeEstimator().RecordSample(sender.node, sample, heartbeat.unix_time_ms,
+                                              loop_.GetUnixTimeMs());
 }
 
 void PeerMonitor::SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind) {
@@ -263,6 +243,7 @@ void PeerMonitor::SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind) {
                       .loss_count = peer.link_quality.GetLossCount(),
                       .hears_second_witness = hears_second_witness_,
                       .is_witness = is_witness_};
+  leases_.GetPeerClocks().RecordTick(heartbeat.send_time);
   if (echo_time) {
     leases_.RecordSupportGiven(node, heartbeat.send_time);
     heartbeat.echo_incarnation = peer.incarnation;
@@ -283,11 +264,12 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
   if (entry == peers_.end() || entry->second.incarnation != sender.incarnation) {
     const protocol::NodeInfo* const info = map_->FindNode(sender.node);
     const bool is_superseded = info != nullptr && info->incarnation > sender.incarnation;
-    if (is_answer && map_->IsCurrent(sender)) RecordClockSample(sender, heartbeat);
     if (is_superseded || heartbeat.kind == HeartbeatKind::kReply) return;
     Peer peer{.incarnation = sender.incarnation, .unanswered_time = heartbeat.send_time};
     return SendHeartbeat(sender.node, peer, HeartbeatKind::kReply);
   }
+  // It precedes the renewal of the lease, which lets the cores delete expired keys.
+  RecordClocks(sender, heartbeat, is_answer);
   Peer& peer = entry->second;
   peer.hears_controller = heartbeat.hears_controller;
   peer.is_witness = heartbeat.is_witness;
@@ -303,9 +285,7 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
         heartbeat.map_version >= map_->version) {
       shared_map_ = map_;
     }
-    leases_.RecordUnixTime(sender.node, heartbeat.unix_time_ms, heartbeat.echo_time);
     leases_.RecordCommitOfferId(sender.node, heartbeat.commit_offer_id, now);
-    RecordClockSample(sender, heartbeat);
     if (applied_version_ >= sender.incarnation) {
       leases_.RecordHeartbeatReply(sender.node, heartbeat.echo_time);
     }

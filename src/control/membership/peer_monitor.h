@@ -51,7 +51,6 @@ class PeerMonitor {
   // Sends a heartbeat that `node` answers at once, if it is a peer.
   void ProbePeer(NodeId node);
   void RequestConfirmation();
-  void RequestClockConfirmation();
   void HandleHeartbeat(Member sender, const Heartbeat& heartbeat);
 
   bool IsDataNode() const { return IsDataNode(self_.node, is_witness_); }
@@ -128,8 +127,7 @@ class PeerMonitor {
   bool HearsController() const;
   void SendHeartbeat(NodeId node, Peer& peer, HeartbeatKind kind);
   void SendConfirmationRound();
-  void SendClockConfirmationRound();
-  void RecordClockSample(Member sender, const Heartbeat& answer);
+  void RecordClocks(Member sender, const Heartbeat& heartbeat, bool is_answer);
   void RecordSupport(NodeId node, Peer& peer);
 
   Member self_;
@@ -164,8 +162,6 @@ class PeerMonitor {
   Instant controller_answered_time_ = Instant::min();
   Instant last_confirmation_time_;
   std::unique_ptr<io::Timer> confirmation_timer_;
-  Instant next_clock_confirmation_time_;
-  std::unique_ptr<io::Timer> clock_confirmation_timer_;
 };
 
 }  // namespace slotkv::control

@@ -21,11 +21,14 @@ using protocol::ResultHeader;
 constexpr size_t kMaxResultFrameBytes = 256 * kKiB;
 
 // Sets the expiry time of the mutation of `item`, and returns the rest of its options as a rule.
-replication::ConditionalWrite ApplyOptions(protocol::WriteItem& item, const Core& core) {
+replication::ConditionalWrite ApplyOptions(protocol::WriteItem& item) {
   using Retention = replication::ConditionalWrite::Retention;
   const protocol::ExpiryMode mode = item.options.expiry_mode;
-  const uint64_t base_ms = mode == protocol::ExpiryMode::kRelative ? core.GetUnixTimeMs() : 0;
-  item.mutation.expiry_time_ms = std::min(base_ms + item.options.expiry_ms, protocol::kMaxExpiryMs);
+  // The leader computes a relative time.
+  item.mutation.expiry_time_ms =
+      mode == protocol::ExpiryMode::kRelative
+          ? protocol::kMaxExpiryMs
+          : std::min<uint64_t>(item.options.expiry_ms, protocol::kMaxExpiryMs);
   return {.condition = item.options.condition,
           .retention =
               mode == protocol::ExpiryMode::kKeep ? Retention::kExpiryTime : Retention::kNothing,
@@ -40,17 +43,19 @@ struct BatchSession::Result {
     return status == KeyStatus::kRequestIdRejected ? AsBytes(accepted_timestamp_ms) : value;
   }
   size_t GetEncodedSize() const {
-    return sizeof(ResultHeader) + GetPayload().size() + suffix.size();
+    return sizeof(ResultHeader) + GetPayload().size() + GetSuffix().size();
   }
-  void AddExpiryTime(const storage::Lookup& lookup) {
-    if (status == KeyStatus::kOk) suffix = AsBytes(lookup.expiry_time_ms);
+  std::string_view GetSuffix() const { return expiry_time_ms ? AsBytes(*expiry_time_ms) : ""; }
+  void AddExpiryTime(const storage::Lookup& lookup, const ExpiryClock& clock) {
+    if (status != KeyStatus::kOk) return;
+    expiry_time_ms = clock.GetConverter(lookup.slot).ToUnixTimeMs(lookup.expiry_time_ms);
   }
 
   KeyStatus status;
   std::string_view value;
   protocol::MovedPayload moved;
   uint64_t accepted_timestamp_ms;
-  std::string_view suffix;  // Of the payload.
+  std::optional<uint64_t> expiry_time_ms;  // It follows the payload.
   uint8_t flags;
 };
 
@@ -331,7 +336,7 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
     const bool is_put = mutation.type == protocol::MutationType::kPut;
     std::optional<replication::ConditionalWrite> rule;
     if ((item.header.flags & protocol::kOptionsFlag) != 0) {
-      rule = ApplyOptions(item, core_);
+      rule = ApplyOptions(item);
       if (!NeedsEvaluation(*rule, mutation, core_)) rule.reset();
     }
     WriteRequest request{is_put ? OperationType::kPut : OperationType::kDelete, slot,
@@ -429,7 +434,7 @@ void BatchSession::WriteStageResults(size_t count) {
   const auto get_result = [&](size_t index) {
     Result result = GetReadResult(stage.statuses[index], stage.lookups[index],
                                   stage.tickets[index].route.nodes[0]);
-    if (kIncludesExpiry) result.AddExpiryTime(stage.lookups[index]);
+    if (kIncludesExpiry) result.AddExpiryTime(stage.lookups[index], core_.GetExpiryClock());
     return result;
   };
   size_t result_count = 0;
@@ -543,7 +548,7 @@ BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
     Result result =
         GetReadResult(read.state.status, read.lookups.front(), read.state.route.nodes[0]);
     if (read.reply_format == ReplyFormat::kValueWithExpiry)
-      result.AddExpiryTime(read.lookups.front());
+      result.AddExpiryTime(read.lookups.front(), core_.GetExpiryClock());
     return CheckTable(read, read.lookups.front().key, result);
   }
   const auto& scan = static_cast<const PendingScan&>(operation);
@@ -584,9 +589,9 @@ inline char* BatchSession::StoreResult(char* destination, size_t item_index, con
   if (result.status == KeyStatus::kUnavailable) core_.GetStats().unavailable_count.Add();
   const std::string_view payload = result.GetPayload();
   const ResultHeader header{static_cast<uint16_t>(item_index), result.status, result.flags,
-                            static_cast<uint32_t>(payload.size() + result.suffix.size())};
+                            static_cast<uint32_t>(payload.size() + result.GetSuffix().size())};
   destination = StoreBytes(StoreFixed(destination, header), payload);
-  return result.suffix.empty() ? destination : StoreBytes(destination, result.suffix);
+  return result.GetSuffix().empty() ? destination : StoreBytes(destination, result.GetSuffix());
 }
 
 char* BatchSession::BeginReply(FrameType type, uint32_t tag, size_t item_count, size_t body_size) {

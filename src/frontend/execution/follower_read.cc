@@ -53,17 +53,6 @@ bool PrepareFollowerWait(NodeState& node, io::EventLoop& loop, const PendingRead
   return true;
 }
 
-bool ResolveLeaderTime(const FollowerGate& gate, PendingRead& read, Instant now) {
-  PendingRead::State& state = read.state;
-  const SlotId slot = read.GetSlot();
-  const uint64_t max_start_time_ms = gate.GetLeaderUnixTimeMs(slot, state.time.arrival_time);
-  state.unix_time_ms = gate.GetMinLeaderUnixTimeMs(slot, now);
-  if (state.unix_time_ms >= max_start_time_ms) return true;
-  const Instant deadline = state.hold_time.value_or(now) + replication::kFollowerWaitTimeout;
-  state.needs_leader = gate.GetMinLeaderUnixTimeMs(slot, deadline) < max_start_time_ms;
-  return false;
-}
-
 void SuspicionReporter::ReportSuspectedLeaders(std::span<const storage::Lookup> lookups) {
   const replication::ReadGate& gate = node_.context.read_gate;
   const FollowerGate& follower_gate = gate.GetFollowerGate();

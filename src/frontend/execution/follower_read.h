@@ -12,11 +12,6 @@ namespace slotkv::frontend {
 bool PrepareFollowerWait(NodeState& node, io::EventLoop& loop, const PendingRead& read,
                          const replication::ReadTicket& ticket);
 
-// For a valid lookup under a grant, by a `read` of a time to live. Sets its `unix_time_ms` to a
-// time that the leader's clock has shown since its arrival. Returns false if none is known yet: the
-// read then waits for about one round trip, or gets `needs_leader`.
-bool ResolveLeaderTime(const replication::FollowerGate& gate, PendingRead& read, Instant now);
-
 // Makes the owner core of `slot` renew the lease of its grant after `arrival_time`, unless it has.
 // Requires: the slot has had a grant. Threads: that of `loop`.
 void RequestLeaseRenewal(NodeState& node, io::EventLoop& loop, SlotId slot, Instant arrival_time);

@@ -98,7 +98,7 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     bool has_met_expired_key = false;
     bool has_requested_confirmation = false;
     replication::ReadScope scope{};
-    bool needs_leader = false;  // Under a grant, it has met an expired key or an uncertain time.
+    bool needs_leader = false;  // Under a grant, it has met an expired key or needs a time to live.
     bool is_bulk = false;
     replication::SlotRoute route;  // Of the last attempt. For kMoved, it names the leader.
     uint32_t contention_count = 0;
@@ -110,7 +110,8 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     // Of the last attempt, if that has to wait for its slot. See ReadWaiters::Waiter.
     std::optional<replication::SlotRoute> awaited_route;
     replication::ReadProgress progress;
-    uint64_t unix_time_ms = 0;  // Read once, when a key with an expiry time is first found.
+    uint64_t expired_by_ms = UINT64_MAX;  // The lowest of its attempts. See ExpiryClock.
+    uint64_t reply_time_ms = 0;  // The time to live or the Unix time that `reply_format` asks for.
     std::optional<Instant> hold_time;
     Instant client_deadline = Instant::max();
   } state;

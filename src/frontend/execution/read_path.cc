@@ -113,34 +113,26 @@ ReadPath::ReadPath(NodeState& node, io::EventLoop& loop, CoreStats& stats)
       pool_(node.limits.pool_bytes),
       retry_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { RetryScheduledReads(); })) {}
 
-uint64_t ReadPath::GetUnixTimeMs(SlotId slot, SlotRoute route) const {
-  if (route.access != SlotRoute::Access::kFollowerRead || IsLeaderClockBehind(slot)) {
-    return gate_.GetMaxUnixTimeMs(loop_);
-  }
-  return gate_.GetFollowerGate().GetLeaderUnixTimeMs(slot, loop_.GetTime());
-}
-
-bool ReadPath::IsLeaderClockBehind(SlotId slot) const {
-  const auto reading = gate_.GetLeases().GetClusterClock().ReadTime(loop_);
-  return reading.has_bounds &&
-         reading.max_unix_time_ms >
-             gate_.GetFollowerGate().GetLeaderUnixTimeMs(slot, loop_.GetTime()) +
-                 replication::kWallClockTolerance / 1ms;
-}
-
 bool ReadPath::ResolveReplyTime(PendingRead& read) const {
-  if (read.state.route.access != SlotRoute::Access::kFollowerRead) {
-    return !gate_.GetLeases().GetClusterClock().ReadTime(loop_).is_uncertain;
+  PendingRead::State& state = read.state;
+  const ExpiryClock clock(gate_, loop_);
+  const uint64_t expiry_time_ms = read.lookups.front().expiry_time_ms;
+  if (read.ReportsTimeToLive()) {
+    // A follower knows its leader's time only to within a heartbeat interval.
+    state.needs_leader = state.route.IsLedElsewhere();
+    state.reply_time_ms = clock.GetTimeToLiveMs(read.GetSlot(), expiry_time_ms);
+    return !state.needs_leader;
   }
-  read.state.needs_leader = IsLeaderClockBehind(read.GetSlot());
-  return !read.state.needs_leader &&
-         ResolveLeaderTime(gate_.GetFollowerGate(), read, loop_.GetTime());
+  if (expiry_time_ms != 0) {
+    state.reply_time_ms = clock.GetConverter(read.GetSlot()).ToUnixTimeMs(expiry_time_ms);
+  }
+  return true;
 }
 
 inline ReadPath::Verdict ReadPath::DecideRead(const ReadTicket& ticket,
                                               const replication::ReadTime& time,
                                               std::span<const Lookup> lookups,
-                                              uint64_t& unix_time_ms) {
+                                              uint64_t& expired_by_ms) {
   if (ticket.route.kind == SlotRoute::Kind::kRedirect) return Verdict::kMoved;
   if (ticket.route.kind == SlotRoute::Kind::kHold) return Verdict::kAwaitsSlot;
   if (lookups.front().result == Lookup::Result::kContended) return Verdict::kContended;
@@ -149,8 +141,10 @@ inline ReadPath::Verdict ReadPath::DecideRead(const ReadTicket& ticket,
     if (lookup.expiry_time_ms == 0) [[likely]] {
       continue;
     }
-    if (unix_time_ms == 0) unix_time_ms = GetUnixTimeMs(ticket.slot, ticket.route);
-    if (lookup.IsExpired(unix_time_ms) && !SLOTKV_PLANTED_BUG("read_ignores_expiry")) {
+    const ExpiryClock clock(gate_, loop_);
+    expired_by_ms =
+        std::min(expired_by_ms, clock.GetExpiredByMs(ticket.slot, ticket.route, time.arrival_time));
+    if (lookup.IsExpired(expired_by_ms) && !SLOTKV_PLANTED_BUG("read_ignores_expiry")) {
       return Verdict::kExpired;
     }
   }
@@ -164,7 +158,6 @@ size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTim
   BeginStageReads(connection);
   if (StallForConfirmation(connection)) return 0;
   LookUpServedKeys();
-  uint64_t unix_time_ms = 0;
   size_t total_bytes = 0;
   size_t ready_count = 0;
   size_t follower_count = 0;
@@ -172,9 +165,8 @@ size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTim
   while (count < stage_.size && total_bytes <= allowance) {
     Lookup& lookup = stage_.lookups[count];
     const ReadTicket& ticket = stage_.tickets[count];
-    uint64_t leader_time_ms = 0;  // The slots that this node follows have different leaders.
-    const Verdict verdict = DecideRead(
-        ticket, time, {&lookup, 1}, ticket.route.IsLedElsewhere() ? leader_time_ms : unix_time_ms);
+    uint64_t expired_by_ms = UINT64_MAX;
+    const Verdict verdict = DecideRead(ticket, time, {&lookup, 1}, expired_by_ms);
     ReadStatus status = ReadStatus::kReady;
     size_t bytes = kResultOverheadBytes;
     if (lookup.key.size() > protocol::kMaxKeyBytes) {
@@ -388,17 +380,12 @@ void ReadPath::AttemptRead(PendingRead& read) {
     ticket.route = should_wait ? SlotRoute{} : slot_route;
   }
   const SlotRoute route = ticket.route;
-  if (route.IsLedElsewhere() || state.route.IsLedElsewhere()) state.unix_time_ms = 0;
-  // That bound falls once the clock is verified again.
-  if (state.unix_time_ms != 0) {
-    state.unix_time_ms = std::min(state.unix_time_ms, gate_.GetMaxUnixTimeMs(loop_));
-  }
   if (is_served && route.IsLedElsewhere()) stats_.follower_read_count.Add(lookups.size());
   const storage::Reader::Scope reader_scope(reader_);
   if (is_served && !reader_.LookUpAtomically(lookups)) {
     lookups.front().result = Lookup::Result::kContended;
   }
-  Verdict verdict = DecideRead(ticket, state.time, lookups, state.unix_time_ms);
+  Verdict verdict = DecideRead(ticket, state.time, lookups, state.expired_by_ms);
   if (verdict == Verdict::kExpired && SLOTKV_PLANTED_BUG("expire_without_delete")) {
     lookups.front().result = Lookup::Result::kAbsent;
     verdict = Verdict::kValid;
@@ -415,7 +402,7 @@ void ReadPath::AttemptRead(PendingRead& read) {
   } else if (verdict == Verdict::kExpired) {
     HandleExpiredKeys(read, route);
   } else if (read.type == OperationType::kExists) {
-    if (!read.ReportsTimeToLive() || ResolveReplyTime(read)) state.status = ReadStatus::kReady;
+    if (ResolveReplyTime(read)) state.status = ReadStatus::kReady;
   } else if (ExceedsMultiGetLimit(lookups)) {
     state.status = ReadStatus::kTooLarge;
   } else {
@@ -428,7 +415,7 @@ void ReadPath::AttemptRead(PendingRead& read) {
   }
 }
 
-// The time is not read again, so later puts with short lifetimes cannot hold the read for ever.
+// `expired_by_ms` never rises, so later puts with short lifetimes cannot hold the read for ever.
 void ReadPath::HandleExpiredKeys(PendingRead& read, SlotRoute route) {
   SLOTKV_PROBE("frontend.read_awaits_expiry");
   if (route.access == SlotRoute::Access::kFollowerRead) {
@@ -443,7 +430,7 @@ void ReadPath::HandleExpiredKeys(PendingRead& read, SlotRoute route) {
   }
   absl::InlinedVector<std::string_view, 4> keys;
   for (const Lookup& lookup : read.lookups) {
-    if (lookup.IsExpired(read.state.unix_time_ms)) keys.push_back(lookup.key);
+    if (lookup.IsExpired(read.state.expired_by_ms)) keys.push_back(lookup.key);
   }
   node_.context.write_sinks[core]->DeleteExpiredKeys(read.GetSlot(), {keys.data(), keys.size()});
 }

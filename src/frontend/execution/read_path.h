@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "frontend/connection/connection.h"
+#include "frontend/execution/expiry_clock.h"
 #include "frontend/execution/follower_read.h"
 #include "frontend/execution/read_waiters.h"
 #include "frontend/node_state.h"
@@ -85,17 +86,12 @@ class ReadPath {
 
   enum class Verdict : uint8_t { kValid, kMoved, kAwaitsSlot, kContended, kExpired };
 
-  // Returns the time by which the keys of `slot` expire: that of their leader.
-  uint64_t GetUnixTimeMs(SlotId slot, replication::SlotRoute route) const;
-  // Returns whether the time of the leader of `slot` is behind this node's, as after a pause that
-  // the leader has not detected yet. Requires: the slot has had a grant.
-  bool IsLeaderClockBehind(SlotId slot) const;
-  // Returns whether the time is known from which the reply to `read` computes a time to live.
+  // Sets `reply_time_ms` of a valid `read`. Returns false if only the leader can.
   bool ResolveReplyTime(PendingRead& read) const;
   // Decides whether `lookups`, which were made if `ticket` allows that, may be answered.
-  // Reads the clock into `unix_time_ms` when it is first needed.
+  // Lowers `expired_by_ms` to the time of the slot, if a key has an expiry time.
   Verdict DecideRead(const replication::ReadTicket& ticket, const replication::ReadTime& time,
-                     std::span<const storage::Lookup> lookups, uint64_t& unix_time_ms);
+                     std::span<const storage::Lookup> lookups, uint64_t& expired_by_ms);
 
   void BeginStageReads(Connection& connection);
   // Requests a confirmation for key `index` of the stage. Returns until when it is expected.

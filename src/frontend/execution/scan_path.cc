@@ -46,6 +46,7 @@ void FinishSlot(PendingScan& scan) {
       scan.request.led_slots != nullptr && scan.slot + size_t{1} < kSlotCount;
   if (has_next_slot) ++scan.slot;
   scan.cursor = {.is_done = !has_next_slot};
+  scan.expired_by_ms = UINT64_MAX;
 }
 
 void DiscardStep(PendingScan& scan) {
@@ -58,12 +59,13 @@ void DiscardStep(PendingScan& scan) {
 void AppendPuts(PendingScan& scan, std::string_view puts) {
   const std::optional<protocol::GlobPattern>& pattern = scan.request.pattern;
   for (ByteReader reader(puts); !reader.IsAtEnd();) {
-    const protocol::Mutation put = protocol::ReadMutation(reader);
+    protocol::Mutation put = protocol::ReadMutation(reader);
     if (pattern && !pattern->Matches(put.key)) continue;
-    if (put.HasExpiry() && put.expiry_time_ms <= scan.unix_time_ms) {
+    if (put.HasExpiry() && put.expiry_time_ms <= scan.expired_by_ms) {
       if (SLOTKV_PLANTED_BUG("scan_hides_expired_key")) continue;
       protocol::AppendMutation(scan.expired_puts, {.key = put.key});
     } else {
+      put.expiry_time_ms = scan.converter.ToUnixTimeMs(put.expiry_time_ms);
       protocol::AppendMutation(scan.page, put);
     }
   }
@@ -78,7 +80,7 @@ void ReturnStep(PendingScan& scan) {
     storage::Lookup lookup{.key = protocol::ReadMutation(reader).key, .slot = scan.slot};
     node.context.store.GetIndex().LookUp({&lookup, 1});
     if (lookup.result == storage::Lookup::Result::kAbsent) continue;
-    if (!lookup.IsExpired(scan.unix_time_ms)) scan.step.status = absl::UnavailableError("");
+    if (!lookup.IsExpired(scan.expired_by_ms)) scan.step.status = absl::UnavailableError("");
     expired_keys.push_back(lookup.key);
   }
   const LoopIndex owner = GetOwnerCore(node, scan.slot);
@@ -253,7 +255,11 @@ void ScanPath::StartStep(PendingScan& scan) {
 void ScanPath::SendToOwner(PendingScan& scan) {
   // Only the validation reveals a pause of this node. The time never rises, so later puts with
   // short lifetimes cannot hold the scan for ever.
-  scan.unix_time_ms = std::min(scan.unix_time_ms, gate_.GetMaxUnixTimeMs(core_.GetLoop()));
+  const ExpiryClock clock = core_.GetExpiryClock();
+  scan.expired_by_ms =
+      std::min(scan.expired_by_ms,
+               clock.GetExpiredByMs(scan.slot, scan.ticket.route, scan.time.arrival_time));
+  scan.converter = clock.GetConverter(scan.slot);
   ++step_count_;
   scan.is_on_owner = true;
   core_.GetLoop().Send(GetOwnerCore(core_.GetNode(), scan.slot), scan);

@@ -67,7 +67,8 @@ struct PendingScan final : Operation, io::Task {
   size_t admitted_bytes = 0;  // For `page`. Zero while the scan waits for its turn or is held.
   size_t required_bytes = 0;
   replication::ReadTime time;
-  uint64_t unix_time_ms = UINT64_MAX;  // The lowest upper bound since its first validation.
+  uint64_t expired_by_ms = UINT64_MAX;       // The lowest since the first validation of `slot`.
+  replication::UnixTimeConverter converter;  // For the step in progress.
   Instant deadline;
   Instant page_end_time;
 };

@@ -28,12 +28,8 @@ struct Options {
 
 struct Expiry {
   uint64_t time_ms = 0;          // Zero for none.
-  uint64_t time_to_live_ms = 0;  // See WriteOperation.
+  uint64_t time_to_live_ms = 0;  // If not zero, it replaces `time_ms`.
 };
-
-uint64_t GetUnixTimeMs(const CommandCall& call) {
-  return call.session.GetConnection().GetCore().GetUnixTimeMs();
-}
 
 // Like Redis, accepts only the shortest decimal form.
 std::optional<int64_t> ParseInteger(std::string_view text) {
@@ -68,7 +64,7 @@ std::optional<Expiry> ParseExpiryTime(CommandCall& call, std::string_view text, 
   if (time_ms <= 0) return Expiry{1};
   const auto stated_ms = static_cast<uint64_t>(time_ms);
   if (format.is_absolute) return Expiry{stated_ms};
-  return Expiry{std::min(GetUnixTimeMs(call) + stated_ms, protocol::kMaxExpiryMs), stated_ms};
+  return Expiry{protocol::kMaxExpiryMs, stated_ms};
 }
 
 std::optional<TimeFormat> FindTimeFormat(std::string_view option) {
@@ -263,15 +259,12 @@ void AddWriteReply(const PendingWrite& write, protocol::RespWriter& reply) {
   }
 }
 
-int64_t GetExpiryReply(const PendingRead& read, uint64_t unix_time_ms) {
+int64_t GetExpiryReply(const PendingRead& read) {
   const storage::Lookup& lookup = read.lookups.front();
   if (lookup.result == storage::Lookup::Result::kAbsent) return -2;
   if (lookup.expiry_time_ms == 0) return -1;
   const ReplyFormat format = read.reply_format;
-  uint64_t time_ms = lookup.expiry_time_ms;
-  if (format == ReplyFormat::kSecondsToLive || format == ReplyFormat::kMillisecondsToLive) {
-    time_ms -= std::min(time_ms, unix_time_ms);
-  }
+  const uint64_t time_ms = read.state.reply_time_ms;
   const bool is_rounded =
       format == ReplyFormat::kSecondsToLive || format == ReplyFormat::kExpirySeconds;
   return static_cast<int64_t>(is_rounded ? (time_ms + 500) / 1000 : time_ms);

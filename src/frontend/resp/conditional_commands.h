@@ -40,6 +40,6 @@ void ExecuteInFormat(CommandCall& call) {
 // Adds the reply to a write whose status is kOk or kConditionFailed, unless it is a value.
 void AddWriteReply(const PendingWrite& write, protocol::RespWriter& reply);
 // Returns the reply of TTL or one of its relatives.
-int64_t GetExpiryReply(const PendingRead& read, uint64_t unix_time_ms);
+int64_t GetExpiryReply(const PendingRead& read);
 
 }  // namespace slotkv::frontend

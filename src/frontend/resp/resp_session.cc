@@ -500,8 +500,7 @@ void RespSession::SendReply(const Operation& operation) {
              read.state.status != ReadStatus::kReady) {
     writer.AddError(FormatReadError(read.state.status, read.GetSlot(), read.state.route.nodes[0]));
   } else if (read.reply_format != ReplyFormat::kDefault) {
-    writer.AddInteger(GetExpiryReply(
-        read, read.state.route.IsLedElsewhere() ? read.state.unix_time_ms : core_.GetUnixTimeMs()));
+    writer.AddInteger(GetExpiryReply(read));
   } else if (read.type == OperationType::kExists) {
     writer.AddInteger(read.lookups.size() - std::ranges::count(read.lookups,
                                                                storage::Lookup::Result::kAbsent,

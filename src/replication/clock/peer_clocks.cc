@@ -106,7 +106,9 @@ void PeerClocks::ConfirmPause(const Pause& pause) {
 
 void PeerClocks::DetectJump(const ClockSample& previous, const ClockSample& sample) {
   const Duration peer_interval = sample.peer_time - previous.peer_time;
-  if (!ExceedsByMoreThanDrift(sample.request_time - previous.reply_time, peer_interval)) return;
+  const Duration own_interval = sample.request_time - previous.reply_time;
+  if (own_interval < Duration::zero() || !ExceedsByMoreThanDrift(own_interval, peer_interval))
+    return;
   // Without a gap between the two samples, the peer's clock has stopped instead.
   Pause jump = tick_gap_.Load();
   if (jump.end_time < previous.request_time || jump.start_time > sample.reply_time) return;

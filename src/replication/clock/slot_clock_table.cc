@@ -34,15 +34,14 @@ SlotTimeStamp SlotClockTable::ReadClock(SlotId slot, Instant now) const {
   return {anchor.stamp.slot_time + elapsed, now};
 }
 
-std::optional<SlotTimeStamp> SlotClockTable::ReadLeaderClock(SlotId slot, NodeId leader,
-                                                             Instant now) const {
+std::optional<SlotTimeStamp> SlotClockTable::ReadSenderClock(SlotId slot, Instant now) const {
   const Anchor anchor = slots_[slot].anchor.Load();
   const std::optional<ClockSample> sample = peers_.FindSample(anchor.GetSender());
-  if (!sample || anchor.sender_node != leader) return std::nullopt;
-  const Instant max_leader_time = sample->peer_time + (now - sample->request_time) +
+  if (!sample) return std::nullopt;
+  const Instant max_sender_time = sample->peer_time + (now - sample->request_time) +
                                   peers_.GetPauses().GetMaxPauseAfter(sample->request_time);
   // This node's own reading includes the pauses that the leader has added since its stamp.
-  return SlotTimeStamp{std::max(anchor.stamp.slot_time + (max_leader_time - anchor.sender_time),
+  return SlotTimeStamp{std::max(anchor.stamp.slot_time + (max_sender_time - anchor.sender_time),
                                 ReadClock(slot, now).slot_time),
                        now};
 }

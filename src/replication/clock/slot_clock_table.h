@@ -27,9 +27,9 @@ class SlotClockTable {
 
   // The result is unset if the clock is. Its `monotonic_time` may be after `now`.
   SlotTimeStamp ReadClock(SlotId slot, Instant now) const;
-  // Returns an upper bound on what the clock of `leader` reads, or nullopt if there is none.
-  std::optional<SlotTimeStamp> ReadLeaderClock(SlotId slot, NodeId leader, Instant now) const;
-  void PrefetchClock(SlotId slot) const { __builtin_prefetch(&slots_[slot]); }
+  // Returns an upper bound on the clock of the replica that has sent the last stamp, or nullopt if
+  // there is none.
+  std::optional<SlotTimeStamp> ReadSenderClock(SlotId slot, Instant now) const;
 
   // Sets the clock to `stamp`, a reading on this node that covers the log through `sequence`.
   void AnchorClock(SlotId slot, Sequence sequence, SlotTimeStamp stamp);

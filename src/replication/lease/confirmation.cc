@@ -37,12 +37,9 @@ bool ConfirmationExchange::HandleMessage(const io::PeerSender& sender, std::stri
   // This node's newest map may have replaced the sender's process.
   const Reply reply{sender.member, Instant(Duration(confirmation.request_time_ns)),
                     std::max({header.epoch, sender.member.incarnation, published_version_.load()})};
-  const ClusterClock::Sample sample{sender.member.incarnation, reply.request_time,
-                                    Instant(Duration(confirmation.reply_time_ns))};
-  leases_.GetClusterClock().DetectPause(sender.member.node, sample, host_.GetTime());
-  if (leases_.GetClusterClock().IsConfirmation(sender.member.node, sample, host_.GetTime())) {
-    clock_confirmed_times_[sender.member.node] = reply.request_time;
-  }
+  leases_.GetPeerClocks().DetectPause(sender.member, Instant(Duration(confirmation.reply_time_ns)),
+                                      host_.GetTime());
+  clock_confirmed_times_[sender.member.node] = reply.request_time;
   if (!DeliverReply(reply)) {
     SLOTKV_PROBE("replication.confirmation_awaits_map");
     deferred_replies_.emplace(sender.member.node, reply);
@@ -64,9 +61,10 @@ void ConfirmationExchange::SendConfirmationRequest(NodeId node, Instant now) {
 
 bool ConfirmationExchange::IsClockConfirmed(std::span<const NodeId> voters,
                                             Instant arrival_time) const {
-  return leases_.GetClusterClock().IsConfirmed(voters, arrival_time, [&](NodeId node) {
+  return std::ranges::any_of(voters, [&](NodeId node) {
     const auto entry = clock_confirmed_times_.find(node);
-    return entry != clock_confirmed_times_.end() && entry->second > arrival_time;
+    return (entry != clock_confirmed_times_.end() && entry->second > arrival_time) ||
+           leases_.GetPeerClocks().HasSampleAfter(node, arrival_time);
   });
 }
 

@@ -48,7 +48,7 @@ class ConfirmationExchange final : public ConfirmationChannel {
   void SetAppliedVersion(MapVersion version);
   // Returns false if `message` is neither a confirmation request nor its reply.
   bool HandleMessage(const io::PeerSender& sender, std::string_view message);
-  // See ClusterClock::IsConfirmed().
+  // See ReplicatorHost::ConfirmClock().
   bool IsClockConfirmed(std::span<const NodeId> voters, Instant arrival_time) const;
 
   void SetConfirmationHandler(Handler handler) override { handler_ = std::move(handler); }

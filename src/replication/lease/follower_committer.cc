@@ -88,15 +88,14 @@ void FollowerCommitter::HandleForwardedEntry(Member sender, std::string_view mes
   ByteReader reader(message);
   const auto append = reader.ReadFixed<AppendMessage>();
   const std::string_view payload = reader.GetRemainder();
-  if (!reader.IsValid() || append.header.slot >= kSlotCount ||
-      !IsValidEntry(append.header, payload)) {
+  if (!reader.IsValid() || append.header.slot >= kSlotCount || !IsValidEntry(append, payload)) {
     return;
   }
   Replica* const replica = core_.replicas.FindReplica(append.header.slot);
   if (replica != nullptr && replica->GetEpoch() == append.header.epoch &&
       FindGroupReplica({replica->GetLeader(), sender}, replica->slot) != nullptr) {
     // The next exchange of logs repeats an entry for which there is no room.
-    local_log_.AcceptEntry(*replica, append, payload);
+    local_log_.AcceptEntry(*replica, sender, append, payload);
   }
 }
 
@@ -127,7 +126,7 @@ void FollowerCommitter::ForwardEntries(const Replica& replica, Peer& partner,
   const MessageHeader header = MakeHeader(MessageType::kForwardedEntry, replica);
   if (first_sequence > log.committed.sequence) {
     for (const protocol::LogEntry& entry : ListUncommittedEntries(replica, first_sequence)) {
-      SendEntry(partner, header, log.committed, entry);
+      SendEntry(core_, partner, header, log.committed, entry);
     }
   } else if (retained_read_count_ < kMaxRetainedReadCount) {
     ++retained_read_count_;
@@ -137,7 +136,7 @@ void FollowerCommitter::ForwardEntries(const Replica& replica, Peer& partner,
          committed = log.committed](std::span<const protocol::LogEntry> entries) {
           --retained_read_count_;
           for (const protocol::LogEntry& entry : entries) {
-            SendEntry(partner, header, std::max(committed, entry.position), entry);
+            SendEntry(core_, partner, header, std::max(committed, entry.position), entry);
           }
         });
   }

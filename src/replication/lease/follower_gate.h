@@ -46,10 +46,6 @@ class FollowerGate {
     std::atomic<bool> is_used{false};  // Since the owner last cleared it.
     // When the latest renewal was sent, or Instant::max() while a read waits for another.
     std::atomic<Instant> renewal_time{Instant::min()};
-    // When, on this node's monotonic clock, the leader's Unix time was zero: at the earliest, and
-    // at the latest. A leaderless session knows only the former.
-    std::atomic<Instant> leader_unix_epoch{};
-    std::atomic<Instant> max_leader_unix_epoch{Instant::max()};
     // For a leaderless session: the send time of the last heartbeat that the leader has answered.
     std::atomic<Instant> leader_support_time{Instant::min()};
   };
@@ -87,17 +83,6 @@ class FollowerGate {
   // Requires: IsGranted(version).
   // It is not inline, which keeps the validation of a leader's read small enough to be.
   bool Validate(SlotId slot, uint16_t version, const ReadTime& time) const;
-
-  // These return an upper and a lower bound on the Unix time of the slot's leader at `time`.
-  // Requires: the slot has had a grant.
-  uint64_t GetLeaderUnixTimeMs(SlotId slot, Instant time) const {
-    return (time - slots_[slot].lease.load()->leader_unix_epoch.load()) /
-           std::chrono::milliseconds(1);
-  }
-  uint64_t GetMinLeaderUnixTimeMs(SlotId slot, Instant time) const {
-    const Instant epoch = slots_[slot].lease.load()->max_leader_unix_epoch.load();
-    return (time - std::min(time, epoch)) / std::chrono::milliseconds(1);
-  }
 
   // For a read of an invalidated key. While the slot is granted, the leader has committed no entry
   // above the invalidated sequence. Once that is applied, the read may ignore later invalidations.

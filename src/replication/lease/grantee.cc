@@ -118,7 +118,8 @@ void GrantHolder::HandleLeaseReply(const io::PeerSender& sender, const ReadLease
   }
   lease.is_awaiting_reply = false;
   lease.deadline = lease.request_time + kUsableReadLeaseDuration;
-  RecordLeaderClock(lease, reply.grant_id);
+  core_.peer_clocks.RecordSample(sender.member,
+                                 {lease.request_time, reply.reply_time, core_.host.GetTime()});
   lease.shared.expiry.store(lease.deadline);
   gate_.GetSignal().NotifyChange(lease.first_slot);
   RenewLeaseForReads(lease);
@@ -220,17 +221,6 @@ void GrantHolder::RenewLeaseForReads(HeldLease& lease) const {
   if (!lease.is_awaiting_reply && lease.shared.renewal_time.load() == Instant::max()) {
     SendLeaseRequest(lease, core_.host.GetTime());
   }
-}
-
-void GrantHolder::RecordLeaderClock(HeldLease& lease, uint64_t unix_time_ms) const {
-  if (SLOTKV_PLANTED_BUG("expire_by_follower_clock")) {
-    unix_time_ms = core_.host.GetUnixTimeMs();
-  }
-  // The leader has read its clock between the request and now, and rounded down.
-  lease.shared.leader_unix_epoch.store(lease.request_time -
-                                       std::chrono::milliseconds(unix_time_ms + 1));
-  lease.shared.max_leader_unix_epoch.store(core_.host.GetTime() -
-                                           std::chrono::milliseconds(unix_time_ms));
 }
 
 void GrantHolder::EndLease(HeldLease& lease, Instant now) {

@@ -40,7 +40,6 @@ class GrantHolder {
   // The reads that arrive during one renewal share the next.
   void RenewLeaseForReads(HeldLease& lease) const;
   // The leader read its clock after the request was sent, so the estimate is never behind by 1 ms.
-  void RecordLeaderClock(HeldLease& lease, uint64_t unix_time_ms) const;
   void EndLease(HeldLease& lease, Instant now);
   // Returns null if no lease from the replica's leader is available now.
   HeldLease* GetOrRequestLease(const Replica& replica, Instant now);

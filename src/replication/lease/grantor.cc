@@ -78,7 +78,7 @@ void Grantor::HandleLeaseRequest(const io::PeerSender& sender, const ReadLeaseMe
                                                           request, core_.host.GetTime());
   ReadLeaseMessage reply = request;
   reply.header = {MessageType::kLeaseReply, is_renewed ? uint8_t{0} : kRefusedFlag};
-  reply.grant_id = core_.host.GetUnixTimeMs();
+  reply.reply_time = core_.host.GetTime();
   SendMessage(core_.peers.GetPeer(endpoint), reply);
 }
 

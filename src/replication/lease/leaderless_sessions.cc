@@ -20,14 +20,6 @@ constexpr Duration kExchangeInterval = 500us;
 constexpr Duration kReplyTimeout = 500ms;
 constexpr size_t kMaxRequestBytes = 256 * sizeof(FollowerLog);
 
-// A leader whose wall clock is wrong has used the cluster's time, as this node does.
-Instant EstimateUnixEpoch(const ReplicatorHost& host, const LeaseTable& leases, NodeId leader) {
-  const Instant own_epoch = host.GetTime() - std::chrono::milliseconds(host.GetUnixTimeMs());
-  const Instant leader_epoch = leases.GetUnixEpoch(leader);
-  return std::chrono::abs(leader_epoch - own_epoch) > 2 * kWallClockTolerance ? own_epoch
-                                                                              : leader_epoch;
-}
-
 }  // namespace
 
 void LeaderlessSessions::SuspectLeader(SlotId slot) {
@@ -184,8 +176,6 @@ LeaderlessSessions::RequesterSession* LeaderlessSessions::GetOrStartSession(cons
     session.partner = &partner;
     session.first_slot = slot;
     session.is_awaiting_reply = false;
-    session.lease.leader_unix_epoch.store(
-        EstimateUnixEpoch(core_.host, leases_, group.leader.node));
   }
   return session.group == group ? &session : nullptr;
 }

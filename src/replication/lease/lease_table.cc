@@ -10,10 +10,6 @@ Instant LeaseTable::GetGivenSupportExpiry(NodeId node) const {
   return std::max(start_time_, given_time) + kLeaseDuration;
 }
 
-void LeaseTable::RecordUnixTime(NodeId node, uint64_t unix_time_ms, Instant time) {
-  peers_[node].unix_epoch.store(time - std::chrono::milliseconds(unix_time_ms + 1));
-}
-
 bool LeaseTable::BeginCommitOffer(NodeId leader, Instant now) {
   PeerState& peer = peers_[leader];
   const auto is_leader_silent = [&] {

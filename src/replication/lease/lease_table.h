@@ -6,7 +6,8 @@
 
 #include "base/clock_drift.h"
 #include "base/types.h"
-#include "replication/lease/cluster_clock.h"
+#include "replication/clock/peer_clocks.h"
+#include "replication/clock/unix_time_estimator.h"
 
 namespace slotkv::replication {
 
@@ -57,12 +58,10 @@ class LeaseTable {
 
   // Call it before answering a heartbeat of `node`.
   void RecordHeartbeat(NodeId node, Instant now) { peers_[node].heartbeat_time.store(now); }
-  // Records that the Unix time of `node` was at most `unix_time_ms` at `time`.
-  void RecordUnixTime(NodeId node, uint64_t unix_time_ms, Instant time);
-  ClusterClock& GetClusterClock() { return cluster_clock_; }
-  const ClusterClock& GetClusterClock() const { return cluster_clock_; }
-  // Returns when, on this node's monotonic clock, the Unix time of `node` was zero.
-  Instant GetUnixEpoch(NodeId node) const { return peers_[node].unix_epoch.load(); }
+  PeerClocks& GetPeerClocks() { return peer_clocks_; }
+  const PeerClocks& GetPeerClocks() const { return peer_clocks_; }
+  UnixTimeEstimator& GetUnixTimeEstimator() { return unix_time_; }
+  const UnixTimeEstimator& GetUnixTimeEstimator() const { return unix_time_; }
 
   // Returns whether this follower may offer to commit entries of `leader`. Every later reply to a
   // heartbeat or a confirmation request then carries a new CommitOfferId.
@@ -83,7 +82,6 @@ class LeaseTable {
  private:
   struct PeerState {
     std::atomic<Instant> heartbeat_time{Instant::min()};
-    std::atomic<Instant> unix_epoch{};
     std::atomic<CommitOfferId> own_offer_id{0};
     std::atomic<CommitOfferId> received_offer_id{0};
     std::atomic<Instant> offer_time{Instant::min()};
@@ -91,7 +89,8 @@ class LeaseTable {
   };
 
   Instant start_time_;
-  ClusterClock cluster_clock_;
+  PeerClocks peer_clocks_;
+  UnixTimeEstimator unix_time_{peer_clocks_};
   std::array<PeerState, kMaxNodeCount> peers_;
   std::array<std::atomic<Instant>, kMaxNodeCount> given_times_{};
   std::array<std::atomic<Instant>, kMaxNodeCount> received_times_;

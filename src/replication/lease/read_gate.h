@@ -5,6 +5,7 @@
 
 #include "base/instrumentation.h"
 #include "base/types.h"
+#include "replication/clock/slot_clock_table.h"
 #include "replication/lease/append_times.h"
 #include "replication/lease/follower_gate.h"
 #include "replication/lease/lease_table.h"
@@ -75,16 +76,12 @@ class ReadGate {
                : ReadTime::WithoutClock(arrival_time);
   }
   const LeaseTable& GetLeases() const { return leases_; }
-  // Returns the time of the ClusterClock.
   template <typename Loop>
   uint64_t GetUnixTimeMs(const Loop& loop) const {
-    return leases_.GetClusterClock().ReadTime(loop).unix_time_ms;
+    return leases_.GetUnixTimeEstimator().GetUnixTimeMs(loop);
   }
-  // See ClusterClock::Reading.
-  template <typename Loop>
-  uint64_t GetMaxUnixTimeMs(const Loop& loop) const {
-    return leases_.GetClusterClock().ReadTime(loop).max_unix_time_ms;
-  }
+  SlotClockTable& GetSlotClocks() { return slot_clocks_; }
+  const SlotClockTable& GetSlotClocks() const { return slot_clocks_; }
   ChangeSignal& GetSignal() { return signal_; }  // Of routes.
   FollowerGate& GetFollowerGate() { return follower_gate_; }
   const FollowerGate& GetFollowerGate() const { return follower_gate_; }
@@ -132,6 +129,7 @@ class ReadGate {
   std::array<std::atomic<SlotRoute>, kSlotCount> routes_{};
   std::array<std::atomic<Instant>, kSlotCount> expiries_{};
   AppendTimeTable append_times_;
+  SlotClockTable slot_clocks_{leases_.GetPeerClocks()};
 };
 
 }  // namespace slotkv::replication

@@ -238,7 +238,7 @@ bool Reconfigurator::HandleFetchReply(Replica& replica, Member sender, const App
     return true;
   }
   const Sequence previously_matched = replica.commits.GetMatchedSequence();
-  const AcceptResult result = local_log_.AcceptEntry(replica, message, payload);
+  const AcceptResult result = local_log_.AcceptEntry(replica, sender, message, payload);
   if (result == AcceptResult::kPostponed) return false;
   // An uncommitted entry that does not fit ends in a timeout, after which the source is avoided.
   if ((result == AcceptResult::kRefused || result == AcceptResult::kGap) &&
@@ -312,7 +312,11 @@ void Reconfigurator::Poll(Instant now) {
 
 void Reconfigurator::RecordAnswer(Adoption& adoption, Member member, const SealReply& reply) {
   if (!protocol::ContainsNode(GetSealedNodes(adoption), member.node)) return;
-  const Answer answer{member, reply.last, reply.committed};
+  const Answer answer{member,
+                      reply.last,
+                      reply.committed,
+                      {reply.stamp.slot_time, core_.host.GetTime()},
+                      reply.unix_time_ms};
   if (Answer* const known = FindAnswer(adoption, member.node)) {
     // The voter's support is renewed by heartbeats that no longer count, so a repeated answer must
     // not extend the wait.
@@ -366,6 +370,7 @@ void Reconfigurator::SendSeal(const Replica& replica, NodeId node, uint8_t flags
 
 void Reconfigurator::StartEpoch(Replica& replica) {
   Leadership& leadership = *replica.GetLeadership();
+  clock_updater_.AdoptClock(replica);
   leadership.StartEpoch(replica.GetLogState());
   log_sender_.AppendAndSend(replica,
                             {.request = {.timestamp_ms = leadership.GetAdoptedPosition().epoch}},

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "replication/clock/slot_clock_updater.h"
 #include "replication/core_services.h"
 #include "replication/lease/lease_handover.h"
 #include "replication/reconfiguration/seal_responder.h"
@@ -19,14 +20,15 @@ class Reconfigurator {
  public:
   Reconfigurator(const CoreServices& core, WriteOutcomes& outcomes, LocalLog& local_log,
                  Committer& committer, LogSender& log_sender, LeaseHandover& handover,
-                 SealResponder& seal_responder)
+                 SealResponder& seal_responder, SlotClockUpdater& clock_updater)
       : core_(core),
         outcomes_(outcomes),
         local_log_(local_log),
         committer_(committer),
         log_sender_(log_sender),
         handover_(handover),
-        seal_responder_(seal_responder) {}
+        seal_responder_(seal_responder),
+        clock_updater_(clock_updater) {}
 
   // Requires: this process leads the pending configuration of `assignment`.
   void BeginReconfiguration(Replica& replica, const protocol::SlotAssignment& assignment);
@@ -72,6 +74,7 @@ class Reconfigurator {
   LogSender& log_sender_;
   LeaseHandover& handover_;
   SealResponder& seal_responder_;
+  SlotClockUpdater& clock_updater_;
   // Pending leaders that await an old lease's end.
   SlotSweep reconfiguration_sweep_{core_.poll_timer};
 };

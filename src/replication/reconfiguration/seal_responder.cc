@@ -10,7 +10,8 @@ namespace slotkv::replication {
 namespace {
 
 // Without entries, tells the pending leader that the requested one is not retained.
-void SendFetchReplies(Replica& replica, std::span<const protocol::LogEntry> entries) {
+void SendFetchReplies(const CoreServices& core, Replica& replica,
+                      std::span<const protocol::LogEntry> entries) {
   const LogPosition committed = replica.GetLogState().committed;
   if (entries.empty()) {
     SendMessage(*replica.GetLeaderPeer(),
@@ -18,7 +19,7 @@ void SendFetchReplies(Replica& replica, std::span<const protocol::LogEntry> entr
   }
   for (const protocol::LogEntry& entry : entries) {
     const uint8_t flags = &entry == &entries.back() ? kEndOfBatchFlag : 0;
-    SendEntry(*replica.GetLeaderPeer(), MakeHeader(MessageType::kFetchReply, replica, flags),
+    SendEntry(core, *replica.GetLeaderPeer(), MakeHeader(MessageType::kFetchReply, replica, flags),
               committed, entry);
   }
 }
@@ -31,6 +32,8 @@ SealReply SealResponder::MakeSealReply(const Replica& replica,
   SealReply reply{MakeHeader(MessageType::kSealReply, replica), log.last, log.committed};
   if (SLOTKV_PLANTED_BUG("seal_omits_uncommitted_entries")) reply.last = log.committed;
   const Instant now = core_.host.GetTime();
+  reply.stamp = core_.clocks.ReadClock(replica.slot, now);
+  reply.unix_time_ms = core_.host.GetUnixTimeMs();
   Instant earlier_expiry = std::max(*replica.earlier_lease_expiry, now);
   if (replica.promise.epoch > active.epoch) {
     reply.header.flags = kPromisedFlag;
@@ -62,7 +65,7 @@ void SealResponder::HandleFetch(Replica& replica, const FetchRequest& request) {
   const storage::SlotLogState log = replica.GetLogState();
   if (request.first_sequence == 0 || request.first_sequence > log.last.sequence) return;
   if (request.first_sequence > log.committed.sequence) {
-    SendFetchReplies(replica, ListUncommittedEntries(replica, request.first_sequence));
+    SendFetchReplies(core_, replica, ListUncommittedEntries(replica, request.first_sequence));
     return;
   }
   if (is_answering_fetch_[replica.slot]) return;
@@ -75,7 +78,7 @@ void SealResponder::HandleFetch(Replica& replica, const FetchRequest& request) {
         Replica* const replica = core_.replicas.FindReplica(header.slot);
         if (replica == nullptr) return;
         if (replica->GetEpoch() != header.epoch || replica->GetLeaderPeer() == nullptr) return;
-        SendFetchReplies(*replica, entries);
+        SendFetchReplies(core_, *replica, entries);
       });
 }
 

@@ -109,7 +109,7 @@ AcceptResult Follower::AcceptLeaderEntry(Replica& replica, const AppendMessage& 
                                          std::string_view payload) {
   LocalLog::CompareLogs(replica, message, payload);
   if (replica.NeedsCopy()) return AcceptResult::kGap;
-  return local_log_.AcceptEntry(replica, message, payload);
+  return local_log_.AcceptEntry(replica, replica.GetFollowedLeader(), message, payload);
 }
 
 void Follower::AnswerAppend(Replica& replica, const AppendMessage& message, AcceptResult result) {

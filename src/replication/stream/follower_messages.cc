@@ -4,7 +4,7 @@
 
 namespace slotkv::replication {
 
-bool SendEntry(Peer& peer, MessageHeader header, LogPosition committed,
+bool SendEntry(const CoreServices& core, Peer& peer, MessageHeader header, LogPosition committed,
                const protocol::LogEntry& entry) {
   header.entry_type = entry.type;
   header.absorbed_count = entry.GetAbsorbedCount();
@@ -12,7 +12,8 @@ bool SendEntry(Peer& peer, MessageHeader header, LogPosition committed,
                               .committed = committed,
                               .previous_sequence = entry.position.sequence - 1,
                               .entry_epoch = entry.position.epoch,
-                              .request = entry.request};
+                              .request = entry.request,
+                              .stamp = ReadEntryStamp(core, header.slot, entry)};
   if (entry.absorbed_requests.empty()) return SendMessage(peer, message, entry.mutations);
   return SendMessage(peer, message, std::string(entry.absorbed_requests).append(entry.mutations));
 }
@@ -30,9 +31,10 @@ std::vector<protocol::LogEntry> ListUncommittedEntries(const Replica& replica,
   return entries;
 }
 
-bool SendNextEntry(const Replica& replica, Progress& progress, LogPosition committed,
-                   const protocol::LogEntry& entry) {
-  if (!SendEntry(progress.GetPeer(), MakeHeader(MessageType::kAppend, replica), committed, entry)) {
+bool SendNextEntry(const CoreServices& core, const Replica& replica, Progress& progress,
+                   LogPosition committed, const protocol::LogEntry& entry) {
+  if (!SendEntry(core, progress.GetPeer(), MakeHeader(MessageType::kAppend, replica), committed,
+                 entry)) {
     progress.StartProbing();
     return false;
   }

@@ -44,20 +44,10 @@ void LocalLog::ApplyCommittedEntries(Replica& replica) {
     }
     // A paused leader applies its writes long after another has committed them. A key that has
     // expired since then still counts as deleted.
-    Instant write_time = Instant::max();
-    if (!replica.appended_writes->IsEmpty()) {
-      write_time = replica.appended_writes->GetFirst().deadline - kHoldTimeout;
-      // The partition compares expiry times with this node's wall clock.
-      if (entry.mutations.starts_with(static_cast<char>(protocol::MutationType::kDelete))) {
-        // In a dispute, a key counts as live unless it has expired by both times.
-        const ClusterClock::Reading reading = core_.host.ReadClusterClock();
-        if (reading.error > Duration::zero() || reading.state != ClusterClock::State::kDisputed) {
-          write_time -= reading.error;
-        }
-      }
-    }
+    const uint64_t expired_by_ms =
+        replica.appended_writes->IsEmpty() ? 0 : replica.appended_writes->GetFirst().expired_by_ms;
     const uint32_t deleted_key_count =
-        replica.partition.CommitNextEntry(replica.slot, priority, write_time);
+        replica.partition.CommitNextEntry(replica.slot, priority, expired_by_ms);
     outcomes_.FinishAppendedWrites(replica, entry.position, deleted_key_count);
   }
   if (replica.HasGrant()) GrantHolder::RevalidateAppliedEntries(replica);
@@ -77,7 +67,7 @@ void LocalLog::CompareLogs(Replica& replica, const AppendMessage& message,
   if (replica.MayHaveDiverged()) GrantHolder::ReleaseGrant(replica);
 }
 
-AcceptResult LocalLog::AcceptEntry(Replica& replica, const AppendMessage& message,
+AcceptResult LocalLog::AcceptEntry(Replica& replica, Member sender, const AppendMessage& message,
                                    std::string_view payload) {
   LearnCommit(replica, message.committed);
   if (message.previous_sequence > replica.commits.GetMatchedSequence()) return AcceptResult::kGap;
@@ -99,7 +89,11 @@ AcceptResult LocalLog::AcceptEntry(Replica& replica, const AppendMessage& messag
     if (result != AcceptResult::kAppended) return result;
     if (has_sequence) SLOTKV_PROBE("replication.suffix_replaced");
     core_.origins.RecordEntry(replica, entry);
+    if (entry.NeedsTimeStamp()) {
+      clock_updater_.AcceptStamp(replica, position.sequence, message.stamp, sender, has_sequence);
+    }
     replica.partition.Append(replica.slot, entry);
+    if (has_sequence) clock_updater_.StoreClock(replica);
   }
   replica.commits.RecordMatch(position.sequence);
   LearnCommit(replica, message.committed);

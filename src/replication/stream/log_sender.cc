@@ -74,6 +74,7 @@ LogPosition LogSender::AppendAndSend(Replica& replica, protocol::LogEntry entry,
   const Sequence sequence = replica.GetLogState().last.sequence + 1;
   entry.position = {replica.GetEpoch(), sequence};
   core_.origins.RecordEntry(replica, entry);
+  if (entry.NeedsTimeStamp()) clock_updater_.StampOwnEntry(replica, sequence, now);
   replica.partition.Append(replica.slot, entry);
   if (replica.IsCompact() || (replica.IsServing() && replica.GetLeadership()->GetVoterCount() ==
                                                          protocol::kReplicaCount)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/clock/slot_clock_updater.h"
 #include "replication/core_services.h"
 #include "replication/stream/committer.h"
 #include "replication/stream/stream_sender.h"
@@ -12,12 +13,14 @@ namespace slotkv::replication {
 class LogSender {
  public:
   LogSender(const CoreServices& core, StreamSender& stream_sender, Committer& committer,
-            TransferQueue& transfers, AppendTimeTracker& append_times)
+            TransferQueue& transfers, AppendTimeTracker& append_times,
+            SlotClockUpdater& clock_updater)
       : core_(core),
         stream_sender_(stream_sender),
         committer_(committer),
         transfers_(transfers),
-        append_times_(append_times) {}
+        append_times_(append_times),
+        clock_updater_(clock_updater) {}
 
   // Makes the followers those that `assignment` names, keeping the progress of known ones.
   void UpdateFollowers(Replica& replica, const protocol::SlotAssignment& assignment);
@@ -47,6 +50,7 @@ class LogSender {
   Committer& committer_;
   TransferQueue& transfers_;
   AppendTimeTracker& append_times_;
+  SlotClockUpdater& clock_updater_;
 };
 
 }  // namespace slotkv::replication

@@ -14,11 +14,12 @@ namespace {
 
 struct BlockEntry {
   StreamEntryHeader header;
+  SlotTimeStamp stamp;
   std::string_view payload;
 };
 using BlockEntries = absl::InlinedVector<BlockEntry, kMaxBlockEntryCount>;
 
-AppendMessage MakeAppendMessage(const StreamEntryHeader& header) {
+AppendMessage MakeAppendMessage(const StreamEntryHeader& header, SlotTimeStamp stamp) {
   const auto [epoch, sequence] = header.position;
   return {.header = {.type = MessageType::kAppend,
                      .slot = header.slot,
@@ -28,20 +29,22 @@ AppendMessage MakeAppendMessage(const StreamEntryHeader& header) {
           .committed = {epoch, header.commit_distance == 0 ? 0 : sequence - header.commit_distance},
           .previous_sequence = sequence - 1,
           .entry_epoch = epoch,
-          .request = header.request};
+          .request = header.request,
+          .stamp = stamp};
 }
 
 // Returns false if the block is malformed.
 bool ReadBlockEntries(ByteReader& reader, BlockEntries& entries) {
   while (reader.IsValid() && !reader.IsAtEnd()) {
     const auto header = reader.ReadFixed<StreamEntryHeader>();
+    const auto stamp = header.has_stamp != 0 ? reader.ReadFixed<SlotTimeStamp>() : SlotTimeStamp{};
     const std::string_view payload = reader.ReadBytes(header.payload_bytes);
     if (entries.size() == kMaxBlockEntryCount || header.slot >= kSlotCount ||
         header.position.sequence <= header.commit_distance ||
-        !IsValidEntry(MakeAppendMessage(header).header, payload)) {
+        !IsValidEntry(MakeAppendMessage(header, stamp), payload)) {
       return false;
     }
-    entries.push_back({header, payload});
+    entries.push_back({header, stamp, payload});
   }
   return reader.IsValid();
 }
@@ -71,11 +74,14 @@ bool StreamReceiver::HandleBlock(Peer& peer, Member sender, std::string_view mes
     const StreamIndex index = first_index + offset;
     // A postponed block is delivered again from its start.
     if (index < stream.next_index) continue;
-    const auto& [header, payload] = entries[offset];
-    const AcceptResult result = AcceptEntry(sender, MakeAppendMessage(header), payload);
+    const auto& [header, stamp, payload] = entries[offset];
+    const AcceptResult result = AcceptEntry(sender, MakeAppendMessage(header, stamp), payload);
     if (result == AcceptResult::kPostponed) return false;
     stream.next_index = index + 1;
     if (result != AcceptResult::kAppended) continue;
+    if (stamp.IsSet()) {
+      peer.writer.SetStampEcho(sender.incarnation, stamp.monotonic_time, core_.host.GetTime());
+    }
     stream.Push(index, header.slot, header.position);
     if (!std::exchange(stream.is_active, true)) active_peers_.push_back(&peer);
     core_.sweeps.ScheduleRetrySweep();

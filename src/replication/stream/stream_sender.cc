@@ -43,9 +43,11 @@ bool StreamSender::HasCredit(Peer& peer) {
 void StreamSender::SendEntry(std::span<Peer* const> peers, const Replica& replica,
                              const protocol::LogEntry& entry) {
   const Sequence distance = entry.position.sequence - replica.commits.GetCommitSequence();
+  const SlotTimeStamp stamp = ReadEntryStamp(core_, replica.slot, entry);
   const StreamEntryHeader header{
       .slot = replica.slot,
-      .commit_distance = static_cast<uint16_t>(distance <= UINT16_MAX ? distance : 0),
+      .commit_distance = static_cast<uint16_t>(distance <= INT16_MAX ? distance : 0),
+      .has_stamp = static_cast<uint16_t>(stamp.IsSet()),
       .payload_bytes =
           static_cast<uint32_t>(entry.absorbed_requests.size() + entry.mutations.size()),
       .entry_type = static_cast<uint32_t>(entry.type),
@@ -53,8 +55,10 @@ void StreamSender::SendEntry(std::span<Peer* const> peers, const Replica& replic
       .position = entry.position,
       .request = entry.request};
   char* const start = entry_buffer_.data() + buffered_bytes_;
-  char* end = StoreBytes(StoreFixed(start, header), entry.absorbed_requests);
-  buffered_bytes_ += sizeof(header) + header.payload_bytes;
+  char* end = StoreFixed(start, header);
+  if (stamp.IsSet()) end = StoreFixed(end, stamp);
+  buffered_bytes_ += end - start + header.payload_bytes;
+  end = StoreBytes(end, entry.absorbed_requests);
   const bool is_buffered = buffered_bytes_ + kMaxEntryPrefixBytes <= entry_buffer_.size();
   if (is_buffered) {
     end = StoreBytes(end, entry.mutations);
@@ -74,6 +78,12 @@ void StreamSender::SendEntry(std::span<Peer* const> peers, const Replica& replic
 
 void StreamSender::OnCommit() {
   if (flush_time_ == Instant::max()) RequestFlush(core_.host.GetTime() + kCommitNoticeDelay);
+}
+
+void StreamSender::HandleStampEcho(Member sender, const StampEcho& echo) const {
+  if (!core_.cluster.HasMap() || echo.leader != core_.cluster.GetSelf().incarnation) return;
+  core_.peer_clocks.RecordSample(sender,
+                                 {echo.stamp_time, echo.arrival_time, core_.host.GetTime()});
 }
 
 void StreamSender::HandleDurableRange(Peer& peer, Member sender, const StreamRange& range) {

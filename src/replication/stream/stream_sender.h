@@ -35,6 +35,7 @@ class StreamSender {
   // Call it when a leader has committed an entry.
   void OnCommit();
   void HandleDurableRange(Peer& peer, Member sender, const StreamRange& range);
+  void HandleStampEcho(Member sender, const StampEcho& echo) const;
 
   // Makes the next flush include the writer of `peer`.
   void ScheduleFlush(Peer& peer);

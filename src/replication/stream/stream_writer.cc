@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/instrumentation.h"
@@ -31,6 +32,7 @@ void StreamWriter::SendRange(StreamRange& range) {
 }
 
 void StreamWriter::Flush(std::string_view tail) {
+  if (echo_) link_.Send(AsBytes(*std::exchange(echo_, std::nullopt)), {});
   // The ranges free memory at the receiver, which can postpone a block for lack of it.
   SendRange(durable_);
   SendRange(committed_);

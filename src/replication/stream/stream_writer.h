@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -12,7 +13,8 @@ namespace slotkv::replication {
 
 // The limit on what precedes the mutations in an encoded entry.
 inline constexpr size_t kMaxEntryPrefixBytes =
-    sizeof(StreamEntryHeader) + protocol::kMaxAbsorbedCount * sizeof(protocol::RequestId);
+    sizeof(StreamEntryHeader) + sizeof(SlotTimeStamp) +
+    protocol::kMaxAbsorbedCount * sizeof(protocol::RequestId);
 
 // Collects what the streams send over one link: entries into blocks, and indexes into ranges.
 class StreamWriter {
@@ -31,6 +33,10 @@ class StreamWriter {
     AddIndex(committed_, leader, index);
   }
 
+  // The next flush sends the last of these.
+  void SetStampEcho(Incarnation leader, Instant stamp_time, Instant now) {
+    echo_ = {{MessageType::kStampEcho}, leader, stamp_time, now};
+  }
   void SetCredit(size_t credit_bytes) { durable_.credit_bytes = credit_bytes; }
 
   // Passes everything to the link. What the link drops is lost, as it can be in transit.
@@ -49,6 +55,7 @@ class StreamWriter {
   StreamRange committed_{{MessageType::kCommittedRange}};
   StreamIndex next_index_ = 0;
   std::vector<std::string_view> entries_;
+  std::optional<StampEcho> echo_;
 };
 
 }  // namespace slotkv::replication

@@ -71,6 +71,7 @@ void CopyReceiver::RefuseCopy(Replica& replica, const CopyChunk& chunk) {
 void CopyReceiver::FinishInstallation(const CopyChunk& end) {
   SLOTKV_PROBE("replication.copy_installed");
   Replica& replica = *core_.replicas.FindReplica(end.header.slot);
+  clock_updater_.StoreClock(replica);
   learner_space_.CancelReservation(replica);
   WriteOutcomes::AbandonAppendedWrites(replica);
   if (replica.GetEpoch() != end.header.epoch || replica.GetLeaderPeer() == nullptr) return;
@@ -92,6 +93,8 @@ void CopyReceiver::InstallCopy(Replica& replica, const CopyChunk& end, std::stri
   RequestHistory requests =
       request_table_.Import(reader.GetRemainder(), core_.host.GetUnixTimeMs());
   if (SLOTKV_PLANTED_BUG("copy_omits_request_ids")) requests = {};
+  clock_updater_.AcceptStamp(replica, end.committed.sequence, end.stamp, replica.GetLeader(),
+                             /*replaces_log=*/true);
   replica.InstallCopy(end.committed, requests, [this, end] { FinishInstallation(end); });
 }
 

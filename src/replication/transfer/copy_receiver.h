@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "replication/clock/slot_clock_updater.h"
 #include "replication/core_services.h"
 #include "replication/reconfiguration/replica_disposal.h"
 #include "replication/reconfiguration/space_reservations.h"
@@ -17,14 +18,16 @@ class CopyReceiver {
  public:
   CopyReceiver(const CoreServices& core, RequestTable& request_table,
                SpaceReservations& learner_space, ReplicaDisposal& disposal,
-               FollowerAdmission& follower_admission, LocalLog& local_log, TransferQueue& transfers)
+               FollowerAdmission& follower_admission, LocalLog& local_log, TransferQueue& transfers,
+               SlotClockUpdater& clock_updater)
       : core_(core),
         request_table_(request_table),
         learner_space_(learner_space),
         disposal_(disposal),
         follower_admission_(follower_admission),
         local_log_(local_log),
-        transfers_(transfers) {}
+        transfers_(transfers),
+        clock_updater_(clock_updater) {}
 
   // Handles kCopyChunk and kCopyEnd. Returns false to postpone the message.
   // Requires: it is from the leader of the replica's latest configuration, in that epoch.
@@ -46,6 +49,7 @@ class CopyReceiver {
   FollowerAdmission& follower_admission_;
   LocalLog& local_log_;
   TransferQueue& transfers_;
+  SlotClockUpdater& clock_updater_;
 };
 
 }  // namespace slotkv::replication

@@ -43,7 +43,7 @@ bool CopySender::SendBufferedMutations(const Replica& replica) {
   const size_t max_bytes = std::max<size_t>(peer_.link_window_bytes, 64 * kKiB);
   const std::string requests = request_table_.Export(replica.GetRequests(), max_bytes);
   if (requests.size() > max_bytes) omitted_timestamp_ms_ = LoadFixed<uint64_t>(requests.data());
-  const std::string origins = origins_.ExportSlot(replica.slot, max_bytes / 2);
+  const std::string origins = core_.origins.GetTable().ExportSlot(replica.slot, max_bytes / 2);
   std::string payload;
   AppendFixed(payload, static_cast<uint32_t>(origins.size()));
   return SendChunk(replica, MessageType::kCopyEnd, payload.append(origins).append(requests));
@@ -63,7 +63,7 @@ std::optional<Sequence> CopySender::AcknowledgeChunk(uint64_t chunk_index) {
 
 bool CopySender::SendChunk(const Replica& replica, MessageType type, std::string_view payload) {
   const CopyChunk chunk{MakeHeader(type, replica, kEndOfBatchFlag), id_, sent_chunk_count_++,
-                        replica.GetLogState().committed};
+                        replica.GetLogState().committed, core_.ReadSlotClock(replica.slot)};
   return SendMessage(peer_, chunk, payload);
 }
 

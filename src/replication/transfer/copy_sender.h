@@ -5,11 +5,10 @@
 #include <string>
 #include <string_view>
 
+#include "replication/core_services.h"
 #include "replication/replica.h"
 
 namespace slotkv::replication {
-
-class OriginTable;
 
 // The leader's end of one copy of a slot, during which writes go on.
 //
@@ -20,8 +19,8 @@ class OriginTable;
 // Each method that sends returns false if the link has dropped a message, which ends the copy.
 class CopySender {
  public:
-  CopySender(const RequestTable& request_table, const OriginTable& origins, Peer& peer, uint64_t id)
-      : request_table_(request_table), origins_(origins), peer_(peer), id_(id) {}
+  CopySender(const CoreServices& core, const RequestTable& request_table, Peer& peer, uint64_t id)
+      : core_(core), request_table_(request_table), peer_(peer), id_(id) {}
 
   uint64_t GetId() const { return id_; }
   storage::ScanCursor GetCursor() const { return cursor_; }
@@ -49,8 +48,8 @@ class CopySender {
  private:
   bool SendChunk(const Replica& replica, MessageType type, std::string_view payload);
 
+  const CoreServices& core_;
   const RequestTable& request_table_;
-  const OriginTable& origins_;
   Peer& peer_;
   uint64_t id_;
   storage::ScanCursor cursor_;

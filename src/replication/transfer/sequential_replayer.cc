@@ -108,7 +108,7 @@ void SequentialReplayer::SendEntries(Pass& pass, std::span<const storage::SlotEn
     if (entry.position.sequence > progress->GetNextSequence()) ++pass.gap_count;
     if (entry.position.sequence != progress->GetNextSequence()) continue;
     SLOTKV_PROBE("replication.sequential_replay");
-    SendNextEntry(*replica, *progress, replica->GetLogState().committed, entry);
+    SendNextEntry(core_, *replica, *progress, replica->GetLogState().committed, entry);
     ++pass.sent_count;
     cost_bytes += entry.mutations.size() + kEntryOverheadBytes;
   }

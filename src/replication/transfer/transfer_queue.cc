@@ -122,7 +122,7 @@ void TransferQueue::SendMissingEntries(Replica& replica, Progress& progress) {
     }
     const protocol::LogEntry entry =
         replica.partition.GetUncommittedEntry(replica.slot, progress.GetNextSequence());
-    if (!SendNextEntry(replica, progress, log.committed, entry)) return;
+    if (!SendNextEntry(core_, replica, progress, log.committed, entry)) return;
   }
 }
 
@@ -274,8 +274,7 @@ void TransferQueue::StartTransfer(PeerQueue& queue, Peer& peer, Kind kind, Insta
 void TransferQueue::BeginCopy(Transfer& transfer, Progress& progress) {
   SLOTKV_PROBE("replication.copy_started");
   transfer.key_sum.reset();
-  progress.SetCopy(transfer.copy.emplace(request_table_, core_.origins.GetTable(), transfer.peer,
-                                         next_copy_id_++));
+  progress.SetCopy(transfer.copy.emplace(core_, request_table_, transfer.peer, next_copy_id_++));
 }
 
 Progress* TransferQueue::FindFollower(const Transfer& transfer) const {
@@ -349,7 +348,7 @@ void TransferQueue::ReplayEntries(Transfer& transfer, Replica& replica, Progress
         const LogPosition committed = replica.GetLogState().committed;
         size_t cost_bytes = 0;
         for (const protocol::LogEntry& entry : entries) {
-          if (!SendNextEntry(replica, *progress, committed, entry)) return;
+          if (!SendNextEntry(core_, replica, *progress, committed, entry)) return;
           cost_bytes += entry.mutations.size() + kEntryOverheadBytes;
         }
         // Half of the entries, also if each read returns only one.

@@ -38,10 +38,8 @@ ConditionEvaluator::Result ConditionEvaluator::Evaluate(Replica& replica, WriteO
   KeyState state = FindKeyState(replica, mutation.key, confirm_clock);
   if (state.awaits_clock) return {Verdict::kAwaitsClock};
   const bool has_new_time_passed =
-      mutation.HasExpiry() && mutation.expiry_time_ms <= core_.host.GetUnixTimeMs();
-  const uint64_t passed_time_ms =
-      std::max(state.passed_time_ms, has_new_time_passed ? mutation.expiry_time_ms : 0);
-  if (const auto verdict = CheckPassedTime(passed_time_ms)) return {*verdict};
+      mutation.HasExpiry() &&
+      mutation.expiry_time_ms <= core_.ReadSlotClock(replica.slot).GetExpiredByMs();
   const bool may_pass =
       IsMet(write.condition, state.is_present) &&
       IsMet(write.expiry_condition, state.expiry_time_ms, mutation.expiry_time_ms);
@@ -89,15 +87,6 @@ void ConditionEvaluator::ReleaseResult() {
   if (result_.capacity() > kMaxRetainedResultBytes) std::string().swap(result_);
 }
 
-std::optional<ConditionEvaluator::Verdict> ConditionEvaluator::CheckPassedTime(
-    uint64_t time_ms) const {
-  if (time_ms == 0) return std::nullopt;
-  const ClusterClock::Reading reading = core_.host.ReadClusterClock();
-  if (time_ms <= reading.min_unix_time_ms) return std::nullopt;
-  return reading.state == ClusterClock::State::kDisputed ? Verdict::kUnreadable
-                                                         : Verdict::kAwaitsClock;
-}
-
 ConditionEvaluator::KeyState ConditionEvaluator::FindKeyState(
     Replica& replica, std::string_view key, absl::FunctionRef<bool()> confirm_clock) const {
   const std::optional<Mutation> uncommitted =
@@ -119,11 +108,11 @@ ConditionEvaluator::KeyState ConditionEvaluator::FindKeyState(
   if (state.expiry_time_ms == 0) return state;
   // After a pause, the key may have expired although this node's clocks do not show it.
   const bool is_confirmed = confirm_clock();
-  if (state.expiry_time_ms > core_.host.ReadClusterClock().max_unix_time_ms) {
+  if (state.expiry_time_ms > core_.ReadSlotClock(replica.slot).GetExpiredByMs()) {
     state.awaits_clock = !is_confirmed;
     return state;
   }
-  return {.is_expired = true, .passed_time_ms = state.expiry_time_ms};
+  return {.is_expired = true};
 }
 
 // A failure shows only the state of the key that causes it, which is present.
@@ -134,7 +123,6 @@ ConditionEvaluator::Result ConditionEvaluator::EvaluateSeveralKeys(
     const KeyState state = FindKeyState(replica, protocol::ReadMutation(reader).key, confirm_clock);
     if (state.awaits_clock) return {Verdict::kAwaitsClock};
     if (state.is_present) return {Verdict::kFailed};
-    if (const auto verdict = CheckPassedTime(state.passed_time_ms)) return {*verdict};
   }
   return {Verdict::kPassed, operation.mutations};
 }

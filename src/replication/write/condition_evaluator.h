@@ -53,7 +53,6 @@ class ConditionEvaluator final : private storage::FlashReadHandler {
     bool is_expired = false;
     uint64_t expiry_time_ms = 0;
     std::optional<std::string_view> value;  // nullopt if it is absent or on flash.
-    uint64_t passed_time_ms = 0;            // Its expiry time, if `is_expired`.
     bool awaits_clock = false;              // It is present only by an unconfirmed time.
   };
 
@@ -63,8 +62,6 @@ class ConditionEvaluator final : private storage::FlashReadHandler {
     std::optional<std::string_view> value;
   };
 
-  // Returns why a write cannot rely on `time_ms` having passed, if it is not zero.
-  std::optional<Verdict> CheckPassedTime(uint64_t time_ms) const;
   KeyState FindKeyState(Replica& replica, std::string_view key,
                         absl::FunctionRef<bool()> confirm_clock) const;
   Result EvaluateSeveralKeys(Replica& replica, const WriteOperation& operation,

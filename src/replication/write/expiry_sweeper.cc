@@ -34,14 +34,14 @@ ExpirySweeper::ExpirySweeper(const CoreServices& core, const ReadGate& read_gate
 void ExpirySweeper::Poll(Instant now) {
   if (is_reading_ || !HasExpiringKeys()) return;
   if (now < next_step_time_) return core_.poll_timer.RequestPoll(next_step_time_);
-  const uint64_t time_ms = core_.host.ReadClusterClock().min_unix_time_ms;
-  if (!FindDueSlot(time_ms)) {
+  if (!FindDueSlot(now)) {
     next_step_time_ = now + (slot_ == kSlotCount ? kRoundInterval : kStepDelay);
     slot_ %= kSlotCount;
     return core_.poll_timer.RequestPoll(next_step_time_);
   }
   is_reading_ = true;
   next_step_time_ = now;
+  const uint64_t time_ms = core_.clocks.ReadClock(slot_, now).GetExpiredByMs();
   core_.replicas.FindReplica(slot_)->partition.QuerySlot(
       slot_, cursor_, {.includes_values = false, .expired_by_ms = time_ms},
       [this](const storage::ScanResult& result) { FinishStep(result); });
@@ -52,9 +52,10 @@ void ExpirySweeper::DeleteExpiredKeys(SlotId slot, std::span<const std::string_v
   if (replica == nullptr) return;
   // Without a quorum, the deletes would fill the memory that all slots share for uncommitted
   // entries.
-  const ReadTime time = ReadTime::FromNodeClock(core_.host.GetTime());
+  const Instant now = core_.host.GetTime();
+  const ReadTime time = ReadTime::FromNodeClock(now);
   if (!read_gate_.Validate(slot, read_gate_.GetRoute(slot), time)) return;
-  const uint64_t time_ms = core_.host.ReadClusterClock().min_unix_time_ms;
+  const uint64_t time_ms = core_.clocks.ReadClock(slot, now).GetExpiredByMs();
   deletes_.clear();
   size_t key_count = 0;
   for (const std::string_view key : keys) {
@@ -104,12 +105,12 @@ bool ExpirySweeper::HasExpiringKeys() const {
   });
 }
 
-bool ExpirySweeper::FindDueSlot(uint64_t time_ms) {
+bool ExpirySweeper::FindDueSlot(Instant now) {
   const ReplicatorOptions& options = core_.options;
   for (const size_t end = std::min(slot_ + kMaxSlotsPerStep, kSlotCount); slot_ < end; ++slot_) {
     if (core_.replicas.FindReplica(slot_) != nullptr && FindWritableReplica(slot_) != nullptr &&
         options.index->GetPartition(protocol::GetPartitionIndex(slot_, options.partitions.size()))
-                .GetEarliestExpiry(slot_) <= time_ms) {
+                .GetEarliestExpiry(slot_) <= core_.clocks.ReadClock(slot_, now).GetExpiredByMs()) {
       return true;
     }
     cursor_ = {};

@@ -38,7 +38,7 @@ class ExpirySweeper {
   void DeleteKeysOf(SlotId slot, std::string_view mutations);
   bool HasExpiringKeys() const;
   // Advances `slot_` to a slot that needs a scan, by a bounded distance. Returns whether it did.
-  bool FindDueSlot(uint64_t time_ms);
+  bool FindDueSlot(Instant now);
   void FinishStep(const storage::ScanResult& result);
 
   const CoreServices core_;

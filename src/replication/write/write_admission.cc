@@ -19,7 +19,7 @@ using Action = WriteDecision::Action;
 constexpr size_t kMaxCongestedSlotsPerSweep = 16;
 // However long a write was held, it has an unknown outcome only this long after its append.
 constexpr Duration kMinCommitTimeout = std::chrono::seconds(2);
-// Heartbeats verify and confirm the clock without notifying this core.
+// Heartbeats confirm the clock without notifying this core.
 constexpr Duration kClockPollInterval = std::chrono::milliseconds(1);
 
 // Returns nullopt unless `operation` is one put without a condition.
@@ -33,8 +33,9 @@ std::optional<std::string_view> GetPlainPutKey(const WriteOperation& operation) 
   return mutation.key;
 }
 
-bool HasExpiryTime(const WriteOperation& operation) {
-  return LoadFixed<protocol::MutationHeader>(operation.mutations.data()).flags != 0;
+// Requires: `operation` has an expiry time.
+char* GetExpiryTimeAddress(const WriteOperation& operation) {
+  return const_cast<char*>(operation.mutations.data()) + sizeof(protocol::MutationHeader);
 }
 
 bool HasPut(std::string_view mutations) {
@@ -59,6 +60,10 @@ void WriteAdmission::AdmitWrite(WriteOperation& operation, Instant now) {
   operation.deadline = now + kHoldTimeout;
   operation.deleted_key_count = 0;
   operation.status_on_commit = KeyStatus::kOk;
+  if (protocol::HasExpiryTime(operation.mutations) && operation.time_to_live_ms == 0 &&
+      operation.unix_expiry_time_ms == 0) {
+    operation.unix_expiry_time_ms = LoadFixed<uint64_t>(GetExpiryTimeAddress(operation));
+  }
   // Nothing checks the timestamp of a write without deduplication, so it must not be stored.
   if (operation.request.nonce == 0) operation.request = {};
   if (operation.resp_origin != nullptr && resend_guard_.ParkIfBlocked(operation)) return;
@@ -237,22 +242,17 @@ bool WriteAdmission::ConfirmClock(const WriteOperation& operation, SlotRoute rou
           core_.host.ConfirmClock(route.nodes, operation.deadline - kHoldTimeout));
 }
 
-WriteDecision WriteAdmission::AssignExpiryTime(WriteOperation& operation, SlotRoute route) {
-  // A confirmation covers only the readings that follow it.
-  const bool is_confirmed = operation.time_to_live_ms == 0 || ConfirmClock(operation, route);
-  const ClusterClock::Reading reading = core_.host.ReadClusterClock();
-  if (reading.state == ClusterClock::State::kDisputed) {
-    SLOTKV_PROBE("replication.expiry_time_refused");
-    return {Action::kFinish, KeyStatus::kUnavailable};
+void WriteAdmission::AssignExpiryTime(const Replica& replica, WriteOperation& operation,
+                                      Instant now) {
+  uint64_t time_ms =
+      clock_updater_.PrepareClock(replica, now).GetTimeMs() + operation.time_to_live_ms;
+  if (operation.time_to_live_ms == 0) {
+    const uint64_t unix_time_ms = core_.host.GetUnixTimeMs();
+    const UnixTimeConverter converter(core_.ReadSlotClock(replica.slot).GetTimeMs(), unix_time_ms);
+    const bool has_passed = operation.unix_expiry_time_ms <= unix_time_ms;
+    time_ms = has_passed ? 1 : converter.ToSlotTimeMs(operation.unix_expiry_time_ms);
   }
-  if (!is_confirmed || reading.state != ClusterClock::State::kVerified) {
-    return HoldForClock(operation.slot);
-  }
-  if (operation.time_to_live_ms != 0) {
-    StoreFixed(const_cast<char*>(operation.mutations.data()) + sizeof(protocol::MutationHeader),
-               std::min(reading.unix_time_ms + operation.time_to_live_ms, protocol::kMaxExpiryMs));
-  }
-  return {Action::kAppend};
+  StoreFixed(GetExpiryTimeAddress(operation), std::min(time_ms, protocol::kMaxExpiryMs));
 }
 
 WriteDecision WriteAdmission::DecideCondition(Replica& replica, WriteOperation& operation,
@@ -316,10 +316,7 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   if (const KeyStatus status = CheckCatalog(operation); status != KeyStatus::kOk) {
     return {Action::kFinish, status};
   }
-  if (decision.action == Action::kAppend && HasExpiryTime(operation)) {
-    decision = AssignExpiryTime(operation, route);
-  }
-  if (decision.action != Action::kAppend) return decision;
+  if (protocol::HasExpiryTime(operation.mutations)) AssignExpiryTime(*replica, operation, now);
   decision.mutations = operation.mutations;
   if (operation.conditional != nullptr) {
     decision = DecideCondition(*replica, operation, route);
@@ -372,6 +369,9 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation
                            ? log_sender_.AppendAndSend(*replica, entry, now)
                            : replica->GetLogState().last;
   operation.status_on_commit = decision.status;
+  if (entry.mutations.starts_with(static_cast<char>(protocol::MutationType::kDelete))) {
+    operation.expired_by_ms = core_.clocks.ReadClock(operation.slot, now).GetExpiredByMs();
+  }
   if (operation.conditional != nullptr) evaluator_.ReleaseResult();
   AwaitCommit(*replica, operation, now);
   // The tick frees the index of the uncommitted keys.
@@ -416,10 +416,7 @@ WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instan
             SLOTKV_PLANTED_BUG("absorb_duplicate"));
   };
   if (!key || !replica.IsServing() || !is_in_run(run.last)) return run;
-  // Otherwise each new put would postpone the run until its own confirmation.
-  const SlotRoute route = read_gate_.GetRoute(replica.slot);
-  while (run.absorbed_count < protocol::kMaxAbsorbedCount && is_in_run(run.last->next) &&
-         (run.last->next->time_to_live_ms == 0 || ConfirmClock(*run.last->next, route))) {
+  while (run.absorbed_count < protocol::kMaxAbsorbedCount && is_in_run(run.last->next)) {
     run = {run.last->next, run.absorbed_count + 1};
   }
   return run;

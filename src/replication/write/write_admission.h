@@ -3,6 +3,7 @@
 #include <array>
 
 #include "protocol/catalog/table_view.h"
+#include "replication/clock/slot_clock_updater.h"
 #include "replication/core_services.h"
 #include "replication/lease/read_gate.h"
 #include "replication/resend/resend_guard.h"
@@ -22,14 +23,15 @@ class WriteAdmission {
  public:
   WriteAdmission(const CoreServices& core, ReadGate& read_gate, const RequestTable& request_table,
                  VoterHealth& voter_health, StreamSender& stream_sender, TransferQueue& transfers,
-                 LogSender& log_sender)
+                 LogSender& log_sender, SlotClockUpdater& clock_updater)
       : core_(core),
         read_gate_(read_gate),
         deduplicator_(core.host, request_table),
         voter_health_(voter_health),
         stream_sender_(stream_sender),
         transfers_(transfers),
-        log_sender_(log_sender) {}
+        log_sender_(log_sender),
+        clock_updater_(clock_updater) {}
 
   void AdmitWrite(WriteOperation& operation, Instant now);
 
@@ -78,9 +80,8 @@ class WriteAdmission {
   WriteDecision HoldForClock(SlotId slot);
   // Returns whether the clock is confirmed for `operation`, and otherwise requests that.
   bool ConfirmClock(const WriteOperation& operation, SlotRoute route) const;
-  // Holds or refuses `operation` unless the time is verified, and then applies its time to live. At
-  // its arrival, the clock may have been wrong or have just been stopped.
-  WriteDecision AssignExpiryTime(WriteOperation& operation, SlotRoute route);
+  // Converts the time to live or the Unix time of `operation` to a slot time.
+  void AssignExpiryTime(const Replica& replica, WriteOperation& operation, Instant now);
   // A failed condition is a read of the end of the log. It needs the lease, and the commit of what
   // precedes it; without the lease, an entry of its own proves that this node still leads. The
   // failure of a retry is always logged, so that an earlier attempt that is still in transit cannot
@@ -113,12 +114,13 @@ class WriteAdmission {
   TransferQueue& transfers_;
   LogSender& log_sender_;
   std::shared_ptr<const protocol::TableView> tables_ = std::make_shared<protocol::TableView>();
+  SlotClockUpdater& clock_updater_;
   ConditionEvaluator evaluator_{core_, [this](Replica& replica) { ReleaseHeldWrites(replica); }};
   ResendGuard resend_guard_{core_, core_.origins,
                             [this](WriteQueue writes) { ReadmitWrites(writes); }};
   SlotSweep congestion_sweep_{core_.poll_timer};  // Serving leaders that hold writes.
   SlotSweep deferral_sweep_{core_.poll_timer};    // Replicas whose held writes are ready.
-  SlotSweep clock_sweep_{core_.poll_timer};       // Those whose first one awaits the ClusterClock.
+  SlotSweep clock_sweep_{core_.poll_timer};       // Those whose first one awaits ConfirmClock().
   // A hash of the key that was last put, by the low bits of its slot.
   std::array<uint16_t, 1024> last_key_hashes_{};
 };

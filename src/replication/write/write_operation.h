@@ -42,8 +42,11 @@ struct WriteOperation {
   uint64_t catalog_checks = 0;  // The item's flags within protocol::kCatalogCheckMask.
   const protocol::WriteOrigin* resp_origin = nullptr;  // Null for a native write.
   Instant client_deadline = Instant::max();  // From then on it is refused instead of appended.
-  // If not zero, the replicator overwrites the expiry time in `mutations`, which must be writable.
+  // The replicator replaces the expiry time in `mutations`, which must then be writable, by a slot
+  // time. It computes that from the first of these two that is not zero. If both are, it first
+  // moves the time in `mutations` to `unix_expiry_time_ms`.
   uint64_t time_to_live_ms = 0;
+  uint64_t unix_expiry_time_ms = 0;
 
   // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull,
   // kIndexFull, kConditionFailed, kPossibleResend, kTableDropped or kTokenRevoked. For a retry,
@@ -58,6 +61,7 @@ struct WriteOperation {
   protocol::KeyStatus status_on_commit = protocol::KeyStatus::kOk;
   LogPosition position;  // Of the entry whose commit it awaits.
   Instant deadline;
+  uint64_t expired_by_ms = 0;  // For a delete: the slot time at its append. See SlotTimeStamp.
 };
 
 // Accepts the writes to the slots that one core owns. Threads: that core.
@@ -69,8 +73,8 @@ class WriteSink {
   virtual void PreviewWrites(std::span<const SlotId> /*slots*/) {}
 
   // Writes to one slot are appended in the order of submission. A write is held while its slot is
-  // being reconfigured, its leader has no lease, the log is congested or its time to live awaits
-  // the ClusterClock, for at most kHoldTimeout. `now` was read after the write was received.
+  // being reconfigured, its leader has no lease, the log is congested or its condition awaits
+  // a value or a clock, for at most kHoldTimeout. `now` was read after the write was received.
   virtual void SubmitWrite(WriteOperation& operation, Instant now) = 0;
   // Optional. Sends a batch of submitted writes to the followers ahead of the core's other work.
   virtual void FlushWrites(Instant /*now*/) {}

@@ -24,7 +24,7 @@ foreach(bug acknowledge_at_one_replica activate_stale_epoch
             condition_fails_early condition_ignores_uncommitted condition_keeps_expired_key
             expire_without_delete expiry_ignores_uncommitted read_ignores_expiry
             trust_frozen_clock ignore_client_clock confirm_before_map_applied
-            expire_by_follower_clock trust_own_wall_clock
+            expire_by_follower_clock follow_wall_clock
             absorb_conditional_put acknowledge_absorbed_put log_failure_as_write
             copy_misses_concurrent_writes count_restarted_voter drop_replica_early
             drop_tombstone_early merge_copy refuse_appended_write retry_without_deduplication

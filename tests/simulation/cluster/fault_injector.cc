@@ -31,6 +31,8 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
       {"message_faults", kSevere, &Self::DisturbAllMessages},
       {"clock_drift", kTolerable, &Self::ChangeClockRates},
       {"wall_clock_jump", kTolerable, &Self::JumpWallClock},
+      {"jump_of_all_wall_clocks", kSevere, &Self::JumpAllWallClocks},
+      {"frozen_clocks_and_crash", kSevere, &Self::FreezeMachinesAndCrash},
       {"frozen_clock", kTolerable, &Self::FreezeMachine},
       {"etcd_outage", kTolerable, &Self::StopEtcd},
       {"etcd_outage_during_move", kTolerable, &Self::StopEtcdDuringMove},
@@ -79,6 +81,8 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::string_
       // copy of a write.
       if (type.inject == &FaultInjector::LoseAllPowerAndOneDisk ||
           type.inject == &FaultInjector::ForceRecoveryAfterPowerLoss ||
+          type.inject == &FaultInjector::JumpAllWallClocks ||
+          type.inject == &FaultInjector::FreezeMachinesAndCrash ||
           type.inject == &FaultInjector::StopEtcdDuringMove) {
         continue;
       }
@@ -127,6 +131,11 @@ void FaultInjector::InjectNextFault() {
   end_time_ = std::max(end_time_, end_time);
   spdlog::warn("FAULT {} of node {} for {} ms", type.name, node, duration / milliseconds(1));
   ++instrumentation::GetProbeCounter(fmt::format("fault.{}", type.name));
+  if (type.inject != &FaultInjector::JumpWallClock &&
+      type.inject != &FaultInjector::JumpAllWallClocks) {
+    context_.expiry_tolerance.RecordFault(context_.world.GetTime(), duration,
+                                          !context_.scenario.must_stay_available);
+  }
   NodeHost& host = cluster_.hosts[node];
   (this->*type.inject)({node, host, host.GetMachine(), duration});
 }
@@ -333,7 +342,7 @@ void FaultInjector::DisturbAllMessages(const Fault& fault) {
 
 // Drift is within the assumptions, so it never ends.
 void FaultInjector::ChangeClockRates(const Fault& /*fault*/) {
-  context_.has_clock_faults = true;
+  context_.expiry_tolerance.RecordClockDrift();
   for (size_t count = 0; count < 6; ++count) {
     DrawMachine().GetClock().SetRate(DrawOneOf(random_, {0.95, 1.0, 1.05}));
   }
@@ -350,19 +359,41 @@ void FaultInjector::JumpWallClock(const Fault& fault) {
       random_.DrawDuration({{}, is_large ? std::chrono::hours(5) : seconds(60)}) *
       DrawOneOf(random_, {-1, 1});
   spdlog::info("  node {} by {} ms", node, offset / milliseconds(1));
-  if (node == wrong_clock_node_) wall_clock_error_ += offset;
-  context_.has_wrong_wall_clock = true;
-  context_.has_clock_faults |=
-      node != wrong_clock_node_ ||
-      std::chrono::abs(wall_clock_error_) < 2 * replication::kWallClockTolerance;
   cluster_.hosts[node].GetMachine().GetClock().JumpWallClock(offset);
+}
+
+void FaultInjector::JumpAllWallClocks(const Fault& fault) {
+  const Duration offset =
+      random_.DrawDuration({{}, std::chrono::hours(5)}) * DrawOneOf(random_, {-1, 1});
+  for (NodeHost& host : cluster_.hosts) {
+    Clock& clock = host.GetMachine().GetClock();
+    clock.JumpWallClock(offset);
+    ScheduleEnd(fault, [&clock, offset] { clock.JumpWallClock(-offset); });
+  }
+}
+
+// The crash moves the keys that were written just after the pause to another clock.
+void FaultInjector::FreezeMachinesAndCrash(const Fault& fault) {
+  if (context_.scenario.read_mode == replication::ReadMode::kLease) return;
+  for (NodeHost& host : cluster_.hosts) {
+    if (host.FindProcess() == nullptr || random_.DrawBool(0.4)) continue;
+    host.FindProcess()->Freeze();
+    ScheduleEnd(fault, [&host] {
+      if (Process* const process = host.FindProcess()) process->Resume();
+    });
+  }
+  const Duration delay = fault.duration + random_.DrawDuration({{}, milliseconds(500)});
+  context_.world.Schedule(delay, [this, &victim = fault.host, crashes_all = random_.DrawBool(0.3)] {
+    for (NodeHost& host : cluster_.hosts) {
+      if (crashes_all || &host == &victim) host.Crash(CrashKind::kProcess, {});
+    }
+  });
 }
 
 // One long pause, or many that are each shorter than a lease.
 void FaultInjector::FreezeMachine(const Fault& fault) {
   // That mode is the operator's assertion that clocks do not stop.
   if (context_.scenario.read_mode == replication::ReadMode::kLease) return PauseProcess(fault);
-  context_.has_clock_faults = true;
   // An isolated node goes on serving its clients, since it does not learn of its successor.
   if (random_.DrawBool(0.5)) IsolateNode(fault);
   const auto pause_count = DrawOneOf<int64_t>(random_, {1, 1, 20});

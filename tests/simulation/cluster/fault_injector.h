@@ -86,6 +86,8 @@ class FaultInjector {
   void DisturbAllMessages(const Fault& fault);
   void ChangeClockRates(const Fault& fault);
   void JumpWallClock(const Fault& fault);
+  void JumpAllWallClocks(const Fault& fault);
+  void FreezeMachinesAndCrash(const Fault& fault);
   void FreezeMachine(const Fault& fault);
   void StopEtcd(const Fault& fault);
   void StopEtcdDuringMove(const Fault& fault);
@@ -120,7 +122,6 @@ class FaultInjector {
   bool is_stopped_ = false;
   bool has_drained_node_ = false;
   std::optional<NodeId> wrong_clock_node_;  // The first whose wall clock has jumped.
-  Duration wall_clock_error_{};             // Of that node.
   Instant move_end_time_;                   // Of the last StopEtcdDuringMove().
   Instant end_time_;                        // Of the last fault.
 

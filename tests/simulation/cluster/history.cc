@@ -143,17 +143,13 @@ std::string History::MakeValue(std::string_view key, uint64_t value_id) const {
 }
 
 void History::CheckLinearizability() {
+  const Scenario& scenario = context_.scenario;
+  const Duration message_delay =
+      scenario.has_only_clock_skew ? Duration::zero() : scenario.network.latency.maximum;
   for (const Register& target : registers_) {
     for (const checker::Operation& operation : target.operations) {
       if (!operation.options || !operation.options->expiry) continue;
-      checker::ExpiryWindow& window = *operation.options->expiry;
-      if (context_.has_clock_faults) {
-        window = {};
-      } else if (context_.has_wrong_wall_clock) {
-        // A peer's time is as old as its heartbeat.
-        constexpr int64_t kMaxErrorNs = replication::kLeaseDuration.count();
-        window = {.earliest = std::max(window.earliest, INT64_MIN + kMaxErrorNs) - kMaxErrorNs};
-      }
+      context_.expiry_tolerance.WidenWindow(operation, message_delay);
     }
     const checker::CheckResult result = checker::CheckLinearizability(target.operations);
     if (result.verdict == checker::Verdict::kLinearizable) continue;

@@ -149,7 +149,6 @@ void LeaderOutages::PartitionOneWay(Machine& source, Machine& destination, Durat
 
 void LeaderOutages::FreezeHost(NodeHost& host, Duration start, Duration end) {
   const bool stops_clocks = context_.scenario.read_mode != replication::ReadMode::kLease;
-  context_.has_clock_faults |= stops_clocks;
   context_.world.Schedule(start, [&host, stops_clocks] {
     if (Process* const process = host.FindProcess())
       stops_clocks ? process->Freeze() : process->Pause();

@@ -101,7 +101,8 @@ void NodeHost::StartProcess() {
                  .file_system = process_->GetFileSystem(),
                  .metadata_store = *metadata_store_,
                  .on_exit = [this](const absl::Status& status) { HandleExit(status); },
-                 .create_peer_network = std::bind_front(&NodeHost::CreatePeerNetwork, this)});
+                 .create_peer_network = std::bind_front(&NodeHost::CreatePeerNetwork, this),
+                 .boot_id = machine_.GetClock().GetBootId()});
   if (node.ok()) {
     node_ = *std::move(node);
     if (context_.scenario.has_memory_loans) StartLenders();

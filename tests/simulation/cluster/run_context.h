@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "tests/simulation/cluster/expiry_tolerance.h"
 #include "tests/simulation/cluster/scenario.h"
 #include "tests/simulation/world/world.h"
 
@@ -25,8 +26,7 @@ struct RunContext {
   Random& random;
   const Scenario scenario;
   bool may_lack_space = scenario.may_fill_disks;  // A put may be refused for that reason.
-  bool has_clock_faults = false;                  // Keys may then expire at any time.
-  bool has_wrong_wall_clock = false;              // Keys may then expire late, but hardly early.
+  ExpiryTolerance expiry_tolerance;
   std::string failure;
 };
 

@@ -175,8 +175,11 @@ class Simulation {
     WaitUntilSettled();
     const Instant end_time = context_.world.GetTime() + context_.scenario.fault_period;
     while (context_.world.GetTime() < end_time && !context_.HasFailed()) {
+      const Instant start_time = context_.world.GetTime();
       leader_outages_->StartOutage();
       WaitUntil([this] { return leader_outages_->HasOutageEnded(); }, kLivenessTimeout);
+      context_.expiry_tolerance.RecordFault(start_time, context_.world.GetTime() - start_time,
+                                            /*may_reboot_all_replicas=*/false);
       WaitUntilSettled();
     }
   }
@@ -259,6 +262,8 @@ class Simulation {
     if (context_.HasFailed()) return;
     if (context_.random.DrawBool(0.5)) {
       spdlog::info("final power loss of all nodes");
+      context_.expiry_tolerance.RecordFault(context_.world.GetTime(), {},
+                                            /*may_reboot_all_replicas=*/true);
       for (NodeHost& host : cluster_.hosts) host.Crash(CrashKind::kPowerLoss, {});
     } else {
       const size_t node = context_.random.DrawBelow(cluster_.hosts.size());

@@ -15,9 +15,8 @@ TEST(DelayedCommitTest, DeleteCountsAKeyThatExpiredOnlyAfterTheWrite) {
   protocol::AppendMutation(puts, {.key = "late", .expiry_time_ms = time_ms + 2000});
   node.Write(kSlot, puts);
   node.Append(kSlot, EncodeDelete("early") + EncodeDelete("late"));
-  const Instant write_time;  // When the node's machine booted, which is before `time_ms`.
   node.world.RunFor(std::chrono::seconds(4));
-  EXPECT_EQ(node.GetPartition().CommitNextEntry(kSlot, CachePriority::kStandby, write_time), 1);
+  EXPECT_EQ(node.GetPartition().CommitNextEntry(kSlot, CachePriority::kStandby, time_ms), 1);
 }
 
 // For some sizes, a carry and the marks that follow it fill whole segments.

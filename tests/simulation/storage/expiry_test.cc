@@ -75,7 +75,8 @@ TEST(StorageExpiryTest, DeleteDoesNotCountAnExpiredKey) {
   protocol::AppendMutation(put, {.key = "expired", .expiry_time_ms = 1});
   node.Write(kSlot, put + EncodePut("live", "@value"));
   node.Append(kSlot, EncodeDelete("expired") + EncodeDelete("live"));
-  EXPECT_EQ(node.GetPartition().CommitNextEntry(kSlot, CachePriority::kStandby), 1);
+  EXPECT_EQ(
+      node.GetPartition().CommitNextEntry(kSlot, CachePriority::kStandby, /*expired_by_ms=*/1), 1);
   EXPECT_TRUE(node.Scan(kSlot).empty());
 }
 

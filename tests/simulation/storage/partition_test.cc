@@ -226,8 +226,7 @@ TEST(PartitionTest, OverwritesDoNotStarveANewKeyOfIndexReservations) {
   const std::string overwrite = EncodePut("key", "");
   node.Write(kSlot, overwrite);
   while (node.Append(kSlot, overwrite) == Admission::kAdmitted) continue;
-  for (int count = 0; count < 2; ++count)
-    node.GetPartition().CommitNextEntry(kSlot, {}, Instant::max());
+  for (int count = 0; count < 2; ++count) node.GetPartition().CommitNextEntry(kSlot, {});
   EXPECT_EQ(node.WaitForAdmission(kSlot, EncodePut("new", "")), Admission::kAdmitted);
 }
 
@@ -246,7 +245,7 @@ TEST(PartitionTest, FollowedOverwritesDoNotStarveALeaderOfIndexReservations) {
   while (node.WaitForAdmission(kSlot, insert) == Admission::kAdmitted) follow_overwrite();
   for (int count = 0; count < 10; ++count) follow_overwrite();
   for (int count = 0; count < 2; ++count) {
-    node.GetPartition().CommitNextEntry(kSlot, {}, Instant::max());
+    node.GetPartition().CommitNextEntry(kSlot, {});
   }
   EXPECT_EQ(node.WaitForAdmission(kSlot, insert), Admission::kAdmitted);
 }

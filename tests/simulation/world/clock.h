@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/boot_id.h"
 #include "base/check.h"
 #include "tests/simulation/world/scheduler.h"
 
@@ -18,6 +19,8 @@ class Clock {
     if (rate_ == 1) return local_origin_ + elapsed;
     return local_origin_ + Duration(std::llround(static_cast<double>(elapsed.count()) * rate_));
   }
+
+  BootId GetBootId() const { return boot_id_; }
 
   uint64_t GetUnixTimeMs() const {
     return std::chrono::floor<std::chrono::milliseconds>(GetTime().time_since_epoch() +
@@ -48,6 +51,7 @@ class Clock {
     const Instant uptime(
         scheduler_.GetRandom().DrawDuration({std::chrono::seconds(5), std::chrono::hours(100)}));
     boot_unix_time_ += GetTime() - uptime;
+    boot_id_ = static_cast<BootId>(uptime.time_since_epoch().count());
     local_origin_ = uptime;
     world_origin_ = scheduler_.GetTime();
   }
@@ -59,6 +63,7 @@ class Clock {
 
  private:
   Scheduler& scheduler_;
+  BootId boot_id_ = 0;
   double rate_ = 1;
   bool is_frozen_ = false;
   Instant world_origin_;

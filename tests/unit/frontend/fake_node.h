@@ -38,6 +38,7 @@ class FakeNode final : private storage::Store,
 
   void SetRoute(std::string_view key, replication::SlotRoute::Kind kind);
   replication::FollowerGate& GetFollowerGate() { return gate_.GetFollowerGate(); }
+  replication::SlotClockTable& GetSlotClocks() { return gate_.GetSlotClocks(); }
   replication::AppendTimeTable& GetAppendTimes() { return gate_.GetAppendTimes(); }
   // Publishes a map in which this node leads the slots below `peer_first_slot`.
   void PublishMap(MapVersion version, SlotId peer_first_slot);

@@ -38,6 +38,14 @@ class FollowerFrontendTest : public FrontendTest {
     GetGate().SetInvalidatedSequence(slot_, sequence);
   }
 
+  // Delivers a stamp and a heartbeat reply of the leader, without delay.
+  void ReceiveStamp(uint64_t slot_time_ms) {
+    const Instant now = server_process_->GetLoop(0).GetTime();
+    GetNode().leases.GetPeerClocks().RecordSample({kPeer, 1}, {now, now, now});
+    GetNode().GetSlotClocks().AnchorClock(slot_, 1, {milliseconds(slot_time_ms), now}, {kPeer, 1},
+                                          now);
+  }
+
   const SlotId slot_ = protocol::ComputeSlot("k");
   FollowerGate::Lease lease_;
 };
@@ -138,12 +146,10 @@ TEST_F(FollowerFrontendTest, KeyExpiresByTheClockOfTheLeader) {
   const io::EventLoop& loop = server_process_->GetLoop(0);
   for (const int64_t leader_lead_ms : {-60'000, 60'000}) {
     const uint64_t leader_time_ms = loop.GetUnixTimeMs() + leader_lead_ms;
-    lease_.leader_unix_epoch = loop.GetTime() - milliseconds(leader_time_ms);
-    lease_.max_leader_unix_epoch = lease_.leader_unix_epoch.load();
+    ReceiveStamp(leader_time_ms);
     GetNode().entries["k"] = {.value = "v1", .expiry_time_ms = leader_time_ms + 5000};
     EXPECT_EQ(client.Execute({"GET", "k"}), EncodeBulk("v1"));
-    EXPECT_EQ(client.Execute({"TTL", "k"}), ":5\r\n");
-    world_.RunFor(milliseconds(5000));
+    world_.RunFor(milliseconds(5001));
     EXPECT_THAT(client.Execute({"GET", "k"}), StartsWith("-MOVED"));
   }
 }
@@ -151,13 +157,13 @@ TEST_F(FollowerFrontendTest, KeyExpiresByTheClockOfTheLeader) {
 TEST_F(FollowerFrontendTest, ClockOfALeaderThatMissedItsPauseKeepsNoKeyLive) {
   GetGate().BeginGrant(slot_, lease_);
   TestClient& client = ConnectReadOnly();
-  const Instant now = server_process_->GetLoop(0).GetTime();
-  const uint64_t time_ms = server_process_->GetLoop(0).GetUnixTimeMs();
-  replication::ClusterClock& clock = GetNode().leases.GetClusterClock();
-  clock.SetVoters({{{.node = kPeer}}}, {2});
-  clock.RecordSample(kPeer, {1, now, now, time_ms}, time_ms, now);
-  lease_.leader_unix_epoch = now - milliseconds(time_ms - 20'000);
-  lease_.max_leader_unix_epoch = lease_.leader_unix_epoch.load();
+  const io::EventLoop& loop = server_process_->GetLoop(0);
+  const Instant pause_time = loop.GetTime();
+  const uint64_t time_ms = loop.GetUnixTimeMs() + 20'000;
+  ReceiveStamp(loop.GetUnixTimeMs());
+  world_.RunFor(milliseconds(20'000));
+  GetNode().leases.GetPeerClocks().RecordSample({kPeer, 1},
+                                                {loop.GetTime(), pause_time, loop.GetTime()});
 
   GetNode().entries["k"] = {.value = "v1", .expiry_time_ms = time_ms - 10'000};
   EXPECT_THAT(client.Execute({"GET", "k"}), StartsWith("-MOVED"));
@@ -166,25 +172,12 @@ TEST_F(FollowerFrontendTest, ClockOfALeaderThatMissedItsPauseKeepsNoKeyLive) {
   EXPECT_THAT(client.Execute({"TTL", "k"}), StartsWith("-MOVED"));
 }
 
-TEST_F(FollowerFrontendTest, TimeToLiveIsOneThatTheLeaderHadDuringTheRead) {
+TEST_F(FollowerFrontendTest, OnlyTheLeaderReportsATimeToLive) {
   GetGate().BeginGrant(slot_, lease_);
   TestClient& client = ConnectReadOnly();
-  const io::EventLoop& loop = server_process_->GetLoop(0);
-  const Instant epoch = loop.GetTime() - milliseconds(loop.GetUnixTimeMs());
-  const uint64_t expiry_time_ms = loop.GetUnixTimeMs() + 5000;
-  const auto get_time_to_live_ms = [&]() -> int64_t {
-    return expiry_time_ms - (loop.GetTime() - epoch) / milliseconds(1);
-  };
+  const uint64_t expiry_time_ms = server_process_->GetLoop(0).GetUnixTimeMs() + 5000;
+  ReceiveStamp(expiry_time_ms - 5000);
   GetNode().entries["k"] = {.value = "v1", .expiry_time_ms = expiry_time_ms};
-  lease_.leader_unix_epoch = epoch - milliseconds(4);
-  lease_.max_leader_unix_epoch = epoch + milliseconds(4);
-  const int64_t max_ms = get_time_to_live_ms();
-  const std::string reply = client.Execute({"PTTL", "k"});
-  ASSERT_THAT(reply, StartsWith(":"));
-  EXPECT_LE(std::stoll(reply.substr(1)), max_ms);
-  EXPECT_GE(std::stoll(reply.substr(1)), get_time_to_live_ms());
-
-  lease_.leader_unix_epoch = epoch - milliseconds(100);
   EXPECT_THAT(client.Execute({"PTTL", "k"}), StartsWith("-MOVED"));
   EXPECT_EQ(client.Execute({"PEXPIRETIME", "k"}), fmt::format(":{}\r\n", expiry_time_ms));
   EXPECT_EQ(client.Execute({"PTTL", "{k}absent"}), ":-2\r\n");

@@ -30,6 +30,7 @@ class ConditionalWriteTest : public ScenarioFixture {
     index.Set({kTestSlot}, key, {.offset = 4096, .size = 8, .has_expiry = true}, std::nullopt,
               storage::CachePriority::kStandby);
     index.SetExpiry({kTestSlot}, key, /*time_ms=*/1);
+    GetSlotClocks(0).AnchorClock(kTestSlot, 1, {std::chrono::seconds(1), GetTime()});
   }
 
   static constexpr protocol::Mutation kPut{.key = "x", .value = "conditional"};
@@ -101,64 +102,6 @@ TEST_F(ConditionalWriteTest, RetryDoesNotReportTheFailureOfARefusedAttempt) {
   RunFor(milliseconds(10));
   EXPECT_EQ(retry.status, KeyStatus::kOk);
   EXPECT_EQ(Read(0, "x"), "conditional");
-}
-
-TEST_F(ConditionalWriteTest, DisputedTimeNeitherExpiresAKeyNorKeepsItAliveNorSetsAnExpiryTime) {
-  AddExpiredKey();
-  DisputeUnixTime();
-  const LogPosition last = GetDisk(0).log.last;
-  for (const WriteCondition condition : {WriteCondition::kIfAbsent, WriteCondition::kIfPresent}) {
-    EXPECT_EQ(SubmitIf(0, condition, kPut).status, KeyStatus::kUnavailable);
-  }
-  const protocol::Mutation expiring_put{.key = "y", .expiry_time_ms = 5000};
-  EXPECT_EQ(SubmitIf(0, WriteCondition::kNone, expiring_put).status, KeyStatus::kUnavailable);
-  EXPECT_EQ(SubmitIf(1, WriteCondition::kNone, expiring_put).status, KeyStatus::kMoved);
-  GetReplicator(0).DeleteExpiredKeys(kTestSlot, {&kPut.key, 1});
-  EXPECT_EQ(GetDisk(0).log.last, last);
-}
-
-TEST_F(ConditionalWriteTest, HeldWritesUseOnlyTheVerifiedTimeOfTheirRelease) {
-  AddExpiredKey();
-  SetClockReading({.unix_time_ms = 10, .state = ClusterClock::State::kPending});
-  const LogPosition last = GetDisk(0).log.last;
-  const ScriptedWrite& condition = SubmitIf(0, WriteCondition::kIfAbsent, kPut);
-  ScriptedWrite write;
-  protocol::AppendMutation(write.mutations, {.key = "y", .expiry_time_ms = 510});
-  write.operation = {
-      .slot = kTestSlot, .mutations = write.mutations, .observer = &write, .time_to_live_ms = 500};
-  GetReplicator(0).SubmitWrite(write.operation, GetTime());
-  RunFor(milliseconds(100));
-  EXPECT_EQ(GetDisk(0).log.last, last);
-
-  SetClockReading(
-      {.unix_time_ms = 10, .min_unix_time_ms = 10, .state = ClusterClock::State::kPending});
-  RunFor(milliseconds(100));
-  EXPECT_EQ(condition.status, KeyStatus::kOk);
-  EXPECT_EQ(write.status, std::nullopt);
-
-  SetClockReading({2000, 2000, {}, ClusterClock::State::kVerified});
-  RunFor(milliseconds(100));
-  EXPECT_EQ(write.status, KeyStatus::kOk);
-  ByteReader reader(write.mutations);
-  EXPECT_EQ(protocol::ReadMutation(reader).expiry_time_ms, 2500);
-}
-
-TEST(ClockConfirmationTest, PutOfAHotKeyAwaitsOnlyItsOwnConfirmation) {
-  ScriptedCluster cluster(kTestSlot, ReadMode::kClientClock);
-  std::array<ScriptedWrite, 10> writes;
-  for (ScriptedWrite& write : writes) {
-    protocol::AppendMutation(write.mutations, {.key = "x", .expiry_time_ms = 5000});
-    write.operation = {.slot = kTestSlot,
-                       .mutations = write.mutations,
-                       .observer = &write,
-                       .time_to_live_ms = 4000};
-    cluster.GetReplicator(0).SubmitWrite(write.operation, cluster.GetTime());
-    cluster.RunFor(kScriptedClockDelay / 2);
-    EXPECT_EQ(write.status, std::nullopt);
-  }
-  EXPECT_EQ(writes.front().status, KeyStatus::kOk);
-  cluster.RunFor(2 * kScriptedClockDelay);
-  EXPECT_EQ(writes.back().status, KeyStatus::kOk);
 }
 
 TEST_F(ConditionalWriteTest, ExpiredKeyIsDeletedOnlyUnderALease) {

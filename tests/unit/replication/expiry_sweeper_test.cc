@@ -17,6 +17,7 @@ TEST_F(ExpirySweeperTest, DeleteOfAnExpiredKeyPrecedesTheWritesThatCongestionHol
             {.offset = 4096, .size = 8, .has_expiry = true}, std::nullopt,
             storage::CachePriority::kStandby);
   index.SetExpiry({kTestSlot}, storage::MakeIndexKey(key, {}), /*time_ms=*/1);
+  GetSlotClocks(0).AnchorClock(kTestSlot, 1, {std::chrono::seconds(1), GetTime()});
   GetReplicator(0).DeleteExpiredKeys(kTestSlot, {&key, 1});
   RunFor(milliseconds(20));
 

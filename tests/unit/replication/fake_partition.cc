@@ -74,7 +74,7 @@ void FakePartition::ReadCurrentPut(SlotId /*slot*/, std::string_view key,
 void FakePartition::Recover(storage::PartitionListener& listener,
                             Callback<void(absl::StatusOr<storage::RecoveryReport>)> on_done) {
   listener_ = &listener;
-  storage::RecoveryReport report;
+  storage::RecoveryReport report{.clocks = disk_.clocks};
   if (disk_.log.last.sequence > 0) report.slots.push_back(slot_);
   on_done(report);
 }
@@ -115,7 +115,7 @@ protocol::LogEntry FakePartition::GetUncommittedEntry(SlotId /*slot*/, Sequence 
 }
 
 uint32_t FakePartition::CommitNextEntry(SlotId /*slot*/, storage::CachePriority /*priority*/,
-                                        Instant /*write_time*/) {
+                                        uint64_t /*expired_by_ms*/) {
   SLOTKV_CHECK(disk_.log.committed.sequence < disk_.log.durable_sequence);
   const protocol::LogEntry entry = GetEntry(disk_.log.committed.sequence + 1);
   disk_.log.committed = entry.position;
@@ -194,6 +194,7 @@ void FakePartition::InstallCopy(SlotId /*slot*/, LogPosition position,
   callbacks_.emplace_back([this, position, on_done = std::move(on_done)]() mutable {
     disk_ = {.log = {position, position, position.sequence},
              .contents = std::exchange(copy_, {}),
+             .clocks = disk_.clocks,
              .has_corrupt_footer = is_copy_damaged_};
     on_done();
   });

@@ -79,7 +79,7 @@ class FakePartition final : public storage::Partition {
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
   void Prefetch(SlotId /*slot*/, storage::PrefetchStage /*stage*/) const override {}
   uint32_t CommitNextEntry(SlotId slot, storage::CachePriority priority,
-                           Instant write_time) override;
+                           uint64_t expired_by_ms) override;
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
                            Callback<void(std::span<const protocol::LogEntry>)> on_done) override;
   // The address of a cursor is a sequence, and each read returns one entry.
@@ -127,7 +127,7 @@ class FakePartition final : public storage::Partition {
   void AbortCopy(SlotId /*slot*/) override { copy_.clear(); }
   void InstallCopy(SlotId slot, LogPosition position, uint64_t max_timestamp_ms,
                    Callback<void()> on_done) override;
-  void DropSlot(SlotId /*slot*/) override { disk_ = {}; }
+  void DropSlot(SlotId /*slot*/) override { disk_ = {.clocks = disk_.clocks}; }
   const storage::PartitionStats& GetStats() const override { return stats_; }
 
  private:

@@ -59,8 +59,10 @@ class ReplicaDisposalTest : public testing::Test {
   PeerTable peers_{host_, cluster_, options_.link_window_bytes};
   ReplicaSweeps sweeps_{poll_timer_};
   ReportQueue reports_{host_, poll_timer_};
-  const CoreServices core_{options_, host_,   poll_timer_, cluster_, replicas_,
-                           peers_,   sweeps_, reports_,    origins_};
+  PeerClocks peer_clocks_;
+  SlotClockTable clocks_{peer_clocks_};
+  const CoreServices core_{options_, host_,    poll_timer_, cluster_, replicas_,   peers_,
+                           sweeps_,  reports_, origins_,    clocks_,  peer_clocks_};
   OriginStore origins_{core_};
   SpaceReservations learner_space_{core_};
   ReplicaDisposal disposal_{core_, learner_space_, [](SlotId) {}};

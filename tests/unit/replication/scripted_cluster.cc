@@ -63,7 +63,8 @@ class ScriptedCluster::Process final : public ReplicatorHost {
         replicator({.node = member.node,
                     .partitions = {&partition, &second_partition},
                     .index = index.get(),
-                    .request_table_bytes = cluster.request_table_bytes_},
+                    .request_table_bytes = cluster.request_table_bytes_,
+                    .boot_id = cluster.boot_id_},
                    *this, leases, read_gate) {
     for (FakePartition* const fake : {&partition, &second_partition}) {
       fake->Recover(replicator, [this](auto report) { replicator.AddRecoveredSlots(*report); });
@@ -71,8 +72,7 @@ class ScriptedCluster::Process final : public ReplicatorHost {
   }
 
   Instant GetTime() const override { return cluster.now_; }
-  uint64_t GetUnixTimeMs() const override { return cluster.clock_reading_.unix_time_ms; }
-  ClusterClock::Reading ReadClusterClock() const override { return cluster.clock_reading_; }
+  uint64_t GetUnixTimeMs() const override { return cluster.unix_times_ms_[member.node]; }
   bool ConfirmClock(std::span<const NodeId> /*voters*/, Instant arrival_time) override {
     return cluster.now_ >= arrival_time + kScriptedClockDelay;
   }
@@ -303,6 +303,10 @@ FakePartition& ScriptedCluster::GetPartition(NodeId node, SlotId slot) {
 }
 
 Replicator& ScriptedCluster::GetReplicator(NodeId node) { return processes_[node]->replicator; }
+
+SlotClockTable& ScriptedCluster::GetSlotClocks(NodeId node) {
+  return processes_[node]->read_gate.GetSlotClocks();
+}
 
 protocol::SlotAssignment& ScriptedCluster::BeginMapVersion() {
   ++map_.version;

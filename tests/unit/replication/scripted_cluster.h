@@ -81,8 +81,10 @@ class ScriptedCluster {
   void WithholdMaps(NodeId node) { nodes_without_maps_.insert(node); }
   // Applies to the processes that start afterwards.
   void SetRequestTableBytes(size_t bytes) { request_table_bytes_ = bytes; }
-  void DisputeUnixTime() { clock_reading_ = {1000, 0, {}, ClusterClock::State::kDisputed}; }
-  void SetClockReading(const ClusterClock::Reading& reading) { clock_reading_ = reading; }
+  // The wall clocks stand still otherwise.
+  void SetUnixTime(NodeId node, uint64_t time_ms) { unix_times_ms_[node] = time_ms; }
+  // Applies to the processes that start afterwards.
+  void ChangeBootId() { ++boot_id_; }
   void MakeBusy(NodeId node) { busy_nodes_.insert(node); }
   void StallDisk(NodeId node) { stalled_disks_.insert(node); }
   // Stops the timers of `node`, which still handles messages.
@@ -127,6 +129,7 @@ class ScriptedCluster {
   std::map<MessageType, int> TakeMessageCounts() { return std::exchange(message_counts_, {}); }
   FakePartition& GetPartition(NodeId node, SlotId slot = kTestSlot);
   Replicator& GetReplicator(NodeId node);
+  SlotClockTable& GetSlotClocks(NodeId node);
   Instant GetTime() const { return now_; }
 
  private:
@@ -160,7 +163,8 @@ class ScriptedCluster {
   std::set<NodeId> nodes_without_links_;
   std::set<NodeId> nodes_without_heartbeats_;
   ReadMode read_mode_;
-  ClusterClock::Reading clock_reading_{1000, 1000, {}, ClusterClock::State::kVerified};
+  std::vector<uint64_t> unix_times_ms_ = std::vector<uint64_t>(kNodeCount, 1000);
+  BootId boot_id_ = 1;
   MessageFilter is_withheld_;
   std::vector<std::pair<NodeId, Message>> withheld_messages_;  // With their receivers.
   std::function<int(const MessageHeader&)> get_delivery_count_;

@@ -1,0 +1,147 @@
+#include "replication/clock/slot_clock_updater.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "protocol/slot_hash.h"
+
+namespace slotkv::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A reboot of all replicas loses up to this much of the time before it.
+constexpr Duration kCheckpointInterval = 10s;
+// A clock that is this close to the Unix time is not set again, which would need a write.
+constexpr Duration kAlignmentTolerance = 5ms;
+
+Duration ConvertToSlotTime(uint64_t unix_time_ms) {
+  return std::chrono::milliseconds(
+      std::clamp<uint64_t>(unix_time_ms, 1s / 1ms, kMaxSlotTime / 1ms));
+}
+
+// Records of storage formats 2 and 3 have Unix times and no clock.
+Duration GetMedianUnixTime(const Adoption& adoption, uint64_t own_time_ms) {
+  absl::InlinedVector<uint64_t, protocol::kReplicaCount> times_ms;
+  for (const Adoption::Answer& answer : adoption.answers) times_ms.push_back(answer.unix_time_ms);
+  std::ranges::sort(times_ms);
+  return ConvertToSlotTime(times_ms.empty() ? own_time_ms : times_ms[(times_ms.size() - 1) / 2]);
+}
+
+}  // namespace
+
+void SlotClockUpdater::RestoreClocks(std::span<const storage::StoredClock> clocks) {
+  const Instant now = core_.host.GetTime();
+  absl::btree_map<BootId, Instant> last_times;  // The latest known time of each boot.
+  for (const storage::StoredClock& clock : clocks) {
+    last_times[clock.boot_id] = std::max(last_times[clock.boot_id], clock.monotonic_time);
+  }
+  for (auto& [boot_id, time] : last_times) {
+    if (boot_id == core_.options.boot_id || SLOTKV_PLANTED_BUG("ignore_boot_id")) {
+      time = std::max(time, now);
+    }
+  }
+  for (const storage::StoredClock& clock : clocks) {
+    const Replica* const replica = core_.replicas.FindReplica(clock.slot);
+    if (replica == nullptr) continue;
+    const Duration elapsed = last_times[clock.boot_id] - clock.monotonic_time;
+    core_.clocks.AnchorClock(clock.slot, replica->GetLogState().last.sequence,
+                             {clock.slot_time + elapsed, now});
+    StoreClock(*replica);
+  }
+}
+
+SlotTimeStamp SlotClockUpdater::PrepareClock(const Replica& replica, Instant now) {
+  const SlotTimeStamp stamp = core_.clocks.ReadClock(replica.slot, now);
+  if (stamp.IsSet() && HasExpiryTime(replica) && !SLOTKV_PLANTED_BUG("follow_wall_clock")) {
+    return stamp;
+  }
+  const SlotTimeStamp aligned{ConvertToSlotTime(core_.host.GetUnixTimeMs()), core_.host.GetTime()};
+  if (stamp.IsSet() &&
+      std::chrono::abs(aligned.GetOffset() - stamp.GetOffset()) <= kAlignmentTolerance) {
+    return stamp;
+  }
+  core_.clocks.AnchorClock(replica.slot, replica.GetLogState().last.sequence, aligned);
+  return aligned;
+}
+
+void SlotClockUpdater::AdoptClock(const Replica& replica) {
+  const LogPosition last = replica.GetLogState().last;
+  if (!HasExpiryTime(replica)) return core_.clocks.AnchorClock(replica.slot, last.sequence, {});
+  const Adoption& adoption = *replica.GetLeadership()->GetAdoption();
+  SlotTimeStamp stamp = core_.ReadSlotClock(replica.slot);
+  if (!stamp.IsSet()) {
+    stamp = {GetMedianUnixTime(adoption, core_.host.GetUnixTimeMs()), core_.host.GetTime()};
+  }
+  for (const Adoption::Answer& answer : adoption.answers) {
+    if (answer.stamp.IsSet() && core_.clocks.HasAllStamps(replica.slot, last, answer.last)) {
+      stamp.slot_time += std::max(answer.stamp.GetOffset() - stamp.GetOffset(), Duration::zero());
+    }
+  }
+  core_.clocks.AnchorClock(replica.slot, last.sequence, stamp);
+}
+
+void SlotClockUpdater::StampOwnEntry(const Replica& replica, Sequence sequence, Instant now) {
+  core_.clocks.AnchorClock(replica.slot, sequence, core_.clocks.ReadClock(replica.slot, now));
+  StoreClock(replica);
+}
+
+void SlotClockUpdater::AcceptStamp(const Replica& replica, Sequence sequence, SlotTimeStamp stamp,
+                                   Member sender, bool replaces_log) {
+  core_.clocks.AnchorClock(replica.slot, sequence, stamp, sender, core_.host.GetTime());
+  // A crash can keep the clock and lose the change, and the old log needs the lower clock.
+  StoreClock(replica, /*may_advance=*/!replaces_log);
+}
+
+void SlotClockUpdater::StoreClock(const Replica& replica, bool may_advance) {
+  if (const auto stamp = core_.clocks.UpdateStoredStamp(replica.slot, may_advance)) {
+    WriteStamp(replica.slot, *stamp);
+    checkpoint_slots_[GetPartitionIndex(replica.slot)] = replica.slot;
+    if (checkpoint_time_ == Instant::max()) {
+      checkpoint_time_ = stamp->monotonic_time + kCheckpointInterval;
+    }
+  }
+}
+
+void SlotClockUpdater::Poll(Instant now) {
+  if (now >= checkpoint_time_) {
+    checkpoint_time_ = now + kCheckpointInterval;
+    for (size_t index = 0; index < checkpoint_slots_.size(); ++index) {
+      const std::optional<SlotId> slot = checkpoint_slots_[index];
+      if (slot &&
+          core_.options.index->GetPartition(index).GetStats().expiring_key_count.Get() > 0 &&
+          core_.options.partitions[index]->CheckAdmission(
+              *slot, {}, storage::WriteOrigin::kLeader) == storage::Admission::kAdmitted) {
+        WriteStamp(*slot, core_.clocks.ReadStoredClock(*slot, now));
+      }
+    }
+  }
+  core_.poll_timer.RequestPoll(checkpoint_time_);
+}
+
+size_t SlotClockUpdater::GetPartitionIndex(SlotId slot) const {
+  return protocol::GetPartitionIndex(slot, core_.options.partitions.size());
+}
+
+bool SlotClockUpdater::HasExpiryTime(const Replica& replica) const {
+  const SlotId slot = replica.slot;
+  if (core_.options.index->GetPartition(GetPartitionIndex(slot)).GetExpiringKeyCount(slot) > 0) {
+    return true;
+  }
+  const storage::SlotLogState log = replica.GetLogState();
+  for (Sequence sequence = log.last.sequence; sequence > log.committed.sequence; --sequence) {
+    if (protocol::HasExpiryTime(replica.partition.GetUncommittedEntry(slot, sequence).mutations)) {
+      return !SLOTKV_PLANTED_BUG("reset_clock_of_uncommitted_put");
+    }
+  }
+  return false;
+}
+
+void SlotClockUpdater::WriteStamp(SlotId slot, SlotTimeStamp stamp) {
+  core_.options.partitions[GetPartitionIndex(slot)]->StoreClock(
+      {slot, core_.options.boot_id, stamp.slot_time, stamp.monotonic_time});
+}
+
+}  // namespace slotkv::replication

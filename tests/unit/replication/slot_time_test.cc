@@ -1,0 +1,225 @@
+// The scripted nodes have an empty index, so each test adds an expiring key to it by hand.
+#include <gmock/gmock.h>
+
+#include "tests/unit/replication/scenario_fixture.h"
+
+namespace slotkv::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int64_t kUnixTimeMs = 1'800'000'000'000;
+constexpr int64_t kHourMs = 3'600'000;
+
+class SlotTimeTest : public testing::Test, public ScriptedCluster {
+ protected:
+  SlotTimeTest() : ScriptedCluster(kTestSlot, ReadMode::kClientClock) {
+    SetAllUnixTimes(kUnixTimeMs);
+  }
+
+  void SetAllUnixTimes(uint64_t time_ms) {
+    for (NodeId node = 0; node < kNodeCount; ++node) SetUnixTime(node, time_ms);
+  }
+
+  // Without `time_to_live_ms`, the put expires at `unix_time_ms`.
+  const ScriptedWrite& SubmitPut(uint64_t time_to_live_ms, uint64_t unix_time_ms = 1,
+                                 ConditionalWrite* rule = nullptr) {
+    ScriptedWrite& write = writes_.emplace_back();
+    protocol::AppendMutation(write.mutations, {.key = "x", .expiry_time_ms = unix_time_ms});
+    write.operation = {.slot = kTestSlot,
+                       .mutations = write.mutations,
+                       .observer = &write,
+                       .conditional = rule,
+                       .time_to_live_ms = time_to_live_ms};
+    GetReplicator(0).SubmitWrite(write.operation, GetTime());
+    return write;
+  }
+
+  void AddExpiringKeyToIndexes() {
+    const storage::IndexKey key = storage::MakeIndexKey("x", {});
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      storage::PartitionIndex& index = GetReplicator(node).GetOptions().index->GetPartition(0);
+      index.ExpectExpiringKeys();
+      ASSERT_TRUE(index.CanInsert(2));
+      index.Set({kTestSlot}, key, {.offset = 4096, .size = 8, .has_expiry = true}, std::nullopt,
+                storage::CachePriority::kStandby);
+      index.SetExpiry({kTestSlot}, key, kUnixTimeMs + kHourMs);
+    }
+  }
+
+  // Starts the slot's clock at kUnixTimeMs.
+  void WriteFirstExpiringKey() {
+    start_time_ = GetTime();
+    SubmitPut(kHourMs);
+    AddExpiringKeyToIndexes();
+    RunFor(10ms);
+  }
+
+  // Has the effect of a pause of node 0 that stops its clocks, and of a write that follows.
+  void WriteAfterLeaderPause(Duration pause) {
+    SlotTimeStamp stamp = GetSlotClocks(0).ReadClock(kTestSlot, GetTime());
+    stamp.slot_time -= pause;
+    GetSlotClocks(0).AnchorClock(kTestSlot, 1, stamp);
+    SubmitPut(kHourMs);
+    RunFor(10ms);
+  }
+
+  void RestartVoters() {
+    for (const NodeId node : {0, 1, 2}) Restart(node);
+    AddExpiringKeyToIndexes();
+    ASSERT_TRUE(Reconfigure({1, 0, 2}));
+  }
+
+  // Returns how much of the real time since `start_time_` the clock of `node` has not counted.
+  int64_t GetLagMs(NodeId node) {
+    const uint64_t time_ms = GetSlotClocks(node).ReadClock(kTestSlot, GetTime()).GetTimeMs();
+    return (GetTime() - start_time_) / 1ms - static_cast<int64_t>(time_ms - kUnixTimeMs);
+  }
+
+  static int64_t GetExpiryTimeMs(const ScriptedWrite& write) {
+    ByteReader reader(write.mutations);
+    return protocol::ReadMutation(reader).expiry_time_ms;
+  }
+
+  Instant start_time_;
+
+ private:
+  std::list<ScriptedWrite> writes_;
+};
+
+auto IsBetween(int64_t minimum, int64_t maximum) {
+  return testing::AllOf(testing::Ge(minimum), testing::Le(maximum));
+}
+
+TEST_F(SlotTimeTest, SlotWithoutExpiryTimesHasNoClock) {
+  ASSERT_EQ(Write(0, "k", "v"), KeyStatus::kOk);
+  ASSERT_TRUE(Reconfigure({1, 0, 2}));
+  for (const NodeId node : {0, 1, 2}) EXPECT_TRUE(GetPartition(node).GetDisk().clocks.empty());
+  EXPECT_EQ(TakeMessageCounts()[MessageType::kStampEcho], 0);
+}
+
+TEST_F(SlotTimeTest, PutWithATimeToLiveIsAppendedAtOnce) {
+  const Sequence sequence = GetPartition(0).GetDisk().log.last.sequence;
+  EXPECT_EQ(GetExpiryTimeMs(SubmitPut(500)), kUnixTimeMs + 500);
+  EXPECT_EQ(GetPartition(0).GetDisk().log.last.sequence, sequence + 1);
+}
+
+TEST_F(SlotTimeTest, TimeToLiveOfAHeldPutStartsAtItsRelease) {
+  WriteFirstExpiringKey();
+  GetPartition(0).SetThrottled(true);
+  const ScriptedWrite& write = SubmitPut(500);
+  RunFor(990ms);
+  GetPartition(0).SetThrottled(false);
+  RunFor(10ms);
+  EXPECT_EQ(write.status, KeyStatus::kOk);
+  EXPECT_THAT(GetExpiryTimeMs(write) - kUnixTimeMs, IsBetween(1500, 1502));
+}
+
+TEST_F(SlotTimeTest, ConditionOnAnExpiringKeyAwaitsTheClockOfAVoter) {
+  WriteFirstExpiringKey();
+  ConditionalWrite rule{protocol::WriteCondition::kIfPresent};
+  const ScriptedWrite& write = SubmitPut(500, 1, &rule);
+  RunFor(kScriptedClockDelay - 1ms);
+  EXPECT_EQ(write.status, std::nullopt);
+  RunFor(10ms);
+  EXPECT_EQ(write.status, KeyStatus::kOk);
+}
+
+TEST_F(SlotTimeTest, StepOfAllWallClocksChangesOnlyTheConversionOfUnixTimes) {
+  WriteFirstExpiringKey();
+  SetAllUnixTimes(kUnixTimeMs + 2 * kHourMs);
+  EXPECT_EQ(GetExpiryTimeMs(SubmitPut(500)), kUnixTimeMs + 510);
+  RunFor(10ms);
+  GetPartition(0).SetThrottled(true);
+  const ScriptedWrite& held_write = SubmitPut(0, kUnixTimeMs + 3 * kHourMs);
+  RunFor(10ms);
+  GetPartition(0).SetThrottled(false);
+  RunFor(10ms);
+  EXPECT_EQ(GetExpiryTimeMs(held_write), kUnixTimeMs + kHourMs);
+  ASSERT_TRUE(Reconfigure({1, 0, 2}));
+  EXPECT_THAT(GetLagMs(1), IsBetween(0, 2));
+}
+
+TEST_F(SlotTimeTest, UncommittedPutKeepsTheClockFromFollowingAStep) {
+  StallDisk(0);
+  SubmitPut(kHourMs);
+  SetAllUnixTimes(kUnixTimeMs + 2 * kHourMs);
+  const ScriptedWrite& write = SubmitPut(500);
+  RunFor(10ms);
+  EXPECT_THAT(GetExpiryTimeMs(write) - kUnixTimeMs, IsBetween(500, 510));
+}
+
+TEST_F(SlotTimeTest, NewLeaderIgnoresTheClockOfAFollowerThatLacksTheLastStamp) {
+  WriteFirstExpiringKey();
+  Disconnect(0, 2);
+  WriteAfterLeaderPause(20s);
+  Isolate(0);
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  for (const NodeId node : {1, 2}) EXPECT_THAT(GetLagMs(node), IsBetween(20'000, 20'005));
+}
+
+TEST_F(SlotTimeTest, FetchedEntrySetsTheClockOfTheNewLeaderBack) {
+  WriteFirstExpiringKey();
+  Disconnect(0, 2);
+  WriteAfterLeaderPause(20s);
+  Isolate(0);
+  ASSERT_TRUE(Reconfigure({2, 1}));
+  EXPECT_THAT(GetLagMs(2), IsBetween(20'000, 20'005));
+}
+
+TEST_F(SlotTimeTest, NewLeaderMakesUpForTheDelayOfItsStamp) {
+  WithholdMessages([](NodeId, NodeId receiver, MessageType) { return receiver == 1; });
+  WriteFirstExpiringKey();
+  Isolate(0);
+  RunFor(5s);
+  DeliverWithheldMessages(MessageType::kAppend);
+  WithholdMessages(nullptr);
+  RunFor(10ms);
+  ASSERT_THAT(GetLagMs(1), IsBetween(5000, 5020));
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  EXPECT_THAT(GetLagMs(1), IsBetween(0, 5));
+}
+
+TEST_F(SlotTimeTest, CopyCarriesTheClockToTheDisk) {
+  WriteFirstExpiringKey();
+  GetPartition(0).ForgetRetainedEntries();
+  SetTarget({0, 1, 3});
+  RunFor(500ms);
+  ASSERT_GT(TakeMessageCounts()[MessageType::kCopyEnd], 0);
+  EXPECT_THAT(GetLagMs(3), IsBetween(0, 5));
+  Restart(3);
+  EXPECT_THAT(GetLagMs(3), IsBetween(0, 55));
+}
+
+TEST_F(SlotTimeTest, RestartOfAllProcessesCountsTheDowntime) {
+  WriteFirstExpiringKey();
+  WriteAfterLeaderPause(20s);
+  RunFor(5s);
+  SetAllUnixTimes(kUnixTimeMs + 2 * kHourMs);
+  RestartVoters();
+  EXPECT_THAT(GetLagMs(1), IsBetween(20'000, 20'005));
+}
+
+TEST_F(SlotTimeTest, RebootOfAllMachinesContinuesFromTheLastCheckpoint) {
+  WriteFirstExpiringKey();
+  RunFor(25s);
+  SetAllUnixTimes(kUnixTimeMs + 2 * kHourMs);
+  ChangeBootId();
+  RestartVoters();
+  EXPECT_THAT(GetLagMs(1), IsBetween(5000, 5020));
+  ChangeBootId();
+  RestartVoters();
+  EXPECT_THAT(GetLagMs(1), IsBetween(5000, 7000));
+}
+
+TEST_F(SlotTimeTest, RecordsWithoutAClockGetTheMedianUnixTimeOfTheVoters) {
+  ASSERT_EQ(Write(0, "x", "v"), KeyStatus::kOk);
+  SetUnixTime(0, kUnixTimeMs - 2 * kHourMs);
+  SetUnixTime(1, kUnixTimeMs + 2 * kHourMs);
+  RestartVoters();
+  start_time_ = GetTime();
+  EXPECT_THAT(GetLagMs(1), IsBetween(-50, 0));
+}
+
+}  // namespace
+}  // namespace slotkv::replication
