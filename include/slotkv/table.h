@@ -38,7 +38,7 @@ class TableError : public ClientError {
     kInvalidArgument,
     kNotFound,
     kSchemaMismatch,
-    kInvalidCatalog,  // A catalog record is malformed, full, or of a later format version.
+    kInvalidCatalog,  // The catalog is at its limit of tables.
     kRequestFailed,   // GetStatus() is the cause. The catalog function can be called again.
   };
 
@@ -87,7 +87,6 @@ struct TableInfo {
 
 namespace client {
 class RowCall;
-class TableLease;
 }  // namespace client
 
 // A handle of one table. It is cheap to copy. The client must outlive every use of it.
@@ -96,7 +95,7 @@ class TableLease;
 // 8 MiB. `timeout` applies to each batch. Each row is linearizable; a call is not atomic.
 // `statuses` receives the result of each row. The returned status is kOk if each of them is kOk or
 // kNotFound, kUnknownOutcome if any is, and otherwise the first failure. After a failed batch the
-// remaining rows are not sent. Once DropTable() has returned, every call gets kTableDropped.
+// remaining rows are not sent. Once DropTable() has returned, every row gets kTableDropped.
 //
 // Each call throws TableError unless `rows` has GetRowBytes() bytes for each ID and `statuses` one
 // element for each ID.
@@ -133,7 +132,8 @@ class Table {
  private:
   friend class client::RowCall;
 
-  std::shared_ptr<client::TableLease> lease_;
+  Client* client_;
+  std::shared_ptr<const TableInfo> info_;
 };
 
 // One table's part of a call for several tables. The spans are as in Table's methods.
@@ -165,6 +165,7 @@ void PutRowsAsync(Client& client, std::span<const RowsToPut> requests, Table::Co
                   Client::Timeout timeout = {}, std::chrono::milliseconds time_to_live = {});
 
 // The catalog functions block, throw TableError, and are safe in any number of processes at once.
+// Creating and dropping a table need etcd.
 
 Table OpenTable(Client& client, std::string_view name);
 // Throws kSchemaMismatch if the table has another dtype or dimension.
@@ -175,10 +176,10 @@ Table CreateTable(Client& client, const TableSchema& schema);
 // Returns the entries in order of name, including those of dropped tables that still have rows.
 std::vector<TableInfo> ListTables(Client& client);
 
-// Marks the table as dropped and waits about 5 s, until no handle of it works. Returns every
-// dropped entry that has this name: the caller deletes the keys with each one's prefix, and then
-// calls ForgetDroppedTable(). If an earlier drop of `name` is unfinished, it resumes only that one,
-// and keeps a table that was created since. Throws kNotFound if there is no entry.
+// Drops the table, and waits until no handle of it works and the nodes have deleted its rows.
+// Returns every dropped entry that has this name; the caller then passes each to
+// ForgetDroppedTable(). Until then, a repetition waits only for those entries, and keeps a table
+// that was created since. Throws kNotFound if there is no entry.
 std::vector<TableInfo> DropTable(Client& client, std::string_view name);
 void ForgetDroppedTable(Client& client, const TableInfo& info);
 

@@ -104,7 +104,7 @@ class ClientBase:
     def _scan_pages(
         self, prefix: Bytes, includes_values: bool, timeout: float | None
     ) -> Iterator[list[tuple[bytes, bytes]]]:
-        scan = _native.Scan(prefix, _requests.MAX_KEY_BYTES, includes_values)
+        scan = _native.Scan(prefix, includes_values)
         while not scan.is_done():
             status, entries = scan.read_entries(*self._session.wait_for_connection(timeout))
             _requests.check_status(status)
@@ -142,10 +142,4 @@ class ClientBase:
         return [self._create_handle(table_class, info) for info in entries if not info.is_dropped]
 
     def _drop_table(self, name: str) -> None:
-        for info in self._session.get_connection().drop_table(name):
-            for entries in self._scan_pages(info.key_prefix, False, None):
-                entries = [entry for entry in entries if len(entry[0]) <= _requests.ROW_KEY_BYTES]
-                for start in range(0, len(entries), _requests.MAX_BATCH_KEYS):
-                    keys = [key for key, _ in entries[start:start + _requests.MAX_BATCH_KEYS]]
-                    self._session.execute(_requests.prepare_delete_many(keys), None)
-            self._session.get_connection().forget_dropped_table(info)
+        self._session.get_connection().drop_table(name)

@@ -15,9 +15,6 @@ Pairs = Mapping[bytes, Bytes] | Mapping[str, Bytes] | Iterable[tuple[Bytes, Byte
 TimeToLive = float | datetime.timedelta | None
 Result = TypeVar("Result")
 
-MAX_KEY_BYTES = 1024
-MAX_BATCH_KEYS = 65536
-ROW_KEY_BYTES = 16
 _OK_STATUS = bytes([Status.OK])
 
 
@@ -42,8 +39,8 @@ class Request(Generic[Result]):
             return self._build_result()
         statuses = np.frombuffer(self.call.get_statuses(), np.uint8)
         message = _native.describe_status(failure)
-        indexes = np.flatnonzero(statuses == failure)  # A table without rows can fail too.
-        if len(statuses) > 1 and len(indexes) > 0:
+        indexes = np.flatnonzero(statuses == failure)
+        if len(statuses) > 1:
             first_item = self._describe_item(indexes[0])
             message += f" ({len(indexes)} of {len(statuses)} items, first at {first_item})"
         error = create_request_error(failure, message)

@@ -124,5 +124,5 @@ class Client(ClientBase):
         return self._list_tables(Table)
 
     def drop_table(self, name: str) -> None:
-        """Waits 5 s until no handle works, and deletes the rows. Repeat it after a failure."""
+        """Returns once no handle works and the rows are deleted. Repeat it after a failure."""
         self._drop_table(name)

@@ -32,6 +32,7 @@ class Status(enum.IntEnum):
     INVALID_SLOT = 19
     WRONG_CLUSTER = 20
     WRONG_PROCESS = 21
+    SUPERSEDED = 22
 
 
 class Error(Exception):
@@ -51,7 +52,7 @@ class SchemaMismatchError(Error, ValueError):
 
 
 class CatalogError(Error):
-    """A record of the table catalog is malformed, full, or of a later format version."""
+    """The catalog is at its limit of tables."""
 
 
 class RequestError(Error):

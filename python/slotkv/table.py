@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from slotkv import _arrays, _native
-from slotkv._requests import ROW_KEY_BYTES, Request, TimeToLive, check_status, convert_time_to_live
+from slotkv._requests import Request, TimeToLive, check_status, convert_time_to_live
 from slotkv._session import AsyncResult, Session, defer_errors, iterate_in_thread
 
 RowsAndMask = tuple[NDArray[Any], NDArray[np.bool_]]
@@ -89,7 +89,7 @@ class _TableBase:
         return Request(call, lambda: None)
 
     def _scan_rows(self, timeout: float | None) -> Iterator[IdsAndRows]:
-        scan = _native.Scan(self._info.key_prefix, ROW_KEY_BYTES, True)
+        scan = _native.Scan(self._info, True)
         while not scan.is_done():
             connection, remaining = self._session.wait_for_connection(timeout)
             status, ids, rows = scan.read_rows(connection, remaining, self._info)

@@ -21,7 +21,7 @@ class Connection {
   void Close();
 
   Client& GetClient() { return *client_; }
-  // The handles are kept, so that all Python objects of a table share one lease.
+  // The handles are kept, so that a call need not allocate one.
   const Table& GetTable(const TableInfo& info);
   // For a table of another cluster, returns a handle that behaves like that of a dropped table.
   const Table& GetTable(const TableInfo& info, std::string_view cluster_id);

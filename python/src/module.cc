@@ -81,8 +81,6 @@ void DefineTableInfo(py::module_& module) {
           "dtype", [](const TableInfo& info) { return GetDataTypeName(info.schema.dtype); })
       .def_property_readonly("dimension",
                              [](const TableInfo& info) { return info.schema.dimension; })
-      .def_property_readonly("key_prefix",
-                             [](const TableInfo& info) { return py::bytes(info.GetKeyPrefix()); })
       .def_readonly("table_id", &TableInfo::table_id)
       .def_readonly("is_dropped", &TableInfo::is_dropped);
 }
@@ -141,11 +139,11 @@ void DefineConnection(py::module_& module) {
            })
       .def("drop_table",
            [](Connection& self, const std::string& name) {
-             return ComputeWithoutGil([&] { return DropTable(self.GetClient(), name); });
-           })
-      .def("forget_dropped_table",
-           [](Connection& self, const TableInfo& info) {
-             RunWithoutGil([&] { ForgetDroppedTable(self.GetClient(), info); });
+             RunWithoutGil([&] {
+               for (const TableInfo& info : DropTable(self.GetClient(), name)) {
+                 ForgetDroppedTable(self.GetClient(), info);
+               }
+             });
            })
       .def("list_tables", [](Connection& self) {
         return ComputeWithoutGil([&] { return ListTables(self.GetClient()); });
@@ -207,9 +205,15 @@ void DefineCalls(py::module_& module) {
 
 void DefineScan(py::module_& module) {
   py::class_<Scan>(module, "Scan")
-      .def(py::init([](py::handle prefix, size_t max_key_size, bool includes_values) {
-        return Scan(
-            {std::string(BytesPins().Pin(prefix, "prefix")), max_key_size, includes_values});
+      .def(py::init([](py::handle prefix, bool includes_values) {
+        if (py::isinstance<TableInfo>(prefix)) {
+          return Scan({.key_prefix = prefix.cast<const TableInfo&>().GetKeyPrefix(),
+                       .max_key_size = sizeof(RowKey),
+                       .includes_values = includes_values,
+                       .is_table_scan = true});
+        }
+        return Scan({.key_prefix = std::string(BytesPins().Pin(prefix, "prefix")),
+                     .includes_values = includes_values});
       }))
       .def("is_done", &Scan::IsDone)
       .def("read_entries",

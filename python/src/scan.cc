@@ -30,12 +30,9 @@ py::tuple Scan::ReadEntries(Connection& connection, Client::Timeout timeout) {
 py::tuple Scan::ReadRows(Connection& connection, Client::Timeout timeout, const TableInfo& info) {
   Scanner scanner(connection.GetClient(), options_, state_);
   Status status = ReadPages(scanner, timeout);
-  const Table& table = connection.GetTable(info);
   std::string ids;
   std::string rows;
   RunWithoutGil([&] {
-    // A call without rows fails if the table was dropped.
-    if (status == Status::kOk) status = table.GetRows({}, {}, {}, timeout);
     for (const ScanItem& page : scanner.GetPages()) {
       for (const ScanEntry& entry : page.entries) {
         const std::optional<uint64_t> row_id = info.DecodeKey(entry.key);

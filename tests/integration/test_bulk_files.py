@@ -11,7 +11,6 @@ import tempfile
 import numpy
 import psutil
 import pytest
-import redis.crc
 
 from harness.bulk import (CHECKPOINT_PATTERN, ArrayFiles, continue_process, export_table,
                           get_error, get_write_position, import_arrays, kill_process_when,
@@ -187,18 +186,22 @@ def test_import_of_regenerated_ids_replaces_the_interrupted_one(shared_cluster, 
     export_table(shared_cluster, tmp_path, table).assert_contents(IDS, ROWS)
 
 
-def test_import_is_refused_after_an_old_client_replaced_its_table(shared_cluster, tmp_path, table):
-    files = ArrayFiles(tmp_path, "part").save_arrays(IDS, ROWS)
-    command = interrupt_import(shared_cluster, table, files)
-    # What create_table() of release 0.2.0 does to the shard.
-    client = shared_cluster.connect_to_cluster()
-    shard_index = redis.crc.key_slot(table.encode()) % 1024
-    header, *entries = client.get(f"slotkv:tables:{shard_index}").decode().split("\n")
-    sequence = int(header.split()[-1]) + 1
-    client.set(f"slotkv:tables:{shard_index}", "\n".join([
-        f"slotkv-tables 1 {sequence}", *entries,
-        f"{table} float32 4 {sequence * 1024 + shard_index} live"]))
-    assert "repeat each of its imports" in get_error(shared_cluster, *command)
-    assert b"is kept" in shared_cluster.run_cli("table", "drop", table).stdout
-    shared_cluster.run_cli(*command)
+def test_job_name_replaces_an_import_of_other_files(shared_cluster, tmp_path, table):
+    files = ArrayFiles(tmp_path, "old").save_arrays(IDS[1:], ROWS[1:] + 1)
+    files.flags += ["--job", "nightly"]
+    interrupt_import(shared_cluster, table, files)
+    files = ArrayFiles(tmp_path, "new").save_arrays(IDS, ROWS)
+    command = ["import", "--table", table, *files.flags]
+    assert b'until the import with --job "nightly"' in shared_cluster.run_cli(*command).stdout
+    shared_cluster.run_cli(*command, "--job", "nightly")
+    export_table(shared_cluster, tmp_path, table).assert_contents(IDS, ROWS)
+
+
+def test_parts_are_imported_concurrently(shared_cluster, tmp_path, table):
+    parts = [slice(start, None, 8) for start in range(8)] + [slice(0)] * 4
+    commands = [["import", "--table", table,
+                 *ArrayFiles(tmp_path, str(index)).save_arrays(IDS[part], ROWS[part]).flags]
+                for index, part in enumerate(parts)]
+    for process in [start_cli(shared_cluster, *command) for command in commands]:
+        finish_process(process)
     export_table(shared_cluster, tmp_path, table).assert_contents(IDS, ROWS)

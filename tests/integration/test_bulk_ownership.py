@@ -13,7 +13,7 @@ from harness.bulk import (CHECKPOINT_PATTERN, ArrayFiles, connect_native_client,
                           get_error, get_write_position, import_arrays, import_client_package,
                           kill_process_when, pause_process_when, pause_with_unwritten_batches,
                           start_cli)
-from harness.known_bugs import expect_known_bug, mark_known_bug
+from harness.catalog import READ_CATALOG
 from harness.programs import KIB, MIB, finish_process, wait_until
 
 ROW_COUNT = 20_000
@@ -70,10 +70,13 @@ def change_written_keys(client):
     return list(expected_values.values())
 
 
-def test_resumed_import_writes_each_row_once(cluster, client, tmp_path):
+@pytest.mark.parametrize("file_name", ["ones", "copy"])
+def test_resumed_import_writes_each_row_once(cluster, client, tmp_path, file_name):
     table, command = prepare_import(client, tmp_path)
     kill_process_when(*start_slowly(cluster, command))
     expected_rows = change_written_rows(table)
+    if file_name == "copy":
+        command[3:] = ArrayFiles(tmp_path, "copy").save_arrays(IDS, ONES).flags
     assert "Resuming after" in cluster.run_cli(*command).stderr
     numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
 
@@ -106,16 +109,14 @@ def test_import_resumes_after_changes_of_file_attributes(cluster, client, tmp_pa
     numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
 
 
-@pytest.mark.parametrize("cause", ["other paths", "24 hours", "other files", "other contents"])
+@pytest.mark.parametrize("cause", ["24 hours", "other files", "other contents"])
 def test_import_that_may_be_a_repetition_is_refused(cluster, client, tmp_path, cause):
     table, command = prepare_import(client, tmp_path)
     files = ArrayFiles(tmp_path, "ones")
     kill_process_when(*start_slowly(cluster, command))
     table.delete_rows([0])
     expected_rows = ONES.copy()
-    if cause == "other paths":
-        command[3:] = ArrayFiles(tmp_path, "copy").save_arrays(IDS, ONES).flags
-    elif cause == "24 hours":
+    if cause == "24 hours":
         advance_checkpoint_age(cluster, hours=25)
     elif cause == "other files":
         files.save_arrays([-1], ONES[:1])
@@ -180,6 +181,7 @@ def test_import_of_changed_files_does_not_take_the_checkpoint(cluster, client, t
         return True
 
     with open_batch_proxy(cluster) as proxy:
+        proxy.filtered_types.add(READ_CATALOG)
         proxy.filter_write = change_files
         error = cluster.programs.get_error("slotkv", *command, "--seed", proxy.seed)
     assert "changed during the import" in error
@@ -188,7 +190,7 @@ def test_import_of_changed_files_does_not_take_the_checkpoint(cluster, client, t
 
 def test_import_notices_a_change_of_one_written_row(cluster, client, tmp_path):
     table, command = prepare_import(client, tmp_path)
-    changed_row = 200  # No sample of the file covers it.
+    changed_row = 200
     kill_process_when(start_slowly(cluster, command)[0],
                       lambda: get_write_position(cluster) > changed_row)
     rows = ONES.copy()
@@ -270,13 +272,21 @@ def test_superseded_runs_stop(cluster, client, tmp_path, flags):
     numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
 
 
+@pytest.fixture(params=[b"", b"slotkv:checkpoint:"], ids=["before its token", "before its save"])
+def delayed_bytes(request):
+    return request.param
+
+
 @contextlib.contextmanager
-def delay_first_save(cluster, command):
-    """Yields the process of `command`, and a function that lets its checkpoint reach the node."""
+def delay_first_save(cluster, command, delayed_bytes):
+    """Yields the process of `command`, and a function that releases its delayed frames.
+
+    Those are its catalog commands and writes that contain `delayed_bytes`.
+    """
     is_save_delayed, is_released = threading.Event(), threading.Event()
 
     def delay_save(body):
-        if b"slotkv:checkpoint:" + command[0].encode() in body:
+        if delayed_bytes in body:
             is_save_delayed.set()
             wait_until(is_released.is_set)
         return True
@@ -290,12 +300,13 @@ def delay_first_save(cluster, command):
 
 
 @pytest.mark.parametrize("name", ["import", "restore"])
-def test_run_that_is_superseded_before_its_first_save_stops(cluster, client, tmp_path, name):
+def test_run_that_is_superseded_before_its_first_save_stops(cluster, client, tmp_path, name,
+                                                            delayed_bytes):
     if name == "import":
         table, command = prepare_import(client, tmp_path)
     else:
         command = [*prepare_restore(cluster, client, tmp_path / "all.dump"), "--merge"]
-    with delay_first_save(cluster, command) as (process, release_save):
+    with delay_first_save(cluster, command, delayed_bytes) as (process, release_save):
         cluster.run_cli(*command)
         if name == "import":
             table.delete_rows([0])
@@ -305,16 +316,17 @@ def test_run_that_is_superseded_before_its_first_save_stops(cluster, client, tmp
     assert not (table.get_rows([0])[1][0] if name == "import" else client.get(KEYS[0]))
 
 
-@mark_known_bug("imports from different paths count as concurrent ones", strict=True)
-def test_import_of_a_copy_stops_one_that_has_not_saved(cluster, client, tmp_path):
+@pytest.mark.parametrize("other_rows", [ONES, ONES + 1], ids=["equal rows", "other rows"])
+def test_import_of_a_copy_stops_one_that_has_not_saved(cluster, client, tmp_path, delayed_bytes,
+                                                       other_rows):
     table, command = prepare_import(client, tmp_path)
-    with delay_first_save(cluster, command) as (process, release_save):
-        import_arrays(cluster, tmp_path, "items", IDS, ONES)
-        table.delete_rows([0])
+    with delay_first_save(cluster, command, delayed_bytes) as (process, release_save):
+        import_arrays(cluster, tmp_path, "items", IDS, other_rows)
+        expected_rows = change_written_rows(table)
         release_save()
-        process.communicate()
-    with expect_known_bug():
-        assert not table.get_rows([0])[1][0]
+        assert "another run has taken over" in finish_process(process, expected_status=1).stderr
+    numpy.testing.assert_array_equal(table.get_rows(IDS)[0], expected_rows)
+    assert list(client.scan_keys(b"slotkv:checkpoint:")) == []
 
 
 @pytest.mark.parametrize("case", ["same input", "changed input", "repeated IDs"])

@@ -2,14 +2,17 @@
 
 import itertools
 import json
+import threading
 
 import numpy
 import redis.crc
 
+from harness.batch_proxy import open_batch_proxy
 from harness.bulk import (ArrayFiles, export_table, get_error, get_write_position,
                           import_arrays, kill_process_when, list_tables, make_rows, read_values,
                           start_cli, write_values)
-from harness.programs import MAX_KEY_BYTES, MAX_VALUE_BYTES, finish_process, wait_until
+from harness.programs import (MAX_KEY_BYTES, MAX_VALUE_BYTES, TIMEOUT_SECONDS, finish_process,
+                              wait_until)
 
 HEADER_BYTES = 32
 
@@ -231,19 +234,20 @@ def test_import_continues_if_its_seed_fails_before_the_first_row(cluster, tmp_pa
     cluster.create()
     cluster.wait_until_settled()
     ids, rows = numpy.arange(100), make_rows(100, 8)
-    import_arrays(cluster, tmp_path, "items", ids, rows)
-    kill_process_when(start_cli(cluster, "table", "drop", "items"),
-                      lambda: list_tables(cluster)["items"]["state"] == "dropping")
-    # The import waits 5 s for the handles of the dropped table, after it has read the catalog.
-    nodes = [cluster.connect_to_node(node) for node in range(3)]
+    files = ArrayFiles(tmp_path, "input").save_arrays(ids, rows)
+    has_read_catalog, is_seed_killed = threading.Event(), threading.Event()
 
-    def count_read_keys():
-        return sum(node.info()["total_keys_read"] for node in nodes)
+    def delay_write(body):
+        has_read_catalog.set()
+        return is_seed_killed.wait(TIMEOUT_SECONDS)
 
-    initial_count = count_read_keys()
-    process = start_cli(cluster, "import", "--table", "items", *ArrayFiles(tmp_path, "input").flags)
-    wait_until(lambda: count_read_keys() > initial_count)
-    cluster.kill_processes(0)
-    finish_process(process)
+    with open_batch_proxy(cluster) as proxy:
+        proxy.filter_write = delay_write
+        process = cluster.programs.start_process(
+            "slotkv", "import", "--table", "items", *files.flags, "--seed", proxy.seed)
+        wait_until(has_read_catalog.is_set)
+        cluster.kill_processes(0)
+        is_seed_killed.set()
+        finish_process(process)
     cluster.seed = cluster.get_address(1)
     export_table(cluster, tmp_path, "items").assert_contents(ids, rows)

@@ -13,6 +13,7 @@ import pytest
 from harness.bulk import (ArrayFiles, connect_native_client, export_table, get_error,
                           get_write_position, import_arrays, kill_process_when, list_tables,
                           make_rows, start_cli)
+from harness.programs import finish_process
 
 IDS = numpy.arange(300) * 7
 ROWS = make_rows(len(IDS), 70)
@@ -68,17 +69,19 @@ def test_arrays_make_the_round_trip(shared_cluster, tmp_path, table, dtype, orde
 def test_every_numpy_name_and_character_code_of_a_dtype_is_accepted(shared_cluster, tmp_path):
     names = [name for name in numpy.sctypeDict if isinstance(name, str)]
     descriptors = names + [order + name for name in names if len(name) == 1 for order in "<>="]
-    files = ArrayFiles(tmp_path, "input").save_arrays(IDS[:3], ROWS)
-    with connect_native_client(shared_cluster) as client:
-        for index, descriptor in enumerate(descriptors):
-            dtype = numpy.dtype(descriptor)
-            if dtype.kind not in "iuf" or dtype.itemsize > 8:
-                continue
-            rows = make_rows(3, 2, dtype, seed=index)
+    imports = {}
+    for index, descriptor in enumerate(descriptors):
+        dtype = numpy.dtype(descriptor)
+        if dtype.kind in "iuf" and dtype.itemsize <= 8:
+            name, rows = f"alias{index}", make_rows(3, 2, dtype, seed=index)
+            files = ArrayFiles(tmp_path, name).save_arrays(IDS[:3], rows)
             files.rows.write_bytes(encode_with_descriptor(rows, descriptor))
-            shared_cluster.run_cli("import", "--table", f"alias_{dtype.name}", *files.flags)
-            stored_rows, _ = client.open_table(f"alias_{dtype.name}", dtype).get_rows(IDS[:3])
-            assert stored_rows.tolist() == rows.tolist(), descriptor
+            imports[name] = rows, start_cli(shared_cluster, "import", "--table", name, *files.flags)
+    with connect_native_client(shared_cluster) as client:
+        for name, (rows, process) in imports.items():
+            finish_process(process)
+            stored_rows, _ = client.open_table(name, rows.dtype).get_rows(IDS[:3])
+            assert stored_rows.tolist() == rows.tolist()
 
 
 @pytest.mark.parametrize("ids, export_dtype", [

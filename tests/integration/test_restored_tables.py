@@ -9,6 +9,7 @@ from harness.bulk import (ArrayFiles, connect_native_client, continue_process, e
                           get_error, get_write_position, import_arrays, import_client_package,
                           kill_process_when, list_tables, make_rows, pause_process_when,
                           read_values, start_cli, write_values)
+from harness.catalog import create_tables, read_tables
 from harness.programs import finish_process, wait_until
 from test_wall_clock import CLOCK_LIBRARY_SOURCE
 
@@ -68,11 +69,9 @@ def test_table_of_another_cluster_with_an_equal_id_is_another_table(
     path = tmp_path / "all.dump"
     import_arrays(cluster, tmp_path, "items", IDS, ROWS)
     cluster.run_cli("dump", path)
-    with connect_native_client(cluster) as source_client, \
-            connect_native_client(other_cluster) as client:
-        # The catalog that the target would have after a creation at the same time.
-        client.put_many(dict(source_client.scan(b"slotkv:tables:")))
-        old_table = client.open_table("items")
+    with connect_native_client(other_cluster) as client:
+        old_table = client.create_table("items", ROWS.dtype, 4)
+        assert read_tables(other_cluster)[0].id == read_tables(cluster)[0].id
         client.drop_table("items")
         other_cluster.run_cli("restore", path)
         with pytest.raises(import_client_package().TableDroppedError):
@@ -238,3 +237,16 @@ def test_merge_on_a_machine_whose_clock_is_ahead_writes_the_live_records(cluster
                                  library_path, "-x", "c", "-", stdin=CLOCK_LIBRARY_SOURCE)
     cluster.run_cli("restore", "--merge", path, environment={"LD_PRELOAD": str(library_path)})
     assert read_values(cluster) == {b"key": b"dumped"}
+
+
+def test_dump_and_restore_carry_30000_tables(cluster, other_cluster, tmp_path):
+    other_cluster.create()
+    names = [f"table{index}" for index in range(30_000)]
+    create_tables(cluster, names)
+    import_arrays(cluster, tmp_path, names[-1], IDS, IDS.astype("int8"))
+    cluster.run_cli("dump", tmp_path / "all.dump")
+    other_cluster.run_cli("restore", tmp_path / "all.dump")
+    assert list_tables(other_cluster) == dict.fromkeys(
+        names, {"dtype": "int8", "dimension": 1, "state": "live"})
+    export_table(other_cluster, tmp_path, names[-1]).assert_contents(
+        IDS, IDS.astype("int8")[:, None])

@@ -1,16 +1,16 @@
 """slotkv table drop frees all of a table's space."""
 
+import concurrent.futures
+import threading
+
 import numpy
-import redis.crc
+import pytest
 
-from harness.bulk import (ArrayFiles, connect_native_client, continue_process, export_table,
-                          get_error, get_write_position, import_arrays, kill_process_when,
-                          list_tables, make_rows, pause_process_when, read_values, start_cli)
-from harness.programs import MIB
-
-
-def get_shard_key(name):
-    return b"slotkv:tables:%d" % (redis.crc.key_slot(name) % 1024)
+from harness.batch_proxy import open_batch_proxy
+from harness.bulk import (ArrayFiles, get_error, import_arrays, import_client_package,
+                          kill_process_when, list_tables, make_rows, read_values, start_cli)
+from harness.catalog import FORGET_TABLE
+from harness.programs import MIB, TIMEOUT_SECONDS, finish_process, wait_until
 
 
 def read_rows(cluster):
@@ -33,37 +33,58 @@ def test_drop_marks_the_entry_before_it_deletes_rows(cluster, tmp_path):
     cluster.wait_until_settled()
     ids = numpy.arange(400)
     import_arrays(cluster, tmp_path, "items", ids, make_rows(len(ids), 1))
-    shard_key = get_shard_key(b"items")
-    client = cluster.connect_to_cluster()
-    table_id = int(client.get(shard_key).split()[-2])
     kill_process_when(start_cli(cluster, "table", "drop", "items", "--max-rate=5"),
                       lambda: len(read_rows(cluster)) < len(ids))
-    assert client.get(shard_key).endswith(b" %d dropped" % (table_id + 2**43))
+    assert list_tables(cluster)["items"]["state"] == "dropping"
 
 
-def test_drop_succeeds_although_another_catalog_shard_is_unreadable(cluster, tmp_path):
-    """After a failure, the operator's repetition would drop a new table of that name."""
+def test_drop_succeeds_although_its_last_request_fails(cluster, tmp_path):
+    """After a failure, the operator's repetition could drop a new table of that name."""
     cluster.create()
     ids = numpy.arange(10)
     import_arrays(cluster, tmp_path, "items", ids, ids)
-    cluster.connect_to_cluster().set(get_shard_key(b"other"), "slotkv-tables 2")
-    assert b"deleted 10 rows" in cluster.run_cli("table", "drop", "items").stdout
+    with open_batch_proxy(cluster) as proxy:
+        proxy.filter_write = lambda body: body[0] != FORGET_TABLE
+        result = cluster.programs.run_command(
+            "slotkv", "table", "drop", "items", "--timeout=10", "--seed", proxy.seed)
+    assert b"deleted 10 rows" in result.stdout and "Repeat the drop only if" in result.stderr
+    import_arrays(cluster, tmp_path, "items", ids, ids)
+    assert b"is kept" in cluster.run_cli("table", "drop", "items").stdout
+    assert len(read_rows(cluster)) == len(ids)
 
 
-def test_old_drop_does_not_find_a_hidden_table(cluster, tmp_path):
+def test_put_that_arrives_after_a_drop_leaves_no_row(cluster):
     cluster.create()
+    is_delayed, is_dropped = threading.Event(), threading.Event()
+
+    def delay_write(body):
+        is_delayed.set()
+        return is_dropped.wait(TIMEOUT_SECONDS)
+
+    slotkv = import_client_package()
+    with (open_batch_proxy(cluster) as proxy, concurrent.futures.ThreadPoolExecutor() as executor,
+          slotkv.Client(proxy.seed, password="", timeout=TIMEOUT_SECONDS) as client):
+        table = client.create_table("items", "int8", 1)
+        proxy.filter_write = delay_write
+        put = executor.submit(table.put_rows, [1], [[1]])
+        wait_until(is_delayed.is_set)
+        cluster.run_cli("table", "drop", "items")
+        is_dropped.set()
+        # The outcome is unknown if the client has given up a connection during the delay.
+        with pytest.raises((slotkv.TableDroppedError, slotkv.UnknownOutcomeError)):
+            put.result()
+    assert read_rows(cluster) == {}
+
+
+def test_drop_fails_after_its_timeout_while_a_slot_is_unavailable(cluster, tmp_path):
+    cluster.create(nodes=5, cores=1)
     cluster.wait_until_settled()
-    ids = numpy.arange(500)
-    rows = make_rows(len(ids), 1)
-    files = ArrayFiles(tmp_path, "input").save_arrays(ids, rows)
-    process = pause_process_when(
-        start_cli(cluster, "import", "--table", "items", *files.flags, "--max-rate=200"),
-        lambda: get_write_position(cluster) > 0)
-    with connect_native_client(cluster) as client:
-        # Release 0.2.0 deletes the rows of each entry that has the name, in that name's shard.
-        [entry] = client.get(get_shard_key(b"items")).splitlines()[1:]
-        for name in (b"items", entry.split()[0]):
-            if b"\n%s " % name in (client.get(get_shard_key(name)) or b""):
-                client.delete_many(read_rows(cluster))
-    continue_process(process)
-    export_table(cluster, tmp_path, "items").assert_contents(ids, rows)
+    ids = numpy.arange(400)
+    import_arrays(cluster, tmp_path, "items", ids, ids)
+    process = start_cli(cluster, "table", "drop", "items", "--max-rate=5", "--timeout=5")
+    wait_until(lambda: len(read_rows(cluster)) < len(ids))
+    cluster.kill_processes(3, 4)
+    finish_process(process, expected_status=1)
+    cluster.run_local("start")
+    cluster.run_cli("table", "drop", "items")
+    assert (list_tables(cluster), read_rows(cluster)) == ({}, {})

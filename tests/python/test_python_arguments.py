@@ -93,8 +93,8 @@ def test_async_calls_copy_a_mutable_key_when_they_start(shared_cluster, client):
     assert asyncio.run(reuse_key()) == [(b"a", None), [b"copied-a"]]
 
 
-def test_dropped_table_without_ids_raises_its_own_error(client, table):
+def test_dropped_table_without_ids_fails_no_row(client, table):
     dropped = client.create_table("dropped_without_ids", "float32", 4)
     client.drop_table(dropped.name)
-    with pytest.raises(slotkv.TableDroppedError):
-        client.get_rows([(table, [1, 2]), (dropped, [])])
+    results = client.get_rows([(table, [1, 2]), (dropped, [])])
+    assert [rows.shape for rows, _ in results] == [(2, 4), (0, 4)]

@@ -206,12 +206,13 @@ def test_first_call_accepts_a_numpy_timeout(shared_cluster, client, timeout):
     assert asyncio.run(get_value()) is None
 
 
-def test_table_of_another_cluster_is_refused(cluster, client, table):
+def test_table_of_another_cluster_is_refused(shared_cluster, cluster, client, table, tmp_path):
     cluster.create()
     rows = np.ones((1, 4), "float32")
     with slotkv.Client(cluster.seed, password="", timeout=120) as other_client:
-        # As after a restore: both clusters have a table with this ID.
-        other_client.put_many(dict(client.scan(b"slotkv:tables:")))
+        # Afterwards, both clusters have a table with this ID.
+        shared_cluster.run_cli("dump", tmp_path / "all.dump")
+        cluster.run_cli("restore", tmp_path / "all.dump")
         with pytest.raises(slotkv.TableDroppedError):
             other_client.put_rows([(table, [1], rows)])
         with pytest.raises(slotkv.TableDroppedError):

@@ -15,14 +15,12 @@ from harness.programs import MAX_BATCH_KEYS, MAX_VALUE_BYTES, REPOSITORY, wait_u
 ROWS = np.arange(1, 13, dtype=np.float32).reshape(3, 4)
 
 
-def get_documented_key(client, table, row_id):
+def get_documented_key(table, row_id):
     """Follows docs/formats/tables.md."""
     document = (REPOSITORY / "docs/formats/tables.md").read_text()
     functions = {}
     exec(re.search("```python(.*?)```", document, re.DOTALL)[1], functions)
-    shard = client.get(f"slotkv:tables:{redis.crc.key_slot(table.name.encode()) % 1024}").decode()
-    table_id = re.search(rf"^{table.name} \w+ \d+ (\d+) live$", shard, re.MULTILINE)[1]
-    return functions["encode_key"](int(table_id), row_id)
+    return functions["encode_key"](table._info.table_id, row_id)
 
 
 def test_absent_rows_are_zeros(table):
@@ -39,7 +37,7 @@ def test_stores_every_dtype_as_documented(client, shared_cluster, table_name, dt
     table = client.create_table(table_name, dtype, 4)
     table.put_rows([-7, 0, 1], ROWS.astype(">" + dtype))
     assert np.array_equal(table.get_rows([-7, 0, 1])[0], ROWS)
-    key = get_documented_key(client, table, -7)
+    key = get_documented_key(table, -7)
     assert shared_cluster.connect_to_cluster().get(key) == ROWS[0].astype("<" + dtype).tobytes()
 
 
@@ -136,8 +134,8 @@ def test_rows_of_maximum_size(client):
 
 def test_value_of_another_size_is_an_error(client, table):
     table.put_rows([1, 2, 3], ROWS)
-    client.put(get_documented_key(client, table, 2), b"short")
-    client.put(get_documented_key(client, table, 3), b"long" * 5)
+    client.put(get_documented_key(table, 2), b"short")
+    client.put(get_documented_key(table, 3), b"long" * 5)
     with pytest.raises(slotkv.RowSizeError, match="2 of 3") as raised:
         table.get_rows([1, 2, 3])
     rows, found = raised.value.partial_result
@@ -184,7 +182,7 @@ def test_concurrent_creators_agree(client):
 
 def test_dropped_table_never_shows_rows(client, table):
     table.put_rows([1, 2, 3], ROWS)
-    key = get_documented_key(client, table, 1)
+    key = get_documented_key(table, 1)
     pickled_table = pickle.dumps(table)
     with concurrent.futures.ThreadPoolExecutor() as executor:
         drop = executor.submit(client.drop_table, table.name)

@@ -1,13 +1,14 @@
 #include "tools/bulk/dump_restorer.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/bytes.h"
 #include "base/checksum.h"
 #include "client/table/table_catalog.h"
+#include "tools/bulk/dumped_tables.h"
 #include "tools/bulk/progress.h"
-#include "tools/bulk/row_deletion.h"
 #include "tools/bulk/scan_output.h"
 #include "tools/common/errors.h"
 
@@ -15,41 +16,29 @@ namespace slotkv::tools {
 namespace {
 
 using State = WriteCheckpoint::State;
+using protocol::TableRecord;
 
-// The target has passed the checks, and this restore may have created some of its tables.
-constexpr uint64_t kCheckedTargetVersion = 1;
 constexpr size_t kMaxCheckedKeyCount = 256;  // Per batch.
 
-uint64_t ComputeTargetVersion(std::span<const uint64_t> table_ids) {
-  uint64_t checksum = 0;
-  for (const uint64_t table_id : table_ids) checksum = ComputeChecksum(AsBytes(table_id), checksum);
-  return std::max(checksum, kCheckedTargetVersion + 1);
-}
-
-// The catalog keeps its keys after the last table has been dropped.
-bool IsBookkeepingKey(std::string_view key) {
-  return key.starts_with(kCheckpointKeyPrefix) || client::IsCatalogKey(key);
-}
-
-// Returns a key of the cluster that matches `options` and is not for bookkeeping, or nullopt.
+// Returns a key of the cluster that matches `options` and is not reserved, or nullopt.
 std::optional<std::string> FindKey(Client& client, const ScanOptions& options) {
   for (Scanner scanner(client, options); !scanner.IsDone();) {
     ReadPagesOrThrow(scanner);
     for (const ScanItem& page : scanner.GetPages()) {
-      const auto entry = std::ranges::find_if_not(page.entries, IsBookkeepingKey, &ScanEntry::key);
+      const auto entry = std::ranges::find_if_not(page.entries, IsReservedKey, &ScanEntry::key);
       if (entry != page.entries.end()) return std::string(entry->key);
     }
   }
   return std::nullopt;
 }
 
-// Returns the table IDs of the cluster's row keys, or at least those that `catalog` has.
-std::set<uint64_t> ListTableIdsWithRows(Client& client, const client::Catalog& catalog) {
+// Returns the table IDs of the cluster's row keys, or at least those of `tables`.
+std::set<uint64_t> ListTableIdsWithRows(Client& client, std::span<const TableRecord> tables) {
   // A scan with a table's prefix reads no flash, but examines the whole index like any other.
   constexpr size_t kMaxScanCount = 8;
   std::vector<std::string> prefixes;
-  for (const auto& [index, shard] : catalog) {
-    for (const TableInfo& info : shard.tables) prefixes.push_back(info.GetKeyPrefix());
+  for (const TableRecord& table : tables) {
+    prefixes.push_back(protocol::EncodeRowKeyPrefix(table.id));
   }
   if (prefixes.size() > kMaxScanCount) prefixes = {""};
   std::set<uint64_t> table_ids;
@@ -68,15 +57,12 @@ std::set<uint64_t> ListTableIdsWithRows(Client& client, const client::Catalog& c
   return table_ids;
 }
 
-[[noreturn]] void ThrowTableExists(const TableInfo& info) {
-  ThrowError("the cluster has the table {}, and this restore cannot continue it; drop it first",
-             info.schema.name);
-}
-
-// Accepts the hidden tables of `restore_name`, which has only the dump's rows to write to them.
-void CheckTargetIsEmpty(Client& client, std::string_view restore_name, bool should_merge) {
-  for (const TableInfo& info : client::ListCatalogEntries(client)) {
-    if (!client::IsOnlyImport(client, info, restore_name)) ThrowTableExists(info);
+// Accepts the hidden tables of the restore `input_id`, which has only the dump's rows for them.
+void CheckTargetIsEmpty(Client& client, uint64_t input_id, bool should_merge) {
+  for (const TableRecord& table : client::ReadCatalog(client).tables) {
+    if (table.restore_id == input_id) continue;
+    ThrowError("the cluster has the table {}, and this restore cannot continue it; drop it first",
+               table.definition.name);
   }
   if (should_merge) return;
   if (const std::optional<std::string> key = FindKey(client, {.includes_values = false})) {
@@ -85,15 +71,20 @@ void CheckTargetIsEmpty(Client& client, std::string_view restore_name, bool shou
   }
 }
 
-// Returns the marker that exists while an interrupted restore of `dump_id` has lost its checkpoint
-// to that of another dump.
-WriteCheckpoint LoadSupersededMarker(Client& client, const std::string& dump_id,
-                                     std::chrono::microseconds timeout) {
-  return {client, "superseded:" + dump_id, dump_id, /*should_restart=*/true, timeout};
+// Returns the restore that is unfinished, or null.
+const protocol::JobRecord* FindRestoreJob(const protocol::CatalogReply& catalog) {
+  const auto job = std::ranges::find(catalog.jobs, 0, &protocol::JobRecord::table_id);
+  return job == catalog.jobs.end() ? nullptr : &*job;
 }
 
-bool HasSentItems(const std::optional<State>& state) {
-  return state && state->GetReservedPosition() > 0;
+// Returns the input of the restore that began last, or zero if the catalog has forgotten it.
+uint64_t GetLastRestoredInputId(const protocol::CatalogReply& catalog) {
+  if (const protocol::JobRecord* const job = FindRestoreJob(catalog)) return job->input_id;
+  uint64_t input_id = 0;
+  for (const protocol::EndedJob& job : catalog.ended_jobs) {
+    if (job.table_id == 0) input_id = job.input_id;
+  }
+  return input_id;
 }
 
 }  // namespace
@@ -109,7 +100,7 @@ DumpRestorer::DumpRestorer(const std::filesystem::path& path) {
                         static_cast<double>(offset) / static_cast<double>(file_size));
       },
       [&](const ScanEntry& entry, uint64_t index) {
-        if (protocol::ParseCatalogShardKey(entry.key)) {
+        if (protocol::ParseLegacyShardKey(entry.key)) {
           shard_records[std::string(entry.key)] = {index, std::string(entry.value)};
         } else if (const std::optional<uint64_t> table_id = client::DecodeTableId(entry.key)) {
           if (!has_other_keys_) table_ids.insert(*table_id);
@@ -119,57 +110,66 @@ DumpRestorer::DumpRestorer(const std::filesystem::path& path) {
       });
   for (const auto& [key, record] : shard_records) {
     if (reader_->GetSupersededRecords().Contains(key, record.first)) continue;
-    client::CatalogShard shard = client::CatalogShard::Decode(record.second);
-    // In this order, each table of a shard can keep its ID.
-    std::ranges::sort(shard.tables, {}, &TableInfo::table_id);
-    for (const TableInfo& info : shard.tables) {
-      targets_[info.table_id] = nullptr;
-      table_ids.erase(info.table_id);
+    for (TableRecord& table : DecodeCatalogRecord(record.second)) {
+      key_prefixes_.try_emplace(table.id);
+      table_ids.erase(table.id);
+      if (table.state == protocol::TableState::kLive) live_tables_.push_back(std::move(table));
     }
-    catalog_[protocol::ParseCatalogShardKey(key).value()] = std::move(shard);
   }
+  std::ranges::sort(live_tables_, {}, &TableRecord::id);  // In this order, each can keep its ID.
   has_other_keys_ |= !table_ids.empty();
 }
 
-void DumpRestorer::Restore(Client& client, Client& record_client, RunMarker& marker,
-                           const Options& options) {
-  WriteCheckpoint checkpoint(client, "restore", std::to_string(reader_->GetDumpId()),
-                             options.should_restart, options.timeout);
-  checkpoint.Claim([&] { ClaimTarget(client, checkpoint, options); }, &marker);
-  PrepareTables(client, checkpoint, options);
-  WriteToTables(record_client, tables_, options.max_rate,
-                [&] { WriteRecords(record_client, checkpoint, options); });
-  for (const Table& table : tables_) client::FinishImport(client, table, GetRestoreName());
-  checkpoint.Remove();
+void DumpRestorer::Restore(Client& client, Client& record_client,
+                           protocol::CatalogVersion start_version, const Options& options) {
+  CheckLegacyCheckpoint(client, "restore", options.should_restart);
+  const protocol::CatalogReply catalog = client::ReadCatalog(client, {.includes_jobs = true});
+  const WriteCheckpoint earlier(client, 0, GetInputId());
+  bool is_continued = CheckTarget(client, catalog, earlier, options);
+  const Job job(client, {.input_id = GetInputId(), .start_version = start_version});
+  job.Run([&] {
+    // The superseded run may have made its first save, or its first writes, since those checks.
+    WriteCheckpoint checkpoint(client, 0, GetInputId());
+    is_continued |=
+        checkpoint.GetState().value_or(State{}).token > earlier.GetState().value_or(State{}).token;
+    if (!is_continued && FindRestoreJob(catalog) != nullptr) {
+      CheckTargetIsEmpty(client, GetInputId(), options.should_merge);
+    }
+    State state = is_continued ? checkpoint.GetState().value_or(State{}) : State{};
+    if (options.should_restart) {
+      state = {.contents_id = state.contents_id};
+    } else if (is_continued) {
+      fmt::print(stderr, "Resuming after {} records.\n", state.written_position);
+    }
+    state.token = job.GetToken();
+    checkpoint.Save(state);
+    // An earlier run has made the tables live, and was interrupted before it removed the
+    // checkpoint.
+    const bool is_complete = state.contents_id == ComputeContentsId(catalog.tables) &&
+                             state.written_position >= GetEndPosition();
+    if (!is_complete) PrepareTables(client, checkpoint, options);
+    WriteRecords(record_client, checkpoint, options);
+    if (ComputeContentsId(client::ReadCatalog(client).tables) !=
+        checkpoint.GetState()->contents_id) {
+      ThrowError("a table was dropped during the restore; repeat the command to restore it again");
+    }
+    return checkpoint;
+  });
   if (expired_count_ > 0) {
     fmt::print(stderr, "{} records have expired since the dump, and have replaced no key.\n",
                expired_count_);
   }
 }
 
-bool DumpRestorer::IsAbandoned(Client& client, const WriteCheckpoint& checkpoint,
-                               bool should_restart) {
-  const State& state = *checkpoint.GetState();
-  if (state.target_version == kCheckedTargetVersion) return false;
-  const std::vector<TableInfo> entries = client::ListCatalogEntries(client);
-  std::map<std::string, uint64_t> current_ids;  // By name.
-  for (const TableInfo& info : entries) {
-    if (!info.is_dropped) current_ids[info.schema.name] = info.table_id;
-  }
-  std::vector<uint64_t> table_ids;
-  for (const auto& [index, shard] : catalog_) {
-    for (const TableInfo& info : shard.tables) {
-      if (!info.is_dropped && !info.is_importing)
-        table_ids.push_back(current_ids[info.schema.name]);
-    }
-  }
-  if (table_ids.empty()) {
+bool DumpRestorer::IsAbandoned(Client& client, const protocol::CatalogReply& catalog,
+                               const WriteCheckpoint& checkpoint, bool should_restart) {
+  const uint64_t contents_id = checkpoint.GetState()->contents_id;
+  if (contents_id == 0) return false;
+  if (live_tables_.empty()) {
     if (!FindKey(client, {.includes_values = false})) return true;
-  } else if (ComputeTargetVersion(table_ids) == state.target_version) {
+  } else if (ComputeContentsId(catalog.tables) == contents_id) {
     return false;
-  } else if (std::ranges::none_of(entries, [&](const TableInfo& info) {
-               return client::IsOnlyImport(client, info, GetRestoreName());
-             })) {
+  } else if (std::ranges::count(catalog.tables, GetInputId(), &TableRecord::restore_id) == 0) {
     return true;
   }
   if (!should_restart) CheckPassedKeyExists(client, checkpoint);
@@ -190,7 +190,7 @@ void DumpRestorer::CheckPassedKeyExists(Client& client, const WriteCheckpoint& c
         const ScanEntry& entry = rest.front();
         rest = rest.subspan(1);
         const std::optional<uint64_t> table_id = client::DecodeTableId(entry.key);
-        if (IsBookkeepingKey(entry.key) || (table_id && targets_.contains(*table_id)) ||
+        if (IsReservedKey(entry.key) || (table_id && key_prefixes_.contains(*table_id)) ||
             reader_->GetSupersededRecords().Contains(entry.key, index)) {
           continue;
         }
@@ -213,89 +213,74 @@ void DumpRestorer::CheckPassedKeyExists(Client& client, const WriteCheckpoint& c
       "write them again");
 }
 
-void DumpRestorer::ClaimTarget(Client& client, WriteCheckpoint& checkpoint,
-                               const Options& options) {
-  const std::optional<State> own_state = checkpoint.GetState();
-  if (own_state && own_state->target_version != 0 &&
-      !IsAbandoned(client, checkpoint, options.should_restart)) {
+bool DumpRestorer::CheckTarget(Client& client, const protocol::CatalogReply& catalog,
+                               const WriteCheckpoint& checkpoint, const Options& options) {
+  const std::optional<State>& state = checkpoint.GetState();
+  if (state && GetLastRestoredInputId(catalog) == GetInputId() &&
+      !IsAbandoned(client, catalog, checkpoint, options.should_restart)) {
     if (has_other_keys_ && !options.should_restart && !options.should_resume &&
         checkpoint.IsStale()) {
       ThrowAmbiguousRepetition(kStaleCheckpointCause);
     }
-    State state = options.should_restart ? checkpoint.GetRestartState() : *own_state;
-    state.target_version = own_state->target_version;
-    if (!options.should_restart) {
-      fmt::print(stderr, "Resuming after {} records.\n", state.written_position);
-    }
-    return checkpoint.TakeOver(std::move(state));
+    return true;
   }
-  // A restore that is refused must not take over the checkpoint of another.
-  CheckTargetIsEmpty(client, GetRestoreName(), options.should_merge);
-  const std::optional<State>& other_state = checkpoint.GetStateOfOtherInput();
-  if (other_state && !other_state->ranges.empty() && other_state->written_position == 0 &&
-      !options.should_merge && !options.should_restart) {
+  const protocol::JobRecord* const job = FindRestoreJob(catalog);
+  // The cluster can still be empty. Superseding that run could then make both fail.
+  const bool is_other_restore_starting =
+      job != nullptr && job->input_id != GetInputId() &&
+      WriteCheckpoint(client, 0, job->input_id).GetState().value_or(State{}).written_position == 0;
+  CheckTargetIsEmpty(client, GetInputId(), options.should_merge);
+  if (options.should_restart) return false;
+  if (is_other_restore_starting && !options.should_merge) {
     ThrowError(
         "a restore of another dump has begun to write to this cluster; if it has ended, pass "
         "--restart");
   }
-  WriteCheckpoint marker =
-      LoadSupersededMarker(client, std::to_string(reader_->GetDumpId()), options.timeout);
-  if (has_other_keys_ && !options.should_restart &&
-      (HasSentItems(own_state) || marker.GetState()) &&
+  if (has_other_keys_ && state && state->GetReservedPosition() > 0 &&
       FindKey(client, {.includes_values = false})) {
     ThrowError(
         "an interrupted restore of this dump cannot resume, because its tables were dropped or "
         "another dump was restored; pass --restart to write every key again, also over newer "
         "writes");
   }
-  if (HasSentItems(other_state)) {
-    LoadSupersededMarker(client, checkpoint.GetLoadedInputVersion(), options.timeout).Save({});
+  return false;
+}
+
+std::vector<TableRecord> DumpRestorer::AddTables(Client& client, const State& state,
+                                                 bool should_merge) const {
+  constexpr size_t kMaxEncodedTableBytes = protocol::kMaxTableNameBytes + 32;
+  // An aborted restore of data format 2 leaves rows that have no table.
+  const std::set<uint64_t> used_ids = should_merge && state.contents_id == 0
+                                          ? ListTableIdsWithRows(client, live_tables_)
+                                          : std::set<uint64_t>();
+  std::vector<TableRecord> tables;
+  for (auto dumped = live_tables_.begin(); dumped != live_tables_.end();) {
+    protocol::AddTables command{.token = state.token,
+                                .min_last_table_id = used_ids.empty() ? 0 : *used_ids.rbegin()};
+    for (size_t size = 2 * kMaxEncodedTableBytes;
+         size < protocol::kMaxCatalogRequestBytes && dumped != live_tables_.end(); ++dumped) {
+      command.tables.push_back(
+          {dumped->definition, used_ids.contains(dumped->id) ? 0 : dumped->id});
+      size += EncodeRecord(command.tables.back()).size();
+    }
+    std::ranges::move(client::ChangeCatalog(client, command).tables, std::back_inserter(tables));
   }
-  checkpoint.TakeOver(checkpoint.GetRestartState());
-  marker.Remove();
-  // Another restore may have run from start to end since the checkpoint was loaded.
-  CheckTargetIsEmpty(client, GetRestoreName(), options.should_merge);
-  checkpoint.Save({.target_version = kCheckedTargetVersion});
+  return tables;
 }
 
 void DumpRestorer::PrepareTables(Client& client, WriteCheckpoint& checkpoint,
                                  const Options& options) {
   State state = *checkpoint.GetState();
-  // An aborted restore of release 0.2.0 leaves rows that have no table. Once this restore has
-  // created its tables, the shards' sequence numbers exclude the dumped IDs anyway.
-  const std::set<uint64_t> used_ids =
-      options.should_merge && state.target_version == kCheckedTargetVersion
-          ? ListTableIdsWithRows(client, catalog_)
-          : std::set<uint64_t>();
-  std::vector<uint64_t> dumped_ids;
-  std::vector<uint64_t> table_ids;
-  for (const auto& [index, shard] : catalog_) {
-    for (const TableInfo& dumped : shard.tables) {
-      if (dumped.is_dropped || dumped.is_importing) continue;
-      if (checkpoint.IsSaveDue()) checkpoint.Save(state);
-      const bool may_keep_id = !used_ids.contains(dumped.table_id);
-      tables_.push_back(
-          client::BeginRestore(client, dumped, shard.last_sequence, may_keep_id, GetRestoreName()));
-      dumped_ids.push_back(dumped.table_id);
-      table_ids.push_back(tables_.back().GetInfo().table_id);
-    }
-    client::ReserveTableIds(client, index, shard.last_sequence);
+  const std::vector<TableRecord> tables = AddTables(client, state, options.should_merge);
+  for (size_t index = 0; index < live_tables_.size(); ++index) {
+    key_prefixes_[live_tables_[index].id] = protocol::EncodeRowKeyPrefix(tables.at(index).id);
   }
-  const uint64_t target_version = ComputeTargetVersion(table_ids);
-  for (size_t index = 0; index < tables_.size(); ++index) {
-    const TableInfo& info = tables_[index].GetInfo();
-    if (info.is_importing) {
-      targets_[dumped_ids[index]] = &info;
-    } else if (target_version != state.target_version) {
-      ThrowTableExists(info);
-    }
+  const uint64_t contents_id = ComputeContentsId(tables);
+  if (contents_id != state.contents_id && state.written_position >= GetFirstRowPosition()) {
+    state = {.token = state.token, .written_position = GetFirstRowPosition()};
   }
-  if (target_version != state.target_version && state.written_position >= GetFirstRowPosition()) {
-    state = checkpoint.GetRestartState();
-    state.written_position = GetFirstRowPosition();
-  }
-  state.target_version = target_version;
-  checkpoint.TakeOver(std::move(state));
+  state.contents_id = contents_id;
+  checkpoint.Save(std::move(state));
 }
 
 void DumpRestorer::WriteRecords(Client& record_client, WriteCheckpoint& checkpoint,
@@ -303,11 +288,10 @@ void DumpRestorer::WriteRecords(Client& record_client, WriteCheckpoint& checkpoi
   for (const bool is_row_pass : {false, true}) {
     const uint64_t end_position = is_row_pass ? GetEndPosition() : GetFirstRowPosition();
     if (checkpoint.GetState()->written_position >= end_position) continue;
-    ResumableWriter writer(
-        record_client, checkpoint,
-        {.max_rate = options.max_rate,
-         .may_write_twice = is_row_pass || options.should_overwrite,
-         .check_target = [this] { std::ranges::for_each(tables_, CheckTableExists); }});
+    ResumableWriter writer(record_client, checkpoint,
+                           {.max_rate = options.max_rate,
+                            .has_row_keys = is_row_pass,
+                            .may_write_twice = is_row_pass || options.should_overwrite});
     WritePass(writer, is_row_pass, checkpoint.ReadSaveTime());
     writer.Finish(end_position);
   }
@@ -337,14 +321,14 @@ void DumpRestorer::WritePass(ResumableWriter& writer, bool is_row_pass, ExpiryTi
     ResumableWriter::Batch batch;
     for (const ScanEntry& entry : block->entries) {
       const std::optional<uint64_t> table_id = client::DecodeTableId(entry.key);
-      const auto target = table_id ? targets_.find(*table_id) : targets_.end();
-      const bool is_row = target != targets_.end();
+      const auto prefix = table_id ? key_prefixes_.find(*table_id) : key_prefixes_.end();
+      const bool is_row = prefix != key_prefixes_.end();
       if (index >= first_index && is_row == is_row_pass &&
-          (is_row ? target->second != nullptr : !IsBookkeepingKey(entry.key)) &&
+          (is_row ? !prefix->second.empty() : !IsReservedKey(entry.key)) &&
           !reader_->GetSupersededRecords().Contains(entry.key, index)) {
         if (is_row) {
           const auto key = block->payload.begin() + (entry.key.data() - block->payload.data());
-          std::ranges::copy(target->second->GetKeyPrefix(), key);
+          std::ranges::copy(prefix->second, key);
         }
         // A put with a time in the past deletes its key. Skipping it would trust `now`.
         const bool is_expired = entry.expiry_time != ExpiryTime{} && entry.expiry_time <= now;
@@ -367,8 +351,16 @@ void DumpRestorer::WritePass(ResumableWriter& writer, bool is_row_pass, ExpiryTi
   }
 }
 
-std::string DumpRestorer::GetRestoreName() const {
-  return client::GetRestoreName(reader_->GetDumpId());
+uint64_t DumpRestorer::ComputeContentsId(std::span<const TableRecord> tables) const {
+  absl::flat_hash_map<std::string_view, uint64_t> table_ids;  // By name.
+  for (const TableRecord& table : tables) {
+    if (table.IsServed()) table_ids[table.definition.name] = table.id;
+  }
+  uint64_t checksum = 0;
+  for (const TableRecord& dumped : live_tables_) {
+    checksum = ComputeChecksum(AsBytes(table_ids[dumped.definition.name]), checksum);
+  }
+  return std::max<uint64_t>(checksum, 1);
 }
 
 }  // namespace slotkv::tools

@@ -4,78 +4,101 @@
 #include <set>
 
 #include "client/table/table_catalog.h"
+#include "tools/bulk/write_checkpoint.h"
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
 namespace {
 
-bool IsLive(const TableInfo& info) { return !info.is_dropped && !info.is_importing; }
+using protocol::TableRecord;
 
-}  // namespace
+bool IsLive(const TableRecord& table) { return table.state == protocol::TableState::kLive; }
 
-DumpedTables::Records DumpedTables::ReadCatalogRecords(Client& client) {
-  Records records;
-  for (const auto& [index, shard] : client::ReadCatalog(client)) {
-    records[client::GetCatalogShardKey(index)] = shard.Encode();
+// See docs/formats/dump.md.
+DumpedTables::Records EncodeCatalogRecords(std::vector<TableRecord> tables) {
+  std::ranges::sort(tables, std::greater(), &TableRecord::id);
+  DumpedTables::Records records;
+  for (const TableRecord& table : tables) {
+    std::string& value =
+        records[protocol::GetLegacyShardKey(table.id % protocol::kLegacyShardCount)];
+    if (value.empty())
+      value = fmt::format("slotkv-tables 1 {}", table.id / protocol::kLegacyShardCount);
+    const TableSchema schema = client::MakeTableInfo(table).schema;
+    value += fmt::format("\n{} {} {} {} {}", schema.name, GetDataTypeName(schema.dtype),
+                         schema.dimension, table.id, IsLive(table) ? "live" : "dropped");
   }
   return records;
 }
 
+}  // namespace
+
+bool IsReservedKey(std::string_view key) {
+  return key.starts_with(kCheckpointKeyPrefix) ||
+         key.starts_with(protocol::kLegacyImportListKeyPrefix) ||
+         protocol::ParseLegacyShardKey(key);
+}
+
+std::vector<TableRecord> DecodeCatalogRecord(std::string_view value) {
+  absl::StatusOr<protocol::LegacyShard> shard = protocol::DecodeLegacyShard(value);
+  if (!shard.ok()) ThrowError("{}", std::string(shard.status().message()));
+  return std::move(shard->tables);
+}
+
+DumpedTables::Records DumpedTables::ReadCatalogRecords(Client& client) {
+  return EncodeCatalogRecords(client::ReadCatalog(client).tables);
+}
+
 DumpedTables::DumpedTables(Client& client, const Records& start_records) : client_(client) {
-  for (const auto& [key, record] : start_records) {
-    client::CatalogShard shard = client::CatalogShard::Decode(record);
-    for (const TableInfo& info : shard.tables) omits_by_table_id_[info.table_id] = !IsLive(info);
-    start_catalog_[protocol::ParseCatalogShardKey(key).value()] = std::move(shard);
+  for (const auto& [key, value] : start_records) {
+    for (TableRecord& table : DecodeCatalogRecord(value)) {
+      omits_by_table_id_[table.id] = !IsLive(table);
+      if (IsLive(table)) start_tables_.push_back(std::move(table));
+    }
   }
 }
 
 bool DumpedTables::ShouldOmit(std::string_view key) {
   const std::optional<uint64_t> table_id = client::DecodeTableId(key);
-  if (!table_id) return client::IsCatalogKey(key);
+  if (!table_id) return IsReservedKey(key);
   if (const auto entry = omits_by_table_id_.find(*table_id); entry != omits_by_table_id_.end()) {
     return entry->second;
   }
   // An application's binary key can have the form of a row key, so only the catalog can tell.
-  const std::vector<TableInfo> tables =
-      client::ReadCatalogShard(client_, *table_id % client::kCatalogShardCount).tables;
-  const bool is_new_table =
-      std::ranges::find(tables, *table_id, &TableInfo::table_id) != tables.end();
-  if (!is_new_table) {
-    // Its table may have been dropped, and its row deleted, since the scan has read it.
-    std::string value;
-    const Status status = client_.Get(key, value);
-    if (status == Status::kNotFound) return true;
-    if (status != Status::kOk)
-      ThrowError("cannot read the key {:?}: {}", key, DescribeStatus(status));
+  for (const TableRecord& table :
+       client::ReadCatalog(client_, {.first_table_id = *table_id}).tables) {
+    omits_by_table_id_.try_emplace(table.id, true);
   }
-  return omits_by_table_id_[*table_id] = is_new_table;
+  if (omits_by_table_id_.contains(*table_id)) return true;
+  // Its table may have been dropped, and its row deleted, since the scan has read it.
+  std::string value;
+  const Status status = client_.Get(key, value);
+  if (status == Status::kNotFound) return true;
+  if (status != Status::kOk)
+    ThrowError("cannot read the key {:?}: {}", key, DescribeStatus(status));
+  return omits_by_table_id_[*table_id] = false;
 }
 
 DumpedTables::Records DumpedTables::FinishCatalog() {
   std::set<std::string> omitted_names;
   std::set<uint64_t> live_ids;
-  for (const TableInfo& info : client::ListCatalogEntries(client_)) {
-    if (!info.is_dropped) omitted_names.insert(info.schema.name);
-    if (IsLive(info)) live_ids.insert(info.table_id);
+  for (const TableRecord& table : client::ReadCatalog(client_).tables) {
+    if (table.IsServed()) omitted_names.insert(table.definition.name);
+    if (IsLive(table)) live_ids.insert(table.id);
   }
-  Records records;
-  for (auto [index, shard] : start_catalog_) {
-    std::erase_if(shard.tables, std::not_fn(IsLive));
-    for (TableInfo& info : shard.tables) {
-      info.is_dropped = !live_ids.contains(info.table_id);
-      if (info.is_dropped) {
-        omitted_names.insert(info.schema.name);
-      } else {
-        omitted_names.erase(info.schema.name);
-      }
+  std::vector<TableRecord> tables = start_tables_;
+  for (TableRecord& table : tables) {
+    if (live_ids.contains(table.id)) {
+      omitted_names.erase(table.definition.name);
+    } else {
+      omitted_names.insert(table.definition.name);
+      table.state = protocol::TableState::kDropping;
     }
-    records[client::GetCatalogShardKey(index)] = shard.Encode();
   }
   for (const std::string& name : omitted_names) {
     fmt::print(stderr, "Omitting table {}: it was created, imported or dropped during the dump.\n",
                name);
   }
-  return records;
+  return EncodeCatalogRecords(std::move(tables));
 }
 
 }  // namespace slotkv::tools

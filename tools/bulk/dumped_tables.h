@@ -4,9 +4,15 @@
 #include <string>
 #include <string_view>
 
-#include "client/table/table_format.h"
+#include "protocol/catalog/legacy_catalog.h"
+#include "slotkv/client.h"
 
 namespace slotkv::tools {
+
+// Returns whether `key` is reserved for a checkpoint, or for the catalog's records in a dump.
+bool IsReservedKey(std::string_view key);
+// Returns the tables of one of the catalog's records. Throws if it is malformed.
+std::vector<protocol::TableRecord> DecodeCatalogRecord(std::string_view value);
 
 // Chooses the tables of a dump: those that are live both before and after its scan, and so have all
 // of their rows in it. Every method throws if the cluster fails.
@@ -19,7 +25,7 @@ class DumpedTables {
   // `start_records` were read before the scan began.
   DumpedTables(Client& client, const Records& start_records);
 
-  // Returns whether `key`, which the scan has just returned, belongs to the catalog or to a table
+  // Returns whether `key`, which the scan has just returned, is reserved or belongs to a table
   // that was not live at the start.
   bool ShouldOmit(std::string_view key);
 
@@ -29,7 +35,7 @@ class DumpedTables {
 
  private:
   Client& client_;
-  client::Catalog start_catalog_;
+  std::vector<protocol::TableRecord> start_tables_;  // The live ones.
   std::map<uint64_t, bool> omits_by_table_id_;
 };
 

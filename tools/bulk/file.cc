@@ -6,10 +6,6 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
-#include <algorithm>
-
-#include "base/checksum.h"
-#include "base/types.h"
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
@@ -60,20 +56,14 @@ std::string File::GetVersion() const {
 
 // Linux updates the change time when a store faults. Writeback makes the next store to each page
 // fault, and tmpfs has no writeback.
-uint64_t File::TrackMappedWrites() const {
+bool File::TrackMappedWrites() const {
   struct statfs file_system {};
   if (fstatfs(descriptor_.Get(), &file_system) != 0) {
     ThrowSystemError("cannot stat the file system of {}", path_.string());
   }
-  if (file_system.f_type != TMPFS_MAGIC && file_system.f_type != RAMFS_MAGIC) {
-    if (fdatasync(descriptor_.Get()) == 0 || errno == EINVAL || errno == EROFS) return 0;
-    ThrowSystemError("cannot sync {}", path_.string());
-  }
-  uint64_t checksum = 0;
-  for (uint64_t offset = 0, size = GetSize(); offset < size; offset += kMiB) {
-    checksum = ComputeChecksum(Read(offset, std::min<uint64_t>(kMiB, size - offset)), checksum);
-  }
-  return checksum;
+  if (file_system.f_type == TMPFS_MAGIC || file_system.f_type == RAMFS_MAGIC) return false;
+  if (fdatasync(descriptor_.Get()) == 0 || errno == EINVAL || errno == EROFS) return true;
+  ThrowSystemError("cannot sync {}", path_.string());
 }
 
 void File::Read(uint64_t offset, std::span<char> buffer) const {

@@ -23,9 +23,9 @@ class File {
   uint64_t GetSize() const;
   // Returns a text that changes whenever the file is replaced, or modified by a system call.
   std::string GetVersion() const;
-  // Makes GetVersion() also reflect later stores through a memory mapping. Where the file system
-  // cannot, it returns a checksum of the contents, and otherwise zero.
-  uint64_t TrackMappedWrites() const;
+  // Makes GetVersion() also reflect later stores through a memory mapping. Returns false if the
+  // file system cannot do that.
+  bool TrackMappedWrites() const;
 
   // Transfers all bytes or throws.
   void Read(uint64_t offset, std::span<char> buffer) const;

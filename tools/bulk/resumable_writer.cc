@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "protocol/slot_hash.h"
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
@@ -14,6 +13,8 @@ using Range = WriteCheckpoint::Range;
 
 // One save of the checkpoint, which takes a round trip, serves about this many batches.
 constexpr uint64_t kBatchCountPerRange = 4;
+// A slot can reject the timestamp of a new ID, which corrects that of the next one.
+constexpr int kMaxNewIdCount = 16;
 
 bool IsRefusedForSpace(Status status) {
   return status == Status::kDiskFull || status == Status::kIndexFull;
@@ -21,25 +22,17 @@ bool IsRefusedForSpace(Status status) {
 
 }  // namespace
 
-void CheckTableExists(const Table& table) {
-  const Status status = table.GetRows({}, {}, {});
-  if (status == Status::kOk) return;
-  using enum TableError::Code;
-  throw TableError(status == Status::kTableDropped ? kNotFound : kRequestFailed,
-                   fmt::format("cannot write to table {}: {}", table.GetInfo().schema.name,
-                               DescribeStatus(status)),
-                   status);
-}
-
-ResumableWriter::ResumableWriter(Client& client, WriteCheckpoint& checkpoint, Options options)
+ResumableWriter::ResumableWriter(Client& client, WriteCheckpoint& checkpoint,
+                                 const Options& options)
     : client_(client),
       checkpoint_(checkpoint),
-      options_(std::move(options)),
+      options_(options),
       repeated_position_(checkpoint.GetState()->GetReservedPosition()),
       unlogged_position_(checkpoint.GetState()->unlogged_position),
       resolved_position_(checkpoint.GetState()->resolved_position),
-      refused_positions_(checkpoint.GetState()->refused_positions),
-      pipeline_(client, options_.max_rate, checkpoint.GetState()->written_position,
+      refused_nonces_(checkpoint.GetState()->refused_nonces),
+      pipeline_(client, {options.max_rate, checkpoint.GetState()->token, options.has_row_keys},
+                checkpoint.GetState()->written_position,
                 std::bind_front(&ResumableWriter::CompleteItems, this)) {}
 
 void ResumableWriter::SubmitBatch(Batch batch, uint64_t end_position,
@@ -58,18 +51,13 @@ void ResumableWriter::WaitUntilWritten(uint64_t position) {
 }
 
 void ResumableWriter::SendPendingBatches() {
-  Range range = CreateRange();
-  for (const PendingBatch& pending : pending_batches_) {
-    for (size_t index = 0; index < pending.batch.items.size(); ++index) {
-      const uint64_t position = pending.batch.positions[index];
-      if (position >= repeated_position_) range.AddItem(position, pending.batch.items[index].key);
-    }
-  }
-  if (!range.encoded_items.empty()) {
+  const PendingBatch& last = pending_batches_.back();
+  if (last.end_position > repeated_position_) {
+    const WriteId id = client_.CreateWriteId();
     WriteCheckpoint::State state = GetCurrentState();
-    state.ranges.push_back(std::move(range));
-    state.input_checksum = pending_batches_.back().batch.input_checksum;
-    SaveState(std::move(state));
+    state.ranges.push_back({last.end_position, id.nonce, id.timestamp_ms});
+    state.input_checksum = last.batch.input_checksum;
+    checkpoint_.Save(std::move(state));
   }
   for (PendingBatch& pending : std::exchange(pending_batches_, {})) SendBatch(std::move(pending));
 }
@@ -77,7 +65,7 @@ void ResumableWriter::SendPendingBatches() {
 void ResumableWriter::SendBatch(PendingBatch pending) {
   Batch& batch = pending.batch;
   pipeline_.WaitForRoom(batch.items.size());
-  if (checkpoint_.IsSaveDue()) SaveState(GetCurrentState());
+  if (checkpoint_.IsSaveDue()) checkpoint_.Save(GetCurrentState());
   // A client accepts one item with an ID per key, so every run sends only the last of a batch.
   absl::flat_hash_map<std::string_view, uint64_t> last_positions(batch.items.size());
   for (size_t index = 0; index < batch.items.size(); ++index) {
@@ -85,31 +73,30 @@ void ResumableWriter::SendBatch(PendingBatch pending) {
   }
   std::vector<WriteItem> items;
   std::vector<WriteItem> unlogged_items;
-  std::vector<SentWrite> skipped_writes;
   items.reserve(batch.items.size());
   for (size_t index = 0; index < batch.items.size(); ++index) {
     WriteItem& item = batch.items[index];
     const uint64_t position = batch.positions[index];
     item.id = GetId(position);
-    if (position != last_positions[item.key]) {
-      if (item.id.is_repeated) skipped_writes.push_back({protocol::ComputeSlot(item.key), item.id});
-      continue;
-    }
+    if (position != last_positions[item.key]) continue;
     const bool is_resolved = position < resolved_position_;
-    if (is_resolved && !std::ranges::binary_search(refused_positions_, position)) continue;
+    if (is_resolved && refused_nonces_.erase(item.id.nonce) == 0) continue;
     item.status = is_resolved ? Status::kDiskFull : Status::kUnknownOutcome;
     (position < unlogged_position_ ? unlogged_items : items).push_back(item);
   }
-  RetireWrites(client_, skipped_writes, checkpoint_.GetTimeout());
   CompleteItems(unlogged_items, std::min(pending.end_position, unlogged_position_));
   pipeline_.SubmitItems(std::move(items), pending.end_position, std::move(pending.storage));
+  // Batches are resolved in order, and no interruption enlarges the next run's repeated range.
+  if (pending.end_position <= repeated_position_) pipeline_.WaitUntilWritten();
 }
 
 void ResumableWriter::Finish(uint64_t position) {
   WaitUntilWritten(UINT64_MAX);
-  SaveState({.target_version = checkpoint_.GetState()->target_version,
-             .written_position = position,
-             .input_checksum = checkpoint_.GetState()->input_checksum});
+  const WriteCheckpoint::State& state = *checkpoint_.GetState();
+  checkpoint_.Save({.token = state.token,
+                    .contents_id = state.contents_id,
+                    .written_position = position,
+                    .input_checksum = state.input_checksum});
 }
 
 WriteCheckpoint::State ResumableWriter::GetCurrentState() const {
@@ -117,24 +104,7 @@ WriteCheckpoint::State ResumableWriter::GetCurrentState() const {
   state.written_position = pipeline_.GetWrittenPosition();
   std::erase_if(state.ranges,
                 [&](const Range& range) { return range.end_position <= state.written_position; });
-  state.obsolete_ranges.clear();  // WriteWithNewIds() has waited for them.
   return state;
-}
-
-WriteCheckpoint::State ResumableWriter::GetUnloggedState(uint64_t end_position) const {
-  WriteCheckpoint::State state = GetCurrentState();
-  state.unlogged_position = std::max(state.unlogged_position, end_position);
-  return state;
-}
-
-void ResumableWriter::SaveState(WriteCheckpoint::State state) {
-  if (options_.check_target) options_.check_target();
-  checkpoint_.Save(std::move(state));
-}
-
-Range ResumableWriter::CreateRange() {
-  const WriteId id = client_.CreateWriteId();
-  return {.nonce_seed = id.nonce, .timestamp_ms = id.timestamp_ms};
 }
 
 WriteId ResumableWriter::GetId(uint64_t position) const {
@@ -148,7 +118,6 @@ WriteId ResumableWriter::GetId(uint64_t position) const {
 void ResumableWriter::CompleteItems(std::span<const WriteItem> items, uint64_t end_position) {
   std::vector<WriteItem> missing_items;
   std::vector<WriteItem> unknown_items;
-  std::vector<SentWrite> unknown_writes;
   for (const WriteItem& item : items) {
     const Status status = item.status;
     if (status == Status::kOk || status == Status::kConditionFailed) continue;
@@ -156,43 +125,38 @@ void ResumableWriter::CompleteItems(std::span<const WriteItem> items, uint64_t e
     // The nodes repeat their refusal of an earlier run's attempt, although there may be space now.
     const bool was_refused = item.id.is_repeated && IsRefusedForSpace(status);
     if (!is_unknown && !was_refused && status != Status::kInvalidItem) ThrowWriteFailure(status);
-    if (is_unknown) unknown_writes.push_back({protocol::ComputeSlot(item.key), item.id});
     const bool may_revert =
         is_unknown && !options_.may_write_twice && item.condition == Condition::kNone;
     (may_revert ? unknown_items : missing_items).push_back(item);
   }
   CheckValuesAreStored(unknown_items);
-  if (!unknown_writes.empty()) {
-    // The next run would take a retired write for done, unless its position is marked as unlogged.
-    checkpoint_.Save(GetUnloggedState(end_position));
-    RetireWrites(client_, unknown_writes, checkpoint_.GetTimeout());
-  }
   WriteWithNewIds(std::move(missing_items), end_position);
 }
 
 void ResumableWriter::WriteWithNewIds(std::vector<WriteItem> items, uint64_t end_position) {
-  absl::flat_hash_set<uint64_t> refused_nonces;
+  if (items.empty()) return;
+  WriteCheckpoint::State state = GetCurrentState();
+  state.unlogged_position = std::max(state.unlogged_position, end_position);
+  // An item that was refused may now take effect.
+  state.resolved_position = 0;
+  state.refused_nonces.clear();
+  checkpoint_.Save(state);
+  const bool are_items_sent = end_position > unlogged_position_;
   Status refusal = Status::kOk;
   for (int id_count = 1; !items.empty(); ++id_count) {
-    Range range = CreateRange();
     std::vector<WriteItem> attempts = items;
-    for (size_t index = 0; index < attempts.size(); ++index) {
-      range.AddItem(index, attempts[index].key);
-      attempts[index].id = range.GetId(index);
+    for (WriteItem& attempt : attempts) {
+      const uint64_t nonce = std::exchange(attempt.id, client_.CreateWriteId()).nonce;
+      // This run's own attempt may be in flight. A slot applies only one write of a nonce.
+      if (are_items_sent && attempt.status == Status::kUnknownOutcome) attempt.id.nonce = nonce;
     }
-    WriteCheckpoint::State state = GetUnloggedState(end_position);
-    state.obsolete_ranges = {std::move(range)};
-    // An item that was refused may now take effect.
-    state.resolved_position = 0;
-    state.refused_positions.clear();
-    checkpoint_.Save(std::move(state));
-    client_.WriteBatch(attempts);
+    pipeline_.WriteItems(attempts);
     std::vector<WriteItem> rejected_items;
     for (size_t index = 0; index < attempts.size(); ++index) {
       const Status status = attempts[index].status;
       if (IsRefusedForSpace(status)) {
         refusal = status;
-        refused_nonces.insert(items[index].id.nonce);
+        refused_nonces_.insert(items[index].id.nonce);
       } else if (status == Status::kInvalidItem && id_count < kMaxNewIdCount) {
         rejected_items.push_back(items[index]);
       } else if (status != Status::kOk && status != Status::kConditionFailed) {
@@ -202,23 +166,10 @@ void ResumableWriter::WriteWithNewIds(std::vector<WriteItem> items, uint64_t end
     items = std::move(rejected_items);
   }
   if (refusal == Status::kOk) return;
-  SaveRefusals(refused_nonces, end_position);
-  ThrowWriteFailure(refusal);
-}
-
-void ResumableWriter::SaveRefusals(const absl::flat_hash_set<uint64_t>& refused_nonces,
-                                   uint64_t end_position) {
-  WriteCheckpoint::State state = GetCurrentState();
   state.resolved_position = std::max(resolved_position_, end_position);
-  for (const Range& range : state.ranges) {
-    for (const uint64_t position : range.ListPositions()) {
-      if (position < end_position ? refused_nonces.contains(range.GetId(position).nonce)
-                                  : std::ranges::binary_search(refused_positions_, position)) {
-        state.refused_positions.push_back(position);
-      }
-    }
-  }
+  state.refused_nonces = refused_nonces_;
   checkpoint_.Save(std::move(state));
+  ThrowWriteFailure(refusal);
 }
 
 void ResumableWriter::CheckValuesAreStored(std::span<const WriteItem> items) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/types.h"
+#include "client/core/batch_access.h"
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
@@ -15,6 +16,10 @@ constexpr size_t kMaxBatchBytes = kMiB;
 constexpr double kMinBatchRate = 200;
 // Slower batches shrink, so that those queued at a node that throttles them do not time out.
 constexpr std::chrono::milliseconds kMaxBatchLatency(250);
+
+client::Batch MakeBatch(std::span<WriteItem> items, const WritePipeline::Options& options) {
+  return {.writes = items, .has_row_keys = options.has_row_keys, .writer_token = options.token};
+}
 
 }  // namespace
 
@@ -29,12 +34,13 @@ WritePipeline::~WritePipeline() {
 }
 
 size_t WritePipeline::PlanBatch(size_t item_bytes) const {
-  const auto size = static_cast<size_t>(std::min<double>(batch_size_, max_rate_ / kMinBatchRate));
+  const auto size =
+      static_cast<size_t>(std::min<double>(batch_size_, options_.max_rate / kMinBatchRate));
   return std::max<size_t>(1, std::min(size, kMaxBatchBytes / std::max<size_t>(item_bytes, 1)));
 }
 
 void WritePipeline::WaitForRoom(size_t item_count) {
-  limiter_.WaitForTurn(item_count, max_rate_);
+  limiter_.WaitForTurn(item_count, options_.max_rate);
   while (batches_.size() >= kMaxBatchCount) FinishOldestBatch();
 }
 
@@ -43,7 +49,12 @@ void WritePipeline::SubmitItems(std::vector<WriteItem> items, uint64_t end_posit
   const auto promise = std::make_shared<std::promise<void>>();
   Batch& batch = batches_.emplace_back(Batch{end_position, Clock::now(), std::move(items),
                                              std::move(storage), promise->get_future()});
-  client_.WriteBatchAsync(batch.items, [promise] { promise->set_value(); });
+  client::BatchAccess::Submit(client_, MakeBatch(batch.items, options_),
+                              [promise] { promise->set_value(); });
+}
+
+void WritePipeline::WriteItems(std::span<WriteItem> items) {
+  client::BatchAccess::Execute(client_, MakeBatch(items, options_));
 }
 
 void WritePipeline::WaitUntilWritten(uint64_t position) {
@@ -53,12 +64,8 @@ void WritePipeline::WaitUntilWritten(uint64_t position) {
 void WritePipeline::FinishOldestBatch() {
   const Batch& batch = batches_.front();
   batch.completion.wait();
-  const auto failure = std::ranges::find_if(
-      batch.items, [](const WriteItem& item) { return item.status != Status::kOk; });
-  if (failure != batch.items.end()) {
-    if (!on_failure_) ThrowWriteFailure(failure->status);
-    on_failure_(batch.items, batch.end_position);
-  }
+  const auto has_failed = [](const WriteItem& item) { return item.status != Status::kOk; };
+  if (std::ranges::any_of(batch.items, has_failed)) on_failure_(batch.items, batch.end_position);
   const bool is_slow = Clock::now() - batch.start_time > kMaxBatchLatency;
   batch_size_ =
       std::clamp(is_slow ? batch_size_ / 2 : batch_size_ * 2, kMinBatchSize, kMaxBatchSize);

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/catalog/row_key.h"
 #include "slotkv/client.h"
 #include "tools/bulk/rate_limiter.h"
 
@@ -21,11 +22,17 @@ class WritePipeline {
   // Receives a finished batch that has an item without kOk. It completes those items, or throws.
   using FailureHandler = std::function<void(std::span<const WriteItem>, uint64_t end_position)>;
 
-  // The items before `position` are written already. `max_rate` is in items per second.
-  WritePipeline(Client& client, double max_rate, uint64_t position,
-                FailureHandler on_failure = nullptr)
+  struct Options {
+    double max_rate = 0;  // In items per second.
+    protocol::WriterToken token = 0;
+    bool has_row_keys = false;
+  };
+
+  // The items before `position` are written already.
+  WritePipeline(Client& client, const Options& options, uint64_t position,
+                FailureHandler on_failure)
       : client_(client),
-        max_rate_(max_rate),
+        options_(options),
         on_failure_(std::move(on_failure)),
         written_position_(position) {}
   WritePipeline(const WritePipeline&) = delete;
@@ -40,6 +47,8 @@ class WritePipeline {
   // Starts a batch that ends at `end_position`. `storage` owns the memory that `items` refer to.
   void SubmitItems(std::vector<WriteItem> items, uint64_t end_position,
                    std::shared_ptr<const void> storage);
+  // Writes `items` outside of the pipeline, and waits for their statuses.
+  void WriteItems(std::span<WriteItem> items);
 
   // Returns the position before which every item is durable.
   uint64_t GetWrittenPosition() const { return written_position_; }
@@ -62,7 +71,7 @@ class WritePipeline {
   void FinishOldestBatch();
 
   Client& client_;
-  const double max_rate_;
+  const Options options_;
   const FailureHandler on_failure_;
   size_t batch_size_ = kMinBatchSize;
   uint64_t written_position_;

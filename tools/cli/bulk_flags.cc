@@ -48,9 +48,9 @@ void BulkFlags::AddRateFlags(CLI::App& command) {
 
 void BulkFlags::AddResumeFlags(CLI::App& command) {
   AddRateFlags(command);
-  CLI::Option* const resume =
-      command.add_flag("--resume", should_resume,
-                       "Also continue a run that is over 24 hours old, or had other paths");
+  CLI::Option* const resume = command.add_flag(
+      "--resume", should_resume,
+      "Also continue a run that is over 24 hours old, or that another import followed");
   command.add_flag("--restart", should_restart, "Do not resume an interrupted run")
       ->excludes(resume);
   command.add_flag("--overwrite", should_overwrite,

@@ -25,10 +25,6 @@ struct BulkFlags {
   void AddResumeFlags(CLI::App& command);
   void AddOutputFlags(CLI::App& command);
 
-  std::chrono::microseconds GetTimeout() const {
-    return std::chrono::ceil<std::chrono::microseconds>(
-        std::chrono::duration<double>(timeout_seconds));
-  }
   ClientOptions MakeClientOptions() const;
   // For the client of the bulk writes, which nodes pace. See ClientOptions::cluster_id.
   ClientOptions MakeWriterOptions(std::string cluster_id = {}) const;

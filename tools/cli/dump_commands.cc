@@ -2,11 +2,11 @@
 #include <memory>
 #include <random>
 
+#include "client/table/table_catalog.h"
 #include "tools/bulk/dump_format.h"
 #include "tools/bulk/dump_restorer.h"
 #include "tools/bulk/dumped_tables.h"
 #include "tools/bulk/scan_output.h"
-#include "tools/bulk/write_checkpoint.h"
 #include "tools/cli/bulk_flags.h"
 #include "tools/cli/commands.h"
 #include "tools/common/errors.h"
@@ -54,7 +54,7 @@ void RunDump(const DumpFlags& flags) {
   };
   DumpedTables tables(client, output.GetStartRecords());
   const auto write_record = [&](const ScanEntry& entry) {
-    if (entry.key.starts_with(kCheckpointKeyPrefix) || tables.ShouldOmit(entry.key)) return false;
+    if (tables.ShouldOmit(entry.key)) return false;
     append_record(entry);
     return true;
   };
@@ -77,12 +77,11 @@ void RunRestore(const DumpFlags& flags) {
     return;
   }
   Client client(flags.MakeClientOptions());
-  RunMarker marker(client, "restore");
   Client record_client(flags.MakeWriterOptions(client.GetClusterId()));
+  const protocol::CatalogVersion start_version = client::ReadCatalog(client).version;
   DumpRestorer restorer(flags.path);
-  restorer.Restore(client, record_client, marker,
+  restorer.Restore(client, record_client, start_version,
                    {.max_rate = flags.max_rate,
-                    .timeout = flags.GetTimeout(),
                     .should_merge = flags.should_merge,
                     .should_restart = flags.should_restart,
                     .should_resume = flags.should_resume,

@@ -115,15 +115,13 @@ void RunExport(const ExportFlags& flags) {
     rows.AppendRow(entry.value);
     return true;
   };
-  output.RunScan(client, {.key_prefix = info.GetKeyPrefix(), .max_key_size = sizeof(RowKey)},
-                 "rows", write_row, [&] {
-                   ids.Flush();
-                   rows.Flush();
-                 });
-  const std::vector<TableInfo> tables = ListTables(client);
-  if (std::ranges::find(tables, info) == tables.end()) {
-    ThrowError("table {} was dropped during the export", flags.table);
-  }
+  output.RunScan(
+      client,
+      {.key_prefix = info.GetKeyPrefix(), .max_key_size = sizeof(RowKey), .is_table_scan = true},
+      "rows", write_row, [&] {
+        ids.Flush();
+        rows.Flush();
+      });
   const uint64_t row_count = RemoveSupersededRows(output, info, ids, rows);
   rows.Finish(info.schema.dtype, std::array<uint64_t, 2>{row_count, info.schema.dimension});
   ids.Finish(ParseDataType(flags.id_dtype), {&row_count, 1});

@@ -1,10 +1,10 @@
 // slotkv table list|drop.
+#include <cmath>
 #include <memory>
 #include <nlohmann/json.hpp>
 
 #include "client/table/table_catalog.h"
 #include "slotkv/table.h"
-#include "tools/bulk/row_deletion.h"
 #include "tools/cli/bulk_flags.h"
 #include "tools/cli/commands.h"
 #include "tools/common/errors.h"
@@ -24,7 +24,7 @@ std::string_view GetStateName(const TableInfo& info) {
 
 void RunList(const TableFlags& flags) {
   Client client(flags.MakeClientOptions());
-  const std::vector<TableInfo> tables = client::ListCatalogEntries(client);
+  const std::vector<TableInfo> tables = client::ListAllTables(client);
   size_t name_width = 4;
   for (const TableInfo& info : tables) name_width = std::max(name_width, info.schema.name.size());
   std::string text = fmt::format("{:{}}  DTYPE    DIMENSION  STATE\n", "NAME", name_width);
@@ -43,20 +43,18 @@ void RunList(const TableFlags& flags) {
 }
 
 void RunDrop(const TableFlags& flags) {
-  Client client(flags.MakeWriterOptions());
-  const std::vector<TableInfo> tables = DropTable(client, flags.table);
+  Client client(flags.MakeClientOptions());
+  const std::vector<protocol::TableRecord> tables = client::DropTable(
+      client, flags.table, std::isinf(flags.max_rate) ? 0 : static_cast<uint64_t>(flags.max_rate));
   uint64_t row_count = 0;
-  bool has_new_table = false;
-  try {
-    for (const TableInfo& info : tables) row_count += DeleteRows(client, info, flags.max_rate);
-    has_new_table = client::ReadCatalogShard(client, client::GetCatalogShardIndex(flags.table))
-                        .FindCurrentTable(flags.table) != nullptr;
-  } catch (const std::runtime_error& error) {
-    ThrowError("table {} is dropped, but rows may remain: {}", flags.table, error.what());
-  }
+  for (const protocol::TableRecord& table : tables) row_count += table.deleted_row_count;
+  const bool has_new_table =
+      client::FindServedTable(client::ReadCatalog(client, {.name = flags.table})) != nullptr;
   // No request may follow: once the entries are removed, a repetition drops a new table.
   try {
-    for (const TableInfo& info : tables) ForgetDroppedTable(client, info);
+    for (const protocol::TableRecord& table : tables) {
+      ForgetDroppedTable(client, client::MakeTableInfo(table));
+    }
   } catch (const TableError& error) {
     fmt::print(stderr, "Repeat the drop only if `table list` still shows {} as dropping: {}\n",
                flags.table, error.what());

@@ -12,23 +12,21 @@ namespace {
 // journal/decisions/client/python-client.md.
 constexpr size_t kMaxBatchRowCount = 16384;
 constexpr size_t kMaxBatchRowBytes = size_t{8} << 20;
-// The renewal that confirms a batch gets at least this part of the call's timeout.
-constexpr int kRenewalTimeDivisor = 10;
 
 bool IsFailure(Status status) { return status != Status::kOk && status != Status::kNotFound; }
 
 }  // namespace
 
 void RowCall::AddPart(const RowsToPut& request) {
-  const std::shared_ptr<TableLease>& lease = request.table.get().lease_;
-  const TableSchema& schema = lease->GetInfo().schema;
+  const Table& table = request.table;
+  const TableSchema& schema = table.GetInfo().schema;
   const auto throw_error = [&schema](const std::string& problem) {
     throw TableError(TableError::Code::kInvalidArgument,
                      fmt::format("table \"{}\": {}", schema.name, problem));
   };
   const size_t row_count = request.ids.size();
   const size_t row_bytes = schema.GetRowBytes();
-  if (&lease->GetClient() != &client_) {
+  if (table.client_ != &client_) {
     throw_error("the handle belongs to another client; open the table with the calling one");
   }
   if (options_.type != Type::kDelete && request.rows.size() != row_count * row_bytes) {
@@ -39,18 +37,14 @@ void RowCall::AddPart(const RowsToPut& request) {
     throw_error(
         fmt::format("statuses has {} elements; ids has {}", request.statuses.size(), row_count));
   }
-  parts_.push_back({lease, request.ids, request.rows, {}, request.statuses, row_bytes});
+  parts_.push_back({table.info_, request.ids, request.rows, {}, request.statuses, row_bytes});
   unsent_count_ += row_count;
 }
 
 Status RowCall::Execute() {
   while (PrepareNextBatch()) {
-    if (writes_.empty()) {
-      client_.GetBatch(GetReadItems(), batch_timeout_);
-    } else {
-      client_.WriteBatch(writes_, batch_timeout_);
-    }
-    if (!renewal_ && unsent_count_ > 0 && client_.IsInterrupted()) {
+    BatchAccess::Execute(client_, GetBatch(), batch_timeout_);
+    if (unsent_count_ > 0 && client_.IsInterrupted()) {
       unsent_status_ = Status::kCancelled;
     }
   }
@@ -66,81 +60,29 @@ void RowCall::SubmitNextBatch(const std::shared_ptr<RowCall>& call, Table::Compl
   auto resume = [call, on_done = std::move(on_done)]() mutable {
     SubmitNextBatch(call, std::move(on_done));
   };
-  if (call->writes_.empty()) {
-    call->client_.GetBatchAsync(call->GetReadItems(), std::move(resume), call->batch_timeout_);
-  } else {
-    call->client_.WriteBatchAsync(call->writes_, std::move(resume), call->batch_timeout_);
-  }
+  BatchAccess::Submit(call->client_, call->GetBatch(), std::move(resume), call->batch_timeout_);
 }
 
 bool RowCall::PrepareNextBatch() {
-  UpdateTimeout(std::chrono::steady_clock::now());
-  if (renewal_) {
-    FinishRenewal();
-  } else {
-    CollectResults();
-    if (!CheckLeases(TableLease::ReadClock())) return true;
-  }
-  for (Part& part : parts_) part.confirmed_count = part.sent_count;
+  CollectResults();
   if (unsent_count_ == 0) return false;
+  UpdateTimeout();
   if (unsent_status_ == Status::kOk) {
     BuildItems();
     return true;
   }
-  for (const Part& part : parts_) {
-    for (size_t row = part.sent_count; row < part.ids.size(); ++row) {
-      SetStatus(part, row, unsent_status_);
-    }
-  }
+  for (Part& part : parts_) FailUnsentRows(part, unsent_status_);
   return false;
 }
 
-void RowCall::UpdateTimeout(Instant now) {
+void RowCall::UpdateTimeout() {
   if (options_.timeout_scope == TimeoutScope::kBatch || !options_.timeout) return;
-  const auto elapsed = std::chrono::floor<std::chrono::microseconds>(now - start_time_);
+  const auto elapsed =
+      std::chrono::floor<std::chrono::microseconds>(std::chrono::steady_clock::now() - start_time_);
   batch_timeout_ = std::max(*options_.timeout, elapsed) - elapsed;
   if (elapsed >= *options_.timeout && unsent_status_ == Status::kOk) {
     unsent_status_ = Status::kTimeout;
   }
-}
-
-bool RowCall::CheckLeases(Instant now) {
-  TableLease::List expired_leases;
-  TableLease::List due_leases;
-  for (Part& part : parts_) {
-    if (part.lease_status != Status::kOk) continue;
-    part.is_in_renewal = part.lease->IsExpired(now);
-    if (part.is_in_renewal) {
-      expired_leases.push_back(part.lease);
-    } else if (part.lease->ClaimRenewal(now)) {
-      due_leases.push_back(part.lease);
-    }
-  }
-  if (!due_leases.empty()) TableLease::Renewal::RunInBackground(client_, std::move(due_leases));
-  if (expired_leases.empty()) return true;
-  // One late row can use up the call's time. Without the renewal, the answered rows would fail too.
-  const auto has_results = [](const Part& part) { return part.sent_count > part.confirmed_count; };
-  if (batch_timeout_ && options_.timeout && std::ranges::any_of(parts_, has_results)) {
-    batch_timeout_ = std::max(*batch_timeout_, *options_.timeout / kRenewalTimeDivisor);
-  }
-  renewal_ = std::make_unique<TableLease::Renewal>(std::move(expired_leases));
-  return false;
-}
-
-void RowCall::FinishRenewal() {
-  size_t index = 0;
-  for (Part& part : parts_) {
-    if (!std::exchange(part.is_in_renewal, false)) continue;
-    const Status status = renewal_->FinishLease(index++);
-    if (status == Status::kOk) continue;
-    if (status == Status::kTableDropped && options_.type == Type::kPut &&
-        renewal_->IsTableUnused(index - 1)) {
-      DeleteUnconfirmedRows(part);
-    }
-    RevokeResults(part, status);
-    if (status != Status::kTableDropped && unsent_status_ == Status::kOk) unsent_status_ = status;
-  }
-  renewal_.reset();
 }
 
 void RowCall::BuildItems() {
@@ -154,7 +96,7 @@ void RowCall::BuildItems() {
         std::min({part.ids.size() - part.sent_count, free_keys.size(), free_bytes / row_bytes});
     for (RowKey& row_key : free_keys.first(row_count)) {
       const size_t row = part.sent_count++;
-      row_key = part.lease->GetInfo().EncodeKey(part.ids[row]);
+      row_key = part.info->EncodeKey(part.ids[row]);
       const std::string_view key(row_key.data(), row_key.size());
       if (IsGet()) {
         gets_.push_back(
@@ -183,45 +125,29 @@ void RowCall::CollectResults() {
     return has_value && item.value_size != row_bytes ? Status::kRowSizeMismatch : item.status;
   };
   size_t index = 0;
-  for (const Part& part : parts_) {
-    for (size_t row = part.confirmed_count; row < part.sent_count; ++row) {
+  for (Part& part : parts_) {
+    bool is_table_dropped = false;
+    for (size_t row = part.finished_count; row < part.sent_count; ++row) {
       const Status status = get_status(index++, part.row_bytes);
       SetStatus(part, row, status);
-      if (IsFailure(status) && unsent_status_ == Status::kOk) {
+      if (!IsFailure(status)) continue;
+      if (status == Status::kTableDropped) {
+        is_table_dropped = true;
+      } else if (unsent_status_ == Status::kOk) {
         unsent_status_ = status == Status::kUnknownOutcome ? Status::kTimeout : status;
       }
     }
+    if (is_table_dropped) FailUnsentRows(part, Status::kTableDropped);
+    part.finished_count = part.sent_count;
   }
   gets_.clear();
   writes_.clear();
 }
 
-// The puts of the latest batch may have arrived after the drop's scan.
-void RowCall::DeleteUnconfirmedRows(const Part& part) {
-  struct Deletes {
-    std::vector<RowKey> keys;
-    std::vector<WriteItem> items;
-  };
-  const auto deletes = std::make_shared<Deletes>();
-  for (size_t row = part.confirmed_count; row < part.sent_count; ++row) {
-    deletes->keys.push_back(part.lease->GetInfo().EncodeKey(part.ids[row]));
-  }
-  for (const RowKey& key : deletes->keys)
-    deletes->items.push_back({.key = {key.data(), key.size()}});
-  client_.WriteBatchAsync(deletes->items, [deletes] {});
-}
-
-// The lease could not be renewed, so the latest batch may have used a dropped table.
-void RowCall::RevokeResults(Part& part, Status cause) {
-  part.lease_status = cause;
-  for (size_t row = part.confirmed_count; row < part.ids.size(); ++row) {
-    if (IsGet() || cause == Status::kTableDropped || row >= part.sent_count) {
-      SetStatus(part, row, cause);
-    } else if (part.statuses[row] == Status::kOk) {
-      SetStatus(part, row, Status::kUnknownOutcome);
-    }
-  }
-  unsent_count_ -= part.ids.size() - std::exchange(part.sent_count, part.ids.size());
+void RowCall::FailUnsentRows(Part& part, Status status) {
+  unsent_count_ -= part.ids.size() - part.sent_count;
+  for (size_t row = part.sent_count; row < part.ids.size(); ++row) SetStatus(part, row, status);
+  part.sent_count = part.ids.size();
 }
 
 void RowCall::SetStatus(const Part& part, size_t row, Status status) const {
@@ -239,7 +165,6 @@ Status RowCall::ComputeResult() const {
       if (status == Status::kUnknownOutcome) return status;
       if (IsFailure(status) && result == Status::kOk) result = status;
     }
-    if (result == Status::kOk) result = part.lease_status;
   }
   return result;
 }

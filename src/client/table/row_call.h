@@ -5,14 +5,13 @@
 #include <span>
 #include <vector>
 
-#include "client/table/table_lease.h"
+#include "client/core/batch_access.h"
 #include "slotkv/table.h"
 
 namespace slotkv::client {
 
 // One get, put or delete of the rows of any number of tables, as a sequence of batches that the
-// tables share. The leases are checked before and after each batch, and one renewal is inserted for
-// all that have expired. slotkv/table.h has the contract. Threads: one at a time.
+// tables share. slotkv/table.h has the contract. Threads: one at a time.
 class RowCall {
  public:
   enum class Type : uint8_t { kGet, kPut, kDelete };
@@ -46,34 +45,28 @@ class RowCall {
  private:
   // The progress of one request.
   struct Part {
-    std::shared_ptr<TableLease> lease;
+    std::shared_ptr<const TableInfo> info;
     std::span<const uint64_t> ids;
     std::span<const char> input_rows;
     std::span<char> output_rows;
     std::span<Status> statuses;
     size_t row_bytes = 0;
     size_t sent_count = 0;
-    size_t confirmed_count = 0;  // Rows that were finished while the table was known to be live.
-    bool is_in_renewal = false;
-    Status lease_status = Status::kOk;  // After a failure, every row has its final status.
+    size_t finished_count = 0;
   };
 
   static void SubmitNextBatch(const std::shared_ptr<RowCall>& call, Table::Completion on_done);
 
   bool IsGet() const { return options_.type == Type::kGet; }
-  std::span<GetItem> GetReadItems() { return renewal_ ? renewal_->GetItems() : gets_; }
+  Batch GetBatch() { return {.gets = gets_, .writes = writes_, .has_row_keys = true}; }
 
   void AddPart(const RowsToPut& request);
   // Takes the results of the previous batch. Returns false if the call is finished.
   bool PrepareNextBatch();
-  void UpdateTimeout(Instant now);
-  // Returns false, with a renewal as the next batch, if a lease has expired.
-  bool CheckLeases(Instant now);
-  void FinishRenewal();
+  void UpdateTimeout();
   void BuildItems();
   void CollectResults();
-  void DeleteUnconfirmedRows(const Part& part);
-  void RevokeResults(Part& part, Status cause);
+  void FailUnsentRows(Part& part, Status status);
   void SetStatus(const Part& part, size_t row, Status status) const;
   Status ComputeResult() const;
 
@@ -84,8 +77,7 @@ class RowCall {
   std::vector<Part> parts_;
   size_t unsent_count_ = 0;
   Status unsent_status_ = Status::kOk;  // Any other value: no further row is sent.
-  // The current batch is the renewal, the gets or the writes.
-  std::unique_ptr<TableLease::Renewal> renewal_;
+  // The current batch is the gets or the writes.
   std::vector<GetItem> gets_;
   std::vector<WriteItem> writes_;
   std::vector<RowKey> keys_;

@@ -6,57 +6,56 @@ namespace slotkv {
 namespace {
 
 using client::RowCall;
-using client::TableLease;
 using enum RowCall::TimeoutScope;
 using enum RowCall::Type;
 
 template <typename Byte>
-RowCall CreateCall(const TableLease& lease, const TableRows<Byte>& request, RowCall::Type type,
+RowCall CreateCall(Client& client, const TableRows<Byte>& request, RowCall::Type type,
                    Client::Timeout timeout, std::chrono::milliseconds time_to_live = {}) {
-  return {lease.GetClient(), std::span(&request, 1), {type, kBatch, timeout, time_to_live}};
+  return {client, std::span(&request, 1), {type, kBatch, timeout, time_to_live}};
 }
 
 }  // namespace
 
 Table::Table(Client& client, TableInfo info)
-    : lease_(std::make_shared<TableLease>(client, std::move(info))) {}
+    : client_(&client), info_(std::make_shared<TableInfo>(std::move(info))) {}
 
-const TableInfo& Table::GetInfo() const { return lease_->GetInfo(); }
+const TableInfo& Table::GetInfo() const { return *info_; }
 
 Status Table::GetRows(std::span<const uint64_t> ids, std::span<char> rows,
                       std::span<Status> statuses, Client::Timeout timeout) const {
-  return CreateCall(*lease_, RowsToGet{*this, ids, rows, statuses}, kGet, timeout).Execute();
+  return CreateCall(*client_, RowsToGet{*this, ids, rows, statuses}, kGet, timeout).Execute();
 }
 
 Status Table::PutRows(std::span<const uint64_t> ids, std::span<const char> rows,
                       std::span<Status> statuses, Client::Timeout timeout,
                       std::chrono::milliseconds time_to_live) const {
-  return CreateCall(*lease_, RowsToPut{*this, ids, rows, statuses}, kPut, timeout, time_to_live)
+  return CreateCall(*client_, RowsToPut{*this, ids, rows, statuses}, kPut, timeout, time_to_live)
       .Execute();
 }
 
 Status Table::DeleteRows(std::span<const uint64_t> ids, std::span<Status> statuses,
                          Client::Timeout timeout) const {
-  return CreateCall(*lease_, RowsToPut{*this, ids, {}, statuses}, kDelete, timeout).Execute();
+  return CreateCall(*client_, RowsToPut{*this, ids, {}, statuses}, kDelete, timeout).Execute();
 }
 
 void Table::GetRowsAsync(std::span<const uint64_t> ids, std::span<char> rows,
                          std::span<Status> statuses, Completion on_done,
                          Client::Timeout timeout) const {
-  CreateCall(*lease_, RowsToGet{*this, ids, rows, statuses}, kGet, timeout)
+  CreateCall(*client_, RowsToGet{*this, ids, rows, statuses}, kGet, timeout)
       .Submit(std::move(on_done));
 }
 
 void Table::PutRowsAsync(std::span<const uint64_t> ids, std::span<const char> rows,
                          std::span<Status> statuses, Completion on_done, Client::Timeout timeout,
                          std::chrono::milliseconds time_to_live) const {
-  CreateCall(*lease_, RowsToPut{*this, ids, rows, statuses}, kPut, timeout, time_to_live)
+  CreateCall(*client_, RowsToPut{*this, ids, rows, statuses}, kPut, timeout, time_to_live)
       .Submit(std::move(on_done));
 }
 
 void Table::DeleteRowsAsync(std::span<const uint64_t> ids, std::span<Status> statuses,
                             Completion on_done, Client::Timeout timeout) const {
-  CreateCall(*lease_, RowsToPut{*this, ids, {}, statuses}, kDelete, timeout)
+  CreateCall(*client_, RowsToPut{*this, ids, {}, statuses}, kDelete, timeout)
       .Submit(std::move(on_done));
 }
 

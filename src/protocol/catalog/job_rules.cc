@@ -13,8 +13,7 @@ namespace {
 using enum CatalogStatus;
 
 CommandResult RefuseAsSuperseded() {
-  return CommandResult::Refuse(
-      kSuperseded, "another run has taken over, or the table was dropped; this run stops");
+  return CommandResult::Refuse(kSuperseded, std::string(kSupersededMessage));
 }
 
 // Selects the jobs that conflict with a BeginJob.
@@ -105,12 +104,18 @@ CommandResult MakeBeginResult(const BeginJob& command, const JobRecord& job,
                               const Catalog& catalog) {
   CommandResult result{.reply = {.token = job.token},
                        .awaited_barrier_version = catalog.GetForgottenJobVersion()};
-  if (job.table_id != 0) result.reply.tables.push_back(*catalog.FindTable(job.table_id));
+  CatalogVersion& barrier_version = result.awaited_barrier_version;
+  if (const TableRecord* const table = catalog.FindTable(job.table_id)) {
+    result.reply.tables.push_back(*table);
+    // One name must never have two working tables.
+    for (const TableRecord* const other : catalog.ListTables(table->definition.name)) {
+      barrier_version = std::max(barrier_version, other->drop_version);
+    }
+  }
   const ConflictFilter conflicts(command, job.table_id);
   for (const EndedJob& ended_job : catalog.GetEndedJobs()) {
     if (ended_job.is_finished || !conflicts(ended_job)) continue;
-    result.awaited_barrier_version =
-        std::max(result.awaited_barrier_version, ended_job.end_version);
+    barrier_version = std::max(barrier_version, ended_job.end_version);
   }
   return result;
 }

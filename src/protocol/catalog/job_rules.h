@@ -14,6 +14,9 @@ inline constexpr size_t kMaxJobNameBytes = 512;
 // At this limit, a new job ends the oldest import into a live table, or else is refused.
 inline constexpr size_t kMaxEncodedJobBytes = 256 * kKiB;
 
+inline constexpr std::string_view kSupersededMessage =
+    "another run has taken over, or the table was dropped; this run stops";
+
 // Returns the token and, for an import, the table, which it creates in kImporting if it is absent.
 // The reply waits until no write of a conflicting job can commit.
 CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog);

@@ -17,9 +17,11 @@ constexpr size_t kMaxStepCount = 100;
 
 class FuzzedCall final : public BatchObserver {
  public:
-  FuzzedCall(Core& core, bool is_write) {
+  FuzzedCall(Core& core, FrameType type) {
     Batch batch{.timeout = kCallTimeout};
-    if (is_write) {
+    if (type == FrameType::kReadCatalog) {
+      batch.catalog_request = &memory_->catalog_request;
+    } else if (type == FrameType::kWrite) {
       batch.writes = memory_->writes;
     } else {
       batch.gets = memory_->gets;
@@ -39,6 +41,7 @@ class FuzzedCall final : public BatchObserver {
 
  private:
   struct Memory {
+    CatalogRequest catalog_request;
     std::vector<char> buffer = std::vector<char>(8);
     std::array<GetItem, 4> gets = {{{"a", buffer}, {"b", buffer}, {"c", buffer}, {"b", {}}}};
     std::array<WriteItem, 3> writes = {{{"a", "value"}, {"b"}, {"c", ""}}};
@@ -62,7 +65,7 @@ std::string DrawReply(FuzzedDataProvider& input, const std::vector<std::string>&
     }
     case 2: {
       const size_t item_index = draw_number(3);
-      return EncodeResult(tag, item_index, static_cast<protocol::KeyStatus>(draw_number(10)),
+      return EncodeResult(tag, item_index, static_cast<protocol::KeyStatus>(draw_number(13)),
                           bytes);
     }
     case 3: {
@@ -86,7 +89,8 @@ void RunSession(FuzzedDataProvider& input) {
     const std::string& address = addresses[input.ConsumeBool() ? 1 : 0];
     const auto action = input.ConsumeIntegralInRange(0, 7);
     if (action < 2) {
-      calls.emplace_back(core, action == 0);
+      calls.emplace_back(core, input.PickValueInArray(
+                                   {FrameType::kGet, FrameType::kWrite, FrameType::kReadCatalog}));
     } else if (action == 2 || !environment.IsConnected(address)) {
       environment.AdvanceTime(core, std::chrono::milliseconds(input.ConsumeIntegral<uint8_t>()));
     } else if (action == 3) {

@@ -5,6 +5,7 @@ import socket
 import socketserver
 import threading
 
+from harness.catalog import CHANGE_CATALOG
 from harness.wire import BATCH_MAGIC, FRAME_HEADER, FrameType
 
 
@@ -41,7 +42,8 @@ class ProxyHandler(socketserver.BaseRequestHandler):
         while not is_batch and (data := self.request.recv(4096)):
             node.sendall(data)
         for fields, body in read_frames(self.request):
-            if fields[2] == FrameType.WRITE and not self.server.proxy.filter_write(body):
+            proxy = self.server.proxy
+            if fields[2] in proxy.filtered_types and not proxy.filter_write(body):
                 return
             send_frame(node, fields, body)
 
@@ -59,13 +61,14 @@ class ProxyHandler(socketserver.BaseRequestHandler):
 class BatchProxy:
     """A client whose seed is `seed` reaches every node through it.
 
-    A test may replace `filter_write`, which gets the body of each write frame. If it returns
-    False, the frame is dropped and its connection closed.
+    A test may replace `filter_write`, which gets the body of each write frame and catalog command.
+    If it returns False, the frame is dropped and its connection closed.
     """
 
     def __init__(self, servers):
         self.servers = servers
         self.seed = f"127.0.0.1:{servers[0].server_address[1]}"
+        self.filtered_types = {FrameType.WRITE, CHANGE_CATALOG}
         self.filter_write = lambda body: True
 
     def replace_addresses(self, routing_table):

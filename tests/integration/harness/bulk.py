@@ -153,5 +153,4 @@ def get_write_position(cluster):
     """Returns how far the only import or restore has come, by its checkpoint."""
     client = cluster.connect_to_cluster()
     keys = list(client.scan_iter(match=CHECKPOINT_PATTERN, count=1000))
-    keys = [key for key in keys if key.split(b":")[2] in (b"import", b"restore")]
-    return int(client.get(keys[0]).split()[-1]) if keys else 0
+    return json.loads(client.get(keys[0]))["written_position"] if keys else 0

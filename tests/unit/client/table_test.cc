@@ -4,7 +4,6 @@
 
 #include <future>
 
-#include "client/table/table_format.h"
 #include "tests/unit/client/scripted_server.h"
 
 namespace slotkv::client {
@@ -17,18 +16,10 @@ using testing::ThrowsMessage;
 
 class MultiTableTest : public testing::Test {
  protected:
-  Table AddTable(const std::string& name, size_t row_bytes) {
-    CatalogShard shard;
-    const TableInfo info = shard.AddTable({name, DataType::kUint8, row_bytes}, 1);
-    EXPECT_EQ(client_.Put(GetCatalogShardKey(GetCatalogShardIndex(name)), shard.Encode()),
-              Status::kOk);
-    return {client_, info};
-  }
-
   ScriptedServer server_;
   Client client_{server_.MakeClientOptions()};
-  const Table users_ = AddTable("users", 1);
-  const Table items_ = AddTable("items", 2);
+  const Table users_{client_, {{"users", DataType::kUint8, 1}, /*table_id=*/1}};
+  const Table items_{client_, {{"items", DataType::kUint8, 2}, /*table_id=*/2}};
   std::vector<uint64_t> ids_{1, 2};
   std::vector<Status> user_statuses_{2};
   std::vector<Status> item_statuses_{2};
@@ -69,20 +60,23 @@ TEST_F(MultiTableTest, InvalidRequestNamesItsTableAndNothingIsWritten) {
   EXPECT_THAT(user_statuses_, testing::Each(Status::kNotFound));
 }
 
-TEST_F(MultiTableTest, OneDeadlineCoversTheCatalogReadAndTheRows) {
+TEST_F(MultiTableTest, OneDeadlineCoversAllBatches) {
   server_.SetReplyDelay(milliseconds(100));
-  const RowsToGet request{users_, ids_, user_rows_, user_statuses_};
+  const std::vector<uint64_t> ids(16384 + 1);
+  std::string rows(ids.size(), 'a');
+  std::vector<Status> statuses(ids.size());
+  const RowsToGet request{users_, ids, rows, statuses};
   EXPECT_EQ(GetRows(client_, {&request, 1}, milliseconds(150)), Status::kTimeout);
-  EXPECT_THAT(user_statuses_, testing::Each(Status::kTimeout));
-  EXPECT_THAT(user_rows_, testing::Each(0));
+  EXPECT_EQ(statuses.back(), Status::kTimeout);
+  EXPECT_THAT(rows, testing::Each(0));
 }
 
-TEST_F(MultiTableTest, AnsweredRowsKeepTheirResultsAtATimeoutThatOutlastsTheLease) {
+TEST_F(MultiTableTest, AnsweredRowsKeepTheirResultsAtATimeout) {
   ASSERT_EQ(users_.PutRows(ids_, user_rows_, user_statuses_), Status::kOk);
   const RowKey late_key = users_.GetInfo().EncodeKey(ids_[1]);
   server_.SetSilentKey({late_key.data(), late_key.size()});
   const RowsToGet request{users_, ids_, user_rows_, user_statuses_};
-  EXPECT_EQ(GetRows(client_, {&request, 1}, std::chrono::seconds(20)), Status::kTimeout);
+  EXPECT_EQ(GetRows(client_, {&request, 1}, std::chrono::seconds(5)), Status::kTimeout);
   EXPECT_THAT(user_statuses_, ElementsAre(Status::kOk, Status::kTimeout));
   EXPECT_THAT(user_rows_, ElementsAre('a', 0));
 }

@@ -1,0 +1,140 @@
+#include "tools/bulk/import_input.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/checksum.h"
+#include "base/types.h"
+#include "tools/bulk/progress.h"
+#include "tools/common/errors.h"
+
+namespace slotkv::tools {
+
+uint64_t ExtendChecksum(uint64_t checksum, std::span<const uint64_t> ids,
+                        std::span<const char> rows) {
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const size_t row_bytes = rows.size() / ids.size();
+    const std::array fields = {
+        checksum, ids[index],
+        ComputeChecksum(std::string_view(&rows[index * row_bytes], row_bytes))};
+    checksum = ComputeChecksum(AsBytes(fields));
+  }
+  return checksum;
+}
+
+ImportInput::ImportInput(const std::string& ids_path, const std::string& rows_path)
+    : ids_(ids_path), rows_(rows_path) {
+  // numpy.array([]) has the dtype float64.
+  if (ids_.GetDimension() != 1 || (!ids_.HasIntegers() && ids_.GetRowCount() > 0)) {
+    ThrowError("--ids {} holds {} of shape {}; expected integers of shape (n,) or (n, 1)", ids_path,
+               GetDataTypeName(ids_.GetHeader().dtype), FormatShape(ids_.GetHeader().shape));
+  }
+  if (ids_.GetRowCount() != GetRowCount()) {
+    ThrowError("{} has {} IDs, but {} has {} rows", ids_path, ids_.GetRowCount(), rows_path,
+               GetRowCount());
+  }
+  if (GetRowCount() == 0 && rows_.GetHeader().shape.size() == 1) {
+    ThrowError("--rows {} has the shape (0,), which gives no dimension; expected (0, dimension)",
+               rows_path);
+  }
+}
+
+uint64_t ImportInput::CaptureChecksum(std::set<uint64_t> prefix_counts) {
+  const bool tracks_ids = ids_.GetFile().TrackMappedWrites();
+  tracks_mapped_writes_ = rows_.GetFile().TrackMappedWrites() && tracks_ids;
+  prefix_counts.erase(prefix_counts.lower_bound(GetRowCount()), prefix_counts.end());
+  prefix_counts.insert(GetRowCount());
+  checksums_ = ComputeChecksums(prefix_counts);
+  return checksums_.at(GetRowCount());
+}
+
+ImportInput::Rows ImportInput::ReadRows(uint64_t first_row, size_t row_count) {
+  Rows rows{std::vector<uint64_t>(row_count), std::vector<char>(row_count * GetRowBytes())};
+  if (ReadAttributes() != attributes_) ThrowChanged();  // A shorter file would fail the read.
+  ids_.ReadIds(first_row, rows.ids);
+  rows_.ReadRows(first_row, rows.bytes);
+  if (ReadAttributes() != attributes_) ThrowChanged();
+  return rows;
+}
+
+uint64_t ImportInput::ComputeIdsChecksum() {
+  constexpr uint64_t kChunkSize = 65536;
+  uint64_t checksum = 0;
+  for (uint64_t row = 0; row < GetRowCount(); row += kChunkSize) {
+    std::vector<uint64_t> ids(std::min(kChunkSize, GetRowCount() - row));
+    ids_.ReadIds(row, ids);
+    checksum = ComputeChecksum(
+        {reinterpret_cast<const char*>(ids.data()), ids.size() * sizeof(uint64_t)}, checksum);
+  }
+  if (ReadAttributes() != attributes_) ThrowChanged();
+  return checksum;
+}
+
+bool ImportInput::HasPrefix(uint64_t row_count, uint64_t checksum) {
+  if (row_count > GetRowCount()) return false;
+  if (!checksums_.contains(row_count)) checksums_.merge(ComputeChecksums({row_count}));
+  return checksums_.at(row_count) == checksum;
+}
+
+bool ImportInput::IsPrefixStored(const Table& table, uint64_t row_count) {
+  Progress progress("Compared", "rows");
+  for (uint64_t row = 0; row < row_count;) {
+    const Rows rows = ReadChunk(row, row_count);
+    std::vector<char> stored_bytes(rows.bytes.size());
+    std::vector<Status> statuses(rows.ids.size());
+    table.GetRows(rows.ids, stored_bytes, statuses);
+    for (const Status status : statuses) {
+      if (status == Status::kNotFound || status == Status::kRowSizeMismatch) return false;
+      if (status != Status::kOk) {
+        ThrowError("a read failed: {} Repeat the command to resume.", DescribeStatus(status));
+      }
+    }
+    if (stored_bytes != rows.bytes) return false;
+    row += rows.ids.size();
+    progress.Update(row, static_cast<double>(row) / static_cast<double>(row_count));
+  }
+  return true;
+}
+
+void ImportInput::CheckContentsUnchanged() {
+  const uint64_t row_count = GetRowCount();
+  if ((!tracks_mapped_writes_ &&
+       ComputeChecksums({row_count}).at(row_count) != checksums_.at(row_count)) ||
+      ReadAttributes() != attributes_) {
+    ThrowChanged();
+  }
+}
+
+ImportInput::Rows ImportInput::ReadChunk(uint64_t first_row, uint64_t end_row) {
+  constexpr uint64_t kMaxRowCount = 2048;
+  return ReadRows(first_row,
+                  std::min({kMaxRowCount, kMiB / GetRowBytes() + 1, end_row - first_row}));
+}
+
+std::map<uint64_t, uint64_t> ImportInput::ComputeChecksums(const std::set<uint64_t>& row_counts) {
+  Progress progress("Checked", "rows");
+  std::map<uint64_t, uint64_t> checksums;
+  uint64_t checksum = 0;
+  uint64_t row = 0;
+  for (const uint64_t row_count : row_counts) {
+    while (row < row_count) {
+      const Rows rows = ReadChunk(row, row_count);
+      checksum = ExtendChecksum(checksum, rows.ids, rows.bytes);
+      row += rows.ids.size();
+      progress.Update(row, static_cast<double>(row) / static_cast<double>(*row_counts.rbegin()));
+    }
+    checksums[row_count] = checksum;
+  }
+  return checksums;
+}
+
+std::string ImportInput::ReadAttributes() const {
+  return ids_.GetFile().GetVersion() + "+" + rows_.GetFile().GetVersion();
+}
+
+void ImportInput::ThrowChanged() const {
+  ThrowError("{} or {} changed during the import; repeat the command", GetIdsPath().string(),
+             GetRowsPath().string());
+}
+
+}  // namespace slotkv::tools
