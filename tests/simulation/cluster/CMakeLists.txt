@@ -67,6 +67,8 @@ foreach(bug commit_on_one_offer entry_age_by_node_clock grant_ignores_own_log
                    --planted-bug ${bug})
 endforeach()
 
+include(table_tests.cmake)
+
 get_directory_property(tests TESTS)
 set_tests_properties(${tests} PROPERTIES LABELS simulation)
 set_property(TEST ${range_tests} APPEND PROPERTY LABELS seeds)

@@ -25,6 +25,10 @@ class FaultyLink final : public io::PeerLink {
   bool Send(std::string_view header, std::string_view payload) override {
     const MessageConditions& conditions = source_.conditions;
     if (conditions.receiver.value_or(receiver_) != receiver_) return link_.Send(header, payload);
+    if (conditions.is_control_message_lost != nullptr && source_.loop.GetIndex() == kControlLoop &&
+        conditions.is_control_message_lost(header)) {
+      return true;
+    }
     if (DrawFault(conditions.loss_probability)) {
       SLOTKV_PROBE("message.lost");
       return true;

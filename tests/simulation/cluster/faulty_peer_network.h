@@ -17,6 +17,7 @@ struct MessageConditions {
   double delay_probability = 0;        // Later messages overtake a delayed one.
   DurationRange delay;
   std::optional<NodeId> receiver;  // If set, the messages to other nodes are not affected.
+  bool (*is_control_message_lost)(std::string_view message) = nullptr;
 };
 
 // Wraps `network`, which serves the given loops. `conditions` and `random` must outlive the result.

@@ -122,6 +122,8 @@ Scenario DrawScenario(Random& random) {
     scenario.register_count = 80;
     scenario.repair_delay = milliseconds(500);
   }
+  scenario.has_catalog_faults = scenario.has_tables && !scenario.must_stay_available &&
+                                !scenario.has_hot_slot && random.DrawBool(0.3);
   if (scenario.has_hot_slot || scenario.has_unequal_nodes || scenario.has_large_entries ||
       scenario.has_leader_outages) {
     // A write must not time out only because its partition commits one entry per round trip.
@@ -154,6 +156,7 @@ std::string DescribeScenario(const Scenario& scenario) {
       {scenario.conditional_probability > 0, "conditions and expiry"},
       {scenario.has_memory_loans, "memory loans"},
       {scenario.has_tables, "tables"},
+      {scenario.has_catalog_faults, "catalog faults"},
       {scenario.has_growing_data, "growing data"},
       {scenario.has_mass_deletion, "mass deletion"},
       {scenario.has_cold_data, "cold data"},

@@ -70,6 +70,7 @@ struct Scenario {
   bool has_only_clock_skew = false;
   bool has_leader_outages = false;  // LeaderOutages replaces the FaultInjector.
   bool has_tables = false;          // TableWorkloads run beside the other clients.
+  bool has_catalog_faults = false;  // CatalogFaults precede those of the FaultInjector.
 };
 
 Scenario DrawScenario(Random& random);

@@ -3,6 +3,7 @@
 #include <spdlog/pattern_formatter.h>
 
 #include "base/instrumentation.h"
+#include "tests/simulation/cluster/catalog_faults.h"
 #include "tests/simulation/cluster/fault_injector.h"
 #include "tests/simulation/cluster/leader_outages.h"
 #include "tests/simulation/cluster/map_logger.h"
@@ -22,6 +23,7 @@ constexpr Duration kLivenessTimeout = seconds(30);
 constexpr Duration kHotSlotRejoinTimeout = seconds(20);
 // With several, the hot slot always has writes in flight.
 constexpr size_t kHotSlotWriterCount = 2;
+constexpr Duration kCatalogFaultPeriod = seconds(12);
 constexpr Duration kPollInterval = milliseconds(20);
 
 // Starts each log line with the simulated time, for as long as it exists.
@@ -209,6 +211,10 @@ class Simulation {
     }
     for (TableWorkload& workload : table_workloads_) workload.Start();
     scan_workload_.emplace(context_, history_, native_clients_.back()).Start();
+    if (context_.scenario.has_catalog_faults && injector_.HasFaults()) {
+      catalog_faults_.Start(context_.world.GetTime() + kCatalogFaultPeriod);
+      RunFor(kCatalogFaultPeriod);
+    }
     if (context_.scenario.has_leader_outages) {
       RunLeaderOutages();
     } else {
@@ -323,6 +329,7 @@ class Simulation {
   Cluster cluster_;
   MapLogger map_logger_{cluster_.etcd};
   std::map<std::string, uint64_t> logged_probe_counts_;
+  CatalogFaults catalog_faults_{context_, cluster_};
   FaultInjector injector_;
   std::optional<LeaderOutages> leader_outages_;
   std::optional<ScanWorkload> scan_workload_;
