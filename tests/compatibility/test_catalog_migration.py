@@ -12,7 +12,8 @@ from harness.catalog import (
 from harness.programs import wait_until
 from released_rows import extract_cluster
 from large_catalog import (
-    ARCHIVE_NAME, DROPPING_NAMES, EMPTY_NAMES, IDS, IMPORTING_NAMES, LIVE_NAMES, RESTORING_NAME, ROWS
+    ARCHIVE_NAME, DROPPING_NAMES, EMPTY_NAMES, IDS, IMPORTING_NAMES, LIVE_NAMES, RESTORING_NAME,
+    ROWS
 )
 
 pytestmark = pytest.mark.usefixtures("closed_archive_ports")

@@ -8,7 +8,8 @@ from harness.bulk import (
 from harness.programs import MIB
 from released_rows import ARCHIVE_BASE_PORT, get_archive_path
 from large_catalog import (
-    ARCHIVE_NAME, DROPPING_NAMES, EMPTY_NAMES, IDS, IMPORTING_NAMES, LIVE_NAMES, RESTORING_NAME, ROWS
+    ARCHIVE_NAME, DROPPING_NAMES, EMPTY_NAMES, IDS, IMPORTING_NAMES, LIVE_NAMES, RESTORING_NAME,
+    ROWS
 )
 
 

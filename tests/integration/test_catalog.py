@@ -1,4 +1,4 @@
-"""Every node has the table catalog, checks table requests and deletes the rows of dropped tables."""
+"""Every node has the table catalog, checks table requests and deletes dropped tables."""
 
 import shutil
 
@@ -85,7 +85,8 @@ def test_table_opens_without_etcd_and_one_slot(cluster):
         client.create_table("items", "int8", 1).put_rows(ids, numpy.ones((len(ids), 1), "int8"))
     with cluster.open_socket() as connection:
         replicas = fetch_replicas(connection)
-    voters = replicas[redis.crc.key_slot(b"slotkv:tables:%d" % (redis.crc.key_slot(b"items") % 1024))]
+    shard_key = b"slotkv:tables:%d" % (redis.crc.key_slot(b"items") % 1024)
+    voters = replicas[redis.crc.key_slot(shard_key)]
     cluster.kill_processes(*voters[:2], 5)
     cluster.seed = cluster.get_address(voters[2])
     with connect_native_client(cluster) as client:

@@ -41,6 +41,8 @@ void CatalogFaults::MakeNodeStale() {
   cluster_.etcd.Partition(machine);
   SetMessageFilter(node, IsMessageOfType<control::MapUpdate, control::CatalogEnvelope>);
   const Duration map_delay = context_.random.DrawDuration({{}, kMaxPhaseDuration});
+  context_.expiry_tolerance.RecordFault(context_.world.GetTime(), map_delay,
+                                        /*may_reboot_all_replicas=*/false);
   if (context_.random.DrawBool(0.4)) cluster_.hosts[node].Crash(CrashKind::kProcess, map_delay);
   context_.world.Schedule(map_delay, [this, node, &machine] {
     cluster_.etcd.Heal(machine);
@@ -72,6 +74,8 @@ void CatalogFaults::LosePowerAfterBatch(const protocol::CatalogBatch& batch) {
   }
   spdlog::warn("FAULT all nodes lose power after catalog version {}", batch.result.version);
   SLOTKV_PROBE("fault.power_loss_after_batch");
+  context_.expiry_tolerance.RecordFault(context_.world.GetTime(), {},
+                                        /*may_reboot_all_replicas=*/true);
   for (NodeHost& host : cluster_.hosts) host.Crash(CrashKind::kPowerLoss, {});
   ScheduleFault();
 }
