@@ -7,6 +7,8 @@
 
 #include "base/instrumentation.h"
 #include "control/admin/admin.h"
+#include "control/confirmation/ack_exchange.h"
+#include "control/confirmation/map_synchronizer.h"
 #include "control/controller.h"
 #include "control/membership/pair_failover.h"
 #include "control/membership/peer_monitor.h"
@@ -68,14 +70,14 @@ class AgentImpl final : public Agent, private io::PeerHandler {
         loop_(context.loop),
         self_{.node = options.node},
         file_(loop_, context.file_system),
-        replica_([this] { OnMapChanged(); }),
+        replica_([this] { OnMapChanged(); }, [this] { OnMapConfirmed(); }),
         metadata_(
             options, context, replica_, [this] { AnnounceMap(); },
             [this](absl::Status status) { Fail(status); }),
         registrar_(options_, loop_, replica_, metadata_,
                    [this](absl::Status status) { Fail(status); }),
         liveness_(options, context),
-        admin_(options.node, loop_, replica_, metadata_, liveness_, monitor_, controller_),
+        admin_(options.node, loop_, replica_, metadata_, liveness_, monitor_, acks_, controller_),
         publication_timer_(loop_.CreateTimer([this] { SaveMap(); })),
         heartbeat_timer_(loop_.CreateTimer([this] { RunHeartbeatRound(); })),
         shutdown_timer_(loop_.CreateTimer([this] { std::exchange(on_shutdown_, nullptr)(); })) {
@@ -93,15 +95,15 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     PullMap(version, source, kMapRequestRetryDelay);
   }
 
-  void RequestConfirmation() override {
-    if (IsRunning()) monitor_->RequestConfirmation();
+  void SynchronizeMap(Callback<void(absl::Status)> on_done) override {
+    if (synchronizer_) return synchronizer_->SynchronizeMap(std::move(on_done));
+    loop_.Post(loop_.GetIndex(), [on_done = std::move(on_done)]() mutable {
+      on_done(absl::UnavailableError("the node has not registered yet"));
+    });
   }
 
-  void SynchronizeMap(Callback<void(absl::Status)> on_done) override {
-    metadata_.RefreshMap([this, on_done = std::move(on_done)](absl::Status status) mutable {
-      if (!status.ok() || published_version_ >= GetMap().version) return on_done(status);
-      waiters_.emplace(GetMap().version, std::move(on_done));
-    });
+  void RequestConfirmation() override {
+    if (IsRunning()) monitor_->RequestConfirmation();
   }
 
   void UpdateMap(MetadataClient::MapChange change, Callback<void(absl::Status)> on_done) override {
@@ -164,9 +166,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   void LoadMap() {
     file_.Load([this](absl::StatusOr<MapPointer> map) {
       if (!map.ok()) return Fail(map.status());
-      stored_map_ = *map;
       registrar_.SetStoredMap(*map);
-      metadata_.SetWitness(file_.IsWitness());
       replica_.Initialize(*std::move(map));
     });
   }
@@ -190,16 +190,10 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     }
   }
 
-  // Stores the newest map, then publishes it. Versions that arrive meanwhile share the next write.
+  // Stores the newest map. Versions that arrive meanwhile share the next write.
   void SaveMap() {
     if (has_failed_ || save_start_time_) return;
     save_start_time_ = loop_.GetTime();
-    if (!file_.IsWitness() && std::ranges::any_of(GetMap().ranges, [&](const auto& range) {
-          return range.assignment.active.HasVoter(self_);
-        })) {
-      file_.MarkAsWitness();
-      metadata_.SetWitness(true);
-    }
     file_.Save(GetMap(), [this, map = replica_.GetMap()](const absl::Status& status) {
       save_start_time_.reset();
       if (!has_failed_) FinishSave(map, status);
@@ -213,30 +207,52 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     }
     if (!status.ok()) return publication_timer_->Start(kHeartbeatInterval);
     if (map != replica_.GetMap()) publication_timer_->Start(0s);
-    PublishMap(map);
+    AcknowledgeMap(map);
   }
 
-  void PublishMap(const MapPointer& map) {
+  // Heartbeats and the controller use a stored map at once, since they lead to its confirmation.
+  void AcknowledgeMap(const MapPointer& map) {
     const bool is_first = !monitor_;
     if (is_first) {
       context_.host.OnRegistered(map->cluster_id, self_.incarnation);
-      monitor_.emplace(self_, context_, std::move(stored_map_));
+      monitor_.emplace(self_, context_);
     }
-    monitor_->SetWitness(file_.IsWitness());
-    monitor_->SetMap(map);
+    stored_version_ = map->version;
+    monitor_->SetStoredMap(map);
     if (is_first) {
+      acks_.emplace(self_, options_, context_, replica_, metadata_);
+      synchronizer_.emplace(self_, context_);
       controller_.emplace(self_, options_, context_, replica_, metadata_, *monitor_);
       controller_->OnMapChanged();
       pair_failover_.emplace(self_, replica_, metadata_, *monitor_);
       metadata_.SchedulePoll();
       ScheduleHeartbeatRound();
+      AnnounceMap();
     }
-    context_.host.PublishMap(map);
-    published_version_ = map->version;
-    while (!waiters_.empty() && waiters_.begin()->first <= published_version_) {
-      waiters_.extract(waiters_.begin()).mapped()(absl::OkStatus());
+    synchronizer_->SetStoredMap(GetStamp(*map));
+    acks_->AcknowledgeMap(GetStamp(*map));
+    PublishConfirmedMap();
+  }
+
+  void OnMapConfirmed() {
+    if (!IsRunning()) return;
+    acks_->OnMapConfirmed();
+    controller_->OnMapConfirmed();
+    PublishConfirmedMap();
+  }
+
+  void PublishConfirmedMap() {
+    if (MapPointer map = replica_.TakeConfirmedMap(stored_version_); map && IsRegisteredIn(*map)) {
+      if (published_map_ && !CoversEpochs(*map, *published_map_)) {
+        return Fail(absl::AbortedError(
+            fmt::format("a forced recovery or restore has discarded slot map {}; restart node {}",
+                        published_map_->version, self_.node)));
+      }
+      published_map_ = map;
+      monitor_->SetPublishedVersion(map->version);
+      context_.host.PublishMap(map);
+      synchronizer_->SetPublishedMap(std::move(map));
     }
-    if (is_first) AnnounceMap();
     CheckShutdown();
   }
 
@@ -289,8 +305,24 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   void HandleMessage(Member sender, const Heartbeat& heartbeat) {
     monitor_->HandleHeartbeat(sender, heartbeat);
     const bool is_periodic = heartbeat.kind == HeartbeatKind::kPeriodic;
-    PullMap(heartbeat.map_version, sender.node,
+    PullMap(heartbeat.stored_version, sender.node,
             is_periodic ? kGossipInterval : kMapRequestRetryDelay);
+    if (heartbeat.stored_version > heartbeat.published_version) {
+      acks_->SendNoticeIfNewer(sender.node, heartbeat.published_version);
+    }
+  }
+
+  void HandleMessage(Member /*sender*/, const ConfirmationNotice& notice) {
+    replica_.RecordConfirmation(notice.confirmed_map);
+  }
+
+  void HandleMessage(Member sender, const VersionRequest& request) {
+    synchronizer_->HandleRequest(sender, request);
+  }
+
+  void HandleMessage(Member sender, const VersionReply& reply) {
+    PullMap(reply.stored_version, sender.node, kMapRequestRetryDelay);
+    synchronizer_->HandleReply(sender, reply);
   }
 
   void HandleMessage(Member sender, const MapRequest& request) {
@@ -303,7 +335,8 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     const protocol::MapStamp base = protocol::GetStamp(GetMap());
     if (!replica_.ApplyUpdate(std::move(update))) return PullMap(version, sender.node, 0s);
     if (!IsRunning() || GetMap().version == base.version) return;
-    const std::vector<NodeId> children = ListRelayTargets(GetMap(), self_.node, /*is_root=*/false);
+    const std::vector<NodeId> children =
+        ListRelayTargets(GetMap(), self_.node, /*is_root=*/GetMap().controller == self_);
     if (children.empty()) return;
     const std::string message = EncodeMessage(replica_.BuildUpdate(base));
     for (const NodeId child : children) SendEncodedMessage(context_.transport, child, message);
@@ -321,7 +354,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     context_.host.OnCatalogMessage(sender, envelope.bytes);
   }
 
-  // Handles a FailureReport or a SlotReportBatch.
+  // Handles a FailureReport, a SlotReportBatch or a MapAck.
   template <typename Report>
   void HandleMessage(Member /*sender*/, Report report) {
     const NodeId controller = GetMap().controller.node;
@@ -329,14 +362,21 @@ class AgentImpl final : public Agent, private io::PeerHandler {
       SLOTKV_PROBE("control.report_relayed");
       DeliverReport(controller, report);
     } else {
-      controller_->RecordReport(report);
+      RecordReport(report);
     }
+  }
+
+  void RecordReport(const auto& report) { controller_->RecordReport(report); }
+
+  void RecordReport(const MapAck& ack) {
+    PullMap(ack.stored_map.version, ack.origin.node, kMapRequestRetryDelay);
+    acks_->HandleAck(ack);
   }
 
   template <typename Report>
   void DeliverReport(NodeId node, const Report& report) {
     if (node == self_.node) {
-      controller_->RecordReport(report);
+      RecordReport(report);
     } else {
       SendMessage(context_.transport, node, report);
     }
@@ -345,7 +385,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   template <typename Report>
   void SendToController(Report report) {
     monitor_->WatchController();
-    const NodeId relay = monitor_->FindControllerRelay();
+    const NodeId relay = monitor_->GetControllerWatch().FindRelay();
     const NodeId controller = GetMap().controller.node;
     report.needs_relay = relay != kNoNode && controller != self_.node;
     if (controller != kNoNode) DeliverReport(report.needs_relay ? relay : controller, report);
@@ -370,24 +410,27 @@ class AgentImpl final : public Agent, private io::PeerHandler {
       SLOTKV_PROBE("control.map_save_stalled");
       monitor_->SetHealthy(false);
     }
-    monitor_->UpdateMapConfirmation(metadata_.GetContinuity());
     monitor_->SendHeartbeats();
-    FailureReport report{
-        .origin = self_, .suspects = monitor_->ListSuspects(), .requests_rejoin = ShouldRejoin()};
+    FailureReport report{.origin = self_,
+                         .suspects = monitor_->GetLiveness().ListSuspects(),
+                         .requests_rejoin = ShouldRejoin()};
     report.health = context_.host.BuildHealthReport();
-    report.health.has_lossy_network = monitor_->HasLossyNetwork();
+    report.health.has_lossy_network = monitor_->GetLiveness().HasLossyNetwork();
     if (report != FailureReport{.origin = self_}) {
       SendToController(report);
       for (const NodeId standby : ListStandbys(GetMap())) DeliverReport(standby, report);
     }
     controller_->CheckRole();
     pair_failover_->CheckSlots();
-    liveness_.RenewRecords(GetMap(), *monitor_);
+    liveness_.RenewRecords(GetMap(), monitor_->GetLiveness());
+    if (const std::optional<MapAck> ack = acks_->FindUnansweredAck()) SendToController(*ack);
+    acks_->ExchangeRecordsIfDue();
+    CheckShutdown();
   }
 
   bool ShouldRejoin() {
     const Instant now = loop_.GetTime();
-    rejoin_policy_.RecordRound(monitor_->HearsAllPeers(), now);
+    rejoin_policy_.RecordRound(monitor_->GetLiveness().HearsAllPeers(), now);
     if (!GetMap().HasState(self_.node, NodeState::kDown)) return false;
     monitor_->WatchController();
     return rejoin_policy_.MayRejoin(now, IsNeededAsVoter(GetMap(), self_)) && !on_shutdown_;
@@ -415,6 +458,13 @@ class AgentImpl final : public Agent, private io::PeerHandler {
         (map.controller == self_ && !ListStandbys(map).empty())) {
       return;
     }
+    // A handover takes effect only with its confirmation, which may need this node.
+    const bool has_successors =
+        ListStandbys(map).size() + (map.IsLive(map.controller) ? 1 : 0) >= 2;
+    if (has_successors && !acks_->IsStalled() &&
+        !(published_map_ == replica_.GetMap() && replica_.GetConfirmation().IsSettled())) {
+      return;
+    }
     shutdown_timer_->Start(0s);
   }
 
@@ -425,14 +475,17 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   bool has_failed_ = false;
 
   MapFile file_;
-  MapPointer stored_map_;  // From the previous process, until the monitor takes it. May be null.
   MapReplica replica_;
+  MapVersion stored_version_ = 0;  // Of the last map that this process has stored.
+  MapPointer published_map_;
   std::optional<Instant> save_start_time_;  // Of the write in progress.
   bool can_save_map_ = true;
   MetadataClient metadata_;
   Registrar registrar_;
-  // These three exist from the first publication of a map.
+  // These five exist once the process has stored its registration.
   std::optional<PeerMonitor> monitor_;
+  std::optional<AckExchange> acks_;
+  std::optional<MapSynchronizer> synchronizer_;
   std::optional<Controller> controller_;
   std::optional<PairFailover> pair_failover_;
   LivenessRecords liveness_;
@@ -443,8 +496,6 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   MapVersion requested_version_ = 0;
 
   RejoinPolicy rejoin_policy_;
-  MapVersion published_version_ = 0;
-  std::multimap<MapVersion, Callback<void(absl::Status)>> waiters_;
 
   Callback<void()> on_shutdown_;
   int failed_stop_count_ = 0;

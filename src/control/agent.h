@@ -34,6 +34,7 @@ class AgentHost {
   // This process is registered as `incarnation`. Precedes the first PublishMap().
   virtual void OnRegistered(const std::string& cluster_id, Incarnation incarnation) = 0;
   // Hands `map` to every core. Versions increase, may skip, and all name this incarnation.
+  // Each map is confirmed, so the maps that any nodes publish form one history.
   virtual void PublishMap(std::shared_ptr<const protocol::SlotMap> map) = 0;
   // Returns false while a core or the disk is stuck.
   virtual bool IsHealthy() const = 0;
@@ -75,11 +76,12 @@ class Agent {
   virtual void OnMapApplied(MapVersion version) = 0;
   // A core has received a message that needs map `version`, which node `source` has.
   virtual void RequestMap(MapVersion version, NodeId source) = 0;
+  // Calls `on_done` later, once the published map includes every map that any node had published
+  // before this call. It needs no etcd. The error is kUnavailable if no quorum answers.
+  virtual void SynchronizeMap(Callback<void(absl::Status)> on_done) = 0;
   // Sends heartbeats as soon as possible, for reads in ReadMode::kConfirm.
   virtual void RequestConfirmation() = 0;
 
-  // Succeeds once the published map includes every map that any node published before the call.
-  virtual void SynchronizeMap(Callback<void(absl::Status)> on_done) = 0;
   // Commits what `change` does to a copy of the latest map that has the next version.
   virtual void UpdateMap(Callback<absl::Status(protocol::SlotMap&)> change,
                          Callback<void(absl::Status)> on_done) = 0;

@@ -35,6 +35,7 @@ Controller::Controller(Member self, const AgentOptions& options, const AgentCont
       replica_(replica),
       metadata_(metadata),
       monitor_(monitor),
+      liveness_(monitor.GetLiveness()),
       reconciler_(options.repair_delay),
       step_timer_(loop_.CreateTimer([this] { RunStep(); })) {
   if (options.should_balance_leaders) leader_balancer_.emplace();
@@ -43,9 +44,15 @@ Controller::Controller(Member self, const AgentOptions& options, const AgentCont
 void Controller::CheckRole() {
   // Without a connected peer, RunStep() acts on no failure report, although other nodes may still
   // hear this one and relay their reports to it.
-  monitor_.SetControlling(HoldsRole() && monitor_.IsConnected() &&
+  monitor_.SetControlling(HoldsRole() && liveness_.IsConnected() &&
                           metadata_.GetOutageDuration() < kMaxMetadataOutage);
-  if (ShouldTakeRole()) ScheduleStep(loop_.GetTime());
+  protocol::NodeSet nodes;
+  for (const auto& [node, peer] : liveness_.GetPeers()) {
+    nodes[node] =
+        liveness_.HasJustAnswered(peer) && replica_.GetMap()->HasState(node, NodeState::kDown);
+  }
+  const bool has_changed = std::exchange(reachable_down_nodes_, nodes) != nodes;
+  if (ShouldTakeRole() || (HoldsRole() && has_changed)) ScheduleStep(loop_.GetTime());
 }
 
 void Controller::OnMapChanged() {
@@ -54,19 +61,29 @@ void Controller::OnMapChanged() {
   ScheduleStep(loop_.GetTime());
 }
 
+void Controller::OnMapConfirmed() {
+  if (!HoldsRole() || !replica_.GetConfirmation().IsLatestMapConfirmed()) return;
+  const SlotMap& map = *replica_.GetMap();
+  if (!HasFinalQuorumSet(map) ||
+      GetQuorumNodes(map) != SelectQuorumNodes(map, reachable_down_nodes_)) {
+    ScheduleStep(loop_.GetTime());
+  }
+}
+
 bool Controller::ShouldTakeRole() const {
-  const Duration silence = monitor_.GetControllerSilence();
-  if (HoldsRole() || silence <= kSuspicionTimeout || !monitor_.IsConnected() ||
-      monitor_.FindControllerRelay() != kNoNode) {
+  const ControllerWatch& watch = monitor_.GetControllerWatch();
+  const Duration silence = watch.GetSilence();
+  if (HoldsRole() || silence <= kSuspicionTimeout || !liveness_.IsConnected() ||
+      watch.FindRelay() != kNoNode) {
     return false;
   }
   const SlotMap& map = *replica_.GetMap();
   // The monitor gets a map only once it is stored, so it may still watch the previous controller.
-  if (map.controller != monitor_.GetController()) return false;
+  if (map.controller != watch.GetController()) return false;
   const NodeState state = map.nodes.at(self_.node).state;
-  const bool hears_majority = monitor_.HearsMajority();
+  const bool hears_majority = liveness_.HasReachableMajority();
   // Otherwise, the two sides of a partition would take the role from each other indefinitely.
-  const bool needs_majority = state == NodeState::kDown || !monitor_.IsDataNode();
+  const bool needs_majority = state == NodeState::kDown || !liveness_.IsDataNode();
   if (state == NodeState::kStopping || (needs_majority && !hears_majority)) return false;
   const std::vector<NodeId> standbys = ListStandbys(map);
   auto rank = std::ranges::find(standbys, self_.node) - standbys.begin();
@@ -126,9 +143,7 @@ void Controller::ScheduleStep(Instant time) {
 void Controller::RunStep() {
   if (is_stopped_ || (!HoldsRole() && !ShouldTakeRole())) return;
   const Instant now = loop_.GetTime();
-  // A map that no peer confirms as the newest could match an etcd that was rolled back.
-  if ((!monitor_.IsConnected() && !detector_.HasRejoinRequest(now)) ||
-      monitor_.HearsNewerMap(replica_.GetMap()->version)) {
+  if (!liveness_.IsConnected() && !detector_.HasRejoinRequest(now)) {
     return ScheduleStep(now + kRetryDelay);
   }
   SlotMap next = metadata_.CreateNextMap();
@@ -139,13 +154,8 @@ void Controller::RunStep() {
   }
   detector_.UpdateNodeStates(next, now);
   const Instant review_time = suspensions_.UpdateNodeStates(next, now);
-  Instant next_step_time = now + kRetryDelay;
-  if (monitor_.IsMapConfirmed(next) && monitor_.HasSecondWitness(next)) {
-    AddFollowersOfFailedLeadersAsSources(next, metadata_.GetOutageVersion());
-    next_step_time = reconciler_.Reconcile(next, now, RetargetSlots(next, now));
-  } else {
-    SLOTKV_PROBE("control.map_unconfirmed");
-  }
+  const Instant next_step_time = reconciler_.Reconcile(next, now, RetargetSlots(next, now));
+  replica_.GetConfirmation().UpdateQuorumSets(next, reachable_down_nodes_);
   if (const auto standbys = ListStandbys(next); !next.IsLive(self_) && !standbys.empty()) {
     SLOTKV_PROBE("control.controller_handover");
     next.controller = next.GetCurrentMember(standbys.front());

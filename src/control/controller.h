@@ -29,6 +29,7 @@ class Controller {
   // Call it once in every heartbeat interval. Takes the role if its holder is silent.
   void CheckRole();
   void OnMapChanged();
+  void OnMapConfirmed();
 
   void RecordReport(const FailureReport& report);
   void RecordReport(const SlotReportBatch& batch);
@@ -60,6 +61,7 @@ class Controller {
   MapReplica& replica_;
   MetadataClient& metadata_;
   PeerMonitor& monitor_;
+  const PeerLiveness& liveness_;
   FailureDetector detector_;
   SuspensionPolicy suspensions_;
   LoadTable loads_;
@@ -67,6 +69,7 @@ class Controller {
   SpaceBalancer space_balancer_;
   Reconciler reconciler_;
   ControllerStatistics statistics_;
+  protocol::NodeSet reachable_down_nodes_;  // They are marked down, but answer heartbeats.
   bool is_committing_ = false;
   bool is_stopped_ = false;
   Instant step_time_;  // When `step_timer_` expires, if it is active.

@@ -20,7 +20,8 @@ Instant ReadTime(ByteReader& reader) { return Instant(Duration(reader.ReadFixed<
 
 void AppendBody(std::string& output, const Heartbeat& heartbeat) {
   AppendTime(output, heartbeat.send_time);
-  AppendVarint(output, heartbeat.map_version);
+  AppendVarint(output, heartbeat.published_version);
+  AppendVarint(output, heartbeat.stored_version);
   AppendVarint(output, heartbeat.echo_incarnation);
   AppendTime(output, heartbeat.echo_time);
   AppendVarint(output, static_cast<uint64_t>(heartbeat.kind));
@@ -30,14 +31,12 @@ void AppendBody(std::string& output, const Heartbeat& heartbeat) {
   AppendFixed(output, heartbeat.commit_offer_id);
   AppendVarint(output, heartbeat.round_index);
   AppendFixed(output, heartbeat.loss_count);
-  AppendFlag(output, heartbeat.hears_second_witness);
-  AppendFlag(output, heartbeat.is_witness);
-  AppendFlag(output, heartbeat.has_confirmed_map);
 }
 
 Message ReadHeartbeat(ByteReader& reader) {
   return Heartbeat{.send_time = ReadTime(reader),
-                   .map_version = reader.ReadVarint(),
+                   .published_version = reader.ReadVarint(),
+                   .stored_version = reader.ReadVarint(),
                    .echo_incarnation = reader.ReadVarint(),
                    .echo_time = ReadTime(reader),
                    .kind = static_cast<HeartbeatKind>(
@@ -47,10 +46,7 @@ Message ReadHeartbeat(ByteReader& reader) {
                    .unix_time_ms = reader.ReadVarint(),
                    .commit_offer_id = reader.ReadFixed<uint64_t>(),
                    .round_index = static_cast<uint32_t>(reader.ReadVarint(UINT32_MAX)),
-                   .loss_count = reader.ReadFixed<uint8_t>(),
-                   .hears_second_witness = ReadFlag(reader),
-                   .is_witness = ReadFlag(reader),
-                   .has_confirmed_map = ReadFlag(reader)};
+                   .loss_count = reader.ReadFixed<uint8_t>()};
 }
 
 void AppendBody(std::string& output, const MapRequest& request) {
@@ -183,10 +179,46 @@ Message ReadCatalogEnvelope(ByteReader& reader) {
   return CatalogEnvelope{std::string(reader.ReadString())};
 }
 
+void AppendBody(std::string& output, const MapAck& ack) {
+  AppendMember(output, ack.origin);
+  AppendFixed(output, ack.stored_map);
+  AppendFixed(output, ack.confirmed_map);
+  AppendFlag(output, ack.needs_relay);
+}
+
+Message ReadMapAck(ByteReader& reader) {
+  return MapAck{.origin = ReadMember(reader),
+                .stored_map = reader.ReadFixed<protocol::MapStamp>(),
+                .confirmed_map = reader.ReadFixed<protocol::MapStamp>(),
+                .needs_relay = ReadFlag(reader)};
+}
+
+void AppendBody(std::string& output, const ConfirmationNotice& notice) {
+  AppendFixed(output, notice);
+}
+void AppendBody(std::string& output, const VersionRequest& request) {
+  AppendFixed(output, request);
+}
+void AppendBody(std::string& output, const VersionReply& reply) { AppendFixed(output, reply); }
+
+template <typename Body>
+Message ReadFixedBody(ByteReader& reader) {
+  return reader.ReadFixed<Body>();
+}
+
 // In the order of the alternatives of Message, whose index is the type on the wire.
-constexpr std::array kBodyReaders = {ReadHeartbeat,     ReadMapRequest,      ReadMapUpdate,
-                                     ReadFailureReport, ReadSlotReportBatch, ReadLoadReport,
-                                     ReadLoadRequest,   ReadCatalogEnvelope};
+constexpr std::array kBodyReaders = {ReadHeartbeat,
+                                     ReadMapRequest,
+                                     ReadMapUpdate,
+                                     ReadFailureReport,
+                                     ReadSlotReportBatch,
+                                     ReadLoadReport,
+                                     ReadLoadRequest,
+                                     ReadCatalogEnvelope,
+                                     ReadMapAck,
+                                     ReadFixedBody<ConfirmationNotice>,
+                                     ReadFixedBody<VersionRequest>,
+                                     ReadFixedBody<VersionReply>};
 static_assert(kBodyReaders.size() == std::variant_size_v<Message>);
 
 }  // namespace

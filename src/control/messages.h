@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "control/confirmation/map_confirmation.h"
 #include "io/peer/peer_transport.h"
 #include "protocol/load_report.h"
 #include "protocol/slot_map_codec.h"
@@ -22,8 +23,9 @@ enum class HeartbeatKind : uint8_t {
 
 // Both a heartbeat and the reply to the receiver's latest heartbeat.
 struct Heartbeat {
-  Instant send_time;  // By the sender's clock.
-  MapVersion map_version = 0;
+  Instant send_time;                 // By the sender's clock.
+  MapVersion published_version = 0;  // Zero until its registration is confirmed.
+  MapVersion stored_version = 0;
   // The heartbeat that this one answers. `echo_incarnation` is zero if there is none.
   Incarnation echo_incarnation = 0;
   Instant echo_time;
@@ -34,9 +36,6 @@ struct Heartbeat {
   uint64_t commit_offer_id = 0;  // For the receiver's entries. See replication::CommitOfferId.
   uint32_t round_index = 0;      // Of the sender's latest round of periodic heartbeats.
   uint8_t loss_count = 0;        // In how many of its last 32 rounds it missed one of the receiver.
-  bool hears_second_witness = false;  // See PeerMonitor::HasSecondWitness().
-  bool is_witness = false;            // See PeerMonitor::SetWitness().
-  bool has_confirmed_map = false;     // It does not rest on this flag of another node.
 
   bool operator==(const Heartbeat&) const = default;
 };
@@ -84,8 +83,30 @@ struct CatalogEnvelope {
   bool operator==(const CatalogEnvelope&) const = default;
 };
 
+// The answer to a MapAck, or to the heartbeat of a node that awaits a confirmation.
+struct ConfirmationNotice {
+  protocol::MapStamp confirmed_map;
+
+  bool operator==(const ConfirmationNotice&) const = default;
+};
+
+// See MapSynchronizer.
+struct VersionRequest {
+  uint64_t round_id = 0;
+
+  bool operator==(const VersionRequest&) const = default;
+};
+
+struct VersionReply {
+  uint64_t round_id = 0;
+  MapVersion stored_version = 0;
+
+  bool operator==(const VersionReply&) const = default;
+};
+
 using Message = std::variant<Heartbeat, MapRequest, MapUpdate, FailureReport, SlotReportBatch,
-                             protocol::LoadReport, LoadRequest, CatalogEnvelope>;
+                             protocol::LoadReport, LoadRequest, CatalogEnvelope, MapAck,
+                             ConfirmationNotice, VersionRequest, VersionReply>;
 
 std::string EncodeMessage(const Message& message);
 

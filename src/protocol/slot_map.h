@@ -12,6 +12,7 @@
 #include "base/types.h"
 #include "protocol/catalog/catalog_head.h"
 #include "protocol/health_report.h"
+#include "protocol/map_lineage.h"
 
 namespace slotkv::protocol {
 
@@ -136,6 +137,7 @@ struct SlotMap {
   std::vector<SlotRange> ranges;  // Sorted; they cover every slot exactly once.
   // Random. Distinguishes maps that have the same version because etcd was rolled back.
   uint64_t commit_id = 0;
+  MapLineage lineage;
   // Not empty until slots [0, initial_slot_count) have been placed on these nodes.
   std::vector<NodeId> initial_nodes;
   size_t initial_slot_count = 0;
@@ -176,5 +178,7 @@ struct SlotMap {
 
   bool operator==(const SlotMap&) const = default;
 };
+
+inline MapStamp GetStamp(const SlotMap& map) { return {map.version, map.commit_id}; }
 
 }  // namespace slotkv::protocol

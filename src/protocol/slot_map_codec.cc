@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <climits>
+
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/field_codec.h"
@@ -12,7 +14,8 @@ namespace {
 // etcd and the map files of an upgraded cluster still hold maps of the earlier versions.
 constexpr uint8_t kMinFormatVersion = 1;
 constexpr uint8_t kFormatVersion = 3;
-constexpr uint8_t kFirstCatalogFormatVersion = 3;  // Before it, the table catalog was in keys.
+// Before it, a map had no lineage, and the table catalog was in keys.
+constexpr uint8_t kFirstCatalogFormatVersion = 3;
 // One varint holds the state of a node in these low bits, and its impairment above them.
 constexpr int kNodeStateBitCount = 2;
 constexpr uint64_t kNodeStateMask = (1 << kNodeStateBitCount) - 1;
@@ -98,6 +101,52 @@ NodeInfo ReadNodeInfo(ByteReader& reader, MapVersion version) {
   return info;
 }
 
+// A bitmap without its trailing zero bytes.
+void AppendNodeSet(std::string& output, const NodeSet& nodes) {
+  std::string bitmap;
+  for (const NodeId node : ListNodes(nodes)) {
+    bitmap.resize(node / CHAR_BIT + 1);
+    bitmap.back() = static_cast<char>(bitmap.back() | 1 << node % CHAR_BIT);
+  }
+  AppendString(output, bitmap);
+}
+
+NodeSet ReadNodeSet(ByteReader& reader) {
+  const std::string_view bitmap = reader.ReadString();
+  if (bitmap.size() * CHAR_BIT > kMaxNodeCount || bitmap.ends_with('\0')) reader.Fail();
+  NodeSet nodes;
+  for (size_t node = 0; node < bitmap.size() * CHAR_BIT && reader.IsValid(); ++node) {
+    nodes[node] = (bitmap[node / CHAR_BIT] >> node % CHAR_BIT & 1) != 0;
+  }
+  return nodes;
+}
+
+void AppendLineage(std::string& output, const MapLineage& lineage) {
+  AppendVarint(output, lineage.ancestors.size());
+  for (const MapStamp stamp : lineage.ancestors) AppendFixed(output, stamp);
+  AppendVarint(output, lineage.quorum_sets.size());
+  for (const QuorumSet& set : lineage.quorum_sets) {
+    AppendNodeSet(output, set.nodes);
+    AppendNodeSet(output, set.restarted_nodes);
+  }
+}
+
+MapLineage ReadLineage(ByteReader& reader, MapVersion version) {
+  MapLineage lineage;
+  auto& [ancestors, quorum_sets] = lineage;
+  for (size_t count = reader.ReadVarint(); count > 0 && reader.IsValid(); --count) {
+    const auto stamp = reader.ReadFixed<MapStamp>();
+    if (stamp.version >= version || (!ancestors.empty() && stamp <= ancestors.back())) {
+      reader.Fail();
+    }
+    ancestors.push_back(stamp);
+  }
+  for (size_t count = reader.ReadVarint(kMaxNodeCount); count > 0 && reader.IsValid(); --count) {
+    quorum_sets.push_back({.nodes = ReadNodeSet(reader), .restarted_nodes = ReadNodeSet(reader)});
+  }
+  return lineage;
+}
+
 void AppendNodeChanges(std::string& output, const SlotMap& base, const SlotMap& next) {
   std::vector<NodeId> removed_nodes;
   for (const auto& [node, info] : base.nodes) {
@@ -164,6 +213,7 @@ absl::StatusOr<MapDelta> DecodeMapDelta(std::string_view bytes) {
   changes.initial_slot_count = reader.ReadVarint(awaits_placement ? kSlotCount : 0);
   if (format_version >= kFirstCatalogFormatVersion) {
     ReadField(reader, delta.catalog);
+    changes.lineage = ReadLineage(reader, changes.version);
   } else {
     delta.catalog = {.migration_stage = MigrationStage::kCopying};
   }
@@ -225,6 +275,7 @@ std::string EncodeMapDelta(const SlotMap& base, const SlotMap& next) {
   AppendNodeIds(output, next.initial_nodes);
   AppendVarint(output, next.initial_slot_count);
   AppendField(output, next.catalog == base.catalog ? std::nullopt : std::optional(next.catalog));
+  AppendLineage(output, next.lineage);
   AppendNodeChanges(output, base, next);
   AppendRangeChanges(output, base, next);
   AppendFixed(output, ComputeChecksum(output));

@@ -11,16 +11,6 @@
 
 namespace slotkv::protocol {
 
-// Identifies the contents of a map.
-struct MapStamp {
-  MapVersion version = 0;
-  uint64_t commit_id = 0;
-
-  bool operator==(const MapStamp&) const = default;
-};
-
-inline MapStamp GetStamp(const SlotMap& map) { return {map.version, map.commit_id}; }
-
 // Returns the map of version 0, in which no slot is in use.
 SlotMap CreateEmptyMap();
 

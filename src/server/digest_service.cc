@@ -17,14 +17,14 @@ constexpr size_t kMaxRecordsPerListedBucket = 256;  // On average.
 
 }  // namespace
 
+void DigestService::ListPositions(NodeId node, ReplyCallback on_done) {
+  control_loop_.Post(0, [this, node, on_done = std::move(on_done)]() mutable {
+    CollectPositions(0, {{"node", node}, {"positions", json::array()}}, std::move(on_done));
+  });
+}
+
 void DigestService::Execute(const json& request, const protocol::SlotMap& map, Member self,
                             ReplyCallback on_done) {
-  if (request.value("positions", json()) == true) {
-    control_loop_.Post(0, [this, self, on_done = std::move(on_done)]() mutable {
-      CollectPositions(0, {{"node", self.node}, {"positions", json::array()}}, std::move(on_done));
-    });
-    return;
-  }
   const absl::Status status =
       on_done_ != nullptr ? absl::UnavailableError(kBusyMessage) : ParseRequest(request, map, self);
   if (!status.ok()) {

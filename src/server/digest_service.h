@@ -57,6 +57,8 @@ class DigestService {
   // Calls `on_done` later. Refuses a request for digests as unavailable while another is running.
   void Execute(const nlohmann::json& request, const protocol::SlotMap& map, Member self,
                ReplyCallback on_done);
+  // Executes the request with "positions".
+  void ListPositions(NodeId node, ReplyCallback on_done);
 
  private:
   // Belongs to the slot's owner core while its scan runs.

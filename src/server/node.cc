@@ -305,6 +305,7 @@ class WiredNode final : public Node,
   void OnRegistered(const std::string& cluster_id, Incarnation incarnation) override {
     HandleDirectoryWrite(StoreClusterId(environment_.file_system, identity_, cluster_id));
     network_->Start(cluster_id, incarnation);
+    is_registered_ = true;
   }
 
   void PublishMap(std::shared_ptr<const protocol::SlotMap> map) override {
@@ -350,7 +351,11 @@ class WiredNode final : public Node,
   void ExecuteAdminRequest(const std::string& request,
                            Callback<void(absl::StatusOr<std::string>)> on_done) override {
     const auto document = nlohmann::json::parse(request, nullptr, /*allow_exceptions=*/false);
-    if (map_ != nullptr && document.contains("command") && document.at("command") == "digest") {
+    const bool is_digest = document.contains("command") && document.at("command") == "digest";
+    // A forced recovery needs the positions, and may be what confirms this node's first map.
+    if (is_digest && is_registered_ && document.value("positions", nlohmann::json()) == true) {
+      digest_service_->ListPositions(options_.node, std::move(on_done));
+    } else if (is_digest && map_ != nullptr) {
       digest_service_->Execute(document, *map_, map_->GetCurrentMember(options_.node),
                                std::move(on_done));
     } else {
@@ -447,7 +452,8 @@ class WiredNode final : public Node,
 
   control::MapFile upgraded_map_file_{environment_.control_loop, environment_.file_system};
   control::MapPointer upgraded_map_;  // That of an earlier release, while the partitions recover.
-  std::shared_ptr<const protocol::SlotMap> map_;  // Null until the node has registered.
+  bool is_registered_ = false;
+  std::shared_ptr<const protocol::SlotMap> map_;  // Null until the registration is confirmed.
   size_t recovered_partition_count_ = 0;
   std::vector<MapVersion> applied_map_versions_;  // By core.
   std::unique_ptr<io::Timer> exit_timer_;

@@ -66,7 +66,11 @@ ClusterStatistics SummarizeStatus(const nlohmann::json& status, NodeId node) {
 
 std::string DescribeMetadataProblem(const nlohmann::json& status) {
   const std::string state = status.at("metadata");
-  if (state == "available") return "";
+  if (state == "available") {
+    return status.value("map_confirmed", true)
+               ? ""
+               : "too few nodes have stored the slot map, so no slot can fail over";
+  }
   if (state == "unreachable") return "etcd is unavailable, so no slot can fail over";
   if (state == "uninitialized") return "etcd answers, but holds no cluster of this `cluster_name`";
   return fmt::format("the metadata in etcd is {}, so no slot can fail over", state);

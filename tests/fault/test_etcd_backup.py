@@ -1,4 +1,4 @@
-"""Nodes fail while others cannot read etcd, which keeps running, restarts or is restored."""
+"""Nodes fail while etcd is paused, restarts, or returns to an earlier state."""
 
 import itertools
 import json
@@ -9,9 +9,10 @@ import pytest
 import redis
 import redis.crc
 
-from harness.programs import wait_until
+from harness.programs import TIMEOUT_SECONDS, wait_until
 
-GAP_SECONDS = 6  # Nodes trust etcd after a gap in their reads of up to 4.5 s.
+GAP_SECONDS = 6
+SLOT_COUNT = 16384
 
 
 def is_map_confirmed(experiment, node):
@@ -43,28 +44,85 @@ def restore_etcd(experiment, snapshot_path):
         cluster.programs.start_process(*command, "--logger=zap", "--log-level=error")
 
 
-def test_map_is_confirmed_after_half_of_the_nodes_die_in_an_etcd_outage(cluster):
-    cluster.create(nodes=4, cores=1)
-    [etcd] = cluster.get_processes(4)
+@pytest.mark.parametrize("etcd_fault", ["pause", "restart"])
+def test_slots_fail_over_from_two_nodes_that_die_in_an_outage_of_etcd(cluster, etcd_fault):
+    cluster.create(nodes=5, cores=1, memory="128MiB")
+    other_slots = set(list_held_slots(cluster, 4))
+    key = next(key for key in cluster.list_keys_of_leader(3, 100)
+               if redis.crc.key_slot(key) not in other_slots).decode()
+    cluster.run_cli("put", key, "hello")
+    [etcd] = cluster.get_processes(5)
+    etcd_command = etcd.cmdline()
     etcd.suspend()
-    cluster.kill_processes(2, 3)
+    cluster.kill_processes(3, 4)
     time.sleep(GAP_SECONDS)
-    etcd.resume()
-    wait_until(lambda: cluster.get_cluster_status()["slots"]["degraded"] > 0)
-    wait_until(lambda: "too few nodes" not in " ".join(cluster.get_cluster_status()["problems"]))
+    if etcd_fault == "pause":
+        etcd.resume()
+    else:
+        cluster.kill_processes(5)
+        cluster.programs.start_process(*etcd_command, "--logger=zap", "--log-level=error")
+    cluster.run_cli("put", key, "new", "--timeout", TIMEOUT_SECONDS)
+    assert cluster.run_cli("get", key).stdout == b"new"
 
 
-@pytest.mark.xfail(strict=False, reason="the survivors cannot tell a restart of etcd from a backup")
-def test_map_is_confirmed_after_half_of_the_nodes_die_in_a_restart_of_etcd(experiment):
-    cluster = experiment.cluster
-    cluster.create(nodes=4, cores=1)
-    command = cluster.get_processes(4)[0].cmdline()
-    cluster.kill_processes(4, 2, 3)
-    time.sleep(GAP_SECONDS)
-    cluster.programs.start_process(*command)
-    wait_until_marked_down(experiment, 0, [2, 3])
-    time.sleep(2)
-    assert is_map_confirmed(experiment, 0)
+def test_half_of_the_nodes_fail_over_once_another_returns(cluster):
+    cluster.create(nodes=4, cores=1, memory="128MiB")
+    [key] = cluster.list_keys_of_leader(3, 1)
+    *followers, other_node = sorted(
+        range(3), key=lambda node: redis.crc.key_slot(key) not in list_held_slots(cluster, node))
+    key = key.decode()
+    cluster.seed = cluster.get_address(followers[0])
+    cluster.kill_processes(other_node, 3)
+    wait_until(lambda: not cluster.get_cluster_status()["map_confirmed"])
+    cluster.run_cli("put", key, "lost", "--timeout", 2, expected_status=1)
+    cluster.run_local("start-node", "--node", other_node)
+    cluster.run_cli("put", key, "new", "--timeout", TIMEOUT_SECONDS)
+    assert cluster.run_cli("get", key).stdout == b"new"
+
+
+@pytest.mark.parametrize("etcd_state, disk_state", [
+    ("empty", "old"), ("backup", "old"), ("backup", "empty"),
+])
+def test_lost_etcd_and_one_bad_disk_lose_no_write(cluster, tmp_path, etcd_state, disk_state):
+    cluster.create(cores=1, memory="128MiB", disk="256MiB")
+    cluster.run_local("add-node")
+    cluster.wait_until_settled()
+    key = cluster.list_keys_of_leader(2, 1)[0].decode()
+    cluster.run_cli("put", key, "old")
+    cluster.seed = cluster.get_address(2)
+    data_directory = cluster.get_data_directory(2)
+    etcd_directory = cluster.get_local_status()["etcd"][0]["data_directory"]
+    etcd_command = cluster.get_processes(4)[0].cmdline()
+
+    cluster.kill_processes(0)
+    wait_until(lambda: cluster.get_cluster_status()["slots"]["degraded"] == SLOT_COUNT)
+    time.sleep(1)  # The cluster is idle, so the copies are consistent.
+    shutil.copytree(data_directory, tmp_path / "node")
+    shutil.copytree(etcd_directory, tmp_path / "etcd")
+    cluster.kill_processes(1)
+    cluster.run_cli("put", key, "new", "--timeout", TIMEOUT_SECONDS)  # On nodes 2 and 3.
+
+    cluster.kill_processes(2, 3, 4)
+    shutil.rmtree(etcd_directory)
+    shutil.rmtree(data_directory)
+    if etcd_state == "backup":
+        shutil.copytree(tmp_path / "etcd", etcd_directory)
+    if disk_state == "old":
+        shutil.copytree(tmp_path / "node", data_directory)
+    cluster.programs.start_process(*etcd_command, "--logger=zap", "--log-level=error")
+    for node in (0, 1, 2):
+        cluster.run_local("start-node", "--node", node)
+    cluster.seed = cluster.get_address(1)
+    if etcd_state == "empty":
+        wait_until(lambda: cluster.get_cluster_status()["metadata"] == "stale")
+        result = cluster.run_cli("cluster", "restore-metadata", "--timeout", 5, expected_status=1)
+        assert "nodes 3 have not stored" in result.stderr
+    cluster.run_cli("get", key, "--timeout", 10, expected_status=1)
+
+    cluster.run_local("start-node", "--node", 3)
+    wait_until(lambda: cluster.get_cluster_status()["metadata"] == "stale")
+    cluster.run_cli("cluster", "restore-metadata")
+    assert cluster.run_cli("get", key, "--timeout", TIMEOUT_SECONDS).stdout == b"new"
 
 
 def test_lone_leader_continues_with_a_later_node_only_after_force_recover(experiment):
@@ -86,15 +144,17 @@ def test_lone_leader_continues_with_a_later_node_only_after_force_recover(experi
     assert cluster.run_cli("get", key).stdout == b"new"
 
 
-def test_stale_majority_does_not_roll_a_slot_back(partitionable_experiment, tmp_path):
+def test_stale_nodes_do_not_roll_a_slot_back(partitionable_experiment, tmp_path):
     experiment = partitionable_experiment
     cluster = experiment.cluster
     experiment.start_small_cluster(5, "spin-interval=0", "repair-delay=1s")
     leader = 0
     key = cluster.list_keys_of_leader(leader, 1)[0].decode()
-    followers = [node for node in experiment.list_other_nodes(leader)
-                 if redis.crc.key_slot(key.encode()) in list_held_slots(cluster, node)]
-    assert len(followers) == 2
+    # The two followers and one other node.
+    majority = sorted(
+        experiment.list_other_nodes(leader),
+        key=lambda node: redis.crc.key_slot(key.encode()) not in list_held_slots(cluster, node),
+    )[:3]
 
     def write_value(node, value):
         try:
@@ -108,17 +168,17 @@ def test_stale_majority_does_not_roll_a_slot_back(partitionable_experiment, tmp_
                                  tmp_path / "backup")
     endpoints, etcd = experiment.get_endpoints()
     links = list(itertools.product(
-        [endpoints[node] for node in experiment.list_other_nodes(*followers)],
-        [etcd, *(endpoints[node] for node in followers)],
+        [endpoints[node] for node in experiment.list_other_nodes(*majority)],
+        [etcd, *(endpoints[node] for node in majority)],
     ))
     with experiment.cut_links(links + [link[::-1] for link in links]):
         end_time = time.monotonic() + GAP_SECONDS
-        wait_until(lambda: any(write_value(node, "new") for node in followers))
+        wait_until(lambda: any(write_value(node, "new") for node in majority))
         time.sleep(max(0, end_time - time.monotonic()))
-        cluster.kill_processes(*followers)
+        cluster.kill_processes(*majority)
         restore_etcd(experiment, tmp_path / "backup")
 
-    wait_until_marked_down(experiment, leader, followers)
+    wait_until_marked_down(experiment, leader, majority)
     cluster.seed = cluster.get_address(leader)
     cluster.run_cli("get", key, "--timeout", 3, expected_status=1)
     assert not is_map_confirmed(experiment, leader)

@@ -110,7 +110,7 @@ def interrupt_promotion(cluster, slot):
     return is_pending
 
 
-def count_witnesses(cluster):
+def count_contributors(cluster):
     """Returns how many nodes have stored their maps in etcd. See docs/formats/control.md."""
     head = cluster.programs.run_command(
         "etcdctl", "--endpoints", cluster.get_local_status()["etcd"][0]["address"],
@@ -130,7 +130,7 @@ def test_force_recover_ends_the_wait_for_a_lost_source_of_a_restore(experiment):
     shutil.rmtree(cluster.get_local_status()["etcd"][0]["data_directory"])
     cluster.programs.start_process(*etcd_command)
     experiment.start_node(1)
-    wait_until(lambda: count_witnesses(cluster) == 4)
+    wait_until(lambda: count_contributors(cluster) == 4)
     cluster.kill_processes(3)
     cluster.run_cli("cluster", "restore-metadata")
     wait_until(lambda: cluster.get_cluster_status()["nodes"][3]["state"] == "down")

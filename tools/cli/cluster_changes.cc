@@ -307,7 +307,7 @@ void RunForceRecover(const ChangeFlags& flags) {
   ClusterSession session(flags);
   json request = {{"command", "force-recover"}};
   const json plan = session.Execute(request);
-  if (plan.at("slot_count") == 0) {
+  if (plan.at("slot_count") == 0 && plan.at("replaces_quorum") == false) {
     PrintResult(flags, plan,
                 "No slot is stopped by voters that are marked down or have restarted.");
     return RefuseUnmarkedFailures(session.GetInitialStatus(), session.GetAccess());
@@ -329,6 +329,9 @@ void RunForceRecover(const ChangeFlags& flags) {
   const size_t slot_count = reply.at("slot_count").get<size_t>() - skipped_count;
   std::string text = SummarizeRecovery(reply.at("ranges"));
   if (empty_count > 0) text += fmt::format("No node that is up holds {} slots.\n", empty_count);
+  if (reply.at("replaces_quorum") == true) {
+    text += "Too few nodes run to confirm a slot map; the recovery makes them the quorum.\n";
+  }
   text += fmt::format("Warning: {}.", reply.at("warning").get<std::string>());
   if (flags.is_confirmed) text += fmt::format("\nRecovering {} slots.", slot_count);
   PrintResult(flags, reply, text);
@@ -351,11 +354,12 @@ void RunRestoreMetadata(const ChangeFlags& flags) {
   session.DisableFailover();
   const json reply = session.Execute(
       {{"command", "restore-metadata"}, {"force", flags.is_confirmed}}, flags.timeout_seconds);
-  const json& witnesses = reply.at("witnesses");
+  const json& contributors = reply.at("witnesses");
   PrintResult(flags, reply,
-              witnesses.empty() ? "The metadata in etcd is current."
-                                : fmt::format("Restored the slot map from nodes {} as version {}.",
-                                              witnesses.dump(), reply.at("version").dump()));
+              contributors.empty()
+                  ? "The metadata in etcd is current."
+                  : fmt::format("Restored the slot map from nodes {} as version {}.",
+                                contributors.dump(), reply.at("version").dump()));
 }
 
 CLI::Option* AddNodeOption(CLI::App& command, const char* name, NodeId& node,

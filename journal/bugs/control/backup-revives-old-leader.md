@@ -1,5 +1,7 @@
 # An etcd backup, a stale leader and an empty node rolled slots back
 
+[Map confirmation](../../decisions/control/map-confirmation.md) has since replaced these fixes. The triggers are in `etcd_rollback_test.cc` and `data_nodes_test.cc`.
+
 **Found by** an independent model tester of the control plane. A leader was cut off and replaced. Its successors lost power, and etcd was
 restored from before the cut. One successor came back empty, "confirmed" the old leader's map, and became its follower. Deleted keys
 returned for good, because the fork's epochs were higher.

@@ -11,4 +11,4 @@ successor starts from the present.
 **Fix.** Every node updates `failures_` with each map, so a new controller continues the delay. A time in the map would also survive a restart of the
 successor, but needs a new format and agreeing wall clocks. A successor that has restarted counts from its own start. The tester's script now sees the repair after 19 s.
 
-**Test.** `EtcdContinuityTest.RepairDelayContinuesWhenTheControllerChanges`.
+**Test.** `EtcdRollbackTest.RepairDelayContinuesWhenTheControllerChanges`.

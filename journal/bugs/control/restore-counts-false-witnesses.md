@@ -1,5 +1,7 @@
 # `restore-metadata` counted empty nodes and old lists as witnesses
 
+[Map confirmation](../../decisions/control/map-confirmation.md) has since replaced these fixes. The triggers are in `etcd_rollback_test.cc` and `data_nodes_test.cc`.
+
 **Found by** an independent model tester of recovery, twice. An unforced restore exited 0 without the only node that knew the newest
 configuration, and every key rolled back.
 

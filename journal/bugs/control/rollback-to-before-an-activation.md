@@ -1,5 +1,7 @@
 # One machine with etcd and a leader came back old, and a put was lost
 
+[Map confirmation](../../decisions/control/map-confirmation.md) has since replaced these fixes. The triggers are in `etcd_rollback_test.cc` and `data_nodes_test.cc`.
+
 **Found by** reasoning, and shown by an independent model tester of recovery. The machine activated a configuration, committed a put with
 the new voter, and returned with a disk from before the activation. No node had seen the activation, so none fenced etcd.
 

@@ -1,5 +1,7 @@
 # Surviving the loss or rollback of etcd
 
+The fence remains. [Map confirmation](map-confirmation.md) has since replaced the comparison of maps, their merge, and the handling of a lost activation.
+
 ## Problem
 
 Epochs and incarnations are map versions. If etcd goes back in time, the same numbers are issued

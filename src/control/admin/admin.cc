@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "control/admin/admin_commands.h"
 #include "control/admin/cluster_status.h"
+#include "control/confirmation/map_quorum.h"
 
 namespace slotkv::control {
 namespace {
@@ -111,10 +112,7 @@ void AdminService::ConfirmRecovery(const json& request, JsonCallback on_done) {
     const auto check_map = [lost_nodes, running_nodes](const protocol::SlotMap& map) {
       return CheckLostNodes(map, lost_nodes, *running_nodes);
     };
-    // A recovery that began before a gap in the reads of etcd confirms no map; a new one does.
-    json recovery = request;
-    recovery["restart"] = !monitor_ || !monitor_->IsMapConfirmed(*replica_.GetMap());
-    ChangeMap(recovery, check_map, std::move(on_done));
+    ChangeMap(request, check_map, std::move(on_done));
   };
   if (lost_nodes.empty()) return recover_slots(lost_nodes);
   liveness_.FindRunningNodes(std::move(recover_slots));
@@ -154,17 +152,23 @@ json AdminService::BuildStatus() const {
                              : std::make_shared<protocol::SlotMap>(protocol::CreateEmptyMap());
   // A process that has not registered has heard from no node.
   json status = DescribeCluster(
-      *map, [&](NodeId node) { return !monitor_ || monitor_->IsUnreachable(node); });
-  if (monitor_ && !(monitor_->IsMapConfirmed(*map) && monitor_->HasSecondWitness(*map))) {
+      *map, [&](NodeId node) { return !monitor_ || monitor_->GetLiveness().IsUnreachable(node); });
+  const std::vector<NodeId> quorum_nodes = protocol::ListNodes(GetQuorumNodes(*map));
+  const bool is_stalled = acks_ && acks_->IsStalled();
+  status["quorum_nodes"] = quorum_nodes;
+  status["map_confirmed"] = !is_stalled;
+  if (acks_ && !replica_.GetConfirmation().IsSettled()) status["settled"] = false;
+  if (is_stalled) {
+    status["healthy"] = false;
     status["problems"].push_back(fmt::format(
-        "node {} hears too few nodes with data to rule out a restored etcd, so it reconfigures no "
-        "slot; start a failed node, or run `slotkv cluster force-recover`",
-        node_));
+        "too few nodes with data, of {}, have stored slot map {}, so it has no effect; start a "
+        "failed one, or run `slotkv cluster force-recover`",
+        fmt::join(quorum_nodes, ", "), map->version));
   }
   status["node"] = node_;
   status["registered"] = monitor_.has_value();
   status["metadata"] = kMetadataStateNames[static_cast<size_t>(metadata_.GetState())];
-  status["connected"] = monitor_ && monitor_->IsConnected();
+  status["connected"] = monitor_ && monitor_->GetLiveness().IsConnected();
   if (metadata_.GetState() != MetadataState::kAvailable) {
     status["healthy"] = false;
     status["problems"].push_back(fmt::format("the metadata in etcd is {}, so no slot can fail over",
@@ -175,7 +179,7 @@ json AdminService::BuildStatus() const {
     status["unplaced_replicas"] = controller_->CountUnplacedReplicas();
     using std::chrono::microseconds;
     const ControllerStatistics& steps = controller_->GetStatistics();
-    status["control"] = {{"peer_count", monitor_->GetPeerCount()},
+    status["control"] = {{"peer_count", monitor_->GetLiveness().GetPeers().size()},
                          {"sent_heartbeat_count", monitor_->GetSentHeartbeatCount()},
                          {"range_count", map->ranges.size()},
                          {"map_bytes", protocol::EncodeSlotMap(*map).size()},

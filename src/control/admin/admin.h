@@ -5,7 +5,10 @@
 //    "healthy": true,    Every slot is healthy, no node is impaired, and etcd is available.
 //    "problems": ["node 2 is down"],
 //    "address_conflicts": [],  The problems of nodes that share a client address.
-//    "settled": true,    Every slot is healthy, and every replica and leader is on its target node.
+//    "settled": true,    Every slot is healthy, every replica and leader is on its target node, and
+//                        the map is confirmed with its final quorum set.
+//    "map_confirmed": true,  False once the map has awaited its quorum of nodes for 2 s.
+//    "quorum_nodes": [0, 1, 2],  The nodes that count towards that quorum.
 //    "node": 0,          The node that answers.
 //    "registered": true, It has registered.
 //    "connected": true,  It hears a peer.
@@ -43,10 +46,13 @@
 // voters on these nodes have stopped, and must include all of them. Replies
 //   {"version": 13, "confirmed": false, "slot_count": 20, "empty_slot_count": 0, "warning": "...",
 //    "ranges": [{"first": 0, "last": 19, "lost_voters": [1, 2], "sources": [0], "empty": false}]}
+// It also has "replaces_quorum": whether too few nodes run to confirm a map, so that the recovery
+// makes them the quorum set.
 // A confirmed request takes a few seconds, and fails if a lost voter turns out to be running.
 //
 // {"command": "restore-metadata", "force": false} replaces etcd's stale contents by the newest map
-// of the nodes. Unless "force" is true, every voter's node must have contributed its map. Replies
+// of the nodes. Unless "force" is true, every voter's node and a quorum must have contributed
+// their maps. The reply lists the contributors:
 //   {"version": 1048588, "witnesses": [0, 1, 2]}
 //
 // An error with code kUnavailable may be retried; every request is idempotent.
@@ -58,6 +64,7 @@
 #include <string>
 
 #include "control/admin/liveness_records.h"
+#include "control/confirmation/ack_exchange.h"
 #include "control/controller.h"
 #include "control/membership/peer_monitor.h"
 #include "control/metadata/metadata_client.h"
@@ -68,10 +75,10 @@ class AdminService {
  public:
   using ReplyCallback = Callback<void(absl::StatusOr<std::string>)>;
 
-  // `monitor` and `controller` are empty until the node has registered.
+  // `monitor`, `acks` and `controller` are empty until the node has registered.
   AdminService(NodeId node, io::EventLoop& loop, const MapReplica& replica,
                MetadataClient& metadata, LivenessRecords& liveness,
-               const std::optional<PeerMonitor>& monitor,
+               const std::optional<PeerMonitor>& monitor, const std::optional<AckExchange>& acks,
                const std::optional<Controller>& controller)
       : node_(node),
         loop_(loop),
@@ -79,6 +86,7 @@ class AdminService {
         metadata_(metadata),
         liveness_(liveness),
         monitor_(monitor),
+        acks_(acks),
         controller_(controller) {}
 
   // Calls `on_done` later.
@@ -102,6 +110,7 @@ class AdminService {
   MetadataClient& metadata_;
   LivenessRecords& liveness_;
   const std::optional<PeerMonitor>& monitor_;
+  const std::optional<AckExchange>& acks_;
   const std::optional<Controller>& controller_;
   size_t request_count_ = 0;  // In progress.
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "control/confirmation/map_quorum.h"
 #include "control/placement/placement.h"
 #include "control/placement/rack_rule.h"
 #include "control/placement/slot_rules.h"
@@ -199,7 +200,6 @@ bool NeedsRecovery(const SlotMap& map, const SlotAssignment& assignment) {
   const bool is_replacing_voter =
       (assignment.pending || voters.size() < protocol::kReplicaCount) &&
       !std::ranges::all_of(voters, [&](Member voter) { return map.IsLive(voter); });
-  // A controller whose map is not confirmed publishes no pending configuration.
   const bool has_lost_voter =
       std::ranges::any_of(voters, [&](Member voter) { return !map.IsResponsive(voter); });
   return is_replacing_voter || has_lost_voter || HasLostQuorum(map, assignment) ||
@@ -307,12 +307,24 @@ absl::Status CheckStoppedNodes(const json& request, const std::set<NodeId>& lost
       fmt::join(lost_nodes, ",")));
 }
 
+// Returns whether too few nodes run to confirm `map`, and then makes them its quorum set.
+bool ReplaceLostQuorum(SlotMap& map) {
+  protocol::NodeSet running_nodes;
+  for (const auto& [node, info] : map.nodes) {
+    running_nodes[node] = info.state != protocol::NodeState::kDown;
+  }
+  if (!map.initial_nodes.empty() || HasQuorum(map, running_nodes)) return false;
+  map.version += kRestoreVersionGap;
+  OverrideQuorum(map, running_nodes);
+  return true;
+}
+
 absl::StatusOr<json> RecoverSlots(const json& request, SlotMap& map) {
   const absl::StatusOr<std::vector<NodeList>> holders_by_slot = GetHolders(request, map);
   SLOTKV_RETURN_IF_ERROR(holders_by_slot.status());
   const bool accepts_empty = request.value("accept_empty", json()) == true;
-  const bool should_restart = request.value("restart", json()) == true;
   SlotMap next = map;
+  const bool replaces_quorum = ReplaceLostQuorum(next);
   EvacuateLostNodes(next);
   SplitRangesByHolders(next, *holders_by_slot);
   json ranges = json::array();
@@ -325,7 +337,7 @@ absl::StatusOr<json> RecoverSlots(const json& request, SlotMap& map) {
     const NodeList lost_voters = ListLostVoters(map, assignment);
     const NodeList& holders = (*holders_by_slot)[range.first];
     const std::optional<SlotAssignment> recovered =
-        !should_restart && IsRecoveryInProgress(map, assignment, holders)
+        !replaces_quorum && IsRecoveryInProgress(map, assignment, holders)
             ? assignment
             : ForceRecovery(map, assignment,
                             ListSources(map, map.GetAssignment(range.first), assignment, holders));
@@ -351,6 +363,7 @@ absl::StatusOr<json> RecoverSlots(const json& request, SlotMap& map) {
     map = std::move(next);
   }
   return json{{"confirmed", is_confirmed},
+              {"replaces_quorum", replaces_quorum},
               {"slot_count", slot_count},
               {"empty_slot_count", empty_slot_count},
               {"ranges", std::move(ranges)},

@@ -24,13 +24,13 @@ std::string LivenessRecords::GetKey(size_t node) const {
   return fmt::format("{}{:04x}", key_prefix_, node);
 }
 
-void LivenessRecords::RenewRecords(const protocol::SlotMap& map, const PeerMonitor& monitor) {
+void LivenessRecords::RenewRecords(const protocol::SlotMap& map, const PeerLiveness& peers) {
   if (++round_count_ % kRoundsPerRenewal != 0) return;
   std::set<NodeId> lost_nodes = ListLostNodes(map);
   Transaction transaction;
   for (const NodeId node : lost_nodes) {
     // An ordinary failover usually ends before the second renewal, and so costs no write.
-    if (previous_lost_nodes_.contains(node) && (node == node_ || monitor.HearsPeer(node)) &&
+    if (previous_lost_nodes_.contains(node) && (node == node_ || peers.HearsPeer(node)) &&
         transaction.puts.size() < kMaxTransactionKeyCount) {
       transaction.puts.push_back({GetKey(node), fmt::format("{:016x}", loop_.GetRandom())});
     }
@@ -69,7 +69,7 @@ void LivenessRecords::ReadRecords(Callback<void(absl::StatusOr<Records>)> on_don
       [this, on_done = std::move(on_done)](absl::StatusOr<TransactionResult> result) mutable {
         if (!result.ok()) return on_done(result.status());
         Records records;
-        for (auto& [key, value, put_count] : result->values) {
+        for (auto& [key, value] : result->values) {
           uint32_t node = 0;
           if (absl::SimpleHexAtoi(key.substr(key_prefix_.size()), &node)) {
             records[node] = std::move(value);

@@ -9,7 +9,8 @@
 #include <list>
 #include <set>
 
-#include "control/membership/peer_monitor.h"
+#include "control/agent.h"
+#include "control/membership/peer_liveness.h"
 #include "control/metadata/metadata_store.h"
 
 namespace slotkv::control {
@@ -21,7 +22,7 @@ class LivenessRecords {
   LivenessRecords(const AgentOptions& options, const AgentContext& context);
 
   // Call it once in every heartbeat interval.
-  void RenewRecords(const protocol::SlotMap& map, const PeerMonitor& monitor);
+  void RenewRecords(const protocol::SlotMap& map, const PeerLiveness& peers);
 
   // Calls `on_done` with the nodes whose records change within the next few seconds.
   void FindRunningNodes(NodesCallback on_done);

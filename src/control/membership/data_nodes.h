@@ -1,8 +1,6 @@
 // The nodes that a slot map gives replicas. No I/O.
 #pragma once
 
-#include <bitset>
-
 #include "protocol/slot_map.h"
 
 namespace slotkv::control {
@@ -21,6 +19,9 @@ class DataNodes {
   // Returns whether no slot has been activated yet.
   bool IsClusterNew() const { return is_cluster_new_; }
 
+  const protocol::NodeSet& GetVoters() const { return voters_; }
+  const protocol::NodeSet& GetTargets() const { return targets_; }
+
   // Returns whether an active configuration names `node`, in any incarnation. In a new cluster,
   // this holds for every node.
   bool HasVoter(NodeId node) const { return is_cluster_new_ || voters_[node]; }
@@ -28,8 +29,8 @@ class DataNodes {
 
  private:
   bool is_cluster_new_ = false;
-  std::bitset<kMaxNodeCount> voters_;
-  std::bitset<kMaxNodeCount> targets_;
+  protocol::NodeSet voters_;
+  protocol::NodeSet targets_;
 };
 
 }  // namespace slotkv::control

@@ -55,10 +55,10 @@ void PairFailover::CheckSlots() {
   round_versions_.push_back(map.version);
   if (round_versions_.size() > kActivationRoundCount) round_versions_.pop_front();
   // Without a path to the controller, only etcd tells this node that it is marked down.
-  if (++round_count_ % kRoundsPerRefresh == 0 && monitor_.IsConnected() &&
+  if (++round_count_ % kRoundsPerRefresh == 0 && liveness_.IsConnected() &&
       metadata_.GetState() == MetadataState::kAvailable &&
-      monitor_.GetControllerSilence() > kSuspicionTimeout &&
-      monitor_.FindControllerRelay() == kNoNode && !std::exchange(is_refreshing_, true)) {
+      controller_watch_.GetSilence() > kSuspicionTimeout &&
+      controller_watch_.FindRelay() == kNoNode && !std::exchange(is_refreshing_, true)) {
     metadata_.RefreshMap([this](const absl::Status&) { is_refreshing_ = false; });
   }
   const auto has_partner = [&](const protocol::SlotRange& range) {
@@ -90,7 +90,7 @@ std::optional<Member> PairFailover::FindPartner(const SlotMap& map,
     return std::nullopt;
   }
   const auto is_reachable = [&](Member voter) {
-    return map.IsCurrent(voter) && !monitor_.IsUnreachable(voter.node);
+    return map.IsCurrent(voter) && !liveness_.IsUnreachable(voter.node);
   };
   // An activation needs every pending voter, and service needs the leader and one more.
   if (assignment.pending ? std::ranges::all_of(assignment.pending->voters, is_reachable)
@@ -121,11 +121,7 @@ void PairFailover::CommitChange(Callback<void(SlotMap&)> change) {
   if (std::exchange(is_committing_, true)) return;
   metadata_.UpdateMap(
       [this, change = std::move(change)](SlotMap& next) mutable {
-        // A map that no peer confirms as the newest could match an etcd that was rolled back.
-        if (monitor_.IsConnected() && monitor_.IsMapConfirmed(next) &&
-            !monitor_.HearsNewerMap(replica_.GetMap()->version)) {
-          change(next);
-        }
+        if (liveness_.IsConnected()) change(next);
         return absl::OkStatus();
       },
       [this](const absl::Status&) { is_committing_ = false; });

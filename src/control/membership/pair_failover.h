@@ -18,7 +18,11 @@ class PairFailover {
  public:
   PairFailover(Member self, const MapReplica& replica, MetadataClient& metadata,
                const PeerMonitor& monitor)
-      : self_(self), replica_(replica), metadata_(metadata), monitor_(monitor) {}
+      : self_(self),
+        replica_(replica),
+        metadata_(metadata),
+        liveness_(monitor.GetLiveness()),
+        controller_watch_(monitor.GetControllerWatch()) {}
 
   // Call it once in every heartbeat interval.
   void CheckSlots();
@@ -35,7 +39,8 @@ class PairFailover {
   Member self_;
   const MapReplica& replica_;
   MetadataClient& metadata_;
-  const PeerMonitor& monitor_;
+  const PeerLiveness& liveness_;
+  const ControllerWatch& controller_watch_;
   std::deque<MapVersion> round_versions_;           // The map version in each of the latest rounds.
   std::map<size_t, protocol::SlotReport> reports_;  // By slot. They await the next commit.
   size_t round_count_ = 0;

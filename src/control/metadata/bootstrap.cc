@@ -44,9 +44,9 @@ absl::Status CheckInitialization(const MapStore& map_store, const BootstrapOptio
       map_store.DecodeValues(std::move(result->values), nullptr);
   SLOTKV_RETURN_IF_ERROR(stored.status());
   if (stored->map && stored->map->cluster_id == options.cluster_id) return absl::OkStatus();
-  return absl::AlreadyExistsError(
-      fmt::format("cluster '{}' is already initialized{}", options.cluster_name,
-                  stored->fence.witnesses.empty() ? "" : "; its metadata needs restore-metadata"));
+  return absl::AlreadyExistsError(fmt::format(
+      "cluster '{}' is already initialized{}", options.cluster_name,
+      stored->fence.contributors.empty() ? "" : "; its metadata needs restore-metadata"));
 }
 
 void StoreFirstMap(MetadataStore& store, const BootstrapOptions& options,

@@ -2,7 +2,6 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include "base/check.h"
@@ -13,8 +12,6 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxQuotedBytes = 200;
-constexpr int64_t kUptimeLeaseId = 0x736c6f746b76;      // "slotkv"
-constexpr int64_t kUptimeLeaseSeconds = 3'000'000'000;  // 95 years
 
 json EncodeRange(const KeyRange& range) {
   return {{"key", absl::Base64Escape(range.begin)}, {"range_end", absl::Base64Escape(range.end)}};
@@ -83,9 +80,6 @@ absl::StatusOr<TransactionResult> DecodeTransactionResult(
           !absl::Base64Unescape(entry.value("value", ""), &decoded.value)) {
         return absl::UnavailableError("response contains invalid base64");
       }
-      if (!absl::SimpleAtoi(entry.value("version", "0"), &decoded.put_count)) {
-        return MakeMalformedResponseError(response->dump());
-      }
     }
   }
   return result;
@@ -103,27 +97,6 @@ absl::StatusOr<EtcdTopology> DecodeMemberList(const absl::StatusOr<json>& respon
          .client_urls = member.value("clientURLs", std::vector<std::string>())});
   }
   return topology;
-} catch (const json::exception&) {
-  return MakeMalformedResponseError(response->dump());
-}
-
-std::string EncodeUptimeLease() {
-  return json{{"ID", std::to_string(kUptimeLeaseId)}, {"TTL", std::to_string(kUptimeLeaseSeconds)}}
-      .dump();
-}
-
-std::string EncodeUptimeRequest() { return json{{"ID", std::to_string(kUptimeLeaseId)}}.dump(); }
-
-absl::StatusOr<Duration> DecodeUptime(const absl::StatusOr<json>& response) try {
-  SLOTKV_RETURN_IF_ERROR(response.status());
-  int64_t remaining_seconds = 0;
-  // A new leader adds its election timeout to the lease.
-  if (!absl::SimpleAtoi(response->value("TTL", "0"), &remaining_seconds) ||
-      remaining_seconds > 2 * kUptimeLeaseSeconds) {
-    return MakeMalformedResponseError(response->dump());
-  }
-  if (remaining_seconds <= 0) return absl::NotFoundError("etcd has no uptime lease");
-  return std::chrono::seconds(kUptimeLeaseSeconds - remaining_seconds);
 } catch (const json::exception&) {
   return MakeMalformedResponseError(response->dump());
 }

@@ -18,11 +18,4 @@ absl::StatusOr<TransactionResult> DecodeTransactionResult(
     const absl::StatusOr<nlohmann::json>& response);
 absl::StatusOr<EtcdTopology> DecodeMemberList(const absl::StatusOr<nlohmann::json>& response);
 
-// The uptime is the elapsed time of a lease that has no keys and is never renewed. Only etcd's
-// leader counts it down, in memory.
-std::string EncodeUptimeLease();
-std::string EncodeUptimeRequest();
-// Fails with kNotFound if the lease has not been granted.
-absl::StatusOr<Duration> DecodeUptime(const absl::StatusOr<nlohmann::json>& response);
-
 }  // namespace slotkv::control

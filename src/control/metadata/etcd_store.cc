@@ -264,18 +264,6 @@ class GatewayStore : public MetadataStore {
                 });
   }
 
-  void ReadUptime(Callback<void(absl::StatusOr<Duration>)> on_done) final {
-    SendRequest("/v3/lease/timetolive", EncodeUptimeRequest(),
-                [this, on_done = std::move(on_done)](const Response& response) mutable {
-                  const absl::StatusOr<Duration> uptime = DecodeUptime(response);
-                  if (!absl::IsNotFound(uptime.status())) return on_done(uptime);
-                  SendRequest("/v3/lease/grant", EncodeUptimeLease(),
-                              [on_done = std::move(on_done)](const Response& grant) mutable {
-                                on_done(DecodeUptime(grant));
-                              });
-                });
-  }
-
  protected:
   EtcdClient& GetClient() { return client_; }
 

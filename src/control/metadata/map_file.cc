@@ -16,8 +16,7 @@ constexpr size_t kBlockBytes = 4 * kKiB;
 // More than etcd accepts in one request.
 constexpr size_t kRegionBytes = MapFile::kFileBytes / kRegionCount;
 using SnapshotSize = uint32_t;
-// The size, and the byte after the snapshot, which is zero on a witness.
-constexpr size_t kFramingBytes = sizeof(SnapshotSize) + 1;
+constexpr size_t kFramingBytes = sizeof(SnapshotSize);
 
 }  // namespace
 
@@ -48,7 +47,7 @@ absl::Status MapFile::Open() {
   if (!snapshot.ok()) {
     spdlog::warn("ignoring {}: {}", kSingleMapFileName, std::string(snapshot.status().message()));
   } else if (snapshot->has_value()) {
-    is_witness_ = KeepIfNewest(**snapshot);
+    KeepIfNewest(**snapshot);
   }
   const absl::StatusOr<io::FileHandle> file = file_system_.OpenFile(kFileName, kFileBytes);
   if (file.ok()) file_ = *file;
@@ -60,7 +59,6 @@ void MapFile::ReadRegion(size_t index, size_t size, LoadCallback on_done) {
     buffer_ = {};
     if (unreadable_region_index_) {
       // That region may hold the newest map. Writing it repairs its sectors.
-      is_witness_ = false;
       next_region_index_ = *unreadable_region_index_;
     }
     return on_done(std::move(loaded_map_));
@@ -80,7 +78,6 @@ void MapFile::ReadRegion(size_t index, size_t size, LoadCallback on_done) {
                if (snapshot_size > 0 &&
                    KeepIfNewest(buffer_.GetView().substr(sizeof(SnapshotSize), snapshot_size))) {
                  next_region_index_ = 1 - index;
-                 is_witness_ = buffer_.data()[end - 1] == 0;
                }
                ReadRegion(index + 1, sizeof(SnapshotSize), std::move(on_done));
              });
@@ -108,7 +105,6 @@ void MapFile::Save(const protocol::SlotMap& map, io::IoCallback on_done) {
   AllocateBuffer(kFramingBytes + snapshot.size());
   StoreFixed(buffer_.data(), static_cast<SnapshotSize>(snapshot.size()));
   StoreBytes(buffer_.data() + sizeof(SnapshotSize), snapshot);
-  buffer_.data()[sizeof(SnapshotSize) + snapshot.size()] = is_witness_ ? 0 : 1;
   loop_.Write(file_, next_region_index_ * kRegionBytes, buffer_.GetSpan(), io::WriteMode::kDurable,
               [this, on_done = std::move(on_done)](absl::Status status) mutable {
                 buffer_ = {};

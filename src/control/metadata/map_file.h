@@ -27,11 +27,6 @@ class MapFile {
   // May call `on_done` before it returns. Requires: Load() has succeeded.
   void Save(const protocol::SlotMap& map, io::IoCallback on_done);
 
-  // Whether the node has been a voter with this file, and the file has kept its latest map since.
-  // Load() reads the flag, and Save() writes it.
-  bool IsWitness() const { return is_witness_; }
-  void MarkAsWitness() { is_witness_ = true; }
-
  private:
   absl::Status Open();
   // Allocates the first `size` bytes of region `index`, then the rest of the file, and reads it.
@@ -47,7 +42,6 @@ class MapFile {
   io::FileHandle file_{};
   size_t next_region_index_ = 0;  // The other region holds the newest durable map.
   MapPointer loaded_map_;
-  bool is_witness_ = false;
   std::optional<size_t> unreadable_region_index_;
   storage::DirectBuffer buffer_;  // Of the operation in progress.
 };

@@ -1,134 +1,160 @@
 #include "control/metadata/map_merge.h"
 
-#include <utility>
+#include <set>
+#include <tuple>
 
 #include "base/instrumentation.h"
+#include "control/confirmation/map_confirmation.h"
+#include "control/confirmation/map_quorum.h"
 #include "control/placement/slot_rules.h"
 
 namespace slotkv::control {
 namespace {
 
+using protocol::MapStamp;
 using protocol::NodeInfo;
+using protocol::QuorumSet;
 using protocol::SlotAssignment;
 using protocol::SlotMap;
 using protocol::SlotRange;
 
-bool CoversRange(const SlotRange& range, const SlotRange& other) {
-  const auto get_epochs = [](const protocol::SlotAssignment& assignment) {
-    return std::pair(assignment.active.epoch, assignment.GetLatestConfiguration().epoch);
+// Returns false if `branch` forked before a confirmed ancestor of `trunk`.
+bool MayHaveTakenEffect(const SlotMap& branch, const SlotMap& trunk) {
+  const size_t ancestor_count = branch.lineage.ancestors.size();
+  return !ExtendsMap(trunk, branch) &&
+         (IsInLineage(branch, GetConfirmedAncestor(trunk)) || ancestor_count == 0 ||
+          ancestor_count > kMaxCompleteAncestorCount);
+}
+
+// At most one of the two has taken effect beyond their common ancestor.
+SlotAssignment MergeAssignments(const SlotAssignment& left, const SlotAssignment& right,
+                                Epoch new_epoch) {
+  const auto get_rank = [](const SlotAssignment& assignment) {
+    return std::tuple(assignment.active.epoch, assignment.recovery_epoch,
+                      assignment.GetLatestConfiguration().epoch);
   };
-  return get_epochs(range.assignment) >= get_epochs(other.assignment);
-}
-
-// Returns whether each fork gave one epoch to another configuration, and no recovery has followed.
-bool HasReusedEpoch(const SlotAssignment& assignment, const SlotAssignment& other) {
-  for (const auto* const own : {&assignment.active, &assignment.GetLatestConfiguration()}) {
-    for (const auto* const others : {&other.active, &other.GetLatestConfiguration()}) {
-      if (own->epoch == others->epoch && *own != *others &&
-          assignment.recovery_epoch <= own->epoch) {
-        return true;
-      }
-    }
+  const bool is_left_kept = get_rank(left) >= get_rank(right);
+  SlotAssignment merged = is_left_kept ? left : right;
+  const SlotAssignment& other = is_left_kept ? right : left;
+  // An activation shows that the map of its epoch took effect, and so no other map of that version.
+  if (!other.pending || other.pending->epoch <= merged.active.epoch ||
+      (other.pending == merged.pending && get_rank(other) == get_rank(merged))) {
+    return merged;
   }
-  return false;
-}
-
-// Starts a new epoch from the logs of all voters, which loses nothing. Any other replica may hold
-// an entry of the other fork, and gets a copy.
-void RecoverFromOwnVoters(SlotAssignment& assignment, Epoch recovery_epoch) {
-  SLOTKV_PROBE("control.reused_epoch_recovered");
-  const bool has_sources = assignment.IsRecoveryForced();
-  assignment.recovery_epoch = recovery_epoch;
-  if (assignment.pending) assignment.pending->epoch = recovery_epoch;
-  if (has_sources) return;
-  // The pending configuration may have been activated, and have commits.
-  for (const auto* const configuration :
-       {&std::as_const(assignment).active, &assignment.GetLatestConfiguration()}) {
-    for (const Member voter : configuration->voters) AddRecoverySource(assignment, voter.node);
+  // A new epoch may replace either pending configuration, and outranks the entries of both.
+  SLOTKV_PROBE("control.forked_configurations_replaced");
+  merged.pending = {new_epoch, merged.GetLatestConfiguration().voters};
+  if (merged.IsRecoveryForced()) return merged;
+  for (const NodeId node : other.recovery_sources) AddRecoverySource(merged, node);
+  // If the activation has not taken effect, the previous voters can have later commits.
+  if (other.active != merged.active && !other.IsRecoveryForced()) {
+    for (const Member voter : other.active.voters) AddRecoverySource(merged, voter.node);
   }
+  return merged;
 }
 
-bool CoversNode(const NodeInfo& info, const NodeInfo& other) {
-  return info.incarnation > other.incarnation ||
-         (info.incarnation == other.incarnation &&
-          info.registration_token == other.registration_token);
-}
-
-Epoch GetLastActivation(const SlotMap& map) {
-  Epoch epoch = 0;
-  for (const SlotRange& range : map.ranges) epoch = std::max(epoch, range.assignment.active.epoch);
-  return epoch;
-}
-
-// `main` has a later activation than the other fork of `merged`, which has registered nodes in an
-// old map. Only `main` knows of the later drains and removals.
-void KeepMembership(const SlotMap& main, SlotMap& merged) {
-  std::erase_if(merged.nodes, [&](const auto& entry) {
-    return !main.nodes.contains(entry.first) &&
-           std::ranges::none_of(merged.ranges, [&](const SlotRange& range) {
-             return range.assignment.NamesNode(entry.first);
-           });
-  });
-  for (const auto& [node, info] : main.nodes) merged.nodes.at(node).is_draining = info.is_draining;
-  if (!merged.nodes.contains(merged.controller.node)) merged.controller = main.controller;
-}
-
-}  // namespace
-
-bool CoversMap(const SlotMap& map, const SlotMap& other) {
-  bool is_covered = map.version >= other.version;
-  for (const auto& [node, other_info] : other.nodes) {
-    // An absent node was removed, unless its registration was lost. Then that process exits.
-    const NodeInfo* const info = map.FindNode(node);
-    if (info != nullptr && !CoversNode(*info, other_info)) is_covered = false;
-  }
-  protocol::VisitIntersections(
-      map.ranges, other.ranges,
-      [&](size_t, size_t, const SlotRange& range, const SlotRange& other_range) {
-        is_covered &= CoversRange(range, other_range) &&
-                      !HasReusedEpoch(range.assignment, other_range.assignment);
-      });
-  return is_covered;
-}
-
-SlotMap MergeMaps(const SlotMap& left, const SlotMap& right) {
-  const SlotMap& newer = left.version >= right.version ? left : right;
-  const SlotMap& older = left.version >= right.version ? right : left;
-  SlotMap merged = newer;
-  if (CoversMap(newer, older)) return merged;
-
-  SLOTKV_PROBE("control.forked_maps_merged");
-  ++merged.version;
-  for (const auto& [node, older_info] : older.nodes) {
-    NodeInfo& info = merged.nodes.emplace(node, older_info).first->second;
-    if (older_info.incarnation > info.incarnation) {
-      info = older_info;
-    } else if (!CoversNode(info, older_info)) {
-      // Two processes registered the same incarnation. A new one supersedes both.
-      info.incarnation = merged.version;
-      info.state = protocol::NodeState::kDown;
-    }
-  }
-  if (older.initial_nodes.empty()) {
+void MergeSlots(const SlotMap& trunk, const SlotMap& branch, SlotMap& merged) {
+  if (branch.initial_nodes.empty()) {
     merged.initial_nodes.clear();
     merged.initial_slot_count = 0;
   }
   merged.ranges.clear();
   protocol::VisitIntersections(
-      newer.ranges, older.ranges,
-      [&](size_t first, size_t last, const SlotRange& newer_range, const SlotRange& older_range) {
-        const bool is_newer_kept = CoversRange(newer_range, older_range);
-        SlotAssignment assignment = (is_newer_kept ? newer_range : older_range).assignment;
-        if (HasReusedEpoch(assignment, (is_newer_kept ? older_range : newer_range).assignment)) {
-          RecoverFromOwnVoters(assignment, merged.version);
-        }
-        protocol::AppendRange(merged.ranges, first, last, assignment);
+      trunk.ranges, branch.ranges,
+      [&](size_t first, size_t last, const SlotRange& trunk_range, const SlotRange& branch_range) {
+        protocol::AppendRange(
+            merged.ranges, first, last,
+            MergeAssignments(trunk_range.assignment, branch_range.assignment, merged.version));
       });
-  if (const auto order = GetLastActivation(newer) <=> GetLastActivation(older);
-      std::is_neq(order)) {
-    KeepMembership(std::is_gt(order) ? newer : older, merged);
+}
+
+// A node that only `branch` has was removed, unless a slot names it or it has just registered.
+void MergeNodes(const SlotMap& branch, bool may_have_taken_effect, SlotMap& merged) {
+  for (const auto& [node, branch_info] : branch.nodes) {
+    const auto names_node = [node = node](const SlotRange& range) {
+      return range.assignment.NamesNode(node);
+    };
+    if (!merged.nodes.contains(node) &&
+        (!may_have_taken_effect ||
+         (branch_info.incarnation <= GetConfirmedAncestor(branch).version &&
+          std::ranges::none_of(merged.ranges, names_node)))) {
+      continue;
+    }
+    NodeInfo& info = merged.nodes.emplace(node, branch_info).first->second;
+    if (branch_info.incarnation > info.incarnation) {
+      const bool is_draining = info.is_draining;
+      info = branch_info;
+      info.is_draining = is_draining;
+    } else if (may_have_taken_effect && branch_info.incarnation == info.incarnation &&
+               branch_info.registration_token != info.registration_token) {
+      // Two processes registered the same incarnation. A new one supersedes both.
+      info.incarnation = merged.version;
+      info.state = protocol::NodeState::kDown;
+    }
   }
+}
+
+void AddQuorumSets(const SlotMap& parent, SlotMap& merged) {
+  std::vector<QuorumSet> parent_sets = GetQuorumSets(parent);
+  MarkRestartedNodes(parent, merged, parent_sets);
+  std::vector<QuorumSet>& sets = merged.lineage.quorum_sets;
+  for (QuorumSet& set : parent_sets) {
+    if (const auto equal_set = std::ranges::find(sets, set.nodes, &QuorumSet::nodes);
+        equal_set != sets.end()) {
+      set.restarted_nodes |= equal_set->restarted_nodes;
+      sets.erase(equal_set);
+    }
+    sets.push_back(set);
+  }
+}
+
+std::vector<MapStamp> MergeAncestors(const SlotMap& trunk, const SlotMap& branch) {
+  const MapStamp confirmed_ancestor = GetConfirmedAncestor(trunk);
+  std::set<MapStamp> ancestors = {GetStamp(trunk), GetStamp(branch)};
+  for (const SlotMap* const parent : {&trunk, &branch}) {
+    ancestors.insert(parent->lineage.ancestors.begin(), parent->lineage.ancestors.end());
+  }
+  std::erase_if(ancestors, [&](MapStamp stamp) {
+    return stamp.version <= confirmed_ancestor.version && stamp != confirmed_ancestor;
+  });
+  return {ancestors.begin(), ancestors.end()};
+}
+
+}  // namespace
+
+bool CoversMap(const SlotMap& map, const SlotMap& other) {
+  return ExtendsMap(map, other) && std::ranges::all_of(other.nodes, [&](const auto& entry) {
+           const NodeInfo* const info = map.FindNode(entry.first);
+           return info == nullptr || info->incarnation >= entry.second.incarnation;
+         });
+}
+
+SlotMap MergeMaps(const SlotMap& left, const SlotMap& right, uint64_t commit_id) {
+  if (CoversMap(left, right)) return left;
+  if (CoversMap(right, left)) return right;
+  SLOTKV_PROBE("control.forked_maps_merged");
+  const auto& [branch, trunk] = std::ranges::minmax(left, right, {}, [](const SlotMap& map) {
+    return std::pair(GetConfirmedAncestor(map).version, map.version);
+  });
+  const bool may_have_taken_effect = MayHaveTakenEffect(branch, trunk);
+  SlotMap merged = trunk;
+  merged.version = std::max(left.version, right.version) + 1;
+  merged.commit_id = commit_id;
+  if (may_have_taken_effect) MergeSlots(trunk, branch, merged);
+  MergeNodes(branch, may_have_taken_effect, merged);
+  merged.lineage = {.ancestors = MergeAncestors(trunk, branch)};
+  if (may_have_taken_effect) AddQuorumSets(branch, merged);
+  AddQuorumSets(trunk, merged);
   return merged;
+}
+
+SlotMap CreateRestoredMap(const SlotMap& merged, uint64_t commit_id) {
+  SlotMap map = merged;
+  map.version += kRestoreVersionGap;
+  map.commit_id = commit_id;
+  map.lineage.ancestors.push_back(GetStamp(merged));
+  map.lineage.quorum_sets = GetQuorumSets(merged);
+  return map;
 }
 
 }  // namespace slotkv::control

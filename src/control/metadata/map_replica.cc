@@ -1,7 +1,6 @@
 #include "control/metadata/map_replica.h"
 
 #include "base/instrumentation.h"
-#include "control/metadata/map_merge.h"
 
 namespace slotkv::control {
 namespace {
@@ -21,11 +20,18 @@ auto FindDelta(auto& deltas, protocol::MapStamp stamp) {
 
 }  // namespace
 
+void MapReplica::Initialize(MapPointer stored_map) {
+  map_ = std::move(stored_map);
+  is_initialized_ = true;
+  if (map_) confirmation_.AddMap(map_, /*is_descendant=*/false);
+}
+
 void MapReplica::AdoptMap(MapPointer map, std::vector<std::string> deltas) {
   if (map_ && (map->version <= map_->version || map->cluster_id != map_->cluster_id)) return;
   auto delta = map_ ? FindDelta(deltas, GetStamp(*map_)) : deltas.end();
-  if (delta == deltas.end()) {
-    if (map_ && !CoversMap(*map, *map_)) {
+  const bool is_descendant = delta != deltas.end();
+  if (!is_descendant) {
+    if (map_ && !ExtendsMap(*map, *map_)) {
       SLOTKV_PROBE("control.forked_map_refused");
       return;
     }
@@ -40,7 +46,24 @@ void MapReplica::AdoptMap(MapPointer map, std::vector<std::string> deltas) {
     history_.pop_front();
   }
   map_ = std::move(map);
+  confirmation_.AddMap(map_, is_descendant);
   on_change_();
+  ReportNewConfirmation();
+}
+
+void MapReplica::RecordAck(const MapAck& ack) {
+  confirmation_.RecordAck(ack);
+  ReportNewConfirmation();
+}
+
+void MapReplica::RecordConfirmation(protocol::MapStamp stamp) {
+  confirmation_.RecordConfirmation(stamp);
+  ReportNewConfirmation();
+}
+
+void MapReplica::ReportNewConfirmation() {
+  const protocol::MapStamp stamp = confirmation_.GetConfirmedStamp();
+  if (std::exchange(reported_stamp_, stamp) != stamp) on_confirmation_();
 }
 
 bool MapReplica::ApplyUpdate(MapUpdate update) {

@@ -1,5 +1,5 @@
-// This node's copy of the slot map: the newest version that it knows, and the recent deltas that it
-// passes on to other nodes.
+// This node's copy of the slot map: the newest version that it knows, how far that is confirmed,
+// and the recent deltas that it passes on to other nodes.
 #pragma once
 
 #include <deque>
@@ -11,21 +11,20 @@ namespace slotkv::control {
 
 class MapReplica {
  public:
-  // Calls `on_change` after each change of GetMap(), except the one by Initialize().
-  explicit MapReplica(Callback<void()> on_change) : on_change_(std::move(on_change)) {}
+  // Calls `on_change` after each change of GetMap(), except the one by Initialize(), and
+  // `on_confirmation` whenever a later map turns out to be confirmed.
+  MapReplica(Callback<void()> on_change, Callback<void()> on_confirmation)
+      : on_change_(std::move(on_change)), on_confirmation_(std::move(on_confirmation)) {}
 
-  // Null until a map is known. It may not be durable yet.
+  // Null until a map is known. It may be neither durable nor confirmed yet.
   const MapPointer& GetMap() const { return map_; }
 
   // Sets the map that the data directory holds, or null. No map may be adopted before that, since
   // it could belong to another cluster.
-  void Initialize(MapPointer stored_map) {
-    map_ = std::move(stored_map);
-    is_initialized_ = true;
-  }
+  void Initialize(MapPointer stored_map);
   bool IsInitialized() const { return is_initialized_; }
 
-  // Adopts `map` if it is newer than GetMap() and covers it. `deltas` lead to `map`, or are empty.
+  // Adopts `map` if it is newer than GetMap() and extends it. `deltas` lead to `map`, or are empty.
   void AdoptMap(MapPointer map, std::vector<std::string> deltas);
 
   // Adopts the map that another node sent. Returns false if `update` has a gap or is malformed.
@@ -36,8 +35,21 @@ class MapReplica {
   // Requires: a map is known.
   MapUpdate BuildUpdate(protocol::MapStamp known_map) const;
 
+  // These require a map. See MapConfirmation.
+  const MapConfirmation& GetConfirmation() const { return confirmation_; }
+  void RecordAck(const MapAck& ack);
+  void RecordConfirmation(protocol::MapStamp stamp);
+  MapPointer TakeConfirmedMap(MapVersion max_version) {
+    return confirmation_.TakeConfirmedMap(max_version);
+  }
+
  private:
+  void ReportNewConfirmation();
+
   Callback<void()> on_change_;
+  Callback<void()> on_confirmation_;
+  MapConfirmation confirmation_;
+  protocol::MapStamp reported_stamp_;  // Of the last call of `on_confirmation_`.
   bool is_initialized_ = false;
   MapPointer map_;
   std::deque<std::string> history_;  // Consecutive deltas that lead to `map_`.

@@ -20,8 +20,8 @@ std::string EncodeHead(const SlotMap& map, const Fence& fence) {
   std::string head;
   AppendFixed(head, kHeadFormatVersion);
   AppendFixed(head, protocol::GetStamp(map));
-  protocol::AppendNodeIds(head, fence.witnesses);
-  if (!fence.empty_nodes.empty()) protocol::AppendNodeIds(head, fence.empty_nodes);
+  protocol::AppendNodeIds(head, fence.contributors);
+  if (!fence.restarted_nodes.empty()) protocol::AppendNodeIds(head, fence.restarted_nodes);
   return head;
 }
 
@@ -75,13 +75,13 @@ absl::StatusOr<StoredMap> MapStore::DecodeValues(std::vector<KeyValue> values,
                                                  MapPointer known_map) const {
   StoredMap stored{.registrations = ExtractRegistrations(values)};
   if (values.empty() || values.front().key != head_key_) return stored;
-  stored.head_put_count = values.front().put_count;
   ByteReader reader(stored.head.emplace(std::move(values.front().value)));
   const auto format_version = reader.ReadFixed<uint8_t>();
   const auto stamp = reader.ReadFixed<protocol::MapStamp>();
-  stored.fence.witnesses = protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
+  stored.fence.contributors = protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
   if (!reader.IsAtEnd()) {
-    stored.fence.empty_nodes = protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
+    stored.fence.restarted_nodes =
+        protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
   }
   if (!reader.IsValid() || format_version != kHeadFormatVersion) {
     return absl::DataLossError(

@@ -11,29 +11,25 @@
 #include <string>
 #include <vector>
 
+#include "control/confirmation/map_confirmation.h"
 #include "control/metadata/metadata_store.h"
 #include "control/metadata/registration_request.h"
 #include "protocol/slot_map.h"
 
 namespace slotkv::control {
 
-using MapPointer = std::shared_ptr<const protocol::SlotMap>;
 // As many of the queued requests as one commit can include.
 using RegistrationBatch = std::vector<RegistrationRequest>;
 
-// A restored map skips this many versions, so that it reuses none that was lost.
-inline constexpr MapVersion kRestoreVersionGap = 1 << 20;
-
-// The store is fenced while it lists witnesses, which makes every Commit() fail.
+// The store is fenced while it lists contributors, which makes every Commit() fail. No safety rule
+// rests on these lists: a restored map needs a quorum like any other.
 struct Fence {
-  std::vector<NodeId> witnesses;  // The nodes whose maps have been merged into the store's.
-  // Those of them that are no evidence, because they may have lost their maps. See MapFile.
-  std::vector<NodeId> empty_nodes;
+  std::vector<NodeId> contributors;     // The nodes whose maps have been merged into the store's.
+  std::vector<NodeId> restarted_nodes;  // The contributors whose process has not registered yet.
 };
 
 struct StoredMap {
   std::optional<std::string> head;  // With `map`, absent if the cluster is not initialized.
-  uint64_t head_put_count = 0;
   MapPointer map;
   // The deltas from the reader's map to `map`. Empty if `map` came from the snapshot.
   std::vector<std::string> deltas;

@@ -3,15 +3,14 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "base/instrumentation.h"
+#include "control/confirmation/map_quorum.h"
 #include "control/metadata/map_merge.h"
-#include "control/placement/slot_rules.h"
 
 namespace slotkv::control {
 namespace {
 
+using protocol::NodeSet;
 using protocol::SlotMap;
 using namespace std::chrono_literals;
 
@@ -19,29 +18,18 @@ constexpr Duration kMinPollInterval = 1s;
 constexpr Duration kPollIntervalPerNode = 25ms;  // Bounds the whole cluster's polls per second.
 // One failed call must not cost the controller its role.
 constexpr Duration kControllerRetryInterval = 100ms;
-// Less time than it takes to lose etcd after a failover and to restore it from a backup.
-constexpr Duration kMaxReadDelay = 3s;
 constexpr Duration kTopologyInterval = 30s;
 constexpr Duration kMinConflictBackoff = 4ms;
 constexpr Duration kMaxConflictBackoff = 1s;
 constexpr int kMaxUpdateAttemptCount = 12;
-// Covers the resolution of 1 s, and the latency of two calls.
-constexpr Duration kMaxUptimeError = 2s;
 
-std::set<NodeId> ListMissingWitnesses(const StoredMap& stored) {
-  std::set<NodeId> nodes;
-  for (const protocol::SlotRange& range : stored.map->ranges) {
-    for (const Member voter : range.assignment.active.voters) nodes.insert(voter.node);
-    for (const Member voter : range.assignment.GetLatestConfiguration().voters) {
-      nodes.insert(voter.node);
+NodeSet GetActiveAndPendingVoters(const SlotMap& map) {
+  NodeSet nodes;
+  for (const auto& [first, last, assignment] : map.ranges) {
+    for (const auto* configuration : {&assignment.active, &assignment.GetLatestConfiguration()}) {
+      for (const Member voter : configuration->voters) nodes.set(voter.node);
     }
   }
-  // A voter may have formed later configurations with any node, and lost its record of them.
-  if (std::ranges::any_of(stored.fence.empty_nodes,
-                          [&](NodeId node) { return nodes.contains(node); })) {
-    for (const auto& [node, info] : stored.map->nodes) nodes.insert(node);
-  }
-  for (const NodeId witness : stored.fence.witnesses) nodes.erase(witness);
   return nodes;
 }
 
@@ -75,62 +63,6 @@ MetadataClient::MetadataClient(const AgentOptions& options, const AgentContext& 
 Duration MetadataClient::GetPollInterval() const {
   const size_t node_count = replica_.GetMap() ? replica_.GetMap()->nodes.size() : 0;
   return std::max(kMinPollInterval, static_cast<int64_t>(node_count) * kPollIntervalPerNode);
-}
-
-Duration MetadataClient::GetMaxReadGap() const { return GetPollInterval() * 3 / 2 + kMaxReadDelay; }
-
-void MetadataClient::RecordRead() {
-  const bool follows_gap = IsInReadGap();
-  last_read_time_ = loop_.GetTime();
-  if (!follows_gap) return;
-  first_read_time_ = last_read_time_;
-  is_fence_fresh_ = false;
-}
-
-void MetadataClient::SampleUptime(const StoredMap& stored) {
-  const Instant now = loop_.GetTime();
-  if (state_ != MetadataState::kAvailable ||
-      (uptime_sample_ && now < uptime_sample_->request_time + GetPollInterval() / 2) ||
-      std::exchange(is_sampling_uptime_, true)) {
-    return;
-  }
-  UptimeSample sample{.request_time = now,
-                      .version_offset = stored.map->version - stored.head_put_count,
-                      .first_read_time = first_read_time_,
-                      .outage_end_time = outage_end_time_};
-  metadata_store_.ReadUptime([this, sample](const absl::StatusOr<Duration>& uptime) mutable {
-    is_sampling_uptime_ = false;
-    if (!uptime.ok() || first_read_time_ != sample.first_read_time ||
-        outage_end_time_ != sample.outage_end_time) {
-      return;
-    }
-    sample.uptime = *uptime;
-    if (const auto& previous = uptime_sample_;
-        previous && previous->version_offset == sample.version_offset &&
-        std::chrono::abs(loop_.GetTime() - previous->request_time -
-                         (sample.uptime - previous->uptime)) <= kMaxUptimeError) {
-      if (first_read_time_ != previous->first_read_time) SLOTKV_PROBE("control.etcd_gap_bridged");
-      first_read_time_ = sample.first_read_time = previous->first_read_time;
-      outage_end_time_ = sample.outage_end_time = previous->outage_end_time;
-    }
-    uptime_sample_ = sample;
-  });
-}
-
-EtcdContinuity MetadataClient::GetContinuity() const {
-  const Instant now = loop_.GetTime();
-  const Instant first_read_time = IsInReadGap() ? now : first_read_time_;
-  return {.start_time = first_read_time - GetMaxReadGap(),
-          .first_read_time = first_read_time,
-          .last_read_time = last_read_time_,
-          .last_outage_time = state_ == MetadataState::kAvailable ? outage_end_time_ : now,
-          .first_read_version = IsInReadGap() ? replica_.GetMap()->version : first_read_version_,
-          .outage_version = GetOutageVersion()};
-}
-
-MapVersion MetadataClient::GetOutageVersion() const {
-  return state_ == MetadataState::kAvailable && !IsInReadGap() ? outage_version_
-                                                               : replica_.GetMap()->version;
 }
 
 void MetadataClient::SchedulePoll() {
@@ -173,8 +105,7 @@ Duration MetadataClient::GetOutageDuration() const {
 void MetadataClient::SetState(MetadataState state, const absl::Status& status) {
   if (state == state_) return;
   if (state_ == MetadataState::kAvailable) outage_start_time_ = loop_.GetTime();
-  if (replica_.GetMap()) outage_version_ = replica_.GetMap()->version;
-  outage_end_time_ = loop_.GetTime();
+  is_fence_fresh_ = false;
   state_ = state;
   if (status.ok()) {
     spdlog::info("node {}: etcd is available", node_);
@@ -220,11 +151,7 @@ void MetadataClient::RefreshMap(StatusCallback on_done) {
 }
 
 absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, StoredMap stored) {
-  const bool follows_gap = IsInReadGap();
-  const bool follows_outage =
-      follows_gap || outage_version_ == 0 || state_ != MetadataState::kAvailable;
-  RecordRead();
-  is_fence_fresh_ &= !stored.fence.witnesses.empty();
+  is_fence_fresh_ &= !stored.fence.contributors.empty();
   absl::Status status = stored.map
                             ? host_.CheckCluster(stored.map->cluster_id, known_map != nullptr)
                             : absl::OkStatus();
@@ -238,14 +165,12 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
         "slot_maps belongs to cluster ID {}, but cluster '{}' in etcd has cluster ID {}; correct "
         "the etcd settings, or empty the data directory to join that cluster",
         known_map->cluster_id, cluster_name_, stored.map->cluster_id));
-    is_fence_fresh_ = false;
     SetState(MetadataState::kForeign, status);
     if (!is_polling_ || !known_map->initial_nodes.empty()) on_fatal_error_(status);
   } else if (!status.ok()) {
     on_fatal_error_(status);
-  } else if (!stored.map || !stored.fence.witnesses.empty() ||
-             (known_map && known_map != stored.map &&
-              (stored.map->version == known_map->version || !CoversMap(*stored.map, *known_map)))) {
+  } else if (!stored.map || !stored.fence.contributors.empty() ||
+             (known_map && stored.deltas.empty() && !ExtendsMap(*stored.map, *known_map))) {
     status = absl::FailedPreconditionError(
         "etcd has lost data or was rolled back; run `slotkv cluster restore-metadata`");
     SetState(MetadataState::kStale, status);
@@ -254,13 +179,10 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
     if (!has_write_failed_ || HasWrongContents()) {
       SetState(MetadataState::kAvailable, status);
     }
-    SampleUptime(stored);
     registrations_ = std::move(stored.registrations);
     registrations_stamp_ = protocol::GetStamp(*stored.map);
     replica_.AdoptMap(std::move(stored.map), std::move(stored.deltas));
-    if (follows_outage) outage_version_ = replica_.GetMap()->version;
   }
-  if (follows_gap && replica_.GetMap()) first_read_version_ = replica_.GetMap()->version;
   return status;
 }
 
@@ -268,19 +190,18 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
 // harmless, since the write then has no effect.
 void MetadataClient::FenceStore(const MapPointer& known_map, StoredMap stored) {
   const SlotMap& own_map = known_map ? *known_map : *stored.map;
-  const bool is_covered = !stored.fence.witnesses.empty() && CoversMap(*stored.map, own_map);
-  const bool is_listed = std::ranges::count(stored.fence.witnesses, node_) > 0;
+  const bool is_covered = !stored.fence.contributors.empty() && CoversMap(*stored.map, own_map);
+  const bool is_listed = std::ranges::count(stored.fence.contributors, node_) > 0;
   if (is_fence_fresh_ && is_listed && is_covered) return;
   // The lists may come from a backup of an earlier fence. Running nodes add themselves again.
   is_fence_fresh_ &= !is_listed;
   Fence fence = is_fence_fresh_ ? stored.fence : Fence{};
-  fence.witnesses.push_back(node_);
-  if (!is_witness_) fence.empty_nodes.push_back(node_);
+  fence.contributors.push_back(node_);
+  if (!is_polling_) fence.restarted_nodes.push_back(node_);
   SLOTKV_PROBE("control.store_fenced");
   auto on_done = [this](const absl::Status& status) { is_fence_fresh_ |= status.ok(); };
   if (is_covered) return store_.ReplaceFence(stored, fence, on_done);
-  SlotMap merged = stored.map ? MergeMaps(own_map, *stored.map) : own_map;
-  merged.commit_id = loop_.GetRandom();
+  const SlotMap merged = stored.map ? MergeMaps(*stored.map, own_map, loop_.GetRandom()) : own_map;
   store_.Replace(std::move(stored.head), merged, fence, on_done);
 }
 
@@ -320,6 +241,7 @@ void MetadataClient::CommitRegistration(const RegistrationRequest& request,
 void MetadataClient::CommitMap(SlotMap next, const RegistrationRequest* own_request,
                                StatusCallback on_done) {
   next.commit_id = loop_.GetRandom();
+  replica_.GetConfirmation().LinkMap(next);
   const SlotMap& base = *replica_.GetMap();
   const std::string delta = protocol::EncodeMapDelta(base, next);
   const auto map = std::make_shared<const SlotMap>(std::move(next));
@@ -385,35 +307,38 @@ void MetadataClient::RestoreMetadata(bool is_forced,
           fmt::format("etcd holds another cluster; stop its nodes, and delete the keys under /{}/",
                       cluster_name_)));
     }
-    if (stored->fence.witnesses.empty()) {
-      if (state_ == MetadataState::kAvailable) return on_done(stored->fence.witnesses);
+    if (stored->fence.contributors.empty()) {
+      if (state_ == MetadataState::kAvailable) return on_done(stored->fence.contributors);
       return on_done(absl::UnavailableError("no node has stored its slot map in etcd yet"));
     }
-    RecordRead();
     if (!is_fence_fresh_) {
       return on_done(absl::UnavailableError("this node has not stored its slot map in etcd yet"));
     }
-    if (const std::set<NodeId> nodes = ListMissingWitnesses(*stored);
+    SlotMap map = CreateRestoredMap(*stored->map, loop_.GetRandom());
+    const NodeSet contributors = protocol::MakeNodeSet(stored->fence.contributors);
+    const bool has_quorum =
+        HasQuorum(map, contributors, protocol::MakeNodeSet(stored->fence.restarted_nodes));
+    NodeSet awaited_nodes = GetActiveAndPendingVoters(map);
+    if (!has_quorum) awaited_nodes |= GetQuorumNodes(map);
+    if (const std::vector<NodeId> nodes = protocol::ListNodes(awaited_nodes & ~contributors);
         !is_forced && !nodes.empty()) {
       return on_done(absl::UnavailableError(fmt::format(
           "nodes {} have not stored their slot maps in etcd; start them, or force the restore, "
           "which loses acknowledged writes if only they know the latest configuration of a slot",
           fmt::join(nodes, ", "))));
     }
-    SlotMap map = *stored->map;
-    map.version += kRestoreVersionGap;
-    map.catalog.ConfirmBatch(map.version);
-    AddPendingFollowersAsSources(map, stored->fence.witnesses);
-    map.commit_id = loop_.GetRandom();
-    store_.Replace(stored->head, map, {},
-                   [this, witnesses = stored->fence.witnesses,
-                    on_done = std::move(on_done)](absl::Status status) mutable {
-                     if (!status.ok()) return on_done(absl::UnavailableError(status.message()));
-                     SLOTKV_PROBE("control.metadata_restored");
-                     RefreshMap([witnesses, on_done = std::move(on_done)](auto) mutable {
-                       on_done(witnesses);
-                     });
-                   });
+    if (!has_quorum) {
+      OverrideQuorum(map, contributors);
+      map.catalog.ConfirmBatch(map.version);  // Only the missing nodes may know that it was.
+    }
+    store_.Replace(
+        stored->head, map, {},
+        [this, nodes = stored->fence.contributors,
+         on_done = std::move(on_done)](absl::Status status) mutable {
+          if (!status.ok()) return on_done(absl::UnavailableError(status.message()));
+          SLOTKV_PROBE("control.metadata_restored");
+          RefreshMap([nodes, on_done = std::move(on_done)](auto) mutable { on_done(nodes); });
+        });
   });
 }
 

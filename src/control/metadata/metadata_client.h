@@ -6,7 +6,6 @@
 #pragma once
 
 #include "control/agent.h"
-#include "control/metadata/etcd_continuity.h"
 #include "control/metadata/map_replica.h"
 #include "control/metadata/map_store.h"
 
@@ -39,18 +38,12 @@ class MetadataClient {
   // accepts writes and survives the loss of a machine.
   void SchedulePoll();
 
-  // See MapFile::IsWitness().
-  void SetWitness(bool is_witness) { is_witness_ = is_witness; }
-
   MetadataState GetState() const { return state_; }
   bool HasWrongContents() const {
     return state_ == MetadataState::kStale || state_ == MetadataState::kForeign;
   }
   // Returns for how long the state has not been kAvailable.
   Duration GetOutageDuration() const;
-  EtcdContinuity GetContinuity() const;
-  // Returns the map version at the end of the latest outage of etcd or gap in the reads.
-  MapVersion GetOutageVersion() const;
   // Returns DescribeQuorumRisk() for the latest member list and the addresses of the nodes, or
   // else DescribeEndpointRisk().
   const std::string& GetQuorumRisk() const { return quorum_risk_; }
@@ -71,9 +64,8 @@ class MetadataClient {
   // Refreshes the map, applies `change` and commits the result if it differs. Retries conflicts.
   void UpdateMap(MapChange change, StatusCallback on_done);
 
-  // Removes the fence. Unless `is_forced`, it fails if the node of any voter is not a witness,
-  // or any node at all if a voter's node may have lost its map.
-  // Passes the witnesses to `on_done`: none if etcd was not fenced.
+  // Removes the fence. Unless `is_forced`, it fails until the node of every voter, and a quorum,
+  // have contributed their maps. Passes the contributors to `on_done`: none without a fence.
   void RestoreMetadata(bool is_forced, Callback<void(absl::StatusOr<std::vector<NodeId>>)> on_done);
 
  private:
@@ -83,21 +75,7 @@ class MetadataClient {
     int attempt_count = 0;
   };
 
-  // One reading of etcd's uptime, and the state at the read of the map that preceded it.
-  struct UptimeSample {
-    Instant request_time;
-    Duration uptime{};
-    MapVersion version_offset = 0;  // From the head's put count. Commits do not change it.
-    Instant first_read_time;
-    Instant outage_end_time;
-  };
-
   Duration GetPollInterval() const;
-  Duration GetMaxReadGap() const;
-  bool IsInReadGap() const { return last_read_time_ < loop_.GetTime() - GetMaxReadGap(); }
-  void RecordRead();
-  // Disregards the gaps and outages since the previous sample if etcd has kept running.
-  void SampleUptime(const StoredMap& stored);
   void PollStore();
   void CheckTopology();
   void SetState(MetadataState state, const absl::Status& status);
@@ -125,16 +103,8 @@ class MetadataClient {
   MetadataState state_ = MetadataState::kAvailable;
   bool has_write_failed_ = false;  // Only a write can then make the state kAvailable again.
   Instant outage_start_time_;
-  Instant outage_end_time_ = Instant::min();
-  MapVersion outage_version_ = 0;
-  Instant last_read_time_ = Instant::min();
-  Instant first_read_time_;            // Of the reads since the last gap.
-  MapVersion first_read_version_ = 0;  // The replica's, after the read that ended the last gap.
-  std::optional<UptimeSample> uptime_sample_;
-  bool is_sampling_uptime_ = false;
-  bool is_witness_ = false;
-  bool is_polling_ = false;
-  // This process has reset the fence's lists, and has seen no other state of etcd and no gap since.
+  bool is_polling_ = false;  // It begins once the process has registered.
+  // This process has reset the fence's lists, and has seen no other state of etcd since.
   bool is_fence_fresh_ = false;
   RegistrationBatch registrations_;
   protocol::MapStamp registrations_stamp_;  // Of the map that etcd held beside `registrations_`.

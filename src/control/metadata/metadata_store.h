@@ -1,4 +1,4 @@
-// The subset of etcd that the cluster relies on: transactions, the member list and one lease. The
+// The subset of etcd that the cluster relies on: transactions and the member list. The
 // simulator implements it too.
 #pragma once
 
@@ -19,7 +19,6 @@ inline constexpr size_t kMaxTransactionKeyCount = 100;
 struct KeyValue {
   std::string key;
   std::string value;
-  uint64_t put_count = 0;  // In a result: since the key's creation.
 };
 
 struct KeyRange {
@@ -58,9 +57,6 @@ class MetadataStore {
                        Callback<void(absl::StatusOr<TransactionResult>)> on_done) = 0;
   // Calls `on_done` as Execute() does.
   virtual void ReadTopology(Callback<void(absl::StatusOr<EtcdTopology>)> on_done) = 0;
-  // Reads a clock in whole seconds that advances only while one leader of etcd runs, and goes back
-  // at an election. Calls `on_done` as Execute() does.
-  virtual void ReadUptime(Callback<void(absl::StatusOr<Duration>)> on_done) = 0;
 };
 
 }  // namespace slotkv::control

@@ -234,14 +234,6 @@ bool IsActivationRequested(const Configuration& pending, std::span<const SlotRep
   });
 }
 
-template <typename Predicate>
-void AddPendingFollowers(SlotAssignment& assignment, Predicate is_available) {
-  if (!assignment.pending || assignment.IsRecoveryForced()) return;
-  for (const Member follower : std::span(assignment.pending->voters).subspan(1)) {
-    if (is_available(follower.node)) AddRecoverySource(assignment, follower.node);
-  }
-}
-
 }  // namespace
 
 std::optional<SlotAssignment> ReconcileSlot(const SlotMap& map, const SlotAssignment& assignment,
@@ -340,22 +332,6 @@ void AddRecoverySource(SlotAssignment& assignment, NodeId node) {
   if (ContainsNode(sources, node)) return;
   if (sources.size() == protocol::kMaxRecoverySourceCount) sources.erase(sources.begin());
   sources.push_back(node);
-}
-
-void AddPendingFollowersAsSources(SlotMap& map, std::span<const NodeId> witnesses) {
-  for (protocol::SlotRange& range : map.ranges) {
-    AddPendingFollowers(range.assignment,
-                        [&](NodeId node) { return std::ranges::count(witnesses, node) > 0; });
-  }
-}
-
-void AddFollowersOfFailedLeadersAsSources(SlotMap& map, Epoch max_epoch) {
-  for (auto& [first, last, assignment] : map.ranges) {
-    if (assignment.pending && assignment.pending->epoch <= max_epoch &&
-        !map.IsResponsive(assignment.pending->GetLeader())) {
-      AddPendingFollowers(assignment, [&](NodeId node) { return map.IsUp(node); });
-    }
-  }
 }
 
 }  // namespace slotkv::control

@@ -57,13 +57,4 @@ std::optional<protocol::SlotAssignment> ForceRecovery(const protocol::SlotMap& m
 // Unless `node` is a recovery source, adds it, if necessary in place of the oldest one.
 void AddRecoverySource(protocol::SlotAssignment& assignment, NodeId node);
 
-// Prepares a map that was merged from those of `witnesses`. A pending configuration in it may have
-// been activated, with only etcd and its leader's disk, both lost, to record that. Each of its
-// commits is then on one of its followers, so their logs are included in the slot's next seals.
-void AddPendingFollowersAsSources(protocol::SlotMap& map, std::span<const NodeId> witnesses);
-
-// Does the same for each pending configuration up to `max_epoch` whose leader has failed, with the
-// followers that are up. No node notices a rollback of etcd to just before an activation.
-void AddFollowersOfFailedLeadersAsSources(protocol::SlotMap& map, Epoch max_epoch);
-
 }  // namespace slotkv::control

@@ -37,7 +37,7 @@ enum class MigrationStage : uint8_t { kDone, kDeletingKeys, kCopying, kMaxValue 
 
 // A change takes two maps. The first *proposes* a batch. Once that map has taken effect, the second
 // *confirms* the batch, and only then do the nodes execute it. A merge of forked maps keeps every
-// proposal whose confirmation has taken effect, and a restore confirms it again.
+// proposal whose confirmation has taken effect, and a forced restore confirms it again.
 struct CatalogHead {
   static auto GetFields(auto& self) {
     return std::tie(self.map_version, self.batch, self.is_confirmed, self.base_last_table_id,

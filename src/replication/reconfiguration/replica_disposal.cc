@@ -32,7 +32,7 @@ bool HasDownNode(const protocol::SlotMap& map, const protocol::Configuration& co
 }
 
 // Returns whether `replica` may hold commits that the active voters lack. Outside a forced
-// recovery, those are of a later configuration, whose activation etcd has lost.
+// recovery, those are of a later configuration, which a merge of forked maps has replaced.
 bool MayHoldUnrecoveredCommits(const protocol::SlotAssignment& assignment, const Replica& replica) {
   return !assignment.recovery_sources.empty() &&
          (assignment.IsRecoveryForced() ||

@@ -49,9 +49,13 @@ slotkv_add_directed_bug_test(joint_commit_on_one_follower etcd_outage_during_mov
 slotkv_add_directed_bug_test(joint_quorum_of_any_voter etcd_outage_during_move .)
 slotkv_add_directed_bug_test(keep_impaired_voter full_file_system "must stay available")
 slotkv_add_directed_bug_test(scan_hides_expired_key wall_clock_jump "conditions and expiry")
+foreach(bug replace_unconfirmed_quorum_set skip_map_quorum skip_replaced_quorum_set
+            store_forked_map trust_restarted_map_holder)
+  slotkv_add_directed_bug_test(${bug} etcd_fork .)
+endforeach()
 
 # Random runs never select these faults.
-foreach(fault none etcd_outage_during_move forced_recovery power_loss_with_empty_disk)
+foreach(fault none etcd_fork etcd_outage_during_move forced_recovery power_loss_with_empty_disk)
   add_test(NAME ClusterSimulation.PassesSeedsWithFault/${fault}
            COMMAND slotkv-simulate --seed-count 250 --fault ${fault} --workers 1)
 endforeach()

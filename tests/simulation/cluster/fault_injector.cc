@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/instrumentation.h"
+#include "tests/simulation/cluster/etcd_fork.h"
 
 namespace slotkv::simulation {
 
@@ -40,6 +41,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
       {"slow_etcd", kTolerable, &Self::DelayEtcd},
       {"full_etcd", kTolerable, &Self::FillEtcd},
       {"etcd_data_loss", kSevere, &Self::LoseEtcdData},
+      {"etcd_fork", kSevere, &Self::ForkEtcd},
       {"stalled_disk", kTolerable, &Self::StallDisk},
       {"slow_disk", kTolerable, &Self::SlowDisk},
       {"full_file_system", kTolerable, &Self::FillFileSystem},
@@ -77,10 +79,11 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::string_
   const double probability = DrawOneOf(random_, {0.1, 0.25, 0.6});
   while (enabled_types_.empty()) {
     for (const FaultType& type : GetFaultTypes()) {
-      // Only --fault selects these. After the first two, a further fault could destroy the last
+      // Only --fault selects these. After the first three, a further fault could destroy the last
       // copy of a write.
       if (type.inject == &FaultInjector::LoseAllPowerAndOneDisk ||
           type.inject == &FaultInjector::ForceRecoveryAfterPowerLoss ||
+          type.inject == &FaultInjector::ForkEtcd ||
           type.inject == &FaultInjector::JumpAllWallClocks ||
           type.inject == &FaultInjector::FreezeMachinesAndCrash ||
           type.inject == &FaultInjector::StopEtcdDuringMove) {
@@ -493,6 +496,12 @@ void FaultInjector::LoseEtcdData(const Fault& fault) {
         cluster_.etcd.SetContents(backup);
         cluster_.admin.StartRestoringMetadata();
       });
+}
+
+void FaultInjector::ForkEtcd(const Fault& /*fault*/) {
+  if (!cluster_.admin.PollAllStatuses(AdminClient::Condition::kSettled, fork_end_time_)) return;
+  fork_end_time_ = StartEtcdFork(context_, cluster_);
+  end_time_ = std::max(end_time_, fork_end_time_);
 }
 
 void FaultInjector::StallDisk(const Fault& fault) { fault.machine.GetDisk().Stall(fault.duration); }

@@ -96,6 +96,7 @@ class FaultInjector {
   void DelayEtcd(const Fault& fault);
   void FillEtcd(const Fault& fault);
   void LoseEtcdData(const Fault& fault);
+  void ForkEtcd(const Fault& fault);
   void StallDisk(const Fault& fault);
   void SlowDisk(const Fault& fault);
   void FillFileSystem(const Fault& fault);
@@ -123,6 +124,7 @@ class FaultInjector {
   bool has_drained_node_ = false;
   std::optional<NodeId> wrong_clock_node_;  // The first whose wall clock has jumped.
   Instant move_end_time_;                   // Of the last StopEtcdDuringMove().
+  Instant fork_end_time_;                   // Of the last ForkEtcd().
   Instant end_time_;                        // Of the last fault.
 
   std::optional<NodeId> bad_disk_node_;

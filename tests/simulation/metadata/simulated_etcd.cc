@@ -13,7 +13,6 @@ using control::Transaction;
 using control::TransactionResult;
 using ResultCallback = Callback<void(absl::StatusOr<TransactionResult>)>;
 using TopologyCallback = Callback<void(absl::StatusOr<control::EtcdTopology>)>;
-using UptimeCallback = Callback<void(absl::StatusOr<Duration>)>;
 
 constexpr size_t kMaxRequestBytes = 1536 * kKiB;
 
@@ -47,13 +46,6 @@ class SimulatedEtcd::Client final : public control::MetadataStore {
   void ReadTopology(TopologyCallback on_done) override {
     loop_.Post(loop_.GetIndex(), [this, on_done = std::move(on_done)]() mutable {
       if (etcd_.IsReachable(machine_)) return on_done(etcd_.topology_);
-      on_done(absl::UnavailableError("etcd is unreachable"));
-    });
-  }
-
-  void ReadUptime(UptimeCallback on_done) override {
-    loop_.Post(loop_.GetIndex(), [this, on_done = std::move(on_done)]() mutable {
-      if (etcd_.IsReachable(machine_)) return on_done(etcd_.GetUptime());
       on_done(absl::UnavailableError("etcd is unreachable"));
     });
   }
@@ -128,7 +120,6 @@ class SimulatedEtcd::DirectClient final : public control::MetadataStore {
     on_done(etcd_.Execute(transaction));
   }
   void ReadTopology(TopologyCallback on_done) override { on_done(etcd_.topology_); }
-  void ReadUptime(UptimeCallback on_done) override { on_done(etcd_.GetUptime()); }
 
  private:
   SimulatedEtcd& etcd_;
@@ -148,13 +139,6 @@ void SimulatedEtcd::SetMemberHosts(const std::vector<std::string>& hosts) {
 
 std::unique_ptr<control::MetadataStore> SimulatedEtcd::CreateClient(Process& process) {
   return std::make_unique<Client>(*this, process);
-}
-
-void SimulatedEtcd::Put(const control::KeyValue& put) {
-  const auto [entry, is_new] = contents_.try_emplace(put.key);
-  const uint64_t put_count = is_new ? 1 : GetPutCount(put.key, entry->second) + 1;
-  GetPutCount(put.key, put.value) = put_count;
-  entry->second = put.value;
 }
 
 absl::StatusOr<TransactionResult> SimulatedEtcd::Execute(const Transaction& transaction) {
@@ -178,15 +162,19 @@ absl::StatusOr<TransactionResult> SimulatedEtcd::Execute(const Transaction& tran
     for (const auto& [begin, end] : transaction.deletes) {
       contents_.erase(contents_.lower_bound(begin), contents_.lower_bound(end));
     }
-    for (const auto& put : transaction.puts) Put(put);
+    for (const auto& put : transaction.puts) contents_[put.key] = put.value;
     if (!transaction.puts.empty()) ++write_count_;
   } else {
-    for (const auto& put : transaction.fallback_puts) Put(put);
+    for (const auto& put : transaction.fallback_puts) contents_[put.key] = put.value;
   }
+  const std::optional<Contents> stale_contents =
+      transaction.puts.empty() && transaction.fallback_puts.empty()
+          ? std::exchange(stale_contents_, {})
+          : std::nullopt;
+  const Contents& contents = stale_contents ? *stale_contents : contents_;
   for (const auto& [begin, end] : transaction.reads) {
-    for (auto entry = contents_.lower_bound(begin); entry != contents_.lower_bound(end); ++entry) {
-      result.values.push_back(
-          {entry->first, entry->second, GetPutCount(entry->first, entry->second)});
+    for (auto entry = contents.lower_bound(begin); entry != contents.lower_bound(end); ++entry) {
+      result.values.push_back({entry->first, entry->second});
     }
   }
   return result;

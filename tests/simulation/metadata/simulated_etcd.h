@@ -47,13 +47,11 @@ class SimulatedEtcd {
   void HealAll() { partitioned_machines_.clear(); }
 
   // A copy of the contents is a backup. Setting it again is a rollback; setting {} loses all data.
+  // No call fails meanwhile, as if the members were reverted together with their memory.
   const Contents& GetContents() const { return contents_; }
-  void SetContents(Contents contents) {
-    contents_ = std::move(contents);
-    Restart();
-  }
-  // Resets the uptime, as an election does too.
-  void Restart() { start_time_ = world_.GetTime(); }
+  void SetContents(Contents contents) { contents_ = std::move(contents); }
+  // Makes the next transaction without a write a stale read.
+  void AnswerNextReadFrom(Contents contents) { stale_contents_ = std::move(contents); }
 
   uint64_t GetWriteCount() const { return write_count_; }  // Committed transactions with a put.
   uint64_t GetTransactionCount() const { return transaction_count_; }
@@ -68,22 +66,13 @@ class SimulatedEtcd {
   bool IsReachable(const Machine& machine) const {
     return conditions_.is_available && !partitioned_machines_.contains(&machine);
   }
-  Duration GetUptime() const {
-    return std::chrono::floor<std::chrono::seconds>(world_.GetTime() - start_time_);
-  }
-  uint64_t& GetPutCount(const std::string& key, const std::string& value) {
-    return put_counts_[{key, std::hash<std::string>()(value)}];
-  }
-  void Put(const control::KeyValue& put);
   absl::StatusOr<control::TransactionResult> Execute(const control::Transaction& transaction);
 
   World& world_;
   EtcdConditions conditions_;
   std::set<const Machine*> partitioned_machines_;
   Contents contents_;
-  // Of each key, by the values that it has had. A rollback thereby restores the count too.
-  std::map<std::pair<std::string, size_t>, uint64_t> put_counts_;
-  Instant start_time_ = world_.GetTime();
+  std::optional<Contents> stale_contents_;
   std::unique_ptr<control::MetadataStore> direct_client_;
   control::EtcdTopology topology_;
   uint64_t write_count_ = 0;

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "control/admin/cluster_status.h"
+#include "control/confirmation/map_quorum.h"
 #include "control/metadata/bootstrap.h"
-#include "control/metadata/map_merge.h"
 #include "protocol/slot_map_codec.h"
 
 namespace slotkv::control {
@@ -16,13 +16,14 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// Returns whether a region of the map file has the stamp of `map`.
+// Returns whether a region of the map file has `map` or a later version.
 bool IsMapStored(simulation::Disk& disk, const SlotMap& map) {
   constexpr size_t kStampOffset = sizeof(uint32_t) + 1 + sizeof(protocol::MapStamp);
   std::string sector(disk.GetSectorBytes(), 0);
   return std::ranges::any_of(std::array{size_t{0}, 2 * kMiB}, [&](size_t offset) {
     disk.GetFiles().at("slot_maps")->Read(offset, sector);
-    return LoadFixed<protocol::MapStamp>(&sector[kStampOffset]) == protocol::GetStamp(map);
+    const auto stamp = LoadFixed<protocol::MapStamp>(&sector[kStampOffset]);
+    return stamp == protocol::GetStamp(map) || stamp.version > map.version;
   });
 }
 
@@ -56,9 +57,11 @@ void AgentProcess::OnRegistered(const std::string& cluster_id, Incarnation incar
 
 void AgentProcess::PublishMap(MapPointer published_map) {
   EXPECT_TRUE(published_map->IsCurrent(self));
-  EXPECT_TRUE(!map || (published_map->version > map->version && CoversMap(*published_map, *map)));
+  EXPECT_TRUE(!map ||
+              (published_map->version > map->version && CoversEpochs(*published_map, *map)));
   EXPECT_TRUE(IsMapStored(process->GetMachine().GetDisk(), *published_map));
   map = std::move(published_map);
+  on_publication(map);
   apply_timer_->Start(1ms);
 }
 
@@ -108,6 +111,33 @@ void AgentCluster::StartNode(NodeId node) {
   }
   KillNode(node);
   processes_[node] = std::make_unique<AgentProcess>(*machines_[node], etcd, node, repair_delay);
+  processes_[node]->on_publication = [this](const MapPointer& map) { CheckPublishedMap(map); };
+}
+
+void AgentCluster::CheckPublishedMap(const MapPointer& map) {
+  const auto [entry, is_new] = published_maps_.emplace(map->version, map);
+  if (allows_forks) return;
+  EXPECT_EQ(entry->second->commit_id, map->commit_id) << "version " << map->version;
+  if (is_new && entry != published_maps_.begin()) {
+    EXPECT_TRUE(CoversEpochs(*map, *std::prev(entry)->second)) << "version " << map->version;
+  }
+  if (is_new && std::next(entry) != published_maps_.end()) {
+    EXPECT_TRUE(CoversEpochs(*std::next(entry)->second, *map)) << "version " << map->version;
+  }
+}
+
+bool AgentCluster::IsPublishedWithFinalQuorumSet(const SlotMap& map) const {
+  const auto entry = published_maps_.find(map.version);
+  return entry != published_maps_.end() && entry->second->commit_id == map.commit_id &&
+         HasFinalQuorumSet(map);
+}
+
+const SlotMap& AgentCluster::GetPublishedMap() const {
+  const auto process = std::ranges::max_element(processes_, {}, [](const auto& process) {
+    return process && process->map ? process->map->version : 0;
+  });
+  SLOTKV_CHECK(*process && (*process)->map);
+  return *(*process)->map;
 }
 
 const SlotMap& AgentCluster::ReadMap() {
@@ -138,10 +168,12 @@ bool AgentCluster::WaitForMap(absl::FunctionRef<bool(const SlotMap&)> predicate,
 bool AgentCluster::WaitUntilSettled(Duration timeout) {
   return WaitForMap(
       [&](const SlotMap& map) {
-        return std::ranges::all_of(processes_,
+        return IsPublishedWithFinalQuorumSet(map) &&
+               std::ranges::all_of(processes_,
                                    [&](const auto& process) {
-                                     return !process || (map.IsLive(process->self) &&
-                                                         process->map->version == map.version);
+                                     return !process ||
+                                            (map.IsLive(process->self) && process->map &&
+                                             process->map->version == map.version);
                                    }) &&
                DescribeCluster(map, [&](NodeId node) { return !IsRunning(node); })["settled"];
       },
@@ -149,11 +181,16 @@ bool AgentCluster::WaitUntilSettled(Duration timeout) {
 }
 
 bool AgentCluster::WaitForFailover(NodeId node, Duration timeout) {
+  MapVersion previous_version = 0;
   return WaitForMap(
       [&](const SlotMap& map) {
-        return !map.IsUp(node) && std::ranges::none_of(map.ranges, [&](const auto& range) {
-          return range.assignment.pending || range.assignment.active.HasNode(node);
-        });
+        // A node that the controller still hears can stay in the quorum set.
+        const bool is_stable = std::exchange(previous_version, map.version) == map.version;
+        if (GetQuorumNodes(map)[node] && !(is_stable && IsRunning(node))) return false;
+        return IsPublishedWithFinalQuorumSet(map) && !map.IsUp(node) &&
+               std::ranges::none_of(map.ranges, [&](const auto& range) {
+                 return range.assignment.pending || range.assignment.active.HasNode(node);
+               });
       },
       timeout);
 }

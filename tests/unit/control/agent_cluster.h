@@ -39,6 +39,7 @@ class AgentProcess final : public AgentHost {
   protocol::HealthReport health;
   bool applies_maps = true;
   std::function<bool(Member)> can_replicate_to = [](Member) { return true; };
+  std::function<void(const MapPointer&)> on_publication = [](const MapPointer&) {};
 
  private:
   std::unique_ptr<io::Timer> apply_timer_;
@@ -61,6 +62,8 @@ class AgentCluster {
 
   // Returns the map in etcd.
   const protocol::SlotMap& ReadMap();
+  // Returns the newest map that a running process has published. Requires: there is one.
+  const protocol::SlotMap& GetPublishedMap() const;
   absl::StatusOr<nlohmann::json> ExecuteAdmin(NodeId node, const nlohmann::json& request);
 
   // Polls `predicate` on the map in etcd.
@@ -68,7 +71,8 @@ class AgentCluster {
                                 Duration timeout);
   // Waits until each running process is live, and every slot has its target's voters and leader.
   [[nodiscard]] bool WaitUntilSettled(Duration timeout = std::chrono::seconds(20));
-  // Waits until `node` is not up, is no voter, and no configuration is pending.
+  // Waits until `node` is not up, is no voter, and no configuration is pending, in a map that is
+  // published and has its final quorum set.
   [[nodiscard]] bool WaitForFailover(NodeId node, Duration timeout);
   std::vector<NodeId> ListDownNodes();
 
@@ -76,7 +80,14 @@ class AgentCluster {
   simulation::SimulatedEtcd etcd{world};
   Duration repair_delay = std::chrono::minutes(5);  // Of the processes that start later.
 
+  // Unless an operator has forced the cluster, no two published maps may be on different branches.
+  bool allows_forks = false;
+
  private:
+  void CheckPublishedMap(const MapPointer& map);
+  bool IsPublishedWithFinalQuorumSet(const protocol::SlotMap& map) const;
+
+  std::map<MapVersion, MapPointer> published_maps_;
   MapStore map_store_{etcd.GetDirectClient(), "slotkv"};
   MapPointer stored_map_;
   std::vector<simulation::Machine*> machines_;

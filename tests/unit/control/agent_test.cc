@@ -204,7 +204,7 @@ TEST_F(AgentTest, DataDirectoryOfAnotherClusterIsFatal) {
 TEST_F(AgentTest, NodeThatCannotStoreAMapDoesNotPublishIt) {
   const MapVersion version = cluster_.GetProcess(0).map->version;
   cluster_.GetMachine(0).GetDisk().GetConditions().write_error_probability = 1;
-  cluster_.StartNode(1);
+  cluster_.StartNode(3);
   EXPECT_TRUE(cluster_.WaitForFailover(0, 3s));
   EXPECT_EQ(cluster_.GetProcess(0).map->version, version);
   cluster_.GetMachine(0).GetDisk().GetConditions().write_error_probability = 0;

@@ -14,6 +14,8 @@ SlotMap ChangeRandomly(const SlotMap& base, simulation::Random& random) {
   SlotMap next = base;
   ++next.version;
   next.commit_id = random.DrawBits();
+  next.lineage.ancestors.push_back(GetStamp(base));
+  next.lineage.quorum_sets = {{~protocol::NodeSet(next.commit_id), next.version}, {}};
   next.nodes.erase(random.DrawBelow(8));
   AddNode(next, random.DrawBelow(8), 1 + random.DrawBelow(3));
   next.ranges.clear();
@@ -90,8 +92,12 @@ TEST(SlotMapCodecTest, LargestMapFitsOneEtcdRequest) {
 
 TEST(MessageCodecTest, DecodesWhatItEncodesAndRejectsTruncation) {
   const Message messages[] = {
-      Heartbeat{Instant(Duration(-5)), 9, 4, Instant(Duration(7)), HeartbeatKind::kReply, true},
+      Heartbeat{Instant(Duration(-5)), 8, 9, 4, Instant(Duration(7)), HeartbeatKind::kReply, true},
       MapRequest{{12, 34}},
+      MapAck{{4095, 7}, {12, 34}, {11, 56}, true},
+      ConfirmationNotice{{12, 34}},
+      VersionRequest{5},
+      VersionReply{5, 12},
       MapUpdate{12, {"first", "", "third"}},
       FailureReport{{1, 2}, {{3, 4}, {4095, 6}}, true, false},
       SlotReportBatch{{{SlotReport::Type::kDamaged, 16383, 8, {2, 300}}}, true},

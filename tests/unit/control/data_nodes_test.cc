@@ -102,7 +102,7 @@ TEST_F(LostMetadataTest, EmptyNodeDoesNotConfirmTheMapOfABackup) {
   HealNetwork(cluster_, 0);
   for (int start_count = 0; start_count < 2; ++start_count) {  // Its second start has a map.
     world_.RunFor(10s);
-    ASSERT_TRUE(cluster_.ReadMap().ranges == old_map.ranges);
+    ASSERT_TRUE(cluster_.GetPublishedMap().ranges == old_map.ranges);
     cluster_.StartNode(1);
   }
   EXPECT_THAT(cluster_.ExecuteAdmin(0, {{"command", "status"}})->at("problems").dump(),
@@ -115,31 +115,34 @@ TEST_F(LostMetadataTest, EmptyNodeDoesNotConfirmTheMapOfABackup) {
   EXPECT_TRUE(cluster_.WaitUntilSettled());
 }
 
-TEST_F(LostMetadataTest, LastVoterThatKeptReadingEtcdRecoversWithAnEmptyNode) {
+TEST_F(LostMetadataTest, LastVoterRecoversWithAnEmptyNode) {
   StopNodeAndFailOver(2);
   cluster_.KillNode(1);
   world_.RunFor(30s);
   RestartWithEmptyDisk(1);
   EXPECT_TRUE(cluster_.WaitForMap(
-      [&](const SlotMap& map) {
-        return map.GetAssignment(0).active.HasVoter(cluster_.GetProcess(1).self);
+      [&](auto&) {
+        return cluster_.GetPublishedMap().GetAssignment(0).active.HasVoter(
+            cluster_.GetProcess(1).self);
       },
       5s));
 }
 
-TEST_F(LostMetadataTest, EmptyVoterMakesTheRestoreAwaitEveryNode) {
+TEST_F(LostMetadataTest, EmptyVoterMakesTheRestoreAwaitItsPossiblePartners) {
+  cluster_.StartNode(3);
   StopNodeAndFailOver(2);
-  for (const NodeId node : {0, 1, 2}) cluster_.KillNode(node);
+  for (const NodeId node : {0, 1, 2, 3}) cluster_.KillNode(node);
   cluster_.etcd.SetContents({});
   cluster_.StartNode(1);
   RestartWithEmptyDisk(0);
-  EXPECT_THAT(RestoreMetadata(1).ToString(), HasSubstr("nodes 2 have not stored"));
-  cluster_.StartNode(2);
+  EXPECT_THAT(RestoreMetadata(1).ToString(), HasSubstr("nodes 3 have not stored"));
+  cluster_.StartNode(3);
   EXPECT_EQ(RestoreMetadata(1), absl::OkStatus());
+  cluster_.StartNode(2);
   EXPECT_TRUE(cluster_.WaitUntilSettled());
 }
 
-TEST_F(LostMetadataTest, WitnessesInABackupOfAnEarlierFenceDoNotCount) {
+TEST_F(LostMetadataTest, ContributorsInABackupOfAnEarlierFenceDoNotCount) {
   cluster_.etcd.SetContents({});
   world_.RunFor(5s);
   const auto backup = cluster_.etcd.GetContents();
@@ -153,31 +156,22 @@ TEST_F(LostMetadataTest, WitnessesInABackupOfAnEarlierFenceDoNotCount) {
   EXPECT_THAT(RestoreMetadata(0).ToString(), HasSubstr("nodes 1, 2 have not stored"));
 }
 
-TEST_F(LostMetadataTest, SealAfterAnEtcdOutageCoversTheFollowersOfAFailedPendingLeader) {
-  cluster_.StartNode(3);
-  ASSERT_TRUE(cluster_.WaitUntilSettled());
-  const protocol::NodeList target = cluster_.ReadMap().GetAssignment(0).target;
-  for (NodeId node = 0; node < 4; ++node) {
-    cluster_.GetProcess(node).can_replicate_to = [](Member voter) { return voter.node != 3; };
-  }
-  ASSERT_TRUE(cluster_
-                  .ExecuteAdmin(0, {{"command", "move-slots"},
-                                    {"first", 0},
-                                    {"last", 0},
-                                    {"to", 3},
-                                    {"from", target.back()}})
-                  .ok());
-  ASSERT_TRUE(cluster_.WaitForMap(
-      [](const SlotMap& map) { return map.GetAssignment(0).pending.has_value(); }, 5s));
-  cluster_.etcd.GetConditions().is_available = false;
-  cluster_.KillNode(target.front());
-  world_.RunFor(3s);
-  cluster_.etcd.GetConditions().is_available = true;
-  EXPECT_TRUE(cluster_.WaitForMap(
-      [](const SlotMap& map) {
-        return protocol::ContainsNode(map.GetAssignment(0).recovery_sources, 3);
-      },
-      5s));
+TEST_F(LostMetadataTest, ActivationSurvivesTheLossOfEtcdAndOfItsFirstPublisher) {
+  cluster_.KillNode(2);
+  MapPointer activated_map;
+  NodeId publisher = kNoNode;
+  const auto has_published_activation = [&](NodeId node) {
+    std::tie(publisher, activated_map) = std::tie(node, cluster_.GetProcess(node).map);
+    return !activated_map->GetAssignment(0).active.HasNode(2);
+  };
+  ASSERT_TRUE(world_.RunUntil(
+      [&] { return has_published_activation(0) || has_published_activation(1); }, 3s));
+  for (const NodeId node : {0, 1}) cluster_.GetMachine(node).LosePower();
+  cluster_.etcd.SetContents({});
+  for (const NodeId node : {0, 1, 2}) cluster_.StartNode(node);
+  RestartWithEmptyDisk(publisher);
+  world_.RunFor(4s);
+  EXPECT_TRUE(CoversEpochs(cluster_.ReadMap(), *activated_map));
 }
 
 TEST_F(LostMetadataTest, MistakenInitializationStopsNoNodeAndIsUndoneByDeletingIt) {
@@ -189,7 +183,7 @@ TEST_F(LostMetadataTest, MistakenInitializationStopsNoNodeAndIsUndoneByDeletingI
                     [](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
   RestartWithEmptyDisk(2);
   EXPECT_THAT(RestoreMetadata(0).ToString(), HasSubstr("etcd holds another cluster"));
-  ASSERT_EQ(cluster_.GetProcess(2).map->cluster_id, "second");
+  ASSERT_EQ(cluster_.GetProcess(2).agent->GetStatus().at("cluster_id"), "second");
   for (const NodeId node : {0, 1}) {
     EXPECT_EQ(cluster_.GetProcess(node).fatal_error, absl::OkStatus());
     cluster_.etcd.Partition(cluster_.GetMachine(node));
@@ -219,17 +213,18 @@ bool ReconfiguresOnBackup(AgentCluster& cluster, const protocol::NodeList& stale
   cluster.etcd.SetContents(backup);
   for (const NodeId node : stale_nodes) HealNetwork(cluster, node);
   cluster.world.RunFor(20s);
-  return cluster.ReadMap().ranges != old_map.ranges;
+  return cluster.GetPublishedMap().ranges != old_map.ranges;
 }
 
-TEST(StaleNodesTest, StaleMajorityDoesNotReconfigureOnABackup) {
+TEST(StaleNodesTest, MajorityHasMissedNoPublishedMap) {
   AgentCluster cluster(5);
-  EXPECT_FALSE(ReconfiguresOnBackup(cluster, {0, 1, 2}));
+  EXPECT_TRUE(ReconfiguresOnBackup(cluster, {0, 1, 2}));
 }
 
 TEST(StaleNodesTest, TwoOfFiveDoNotReconfigureOnABackup) {
   AgentCluster cluster(5);
   EXPECT_FALSE(ReconfiguresOnBackup(cluster, {0, 1}));
+  cluster.allows_forks = true;
   ASSERT_EQ(cluster
                 .ExecuteAdmin(0, {{"command", "force-recover"},
                                   {"confirm", true},

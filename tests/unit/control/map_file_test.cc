@@ -51,13 +51,11 @@ TEST_F(MapFileTest, TornWriteLeavesThePreviousMap) {
   }
 }
 
-TEST_F(MapFileTest, UnreadableRegionsAreIgnoredAndEndTheWitnessRole) {
+TEST_F(MapFileTest, UnreadableRegionsAreIgnored) {
   EXPECT_EQ(RestartAndLoad(), 0);
-  file_->MarkAsWitness();
   StartSave(100);
   world_.RunFor(1s);
   EXPECT_EQ(RestartAndLoad(), 100);
-  EXPECT_TRUE(file_->IsWitness());
 
   machine_.GetDisk().GetConditions().read_error_probability = 1;
   EXPECT_EQ(RestartAndLoad(), 0);
@@ -65,7 +63,6 @@ TEST_F(MapFileTest, UnreadableRegionsAreIgnoredAndEndTheWitnessRole) {
   StartSave(101);
   world_.RunFor(1s);
   EXPECT_EQ(RestartAndLoad(), 101);
-  EXPECT_FALSE(file_->IsWitness());
 }
 
 TEST_F(MapFileTest, SavesOnAFullFileSystem) {

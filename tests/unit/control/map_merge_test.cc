@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "control/placement/slot_rules.h"
+#include "control/confirmation/map_confirmation.h"
 #include "protocol/slot_map_codec.h"
 #include "tests/unit/control/test_maps.h"
 
@@ -11,81 +11,111 @@ namespace {
 
 using protocol::SlotMap;
 
-TEST(MapMergeTest, ForkWithAHigherVersionDoesNotUndoAnActivation) {
-  SlotMap fork = CreateActiveMap(3);
-  SlotMap original = fork;
-  original.version = 102;
-  original.ranges[0].assignment.active = CreateConfiguration(101, {0, 1});
-  fork.version = 105;
-  fork.nodes[2].incarnation = 105;
-  EXPECT_FALSE(CoversMap(fork, original));
-  EXPECT_FALSE(CoversMap(original, fork));
+// Returns a child of `parent` after `change`.
+SlotMap CommitMap(const SlotMap& parent, bool is_parent_confirmed, const auto& change) {
+  static uint64_t commit_count = 0;
+  MapConfirmation confirmation;
+  confirmation.AddMap(std::make_shared<SlotMap>(parent), /*is_descendant=*/false);
+  if (is_parent_confirmed) confirmation.RecordConfirmation(GetStamp(parent));
+  SlotMap next = parent;
+  ++next.version;
+  next.commit_id = ++commit_count;
+  change(next);
+  confirmation.LinkMap(next);
+  return next;
+}
 
-  const SlotMap merged = MergeMaps(original, fork);
-  EXPECT_TRUE(CoversMap(merged, original) && CoversMap(merged, fork));
+SlotMap ProposeVoters(const SlotMap& parent, const protocol::NodeList& voters) {
+  return CommitMap(parent, true, [&](SlotMap& map) {
+    map.ranges[0].assignment.pending = CreateConfiguration(map.version, voters);
+  });
+}
+
+SlotMap ActivateVoters(const SlotMap& parent) {
+  return CommitMap(parent, true, [](SlotMap& map) {
+    protocol::SlotAssignment& assignment = map.ranges[0].assignment;
+    assignment.active = std::exchange(assignment.pending, {}).value();
+  });
+}
+
+SlotMap RegisterNode(SlotMap map, NodeId node, int start_count = 1) {
+  for (; start_count > 0; --start_count) {
+    map = CommitMap(map, false, [&](SlotMap& next) {
+      next.nodes[node] = {.incarnation = next.version, .registration_token = next.commit_id};
+    });
+  }
+  return map;
+}
+
+SlotMap MergeAndCheck(const SlotMap& left, const SlotMap& right) {
+  EXPECT_FALSE(CoversMap(left, right) || CoversMap(right, left));
+  SlotMap merged = MergeMaps(left, right, /*commit_id=*/0);
+  EXPECT_TRUE(CoversMap(merged, left) && CoversMap(merged, right));
+  EXPECT_TRUE(protocol::DecodeSlotMap(protocol::EncodeSlotMap(merged)).value() == merged);
+  return merged;
+}
+
+TEST(MapMergeTest, ForkWithAHigherVersionDoesNotUndoAnActivation) {
+  const SlotMap base = CreateActiveMap(3);
+  const SlotMap original = ActivateVoters(ProposeVoters(base, {0, 1}));
+  const SlotMap merged = MergeAndCheck(original, RegisterNode(base, 2, /*start_count=*/5));
   EXPECT_TRUE(merged.ranges == original.ranges);
   EXPECT_EQ(merged.nodes.at(2).incarnation, 105);
+  EXPECT_EQ(merged.lineage.quorum_sets.back().restarted_nodes, 0b100);
 }
 
-TEST(MapMergeTest, EpochOfTwoConfigurationsIsReplacedByARecoveryFromTheActiveOne) {
-  SlotMap left = CreateActiveMap(3);
-  SlotMap right = left;
-  left.version = 102;
-  left.ranges[0].assignment.active = CreateConfiguration(101, {0, 1});
-  right.version = 101;
-  right.ranges[0].assignment.pending = CreateConfiguration(101, {2, 0});
-  EXPECT_FALSE(CoversMap(left, right));
-
-  SlotMap merged = MergeMaps(right, left);
-  EXPECT_TRUE(CoversMap(merged, left) && CoversMap(merged, right));
-  EXPECT_EQ(protocol::DecodeSlotMap(protocol::EncodeSlotMap(merged)).status(), absl::OkStatus());
-  ++merged.version;
-  const protocol::SlotAssignment next = ReconcileSlot(merged, merged.GetAssignment(0), {}).value();
-  EXPECT_TRUE(next.IsRecoveryForced());
-  EXPECT_EQ(next.recovery_sources, (protocol::NodeList{0, 1}));
-  EXPECT_TRUE(next.pending == CreateConfiguration(merged.version, {0, 1}));
+TEST(MapMergeTest, ForkOfAnEarlierFormatDoesNotUndoAnActivation) {
+  const SlotMap base = CreateActiveMap(3);
+  SlotMap original = ActivateVoters(ProposeVoters(base, {0, 1}));
+  SlotMap fork = RegisterNode(base, 2, /*start_count=*/5);
+  original.lineage = fork.lineage = {};
+  EXPECT_TRUE(MergeAndCheck(original, fork).ranges == original.ranges);
 }
 
-TEST(MapMergeTest, RecoveryFromAReusedActiveEpochIncludesThePendingVoters) {
-  SlotMap left = CreateActiveMap(4);
-  left.version = 103;
-  SlotMap right = left;
-  left.ranges[0].assignment.active = CreateConfiguration(101, {0, 1});
-  left.ranges[0].assignment.pending = CreateConfiguration(103, {0, 3});
-  right.ranges[0].assignment.active = CreateConfiguration(101, {2, 1});
-  right.ranges[0].assignment.pending = CreateConfiguration(102, {2, 0});
+TEST(MapMergeTest, EpochOfTwoConfigurationsIsReplaced) {
+  const SlotMap base = CreateActiveMap(3);
+  const SlotMap merged = MergeAndCheck(ProposeVoters(base, {0, 1}), ProposeVoters(base, {2, 0}));
+  EXPECT_TRUE(merged.GetAssignment(0).active == base.GetAssignment(0).active);
+  EXPECT_EQ(merged.GetAssignment(0).pending.value().epoch, 102);
+}
 
-  const SlotMap merged = MergeMaps(left, right);
-  EXPECT_TRUE(CoversMap(merged, left) && CoversMap(merged, right));
-  EXPECT_EQ(merged.GetAssignment(0).recovery_sources, (protocol::NodeList{0, 1, 3}));
+TEST(MapMergeTest, SealCoversBothConfigurationsIfAnActivationMayNotHaveTakenEffect) {
+  const SlotMap base = ProposeVoters(CreateActiveMap(4), {0, 3});
+  const SlotMap merged = MergeAndCheck(ActivateVoters(base), ProposeVoters(base, {1, 2}));
+  const protocol::SlotAssignment& assignment = merged.GetAssignment(0);
+  EXPECT_TRUE(assignment.active == CreateConfiguration(101, {0, 3}));
+  EXPECT_TRUE(assignment.pending == CreateConfiguration(103, {0, 3}));
+  EXPECT_EQ(assignment.recovery_sources, (protocol::NodeList{0, 1, 2}));
+}
+
+TEST(MapMergeTest, ActivationBesideAConfirmedMapIsDiscarded) {
+  const SlotMap base = ProposeVoters(CreateActiveMap(4), {0, 3});
+  const SlotMap original = ProposeVoters(ProposeVoters(base, {1, 2}), {2, 1});
+  const SlotMap fork = RegisterNode(ActivateVoters(base), 3, /*start_count=*/5);
+  EXPECT_TRUE(MergeAndCheck(fork, original).ranges == original.ranges);
 }
 
 TEST(MapMergeTest, RegistrationInAnOldMapUndoesNoRemovalOrDrain) {
-  for (const MapVersion fork_version : {101, 200}) {
-    SlotMap fork = CreateActiveMap(5);
-    SlotMap original = fork;
-    original.version = 150;
-    original.ranges[0].assignment = {.active = CreateConfiguration(140, {0, 1, 3}),
-                                     .target = {0, 1, 3}};
-    original.nodes.erase(2);
-    original.nodes[4].is_draining = true;
-    fork.version = fork.nodes[4].incarnation = fork_version;
-
-    const SlotMap merged = MergeMaps(original, fork);
-    EXPECT_TRUE(CoversMap(merged, original) && CoversMap(merged, fork));
+  const SlotMap base = CreateActiveMap(5);
+  const SlotMap original =
+      CommitMap(ActivateVoters(ProposeVoters(base, {0, 1, 3})), true, [](SlotMap& map) {
+        map.ranges[0].assignment.target = {0, 1, 3};
+        map.nodes.erase(2);
+        map.nodes[4].is_draining = true;
+      });
+  for (const int start_count : {1, 100}) {
+    const SlotMap merged =
+        MergeAndCheck(original, RegisterNode(RegisterNode(base, 2), 4, start_count));
     EXPECT_FALSE(merged.nodes.contains(2));
     EXPECT_TRUE(merged.nodes.at(4).is_draining);
   }
 }
 
 TEST(MapMergeTest, IncarnationThatWasRegisteredTwiceIsSuperseded) {
-  const SlotMap left = CreateActiveMap(3);
-  SlotMap right = left;
-  right.nodes[1].registration_token = 9;
-  const SlotMap merged = MergeMaps(left, right);
-  EXPECT_FALSE(merged.IsCurrent({1, 1}));
+  const SlotMap base = CreateActiveMap(3);
+  const SlotMap merged = MergeAndCheck(RegisterNode(base, 1), RegisterNode(base, 1));
+  EXPECT_FALSE(merged.IsCurrent({1, 101}));
   EXPECT_TRUE(merged.IsCurrent({0, 1}));
-  EXPECT_TRUE(CoversMap(merged, left) && CoversMap(merged, right));
 }
 
 }  // namespace

@@ -161,13 +161,11 @@ TEST(SlotRulesTest, SelectsVotersAndThenKeepsThem) {
   }
 }
 
-TEST(SlotRulesTest, RestoreMakesSourcesOfThePendingFollowersThatAreWitnesses) {
+TEST(SlotRulesTest, SourcesOfARestoreOutlastAPendingConfiguration) {
   SlotMap map = CreateActiveMap(5);
   SlotAssignment& assignment = map.ranges[0].assignment;
   assignment.pending = CreateConfiguration(20, {0, 3, 4});
-  const std::vector<NodeId> witnesses = {0, 1, 2, 3};
-  AddPendingFollowersAsSources(map, witnesses);
-  EXPECT_EQ(assignment.recovery_sources, NodeList{3});
+  assignment.recovery_sources = {3};
   EXPECT_FALSE(ReconcileSlot(map, assignment, {}).has_value()) << "a source need not lead";
 
   map.nodes[0].state = NodeState::kDown;

@@ -1,5 +1,5 @@
-// What the nodes may do after a gap in their reads of etcd, with and without proof that etcd has
-// kept running.
+// Which nodes may continue after failures, and that no return of etcd to an earlier state forks the
+// published maps. AgentCluster checks the latter at each publication.
 #include <gmock/gmock.h>
 
 #include "control/membership/peer_monitor.h"
@@ -12,9 +12,9 @@ using protocol::NodeList;
 using protocol::SlotMap;
 using namespace std::chrono_literals;
 
-class GapCluster : public AgentCluster {
+class BackupCluster : public AgentCluster {
  public:
-  explicit GapCluster(size_t node_count, uint64_t seed = 1)
+  explicit BackupCluster(size_t node_count, uint64_t seed = 1)
       : AgentCluster(node_count, seed, /*slot_count=*/20 * node_count) {
     TakeBackup();
   }
@@ -30,7 +30,7 @@ class GapCluster : public AgentCluster {
     TakeBackup();
   }
 
-  // etcd keeps running, but answers nobody.
+  // A restart of etcd looks the same to the nodes.
   void KillDuringOutage(const NodeList& nodes, Duration duration = 10s) {
     etcd.GetConditions().is_available = false;
     for (const NodeId node : nodes) KillNode(node);
@@ -48,7 +48,7 @@ class GapCluster : public AgentCluster {
       }
     }
     world.RunFor(10s);
-    EXPECT_TRUE(ReadMap().ranges != old_map.ranges);
+    EXPECT_GT(ReadMap().version, old_map.version);
     for (const NodeId node : nodes) {
       world.GetNetwork().ResetConnections(GetMachine(node), 1.0);
       KillNode(node);
@@ -63,10 +63,8 @@ class GapCluster : public AgentCluster {
     }
   }
 
-  // Kills `nodes`, restores the backup and ends all partitions. Expects that at most one side has
-  // activated a new configuration of each slot.
+  // Kills `nodes`, restores the backup and ends all partitions.
   void ExpectNoForkAfterRestore(const NodeList& nodes) {
-    const SlotMap lost_map = ReadMap();
     for (const NodeId node : nodes) {
       world.GetNetwork().ResetConnections(GetMachine(node), 1.0);
       KillNode(node);
@@ -75,14 +73,6 @@ class GapCluster : public AgentCluster {
     etcd.HealAll();
     world.GetNetwork().HealAll();
     world.RunFor(15s);
-    protocol::VisitIntersections(
-        lost_map.ranges, ReadMap().ranges,
-        [&](size_t first, size_t /*last*/, const auto& lost_range, const auto& range) {
-          const protocol::Configuration& old_active = old_map.GetAssignment(first).active;
-          EXPECT_TRUE(lost_range.assignment.active == old_active ||
-                      range.assignment.active == old_active)
-              << "slot " << first;
-        });
   }
 
   absl::Status ForceRecovery(NodeId holder, const NodeList& stopped_nodes) {
@@ -109,7 +99,18 @@ class GapCluster : public AgentCluster {
   }
 
   bool WaitForReconfiguration() {
-    return WaitForMap([&](const SlotMap& map) { return map.ranges != old_map.ranges; }, 15s);
+    return WaitForMap([&](auto&) { return GetPublishedMap().ranges != old_map.ranges; }, 15s);
+  }
+
+  bool IsMapConfirmed(NodeId node) {
+    return GetProcess(node).agent->GetStatus().at("map_confirmed");
+  }
+
+  absl::Status SynchronizeMap(NodeId node) {
+    std::optional<absl::Status> result;
+    GetProcess(node).agent->SynchronizeMap([&](const absl::Status& status) { result = status; });
+    EXPECT_TRUE(world.RunUntil([&] { return result.has_value(); }, 3s));
+    return result.value();
   }
 
   // Returns the leader of slot 0 and one follower.
@@ -122,53 +123,101 @@ class GapCluster : public AgentCluster {
   SlotMap old_map;
 };
 
-TEST(EtcdContinuityTest, HalfOfTheNodesFailOverIfEtcdKeptRunning) {
-  GapCluster cluster(4);
+TEST(EtcdRollbackTest, HalfOfTheNodesWaitUntilAnotherReturns) {
+  BackupCluster cluster(4);
   cluster.KillDuringOutage({2, 3});
-  EXPECT_TRUE(cluster.WaitForReconfiguration());
-}
-
-TEST(EtcdContinuityTest, HalfOfTheNodesWaitIfEtcdRestarted) {
-  GapCluster cluster(4);
-  cluster.KillDuringOutage({2, 3});
-  cluster.etcd.Restart();
   EXPECT_FALSE(cluster.WaitForReconfiguration());
   cluster.StartNode(2);
   EXPECT_TRUE(cluster.WaitForFailover(3, 10s));
 }
 
-TEST(EtcdContinuityTest, LastVoterRecoversWithAnEmptyNodeIfEtcdKeptRunning) {
-  GapCluster cluster(3);
+TEST(EtcdRollbackTest, LastVoterRecoversWithAnEmptyPartner) {
+  BackupCluster cluster(3);
   cluster.KillNode(2);
   ASSERT_TRUE(cluster.WaitForFailover(2, 5s));
   cluster.KillDuringOutage({1});
   cluster.GetMachine(1).GetDisk().Wipe();
   cluster.StartNode(1);
   EXPECT_TRUE(cluster.WaitForMap(
-      [&](const SlotMap& map) {
-        return map.GetAssignment(0).active.HasVoter(cluster.GetProcess(1).self);
+      [&](auto&) {
+        return cluster.GetPublishedMap().GetAssignment(0).active.HasVoter(
+            cluster.GetProcess(1).self);
       },
       10s));
 }
 
-TEST(EtcdContinuityTest, PartitionedPairConfirmsItsMapIfEtcdKeptRunning) {
-  for (const bool has_restarted : {false, true}) {
-    GapCluster cluster(5);
-    for (const NodeId node : {0, 1}) {
-      for (const NodeId other : {2, 3, 4}) {
+TEST(EtcdRollbackTest, SidesOfAPartitionConfirmMapsThroughEtcd) {
+  for (const NodeId node_count : {4, 5, 6}) {
+    BackupCluster cluster(node_count);
+    for (NodeId node = 0; node < node_count / 2; ++node) {
+      for (NodeId other = node_count / 2; other < node_count; ++other) {
         cluster.world.GetNetwork().Partition(cluster.GetMachine(node), cluster.GetMachine(other));
       }
     }
     cluster.KillDuringOutage({});
-    if (has_restarted) cluster.etcd.Restart();
-    cluster.world.RunFor(3s);
-    const std::string problems = cluster.GetProcess(0).agent->GetStatus().at("problems").dump();
-    EXPECT_EQ(problems.find("too few nodes with data") != std::string::npos, has_restarted);
+    cluster.world.RunFor(5s);
+    for (NodeId node = 0; node < node_count; ++node) {
+      EXPECT_TRUE(cluster.IsMapConfirmed(node)) << node << " of " << node_count;
+      EXPECT_TRUE(cluster.GetProcess(node).map->ranges != cluster.old_map.ranges);
+    }
   }
 }
 
-TEST(EtcdContinuityTest, KeysThatAreWrittenBackIntoARunningEtcdConfirmNothing) {
-  GapCluster cluster(4);
+// etcd has been seen to return a stale read after a pause of its process.
+TEST(EtcdRollbackTest, StaleReadDoesNotFenceEtcd) {
+  BackupCluster cluster(3);
+  cluster.KillNode(2);
+  ASSERT_TRUE(cluster.WaitForFailover(2, 5s));
+  cluster.world.RunFor(1s);
+  cluster.etcd.AnswerNextReadFrom(cluster.backup);
+  cluster.world.RunFor(3s);
+  cluster.StartNode(2);
+  cluster.world.RunFor(1s);
+  EXPECT_TRUE(cluster.WaitUntilSettled());
+}
+
+// Node 0 loses no call of etcd, and is cut off from its peers for about a second.
+TEST(EtcdRollbackTest, RevertWithoutAGapAndAnOldDiskForkNothing) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    BackupCluster cluster(3, seed);
+    const simulation::DiskSnapshot old_disk = cluster.GetMachine(1).GetDisk().TakeSnapshot();
+    cluster.GetProcess(0).process->Freeze();
+    cluster.CutOff({0});
+    ASSERT_TRUE(cluster.WaitForFailover(0, 2s));
+    cluster.KillNode(1);
+    cluster.world.GetNetwork().ResetConnections(cluster.GetMachine(0), 1.0);
+    cluster.GetMachine(1).GetDisk().Restore(old_disk);
+    cluster.StartNode(1);
+    cluster.GetProcess(0).process->Resume();
+    cluster.ExpectNoForkAfterRestore({2});
+    EXPECT_FALSE(cluster.IsMapConfirmed(0));
+
+    cluster.StartNode(2);
+    cluster.world.RunFor(5s);
+    ASSERT_TRUE(cluster.ExecuteAdmin(0, {{"command", "restore-metadata"}}).ok());
+    cluster.world.RunFor(1s);
+    EXPECT_TRUE(cluster.WaitUntilSettled()) << "seed " << seed;
+  }
+}
+
+TEST(EtcdRollbackTest, SynchronizationNeedsAQuorumButNoEtcd) {
+  BackupCluster cluster(5);
+  cluster.CutOff({0});
+  ASSERT_TRUE(cluster.WaitForFailover(0, 5s));
+  cluster.etcd.GetConditions().is_available = false;
+  EXPECT_TRUE(absl::IsUnavailable(cluster.SynchronizeMap(0)));
+  const MapVersion version = cluster.GetPublishedMap().version;
+  cluster.world.GetNetwork().HealAll();
+  ASSERT_TRUE(cluster.WaitForMap([&](auto&) { return cluster.SynchronizeMap(0).ok(); }, 10s));
+  EXPECT_EQ(cluster.GetProcess(0).map->version, version);
+  cluster.KillNode(1);
+  EXPECT_EQ(cluster.SynchronizeMap(2), absl::OkStatus());
+  cluster.KillNode(3);
+  EXPECT_TRUE(absl::IsUnavailable(cluster.SynchronizeMap(2)));
+}
+
+TEST(EtcdRollbackTest, KeysThatAreWrittenBackIntoARunningEtcdConfirmNothing) {
+  BackupCluster cluster(4);
   cluster.KillAfterPartition({2, 3});
   Transaction transaction;
   for (const auto& [key, value] : cluster.backup) transaction.puts.push_back({key, value});
@@ -180,36 +229,34 @@ TEST(EtcdContinuityTest, KeysThatAreWrittenBackIntoARunningEtcdConfirmNothing) {
   EXPECT_FALSE(cluster.WaitForReconfiguration());
 }
 
-TEST(EtcdContinuityTest, RestartedNodeDoesNotConfirmTheBackupOfAStaleMajority) {
-  GapCluster cluster(5);
-  cluster.KillAfterPartition({3, 4});
+TEST(EtcdRollbackTest, RestartedNodeDoesNotConfirmTheBackupOfStaleNodes) {
+  BackupCluster cluster(5);
+  cluster.KillAfterPartition({2, 3, 4});
   cluster.etcd.SetContents(cluster.backup);
-  cluster.StartNode(2);
+  cluster.StartNode(1);
   cluster.etcd.HealAll();
   EXPECT_FALSE(cluster.WaitForReconfiguration());
 }
 
-TEST(EtcdContinuityTest, SilentVoterMayHaveFormedAConfigurationWithASilentSpareNode) {
-  GapCluster cluster(3);
+TEST(EtcdRollbackTest, SilentVoterHasFormedNoConfigurationWithASpareNode) {
+  BackupCluster cluster(3);
   cluster.AddSpareNode(3);
   cluster.CutOff({0, 1});
   cluster.world.RunFor(10s);
   cluster.ExpectNoForkAfterRestore({2, 3});
-  EXPECT_FALSE(cluster.WaitForReconfiguration());
 }
 
-TEST(EtcdContinuityTest, SpareNodeThatWasAlreadyDownDelaysNoFailover) {
-  GapCluster cluster(3);
+TEST(EtcdRollbackTest, SpareNodeThatWasAlreadyDownDelaysNoFailover) {
+  BackupCluster cluster(3);
   cluster.AddSpareNode(3);
   cluster.KillNode(3);
   cluster.world.RunFor(5s);
   cluster.KillDuringOutage({2});
-  cluster.etcd.Restart();
   EXPECT_TRUE(cluster.WaitForFailover(2, 5s));
 }
 
-TEST(EtcdContinuityTest, NewLearnerDelaysNoFailoverAfterARestartOfEtcd) {
-  GapCluster cluster(5);
+TEST(EtcdRollbackTest, NewLearnerDelaysNoFailoverAfterARestartOfEtcd) {
+  BackupCluster cluster(5);
   cluster.AddSpareNode(5);
   for (NodeId node = 0; node <= 5; ++node) {
     cluster.GetProcess(node).can_replicate_to = [](Member voter) { return voter.node != 5; };
@@ -217,15 +264,14 @@ TEST(EtcdContinuityTest, NewLearnerDelaysNoFailoverAfterARestartOfEtcd) {
   ASSERT_TRUE(cluster.ExecuteAdmin(0, {{"command", "rebalance"}}).ok());
   cluster.world.RunFor(3s);
   cluster.KillDuringOutage({1});
-  cluster.etcd.Restart();
   cluster.world.RunFor(5s);
   EXPECT_THAT(cluster.GetProcess(2).agent->GetStatus().at("problems").dump(),
               testing::Not(testing::HasSubstr("too few nodes")));
 }
 
-TEST(EtcdContinuityTest, NodeThatReturnsEmptyDoesNotConfirmABackup) {
-  GapCluster cluster(5);
-  cluster.KillAfterPartition({3, 4});
+TEST(EtcdRollbackTest, NodeThatReturnsEmptyDoesNotConfirmABackup) {
+  BackupCluster cluster(5);
+  cluster.KillAfterPartition({2, 3, 4});
   cluster.etcd.SetContents(cluster.backup);
   cluster.GetMachine(4).GetDisk().Wipe();
   cluster.StartNode(4);
@@ -234,8 +280,8 @@ TEST(EtcdContinuityTest, NodeThatReturnsEmptyDoesNotConfirmABackup) {
   EXPECT_FALSE(cluster.WaitForReconfiguration());
 }
 
-TEST(EtcdContinuityTest, SilentVoterHasFormedNoConfigurationWithALaterNode) {
-  GapCluster cluster(3);
+TEST(EtcdRollbackTest, SilentVoterHasFormedNoConfigurationWithALaterNode) {
+  BackupCluster cluster(3);
   cluster.StartNode(3);
   cluster.CutOff({0, 1});
   cluster.world.RunFor(15s);
@@ -244,8 +290,8 @@ TEST(EtcdContinuityTest, SilentVoterHasFormedNoConfigurationWithALaterNode) {
   cluster.ExpectNoForkAfterRestore({2, 3});
 }
 
-TEST(EtcdContinuityTest, SilentVoterHasFormedNoConfigurationWithANodeThatWasDown) {
-  GapCluster cluster(3);
+TEST(EtcdRollbackTest, SilentVoterHasFormedNoConfigurationWithANodeThatWasDown) {
+  BackupCluster cluster(3);
   cluster.AddSpareNode(3);
   cluster.KillNode(3);
   cluster.TakeBackup();
@@ -255,8 +301,8 @@ TEST(EtcdContinuityTest, SilentVoterHasFormedNoConfigurationWithANodeThatWasDown
   cluster.ExpectNoForkAfterRestore({2, 3});
 }
 
-TEST(EtcdContinuityTest, SilentVoterHasFormedNoConfigurationWithAReplacementMachine) {
-  GapCluster cluster(3);
+TEST(EtcdRollbackTest, SilentVoterHasFormedNoConfigurationWithAReplacementMachine) {
+  BackupCluster cluster(3);
   simulation::Machine& machine = cluster.world.AddMachine("replacement");
   cluster.CutOff({0, 1});
   {
@@ -289,10 +335,11 @@ class LastVoterTest : public testing::Test {
 
   bool WaitForVoter(NodeId node) {
     return cluster_.WaitForMap(
-        [&](const SlotMap& map) { return map.GetAssignment(0).active.HasNode(node); }, 15s);
+        [&](auto&) { return cluster_.GetPublishedMap().GetAssignment(0).active.HasNode(node); },
+        15s);
   }
 
-  GapCluster cluster_{3};
+  BackupCluster cluster_{3};
 };
 
 TEST_F(LastVoterTest, ContinuesWithALaterNodeOnlyAfterForceRecover) {
@@ -311,12 +358,11 @@ TEST_F(LastVoterTest, FormsNoConfigurationWithALaterNodeThatABackupHides) {
   cluster_.ExpectNoForkAfterRestore({2, 3});
 }
 
-TEST_F(LastVoterTest, MayHaveFormedAConfigurationWithANodeThatWasDown) {
+TEST_F(LastVoterTest, FormsNoConfigurationWithANodeThatWasDown) {
   AddFailedNode();
   cluster_.CutOff({0, 1});
   cluster_.StartNode(3);
-  ASSERT_TRUE(WaitForVoter(3));
-  cluster_.world.RunFor(10s);
+  EXPECT_FALSE(WaitForVoter(3));
   cluster_.StartNode(0);
   cluster_.ExpectNoForkAfterRestore({2, 3});
 }
@@ -334,16 +380,24 @@ TEST_F(LastVoterTest, MayHaveFormedAConfigurationWithASpareNodeThatReturnsEmpty)
   cluster_.ExpectNoForkAfterRestore({2});
 }
 
-TEST_F(LastVoterTest, ContinuesWithTheFirstNodeAfterARestartOfEtcd) {
+// Otherwise node 1 could not continue with a restarted node 2, whose disk may be old.
+TEST_F(LastVoterTest, ContinuesWithTheFirstNodeOnlyAfterForceRecover) {
   cluster_.KillDuringOutage({1});
-  cluster_.etcd.Restart();
   cluster_.StartNode(0);
+  EXPECT_FALSE(WaitForVoter(0));
+  ASSERT_EQ(cluster_.ForceRecovery(2, {1}), absl::OkStatus());
   EXPECT_TRUE(WaitForVoter(0));
+}
+
+TEST_F(LastVoterTest, BothVotersRestartWithoutTheFirstNode) {
+  for (const NodeId node : {1, 2}) cluster_.StartNode(node);
+  cluster_.world.RunFor(5s);
+  EXPECT_TRUE(
+      cluster_.GetPublishedMap().GetAssignment(0).active.HasVoter(cluster_.GetProcess(1).self));
 }
 
 TEST_F(LastVoterTest, ContinuesWithAnEmptyPartnerAfterARestartOfEtcdIfAllNodesRun) {
   cluster_.KillDuringOutage({1});
-  cluster_.etcd.Restart();
   cluster_.GetMachine(1).GetDisk().Wipe();
   for (const NodeId node : {0, 1}) cluster_.StartNode(node);
   cluster_.world.RunFor(1s);
@@ -358,20 +412,22 @@ TEST_F(LastVoterTest, RestartsBesideAnEmptyPartner) {
   EXPECT_TRUE(cluster_.WaitUntilSettled());
 }
 
-// An open bug. See journal/bugs/control/backup-revives-old-leader.md.
-TEST_F(LastVoterTest, DISABLED_ReturnsEmptyToNodesThatHaveRestarted) {
+TEST_F(LastVoterTest, ReturnsEmptyToNodesThatHaveRestarted) {
   AddFailedNode();
-  cluster_.KillNode(1);
   cluster_.StartNode(3);
+  cluster_.world.RunFor(2s);  // Without node 1, it would not join the quorum set.
+  cluster_.TakeBackupNow();
+  cluster_.KillNode(1);
   ASSERT_TRUE(WaitForVoter(3));
   cluster_.world.RunFor(10s);
   cluster_.KillNode(2);
   cluster_.GetMachine(2).GetDisk().Wipe();
   for (const NodeId node : {0, 1, 2}) cluster_.StartNode(node);
   cluster_.ExpectNoForkAfterRestore({3});
+  EXPECT_FALSE(cluster_.IsMapConfirmed(1));
 }
 
-TEST(EtcdContinuityTest, NodesThatCrashBeforeStoringTheFirstActivationRestart) {
+TEST(EtcdRollbackTest, NodesThatCrashBeforeStoringTheFirstActivationRestart) {
   for (const NodeList& nodes : {NodeList{0, 1, 2}, NodeList{0, 1}, NodeList{1, 2}}) {
     AgentCluster cluster(3);
     ASSERT_TRUE(cluster.world.RunUntil(
@@ -386,19 +442,18 @@ TEST(EtcdContinuityTest, NodesThatCrashBeforeStoringTheFirstActivationRestart) {
   }
 }
 
-TEST(EtcdContinuityTest, FailoverThatARestartOfEtcdInterruptsIsActivated) {
-  GapCluster cluster(3);
+TEST(EtcdRollbackTest, FailoverThatARestartOfEtcdInterruptsIsActivated) {
+  BackupCluster cluster(3);
   cluster.BlockActivations(true);
   cluster.KillNode(2);
   cluster.world.RunFor(3s);
   cluster.KillDuringOutage({});
-  cluster.etcd.Restart();
   cluster.BlockActivations(false);
   EXPECT_TRUE(cluster.WaitForFailover(2, 5s));
 }
 
-TEST(EtcdContinuityTest, DeadSpareNodeDelaysNoFailoverThatARestartOfEtcdInterrupts) {
-  GapCluster cluster(3);
+TEST(EtcdRollbackTest, DeadSpareNodeDelaysNoFailoverThatARestartOfEtcdInterrupts) {
+  BackupCluster cluster(3);
   cluster.AddSpareNode(3);
   cluster.KillNode(3);
   cluster.world.RunFor(5s);
@@ -406,15 +461,16 @@ TEST(EtcdContinuityTest, DeadSpareNodeDelaysNoFailoverThatARestartOfEtcdInterrup
   cluster.KillNode(2);
   cluster.world.RunFor(3s);
   cluster.KillDuringOutage({});
-  cluster.etcd.Restart();
   cluster.BlockActivations(false);
   EXPECT_TRUE(cluster.WaitForFailover(2, 5s));
 }
 
-TEST(EtcdContinuityTest, LeaderRecoversWithAnEmptyFollowerThatRestartsDuringItsCopy) {
-  GapCluster cluster(3);
+TEST(EtcdRollbackTest, LeaderRecoversWithAnEmptyFollowerThatRestartsDuringItsCopy) {
+  BackupCluster cluster(3);
+  cluster.KillNode(0);
+  ASSERT_TRUE(cluster.WaitForFailover(0, 5s));
   cluster.BlockActivations(true);
-  for (const NodeId node : {0, 1}) cluster.KillNode(node);
+  cluster.KillNode(1);
   cluster.GetMachine(1).GetDisk().Wipe();
   for (int start_count = 0; start_count < 2; ++start_count) {
     cluster.StartNode(1);
@@ -424,16 +480,16 @@ TEST(EtcdContinuityTest, LeaderRecoversWithAnEmptyFollowerThatRestartsDuringItsC
   cluster.BlockActivations(false);
   const Member follower = cluster.GetProcess(1).self;
   EXPECT_TRUE(cluster.WaitForMap(
-      [&](const SlotMap& map) {
-        return std::ranges::any_of(map.ranges, [&](const auto& range) {
+      [&](auto&) {
+        return std::ranges::any_of(cluster.GetPublishedMap().ranges, [&](const auto& range) {
           return range.assignment.active.HasVoter(follower);
         });
       },
       5s));
 }
 
-TEST(EtcdContinuityTest, LeaderRecoversWithBothFollowersEmptyAtTheirAddresses) {
-  GapCluster cluster(3);
+TEST(EtcdRollbackTest, LeaderRecoversWithBothFollowersEmptyAtTheirAddresses) {
+  BackupCluster cluster(3);
   for (const NodeId node : {0, 1}) {
     cluster.KillNode(node);
     cluster.GetMachine(node).GetDisk().Wipe();
@@ -442,8 +498,8 @@ TEST(EtcdContinuityTest, LeaderRecoversWithBothFollowersEmptyAtTheirAddresses) {
   EXPECT_TRUE(cluster.WaitForReconfiguration());
 }
 
-TEST(EtcdContinuityTest, SilentVoterMayHaveLedThePendingConfigurationOfABackup) {
-  GapCluster cluster(3);
+TEST(EtcdRollbackTest, SilentVoterMayHaveLedThePendingConfigurationOfABackup) {
+  BackupCluster cluster(3);
   ASSERT_TRUE(
       cluster.ExecuteAdmin(0, {{"command", "move-slots"}, {"first", 0u}, {"last", 59u}, {"to", 0u}})
           .ok());
@@ -476,7 +532,7 @@ class PendingRecoveryTest : public testing::Test {
         map.ranges, [](const auto& range) { return range.assignment.IsRecoveryForced(); });
   }
 
-  GapCluster cluster_{7};
+  BackupCluster cluster_{7};
 };
 
 TEST_F(PendingRecoveryTest, BackupDoesNotConfirmItsMap) {
@@ -486,17 +542,16 @@ TEST_F(PendingRecoveryTest, BackupDoesNotConfirmItsMap) {
   cluster_.ExpectNoForkAfterRestore({2, 3, 4});
 }
 
-TEST_F(PendingRecoveryTest, RepeatedCommandConfirmsTheMapAfterARestartOfEtcd) {
+TEST_F(PendingRecoveryTest, ContinuesAfterARestartOfEtcd) {
   cluster_.KillDuringOutage({});
-  cluster_.etcd.Restart();
   cluster_.world.RunFor(5s);
-  ASSERT_EQ(cluster_.ForceRecovery(0, {5, 6}), absl::OkStatus());
   cluster_.BlockActivations(false);
-  EXPECT_TRUE(cluster_.WaitForMap([](const SlotMap& map) { return !IsRecoveryPending(map); }, 5s));
+  EXPECT_TRUE(cluster_.WaitForMap(
+      [&](auto&) { return !IsRecoveryPending(cluster_.GetPublishedMap()); }, 5s));
 }
 
-TEST(EtcdContinuityTest, BackupOfARestoredMapConfirmsNothing) {
-  GapCluster cluster(5);
+TEST(EtcdRollbackTest, BackupOfARestoredMapConfirmsNothing) {
+  BackupCluster cluster(5);
   cluster.etcd.SetContents({});
   cluster.world.RunFor(5s);
   cluster.CutOff({0, 1, 2});
@@ -506,8 +561,8 @@ TEST(EtcdContinuityTest, BackupOfARestoredMapConfirmsNothing) {
   cluster.ExpectNoForkAfterRestore({3, 4});
 }
 
-TEST(EtcdContinuityTest, RepairDelayContinuesWhenTheControllerChanges) {
-  GapCluster cluster(4);
+TEST(EtcdRollbackTest, RepairDelayContinuesWhenTheControllerChanges) {
+  BackupCluster cluster(4);
   cluster.KillNode(3);
   std::set<NodeId> controllers;
   for (const Instant end_time = cluster.world.GetTime() + cluster.repair_delay + 10s;
@@ -523,8 +578,8 @@ TEST(EtcdContinuityTest, RepairDelayContinuesWhenTheControllerChanges) {
   EXPECT_TRUE(cluster.WaitUntilSettled(5s));
 }
 
-TEST(EtcdContinuityTest, ForcedRestoreConfirmsTheMapOfAMajority) {
-  GapCluster cluster(5);
+TEST(EtcdRollbackTest, ForcedRestoreConfirmsTheMapOfAMajority) {
+  BackupCluster cluster(5);
   cluster.KillDuringOutage({3, 4});
   cluster.etcd.SetContents({});
   cluster.world.RunFor(5s);
@@ -534,62 +589,60 @@ TEST(EtcdContinuityTest, ForcedRestoreConfirmsTheMapOfAMajority) {
 }
 
 // The successor of the controller and its standbys gets the failure reports one by one.
-TEST(EtcdContinuityTest, NewControllerAwaitsTheMarksOfNodesThatItDoesNotWatch) {
-  GapCluster cluster(60, /*seed=*/15);
+TEST(EtcdRollbackTest, LossOfTheControllerAndItsStandbysForksNothing) {
+  BackupCluster cluster(60, /*seed=*/15);
   NodeList nodes = {cluster.old_map.controller.node};
   for (const NodeId standby : ListStandbys(cluster.old_map)) nodes.push_back(standby);
   cluster.KillAfterPartition(nodes);
   cluster.ExpectNoForkAfterRestore(nodes);
-  EXPECT_TRUE(cluster.ReadMap().ranges == cluster.old_map.ranges);
+  EXPECT_TRUE(cluster.WaitForReconfiguration());
 }
 
 // The parameter is the node count.
 class ClusterSizeTest : public testing::TestWithParam<size_t> {};
 
-TEST_P(ClusterSizeTest, StaleMajorityDoesNotReconfigureOnABackup) {
+TEST_P(ClusterSizeTest, OnlyTheMajorityReconfigures) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
-    GapCluster cluster(GetParam(), seed);
+    BackupCluster cluster(GetParam(), seed);
     cluster.KillAfterPartition(cluster.ListTwoVoters());
     cluster.etcd.SetContents(cluster.backup);
     cluster.etcd.HealAll();
-    EXPECT_FALSE(cluster.WaitForReconfiguration()) << "seed " << seed;
+    EXPECT_TRUE(cluster.WaitForReconfiguration()) << "seed " << seed;
   }
 }
 
 TEST_P(ClusterSizeTest, OneNodeFailsOverAfterARestartOfEtcd) {
-  GapCluster cluster(GetParam());
+  BackupCluster cluster(GetParam());
   cluster.KillDuringOutage({1});
-  cluster.etcd.Restart();
   EXPECT_TRUE(cluster.WaitForFailover(1, 5s));
 }
 
 TEST_P(ClusterSizeTest, NodeThatWasAlreadyDownDelaysNoFailoverAfterARestartOfEtcd) {
-  GapCluster cluster(GetParam());
+  BackupCluster cluster(GetParam());
   cluster.KillNode(4);
   ASSERT_TRUE(cluster.WaitForFailover(4, 5s));
   cluster.world.RunFor(3s);
   cluster.KillDuringOutage({1});
-  cluster.etcd.Restart();
   EXPECT_TRUE(cluster.WaitForFailover(1, 10s));
 }
 
-TEST_P(ClusterSizeTest, GapOfSixSecondsNeedsAConfirmation) {
-  GapCluster cluster(GetParam());
-  cluster.KillDuringOutage(cluster.ListTwoVoters(), 6s);
-  cluster.etcd.Restart();
-  EXPECT_FALSE(cluster.WaitForReconfiguration());
+TEST_P(ClusterSizeTest, LargestMinorityFailsOverAfterARestartOfEtcd) {
+  BackupCluster cluster(GetParam());
+  NodeList nodes;
+  for (NodeId node = 1; node < GetParam() - 1; node += 2) nodes.push_back(node);
+  cluster.KillDuringOutage(nodes, 6s);
+  EXPECT_TRUE(cluster.WaitForReconfiguration());
 }
 
-TEST_P(ClusterSizeTest, TwoNodesFailOverIfEtcdKeptRunning) {
-  GapCluster cluster(GetParam());
+TEST_P(ClusterSizeTest, TwoNodesFailOverAfterARestartOfEtcd) {
+  BackupCluster cluster(GetParam());
   cluster.KillDuringOutage(cluster.ListTwoVoters());
   EXPECT_TRUE(cluster.WaitForReconfiguration());
 }
 
 TEST_P(ClusterSizeTest, TwoNodesFailOverLongAfterARestartOfEtcd) {
-  GapCluster cluster(GetParam());
+  BackupCluster cluster(GetParam());
   cluster.KillDuringOutage({});
-  cluster.etcd.Restart();
   cluster.world.RunFor(10s);
   for (const NodeId node : cluster.ListTwoVoters()) cluster.KillNode(node);
   EXPECT_TRUE(cluster.WaitForReconfiguration());

@@ -1,0 +1,92 @@
+#include "control/confirmation/map_quorum.h"
+
+#include "base/instrumentation.h"
+#include "control/membership/data_nodes.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::kReplicaCount;
+using protocol::NodeSet;
+using protocol::QuorumSet;
+using protocol::SlotMap;
+
+bool IsQuorum(const QuorumSet& set, const NodeSet& holders, const NodeSet& restarted_holders) {
+  const size_t node_count = set.nodes.count();
+  const NodeSet members = set.nodes & holders;
+  // A process that has run since the last confirmed map remembers every later map that it stored.
+  const NodeSet continuous_members = SLOTKV_PLANTED_BUG("trust_restarted_map_holder")
+                                         ? members
+                                         : members & ~(set.restarted_nodes | restarted_holders);
+  if (2 * continuous_members.count() > node_count) return true;
+  // At most one replica of each slot has a bad disk. This many members share more than
+  // `bad_disk_count` nodes with any majority.
+  const size_t bad_disk_count = std::max<size_t>(1, node_count / kReplicaCount);
+  return members.any() &&
+         members.count() >= std::min(node_count, (node_count + 1) / 2 + bad_disk_count);
+}
+
+}  // namespace
+
+NodeSet SelectQuorumNodes(const SlotMap& map, const NodeSet& reachable_nodes) {
+  if (!map.initial_nodes.empty()) return protocol::MakeNodeSet(map.initial_nodes);
+  const DataNodes data_nodes(map);
+  if (data_nodes.IsClusterNew()) return data_nodes.GetTargets();
+  NodeSet running_nodes;
+  NodeSet down_nodes;
+  for (const auto& [node, info] : map.nodes) {
+    running_nodes[node] =
+        info.state == protocol::NodeState::kUp || info.state == protocol::NodeState::kSuspended;
+    down_nodes[node] = info.state == protocol::NodeState::kDown;
+  }
+  const NodeSet& voters = data_nodes.GetVoters();
+  const size_t min_node_count = std::max(kReplicaCount, voters.count() / 2 + 1);
+  NodeSet nodes = voters & ~down_nodes;
+  for (const NodeSet& substitutes : {running_nodes & data_nodes.GetTargets(), running_nodes,
+                                     down_nodes & reachable_nodes, voters}) {
+    for (const NodeId node : protocol::ListNodes(substitutes & ~nodes)) {
+      if (nodes.count() >= min_node_count) return nodes;
+      nodes.set(node);
+    }
+  }
+  return nodes;
+}
+
+bool HasFinalQuorumSet(const SlotMap& map) {
+  const std::vector<QuorumSet>& sets = map.lineage.quorum_sets;
+  return sets.size() == 1 && sets[0] == QuorumSet{.nodes = SelectQuorumNodes(map, sets[0].nodes)};
+}
+
+std::vector<QuorumSet> GetQuorumSets(const SlotMap& map) {
+  if (!map.lineage.quorum_sets.empty()) return map.lineage.quorum_sets;
+  return {{.nodes = SelectQuorumNodes(map)}};
+}
+
+NodeSet GetQuorumNodes(const SlotMap& map) {
+  NodeSet nodes;
+  for (const QuorumSet& set : GetQuorumSets(map)) nodes |= set.nodes;
+  return nodes;
+}
+
+bool HasQuorum(const SlotMap& map, const NodeSet& holders, const NodeSet& restarted_holders) {
+  const std::vector<QuorumSet> sets = GetQuorumSets(map);
+  return std::ranges::all_of(sets, [&](const QuorumSet& set) {
+    return IsQuorum(set, holders, restarted_holders) ||
+           (&set != &sets.back() && SLOTKV_PLANTED_BUG("skip_replaced_quorum_set"));
+  });
+}
+
+void MarkRestartedNodes(const SlotMap& base, const SlotMap& next, std::vector<QuorumSet>& sets) {
+  NodeSet restarted_nodes;
+  for (const auto& [node, info] : next.nodes) {
+    restarted_nodes[node] = !base.IsCurrent({node, info.incarnation});
+  }
+  for (QuorumSet& set : sets) set.restarted_nodes |= set.nodes & restarted_nodes;
+}
+
+void OverrideQuorum(SlotMap& map, const NodeSet& nodes) {
+  SLOTKV_PROBE("control.quorum_overridden");
+  map.lineage.quorum_sets = {{.nodes = nodes}};
+}
+
+}  // namespace slotkv::control
