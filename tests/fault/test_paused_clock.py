@@ -12,7 +12,8 @@ from test_wall_clock import execute_until_accepted
 
 PAUSE_SECONDS = 3
 TIME_TO_LIVE_SECONDS = 3600
-# Preloaded, it sets all clocks back by the seconds in a file.
+# Preloaded, it sets all clocks back by the first number of seconds in a file, and advances the wall
+# clock by the second.
 CLOCK_LIBRARY_SOURCE = b"""
 #include <fcntl.h>
 #include <stdlib.h>
@@ -37,6 +38,7 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
     result = syscall(SYS_clock_gettime, clock, time);
   } while (seconds != *pause_seconds);
   if (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) time->tv_sec -= seconds;
+  if (clock == CLOCK_REALTIME) time->tv_sec += pause_seconds[1];
   return result;
 }
 """
@@ -45,7 +47,7 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 def restart_with_stoppable_clocks(cluster, nodes, directory):
     """Returns the path of the file that holds the seconds for which their clocks have stopped."""
     library_path, pause_path = directory / "clock.so", directory / "pause"
-    pause_path.write_bytes(struct.pack("l", 0))
+    pause_path.write_bytes(struct.pack("ll", 0, 0))
     cluster.programs.run_command(
         "cc", "-shared", "-fPIC", "-o", library_path, "-x", "c", "-", stdin=CLOCK_LIBRARY_SOURCE
     )

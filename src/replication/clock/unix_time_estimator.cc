@@ -18,6 +18,7 @@ constexpr Duration kSampleLifetime = 2s;
 void UnixTimeEstimator::RecordSample(NodeId node, const ClockSample& sample,
                                      uint64_t peer_unix_time_ms, uint64_t own_unix_time_ms) {
   const Instant now = sample.reply_time;
+  if (sample.request_time < now - kTolerance || sample.request_time > now) return;
   const Duration max_delay =
       now - sample.request_time + clocks_.GetPauses().GetMaxPauseAfter(sample.request_time);
   if (max_delay > kTolerance) return;

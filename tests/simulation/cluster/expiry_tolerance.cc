@@ -6,6 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kStoredClockLag = 150ms;
+constexpr Duration kCheckpointInterval = 10s;
 constexpr Duration kMaxRecoveryDuration = 1s;
 constexpr int kMaxLeaderChangeCount = 4;  // In the life of a key.
 constexpr int kDriftDivisor = 19;         // Clock rates are from 0.95 to 1.05.
@@ -26,7 +27,7 @@ void ExpiryTolerance::WidenWindow(const checker::Operation& write, Duration mess
       continue;
     }
     latest_time += duration + kStoredClockLag;
-    if (may_reboot_all_replicas) latest_time += time_to_live + kMaxRecoveryDuration;
+    if (may_reboot_all_replicas) latest_time += kCheckpointInterval + kMaxRecoveryDuration;
   }
   window.latest = latest_time.time_since_epoch().count();
 }

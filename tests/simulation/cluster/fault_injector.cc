@@ -34,6 +34,8 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
       {"wall_clock_jump", kTolerable, &Self::JumpWallClock},
       {"jump_of_all_wall_clocks", kSevere, &Self::JumpAllWallClocks},
       {"frozen_clocks_and_crash", kSevere, &Self::FreezeMachinesAndCrash},
+      {"short_freeze_and_crash", kSevere, &Self::FreezeMachineBrieflyAndCrash},
+      {"reboot_of_all_nodes", kSevere, &Self::RebootAllNodes},
       {"frozen_clock", kTolerable, &Self::FreezeMachine},
       {"etcd_outage", kTolerable, &Self::StopEtcd},
       {"etcd_outage_during_move", kTolerable, &Self::StopEtcdDuringMove},
@@ -86,6 +88,8 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::string_
           type.inject == &FaultInjector::ForkEtcd ||
           type.inject == &FaultInjector::JumpAllWallClocks ||
           type.inject == &FaultInjector::FreezeMachinesAndCrash ||
+          type.inject == &FaultInjector::FreezeMachineBrieflyAndCrash ||
+          type.inject == &FaultInjector::RebootAllNodes ||
           type.inject == &FaultInjector::StopEtcdDuringMove) {
         continue;
       }
@@ -391,6 +395,28 @@ void FaultInjector::FreezeMachinesAndCrash(const Fault& fault) {
       if (crashes_all || &host == &victim) host.Crash(CrashKind::kProcess, {});
     }
   });
+}
+
+// The machine keeps its slots through each pause. One follower misses its last writes.
+void FaultInjector::FreezeMachineBrieflyAndCrash(const Fault& fault) {
+  Process* const process = fault.host.FindProcess();
+  if (process == nullptr || context_.scenario.read_mode == replication::ReadMode::kLease) return;
+  constexpr Duration kPause = milliseconds(400);
+  context_.expiry_tolerance.RecordFault(context_.world.GetTime(), kPause, false);
+  process->Freeze();
+  context_.world.Schedule(kPause, [&host = fault.host] {
+    if (Process* const frozen = host.FindProcess()) frozen->Resume();
+  });
+  if (random_.DrawBool(0.5)) return;
+  const Fault crash{fault.node, fault.host, fault.machine,
+                    kPause + random_.DrawDuration({{}, milliseconds(30)})};
+  PartitionUntilEnd(crash, fault.machine, DrawMachine(), /*is_one_way=*/true);
+  ScheduleEnd(crash, [&host = fault.host] { host.Crash(CrashKind::kPowerLoss, {}); });
+}
+
+// This sets each slot's time back to its last checkpoint.
+void FaultInjector::RebootAllNodes(const Fault& /*fault*/) {
+  for (NodeHost& host : cluster_.hosts) host.Crash(CrashKind::kPowerLoss, {});
 }
 
 // One long pause, or many that are each shorter than a lease.

@@ -86,6 +86,8 @@ class FaultInjector {
   void DisturbAllMessages(const Fault& fault);
   void ChangeClockRates(const Fault& fault);
   void JumpWallClock(const Fault& fault);
+  void FreezeMachineBrieflyAndCrash(const Fault& fault);
+  void RebootAllNodes(const Fault& fault);
   void JumpAllWallClocks(const Fault& fault);
   void FreezeMachinesAndCrash(const Fault& fault);
   void FreezeMachine(const Fault& fault);
