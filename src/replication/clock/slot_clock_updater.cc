@@ -6,6 +6,7 @@
 
 #include "base/instrumentation.h"
 #include "protocol/slot_hash.h"
+#include "replication/clock/unix_time_estimator.h"
 
 namespace slotkv::replication {
 namespace {
@@ -22,12 +23,26 @@ Duration ConvertToSlotTime(uint64_t unix_time_ms) {
       std::clamp<uint64_t>(unix_time_ms, 1s / 1ms, kMaxSlotTime / 1ms));
 }
 
-// Records of storage formats 2 and 3 have Unix times and no clock.
-Duration GetMedianUnixTime(const Adoption& adoption, uint64_t own_time_ms) {
-  absl::InlinedVector<uint64_t, protocol::kReplicaCount> times_ms;
-  for (const Adoption::Answer& answer : adoption.answers) times_ms.push_back(answer.unix_time_ms);
-  std::ranges::sort(times_ms);
-  return ConvertToSlotTime(times_ms.empty() ? own_time_ms : times_ms[(times_ms.size() - 1) / 2]);
+SlotTimeStamp ReadUnixTime(const ReplicatorHost& host) {
+  return {ConvertToSlotTime(host.GetUnixTimeMs()), host.GetTime()};
+}
+
+// Returns the median of the Unix times of the voters that have answered the seal. One that may
+// agree with `own` counts as `own`, which no message has delayed.
+SlotTimeStamp GetMedianUnixTime(const Adoption& adoption, SlotTimeStamp own) {
+  constexpr Duration kTolerance = UnixTimeEstimator::kTolerance;
+  absl::InlinedVector<Duration, protocol::kReplicaCount> times;
+  for (const Adoption::Answer& answer : adoption.answers) {
+    const Duration time = ConvertToSlotTime(answer.unix_time_ms);
+    const Duration min_time = time + (own.monotonic_time - answer.stamp.monotonic_time);
+    const Duration max_time = time + (own.monotonic_time - adoption.start_time);
+    const bool may_agree =
+        own.slot_time >= min_time - kTolerance && own.slot_time <= max_time + kTolerance;
+    times.push_back(may_agree ? own.slot_time : min_time);
+  }
+  std::ranges::sort(times);
+  if (!times.empty()) own.slot_time = times[(times.size() - 1) / 2];
+  return own;
 }
 
 }  // namespace
@@ -58,7 +73,7 @@ SlotTimeStamp SlotClockUpdater::PrepareClock(const Replica& replica, Instant now
   if (stamp.IsSet() && HasExpiryTime(replica) && !SLOTKV_PLANTED_BUG("follow_wall_clock")) {
     return stamp;
   }
-  const SlotTimeStamp aligned{ConvertToSlotTime(core_.host.GetUnixTimeMs()), core_.host.GetTime()};
+  const SlotTimeStamp aligned = ReadUnixTime(core_.host);
   if (stamp.IsSet() &&
       std::chrono::abs(aligned.GetOffset() - stamp.GetOffset()) <= kAlignmentTolerance) {
     return stamp;
@@ -72,9 +87,8 @@ void SlotClockUpdater::AdoptClock(const Replica& replica) {
   if (!HasExpiryTime(replica)) return core_.clocks.AnchorClock(replica.slot, last.sequence, {});
   const Adoption& adoption = *replica.GetLeadership()->GetAdoption();
   SlotTimeStamp stamp = core_.ReadSlotClock(replica.slot);
-  if (!stamp.IsSet()) {
-    stamp = {GetMedianUnixTime(adoption, core_.host.GetUnixTimeMs()), core_.host.GetTime()};
-  }
+  // Records of storage formats 2 and 3 have Unix times and no clock.
+  if (!stamp.IsSet()) stamp = GetMedianUnixTime(adoption, ReadUnixTime(core_.host));
   for (const Adoption::Answer& answer : adoption.answers) {
     if (answer.stamp.IsSet() && core_.clocks.HasAllStamps(replica.slot, last, answer.last)) {
       stamp.slot_time += std::max(answer.stamp.GetOffset() - stamp.GetOffset(), Duration::zero());

@@ -54,7 +54,7 @@ class UnixTimeConverter {
   static constexpr std::chrono::milliseconds kMaxSlotTimeLead{250};
 
   static uint64_t AddOffset(uint64_t time_ms, std::chrono::milliseconds offset) {
-    if (time_ms == 0) return 0;
+    if (time_ms == 0 || offset.count() == 0) return time_ms;
     return std::clamp<int64_t>(static_cast<int64_t>(time_ms) + offset.count(), 1,
                                protocol::kMaxExpiryMs);
   }

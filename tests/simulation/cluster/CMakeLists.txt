@@ -21,10 +21,10 @@ add_test(NAME ClusterSimulation.IsDeterministic
 
 # Each of these stops at the first seed that fails. The rarest bugs fail one seed in about 2,000.
 foreach(bug acknowledge_at_one_replica activate_stale_epoch
-            condition_fails_early condition_ignores_uncommitted condition_keeps_expired_key
-            expire_without_delete expiry_ignores_uncommitted read_ignores_expiry
+            condition_fails_early condition_ignores_uncommitted
+            expiry_ignores_uncommitted read_ignores_expiry
             trust_frozen_clock ignore_client_clock confirm_before_map_applied
-            expire_by_follower_clock follow_wall_clock
+            expire_by_follower_clock
             absorb_conditional_put acknowledge_absorbed_put log_failure_as_write
             copy_misses_concurrent_writes count_restarted_voter drop_replica_early
             drop_tombstone_early merge_copy refuse_appended_write retry_without_deduplication
@@ -48,7 +48,21 @@ slotkv_add_directed_bug_test(follower_limit_ignores_entry_size none "large entri
 slotkv_add_directed_bug_test(joint_commit_on_one_follower etcd_outage_during_move .)
 slotkv_add_directed_bug_test(joint_quorum_of_any_voter etcd_outage_during_move .)
 slotkv_add_directed_bug_test(keep_impaired_voter full_file_system "must stay available")
-slotkv_add_directed_bug_test(scan_hides_expired_key wall_clock_jump "conditions and expiry")
+
+function(slotkv_add_expiry_tests fault)
+  add_test(NAME ClusterSimulation.PassesSeedsWithFault/${fault}
+           COMMAND slotkv-simulate --seed-count 150 --fault ${fault} --workers 1
+                   --scenario "conditions and expiry")
+  foreach(bug ${ARGN})
+    slotkv_add_directed_bug_test(${bug} ${fault} "conditions and expiry")
+  endforeach()
+endfunction()
+slotkv_add_expiry_tests(jump_of_all_wall_clocks follow_wall_clock)
+slotkv_add_expiry_tests(frozen_clocks_and_crash keep_stored_clock slot_time_never_decreases)
+slotkv_add_expiry_tests(short_freeze_and_crash count_pause_before_stamp count_pause_twice
+                        use_sample_before_stamp)
+slotkv_add_expiry_tests(reboot_of_all_nodes condition_keeps_expired_key expire_without_delete
+                        ignore_boot_id scan_hides_expired_key)
 foreach(bug replace_unconfirmed_quorum_set skip_map_quorum skip_replaced_quorum_set
             store_forked_map trust_restarted_map_holder)
   slotkv_add_directed_bug_test(${bug} etcd_fork .)

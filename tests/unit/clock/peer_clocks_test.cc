@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/instrumentation.h"
 #include "replication/clock/slot_clock_table.h"
 #include "replication/clock/unix_time_estimator.h"
 
@@ -124,6 +125,14 @@ TEST_F(PeerClocksTest, JumpOfBothClocksOfTheLeaderMovesNoTimeAtAFollower) {
   RunHeartbeats(3);
   EXPECT_EQ(GetSlotLagMs(), 0);
   EXPECT_EQ(GetUnixTimeErrorMs(), 0);
+}
+
+TEST_F(PeerClocksTest, JumpOfOnePeerCountsAsAPauseOnlyWithThePlantedBug) {
+  const instrumentation::ScopedPlantedBug bug("trust_one_peer_clock");
+  StartNodes(3);
+  ShiftBothClocks(1, 2h);
+  RunHeartbeats(3);
+  EXPECT_EQ(GetSlotLagMs(), -2h / 1ms);
 }
 
 TEST_F(PeerClocksTest, JumpOfBothOwnClocksIsDiscountedAtTheFirstReply) {

@@ -216,9 +216,9 @@ TEST_F(SlotTimeTest, RecordsWithoutAClockGetTheMedianUnixTimeOfTheVoters) {
   ASSERT_EQ(Write(0, "x", "v"), KeyStatus::kOk);
   SetUnixTime(0, kUnixTimeMs - 2 * kHourMs);
   SetUnixTime(1, kUnixTimeMs + 2 * kHourMs);
-  RestartVoters();
   start_time_ = GetTime();
-  EXPECT_THAT(GetLagMs(1), IsBetween(-50, 0));
+  RestartVoters();
+  EXPECT_THAT(GetLagMs(1), IsBetween(0, 5));
 }
 
 }  // namespace
