@@ -63,7 +63,7 @@ struct GetItem {
   std::string_view GetValue() const { return {buffer.data(), value_size}; }  // Requires: kOk.
 };
 
-// By the nodes' clocks. The default value, zero, stands for no expiry.
+// By the nodes' wall clocks at the time of the call. The default value, zero, stands for no expiry.
 using ExpiryTime = std::chrono::sys_time<std::chrono::milliseconds>;
 
 // What a write requires of its key. The check and the write are one atomic step.

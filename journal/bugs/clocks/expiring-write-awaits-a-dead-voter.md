@@ -1,4 +1,4 @@
-# A write with a time to live waits 10 ms beside a dead node (open)
+# A write with a time to live waits 10 ms beside a dead node
 
 **Found by** an independent model tester of the clock fixes.
 
@@ -6,4 +6,4 @@
 
 **Cause,** by reading. The leader needs both other voters of the slot to confirm its clock, and asks its other peers only after a timeout.
 
-**No fix and no test.** `CanSlotVotersConfirm()` should count the slot's live voters.
+**Fix.** With [slot time](../../decisions/clocks/slot-time.md), such a write awaits no clock (`SlotTimeTest.PutWithATimeToLiveIsAppendedAtOnce`).

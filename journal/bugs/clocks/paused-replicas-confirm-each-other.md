@@ -16,3 +16,6 @@ help where the others are reachable, but one silent peer would then delay every 
 
 **Tests.** `test_nodes_that_pause_together_do_not_confirm_each_others_clocks[5]`, `VotersOfASlotConfirmOnlyAsAQuorum` and `RoundOfHeartbeatsConfirmsTheClock`.
 `test_write_gets_no_early_expiry_time_if_all_replicas_pause` is expected to fail.
+
+That argument assumed that an expiry time is a Unix time. In [slot time](../../decisions/clocks/slot-time.md) the same number is right in both runs
+(`test_write_during_a_pause_of_most_replicas_lives_its_time`).

@@ -98,3 +98,5 @@ times, since the survivors cannot tell that from being a wrong rack that is cut 
 
 **Tests.** `ClusterClockRandomTest`, `ClusterClockTest`, `WrongMinorityTest`, `ConditionalWriteTest.HeldWritesUseOnlyTheVerifiedTimeOfTheirRelease`,
 `test_paused_clock.py`, and `test_first_upgraded_node_with_a_wrong_clock_expires_no_key_if_it_cannot_read_other_clocks`.
+
+[Slot time](slot-time.md) has since replaced the vote.

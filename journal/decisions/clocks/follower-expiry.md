@@ -19,3 +19,5 @@ an early redirect. With only that change, 3,000 seeds pass. The planted bug `exp
 
 A change of leader still moves a key to another clock. `slotkv-record` allows 3 ms, so a history that has both failovers and
 expiring keys needs clocks that agree that closely.
+
+With [slot time](slot-time.md), the lease reply carries the leader's monotonic time instead.

@@ -1,5 +1,7 @@
-// The scripted nodes have an empty index, so each test adds an expiring key to it by hand.
+// The scripted nodes have an empty index, so each test adds an expiring key to it directly.
 #include <gmock/gmock.h>
+
+#include <random>
 
 #include "tests/unit/replication/scenario_fixture.h"
 
@@ -210,6 +212,33 @@ TEST_F(SlotTimeTest, RebootOfAllMachinesContinuesFromTheLastCheckpoint) {
   ChangeBootId();
   RestartVoters();
   EXPECT_THAT(GetLagMs(1), IsBetween(5000, 7000));
+}
+
+// Under a sanitizer, this also shows that no stamp overflows a clock.
+TEST_F(SlotTimeTest, StreamEntryNeedsAWholeAndValidStamp) {
+  std::mt19937_64 random(1);
+  const auto draw_duration = [&] {
+    return Duration(static_cast<int64_t>(random()) >> random() % 8);
+  };
+  for (uint64_t index = 0; index < 20'000; ++index) {
+    const LogPosition last = GetPartition(1).GetDisk().log.last;
+    const SlotTimeStamp stamp{draw_duration(), Instant(draw_duration())};
+    const protocol::Mutation put{.key = "x", .expiry_time_ms = 1};
+    std::string block;
+    AppendFixed(block, StreamBlock{{MessageType::kStreamBlock}, index});
+    AppendFixed(block,
+                StreamEntryHeader{.has_stamp = 1,
+                                  .payload_bytes = static_cast<uint32_t>(put.GetEncodedSize()),
+                                  .position = {last.epoch, last.sequence + 1}});
+    AppendFixed(block, stamp);
+    protocol::AppendMutation(block, put);
+    const bool is_whole = random() % 2 == 0;
+    if (!is_whole) block.resize(random() % block.size());
+    GetReplicator(1).HandleMessage({GetMember(0)}, block);
+    ASSERT_EQ(GetPartition(1).GetDisk().log.last > last, is_whole && stamp.IsValid());
+    ASSERT_EQ(GetSlotClocks(1).ReadClock(kTestSlot, GetTime()).slot_time == stamp.slot_time,
+              is_whole && stamp.IsValid());
+  }
 }
 
 TEST_F(SlotTimeTest, RecordsWithoutAClockGetTheMedianUnixTimeOfTheVoters) {

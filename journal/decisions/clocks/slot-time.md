@@ -1,0 +1,74 @@
+# A time to live is measured in slot time
+
+**Problem.** Keys expired by [a vote on wall clocks](clock-quorum.md). On real nodes, a step of all wall clocks by two hours for 3 s deleted all 100 keys that had
+an hour to live. A pause of a quorum with its clocks made queued writes expire early. Three of five fixes to the vote had caused a new loss. No vote
+can help if all clocks are wrong together, as they are behind one time server.
+
+If all clocks stop, nothing can detect it, so late expiry is unavoidable. Early expiry is avoidable, and it is the one that loses data.
+
+## Options
+
+A Python model of one slot with three replicas ran 3,000 seeds of pauses, corrections and failovers.
+
+| Time | Seeds with an early expiry |
+|---|---|
+| The median of the wall clocks | 2,899 |
+| A replicated time that never decreases | 1,708 |
+| Slot time: each replica sets its clock to each stamp, also backwards | 0 |
+
+The second fails because a paused leader computes expiry times from a low clock, and a follower that kept its higher one then takes over.
+
+Before connecting the C++ classes, I ran them through 1,000 seeds of delayed messages, pauses, failovers and restarts (`SlotClockRandomTest`). After each step it compares
+every replica's clock with real time, for every entry of its log. The design passed at the first run. Each rule is needed:
+
+| Planted bug | Seeds that are early |
+|---|---|
+| `slot_time_never_decreases` | 1,000 |
+| `keep_stored_clock` | 762 |
+| `use_sample_before_stamp` | 693 |
+| `count_pause_before_stamp` | 405 |
+| `adopt_clock_of_shorter_log` | 192 |
+| `count_pause_twice` | 4 |
+
+The cluster simulator catches five of these with directed faults. It found neither `adopt_clock_of_shorter_log` in 40 s nor
+`reset_clock_of_uncommitted_put` in 15 s, on four workers of a busy machine. Scripted scenarios catch both.
+
+## Where the code differs from the model
+
+These alternatives were rejected on paper.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where a stamp is | In the logged entry. A replay after an hour would set the clock back by an hour. | In the message, read when it is sent. |
+| How a paused leader catches up | Asking the followers about each slot. Reads would wait for up to 16,384 exchanges. | One list of proved pauses per node, which a read adds at once. |
+| A stamp that was delayed | Refreshing all slots every second, about 260 kB/s on three nodes. | The stamp has the sender's monotonic time, so each heartbeat refreshes all of its slots. |
+| One time per node, not per slot | Each delayed stamp would set back the whole cluster. | |
+| The offset to the Unix time | Exact: `PEXPIRETIME` would differ from `PXAT` by a few ms, and a resumed restore compares the two. | Whole seconds. |
+| `TTL` at a follower | Two bounds on the leader's clock, and a wait of one round trip. | A redirect, which takes as long. |
+| Durability | A stamp in each record costs 8 bytes per key. A separate file is not ordered with the log. | A 24-byte log frame, only when the clock's offset changes. A follower stores 50 ms less, so jitter causes no write. |
+
+A heartbeat proves only that a pause began after the previous heartbeat, so a slot that was written in the last 200 ms would lose the pause.
+Followers therefore echo the last stamp of a stream with their acknowledgement.
+
+A condition on a live key with an expiry time still awaits one voter's clock. Without that, a `PERSIST` that was queued during a pause would keep a key
+whose time had passed.
+
+## Wrong guesses
+
+- My first version counted a pause on the word of one peer. [An old bug](../../bugs/clocks/dead-peer-confirms-wrong-clock.md) showed what follows: one machine whose
+  monotonic clock jumps ahead would expire the keys of all its peers. A pause now needs most live peers, and a node discounts its own jump. The price is that a pause of two of three
+  nodes is lost, because it looks the same as a jump of the third.
+- The first clock of migrated records took the voters' Unix times from their answers to the seal. Those are 750 ms old once the old lease has ended, so
+  every stored time read one second late. The fixtures of 0.2.0 and 0.3.0 showed it.
+- I expected a key whose time has passed to be safe from later faults. Seed 159 showed an unread, unswept key that was live again after a reboot of all nodes. No client had seen it absent, so it is only late.
+
+## What cannot be closed
+
+- A monotonic clock that runs fast shortens every duration that it measures. With one live peer, a jump of that peer equals a pause of this node in every message and reading.
+- An absolute time needs a wall clock. If two thirds of them are wrong at the write, the node sees what it would see if they were right and the client had meant that time.
+- The records of 0.2.0 and 0.3.0 hold only Unix times, so the same applies once, at the upgrade.
+
+## An unrelated finding
+
+Seed 97881 of 0.3.0 was listed as a put with a time to live that had an unknown outcome. Its replay shows a plain put failing too. The leader's clocks stop in 20 short
+pauses, 90% of the time, and no failover happens. I infer that its timeouts, at a tenth of their speed, held the writes. Slot time does not change that.
