@@ -111,10 +111,10 @@ def other_cluster(pytestconfig, tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def shared_cluster(pytestconfig, tmp_path_factory):
+def shared_cluster(request, pytestconfig, tmp_path_factory):
     """A running cluster for the tests of one module, which must not stop or fill it."""
     with open_cluster(pytestconfig, tmp_path_factory) as cluster:
-        cluster.create()
+        cluster.create(**getattr(request.module, "SHARED_CLUSTER_SETTINGS", {}))
         cluster.wait_until_settled()
         yield cluster
         assert all(cluster.get_pids()), "a process has exited"

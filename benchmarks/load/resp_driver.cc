@@ -98,9 +98,9 @@ class RespDriver final : public PipelinedDriver {
       leaders_[GetSlot(command.GetKey(0))] = node_index;
       return Send(node_index, command);
     }
-    const bool is_refusal =
-        std::ranges::any_of(std::array{"MOVED ", "TRYAGAIN ", "CLUSTERDOWN ", "OOM "},
-                            [message](std::string_view code) { return message.starts_with(code); });
+    const bool is_refusal = std::ranges::any_of(
+        std::array{"MOVED ", "TRYAGAIN ", "UNAVAILABLE ", "CLUSTERDOWN ", "OOM "},
+        [message](std::string_view code) { return message.starts_with(code); });
     Complete(command, Status::kProtocolError,
              is_refusal ? Status::kProtocolError : Status::kUnknownOutcome);
   }

@@ -14,6 +14,7 @@ constexpr Duration kPollInterval = 250us;  // For room in the flash and control 
 constexpr size_t kMaxControlOperationCount = 8;
 // The longest time for which a result waits for the other results of its request.
 constexpr Duration kFlushDelay = 2ms;
+constexpr size_t kMaxRetainedArgumentCount = 1024;
 
 }  // namespace
 
@@ -28,7 +29,29 @@ Core::Core(NodeState& node, io::EventLoop& loop)
       write_path_(node, loop, stats_),
       advance_call_(loop, [this](io::WorkClass work_class) { AdvanceConnections(work_class); }),
       poll_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { ResumeWaiters(); })),
-      flush_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { FlushConnections(); })) {}
+      flush_timer_(loop.CreateTimer(io::WorkClass::kRead, [this] { FlushConnections(); })) {
+  if (node.context.request_channels.empty()) return;
+  node.context.request_channels[loop.GetIndex()]->SetAcceptHandler([this](io::Socket socket) {
+    peer_connection_count_.fetch_add(1);
+    AddConnection(std::move(socket), {.is_peer = true, .is_authenticated = true});
+  });
+}
+
+uint64_t Core::GetRequestTimeMs() const {
+  const replication::WriteSink& sink = *node_.context.write_sinks[loop_.GetIndex()];
+  return std::max(GetUnixTimeMs(), sink.GetMaxRequestTimestampMs() + 1);
+}
+
+bool Core::HasLease(SlotId slot, Instant time) const {
+  const replication::ReadGate& gate = node_.context.read_gate;
+  const replication::SlotRoute route = gate.GetRoute(slot);
+  return route.kind == replication::SlotRoute::Kind::kServe &&
+         gate.Validate(slot, route, replication::ReadTime::FromNodeClock(time));
+}
+
+void Core::ShrinkCommand() {
+  if (command_.arguments.capacity() > kMaxRetainedArgumentCount) command_ = protocol::RespCommand();
+}
 
 void Core::SendConnection(io::EventLoop& sender, io::Socket socket, ClientState client) {
   GetConnectionCounter(client).fetch_add(1);
@@ -40,7 +63,11 @@ void Core::SendConnection(io::EventLoop& sender, io::Socket socket, ClientState 
 
 void Core::SetAccessPolicy(const server::ClientAccessPolicy& policy) {
   access_control_.SetPolicy(policy);
-  for (const auto& connection : connections_) access_control_.ApplyPolicy(*connection);
+  for (const auto& connection : connections_) {
+    access_control_.ApplyPolicy(*connection);
+    // The peers' security is reloaded with the policy, so each link authenticates again.
+    if (connection->GetClient().is_peer && connection->IsOpen()) connection->CloseAfterReplies();
+  }
 }
 
 void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
@@ -48,10 +75,11 @@ void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
   map_time_ = loop_.GetTime();
   led_slots_ = nullptr;
   ClearTopology();
+  forwarding_links_.CheckNodeStates();
 }
 
-const std::shared_ptr<const LedSlots>& Core::GetLedSlots() {
-  if (led_slots_ == nullptr) led_slots_ = std::make_shared<LedSlots>(*map_, node_.options.node);
+const std::shared_ptr<const SlotSet>& Core::GetLedSlots() {
+  if (led_slots_ == nullptr) led_slots_ = ListLedSlots(*map_, node_.options.node);
   return led_slots_;
 }
 
@@ -62,7 +90,7 @@ bool Core::IsIsolated() {
     return leases.GetReceivedSupportTime(entry.first) > min_time;
   };
   return map_time_ <= min_time && std::ranges::none_of(map_->nodes, has_supported) &&
-         GetLedSlots()->slots.any();
+         GetLedSlots()->any();
 }
 
 const std::string* Core::FindTopology(TopologyFormat format, protocol::RespVersion version) {
@@ -72,8 +100,9 @@ const std::string* Core::FindTopology(TopologyFormat format, protocol::RespVersi
       std::shared_ptr<const std::string>& reply = node_.topology[index];
       if (reply == nullptr) {
         const bool is_native = format >= TopologyFormat::kRoutingTable;
-        reply = std::make_shared<const std::string>(EncodeTopology(
-            is_native ? *node_.map : *node_.redirect_map, node_.options.node, format, version));
+        reply = std::make_shared<const std::string>(
+            EncodeTopology(is_native ? *node_.map : *node_.redirect_map, node_.options.node, format,
+                           version, node_.ForwardsCommands()));
       }
       // This follows the post of the reply's map, and precedes that of any later map.
       node_.context.control_loop.Post(loop_.GetIndex(), [this, index, reply] {
@@ -136,7 +165,19 @@ void Core::ScheduleFlush(Connection& connection) {
   flush_timer_->StartIfInactive(kFlushDelay);
 }
 
+void Core::RecordKeyUse(ClientState& client) {
+  if (std::exchange(client.has_used_keys, true)) return;
+  loop_.Post(kControlLoop, [&node = node_, source_id = client.source_id] {
+    node.primary_pins.AddConnection(source_id, *node.map);
+  });
+}
+
 void Core::OnConnectionClosed(Connection& connection) {
+  if (const ClientState& client = connection.GetClient(); client.has_used_keys) {
+    loop_.Post(kControlLoop, [&node = node_, source_id = client.source_id] {
+      node.primary_pins.RemoveConnection(source_id);
+    });
+  }
   GetConnectionCounter(connection.GetClient()).fetch_sub(1);
   access_control_.RemoveConnection(connection);
   std::erase(waiting_connections_, &connection);

@@ -13,6 +13,7 @@
 #include "frontend/execution/read_path.h"
 #include "frontend/execution/scan_path.h"
 #include "frontend/execution/write_path.h"
+#include "frontend/forwarding/forwarding_link.h"
 #include "frontend/monitoring/request_monitor.h"
 #include "frontend/node_state.h"
 #include "frontend/resp/led_slots.h"
@@ -31,6 +32,11 @@ class alignas(kCacheLineBytes) Core {
   ExpiryClock GetExpiryClock() const { return {node_.context.read_gate, loop_}; }
   // See replication::UnixTimeEstimator.
   uint64_t GetUnixTimeMs() const { return node_.context.read_gate.GetUnixTimeMs(loop_); }
+  // Returns the timestamp for a new request ID. A retry is recognized only if its timestamp exceeds
+  // those that its slot has forgotten, which may come from a clock that was ahead.
+  uint64_t GetRequestTimeMs() const;
+  // Returns whether this node serves `slot`, with a lease that its own clock finds valid at `time`.
+  bool HasLease(SlotId slot, Instant time) const;
   const MemoryLimits& GetLimits() const { return node_.limits; }
   const protocol::SlotMap& GetMap() const { return *map_; }
   ReadPath& GetReadPath() { return read_path_; }
@@ -43,12 +49,15 @@ class alignas(kCacheLineBytes) Core {
   AccessControl& GetAccessControl() { return access_control_; }
   RequestMonitor& GetRequestMonitor() { return request_monitor_; }
   MemorySemaphore& GetSemaphore() { return semaphore_; }
+  MemorySemaphore& GetPeerSemaphore() { return peer_semaphore_; }
+  ForwardingLinks& GetForwardingLinks() { return forwarding_links_; }
   ProgressMonitor& GetProgressMonitor() { return progress_monitor_; }
   ConnectionBalancer& GetBalancer() { return balancer_; }
   CoreStats& GetStats() { return stats_; }  // Any thread may read them.
 
   // Scratch space, valid during one call of a session.
   protocol::RespCommand& GetCommand() { return command_; }
+  void ShrinkCommand();  // Frees the scratch space of a large command.
   std::string& GetReplyBuffer() { return reply_buffer_; }
 
   // Hands a connection to this core. Threads: that of `sender`.
@@ -57,7 +66,7 @@ class alignas(kCacheLineBytes) Core {
 
   void SetAccessPolicy(const server::ClientAccessPolicy& policy);
   void SetMap(std::shared_ptr<const protocol::SlotMap> map);
-  const std::shared_ptr<const LedSlots>& GetLedSlots();  // Of the current map.
+  const std::shared_ptr<const SlotSet>& GetLedSlots();  // Of the current map.
   // Returns whether the node leads slots by its map, but has had neither support nor a new map for
   // kHoldTimeout. It has then probably been replaced, and its map would mislead clients.
   bool IsIsolated();
@@ -76,10 +85,13 @@ class alignas(kCacheLineBytes) Core {
   void AddWaiter(Connection& connection);
   // Calls Session::FlushResults() soon.
   void ScheduleFlush(Connection& connection);
+  // Counts the connection of `client` in NodeState::primary_pins until it closes.
+  void RecordKeyUse(ClientState& client);
   void OnConnectionClosed(Connection& connection);
 
  private:
   std::atomic<size_t>& GetConnectionCounter(const ClientState& client) {
+    if (client.is_peer) return peer_connection_count_;
     return client.is_rejected ? node_.open_rejected_count : connection_count_;
   }
   void AddConnection(io::Socket socket, ClientState client);
@@ -92,14 +104,16 @@ class alignas(kCacheLineBytes) Core {
   NodeState& node_;
   io::EventLoop& loop_;
   MemorySemaphore semaphore_;
+  MemorySemaphore peer_semaphore_{loop_, node_.peer_memory, node_.peer_limits.credit_bytes};
   ProgressMonitor progress_monitor_{*this, loop_};
   ConnectionBalancer balancer_{*this, loop_};
   AccessControl access_control_;
   CoreStats stats_;
-  std::atomic<size_t> connection_count_{0};  // Includes those in transit to this core.
+  std::atomic<size_t> connection_count_{0};       // Includes those in transit to this core.
+  std::atomic<size_t> peer_connection_count_{0};  // These do not count as clients.
   std::shared_ptr<const protocol::SlotMap> map_;
   Instant map_time_;
-  std::shared_ptr<const LedSlots> led_slots_;  // Built on demand.
+  std::shared_ptr<const SlotSet> led_slots_;  // Built on demand.
   TopologyReplies topology_;
   bool is_topology_requested_ = false;
 
@@ -107,6 +121,7 @@ class alignas(kCacheLineBytes) Core {
   WritePath write_path_;
   ScanPath scan_path_{*this};
   CatalogPath catalog_path_{*this};
+  ForwardingLinks forwarding_links_{*this};
   OperationPool<ControlOperation> control_operations_{0};
   std::array<size_t, 2> control_operation_counts_{};  // By `is_administrative`.
   protocol::RespCommand command_;

@@ -43,6 +43,7 @@ class ClientPort final : public server::Frontend {
       loop_.Post(core->GetLoop().GetIndex(), [&core = *core, map] { core.SetMap(map); });
     }
     node_.map = node_.redirect_map = std::move(map);
+    node_.primary_pins.ApplyMap(*node_.map);
     if (protocol::HasPendingHandover(*node_.map)) {
       handover_timer_->Start(kHandoverTimeout);
       redirect_timer_->StartIfInactive(kRedirectPollInterval);

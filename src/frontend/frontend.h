@@ -13,6 +13,7 @@
 #include "frontend/monitoring/slot_sampler.h"
 #include "frontend/resp/resp_topology.h"
 #include "io/loop/event_loop.h"
+#include "io/peer/request_channel.h"
 #include "protocol/catalog/catalog_request.h"
 #include "protocol/load_report.h"
 #include "protocol/slot_map.h"
@@ -48,7 +49,7 @@ struct FrontendOptions {
   NodeId node = kNoNode;
   std::string listen_address;
   ClientAccessPolicy access;  // The first one.
-  RespTopology resp_topology = RespTopology::kLeaders;
+  RespTopology resp_topology = RespTopology::kSingle;
   size_t partition_count = 1;
   size_t max_connection_count = 10000;
   size_t memory_bytes = 0;  // For all connections, requests and replies.
@@ -72,6 +73,8 @@ struct FrontendContext {
   std::vector<replication::GrantRequester*> grant_requesters;
   std::vector<replication::ConfirmationChannel*> confirmation_channels;  // By core.
   std::string stored_cluster_id;  // Of the data directory at the start; empty for a new one.
+  // By core. Without them, the node neither forwards nor accepts forwarded requests.
+  std::vector<io::RequestChannel*> request_channels;
 };
 
 // Threads: the control loop, which accepts connections and hands them to the cores.

@@ -7,9 +7,11 @@
 
 #include "base/counter.h"
 #include "frontend/connection/memory_semaphore.h"
+#include "frontend/forwarding/primary_search.h"
 #include "frontend/frontend.h"
 #include "frontend/monitoring/hot_slots.h"
 #include "frontend/monitoring/slot_sampler.h"
+#include "frontend/resp/cursor_table.h"
 #include "frontend/resp/topology.h"
 
 namespace slotkv::frontend {
@@ -26,6 +28,7 @@ struct CoreStats {
   Counter held_read_count;
   Counter confirmation_count;
   Counter follower_read_count;
+  Counter forwarded_command_count;
   Counter redirect_count;
   Counter unavailable_count;
   Counter invalid_request_count;
@@ -74,11 +77,13 @@ struct NodeState {
   ~NodeState();
 
   size_t CountConnections() const;
+  bool ForwardsCommands() const { return options.resp_topology == server::RespTopology::kSingle; }
 
   // Constant once the loops run.
   const server::FrontendOptions options;
   const server::FrontendContext context;
   const MemoryLimits limits;
+  const MemoryLimits peer_limits;  // See GetForwardedMemoryBytes().
   const size_t idle_connection_bytes;
   const size_t max_connection_count;
   const Instant start_time;
@@ -89,6 +94,8 @@ struct NodeState {
 
   // Threads: all.
   SharedClientMemory client_memory;
+  SharedClientMemory peer_memory;
+  CursorTable scan_cursors;
   std::atomic<uint64_t> next_slow_request_id{0};
   std::atomic<size_t> open_rejected_count{0};  // These are not in any core's connection count.
   alignas(kCacheLineBytes) ConfirmationRequest confirmation;
@@ -99,6 +106,7 @@ struct NodeState {
   // For the RESP topologies: `map` with the activations that this node's redirects anticipate.
   std::shared_ptr<const protocol::SlotMap> redirect_map;
   TopologyReplies topology;  // Of these maps; built on demand.
+  PrimaryPins primary_pins{options.node};
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
 };

@@ -37,6 +37,7 @@ class RespWriter {
  public:
   RespWriter(std::string& output, RespVersion version) : output_(output), version_(version) {}
 
+  RespVersion GetVersion() const { return version_; }
   void SetVersion(RespVersion version) { version_ = version; }
 
   // Requires: `text` has no line break.

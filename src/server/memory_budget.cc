@@ -68,6 +68,7 @@ absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t cor
     budget.resend_guard_bytes = std::min(options.memory_bytes / 128 / core_count, 8 * kMiB);
     budget.margin_bytes += core_count * budget.resend_guard_bytes;
   }
+  budget.margin_bytes += frontend::GetForwardedMemoryBytes(budget.frontend_bytes);
   return budget;
 }
 

@@ -15,8 +15,8 @@ struct MemoryBudget {
   // The part of `store_bytes` that TLS needs. The index gives it up only after recovery, so data
   // that was stored without TLS always loads.
   size_t tls_bytes = 0;
-  // The part that the index gives up likewise, for what no budget covers: fragmented slot maps, and
-  // free chunks of the heap.
+  // The part that the index gives up likewise, for forwarded requests and for what no budget
+  // covers: fragmented slot maps, and free chunks of the heap.
   size_t margin_bytes = 0;
   size_t frontend_bytes = 0;
   size_t connection_reserve_bytes = 0;  // See FrontendOptions.

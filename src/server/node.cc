@@ -223,6 +223,9 @@ class WiredNode final : public Node,
       context.confirmation_channels.push_back(&core->GetConfirmationExchange());
     }
     context.stored_cluster_id = identity_.cluster_id.value_or("");
+    for (const io::EventLoop* const loop : environment_.loops) {
+      context.request_channels.push_back(&network_->GetRequestChannel(loop->GetIndex()));
+    }
     return Assign(frontend_, Frontend::Create(options, context));
   }
 

@@ -36,7 +36,7 @@ struct NodeOptions {
   std::string peer_listen_address;
   std::string peer_advertised_address;
   SecurityOptions security;
-  RespTopology resp_topology = RespTopology::kLeaders;
+  RespTopology resp_topology = RespTopology::kSingle;
   size_t partition_count = 0;  // Applies to a new data directory. Zero: one per core, up to 16.
   size_t memory_bytes = 0;     // The limit of the whole process.
   uint64_t disk_bytes = 0;

@@ -1,26 +1,105 @@
-// Usage: node pipeline_order.js PACKAGE PORT. See test_pipeline_order.py.
-const assert = require("node:assert");
+// Usage: node pipeline_order.js PACKAGE MODE PORT. See test_pipeline_order.py.
+const { createInterface } = require("node:readline");
+const { setTimeout: sleep } = require("node:timers/promises");
 
-const [packageName, port] = process.argv.slice(2);
-const Redis = require(packageName);
-const client = new Redis.Cluster([{ host: "127.0.0.1", port: Number(port) }]);
-client.on("error", (error) => console.error(error.message));
+const TASK_COUNT = 64;
+const STABLE_KEY_COUNT = 300;
+const [packageName, mode, port] = process.argv.slice(2);
+const library = require(packageName);
+const address = { host: "127.0.0.1", port: Number(port) };
+const isCluster = mode === "cluster";
+const scanOptions = { match: "stable*", count: 50 };
 
-// Sends the three commands without waiting, so ioredis retries each refused one by itself.
-async function checkKey(key, value) {
-  const replies = await Promise.all([client.set(key, value), client.get(key), client.del(key)]);
-  assert.deepStrictEqual(replies, ["OK", value, 1], key);
+// Each of these returns the client and its way to scan. Cluster clients reload their maps often.
+
+async function connectIoredis() {
+  const client = isCluster ? new library.Cluster([address], { slotsRefreshInterval: 200 })
+                           : new library(address);
+  await client.on("error", () => {}).ping();
+  async function* scanKeys() {
+    const nodes = isCluster ? client.nodes("master") : [client];
+    if (nodes.length === 0) throw new Error("the client has no connection");
+    for (const node of nodes) yield* node.scanStream(scanOptions);
+  }
+  return { client, scanKeys };
+}
+
+async function connectNodeRedis() {
+  const client = isCluster
+    ? library.createCluster({ rootNodes: [{ socket: address }], defaults: { socket: {} } })
+    : library.createClient({ socket: address });
+  await client.on("error", () => {}).connect();
+  async function* scanKeys() {
+    const nodes = isCluster ? client.masters.map((node) => client.nodeClient(node)) : [client];
+    for await (const node of nodes) {
+      yield* node.scanIterator({ MATCH: scanOptions.match, COUNT: scanOptions.count });
+    }
+  }
+  return { client, scanKeys };
+}
+
+async function connectGlide() {
+  library.Logger.setLoggerConfig("off");
+  const client = await (isCluster ? library.GlideClusterClient : library.GlideClient).createClient({
+    addresses: [address],
+    requestTimeout: 20000,
+    periodicChecks: { duration_in_sec: 1 },
+    advancedConfiguration: { connectionTimeout: 20000 },
+  });
+  async function* scanKeys() {
+    let cursor = isCluster ? new library.ClusterScanCursor() : "0";
+    do {
+      const page = await client.scan(cursor, scanOptions);
+      cursor = page[0];
+      yield page[1];
+    } while (isCluster ? !cursor.isFinished() : cursor !== "0");
+  }
+  return { client, scanKeys };
+}
+
+function connectClient() {
+  if (packageName.startsWith("ioredis")) return connectIoredis();
+  return packageName.startsWith("node-redis") ? connectNodeRedis() : connectGlide();
 }
 
 async function main() {
-  let isRunning = true;
-  process.stdin.on("data", () => {}).on("end", () => (isRunning = false));
-  const keys = Array.from({ length: 200 }, (_, index) => `key-${index}`);
-  for (let round = 0; isRunning; ++round) {
-    await Promise.all(keys.map((key) => checkKey(key, String(round))));
-    if (round === 0) console.log("started");
+  const { client, scanKeys } = await connectClient();
+  const makeReport = () => ({ errors: [], wrong_sequences: [], incomplete_scans: [] });
+  let report = makeReport();
+
+  async function checkSequence(key) {
+    const commands = [client.set(key, "value"), client.get(key), client.del([key])];
+    await Promise.allSettled(commands);
+    const replies = await Promise.all(commands);
+    if (replies.join() !== "OK,value,1") report.wrong_sequences.push(replies);
   }
-  client.disconnect();
+  async function checkScan() {
+    const pages = [];
+    for await (const page of scanKeys()) pages.push(page);
+    const keyCount = new Set(pages.flat()).size;
+    if (keyCount !== STABLE_KEY_COUNT) report.incomplete_scans.push(keyCount);
+  }
+
+  const successCounts = Array(TASK_COUNT).fill(0);
+  successCounts.forEach(async (_, task) => {
+    for (let round = 0; ; ++round) {
+      try {
+        await (task === 0 ? checkScan() : checkSequence(`{${task}}${round}`));
+        ++successCounts[task];
+        await sleep(Math.random() * 4);
+      } catch (error) {
+        report.errors.push(error.message);
+        await sleep(100);
+      }
+    }
+  });
+  for await (const _ of createInterface({ input: process.stdin })) {
+    const oldCounts = [...successCounts];
+    while (successCounts.some((count, task) => count < oldCounts[task] + 2)) await sleep(10);
+    console.log(JSON.stringify(report));
+    report = makeReport();
+  }
+  process.exit(0);
 }
 
 main();

@@ -4,14 +4,12 @@ import pathlib
 
 import redis.crc
 
-from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import REPOSITORY, finish_process
 
 TAGS = ("a", "b")
 MOVE_COUNT = 12
 
 
-@mark_known_bug("glide 2.6 can deadlock if a scan overlaps a redirect")
 def test_glide_keeps_answering_while_it_scans(cluster):
     cluster.create()
     cluster.wait_until_settled()
@@ -23,5 +21,4 @@ def test_glide_keeps_answering_while_it_scans(cluster):
         if process.poll() is None:
             slot = redis.crc.key_slot(TAGS[index % len(TAGS)].encode())
             cluster.run_cli("cluster", "move-slots", "--slots", slot, "--to", index % 3)
-    with expect_known_bug(match="TimeoutError"):
-        finish_process(process)
+    finish_process(process)

@@ -73,7 +73,7 @@ def read_unless_refused(connection):
     try:
         return connection.read_response()
     except redis.ResponseError as error:
-        assert str(error).startswith("TRYAGAIN")
+        assert str(error).startswith("UNAVAILABLE")
         return None
 
 

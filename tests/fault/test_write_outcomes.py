@@ -17,9 +17,10 @@ def wait_for_failover(experiment, observer):
 
 
 @pytest.mark.parametrize("is_appended", [False, True], ids=["sent_to_paused_leader", "appended"])
-def test_replaced_leader_reports_the_outcome_of_each_write(experiment, is_appended):
+@pytest.mark.parametrize("topology", ["single", "leaders"])
+def test_replaced_leader_reports_the_outcome_of_each_write(experiment, is_appended, topology):
     cluster = experiment.cluster
-    experiment.start_small_cluster(3, "spin-interval=0")
+    experiment.start_small_cluster(3, "spin-interval=0", f"resp-topology={topology}")
     keys = cluster.list_keys_of_leader(0, 200)
     commands = b"".join(encode_command(b"SET", key, b"value") for key in keys)
     leader = cluster.connect_to_node(0)
@@ -39,7 +40,7 @@ def test_replaced_leader_reports_the_outcome_of_each_write(experiment, is_append
         reader = connection.makefile("rb")
         replies = [reader.readline().split()[0] for _ in keys]
 
-    assert set(replies) <= {b"+OK", b"-MOVED", b"-TRYAGAIN"}
+    assert set(replies) <= ({b"+OK"} if topology == "single" else {b"+OK", b"-MOVED", b"-TRYAGAIN"})
     experiment.wait_until_settled()
     client = cluster.connect_to_cluster()
     assert [client.get(key) is not None for key in keys] == [reply == b"+OK" for reply in replies]

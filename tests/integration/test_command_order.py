@@ -2,10 +2,10 @@
 
 import concurrent.futures
 import itertools
-import socket
 import threading
 import time
 
+import pytest
 import redis
 import redis.crc
 
@@ -15,10 +15,11 @@ from harness.wire import encode_command, fetch_replicas
 READ_SECONDS = 3
 
 
-def test_pipelined_gets_never_return_an_older_value(cluster):
+@pytest.mark.parametrize("leader", [0, 1], ids=["direct", "forwarded"])
+def test_pipelined_gets_never_return_an_older_value(cluster, leader):
     cluster.create()
     cluster.wait_until_settled()
-    [key] = cluster.list_keys_of_leader(0, 1)
+    [key] = cluster.list_keys_of_leader(leader, 1)
     assert cluster.connect_to_node().set(key, 0)
     has_ended = threading.Event()
 
@@ -55,7 +56,7 @@ def test_pipelined_gets_never_return_an_older_value(cluster):
         writer.result()
 
 
-def test_follower_serves_no_read_behind_a_redirected_write(cluster):
+def test_follower_serves_no_read_behind_a_forwarded_write(cluster):
     cluster.create()
     cluster.wait_until_settled()
     with cluster.open_socket() as connection:
@@ -64,14 +65,14 @@ def test_follower_serves_no_read_behind_a_redirected_write(cluster):
     with cluster.open_socket(follower) as connection, connection.makefile("rb") as reader:
         def is_served():
             connection.sendall(b"GET key\r\n")
-            return reader.readline() == b"$3\r\n" and reader.readline() == b"old\r\n"
+            assert reader.read(9) == b"$3\r\nold\r\n"
+            return cluster.connect_to_node(follower).info()["follower_reads"] > 0
 
         connection.sendall(b"READONLY\r\n")
         assert reader.readline() == b"+OK\r\n"
         wait_until(is_served)
         connection.sendall(b"SET key new\r\nGET key\r\nEXISTS key\r\n")
-        assert [reader.readline().split()[0] for _ in range(3)] == [b"-MOVED"] * 3
-        wait_until(is_served)
+        assert reader.read(18) == b"+OK\r\n$3\r\nnew\r\n:1\r\n"
 
 
 def test_pipeline_keeps_its_order_across_a_long_pause(cluster):
@@ -80,15 +81,8 @@ def test_pipeline_keeps_its_order_across_a_long_pause(cluster):
     [key] = cluster.list_keys_of_leader(1, 1)
     with cluster.open_socket(0) as connection, connection.makefile("rb") as reader:
         connection.sendall(encode_command(b"PING") + encode_command(b"SET", key, b"value"))
-        wait_until(lambda: b"-MOVED" in connection.recv(4096, socket.MSG_PEEK))
+        wait_until(lambda: cluster.connect_to_node(1).exists(key))
         cluster.run_cli("cluster", "move-slots", "--slots", redis.crc.key_slot(key), "--to", 0)
         time.sleep(1)  # The pause of the client, which has read no reply yet.
         connection.sendall(encode_command(b"DEL", key))
-        assert [reader.readline().split()[0] for _ in range(3)] == [b"+PONG", b"-MOVED", b"-MOVED"]
-        for command, expected_reply in (((b"SET", key, b"value"), b"+OK\r\n"),
-                                        ((b"DEL", key), b":1\r\n")):
-            for _ in range(3):
-                connection.sendall(encode_command(*command))
-                if not (reply := reader.readline()).startswith(b"-MOVED"):
-                    break
-            assert reply == expected_reply
+        assert reader.read(16) == b"+PONG\r\n+OK\r\n:1\r\n"

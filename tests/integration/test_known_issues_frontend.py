@@ -27,24 +27,9 @@ def test_resent_write_does_not_revive_a_deleted_key(cluster):
         assert not other_client.exists(key)
 
 
-@mark_known_bug("a node cannot know that another node was scanned earlier")
-def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster):
-    cluster.create()
-    cluster.wait_until_settled()
-    [key] = cluster.list_keys_of_leader(1, 1)
-    assert cluster.connect_to_node(1).set(key, "value")
-    keys = list(cluster.connect_to_node(0).scan_iter())
-    cluster.run_cli("cluster", "move-slots", "--slots", redis.crc.key_slot(key), "--to", 0)
-    cluster.wait_until_settled()
-    for node in (1, 2):
-        keys += cluster.connect_to_node(node).scan_iter()
-    with expect_known_bug():
-        assert keys == [key]
-
-
 @mark_known_bug("redis-py 4.3 puts a connection into another node's pool")
 def test_redis_py_recovers_from_a_redirect_to_a_dead_node(cluster):
-    cluster.create()
+    cluster.create(server_option="resp-topology=leaders")
     cluster.wait_until_settled()
     [key] = cluster.list_keys_of_leader(0, 1)
     client = cluster.connect_to_cluster(cluster_error_retry_attempts=1)

@@ -105,14 +105,32 @@ def test_stable_keys_of_one_slot_survive_splits_merges_and_cleaning(cluster):
     assert stable_keys <= returned_keys <= stable_keys | {*other_keys, tag + b"garbage"}
 
 
-def test_scan_is_refused_once_after_one_node_has_replaced_another(cluster):
+def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster):
+    cluster.create()
+    cluster.wait_until_settled()
+    client = cluster.connect_to_cluster()
+    nodes = [primary.port - cluster.base_port for primary in client.get_primaries()]
+    [key] = cluster.list_keys_of_leader((nodes[0] + 1) % 3, 1)
+    assert client.set(key, "value")
+    keys = list(cluster.connect_to_node(nodes[0]).scan_iter())
+    cluster.run_cli("cluster", "move-slots", "--slots", redis.crc.key_slot(key), "--to", nodes[0])
+    cluster.wait_until_settled()
+    for node in nodes[1:]:
+        keys += cluster.connect_to_node(node).scan_iter()
+    assert keys == [key]
+
+
+def test_cursor_misses_no_key_while_its_slot_moves_also_to_a_new_node(cluster):
     cluster.create(cores=1)
-    cluster.wait_until_settled()
-    connection = cluster.connect_to_node(0)
-    connection.scan(0)
+    expected_keys = {b"{tag}%d" % index for index in range(1000)}
+    write_values(cluster, dict.fromkeys(expected_keys, b""))
+    cursor, keys = cluster.connect_to_node().scan(redis.crc.key_slot(b"tag"), count=200)
     cluster.run_local("add-node")
-    cluster.run_cli("cluster", "drain", "--node", 2)
-    cluster.wait_until_settled()
-    with pytest.raises(redis.ResponseError, match="reload the slot map"):
-        connection.scan(0)
-    connection.scan(0)
+    for node in (3, 0, 1, 2):
+        cluster.run_cli("cluster", "move-slots", "--slots", cursor % 16384, "--to", node)
+        cursor, page = cluster.connect_to_node((node + 1) % 4).scan(cursor, count=200)
+        keys += page
+    while cursor != 0:
+        cursor, page = cluster.connect_to_node().scan(cursor, count=200)
+        keys += page
+    assert set(keys) == expected_keys

@@ -19,17 +19,28 @@ def run_redis_tool(cluster, tool, *arguments):
     return result.stdout.decode()
 
 
-def test_redis_cli_follows_redirects(shared_cluster):
+def check_redis_cli(cluster, *flags):
     def execute(*command):
-        return run_redis_tool(shared_cluster, "redis-cli", "-c", *command).rstrip("\n")
+        return run_redis_tool(cluster, "redis-cli", *flags, *command).rstrip("\n")
 
     for node in range(3):
-        key = shared_cluster.list_keys_of_leader(node, 1, "cli")[0].decode()
+        key = cluster.list_keys_of_leader(node, 1, "cli")[0].decode()
         assert execute("SET", key, "a value") == "OK"
         assert execute("GET", key) == "a value"
         assert execute("EXISTS", key) == "1"
         assert execute("DEL", key) == "1"
         assert execute("GET", key) == ""
+
+
+def check_redis_benchmark(cluster, *flags):
+    output = run_redis_tool(cluster, "redis-benchmark", *flags, "-t", "set,get,mset", "-n", 3000,
+                            "--csv")
+    rows = csv.reader(line for line in output.splitlines() if line.startswith('"'))
+    assert [row[0] for row in rows] == ["test", "SET", "GET", "MSET (10 keys)"]
+
+
+def test_redis_cli_reaches_every_leader(shared_cluster):
+    check_redis_cli(shared_cluster)
 
 
 def test_redis_cli_cluster_check_finds_every_slot_covered(shared_cluster):
@@ -38,13 +49,9 @@ def test_redis_cli_cluster_check_finds_every_slot_covered(shared_cluster):
 
 
 @pytest.mark.parametrize("pipeline_depth", [1, 16])
-def test_redis_benchmark_runs_in_cluster_mode(shared_cluster, pipeline_depth):
-    output = run_redis_tool(
-        shared_cluster, "redis-benchmark", "--cluster", "-t", "set,get,mset", "-n", 3000,
-        "-r", 1000, "-P", pipeline_depth, "--csv"
-    )
-    rows = csv.reader(line for line in output.splitlines() if line.startswith('"'))
-    assert [row[0] for row in rows] == ["test", "SET", "GET", "MSET (10 keys)"]
+def test_redis_benchmark_runs(shared_cluster, pipeline_depth):
+    # With -r, the keys of an MSET would span slots.
+    check_redis_benchmark(shared_cluster, "-P", pipeline_depth)
 
 
 def test_redis_py_round_trips_binary_keys_and_values(shared_cluster):
@@ -81,27 +88,6 @@ def test_transaction_fails_without_an_effect(shared_cluster):
     assert client.get(key) is None
 
 
-def test_topology_commands_show_the_same_primaries_without_replicas(shared_cluster):
-    def convert_to_dict(fields):
-        return dict(zip(fields[::2], fields[1::2]))
-
-    execute_command = shared_cluster.connect_to_node(decode_responses=True).execute_command
-    slot_ranges = [(first, last, node[2])
-                   for first, last, node in execute_command("CLUSTER", "SLOTS")]
-    shard_ranges = []
-    for shard in map(convert_to_dict, execute_command("CLUSTER", "SHARDS")):
-        (node,) = map(convert_to_dict, shard["nodes"])
-        assert node["role"] == "master"
-        shard_ranges += [(*bounds, node["id"])
-                         for bounds in convert_to_dict(shard["slots"]).items()]
-    node_ranges = []
-    for fields in map(str.split, execute_command("CLUSTER", "NODES").splitlines()):
-        assert fields[2].endswith("master")
-        for bounds in (text.split("-") for text in fields[8:]):
-            node_ranges.append((int(bounds[0]), int(bounds[-1]), fields[0]))
-    assert slot_ranges == sorted(shard_ranges) == sorted(node_ranges)
-
-
 def test_multi_key_commands_need_one_slot(shared_cluster):
     first_key, second_key = shared_cluster.list_keys_of_leader(0, 2, "multi")
     client = shared_cluster.connect_to_node(0)
@@ -121,13 +107,6 @@ def test_multi_get_returns_only_empty_values(cluster):
     assert client.set("{empty}1", b"") and client.set("{empty}2", b"")
     for _ in range(5):  # The later reads find the values in the cache.
         assert client.mget("{empty}1", "{empty}2") == [b"", b""]
-
-
-def test_other_nodes_redirect_to_the_leader(shared_cluster):
-    key = shared_cluster.list_keys_of_leader(1, 1)[0]
-    expected_error = f"MOVED {redis.crc.key_slot(key)} {shared_cluster.get_address(1)}"
-    with pytest.raises(redis.ResponseError, match=expected_error):
-        shared_cluster.connect_to_node(0).get(key)
 
 
 @pytest.mark.parametrize("protocol", ["native", "resp", "resp-multi"])

@@ -196,10 +196,12 @@ constexpr auto kKeys = std::to_array<Key>({
     {"max_connections", "10000", "Limit of client connections",
      [](Config& config,
         Text text) { config.node.max_connection_count = ParseInteger(text, 1, 1'000'000); }},
-    {"resp_topology", "leaders", "leaders shows RESP clients each slot's leader and redirects them",
+    {"resp_topology", "single",
+     "single shows RESP clients one shard and forwards commands; leaders redirects them",
      [](Config& config, Text text) {
        using enum server::RespTopology;
-       config.node.resp_topology = ParseChoice<server::RespTopology>(text, {{"leaders", kLeaders}});
+       config.node.resp_topology =
+           ParseChoice<server::RespTopology>(text, {{"single", kSingle}, {"leaders", kLeaders}});
      }},
     {"read_mode", "auto",
      "auto; lease if the clock runs while the machine is paused; otherwise client_clock or confirm",

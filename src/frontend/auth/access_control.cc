@@ -38,6 +38,7 @@ void AccessControl::SetPolicy(const server::ClientAccessPolicy& policy) {
 
 void AccessControl::ApplyPolicy(Connection& connection) {
   ClientState& client = connection.GetClient();
+  if (client.is_peer) return;
   bool is_accepted = client.transport != Transport::kPlaintext || !policy_.is_tls_required;
   if (client.is_authenticated) {
     const std::optional<Role> role = credentials_.FindRole(kDefaultUser, client.password_digest);

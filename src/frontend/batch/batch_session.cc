@@ -323,13 +323,13 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
   } else if (std::max(mutation.value.size(), item.expected_value.size()) >
              protocol::kMaxValueBytes) {
     refusal.status = KeyStatus::kValueTooLarge;
-  } else if (const std::optional<SlotRefusal> fence = order.CheckFences(slot, nullptr)) {
+  } else if (const std::optional<SlotRefusal> fence = order.CheckFence(slot)) {
     refusal = fence->status == KeyStatus::kMoved ? GetMovedResult(slot, fence->leader)
                                                  : Result{fence->status};
   } else if (path.IsSlotHeld(slot, connection_) &&
              !connection_.GetFlowControl().CanHoldOperation()) {
     refusal.status = KeyStatus::kUnavailable;
-    order.AddFence(slot, {});
+    order.AddFence(slot, refusal.status);
   }
 
   if (refusal.status == KeyStatus::kOk) {
@@ -479,12 +479,7 @@ void BatchSession::ExecuteHello(std::string_view password) {
                                                        : ErrorCode::kWrongCluster,
                        std::string(status.message())});
   }
-  // A retry is recognized only if its timestamp exceeds those that its slot has forgotten, which
-  // may come from a clock that was ahead.
-  const replication::WriteSink& sink =
-      *core_.GetNode().context.write_sinks[core_.GetLoop().GetIndex()];
-  const uint64_t time_ms = std::max(core_.GetUnixTimeMs(), sink.GetMaxRequestTimestampMs() + 1);
-  const protocol::HelloReply reply{time_ms, core_.GetMap().version};
+  const protocol::HelloReply reply{core_.GetRequestTimeMs(), core_.GetMap().version};
   const bool serves_followers = core_.GetNode().context.read_gate.GetFollowerGate().IsEnabled();
   FrameHeader header{.type = FrameType::kHelloReply,
                      .flags = serves_followers ? protocol::kFollowerReadsFlag : uint8_t{0},

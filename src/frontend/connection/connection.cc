@@ -158,7 +158,6 @@ size_t Connection::ProcessInput(std::string_view input) {
     if (is_awaiting_input_) drain_time_ = arrival_time_;
     min_arrival_time_ = drain_time_;
     if (!stream_->HasPendingInput()) drain_time_ = arrival_time_;
-    if (order_.HasFences()) order_.RecordReceive(is_awaiting_input_);
     stalled_bytes_ = input.size();
     consumed_bytes += session_->ProcessInput(input.substr(consumed_bytes));
     core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/false);
@@ -186,7 +185,7 @@ size_t Connection::AdmitPartialRequest(std::string_view input) {
       !IsRunning()) {
     return 0;
   }
-  session_->RefuseForMemory(input);
+  session_->RefuseRequest(Session::Refusal::kOverloaded);
   return session_->ProcessInput(input);
 }
 
@@ -201,6 +200,7 @@ bool Connection::MoveIfUnbalanced(size_t input_bytes) {
   state_ = State::kMoving;
   stream_->Detach([this, target](io::Socket socket) {
     target->SendConnection(core_.GetLoop(), std::move(socket), std::move(client_));
+    client_.has_used_keys = false;  // The new connection counts in its place.
     state_ = State::kDetached;
     core_.Schedule(*this);
   });

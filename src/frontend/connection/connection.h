@@ -25,8 +25,7 @@ struct ClientState {
   uint64_t id = 0;
   uint64_t source_id = 0;  // See io::ComputeSourceId().
   Instant connect_time;
-  // Of the map at its start, or of the last one that it has read. Zero if that is unknown.
-  uint64_t known_leaders_hash = 0;
+  bool is_peer = false;  // Another node's ForwardingLink, which the peer port has authenticated.
   bool is_rejected = false;  // It exceeds the connection limit, and only gets an error.
   bool must_evict = false;   // It exceeds the limit until its core closes an unauthenticated one.
   bool is_authenticated = false;
@@ -35,7 +34,7 @@ struct ClientState {
   uint8_t authentication_failure_count = 0;
   PasswordDigest password_digest{};
   bool is_read_only = false;
-  bool has_pipelined = false;      // It has sent a command before the reply to an earlier one.
+  bool has_used_keys = false;      // It counts in NodeState::primary_pins.
   bool is_in_transaction = false;  // Between MULTI and EXEC or DISCARD.
   protocol::RespVersion resp_version = protocol::RespVersion::kResp2;
   std::string name;

@@ -2,12 +2,18 @@
 #include "frontend/batch/batch_session.h"
 #include "frontend/connection/connection.h"
 #include "frontend/core.h"
+#include "frontend/forwarding/forwarded_session.h"
 #include "frontend/resp/resp_session.h"
 #include "tls/record_layer.h"
 
 namespace slotkv::frontend {
 
 bool Connection::StartSession(char first_byte) {
+  if (client_.is_peer) {
+    session_ = std::make_unique<ForwardedSession>(*this);
+    order_.EnableFences();
+    return true;
+  }
   AccessControl& access = core_.GetAccessControl();
   std::optional<Session::Refusal> refusal;
   if (client_.transport == Transport::kUnknown) {
@@ -25,10 +31,9 @@ bool Connection::StartSession(char first_byte) {
   }
   if (static_cast<uint8_t>(first_byte) == protocol::kBatchMagic) {
     session_ = std::make_unique<BatchSession>(*this);
+    order_.EnableFences();
   } else {
     session_ = std::make_unique<RespSession>(*this);
-    if (client_.known_leaders_hash == 0)
-      client_.known_leaders_hash = core_.GetLedSlots()->leaders_hash;
   }
   if (!refusal.has_value()) return true;
   access.ReportTlsFailure(absl::UnauthenticatedError(

@@ -22,8 +22,8 @@ size_t ClampBytes(int64_t bytes, size_t min_bytes, size_t max_bytes) {
 FlowControl::FlowControl(Core& core, Connection& connection)
     : core_(core),
       connection_(connection),
-      semaphore_(core.GetSemaphore()),
-      limits_(core.GetLimits()) {}
+      semaphore_(connection.GetClient().is_peer ? core.GetPeerSemaphore() : core.GetSemaphore()),
+      limits_(connection.GetClient().is_peer ? core.GetNode().peer_limits : core.GetLimits()) {}
 
 void FlowControl::ResumeInput() {
   stall_ = Stall::kNone;
@@ -33,6 +33,10 @@ void FlowControl::ResumeInput() {
 
 size_t FlowControl::GetBacklogBytes() const {
   return connection_.GetStream().GetOutputBytes() + active_bytes_;
+}
+
+size_t FlowControl::GetDrainingBytes() const {
+  return GetBacklogBytes() - (is_first_reply_waiting_ && !is_in_slice_ ? active_bytes_ : 0);
 }
 
 size_t FlowControl::GetWriteGroupLimit() const {
@@ -55,6 +59,10 @@ bool FlowControl::AdmitWrite(size_t bytes) {
     stall_ = Stall::kWriteWindow;
     return false;
   }
+  return AdmitWriteMemory(bytes);
+}
+
+bool FlowControl::AdmitWriteMemory(size_t bytes) {
   has_written_in_slice_ = true;
   // The reply to a write is small, so it need not wait for room in the socket.
   if (AdmitWork() && !AcquireStepMemory(bytes)) StallForMemory();
@@ -94,6 +102,11 @@ bool FlowControl::ReserveMemory(size_t bytes) {
 
 void FlowControl::AwaitMemory(Callback<bool()> retry) {
   waiting_operations_.push_back(std::move(retry));
+  core_.Schedule(connection_);
+}
+
+void FlowControl::AwaitMemoryFirst(Callback<bool()> retry) {
+  waiting_operations_.push_front(std::move(retry));
   core_.Schedule(connection_);
 }
 
@@ -213,11 +226,14 @@ io::WorkClass FlowControl::SelectWorkClass() const {
 }
 
 void FlowControl::Advance() {
-  while (!waiting_operations_.empty() && waiting_operations_.front()()) {
-    waiting_operations_.pop_front();
+  while (!waiting_operations_.empty()) {
+    const auto first = waiting_operations_.begin();  // Its call may add another before it.
+    if (!(*first)()) break;
+    waiting_operations_.erase(first);
   }
   if (connection_.IsClosed()) return;
-  if (stall_ == Stall::kYield || (stall_ == Stall::kMemory && CanRetryMemory()) ||
+  if (stall_ == Stall::kYield ||
+      (stall_ == Stall::kMemory && !is_first_reply_waiting_ && CanRetryMemory()) ||
       (stall_ == Stall::kBacklog && GetBacklogBytes() <= GetBacklogLimit() / 2)) {
     ResumeInput();
   }
@@ -337,7 +353,7 @@ bool FlowControl::IsBelowWatermark(size_t bytes) const {
 }
 
 bool FlowControl::AcquireStepMemory(size_t bytes) {
-  const size_t backlog_bytes = GetBacklogBytes();
+  const size_t backlog_bytes = GetDrainingBytes();
   if (backlog_bytes + bytes > limits_.small_bytes) {
     if (!is_in_slice_ && backlog_bytes >= GetBacklogLimit()) return false;
     UpdateCharge();
@@ -346,8 +362,8 @@ bool FlowControl::AcquireStepMemory(size_t bytes) {
     return true;
   }
   connection_.GetStream().Flush();
-  if (GetBacklogBytes() + bytes <= kGuaranteedBytes) return true;
-  if (reserve_bytes_ == 0 || GetBacklogBytes() > 0) return false;
+  if (GetDrainingBytes() + bytes <= kGuaranteedBytes) return true;
+  if (reserve_bytes_ == 0 || GetDrainingBytes() > 0) return false;
   reserve_bytes_ = std::max(reserve_bytes_, request_bytes_ + bytes);
   return true;
 }
@@ -392,7 +408,7 @@ void FlowControl::OnGranted(MemoryGrant grant) {
 }
 
 bool FlowControl::CanRetryMemory() const {
-  return !ticket_.has_value() && !is_socket_full_ && GetBacklogBytes() == 0;
+  return !ticket_.has_value() && !is_socket_full_ && GetDrainingBytes() == 0;
 }
 
 bool FlowControl::IsBlockedByClient() const {

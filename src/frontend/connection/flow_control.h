@@ -58,6 +58,8 @@ class FlowControl {
   // Admits a step that needs `bytes` for a reply or an operation.
   bool AdmitStep(size_t bytes);
   bool AdmitWrite(size_t bytes);
+  // Like AdmitWrite(), without a turn in the core's window.
+  bool AdmitWriteMemory(size_t bytes);
   // Admits a stage of reads. Returns how many bytes it may need without further admission, or 0 if
   // the connection has stalled.
   size_t AdmitStage();
@@ -66,6 +68,10 @@ class FlowControl {
   // For an operation whose ReserveMemory() has failed. Calls `retry` whenever that may have changed
   // until it returns true, which it must do if the connection is closed.
   void AwaitMemory(Callback<bool()> retry);
+  // The same for an operation whose reply precedes those of the other waiters.
+  void AwaitMemoryFirst(Callback<bool()> retry);
+  // While the operation of the first reply waits for memory, the later ones cannot free any.
+  void SetFirstReplyWaiting(bool is_waiting) { is_first_reply_waiting_ = is_waiting; }
   // Returns whether one more operation may be held, without delaying other requests.
   bool CanHoldOperation() const;
   void ChargeOperation(Operation& operation, size_t bytes, bool is_held);
@@ -102,6 +108,7 @@ class FlowControl {
   bool IsOutputBlocked() const;
   // Returns the class of the work that the slice has left.
   io::WorkClass SelectWorkClass() const;
+  MemorySemaphore& GetSemaphore() const { return semaphore_; }
   bool HoldsReserve() const { return reserve_bytes_ > 0; }
 
  private:
@@ -111,6 +118,9 @@ class FlowControl {
   };
 
   bool AdmitWork();
+  // Returns the part of the backlog that is freed without any more memory. For a new request, that
+  // is all of it.
+  size_t GetDrainingBytes() const;
   // Returns whether `bytes` more would leave less than three quarters of the budget free.
   bool IsBelowWatermark(size_t bytes) const;
   bool AcquireStepMemory(size_t bytes);
@@ -140,6 +150,7 @@ class FlowControl {
   bool is_reading_ahead_ = false;
   bool is_request_waiting_ = false;  // An incomplete request is what stalls for memory.
   bool is_monitored_ = false;
+  bool is_first_reply_waiting_ = false;
   size_t slice_work_ = 0;
 
   size_t input_bytes_ = 0;    // Unconsumed.

@@ -20,6 +20,12 @@ inline size_t GetIdleConnectionBytes(const io::TlsEndpoint& tls) {
   return kConnectionBytes + (tls.IsEnabled() ? io::kTlsStreamBytes : 0);
 }
 
+// The requests that other nodes forward have a budget and a reserve of their own. Otherwise two
+// nodes whose clients hold all their memory would wait for each other.
+constexpr size_t GetForwardedMemoryBytes(size_t client_memory_bytes) {
+  return client_memory_bytes / 2;
+}
+
 // The limits that follow from FrontendOptions::memory_bytes.
 struct MemoryLimits {
   // A maximal request and its write or reply.

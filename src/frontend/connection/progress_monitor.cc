@@ -29,8 +29,10 @@ void ProgressMonitor::CheckConnections() {
     return !connection->GetFlowControl().CheckProgress();
   });
   if (!connections_.empty()) timer_->Start(kCheckInterval);
-  const MemorySemaphore& semaphore = core_.GetSemaphore();
-  if (semaphore.CanAcquire(0, MemoryPriority::kLow)) return;
+  if (core_.GetSemaphore().CanAcquire(0, MemoryPriority::kLow) &&
+      core_.GetPeerSemaphore().CanAcquire(0, MemoryPriority::kLow)) {
+    return;
+  }
 
   std::vector<Connection*> candidates;
   std::ranges::copy_if(connections_, std::back_inserter(candidates), [](Connection* connection) {
@@ -39,6 +41,7 @@ void ProgressMonitor::CheckConnections() {
   std::ranges::stable_sort(candidates, std::greater{}, GetMemoryBytes);
   const size_t idle_bytes = core_.GetNode().idle_connection_bytes;
   for (Connection* const connection : candidates) {
+    const MemorySemaphore& semaphore = connection->GetFlowControl().GetSemaphore();
     // Small buffers are worth a client's connection only if they are using up the headroom.
     const bool is_headroom_used = semaphore.GetAvailableBytes(MemoryPriority::kLow) < 0;
     const size_t tolerated_bytes =
@@ -65,7 +68,7 @@ void ProgressMonitor::EvictConnection(Connection& connection) {
             : "has stopped in the middle of a request");
   }
   // The older waiters may all be like this client, and each would take a timeout to find out.
-  core_.GetSemaphore().PromoteNewestWaiters();
+  connection.GetFlowControl().GetSemaphore().PromoteNewestWaiters();
   connection.Close();
 }
 

@@ -32,8 +32,6 @@ class Session {
   virtual size_t GetMinRequestSize() const { return GetRequestSizeBound(); }
   // Answers the incomplete request with an error. ProcessInput() then discards it.
   virtual void RefuseRequest(Refusal refusal) = 0;
-  // Like RefuseRequest() with kOverloaded. `input` is the received part of the request.
-  virtual void RefuseForMemory(std::string_view /*input*/) { RefuseRequest(Refusal::kOverloaded); }
 
   // The session passes `operation` to Connection::ReleaseOperation(), now or later.
   virtual void OnOperationDone(Operation& operation) = 0;

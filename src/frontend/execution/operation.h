@@ -30,8 +30,21 @@ enum class OperationType : uint8_t {
   kDelete,
   kControl,
   kScan,
-  kCatalog
+  // *Queries* about the cluster. Each is a PendingRead that is always forwarded, and whose keys are
+  // its arguments.
+  kClusterScan,
+  kKeyCount,
+  kPrimarySearch,
+  kCatalog,
 };
+
+constexpr bool IsKeyRead(OperationType type) { return type <= OperationType::kExists; }
+constexpr bool IsWrite(OperationType type) {
+  return type == OperationType::kPut || type == OperationType::kDelete;
+}
+constexpr bool IsQuery(OperationType type) {
+  return type >= OperationType::kClusterScan && type <= OperationType::kPrimarySearch;
+}
 
 // For the operations whose type does not decide the form of their reply.
 enum class ReplyFormat : uint8_t {
@@ -39,10 +52,18 @@ enum class ReplyFormat : uint8_t {
   kBoolean,  // Whether the condition has passed.
   kPreviousValue,
   kValueWithExpiry,  // Batch protocol.
+  kKeyspaceSection,
   kSecondsToLive,
   kMillisecondsToLive,
   kExpirySeconds,
   kExpiryMilliseconds,
+};
+
+struct ForwardingState {
+  uint32_t reserved_bytes = 0;  // For the reply, on the node of the client.
+  uint32_t required_bytes = 0;  // What the next attempt needs as `reserved_bytes`.
+  bool is_forwarded = false;    // Its result is from a link; that of a read is an encoded reply.
+  bool is_resp3 = false;        // On the leader.
 };
 
 // Belongs to the core of its connection. Only that core uses these members, even while another
@@ -51,12 +72,14 @@ struct Operation {
   OperationType type = OperationType::kGet;
   bool is_held = false;  // Its memory is charged as held, not as part of the backlog.
   bool is_done = false;
+  bool is_queued = false;  // Only a CommandRouter holds it, so no completion is to come.
   ReplyFormat reply_format = ReplyFormat::kDefault;
   uint16_t item_index = 0;         // Batch protocol.
   bool needs_table_check = false;  // Batch protocol: of a get or a scan, when it is answered.
-  uint32_t tag = 0;                // Batch protocol. In RESP, the fingerprint of the command.
+  uint32_t tag = 0;                // In RESP, its position among those of its connection.
   uint32_t charged_bytes = 0;
   uint32_t pool_index = 0;
+  ForwardingState forwarding;
   Connection* connection = nullptr;
   Operation* next_reply = nullptr;
   std::string following_replies;  // RESP: those between this operation's and the next one's.
@@ -102,10 +125,11 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     bool is_bulk = false;
     replication::SlotRoute route;  // Of the last attempt. For kMoved, it names the leader.
     uint32_t contention_count = 0;
-    uint32_t flash_read_count = 0;  // Outstanding, or yet to start.
-    uint32_t next_flash_index = 0;  // The lookups from this one on have started no flash read.
-    size_t required_bytes = 0;      // For the values, as of the last attempt.
-    size_t admitted_bytes = 0;      // For the values.
+    uint32_t flash_read_count = 0;      // Outstanding, or yet to start.
+    uint32_t next_flash_index = 0;      // The lookups from this one on have started no flash read.
+    size_t required_bytes = 0;          // For the values, as of the last attempt.
+    size_t admitted_bytes = 0;          // For the values.
+    size_t max_value_bytes = SIZE_MAX;  // A higher `required_bytes` ends it with kUnavailable.
     replication::ReadTime time;
     // Of the last attempt, if that has to wait for its slot. See ReadWaiters::Waiter.
     std::optional<replication::SlotRoute> awaited_route;
@@ -127,7 +151,10 @@ struct WritePart;
 // The writes in flight of one connection to one slot. Once one is interrupted, the later ones are
 // cancelled, unless they are appended already.
 struct WriteChain {
-  uint32_t write_count = 0;  // Threads: the connection's core. The others: the owner core.
+  // Threads: the connection's core.
+  uint32_t write_count = 0;
+  bool is_interrupted = false;
+  // Threads: the owner core.
   protocol::KeyStatus refusal = protocol::KeyStatus::kOk;  // For the cancelled writes.
   NodeId leader = kNoNode;                                 // For kMoved.
   WritePart* last = nullptr;
@@ -155,6 +182,9 @@ struct PendingWrite final : Operation, io::Task, WritePart {
     std::string expected_bytes;  // Holds `expected_value`.
     size_t reserved_bytes = 0;   // For `previous_value`.
     size_t extra_bytes = 0;      // The part of them that the owner core has added.
+    // A larger `previous_value` ends the write with kUnavailable, and sets `refused_value_bytes`.
+    size_t max_value_bytes = SIZE_MAX;
+    size_t refused_value_bytes = 0;
   };
 
   void Run() override;
@@ -192,6 +222,20 @@ struct PendingWrite final : Operation, io::Task, WritePart {
   std::unique_ptr<Rule> rule;  // Holds `conditional`, if this or an earlier write has used it.
 };
 
+// Both require a PendingWrite or a PendingRead.
+inline SlotId GetSlot(const Operation& operation) {
+  return IsWrite(operation.type) ? static_cast<const PendingWrite&>(operation).slot
+                                 : static_cast<const PendingRead&>(operation).GetSlot();
+}
+// A read has kOk unless its slot has refused it.
+inline protocol::KeyStatus GetStatus(const Operation& operation) {
+  using protocol::KeyStatus;
+  if (IsWrite(operation.type)) return static_cast<const PendingWrite&>(operation).status;
+  const ReadStatus status = static_cast<const PendingRead&>(operation).state.status;
+  if (status == ReadStatus::kMoved) return KeyStatus::kMoved;
+  return status == ReadStatus::kUnavailable ? KeyStatus::kUnavailable : KeyStatus::kOk;
+}
+
 // A RESP command that runs on the control loop.
 struct ControlOperation final : Operation {
   size_t GetMemoryBytes() const { return sizeof(*this) + reply.capacity(); }
@@ -218,7 +262,8 @@ class OperationPool {
     unused_bytes_ -= operation.GetMemoryBytes();
     operation.type = type;
     operation.reply_format = ReplyFormat::kDefault;
-    operation.is_held = operation.is_done = false;
+    operation.is_held = operation.is_done = operation.is_queued = false;
+    operation.forwarding = {};
     operation.charged_bytes = 0;
     operation.connection = &connection;
     operation.next_reply = nullptr;

@@ -63,7 +63,7 @@ size_t GetKeyBytes(const PendingRead& read) {
 
 void CompleteRead(PendingRead& read) {
   read.connection->GetCore().GetRequestMonitor().RecordRead(read);
-  if (read.keys.size() >= kMinDeferredKeyBytes) {
+  if (read.keys.size() >= kMinDeferredKeyBytes && read.state.status == ReadStatus::kReady) {
     // The reply needs no key, and may be as large as the values.
     for (Lookup& lookup : read.lookups) lookup.key = {};
     std::string().swap(read.keys);
@@ -408,8 +408,10 @@ void ReadPath::AttemptRead(PendingRead& read) {
   } else {
     state.required_bytes = 0;
     for (const Lookup& lookup : lookups) state.required_bytes += GetValueCapacity(lookup);
-    if (state.required_bytes <= state.admitted_bytes ||
-        (state.origin == this && AdmitValues(read, state.required_bytes))) {
+    if (state.required_bytes > state.max_value_bytes) {
+      state.status = ReadStatus::kUnavailable;
+    } else if (state.required_bytes <= state.admitted_bytes ||
+               (state.origin == this && AdmitValues(read, state.required_bytes))) {
       FetchValues(read);
     }
   }

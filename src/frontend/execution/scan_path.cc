@@ -43,7 +43,7 @@ void ReleasePage(PendingScan& scan) {
 
 void FinishSlot(PendingScan& scan) {
   const bool has_next_slot =
-      scan.request.led_slots != nullptr && scan.slot + size_t{1} < kSlotCount;
+      scan.request.includes_later_slots && scan.slot + size_t{1} < kSlotCount;
   if (has_next_slot) ++scan.slot;
   scan.cursor = {.is_done = !has_next_slot};
   scan.expired_by_ms = UINT64_MAX;
@@ -202,7 +202,7 @@ void ScanPath::AdvanceScan(PendingScan& scan, Instant now) {
   read_path.GetWaiters().GetConfirmations().MonitorAppendTimes(scan.time);
   for (size_t count = 0; count < kMaxSlotsPerAdvance; ++count) {
     scan.ticket = read_path.GetAuthority().BeginRead(scan.slot, scan.time);
-    if (scan.request.led_slots != nullptr && !scan.request.led_slots->slots[scan.slot]) {
+    if (scan.request.led_slots != nullptr && !scan.request.led_slots->test(scan.slot)) {
       // Clients ask another node for this slot.
     } else if (scan.ticket.AllowsLookup()) {
       const uint64_t key_count = node.context.store.GetIndex()

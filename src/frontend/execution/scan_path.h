@@ -25,8 +25,8 @@ struct ScanRequest {
   SlotId slot = 0;
   uint64_t next_hash = 0;
   bool has_restarted = false;
-  // If not null, the scan continues with each later slot of these, and skips the others.
-  std::shared_ptr<const LedSlots> led_slots;
+  bool includes_later_slots = false;         // Up to the first that this node does not serve.
+  std::shared_ptr<const SlotSet> led_slots;  // If not null, the other slots are skipped.
   // How many leading bits of a hash the protocol's cursor holds. A page advances them.
   int cursor_hash_bits = 64;
   bool includes_values = false;

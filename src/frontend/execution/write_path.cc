@@ -61,7 +61,7 @@ void LeaveChain(WritePart& write) {
   WriteChain& chain = *write.chain;
   (write.successor == nullptr ? chain.last : write.successor->predecessor) = write.predecessor;
   if (write.predecessor != nullptr) write.predecessor->successor = write.successor;
-  if (!IsInterruption(write.status)) return;
+  if (!InterruptsChain(write)) return;
   if (!IsCancelled(write)) {
     chain.refusal = write.status == KeyStatus::kMoved ? write.status : KeyStatus::kUnavailable;
     chain.leader = write.leader;
@@ -75,8 +75,10 @@ void LeaveChain(WritePart& write) {
     write.leader = chain.leader;
   }
   // A condition has timed out in the log, and its retry would follow a write that may yet commit.
-  if (write.status_on_commit == KeyStatus::kConditionFailed && write.successor != nullptr &&
-      write.successor->position != LogPosition{} && write.status == KeyStatus::kUnavailable) {
+  const bool may_be_overtaken = write.has_successor || (write.successor != nullptr &&
+                                                        write.successor->position != LogPosition{});
+  if (write.status_on_commit == KeyStatus::kConditionFailed && may_be_overtaken &&
+      write.status == KeyStatus::kUnavailable) {
     write.status = KeyStatus::kUnknownOutcome;
   }
 }
@@ -175,9 +177,13 @@ bool WritePath::IsSlotHeld(SlotId slot, const Connection& connection) const {
 }
 
 PendingWrite* WritePath::StartWrite(Connection& connection, const WriteRequest& request) {
-  if (!connection.GetFlowControl().AdmitWrite(EstimateMemoryBytes(request, 1))) return nullptr;
-  SampleWrite(request.slot);
+  FlowControl& flow = connection.GetFlowControl();
+  const size_t bytes = EstimateMemoryBytes(request, 1);
+  if (!(request.is_forwarded ? flow.AdmitWriteMemory(bytes) : flow.AdmitWrite(bytes)))
+    return nullptr;
   PendingWrite& write = QueueWrite(connection, request, 1);
+  if (request.is_forwarded) return &write;
+  SampleWrite(request.slot);
   connection.GetSlotOrder().AddWrite(write);
   return &write;
 }
@@ -279,22 +285,25 @@ PendingWrite& WritePath::QueueWrite(Connection& connection, const WriteRequest& 
   if (request.rule != nullptr) {
     SetRule(write, *request.rule);
     write.rule->reserved_bytes = request.reply_bytes;
-    write.rule->extra_bytes = 0;
+    write.rule->extra_bytes = write.rule->refused_value_bytes = 0;
+    write.rule->max_value_bytes = SIZE_MAX;
   }
 
   const size_t bytes = EstimateMemoryBytes(request, part_count);
   connection.AddOperation();
   connection.ChargeOperation(write, write.GetMemoryBytes() + request.reply_bytes,
-                             IsSlotHeld(request.slot, connection));
+                             !request.is_forwarded && IsSlotHeld(request.slot, connection));
   connection.AddWork(part_count * kWriteWork + bytes - sizeof(PendingWrite));
+  write.arrival_time = connection.GetArrivalTime();
+  operation_count_ += is_stopped_ ? 0 : 1;
+  write.is_stopped = is_stopped_;
+  if (request.is_forwarded) return write;
+
   write.window_bytes = write.is_held ? 0 : bytes + request.evaluation_bytes;
   stats_.write_bytes_in_flight.Add(write.window_bytes);
   stats_.write_count.Add(part_count);
 
   const LoopIndex owner = GetOwnerCore(request.slot);
-  write.arrival_time = connection.GetArrivalTime();
-  operation_count_ += is_stopped_ ? 0 : 1;
-  write.is_stopped = is_stopped_;
   write.origin = this;
   write.owner = &node_.cores[owner]->GetWritePath();
   submissions_.Add(owner, write);
@@ -357,6 +366,11 @@ void WritePath::PrefetchWrite(const replication::WriteOperation& operation) cons
 // The estimate of the receiving core misses another connection's uncommitted write.
 bool WritePath::ReservePreviousValue(replication::WriteOperation& operation, size_t size) {
   PendingWrite::Rule& rule = *static_cast<WritePart&>(operation).parent->rule;
+  if (size > rule.max_value_bytes) {
+    rule.refused_value_bytes = size;
+    operation.client_deadline = loop_.GetTime();
+    return false;
+  }
   if (size <= rule.reserved_bytes + kUnreservedValueBytes) return true;
   const size_t bytes = size - rule.reserved_bytes;
   MemorySemaphore& semaphore = node_.cores[loop_.GetIndex()]->GetSemaphore();
@@ -459,8 +473,6 @@ void WritePath::RecordResults(PendingWrite& write, WritePartSet parts, Instant n
     monitor.RecordWrite(part, now);
     CountFailure(stats_, part.status);
     order.RemoveWrite(part);
-    if (IsInterruption(part.status))
-      order.AddFence(part.slot, {part.status, part.leader}, write.tag);
   }
 }
 

@@ -18,6 +18,7 @@ struct WriteRequest {
   const replication::ConditionalWrite* rule = nullptr;  // It is copied.
   size_t reply_bytes = 0;                               // An estimate, if it returns a value.
   size_t evaluation_bytes = 0;  // What reading the key's value adds to its share of the window.
+  bool is_forwarded = false;    // The write is only created, and is not part of the window.
 };
 
 // An unconditional write of one key, to a slot that is not held.
@@ -66,6 +67,7 @@ class WritePath final : private replication::WriteObserver {
 
   // Refuses all later writes of this core's connections.
   void StopWrites();
+  bool IsStopped() const { return is_stopped_; }
   // Returns whether StopWrites() was called, and all earlier writes are answered. Threads: all.
   bool IsDrained() const { return is_drained_.load(); }
 

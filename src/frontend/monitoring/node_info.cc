@@ -89,11 +89,8 @@ class InfoBuilder {
   }
 
   void AddKeyspaceFields() {
-    const uint64_t key_count = CountLedKeys(node_);
-    const uint64_t expiring_key_count = CountLedKeys(node_, /*only_expiring=*/true);
-    if (key_count > 0) {
-      AddField("db0", fmt::format("keys={},expires={},avg_ttl=0", key_count, expiring_key_count));
-    }
+    if (node_.ForwardsCommands()) return;  // Clients would take this node's keys for all.
+    text_ += FormatKeyspaceField(CountLedKeys(node_), CountLedKeys(node_, /*only_expiring=*/true));
   }
 
  private:
@@ -150,6 +147,11 @@ std::string FormatNodeInfo(NodeState& node, std::span<const std::string> section
     builder.AddStatistics(title);
   }
   return std::move(text);
+}
+
+std::string FormatKeyspaceField(uint64_t key_count, uint64_t expiring_key_count) {
+  if (key_count == 0) return "";
+  return fmt::format("db0:keys={},expires={},avg_ttl=0\r\n", key_count, expiring_key_count);
 }
 
 uint64_t CountLedKeys(NodeState& node, bool only_expiring) {

@@ -19,4 +19,7 @@ std::string FormatNodeInfo(NodeState& node, std::span<const std::string> section
 // Counts the keys of the slots whose active leader is this node.
 uint64_t CountLedKeys(NodeState& node, bool only_expiring = false);
 
+// Returns the contents of the Keyspace section.
+std::string FormatKeyspaceField(uint64_t key_count, uint64_t expiring_key_count);
+
 }  // namespace slotkv::frontend

@@ -39,9 +39,9 @@ constexpr CommandSpec kClientCommands[] = {
 
 constexpr CommandSpec kClusterCommands[] = {
     {"cluster|slots", 2, ExecuteTopology<TopologyFormat::kSlots>, "cluster",
-     "Lists the leader of each slot range.", kAnyRole},
+     "Lists the nodes of each slot range.", kAnyRole},
     {"cluster|shards", 2, ExecuteTopology<TopologyFormat::kShards>, "cluster",
-     "Lists the slots that each node leads.", kAnyRole},
+     "Lists the slots and nodes of each shard.", kAnyRole},
     {"cluster|nodes", 2, ExecuteTopology<TopologyFormat::kNodes>, "cluster",
      "Lists the nodes and their slots as text.", kAnyRole},
     {"cluster|info", 2, ExecuteTopology<TopologyFormat::kInfo>, "cluster",
@@ -76,8 +76,8 @@ constexpr CommandSpec kSlowLogCommands[] = {
 constexpr CommandSpec kSlotkvCommands[] = {
     {"slotkv|hotkeys", 2, ExecuteHotKeys, "server", "Lists this node's busiest keys.", kRead},
     {"slotkv|hotslots", 2, ExecuteHotSlots, "server", "Lists this node's busiest slots.", kAnyRole},
-    {"slotkv|leaders", 2, ExecuteTopology<TopologyFormat::kSlots>, "cluster",
-     "Lists the leader of each slot range.", kAnyRole},
+    {"slotkv|leaders", 2, ExecuteTopology<TopologyFormat::kSlots, /*kShowsLeaders=*/true>,
+     "cluster", "Lists the leader of each slot range.", kAnyRole},
     {"slotkv|status", 2, ExecuteStatus, "cluster", "Describes the cluster in JSON.", kAnyRole},
     {"slotkv|admin", 3, ExecuteAdmin, "cluster", "Executes a JSON administration request.", kAdmin},
 };
@@ -143,8 +143,8 @@ constexpr CommandSpec kCommands[] = {
     {"discard", 1, ExecuteDiscard, "transactions", "Ends MULTI.", kAnyRole},
     {"role", 1, ExecuteRole, "server", "Describes this node as a primary.", kAnyRole},
     {"info", -1, ExecuteInfo, "server", "Returns this node's statistics.", kAnyRole},
-    {"dbsize", 1, ExecuteDatabaseSize, "server", "Counts the keys that this node leads.", kRead},
-    {"scan", -2, ExecuteScan, "generic", "Lists the keys that this node leads.", kRead},
+    {"dbsize", 1, ExecuteDatabaseSize, "server", "Counts the keys of this node's shard.", kRead},
+    {"scan", -2, ExecuteScan, "generic", "Lists the keys of this node's shard.", kRead},
     {"client", -2, nullptr, "connection", "Connection commands.", kAnyRole, {}, kClientCommands},
     {"cluster", -2, nullptr, "cluster", "Slot map commands.", kAnyRole, {}, kClusterCommands},
     {"command",

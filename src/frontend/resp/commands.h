@@ -43,11 +43,12 @@ void ExecuteClusterMyId(CommandCall& call);
 void ExecuteClusterKeySlot(CommandCall& call);
 void ExecuteStatus(CommandCall& call);
 void ExecuteAdmin(CommandCall& call);
-void ReplyWithTopology(CommandCall& call, TopologyFormat format);
+void ReplyWithTopology(CommandCall& call, TopologyFormat format, bool shows_leaders);
 
-template <TopologyFormat kFormat>
+// With `kShowsLeaders`, the reply does not depend on the node's RespTopology.
+template <TopologyFormat kFormat, bool kShowsLeaders = false>
 void ExecuteTopology(CommandCall& call) {
-  ReplyWithTopology(call, kFormat);
+  ReplyWithTopology(call, kFormat, kShowsLeaders);
 }
 
 }  // namespace slotkv::frontend

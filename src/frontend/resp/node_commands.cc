@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "frontend/core.h"
+#include "frontend/forwarding/key_count.h"
 #include "frontend/monitoring/node_info.h"
 #include "frontend/resp/commands.h"
 #include "protocol/slot_hash.h"
@@ -49,9 +50,19 @@ void StartAdminRequest(CommandCall& call, std::string_view request) {
       /*is_administrative=*/true);
 }
 
+void StartKeyCount(CommandCall& call, ReplyFormat format) {
+  const KeyCount count;
+  call.session.StartQuery(OperationType::kKeyCount, /*slot=*/0, std::array{AsBytes(count)}, format);
+}
+
 }  // namespace
 
 void ExecuteInfo(CommandCall& call) {
+  // Any other INFO must not depend on other nodes.
+  if (GetNode(call).ForwardsCommands() && call.arguments.size() == 2 &&
+      MatchesKeyword(call.arguments[1], "keyspace")) {
+    return StartKeyCount(call, ReplyFormat::kKeyspaceSection);
+  }
   call.session.StartControlOperation(
       [&node = GetNode(call), sections = CopyNames(call.arguments, 1)](RespWriter reply,
                                                                        Callback<void()> on_done) {
@@ -71,6 +82,7 @@ void ExecuteDatabaseSize(CommandCall& call) {
   if (call.session.GetConnection().GetCore().GetMap().version == 0) {
     return call.reply.AddError(kNoMapError);
   }
+  if (GetNode(call).ForwardsCommands()) return StartKeyCount(call, ReplyFormat::kDefault);
   call.session.StartControlOperation(
       [&node = GetNode(call)](RespWriter reply, Callback<void()> on_done) {
         reply.AddInteger(CountLedKeys(node));
@@ -106,7 +118,7 @@ void ExecuteConfigGet(CommandCall& call) {
   for (const auto& [name, value] : parameters) call.reply.AddField(name, value);
 }
 
-void ReplyWithTopology(CommandCall& call, TopologyFormat format) {
+void ReplyWithTopology(CommandCall& call, TopologyFormat format, bool shows_leaders) {
   Connection& connection = call.session.GetConnection();
   Core& core = connection.GetCore();
   if (core.IsIsolated()) {
@@ -115,12 +127,14 @@ void ReplyWithTopology(CommandCall& call, TopologyFormat format) {
   } else if (core.GetMap().version == 0 && format != TopologyFormat::kInfo) {
     return call.reply.AddError(kNoMapError);
   }
-  const std::string* const reply = connection.AdmitTopology(format);
-  if (reply == nullptr) return;
-  if (format != TopologyFormat::kInfo) {
-    connection.GetClient().known_leaders_hash = core.GetLedSlots()->leaders_hash;
+  if (!shows_leaders && core.GetNode().ForwardsCommands() && format <= TopologyFormat::kNodes) {
+    const PrimarySearch search = StartPrimarySearch(core.GetMap(), core.GetNode().options.node,
+                                                    connection.GetClient().source_id, format);
+    return call.session.StartQuery(OperationType::kPrimarySearch, /*slot=*/0,
+                                   std::array{AsBytes(search)});
   }
-  call.session.WriteReply(*reply);
+  const std::string* const reply = connection.AdmitTopology(format);
+  if (reply != nullptr) call.session.WriteReply(*reply);
 }
 
 void ExecuteClusterMyId(CommandCall& call) {

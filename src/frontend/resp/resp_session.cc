@@ -1,12 +1,13 @@
 #include "frontend/resp/resp_session.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
-#include "base/checksum.h"
+#include "base/instrumentation.h"
 #include "frontend/core.h"
+#include "frontend/forwarding/key_count.h"
 #include "frontend/resp/command_prefetch.h"
 #include "frontend/resp/conditional_commands.h"
+#include "frontend/resp/read_replies.h"
 #include "frontend/resp/scan_command.h"
 #include "protocol/resp_get.h"
 #include "protocol/routing_table.h"
@@ -19,87 +20,56 @@ using protocol::RespWriter;
 using ParseResult = protocol::RespRequestParser::Result;
 
 constexpr std::string_view kAuthenticationError = "NOAUTH Authentication required.";
-constexpr std::string_view kAmbiguousOrderError =
-    "ERR the order of this command and a redirected one is unknown; it was not executed";
-// Scratch space above these sizes is freed after use.
+// Scratch space above this size is freed after use.
 constexpr size_t kMaxRetainedReplyBytes = 16 * kKiB;
-constexpr size_t kMaxRetainedArgumentCount = 1024;
-
-// Returns the address that follows the encoded values and nulls.
-char* StoreValues(char* destination, std::span<const storage::Lookup> lookups,
-                  protocol::RespVersion version) {
-  for (size_t index = 0; index < lookups.size(); ++index) {
-    storage::PrefetchValuesAhead(lookups, index);
-    destination = lookups[index].result == storage::Lookup::Result::kAbsent
-                      ? StoreBytes(destination, protocol::GetRespNull(version))
-                      : protocol::StoreBulkString(destination, lookups[index].value);
-  }
-  return destination;
-}
-
-size_t GetEncodedSizeBound(std::span<const storage::Lookup> lookups) {
-  size_t bytes = lookups.size() * protocol::kMaxBulkOverheadBytes;
-  for (const storage::Lookup& lookup : lookups) bytes += lookup.value.size();
-  return bytes;
-}
-
-void SendLookups(io::Stream& stream, std::span<const storage::Lookup> lookups,
-                 protocol::RespVersion version) {
-  // A large value ends its stage, so only the last one is checked.
-  const std::string_view last_value = lookups.back().value;
-  const bool is_direct = last_value.size() >= io::Stream::kMinDirectWriteBytes;
-  if (is_direct) lookups = lookups.first(lookups.size() - 1);
-  char* const begin =
-      stream.ReserveOutput(GetEncodedSizeBound(lookups) + protocol::kMaxBulkOverheadBytes);
-  char* const end = StoreValues(begin, lookups, version);
-  if (!is_direct) return stream.CommitOutput(end - begin);
-  stream.CommitOutput(protocol::StoreBulkHeader(end, last_value.size()) - begin);
-  stream.WriteDirectly(last_value);
-  stream.Write(protocol::kRespLineEnd);
-}
 
 // Requires: `status` is a redirect, a refusal or kHeld.
 KeyStatus ToKeyStatus(ReadStatus status) {
   return status == ReadStatus::kMoved ? KeyStatus::kMoved : KeyStatus::kUnavailable;
 }
 
-bool IsWrite(const Operation& operation) {
-  return operation.type == OperationType::kPut || operation.type == OperationType::kDelete;
-}
-
-// Identifies a command that the client repeats. Requires: a name and a key.
-uint32_t ComputeFingerprint(Arguments arguments) {
-  constexpr size_t kMaxHashedValueBytes = 4 * kKiB;
-  const uint64_t key_hash = ComputeChecksum(arguments[1]);
-  uint64_t hash = key_hash;
-  for (const char letter : arguments[0]) hash = 31 * hash + absl::ascii_tolower(letter);
-  hash = ComputeChecksum(AsBytes(hash));
-  // SETEX has its value last.
-  for (const std::string_view value :
-       arguments.subspan(2, std::min<size_t>(arguments.size() - 2, 2))) {
-    hash = ComputeChecksum(value.substr(0, kMaxHashedValueBytes), hash + value.size());
-  }
-  return (hash & ~RetryDetector::kKeyMask) | (key_hash & RetryDetector::kKeyMask);
+// Returns whether `operation` is for the leader of one slot.
+bool IsRoutable(const Operation& operation) {
+  return operation.type != OperationType::kControl && operation.type != OperationType::kScan &&
+         operation.type != OperationType::kPrimarySearch;
 }
 
 // Returns whether a write to the slot of `read` has started after it.
 bool HasLaterWrite(const PendingRead& read) {
   for (const Operation* later = read.next_reply; later != nullptr; later = later->next_reply) {
-    if (IsWrite(*later) && static_cast<const PendingWrite*>(later)->slot == read.GetSlot()) {
+    if (IsWrite(later->type) && GetSlot(*later) == read.GetSlot()) {
       return true;
     }
   }
   return false;
 }
 
+// Fails a read that has repeated its lookup after later commands had started, since it may be out
+// of order. Returns whether `operation` is one.
+bool FailRepeatedRead(Operation& operation) {
+  if (!IsKeyRead(operation.type) || operation.forwarding.is_forwarded) return false;
+  auto& read = static_cast<PendingRead&>(operation);
+  if (!read.state.has_met_corruption ||
+      (read.next_reply == nullptr && read.following_replies.empty())) {
+    return false;
+  }
+  SLOTKV_PROBE("frontend.repeated_read_refused");
+  read.state.status = HasLaterWrite(read) ? ReadStatus::kOvertaken : ReadStatus::kUnavailable;
+  return true;
+}
+
 }  // namespace
+
+RespSession::RespSession(Connection& connection)
+    : connection_(connection),
+      core_(connection.GetCore()),
+      forwards_commands_(core_.GetNode().ForwardsCommands()) {}
 
 size_t RespSession::ProcessInput(std::string_view input) {
   protocol::RespCommand& command = core_.GetCommand();
   const ReadStage& stage = core_.GetReadPath().GetStage();
   size_t offset = 0;  // The staged commands begin here.
   size_t prefetch_end = 0;
-  connection_.GetClient().has_pipelined |= !operations_.IsEmpty();
   while (offset < input.size() && connection_.IsRunning()) {
     if (barrier_ != nullptr) {
       connection_.SetStall(Stall::kOperation);
@@ -120,7 +90,6 @@ size_t RespSession::ProcessInput(std::string_view input) {
       if (is_staged) stage_end += command.size;
     }
     if (stage.size > 0) {
-      connection_.GetClient().has_pipelined |= stage.end_offsets[0] < input.size();
       offset = ExecuteStage(offset);
       if (is_staged || offset < stage_end || barrier_ != nullptr) {
         parser_.Reset();
@@ -139,8 +108,6 @@ size_t RespSession::ProcessInput(std::string_view input) {
         continue;
       }
       if (!connection_.GetFlowControl().AdmitStep(0)) break;
-      is_command_alone_ = command.size == input.size();
-      connection_.GetClient().has_pipelined |= !is_command_alone_;
       if (!command.arguments.empty()) ExecuteCommand(command.arguments);
       if (connection_.GetStall() != Stall::kNone) break;
       connection_.AddWork(Connection::kItemWork);
@@ -157,7 +124,7 @@ size_t RespSession::ProcessInput(std::string_view input) {
     WriteError(command.error);
     if (result == ParseResult::kMalformed) connection_.CloseAfterReplies();
   }
-  if (command.arguments.capacity() > kMaxRetainedArgumentCount) command = protocol::RespCommand();
+  core_.ShrinkCommand();
   return offset;
 }
 
@@ -165,7 +132,7 @@ void RespSession::RefuseRequest(Refusal refusal) {
   if (refusal == Refusal::kUnauthenticated) {
     WriteError(kAuthenticationError);
   } else if (refusal == Refusal::kOverloaded) {
-    WriteError("TRYAGAIN no memory is available for this request");
+    WriteError(fmt::format("{} no memory is available for this request", GetRefusalCode()));
   } else if (refusal == Refusal::kTlsRequired) {
     WriteError("ERR this port requires TLS");
   } else if (refusal == Refusal::kTlsDisabled) {
@@ -176,95 +143,141 @@ void RespSession::RefuseRequest(Refusal refusal) {
   parser_.Discard();
 }
 
-void RespSession::RefuseForMemory(std::string_view input) {
-  protocol::RespCommand& command = core_.GetCommand();
-  protocol::RespRequestParser(GetKeyLayout).Parse(input, command);
-  if (command.arguments.size() > 1) {
-    order_.AddFence(protocol::ComputeSlot(command.arguments[1]), {},
-                    ComputeFingerprint(command.arguments));
-  } else if (input.front() != '*') {
-    order_.AddFence(SlotOrder::kAllSlots, {});
-  }
-  // The client is still sending, so its next command may precede its read of the refusal.
-  connection_.GetClient().has_pipelined = true;
-  RefuseRequest(Refusal::kOverloaded);
-}
-
 void RespSession::OnOperationDone(Operation& operation) {
-  if (barrier_ == &operation) barrier_ = nullptr;
-  if (IsWrite(operation)) {
-    const auto& write = static_cast<PendingWrite&>(operation);
-    if (IsInterruption(write.status) &&
-        core_.GetLoop().GetTime() >= write.arrival_time + replication::kHoldTimeout) {
-      timed_out_arrival_time_ = write.arrival_time;
-    }
-  } else if (operation.type != OperationType::kControl && operation.type != OperationType::kScan) {
-    FinishRead(static_cast<PendingRead&>(operation));
+  if (IsRoutable(operation) && !FailRepeatedRead(operation) && forwards_commands_ &&
+      (router_ != nullptr || IsInterruption(GetStatus(operation)))) {
+    GetRouter().HandleAttempt(operation, !HasTimedOutInput());
   }
+  if (operation.is_done && IsQuery(operation.type)) {
+    ContinueQuery(static_cast<PendingRead&>(operation));
+  }
+  if (barrier_ == &operation && (operation.is_done || !IsQuery(operation.type))) barrier_ = nullptr;
   while (!operations_.IsEmpty() && operations_.GetFirst().is_done) {
     Operation& first = operations_.Pop();
+    if (IsRoutable(first)) RecordTimeout(first);
     SendReply(first);
     if (!first.following_replies.empty()) connection_.GetStream().Write(first.following_replies);
     connection_.ReleaseOperation(first);
-    order_.RecordAnsweredOperation();
   }
 }
 
-void RespSession::FinishRead(PendingRead& read) {
-  PendingRead::State& state = read.state;
-  if (state.status == ReadStatus::kUnavailable) timed_out_arrival_time_ = state.time.arrival_time;
-  if (state.has_met_corruption && (read.next_reply != nullptr || !read.following_replies.empty())) {
-    // Its lookup was repeated after later commands had started, so it may be out of order.
-    SLOTKV_PROBE("frontend.repeated_read_refused");
-    state.status = HasLaterWrite(read) ? ReadStatus::kOvertaken : ReadStatus::kUnavailable;
-  }
-  if (state.status == ReadStatus::kMoved || state.status == ReadStatus::kUnavailable) {
-    order_.AddFence(read.GetSlot(), {ToKeyStatus(state.status), state.route.nodes[0]}, read.tag);
+void RespSession::RecordTimeout(const Operation& operation) {
+  const KeyStatus status = GetStatus(operation);
+  if (!IsInterruption(status)) return;
+  if (IsWrite(operation.type)) {
+    const Instant arrival_time = static_cast<const PendingWrite&>(operation).arrival_time;
+    if (core_.GetLoop().GetTime() >= arrival_time + replication::kHoldTimeout) {
+      timed_out_arrival_time_ = arrival_time;
+    }
+  } else if (status == KeyStatus::kUnavailable) {
+    timed_out_arrival_time_ = static_cast<const PendingRead&>(operation).state.time.arrival_time;
   }
 }
 
 void RespSession::DiscardResults() {
   while (!operations_.IsEmpty()) {
     Operation& operation = operations_.Pop();
-    if (operation.is_done) connection_.ReleaseOperation(operation);
+    if (operation.is_done || operation.is_queued) connection_.ReleaseOperation(operation);
   }
+}
+
+CommandRouter& RespSession::GetRouter() {
+  if (router_ == nullptr) router_ = std::make_unique<CommandRouter>(connection_, operations_);
+  return *router_;
+}
+
+inline bool RespSession::HasForwardedCommands(SlotId slot) const {
+  return router_ != nullptr && router_->HasCommands(slot) &&
+         !SLOTKV_PLANTED_BUG("direct_command_overtakes_forwarded");
+}
+
+bool RespSession::ShouldForward(SlotId slot, bool allows_follower) const {
+  return forwards_commands_ &&
+         (HasForwardedCommands(slot) ||
+          (!allows_follower && core_.GetNode().context.read_gate.GetRoute(slot).kind ==
+                                   replication::SlotRoute::Kind::kRedirect));
 }
 
 void RespSession::StartRead(OperationType type, SlotId slot, Arguments keys, ReplyFormat format) {
   ReadPath& path = core_.GetReadPath();
-  if (order_.HasWrites(slot)) return connection_.SetStall(Stall::kOperation);
-  if (!PassFences(slot, /*is_write=*/false) ||
-      !connection_.GetFlowControl().AdmitStep(ReadPath::GetReadBytes(keys))) {
+  core_.RecordKeyUse(connection_.GetClient());
+  if (!connection_.GetFlowControl().AdmitStep(ReadPath::GetReadBytes(keys))) return;
+  if (ShouldForward(slot, connection_.GetClient().is_read_only)) {
+    ForwardRead(type, slot, keys, format);
     return;
   }
+  if (order_.HasWrites(slot)) return connection_.SetStall(Stall::kOperation);
   if (type != OperationType::kExists && path.IsFlashCongested()) {
     return connection_.SetStall(Stall::kFlashQueue);
   }
   core_.GetStats().read_key_count.Add(keys.size());
   PendingRead& read = path.CreateRead(connection_, type, slot, keys);
   read.reply_format = format;
-  QueueOperation(read, ComputeFingerprint(core_.GetCommand().arguments));
+  QueueOperation(read);
   if (path.StartRead(read, !HasTimedOut(slot, /*is_write=*/false))) barrier_ = &read;
 }
 
-PendingWrite* RespSession::StartWrite(const WriteRequest& request) {
+bool RespSession::ForwardRead(OperationType type, SlotId slot, Arguments keys, ReplyFormat format) {
+  if (!GetRouter().AdmitCommand(slot)) return false;
+  PendingRead& read = core_.GetReadPath().CreateRead(connection_, type, slot, keys);
+  read.reply_format = format;
+  QueueOperation(read);
+  if (type == OperationType::kPrimarySearch) {
+    ContinueQuery(read);
+  } else {
+    router_->AddCommand(read);
+  }
+  return true;
+}
+
+void RespSession::StartQuery(OperationType type, SlotId slot, Arguments arguments,
+                             ReplyFormat format) {
+  if (AdmitSerialCommand() &&
+      connection_.GetFlowControl().AdmitStep(ReadPath::GetReadBytes(arguments)) &&
+      ForwardRead(type, slot, arguments, format)) {
+    barrier_ = &operations_.GetLast();
+  }
+}
+
+void RespSession::ContinueQuery(PendingRead& query) {
+  if (query.type == OperationType::kPrimarySearch) {
+    const NodeId node = AdvancePrimarySearch(query);
+    query.is_done = node == kNoNode;
+    if (!query.is_done) core_.GetForwardingLinks().SendRun(node, std::array<Operation*, 1>{&query});
+  } else if (query.type == OperationType::kKeyCount && query.state.status == ReadStatus::kReady &&
+             AdvanceKeyCount(query)) {
+    connection_.ChargeOperation(query, query.GetMemoryBytes(), /*is_held=*/false);
+    router_->AddCommand(query);
+  }
+}
+
+PendingWrite* RespSession::StartWrite(WriteRequest request) {
   WritePath& path = core_.GetWritePath();
-  if (!PassFences(request.slot, /*is_write=*/true)) return nullptr;
-  if (HasTimedOut(request.slot, /*is_write=*/true)) {
-    RefuseCommand(request.slot, {}, ComputeFingerprint(core_.GetCommand().arguments));
+  const SlotId slot = request.slot;
+  core_.RecordKeyUse(connection_.GetClient());
+  request.is_forwarded = ShouldForward(slot, /*allows_follower=*/false);
+  // A node that stops leaves the write unanswered, so that the client sends it to another.
+  if ((forwards_commands_ && path.IsStopped()) || order_.IsChainInterrupted(slot)) {
+    connection_.SetStall(Stall::kOperation);
     return nullptr;
   }
-  if (path.IsSlotHeld(request.slot, connection_) &&
-      !connection_.GetFlowControl().CanHoldOperation()) {
+  if (request.is_forwarded) {
+    if (!GetRouter().AdmitCommand(slot)) return nullptr;
+    request.reply_bytes = 0;  // The router reserves them.
+  } else if (HasTimedOut(slot, /*is_write=*/true)) {
+    WriteError(FormatSlotError(KeyStatus::kUnavailable, slot, kNoNode));
+    return nullptr;
+  } else if (path.IsSlotHeld(slot, connection_) &&
+             !connection_.GetFlowControl().CanHoldOperation()) {
     connection_.SetStall(Stall::kOperation);
     return nullptr;
   }
   const size_t largest_write_bytes = std::max(GetLargestWriteBytes(), request.mutation_bytes);
   PendingWrite* const write = path.StartWrite(connection_, request);
-  if (write != nullptr) {
-    QueueOperation(*write, ComputeFingerprint(core_.GetCommand().arguments));
-    largest_write_bytes_ = largest_write_bytes;
-  }
+  if (write == nullptr) return nullptr;
+  QueueOperation(*write);
+  largest_write_bytes_ = largest_write_bytes;
+  if (request.is_forwarded) router_->AddCommand(*write);
   return write;
 }
 
@@ -290,7 +303,7 @@ void RespSession::StartControlOperation(ControlFunction function, bool is_admini
 }
 
 void RespSession::AddBarrier(Operation& operation) {
-  QueueOperation(operation, /*fingerprint=*/0);
+  QueueOperation(operation);
   barrier_ = &operation;
 }
 
@@ -313,7 +326,7 @@ inline bool RespSession::StageKey(std::string_view key, size_t end_offset) {
   ReadStage& stage = core_.GetReadPath().GetStage();
   stage.AddKey(key, end_offset);
   const SlotId slot = stage.lookups[stage.size - 1].slot;
-  if (!order_.HasWrites(slot) && !order_.IsFenced(slot)) return true;
+  if (!order_.HasWrites(slot) && !HasForwardedCommands(slot)) return true;
   --stage.size;
   return false;
 }
@@ -327,34 +340,36 @@ size_t RespSession::ExecuteStage(size_t begin_offset) {
                    static_cast<PendingRead&>(operations_.GetLast()).IsBulk());
   const storage::Reader::Scope scope(path.GetReader());
   size_t count = path.ResolveStage(connection_);
+  core_.RecordKeyUse(connection_.GetClient());
   size_t index = 0;
+  size_t forwarded_count = 0;
   while (index < count && barrier_ == nullptr) {
     const ReadStatus status = stage.statuses[index];
     if (status == ReadStatus::kReady) {
       index = WriteStagedValues(index, count);
       continue;
     }
-    const uint32_t fingerprint =
-        ComputeFingerprint(std::array<std::string_view, 2>{"get", stage.lookups[index].key});
-    const SlotId slot = stage.lookups[index].slot;
+    const storage::Lookup& lookup = stage.lookups[index];
+    const SlotId slot = lookup.slot;
     if (IsDeferred(status) &&
         (status == ReadStatus::kOnFlash || !HasTimedOut(slot, /*is_write=*/false))) {
-      QueueOperation(path.DeferKey(connection_, index), fingerprint);
+      QueueOperation(path.DeferKey(connection_, index));
       if (status != ReadStatus::kOnFlash) barrier_ = &operations_.GetLast();
-    } else if (status == ReadStatus::kTooLarge) {
-      WriteError(FormatReadError(status, slot, kNoNode));
-    } else {
-      RefuseCommand(slot, {ToKeyStatus(status), stage.tickets[index].route.nodes[0]}, fingerprint);
-      // The stage ends before a key that the fence applies to.
+    } else if (status == ReadStatus::kMoved && forwards_commands_) {
+      if (!ForwardRead(OperationType::kGet, slot, {&lookup.key, 1}, ReplyFormat::kDefault)) break;
+      ++forwarded_count;
+      // A later lookup of the slot must not be older than this one, so the stage ends before it.
       for (size_t later = index + 1; later < count; ++later) {
-        if (stage.lookups[later].slot == slot && stage.statuses[later] != status) count = later;
+        if (stage.statuses[later] != status && stage.lookups[later].slot == slot) count = later;
       }
+    } else {
+      WriteError(FormatSlotError(ToKeyStatus(status), slot, stage.tickets[index].route.nodes[0]));
     }
     ++index;
   }
   if (barrier_ != nullptr) path.RequestExpiries(index - 1, count);
   core_.GetStats().command_count.Add(index);
-  core_.GetStats().read_key_count.Add(index);
+  core_.GetStats().read_key_count.Add(index - forwarded_count);
   stage.size = 0;
   return index == 0 ? begin_offset : stage.end_offsets[index - 1];
 }
@@ -407,10 +422,12 @@ void RespSession::ExecuteCommand(Arguments arguments) {
   FinishReply();
 }
 
+bool RespSession::HasTimedOutInput() const {
+  return timed_out_arrival_time_ && connection_.GetMinArrivalTime() <= *timed_out_arrival_time_;
+}
+
 bool RespSession::HasTimedOut(SlotId slot, bool is_write) const {
-  if (!timed_out_arrival_time_ || connection_.GetMinArrivalTime() > *timed_out_arrival_time_) {
-    return false;
-  }
+  if (!HasTimedOutInput()) return false;
   const replication::ReadGate& gate = core_.GetNode().context.read_gate;
   const replication::SlotRoute route = gate.GetRoute(slot);
   if (route.kind == replication::SlotRoute::Kind::kRedirect) return false;
@@ -421,34 +438,9 @@ bool RespSession::HasTimedOut(SlotId slot, bool is_write) const {
          gate.GetAppendTimes().GetOldestAppendTime(slot) <= now - replication::kHoldTimeout;
 }
 
-bool RespSession::PassFences(SlotId slot, bool is_write) {
-  if (!order_.IsFenced(slot)) return true;
-  const SlotOrder::Command command{ComputeFingerprint(core_.GetCommand().arguments),
-                                   is_command_alone_,
-                                   !is_write && connection_.GetClient().is_read_only};
-  const std::optional<SlotRefusal> refusal = order_.CheckFences(slot, &command);
-  if (!refusal.has_value()) return true;
-  if (refusal->is_ambiguous) {
-    SLOTKV_PROBE("frontend.ambiguous_command_failed");
-    WriteError(kAmbiguousOrderError);
-  } else if (refusal->status == KeyStatus::kMoved && !refusal->is_repeated) {
-    // Only a refusal that the command would also get without the fence extends it.
-    RefuseCommand(slot, *refusal, command.fingerprint);
-  } else {
-    WriteError(FormatSlotError(refusal->status, slot, refusal->leader));
-  }
-  return false;
-}
-
-void RespSession::RefuseCommand(SlotId slot, SlotRefusal refusal, uint32_t fingerprint) {
-  order_.AddFence(slot, refusal, fingerprint);
-  WriteError(FormatSlotError(refusal.status, slot, refusal.leader));
-}
-
-void RespSession::QueueOperation(Operation& operation, uint32_t fingerprint) {
-  operation.tag = fingerprint;
+void RespSession::QueueOperation(Operation& operation) {
+  operation.tag = next_tag_++;
   operations_.Push(operation);
-  order_.RecordQueuedOperation();
 }
 
 RespWriter RespSession::BeginReply() {
@@ -478,7 +470,7 @@ void RespSession::SendReply(const Operation& operation) {
   const protocol::RespVersion version = connection_.GetClient().resp_version;
   RespWriter writer(reply, version);
   std::span<const storage::Lookup> lookups;
-  if (IsWrite(operation)) {
+  if (IsWrite(operation.type)) {
     const auto& write = static_cast<const PendingWrite&>(operation);
     if (write.status != KeyStatus::kOk && write.status != KeyStatus::kConditionFailed) {
       writer.AddError(FormatSlotError(write.status, write.slot, write.leader));
@@ -491,37 +483,31 @@ void RespSession::SendReply(const Operation& operation) {
     }
   } else if (operation.type == OperationType::kScan) {
     const auto& scan = static_cast<const PendingScan&>(operation);
-    if (scan.status == ReadStatus::kUnavailable) {
-      writer.AddError(FormatReadError(scan.status, scan.slot, kNoNode));
-    } else {
+    if (scan.status == ReadStatus::kReady) {
       AddScanReply(scan, writer);
+    } else {
+      writer.AddError(FormatSlotError(KeyStatus::kUnavailable, scan.slot, kNoNode));
     }
   } else if (const auto& read = static_cast<const PendingRead&>(operation);
-             read.state.status != ReadStatus::kReady) {
-    writer.AddError(FormatReadError(read.state.status, read.GetSlot(), read.state.route.nodes[0]));
-  } else if (read.reply_format != ReplyFormat::kDefault) {
-    writer.AddInteger(GetExpiryReply(read));
-  } else if (read.type == OperationType::kExists) {
-    writer.AddInteger(read.lookups.size() - std::ranges::count(read.lookups,
-                                                               storage::Lookup::Result::kAbsent,
-                                                               &storage::Lookup::result));
+             read.type == OperationType::kPrimarySearch) {
+    const auto search = LoadFixed<PrimarySearch>(read.keys.data());
+    const NodeId self = core_.GetNode().options.node;
+    AddSingleShard(core_.GetMap(), self, SelectShard(search, core_.GetMap(), self), search.format,
+                   writer);
+  } else if (read.state.status == ReadStatus::kOvertaken) {
+    writer.AddError(
+        "ERR the value was unreadable, and a later write of this connection has started");
+  } else if (GetStatus(read) != KeyStatus::kOk) {
+    writer.AddError(FormatSlotError(GetStatus(read), read.GetSlot(), read.state.route.nodes[0]));
+  } else if (read.type == OperationType::kKeyCount) {
+    AddKeyCountReply(read, writer);
+  } else if (read.forwarding.is_forwarded) {
+    stream.Write({read.values.data(), read.values.size()});
   } else {
-    lookups = {read.lookups.data(), read.lookups.size()};
-    if (read.type == OperationType::kMultiGet) writer.BeginArray(lookups.size());
+    lookups = BeginReadReply(read, writer);
   }
   if (!reply.empty()) stream.Write(reply);
   if (!lookups.empty()) SendLookups(stream, lookups, version);
-}
-
-std::string RespSession::FormatReadError(ReadStatus status, SlotId slot, NodeId leader) {
-  if (status == ReadStatus::kTooLarge) {
-    return fmt::format("ERR the values of this MGET exceed the limit of {} bytes",
-                       protocol::kMaxMultiGetBytes);
-  }
-  if (status == ReadStatus::kOvertaken) {
-    return "ERR the value was unreadable, and a later write of this connection has started";
-  }
-  return FormatSlotError(ToKeyStatus(status), slot, leader);
 }
 
 std::string RespSession::FormatSlotError(KeyStatus status, SlotId slot, NodeId leader) {
@@ -540,6 +526,13 @@ std::string RespSession::FormatSlotError(KeyStatus status, SlotId slot, NodeId l
       return "OOM the index has reached the node's memory limit; nothing was written";
     default:
       core_.GetStats().unavailable_count.Add();
+      if (forwards_commands_) {
+        if (router_ == nullptr || !router_->HasAbandonedNode()) {
+          return fmt::format("UNAVAILABLE slot {} is not served now; the command had no effect",
+                             slot);
+        }
+        return std::string(map.version == 0 ? kNoMapError : kIsolationError);
+      }
       if (core_.IsIsolated()) return std::string(kIsolationError);
       return protocol::GetRoutedLeader(map, map.GetAssignment(slot)) == kNoNode
                  ? "CLUSTERDOWN Hash slot not served"

@@ -4,6 +4,7 @@
 
 #include "frontend/connection/connection.h"
 #include "frontend/execution/write_path.h"
+#include "frontend/forwarding/command_router.h"
 #include "frontend/resp/command_table.h"
 #include "protocol/resp_request.h"
 
@@ -11,22 +12,20 @@ namespace slotkv::frontend {
 
 // RESP. Commands start in order, and their replies are sent in order. Writes and flash reads
 // overlap. A read starts only after the earlier writes to its slot have completed, and nothing
-// starts while a read is held, so no command overtakes an earlier one on the same slot. SlotOrder
-// extends that to the commands that the client has to repeat.
+// starts while a read is held, so no command overtakes an earlier one on the same slot. A
+// CommandRouter extends that to the commands that are forwarded or retried.
 class RespSession final : public Session {
  public:
   // Runs on the control loop, adds the reply to its first argument, and then calls its second.
   using ControlFunction = Callback<void(protocol::RespWriter, Callback<void()>)>;
 
-  explicit RespSession(Connection& connection)
-      : connection_(connection), core_(connection.GetCore()) {}
+  explicit RespSession(Connection& connection);
 
   size_t ProcessInput(std::string_view input) override;
   bool IsBetweenRequests() const override { return parser_.IsIdle(); }
   size_t GetRequestSizeBound() const override { return parser_.GetSizeBound(); }
   size_t GetMinRequestSize() const override { return parser_.GetMinSize(); }
   void RefuseRequest(Refusal refusal) override;
-  void RefuseForMemory(std::string_view input) override;
   void OnOperationDone(Operation& operation) override;
   void DiscardResults() override;
 
@@ -37,7 +36,10 @@ class RespSession final : public Session {
                  ReplyFormat format = ReplyFormat::kDefault);
   // The caller fills the buffer of the write. Returns null if the connection has stalled, or the
   // write is refused.
-  PendingWrite* StartWrite(const WriteRequest& request);
+  PendingWrite* StartWrite(WriteRequest request);
+  // Runs a query after all earlier commands and before all later ones. It begins at `slot`.
+  void StartQuery(OperationType type, SlotId slot, Arguments arguments,
+                  ReplyFormat format = ReplyFormat::kDefault);
   // Returns an upper bound on the size of this connection's writes in flight.
   size_t GetLargestWriteBytes() const { return order_.HasWrites() ? largest_write_bytes_ : 0; }
   // Returns whether all earlier commands have their replies.
@@ -59,12 +61,19 @@ class RespSession final : public Session {
   // Writes the run of available values that begins at key `begin`. Returns where it ends.
   size_t WriteStagedValues(size_t begin, size_t count);
   void ExecuteCommand(Arguments arguments);
-  // Returns false after answering the current command, if `slot` is fenced.
-  bool PassFences(SlotId slot, bool is_write);
-  // Answers a command that has had no effect, and fences its slot.
-  void RefuseCommand(SlotId slot, SlotRefusal refusal, uint32_t fingerprint);
-  void QueueOperation(Operation& operation, uint32_t fingerprint);
-  void FinishRead(PendingRead& read);
+  void QueueOperation(Operation& operation);
+
+  CommandRouter& GetRouter();
+  bool HasForwardedCommands(SlotId slot) const;
+  bool ShouldForward(SlotId slot, bool allows_follower) const;
+  // Returns false if the connection has stalled.
+  bool ForwardRead(OperationType type, SlotId slot, Arguments keys, ReplyFormat format);
+  // Sends `query` to the next node that it needs, if any. It is then not done.
+  void ContinueQuery(PendingRead& query);
+
+  void RecordTimeout(const Operation& operation);
+  // Returns whether the current input arrived with a command that has timed out.
+  bool HasTimedOutInput() const;
   // Returns whether a command would wait for `slot`, although it arrived with one that timed out.
   bool HasTimedOut(SlotId slot, bool is_write) const;
 
@@ -73,7 +82,10 @@ class RespSession final : public Session {
   void FinishReply();
   void WriteError(std::string_view message);
   void SendReply(const Operation& operation);
-  std::string FormatReadError(ReadStatus status, SlotId slot, NodeId leader);
+  // Clients retry TRYAGAIN, behind their later commands.
+  std::string_view GetRefusalCode() const {
+    return forwards_commands_ ? "UNAVAILABLE" : "TRYAGAIN";
+  }
   std::string FormatSlotError(protocol::KeyStatus status, SlotId slot, NodeId leader);
 
   Connection& connection_;
@@ -82,7 +94,9 @@ class RespSession final : public Session {
   ReplyQueue operations_;
   const Operation* barrier_ = nullptr;  // No later command starts until it is done.
   SlotOrder& order_ = connection_.GetSlotOrder();
-  bool is_command_alone_ = false;  // See SlotOrder::Command.
+  std::unique_ptr<CommandRouter> router_;  // Null until a command is forwarded.
+  const bool forwards_commands_;
+  uint32_t next_tag_ = 0;
   size_t largest_write_bytes_ = 0;
   // Commands that arrived together share one hold timeout.
   std::optional<Instant> timed_out_arrival_time_;

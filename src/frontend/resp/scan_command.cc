@@ -12,40 +12,10 @@
 namespace slotkv::frontend {
 namespace {
 
-// From its lowest bit, a cursor holds the slot, a tag of the node's key order and of the leaders
-// of all slots, and the leading bits of the next hash. That is 53 bits, since some JavaScript
-// clients keep a cursor in a double.
-constexpr int kSlotBits = 14;
-constexpr int kTagBits = 15;
-constexpr int kHashBits = 24;
-constexpr uint64_t kTagMask = (1 << kTagBits) - 1;
-// Clients ask each node once, so none would return the keys of a slot that has changed its leader.
-// That can also happen between two other nodes, while a client scans this one.
-constexpr std::string_view kLeaderChangeError =
-    "ERR a slot has changed its leader during the scan; repeat the scan on every node";
 constexpr size_t kDefaultCount = 10;
 constexpr int64_t kMaxCount = 2048;  // Bounds the task that encodes a reply.
 
 constexpr std::array<std::string_view, 5> kAbsentTypes = {"list", "set", "zset", "hash", "stream"};
-
-// Never zero, so that only the end of a scan has the cursor 0.
-uint64_t ComputeTag(uint64_t order_id, const LedSlots& led_slots) {
-  return (order_id ^ led_slots.hash) % kTagMask + 1;
-}
-
-uint64_t EncodeCursor(const PendingScan& scan, protocol::ScanPosition position) {
-  const uint64_t hash_bits = position.next_hash >> (64 - kHashBits);
-  const uint64_t tag = ComputeTag(position.order_id, *scan.request.led_slots);
-  return (hash_bits << kTagBits | tag) << kSlotBits | scan.slot;
-}
-
-// Returns false if the cursor is of another key order, or of other leaders.
-bool DecodeCursor(uint64_t cursor, uint64_t order_id, ScanRequest& request) {
-  request.slot = cursor % kSlotCount;
-  request.next_hash = cursor >> (kSlotBits + kTagBits) << (64 - kHashBits);
-  return cursor < kSlotCount ||
-         (cursor >> kSlotBits & kTagMask) == ComputeTag(order_id, *request.led_slots);
-}
 
 template <typename Integer>
 bool ParseInteger(std::string_view text, Integer& value) {
@@ -87,6 +57,20 @@ void BeginReply(protocol::RespWriter& reply, uint64_t cursor, size_t key_count) 
   reply.BeginArray(key_count);
 }
 
+absl::StatusOr<ScanRequest> MakeRequest(uint64_t cursor, const ScanOptions& options) {
+  ScanRequest request{.slot = CursorTable::GetSlot(cursor),
+                      .includes_later_slots = true,
+                      .cursor_hash_bits = CursorTable::kHashBits,
+                      .max_entry_count = static_cast<size_t>(std::min(options.count, kMaxCount))};
+  if (options.pattern) {
+    auto pattern = protocol::GlobPattern::Compile(*options.pattern);
+    if (!pattern.ok()) return pattern.status();
+    request.key_prefix = pattern->GetLiteralPrefix();
+    request.pattern = *std::move(pattern);
+  }
+  return request;
+}
+
 }  // namespace
 
 void ExecuteScan(CommandCall& call) {
@@ -102,43 +86,45 @@ void ExecuteScan(CommandCall& call) {
   Connection& connection = call.session.GetConnection();
   Core& core = connection.GetCore();
   if (core.GetMap().version == 0) return call.reply.AddError(kNoMapError);
-  // No redirect would tell the client about a node that its map lacks.
-  if (uint64_t& known_hash = connection.GetClient().known_leaders_hash;
-      cursor == 0 && known_hash != 0 && known_hash != core.GetLedSlots()->leaders_hash) {
-    known_hash = core.GetLedSlots()->leaders_hash;
-    return call.reply.AddError(
-        "CLUSTERDOWN other nodes lead slots now; reload the slot map and repeat the scan");
+  absl::StatusOr<ScanRequest> request = MakeRequest(cursor, options);
+  if (!request.ok()) return call.reply.AddError("ERR " + std::string(request.status().message()));
+  if (core.GetNode().ForwardsCommands()) {
+    const std::string cursor_text = std::to_string(cursor);
+    const std::string count_text = std::to_string(options.count);
+    const std::array<std::string_view, 5> arguments = {cursor_text, "count", count_text, "match",
+                                                       options.pattern.value_or("")};
+    return call.session.StartQuery(OperationType::kClusterScan, request->slot,
+                                   Arguments(arguments).first(options.pattern ? 5 : 3));
   }
-  ScanRequest request{.led_slots = core.GetLedSlots(),
-                      .cursor_hash_bits = kHashBits,
-                      .max_entry_count = static_cast<size_t>(std::min(options.count, kMaxCount))};
-  if (options.pattern) {
-    auto pattern = protocol::GlobPattern::Compile(*options.pattern);
-    if (!pattern.ok()) return call.reply.AddError("ERR " + std::string(pattern.status().message()));
-    request.key_prefix = pattern->GetLiteralPrefix();
-    request.pattern = *std::move(pattern);
-  }
-  ScanPath& path = core.GetScanPath();
-  if (!DecodeCursor(cursor, path.GetOrderId(), request)) {
-    return call.reply.AddError(kLeaderChangeError);
-  }
-  PendingScan* const scan = path.StartScan(connection, std::move(request));
+  request->led_slots = core.GetLedSlots();
+  request->next_hash = core.GetNode().scan_cursors.RedeemCursor(cursor);
+  PendingScan* const scan = core.GetScanPath().StartScan(connection, *std::move(request));
   if (scan != nullptr) call.session.AddBarrier(*scan);
 }
 
-void AddScanReply(const PendingScan& scan, protocol::RespWriter& reply) {
-  // After the last page, this node cannot report that a pending change has taken effect.
-  const LedSlots& led_slots = *scan.origin->GetLedSlots();
-  if (scan.status == ReadStatus::kMoved || led_slots.hash != scan.request.led_slots->hash ||
-      (scan.cursor.is_done && led_slots.has_pending_change)) {
-    return reply.AddError(kLeaderChangeError);
+absl::StatusOr<ScanRequest> DecodeClusterScan(Core& core, Arguments arguments) {
+  uint64_t cursor = 0;
+  ScanOptions options;
+  if (!ParseInteger(arguments.front(), cursor) ||
+      !ParseOptions(arguments.subspan(1), options).empty()) {
+    return absl::InvalidArgumentError("the arguments of a forwarded SCAN are malformed");
   }
+  absl::StatusOr<ScanRequest> request = MakeRequest(cursor, options);
+  if (request.ok()) request->next_hash = core.GetNode().scan_cursors.RedeemCursor(cursor);
+  return request;
+}
+
+void AddScanReply(const PendingScan& scan, protocol::RespWriter& reply) {
   size_t key_count = 0;
   for (ByteReader reader(scan.GetPuts()); !reader.IsAtEnd(); ++key_count) {
     protocol::ReadMutation(reader);
   }
-  const auto header = LoadFixed<protocol::ScanPageHeader>(scan.page.data());
-  BeginReply(reply, scan.cursor.is_done ? 0 : EncodeCursor(scan, header.next_position), key_count);
+  Core& core = *scan.origin;
+  const uint64_t cursor =
+      scan.cursor.is_done ? 0
+                          : core.GetNode().scan_cursors.IssueCursor(
+                                scan.slot, scan.cursor.next_hash, core.GetScanPath().GetOrderId());
+  BeginReply(reply, cursor, key_count);
   for (ByteReader reader(scan.GetPuts()); !reader.IsAtEnd();) {
     reply.AddBulkString(protocol::ReadMutation(reader).key);
   }

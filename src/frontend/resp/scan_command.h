@@ -8,6 +8,8 @@
 namespace slotkv::frontend {
 
 void ExecuteScan(CommandCall& call);
+// Returns the request for the arguments of an OperationType::kClusterScan, on the leader.
+absl::StatusOr<ScanRequest> DecodeClusterScan(Core& core, Arguments arguments);
 
 // Requires: `scan` is done and was started by ExecuteScan().
 void AddScanReply(const PendingScan& scan, protocol::RespWriter& reply);

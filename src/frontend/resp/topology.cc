@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "base/checksum.h"
@@ -45,16 +46,20 @@ RangesByLeader GroupRangesByLeader(const SlotMap& map) {
 
 bool IsDown(const protocol::NodeInfo& node) { return node.state == protocol::NodeState::kDown; }
 
+void AddSlotsNode(const SlotMap& map, NodeId node, RespWriter& writer) {
+  const Address address = GetClientAddress(map.nodes.at(node));
+  writer.BeginArray(4);
+  writer.AddBulkString(address.host);
+  writer.AddInteger(address.port);
+  writer.AddBulkString(FormatNodeName(map, node));
+  writer.BeginMap(0);
+}
+
 std::string EncodeSlots(const SlotMap& map, protocol::RespVersion version) {
   std::map<NodeId, std::string> encoded_nodes;
   for (const auto& [node, info] : map.nodes) {
-    const Address address = GetClientAddress(info);
     RespWriter writer(encoded_nodes[node], version);
-    writer.BeginArray(4);
-    writer.AddBulkString(address.host);
-    writer.AddInteger(address.port);
-    writer.AddBulkString(FormatNodeName(map, node));
-    writer.BeginMap(0);
+    AddSlotsNode(map, node, writer);
   }
   const std::vector<RoutedRange> ranges = ListRanges(map);
   std::string output;
@@ -69,50 +74,66 @@ std::string EncodeSlots(const SlotMap& map, protocol::RespVersion version) {
   return output;
 }
 
-void WriteShards(const SlotMap& map, RespWriter& writer) {
-  RangesByLeader groups = GroupRangesByLeader(map);
-  writer.BeginArray(map.nodes.size());
-  for (const auto& [node, info] : map.nodes) {
-    writer.BeginMap(2);
-    writer.AddBulkString("slots");
-    writer.BeginArray(2 * groups[node].size());
-    for (const RoutedRange& range : groups[node]) {
-      writer.AddInteger(range.first);
-      writer.AddInteger(range.last);
-    }
-    const Address address = GetClientAddress(info);
-    writer.AddBulkString("nodes");
-    writer.BeginArray(1);
+// The first of `nodes` is the primary.
+void AddShard(const SlotMap& map, std::span<const RoutedRange> ranges,
+              const protocol::NodeList& nodes, RespWriter& writer) {
+  writer.BeginMap(2);
+  writer.AddBulkString("slots");
+  writer.BeginArray(2 * ranges.size());
+  for (const RoutedRange& range : ranges) {
+    writer.AddInteger(range.first);
+    writer.AddInteger(range.last);
+  }
+  writer.AddBulkString("nodes");
+  writer.BeginArray(nodes.size());
+  for (const NodeId node : nodes) {
+    const Address address = GetClientAddress(map.nodes.at(node));
     writer.BeginMap(7);
     writer.AddField("id", FormatNodeName(map, node));
     writer.AddField("port", address.port);
     writer.AddField("ip", address.host);
     writer.AddField("endpoint", address.host);
-    writer.AddField("role", "master");
+    writer.AddField("role", node == nodes.front() ? "master" : "replica");
     writer.AddField("replication-offset", int64_t{0});
-    writer.AddField("health", IsDown(info) ? "fail" : "online");
+    writer.AddField("health", IsDown(map.nodes.at(node)) ? "fail" : "online");
   }
+}
+
+void WriteShards(const SlotMap& map, RespWriter& writer) {
+  RangesByLeader groups = GroupRangesByLeader(map);
+  writer.BeginArray(map.nodes.size());
+  for (const auto& [node, info] : map.nodes) AddShard(map, groups[node], {node}, writer);
+}
+
+// `ranges` are those of `primary`, which is `node` itself unless that is a replica.
+std::string FormatNodeLine(const SlotMap& map, NodeId self, NodeId node, NodeId primary,
+                           std::span<const RoutedRange> ranges) {
+  const protocol::NodeInfo& info = map.nodes.at(node);
+  const Address address = GetClientAddress(info);
+  const bool is_primary = node == primary;
+  std::string line =
+      fmt::format("{} {}:{}@{} {}{}{} {} 0 0 {} {}", FormatNodeName(map, node), address.host,
+                  address.port, ParseAddress(info.peer_address).value_or(Address{}).port,
+                  node == self ? "myself," : "", is_primary ? "master" : "slave",
+                  IsDown(info) ? ",fail" : "", is_primary ? "-" : FormatNodeName(map, primary),
+                  info.incarnation, IsDown(info) ? "disconnected" : "connected");
+  for (const RoutedRange& range : ranges.first(is_primary ? ranges.size() : 0)) {
+    line += range.first == range.last ? fmt::format(" {}", range.first)
+                                      : fmt::format(" {}-{}", range.first, range.last);
+  }
+  return line + '\n';
 }
 
 std::string FormatNodes(const SlotMap& map, NodeId self) {
   RangesByLeader groups = GroupRangesByLeader(map);
   std::string text;
-  for (const auto& [node, info] : map.nodes) {
-    const Address address = GetClientAddress(info);
-    text += fmt::format(
-        "{} {}:{}@{} {}master{} - 0 0 {} {}", FormatNodeName(map, node), address.host, address.port,
-        ParseAddress(info.peer_address).value_or(Address{}).port, node == self ? "myself," : "",
-        IsDown(info) ? ",fail" : "", info.incarnation, IsDown(info) ? "disconnected" : "connected");
-    for (const RoutedRange& range : groups[node]) {
-      text += range.first == range.last ? fmt::format(" {}", range.first)
-                                        : fmt::format(" {}-{}", range.first, range.last);
-    }
-    text += '\n';
-  }
+  for (const auto& [node, info] : map.nodes)
+    text += FormatNodeLine(map, self, node, node, groups[node]);
   return text;
 }
 
-std::string FormatClusterInfo(const SlotMap& map, NodeId self, bool is_isolated) {
+std::string FormatClusterInfo(const SlotMap& map, NodeId self, bool is_isolated,
+                              bool is_single_shard) {
   const RangesByLeader groups = GroupRangesByLeader(map);
   size_t assigned_count = 0;
   size_t failed_count = 0;
@@ -130,14 +151,15 @@ std::string FormatClusterInfo(const SlotMap& map, NodeId self, bool is_isolated)
       "cluster_slots_pfail:0\r\ncluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\n"
       "cluster_size:{}\r\ncluster_current_epoch:{}\r\ncluster_my_epoch:{}\r\n",
       assigned_count > failed_count && !is_isolated ? "ok" : "fail", assigned_count,
-      assigned_count - failed_count, failed_count, map.nodes.size(), groups.size(), map.version,
+      assigned_count - failed_count, failed_count, map.nodes.size(),
+      is_single_shard ? 1 : groups.size(), map.version,
       self_info == nullptr ? 0 : self_info->incarnation);
 }
 
 }  // namespace
 
 std::string EncodeTopology(const SlotMap& map, NodeId self, TopologyFormat format,
-                           protocol::RespVersion version) {
+                           protocol::RespVersion version, bool is_single_shard) {
   if (format == TopologyFormat::kRoutingTable) return protocol::EncodeRoutingTable(map);
   if (format == TopologyFormat::kRoutingTableWithFollowers) {
     return protocol::EncodeRoutingTable(map, /*includes_followers=*/true);
@@ -150,9 +172,33 @@ std::string EncodeTopology(const SlotMap& map, NodeId self, TopologyFormat forma
   } else {
     writer.AddText(format == TopologyFormat::kNodes
                        ? FormatNodes(map, self)
-                       : FormatClusterInfo(map, self, format == TopologyFormat::kIsolatedInfo));
+                       : FormatClusterInfo(map, self, format == TopologyFormat::kIsolatedInfo,
+                                           is_single_shard));
   }
   return output;
+}
+
+void AddSingleShard(const SlotMap& map, NodeId self, const protocol::NodeList& nodes,
+                    TopologyFormat format, RespWriter& writer) {
+  if (nodes.empty()) return writer.AddError(kIsolationError);
+  const std::array<RoutedRange, 1> ranges{{{0, kSlotCount - 1, nodes.front()}}};
+  if (format == TopologyFormat::kSlots) {
+    writer.BeginArray(1);
+    writer.BeginArray(2 + nodes.size());
+    writer.AddInteger(0);
+    writer.AddInteger(kSlotCount - 1);
+    for (const NodeId node : nodes) AddSlotsNode(map, node, writer);
+  } else if (format == TopologyFormat::kShards) {
+    writer.BeginArray(1);
+    AddShard(map, ranges, nodes, writer);
+  } else {
+    std::string text;
+    for (const auto& [node, info] : map.nodes) {
+      if (node != self && !protocol::ContainsNode(nodes, node)) continue;
+      text += FormatNodeLine(map, self, node, nodes.front(), ranges);
+    }
+    writer.AddText(text);
+  }
 }
 
 std::string FormatNodeName(const SlotMap& map, NodeId node) {

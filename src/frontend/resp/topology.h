@@ -1,8 +1,8 @@
 // The replies that describe the slot map to clients.
 //
 // In Redis Cluster a node is either a primary or a replica of one primary, and clients rely on
-// that. Here a node leads some slots and follows others, so the RESP replies show every node as a
-// primary without replicas. Only the routing table of the batch protocol names followers.
+// that. Here a node leads some slots and follows others, so the RESP replies show either one shard,
+// or every node as a primary without replicas. Only the batch protocol names followers.
 #pragma once
 
 #include <array>
@@ -42,7 +42,10 @@ constexpr size_t GetTopologyIndex(TopologyFormat format, protocol::RespVersion v
 // Returns the reply of node `self` to CLUSTER SLOTS, SHARDS, NODES or INFO, or the body of a
 // kRoutes frame. Takes time in proportion to the size of `map`.
 std::string EncodeTopology(const protocol::SlotMap& map, NodeId self, TopologyFormat format,
-                           protocol::RespVersion version);
+                           protocol::RespVersion version, bool is_single_shard);
+// Adds the reply to CLUSTER SLOTS, SHARDS or NODES for a shard of `nodes`, the primary first.
+void AddSingleShard(const protocol::SlotMap& map, NodeId self, const protocol::NodeList& nodes,
+                    TopologyFormat format, protocol::RespWriter& writer);
 
 // Returns the 40 hexadecimal digits that name `node` in the Redis Cluster protocol.
 std::string FormatNodeName(const protocol::SlotMap& map, NodeId node);

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "io/peer/request_dial.h"
 
 namespace slotkv::io {
 namespace {
@@ -273,13 +274,25 @@ void LoopTransport::ResumeInput() {
   paused_links_.clear();
 }
 
+std::unique_ptr<PendingDial> LoopTransport::DialPeer(PeerEndpoint target,
+                                                     const std::string& address,
+                                                     DialCallback on_done) {
+  if (!identity_.has_value()) return nullptr;
+  return std::make_unique<RequestDial>(loop_, *identity_, target, address, std::move(on_done));
+}
+
 void LoopTransport::SetIdentity(PeerIdentity identity) {
   identity_ = std::move(identity);
   for (const auto& [endpoint, link] : links_) link->CheckSessions();
 }
 
 void LoopTransport::Accept(const PeerSession& session, Socket socket) {
-  if (handler_ == nullptr || !CheckSession(identity_->security, session).ok()) return;
+  if (!CheckSession(identity_->security, session).ok()) return;
+  if (session.hellos.CarriesRequests()) {
+    if (on_request_socket_) on_request_socket_(std::move(socket));
+    return;
+  }
+  if (handler_ == nullptr) return;
   const PeerHello& hello = session.hellos.dialer;
   if (const absl::Status status = AdmitMember({hello.node, hello.incarnation}); !status.ok()) {
     return LogPeerFailure("refused a peer", status, last_refusal_);

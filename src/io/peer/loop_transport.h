@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "io/peer/peer_connection.h"
+#include "io/peer/request_channel.h"
 
 namespace slotkv::io {
 
@@ -14,7 +15,7 @@ void LogPeerFailure(std::string_view subject, const absl::Status& status,
                     absl::Status& last_status);
 
 // The links of one loop. Threads: that loop's.
-class LoopTransport final : public PeerTransport {
+class LoopTransport final : public PeerTransport, public RequestChannel {
  public:
   using MemberCallback = Callback<void(Member member, bool is_rollback)>;
 
@@ -26,6 +27,11 @@ class LoopTransport final : public PeerTransport {
   void SetHandler(PeerHandler& handler) override { handler_ = &handler; }
   PeerLink& GetLink(PeerEndpoint endpoint) override;
   void ResumeInput() override;
+  void SetAcceptHandler(Callback<void(Socket)> on_accept) override {
+    on_request_socket_ = std::move(on_accept);
+  }
+  std::unique_ptr<PendingDial> DialPeer(PeerEndpoint target, const std::string& address,
+                                        DialCallback on_done) override;
 
   EventLoop& GetLoop() { return loop_; }
   // Enables connections, or replaces their security and closes those that it does not accept.
@@ -53,6 +59,7 @@ class LoopTransport final : public PeerTransport {
   size_t max_backlog_bytes_;
   MemberCallback on_new_member_;
   PeerHandler* handler_ = nullptr;
+  Callback<void(Socket)> on_request_socket_;
   std::optional<PeerIdentity> identity_;
   std::map<NodeId, KnownIncarnation> known_incarnations_;
   std::map<PeerEndpoint, std::unique_ptr<Link>> links_;

@@ -49,6 +49,9 @@ size_t PeerAcceptor::Handshake::OnReceive(std::string_view input) {
     Refuse(status);
     return 0;
   }
+  if (session_.hellos.CarriesRequests()) {
+    stream_->Write(AsBytes(ComputeProof(acceptor_.identity_, session_, PeerRole::kAcceptor)));
+  }
   stream_->Detach([this](Socket socket) {
     acceptor_.on_authenticated_(std::move(session_), std::move(socket));
     Destroy();
@@ -81,7 +84,8 @@ absl::Status PeerAcceptor::Handshake::Authenticate(std::string_view input) {
   ByteReader reader(input);
   session_.hellos.dialer = reader.ReadFixed<PeerHello>();
   const PeerIdentity& identity = acceptor_.identity_;
-  SLOTKV_RETURN_IF_ERROR(CheckHello(identity, session_.hellos.dialer));
+  SLOTKV_RETURN_IF_ERROR(
+      CheckHello(identity, session_.hellos.dialer, session_.hellos.CarriesRequests()));
   const auto proof = reader.ReadFixed<PeerProof>();
   absl::Status status;
   for (const std::string& secret : GetPeerSecrets(identity.security)) {

@@ -28,10 +28,11 @@ PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Ow
 
 PeerConnection::PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
                                PeerEndpoint target, const std::string& address,
-                               bool uses_small_packets)
+                               bool uses_small_packets, uint32_t hello_flags)
     : PeerConnection(loop, identity, owner, {.member = {target.node}, .loop = target.loop}) {
   host_ = ParseAddress(address).value_or(Address{}).host;
   session_.hellos.dialer = MakeHello(identity, loop);
+  session_.hellos.dialer.flags |= hello_flags;
   session_.hellos.dialer.source_loop = loop.GetIndex();
   session_.hellos.dialer.target_loop = target.loop;
   stream_ = uses_small_packets ? loop.ConnectWithSmallPackets(address, *this)
@@ -79,6 +80,11 @@ void PeerConnection::ResumeInput() {
   if (std::exchange(is_paused_, false)) stream_->ResumeInput();
 }
 
+void PeerConnection::DetachSocket(Callback<void(Socket)> on_detached) {
+  tick_timer_->Cancel();
+  stream_->Detach(std::move(on_detached));
+}
+
 size_t PeerConnection::OnReceive(std::string_view input) {
   std::string_view remainder = input;
   absl::Status status;
@@ -108,7 +114,8 @@ absl::Status PeerConnection::ReceiveHello(std::string_view& input) {
   if (input.size() < sizeof(PeerHello)) return absl::OkStatus();
   session_.hellos.acceptor = LoadFixed<PeerHello>(input.data());
   input.remove_prefix(sizeof(PeerHello));
-  SLOTKV_RETURN_IF_ERROR(CheckHello(identity_, session_.hellos.acceptor));
+  SLOTKV_RETURN_IF_ERROR(
+      CheckHello(identity_, session_.hellos.acceptor, session_.hellos.CarriesRequests()));
   if (session_.hellos.acceptor.node != peer_.member.node) {
     return absl::FailedPreconditionError(
         fmt::format("node {} listens at the address", session_.hellos.acceptor.node));

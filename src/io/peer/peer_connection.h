@@ -34,7 +34,7 @@ class PeerConnection final : StreamHandler {
 
   // Dials `address`, where `target` is expected.
   PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner, PeerEndpoint target,
-                 const std::string& address, bool uses_small_packets);
+                 const std::string& address, bool uses_small_packets, uint32_t hello_flags = 0);
   // Serves the `socket` of an authenticated dialer, and ends its handshake.
   PeerConnection(EventLoop& loop, const PeerIdentity& identity, Owner& owner,
                  const PeerSession& session, Socket socket);
@@ -54,6 +54,8 @@ class PeerConnection final : StreamHandler {
   void SendMessage(std::string_view header, std::string_view payload);
 
   void ResumeInput();
+  // See Stream::Detach(). Requires: IsEstablished().
+  void DetachSocket(Callback<void(Socket)> on_detached);
 
  private:
   enum class State : uint8_t { kAwaitingHello, kAwaitingProof, kEstablished };

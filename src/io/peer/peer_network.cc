@@ -37,6 +37,8 @@ class PeerNetworkImpl final : public PeerNetwork {
     return loop == kControlLoop ? control_transport_ : serving_transports_.at(loop);
   }
 
+  RequestChannel& GetRequestChannel(LoopIndex loop) override { return GetTransport(loop); }
+
   void Start(const std::string& cluster_id, Incarnation incarnation) override {
     identity_ = {{options_.node, incarnation}, cluster_id, options_.security};
     PublishIdentity();

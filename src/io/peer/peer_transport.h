@@ -22,6 +22,8 @@
 
 namespace slotkv::io {
 
+class RequestChannel;
+
 inline constexpr size_t kMaxPeerMessageBytes = 3 * kMiB;
 
 struct PeerEndpoint {
@@ -111,6 +113,7 @@ class PeerNetwork {
   virtual ~PeerNetwork() = default;
 
   virtual PeerTransport& GetTransport(LoopIndex loop) = 0;
+  virtual RequestChannel& GetRequestChannel(LoopIndex loop) = 0;
 
   // Enables connections, to nodes of the cluster `cluster_id` only. Call it once, on the control
   // loop. Tasks that the control loop sends afterwards find every transport enabled.

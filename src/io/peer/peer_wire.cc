@@ -27,7 +27,7 @@ PeerHello MakeHello(const PeerIdentity& identity, EventLoop& loop) {
                    (security.is_tls_required ? PeerHello::kRequiresTls : 0)};
 }
 
-absl::Status CheckHello(const PeerIdentity& identity, const PeerHello& hello) {
+absl::Status CheckHello(const PeerIdentity& identity, const PeerHello& hello, bool allows_self) {
   if (hello.magic != PeerHello::kMagic) {
     return absl::FailedPreconditionError("the other end does not speak the slotkv peer protocol");
   }
@@ -38,7 +38,7 @@ absl::Status CheckHello(const PeerIdentity& identity, const PeerHello& hello) {
   if (hello.cluster_checksum != ComputeChecksum(identity.cluster_id)) {
     return absl::FailedPreconditionError("the peer belongs to another cluster");
   }
-  if (hello.node >= kMaxNodeCount || hello.node == identity.member.node) {
+  if (hello.node >= kMaxNodeCount || (hello.node == identity.member.node && !allows_self)) {
     return absl::FailedPreconditionError(fmt::format(
         "the peer's node ID {} is this node's own, or is not below {}", hello.node, kMaxNodeCount));
   }

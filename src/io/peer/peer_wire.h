@@ -27,6 +27,7 @@ struct PeerHello {
   static constexpr uint16_t kVersion = 2;
   static constexpr uint32_t kSupportsTls = 1;
   static constexpr uint32_t kRequiresTls = 2;
+  static constexpr uint32_t kCarriesRequests = 4;  // Of a dialer; see RequestChannel.
 
   uint32_t magic = kMagic;
   uint16_t version = kVersion;
@@ -45,6 +46,8 @@ enum class PeerRole : uint8_t { kDialer = 1, kAcceptor = 2 };
 using PeerProof = std::array<unsigned char, 32>;
 
 struct PeerHandshake {
+  bool CarriesRequests() const { return (dialer.flags & PeerHello::kCarriesRequests) != 0; }
+
   PeerHello acceptor;
   PeerHello dialer;
 };
@@ -60,7 +63,8 @@ struct PeerSession {
 PeerHello MakeHello(const PeerIdentity& identity, EventLoop& loop);
 // Checks that `hello` comes from another node of the same cluster and protocol version, and that
 // neither side requires TLS while the other lacks it.
-absl::Status CheckHello(const PeerIdentity& identity, const PeerHello& hello);
+absl::Status CheckHello(const PeerIdentity& identity, const PeerHello& hello,
+                        bool allows_self = false);
 PeerProof ComputeProof(const PeerIdentity& identity, const PeerSession& session, PeerRole role);
 // Checks the `proof` that the peer with `role` sent, in constant time.
 absl::Status CheckProof(const PeerIdentity& identity, const PeerSession& session, PeerRole role,

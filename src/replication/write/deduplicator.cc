@@ -99,6 +99,7 @@ WriteDecision Deduplicator::Deduplicate(const Replica& replica, WriteOperation& 
   if (!IsTimestampAccepted(replica, operation)) return RejectRequestId(replica, operation);
   if (const auto outcome = FindUncommittedOutcome(replica, operation.request)) {
     SLOTKV_PROBE("replication.duplicate_of_uncommitted");
+    operation.is_duplicate = true;
     return {Action::kAwaitLastEntry, GetEntryStatus(*outcome)};
   }
   const auto [outcome, may_be_forgotten] = FindCommittedOutcome(replica, operation.request);
@@ -109,6 +110,7 @@ WriteDecision Deduplicator::Deduplicate(const Replica& replica, WriteOperation& 
   }
   if (!outcome) return {Action::kAppend};
   SLOTKV_PROBE("replication.duplicate_of_committed");
+  operation.is_duplicate = true;
   if (*outcome != protocol::EntryType::kWrite) SLOTKV_PROBE("replication.duplicate_of_refusal");
   return {Action::kFinish, GetEntryStatus(*outcome)};
 }

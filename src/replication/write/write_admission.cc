@@ -270,7 +270,7 @@ WriteDecision WriteAdmission::DecideCondition(Replica& replica, WriteOperation& 
   if (!mutations.empty()) return {Action::kAppend, KeyStatus::kConditionFailed, mutations};
   const bool has_lease = read_gate_.Validate(replica.slot, route, core_.host.GetTime()) ||
                          SLOTKV_PLANTED_BUG("condition_skips_lease_check");
-  if (!has_lease || (operation.is_retry && !SLOTKV_PLANTED_BUG("failed_retry_not_logged"))) {
+  if (!has_lease || (operation.LogsFailure() && !SLOTKV_PLANTED_BUG("failed_retry_not_logged"))) {
     SLOTKV_PROBE("replication.failed_condition_logged");
     return {Action::kAppend, KeyStatus::kConditionFailed};
   }
@@ -282,7 +282,7 @@ WriteDecision WriteAdmission::DecideCondition(Replica& replica, WriteOperation& 
 
 WriteDecision WriteAdmission::RefuseForSpace(Replica& replica, const WriteOperation& operation,
                                              KeyStatus status) {
-  if (!operation.is_retry || SLOTKV_PLANTED_BUG("refused_retry_not_logged")) {
+  if (!operation.LogsFailure() || SLOTKV_PLANTED_BUG("refused_retry_not_logged")) {
     return {Action::kFinish, status};
   }
   if (CheckAdmission(replica, {}) != storage::Admission::kAdmitted) {
@@ -363,7 +363,7 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation
     entry.type = GetEntryType(decision.status);
     // If this attempt times out, it is refused as retryable. The next one is then a first attempt
     // again, for which nothing searches, so a retry must not take this failure for its outcome.
-    if (!operation.is_retry) entry.request = {};
+    if (!operation.LogsFailure()) entry.request = {};
   }
   operation.position = decision.action == Action::kAppend
                            ? log_sender_.AppendAndSend(*replica, entry, now)

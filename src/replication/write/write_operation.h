@@ -32,6 +32,8 @@ class WriteObserver {
 
 // One atomic write to one slot. The submitter keeps it and its mutations alive until it is done.
 struct WriteOperation {
+  bool LogsFailure() const { return is_retry || has_successor; }
+
   SlotId slot = 0;
   bool is_retry = false;
   protocol::RequestId request;
@@ -47,11 +49,15 @@ struct WriteOperation {
   // moves the time in `mutations` to `unix_expiry_time_ms`.
   uint64_t time_to_live_ms = 0;
   uint64_t unix_expiry_time_ms = 0;
+  // A later write of its client may be appended before this one's result has arrived. A failure is
+  // then logged, so that a retry is not evaluated after that write.
+  bool has_successor = false;
 
   // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull,
   // kIndexFull, kConditionFailed, kPossibleResend, kTableDropped or kTokenRevoked. For a retry,
   // kDiskFull and kIndexFull also decide every other attempt.
   protocol::KeyStatus status = protocol::KeyStatus::kOk;
+  bool is_duplicate = false;           // An earlier attempt has decided `status`.
   NodeId leader = kNoNode;             // For kMoved.
   uint32_t deleted_key_count = 0;      // For kOk, unless the write was deduplicated.
   uint64_t accepted_timestamp_ms = 0;  // For kRequestIdRejected.

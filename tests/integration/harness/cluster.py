@@ -124,6 +124,11 @@ class Cluster:
                 leaders[slot] = port - self.base_port
         return leaders
 
+    def find_primary(self, node=0):
+        """Returns the ID of the node that `node` names to this machine's clients for slot 0."""
+        ranges = self.connect_to_node(node).execute_command("CLUSTER", "SLOTS")
+        return ranges[0][2][1] - self.base_port
+
     def count_led_keys(self, node):
         """Returns the number of keys in the slots that `node` leads."""
         return self.connect_to_node(node).info("cluster")["led_keys"]

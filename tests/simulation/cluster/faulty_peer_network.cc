@@ -105,6 +105,9 @@ class FaultyNetwork final : public io::PeerNetwork {
   }
 
   io::PeerTransport& GetTransport(LoopIndex loop) override { return transports_.at(loop); }
+  io::RequestChannel& GetRequestChannel(LoopIndex loop) override {
+    return network_->GetRequestChannel(loop);
+  }
   void Start(const std::string& cluster_id, Incarnation incarnation) override {
     network_->Start(cluster_id, incarnation);
   }

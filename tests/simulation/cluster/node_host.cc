@@ -27,6 +27,7 @@ NodeHost::NodeHost(RunContext& context, SimulatedEtcd& etcd, NodeId node, std::s
               .client_advertised_address = client_address,
               .peer_listen_address = peer_address,
               .peer_advertised_address = peer_address,
+              .resp_topology = scenario.resp_topology,
               .partition_count = partition_count,
               .memory_bytes = scenario.memory_bytes,
               .disk_bytes = scenario.partition_disk_bytes * partition_count,

@@ -114,8 +114,7 @@ bool RespClient::HandleError(OperationHandle handle, std::string_view error) {
   }
   address.clear();
   return is_unknown || error.starts_with("TRYAGAIN ") || error.starts_with("CLUSTERDOWN ") ||
-         // It pipelines READONLY, and its random commands can look like the retries of a pipeline.
-         (caller_.SendsReadOnly() && error.starts_with("ERR the order of this command")) ||
+         error.starts_with("UNAVAILABLE ") ||
          (context_.may_lack_space && error.starts_with("DISKFULL ")) ||
          (context_.scenario.may_fill_index && error.starts_with("OOM "));
 }

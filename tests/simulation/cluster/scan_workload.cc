@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/catalog/row_key.h"
+#include "tests/simulation/cluster/pipeline_client.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -62,6 +63,7 @@ void ScanWorkload::HandlePage() {
   for (const ScanEntry& entry : item_.entries) {
     // The TableWorkload checks these.
     if (context_.scenario.has_tables && protocol::DecodeRowKeyPrefix(entry.key) != 0) continue;
+    if (PipelineClient::OwnsKey(entry.key)) continue;
     if (!matching_keys.contains(entry.key) || !returned_keys_.emplace(entry.key).second) {
       return context_.Fail(fmt::format("the scan of slot {} repeats or must not return key {}",
                                        item_.cursor.slot, entry.key));

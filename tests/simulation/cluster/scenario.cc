@@ -68,6 +68,8 @@ Scenario DrawScenario(Random& random) {
                                  random.DrawBool(0.05);
   scenario.has_memory_loans = random.DrawBool(0.3);
   scenario.has_tables = !scenario.has_only_clock_skew && random.DrawBool(0.15);
+  scenario.resp_topology =
+      DrawOneOf(random, {server::RespTopology::kSingle, server::RespTopology::kLeaders});
   if (scenario.MayFillNodes() || scenario.has_only_clock_skew) return scenario;
 
   scenario.has_growing_data =
@@ -112,6 +114,9 @@ Scenario DrawScenario(Random& random) {
   scenario.has_leader_outages = !scenario.has_hot_slot && !scenario.must_stay_available &&
                                 !scenario.has_unequal_nodes && !scenario.has_large_entries &&
                                 scenario.read_mode != kConfirm && random.DrawBool(0.05);
+  scenario.has_pipelines = scenario.resp_topology == server::RespTopology::kSingle &&
+                           !scenario.has_hot_slot && !scenario.has_leader_outages &&
+                           random.DrawBool(0.3);
   if (scenario.has_leader_outages) {
     scenario.has_tables = false;
     scenario.native_client_count = 3;
@@ -154,6 +159,8 @@ std::string DescribeScenario(const Scenario& scenario) {
   const std::pair<bool, const char*> features[] = {
       {scenario.follower_reads != FollowerReads::kOff, "follower reads"},
       {scenario.conditional_probability > 0, "conditions and expiry"},
+      {scenario.resp_topology == server::RespTopology::kLeaders, "redirects"},
+      {scenario.has_pipelines, "pipelines"},
       {scenario.has_memory_loans, "memory loans"},
       {scenario.has_tables, "tables"},
       {scenario.has_catalog_faults, "catalog faults"},

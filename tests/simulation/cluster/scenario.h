@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "frontend/resp/resp_topology.h"
 #include "replication/lease/read_gate.h"
 #include "slotkv/client.h"
 #include "tests/simulation/world/network.h"
@@ -55,6 +56,8 @@ struct Scenario {
   double conditional_probability = 0;
   size_t native_client_count = 0;
   size_t resp_client_count = 0;
+  server::RespTopology resp_topology{};
+  bool has_pipelines = false;  // A PipelineClient runs too.
   // Of the native clients. Unless it is kOff, the RESP clients that only read send READONLY.
   FollowerReads follower_reads = FollowerReads::kOff;
   Duration max_think_time{};

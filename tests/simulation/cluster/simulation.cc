@@ -8,6 +8,7 @@
 #include "tests/simulation/cluster/leader_outages.h"
 #include "tests/simulation/cluster/map_logger.h"
 #include "tests/simulation/cluster/native_client.h"
+#include "tests/simulation/cluster/pipeline_client.h"
 #include "tests/simulation/cluster/resp_client.h"
 #include "tests/simulation/cluster/scan_workload.h"
 #include "tests/simulation/cluster/table_workload.h"
@@ -206,6 +207,9 @@ class Simulation {
     if (context_.scenario.has_mass_deletion) StartMassDeletion();
     for (NativeClient& client : native_clients_) client.StartWorkload();
     for (RespClient& client : resp_clients_) client.StartWorkload();
+    if (context_.scenario.has_pipelines) {
+      pipeline_client_.emplace(context_, context_.world.AddMachine("pipelines")).StartWorkload();
+    }
     for (size_t count = 0; context_.scenario.has_hot_slot && count < kHotSlotWriterCount; ++count) {
       native_clients_.front().WriteSlotRepeatedly(/*slot=*/0);
     }
@@ -226,6 +230,7 @@ class Simulation {
     CheckConvergence();
     for (NativeClient& client : native_clients_) client.StopWorkload();
     for (RespClient& client : resp_clients_) client.StopWorkload();
+    if (pipeline_client_) pipeline_client_->StopWorkload();
     scan_workload_->Stop();
     FinishTableCycles();
     // Every time to live ends before the final crash moves a slot to another clock.
@@ -336,6 +341,7 @@ class Simulation {
   std::deque<NativeClient> native_clients_;
   std::deque<RespClient> resp_clients_;
   std::deque<TableWorkload> table_workloads_;
+  std::optional<PipelineClient> pipeline_client_;
 };
 
 }  // namespace

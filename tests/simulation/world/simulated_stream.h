@@ -26,6 +26,10 @@ class SimulatedStream final : public io::BufferedStream {
     if (endpoint_ != nullptr && !events_.IsStopped()) endpoint_->ShutDownOutput();
   }
 
+  bool HasPendingInput() const override {
+    return HasReadAheadInput() || (endpoint_ != nullptr && endpoint_->HasInput());
+  }
+
   bool HasPeerHungUp() const override {
     return endpoint_ == nullptr || endpoint_->HasInputEnded() || !endpoint_->GetFailure().ok();
   }

@@ -36,7 +36,8 @@ class FakeNode::FakeCore final : public storage::Reader,
     for (Lookup& lookup : lookups) {
       const auto entry = node_.entries.find(lookup.key);
       lookup.expiry_time_ms = entry == node_.entries.end() ? 0 : entry->second.expiry_time_ms;
-      if (node_.is_contended && !IsOwner(lookup.slot)) {
+      if ((node_.is_contended && !IsOwner(lookup.slot)) ||
+          (entry != node_.entries.end() && entry->second.is_contended)) {
         lookup.result = Lookup::Result::kContended;
       } else if (entry == node_.entries.end()) {
         lookup.result = Lookup::Result::kAbsent;
@@ -126,7 +127,12 @@ class FakeNode::FakeCore final : public storage::Reader,
   }
 
   void CompleteWrites() {
-    std::erase_if(writes_, [this](WriteOperation* operation) { return CompleteWrite(*operation); });
+    std::set<SlotId> held_slots;
+    std::erase_if(writes_, [&](WriteOperation* operation) {
+      if (!held_slots.contains(operation->slot) && CompleteWrite(*operation)) return true;
+      held_slots.insert(operation->slot);
+      return false;
+    });
     if (!writes_.empty()) write_timer_->Start(1ms);
   }
 
@@ -149,8 +155,10 @@ class FakeNode::FakeCore final : public storage::Reader,
     const bool is_held = route.kind == SlotRoute::Kind::kHold;
     if (node_.are_writes_paused || (is_held && loop_.GetTime() < operation.deadline)) return false;
     if (node_.paused_slots.contains(operation.slot)) return false;
-    if (!ReturnPreviousValue(operation)) return false;
-    const bool is_cancelled = operation.client_deadline == Instant::min();
+    const bool is_cancelled =
+        operation.client_deadline == Instant::min() ||
+        (operation.conditional != nullptr && loop_.GetTime() >= operation.client_deadline);
+    if (!is_cancelled && !ReturnPreviousValue(operation)) return false;
     operation.leader = route.nodes[0];
     operation.accepted_timestamp_ms = 42;
     operation.status = route.kind == SlotRoute::Kind::kRedirect ? KeyStatus::kMoved
@@ -183,16 +191,18 @@ class FakeNode::FakeCore final : public storage::Reader,
 
 FakeNode::FakeNode(io::EventLoop& control_loop, std::span<io::EventLoop* const> loops,
                    server::FrontendOptions options, replication::ReadMode read_mode,
-                   storage::Store* statistics_store)
+                   storage::Store* statistics_store,
+                   std::vector<io::RequestChannel*> request_channels)
     : leases(control_loop.GetTime()),
       control_loop_(control_loop),
       store_(statistics_store),
+      other_node_(options.node == kPeer ? kSelf : kPeer),
       gate_(leases, read_mode) {
   if (read_mode == replication::ReadMode::kLease) {
-    leases.RecordSupportReceived(kPeer, Instant::max());
+    leases.RecordSupportReceived(other_node_, Instant::max());
   }
   for (size_t slot = 0; slot < kSlotCount; ++slot) {
-    gate_.SetRoute(slot, SlotRoute::Kind::kServe, {kPeer, kPeer});
+    gate_.SetRoute(slot, SlotRoute::Kind::kServe, {other_node_, other_node_});
   }
   std::vector<replication::WriteSink*> sinks;
   std::vector<replication::ConfirmationChannel*> channels;
@@ -200,7 +210,7 @@ FakeNode::FakeNode(io::EventLoop& control_loop, std::span<io::EventLoop* const> 
     sinks.push_back(cores_.emplace_back(std::make_unique<FakeCore>(*this, *loop)).get());
     channels.push_back(cores_.back().get());
   }
-  options.node = kSelf;
+  if (options.node != kPeer) options.node = kSelf;
   options.partition_count = loops.size();
   frontend_ = server::Frontend::Create(options, {control_loop,
                                                  {loops.begin(), loops.end()},
@@ -209,14 +219,16 @@ FakeNode::FakeNode(io::EventLoop& control_loop, std::span<io::EventLoop* const> 
                                                  gate_,
                                                  *this,
                                                  std::vector<GrantRequester*>(loops.size(), this),
-                                                 channels})
+                                                 channels,
+                                                 /*stored_cluster_id=*/"",
+                                                 std::move(request_channels)})
                   .value();
 }
 
 FakeNode::~FakeNode() = default;
 
 void FakeNode::SetRoute(std::string_view key, SlotRoute::Kind kind) {
-  gate_.SetRoute(protocol::ComputeSlot(key), kind, {kPeer, kPeer});
+  gate_.SetRoute(protocol::ComputeSlot(key), kind, {other_node_, other_node_});
 }
 
 void FakeNode::PublishMap(MapVersion version, SlotId peer_first_slot) {

@@ -27,13 +27,15 @@ class FakeNode final : private storage::Store,
     bool is_on_flash = false;
     int corrupt_read_count = 0;  // This many flash reads fail.
     uint64_t expiry_time_ms = 0;
+    bool is_contended = false;  // On every core.
   };
 
   // Serves all slots. There is one partition per loop. `statistics_store` provides the partitions
-  // and the index.
+  // and the index. If `options.node` is kPeer, the two nodes exchange their roles in the routes.
   FakeNode(io::EventLoop& control_loop, std::span<io::EventLoop* const> loops,
            server::FrontendOptions options, replication::ReadMode read_mode,
-           storage::Store* statistics_store);
+           storage::Store* statistics_store,
+           std::vector<io::RequestChannel*> request_channels = {});
   ~FakeNode() override;
 
   void SetRoute(std::string_view key, replication::SlotRoute::Kind kind);
@@ -98,6 +100,7 @@ class FakeNode final : private storage::Store,
 
   io::EventLoop& control_loop_;
   storage::Store* store_;
+  const NodeId other_node_;
   replication::ReadGate gate_;
   std::vector<std::unique_ptr<FakeCore>> cores_;
   std::vector<std::unique_ptr<io::Timer>> timers_;

@@ -149,7 +149,7 @@ FakeNode& FrontendTest::GetNode() {
           .value();
   node_ = std::make_unique<FakeNode>(server_process_->GetControlLoop(),
                                      server_process_->GetServingLoops(), options_, read_mode_,
-                                     store_.get());
+                                     store_.get(), request_channels_);
   node_->PublishMap(5, kPeerFirstSlot);
   return *node_;
 }

@@ -88,7 +88,10 @@ class FrontendTest : public testing::Test {
   int64_t GetStatistic(std::string_view name);
 
   simulation::World world_;
-  server::FrontendOptions options_{.listen_address = "node0:7000", .memory_bytes = 6 * kMiB};
+  server::FrontendOptions options_{.listen_address = "node0:7000",
+                                   .resp_topology = server::RespTopology::kLeaders,
+                                   .memory_bytes = 6 * kMiB};
+  std::vector<io::RequestChannel*> request_channels_;
   replication::ReadMode read_mode_ = replication::ReadMode::kLease;
   std::unique_ptr<simulation::Process> server_process_;
   std::unique_ptr<simulation::Process> client_process_;

@@ -1,8 +1,6 @@
 // Scans of keys of up to 16 bytes, which need only the index of the fixture's store.
 #include <fmt/core.h>
 
-#include <sstream>
-
 #include "base/instrumentation.h"
 #include "protocol/scan_format.h"
 #include "protocol/slot_hash.h"
@@ -116,47 +114,7 @@ TEST_F(ScanTest, RedirectsOrSkipsTheSlotOfAnotherLeader) {
 TEST_F(ScanTest, FailsIfASlotOfItsMapHasAnotherLeader) {
   AddKeys(1);
   GetNode().SetRoute(kTag, RouteKind::kRedirect);
-  EXPECT_THAT(client_.Execute({"SCAN", std::to_string(slot_)}), HasSubstr("repeat the scan"));
-}
-
-TEST_F(ScanTest, FailsIfTheNodeGainsOrLosesASlotBetweenPages) {
-  AddKeys(100);
-  std::istringstream reply(client_.Execute({"SCAN", "0", "COUNT", "1"}));
-  std::string cursor;
-  reply >> cursor >> cursor >> cursor;
-  for (const SlotId peer_first_slot : {kPeerFirstSlot - 1, kPeerFirstSlot + 1}) {
-    GetNode().PublishMap(6, peer_first_slot);
-    EXPECT_THAT(client_.Execute({"SCAN", cursor}), HasSubstr("repeat the scan"));
-  }
-  GetNode().PublishMap(7, kPeerFirstSlot);
-  EXPECT_THAT(client_.Execute({"SCAN", cursor}), StartsWith("*2"));
-}
-
-TEST_F(ScanTest, FailsIfASlotMovesBetweenTwoOtherNodes) {
-  AddKeys(100);
-  std::istringstream reply(client_.Execute({"SCAN", "0", "COUNT", "1"}));
-  std::string cursor;
-  reply >> cursor >> cursor >> cursor;
-  GetNode().ChangeMap([](protocol::SlotMap& map) {
-    map.nodes[2] = map.nodes[kPeer];
-    map.ranges.back().assignment.active = {2, {{kPeer, 1}, {2, 1}}};
-  });
-  world_.RunFor(1ms);
-  EXPECT_THAT(client_.Execute({"SCAN", cursor}), StartsWith("*2"));
-  GetNode().ChangeMap([](protocol::SlotMap& map) {
-    map.ranges.back().assignment.active = {3, {{2, 1}, {kPeer, 1}}};
-  });
-  world_.RunFor(1ms);
-  EXPECT_THAT(client_.Execute({"SCAN", cursor}), HasSubstr("repeat the scan"));
-}
-
-TEST_F(ScanTest, DoesNotEndWhileASlotIsBeingHandedOver) {
-  AddKeys(1);
-  GetNode().ChangeMap([](protocol::SlotMap& map) {
-    map.ranges.back().assignment.pending = {2, {{kSelf, 1}, {kPeer, 1}}};
-  });
-  world_.RunFor(1ms);
-  EXPECT_THAT(client_.Execute({"SCAN", "0"}), HasSubstr("repeat the scan"));
+  EXPECT_THAT(client_.Execute({"SCAN", std::to_string(slot_)}), StartsWith("-TRYAGAIN"));
 }
 
 TEST_F(ScanTest, AdvancesOnceTheExpiredKeysOfAStepAreDeleted) {
@@ -177,20 +135,6 @@ TEST_F(ScanTest, AdvancesOnceTheExpiredKeysOfAStepAreDeleted) {
   world_.RunFor(50ms);
   ASSERT_TRUE(client_.HasInput());
   EXPECT_THAT(client_.ReadReply(), testing::MatchesRegex(".2\r\n.[0-9]+\r\n[1-9][0-9]*\r\n.0\r\n"));
-}
-
-TEST_F(ScanTest, FailsOnceIfTheClientHasReadAMapThatLacksALeader) {
-  TestClient& earlier_client = Connect();
-  earlier_client.Execute({"CLUSTER", "SLOTS"});
-  GetNode().PublishMap(6, kSlotCount);
-  world_.RunFor(1ms);
-  client_.Execute({"CLUSTER", "SLOTS"});
-  GetNode().PublishMap(7, kPeerFirstSlot);
-  world_.RunFor(1ms);
-  EXPECT_THAT(client_.Execute({"SCAN", "0"}), StartsWith("-CLUSTERDOWN"));
-  for (TestClient* const client : {&client_, &earlier_client, &Connect()}) {
-    EXPECT_THAT(client->Execute({"SCAN", "0"}), StartsWith("*2"));
-  }
 }
 
 TEST_F(ScanTest, HoldsASlotWithoutDelayingGets) {

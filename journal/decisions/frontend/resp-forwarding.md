@@ -1,0 +1,81 @@
+# Nodes forward RESP commands, and clients see one shard
+
+## Problem
+
+Stock clients reordered their commands, and their scans missed keys, whenever a slot changed its leader. With unawaited `SET`, `GET` and `DEL`
+during moves, all seven tried configurations of ioredis, node-redis and valkey-glide had wrong sequences. The nodes tried to prevent that with
+[fences](../../bugs/frontend/commands-overtake-a-refused-command.md): after a redirect they refused a slot's later commands, until fingerprints and
+pauses suggested that the client had begun its retry. That could not be complete, since a client can send a command to the new leader while an
+earlier one is on its way to the old one. It also made a slot's leader answer `MOVED` to 3 of 6 new pipelines, which Jedis passes to its callers.
+
+Order breaks whenever a client changes a slot's connection with commands in flight. So the client's map must not change.
+
+## Options
+
+A prototype in Python, in front of real nodes, gave:
+
+| Front end | Wrong sequences | Incomplete scans |
+|---|---|---|
+| Redirects with fences | 206 of 310,766 | 2 of 27 |
+| Forwarding, with the true map | 5 of 214,017, with periodic reloads of the map | |
+| Forwarding, with one shard | 0 of 237,244, and 0 of 62,151 while leaders were killed | 0 of 47 |
+
+One shard is the default. `resp_topology = "leaders"` keeps plain redirects, without fences, for clients that need no order.
+[An earlier prototype](forwarding.md) had judged forwarding only by its speed.
+
+## What carries a command
+
+| Option | For | Against |
+|---|---|---|
+| The native client's core, on the serving loop | It has routing, request IDs and leaderless reads. | The batch protocol has no atomic `MSET` or `MGET`, no previous value and no count of a `DEL`. The core retries each item by itself, and accepts a value of any size. It would need a client's password and certificate. |
+| Messages of the peer transport | No new connections | They are unordered, lossy and at most 3 MiB. A client's load would delay replication. |
+| A connection per client and leader | TCP gives order and backpressure. | 3,000 clients times 200 leaders on each node |
+| **Shared connections to the peer port, with a session of their own** | The peer secret and mutual TLS apply. The leader's side is an ordinary `Connection`, with its flow control. | Two more sockets per core and node in each direction while they are in use |
+
+Only the last was built. It has no leaderless reads, so a forwarded read waits for a failover, as a redirected one did. A node that cannot reach
+a leader's peer port does not try another path.
+
+A command travels in parsed form. Its RESP text would have to be kept for every direct write, in case that is refused. A node also forwards
+to itself: the router then has one kind of attempt, and `SCAN`, `DBSIZE` and a slot that has just arrived need no second path.
+
+## Order
+
+`command_router.h` has the rules. One command at a time per slot would have been simplest, but limits a pipeline with one hash tag to one
+write per commit. A run of writes needs one more rule. If `SETNX` fails without a log entry, its successor `DEL` commits and the replies are lost,
+the retry of `SETNX` succeeds. So the failure of a write with a successor is logged. Marking it as a retry would do that too, but a retry's timestamp is
+accepted from a clock that is years ahead.
+
+The log has the status of a request, but not its count or previous value. A deduplicated `DEL` or `GETSET` therefore gets `UNKNOWNOUTCOME`.
+
+## Memory
+
+The size of a reply is unknown when a read is sent, and a shared link must never wait for one client. So each read states what it has
+reserved, and the leader answers a larger one with its size. A value above 64 KiB always takes two round trips. Later replies can fill the
+connection's backlog meanwhile, so the first reply is admitted regardless of them.
+
+The unit test of that spun for ever. **A wrong guess:** that new input shared the first reply's exemption. It did, and no longer does, but the cause was
+another. The lookups of a stage used up the time slice, its first key then yielded before it was forwarded, and the stage began again.
+
+With one budget, the clients of two nodes could hold all of both nodes' memory while their writes wait for memory at the other. Forwarded
+requests therefore have their own budget and reserve. The cache borrows that memory while it is idle.
+
+## The primary
+
+Rendezvous hashing of the source address keeps the primary while other nodes fail. But a node that returns or joins would take its addresses back,
+and valkey-glide reloads its map every minute. Listing only the asked node avoids that, but leaves a client with one seed nobody to ask after
+a failure. So `CLUSTER SLOTS` asks the six highest nodes whether the address is using them (`primary_search.h`). A cluster that grows about
+sixfold can push the primary out of those, and its replicas then name another one once.
+
+## Cursors
+
+A cursor had a 15-bit tag of the leader's key order, so one leader change in 32,767 went unnoticed and skipped keys. 53 bits cannot hold a
+slot, a position and a process. The leader now keeps the cursors that it has issued, and restarts the slot of any other. A foreign cursor passes only if
+this process holds the same one, with equal slot, 24-bit position and 15-bit nonce.
+
+## What a server cannot close
+
+When a connection breaks, the client alone knows which commands it resends, and in which order. ioredis sends new commands while older ones wait
+for their retry, and the server receives the same bytes as from a client that intends that order. An isolated node has to give up its clients too,
+or they would never leave it. It replies `CLUSTERDOWN` and closes the connection, so nothing on that connection follows an error that clients retry.
+
+A write that got `UNKNOWNOUTCOME` can still be in the network. Its 3 s timeout is checked against the send times of its link, which is an estimate.
