@@ -4,18 +4,7 @@
 #include <cpuid.h>
 #endif
 
-#include <fstream>
-#include <string>
-
-#include "base/checksum.h"
-
 namespace slotkv {
-
-uint64_t GetClockId() {
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  return boot_id.empty() ? kUnknownClockId : ComputeChecksum(boot_id) | 1;
-}
 
 bool MayRunUnderHypervisor() {
 #if defined(__x86_64__)

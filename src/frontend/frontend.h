@@ -56,7 +56,6 @@ struct FrontendOptions {
   // In addition, since idle connections may take only half of the budget within `memory_bytes`.
   size_t connection_reserve_bytes = 0;
   Duration slow_request_threshold = Duration::max();
-  uint64_t clock_id = 0;  // As in protocol::HelloExtension.
   // These two are only reported.
   size_t node_memory_bytes = 0;  // The limit of the whole process.
   Duration scrub_period{};

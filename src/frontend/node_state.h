@@ -27,6 +27,8 @@ struct CoreStats {
   Counter write_count;
   Counter held_read_count;
   Counter confirmation_count;
+  Counter clock_probe_count;
+  Counter repeated_batch_count;
   Counter follower_read_count;
   Counter forwarded_command_count;
   Counter redirect_count;

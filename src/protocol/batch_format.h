@@ -4,7 +4,6 @@
 
 #include <cstdint>
 
-#include "base/machine_clock.h"
 #include "base/types.h"
 #include "protocol/mutation.h"
 
@@ -24,7 +23,7 @@ enum class FrameType : uint8_t {
   kReadCatalog = 7,    // Body: a CatalogQuery.
   kChangeCatalog = 8,  // Body: a ClientCommand.
 
-  kHelloReply = 129,    // Body: HelloReply, HelloExtension and the cluster's ID.
+  kHelloReply = 129,    // Body: HelloReply and the cluster's ID.
   kRoutes = 130,        // Body: an encoded RoutingTable, or nothing if the server's is not newer.
   kResults = 131,       // Body: `item_count` times a ResultHeader and its payload.
   kError = 132,         // Body: an ErrorCode and a message. Nothing of the request took effect.
@@ -42,6 +41,13 @@ inline constexpr uint8_t kFollowerReadyFlag = 4;
 // Of kGet and kGetWithExpiry: the keys' leaders do not respond to the client, so their followers
 // should prepare to answer without them.
 inline constexpr uint8_t kLeaderlessFlag = 8;
+// Of kGet and kGetWithExpiry: a ClockClaim precedes the items. Of kHelloReply: the node's leases
+// rely on such claims. Of kResults: the body begins with the node's monotonic time in ns, as a
+// uint64_t that was read after the request arrived. That holds from a connection's first claim on.
+inline constexpr uint8_t kClockFlag = 32;
+// Of kGet and kGetWithExpiry: the client could not prove the claim of an earlier attempt. The node
+// only counts it.
+inline constexpr uint8_t kRepeatedGetFlag = 16;
 // FrameHeader::flags of kWrite: the writes yield to all other requests while the node serves
 // lookups.
 inline constexpr uint8_t kLowPriorityFlag = 128;
@@ -62,24 +68,23 @@ static_assert(sizeof(FrameHeader) == 16);
 struct HelloReply {
   uint64_t unix_time_ms;
   MapVersion map_version;
-};
-
-struct HelloExtension {
-  // Returns whether a client whose GetClockId() is `client_clock_id` may send its time.
-  bool AcceptsClock(uint64_t client_clock_id) const {
-    return clock_id == 0 || (clock_id != client_clock_id && clock_id != kUnknownClockId &&
-                             client_clock_id != kUnknownClockId);
-  }
-
-  // The node's GetClockId(): a client with that clock is paused together with the node. Zero if the
-  // node cannot be paused apart from its peers.
-  uint64_t clock_id = 0;
+  uint64_t monotonic_time_ns;
 };
 
 struct RequestTiming {
   // On the client's monotonic clock, after the call began and before the frame is sent. Zero: none.
   uint64_t send_time_ns = 0;
   uint64_t timeout_ns = 0;  // For how much longer the client waits for the results. Zero: no limit.
+};
+
+inline constexpr Duration kMaxAnchorAge = std::chrono::seconds(10);
+
+// For each earlier request whose send time is lower by an `age` below `max_anchor_age_ns`, the call
+// began at most `age` + `max_lost_time_ns` after that request was sent. The client must discard the
+// results unless the clocks of other nodes prove this. See docs/clocks.md.
+struct ClockClaim {
+  uint64_t max_anchor_age_ns = 0;  // At most kMaxAnchorAge is used.
+  uint64_t max_lost_time_ns = 0;
 };
 
 enum class ErrorCode : uint8_t {

@@ -37,9 +37,10 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
   const bool is_get = header.type == FrameType::kGet || header.type == FrameType::kGetWithExpiry;
   const bool may_use_followers = is_get || header.type == FrameType::kGetRoutes;
   const bool is_catalog_request = IsCatalogRequest(header.type);
-  const int valid_flags = (may_use_followers ? kFollowerReadsFlag : 0) |
-                          (is_get ? kLeaderlessFlag | kRowKeysFlag : 0) |
-                          (header.type >= FrameType::kGet && !is_catalog_request ? kTimingFlag : 0);
+  const int valid_flags =
+      (may_use_followers ? kFollowerReadsFlag : 0) |
+      (is_get ? kLeaderlessFlag | kClockFlag | kRepeatedGetFlag | kRowKeysFlag : 0) |
+      (header.type >= FrameType::kGet && !is_catalog_request ? kTimingFlag : 0);
   const int valid_write_flags = header.type == FrameType::kWrite ? kLowPriorityFlag : 0;
   if ((header.flags & ~(valid_flags | valid_write_flags)) != 0) {
     return FrameError{ErrorCode::kMalformed,
@@ -64,6 +65,7 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
 std::optional<FrameError> CheckRequestBody(const FrameHeader& header, std::string_view body) {
   ByteReader reader(body);
   ReadRequestTiming(header, reader);
+  ReadClockClaim(header, reader);
   switch (header.type) {
     case FrameType::kGet:
     case FrameType::kGetWithExpiry:

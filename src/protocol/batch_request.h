@@ -28,6 +28,11 @@ inline RequestTiming ReadRequestTiming(const FrameHeader& header, ByteReader& re
   return (header.flags & kTimingFlag) != 0 ? reader.ReadFixed<RequestTiming>() : RequestTiming{};
 }
 
+// Requires: ReadRequestTiming() precedes it.
+inline ClockClaim ReadClockClaim(const FrameHeader& header, ByteReader& reader) {
+  return (header.flags & kClockFlag) != 0 ? reader.ReadFixed<ClockClaim>() : ClockClaim{};
+}
+
 // Decodes one item of a kGet or kGetWithExpiry frame, or fails `reader`.
 inline std::string_view ReadGetItem(ByteReader& reader) {
   return reader.ReadBytes(reader.ReadFixed<uint16_t>());

@@ -209,7 +209,6 @@ class WiredNode final : public Node,
                                   .memory_bytes = budget_.frontend_bytes,
                                   .connection_reserve_bytes = budget_.connection_reserve_bytes,
                                   .slow_request_threshold = options_.slow_request_threshold,
-                                  .clock_id = options_.clock_id,
                                   .node_memory_bytes = options_.memory_bytes,
                                   .scrub_period = options_.scrub_period};
     FrontendContext context{.control_loop = environment_.control_loop,

@@ -44,7 +44,6 @@ struct NodeOptions {
   size_t max_peer_handshake_count = io::PeerNetworkOptions().max_handshake_count;
   size_t handshake_bytes = 0;  // The part of `memory_bytes` that is for TLS handshakes.
   replication::ReadMode read_mode = replication::ReadMode::kClientClock;
-  uint64_t clock_id = 0;  // As in protocol::HelloExtension.
   bool allows_follower_reads = true;
   Duration repair_delay = std::chrono::minutes(5);
   Duration scrub_period = std::chrono::hours(24);

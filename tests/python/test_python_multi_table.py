@@ -17,8 +17,9 @@ def create_rows(table, ids, offset=0):
 
 
 def count_messages(cluster):
-    return sum(cluster.connect_to_node(node).info()["total_batches_processed"]
-               for node in range(3))
+    """Omits repetitions, which depend on how late the scheduler runs the nodes."""
+    infos = [cluster.connect_to_node(node).info() for node in range(3)]
+    return sum(info["total_batches_processed"] - info["repeated_batches"] for info in infos)
 
 
 @pytest.fixture

@@ -280,14 +280,9 @@ void ValidateDiskLimit(const Config& config) {
       *geometry));
 }
 
-void ConfigureClock(Config& config) {
-  server::NodeOptions& node = config.node;
-  // Peers that reach a node over loopback run on its machine, so they are paused together with it.
-  const bool peers_share_clock =
-      IsLoopback(GetValueOrThrow(ParseAddress(node.peer_advertised_address)));
-  node.clock_id = peers_share_clock ? 0 : GetClockId();
+void ConfigureReadMode(Config& config) {
   using enum replication::ReadMode;
-  node.read_mode =
+  config.node.read_mode =
       config.explicit_read_mode.value_or(MayRunUnderHypervisor() ? kClientClock : kLease);
 }
 
@@ -332,7 +327,7 @@ ServerConfig ServerConfigLoader::Load() const {
   FitMemory(config.node);
   ValidateAddresses(config);
   ValidateDiskLimit(config);
-  ConfigureClock(config);
+  ConfigureReadMode(config);
   ValidateEtcdOptions(config.etcd_endpoints, config.etcd_access);
   config.node.security = LoadSecurityOptions(config.security, config.node);
   return config;

@@ -107,9 +107,8 @@ void Batch::SetAllStatuses(Status status) const {
 
 void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
   batch_ = batch;
-  ++generation_;
+  AbandonAttempts();
   retry_count = 0;
-  bypass.Reset();
   write_states_.clear();
   for (const WriteItem& item : batch.writes) {
     write_states_.push_back({.request = {item.id.nonce, item.id.timestamp_ms},
@@ -125,7 +124,6 @@ void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
   } else {
     AddItems(batch.gets, hash_table);
   }
-  unrouted_items.clear();
   for (ItemIndex index = 0; index < items_.size(); ++index) {
     if (items_[index].is_unfinished) unrouted_items.push_back(index);
   }
@@ -271,6 +269,29 @@ void Call::Finish(ItemIndex index, Status status) {
   }
   for (; index != kNoItem; index = items_[index].previous_duplicate) {
     (IsScan() ? batch_.scans[index].status : batch_.gets[index].status) = status;
+  }
+}
+
+void Call::AbandonAttempts() {
+  ++generation_;
+  bypass.Reset();
+  unrouted_items.clear();
+}
+
+void Call::RevokeResult(ItemIndex index) {
+  items_[index].is_unfinished = true;
+  ++unfinished_count_;
+  unrouted_items.push_back(index);
+  for (; index != kNoItem; index = items_[index].previous_duplicate) {
+    GetItem& item = batch_.gets[index];
+    if (item.status == Status::kOk && item.value_output != nullptr) {
+      item.value_output->clear();
+    } else if (item.status == Status::kOk) {
+      std::ranges::fill(item.buffer.first(item.value_size), 0);
+    }
+    item.status = Status::kOk;
+    item.value_size = 0;
+    if (HasExpiryTimes()) batch_.expiry_times[index] = {};
   }
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "client/core/node_clock.h"
 #include "client/core/random_source.h"
 #include "protocol/batch_format.h"
 #include "protocol/catalog/catalog_records.h"
@@ -82,6 +83,33 @@ struct Bypass {
   std::vector<bool> has_attempt;  // By item, or empty. A link holds the attempt.
 };
 
+// The evidence that the client's clock has not stopped before a get call. See clock_verifier.h.
+struct ClockCheck {
+  struct Evidence {
+    NodeId node = kNoNode;
+    StartBound bound;  // What the node's clock proves.
+  };
+
+  // Keeps the capacity of the vectors.
+  void Reset() {
+    claim.reset();
+    evidence.clear();
+    time = Instant::max();
+    timeout_time.reset();
+    has_revoked_results = false;
+  }
+
+  std::optional<StartBound> claim;  // Of every request of the call's present generation.
+  Duration offset{};                // Of the send clock, when the call began.
+  Duration delay_allowance{};       // The part of `claim` for the delays of requests.
+  std::vector<Evidence> evidence;
+  std::vector<NodeId> answering_nodes;  // By item. kNoNode unless its result rests on `claim`.
+  Instant time = Instant::max();        // Of the next ClockVerifier::ContinueCheck().
+  Duration probe_delay{};
+  std::optional<Instant> timeout_time;  // Set once all other replicas have been probed.
+  bool has_revoked_results = false;
+};
+
 // The progress of one batch. Calls are pooled, so that their vectors keep their capacity.
 // Of the items that share a key only the last is sent, and all get its result.
 class Call {
@@ -106,8 +134,10 @@ class Call {
   bool IsFinished() const { return unfinished_count_ == 0; }
   bool IsUnfinished(ItemIndex index) const { return items_[index].is_unfinished; }
   size_t GetItemCount() const { return items_.size(); }
-  // Distinguishes the batches for which this object is reused.
+  // The results of a request count only in the generation in which it was queued.
   uint64_t GetGeneration() const { return generation_; }
+  // Begins a new generation, as Start() does.
+  void AbandonAttempts();
   SlotId GetSlot(ItemIndex index) const { return items_[index].slot; }
   // A catalog request is one item, which goes to the leader of `slot`.
   void SetCatalogSlot(SlotId slot) { items_.front().slot = slot; }
@@ -139,6 +169,8 @@ class Call {
   // A write that fails although an attempt may have taken effect gets kUnknownOutcome instead.
   void Finish(ItemIndex index, Status status);
   void FinishRemainingItems(Status status);
+  // Erases the result of a finished get, and lists the item in `unrouted_items`.
+  void RevokeResult(ItemIndex index);
 
   // For the core's use.
   BatchObserver* observer = nullptr;
@@ -150,6 +182,7 @@ class Call {
   uint32_t retry_count = 0;
   Hedge hedge;
   Bypass bypass;
+  ClockCheck clock_check;
 
  private:
   static constexpr ItemIndex kNoItem = UINT32_MAX;

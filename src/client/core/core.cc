@@ -12,12 +12,7 @@ namespace slotkv::client {
 
 Core::Core(const CoreOptions& options, Environment& environment)
     : random_(options.random_seed),
-      context_{environment,
-               *this,
-               random_,
-               options.password,
-               options.follower_reads != FollowerReads::kOff,
-               options.has_low_write_priority,
+      context_{environment,       *this, random_, options.password, options.has_low_write_priority,
                options.cluster_id},
       max_seed_wait_(options.max_seed_wait),
       leaders_(kSlotCount, kNoNode),
@@ -47,7 +42,10 @@ bool Core::Submit(const Batch& batch, BatchObserver& observer) {
   RouteItems(call, now);
   leader_bypass_.RecordCall();
   leader_bypass_.BypassLeaders(call);
-  if (call.IsGet()) ScheduleTimer(leader_bypass_.ScheduleCheck(now));
+  if (call.IsGet()) {
+    ScheduleTimer(leader_bypass_.ScheduleCheck(now));
+    clock_verifier_.BeginCheck(call, now);
+  }
   for (NodeLink* const link : links_to_send_) {
     link->Send(now);
     if (link->HasFailed()) ScheduleTimer(now);
@@ -75,6 +73,8 @@ void Core::HandleTimers() {
   for (size_t index = 0; index < active_call_count_; ++index) {
     Call& call = *calls_[index];
     if (call.IsCatalogRequest()) RerouteCatalogRequest(call, now);
+    if (now >= call.clock_check.time) ContinueClockCheck(call, now);
+    ScheduleTimer(call.clock_check.time);
     if (now >= call.hedge.time) read_router_.HedgeCall(call, now);
     ScheduleTimer(call.hedge.time);
     if (!call.unrouted_items.empty() && now >= call.retry_time) RouteItems(call, now);
@@ -129,6 +129,20 @@ std::string Core::DescribeSeedProblems() const {
 }
 
 void Core::OnCallFinished(Call& call) {
+  if (clock_verifier_.VerifyResults(call)) return ReleaseCall(call);
+  call.hedge.time = Instant::max();
+  ScheduleTimer(call.clock_check.time);
+}
+
+void Core::ContinueClockCheck(Call& call, Instant now) {
+  if (!clock_verifier_.ContinueCheck(call, now)) return;
+  read_router_.RouteCall(call, now);
+  RouteItems(call, now);
+  leader_bypass_.BypassLeaders(call);
+}
+
+void Core::ReleaseCall(Call& call) {
+  call.clock_check.Reset();
   std::swap(calls_[call.pool_index], calls_[--active_call_count_]);
   calls_[call.pool_index]->pool_index = call.pool_index;
   read_router_.OnCallFinished(call);
@@ -256,14 +270,15 @@ void Core::InstallRoutingTable(protocol::RoutingTable table, Instant now) {
   version_ = table.version;
   reload_time_ = Instant::max();
   is_reloading_ = false;
-  leaders_ = std::move(table.leaders);
-  read_router_.SetFollowers(std::move(table.followers), table.addresses.size());
   links_by_node_.assign(table.addresses.empty() ? 0 : table.addresses.rbegin()->first + 1, nullptr);
   std::set<std::string> node_addresses;
   for (const auto& [node, address] : table.addresses) {
     links_by_node_[node] = &GetOrCreateLink(address);
     node_addresses.insert(address);
   }
+  clock_verifier_.SetReplicas(table);
+  leaders_ = std::move(table.leaders);
+  read_router_.SetFollowers(std::move(table.followers), table.addresses.size());
   for (auto entry = links_.begin(); entry != links_.end();) {
     NodeLink& link = entry->second;
     link.GetRequests().RemoveLeaderlessItems();
@@ -298,8 +313,9 @@ bool Core::ExpireCalls(Instant time, Status status) {
     Call& call = *calls_[index];
     if (!is_expired(&call)) continue;
     if (call.IsGet() && status == Status::kTimeout) leader_bypass_.RecordGetTimeout();
+    clock_verifier_.RevokeUnverifiedResults(call);
     call.FinishRemainingItems(status);
-    OnCallFinished(call);
+    ReleaseCall(call);
   }
   return true;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/core/call.h"
+#include "client/core/clock_verifier.h"
 #include "client/core/environment.h"
 #include "client/core/leader_bypass.h"
 #include "client/core/node_link.h"
@@ -96,6 +97,10 @@ class Core final : private LinkObserver {
   SlotId DrawCatalogSlot(Instant now);
   // Lets another node answer the catalog request of `call` if its present one is unresponsive.
   void RerouteCatalogRequest(Call& call, Instant now);
+  // Runs the timer of `clock_verifier_`, and routes the items whose results it revokes.
+  void ContinueClockCheck(Call& call, Instant now);
+  // Notifies the observer of `call`, and returns the call to the pool.
+  void ReleaseCall(Call& call);
   // Runs the timers of `leader_bypass_`.
   void BypassSilentLeaders(Instant now);
   // Returns whether the first routing table has to wait, because a seed may be of another cluster.
@@ -139,6 +144,7 @@ class Core final : private LinkObserver {
   const RouterContext router_context_{leaders_, links_by_node_, links_to_send_, random_};
   ReadRouter read_router_;
   LeaderBypass leader_bypass_{router_context_, read_router_};
+  ClockVerifier clock_verifier_{router_context_, context_.send_clock_offset};
 };
 
 }  // namespace slotkv::client

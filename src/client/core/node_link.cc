@@ -26,6 +26,14 @@ uint64_t ToMilliseconds(Instant time) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(time.time_since_epoch()).count();
 }
 
+uint64_t ToNanoseconds(Duration duration) { return std::max(duration, Duration::zero()).count(); }
+
+// Fails `reader` for a time of over 36 years, with which sums could overflow.
+Instant ConvertNodeTime(uint64_t time_ns, ByteReader& reader) {
+  if (time_ns >> 60 != 0) reader.Fail();
+  return Instant(Duration(time_ns));
+}
+
 std::string QuoteBytes(std::string_view bytes) {
   return '"' + absl::CHexEscape({bytes.data(), std::min(bytes.size(), kMaxQuotedBytes)}) + '"';
 }
@@ -74,9 +82,8 @@ void NodeLink::Send(Instant now) {
   }
   if (is_established_) {
     if (routes_request_ && !is_awaiting_routes_) {
-      QueueControlFrame(
-          {.type = FrameType::kGetRoutes, .flags = GetFrameFlags(context_.uses_followers)},
-          AsBytes(*routes_request_));
+      QueueControlFrame({.type = FrameType::kGetRoutes, .flags = protocol::kFollowerReadsFlag},
+                        AsBytes(*routes_request_));
       is_awaiting_routes_ = true;
     }
     routes_request_.reset();
@@ -112,6 +119,7 @@ Instant NodeLink::HandleTimers(Instant now) {
 void NodeLink::Close() {
   if (connection_ != nullptr && !is_established_) --context_.connecting_link_count;
   connection_.reset();
+  clock_.DiscardSamples();
   is_established_ = false;
   is_follower_ready_ = false;
   is_slow_ = false;
@@ -144,12 +152,17 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
   char* end = body;
   uint8_t flags = GetFrameFlags(request.has_follower_read);
   flags |= protocol::kTimingFlag | (request.is_leaderless ? protocol::kLeaderlessFlag : 0);
-  protocol::RequestTiming timing;
-  if (hello_extension_.AcceptsClock(context_.clock_id)) {
-    timing.send_time_ns = now.time_since_epoch().count();
+  const Instant send_time = now + context_.send_clock_offset;
+  end = StoreFixed(end, protocol::RequestTiming{ToNanoseconds(send_time.time_since_epoch()),
+                                                ToNanoseconds(call.deadline - now)});
+  if (call.clock_check.has_revoked_results && !request.items.empty()) {
+    flags |= protocol::kRepeatedGetFlag;
   }
-  timing.timeout_ns = (call.deadline - now).count();
-  end = StoreFixed(end, timing);
+  if (const std::optional<StartBound>& claim = call.clock_check.claim) {
+    flags |= protocol::kClockFlag;
+    end = StoreFixed(end, protocol::ClockClaim{ToNanoseconds(send_time - claim->min_anchor_time),
+                                               ToNanoseconds(claim->max_start_time - send_time)});
+  }
   if (call.IsWrite() && context_.has_low_write_priority) flags |= protocol::kLowPriorityFlag;
   if (call.IsGet() && call.HasRowKeys()) flags |= protocol::kRowKeysFlag;
   if (call.IsWrite()) {
@@ -225,15 +238,17 @@ bool NodeLink::HandleHelloReply(uint8_t flags, std::string_view body) {
   ByteReader reader(body);
   const auto reply = reader.ReadFixed<protocol::HelloReply>();
   serves_follower_reads_ = (flags & protocol::kFollowerReadsFlag) != 0;
-  hello_extension_ = reader.ReadFixed<protocol::HelloExtension>();
+  uses_clock_claims_ = (flags & protocol::kClockFlag) != 0;
+  const Instant node_time = ConvertNodeTime(reply.monotonic_time_ns, reader);
   if (is_established_ || !reader.IsValid()) return false;
   if (reply.map_version == 0) {
     // Its cluster is not known yet, and it could later serve another one over this connection.
     Fail(std::string(kNoSlotMap));
     return true;
   }
-  if (!CheckClusterId(body.substr(sizeof(reply) + sizeof(hello_extension_)))) return true;
+  if (!CheckClusterId(body.substr(sizeof(reply)))) return true;
   --context_.connecting_link_count;
+  clock_.RecordSample(node_time, context_.environment.GetTime(), context_.send_clock_offset);
   is_established_ = true;
   is_rejected_ = false;
   is_of_other_cluster_ = false;
@@ -284,6 +299,12 @@ bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
   }
   is_follower_ready_ = (header.flags & protocol::kFollowerReadyFlag) != 0;
   ByteReader reader(body);
+  if ((header.flags & protocol::kClockFlag) != 0) {
+    const Instant node_time = ConvertNodeTime(reader.ReadFixed<uint64_t>(), reader);
+    if (!reader.IsValid()) return false;
+    HandleNodeTime(*request, node_time);
+  }
+  const bool rests_on_claim = uses_clock_claims_ && request->IsClockAwaited();
   for (uint32_t count = header.item_count; count > 0; --count) {
     const auto result = reader.ReadFixed<protocol::ResultHeader>();
     const std::string_view payload = reader.ReadBytes(result.payload_size);
@@ -296,6 +317,9 @@ bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
       }
       if ((result.flags & protocol::kFinalRefusalFlag) != 0)
         request->call->CloseEarlierAttempts(index);
+      if (rests_on_claim && result.status <= KeyStatus::kNotFound) {
+        request->call->clock_check.answering_nodes[index] = node_;
+      }
       if (!HandleResult(*request, index, result.status, payload)) return false;
     }
     index = Request::kAnswered;
@@ -401,6 +425,23 @@ void NodeLink::RejectOtherCluster(std::string problem) {
   Fail(std::move(problem));
   is_rejected_ = true;
   is_of_other_cluster_ = true;
+}
+
+void NodeLink::HandleNodeTime(const Request& request, Instant node_time) {
+  clock_.CheckRate(node_time, request.send_time);
+  if (clock_.HasSample() && request.IsClockAwaited()) {
+    Call& call = *request.call;
+    ClockCheck& check = call.clock_check;
+    // The first reply of each node has its earliest time.
+    if (check.evidence.empty() || check.evidence.back().node != node_) {
+      check.evidence.push_back(
+          {node_, clock_.ComputeBound(node_time, call.start_time, check.offset)});
+      if (call.IsFinished()) context_.observer.OnCallFinished(call);
+    }
+  }
+  if (clock_.ShouldSample(node_time)) {
+    clock_.RecordSample(node_time, context_.environment.GetTime(), context_.send_clock_offset);
+  }
 }
 
 uint64_t NodeLink::ComputeClockOffset(uint64_t node_time_ms) const {

@@ -19,6 +19,7 @@ class LinkObserver {
  public:
   virtual ~LinkObserver() = default;
 
+  // Every item has a result. It is repeated for each clock that arrives while the call awaits one.
   virtual void OnCallFinished(Call& call) = 0;
   // The link no longer holds the item, which needs another attempt.
   virtual void OnItemReturned(Call& call, ItemIndex index) = 0;
@@ -36,7 +37,6 @@ struct LinkContext {
   LinkObserver& observer;
   RandomSource& random;
   std::string password;
-  bool uses_followers = false;
   bool has_low_write_priority = false;
   // The first that a node has reported, unless the options have one. Others' nodes are not used.
   std::string cluster_id;
@@ -47,7 +47,7 @@ struct LinkContext {
   // earlier leaders, and could not tell a retry with a lower one from a forgotten request, so this
   // follows the highest time that any node has reported.
   uint64_t clock_offset_ms = 0;
-  uint64_t clock_id = GetClockId();
+  Duration send_clock_offset{};  // See node_clock.h.
 };
 
 // The conversation with one address: connection, handshake, requests and replies. It connects when
@@ -70,6 +70,13 @@ class NodeLink final : private ConnectionHandler {
       : address_(std::move(address)), context_(context) {}
 
   RequestTable& GetRequests() { return requests_; }
+  NodeId GetNode() const { return node_; }
+  void SetNode(NodeId node) { node_ = node; }
+  // It has a sample while the link is established.
+  const NodeClock& GetClock() const { return clock_; }
+  // Returns whether, by the latest handshake, the node's results can rest on a
+  // protocol::ClockClaim.
+  bool UsesClockClaims() const { return uses_clock_claims_; }
   // Asks for a routing table that is newer than `version`, at the next Send().
   void RequestRoutes(MapVersion version) { routes_request_ = version; }
   // Asks for an immediate reply at the next Send(). No routing table has a higher version.
@@ -139,6 +146,7 @@ class NodeLink final : private ConnectionHandler {
   // Fails the link, and returns false, unless the node is of the client's cluster.
   bool CheckClusterId(std::string_view cluster_id);
   void RejectOtherCluster(std::string problem);
+  void HandleNodeTime(const Request& request, Instant node_time);
   uint64_t ComputeClockOffset(uint64_t node_time_ms) const;
   // Lowers the clock offset only if `rejected_time_ms` was too far ahead for the node.
   void AdoptAcceptedTime(uint64_t accepted_time_ms, uint64_t rejected_time_ms);
@@ -151,6 +159,8 @@ class NodeLink final : private ConnectionHandler {
 
   const std::string address_;
   LinkContext& context_;
+  NodeId node_ = kNoNode;
+  NodeClock clock_;
   RequestTable requests_;
   std::optional<MapVersion> routes_request_;
 
@@ -159,7 +169,7 @@ class NodeLink final : private ConnectionHandler {
   bool is_awaiting_routes_ = false;
   bool serves_follower_reads_ = true;
   bool is_follower_ready_ = false;
-  protocol::HelloExtension hello_extension_;
+  bool uses_clock_claims_ = false;
   bool is_slow_ = false;
   // Since the last HandleTimers(). A flag saves a clock read per reply.
   bool has_new_input_ = false;

@@ -22,7 +22,7 @@ constexpr size_t kMaxAutoItemsPerNode = 20;
 }  // namespace
 
 void ReadRouter::SetFollowers(std::vector<protocol::Followers> followers, size_t node_count) {
-  followers_ = std::move(followers);
+  if (mode_ != FollowerReads::kOff) followers_ = std::move(followers);
   node_count_ = node_count;
 }
 

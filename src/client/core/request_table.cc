@@ -9,18 +9,19 @@ void RequestTable::QueueEmptyRequest(Call& call) {
   }
   queued_.splice(queued_.end(), free_, free_.begin());
   Request& request = queued_.back();
-  request.has_follower_read = false;
+  request.has_follower_read = request.is_leaderless = request.is_clock_probe = false;
   request.call = &call;
   request.call_generation = call.GetGeneration();
   request.items.clear();
-  request.max_frame_bytes = sizeof(protocol::FrameHeader) + sizeof(protocol::RequestTiming);
+  request.max_frame_bytes = sizeof(protocol::FrameHeader) + sizeof(protocol::RequestTiming) +
+                            (call.IsGet() ? sizeof(protocol::ClockClaim) : 0);
 }
 
 void RequestTable::TrimFirstQueuedRequest() {
   while (!queued_.empty()) {
     Request& request = queued_.front();
     std::erase_if(request.items, [&](ItemIndex index) { return !request.IsAwaited(index); });
-    if (!request.items.empty()) return;
+    if (!request.items.empty() || (request.is_clock_probe && request.IsClockAwaited())) return;
     free_.splice(free_.begin(), queued_, queued_.begin());
   }
 }
@@ -33,6 +34,7 @@ Request* RequestTable::TakeSendableRequest(Instant now) {
   }
   sent_.splice(sent_.end(), queued_, queued_.begin());
   Request& request = sent_.back();
+  request.is_sent = true;
   request.unanswered_count = request.items.size();
   sent_bytes_ += request.max_frame_bytes;
   request.send_time = now;
@@ -43,11 +45,11 @@ Request* RequestTable::TakeSendableRequest(Instant now) {
 Request* RequestTable::FindSentRequest(uint32_t tag) {
   if (tag == 0 || tag > requests_.size()) return nullptr;
   Request& request = *requests_[tag - 1];
-  return request.unanswered_count > 0 ? &request : nullptr;
+  return request.is_sent ? &request : nullptr;
 }
 
 void RequestTable::ReleaseSentRequest(Request& request) {
-  request.unanswered_count = 0;
+  request.is_sent = false;
   sent_bytes_ -= request.max_frame_bytes;
   free_.splice(free_.begin(), sent_, requests_[request.tag - 1]);
 }
@@ -78,7 +80,7 @@ void RequestTable::RemoveLeaderlessItems() {
 }
 
 void RequestTable::RequeueSentRequests() {
-  for (Request& request : sent_) request.unanswered_count = 0;
+  for (Request& request : sent_) request.is_sent = false;
   sent_bytes_ = 0;
   queued_.splice(queued_.begin(), sent_);
   RemoveQueuedItems([](Call&, ItemIndex) { return false; });

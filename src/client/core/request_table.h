@@ -28,14 +28,19 @@ struct Request {
     return index < kAbandoned && IsFor(*call) && call->IsUnfinished(index);
   }
 
+  // Returns whether the call needs the clock in the reply.
+  bool IsClockAwaited() const { return IsFor(*call) && call->clock_check.claim.has_value(); }
+
   uint32_t tag = 0;
+  bool is_sent = false;
+  bool is_clock_probe = false;  // It is sent even if it has no item.
   bool has_follower_read = false;
   bool is_leaderless = false;  // All of its items are for ReadTarget::kLeaderlessFollower.
   Call* call = nullptr;        // Its batch is this request's only while an item is awaited.
   uint64_t call_generation = 0;
   std::vector<ItemIndex> items;
-  size_t max_frame_bytes = 0;   // Not lowered when items are removed.
-  size_t unanswered_count = 0;  // Zero unless the request was sent.
+  size_t max_frame_bytes = 0;  // Not lowered when items are removed.
+  size_t unanswered_count = 0;
   Instant send_time;
   size_t backlog_bytes = 0;  // The unanswered requests at `send_time`, including this one.
 };
@@ -65,6 +70,11 @@ class RequestTable {
     queued_.back().has_follower_read |= target == ReadTarget::kFollower;
     queued_.back().is_leaderless = is_leaderless;
     return is_new;
+  }
+
+  void AddClockProbe(Call& call) {
+    if (queued_.empty() || !queued_.back().IsFor(call)) QueueEmptyRequest(call);
+    queued_.back().is_clock_probe = true;
   }
 
   // Marks the oldest queued request as sent. Returns null if there is none, a limit is reached, or

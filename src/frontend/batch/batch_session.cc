@@ -141,11 +141,11 @@ void BatchSession::OnWritePartsDone(PendingWrite& write, WritePartSet parts) {
   size_t body_size = 0;
   VisitWriteResults(write, parts,
                     [&](size_t, const Result& result) { body_size += result.GetEncodedSize(); });
-  char* destination = BeginReply(FrameType::kResults, write.tag, parts.count(), body_size);
+  char* destination = BeginResults(write.tag, parts.count(), body_size);
   VisitWriteResults(write, parts, [&](size_t item_index, const Result& result) {
     destination = StoreResult(destination, item_index, result);
   });
-  CommitReply(body_size);
+  CommitResults(body_size);
 }
 
 void BatchSession::FlushResults() {
@@ -163,7 +163,7 @@ void BatchSession::FlushResults() {
       });
       ++operation_count;
     }
-    char* destination = BeginReply(FrameType::kResults, tag, result_count, body_size);
+    char* destination = BeginResults(tag, result_count, body_size);
     for (; operation_count > 0; --operation_count) {
       Operation& operation = results_.Pop();
       VisitResults(operation, [&](size_t item_index, const Result& result) {
@@ -171,7 +171,7 @@ void BatchSession::FlushResults() {
       });
       connection_.ReleaseOperation(operation);
     }
-    CommitReply(body_size);
+    CommitResults(body_size);
   }
 }
 
@@ -226,21 +226,29 @@ size_t BatchSession::BeginFrame(std::string_view input) {
     FailFrame({ErrorCode::kOverloaded, "timeout expired"});
     return 0;
   }
-  core_.GetStats().batch_count.Add();
+  const bool has_claim = (header_.flags & protocol::kClockFlag) != 0;
+  reports_time_ |= has_claim;
+  CoreStats& stats = core_.GetStats();
+  (has_claim && header_.item_count == 0 ? stats.clock_probe_count : stats.batch_count).Add();
+  if ((header_.flags & protocol::kRepeatedGetFlag) != 0) stats.repeated_batch_count.Add();
   connection_.GetFlowControl().SetThrottled((header_.flags & protocol::kLowPriorityFlag) != 0 &&
                                             core_.GetNode().is_serving_lookups);
-  if (header_.item_count == 0) WriteReply(FrameType::kResults, {});
-  read_time_ = ComputeReadTime(timing);
+  if (header_.item_count == 0) {
+    BeginResults(header_.tag, 0, 0);
+    CommitResults(0);
+  }
+  read_time_ = ComputeReadTime(timing, protocol::ReadClockClaim(header_, reader));
   remaining_bytes_ = reader.GetRemainder().size();
   item_index_ = 0;
   is_discarding_ = false;
   return frame_size - remaining_bytes_;
 }
 
-replication::ReadTime BatchSession::ComputeReadTime(const protocol::RequestTiming& timing) {
+replication::ReadTime BatchSession::ComputeReadTime(const protocol::RequestTiming& timing,
+                                                    const protocol::ClockClaim& claim) {
   const replication::ReadGate& gate = core_.GetNode().context.read_gate;
   return gate.GetMode() == replication::ReadMode::kClientClock && timing.send_time_ns != 0
-             ? connection_.GetClient().clock.ConvertSendTime(timing.send_time_ns,
+             ? connection_.GetClient().clock.ConvertSendTime(timing.send_time_ns, claim,
                                                              connection_.GetArrivalTime())
              : gate.GetReadTime(connection_.GetArrivalTime());
 }
@@ -358,8 +366,8 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
     if (!connection_.GetFlowControl().AdmitStep(0)) return 0;
     connection_.AddWork(Connection::kItemWork);
     const size_t body_size = refusal.GetEncodedSize();
-    StoreResult(BeginReply(FrameType::kResults, header_.tag, 1, body_size), item_index_, refusal);
-    CommitReply(body_size);
+    StoreResult(BeginResults(header_.tag, 1, body_size), item_index_, refusal);
+    CommitResults(body_size);
   }
   ++item_index_;
   return items.size() - reader.GetRemainder().size();
@@ -385,7 +393,7 @@ size_t BatchSession::RefuseReads(std::string_view items) {
   const size_t body_size = count * sizeof(ResultHeader);
   if (!connection_.GetFlowControl().AdmitStep(body_size)) return 0;
   connection_.AddWork(Connection::kItemWork + body_size);
-  char* destination = BeginReply(FrameType::kResults, header_.tag, count, body_size);
+  char* destination = BeginResults(header_.tag, count, body_size);
   ByteReader reader(items);
   for (size_t index = 0; index < count; ++index) {
     if (header_.type == FrameType::kScan) {
@@ -395,7 +403,7 @@ size_t BatchSession::RefuseReads(std::string_view items) {
     }
     destination = StoreResult(destination, item_index_++, {KeyStatus::kUnavailable});
   }
-  CommitReply(body_size);
+  CommitResults(body_size);
   return items.size() - reader.GetRemainder().size();
 }
 
@@ -446,7 +454,7 @@ void BatchSession::WriteStageResults(size_t count) {
   }
   if (result_count == 0) return;
   const HotSlots hot_slots = core_.GetNode().hot_slots.load();
-  char* destination = BeginReply(FrameType::kResults, header_.tag, result_count, body_size);
+  char* destination = BeginResults(header_.tag, result_count, body_size);
   for (size_t index = 0; index < count; ++index) {
     storage::PrefetchValuesAhead({stage.lookups.data(), count}, index);
     if (IsDeferred(stage.statuses[index])) continue;
@@ -456,16 +464,15 @@ void BatchSession::WriteStageResults(size_t count) {
       header[offsetof(ResultHeader, flags)] = protocol::kHotSlotFlag;
     }
   }
-  CommitReply(body_size);
+  CommitResults(body_size);
 }
 
 void BatchSession::WriteLargeValue(size_t item_index, std::string_view value) {
   const auto size = static_cast<uint32_t>(value.size());
   io::Stream& stream = connection_.GetStream();
-  stream.Write(AsBytes(FrameHeader{.type = FrameType::kResults,
-                                   .body_size = static_cast<uint32_t>(sizeof(ResultHeader) + size),
-                                   .tag = header_.tag,
-                                   .item_count = 1}));
+  StoreResultsPrefix(stream.ReserveOutput(GetResultsPrefixSize()), header_.tag, 1,
+                     sizeof(ResultHeader) + size);
+  stream.CommitOutput(GetResultsPrefixSize());
   stream.Write(AsBytes(ResultHeader{static_cast<uint16_t>(item_index), KeyStatus::kOk, 0, size}));
   stream.WriteDirectly(value);
 }
@@ -479,13 +486,17 @@ void BatchSession::ExecuteHello(std::string_view password) {
                                                        : ErrorCode::kWrongCluster,
                        std::string(status.message())});
   }
-  const protocol::HelloReply reply{core_.GetRequestTimeMs(), core_.GetMap().version};
+  const protocol::HelloReply reply{
+      core_.GetRequestTimeMs(), core_.GetMap().version,
+      static_cast<uint64_t>(connection_.GetArrivalTime().time_since_epoch().count())};
   const bool serves_followers = core_.GetNode().context.read_gate.GetFollowerGate().IsEnabled();
   FrameHeader header{.type = FrameType::kHelloReply,
                      .flags = serves_followers ? protocol::kFollowerReadsFlag : uint8_t{0},
                      .tag = header_.tag};
+  if (core_.GetNode().context.read_gate.GetMode() == replication::ReadMode::kClientClock) {
+    header.flags |= protocol::kClockFlag;
+  }
   std::string body(AsBytes(reply));
-  AppendFixed(body, protocol::HelloExtension{core_.GetNode().options.clock_id});
   body += core_.GetMap().cluster_id;
   header.body_size = body.size();
   connection_.GetStream().Write(AsBytes(header));
@@ -501,20 +512,19 @@ bool BatchSession::ExecuteGetRoutes(MapVersion known_version) {
     if (table == nullptr) return false;
     body = *table;
   }
-  WriteReply(FrameType::kRoutes, body);
+  WriteReply(FrameType::kRoutes, header_.tag, body);
   return true;
 }
 
 void BatchSession::StartCatalogRequest(std::string_view body) {
   if (!core_.GetCatalogPath().StartRequest(connection_, header_, body)) {
-    WriteReply(FrameType::kCatalogReply, EncodeCatalogOverloadReply());
+    WriteReply(FrameType::kCatalogReply, header_.tag, EncodeCatalogOverloadReply());
   }
 }
 
 void BatchSession::FinishCatalogRequest(Operation& operation) {
   const std::string& reply = static_cast<CatalogOperation&>(operation).reply;
-  StoreBytes(BeginReply(FrameType::kCatalogReply, operation.tag, 0, reply.size()), reply);
-  CommitReply(reply.size());
+  WriteReply(FrameType::kCatalogReply, operation.tag, reply);
   connection_.ReleaseOperation(operation);
 }
 
@@ -589,28 +599,40 @@ inline char* BatchSession::StoreResult(char* destination, size_t item_index, con
   return result.GetSuffix().empty() ? destination : StoreBytes(destination, result.GetSuffix());
 }
 
-char* BatchSession::BeginReply(FrameType type, uint32_t tag, size_t item_count, size_t body_size) {
-  const uint8_t flags = type == FrameType::kResults ? core_.GetNode().result_flags.load() : 0;
-  const FrameHeader header{.type = type,
-                           .flags = flags,
-                           .body_size = static_cast<uint32_t>(body_size),
-                           .tag = tag,
-                           .item_count = static_cast<uint32_t>(item_count)};
-  return StoreFixed(connection_.GetStream().ReserveOutput(sizeof(header) + body_size), header);
+char* BatchSession::StoreResultsPrefix(char* destination, uint32_t tag, size_t item_count,
+                                       size_t body_size) const {
+  const FrameHeader header{
+      .type = FrameType::kResults,
+      .flags = static_cast<uint8_t>(core_.GetNode().result_flags.load() |
+                                    (reports_time_ ? protocol::kClockFlag : 0)),
+      .body_size = static_cast<uint32_t>(GetResultsPrefixSize() - sizeof(FrameHeader) + body_size),
+      .tag = tag,
+      .item_count = static_cast<uint32_t>(item_count)};
+  destination = StoreFixed(destination, header);
+  const uint64_t time_ns = connection_.GetArrivalTime().time_since_epoch().count();
+  return reports_time_ ? StoreFixed(destination, time_ns) : destination;
 }
 
-void BatchSession::CommitReply(size_t body_size) {
-  connection_.GetStream().CommitOutput(sizeof(FrameHeader) + body_size);
+char* BatchSession::BeginResults(uint32_t tag, size_t item_count, size_t body_size) {
+  char* const frame = connection_.GetStream().ReserveOutput(GetResultsPrefixSize() + body_size);
+  return StoreResultsPrefix(frame, tag, item_count, body_size);
 }
 
-void BatchSession::WriteReply(FrameType type, std::string_view body) {
-  StoreBytes(BeginReply(type, header_.tag, 0, body.size()), body);
-  CommitReply(body.size());
+void BatchSession::CommitResults(size_t body_size) {
+  connection_.GetStream().CommitOutput(GetResultsPrefixSize() + body_size);
+}
+
+void BatchSession::WriteReply(FrameType type, uint32_t tag, std::string_view body) {
+  const FrameHeader header{
+      .type = type, .body_size = static_cast<uint32_t>(body.size()), .tag = tag};
+  const size_t size = sizeof(header) + body.size();
+  StoreBytes(StoreFixed(connection_.GetStream().ReserveOutput(size), header), body);
+  connection_.GetStream().CommitOutput(size);
 }
 
 void BatchSession::WriteError(const protocol::FrameError& error) {
   if (error.code != ErrorCode::kOverloaded) core_.GetStats().invalid_request_count.Add();
-  WriteReply(FrameType::kError, static_cast<char>(error.code) + error.message);
+  WriteReply(FrameType::kError, header_.tag, static_cast<char>(error.code) + error.message);
 }
 
 void BatchSession::FailFrame(const protocol::FrameError& error) {

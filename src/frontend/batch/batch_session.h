@@ -35,7 +35,8 @@ class BatchSession final : public Session {
   size_t RefuseReads(std::string_view items);
   bool HasFrameExpired() const;
 
-  replication::ReadTime ComputeReadTime(const protocol::RequestTiming& timing);
+  replication::ReadTime ComputeReadTime(const protocol::RequestTiming& timing,
+                                        const protocol::ClockClaim& claim);
   // Fails those of the first `count` keys of the stage whose tables this core does not serve. The
   // rows of a table are deleted only once every core refuses it, so a check that does not precede
   // the lookup's task never lets a deleted row pass as absent.
@@ -65,10 +66,16 @@ class BatchSession final : public Session {
   Result GetReadResult(ReadStatus status, const storage::Lookup& lookup, NodeId leader) const;
   Result GetMovedResult(SlotId slot, NodeId leader) const;
   char* StoreResult(char* destination, size_t item_index, const Result& result);
-  // Reserves a frame, and returns the address of its body.
-  char* BeginReply(protocol::FrameType type, uint32_t tag, size_t item_count, size_t body_size);
-  void CommitReply(size_t body_size);
-  void WriteReply(protocol::FrameType type, std::string_view body);
+  // The prefix of a frame of results is its header, and the node's time if the client needs that.
+  size_t GetResultsPrefixSize() const {
+    return sizeof(protocol::FrameHeader) + (reports_time_ ? sizeof(uint64_t) : 0);
+  }
+  char* StoreResultsPrefix(char* destination, uint32_t tag, size_t item_count,
+                           size_t body_size) const;
+  // Reserves a frame with `body_size` bytes of results, and returns their address.
+  char* BeginResults(uint32_t tag, size_t item_count, size_t body_size);
+  void CommitResults(size_t body_size);
+  void WriteReply(protocol::FrameType type, uint32_t tag, std::string_view body);
   void WriteError(const protocol::FrameError& error);
   // Answers the frame of `header_` with `error`, and discards it.
   void FailFrame(const protocol::FrameError& error);
@@ -81,6 +88,7 @@ class BatchSession final : public Session {
   replication::ReadTime read_time_;  // Of the current frame.
   Instant deadline_;                 // Of the current frame.
   bool is_discarding_ = false;
+  bool reports_time_ = false;                                 // See protocol::kClockFlag.
   absl::flat_hash_map<uint32_t, uint32_t> operation_counts_;  // Not done yet, by tag.
   ReplyQueue results_;                                        // Done, and waiting to share a frame.
 };

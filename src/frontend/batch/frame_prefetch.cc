@@ -28,7 +28,9 @@ size_t PrefetchSmallFrames(std::string_view input, ReadStage& stage, storage::Re
   size_t offset = 0;
   while (frame_size > 0 && stage.size < kMaxKeyCount) {
     ByteReader items(input.substr(offset, frame_size).substr(sizeof(FrameHeader)));
-    protocol::ReadRequestTiming(LoadFixed<FrameHeader>(input.data() + offset), items);
+    const auto header = LoadFixed<FrameHeader>(input.data() + offset);
+    protocol::ReadRequestTiming(header, items);
+    protocol::ReadClockClaim(header, items);
     for (size_t count = 0; count < kMaxFrameKeyCount && !items.IsAtEnd(); ++count) {
       stage.AddKey(protocol::ReadGetItem(items), 0);
     }

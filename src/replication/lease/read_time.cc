@@ -9,19 +9,21 @@ namespace {
 // answered heartbeat. The drift margin grows with its age, and must not consume a follower's lease.
 constexpr Duration kLeaseAnchorInterval = std::chrono::milliseconds(400);
 // The drift margin of an older anchor exceeds every lease.
-constexpr uint64_t kMaxAnchorAgeNs = Duration(std::chrono::seconds(10)).count();
+constexpr uint64_t kMaxAnchorAgeNs = protocol::kMaxAnchorAge.count();
 
 }  // namespace
 
-ReadTime ClientClock::ConvertSendTime(uint64_t send_time_ns, Instant arrival_time) {
+ReadTime ClientClock::ConvertSendTime(uint64_t send_time_ns, const protocol::ClockClaim& claim,
+                                      Instant arrival_time) {
   const ReadTime node_time = ReadTime::FromNodeClock(arrival_time);
   if (SLOTKV_PLANTED_BUG("ignore_client_clock")) return node_time;
   const Anchor request{send_time_ns, arrival_time};
-  ReadTime time = lease_anchors_.ConvertRequest(request, kLeaseAnchorInterval);
-  time.min_append_time = append_anchors_.ConvertRequest(request, kFollowerCommitDelay)
+  ReadTime time = lease_anchors_.ConvertRequest(request, claim, kLeaseAnchorInterval);
+  time.min_append_time = append_anchors_.ConvertRequest(request, claim, kFollowerCommitDelay)
                              .GetMinRequestTime(kUsableFollowerCommitDelay);
-  time.min_leader_support_time = window_anchors_.ConvertRequest(request, kUsableLeaderlessWindow)
-                                     .GetMinRequestTime(kUsableLeaderlessWindow);
+  time.min_leader_support_time =
+      window_anchors_.ConvertRequest(request, claim, kUsableLeaderlessWindow)
+          .GetMinRequestTime(kUsableLeaderlessWindow);
   if (SLOTKV_PLANTED_BUG("entry_age_by_node_clock")) {
     time.min_append_time = node_time.min_append_time;
   }
@@ -31,18 +33,27 @@ ReadTime ClientClock::ConvertSendTime(uint64_t send_time_ns, Instant arrival_tim
   return time;
 }
 
-ReadTime ClientClock::AnchorPair::ConvertRequest(Anchor request, Duration anchor_interval) {
+ReadTime ClientClock::AnchorPair::ConvertRequest(Anchor request, const protocol::ClockClaim& claim,
+                                                 Duration anchor_interval) {
   const Instant arrival_time = request.arrival_time;
   if (!next_anchor_ || arrival_time >= next_anchor_->arrival_time + anchor_interval) {
     anchor_ = next_anchor_.value_or(request);
     next_anchor_ = request;
   }
-  // A `send_time_ns` before the anchor's wraps around.
-  const uint64_t age_ns = request.send_time_ns - anchor_.send_time_ns;
-  if (age_ns > kMaxAnchorAgeNs) return ReadTime::WithoutClock(arrival_time);
-  // The rate of each clock may be off by 5%.
-  const Instant max_start_time = anchor_.arrival_time + Duration(age_ns) * 10 / 9;
-  return {arrival_time, anchor_.arrival_time, std::max(max_start_time, arrival_time)};
+  for (const Anchor& anchor : {anchor_, *next_anchor_}) {
+    // A `send_time_ns` before the anchor's wraps around.
+    const uint64_t age_ns = request.send_time_ns - anchor.send_time_ns;
+    if (age_ns >= std::min(claim.max_anchor_age_ns, kMaxAnchorAgeNs)) continue;
+    const uint64_t lost_time_ns =
+        SLOTKV_PLANTED_BUG("ignore_lost_time") ? 0 : claim.max_lost_time_ns;
+    if (lost_time_ns > kMaxAnchorAgeNs) return ReadTime::WithoutClock(arrival_time);
+    const Instant max_start_time =
+        anchor.arrival_time + AddDriftMargin(Duration(age_ns + lost_time_ns));
+    return {arrival_time, anchor.arrival_time, std::max(max_start_time, arrival_time)};
+  }
+  // The client's next claims will exclude both anchors too.
+  if (claim.max_anchor_age_ns > 0) next_anchor_ = request;
+  return ReadTime::WithoutClock(arrival_time);
 }
 
 }  // namespace slotkv::replication

@@ -3,8 +3,9 @@
 //
 // A lease covers a read if the read began before the lease ended in real time. A hypervisor can
 // stop a guest's clock, so the time that a node measures is only a lower bound on real time. An
-// upper bound has to come from the client's clock. Without one, a read needs a *confirmation*: the
-// reply to a message that was sent after the read arrived.
+// upper bound has to come from the client, which checks its clock against those of other nodes.
+// Without one, a read needs a *confirmation*: the reply to a message that was sent after the read
+// arrived.
 #pragma once
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include <optional>
 
 #include "base/types.h"
+#include "protocol/batch_format.h"
 #include "replication/lease/lease_table.h"
 
 namespace slotkv::replication {
@@ -51,10 +53,12 @@ struct ReadTime {
 //
 // An *anchor* is an earlier request. It was sent before it arrived, so a read that the client sent
 // a duration d later began at most d after that arrival, whatever the delays of the two were.
+// The client's clock can stop too, so its protocol::ClockClaim limits the anchors and extends d.
 class ClientClock {
  public:
   // Requires: `arrival_time` does not decrease between calls.
-  ReadTime ConvertSendTime(uint64_t send_time_ns, Instant arrival_time);
+  ReadTime ConvertSendTime(uint64_t send_time_ns, const protocol::ClockClaim& claim,
+                           Instant arrival_time);
 
  private:
   struct Anchor {
@@ -65,7 +69,8 @@ class ClientClock {
   // On a busy connection, the anchor in use is between one and two `anchor_interval` old.
   class AnchorPair {
    public:
-    ReadTime ConvertRequest(Anchor request, Duration anchor_interval);
+    ReadTime ConvertRequest(Anchor request, const protocol::ClockClaim& claim,
+                            Duration anchor_interval);
 
    private:
     Anchor anchor_;

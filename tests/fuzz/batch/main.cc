@@ -17,6 +17,8 @@ void CheckFrame(std::string_view input) {
   std::string encoded_body;
   const RequestTiming timing = ReadRequestTiming(header, reader);
   if ((header.flags & kTimingFlag) != 0) AppendFixed(encoded_body, timing);
+  const ClockClaim claim = ReadClockClaim(header, reader);
+  if ((header.flags & kClockFlag) != 0) AppendFixed(encoded_body, claim);
   for (size_t index = 0; index < header.item_count; ++index) {
     if (is_get) {
       const std::string_view key = ReadGetItem(reader);

@@ -86,6 +86,15 @@ foreach(bug commit_on_one_offer entry_age_by_node_clock grant_ignores_own_log
 endforeach()
 
 include(table_tests.cmake)
+add_test(NAME ClusterSimulation.PassesSeedsWithSharedHost
+         COMMAND slotkv-simulate --seed-count 10000 --scenario "leader outages, a shared host"
+                 --workers 1)
+foreach(bug answering_node_is_witness forget_lost_time ignore_lost_time ignore_witness_clock
+            weaken_claim_of_earlier_results witness_covers_earlier_anchors)
+  add_test(NAME ClusterSimulation.CatchesPlantedBug/${bug}
+           COMMAND slotkv-simulate --seed-count 100000 --scenario "leader outages, a shared host"
+                   --planted-bug ${bug})
+endforeach()
 
 get_directory_property(tests TESTS)
 set_tests_properties(${tests} PROPERTIES LABELS simulation)

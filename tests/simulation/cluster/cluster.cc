@@ -30,6 +30,22 @@ control::MapPointer Cluster::ReadMap() {
   return map;
 }
 
+void Cluster::FreezeHost(RunContext& context, NodeHost& host, Duration start, Duration end) {
+  const Scenario& scenario = context.scenario;
+  const bool includes_client = scenario.has_shared_host && &host == &hosts.front();
+  // That mode is the operator's assertion that clocks do not stop.
+  const bool stops_clocks = scenario.read_mode != replication::ReadMode::kLease &&
+                            (includes_client || !scenario.has_shared_host);
+  const auto schedule_call = [&](Duration delay, void (Process::*method)()) {
+    context.world.Schedule(delay, [this, &host, method, includes_client] {
+      if (Process* const process = host.FindProcess()) (process->*method)();
+      if (includes_client) (client_machines.front()->GetProcesses().front()->*method)();
+    });
+  };
+  schedule_call(start, stops_clocks ? &Process::Freeze : &Process::Pause);
+  schedule_call(end, &Process::Resume);
+}
+
 bool Cluster::IsReconfiguring() {
   const control::MapPointer map = ReadMap();
   return std::ranges::any_of(map->ranges, [](const protocol::SlotRange& range) {

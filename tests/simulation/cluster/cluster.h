@@ -17,6 +17,9 @@ struct Cluster {
   control::MapPointer ReadMap();  // From etcd.
   // Returns whether the map in etcd has a pending configuration now.
   bool IsReconfiguring();
+  // Stops `host` and its clocks from `start` to `end`, which count from now. With a shared host,
+  // the first client stops with the first node, and the clocks of the other nodes keep running.
+  void FreezeHost(RunContext& context, NodeHost& host, Duration start, Duration end);
 
   SimulatedEtcd etcd;
   std::deque<NodeHost> hosts;  // By node.

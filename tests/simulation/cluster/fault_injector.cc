@@ -382,6 +382,7 @@ void FaultInjector::JumpAllWallClocks(const Fault& fault) {
 // The crash moves the keys that were written just after the pause to another clock.
 void FaultInjector::FreezeMachinesAndCrash(const Fault& fault) {
   if (context_.scenario.read_mode == replication::ReadMode::kLease) return;
+  if (context_.scenario.has_shared_host) return;  // Only one node may stop with a client.
   for (NodeHost& host : cluster_.hosts) {
     if (host.FindProcess() == nullptr || random_.DrawBool(0.4)) continue;
     host.FindProcess()->Freeze();
@@ -421,20 +422,15 @@ void FaultInjector::RebootAllNodes(const Fault& /*fault*/) {
 
 // One long pause, or many that are each shorter than a lease.
 void FaultInjector::FreezeMachine(const Fault& fault) {
-  // That mode is the operator's assertion that clocks do not stop.
   if (context_.scenario.read_mode == replication::ReadMode::kLease) return PauseProcess(fault);
+  const NodeId node = context_.scenario.has_shared_host ? 0 : fault.node;
+  NodeHost& host = cluster_.hosts[node];
   // An isolated node goes on serving its clients, since it does not learn of its successor.
-  if (random_.DrawBool(0.5)) IsolateNode(fault);
+  if (random_.DrawBool(0.5)) IsolateNode({node, host, host.GetMachine(), fault.duration});
   const auto pause_count = DrawOneOf<int64_t>(random_, {1, 1, 20});
   const Duration period = fault.duration / pause_count;
-  const auto schedule_call = [this, &host = fault.host](Duration delay, void (Process::*method)()) {
-    context_.world.Schedule(delay, [&host, method] {
-      if (Process* const process = host.FindProcess()) (process->*method)();
-    });
-  };
   for (int64_t index = 0; index < pause_count; ++index) {
-    schedule_call(period * index, &Process::Freeze);
-    schedule_call(period * index + period * 9 / 10, &Process::Resume);
+    cluster_.FreezeHost(context_, host, period * index, period * index + period * 9 / 10);
   }
 }
 

@@ -48,6 +48,8 @@ void LeaderOutages::StartOutage() {
       duration = FailLeader();
     } else if (has_spare_nodes && random_.DrawBool(0.15)) {
       duration = DisconnectFollowers();
+    } else if (context_.scenario.has_shared_host) {
+      duration = PauseSharedHost();
     } else {
       duration = DisconnectLeader();
     }
@@ -63,7 +65,7 @@ Duration LeaderOutages::FailLeader() {
     leader.Crash(DrawOneOf(random_, {CrashKind::kProcess, CrashKind::kPowerLoss}),
                  kFailoverDuration);
   } else {
-    FreezeHost(leader, {}, kFailoverDuration);
+    cluster_.FreezeHost(context_, leader, {}, kFailoverDuration);
   }
   latency_check_end_time_ = context_.world.GetTime() + kFailoverDuration;
   return kFailoverDuration;
@@ -87,7 +89,8 @@ Duration LeaderOutages::DisconnectLeader() {
   }
   // The other clients go on reading from the leader.
   disconnect_machine(*cluster_.client_machines.front());
-  if (random_.DrawBool(0.3)) FreezeHost(leader, start.maximum, random_.DrawDuration(end));
+  if (random_.DrawBool(0.3))
+    cluster_.FreezeHost(context_, leader, start.maximum, random_.DrawDuration(end));
   if (random_.DrawBool(0.2)) GetVoter(random_.DrawBelow(3)).GetMachine().GetDisk().Stall(duration);
   if (random_.DrawBool(0.2)) {
     cluster_.admin.SendRequest(
@@ -113,9 +116,32 @@ Duration LeaderOutages::DisconnectFollowers() {
     }
   }
   if (random_.DrawBool(0.5)) {
-    for (const size_t index : {1, 2}) FreezeHost(GetVoter(index), 100ms, kMaxOutageDuration - 1s);
+    for (const size_t index : {1, 2})
+      cluster_.FreezeHost(context_, GetVoter(index), 100ms, kMaxOutageDuration - 1s);
   }
   return kMaxOutageDuration;
+}
+
+// The node is the leader or a follower. Only its clients reach it until shortly after the pause,
+// which outlasts the age limit of an entry, a read lease or a leader's lease.
+Duration LeaderOutages::PauseSharedHost() {
+  NodeHost& host = cluster_.hosts.front();
+  Machine& machine = host.GetMachine();
+  const Duration pause = DrawOneOf<Duration>(random_, {60ms, 400ms, kFailoverDuration});
+  const Duration duration = pause + 100ms;
+  spdlog::warn("FAULT pause of the shared host for {} ms", pause / 1ms);
+  SLOTKV_PROBE("fault.paused_shared_host");
+  cluster_.FreezeHost(context_, host, {}, pause);
+  cluster_.etcd.Partition(machine);
+  context_.world.Schedule(duration, [this, &machine] { cluster_.etcd.Heal(machine); });
+  const bool resets_connections = random_.DrawBool(0.3);
+  for (NodeHost& other : cluster_.hosts) {
+    if (&other == &host) continue;
+    PartitionOneWay(machine, other.GetMachine(), {}, duration);
+    PartitionOneWay(other.GetMachine(), machine, {}, duration);
+    if (resets_connections) context_.world.GetNetwork().ResetConnections(other.GetMachine());
+  }
+  return duration + context_.scenario.network.retransmission_delay.maximum;
 }
 
 void LeaderOutages::ReadRepeatedly(NativeClient& client) {
@@ -145,17 +171,6 @@ void LeaderOutages::PartitionOneWay(Machine& source, Machine& destination, Durat
   Network& network = context_.world.GetNetwork();
   context_.world.Schedule(start, [&] { network.PartitionOneWay(source, destination); });
   context_.world.Schedule(end, [&] { network.Heal(source, destination); });
-}
-
-void LeaderOutages::FreezeHost(NodeHost& host, Duration start, Duration end) {
-  const bool stops_clocks = context_.scenario.read_mode != replication::ReadMode::kLease;
-  context_.world.Schedule(start, [&host, stops_clocks] {
-    if (Process* const process = host.FindProcess())
-      stops_clocks ? process->Freeze() : process->Pause();
-  });
-  context_.world.Schedule(end, [&host] {
-    if (Process* const process = host.FindProcess()) process->Resume();
-  });
 }
 
 }  // namespace slotkv::simulation

@@ -26,12 +26,11 @@ class LeaderOutages {
   Duration FailLeader();
   Duration DisconnectLeader();
   Duration DisconnectFollowers();
+  Duration PauseSharedHost();
 
   void ReadRepeatedly(NativeClient& client);
   void WriteRepeatedly(NativeClient& client);
   void PartitionOneWay(Machine& source, Machine& destination, Duration start, Duration end);
-  // Stops the clocks of `host` as well, unless the read mode excludes that.
-  void FreezeHost(NodeHost& host, Duration start, Duration end);
   NodeHost& GetVoter(size_t index) { return cluster_.hosts[configuration_.voters[index].node]; }
 
   RunContext& context_;

@@ -10,7 +10,7 @@ using std::chrono::microseconds;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-Scenario DrawScenario(Random& random) {
+static Scenario DrawIndependentMachineScenario(Random& random) {
   Scenario scenario;
   scenario.must_stay_available = random.DrawBool(0.15);
   scenario.node_count = DrawOneOf<size_t>(random, {3, 3, 4, 4, 5, 6});
@@ -145,6 +145,13 @@ Scenario DrawScenario(Random& random) {
   return scenario;
 }
 
+Scenario DrawScenario(Random& random) {
+  Scenario scenario = DrawIndependentMachineScenario(random);
+  scenario.has_shared_host =
+      scenario.read_mode == replication::ReadMode::kClientClock && random.DrawBool(0.4);
+  return scenario;
+}
+
 std::string DescribeScenario(const Scenario& scenario) {
   constexpr std::array kReadModeNames = {"lease", "client-clock", "confirmed"};
   std::string description = fmt::format(
@@ -169,6 +176,7 @@ std::string DescribeScenario(const Scenario& scenario) {
       {scenario.has_cold_data, "cold data"},
       {scenario.has_large_entries, "large entries"},
       {scenario.has_leader_outages, "leader outages"},
+      {scenario.has_shared_host, "a shared host"},
       {scenario.has_hot_slot, "a hot slot"},
       {scenario.has_unequal_nodes, "unequal nodes"},
       {scenario.may_fill_disks, "may fill disks"},

@@ -35,6 +35,8 @@ class Machine {
   // machine on if necessary. The process must be destroyed before the world.
   std::unique_ptr<Process> StartProcess(size_t serving_loop_count = 1);
 
+  const std::vector<Process*>& GetProcesses() const { return processes_; }
+
   // Crashes every process and loses unsynced writes. The machine answers no packet, so that peers
   // are not notified, until the next StartProcess().
   void LosePower();

@@ -162,17 +162,16 @@ TEST_F(CoreTest, SendsOneFramePerNodeAndDuplicateKeysOnce) {
   EXPECT_EQ(items[3].GetValue(), "value");
 }
 
-TEST_F(CoreTest, SendsItsTimeOnlyToANodeWithAnotherClock) {
+TEST_F(CoreTest, EachAttemptHasItsSendTimeAndRemainingTimeout) {
   std::array items = {MakeGet("a")};
   const Instant deadline = environment_.GetTime() + seconds(10);
   SubmitGets(items, seconds(10));
-  for (const uint64_t clock_id : {GetClockId(), kUnknownClockId, GetClockId() - 1, uint64_t{0}}) {
+  for (int count = 0; count < 4; ++count) {
     EXPECT_EQ(environment_.TakeFrame("n1").value().header.type, FrameType::kHello);
-    Deliver("n1", EncodeHelloReply(kServerTimeMs, "own", 1, {clock_id}));
+    Deliver("n1", EncodeHelloReply(kServerTimeMs));
     const protocol::RequestTiming timing = FindRequest("n1").value().timing;
     const Instant now = environment_.GetTime();
-    const bool may_share_clock = clock_id == GetClockId() || clock_id == kUnknownClockId;
-    EXPECT_EQ(Instant(Duration(timing.send_time_ns)), may_share_clock ? Instant() : now);
+    EXPECT_EQ(Instant(Duration(timing.send_time_ns)), now);
     EXPECT_EQ(Duration(timing.timeout_ns), deadline - now);
     environment_.Close("n1");
     AdvanceTime(NodeLink::kMaxReconnectDelay);

@@ -66,7 +66,7 @@ class FollowerReadClientTest : public testing::Test {
           if (node != leader_only_node_) reply[offsetof(protocol::FrameHeader, flags)] = 1;
           environment_.Deliver(GetAddress(node), reply);
         } else if (frame->header.type == FrameType::kGetRoutes) {
-          EXPECT_EQ(frame->header.flags, node != leader_only_node_ ? kFollowerReadsFlag : 0);
+          EXPECT_EQ(frame->header.flags, kFollowerReadsFlag);
           ++routes_request_count_;
           if (node == silent_node_) continue;
           environment_.Deliver(GetAddress(node), EncodeRoutesWithFollowers(map_version_));

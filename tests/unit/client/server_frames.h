@@ -24,6 +24,7 @@ struct RequestFrame {
   std::string body;
   std::vector<RequestItem> items;
   protocol::RequestTiming timing;
+  protocol::ClockClaim clock_claim;
 };
 
 // Removes the first frame from `input`, if it is complete.
@@ -36,6 +37,7 @@ inline std::optional<RequestFrame> TakeRequestFrame(std::string& input) {
   if (frame.header.type == protocol::FrameType::kHello) return frame;
   ByteReader reader(frame.body);
   frame.timing = protocol::ReadRequestTiming(frame.header, reader);
+  frame.clock_claim = protocol::ReadClockClaim(frame.header, reader);
   for (uint32_t index = 0; index < frame.header.item_count; ++index) {
     RequestItem& item = frame.items.emplace_back();
     if (frame.header.type == protocol::FrameType::kGet) {
@@ -70,10 +72,8 @@ inline std::string EncodeFrame(protocol::FrameType type, std::string_view body, 
 }
 
 inline std::string EncodeHelloReply(uint64_t unix_time_ms, std::string_view cluster_id = "own",
-                                    MapVersion map_version = 1,
-                                    protocol::HelloExtension extension = {}) {
+                                    MapVersion map_version = 1) {
   std::string body(AsBytes(protocol::HelloReply{unix_time_ms, map_version}));
-  AppendFixed(body, extension);
   return EncodeFrame(protocol::FrameType::kHelloReply, body.append(cluster_id));
 }
 

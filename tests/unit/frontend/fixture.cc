@@ -53,12 +53,20 @@ std::string EncodeWrites(uint32_t tag, const std::vector<protocol::Mutation>& mu
   return EncodeFrame(FrameType::kWrite, tag, mutations.size(), body);
 }
 
-std::string AddTiming(std::string frame, const protocol::RequestTiming& timing) {
+static std::string PrependToBody(std::string frame, uint8_t flag, std::string_view bytes) {
   auto header = LoadFixed<protocol::FrameHeader>(frame.data());
-  header.flags |= protocol::kTimingFlag;
-  header.body_size += sizeof(timing);
+  header.flags |= flag;
+  header.body_size += bytes.size();
   StoreFixed(frame.data(), header);
-  return frame.insert(sizeof(header), AsBytes(timing));
+  return frame.insert(sizeof(header), bytes);
+}
+
+std::string AddTiming(std::string frame, const protocol::RequestTiming& timing) {
+  return PrependToBody(std::move(frame), protocol::kTimingFlag, AsBytes(timing));
+}
+
+std::string AddClockClaim(std::string frame, const protocol::ClockClaim& claim) {
+  return PrependToBody(std::move(frame), protocol::kClockFlag, AsBytes(claim));
 }
 
 std::string RepeatString(std::string_view text, size_t count) {
@@ -103,6 +111,7 @@ KeyResults TestClient::ReadResults(uint32_t tag, size_t count) {
     const Frame frame = ReadFrame();
     if (frame.header.type != FrameType::kResults) throw std::runtime_error(frame.body);
     ByteReader reader(frame.body);
+    if ((frame.header.flags & protocol::kClockFlag) != 0) reader.ReadFixed<uint64_t>();
     for (size_t index = 0; index < frame.header.item_count; ++index) {
       const auto header = reader.ReadFixed<protocol::ResultHeader>();
       KeyResult result{header.status, std::string(reader.ReadBytes(header.payload_size))};

@@ -37,6 +37,8 @@ std::string EncodeGets(uint32_t tag, const std::vector<std::string>& keys);
 std::string EncodeWrites(uint32_t tag, const std::vector<protocol::Mutation>& mutations,
                          uint64_t flags = 0);
 std::string AddTiming(std::string frame, const protocol::RequestTiming& timing);
+// Call it before AddTiming().
+std::string AddClockClaim(std::string frame, const protocol::ClockClaim& claim);
 std::string RepeatString(std::string_view text, size_t count);
 
 // The Read...() methods run the world until enough has arrived, and fail the test on a timeout.

@@ -15,10 +15,11 @@ class FrozenClockTest : public FrontendTest {
   FrozenClockTest() { read_mode_ = replication::ReadMode::kClientClock; }
 
   // Reads an absent key through a frame that carries the client's time.
-  KeyStatus GetWithSendTime(TestClient& client) {
+  KeyStatus GetWithSendTime(TestClient& client,
+                            const protocol::ClockClaim& claim = {.max_anchor_age_ns = UINT64_MAX}) {
     const protocol::RequestTiming timing{
         static_cast<uint64_t>(client_process_->GetLoop(0).GetTime().time_since_epoch().count())};
-    client.Send(AddTiming(EncodeGets(1, {"k"}), timing));
+    client.Send(AddTiming(AddClockClaim(EncodeGets(1, {"k"}), claim), timing));
     return client.ReadResults(1, 1).at(0).status;
   }
 
@@ -78,6 +79,39 @@ TEST_F(FrozenClockTest, NoProtocolReadsUnderALeaseThatEndedDuringAPause) {
   EXPECT_EQ(released_client.ReadResults(1, 1).at(0).status, KeyStatus::kUnavailable);
   for (TestClient* const other : resp_clients)
     EXPECT_THAT(other->ReadReply(), StartsWith("-CLUSTERDOWN this node has lost contact"));
+}
+
+TEST_F(FrozenClockTest, LeaseCoversOnlyWhatTheClientClaims) {
+  constexpr uint64_t kHeartbeatIntervalNs = replication::kHeartbeatInterval.count();
+  const std::pair<protocol::ClockClaim, int> claims_and_confirmation_counts[] = {
+      {{UINT64_MAX, kHeartbeatIntervalNs}, 0},
+      {{UINT64_MAX, 5 * kHeartbeatIntervalNs}, 1},
+      {{UINT64_MAX, UINT64_MAX}, 1},
+      {{kHeartbeatIntervalNs, 0}, 1},
+      {{}, 1}};
+  for (const auto& [claim, expected_count] : claims_and_confirmation_counts) {
+    TestClient& client = Connect();
+    ReadWithHeartbeats(client, 10, 100ms);
+    const auto initial_count = GetNode().confirmation_count;
+    EXPECT_EQ(GetWithSendTime(client, claim), KeyStatus::kNotFound);
+    EXPECT_EQ(GetNode().confirmation_count - initial_count, expected_count)
+        << claim.max_anchor_age_ns << ", " << claim.max_lost_time_ns;
+  }
+}
+
+TEST_F(FrozenClockTest, ReplyToAClaimHasATimeAfterItsArrival) {
+  TestClient& client = Connect();
+  for (const size_t key_count : {0, 1, 0}) {
+    const Instant send_time = server_process_->GetLoop(0).GetTime();
+    client.Send(AddClockClaim(EncodeGets(1, {key_count, "k"}), {}));
+    const auto frame = client.ReadFrame();
+    ASSERT_NE(frame.header.flags & protocol::kClockFlag, 0);
+    ASSERT_EQ(frame.body.size(), sizeof(uint64_t) + key_count * sizeof(protocol::ResultHeader));
+    const Instant time(Duration(LoadFixed<uint64_t>(frame.body.data())));
+    EXPECT_GT(time, send_time);
+    EXPECT_LT(time, server_process_->GetLoop(0).GetTime());
+  }
+  EXPECT_EQ(GetStatistic("clock_probes"), 2);
 }
 
 TEST_F(FrozenClockTest, ConnectionThatBeginsAfterAPauseDoesNotUseAnEarlierLease) {

@@ -1,0 +1,257 @@
+#include "client/core/clock_verifier.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/instrumentation.h"
+
+namespace slotkv::client {
+namespace {
+
+// Each call lowers the delay allowance by this fraction, and a late witness doubles it. So about
+// 0.3% of the calls are repeated, unless the allowance is at its minimum.
+constexpr int kAllowanceDecayDivisor = 512;
+
+auto ListItemIndexes(const Call& call) {
+  return std::views::iota(ItemIndex{0}, static_cast<ItemIndex>(call.GetItemCount()));
+}
+
+bool HasClockSample(const NodeLink* link) {
+  return link != nullptr && link->GetClock().HasSample();
+}
+
+}  // namespace
+
+void ClockVerifier::SetReplicas(const protocol::RoutingTable& table) {
+  replicas_.assign(kSlotCount, {kNoNode, kNoNode, kNoNode});
+  replica_nodes_.reset();
+  bool has_single_replica = false;
+  for (SlotId slot = 0; slot < kSlotCount; ++slot) {
+    Replicas& replicas = replicas_[slot];
+    replicas.front() = table.leaders[slot];
+    if (!table.followers.empty()) {
+      std::ranges::replace_copy(table.followers[slot], &replicas[1], table.leaders[slot], kNoNode);
+    }
+    has_single_replica |= std::ranges::count(replicas, kNoNode) > 1;
+    for (const NodeId node : replicas) {
+      if (node != kNoNode) replica_nodes_.set(node);
+    }
+  }
+  // A node without replicas can have the address of the node that has replaced it.
+  for (const bool has_replicas : {false, true}) {
+    for (const auto& [node, address] : table.addresses) {
+      if (replica_nodes_[node] == has_replicas) context_.links[node]->SetNode(node);
+    }
+  }
+  if (has_single_replica) replica_nodes_.set();
+}
+
+void ClockVerifier::BeginCheck(Call& call, Instant now) {
+  if (std::ranges::none_of(context_.links_to_send, &NodeLink::UsesClockClaims)) return;
+  predictions_.clear();
+  NodeSet nodes;
+  for (const NodeLink* const link : context_.links_to_send) {
+    if (!HasClockSample(link) || !link->IsResponsive()) continue;
+    nodes.set(link->GetNode());
+    AddPrediction(*link, now);
+  }
+  if (!IsQuorum(call, nodes) && !AddWitnesses(call, nodes, now)) return;
+  ClockCheck& check = call.clock_check;
+  check.offset = offset_;
+  check.delay_allowance = delay_allowance_;
+  check.answering_nodes.assign(call.GetItemCount(), kNoNode);
+  StartBound& claim = check.claim.emplace(ChooseClaim(call, now));
+  AdvanceSendClock(claim, now);
+  claim.max_start_time += delay_allowance_;
+  delay_allowance_ =
+      std::max(delay_allowance_ - delay_allowance_ / kAllowanceDecayDivisor, kMinDelayAllowance);
+}
+
+bool ClockVerifier::VerifyResults(Call& call) {
+  ClockCheck& check = call.clock_check;
+  if (!check.claim || ProvesClaim(call, *check.claim)) return true;
+  if (check.time == Instant::max()) {
+    check.probe_delay = probe_policy_.RecordBatch(call.GetItemCount());
+    check.time = call.start_time + check.probe_delay;
+  } else if (check.timeout_time) {
+    check.time = call.start_time;  // The new evidence may prove a weaker claim.
+  }
+  return false;
+}
+
+bool ClockVerifier::ContinueCheck(Call& call, Instant now) {
+  ClockCheck& check = call.clock_check;
+  // The evidence stays valid, so a second attempt under a claim that it proves needs no more.
+  std::ranges::sort(check.evidence, {},
+                    [](const Evidence& evidence) { return evidence.bound.max_start_time; });
+  StartBound claim = check.claim.value();
+  const NodeSet witnesses = SelectWitnesses(check.evidence, claim);
+  for (const Evidence& evidence : check.evidence) {
+    if (evidence.bound.Implies(claim)) continue;
+    claim.WeakenTo(evidence.bound);
+    if (!ProvesClaim(call, claim)) continue;
+    SLOTKV_PROBE("client.clock_claim_weakened");
+    if (!SLOTKV_PLANTED_BUG("weaken_claim_of_earlier_results")) RevokeUnverifiedResults(call);
+    claim.max_start_time += check.delay_allowance;
+    check.claim = claim;
+    delay_allowance_ = std::clamp(2 * check.delay_allowance, delay_allowance_, kMaxDelayAllowance);
+    return true;
+  }
+
+  bool expects_reply = false;
+  NodeSet probed_nodes;
+  for (const ItemIndex index : ListItemIndexes(call)) {
+    if (!LacksWitness(call, index, witnesses)) continue;
+    for (const NodeId node : replicas_[call.GetSlot(index)]) {
+      NodeLink* const link = context_.FindLink(node);
+      if (!HasClockSample(link) || node == check.answering_nodes[index]) continue;
+      expects_reply = true;
+      if (check.timeout_time || probed_nodes[node]) continue;
+      probed_nodes.set(node);
+      link->MarkSlow();
+      QueueProbe(call, *link);
+    }
+  }
+  if (!check.timeout_time) {
+    probe_policy_.RecordLateBatch(call.GetItemCount(), check.probe_delay);
+    check.timeout_time = now + kWitnessTimeout;
+  }
+  check.time = *check.timeout_time;
+  if (expects_reply && now < check.time) return false;
+  SLOTKV_PROBE("client.clock_claim_withdrawn");
+  RevokeUnverifiedResults(call);
+  check.claim.reset();
+  return true;
+}
+
+void ClockVerifier::RevokeUnverifiedResults(Call& call) const {
+  ClockCheck& check = call.clock_check;
+  if (!check.claim) return;
+  const NodeSet witnesses = SelectWitnesses(check.evidence, *check.claim);
+  if (IsQuorum(call, witnesses)) return;
+  // An outstanding request has the present claim, which the caller is about to change.
+  call.AbandonAttempts();
+  for (const ItemIndex index : ListItemIndexes(call)) {
+    if (LacksWitness(call, index, witnesses)) call.RevokeResult(index);
+    check.answering_nodes[index] = kNoNode;
+  }
+  check.time = Instant::max();
+  check.timeout_time.reset();
+  check.has_revoked_results = true;
+}
+
+ClockVerifier::NodeSet ClockVerifier::SelectWitnesses(std::span<const Evidence> evidence,
+                                                      const StartBound& claim) {
+  NodeSet witnesses;
+  for (const auto& [node, bound] : evidence) {
+    if (bound.Implies(claim) || SLOTKV_PLANTED_BUG("ignore_witness_clock")) witnesses.set(node);
+  }
+  return witnesses;
+}
+
+bool ClockVerifier::HasReplicaPair(SlotId slot, const NodeSet& nodes, NodeId answering_node) const {
+  const auto count = std::ranges::count_if(replicas_[slot], [&](NodeId node) {
+    return node != kNoNode && (nodes[node] || node == answering_node);
+  });
+  return count >= (SLOTKV_PLANTED_BUG("answering_node_is_witness") ? 1 : 2);
+}
+
+bool ClockVerifier::IsQuorum(const Call& call, const NodeSet& nodes) const {
+  if ((replica_nodes_ & ~nodes).none()) return true;
+  return nodes.count() >= kQuorumSize &&
+         std::ranges::any_of(ListItemIndexes(call), [&](ItemIndex index) {
+           return HasReplicaPair(call.GetSlot(index), nodes);
+         });
+}
+
+bool ClockVerifier::LacksWitness(const Call& call, ItemIndex index, const NodeSet& nodes) const {
+  const NodeId answering_node = call.clock_check.answering_nodes[index];
+  return answering_node != kNoNode && !HasReplicaPair(call.GetSlot(index), nodes, answering_node);
+}
+
+bool ClockVerifier::ProvesClaim(const Call& call, const StartBound& claim) const {
+  const NodeSet witnesses = SelectWitnesses(call.clock_check.evidence, claim);
+  return IsQuorum(call, witnesses) ||
+         std::ranges::none_of(ListItemIndexes(call), [&](ItemIndex index) {
+           return LacksWitness(call, index, witnesses);
+         });
+}
+
+bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
+  // Probes alternate between the followers, so that each has the anchors for leaderless reads.
+  const bool is_reversed = (context_.random.DrawNonZero() & 2) != 0;
+  const auto get_rank = [&](NodeId node) {
+    const NodeLink* const link = context_.FindLink(node);
+    const int cost = !HasClockSample(link) ? 3 : !link->IsResponsive() ? 2 : nodes[node] ? 0 : 1;
+    return std::pair<int, int>(cost, is_reversed ? -node : node);
+  };
+  bool has_pair = false;
+  for (const ItemIndex index : ListItemIndexes(call)) {
+    if (!call.IsUnfinished(index)) continue;
+    if (HasReplicaPair(call.GetSlot(index), nodes)) {
+      has_pair = true;
+      continue;
+    }
+    if (has_pair && nodes.count() >= kQuorumSize) break;
+    Replicas replicas = replicas_[call.GetSlot(index)];
+    std::ranges::sort(replicas, {}, get_rank);
+    const bool can_have_pair = HasClockSample(context_.FindLink(replicas[1]));
+    has_pair |= can_have_pair;
+    for (const NodeId node : std::span(replicas).first(can_have_pair ? 2 : replicas.size())) {
+      NodeLink* const link = context_.FindLink(node);
+      if (link == nullptr || nodes[node]) continue;
+      if (can_have_pair) {
+        nodes.set(node);
+        AddPrediction(*link, now);
+        QueueProbe(call, *link);
+      } else if (!HasClockSample(link)) {
+        link->RequestProbe();  // The handshake provides a sample for later calls.
+        context_.links_to_send.push_back(link);
+      }
+    }
+  }
+  return has_pair;
+}
+
+void ClockVerifier::AddPrediction(const NodeLink& link, Instant now) {
+  predictions_.push_back({link.GetNode(), link.GetClock().PredictBound(now, offset_)});
+}
+
+void ClockVerifier::QueueProbe(Call& call, NodeLink& link) const {
+  SLOTKV_PROBE("client.clock_probe");
+  link.GetRequests().AddClockProbe(call);
+  context_.links_to_send.push_back(&link);
+}
+
+StartBound ClockVerifier::ChooseClaim(const Call& call, Instant now) {
+  StartBound claim{.min_anchor_time = now + offset_ - protocol::kMaxAnchorAge};
+  // Some nodes of a large cluster have always been unused for long, so the better half decides.
+  auto middle = predictions_.begin();
+  if (predictions_.size() >= 3 * kQuorumSize) {
+    middle += std::min<ptrdiff_t>(std::ssize(predictions_) / 2, 3 * kQuorumSize);
+    std::ranges::nth_element(predictions_, middle, {}, [](const Evidence& prediction) {
+      return prediction.bound.max_start_time;
+    });
+    for (const Evidence& prediction : std::span(predictions_.begin(), middle)) {
+      claim.WeakenTo(prediction.bound);
+    }
+    if (IsQuorum(call, SelectWitnesses(predictions_, claim))) return claim;
+  }
+  for (const Evidence& prediction : std::span(middle, predictions_.end())) {
+    claim.WeakenTo(prediction.bound);
+  }
+  return claim;
+}
+
+void ClockVerifier::AdvanceSendClock(const StartBound& claim, Instant now) {
+  const Duration lost_time = claim.max_start_time - (now + offset_);
+  if (lost_time <= kMinDelayAllowance) return;
+  Duration drift_margin{};
+  for (const auto& [node, bound] : predictions_) {
+    if (!bound.Implies(claim)) continue;
+    drift_margin = std::max(drift_margin, context_.links[node]->GetClock().PredictDriftMargin(now));
+  }
+  if (lost_time > drift_margin + kMinDelayAllowance) offset_ += lost_time - drift_margin;
+}
+
+}  // namespace slotkv::client

@@ -1,0 +1,86 @@
+// Keeps gets linearizable if the client's clock stops together with that of the answering node.
+//
+// A get carries a *claim*, a StartBound on which the node bases its leases. Each reply has its
+// node's clock, and the node is a *witness* of the call if that clock proves the claim. The client
+// returns a result that rests on the claim only if one of these holds:
+// - Two replicas of its slot are each a witness or the answering node.
+// - The witnesses are a *quorum*: kQuorumSize nodes, among them two replicas of any one slot.
+// Either way, a stale result needs the clocks of two replicas of one slot to stop with the
+// client's.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <vector>
+
+#include "client/core/hedge_policy.h"
+#include "client/core/read_router.h"
+
+namespace slotkv::client {
+
+class ClockVerifier {
+ public:
+  // The fewest nodes to which ReadRouter sends a large batch by default.
+  static constexpr size_t kQuorumSize = ReadRouter::kMinAutoFanout / protocol::kReplicaCount;
+  // The limits of the time that a claim allows for its requests to reach the witnesses.
+  static constexpr Duration kMinDelayAllowance = std::chrono::milliseconds(2);
+  static constexpr Duration kMaxDelayAllowance = std::chrono::milliseconds(256);
+  // If no other replica replies for this long, the get is repeated without a claim.
+  static constexpr Duration kWitnessTimeout = std::chrono::milliseconds(50);
+
+  // `send_clock_offset` is that of node_clock.h. Only this object changes it.
+  ClockVerifier(const RouterContext& context, Duration& send_clock_offset)
+      : context_(context), offset_(send_clock_offset) {}
+
+  // Requires: each node of `table` has a link.
+  void SetReplicas(const protocol::RoutingTable& table);
+
+  // Sets the claim of a new get call, whose requests are queued at `links_to_send`. If those nodes
+  // are too few, it queues *clock probes*, gets without a key, at further replicas.
+  void BeginCheck(Call& call, Instant now);
+  // Returns whether the results of `call` may be returned. Otherwise sets the time of its next
+  // ContinueCheck(). Requires: every item has a result.
+  bool VerifyResults(Call& call);
+  // Queues more probes, or else revokes the unverified results and returns true. The caller then
+  // routes those items again.
+  bool ContinueCheck(Call& call, Instant now);
+  // Makes each item with an unverified result unfinished.
+  void RevokeUnverifiedResults(Call& call) const;
+
+ private:
+  using NodeSet = std::bitset<kMaxNodeCount>;
+  using Replicas = std::array<NodeId, protocol::kReplicaCount>;
+  using Evidence = ClockCheck::Evidence;
+
+  static NodeSet SelectWitnesses(std::span<const Evidence> evidence, const StartBound& claim);
+  // Returns whether two replicas of `slot` are each in `nodes` or equal to `answering_node`.
+  bool HasReplicaPair(SlotId slot, const NodeSet& nodes, NodeId answering_node = kNoNode) const;
+  // Also true for all nodes of a smaller cluster, which saves examining each item.
+  bool IsQuorum(const Call& call, const NodeSet& nodes) const;
+  // Returns whether the result of item `index` needs witnesses besides `nodes`, if those are no
+  // quorum.
+  bool LacksWitness(const Call& call, ItemIndex index, const NodeSet& nodes) const;
+  // Returns whether the evidence of `call` would verify all of its results under `claim`.
+  bool ProvesClaim(const Call& call, const StartBound& claim) const;
+
+  // Adds probed nodes to `nodes`. Returns false if no item can get a witness.
+  bool AddWitnesses(Call& call, NodeSet& nodes, Instant now);
+  void AddPrediction(const NodeLink& link, Instant now);
+  void QueueProbe(Call& call, NodeLink& link) const;
+  // Returns a claim that enough of `predictions_` imply.
+  StartBound ChooseClaim(const Call& call, Instant now);
+  // Moves time that may have been lost earlier from the claims into the send clock, where it
+  // affects only the anchors before `now`.
+  void AdvanceSendClock(const StartBound& claim, Instant now);
+
+  const RouterContext context_;
+  Duration& offset_;
+  // By slot, without redirects: a later leader may share a host with the replica that it replaces.
+  std::vector<Replicas> replicas_;
+  NodeSet replica_nodes_;  // All bits are set if a slot has fewer than two replicas.
+  Duration delay_allowance_ = kMinDelayAllowance;
+  HedgePolicy probe_policy_;
+  std::vector<Evidence> predictions_;  // Scratch space.
+};
+
+}  // namespace slotkv::client
