@@ -27,8 +27,7 @@ class AgentHost {
   virtual ~AgentHost() = default;
 
   // Fails if the node's data may come from another cluster than `cluster_id`, which etcd has.
-  virtual absl::Status CheckCluster(const std::string& /*cluster_id*/,
-                                    bool /*has_stored_map*/) const {
+  virtual absl::Status CheckCluster(const std::string& /*cluster_id*/) const {
     return absl::OkStatus();
   }
   // This process is registered as `incarnation`. Precedes the first PublishMap().

@@ -23,6 +23,7 @@ struct Adoption {
     LogPosition committed;
     SlotTimeStamp stamp;  // Dated at its arrival, on this node's clock.
     uint64_t unix_time_ms = 0;
+    bool is_verified = true;
   };
 
   protocol::Configuration active;

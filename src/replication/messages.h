@@ -59,6 +59,8 @@ enum class MessageType : uint8_t {
   kConfirmationReply = 61,
   kDeliveryQuery = 70,  // DeliveryMessage, between any two cores.
   kDeliveryReport = 71,
+  kDigestRequest = 90,  // DigestMessage, with a zero epoch.
+  kDigestReply = 91,
   kPlacementProbe = 32,  // PlacementProbe, from the leader.
 };
 
@@ -79,6 +81,8 @@ inline constexpr uint8_t kTakeoverFlag = 1;
 inline constexpr uint8_t kCommitOfferedFlag = 2;
 // MessageHeader::flags of kSealReply: a pending leader may have committed without the sender.
 inline constexpr uint8_t kPromisedFlag = 4;
+// MessageHeader::flags of kSealReply: the sender's replica is unverified. See content_verifier.h.
+inline constexpr uint8_t kUnverifiedFlag = 128;
 // MessageHeader::flags of kPressure.
 inline constexpr uint8_t kDiskFullFlag = 1;
 inline constexpr uint8_t kIndexFullFlag = 2;
@@ -168,6 +172,19 @@ struct SealReply {
   uint64_t earlier_lease_ns = 0;  // For how long an earlier pending leader may.
   SlotTimeStamp stamp;
   uint64_t unix_time_ms = 0;
+};
+
+struct ContentDigest {
+  LogPosition position;
+  uint64_t digest = 0;  // Of the contents that the log has through `position`.
+};
+
+struct DigestMessage {
+  MessageHeader header;
+  ContentDigest committed;  // Both describe the log with which the sender has started.
+  ContentDigest last;
+  Incarnation verified_incarnation =
+      0;  // kDigestReply: that of the requester, if a digest matched.
 };
 
 struct HolderRequest {

@@ -59,7 +59,9 @@ void Replica::BeginEpoch(const protocol::SlotAssignment& assignment, Member self
 void Replica::CompareWithLeaderLog(LogPosition position) {
   const LogPosition committed = GetLogState().committed;
   if (position.epoch == committed.epoch || committed.sequence == 0) {
-    if (awaits_proof_ && position.sequence >= committed.sequence) ClearDivergence();
+    if (awaits_proof_ && position.sequence >= committed.sequence) {
+      may_have_diverged_ = awaits_proof_ = false;
+    }
     return;
   }
   // The epochs of a log never decrease.
@@ -137,6 +139,7 @@ void Replica::ResetContents(RequestHistory history) {
   ResetMatch();
   RefreshDamage();
   is_evicted_ = false;
+  is_verified_ = true;
 }
 
 bool Replica::HoldsCommittedPosition(LogPosition position) const {

@@ -189,12 +189,16 @@ class alignas(kCacheLineBytes) Replica {
   bool IsDamaged() const { return is_damaged_; }
   bool IsEvicted() const { return is_evicted_; }  // Another slot needs its space.
   bool RequestsRemoval() const { return is_damaged_ || is_evicted_; }
-  // Returns whether the log is a placeholder, conflicts with the leader's, or ends before a forced
-  // recovery and has not been proved to match.
-  bool MayHaveDiverged() const { return may_have_diverged_; }
+  // See repair/content_verifier.h.
+  bool IsVerified() const { return is_verified_; }
+  // Returns whether it is unverified, and a voter has not yet sent its digests.
+  bool AwaitsDigests() const { return !is_verified_ && !has_voter_digests_; }
+  // Returns whether the log is unverified, is a placeholder, conflicts with the leader's, or ends
+  // before a forced recovery and has not been proved to match.
+  bool MayHaveDiverged() const { return may_have_diverged_ || !IsVerified(); }
   // The contents are replaced only once no configuration relies on this node's log.
   bool NeedsCopy() const {
-    return may_have_diverged_ || (RequestsRemoval() && !is_in_configuration_);
+    return MayHaveDiverged() || (RequestsRemoval() && !is_in_configuration_);
   }
   // The log must not change, or be reported, while a copy is replacing it.
   bool IsInstalling() const { return copy_phase_ == CopyPhase::kInstalling; }
@@ -204,9 +208,7 @@ class alignas(kCacheLineBytes) Replica {
     return has_leader_peer_ && !is_leader_ && PackMember(sender) == packed_leader_;
   }
   // A commit holds in every later epoch, so its notice need not be of the current one.
-  bool AcceptsCommitNotices() const {
-    return !may_have_diverged_ && !IsLeader() && !IsInstalling();
-  }
+  bool AcceptsCommitNotices() const { return !MayHaveDiverged() && !IsLeader() && !IsInstalling(); }
   bool HasGrant() const { return has_grant_; }
 
   // Returns the epoch of the entry at `sequence`, which must be uncommitted.
@@ -251,7 +253,12 @@ class alignas(kCacheLineBytes) Replica {
   // source) has an entry at `position`.
   void CompareWithLeaderLog(LogPosition position);
   // Records that the committed entries are a prefix of the log of this epoch's leader.
-  void ClearDivergence() { may_have_diverged_ = awaits_proof_ = false; }
+  void ClearDivergence() {
+    may_have_diverged_ = awaits_proof_ = false;
+    is_verified_ = true;
+  }
+  void SetVerified(bool is_verified) { is_verified_ = is_verified; }
+  void RecordVoterDigests() { has_voter_digests_ = true; }
   void RefreshDamage() { is_damaged_ = partition.IsDamaged(slot); }
   void MarkDamaged() { is_damaged_ = true; }
   void MarkEvicted() { is_evicted_ = true; }
@@ -292,7 +299,7 @@ class alignas(kCacheLineBytes) Replica {
   bool is_damaged_ : 1 = false;
   bool is_evicted_ : 1 = false;
   bool may_have_diverged_ : 1 = false;
-  bool awaits_proof_ : 1 = false;  // A match of the committed entries ends `may_have_diverged_`.
+  bool is_verified_ : 1 = true;
   // Each of these three states whether a pointer below is set.
   bool is_leader_ : 1 = false;
   bool has_leader_peer_ : 1 = false;
@@ -309,6 +316,8 @@ class alignas(kCacheLineBytes) Replica {
   Peer* leader_peer_ = nullptr;
   Member leader_;
   std::unique_ptr<Grant> grant_;
+  bool awaits_proof_ = false;  // A match of the committed entries ends `may_have_diverged_`.
+  bool has_voter_digests_ = false;
 
  public:
   // Not appended. Both this and `grantees` may change only after Expand().

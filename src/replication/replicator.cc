@@ -81,6 +81,10 @@ bool Replicator::HandleMessage(const io::PeerSender& sender, std::string_view me
     HandleDeliveryMessage(message);
     return true;
   }
+  if (header.type == MessageType::kDigestRequest || header.type == MessageType::kDigestReply) {
+    content_verifier_.HandleMessage(sender, message);
+    return true;
+  }
   if (header.type == MessageType::kCacheStateRequest) {
     SendCacheState(options_, host_.GetTime() >= forgotten_retry_expiry_,
                    peers_.GetPeer({sender.member.node, sender.loop}));
@@ -212,6 +216,7 @@ void Replicator::OnDamage(SlotId slot) {
 void Replicator::OnFailure(const absl::Status& status) { host_.OnStorageFailure(status); }
 
 void Replicator::Tick(Replica& replica, Instant now) {
+  if (!replica.IsVerified()) content_verifier_.RequestDigests(replica);
   voter_health_.RecordSlotProgress(replica, now);
   if (now >= resume_time_ + kOutcomeTimeout) WriteOutcomes::ExpireAppendedWrites(replica, now);
   WriteAdmission::ExpireHeldWrites(replica, now);

@@ -15,6 +15,7 @@
 #include "replication/reconfiguration/replica_disposal.h"
 #include "replication/reconfiguration/seal_responder.h"
 #include "replication/reconfiguration/space_reservations.h"
+#include "replication/repair/content_verifier.h"
 #include "replication/repair/record_repairer.h"
 #include "replication/resend/origin_store.h"
 #include "replication/stream/committer.h"
@@ -52,6 +53,10 @@ class Replicator final : public WriteSink,
 
   // Takes over the slots of a recovered partition. Every partition's precedes the first map.
   void AddRecoveredSlots(const storage::RecoveryReport& report);
+  // Call it next, with RecoveryReport::unbound_slots, and queue no map until `on_done`.
+  void ComputeDigests(std::vector<SlotId> slots, Callback<void()> on_done) {
+    content_verifier_.ComputeDigests(std::move(slots), std::move(on_done));
+  }
 
   // Requires: versions increase, and each map names this process as its node's incarnation.
   void QueueMap(std::shared_ptr<const protocol::SlotMap> map) {
@@ -181,6 +186,7 @@ class Replicator final : public WriteSink,
   ExpirySweeper expiry_sweeper_{core_, read_gate_, write_admission_};
   SlotTaskRunner slot_tasks_{core_, read_gate_, write_admission_};
   RecordRepairer record_repairer_{core_, write_admission_};
+  ContentVerifier content_verifier_{core_};
   Follower follower_{core_, disposal_, local_log_};
   CopyReceiver copy_receiver_{core_,      request_table_,      learner_space_,
                               disposal_,  follower_admission_, local_log_,

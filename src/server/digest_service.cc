@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "protocol/slot_hash.h"
+#include "replication/repair/content_digests.h"
 
 namespace slotkv::server {
 namespace {
@@ -121,7 +122,7 @@ void DigestService::CollectPositions(LoopIndex core, json reply, ReplyCallback o
 
 void DigestService::AddRecord(SlotDigest& digest, const protocol::Mutation& put) {
   const uint64_t key_hash = ComputeChecksum(put.key);
-  const uint64_t checksum = ComputeChecksum(put.value, key_hash + put.expiry_time_ms);
+  const uint64_t checksum = replication::ComputePutChecksum(put);
   const size_t bucket = key_hash % digest.digests.size();
   digest.digests[bucket] += checksum;
   if (digest.listed_buckets.contains(bucket) &&

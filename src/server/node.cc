@@ -7,10 +7,10 @@
 
 #include "base/check.h"
 #include "control/agent.h"
-#include "control/metadata/map_file.h"
 #include "frontend/frontend.h"
 #include "io/peer/peer_transport.h"
 #include "server/digest_service.h"
+#include "server/directory_migration.h"
 #include "server/health_monitor.h"
 #include "server/load_monitor.h"
 #include "server/memory_budget.h"
@@ -19,7 +19,6 @@
 #include "server/node_identity.h"
 #include "server/replication_monitor.h"
 #include "server/serving_core.h"
-#include "server/stored_epochs.h"
 #include "storage/store.h"
 #include "tls/context.h"
 
@@ -67,11 +66,7 @@ class WiredNode final : public Node,
     CreateLoadMonitor();
     digest_service_ = std::make_unique<DigestService>(environment_.control_loop, environment_.loops,
                                                       *store_, identity_.partition_count);
-    if (!store_->IsUpgrading()) {
-      RecoverPartitions();
-      return absl::OkStatus();
-    }
-    environment_.control_loop.Post(kControlLoop, [this] { LoadUpgradedMap(); });
+    RecoverPartitions();
     return absl::OkStatus();
   }
 
@@ -115,20 +110,6 @@ class WiredNode final : public Node,
   }
 
  private:
-  void LoadUpgradedMap() {
-    upgraded_map_file_.Load([this](absl::StatusOr<control::MapPointer> map) {
-      if (!map.ok()) return Exit(map.status());
-      upgraded_map_ = *std::move(map);
-      RecoverPartitions();
-    });
-  }
-
-  // A directory without a map is refused when the node registers.
-  absl::Status CheckEpochs(size_t partition_index, std::span<const storage::SlotEpoch> logs) const {
-    if (upgraded_map_ == nullptr) return absl::OkStatus();
-    return CheckStoredEpochs(*upgraded_map_, options_.node, partition_index, logs);
-  }
-
   void RecoverPartitions() {
     for (size_t index = 0; index < cores_.size(); ++index) {
       environment_.control_loop.Post(index, [&core = *cores_[index]] { core.Recover(); });
@@ -142,6 +123,7 @@ class WiredNode final : public Node,
                                            .core_count = environment_.loops.size(),
                                            .store_bytes = budget_.store_bytes,
                                            .digest_secret = {loop.GetRandom(), loop.GetRandom()}};
+    SLOTKV_RETURN_IF_ERROR(MigrateDirectory(environment_.file_system, identity_options));
     SLOTKV_RETURN_IF_ERROR(
         Assign(identity_, LoadOrCreateIdentity(environment_.file_system, identity_options)));
     const storage::StoreOptions store_options{
@@ -155,8 +137,7 @@ class WiredNode final : public Node,
         .max_entry_bytes = options_.max_entry_bytes,
         .max_uncommitted_bytes = options_.max_uncommitted_bytes,
         .max_extra_index_bytes = options_.max_extra_index_bytes,
-        .scrub_period = options_.scrub_period,
-        .check_epochs = &epoch_check_};
+        .scrub_period = options_.scrub_period};
     return Assign(
         store_, storage::Store::Open(store_options, environment_.file_system, environment_.loops));
   }
@@ -221,7 +202,7 @@ class WiredNode final : public Node,
       context.grant_requesters.push_back(&core->GetGrantRequester());
       context.confirmation_channels.push_back(&core->GetConfirmationExchange());
     }
-    context.stored_cluster_id = identity_.cluster_id.value_or("");
+    context.stored_cluster_id = identity_.cluster_id;
     for (const io::EventLoop* const loop : environment_.loops) {
       context.request_channels.push_back(&network_->GetRequestChannel(loop->GetIndex()));
     }
@@ -300,12 +281,13 @@ class WiredNode final : public Node,
     if (!status.ok() && !absl::IsResourceExhausted(status)) Exit(status);
   }
 
-  absl::Status CheckCluster(const std::string& cluster_id, bool has_stored_map) const override {
-    return CheckClusterId(identity_, cluster_id, has_stored_map);
+  absl::Status CheckCluster(const std::string& cluster_id) const override {
+    return CheckClusterId(identity_, cluster_id);
   }
 
   void OnRegistered(const std::string& cluster_id, Incarnation incarnation) override {
     HandleDirectoryWrite(StoreClusterId(environment_.file_system, identity_, cluster_id));
+    if (const absl::Status status = store_->FinishMigration(); !status.ok()) return Exit(status);
     network_->Start(cluster_id, incarnation);
     is_registered_ = true;
   }
@@ -391,8 +373,7 @@ class WiredNode final : public Node,
 
   void OnPartitionRecovered() override {
     if (++recovered_partition_count_ < identity_.partition_count) return;
-    upgraded_map_.reset();
-    HandleDirectoryWrite(store_->FinishUpgrade());
+    HandleDirectoryWrite(store_->StoreDiskLimit());
     uint64_t key_count = 0;
     for (size_t index = 0; index < identity_.partition_count; ++index) {
       storage::PartitionIndex& tables = store_->GetIndex().GetPartition(index);
@@ -438,7 +419,6 @@ class WiredNode final : public Node,
   replication::LeaseTable leases_;
   replication::ReadGate read_gate_;
   std::atomic<MapVersion> published_map_version_{0};
-  const storage::EpochCheck epoch_check_ = std::bind_front(&WiredNode::CheckEpochs, this);
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<io::PeerNetwork> network_;
   std::vector<std::unique_ptr<ServingCore>> cores_;
@@ -452,8 +432,6 @@ class WiredNode final : public Node,
   JoinTracker join_tracker_{options_.node};
   uint64_t certificate_expiry_time_ = FindCertificateExpiryTime(options_.security);
 
-  control::MapFile upgraded_map_file_{environment_.control_loop, environment_.file_system};
-  control::MapPointer upgraded_map_;  // That of an earlier release, while the partitions recover.
   bool is_registered_ = false;
   std::shared_ptr<const protocol::SlotMap> map_;  // Null until the registration is confirmed.
   size_t recovered_partition_count_ = 0;

@@ -31,8 +31,8 @@ uint64_t ComputeIdentityChecksum(const NodeIdentity& identity, int version) {
                                       identity.digest_secret.low_word,
                                       identity.digest_secret.high_word};
   std::string bytes(AsBytes(words));
-  if (identity.cluster_id) {
-    bytes += GetAlgorithmName(identity.digest_secret.algorithm) + *identity.cluster_id;
+  if (version == kFormatVersion) {
+    bytes += GetAlgorithmName(identity.digest_secret.algorithm) + identity.cluster_id;
   }
   return ComputeChecksum(bytes, version - 1);
 }
@@ -40,7 +40,7 @@ uint64_t ComputeIdentityChecksum(const NodeIdentity& identity, int version) {
 absl::Status WriteIdentity(io::FileSystem& file_system, const NodeIdentity& identity) {
   const json document{{"format_version", kFormatVersion},
                       {"node_id", identity.node},
-                      {"cluster_id", identity.cluster_id.value_or("")},
+                      {"cluster_id", identity.cluster_id},
                       {"partition_count", identity.partition_count},
                       {"digest_algorithm", GetAlgorithmName(identity.digest_secret.algorithm)},
                       {"digest_secret", identity.digest_secret.GetWords()},
@@ -67,8 +67,7 @@ absl::StatusOr<NodeIdentity> DecodeIdentity(const std::string& text) try {
   NodeIdentity identity{
       document.at("node_id"),
       document.at("partition_count"),
-      {words[0], words[1], is_sha256 ? DigestAlgorithm::kSha256 : DigestAlgorithm::kSipHash},
-      std::nullopt};
+      {words[0], words[1], is_sha256 ? DigestAlgorithm::kSha256 : DigestAlgorithm::kSipHash}};
   if (version == kFormatVersion) identity.cluster_id = document.at("cluster_id").get<std::string>();
   if (document.at("checksum") != ComputeIdentityChecksum(identity, version)) {
     return MakeCorruptionError("checksum mismatch");
@@ -120,7 +119,7 @@ absl::StatusOr<NodeIdentity> LoadOrCreateIdentity(io::FileSystem& file_system,
   // A first start that was refused has left nothing that depends on the identity.
   const bool has_other_count =
       options.partition_count != 0 && options.partition_count != identity->partition_count;
-  if (has_other_count && identity->cluster_id == "" &&
+  if (has_other_count && identity->cluster_id.empty() &&
       storage::CheckFileIsNew(file_system, kFileName).ok()) {
     return CreateIdentity(file_system, options);
   }
@@ -140,16 +139,10 @@ absl::StatusOr<NodeIdentity> LoadOrCreateIdentity(io::FileSystem& file_system,
   return identity;
 }
 
-absl::Status CheckClusterId(const NodeIdentity& identity, const std::string& cluster_id,
-                            bool has_stored_map) {
-  if (!identity.cluster_id) {
-    if (has_stored_map) return absl::OkStatus();
-    return MakeDirectoryError(
-        "the data directory's cluster is unknown, because slot_maps is missing or corrupt");
-  }
-  if (identity.cluster_id->empty() || identity.cluster_id == cluster_id) return absl::OkStatus();
+absl::Status CheckClusterId(const NodeIdentity& identity, const std::string& cluster_id) {
+  if (identity.cluster_id.empty() || identity.cluster_id == cluster_id) return absl::OkStatus();
   return MakeDirectoryError(fmt::format("{} belongs to cluster ID {}, but etcd has cluster ID {}",
-                                        kFileName, *identity.cluster_id, cluster_id));
+                                        kFileName, identity.cluster_id, cluster_id));
 }
 
 absl::Status StoreClusterId(io::FileSystem& file_system, NodeIdentity& identity,

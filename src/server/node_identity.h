@@ -3,7 +3,6 @@
 
 #include <absl/status/statusor.h>
 
-#include <optional>
 #include <string>
 
 #include "base/types.h"
@@ -17,9 +16,7 @@ struct NodeIdentity {
   NodeId node = kNoNode;
   size_t partition_count = 0;
   storage::DigestSecret digest_secret{};
-  // Empty until the node first registers. Nullopt in format versions 1 and 2, where only the stored
-  // slot map names the cluster.
-  std::optional<std::string> cluster_id = "";
+  std::string cluster_id;  // Empty until the node first registers with format version 3.
 };
 
 // What a process asks of its data directory.
@@ -37,10 +34,8 @@ struct IdentityOptions {
 absl::StatusOr<NodeIdentity> LoadOrCreateIdentity(io::FileSystem& file_system,
                                                   const IdentityOptions& options);
 
-// Fails if the directory may hold data of another cluster than `cluster_id`. `has_stored_map` is
-// whether it has a slot map of that cluster.
-absl::Status CheckClusterId(const NodeIdentity& identity, const std::string& cluster_id,
-                            bool has_stored_map);
+// Fails if the directory may hold data of another cluster than `cluster_id`.
+absl::Status CheckClusterId(const NodeIdentity& identity, const std::string& cluster_id);
 
 // Stores `cluster_id` in `identity` and in its file, unless they have it.
 absl::Status StoreClusterId(io::FileSystem& file_system, NodeIdentity& identity,

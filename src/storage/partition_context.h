@@ -34,7 +34,7 @@ struct PartitionEnvironment {
   MemoryBudget budget;
   io::FileHandle file;
   const std::atomic<bool>& is_size_stored;  // The layout file has `geometry.segment_count`.
-  const EpochCheck* check_epochs;           // May be null.
+  uint32_t read_alignment;                  // Of `file`. At most `geometry.write_block_bytes`.
 };
 
 // What all components of one partition share. Threads: the owner core only.
@@ -72,8 +72,24 @@ struct PartitionContext : PartitionEnvironment {
     return protocol::GetPartitionIndex(slot, geometry.partition_count) == partition_index;
   }
 
+  // Requires: `offset` and `buffer` are aligned to `geometry.block_bytes`.
   void Read(IoClass io_class, uint64_t offset, std::span<char> buffer, io::IoCallback on_done) {
-    scheduler.Read(io_class, file, offset, buffer, std::move(on_done));
+    if ((offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % read_alignment ==
+        0) {
+      return scheduler.Read(io_class, file, offset, buffer, std::move(on_done));
+    }
+    // The directory was created on a device with smaller sectors.
+    const size_t skipped_bytes = offset % read_alignment;
+    DirectBuffer sectors(RoundUp(skipped_bytes + buffer.size(), read_alignment));
+    const std::span<char> destination = sectors.GetSpan();
+    scheduler.Read(io_class, file, offset - skipped_bytes, destination,
+                   [=, sectors = std::move(sectors),
+                    on_done = std::move(on_done)](const absl::Status& status) mutable {
+                     if (status.ok())
+                       StoreBytes(buffer.data(),
+                                  sectors.GetView().substr(skipped_bytes, buffer.size()));
+                     on_done(status);
+                   });
   }
 
   // Reports that the record at `location` is corrupt. It damages `table` if that refers to it.

@@ -77,7 +77,7 @@ class LogStore final : public Store {
           PartitionEnvironment{i, *loops[core], device_->GetScheduler(core),
                                index_->GetPartition(i), segment_domain_, options.digest_secret,
                                options.hash_secret, geometry, plan_.partition, files[i],
-                               is_size_stored_, options.check_epochs},
+                               is_size_stored_, file_system.GetReadAlignment(files[i])},
           file_system, options.scrub_period));
       reader_context.partitions.push_back(partitions_.back().get());
     }
@@ -87,12 +87,15 @@ class LogStore final : public Store {
     }
   }
 
-  bool IsUpgrading() const override { return geometry_.is_upgrading != 0; }
+  absl::Status FinishMigration() override {
+    if (std::exchange(geometry_.is_migrating, 0) == 0) return absl::OkStatus();
+    return WriteLayoutFile(file_system_, geometry_);
+  }
 
-  absl::Status FinishUpgrade() override {
-    if (std::exchange(geometry_.is_upgrading, 0) == 0 && is_size_stored_) return absl::OkStatus();
+  absl::Status StoreDiskLimit() override {
+    if (is_size_stored_) return absl::OkStatus();
     absl::Status status = WriteLayoutFile(file_system_, geometry_);
-    if (!status.ok() && !is_size_stored_) {
+    if (!status.ok()) {
       return absl::FailedPreconditionError(
           fmt::format("cannot store the new disk limit: {}", std::string(status.message())));
     }
@@ -149,6 +152,12 @@ absl::StatusOr<std::unique_ptr<Store>> Store::Open(const StoreOptions& options,
   for (size_t i = 0; i < options.partition_count; ++i) {
     const auto file = file_system.OpenFile(GetPartitionFileName(i), geometry->GetFileBytes());
     SLOTKV_RETURN_IF_ERROR(file.status());
+    if (const uint32_t alignment = file_system.GetReadAlignment(*file);
+        alignment > geometry->write_block_bytes) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} has blocks of {} bytes, but its direct I/O needs an alignment of {}",
+                      GetPartitionFileName(i), geometry->write_block_bytes, alignment));
+    }
     files.push_back(*file);
   }
   return std::make_unique<LogStore>(options, *geometry, file_system, loops, files,

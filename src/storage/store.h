@@ -3,7 +3,6 @@
 
 #include <absl/status/statusor.h>
 
-#include <functional>
 #include <memory>
 #include <span>
 
@@ -16,12 +15,6 @@
 #include "storage/read/reader.h"
 
 namespace slotkv::storage {
-
-struct SlotEpoch {
-  SlotId slot = 0;
-  Epoch epoch = 0;  // Of the last entry of its log.
-};
-using EpochCheck = std::function<absl::Status(size_t partition_index, std::span<const SlotEpoch>)>;
 
 struct StoreOptions {
   size_t partition_count = 1;  // Fixed for a data directory. Core `p % core count` owns `p`.
@@ -43,10 +36,6 @@ struct StoreOptions {
   size_t max_extra_index_bytes = SIZE_MAX;
   // The time in which the scrubber verifies every live record once.
   Duration scrub_period = std::chrono::hours(24);
-  // Gets the logs of a file of format version 1 or 2 that no long key binds to `digest_secret`, on
-  // the owner core. Its error ends the recovery before the file is upgraded. It must outlive the
-  // store.
-  const EpochCheck* check_epochs = nullptr;
 };
 
 // Returns the fewest partitions that can use all of StoreOptions::memory_bytes.
@@ -61,12 +50,11 @@ class Store {
                                                      std::span<io::EventLoop* const> loops);
   virtual ~Store() = default;
 
-  // Returns whether a partition file may still have format version 1 or 2.
-  virtual bool IsUpgrading() const { return false; }
-  // Records that every partition has the current format, after which a file of an older one counts
-  // as foreign, and stores a raised disk limit, before which no file grows. Blocks only if either
-  // is new. Requires: every partition has recovered.
-  virtual absl::Status FinishUpgrade() { return absl::OkStatus(); }
+  // Both block only if they have something to store. Require: every partition has recovered.
+  // Stores a raised disk limit, before which no file grows.
+  virtual absl::Status StoreDiskLimit() { return absl::OkStatus(); }
+  // Clears Geometry::is_migrating. Call it before any log gets a new entry.
+  virtual absl::Status FinishMigration() { return absl::OkStatus(); }
 
   virtual Partition& GetPartition(size_t partition_index) = 0;
   virtual Reader& GetReader(LoopIndex core) = 0;

@@ -55,19 +55,20 @@ OUTCOMES = {
         "stale": STARTS,
     },
 }
-# The files of releases 0.1.0 and 0.2.0 do not name their data directory.
+# The files of releases 0.1.0 and 0.2.0 do not name their data directory. The replicas of a
+# foreign one are replaced by copies.
 OUTCOMES_AT_UPGRADE = {
     ("identity.json", "missing"): "identity.json is missing",
     ("identity.json", "truncated"): "identity.json is corrupt",
     ("identity.json", "other node"): "belongs to node 1",
-    ("identity.json", "other cluster"): SETS_ASIDE,
+    ("identity.json", "other cluster"): STARTS,
     ("storage.layout", "missing"): "storage.layout is missing",
     ("storage.layout", "truncated"): "storage.layout is corrupt",
     ("storage.layout", "other cluster"): STARTS,
     ("partition-0.data", "missing"): STARTS,
     ("partition-0.data", "truncated"): SETS_ASIDE,
-    ("partition-0.data", "other node"): SETS_ASIDE,
-    ("partition-0.data", "other cluster"): SETS_ASIDE,
+    ("partition-0.data", "other node"): STARTS,
+    ("partition-0.data", "other cluster"): STARTS,
     ("partition-0.data", "swapped"): SETS_ASIDE,
     ("slot_map*", "missing"): "slot_maps is missing or corrupt",
     ("slot_map*", "truncated"): "slot_maps is missing or corrupt",
@@ -202,8 +203,6 @@ def test_foreign_file_with_other_epochs_is_refused_at_the_upgrade(cluster):
     cluster.run_cli("cluster", "verify")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a file of format 1 or 2 does not name its cluster")
 def test_foreign_file_without_long_keys_is_not_served_after_the_upgrade(cluster):
     """Another cluster of 0.2.0 wrote the file, with the value b"foreign" for each short key.
 

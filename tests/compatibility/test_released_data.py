@@ -13,8 +13,9 @@ import pytest
 import redis
 
 from harness.bulk import list_tables, read_values, start_cli
+from harness.file_systems import mount_file_system
 from harness.programs import (
-    KIB, MAX_KEY_BYTES, MAX_VALUE_BYTES, TIMEOUT_SECONDS, finish_process, wait_until
+    KIB, MAX_KEY_BYTES, MAX_VALUE_BYTES, MIB, TIMEOUT_SECONDS, finish_process, wait_until
 )
 from released_rows import (
     DUMP_SUFFIX, EXPIRING_KEY_PREFIX, build_rows, check_rows, extract_cluster, get_dump_path,
@@ -90,13 +91,7 @@ def copy_to_full_file_system(cluster, tmp_path, sparse_mode, free_bytes=0):
     directory = cluster.get_data_directory(2)
     source_directory = directory.rename(directory.with_name("released"))
     directory.mkdir()
-    # A tmpfs would do, but has larger sectors than the archived directory.
-    result = subprocess.run(
-        ["sh", "-c", 'mkfs.ext4 -q -m0 -b4096 "$0" 200M && mount -o loop "$0" "$1"',
-         tmp_path / "image", directory], capture_output=True, text=True, check=False)
-    if result.returncode != 0:
-        pytest.skip(f"cannot mount a file system: {result.stderr}")
-    try:
+    with mount_file_system(directory, tmp_path / "image", 200 * MIB, "mkfs.ext4 -m0 -b4096"):
         subprocess.run(["cp", "-rT", f"--sparse={sparse_mode}", source_directory, directory],
                        check=True)
         reservation_path = directory / "reservation"
@@ -104,9 +99,6 @@ def copy_to_full_file_system(cluster, tmp_path, sparse_mode, free_bytes=0):
         fill_file_system(directory)
         reservation_path.unlink()
         yield directory
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)
-        (tmp_path / "image").unlink()
 
 
 @pytest.mark.parametrize("release, timeout_seconds", [

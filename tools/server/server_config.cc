@@ -273,11 +273,11 @@ void ValidateDiskLimit(const Config& config) {
   std::ifstream file(std::filesystem::path(config.data_directory) / storage::kLayoutFileName);
   std::ostringstream bytes;
   bytes << file.rdbuf();
-  const auto geometry = storage::DecodeLayout(bytes.str());
-  if (!geometry.ok()) return;  // The directory is new, or the start reports its damage.
+  const auto layout = storage::DecodeLayout(bytes.str());
+  if (!layout.ok()) return;  // The directory is new, or the start reports its damage.
   ThrowIfError(storage::CheckDiskLimit(
       {.disk_bytes = config.node.disk_bytes, .reserved_disk_bytes = config.node.map_file_bytes},
-      *geometry));
+      layout->geometry));
 }
 
 void ConfigureReadMode(Config& config) {

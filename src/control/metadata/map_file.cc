@@ -9,8 +9,6 @@ namespace slotkv::control {
 namespace {
 
 constexpr char kFileName[] = "slot_maps";
-// Release 0.1.0 kept one snapshot in this file.
-constexpr char kSingleMapFileName[] = "slot_map";
 constexpr size_t kRegionCount = 2;
 constexpr size_t kBlockBytes = 4 * kKiB;
 // More than etcd accepts in one request.
@@ -42,13 +40,6 @@ void MapFile::AllocateRegion(size_t index, size_t size, LoadCallback on_done) {
 }
 
 absl::Status MapFile::Open() {
-  const absl::StatusOr<std::optional<std::string>> snapshot =
-      file_system_.ReadSmallFile(kSingleMapFileName);
-  if (!snapshot.ok()) {
-    spdlog::warn("ignoring {}: {}", kSingleMapFileName, std::string(snapshot.status().message()));
-  } else if (snapshot->has_value()) {
-    KeepIfNewest(**snapshot);
-  }
   const absl::StatusOr<io::FileHandle> file = file_system_.OpenFile(kFileName, kFileBytes);
   if (file.ok()) file_ = *file;
   return file.status();

@@ -152,9 +152,7 @@ void MetadataClient::RefreshMap(StatusCallback on_done) {
 
 absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, StoredMap stored) {
   is_fence_fresh_ &= !stored.fence.contributors.empty();
-  absl::Status status = stored.map
-                            ? host_.CheckCluster(stored.map->cluster_id, known_map != nullptr)
-                            : absl::OkStatus();
+  absl::Status status = stored.map ? host_.CheckCluster(stored.map->cluster_id) : absl::OkStatus();
   // A map whose slots were never placed protects no data, and may come from a mistaken `init`.
   if (!stored.map && (!known_map || !known_map->initial_nodes.empty())) {
     status = absl::FailedPreconditionError(fmt::format(

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,7 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
-  // Returns the alignment that direct I/O requires: 512 or 4096.
+  // Returns the alignment that direct I/O of a new file requires: 512 or 4096.
   virtual uint32_t GetSectorBytes() const = 0;
   // Returns the size of the aligned unit that an interrupted write to any part of it can destroy.
   virtual uint32_t GetPhysicalSectorBytes() const = 0;
@@ -30,6 +31,16 @@ class FileSystem {
   // Opens `name`, after durably creating it or extending it to `size` bytes if necessary. The file
   // is sparse: bytes that were never written use no disk space and read as zero.
   virtual absl::StatusOr<FileHandle> OpenFile(const std::string& name, uint64_t size) = 0;
+
+  // Returns the alignment of direct reads of `file`: 512 or 4096. It can differ between the files
+  // of
+  // one directory. Writes are valid if they are aligned to GetPhysicalSectorBytes().
+  virtual uint32_t GetReadAlignment(FileHandle file) const = 0;
+
+  // Like EventLoop::Read() and a durable EventLoop::Write(), for use before the loops run.
+  virtual absl::Status ReadFile(FileHandle file, uint64_t offset, std::span<char> buffer) = 0;
+  virtual absl::Status WriteFile(FileHandle file, uint64_t offset,
+                                 std::span<const char> buffer) = 0;
 
   // Requires: no operation on `file` is in flight.
   virtual void CloseFile(FileHandle file) = 0;

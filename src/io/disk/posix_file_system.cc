@@ -11,6 +11,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/check.h"
 #include "base/file_descriptor.h"
 
@@ -18,7 +19,8 @@ namespace slotkv::io {
 namespace {
 
 constexpr mode_t kFileMode = 0600;
-constexpr size_t kMinSectorBytes = 512;
+constexpr uint32_t kMinSectorBytes = 512;
+constexpr uint32_t kMaxSectorBytes = 4096;
 
 // Returns the error in errno.
 absl::Status MakeFileError(std::string_view action, const std::filesystem::path& path) {
@@ -72,27 +74,59 @@ absl::Status WaitForEarlierWrites(const std::filesystem::path& path) {
   return absl::OkStatus();
 }
 
-// Creates a file only if `existing_names` is empty, because a full file system may refuse that.
-absl::StatusOr<uint32_t> ProbeSectorBytes(const std::filesystem::path& directory,
-                                          const std::vector<std::string>& existing_names) {
-  const std::filesystem::path path =
-      directory / (existing_names.empty() ? "direct-io-probe" : existing_names.front());
-  const FileDescriptor file = OpenPath(path, O_RDONLY | O_CREAT | O_DIRECT);
-  if (!file.IsValid() && errno != EINVAL) return MakeFileError("open", path);
-  if (existing_names.empty()) unlink(path.c_str());
+absl::Status MakeDirectIoError(const std::filesystem::path& path) {
+  return absl::FailedPreconditionError(
+      fmt::format("the file system of {} does not support O_DIRECT with sectors of at most {} "
+                  "bytes: put the data directory on XFS, or on ext4 without data journaling",
+                  path.string(), kMaxSectorBytes));
+}
+
+// Returns the alignment of direct reads of `descriptor`, or nullopt if kMaxSectorBytes is not one.
+// XFS asks for whole blocks in writes to a file that has shared blocks, but not in reads.
+std::optional<uint32_t> QueryReadAlignment(int descriptor) {
+  // STATX_DIO_READ_ALIGN and stx_dio_read_offset_align, which headers before Linux 6.14 lack.
+  constexpr unsigned kReadAlignmentMask = 0x20000;
+  constexpr size_t kReadAlignmentOffset = 0xB4;
   struct statx status {};
-  statx(file.Get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+  statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN | kReadAlignmentMask, &status);
   // Some file systems support direct I/O without reporting its alignment.
-  const uint32_t alignment = (status.stx_mask & STATX_DIOALIGN) == 0
-                                 ? 4096
-                                 : std::max(status.stx_dio_offset_align, status.stx_dio_mem_align);
-  if (!file.IsValid() || alignment == 0 || alignment > 4096) {
-    return absl::FailedPreconditionError(
-        fmt::format("the file system of {} does not support O_DIRECT with sectors of at most 4096 "
-                    "bytes: put the data directory on ext4 or XFS",
-                    directory.string()));
+  if ((status.stx_mask & STATX_DIOALIGN) == 0) return kMaxSectorBytes;
+  auto alignment = LoadFixed<uint32_t>(AsBytes(status).data() + kReadAlignmentOffset);
+  if ((status.stx_mask & kReadAlignmentMask) == 0 || alignment == 0) {
+    alignment = status.stx_dio_offset_align;
   }
-  return alignment <= 512 ? 512 : 4096;
+  alignment = std::max(alignment, status.stx_dio_mem_align);
+  if (alignment == 0 || alignment > kMaxSectorBytes) return std::nullopt;
+  return alignment <= kMinSectorBytes ? kMinSectorBytes : kMaxSectorBytes;
+}
+
+// Asks a new file, because an existing one can have inline data, journaled data or shared blocks.
+absl::StatusOr<uint32_t> ProbeSectorBytes(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / "direct-io-probe";
+  const FileDescriptor file = OpenPath(path, O_RDONLY | O_CREAT | O_DIRECT);
+  // A restart must succeed on a full file system, and creates no directory that needs the result.
+  if (!file.IsValid() && (errno == ENOSPC || errno == EDQUOT)) return kMaxSectorBytes;
+  if (!file.IsValid() && errno != EINVAL) return MakeFileError("open", path);
+  unlink(path.c_str());
+  const auto alignment = file.IsValid() ? QueryReadAlignment(file.Get()) : std::nullopt;
+  if (!alignment) return MakeDirectIoError(directory);
+  return *alignment;
+}
+
+// Repeats `transfer`, which is pread() or pwrite(), until it has covered `buffer`.
+template <typename Function, typename Byte>
+absl::Status TransferBytes(Function transfer, std::string_view action, FileHandle file,
+                           uint64_t offset, std::span<Byte> buffer) {
+  while (!buffer.empty()) {
+    const ssize_t size = transfer(static_cast<int>(file), buffer.data(), buffer.size(), offset);
+    if (size <= 0) {
+      const int error = size == 0 ? EIO : errno;
+      return absl::ErrnoToStatus(error, fmt::format("cannot {} at offset {}", action, offset));
+    }
+    buffer = buffer.subspan(size);
+    offset += size;
+  }
+  return absl::OkStatus();
 }
 
 class PosixFileSystem final : public FileSystem {
@@ -102,7 +136,7 @@ class PosixFileSystem final : public FileSystem {
 
   uint32_t GetSectorBytes() const override { return sector_bytes_; }
   // Many drives and hypervisors report physical sectors of 512 bytes, but have larger ones.
-  uint32_t GetPhysicalSectorBytes() const override { return 4096; }
+  uint32_t GetPhysicalSectorBytes() const override { return kMaxSectorBytes; }
 
   absl::StatusOr<std::vector<std::string>> ListFiles() override { return ListRegularFiles(path_); }
 
@@ -116,10 +150,25 @@ class PosixFileSystem final : public FileSystem {
     if (static_cast<uint64_t>(status.st_size) < size && ftruncate(file.Get(), size) != 0) {
       return MakeFileError("extend", path);
     }
+    if (!QueryReadAlignment(file.Get())) return MakeDirectIoError(path);
     if (fsync(file.Get()) != 0) return MakeFileError("sync", path);
     SLOTKV_RETURN_IF_ERROR(SyncDirectory());
     const std::lock_guard lock(mutex_);
     return static_cast<FileHandle>(open_files_.emplace_back(std::move(file)).Get());
+  }
+
+  uint32_t GetReadAlignment(FileHandle file) const override {
+    return QueryReadAlignment(static_cast<int>(file)).value_or(kMaxSectorBytes);
+  }
+
+  absl::Status ReadFile(FileHandle file, uint64_t offset, std::span<char> buffer) override {
+    return TransferBytes(pread, "read", file, offset, buffer);
+  }
+
+  absl::Status WriteFile(FileHandle file, uint64_t offset, std::span<const char> buffer) override {
+    SLOTKV_RETURN_IF_ERROR(TransferBytes(pwrite, "write", file, offset, buffer));
+    return fdatasync(static_cast<int>(file)) == 0 ? absl::OkStatus()
+                                                  : MakeFileError("sync a file of", path_);
   }
 
   void CloseFile(FileHandle file) override {
@@ -197,7 +246,7 @@ absl::StatusOr<std::unique_ptr<FileSystem>> OpenPosixFileSystem(const std::strin
   for (const std::string& name : *names) {
     SLOTKV_RETURN_IF_ERROR(WaitForEarlierWrites(std::filesystem::path(directory) / name));
   }
-  const absl::StatusOr<uint32_t> sector_bytes = ProbeSectorBytes(directory, *names);
+  const absl::StatusOr<uint32_t> sector_bytes = ProbeSectorBytes(directory);
   SLOTKV_RETURN_IF_ERROR(sector_bytes.status());
   // An earlier process may have died between a rename and its sync.
   if (fsync(descriptor.Get()) != 0) return MakeFileError("sync", directory);

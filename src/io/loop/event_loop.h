@@ -100,8 +100,8 @@ class EventLoop {
   // Like Send(), and ordered with it, but allocates.
   virtual void Post(LoopIndex target, Callback<void()> function) = 0;
 
-  // Direct I/O. Offsets and sizes are multiples of FileSystem::GetSectorBytes(), and buffers are
-  // aligned to it and stay valid until `on_done`. An operation transfers all bytes or fails.
+  // Direct I/O. Offsets, sizes and buffers are aligned as FileSystem::GetReadAlignment() says.
+  // Buffers stay valid until `on_done`. An operation transfers all bytes or fails.
   // Concurrent operations complete in any order. ENOSPC is reported as kResourceExhausted.
   virtual void Read(FileHandle file, uint64_t offset, std::span<char> buffer,
                     IoCallback on_done) = 0;

@@ -1,5 +1,7 @@
 #include "replication/reconfiguration/reconfiguration.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/instrumentation.h"
@@ -16,6 +18,8 @@ using Phase = Leadership::Phase;
 constexpr uint8_t kMaxSilentFetchTicks = 5;
 // Lets slots whose waits end at almost the same time share a sweep.
 constexpr Duration kSweepDelay = std::chrono::milliseconds(5);
+// Also the time that the digests of a healthy slot have to arrive before the first warning.
+constexpr Duration kVerificationWarningInterval = std::chrono::seconds(5);
 
 // Returns the nodes whose logs the seal covers.
 protocol::NodeList GetSealedNodes(const Adoption& adoption) {
@@ -197,7 +201,7 @@ void Reconfigurator::AdvanceAdoption(Replica& replica) {
   }
   if (phase != Phase::kSealing) return;
   Adoption& adoption = *replica.GetLeadership()->GetAdoption();
-  if (!IsSealComplete(adoption)) return;
+  if (!IsSealComplete(adoption) || AwaitVerification(replica)) return;
   // The other voters get a few ticks to make a slow source unnecessary.
   if (FindAnswer(adoption, adoption.slow_source.node) != nullptr &&
       !IsRedundant(adoption, adoption.slow_source) &&
@@ -213,6 +217,34 @@ void Reconfigurator::AdvanceAdoption(Replica& replica) {
     return;
   }
   AdoptHighestLog(replica);
+}
+
+// An unverified log may be another cluster's, or hold commits that old disks lack. Only the
+// operator can tell, by removing its file or by forcing a recovery from it.
+bool Reconfigurator::AwaitVerification(Replica& replica) {
+  Adoption& adoption = *replica.GetLeadership()->GetAdoption();
+  const auto highest = std::ranges::max_element(adoption.answers, {}, [](const Answer& answer) {
+    return std::pair(answer.last.sequence == 0 ? LogPosition{} : answer.last, answer.is_verified);
+  });
+  if (highest == adoption.answers.end() || highest->is_verified || adoption.is_recovery_forced ||
+      SLOTKV_PLANTED_BUG("skip_highest_unverified_log")) {
+    return false;
+  }
+  const Instant now = core_.host.GetTime();
+  const protocol::NodeInfo* const info = core_.cluster.GetMap().FindNode(highest->member.node);
+  if (info != nullptr && now >= std::max(next_verification_warning_time_,
+                                         adoption.start_time + kVerificationWarningInterval)) {
+    next_verification_warning_time_ = now + kVerificationWarningInterval;
+    spdlog::warn(
+        "slot {0} does not serve, because no other node has the contents of its longest log, in "
+        "partition-{1}.data of node {2}. If that file may be another cluster's or corrupt, stop "
+        "node {2}, "
+        "move the file away and start the node. If the other nodes have lost their data, stop "
+        "them and run `slotkv cluster force-recover`",
+        replica.slot, protocol::GetPartitionIndex(replica.slot, info->partition_count),
+        highest->member.node);
+  }
+  return true;
 }
 
 bool Reconfigurator::HandleFetchReply(Replica& replica, Member sender, const AppendMessage& message,
@@ -316,8 +348,12 @@ void Reconfigurator::RecordAnswer(Adoption& adoption, Member member, const SealR
                       reply.last,
                       reply.committed,
                       {reply.stamp.slot_time, core_.host.GetTime()},
-                      reply.unix_time_ms};
+                      reply.unix_time_ms,
+                      (reply.header.flags & kUnverifiedFlag) == 0};
   if (Answer* const known = FindAnswer(adoption, member.node)) {
+    if (known->member == member && known->last == answer.last) {
+      known->is_verified |= answer.is_verified;
+    }
     // The voter's support is renewed by heartbeats that no longer count, so a repeated answer must
     // not extend the wait.
     if (known->member == member || adoption.active.HasVoter(known->member)) return;
@@ -352,7 +388,8 @@ void Reconfigurator::SendSeals(Replica& replica, uint8_t flags, bool is_retry) {
   if (!HasOldLeaderAnswered(adoption) || !IsSealComplete(adoption) ||
       MayFollowersKeepReading(adoption)) {
     for (const NodeId node : GetSealedNodes(adoption)) {
-      if (FindAnswer(adoption, node) != nullptr) continue;
+      const Answer* const answer = FindAnswer(adoption, node);
+      if (answer != nullptr && answer->is_verified) continue;
       Peer* const peer = is_retry ? core_.peers.FindPeer(node, replica.slot) : nullptr;
       if (peer == nullptr || peer->AdmitRetry(replica.slot, core_.host.GetTime())) {
         SendSeal(replica, node, flags);
@@ -400,7 +437,8 @@ void Reconfigurator::AdoptHighestLog(Replica& replica) {
   const auto highest = std::ranges::max_element(adoption.answers, {}, [&](const Answer& answer) {
     const bool is_avoided =
         (answer.member == adoption.slow_source && IsRedundant(adoption, answer.member)) ||
-        LacksRecoverableCommits(adoption, answer);
+        LacksRecoverableCommits(adoption, answer) ||
+        (!answer.is_verified && !adoption.is_recovery_forced);
     return answer.last.sequence == 0 || is_avoided ? LogPosition{} : answer.last;
   });
   if (highest == adoption.answers.end()) return StartEpoch(replica);

@@ -59,6 +59,8 @@ class Reconfigurator {
   void CommitAdoptedLog(Replica& replica);
   // Takes the next step of the seal or the fetch, if whatever it awaited has happened.
   void AdvanceAdoption(Replica& replica);
+  // Returns whether the highest answer is unverified, and warns if that lasts.
+  bool AwaitVerification(Replica& replica);
   void RecordAnswer(Adoption& adoption, Member member, const SealReply& reply);
   void SendSeals(Replica& replica, uint8_t flags = 0, bool is_retry = false);
   void SendSeal(const Replica& replica, NodeId node, uint8_t flags = 0);
@@ -77,6 +79,7 @@ class Reconfigurator {
   SlotClockUpdater& clock_updater_;
   // Pending leaders that await an old lease's end.
   SlotSweep reconfiguration_sweep_{core_.poll_timer};
+  Instant next_verification_warning_time_ = Instant::min();
 };
 
 }  // namespace slotkv::replication

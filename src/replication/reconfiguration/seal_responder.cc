@@ -40,6 +40,7 @@ SealReply SealResponder::MakeSealReply(const Replica& replica,
     earlier_expiry =
         std::max(earlier_expiry, leases_.GetGivenSupportExpiry(replica.promise.leader));
   }
+  if (!replica.IsVerified()) reply.header.flags |= kUnverifiedFlag;
   reply.earlier_lease_ns = (earlier_expiry - now).count();
   if (const NodeId old_leader = active.GetLeader().node; old_leader != kNoNode) {
     const Duration remaining = leases_.GetGivenSupportExpiry(old_leader) - now;

@@ -75,6 +75,8 @@ bool Follower::TickFollower(Replica& replica, Instant now) {
 }
 
 void Follower::SendAppendReply(Replica& replica, uint8_t flags) {
+  // A reply would request a copy, which a matching digest makes unnecessary.
+  if (replica.AwaitsDigests()) return;
   AppendReply reply{MakeHeader(MessageType::kAppendReply, replica, flags)};
   if (replica.NeedsCopy()) {
     reply.header.flags = kNeedsCopyFlag;

@@ -27,10 +27,6 @@ constexpr uint64_t kMinPoolMemoryBytes = 128 * kMiB;  // Of a partition.
 constexpr uint64_t kMinHugePageTablesMemoryBytes = 512 * kMiB;
 constexpr uint64_t kAllocationBytes = 4 * kKiB;  // A file system allocates whole blocks.
 
-uint64_t ComputeDirectoryId(const DigestSecret& secret) {
-  return ComputeChecksum(AsBytes(secret.GetWords()), static_cast<uint64_t>(secret.algorithm));
-}
-
 uint32_t GetMaxRecordBytes(const StoreOptions& options) {
   const size_t max_mutation_bytes =
       sizeof(protocol::MutationHeader) + protocol::kMaxKeyBytes + protocol::kMaxValueBytes;
@@ -99,21 +95,19 @@ absl::Status SetSegmentCount(const StoreOptions& options, Geometry& geometry) {
 
 }  // namespace
 
+uint64_t ComputeDirectoryId(const DigestSecret& secret) {
+  return ComputeChecksum(AsBytes(secret.GetWords()), static_cast<uint64_t>(secret.algorithm));
+}
+
 absl::StatusOr<Geometry> LoadGeometry(const StoreOptions& options, io::FileSystem& file_system) {
   const auto stored = ReadLayoutFile(file_system, ComputeDirectoryId(options.digest_secret));
   SLOTKV_RETURN_IF_ERROR(stored.status());
-  const uint32_t sector_bytes = file_system.GetSectorBytes();
   Geometry geometry = stored->value_or(ChooseGeometry(options, file_system));
   geometry.write_block_bytes = std::min(file_system.GetPhysicalSectorBytes(), geometry.page_bytes);
   if (geometry.partition_count != options.partition_count) {
     return MakeDirectoryError(fmt::format("{} has {} partitions, but identity.json has {}",
                                           kLayoutFileName, geometry.partition_count,
                                           options.partition_count));
-  }
-  if (geometry.block_bytes < sector_bytes) {
-    return absl::FailedPreconditionError(
-        fmt::format("the data directory was created for {}-byte sectors; its device has {}",
-                    geometry.block_bytes, sector_bytes));
   }
   if (geometry.max_record_bytes < GetMaxRecordBytes(options)) {
     return absl::FailedPreconditionError(

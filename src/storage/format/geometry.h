@@ -31,9 +31,12 @@ struct Geometry {
   uint32_t max_batch_bytes = 0;
   // The alignment of every write, so that an interrupted one cannot damage an earlier one.
   uint32_t write_block_bytes = block_bytes;
-  // 1 while a partition may still have a manifest of format version 1 or 2, without a PartitionId.
-  uint32_t is_upgrading = 0;
-  uint64_t directory_id = 0;  // A hash of the digest secret.
+  // 1 from the migration of format 1 or 2 until the node's next registration. Meanwhile, a start
+  // binds partition files of those formats to the directory.
+  uint32_t is_migrating = 0;
+  uint64_t directory_id = 0;  // See ComputeDirectoryId().
+  // A log that ends in this epoch or an earlier one comes from a file of format 1 or 2.
+  Epoch max_unbound_epoch = 0;
 
   PartitionId GetPartitionId(size_t partition_index) const {
     return directory_id + partition_index;
@@ -69,6 +72,8 @@ inline constexpr size_t kGeometryPrefixBytes = offsetof(Geometry, write_block_by
 // The segments that live data cannot fill: the current and the spare segment of the log, the open
 // and the next survivor segment, and two that only deletes may use.
 inline constexpr uint32_t kReservedSegmentCount = 6;
+
+uint64_t ComputeDirectoryId(const DigestSecret& secret);
 
 // Reads the geometry from the data directory's layout file and adapts it to `options` and to the
 // device, or chooses one for a new directory. Fails if the directory's files do not belong

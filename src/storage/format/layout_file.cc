@@ -10,7 +10,6 @@ namespace slotkv::storage {
 namespace {
 
 constexpr std::string_view kMagic = "slotkvSL";
-constexpr uint64_t kFormatVersion = 3;
 constexpr size_t kHeaderBytes = kMagic.size() + sizeof(kFormatVersion);
 constexpr std::string_view kPartitionFilePrefix = "partition-";
 constexpr std::string_view kPartitionFileSuffix = ".data";
@@ -72,7 +71,7 @@ absl::Status UpdateFileAndCopy(io::FileSystem& file_system, const std::string& n
   return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
 }
 
-absl::StatusOr<Geometry> DecodeLayout(std::string_view bytes) {
+absl::StatusOr<Layout> DecodeLayout(std::string_view bytes) {
   ByteReader reader(bytes);
   reader.ReadBytes(kMagic.size());
   const auto version = reader.ReadFixed<uint64_t>();
@@ -87,9 +86,7 @@ absl::StatusOr<Geometry> DecodeLayout(std::string_view bytes) {
                     kLayoutFileName, version, kFormatVersion));
   }
   fields.resize(sizeof(Geometry));
-  auto geometry = LoadFixed<Geometry>(fields.data());
-  if (version < kFormatVersion) geometry.is_upgrading = 1;
-  return geometry;
+  return Layout{version, LoadFixed<Geometry>(fields.data())};
 }
 
 absl::StatusOr<std::optional<Geometry>> ReadLayoutFile(io::FileSystem& file_system,
@@ -101,16 +98,18 @@ absl::StatusOr<std::optional<Geometry>> ReadLayoutFile(io::FileSystem& file_syst
     SLOTKV_RETURN_IF_ERROR(CheckFileIsNew(file_system, kLayoutFileName));
     return std::nullopt;
   }
-  absl::StatusOr<Geometry> geometry = DecodeLayout(*bytes);
-  SLOTKV_RETURN_IF_ERROR(geometry.status());
-  if (geometry->is_upgrading != 0 && geometry->directory_id == 0) {
-    geometry->directory_id = directory_id;
+  const absl::StatusOr<Layout> layout = DecodeLayout(*bytes);
+  SLOTKV_RETURN_IF_ERROR(layout.status());
+  if (layout->version != kFormatVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has storage format version {}, and needs a migration to {}",
+                    kLayoutFileName, layout->version, kFormatVersion));
   }
-  if (geometry->directory_id != directory_id) {
+  if (layout->geometry.directory_id != directory_id) {
     return MakeDirectoryError(
         fmt::format("{} and identity.json come from different data directories", kLayoutFileName));
   }
-  return *geometry;
+  return layout->geometry;
 }
 
 absl::Status WriteLayoutFile(io::FileSystem& file_system, const Geometry& geometry) {

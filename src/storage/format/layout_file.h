@@ -10,6 +10,8 @@
 namespace slotkv::storage {
 
 inline constexpr const char* kLayoutFileName = "storage.layout";
+// Of the whole data directory.
+inline constexpr uint64_t kFormatVersion = 4;
 
 std::string GetPartitionFileName(size_t partition_index);
 
@@ -28,9 +30,14 @@ absl::StatusOr<std::optional<std::string>> ReadFileOrCopy(io::FileSystem& file_s
 absl::Status UpdateFileAndCopy(io::FileSystem& file_system, const std::string& name,
                                const std::string& contents);
 
-// Before format version 3, the result has no `directory_id`.
-absl::StatusOr<Geometry> DecodeLayout(std::string_view bytes);
-// Returns nullopt for a new data directory. Fails unless the file belongs to `directory_id`.
+struct Layout {
+  uint64_t version = kFormatVersion;
+  Geometry geometry;  // The fields that `version` lacks are zero.
+};
+
+absl::StatusOr<Layout> DecodeLayout(std::string_view bytes);
+// Returns nullopt for a new data directory. Fails unless the file has kFormatVersion and belongs to
+// `directory_id`.
 absl::StatusOr<std::optional<Geometry>> ReadLayoutFile(io::FileSystem& file_system,
                                                        uint64_t directory_id);
 absl::Status WriteLayoutFile(io::FileSystem& file_system, const Geometry& geometry);

@@ -217,6 +217,10 @@ RecoveryReport LogReplay::CreateReport() {
                         .unsettled_origins = std::move(unsettled_origins_)};
   for (const SlotState& state : slots_.GetStates()) {
     if (state.generation != 0) report.slots.push_back(state.slot);
+    if (state.GetLastSequence() > 0 &&
+        state.GetLastPosition().epoch <= context_.geometry.max_unbound_epoch) {
+      report.unbound_slots.push_back(state.slot);
+    }
     if (const LoggedClock* const clock = slots_.FindClock(state)) {
       report.clocks.push_back({state.slot, clock->boot_id, Duration(clock->slot_time_ns),
                                Instant(Duration(clock->monotonic_time_ns))});

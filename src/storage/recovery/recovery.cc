@@ -77,7 +77,11 @@ void Recovery::Wait() { timer_->Start(kWaitDelay); }
 
 void Recovery::ReadManifest(uint32_t copy) {
   const auto on_read = [this, copy](const absl::Status& status) {
-    if (status.ok()) manifests_[copy] = ParseOwnManifest(buffer_.GetView());
+    const Geometry& geometry = context_.geometry;
+    if (status.ok()) {
+      manifests_[copy] = ParseManifest(buffer_.GetView(), geometry,
+                                       geometry.GetPartitionId(context_.partition_index));
+    }
     // The second copy is written only after the first is durable.
     may_be_new_ &=
         status.ok() && (copy == 0 ? !ListsSegments(buffer_.GetView()) : IsBlank(buffer_.GetView()));
@@ -85,14 +89,6 @@ void Recovery::ReadManifest(uint32_t copy) {
   };
   context_.Read(IoClass::kCommit, copy * context_.geometry.manifest_region_bytes, buffer_.GetSpan(),
                 on_read);
-}
-
-std::optional<Manifest> Recovery::ParseOwnManifest(std::string_view bytes) {
-  const Geometry& geometry = context_.geometry;
-  auto manifest = ParseManifest(bytes, geometry, geometry.GetPartitionId(context_.partition_index));
-  if (manifest || geometry.is_upgrading == 0) return manifest;
-  digest_verifier_.emplace(context_, segments_);
-  return ParseManifest(bytes, geometry, kNoPartitionId);
 }
 
 void Recovery::LoadManifest() {
@@ -218,19 +214,12 @@ void Recovery::ReplayFooters() {
         (!survivor_page && !survivor_footers_->IsDone())) {
       return;
     }
-    if (!log_page && !survivor_page) {
-      if (!digest_verifier_) return StartLogReplay();
-      phase_ = nullptr;
-      return digest_verifier_->VerifySamples([this](const absl::Status& status) {
-        return status.ok() ? StartLogReplay() : HandleDamage(status);
-      });
-    }
+    if (!log_page && !survivor_page) return StartLogReplay();
     const bool is_survivor_next =
         survivor_page && (!log_page || survivor_page->stamp <= log_page->stamp);
     FooterStream::Page& page = is_survivor_next ? *survivor_page : *log_page;
     if (loader_.IsFirstRound()) {
       for (const FooterEntry& entry : page.entries) segments_.CountFooterEntry(page.segment, entry);
-      if (digest_verifier_) digest_verifier_->SampleEntries(page.segment, page.entries);
     }
     loader_.SetEntries(page.segment, page.entries);
     (is_survivor_next ? survivor_footers_ : log_footers_)->PopPage();
@@ -276,15 +265,18 @@ void Recovery::ReserveIndexMemory() {
 }
 
 absl::Status Recovery::CheckEpochs() const {
-  if (!digest_verifier_ || digest_verifier_->HasVerifiedDigest() ||
-      context_.check_epochs == nullptr) {
-    return absl::OkStatus();
-  }
-  std::vector<SlotEpoch> logs;
+  const Geometry& geometry = context_.geometry;
+  if (geometry.is_migrating == 0) return absl::OkStatus();
   for (const SlotState& state : slots_.GetStates()) {
-    if (state.GetLastSequence() > 0) logs.push_back({state.slot, state.GetLastPosition().epoch});
+    const Epoch epoch = state.GetLastPosition().epoch;
+    if (epoch <= geometry.max_unbound_epoch) continue;
+    return MakeDirectoryError(
+        fmt::format("{} and the stored slot map come from different data directories or times: "
+                    "slot {} has epoch {}, but the map has version {}",
+                    GetPartitionFileName(context_.partition_index), state.slot, epoch,
+                    geometry.max_unbound_epoch));
   }
-  return (*context_.check_epochs)(context_.partition_index, logs);
+  return absl::OkStatus();
 }
 
 bool Recovery::IsLoaderDone(IndexLoader::Result result) {
@@ -355,6 +347,7 @@ void Recovery::SetFileAside() {
   if (!file.ok()) return Finish(file.status());
   // An open file would keep its disk space after the operator has deleted it.
   file_system_.CloseFile(std::exchange(context_.file, *file));
+  context_.read_alignment = file_system_.GetReadAlignment(*file);
   CreatePartition();
 }
 

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "storage/log/footer_stream.h"
-#include "storage/recovery/digest_verifier.h"
 #include "storage/recovery/index_loader.h"
 #include "storage/recovery/log_replay.h"
 
@@ -34,7 +33,6 @@ class Recovery {
   void Wait();
 
   void ReadManifest(uint32_t copy);
-  std::optional<Manifest> ParseOwnManifest(std::string_view bytes);
   void LoadManifest();
   // Checks the beginning of `segment` and of some later ones.
   void CreatePartitionIfBlank(uint64_t segment);
@@ -48,6 +46,7 @@ class Recovery {
   void StartLogReplay();
   void ReplayLog();
   void ReserveIndexMemory();
+  // Fails if an unbound log would pass for one that has been continued since the migration.
   absl::Status CheckEpochs() const;
   // Waits or fails unless `result` is kDone.
   bool IsLoaderDone(IndexLoader::Result result);
@@ -73,7 +72,6 @@ class Recovery {
   DirectBuffer buffer_;
   std::array<std::optional<Manifest>, 2> manifests_;
   bool may_be_new_ = true;  // The manifests do not show that the file has been used.
-  std::optional<DigestVerifier> digest_verifier_;  // Only if a manifest has no PartitionId.
   LogReplay replay_;
   IndexLoader loader_;
   std::optional<LogScanner> scanner_;

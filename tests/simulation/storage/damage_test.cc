@@ -138,11 +138,11 @@ TEST(DamageTest, UnknownFormatVersionIsErrorAndChangesNothing) {
   node.Stop();
   std::string& layout = node.GetDisk().GetSmallFiles().at("storage.layout");
   std::string future_layout = layout;
-  future_layout[8] = 4;
+  future_layout[8] = 5;
   AppendFixed(future_layout, ComputeChecksum(future_layout));
   layout.swap(future_layout);
   EXPECT_EQ(node.TryStart().status().message(),
-            "storage.layout has storage format version 4; this build reads versions up to 3");
+            "storage.layout has storage format version 5; this build reads versions up to 4");
   layout.swap(future_layout);
   node.Restart();
   EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));

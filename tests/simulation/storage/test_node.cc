@@ -76,7 +76,7 @@ absl::StatusOr<RecoveryReport> TestNode::TryStart() {
     GetPartition().Recover(*this, [&](auto result) { report = std::move(result); });
     WaitUntil([&] { return report.has_value(); }, "recovery ends");
     if (report && report->ok()) {
-      if (const absl::Status status = store_->FinishUpgrade(); !status.ok()) report = status;
+      if (const absl::Status status = store_->StoreDiskLimit(); !status.ok()) report = status;
     }
   }
   if (IsCrashed()) return absl::AbortedError("the process crashed");

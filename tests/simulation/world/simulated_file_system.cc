@@ -31,6 +31,24 @@ absl::StatusOr<io::FileHandle> SimulatedFileSystem::OpenFile(const std::string& 
   return static_cast<io::FileHandle>(open_files_.size() - 1);
 }
 
+absl::Status SimulatedFileSystem::ReadFile(io::FileHandle file, uint64_t offset,
+                                           std::span<char> buffer) {
+  SLOTKV_RETURN_IF_ERROR(disk_.DrawError(disk_.GetConditions().read_error_probability));
+  GetFile(file).Read(offset, buffer);
+  return absl::OkStatus();
+}
+
+absl::Status SimulatedFileSystem::WriteFile(io::FileHandle file, uint64_t offset,
+                                            std::span<const char> buffer) {
+  const std::string torn_bytes(buffer.size(), '?');
+  for (const std::string_view bytes :
+       {std::string_view(torn_bytes), std::string_view(buffer.data(), buffer.size())}) {
+    SLOTKV_RETURN_IF_ERROR(
+        ChangeAtomically([&] { GetFile(file).Write(offset, bytes, /*is_durable=*/true); }));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status SimulatedFileSystem::RenameFile(const std::string& name, const std::string& new_name) {
   if (!disk_.GetFiles().contains(name) && !disk_.GetSmallFiles().contains(name)) {
     return absl::NotFoundError(fmt::format("cannot rename {}: No such file or directory", name));

@@ -17,6 +17,11 @@ class SimulatedFileSystem final : public io::FileSystem {
   }
   absl::StatusOr<std::vector<std::string>> ListFiles() override;
   absl::StatusOr<io::FileHandle> OpenFile(const std::string& name, uint64_t size) override;
+  uint32_t GetReadAlignment(io::FileHandle /*file*/) const override { return GetSectorBytes(); }
+  absl::Status ReadFile(io::FileHandle file, uint64_t offset, std::span<char> buffer) override;
+  // Counts as two operations. A crash between them leaves a torn write.
+  absl::Status WriteFile(io::FileHandle file, uint64_t offset,
+                         std::span<const char> buffer) override;
   void CloseFile(io::FileHandle file) override {
     open_files_.at(static_cast<size_t>(file)).reset();
   }

@@ -75,13 +75,5 @@ TEST_F(MapFileTest, SavesOnAFullFileSystem) {
   }
 }
 
-TEST_F(MapFileTest, ReadsTheFileOfTheFirstReleaseUntilANewerMapIsSaved) {
-  machine_.GetDisk().GetSmallFiles()["slot_map"] = protocol::EncodeSlotMap(map_);
-  EXPECT_EQ(RestartAndLoad(), 100);
-  StartSave(101);
-  world_.RunFor(1s);
-  EXPECT_EQ(RestartAndLoad(), 101);
-}
-
 }  // namespace
 }  // namespace slotkv::control

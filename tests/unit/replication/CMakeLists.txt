@@ -3,7 +3,7 @@ slotkv_add_test(replication_test slotkv_replication slotkv_index)
 foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending_epoch
             copy_misses_concurrent_writes copy_omits_request_ids count_joining_voter
             count_learner_support count_leaving_voter count_restarted_voter drop_replica_early
-            count_shared_lease_as_answer
+            count_shared_lease_as_answer skip_highest_unverified_log verify_by_position
             fill_cache_at_other_position forget_passed_lease forget_support_on_restart
             freeze_expired_lease read_before_old_commits read_without_own_support
             read_across_skipped_leader

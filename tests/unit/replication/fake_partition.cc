@@ -76,6 +76,7 @@ void FakePartition::Recover(storage::PartitionListener& listener,
   listener_ = &listener;
   storage::RecoveryReport report{.clocks = disk_.clocks};
   if (disk_.log.last.sequence > 0) report.slots.push_back(slot_);
+  if (std::exchange(disk_.is_unbound, false)) report.unbound_slots = report.slots;
   on_done(report);
 }
 

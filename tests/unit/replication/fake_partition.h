@@ -25,6 +25,7 @@ struct FakeDisk {
   std::vector<storage::CorruptRecord> corrupt_records;  // Those that have been detected.
   std::vector<storage::StoredClock> clocks;             // At most one.
   bool has_corrupt_footer = false;
+  bool is_unbound = false;  // Until the next recovery. See RecoveryReport::unbound_slots.
 };
 
 // Holds one slot in memory. Nothing becomes durable, and no callback runs, until the test asks.
@@ -72,7 +73,9 @@ class FakePartition final : public storage::Partition {
   }
   bool AddsKeys(SlotId /*slot*/, std::string_view mutations) const override {
     ByteReader reader(mutations);
-    return protocol::ReadMutation(reader).type == protocol::MutationType::kPut;
+    const protocol::Mutation first = protocol::ReadMutation(reader);
+    return reader.IsValid() && first.type == protocol::MutationType::kPut &&
+           !disk_.contents.contains(std::string(first.key));
   }
   void Append(SlotId slot, const protocol::LogEntry& entry) override;
   void StoreClock(const storage::StoredClock& clock) override { disk_.clocks = {clock}; }

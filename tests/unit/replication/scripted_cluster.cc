@@ -67,7 +67,12 @@ class ScriptedCluster::Process final : public ReplicatorHost {
                     .boot_id = cluster.boot_id_},
                    *this, leases, read_gate) {
     for (FakePartition* const fake : {&partition, &second_partition}) {
-      fake->Recover(replicator, [this](auto report) { replicator.AddRecoveredSlots(*report); });
+      bool has_digests = false;
+      fake->Recover(replicator, [&](auto report) {
+        replicator.AddRecoveredSlots(*report);
+        replicator.ComputeDigests(report->unbound_slots, [&] { has_digests = true; });
+      });
+      while (!has_digests) fake->RunCallbacks();
     }
   }
 

@@ -52,11 +52,11 @@ TEST_F(NodeIdentityTest, UnreadableFileIsRestoredFromItsCopy) {
 
 TEST_F(NodeIdentityTest, DirectoryAcceptsOnlyItsFirstCluster) {
   NodeIdentity identity = LoadOrCreateIdentity(file_system_, options_).value();
-  EXPECT_TRUE(CheckClusterId(identity, "second", /*has_stored_map=*/false).ok());
+  EXPECT_TRUE(CheckClusterId(identity, "second").ok());
   ASSERT_TRUE(StoreClusterId(file_system_, identity, "first").ok());
   identity = LoadOrCreateIdentity(file_system_, options_).value();
-  EXPECT_TRUE(CheckClusterId(identity, "first", /*has_stored_map=*/false).ok());
-  EXPECT_FALSE(CheckClusterId(identity, "second", /*has_stored_map=*/true).ok());
+  EXPECT_TRUE(CheckClusterId(identity, "first").ok());
+  EXPECT_FALSE(CheckClusterId(identity, "second").ok());
 }
 
 }  // namespace
