@@ -95,7 +95,7 @@ class ProtocolError(RequestError):
 
 
 class UnsupportedError(RequestError):
-    """A node must be upgraded before this feature is used."""
+    """Never raised. Kept for source compatibility."""
 
 
 class ClientClosedError(RequestError):
