@@ -119,7 +119,7 @@ def count_contributors(cluster):
     return head[17] if head else 0
 
 
-def test_force_recover_ends_the_wait_for_a_lost_source_of_a_restore(experiment):
+def test_restored_slot_does_not_wait_for_a_lost_pending_follower(experiment):
     cluster = experiment.cluster
     cluster.create(cores=1)
     cluster.run_local("add-node")
@@ -135,7 +135,8 @@ def test_force_recover_ends_the_wait_for_a_lost_source_of_a_restore(experiment):
     cluster.run_cli("cluster", "restore-metadata")
     wait_until(lambda: cluster.get_cluster_status()["nodes"][3]["state"] == "down")
     # Each earlier slot has moved, and so has lost its voters on nodes 1 and 3.
-    wait_until(lambda: count_recoverable_slots(cluster) == slot + 1)
+    wait_until(lambda: count_recoverable_slots(cluster) == slot)
 
-    recover_slots(cluster, "1,3")
+    if slot > 0:
+        recover_slots(cluster, "1,3")
     cluster.run_cli("cluster", "wait-healthy")
