@@ -141,6 +141,14 @@ class History {
     }
   }
 
+  // Returns whether a quorum set has shrunk so far that it has more bad disks than it tolerates.
+  bool HasTooManyBadDisks() const {
+    return std::ranges::any_of(maps_, [&](const MapRecord& record) {
+      const NodeSet nodes = GetQuorumSets(*record.map).back().nodes;
+      return (nodes & NodeSet(bad_disks_)).count() > std::max<size_t>(1, nodes.count() / 3);
+    });
+  }
+
   // Returns whether two confirmed maps are on different branches, or the later lowers an epoch.
   bool HasRollback() const {
     for (size_t later = 0; later < maps_.size(); ++later) {
@@ -193,6 +201,7 @@ class History {
 
 struct SearchResult {
   void AddHistory(const History& history) {
+    if (history.HasTooManyBadDisks()) return;
     ++history_count;
     rollback_count += history.HasRollback() ? 1 : 0;
     confirmed_count += history.GetConfirmedCount() - 1;
