@@ -46,7 +46,7 @@ ClusterStatistics SummarizeStatus(const nlohmann::json& status, NodeId node) {
   const nlohmann::json& slots = status.at("slots");
   ClusterStatistics statistics{
       .is_controller = status.at("controller") == node ? 1U : 0U,
-      .is_metadata_available = status.at("metadata") == "available" ? 1U : 0U,
+      .is_metadata_available = DescribeMetadataProblem(status).empty() ? 1U : 0U,
       .is_metadata_at_risk = status.value("metadata_risk", "").empty() ? 0U : 1U,
       .healthy_slot_count = slots.at("healthy"),
       .degraded_slot_count = slots.at("degraded"),

@@ -65,6 +65,17 @@ def test_slots_fail_over_from_two_nodes_that_die_in_an_outage_of_etcd(cluster, e
     assert cluster.run_cli("get", key).stdout == b"new"
 
 
+def test_every_slot_fails_over_from_the_controllers_rack_of_three(cluster):
+    cluster.create(nodes=9, racks=3, cores=1, memory="128MiB", disk="256MiB")
+    rack = cluster.get_cluster_status()["controller"] % 3
+    keys = [cluster.list_keys_of_leader(node, 1)[0].decode() for node in range(9)]
+    cluster.seed = cluster.get_address((rack + 1) % 3)
+    cluster.kill_processes(*range(rack, 9, 3))
+    for key in keys:
+        cluster.run_cli("put", key, "new")
+    wait_until(lambda: cluster.get_cluster_status()["slots"]["degraded"] == SLOT_COUNT)
+
+
 def test_half_of_the_nodes_fail_over_once_another_returns(cluster):
     cluster.create(nodes=4, cores=1, memory="128MiB")
     [key] = cluster.list_keys_of_leader(3, 1)

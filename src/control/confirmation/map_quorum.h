@@ -12,9 +12,9 @@ namespace slotkv::control {
 // A restored or forced map skips this many versions, so that it reuses none that was lost.
 inline constexpr MapVersion kRestoreVersionGap = 1 << 20;
 
-// Returns the nodes that should form the quorum set of `map`: the running nodes that have a vote.
-// Other running nodes, then `reachable_nodes` that are marked down, and then failed voters fill the
-// set up to three nodes and to a majority of the nodes that have a vote.
+// Returns the nodes that should form the quorum set of `map`: those that have a vote and are not
+// marked down. Other running nodes, then `reachable_nodes` that are marked down, and then failed
+// voters fill the set up to three nodes and to a majority of the nodes that have a vote.
 protocol::NodeSet SelectQuorumNodes(const protocol::SlotMap& map,
                                     const protocol::NodeSet& reachable_nodes = {});
 

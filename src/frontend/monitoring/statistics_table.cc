@@ -490,7 +490,7 @@ constexpr NodeStatistic kClusterStatistics[] = {
      {"controller", "1 if this node has the controller role."}},
     {"metadata_available",
      ReadCluster<&ClusterStatistics::is_metadata_available>,
-     {"metadata_available", "1 if etcd accepts reads and writes, and holds a usable map."}},
+     {"metadata_available", "1 if etcd accepts reads and writes, and a quorum confirms its map."}},
     {"metadata_at_risk",
      ReadCluster<&ClusterStatistics::is_metadata_at_risk>,
      {"metadata_at_risk", "1 if the loss of one host would end the quorum of etcd."}},

@@ -2,8 +2,8 @@
 // and a map must also survive the controller's step.
 #include "base/check.h"
 #include "base/checksum.h"
+#include "control/confirmation/map_confirmation.h"
 #include "control/messages.h"
-#include "control/metadata/map_merge.h"
 #include "control/placement/reconciler.h"
 
 namespace slotkv::control {
@@ -22,7 +22,7 @@ void CheckMap(std::string_view input) {
   protocol::SlotMap next = *map;
   ++next.version;
   Reconciler(/*repair_delay=*/{}).Reconcile(next, {});
-  SLOTKV_CHECK(CoversMap(next, *map));
+  SLOTKV_CHECK(CoversEpochs(next, *map));
   protocol::SlotMap decoded = *map;
   SLOTKV_CHECK(ApplyMapDelta(EncodeMapDelta(*map, next), decoded).ok() && decoded == next);
 }

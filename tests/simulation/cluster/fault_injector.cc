@@ -525,7 +525,8 @@ void FaultInjector::ForkEtcd(const Fault& /*fault*/) {
   fork_end_time_ = StartEtcdFork(context_, cluster_);
   end_time_ = std::max(end_time_, fork_end_time_);
   const Instant now = context_.world.GetTime();
-  context_.expiry_tolerance.RecordFault(now, fork_end_time_ - now, /*may_reboot_all_replicas=*/true);
+  context_.expiry_tolerance.RecordFault(now, fork_end_time_ - now,
+                                        /*may_reboot_all_replicas=*/true);
 }
 
 void FaultInjector::StallDisk(const Fault& fault) { fault.machine.GetDisk().Stall(fault.duration); }
