@@ -1,0 +1,83 @@
+# Confirming each slot map by a quorum of nodes
+
+## Problem
+
+Nodes trusted etcd unless they noticed a gap in their reads, and then guessed from *witnesses* whether their map was the newest.
+[Each fix of those rules](../../bugs/control/backup-revives-old-leader.md) left a case. At `dfcd1bf`:
+
+| Trigger | Result |
+|---|---|
+| etcd from a backup, one voter down, the other with an old or empty disk | A get returned the value from before an acknowledged put (real processes). |
+| The same with an empty etcd and an old disk, which was the documented remedy | An unforced `restore-metadata` succeeded without the only node that had the put (real processes). |
+| etcd reverted without a failed call, while the cut-off node's clock stood still | A fork took effect in 10 of 10 simulated seeds. |
+| Two of five nodes die while etcd restarts | No failover within 120 s (real processes). |
+
+A restore cannot be detected: cluster ID, member ID and Raft term stay equal, and copied files look like a restart.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Make `restore-metadata` wait for all nodes | Fixes only the empty etcd. |
+| Activate once max(2, N/2) nodes have the pending map, and collect their maps after a gap | A model had no rollback in 100,000 seeds. But its quorums can be disjoint, so it needs to notice the gap, and fails the third trigger. A pending epoch of a fork also writes entries that outrank real ones. |
+| Small quorums while a node has read etcd without a gap, large ones after a gap | Not built. It keeps nearly all availability, but rests on clocks and needs the contested slots again. |
+| A majority of all registered nodes | Not built. New nodes outvote those with data. With one of three long dead, no other could ever restart. |
+| A quorum of the running voters for every map, changed by joint consensus (chosen) | Needs no clock, and nothing of etcd. [The rules](../../../docs/map-confirmation.md). |
+
+Within that design:
+
+| Question | Choice |
+|---|---|
+| How does a node know that a snapshot extends its map? | Epochs cannot tell: a fork's are higher too. Each map lists the stamps back to a confirmed one, usually one to three. |
+| How does a pair beyond a partition fail over? | An acknowledgement stays true, so even an untrusted etcd can carry it. Without that, the promise about partitions would have ended. |
+| Does a restore need terms and promises? | No. The merged map extends every branch and needs their quorums, so the fence's lists are no evidence any more. |
+| Which of two branches took effect? | Disks cannot always tell, since the node that knew may be the one with the old disk. A second round per map would tell. Instead the merge is safe for both. The table catalog cannot be merged, and pays that round. |
+| How many bad disks? | A third of the set, as in one rack of three. That replaced the flag for an empty disk. |
+
+## What is no longer available, and why
+
+Take nodes A, B and C, where any one may return with an old disk, and etcd with any earlier state. Two groups that may both continue
+from one map must share a node that cannot have forgotten the other group's map. Otherwise the first group continues, acknowledges a write and
+stops, and the second sees exactly what it would have seen without that.
+
+| Available at `dfcd1bf` | Conflicts with | Now |
+|---|---|---|
+| Half of the nodes or more die at once, and the rest fail over. | The other half failing over | Waits for a majority. |
+| A dies and B restarts at once; C continues with B. | A and B failing over from C, and B's disk being old | Waits for A. |
+| A and B die at once; B returns empty, and C continues the slots that it leads. | The same | Waits for A too. |
+| A is down, then B dies; C continues with A, or with a spare node that starts only then. | B continuing with a restarted C | Waits for B, on any disk. |
+| After a power loss, slots whose three voters are back serve while over a sixth of the nodes are not. | A majority that consists of the absent nodes and of those with old disks | Waits for five sixths; for all but one of 4 to 7 nodes. |
+| A new cluster of three places its slots although one node died right after registering. | As the second row | Waits for that node. |
+
+`force-recover` ends each wait but the last. In the fourth row either side could have been kept. I kept the restart, because a process
+that has just failed is likelier to return than one that has been down for longer. A tie-breaker would save half of the cases of exactly half of the
+nodes, and lose half of those in which one of four dies while another restarts.
+
+A forced quorum cannot be protected: the lost nodes never learn of it. If only they run, on an etcd from before, they continue.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| All histories of 4 maps on 3 nodes, and of 3 maps on 4 nodes | No rollback in 5,743,086 and 2,570,886 |
+| 1,000 random histories of 24 maps on 3 to 7 nodes, without one rule | Rollbacks: no quorum 1,000; forked maps stored 484; restarted nodes trusted 45; no joint quorum 11; sets replaced before a confirmation 4 |
+| 100,000 such histories with all rules | 12 rollbacks, each with two bad disks in a set that had shrunk to five nodes or fewer. The assumption counts per set, and the test now skips such histories. |
+
+## Cost
+
+200 simulated agents, seed 1:
+
+| | `dfcd1bf` | Now |
+|---|---|---|
+| Failover without leases; now until the final map is published | 530 ms | 580 ms |
+| etcd writes for it | 3 | 3 |
+| Start | 60 ms, 11 writes | 110 ms, 17 writes |
+| Idle bytes per node and second | 19,374 | 17,331, with the shorter heartbeat of this release |
+| Connections per node after the start | 51 | 55 |
+
+## Wrong guesses
+
+- Heartbeats first carried the confirmed stamp: 21,681 idle bytes, over the limit of 20,480. They now show only that their sender waits.
+- The set first lost a node for as long as it was marked down. A flapping node of three then could not take over when another died, which
+  `RejoinDelayTest` showed. A node that the controller hears now fills the set.
+- That made a set with a dead node look final, so the controller could omit the step that shrinks it.
