@@ -12,6 +12,7 @@ from benchmarks.environment import MIB, BenchmarkError, format_list
 from benchmarks.failover import RECOVERY, WORST_P99, measure_failover, measure_rolling_restart
 from benchmarks.fanout import MESSAGES_PER_BATCH, measure_fanout
 from benchmarks.fleet_machine import measure_fleet_machine
+from benchmarks.forwarding import COST_RATIO, measure_forwarding
 from benchmarks.generality import BASE_RATE, measure_generality
 from benchmarks.generator import Report
 from benchmarks.machine import FIO_FILE_BYTES, measure_bare_tcp, measure_peak_read_rate
@@ -275,6 +276,10 @@ CASES = {
         Shape("ranking_tiered", 4_000_000, is_tiered=True, data_to_memory_ratio=4,
               disk_to_data_ratio=4, lookup_rate=40_000), ["slotkv"], measure_ranking_mixed,
         FIO_RATIO),
+    "forwarding": Case(
+        "RESP commands through one node, against the same sent to their leaders",
+        Shape("cached_batch", 400_000, cores_per_node=1, disk_to_data_ratio=8), ["slotkv"],
+        measure_forwarding, COST_RATIO, metric_index=1),
     "single_get": Case(
         "One client reads one key at a time",
         Shape("single_get", 400_000, cores_per_node=1, is_single_core=True),

@@ -75,10 +75,10 @@ class Deployment:
 
 def keep_leaders(environment: Environment) -> Environment:
     """Returns an environment in which slotkv does not spread the load of one node over three."""
-    if "--leader-balancing" not in run_command([environment.find_program("slotkv-server"), "-h"]):
-        return environment  # A baseline that predates the option.
-    return replace(environment,
-                   server_options=[*environment.server_options, "leader-balancing=off"])
+    usage = run_command([environment.find_program("slotkv-server"), "-h"])
+    options = [option for option in ("leader-balancing=off", "resp-topology=leaders")
+               if f"--{option.partition('=')[0]}" in usage]  # A baseline may predate them.
+    return replace(environment, server_options=[*environment.server_options, *options])
 
 
 def read_from_leaders(generator: Generator) -> Generator:

@@ -16,7 +16,7 @@ constexpr uint32_t kMaxRedirectCount = 8;
 class RespDriver final : public PipelinedDriver {
  public:
   explicit RespDriver(const Workload& workload) : PipelinedDriver(workload) {
-    const Topology topology = DiscoverTopology(workload, TopologyView::kAdvertised);
+    const Topology topology = DiscoverTopology(workload, workload.resp_routing);
     leaders_.resize(topology.is_cluster ? kSlotCount : 1);
     for (const SlotRange& range : topology.ranges) {
       const size_t node_index = FindOrAddNode(range.addresses[0]);

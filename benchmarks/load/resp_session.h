@@ -43,11 +43,6 @@ struct Topology {
   std::vector<SlotRange> ranges;  // A standalone server has one range with every slot.
 };
 
-enum class TopologyView : uint8_t {
-  kAdvertised,  // What a stock client sees, which may be one shard.
-  kLeaders,
-};
-
 // Returns the topology that the first reachable seed of `workload` reports.
 Topology DiscoverTopology(const Workload& workload, TopologyView view);
 

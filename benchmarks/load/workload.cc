@@ -73,6 +73,9 @@ void AddServerOptions(OptionAdder& adder, Workload& workload) {
                    {"resp-multi", Protocol::kRespMulti},
                    {"memcached", Protocol::kMemcached}},
                   "resp pipelines GET and SET; resp-multi uses MGET and MSET where legal");
+  adder.AddChoice("--resp-routing", workload.resp_routing,
+                  {{"advertised", TopologyView::kAdvertised}, {"leaders", TopologyView::kLeaders}},
+                  "advertised follows CLUSTER SLOTS; leaders avoids forwarding");
   adder.AddChoice("--follower-reads", workload.follower_reads,
                   {{"off", FollowerReads::kOff},
                    {"hot", FollowerReads::kHotSlots},

@@ -20,9 +20,15 @@ using Clock = std::chrono::steady_clock;
 enum class KeyShape : uint8_t { kRandom, kSequential, kStructured, kHashTag };
 enum class Protocol : uint8_t { kNative, kResp, kRespMulti, kMemcached };
 
+enum class TopologyView : uint8_t {
+  kAdvertised,  // What a stock client sees, which may be one shard.
+  kLeaders,
+};
+
 struct Workload {
   std::vector<std::string> seeds = {"127.0.0.1:7000"};
   Protocol protocol = Protocol::kNative;
+  TopologyView resp_routing = TopologyView::kAdvertised;
   tools::ClientAccess access;  // From flags of its own, never from the workload file.
   FollowerReads follower_reads = ClientOptions().follower_reads;
   bool has_low_write_priority = false;

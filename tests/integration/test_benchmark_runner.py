@@ -41,7 +41,7 @@ def get_cells(table, row_index):
 
 
 @pytest.mark.parametrize("name", ["ranking_memory", "single_get", "overload", "generality",
-                                  "fleet_machine", "multi_table"])
+                                  "fleet_machine", "multi_table", "forwarding"])
 def test_case_reports_its_metric_and_removes_its_data(run_benchmarks, tmp_path, name):
     result = run_benchmarks(name, "--only=slotkv")
     assert result.returncode == 0, result.stdout + result.stderr

@@ -88,6 +88,19 @@ def test_each_role_has_its_permissions_in_the_tools(role_cluster):
     assert role_cluster.run_cli("get", "key").stdout == b"value"
 
 
+def test_roles_hold_for_forwarded_commands_across_a_new_peer_secret(role_cluster, secret_paths):
+    [key] = role_cluster.list_keys_of_leader(1, 1, password=PASSWORDS["read-only"])
+    writer, reader = (role_cluster.connect_to_node(0, password=PASSWORDS[role])
+                      for role in ("read-write", "read-only"))
+    for index, secrets in enumerate([f"{PEER_SECRET}\nnew\n", f"new\n{PEER_SECRET}\n", "new\n"]):
+        assert writer.set(key, index)
+        secret_paths["peer"].write_text(secrets)
+        reload_nodes(role_cluster)
+        with pytest.raises(redis.exceptions.NoPermissionError):
+            reader.delete(key)
+        assert reader.get(key) == b"%d" % index
+
+
 def test_secrets_rotate_under_load(role_cluster, secret_paths):
     def count_writes():
         return sum(cluster.connect_to_node(node, password=PASSWORDS["admin"]).info()["total_writes"]

@@ -172,10 +172,11 @@ def test_node_can_require_client_certificates(cluster, authority, other_authorit
                              tls_client_ca_file=other_authority.path,
                              **get_node_settings(authority, node_certificate))
     cluster.run_cli("put", "key", "value")
-    assert cluster.connect_to_cluster(
-        ssl=True, ssl_ca_certs=authority.path, ssl_certfile=client_certificate.path,
-        ssl_keyfile=client_certificate.key_path,
-    ).get("key") == b"value"
+    options = {"ssl": True, "ssl_ca_certs": authority.path, "ssl_certfile": client_certificate.path,
+               "ssl_keyfile": client_certificate.key_path}
+    assert cluster.connect_to_cluster(**options).get("key") == b"value"
+    for node in range(3):  # Two of them forward the command.
+        assert cluster.connect_to_node(node, **options).get("key") == b"value"
 
     cluster.programs.environment |= {"SLOTKV_TLS_CERTIFICATE_FILE": "", "SLOTKV_TLS_KEY_FILE": ""}
     for error in get_client_errors(cluster):

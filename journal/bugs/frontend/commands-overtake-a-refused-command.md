@@ -161,3 +161,5 @@ The map is outdated if the reload began before the slot's redirect, since all co
 [names its successor](topology-contradicts-a-redirect.md) for the whole range. A more current topology cannot close the first window. The old leader
 could fail the second `SET`, but it is also what a client with an outdated map sends in the pipeline `SET`, `DEL`, `SET`, in any ordinary move. That was not built.
 `DISABLED_DoesNotRedirectARetryBehindItsSuccessor` shows the case.
+
+**Since 0.4.0.** The RESP fences and `RetryDetector` are deleted in favor of [forwarding](../../decisions/frontend/resp-forwarding.md). Write chains and the fences of the batch protocol remain.

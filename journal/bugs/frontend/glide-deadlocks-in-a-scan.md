@@ -1,4 +1,4 @@
-# valkey-glide stops answering if a scan overlaps a redirect (open)
+# valkey-glide stops answering if a scan overlaps a redirect
 
 **Found by** two independent model testers of stock clients. A client timed out every request until the end of its run, once for 72 s.
 
@@ -12,3 +12,5 @@ a scan ends a node. That check and the refresh after a `MOVED` probably wait for
 **No fix in the server.** It had answered every request. A client that is used only for scans gets no `MOVED`.
 
 **Test.** `test_glide_keeps_answering_while_it_scans`, which is expected to fail.
+
+**Since 0.4.0.** With [forwarding](../../decisions/frontend/resp-forwarding.md), glide gets no redirect, and the test passes.

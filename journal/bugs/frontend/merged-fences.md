@@ -48,3 +48,5 @@ the `SET`, whose first retry took a detour, or the `DEL`. A retryable refusal on
 **Cost.** While the budget is exhausted, a pipelining client can get errors that it does not retry, if the node leads a slot that it has just refused.
 
 **Tests.** `MergedFenceTest`. Its `DISABLED_RefusesOnlyWithRetryableErrors` shows the error.
+
+**Since 0.4.0.** With [forwarding](../../decisions/frontend/resp-forwarding.md), RESP has no fences. Those of batch connections still merge: `FencesOfManyBatchConnectionsStayNearTheBudget`.

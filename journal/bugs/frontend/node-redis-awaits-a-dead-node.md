@@ -9,3 +9,5 @@ while the others were served.
 **No fix in the server.** The living nodes receive only commands for their own slots, so they have no redirect to send.
 
 **Test.** `test_node_redis_follows_a_failover`, which is expected to fail.
+
+**Since 0.4.0.** With [forwarding](../../decisions/frontend/resp-forwarding.md), this needs the death of the client's own node, and then affects all slots.

@@ -49,3 +49,5 @@ client with a current map. An independent model tester showed the same for redis
 **Cost.** Any leader change fails the running scans of all nodes, not only of the two that it concerns.
 
 **Tests.** `ScanTest.FailsIfASlotMovesBetweenTwoOtherNodes` and `DoesNotEndWhileASlotIsBeingHandedOver`.
+
+**Since 0.4.0.** With [forwarding](../../decisions/frontend/resp-forwarding.md), a scan covers the cluster and the tag is deleted: `test_scans_of_one_node_after_another_miss_no_moved_slot`.

@@ -27,3 +27,5 @@ A scan is also refused once per connection after the set has only shrunk.
 ## Test
 
 `test_scan_is_refused_once_after_one_node_has_replaced_another`.
+
+**Since 0.4.0.** With [forwarding](../../decisions/frontend/resp-forwarding.md), a scan covers the cluster and this check is deleted: `test_cursor_misses_no_key_while_its_slot_moves_also_to_a_new_node`.

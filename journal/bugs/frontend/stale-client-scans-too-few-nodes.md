@@ -21,3 +21,5 @@ the connections that had read a map missed redis-py 4.3, which reads it on a tem
 **Cost.** One error on each connection that scans and began while a node was down, or before one was added.
 
 **Test.** `ScanTest.FailsOnceIfTheClientHasReadAMapThatLacksALeader`.
+
+**Since 0.4.0.** With [forwarding](../../decisions/frontend/resp-forwarding.md), a scan covers the cluster and this check is deleted: `test_cursor_misses_no_key_while_its_slot_moves_also_to_a_new_node`.

@@ -96,6 +96,10 @@ void ForwardedSession::StartWrite(const ForwardedWrite& forwarded, Instant deadl
   PendingWrite* const write = core_.GetWritePath().StartWrite(connection_, request);
   if (write == nullptr) return;
   AddOperation(*write);
+  // The link's backlog would let one slot that cannot commit stall it. The core's window remains.
+  if (write->charged_bytes <= core_.GetLimits().small_bytes) {
+    connection_.ChargeOperation(*write, write->charged_bytes, /*is_held=*/true);
+  }
   write->mutations = {write->buffer.get(), StoreBytes(write->buffer.get(), source.mutations)};
   write->request = source.request;
   write->is_retry = source.is_retry;

@@ -4,6 +4,7 @@
 #include "base/instrumentation.h"
 #include "frontend/forwarding/primary_search.h"
 #include "frontend/resp/cursor_table.h"
+#include "protocol/slot_hash.h"
 #include "tests/unit/frontend/fixture.h"
 
 namespace slotkv::frontend {
@@ -187,6 +188,15 @@ TEST_F(ForwardingTest, WritesThatCannotCommitDelayNoRead) {
   EXPECT_LT(world_.GetTime() - start_time, 50ms);
 }
 
+TEST_F(ForwardingTest, WritesThatCannotCommitDoNotFillTheBacklogOfTheirLink) {
+  leader_->paused_slots.insert(protocol::ComputeSlot("a"));
+  for (int count = 0; count < 80; ++count) {
+    Connect().Send(EncodeCommand({"SET", "a", std::string(4000, 'v')}));
+  }
+  world_.RunFor(500ms);
+  ExpectPromptReplies();
+}
+
 TEST_F(ForwardingTest, ClientThatDoesNotReadHoldsLittleMemoryAndDelaysNoOther) {
   const std::string value(protocol::kMaxValueBytes / 4, 'v');
   leader_->entries["a"].value = value;
@@ -233,6 +243,15 @@ TEST_F(ForwardingTest, StopsRetryingForAClosedConnection) {
   leader_->SetRoute("a", RouteKind::kServe);
   world_.RunFor(100ms);
   EXPECT_FALSE(leader_->entries.contains("a"));
+}
+
+TEST_F(ForwardingTest, IsolatedNodeClosesTheConnectionAfterItsRetryableError) {
+  GetNode().leases.ClearSupportReceived(kPeer);
+  GetNode().is_peer_reachable = false;
+  TestClient& client = Connect();
+  EXPECT_THAT(client.Execute({"GET", "c"}), StartsWith("-CLUSTERDOWN"));
+  EXPECT_TRUE(client.WaitUntilClosed());
+  EXPECT_THAT(Connect().Execute({"CLUSTER", "SLOTS"}), StartsWith("-CLUSTERDOWN"));
 }
 
 TEST_F(ForwardingTest, StoppingNodeAnswersItsForwardedWritesAndStartsNoOther) {
