@@ -54,7 +54,12 @@ async function connectGlide() {
       yield page[1];
     } while (isCluster ? !cursor.isFinished() : cursor !== "0");
   }
-  return { client, scanKeys };
+  // Outside a batch, glide sends concurrent commands in any order, also to Valkey.
+  function sendSequence(key) {
+    const batch = new (isCluster ? library.ClusterBatch : library.Batch)(/* isAtomic= */ false);
+    return client.exec(batch.set(key, "value").get(key).del([key]), /* raiseOnError= */ true);
+  }
+  return { client, scanKeys, sendSequence };
 }
 
 function connectClient() {
@@ -63,14 +68,17 @@ function connectClient() {
 }
 
 async function main() {
-  const { client, scanKeys } = await connectClient();
+  async function sendUnawaited(key) {
+    const commands = [client.set(key, "value"), client.get(key), client.del(key)];
+    await Promise.allSettled(commands);
+    return Promise.all(commands);
+  }
+  const { client, scanKeys, sendSequence = sendUnawaited } = await connectClient();
   const makeReport = () => ({ errors: [], wrong_sequences: [], incomplete_scans: [] });
   let report = makeReport();
 
   async function checkSequence(key) {
-    const commands = [client.set(key, "value"), client.get(key), client.del([key])];
-    await Promise.allSettled(commands);
-    const replies = await Promise.all(commands);
+    const replies = await sendSequence(key);
     if (replies.join() !== "OK,value,1") report.wrong_sequences.push(replies);
   }
   async function checkScan() {

@@ -62,8 +62,8 @@ def test_pipelines_keep_their_order_while_slots_move(cluster, name, mode):
     assert fetch_report(process) == EMPTY_REPORT
 
     cluster.kill_processes(own_node)
-    # node-redis reloads its map only after a redirect.
-    fails_over = mode == "cluster" and not name.startswith("node-redis")
+    # The others cannot reload their maps; see docs/known-issues.md.
+    fails_over = mode == "cluster" and not name.startswith(("node-redis", "redis-py-debian"))
     if not fails_over:
         cluster.run_local("start-node", "--node", own_node)
     # The client decides the order of what it resends over a new connection.

@@ -46,6 +46,17 @@ def test_redis_py_recovers_from_a_redirect_to_a_dead_node(cluster):
         assert client.get(key) == b"value"
 
 
+@mark_known_bug("redis-py 4.3 cannot reload its map without the first node of that map")
+def test_redis_py_follows_a_failover_of_its_primary(cluster):
+    cluster.create()
+    cluster.wait_until_settled()
+    client = cluster.connect_to_cluster()
+    assert client.set("key", "value")
+    cluster.kill_processes(cluster.find_primary())
+    with expect_known_bug(redis.exceptions.RedisClusterException, match="cannot pickle"):
+        assert client.get("key") == b"value"
+
+
 @mark_known_bug("the command needs 14 MiB, which exceeds the reserve")
 def test_maximal_mget_stays_within_memory_beside_a_fleet(cluster):
     client, keys = store_keys_of_maximal_mget(cluster)

@@ -66,6 +66,14 @@ and valkey-glide reloads its map every minute. Listing only the asked node avoid
 a failure. So `CLUSTER SLOTS` asks the six highest nodes whether the address is using them (`primary_search.h`). A cluster that grows about
 sixfold can push the primary out of those, and its replicas then name another one once.
 
+The stock clients showed three more things:
+
+| Observation | Consequence |
+|---|---|
+| With `read_from_replicas`, a pipeline of redis-py 4.3 sent `SET` to the primary and `GET` to a replica, which answered first. | A connection that has sent `READONLY` is shown no replicas. |
+| ioredis once lost its connection to a healthy primary. Probably a link remembered that the node had been down long before, and failed the search at once. | That state now lasts 1 s, and each node is asked twice. A node that reaches no candidate names none. |
+| redis-py 4.3 raises `cannot pickle '_thread.lock'` in every reload once the first node of its map is dead. That used to be the leader of slot 0. | It waits for its primary, as node-redis does. |
+
 ## Cursors
 
 A cursor had a 15-bit tag of the leader's key order, so one leader change in 32,767 went unnoticed and skipped keys. 53 bits cannot hold a
@@ -77,5 +85,7 @@ this process holds the same one, with equal slot, 24-bit position and 15-bit non
 When a connection breaks, the client alone knows which commands it resends, and in which order. ioredis sends new commands while older ones wait
 for their retry, and the server receives the same bytes as from a client that intends that order. An isolated node has to give up its clients too,
 or they would never leave it. It replies `CLUSTERDOWN` and closes the connection, so nothing on that connection follows an error that clients retry.
+
+valkey-glide 2.6 reorders unawaited commands without any fault: 1,774 wrong sequences in 5 s against one Valkey server. The tests therefore give it batches.
 
 A write that got `UNKNOWNOUTCOME` can still be in the network. Its 3 s timeout is checked against the send times of its link, which is an estimate.

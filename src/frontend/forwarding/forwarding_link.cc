@@ -18,6 +18,8 @@ constexpr Duration kWriteAttemptTimeout = replication::kHoldTimeout;
 constexpr Duration kTickInterval = 500ms;
 constexpr int kMaxSilentTickCount = (kWriteAttemptTimeout + 1s) / kTickInterval;
 constexpr int kMaxIdleTickCount = 30s / kTickInterval;
+// After a timeout, the rest of a long pipeline fails within this period, without one of its own.
+constexpr Duration kSilencePeriod = 1s;
 constexpr size_t kReceiveBytes = 32 * kKiB;  // Keeps the task that handles replies short.
 
 // Requires: a write that has reserved memory for a reply has a rule.
@@ -79,16 +81,24 @@ void ForwardingLink::SendRun(std::span<Operation* const> run) {
 }
 
 void ForwardingLink::CheckNodeState() {
+  if (IsNodeDown()) FailLink();
+}
+
+bool ForwardingLink::IsNodeDown() const {
   const protocol::NodeInfo* const info = core_.GetMap().FindNode(node_);
-  if (info != nullptr && info->state != protocol::NodeState::kDown) return;
-  is_node_silent_ = true;
-  FailLink();
+  return info == nullptr || info->state == protocol::NodeState::kDown;
+}
+
+void ForwardingLink::RecordSilence() {
+  silence_end_time_ = core_.GetLoop().GetTime() + kSilencePeriod;
 }
 
 void ForwardingLink::SendRequests() {
   if (stream_ == nullptr) {
     if (dial_ == nullptr && !unsent_requests_.empty()) StartDial();
-    if (dial_ == nullptr || is_node_silent_) RefuseUnsentRequests();
+    if (dial_ == nullptr || IsNodeDown() || core_.GetLoop().GetTime() < silence_end_time_) {
+      RefuseUnsentRequests();
+    }
     return;
   }
   const Instant now = core_.GetLoop().GetTime();
@@ -127,7 +137,7 @@ void ForwardingLink::StartDial() {
 
 void ForwardingLink::OnDialDone(absl::StatusOr<io::Socket> socket) {
   dial_.reset();
-  is_node_silent_ = absl::IsDeadlineExceeded(socket.status());
+  if (absl::IsDeadlineExceeded(socket.status())) RecordSilence();
   if (!socket.ok()) return RefuseUnsentRequests();
   stream_ = io::AdoptSocket(core_.GetLoop(), *std::move(socket), *this);
   stream_->SetWorkClass(io::WorkClass::kRead);
@@ -240,7 +250,7 @@ void ForwardingLink::CheckProgress() {
     if (++idle_tick_count_ >= kMaxIdleTickCount) return FailLink();
   } else if (++silent_tick_count_ > kMaxSilentTickCount) {
     SLOTKV_PROBE("frontend.silent_link_closed");
-    is_node_silent_ = true;
+    RecordSilence();
     return FailLink();
   }
   tick_timer_->Start(kTickInterval);

@@ -41,6 +41,8 @@ class ForwardingLink final : private io::StreamHandler {
   void OnOutputDrained() override { send_timer_->StartIfInactive(Duration::zero()); }
   void OnClose(const absl::Status& /*status*/) override { FailLink(); }
 
+  bool IsNodeDown() const;
+  void RecordSilence();
   void SendRequests();
   void StartDial();
   void OnDialDone(absl::StatusOr<io::Socket> socket);
@@ -60,7 +62,7 @@ class ForwardingLink final : private io::StreamHandler {
   uint64_t nonce_state_;
   std::unique_ptr<io::PendingDial> dial_;
   std::unique_ptr<io::Stream> stream_;
-  bool is_node_silent_ = false;  // Requests then fail without waiting for a dial.
+  Instant silence_end_time_ = Instant::min();  // Until then, requests do not wait for a dial.
   size_t charged_bytes_ = 0;
 
   std::deque<Request> unsent_requests_;

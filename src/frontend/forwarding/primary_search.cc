@@ -71,6 +71,9 @@ NodeId AdvancePrimarySearch(PendingRead& query) {
     search.answers[search.asked_count - 1] =
         query.values.empty() ? Answer::kUnpinned : Answer::kPinned;
   }
+  search.is_second_attempt =
+      query.state.status == ReadStatus::kUnavailable && !search.is_second_attempt;
+  if (search.is_second_attempt) --search.asked_count;
   const NodeId node = search.asked_count < search.candidate_count
                           ? search.candidates[search.asked_count++]
                           : kNoNode;
@@ -80,7 +83,7 @@ NodeId AdvancePrimarySearch(PendingRead& query) {
 }
 
 protocol::NodeList SelectShard(const PrimarySearch& search, const protocol::SlotMap& map,
-                               NodeId self) {
+                               bool reads_from_replicas) {
   protocol::NodeList nodes;
   for (size_t index = 0; index < search.candidate_count; ++index) {
     const NodeId node = search.candidates[index];
@@ -90,8 +93,7 @@ protocol::NodeList SelectShard(const PrimarySearch& search, const protocol::Slot
       nodes.push_back(node);
     }
   }
-  if (nodes.empty() && map.FindNode(self) != nullptr) nodes.push_back(self);
-  nodes.resize(std::min(nodes.size(), protocol::kReplicaCount));
+  nodes.resize(std::min(nodes.size(), reads_from_replicas ? 1 : protocol::kReplicaCount));
   return nodes;
 }
 

@@ -54,7 +54,7 @@ struct PrimarySearch {
   uint16_t candidate_count = 0;
   uint16_t asked_count = 0;
   TopologyFormat format{};
-  uint8_t reserved = 0;
+  bool is_second_attempt = false;  // One broken connection must not change a primary.
 };
 
 PrimarySearch StartPrimarySearch(const protocol::SlotMap& map, NodeId self, uint64_t source_id,
@@ -62,7 +62,8 @@ PrimarySearch StartPrimarySearch(const protocol::SlotMap& map, NodeId self, uint
 // Records the result of `query`, if it has one. Returns the next node to ask, or kNoNode.
 NodeId AdvancePrimarySearch(PendingRead& query);
 // Returns the primary, and up to two nodes that a client can ask for the map once that has failed.
+// A client that `reads_from_replicas` gets none, since its reads there would overtake its writes.
 protocol::NodeList SelectShard(const PrimarySearch& search, const protocol::SlotMap& map,
-                               NodeId self);
+                               bool reads_from_replicas);
 
 }  // namespace slotkv::frontend

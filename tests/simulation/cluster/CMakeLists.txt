@@ -85,6 +85,7 @@ foreach(bug commit_on_one_offer entry_age_by_node_clock grant_ignores_own_log
                    --planted-bug ${bug})
 endforeach()
 
+include(forwarding_tests.cmake)
 include(table_tests.cmake)
 add_test(NAME ClusterSimulation.PassesSeedsWithSharedHost
          COMMAND slotkv-simulate --seed-count 10000 --scenario "leader outages, a shared host"

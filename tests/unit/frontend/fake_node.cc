@@ -238,7 +238,8 @@ void FakeNode::PublishMap(MapVersion version, SlotId peer_first_slot) {
   for (const NodeId node : {kSelf, kPeer}) {
     map->nodes[node] = {.incarnation = 1,
                         .client_address = fmt::format("node{}:7000", node),
-                        .peer_address = fmt::format("node{}:7001", node)};
+                        .peer_address = fmt::format("node{}:7001", node),
+                        .core_count = static_cast<uint16_t>(cores_.size())};
     if (node == kPeer && peer_first_slot == kSlotCount) continue;
     protocol::SlotRange& range = map->ranges.emplace_back();
     range.first = node == kSelf ? 0 : peer_first_slot;

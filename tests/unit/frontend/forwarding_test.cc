@@ -94,17 +94,25 @@ TEST_F(ForwardingTest, AnswersDirectAndForwardedCommandsInOrder) {
   EXPECT_EQ(GetStatistic("forwarded_commands"), 9);
 }
 
-TEST_F(ForwardingTest, ForwardsDirectWritesThatAreRedirected) {
-  GetNode().SetRoute("a", RouteKind::kHold);
-  TestClient& client = Connect();
-  client.Send("SET a 1\r\nSET a 2\r\n");
-  world_.RunFor(50ms);
-  GetNode().are_writes_paused = true;
-  GetNode().SetRoute("a", RouteKind::kRedirect);
-  client.Send("GETSET a 3\r\nGET a\r\n");
-  world_.RunFor(50ms);
-  GetNode().are_writes_paused = false;
-  ExpectReplies(client, {"+OK", "+OK", "$1\r\n2", "$1\r\n3"});
+TEST_F(ForwardingTest, ForwardsRedirectedWritesAheadOfLaterCommands) {
+  const auto get_final_value = [this] {
+    GetNode().SetRoute("a", RouteKind::kHold);
+    TestClient& client = Connect();
+    client.Send("SET a 1\r\nSET a 2\r\n");
+    world_.RunFor(50ms);
+    GetNode().are_writes_paused = true;
+    GetNode().SetRoute("a", RouteKind::kRedirect);
+    client.Send("SET a 3\r\nGET a\r\n");
+    world_.RunFor(50ms);
+    GetNode().are_writes_paused = false;
+    ExpectReplies(client, {"+OK", "+OK", "+OK"});
+    return client.ReadReply();
+  };
+  EXPECT_EQ(get_final_value(), EncodeBulk("3"));
+  EXPECT_EQ(leader_->entries["a"].value, "3");
+  const instrumentation::ScopedPlantedBug bug("queue_refused_write_last");
+  EXPECT_EQ(get_final_value(), EncodeBulk("3"));
+  EXPECT_EQ(leader_->entries["a"].value, "2");
 }
 
 TEST_F(ForwardingTest, KeepsTheOrderOfRepeatedCommandsAcrossAPauseAndTheReturnOfTheSlot) {
