@@ -13,7 +13,7 @@ from harness.bulk import (CHECKPOINT_PATTERN, ArrayFiles, connect_native_client,
                           get_error, get_write_position, import_arrays, import_client_package,
                           kill_process_when, pause_process_when, pause_with_unwritten_batches,
                           start_cli)
-from harness.catalog import READ_CATALOG
+from harness.catalog import READ_CATALOG, read_tables
 from harness.programs import KIB, MIB, finish_process, wait_until
 
 ROW_COUNT = 20_000
@@ -214,6 +214,19 @@ def test_merge_that_may_be_a_repetition_is_refused(cluster, client, tmp_path, ca
     assert cause in get_error(cluster, *command)
     cluster.run_cli(*command, "--resume" if cause == "24 hours" else "--restart")
     assert client.get_many(KEYS) == expected_values
+    assert list(client.scan_keys(b"slotkv:checkpoint:")) == []
+
+
+@pytest.mark.parametrize("name", ["import", "restore"])
+def test_interrupted_run_of_an_earlier_release_needs_restart(cluster, client, tmp_path, name):
+    if name == "import":
+        _, command = prepare_import(client, tmp_path)
+        client.put(f"slotkv:checkpoint:latest:{read_tables(cluster)[0].id}", "import:1:0")
+    else:
+        command = prepare_restore(cluster, client, tmp_path / "all.dump")
+        client.put("slotkv:checkpoint:restore", "4 1 1 1 0 0  0 0 0")
+    assert "another release" in get_error(cluster, *command)
+    cluster.run_cli(*command, "--restart")
     assert list(client.scan_keys(b"slotkv:checkpoint:")) == []
 
 

@@ -35,7 +35,8 @@ std::optional<std::string> ReadValue(Client& client, std::string_view key) {
 std::optional<WriteCheckpoint::State> DecodeState(const std::string& value) {
   try {
     const nlohmann::json fields = nlohmann::json::parse(value);
-    auto state = fields.get<WriteCheckpoint::State>();
+    WriteCheckpoint::State state;
+    fields.get_to(state);
     const bool is_valid =
         fields.at("version") == kFormatVersion &&
         std::ranges::is_sorted(state.ranges, {}, &WriteCheckpoint::Range::end_position);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/instrumentation.h"
 #include "protocol/catalog/table_definition.h"
 
 namespace slotkv::protocol {
@@ -63,12 +64,14 @@ std::optional<CommandResult> CheckTarget(const BeginJob& command, const TableRec
 
 bool IsOvertaken(const BeginJob& command, const ConflictFilter& conflicts, const Catalog& catalog) {
   const auto has_begun_since = [&](const JobRecord& job) {
-    return job.token > command.start_version && conflicts(job);
+    return job.token > command.start_version && conflicts(job) &&
+           !SLOTKV_PLANTED_BUG("paused_run_replaces_its_successor");
   };
   // A delayed copy of the command has no conflict if its table was dropped, but has its `run_id`.
   const auto has_ended_since = [&](const EndedJob& job) {
     return job.end_version > command.start_version &&
-           (conflicts(job) || job.run_id == command.run_id);
+           (conflicts(job) || job.run_id == command.run_id) &&
+           !SLOTKV_PLANTED_BUG("paused_run_follows_its_successor");
   };
   return catalog.GetForgottenJobVersion() > command.start_version ||
          std::ranges::any_of(catalog.GetJobs(), has_begun_since) ||

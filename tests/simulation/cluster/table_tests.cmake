@@ -9,6 +9,7 @@ endfunction()
 slotkv_add_table_bug_tests(
   tables catalog_is_not_saved deferred_read_skips_table_check delete_rows_before_barrier
   get_skips_table_check late_create_is_executed read_stale_catalog reply_before_barrier
-  slot_task_skips_commit write_skips_table_check write_skips_token_check)
+  slot_task_skips_commit write_skips_table_check write_skips_token_check
+  paused_run_follows_its_successor paused_run_replaces_its_successor)
 slotkv_add_table_bug_tests(
   "catalog faults" barrier_skips_followers replace_unstored_catalog_batch use_outdated_catalog)

@@ -77,17 +77,37 @@ void TableWorkload::WriteRows(size_t remaining_count) {
 void TableWorkload::BeginJob() {
   ExecuteRequest("start of the job", MakeBeginJob(), [this](const CatalogReply& reply) {
     table_->token = reply.token;
-    ScheduleStep(context_.random.DrawBool(0.5) ? &TableWorkload::TakeJobOver
-                                               : &TableWorkload::DropTable);
+    ScheduleStep(context_.random.DrawBool(0.5)
+                     ? &TableWorkload::TakeJobOver
+                     : DrawOneOf(context_.random,
+                                 {&TableWorkload::BeginPausedRun, &TableWorkload::DropTable}));
   });
 }
 
 void TableWorkload::TakeJobOver() {
   table_->takeover = Revocation::kSent;
-  ExecuteRequest("takeover", MakeBeginJob(), [this](const CatalogReply&) {
+  ExecuteRequest("takeover", MakeBeginJob(), [this](const CatalogReply& reply) {
     SLOTKV_PROBE("tables.job_taken_over");
+    table_->second_token = reply.token;
     table_->takeover = Revocation::kReturned;
-    CheckHotKeyIsFrozen(&TableWorkload::DropTable);
+    CheckHotKeyIsFrozen(
+        DrawOneOf(context_.random, {&TableWorkload::FinishJob, &TableWorkload::DropTable}));
+  });
+}
+
+void TableWorkload::FinishJob() {
+  ExecuteRequest("end of the job", protocol::FinishJob{table_->second_token},
+                 [this](const CatalogReply&) { BeginPausedRun(); });
+}
+
+void TableWorkload::BeginPausedRun() {
+  step_ = "start of a paused run";
+  protocol::BeginJob command = MakeBeginJob();
+  command.name = "copy of the input";
+  command.start_version = table_->token - 1;
+  client_.ExecuteCatalogRequest(command, [this](const CatalogReply& reply) {
+    if (reply.status != protocol::CatalogStatus::kSuperseded) return Fail("it was not refused");
+    DropTable();
   });
 }
 

@@ -14,6 +14,7 @@ namespace slotkv::simulation {
 // - A read of a row that was written returns it or fails, and never finds it absent.
 // - Once the takeover or the drop has returned, no earlier write commits, and no new request of the
 //   token or the table succeeds. Before it was sent, none is refused.
+// - A run that started before the job gets no token, also once the job has finished.
 // - A dropped table has no rows, and a late copy of its creation does not bring it back.
 class TableWorkload {
  public:
@@ -38,6 +39,7 @@ class TableWorkload {
     std::string hot_key;                    // It is overwritten all the time.
     std::vector<std::string> all_keys;
     protocol::WriterToken token = 0;  // Of the first run.
+    protocol::WriterToken second_token = 0;
     Revocation takeover = Revocation::kNotSent;
     Revocation drop = Revocation::kNotSent;
   };
@@ -52,6 +54,8 @@ class TableWorkload {
   void WriteRows(size_t remaining_count);
   void BeginJob();
   void TakeJobOver();
+  void FinishJob();
+  void BeginPausedRun();
   void DropTable();
   void AwaitDeletion();
   void CheckRowsAreDeleted(size_t key_index);
