@@ -132,13 +132,15 @@ void Catalog::EndJob(WriterToken token, bool is_finished) {
     state_.ended_jobs.erase(state_.ended_jobs.begin());
   }
   const auto job = std::ranges::find(state_.jobs, token, &JobRecord::token);
-  state_.ended_jobs.push_back({.token = token,
-                               .table_id = job->table_id,
-                               .name_hash = ComputeChecksum(job->name),
-                               .input_id = job->input_id,
-                               .end_version = state_.version,
-                               .is_finished = is_finished,
-                               .run_id = job->run_id});
+  const TableRecord* const table = FindTable(job->table_id);
+  state_.ended_jobs.push_back(
+      {.token = token,
+       .table_id = job->table_id,
+       .name_hash = ComputeChecksum(job->name),
+       .input_id = job->input_id,
+       .end_version = state_.version,
+       .is_finished = is_finished,
+       .table_name_hash = table != nullptr ? ComputeChecksum(table->definition.name) : 0});
   state_.jobs.erase(job);
   state_.revocation_version = state_.version;
 }

@@ -83,7 +83,7 @@ struct JobRecord {
 struct EndedJob {
   static auto GetFields(auto& self) {
     return std::tie(self.token, self.table_id, self.name_hash, self.input_id, self.end_version,
-                    self.is_finished, self.run_id);
+                    self.is_finished, self.table_name_hash);
   }
   bool operator==(const EndedJob&) const = default;
 
@@ -92,8 +92,8 @@ struct EndedJob {
   uint64_t name_hash = 0;  // ComputeChecksum() of the job's name.
   uint64_t input_id = 0;
   CatalogVersion end_version = 0;
-  bool is_finished = false;  // Otherwise it was superseded, or its table was dropped.
-  uint64_t run_id = 0;
+  bool is_finished = false;      // Otherwise it was superseded, or its table was dropped.
+  uint64_t table_name_hash = 0;  // Zero for a restore.
 };
 
 // The body of FrameType::kReadCatalog. The read is linearizable, and needs neither etcd nor a slot.

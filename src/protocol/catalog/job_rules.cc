@@ -23,19 +23,25 @@ class ConflictFilter {
   ConflictFilter(const BeginJob& command, TableId table_id)
       : command_(command), table_id_(table_id), name_hash_(ComputeChecksum(command.name)) {}
 
-  bool operator()(const JobRecord& job) const { return Matches(job, ComputeChecksum(job.name)); }
-  bool operator()(const EndedJob& job) const { return Matches(job, job.name_hash); }
+  bool operator()(const JobRecord& job) const {
+    return job.table_id == table_id_ && HasSameInput(job, ComputeChecksum(job.name));
+  }
+  // Includes the jobs of a dropped table of that name, so that a delayed command cannot revive it.
+  bool operator()(const EndedJob& job) const {
+    return job.table_name_hash == table_name_hash_ && HasSameInput(job, job.name_hash);
+  }
 
  private:
-  bool Matches(const auto& job, uint64_t name_hash) const {
-    return job.table_id == table_id_ &&
-           (table_id_ == 0 || name_hash == name_hash_ || job.input_id == command_.input_id ||
-            job.token == command_.replaced_token);
+  bool HasSameInput(const auto& job, uint64_t name_hash) const {
+    return table_id_ == 0 || name_hash == name_hash_ || job.input_id == command_.input_id ||
+           job.token == command_.replaced_token;
   }
 
   const BeginJob& command_;
   const TableId table_id_;
   const uint64_t name_hash_;
+  const uint64_t table_name_hash_ =
+      command_.definition ? ComputeChecksum(command_.definition->name) : 0;
 };
 
 // `table` is the served table that `command` names, or null.
@@ -67,10 +73,8 @@ bool IsOvertaken(const BeginJob& command, const ConflictFilter& conflicts, const
     return job.token > command.start_version && conflicts(job) &&
            !SLOTKV_PLANTED_BUG("paused_run_replaces_its_successor");
   };
-  // A delayed copy of the command has no conflict if its table was dropped, but has its `run_id`.
   const auto has_ended_since = [&](const EndedJob& job) {
-    return job.end_version > command.start_version &&
-           (conflicts(job) || job.run_id == command.run_id) &&
+    return job.end_version > command.start_version && conflicts(job) &&
            !SLOTKV_PLANTED_BUG("paused_run_follows_its_successor");
   };
   return catalog.GetForgottenJobVersion() > command.start_version ||

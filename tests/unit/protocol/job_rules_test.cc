@@ -91,7 +91,9 @@ TEST_F(JobRulesTest, RunCannotBeginOnceTheJobsSinceItsStartAreForgotten) {
 
 TEST_F(JobRulesTest, DelayedCopyOfACommandDoesNotRecreateADroppedTable) {
   const BeginJob command = StartImport("name", 1);
+  const BeginJob paused_run = StartImport("copy", 1);
   catalog_.MarkTableDropping(Execute(command).tables.at(0).id);
+  EXPECT_EQ(Execute(paused_run).status, kSuperseded);
   EXPECT_EQ(Execute(command).status, kSuperseded);
   EXPECT_EQ(catalog_.FindServedTable("items"), nullptr);
 }
