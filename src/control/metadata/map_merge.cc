@@ -154,6 +154,11 @@ SlotMap CreateRestoredMap(const SlotMap& merged, uint64_t commit_id) {
   map.commit_id = commit_id;
   map.lineage.ancestors.push_back(GetStamp(merged));
   map.lineage.quorum_sets = GetQuorumSets(merged);
+  // If the proposal has taken effect, nodes may have executed its batch under a map that the merge
+  // has dropped.
+  if (merged.catalog.map_version <= GetConfirmedAncestor(merged).version) {
+    map.catalog.ConfirmBatch(map.version);
+  }
   return map;
 }
 

@@ -118,5 +118,18 @@ TEST(MapMergeTest, IncarnationThatWasRegisteredTwiceIsSuperseded) {
   EXPECT_TRUE(merged.IsCurrent({0, 1}));
 }
 
+TEST(MapMergeCatalogTest, RestoreKeepsABatchThatOnlyOneBranchHasConfirmed) {
+  const SlotMap base = CommitMap(CreateMap(3), true, [](SlotMap&) {});
+  const SlotMap proposal = CommitMap(base, true, [](SlotMap& map) {
+    map.catalog = {map.version, {{}, {1, 7}, {"command"}}, /*is_confirmed=*/false};
+  });
+  const SlotMap confirmation =
+      CommitMap(proposal, true, [](SlotMap& map) { map.catalog.ConfirmBatch(map.version); });
+  const SlotMap other_branch = RegisterNode(ProposeVoters(proposal, {0, 1}), 5);
+  EXPECT_EQ(CreateRestoredMap(MergeMaps(confirmation, other_branch, 1), 2).catalog.GetStamp(),
+            confirmation.catalog.GetStamp());
+  EXPECT_FALSE(CreateRestoredMap(proposal, 2).catalog.is_confirmed);
+}
+
 }  // namespace
 }  // namespace slotkv::control
