@@ -115,8 +115,7 @@ def test_thirty_thousand_tables_stay_out_of_the_slot_map(cluster):
     shutil.rmtree(cluster.get_data_directory(2))
     cluster.run_local("start")
     assert [table.name for table in read_tables(cluster, node=2)] == names
-    map_bytes = (cluster.get_data_directory(2) / "slot_maps").read_bytes()
-    assert len(map_bytes) - map_bytes.count(0) < 4 * KIB
+    wait_until(lambda: cluster.get_cluster_status()["control"]["map_bytes"] < KIB)
 
     cluster.kill_processes(0, 1, 2, ETCD)
     cluster.run_local("start")

@@ -32,8 +32,9 @@ void CatalogRequests::StartRequest(protocol::CatalogRequest body, ReplyCallback 
   if (!is_query) return;
   context_.host.SynchronizeMap([this, request_id](const absl::Status& status) {
     const auto entry = requests_.find(request_id);
-    if (entry == requests_.end() || !status.ok()) return;
-    entry->second.is_synchronized = true;
+    if (entry == requests_.end()) return;
+    entry->second.is_synchronized = status.ok();
+    if (!status.ok()) entry->second.deadline = Instant::min();
     timer_->Start(Duration::zero());
   });
 }
