@@ -85,6 +85,13 @@ struct Bypass {
 
 // The evidence that the client's clock has not stopped before a get call. See clock_verifier.h.
 struct ClockCheck {
+  // How the first attempt is to become valid.
+  enum class Plan : uint8_t {
+    kReplies,
+    kProbes,
+    kConfirmations,  // Only the leaderless requests use `claim`.
+  };
+
   struct Evidence {
     NodeId node = kNoNode;
     StartBound bound;  // What the node's clock proves.
@@ -97,9 +104,10 @@ struct ClockCheck {
     time = Instant::max();
     timeout_time.reset();
     has_revoked_results = false;
+    plan = Plan::kReplies;
   }
 
-  std::optional<StartBound> claim;  // Of every request of the call's present generation.
+  std::optional<StartBound> claim;  // Constant within a generation of the call.
   Duration offset{};                // Of the send clock, when the call began.
   Duration delay_allowance{};       // The part of `claim` for the delays of requests.
   std::vector<Evidence> evidence;
@@ -108,6 +116,7 @@ struct ClockCheck {
   Duration probe_delay{};
   std::optional<Instant> timeout_time;  // Set once all other replicas have been probed.
   bool has_revoked_results = false;
+  Plan plan = Plan::kReplies;
 };
 
 // The progress of one batch. Calls are pooled, so that their vectors keep their capacity.

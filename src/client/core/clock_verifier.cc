@@ -55,8 +55,22 @@ void ClockVerifier::BeginCheck(Call& call, Instant now) {
     nodes.set(link->GetNode());
     AddPrediction(*link, now);
   }
+  const size_t asked_count = predictions_.size();
+  // A follower's confirmation needs one particular node, the leader.
+  const bool asks_only_leaders =
+      call.hedge.time == Instant::max() && call.bypass.has_attempt.empty();
   if (!IsQuorum(call, nodes) && !AddWitnesses(call, nodes, now)) return;
   ClockCheck& check = call.clock_check;
+  const auto added_witnesses = std::span(predictions_).subspan(asked_count);
+  if (added_witnesses.empty()) {
+    check.plan = ClockCheck::Plan::kReplies;
+  } else if (asks_only_leaders && probing_call_count_ >= kMaxProbingCallCount) {
+    check.plan = ClockCheck::Plan::kConfirmations;
+  } else {
+    check.plan = ClockCheck::Plan::kProbes;
+    ++probing_call_count_;
+    for (const Evidence& witness : added_witnesses) QueueProbe(call, *context_.links[witness.node]);
+  }
   check.offset = offset_;
   check.delay_allowance = delay_allowance_;
   check.answering_nodes.assign(call.GetItemCount(), kNoNode);
@@ -140,6 +154,11 @@ void ClockVerifier::RevokeUnverifiedResults(Call& call) const {
   check.has_revoked_results = true;
 }
 
+void ClockVerifier::EndCheck(Call& call) {
+  if (call.clock_check.plan == ClockCheck::Plan::kProbes) --probing_call_count_;
+  call.clock_check.Reset();
+}
+
 ClockVerifier::NodeSet ClockVerifier::SelectWitnesses(std::span<const Evidence> evidence,
                                                       const StartBound& claim) {
   NodeSet witnesses;
@@ -203,7 +222,6 @@ bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
       if (can_have_pair) {
         nodes.set(node);
         AddPrediction(*link, now);
-        QueueProbe(call, *link);
       } else if (!HasClockSample(link)) {
         link->RequestProbe();  // The handshake provides a sample for later calls.
         context_.links_to_send.push_back(link);

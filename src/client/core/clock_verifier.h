@@ -25,6 +25,8 @@ class ClockVerifier {
   // The limits of the time that a claim allows for its requests to reach the witnesses.
   static constexpr Duration kMinDelayAllowance = std::chrono::milliseconds(2);
   static constexpr Duration kMaxDelayAllowance = std::chrono::milliseconds(256);
+  // Further concurrent calls to leaders get confirmations, which a node shares among them.
+  static constexpr size_t kMaxProbingCallCount = 4;
   // If no other replica replies for this long, the get is repeated without a claim.
   static constexpr Duration kWitnessTimeout = std::chrono::milliseconds(50);
 
@@ -46,6 +48,8 @@ class ClockVerifier {
   bool ContinueCheck(Call& call, Instant now);
   // Makes each item with an unverified result unfinished.
   void RevokeUnverifiedResults(Call& call) const;
+  // Call it for every call that is released.
+  void EndCheck(Call& call);
 
  private:
   using NodeSet = std::bitset<kMaxNodeCount>;
@@ -63,7 +67,7 @@ class ClockVerifier {
   // Returns whether the evidence of `call` would verify all of its results under `claim`.
   bool ProvesClaim(const Call& call, const StartBound& claim) const;
 
-  // Adds probed nodes to `nodes`. Returns false if no item can get a witness.
+  // Adds the replicas to be probed to `nodes`. Returns false if no item can get a witness.
   bool AddWitnesses(Call& call, NodeSet& nodes, Instant now);
   void AddPrediction(const NodeLink& link, Instant now);
   void QueueProbe(Call& call, NodeLink& link) const;
@@ -80,6 +84,7 @@ class ClockVerifier {
   NodeSet replica_nodes_;  // All bits are set if a slot has fewer than two replicas.
   Duration delay_allowance_ = kMinDelayAllowance;
   HedgePolicy probe_policy_;
+  size_t probing_call_count_ = 0;
   std::vector<Evidence> predictions_;  // Scratch space.
 };
 

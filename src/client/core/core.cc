@@ -142,7 +142,7 @@ void Core::ContinueClockCheck(Call& call, Instant now) {
 }
 
 void Core::ReleaseCall(Call& call) {
-  call.clock_check.Reset();
+  clock_verifier_.EndCheck(call);
   std::swap(calls_[call.pool_index], calls_[--active_call_count_]);
   calls_[call.pool_index]->pool_index = call.pool_index;
   read_router_.OnCallFinished(call);

@@ -158,10 +158,11 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
   if (call.clock_check.has_revoked_results && !request.items.empty()) {
     flags |= protocol::kRepeatedGetFlag;
   }
-  if (const std::optional<StartBound>& claim = call.clock_check.claim) {
+  if (const std::optional<StartBound>& bound = call.clock_check.claim) {
     flags |= protocol::kClockFlag;
-    end = StoreFixed(end, protocol::ClockClaim{ToNanoseconds(send_time - claim->min_anchor_time),
-                                               ToNanoseconds(claim->max_start_time - send_time)});
+    const protocol::ClockClaim claim{ToNanoseconds(send_time - bound->min_anchor_time),
+                                     ToNanoseconds(bound->max_start_time - send_time)};
+    end = StoreFixed(end, request.HasClockClaim() ? claim : protocol::ClockClaim{});
   }
   if (call.IsWrite() && context_.has_low_write_priority) flags |= protocol::kLowPriorityFlag;
   if (call.IsGet() && call.HasRowKeys()) flags |= protocol::kRowKeysFlag;
@@ -304,7 +305,7 @@ bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
     if (!reader.IsValid()) return false;
     HandleNodeTime(*request, node_time);
   }
-  const bool rests_on_claim = uses_clock_claims_ && request->IsClockAwaited();
+  const bool rests_on_claim = uses_clock_claims_ && request->HasClockClaim();
   for (uint32_t count = header.item_count; count > 0; --count) {
     const auto result = reader.ReadFixed<protocol::ResultHeader>();
     const std::string_view payload = reader.ReadBytes(result.payload_size);

@@ -30,6 +30,10 @@ struct Request {
 
   // Returns whether the call needs the clock in the reply.
   bool IsClockAwaited() const { return IsFor(*call) && call->clock_check.claim.has_value(); }
+  bool HasClockClaim() const {
+    return IsClockAwaited() &&
+           (is_leaderless || call->clock_check.plan != ClockCheck::Plan::kConfirmations);
+  }
 
   uint32_t tag = 0;
   bool is_sent = false;

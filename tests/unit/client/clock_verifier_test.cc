@@ -28,7 +28,7 @@ class ClockVerifierTest : public testing::Test {
  protected:
   struct Request {
     bool IsProbe() const { return frame.items.empty(); }
-    bool HasClaim() const { return (frame.header.flags & protocol::kClockFlag) != 0; }
+    bool HasClaim() const { return frame.clock_claim.max_anchor_age_ns > 0; }
     Duration GetLostTime() const { return Duration(frame.clock_claim.max_lost_time_ns); }
 
     NodeId node;
@@ -75,6 +75,7 @@ class ClockVerifierTest : public testing::Test {
     environment_.AdvanceTime(*core_, duration);
     Requests requests;
     for (NodeId node = 0; node < static_cast<NodeId>(clock_leads_.size()); ++node) {
+      if (node == 0 && is_first_node_silent_) continue;
       const std::string address = GetAddress(node);
       while (std::optional<RequestFrame> frame = environment_.TakeFrame(address)) {
         if (frame->header.type == FrameType::kHello) {
@@ -135,6 +136,7 @@ class ClockVerifierTest : public testing::Test {
   FakeEnvironment environment_;
   std::optional<Core> core_;
   uint8_t hello_flags_ = protocol::kClockFlag | protocol::kFollowerReadsFlag;
+  bool is_first_node_silent_ = false;
   std::string routes_;
   std::vector<Duration> clock_leads_;  // By node: its clock minus the client's.
   std::mt19937_64 random_;
@@ -154,6 +156,32 @@ TEST_F(ClockVerifierTest, SingleGetAwaitsOneProbeThatIsSentWithIt) {
   AnswerRequest(requests[1]);
   ASSERT_TRUE(IsCallDone());
   EXPECT_EQ(items_[0].GetValue(), "old");
+}
+
+TEST_F(ClockVerifierTest, ManyConcurrentGetsUseConfirmationsUnlessTheyAreLeaderless) {
+  StartCore(3);
+  std::vector<GetItem> items(2 * ClockVerifier::kMaxProbingCallCount, {.key = "b"});  // Of node 0.
+  for (GetItem& item : items) {
+    ASSERT_TRUE(core_->Submit({.gets = {&item, 1}, .timeout = 10s}, completions_));
+  }
+  const Requests requests = AdvanceTime({});
+  ASSERT_THAT(requests, SizeIs(items.size() + ClockVerifier::kMaxProbingCallCount));
+  EXPECT_FALSE(requests[items.size() - 1].HasClaim());
+  AnswerRequest(requests[items.size() - 1]);
+  EXPECT_EQ(completions_.count, 1);
+
+  AnswerRequests(std::span(requests).subspan(items.size()));
+  is_first_node_silent_ = true;
+  for (int count = 0; count < 20; ++count) {
+    for (const Request& request : AdvanceTime(1ms)) {
+      EXPECT_NE(request.frame.header.flags & protocol::kClockFlag, 0);
+      EXPECT_TRUE(request.IsProbe() || request.HasClaim());
+      AnswerRequest(request);
+    }
+  }
+  EXPECT_EQ(completions_.count, items.size());
+  is_first_node_silent_ = false;
+  EXPECT_TRUE(SubmitGets({1}).front().HasClaim());
 }
 
 TEST_F(ClockVerifierTest, NodeThatUsesNoClaimsNeedsNoProbe) {
