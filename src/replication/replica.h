@@ -43,7 +43,7 @@ void ExpireWrites(Queue& writes, Instant now, protocol::KeyStatus status) {
 }
 
 // See lease_handover.h. It lasts while the epoch in which it was frozen is pending.
-struct FrozenLease {
+struct HandoverLease {
   enum class State : uint8_t {
     kNone,
     kReading,
@@ -327,7 +327,7 @@ class alignas(kCacheLineBytes) Replica {
   ReplyState replies;
   SingleWriter<IncomingCopy, class CopyReceiver> incoming_copy;
 
-  SingleWriter<FrozenLease, class LeaseHandover> frozen_lease;
+  SingleWriter<HandoverLease, class LeaseHandover> handover_lease;
   // Of a lease that was passed in an earlier epoch.
   SingleWriter<Instant, class LeaseHandover> earlier_lease_expiry{Instant::min()};
   // The latest epoch in which this follower has offered to commit entries.

@@ -215,7 +215,8 @@ size_t BatchSession::BeginFrame(std::string_view input) {
   if (header_.type == FrameType::kGetRoutes) {
     return ExecuteGetRoutes(LoadFixed<MapVersion>(body.data())) ? frame_size : 0;
   }
-  connection_.GetClient().is_read_only = (header_.flags & protocol::kFollowerReadsFlag) != 0;
+  connection_.GetClient().allows_follower_reads =
+      (header_.flags & protocol::kFollowerReadsFlag) != 0;
   ByteReader reader(body);
   const protocol::RequestTiming timing = protocol::ReadRequestTiming(header_, reader);
   deadline_ = connection_.GetClient().deadline_estimator.EstimateDeadline(

@@ -33,7 +33,7 @@ struct ClientState {
   Transport transport = Transport::kUnknown;
   uint8_t authentication_failure_count = 0;
   PasswordDigest password_digest{};
-  bool is_read_only = false;
+  bool allows_follower_reads = false;
   bool has_used_keys = false;      // It counts in NodeState::primary_pins.
   bool is_in_transaction = false;  // Between MULTI and EXEC or DISCARD.
   protocol::RespVersion resp_version = protocol::RespVersion::kResp2;

@@ -53,8 +53,8 @@ bool ExceedsMultiGetLimit(std::span<const Lookup> lookups) {
 }
 
 ReadScope GetReadScope(Connection& connection) {
-  return connection.GetClient().is_read_only ? ReadScope::kFollower
-                                             : ReadScope::kLeaderlessFollower;
+  return connection.GetClient().allows_follower_reads ? ReadScope::kFollower
+                                                      : ReadScope::kLeaderlessFollower;
 }
 
 size_t GetKeyBytes(const PendingRead& read) {

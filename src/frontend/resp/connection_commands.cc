@@ -142,12 +142,12 @@ void ExecuteSelect(CommandCall& call) {
 }
 
 void ExecuteReadOnly(CommandCall& call) {
-  GetClient(call).is_read_only = true;
+  GetClient(call).allows_follower_reads = true;
   call.reply.AddSimpleString("OK");
 }
 
 void ExecuteReadWrite(CommandCall& call) {
-  GetClient(call).is_read_only = false;
+  GetClient(call).allows_follower_reads = false;
   call.reply.AddSimpleString("OK");
 }
 
@@ -207,7 +207,7 @@ void ExecuteClientInfo(CommandCall& call) {
       "lib-ver={} role={} tls={:d} core={}\n",
       client.id, client.name,
       (connection.GetArrivalTime() - client.connect_time) / std::chrono::seconds(1),
-      client.is_read_only ? 'r' : 'N', connection.GetStream().GetOutputBytes(),
+      client.allows_follower_reads ? 'r' : 'N', connection.GetStream().GetOutputBytes(),
       connection.GetFlowControl().GetMemoryBytes(), static_cast<int>(client.resp_version),
       client.library_name, client.library_version, GetUserName(client.role),
       client.transport == Transport::kTls, GetCore(call).GetLoop().GetIndex()));

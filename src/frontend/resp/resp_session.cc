@@ -202,7 +202,7 @@ void RespSession::StartRead(OperationType type, SlotId slot, Arguments keys, Rep
   ReadPath& path = core_.GetReadPath();
   core_.RecordKeyUse(connection_.GetClient());
   if (!connection_.GetFlowControl().AdmitStep(ReadPath::GetReadBytes(keys))) return;
-  if (ShouldForward(slot, connection_.GetClient().is_read_only)) {
+  if (ShouldForward(slot, connection_.GetClient().allows_follower_reads)) {
     ForwardRead(type, slot, keys, format);
     return;
   }

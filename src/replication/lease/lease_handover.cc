@@ -8,21 +8,21 @@
 namespace slotkv::replication {
 namespace {
 
-using State = FrozenLease::State;
+using State = HandoverLease::State;
 
 // Several times the duration of a transfer. It is also the longest delay of an abandoned one.
-constexpr Duration kMaxFrozenLeaseDuration = std::chrono::milliseconds(400);
+constexpr Duration kMaxHandoverLeaseDuration = std::chrono::milliseconds(400);
 
 // A duration counts from before the seal was sent, with the same margin for drift as any other.
-Instant GetUsableExpiry(const FrozenLease& lease, uint64_t duration_ns) {
+Instant GetUsableExpiry(const HandoverLease& lease, uint64_t duration_ns) {
   return lease.seal_time + SubtractDriftMargin(Duration(
-                               std::min<uint64_t>(duration_ns, kMaxFrozenLeaseDuration.count())));
+                               std::min<uint64_t>(duration_ns, kMaxHandoverLeaseDuration.count())));
 }
 
 }  // namespace
 
-FrozenLease LeaseHandover::FreezeLease(const Replica& replica,
-                                       const protocol::SlotAssignment& assignment) const {
+HandoverLease LeaseHandover::ComputeHandoverLease(
+    const Replica& replica, const protocol::SlotAssignment& assignment) const {
   if (!replica.IsServing() || read_gate_.GetMode() == ReadMode::kConfirm || !assignment.pending ||
       assignment.pending->GetLeader().node == core_.cluster.GetSelf().node ||
       assignment.active.epoch != replica.GetEpoch() || !assignment.recovery_sources.empty() ||
@@ -34,23 +34,23 @@ FrozenLease LeaseHandover::FreezeLease(const Replica& replica,
                                    ? Instant::max()
                                    : GetLeaseExpiry(*replica.GetLeadership());
   return {.state = State::kReading,
-          .expiry = std::min(lease_expiry, core_.host.GetTime() + kMaxFrozenLeaseDuration)};
+          .expiry = std::min(lease_expiry, core_.host.GetTime() + kMaxHandoverLeaseDuration)};
 }
 
 bool LeaseHandover::LeaveEpochWithLease(Replica& replica,
                                         const protocol::SlotAssignment& assignment) {
-  FrozenLease& lease = replica.frozen_lease.GetMutable();
+  HandoverLease& lease = replica.handover_lease.GetMutable();
   if ((lease.state == State::kShared || lease.state == State::kPassed) && assignment.pending) {
     replica.earlier_lease_expiry.GetMutable() = lease.expiry;
   }
-  lease = FreezeLease(replica, assignment);
+  lease = ComputeHandoverLease(replica, assignment);
   if (lease.state != State::kReading) return false;
   UpdateExpiringRoute(replica);
   return true;
 }
 
 void LeaseHandover::UpdateExpiringRoute(const Replica& replica) {
-  const State state = replica.frozen_lease->state;
+  const State state = replica.handover_lease->state;
   if (state != State::kReading && state != State::kShared) return;
   std::array<NodeId, 2> followers{core_.cluster.GetSelf().node, core_.cluster.GetSelf().node};
   const auto& voters = core_.cluster.GetAssignment(replica.slot).active.voters;
@@ -58,11 +58,11 @@ void LeaseHandover::UpdateExpiringRoute(const Replica& replica) {
   for (size_t index = 1; index < voters.size(); ++index) {
     if (core_.cluster.GetMap().IsCurrent(voters[index])) followers[index - 1] = voters[index].node;
   }
-  read_gate_.SetExpiringRoute(replica.slot, followers, replica.frozen_lease->expiry);
+  read_gate_.SetExpiringRoute(replica.slot, followers, replica.handover_lease->expiry);
 }
 
 void LeaseHandover::PassLease(Replica& replica, bool may_share, SealReply& reply) {
-  FrozenLease& lease = replica.frozen_lease.GetMutable();
+  HandoverLease& lease = replica.handover_lease.GetMutable();
   if (lease.state == State::kNone) return;
   const Instant now = core_.host.GetTime();
   reply.passed_lease_ns = (std::max(lease.expiry, now) - now).count();
@@ -86,7 +86,7 @@ void LeaseHandover::ReceiveLease(Replica& replica, const SealReply& reply) {
       !SLOTKV_PLANTED_BUG("pass_lease_after_commit_offer")) {
     return;
   }
-  FrozenLease& lease = replica.frozen_lease.GetMutable();
+  HandoverLease& lease = replica.handover_lease.GetMutable();
   lease.state = State::kReceived;
   lease.seal_time = replica.GetLeadership()->GetAdoption()->start_time;
   lease.expiry = GetUsableExpiry(lease, reply.passed_lease_ns);
@@ -105,13 +105,13 @@ void LeaseHandover::RecordVoterSupport(Replica& replica, Member sender, const Se
        !SLOTKV_PLANTED_BUG("pass_lease_after_commit_offer"))) {
     return;
   }
-  uint64_t& support_ns = replica.frozen_lease.GetMutable().voter_support_ns;
+  uint64_t& support_ns = replica.handover_lease.GetMutable().voter_support_ns;
   support_ns = std::max(support_ns, reply.remaining_support_ns);
   ReadUnderReceivedLease(replica);
 }
 
 void LeaseHandover::ReadUnderReceivedLease(Replica& replica) {
-  FrozenLease& lease = replica.frozen_lease.GetMutable();
+  HandoverLease& lease = replica.handover_lease.GetMutable();
   if (lease.state != State::kReceived || (replica.GetLogState().committed != lease.committed &&
                                           !SLOTKV_PLANTED_BUG("read_before_old_commits"))) {
     return;

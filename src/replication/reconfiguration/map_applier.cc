@@ -189,7 +189,7 @@ void MapApplier::UpdateRoute(SlotId slot, const SlotAssignment& assignment) {
     const NodeId successor = replica->promise.leader;
     return read_gate_.SetRoute(slot, SlotRoute::Kind::kRedirect, {successor, successor});
   }
-  if (replica != nullptr && replica->frozen_lease->state != FrozenLease::State::kNone) {
+  if (replica != nullptr && replica->handover_lease->state != HandoverLease::State::kNone) {
     return handover_.UpdateExpiringRoute(*replica);
   }
   const NodeId leader = protocol::GetRoutedLeader(core_.cluster.GetMap(), assignment);

@@ -178,7 +178,7 @@ void Reconfigurator::HandleSealReply(Replica& replica, Member sender, const Seal
   if (replica.GetLeadership()->GetPhase() != Phase::kSealing) return;
   Adoption& adoption = *replica.GetLeadership()->GetAdoption();
   if (sender == adoption.active.GetLeader() &&
-      replica.frozen_lease->state == FrozenLease::State::kNone) {
+      replica.handover_lease->state == HandoverLease::State::kNone) {
     handover_.ReceiveLease(replica, reply);
   }
   if ((reply.header.flags & kSharedLeaseFlag) != 0) {

@@ -67,7 +67,7 @@ TEST_F(LeaseHandoverTest, SuccessorAwaitsTheEndOfASharedLease) {
   EXPECT_TRUE(Activate());
 }
 
-TEST_F(LeaseHandoverTest, FrozenLeaseIsNotRenewed) {
+TEST_F(LeaseHandoverTest, HandoverLeaseIsNotRenewed) {
   DropSeals();
   Propose({1, 0, 2});
   RunFor(kLeaseDuration);
