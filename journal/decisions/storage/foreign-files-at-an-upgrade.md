@@ -1,0 +1,50 @@
+# Foreign partition files at an upgrade
+
+## Problem
+
+A partition file of format 1 or 2 does not name its cluster. Release 0.3.0 sampled the digests of long keys, and let the slots
+vote on whether their epochs fit the stored map. Two new clusters have the same epochs, so a file with only short keys passed
+both checks. `test_foreign_file_without_long_keys_is_not_served_after_the_upgrade` read its values.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Compare the digests of the committed contents | A cluster that is killed under writes has three different commit positions, and would need an operator. |
+| Compute the digests during the seal | The seal would last as long as a read of the whole disk, and learners take no part in it. |
+| Store a verified flag for each slot | It needs a new file, which a full file system refuses, or a flag in every mark of the log. |
+| Compute a digest for each position from the commit to the end of the log, before the node registers | Chosen. |
+
+Only the last was built. The layout file stores the map's version as `max_unbound_epoch`. A log that ends in a later epoch was
+continued by a verified leader, so no other state is stored. A file that has a later epoch before the first registration is refused,
+since it would pass for verified.
+
+## Why a healthy cluster needs no operator
+
+Let H be the highest log. A commit is durable on two voters, so another voter X holds H's commit position. H holds X's, because it is
+the highest. Both therefore have a digest at the higher of the two commit positions. A request carries the sender's committed digest,
+and the reply carries the receiver's, so one exchange checks both cases.
+
+A replica that lags further cannot be compared at one position, and takes a copy. Nodes that get SIGTERM one after the other lag only
+by the first entries of new epochs. A lagging replica is therefore also verified if its digest equals one at a later position. That
+must not verify the other side: a foreign empty slot equals the beginning of every log.
+
+## Why two equal replicas do not outvote a longer log
+
+The longer log may hold a commit whose second disk has been restored from an old copy. That disk then equals a voter that lagged.
+`CommitThatTwoEqualReplicasLackAwaitsAForcedRecovery` has this case, and catches the planted bug `skip_highest_unverified_log`.
+`verify_by_position` is the planted bug for the digests themselves.
+
+## What cannot be closed
+
+- Two nodes with the same foreign file have exactly the bytes of two healthy replicas.
+- A foreign slot can equal this cluster's at one position, as two empty slots do, and have uncommitted entries after it. A healthy
+  voter has the same bytes if it was killed before it learned of a commit. Dropping such entries would lose an acknowledged write whose
+  other disk is lost.
+
+## Costs
+
+The first start from format 1 or 2 reads every record once. That was not measured on a large directory. A node of the archive of 0.2.0, with 876
+keys in 16,384 slots, recovers in about 0.1 s. The process keeps 24 bytes for each position, plus a map entry for each slot. Format 3 pays nothing.
+
+A file of another node of the same cluster is no longer set aside as a whole. The scan finds keys that the index lacks, and those slots take copies.
