@@ -492,9 +492,10 @@ void RespSession::SendReply(const Operation& operation) {
              read.type == OperationType::kPrimarySearch) {
     const auto search = LoadFixed<PrimarySearch>(read.keys.data());
     const NodeId self = core_.GetNode().options.node;
-    AddSingleShard(core_.GetMap(), self,
-                   SelectShard(search, core_.GetMap(), connection_.GetClient().is_read_only),
-                   search.format, writer);
+    AddSingleShard(
+        core_.GetMap(), self,
+        SelectShard(search, core_.GetMap(), connection_.GetClient().allows_follower_reads),
+        search.format, writer);
   } else if (read.state.status == ReadStatus::kOvertaken) {
     writer.AddError(
         "ERR the value was unreadable, and a later write of this connection has started");
