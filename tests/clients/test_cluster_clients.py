@@ -51,5 +51,6 @@ def test_counters_stay_exact_through_migration_and_failover(cluster, name):
     finish_process(process)
 
     client = cluster.connect_to_cluster()
-    values = {int(client.get(f"{name}-{index}")) for index in range(200)}
+    prefix = name.removesuffix("-conda")
+    values = {int(client.get(f"{prefix}-{index}")) for index in range(200)}
     assert len(values) == 1 and min(values) >= count
