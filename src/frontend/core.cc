@@ -196,6 +196,7 @@ void Core::AddConnection(io::Socket socket, ClientState client) {
   }
   connections_.push_back(std::make_unique<Connection>(*this, std::move(socket), std::move(client)));
   connections_.back()->GetListMembership().index = connections_.size() - 1;
+  delivery_tracker_.RecordArrival(*connections_.back());
   access_control_.AddConnection(*connections_.back());
 }
 

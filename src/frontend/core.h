@@ -7,6 +7,7 @@
 
 #include "frontend/auth/access_control.h"
 #include "frontend/connection/connection.h"
+#include "frontend/connection/delivery_tracker.h"
 #include "frontend/connection/progress_monitor.h"
 #include "frontend/execution/catalog_path.h"
 #include "frontend/execution/expiry_clock.h"
@@ -52,6 +53,7 @@ class alignas(kCacheLineBytes) Core {
   MemorySemaphore& GetPeerSemaphore() { return peer_semaphore_; }
   ForwardingLinks& GetForwardingLinks() { return forwarding_links_; }
   ProgressMonitor& GetProgressMonitor() { return progress_monitor_; }
+  DeliveryTracker& GetDeliveryTracker() { return delivery_tracker_; }
   ConnectionBalancer& GetBalancer() { return balancer_; }
   CoreStats& GetStats() { return stats_; }  // Any thread may read them.
 
@@ -107,6 +109,7 @@ class alignas(kCacheLineBytes) Core {
   MemorySemaphore peer_semaphore_{loop_, node_.peer_memory, node_.peer_limits.credit_bytes};
   ProgressMonitor progress_monitor_{*this, loop_};
   ConnectionBalancer balancer_{*this, loop_};
+  DeliveryTracker delivery_tracker_{*this};
   AccessControl access_control_;
   CoreStats stats_;
   std::atomic<size_t> connection_count_{0};       // Includes those in transit to this core.

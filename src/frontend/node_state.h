@@ -89,6 +89,8 @@ struct NodeState {
   const size_t idle_connection_bytes;
   const size_t max_connection_count;
   const Instant start_time;
+  // Added to a ClientState::id, it makes that unique in the cluster.
+  const uint64_t connection_id_base = context.control_loop.GetRandom();
   std::vector<std::unique_ptr<Core>> cores;
   std::atomic<HotSlots> hot_slots;       // Threads: the control loop writes it, once per second.
   std::atomic<uint8_t> result_flags{0};  // FrameHeader::flags of kResults. Threads: the same.

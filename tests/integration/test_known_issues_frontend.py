@@ -12,21 +12,6 @@ from test_node_sizes import connect_fleet, store_keys_of_maximal_mget
 ETCD_INDEX = 3
 
 
-@mark_known_bug("RESP has no request ID by which to recognize a resend", strict=True)
-def test_resent_write_does_not_revive_a_deleted_key(cluster):
-    cluster.create()
-    cluster.wait_until_settled()
-    [key] = cluster.list_keys_of_leader(0, 1)
-    other_client = cluster.connect_to_node()
-    with cluster.open_socket() as connection:  # It breaks before the reply is read.
-        connection.sendall(encode_command(b"SET", key, b"value"))
-        wait_until(lambda: other_client.exists(key))
-    assert other_client.delete(key) == 1
-    assert cluster.connect_to_node().set(key, "value")  # The resend of a stock client.
-    with expect_known_bug():
-        assert not other_client.exists(key)
-
-
 @mark_known_bug("redis-py 4.3 puts a connection into another node's pool")
 def test_redis_py_recovers_from_a_redirect_to_a_dead_node(cluster):
     cluster.create(server_option="resp-topology=leaders")

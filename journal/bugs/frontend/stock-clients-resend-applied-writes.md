@@ -12,7 +12,7 @@ whatever was in flight. If etcd was unreachable or the handover timed out, the n
 **Fix.** After the handover, the node refuses new writes, waits until every earlier one is answered, and only then begins its
 last 200 ms. A write that the exit leaves unanswered has therefore had no effect.
 
-**Why the server cannot fix the rest.** After a crash or a broken link, the resend is `SET k v` on a new connection, often to
+**Why the rest seemed unfixable.** After a crash or a broken link, the resend is `SET k v` on a new connection, often to
 another node. It is byte for byte what a client sends that wants to write `v` again, and RESP has no request ID or session.
 Executing it applies a write twice in the first case. Ignoring it loses an acknowledged write in the second. Refusing it does not
 help, because the server cannot tell which commands to refuse, and clients retry a refusal. redis-py also resends the *answered*
@@ -21,5 +21,6 @@ turn its resends off.
 
 **Cost.** A stop takes up to 3.5 s longer while a write cannot commit.
 
-**Tests.** `IsolationTest.StoppingNodeAnswersEarlierWritesAndRefusesLaterOnes`. The remainder:
-`test_resent_write_does_not_revive_a_deleted_key`, which is expected to fail.
+**Tests.** `IsolationTest.StoppingNodeAnswersEarlierWritesAndRefusesLaterOnes`.
+
+**Later.** That argument was wrong about refusals. The [resend guard](../../decisions/frontend/resend-guard.md) fixes the rest.

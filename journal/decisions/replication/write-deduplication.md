@@ -53,3 +53,14 @@ reconnects.
 One of 600,000 later seeds still failed: a leader whose clock was 16 s ahead handed a slot over twice in 80 ms, and a
 write was rerouted before its first attempt had been rejected. So a client now stamps the requests to all nodes by the
 fastest clock that it has seen, unless that is over 30 minutes ahead of the node's own.
+
+## Without a verified wall clock
+
+Wall clocks only decide which timestamps a leader rejects, so removing `ClusterClock` did not affect safety. Two rejections were needless.
+
+After a clock had been far ahead, the upper bound was the highest stored timestamp plus 5 s, and stood still on an idle core. It now
+advances with the monotonic clock from the last accepted write.
+
+A client whose clock has stopped for under 30 s still gets an unknown outcome from a node that remembers fewer seconds of writes. To
+reject its first attempts, the leader would have to tell it from a slow link, and from an ID that `CreateWriteId()` made seconds before
+its use. Both send the same timestamp, and neither could correct it, so this stays.

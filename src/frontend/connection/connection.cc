@@ -16,6 +16,7 @@ constexpr Duration kRejectionTimeout = 200ms;
 constexpr Duration kCloseInterval = 50ms;
 // How long a closing connection waits for its client, after its last reply.
 constexpr Duration kCloseTimeout = 5s;
+constexpr Duration kLingerPollInterval = 5ms;
 
 }  // namespace
 
@@ -84,7 +85,7 @@ void Connection::Advance() {
     flow_.Advance();
     const bool is_answered = flow_.GetBacklogBytes() == 0 && !HasOperations();
     if (is_answered && has_input_ended_) {
-      Close();
+      CloseAfterLinger();
     } else if (is_answered && state_ == State::kClosing &&
                !std::exchange(has_output_ended_, true)) {
       // A client that keeps sending would otherwise notice the close only after kCloseTimeout.
@@ -96,9 +97,14 @@ void Connection::Advance() {
   flow_.UpdateCharge();
 }
 
+void Connection::CloseAfterLinger() {
+  core_.GetDeliveryTracker().ShouldLinger(*this) ? StartTimer(kLingerPollInterval) : Close();
+}
+
 void Connection::Close() {
   if (IsClosed()) return;
   state_ = State::kClosed;
+  core_.GetDeliveryTracker().RecordClose(*this);
   flow_.CancelReservations();
   if (session_ != nullptr) session_->DiscardResults();
   if (timer_ != nullptr) timer_->Cancel();
@@ -198,6 +204,7 @@ bool Connection::MoveIfUnbalanced(size_t input_bytes) {
   if (target == nullptr) return false;
   SLOTKV_PROBE("frontend.connection_moved");
   state_ = State::kMoving;
+  core_.GetDeliveryTracker().RecordDeparture(*this, *target);
   stream_->Detach([this, target](io::Socket socket) {
     target->SendConnection(core_.GetLoop(), std::move(socket), std::move(client_));
     client_.has_used_keys = false;  // The new connection counts in its place.
@@ -213,6 +220,7 @@ void Connection::StartTimer(Duration delay) {
 }
 
 void Connection::OnTimer() {
+  if (has_input_ended_) core_.Schedule(*this);
   if (state_ == State::kClosing) {
     const bool is_quiet = !std::exchange(has_recent_input_, false) && flow_.GetBacklogBytes() == 0;
     const Instant now = core_.GetLoop().GetTime();
@@ -221,7 +229,7 @@ void Connection::OnTimer() {
         (client_.is_authenticated && !client_.is_rejected && flow_.GetBacklogBytes() > 0)) {
       close_deadline_ = now + kCloseTimeout;
     } else if (is_quiet || now >= close_deadline_) {
-      return Close();
+      return CloseAfterLinger();
     }
     timer_->Start(kCloseInterval);
   } else if (state_ == State::kOpen && client_.is_rejected) {

@@ -73,6 +73,10 @@ class Connection final : private io::StreamHandler {
   Instant GetMinArrivalTime() const { return min_arrival_time_; }
   // Returns whether every request that has arrived has started.
   bool IsAwaitingInput() const { return is_awaiting_input_; }
+  bool HasAnsweredAllInput() const { return is_awaiting_input_ && !HasOperations(); }
+  const protocol::WriteOrigin* FindUnansweredWrite() const {
+    return session_ == nullptr ? nullptr : session_->FindUnansweredWrite();
+  }
 
   // For sessions and the read, write and scan paths.
 
@@ -125,6 +129,8 @@ class Connection final : private io::StreamHandler {
   size_t AdmitPartialRequest(std::string_view input);
   // Returns whether the connection moves to another core, with its `input_bytes` unconsumed.
   bool MoveIfUnbalanced(size_t input_bytes);
+  // Closes the connection, whose replies are all sent, once their delivery is known.
+  void CloseAfterLinger();
   void StartTimer(Duration delay);
   void OnTimer();
 

@@ -37,6 +37,8 @@ class Session {
   virtual void OnOperationDone(Operation& operation) = 0;
   // Answers `parts` of an operation whose other parts are delayed.
   virtual void OnWritePartsDone(PendingWrite& /*write*/, WritePartSet /*parts*/) {}
+  // Returns the origin of the first RESP write whose reply has not been written, or null.
+  virtual const protocol::WriteOrigin* FindUnansweredWrite() const { return nullptr; }
   // Writes the results that were waiting to share a frame.
   virtual void FlushResults() {}
   // Releases the operations that are done, without replies. No other call follows.

@@ -192,6 +192,10 @@ struct PendingWrite final : Operation, io::Task, WritePart {
   size_t GetPartCount() const { return 1 + other_parts.size(); }
   WritePart& GetPart(size_t index) { return index == 0 ? *this : other_parts[index - 1]; }
 
+  void SetOrigin(const protocol::WriteOrigin& new_origin) {
+    write_origin = new_origin;
+    resp_origin = &write_origin;
+  }
   // Requires: it has one part, and `buffer` has room for `mutation`.
   void AddMutation(const protocol::Mutation& mutation) {
     mutations = {buffer.get(), protocol::StoreMutation(buffer.get() + mutations.size(), mutation)};
@@ -206,7 +210,8 @@ struct PendingWrite final : Operation, io::Task, WritePart {
   PendingWrite* next_in_batch = nullptr;
   size_t window_bytes = 0;
   Instant arrival_time;
-  bool is_stopped = false;  // It has started after WritePath::StopWrites().
+  protocol::WriteOrigin write_origin;  // Holds `resp_origin`.
+  bool is_stopped = false;             // It has started after WritePath::StopWrites().
   size_t buffer_bytes = 0;
   TransientAllocator::Block buffer;  // Holds `other_parts` and all mutations.
   std::span<WritePart> other_parts;
@@ -218,6 +223,7 @@ struct PendingWrite final : Operation, io::Task, WritePart {
     uint8_t done_count = 0;
     bool has_unreported_parts = false;
     bool is_report_due = false;
+    bool was_parked = false;
   } progress;
   std::unique_ptr<Rule> rule;  // Holds `conditional`, if this or an earlier write has used it.
 };

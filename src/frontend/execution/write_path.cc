@@ -44,7 +44,9 @@ void SetRule(PendingWrite& write, const replication::ConditionalWrite& rule) {
 void CountFailure(CoreStats& stats, protocol::KeyStatus status) {
   if (status == protocol::KeyStatus::kDiskFull) stats.disk_full_count.Add();
   if (status == protocol::KeyStatus::kIndexFull) stats.index_full_count.Add();
-  if (status == protocol::KeyStatus::kUnknownOutcome) stats.unknown_outcome_count.Add();
+  if (status == KeyStatus::kUnknownOutcome || status == KeyStatus::kPossibleResend) {
+    stats.unknown_outcome_count.Add();
+  }
 }
 
 // The replicator refuses a held write whose deadline has passed.
@@ -384,6 +386,14 @@ bool WritePath::ReservePreviousValue(replication::WriteOperation& operation, siz
   return true;
 }
 
+void WritePath::OnWriteParked(replication::WriteOperation& operation) {
+  PendingWrite& write = *static_cast<WritePart&>(operation).parent;
+  if (std::exchange(write.progress.was_parked, true)) return;
+  if (write.origin == this) return ReleaseWindow(write);
+  // It arrives before the finished operation, which takes the same queue.
+  loop_.Post(write.origin->loop_.GetIndex(), [&write] { write.origin->ReleaseWindow(write); });
+}
+
 void WritePath::OnWriteDone(replication::WriteOperation& operation) {
   auto& part = static_cast<WritePart&>(operation);
   LeaveChain(part);
@@ -448,6 +458,14 @@ void WritePath::CompleteWrite(PendingWrite& write, Instant now) {
     connection.GetCore().GetSemaphore().ChargeBytes(-static_cast<int64_t>(write.rule->extra_bytes));
   }
   connection.CompleteOperation(write);
+  ResumeFirstWaiter();
+}
+
+void WritePath::ReleaseWindow(PendingWrite& write) {
+  stats_.write_bytes_in_flight.Subtract(std::exchange(write.window_bytes, 0));
+  if (write.connection->GetFlowControl().CanHoldOperation()) {
+    write.connection->ChargeOperation(write, write.charged_bytes, /*is_held=*/true);
+  }
   ResumeFirstWaiter();
 }
 

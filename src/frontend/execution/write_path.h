@@ -110,12 +110,14 @@ class WritePath final : private replication::WriteObserver {
   void SubmitBatch(PendingWrite* first);  // On the owner core.
   void PrefetchWrite(const replication::WriteOperation& operation) const override;
   bool ReservePreviousValue(replication::WriteOperation& operation, size_t size) override;
+  void OnWriteParked(replication::WriteOperation& operation) override;
   void OnWriteDone(replication::WriteOperation& operation) override;
   void RemovePartialWrite(PendingWrite& write);
   void ReportPartialWrites();
 
   void CompleteBatch(PendingWrite* first);  // On the receiving core.
   void CompleteWrite(PendingWrite& write, Instant now);
+  void ReleaseWindow(PendingWrite& write);
   void CompleteParts(PendingWrite& write, WritePartSet done_parts);
   void RecordResults(PendingWrite& write, WritePartSet parts, Instant now);
   void ResumeFirstWaiter();

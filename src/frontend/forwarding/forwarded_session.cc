@@ -102,6 +102,7 @@ void ForwardedSession::StartWrite(const ForwardedWrite& forwarded, Instant deadl
   }
   write->mutations = {write->buffer.get(), StoreBytes(write->buffer.get(), source.mutations)};
   write->request = source.request;
+  write->SetOrigin(forwarded.origin);
   write->is_retry = source.is_retry;
   write->has_successor = source.has_successor;
   write->time_to_live_ms = source.time_to_live_ms;

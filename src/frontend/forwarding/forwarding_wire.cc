@@ -61,6 +61,7 @@ WriteFields EncodeWriteFields(const replication::WriteOperation& operation) {
                      .expected_value_size = static_cast<uint32_t>(write.rule.expected_value.size()),
                      .condition = write.rule.condition,
                      .retention = write.rule.retention};
+  if (operation.resp_origin != nullptr) fields.origin = *operation.resp_origin;
   const auto flags = ListWriteFlags(write);
   for (size_t index = 0; index < flags.size(); ++index) {
     fields.flags |= *flags[index] ? 1 << index : 0;
@@ -81,6 +82,7 @@ std::optional<ForwardedWrite> DecodeWrite(const ForwardedHeader& header, std::st
   write.rule.condition = fields.condition;
   write.rule.retention = fields.retention;
   write.rule.expected_value = reader.ReadBytes(fields.expected_value_size);
+  write.origin = fields.origin;
   write.operation.slot = header.slot;
   write.operation.request = fields.request;
   write.operation.mutations = reader.GetRemainder();

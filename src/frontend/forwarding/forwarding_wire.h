@@ -37,6 +37,7 @@ static_assert(sizeof(ForwardedHeader) == 40);
 // The inputs of a replication::WriteOperation and of its ConditionalWrite.
 struct WriteFields {
   protocol::RequestId request;
+  protocol::WriteOrigin origin;
   uint64_t time_to_live_ms = 0;
   uint64_t unix_expiry_time_ms = 0;
   uint32_t expected_value_size = 0;
@@ -71,6 +72,7 @@ struct ForwardedWrite {
   replication::WriteOperation operation;  // `conditional` is null, and `mutations` are in the body.
   bool has_rule = false;
   replication::ConditionalWrite rule;
+  protocol::WriteOrigin origin;
 };
 
 WriteFields EncodeWriteFields(const replication::WriteOperation& operation);

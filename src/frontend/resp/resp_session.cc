@@ -108,6 +108,7 @@ size_t RespSession::ProcessInput(std::string_view input) {
         continue;
       }
       if (!connection_.GetFlowControl().AdmitStep(0)) break;
+      is_command_alone_ = command.size == input.size();
       if (!command.arguments.empty()) ExecuteCommand(command.arguments);
       if (connection_.GetStall() != Stall::kNone) break;
       connection_.AddWork(Connection::kItemWork);
@@ -172,6 +173,13 @@ void RespSession::RecordTimeout(const Operation& operation) {
   } else if (status == KeyStatus::kUnavailable) {
     timed_out_arrival_time_ = static_cast<const PendingRead&>(operation).state.time.arrival_time;
   }
+}
+
+const protocol::WriteOrigin* RespSession::FindUnansweredWrite() const {
+  const Operation* operation = operations_.IsEmpty() ? nullptr : &operations_.GetFirst();
+  while (operation != nullptr && !IsWrite(operation->type)) operation = operation->next_reply;
+  return operation == nullptr ? nullptr
+                              : &static_cast<const PendingWrite*>(operation)->write_origin;
 }
 
 void RespSession::DiscardResults() {
@@ -275,6 +283,9 @@ PendingWrite* RespSession::StartWrite(WriteRequest request) {
   const size_t largest_write_bytes = std::max(GetLargestWriteBytes(), request.mutation_bytes);
   PendingWrite* const write = path.StartWrite(connection_, request);
   if (write == nullptr) return nullptr;
+  write->SetOrigin(
+      core_.GetDeliveryTracker().StartWrite(connection_, slot, core_.GetCommand().arguments,
+                                            !is_command_alone_ || !operations_.IsEmpty()));
   QueueOperation(*write);
   largest_write_bytes_ = largest_write_bytes;
   if (request.is_forwarded) router_->AddCommand(*write);
@@ -522,6 +533,8 @@ std::string RespSession::FormatSlotError(KeyStatus status, SlotId slot, NodeId l
   switch (status) {
     case KeyStatus::kUnknownOutcome:
       return "UNKNOWNOUTCOME the write was interrupted and may or may not take effect";
+    case KeyStatus::kPossibleResend:
+      return "UNKNOWNOUTCOME this write may repeat one whose reply was lost";
     case KeyStatus::kDiskFull:
       return "DISKFULL the data has reached the node's disk limit; nothing was written";
     case KeyStatus::kIndexFull:

@@ -27,6 +27,7 @@ class RespSession final : public Session {
   size_t GetMinRequestSize() const override { return parser_.GetMinSize(); }
   void RefuseRequest(Refusal refusal) override;
   void OnOperationDone(Operation& operation) override;
+  const protocol::WriteOrigin* FindUnansweredWrite() const override;
   void DiscardResults() override;
 
   // For the handlers of commands. These may stall the connection instead of having any effect.
@@ -97,6 +98,7 @@ class RespSession final : public Session {
   std::unique_ptr<CommandRouter> router_;  // Null until a command is forwarded.
   const bool forwards_commands_;
   uint32_t next_tag_ = 0;
+  bool is_command_alone_ = false;  // No other input has arrived with the current command.
   size_t largest_write_bytes_ = 0;
   // Commands that arrived together share one hold timeout.
   std::optional<Instant> timed_out_arrival_time_;

@@ -33,7 +33,7 @@ enum class ClientLiveness : uint64_t {
 struct DeliveryReport {
   uint64_t connection_id = 0;
   ClientLiveness liveness = ClientLiveness::kOpen;
-  uint64_t acknowledged_sequence = 0;  // The client's host has the replies through this write.
+  uint64_t acknowledged_sequence = 0;  // The client's host has the replies through this time.
   uint64_t consumed_sequence = 0;      // The client has gone on after the replies through this one.
   uint64_t alive_time = 0;             // The client had not given up the connection by then.
   uint64_t report_time = 0;

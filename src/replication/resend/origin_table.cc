@@ -10,6 +10,11 @@ using protocol::WriteOrigin;
 
 // The settled records then take at most a quarter of the table.
 constexpr size_t kSweepCountPerRecord = 4;
+constexpr size_t kRecordsPerSweep = 8;
+constexpr size_t kMaxLinearStepCount = 4;
+// The writes in flight of many connections can exceed a small table, and a summary would make them
+// wait for each other. So up to this many records and connections fit beside each other.
+constexpr size_t kMaxBurstCount = 4096;
 constexpr size_t kSweepCountPerStep = 128;
 constexpr Duration kExpirySweepInterval = std::chrono::seconds(10);
 // A connection with at most this many records keeps them while busier ones cause memory pressure.
@@ -31,8 +36,18 @@ WriteOrigin MakeAnonymous(WriteOrigin summary) {
 
 }  // namespace
 
+Instant OriginTable::Record::GetTime(Instant now) const {
+  const auto now_ms = std::chrono::floor<std::chrono::milliseconds>(now);
+  return now_ms - std::chrono::milliseconds(
+                      static_cast<int32_t>(now_ms.time_since_epoch().count() - time_ms));
+}
+
 OriginTable::OriginTable(size_t memory_bytes)
     : capacity_(memory_bytes / 4 * 3 / kRecordBytes), filter_(memory_bytes / 4) {}
+
+size_t OriginTable::GetMaxUsage() const {
+  return capacity_ + kConnectionCost * (std::min(capacity_, kMaxBurstCount) + 1);
+}
 
 OriginConnection& OriginTable::GetConnection(const WriteOrigin& origin) {
   const auto [entry, is_new] = connections_.try_emplace(origin.connection_id);
@@ -59,9 +74,12 @@ void OriginTable::AddOrigin(const WriteOrigin& origin, uint32_t ordinal, Instant
 }
 
 void OriginTable::AddRecord(const WriteOrigin& origin, Record record, Instant now) {
-  if (GetUsage() > capacity_ / 4) SweepRecords(kSweepCountPerRecord, now);
+  if (GetUsage() > capacity_ / 4 && ++added_count_ % kRecordsPerSweep == 0) {
+    SweepRecords(kRecordsPerSweep * kSweepCountPerRecord, now);
+  }
   // The rest of the capacity is for the connections of summaries.
-  if (GetUsage() + kConnectionCost >= capacity_ / 8 * 7) {
+  if (GetUsage() + kConnectionCost >= capacity_ / 8 * 7 &&
+      records_.size() >= std::min(capacity_, kMaxBurstCount)) {
     SLOTKV_PROBE("resend.write_summarized");
     if (SLOTKV_PLANTED_BUG("full_guard_drops_write")) return;
     filter_.AddWrite(origin);
@@ -74,12 +92,13 @@ void OriginTable::AddRecord(const WriteOrigin& origin, Record record, Instant no
   record.fingerprint = origin.fingerprint;
   record.connection_id = origin.connection_id;
   record.sequence = origin.sequence;
-  record.time_seconds = std::chrono::ceil<std::chrono::seconds>(now.time_since_epoch()).count();
+  record.time_ms = now.time_since_epoch() / std::chrono::milliseconds(1);
   connection.reference_count += records_.insert(record).second ? 1 : 0;
 }
 
 bool OriginTable::HasRoomForConnection(uint64_t id) const {
-  return GetUsage() + kConnectionCost <= capacity_ || connections_.contains(id);
+  return GetUsage() + kConnectionCost <= capacity_ ||
+         connections_.size() < std::min(capacity_, kMaxBurstCount) || connections_.contains(id);
 }
 
 void OriginTable::AddSummary(WriteOrigin origin, Instant now) {
@@ -136,29 +155,40 @@ void OriginTable::VisitMatches(const WriteOrigin& origin, bool includes_ineffect
         (connection.source != origin.GetSource() && connection.reporter.node != kNoNode)) {
       continue;
     }
-    if (!visit({connection, origin.fingerprint, 0, connection.acknowledged_sequence + 1})) return;
+    if (!visit({connection, origin.fingerprint, 0, connection.acknowledged_sequence + 1,
+                Instant::min()}))
+      return;
   }
 }
 
 bool OriginTable::VisitRecords(uint64_t fingerprint, uint64_t excluded_id,
                                absl::FunctionRef<bool(const Match&)> visit) {
-  for (auto record = records_.lower_bound({fingerprint});
-       record != records_.end() && record->fingerprint == fingerprint;) {
-    OriginConnection& connection = connections_.at(record->connection_id);
-    const auto is_of_connection = [&] {
-      return record != records_.end() && record->fingerprint == fingerprint &&
-             record->connection_id == connection.id;
-    };
-    // Returns the connection's next sequence after `sequence`, or UINT64_MAX.
-    const auto skip_through = [&](uint64_t sequence) {
-      if (is_of_connection() && record->sequence <= sequence) {
-        record = records_.upper_bound({fingerprint, connection.id, sequence});
+  // Thousands of connections can share a fingerprint. Both containers are sorted by their IDs, so
+  // the next element is tried before each search.
+  auto record = records_.lower_bound({fingerprint});
+  auto entry = connections_.begin();
+  const auto is_at_fingerprint = [&] {
+    return record != records_.end() && record->fingerprint == fingerprint;
+  };
+  // Returns whether the connection has a later record.
+  const auto skip_through = [&](uint64_t sequence) {
+    const Record bound{fingerprint, entry->first, sequence};
+    for (size_t step_count = 0; is_at_fingerprint() && !(bound < *record); ++step_count) {
+      record = step_count < kMaxLinearStepCount ? std::next(record) : records_.upper_bound(bound);
+    }
+    return is_at_fingerprint() && record->connection_id == entry->first;
+  };
+  for (; is_at_fingerprint(); ++entry) {
+    if (entry->first != record->connection_id) entry = connections_.find(record->connection_id);
+    OriginConnection& connection = entry->second;
+    if (connection.id != excluded_id && skip_through(connection.settled_sequence)) {
+      Match match{connection, fingerprint, record->sequence};
+      if (skip_through(connection.acknowledged_sequence)) {
+        match.unacknowledged_sequence = record->sequence;
+        match.unacknowledged_time = record->GetTime(connection.write_time);
       }
-      return is_of_connection() ? record->sequence : UINT64_MAX;
-    };
-    const Match match{connection, fingerprint, skip_through(connection.settled_sequence),
-                      skip_through(connection.acknowledged_sequence)};
-    if (connection.id != excluded_id && match.sequence != UINT64_MAX && !visit(match)) return false;
+      if (!visit(match)) return false;
+    }
     skip_through(UINT64_MAX);
   }
   return true;
@@ -296,8 +326,7 @@ void OriginTable::SweepRecords(size_t count, Instant now) {
                            connection.reference_count > kProtectedRecordCount)) {
       Settle(connection, connection.acknowledged_sequence);
     }
-    if (now - Instant(std::chrono::seconds(int64_t{record->time_seconds})) >=
-        (is_nearly_full ? kMinResendWindow : kResendWindow)) {
+    if (now - record->GetTime(now) > (is_nearly_full ? kMinResendWindow : kResendWindow)) {
       Settle(connection, record->sequence);
     }
     if (record->sequence > connection.settled_sequence) {

@@ -51,18 +51,22 @@ struct OriginConnection {
 // fit is *summarized*: its connection then stands for every fingerprint of its address in a filter.
 class OriginTable {
  public:
-  // The oldest unsettled writes of one connection that equal another connection's write.
+  // The oldest unsettled write of one connection that equals another connection's write.
   struct Match {
     OriginConnection& connection;
     uint64_t fingerprint;
-    uint64_t sequence;                 // Zero for a summary.
-    uint64_t unacknowledged_sequence;  // A lower bound, or UINT64_MAX if all are acknowledged.
+    uint64_t sequence;  // Zero for a summary.
+    // Lower bounds for the oldest such write whose reply is unacknowledged: its sequence, and when
+    // it was added.
+    uint64_t unacknowledged_sequence = 0;
+    Instant unacknowledged_time = Instant::max();
   };
 
   explicit OriginTable(size_t memory_bytes);
 
   size_t GetCapacity() const { return capacity_; }  // In records, like GetUsage().
   size_t GetUsage() const { return records_.size() + kConnectionCost * connections_.size(); }
+  size_t GetMaxUsage() const;  // Without the connections that only have parked writes.
   std::map<uint64_t, OriginConnection>& GetConnections() { return connections_; }
   // The result may exceed the capacity, and is valid until FinishInterval().
   OriginConnection& GetConnection(const protocol::WriteOrigin& origin);
@@ -97,14 +101,15 @@ class OriginTable {
  private:
   struct Record {
     auto GetKey() const { return std::tie(fingerprint, connection_id, sequence); }
+    Instant GetTime(Instant now) const;  // When it was added, rounded down.
     bool operator<(const Record& other) const { return GetKey() < other.GetKey(); }
 
     uint64_t fingerprint = 0;
     uint64_t connection_id = 0;
     uint64_t sequence = 0;
-    mutable uint32_t ordinal = 0;
-    uint32_t time_seconds : 31 = 0;  // Rounded up.
+    mutable uint32_t ordinal : 31 = 0;
     uint32_t is_refusal : 1 = 0;
+    uint32_t time_ms = 0;  // Wraps around.
   };
   static constexpr size_t kRecordBytes = 2 * sizeof(Record);  // A B-tree node can be half empty.
   static constexpr size_t kConnectionCost = 3;
@@ -127,6 +132,7 @@ class OriginTable {
   uint64_t overflow_connection_id_ = 0;  // Stands for the connections that did not fit.
   Record sweep_cursor_;
   size_t unswept_count_ = 0;
+  size_t added_count_ = 0;
   Instant expiry_sweep_time_;
 };
 

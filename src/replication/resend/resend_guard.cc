@@ -11,6 +11,9 @@ using Action = WriteDecision::Action;
 // Covers a delayed acknowledgement and two retransmissions, and is well below kHoldTimeout.
 constexpr Duration kEvidenceTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kMinQueryInterval = std::chrono::microseconds(200);
+constexpr Duration kQueryIntervalPerWrite = std::chrono::microseconds(20);
+// More parked writes than these are examined once per round of queries, not after each report.
+constexpr size_t kMaxEagerWriteCount = 64;
 constexpr Duration kMaxQueryInterval = std::chrono::milliseconds(20);
 
 Instant GetArrivalTime(const WriteOperation& operation) {
@@ -47,7 +50,7 @@ WriteDecision ResendGuard::CheckWrite(Replica& replica, const WriteOperation& op
         other_time == Instant::min() ? Duration() : core_.host.GetTime() - other_time);
     core_.sweeps.ScheduleRetry(replica);  // The tick frees the index of the uncommitted keys.
     decision.has_effect = effect == WriteEffect::kChange || effect == WriteEffect::kRenewal;
-    const Finding finding = ExamineWrite(operation, effect, /*is_parked=*/false, now);
+    const Finding finding = ExamineWrite(operation, effect, /*stops_early=*/false, now);
     last_effect_ = effect;
     if (finding.evidence == Evidence::kIncomplete) return {Action::kPark};
     if (finding.evidence == Evidence::kInDoubt) {
@@ -64,7 +67,7 @@ WriteDecision ResendGuard::CheckWrite(Replica& replica, const WriteOperation& op
 }
 
 ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, WriteEffect effect,
-                                               bool is_parked, Instant now) {
+                                               bool stops_early, Instant now) {
   Finding finding;
   if (effect == WriteEffect::kRepetition || effect == WriteEffect::kRenewal) return finding;
   const protocol::WriteOrigin& origin = *operation.resp_origin;
@@ -79,11 +82,10 @@ ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, 
     const Evidence evidence = AwaitReport(match.connection, CheckForResend(write, match), now);
     finding.evidence = std::max(finding.evidence, evidence);
     if (evidence == Evidence::kInDoubt) finding.match.emplace(match);
-    return evidence == Evidence::kDistinct || (evidence == Evidence::kIncomplete && !is_parked);
+    return evidence == Evidence::kDistinct || (evidence == Evidence::kIncomplete && !stops_early);
   });
-  if (finding.evidence == Evidence::kIncomplete && connection.query_time < write.arrival_time) {
-    store_.GetPoller().RequestReport(connection);
-  }
+  // Once this write is appended, the others that wait beside it need a recent report about it.
+  if (finding.evidence == Evidence::kIncomplete) store_.GetPoller().RequestReport(connection);
   return finding;
 }
 
@@ -97,22 +99,24 @@ Evidence ResendGuard::AwaitReport(OriginConnection& connection, Evidence evidenc
 void ResendGuard::ParkWrite(WriteOperation& operation, WriteQueue& held_writes, Instant now) {
   SLOTKV_PROBE("resend.write_parked");
   ++table_.GetConnection(*operation.resp_origin).reference_count;
-  ParkedWrites& parked = parked_[{operation.resp_origin->connection_id, operation.slot}];
-  parked.effect = last_effect_;
-  parked.writes.Push(operation);
+  parked_[{operation.resp_origin->connection_id, operation.slot}].effect = last_effect_;
+  ParkIfBlocked(operation);
   for (auto held = std::exchange(held_writes, {}); !held.IsEmpty();) {
     WriteOperation& write = held.Pop();
     if (!ParkIfBlocked(write)) held_writes.Push(write);
   }
-  park_time_ = query_time_ = now;
-  core_.poll_timer.RequestPoll(now);
+  park_time_ = now;
+  query_time_ = min_query_time_;
+  core_.poll_timer.RequestPoll(query_time_);
 }
 
 bool ResendGuard::ParkIfBlocked(WriteOperation& operation) {
   if (operation.resp_origin == nullptr) return false;
   const auto parked = parked_.find({operation.resp_origin->connection_id, operation.slot});
-  if (parked != parked_.end()) parked->second.writes.Push(operation);
-  return parked != parked_.end();
+  if (parked == parked_.end()) return false;
+  parked->second.writes.Push(operation);
+  operation.observer->OnWriteParked(operation);
+  return true;
 }
 
 void ResendGuard::OnReport() {
@@ -122,22 +126,29 @@ void ResendGuard::OnReport() {
 
 void ResendGuard::Poll(Instant now) {
   if (parked_.empty()) return;
-  if (std::exchange(has_new_report_, false) || now >= query_time_) ReleaseWrites(now);
+  if (now >= query_time_ || (has_new_report_ && parked_.size() <= kMaxEagerWriteCount)) {
+    has_new_report_ = false;
+    ReleaseWrites(now);
+  }
   if (now >= query_time_) {
     store_.GetPoller().SendAwaitedQueries(core_.host.GetTime());
-    query_time_ = core_.host.GetTime() + std::clamp<Duration>((now - park_time_) / 4,
-                                                              kMinQueryInterval, kMaxQueryInterval);
+    min_query_time_ = core_.host.GetTime() + std::ssize(parked_) * kQueryIntervalPerWrite;
+    query_time_ = min_query_time_ + std::clamp<Duration>((now - park_time_) / 4, kMinQueryInterval,
+                                                         kMaxQueryInterval);
   }
   core_.poll_timer.RequestPoll(query_time_);
 }
 
 void ResendGuard::ReleaseWrites(Instant now) {
+  // Writes that wait together mostly lack the same reports, so they take turns to request them all.
+  const size_t stride = 1 + parked_.size() / kMaxEagerWriteCount;
+  size_t index = ++round_count_;
   for (auto entry = parked_.begin(); entry != parked_.end();) {
     const WriteQueue writes = entry->second.writes;
     const WriteOperation& first = writes.GetFirst();
     if (now < std::min(first.deadline, first.client_deadline) &&
-        ExamineWrite(first, entry->second.effect, /*is_parked=*/true, now).evidence ==
-            Evidence::kIncomplete) {
+        ExamineWrite(first, entry->second.effect, /*stops_early=*/++index % stride != 0, now)
+                .evidence == Evidence::kIncomplete) {
       ++entry;
       continue;
     }

@@ -45,8 +45,8 @@ class ResendGuard {
     std::optional<OriginTable::Match> match;  // For kInDoubt: the write that it may repeat.
   };
 
-  // Requests the reports that are missing: all of them, or if `is_parked`, the first few.
-  Finding ExamineWrite(const WriteOperation& operation, WriteEffect effect, bool is_parked,
+  // Requests the reports that are missing: all of them, or if `stops_early`, the first.
+  Finding ExamineWrite(const WriteOperation& operation, WriteEffect effect, bool stops_early,
                        Instant now);
   // Returns kInDoubt in place of kIncomplete once the reports about `connection` have shown no
   // progress for too long.
@@ -60,8 +60,10 @@ class ResendGuard {
   std::map<std::pair<uint64_t, SlotId>, ParkedWrites> parked_;  // By connection ID and slot.
   WriteEffect last_effect_ = WriteEffect::kChange;              // Of the last kPark.
   bool has_new_report_ = false;
+  size_t round_count_ = 0;
   Instant park_time_;   // Of the last ParkWrite().
   Instant query_time_;  // When the missing reports are next requested.
+  Instant min_query_time_;
 };
 
 }  // namespace slotkv::replication

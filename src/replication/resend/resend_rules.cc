@@ -5,9 +5,9 @@
 namespace slotkv::replication {
 namespace {
 
-// A client that closes its side this soon after its last sign of life has not timed out: it has
-// sent its last command.
-constexpr Duration kMaxHalfCloseDelay = std::chrono::milliseconds(100);
+// No client gives up sooner. So one that closes its side sooner has merely sent its last command,
+// and equal writes that wait together need not await each other if they have started this close.
+constexpr Duration kMinClientTimeout = std::chrono::milliseconds(100);
 // A write that takes longer to reach its leader may have been given up, although its node has not
 // seen the connection end.
 constexpr Duration kMaxTransitTime = std::chrono::seconds(1);
@@ -30,25 +30,24 @@ Evidence CheckForResend(const ArrivedWrite& write, const OriginTable::Match& mat
       other.liveness == ClientLiveness::kClosing) {
     return Evidence::kIncomplete;
   }
-  const bool is_open = other.liveness == ClientLiveness::kOpen;
-  if (is_open && (match.unacknowledged_sequence == UINT64_MAX ||
-                  SLOTKV_PLANTED_BUG("trust_open_connection"))) {
-    return Evidence::kDistinct;
-  }
   if (write.connection.query_time < write.arrival_time ||
-      (!is_open && write.connection.liveness == ClientLiveness::kOpen)) {
+      (other.liveness != ClientLiveness::kOpen &&
+       write.connection.liveness == ClientLiveness::kOpen)) {
     return Evidence::kIncomplete;
   }
-  // A resend starts after its first attempt. Replies are in order, so two pipelines would deadlock
-  // if a write also awaited the replies of writes that have started later.
-  const uint64_t awaited_sequence =
-      is_open ? match.unacknowledged_sequence : other.acknowledged_sequence + 1;
-  const bool has_started_earlier =
-      other.reporter.node == write.origin.node
-          ? awaited_sequence < write.origin.sequence
-          : GetMaxLocalTime(other, awaited_sequence) <
-                GetMinLocalTime(write.connection, write.origin.sequence);
-  return has_started_earlier ? Evidence::kIncomplete : Evidence::kDistinct;
+  if (SLOTKV_PLANTED_BUG("trust_open_connection")) return Evidence::kDistinct;
+  const auto has_started_earlier = [&](uint64_t sequence, Duration lead) {
+    return other.reporter.node == write.origin.node
+               ? sequence + lead.count() < write.origin.sequence
+               : GetMaxLocalTime(other, sequence + lead.count()) <
+                     GetMinLocalTime(write.connection, write.origin.sequence);
+  };
+  // Replies are in order, so two pipelines would deadlock if a write awaited one that has started
+  // later. Any missing reply, not only that of `match`, can make a client resend a pipeline.
+  const bool awaits_reply = (match.unacknowledged_time <= write.arrival_time &&
+                             has_started_earlier(match.unacknowledged_sequence, {})) ||
+                            has_started_earlier(other.acknowledged_sequence + 1, kMinClientTimeout);
+  return awaits_reply ? Evidence::kIncomplete : Evidence::kDistinct;
 }
 
 Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Instant gap_end_time,
@@ -65,7 +64,7 @@ Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Inst
     const Instant alive_time = GetMaxLocalTime(connection, connection.alive_time);
     is_in_doubt =
         std::max(other_time, gap_end_time) > GetMinLocalTime(connection, connection.alive_time) &&
-        (connection.HasEnded() || write.arrival_time - kMaxHalfCloseDelay > alive_time ||
+        (connection.HasEnded() || write.arrival_time - kMinClientTimeout > alive_time ||
          now - kMaxTransitTime > alive_time);
   }
   return is_in_doubt ? Evidence::kInDoubt : Evidence::kDistinct;

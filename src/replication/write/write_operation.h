@@ -25,6 +25,8 @@ class WriteObserver {
   virtual void PrefetchWrite(const WriteOperation& /*operation*/) const {}
   // Optional. Returns whether the result of `operation` may hold a value of `size` bytes now.
   virtual bool ReservePreviousValue(WriteOperation& /*operation*/, size_t /*size*/) { return true; }
+  // Optional. The operation waits for other clients, which may need to start writes meanwhile.
+  virtual void OnWriteParked(WriteOperation& /*operation*/) {}
   // Called exactly once per operation, on the owner core, possibly before SubmitWrite() returns.
   // It must not submit another write.
   virtual void OnWriteDone(WriteOperation& operation) = 0;

@@ -67,9 +67,15 @@ foreach(bug replace_unconfirmed_quorum_set skip_map_quorum skip_replaced_quorum_
             store_forked_map trust_restarted_map_holder)
   slotkv_add_directed_bug_test(${bug} etcd_fork .)
 endforeach()
+foreach(bug apply_late_attempt copy_omits_origins forget_lost_connection forget_refused_resend
+            forget_unread_reply full_guard_drops_write report_for_earlier_process
+            restart_forgets_origins sealing_forgets_origins trust_old_report trust_open_connection)
+  slotkv_add_directed_bug_test(${bug} lost_reply .)
+endforeach()
 
 # Random runs never select these faults.
-foreach(fault none etcd_fork etcd_outage_during_move forced_recovery power_loss_with_empty_disk)
+foreach(fault none lost_reply
+              etcd_fork etcd_outage_during_move forced_recovery power_loss_with_empty_disk)
   add_test(NAME ClusterSimulation.PassesSeedsWithFault/${fault}
            COMMAND slotkv-simulate --seed-count 250 --fault ${fault} --workers 1)
 endforeach()

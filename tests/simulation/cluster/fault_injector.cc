@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "tests/simulation/cluster/etcd_fork.h"
+#include "tests/simulation/cluster/resend_trial.h"
 
 namespace slotkv::simulation {
 
@@ -68,6 +69,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
 std::vector<std::string> FaultInjector::ListFaultNames() {
   std::vector<std::string> names;
   names.emplace_back(kNoFault);
+  names.emplace_back(kLostReplyFault);
   for (const FaultType& type : GetFaultTypes()) names.emplace_back(type.name);
   return names;
 }

@@ -9,6 +9,7 @@
 #include "tests/simulation/cluster/map_logger.h"
 #include "tests/simulation/cluster/native_client.h"
 #include "tests/simulation/cluster/pipeline_client.h"
+#include "tests/simulation/cluster/resend_trial.h"
 #include "tests/simulation/cluster/resp_client.h"
 #include "tests/simulation/cluster/scan_workload.h"
 #include "tests/simulation/cluster/table_workload.h"
@@ -61,7 +62,8 @@ class Simulation {
         log_clock_(context_.world),
         history_(context_),
         cluster_(context_),
-        injector_(context_, cluster_, only_fault) {
+        injector_(context_, cluster_, only_fault),
+        is_resend_trial_(only_fault == kLostReplyFault) {
     spdlog::info("seed {}: {}", seed, DescribeScenario(context_.scenario));
     for (uint32_t id = 0; id < cluster_.client_machines.size(); ++id) {
       Machine& machine = *cluster_.client_machines[id];
@@ -77,8 +79,13 @@ class Simulation {
   }
 
   RunResult Run() {
-    RunWorkloadWithFaults();
-    CheckLiveness();
+    if (is_resend_trial_) {
+      WaitUntilSettled();
+      RunResendTrial(context_, history_, cluster_);
+    } else {
+      RunWorkloadWithFaults();
+      CheckLiveness();
+    }
     // A violation matters more than the failure that ended the run.
     const std::string earlier_failure = std::exchange(context_.failure, {});
     history_.CheckLinearizability();
@@ -336,6 +343,7 @@ class Simulation {
   std::map<std::string, uint64_t> logged_probe_counts_;
   CatalogFaults catalog_faults_{context_, cluster_};
   FaultInjector injector_;
+  bool is_resend_trial_;
   std::optional<LeaderOutages> leader_outages_;
   std::optional<ScanWorkload> scan_workload_;
   std::deque<NativeClient> native_clients_;

@@ -100,7 +100,7 @@ TEST_F(OriginTableTest, FullTableAndItsExportsLoseNoUnacknowledgedWrite) {
     const uint64_t write_count = 10 * table.GetCapacity();
     for (uint64_t index = 1; index <= write_count; ++index) {
       table.AddOrigin(MakeWrite(index, 1 + index % connection_count, index), 0, kStartTime);
-      ASSERT_LE(table.GetUsage(), table.GetCapacity() + 3);
+      ASSERT_LE(table.GetUsage(), table.GetMaxUsage());
     }
     for (const std::string& origins :
          {table.ExportSlot(kSlot, 4 * kKiB),
@@ -145,29 +145,41 @@ TEST(RecentWritesTest, KnowsEachWriteOrAGapThatCoversIt) {
 }
 
 TEST(ResendRulesTest, WriteAwaitsOnlyTheRepliesOfEarlierWrites) {
+  // The times of the other write are relative to the start and arrival of this one.
   struct TestCase {
     std::string_view name;
     ClientLiveness liveness;
-    uint64_t unacknowledged_sequence;  // The write has sequence 10.
+    Duration start_time;
+    Duration append_time;
+    bool is_acknowledged;
     Duration report_age;
     Evidence expected;
   };
   const std::vector<TestCase> test_cases = {
-      {"acknowledged", kOpen, UINT64_MAX, 0ms, kDistinct},
-      {"acknowledged by an old report", kOpen, UINT64_MAX, 1ms, kIncomplete},
-      {"earlier and unacknowledged", kOpen, 9, 0ms, kIncomplete},
-      {"later and unacknowledged", kOpen, 11, 0ms, kDistinct},
-      {"later, of a client that has hung up", kHungUp, 11, 0ms, kIncomplete},
-      {"acknowledged, but a reset may follow", kClosing, UINT64_MAX, 0ms, kIncomplete},
-      {"acknowledged before a reset", kLost, UINT64_MAX, 1ms, kInDoubt},
+      {"acknowledged", kOpen, -2ms, -1ms, true, 0ms, kDistinct},
+      {"acknowledged by an old report", kOpen, -2ms, -1ms, true, 1ms, kIncomplete},
+      {"earlier and unacknowledged", kOpen, -2ms, -1ms, false, 0ms, kIncomplete},
+      {"started later", kOpen, 1ms, 0ms, false, 0ms, kDistinct},
+      {"concurrent", kOpen, -2ms, 1ms, false, 0ms, kDistinct},
+      {"appended later, but started much earlier", kOpen, -1s, 1ms, false, 0ms, kIncomplete},
+      {"later, of a client that has hung up", kHungUp, 1ms, 1ms, false, 0ms, kIncomplete},
+      {"acknowledged, but a reset may follow", kClosing, -2ms, -1ms, true, 0ms, kIncomplete},
+      {"acknowledged before a reset", kLost, -2ms, -1ms, true, 1ms, kInDoubt},
   };
-  const WriteOrigin origin = MakeWrite(1, 2, 10);
+  const auto get_sequence = [](Duration time) -> uint64_t {
+    return (kStartTime + time).time_since_epoch().count();
+  };
+  const WriteOrigin origin = MakeWrite(1, 2, get_sequence(0ms));
   const OriginConnection connection{.query_time = kStartTime};
   for (const TestCase& test_case : test_cases) {
-    OriginConnection other{.liveness = test_case.liveness,
-                           .query_time = kStartTime - test_case.report_age};
-    EXPECT_EQ(CheckForResend({origin, connection, kStartTime},
-                             {other, origin.fingerprint, 1, test_case.unacknowledged_sequence}),
+    const uint64_t sequence = get_sequence(test_case.start_time);
+    OriginTable table(64 * kKiB);
+    table.AddOrigin(MakeWrite(1, 1, sequence), 0, kStartTime + test_case.append_time);
+    OriginConnection& other = table.GetConnections().at(1);
+    table.ApplyReport(other,
+                      {1, test_case.liveness, sequence - (test_case.is_acknowledged ? 0 : 1)});
+    other.query_time = kStartTime - test_case.report_age;
+    EXPECT_EQ(CheckForResend({origin, connection, kStartTime}, FindMatch(table, origin).value()),
               test_case.expected)
         << test_case.name;
   }

@@ -1,0 +1,87 @@
+# Refuse the resend of a RESP write
+
+## Problem
+
+A stock client resends a write whose reply it has missed, and the write then overwrites a newer put or revives a deleted key. In a
+prototype, 9 of 14 combinations of client and fault did so. A node's own eviction of a stalled connection triggers it without any fault.
+
+An [earlier entry](../../bugs/frontend/stock-clients-resend-applied-writes.md) called this unfixable, since a resend has the bytes of a
+new write. That argument missed two things. An error is never a wrong answer, and clients do not retry `UNKNOWNOUTCOME`. And a resend
+needs a lost reply, which TCP mostly shows.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse every equal write of another connection for a while | Fails a pool that sets and deletes one key. |
+| Replay the first outcome | Drops a new write, and acknowledges it. |
+| A table on the receiving node | Is gone with that node, the commonest cause of a resend. |
+| Keep every write for 60 s with the request IDs, and ask only on a match (the prototype: 0 of 14 revived) | 6 M writes at 100,000 per second, and after a node's death all of them are in doubt. |
+| Forget a write once TCP acknowledges its reply | The reply can lie unread until the client's timeout. The planted bug `forget_unread_reply` shows it. |
+| Let the receiving node resolve a match and resubmit | Cancels and replays the rest of the pipeline at each match. |
+| Hold the write in the slot's queue | Native writes would wait up to 1.5 s behind it. |
+| **Log an origin, poll for deliveries, and park per connection** | Chosen. [docs/resends.md](../../../docs/resends.md) describes it. |
+
+For a restart of all nodes, the origins in the log are not enough, because recovery reads only the newest segments. A file of its own would
+need space on full disks, and a Bloom filter in the manifest saturates under load. So the log repeats the unsettled origins before it
+drops a segment from the replay window, in at most 1/16 of a segment. It also records settlements, or a restart would put every
+recent write in doubt.
+
+## Waiting without deadlock or delay
+
+**Deadlock.** Replies are in order. If one connection pipelines X and Y, and another Y and X, each can wait for a reply that is queued behind
+the other's parked write. A write therefore awaits only writes that have provably started earlier, which is acyclic. Across nodes, each
+report bounds the offset of the clocks.
+
+**Delayed acknowledgements.** A reply to a pooled connection that then stays idle is acknowledged after 40 ms. Linux acknowledges two small
+segments as soon as the application reads them. Of 300 replies on loopback, checked after 2 ms:
+
+| Send | Unacknowledged | Read in two parts |
+|---|---|---|
+| One segment | 297 | 0 |
+| The last byte separately | 0 | 279 |
+| The same, the first part with `MSG_MORE` and `MSG_EOR` (chosen) | 0 | 0 |
+
+It doubles the sends, so only a connection that has made a write wait gets it, for 10 s.
+
+**One at a time: a wrong first design.** Every write at first awaited every earlier equal one. `GETSET` of two values on 50 connections
+then ran at 930 per second, took 780 us of CPU each, and ended with a refusal, although the tests with Python threads had passed. Now a
+write awaits only those that were appended before it arrived, and whatever their connections started over 100 ms before it. With a report
+about every parked connection in each round, that load runs at 7,200 per second.
+
+## Cost
+
+CPU time of all three nodes per write, in us: `valkey-benchmark` with 50 connections to the leader, test build, one core and 512 MiB per node,
+on four CPUs of a saturated machine. Three alternating runs of release 0.3.0 and of the guard, before forwarding was added.
+
+| Load | Without | With |
+|---|---|---|
+| Distinct `SET`s, pipelines of 16 | 8.4, 8.6, 8.8 | 14.0, 14.3, 15.5 |
+| Distinct `SET`s | 35.8, 37.7, 44.4 | 46.4, 48.5, 48.9 |
+| One `SET`, which is no longer absorbed | 27.7, 32.4, 34.5 | 43.4, 45.2, 47.0 |
+| `GETSET` of two values | 37.1, 37.4, 41.7 | 89.9, 91.3, 93.2 |
+
+In the first, cache misses of the B-tree and the hash table take about a quarter of the time. Prefetching them per batch was not tried. A
+native write has no origin, and pays only the tests for one.
+
+## A bug that the simulator found
+
+The log writer bounded its queue of origin frames by dropping new ones. After a copy and a restart of all nodes, 5 of 200 seeds applied a
+write twice. It now drops only settlements.
+
+## What cannot be closed
+
+Each case has two executions that give the nodes the same input. In one the second write is new, there is no fault, and it must succeed. In
+the other it is a resend.
+
+| Resend | The execution without a fault |
+|---|---|
+| A proxy has read the reply and lost it. | The proxy has passed the reply on. |
+| The reply was acknowledged, the client gives up, and its reset is lost. | The client has read the reply, and its connection is idle. |
+| It has another source address. | Another host sends the same write. Matching all addresses would let any host's write use up the one error. |
+| The first attempt is delayed in the network, and arrives without the FIN behind it. | A live client sends that write now. RESP has no way to probe a client before the reply. |
+| A new equal write precedes it. | The two swap roles, and the second must be let through after one error. The writes that take effect are still no more than the calls. |
+
+Two more follow from bounded resources. A client may resend after any time, or resend an answered pipeline of any length, and no bounded
+table remembers either. And if equal writes that start within 100 ms of each other, on connections that look alive, had to await each
+other, their rate would be one per round trip; so a resend within that time, of a write that has yet to run, is not recognized.

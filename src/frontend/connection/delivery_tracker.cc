@@ -1,0 +1,211 @@
+#include "frontend/connection/delivery_tracker.h"
+
+#include "base/checksum.h"
+#include "base/instrumentation.h"
+#include "frontend/core.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::ClientLiveness;
+using replication::DeliveryReport;
+
+constexpr uint64_t ToNs(Duration duration) { return duration.count(); }
+
+// A client that sends a command this long after a reply has reached its host has read that reply.
+constexpr uint64_t kReadTimeNs = ToNs(1s);
+// The time from a client's shutdown() to its close(), which resets the connection if it has unread
+// input.
+constexpr uint64_t kMinLingerTimeNs = ToNs(10ms);
+constexpr uint64_t kMaxLingerTimeNs = ToNs(5s);
+// Once a write has had to await a reply for this long, the connection gets prompt acknowledgements.
+constexpr uint64_t kAcknowledgementDelayNs = ToNs(5ms);
+constexpr uint64_t kPromptTimeNs = ToNs(10s);
+// Many replicas ask about one connection. Reports that no write awaits are reused for this long.
+constexpr uint64_t kMaxReportAgeNs = ToNs(20ms);
+constexpr uint64_t kMaxReportAgeUnderPressureNs = ToNs(1ms);
+constexpr size_t kMinFormerWriterCount = 256;
+// Connection IDs of other processes have another random base.
+constexpr uint64_t kMaxClientId = uint64_t{1} << 40;
+
+}  // namespace
+
+DeliveryTracker::DeliveryTracker(Core& core) : core_(core) {
+  core.GetNode().context.write_sinks[core.GetLoop().GetIndex()]->SetDeliveryReporter(*this);
+}
+
+protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId slot,
+                                                  std::span<const std::string_view> arguments,
+                                                  bool is_pipelined) {
+  const uint64_t id = GetConnectionId(connection);
+  const io::Stream& stream = connection.GetStream();
+  const auto [entry, is_new] = writers_.try_emplace(id);
+  Writer& writer = entry->second;
+  writer.last_sequence =
+      std::max({writer.last_sequence + 1, writer.sent_sequence + 1, GetTimeNs()});
+  if (is_new) {
+    // While the node was paused, its kernel may have accepted the connection and its input.
+    const Instant alive_time =
+        std::min(connection.GetClient().connect_time,
+                 core_.GetLoop().GetTime() - stream.QueryDelivery().input_idle_time);
+    writer.connection = &connection;
+    writer.report = {.connection_id = id,
+                     .alive_time = ToNs(std::max(alive_time.time_since_epoch(), Duration()))};
+    writer.probe_sequence = writer.last_sequence;
+  }
+  const uint64_t source_id = connection.GetClient().source_id;
+  uint64_t hash = source_id;
+  for (const std::string_view argument : arguments) {
+    hash = ComputeChecksum(AsBytes(std::array{hash, ComputeChecksum(argument)}));
+  }
+  return {.fingerprint = protocol::WriteOrigin::MakeFingerprint(slot, source_id, hash),
+          .connection_id = id,
+          .sequence = writer.last_sequence,
+          .node = core_.GetNode().options.node,
+          .core = core_.GetLoop().GetIndex(),
+          .flags = static_cast<uint8_t>((stream.HasPeerHungUp() ? protocol::kHungUpFlag : 0) |
+                                        (is_pipelined ? protocol::kPipelinedFlag : 0))};
+}
+
+bool DeliveryTracker::ShouldLinger(Connection& connection) {
+  const auto entry = writers_.find(GetConnectionId(connection));
+  if (entry == writers_.end()) return false;
+  Writer& writer = entry->second;
+  UpdateReport(writer);
+  const DeliveryReport& report = writer.report;
+  if (writer.linger_start_time == 0) writer.linger_start_time = report.report_time;
+  const bool is_acknowledged = report.acknowledged_sequence >= writer.last_sequence;
+  return report.liveness != ClientLiveness::kLost &&
+         report.report_time - writer.linger_start_time <
+             (is_acknowledged ? kMinLingerTimeNs : kMaxLingerTimeNs);
+}
+
+void DeliveryTracker::RecordClose(Connection& connection) {
+  auto entry = writers_.extract(GetConnectionId(connection));
+  if (entry.empty()) return;
+  Writer& writer = entry.mapped();
+  UpdateReport(writer);
+  // Only a connection that ends after all of its replies lingers.
+  const bool is_delivered =
+      (writer.linger_start_time != 0 && writer.report.liveness != ClientLiveness::kLost &&
+       writer.report.acknowledged_sequence >= writer.last_sequence) ||
+      SLOTKV_PLANTED_BUG("forget_lost_connection");
+  if (is_delivered && connection.GetClient().id > max_forgotten_client_id_) return;
+  writer.report.liveness = is_delivered ? ClientLiveness::kClosed : ClientLiveness::kLost;
+  AddFormerWriter(writer.report, core_.GetLoop().GetIndex());
+}
+
+void DeliveryTracker::RecordDeparture(Connection& connection, Core& target) {
+  auto entry = writers_.extract(GetConnectionId(connection));
+  if (entry.empty()) return;
+  Writer& writer = entry.mapped();
+  writer.connection = nullptr;
+  AddFormerWriter(writer.report, target.GetLoop().GetIndex());
+  core_.GetLoop().Post(target.GetLoop().GetIndex(), [&target, writer] {
+    target.GetDeliveryTracker().former_writers_.erase(writer.report.connection_id);
+    target.GetDeliveryTracker().writers_[writer.report.connection_id] = writer;
+  });
+}
+
+void DeliveryTracker::RecordArrival(Connection& connection) {
+  const auto entry = writers_.find(GetConnectionId(connection));
+  if (entry != writers_.end()) entry->second.connection = &connection;
+}
+
+LoopIndex DeliveryTracker::ReportDelivery(uint64_t connection_id, uint8_t flags,
+                                          std::string& reports) {
+  const LoopIndex self = core_.GetLoop().GetIndex();
+  const uint64_t now = GetTimeNs();
+  if (const auto entry = writers_.find(connection_id); entry != writers_.end()) {
+    Writer& writer = entry->second;
+    if (writer.connection == nullptr) return self;
+    const bool is_awaited = (flags & replication::kAwaitedFlag) != 0;
+    const uint64_t max_age =
+        (flags & replication::kPressureFlag) != 0 ? kMaxReportAgeUnderPressureNs : kMaxReportAgeNs;
+    if (is_awaited || now >= writer.report.report_time + max_age) UpdateReport(writer);
+    const bool is_delayed = now > writer.sent_sequence + kAcknowledgementDelayNs;
+    if (is_awaited && (is_delayed || now < writer.prompt_end_time)) {
+      writer.prompt_end_time = now + kPromptTimeNs;
+    }
+    writer.connection->GetStream().SetPromptAcknowledgement(now < writer.prompt_end_time);
+    AppendFixed(reports, writer.report);
+    return self;
+  }
+  DeliveryReport report{.connection_id = connection_id, .liveness = ClientLiveness::kLost};
+  const uint64_t client_id = connection_id - core_.GetNode().connection_id_base;
+  if (const auto entry = former_writers_.find(connection_id); entry != former_writers_.end()) {
+    if (entry->second.core != self) return entry->second.core;
+    report = entry->second.report;
+  } else if (client_id > max_forgotten_client_id_ &&
+             (client_id < kMaxClientId || SLOTKV_PLANTED_BUG("report_for_earlier_process"))) {
+    report.liveness = ClientLiveness::kClosed;
+  }
+  report.report_time = now;
+  AppendFixed(reports, report);
+  return self;
+}
+
+void DeliveryTracker::PostDeliveryMessage(LoopIndex core, std::string message) {
+  core_.GetLoop().Post(
+      core, [sink = core_.GetNode().context.write_sinks[core], message = std::move(message)] {
+        sink->HandleDeliveryMessage(message);
+      });
+}
+
+uint64_t DeliveryTracker::GetConnectionId(Connection& connection) const {
+  return core_.GetNode().connection_id_base + connection.GetClient().id;
+}
+
+uint64_t DeliveryTracker::GetTimeNs() const {
+  return ToNs(core_.GetLoop().GetTime().time_since_epoch());
+}
+
+void DeliveryTracker::UpdateReport(Writer& writer) const {
+  const Connection& connection = *writer.connection;
+  DeliveryReport& report = writer.report;
+  report.report_time = GetTimeNs();
+  const io::DeliveryState state = connection.GetStream().QueryDelivery();
+  const protocol::WriteOrigin* const unanswered = connection.FindUnansweredWrite();
+  const uint64_t answered_sequence = unanswered == nullptr
+                                         ? std::max(writer.last_sequence, report.report_time)
+                                         : unanswered->sequence - 1;
+  if (state.has_failed) {
+    report.liveness = ClientLiveness::kLost;
+  } else if (state.has_hung_up) {
+    report.liveness = unanswered == nullptr ? ClientLiveness::kClosing : ClientLiveness::kHungUp;
+  }
+
+  if (state.pending_bytes == 0 || state.acknowledged_bytes >= writer.sent_offset) {
+    report.acknowledged_sequence =
+        state.pending_bytes == 0 ? answered_sequence : writer.sent_sequence;
+    writer.sent_sequence = answered_sequence;
+    writer.sent_offset = state.acknowledged_bytes + state.pending_bytes;
+  }
+  // A closed socket acknowledges no reply, so the client was there when that command started.
+  if (report.acknowledged_sequence < writer.probe_sequence) return;
+  uint64_t alive_time = std::exchange(writer.probe_sequence, writer.last_sequence);
+  if (report.acknowledged_sequence >= writer.last_sequence) alive_time = writer.last_sequence;
+  if (state.pending_bytes == 0 && connection.HasAnsweredAllInput()) {
+    alive_time = std::max(alive_time, ToNs(connection.GetArrivalTime().time_since_epoch()));
+  }
+  report.alive_time = std::max(report.alive_time, alive_time);
+  if (writer.checkpoint_time == 0 || report.alive_time >= writer.checkpoint_time + kReadTimeNs) {
+    report.consumed_sequence =
+        std::exchange(writer.checkpoint_sequence, report.acknowledged_sequence);
+    writer.checkpoint_time = report.report_time;
+  }
+}
+
+void DeliveryTracker::AddFormerWriter(const DeliveryReport& report, LoopIndex core) {
+  if (former_writers_.insert_or_assign(report.connection_id, FormerWriter{report, core}).second) {
+    former_ids_.push_back(report.connection_id);
+  }
+  if (former_ids_.size() <= std::max(kMinFormerWriterCount, writers_.capacity())) return;
+  max_forgotten_client_id_ =
+      std::max(max_forgotten_client_id_, former_ids_.front() - core_.GetNode().connection_id_base);
+  former_writers_.erase(former_ids_.front());
+  former_ids_.pop_front();
+}
+
+}  // namespace slotkv::frontend

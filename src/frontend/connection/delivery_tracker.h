@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <span>
+
+#include "io/net/stream.h"
+#include "protocol/write_origin.h"
+#include "replication/resend/delivery_messages.h"
+
+namespace slotkv::frontend {
+
+class Connection;
+class Core;
+
+// Gives RESP writes their origins, and tells the replicas which of the replies have reached the
+// clients (docs/resends.md). It reads a socket's state only when it is asked. It forgets a
+// connection that has ended with all replies delivered, and remembers the others, so an unknown
+// connection of this process counts as closed. Threads: its core.
+class DeliveryTracker final : public replication::DeliveryReporter {
+ public:
+  explicit DeliveryTracker(Core& core);
+
+  // Call it once for each write command, in the order of the replies.
+  protocol::WriteOrigin StartWrite(Connection& connection, SlotId slot,
+                                   std::span<const std::string_view> arguments, bool is_pipelined);
+
+  // Returns whether `connection`, which has sent all replies and is about to close, should wait for
+  // their acknowledgement, or for the reset of a client that has not read them.
+  bool ShouldLinger(Connection& connection);
+  // Call it before the stream of `connection` is destroyed.
+  void RecordClose(Connection& connection);
+  // Call these before `connection` is sent to `target`, and when it has arrived.
+  void RecordDeparture(Connection& connection, Core& target);
+  void RecordArrival(Connection& connection);
+
+  LoopIndex ReportDelivery(uint64_t connection_id, uint8_t flags, std::string& reports) override;
+  void PostDeliveryMessage(LoopIndex core, std::string message) override;
+
+ private:
+  // Sequences and times are as in replication::DeliveryReport.
+  struct Writer {
+    Connection* connection = nullptr;  // Null while it moves to this core.
+    replication::DeliveryReport report;
+    uint64_t last_sequence = 0;
+    // The replies through `sent_sequence` are acknowledged once `sent_offset` bytes are.
+    uint64_t sent_sequence = 0;
+    uint64_t sent_offset = 0;
+    uint64_t probe_sequence = 0;  // The write whose acknowledgement next advances `alive_time`.
+    // The replies through `checkpoint_sequence` were acknowledged by `checkpoint_time`, if not
+    // zero.
+    uint64_t checkpoint_sequence = 0;
+    uint64_t checkpoint_time = 0;
+    uint64_t prompt_end_time = 0;  // See io::Stream::SetPromptAcknowledgement().
+    uint64_t linger_start_time = 0;
+  };
+  // A connection that was lost, or has moved to `core`.
+  struct FormerWriter {
+    replication::DeliveryReport report;
+    LoopIndex core;
+  };
+
+  uint64_t GetConnectionId(Connection& connection) const;
+  uint64_t GetTimeNs() const;
+  void UpdateReport(Writer& writer) const;
+  void AddFormerWriter(const replication::DeliveryReport& report, LoopIndex core);
+
+  Core& core_;
+  absl::flat_hash_map<uint64_t, Writer> writers_;
+  absl::flat_hash_map<uint64_t, FormerWriter> former_writers_;
+  std::deque<uint64_t> former_ids_;  // Oldest first.
+  // An unknown connection with at most this ClientState::id may be a forgotten former writer.
+  uint64_t max_forgotten_client_id_ = 0;
+};
+
+}  // namespace slotkv::frontend

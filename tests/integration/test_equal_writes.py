@@ -1,0 +1,80 @@
+"""Without a fault, the guard against resends refuses none of a client's equal RESP writes."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import random
+import socket
+import time
+
+import pytest
+
+from harness.programs import MIB
+from harness.wire import encode_command
+
+COMMANDS = [("SET", "a"), ("SET", "a", "EX", 100), ("SET", "b", "NX"), ("GETSET", "c"),
+            ("EXPIRE", 100), ("DEL",)]
+DELAYED_ACKNOWLEDGEMENT_SECONDS = 0.04
+
+
+@pytest.fixture
+def small_cluster(cluster):
+    cluster.create(memory=64 * MIB, server_option="leader-balancing=off")
+    cluster.wait_until_settled()
+    return cluster
+
+
+@pytest.mark.parametrize("connection_count, pipeline_length, key_count, round_count",
+                         [(300, 1, 1, 20), (20, 50, 10, 10), (60, 300, 1, 2),
+                          (4, 10_000, 5_000, 1)])
+def test_concurrent_equal_writes_succeed(
+    small_cluster, connection_count, pipeline_length, key_count, round_count
+):
+    def write_randomly(index):
+        generator = random.Random(index)
+        with small_cluster.connect_to_node(index % 3) as client:
+            for _ in range(round_count):
+                pipeline = client.pipeline(transaction=False)
+                for name, *arguments in generator.choices(COMMANDS, k=pipeline_length):
+                    pipeline.execute_command(name, generator.randrange(key_count), *arguments)
+                assert len(pipeline.execute(raise_on_error=True)) == pipeline_length
+
+    with concurrent.futures.ThreadPoolExecutor(connection_count) as pool:
+        list(pool.map(write_randomly, range(connection_count)))
+
+
+def test_equal_pipelines_of_many_connections_do_not_run_one_by_one(small_cluster):
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(small_cluster.open_socket(index % 3))
+                   for index in range(900)]
+        for _ in range(3):
+            for client in clients:
+                client.sendall(encode_command(b"SET", b"key", b"") + encode_command(b"DEL", b"key"))
+            for client in clients:
+                with client.makefile("rb") as reader:
+                    assert reader.readline() == b"+OK\r\n"
+                    assert reader.readline() in (b":0\r\n", b":1\r\n")
+
+
+def test_connections_of_a_pool_do_not_await_delayed_acknowledgements(small_cluster):
+    pool = itertools.cycle([small_cluster.connect_to_node() for _ in range(3)])
+    durations = []
+    for _ in range(200):
+        start_time = time.monotonic()
+        assert next(pool).set("key", "value") and next(pool).delete("key") == 1
+        durations.append(time.monotonic() - start_time)
+    assert sum(duration > DELAYED_ACKNOWLEDGEMENT_SECONDS for duration in durations) < 40
+
+
+@pytest.mark.parametrize("ending", ["close", "half_close", "quit"])
+def test_equal_writes_of_short_connections_succeed(small_cluster, ending):
+    exchanges = [((b"SET", b"key", b"value"), b"+OK\r\n"), ((b"DEL", b"key"), b":1\r\n")]
+    for index, (command, expected_reply) in enumerate(50 * exchanges):
+        with small_cluster.open_socket(index % 3) as client, client.makefile("rb") as reader:
+            client.sendall(encode_command(*command))
+            if ending == "half_close":
+                client.shutdown(socket.SHUT_WR)
+            assert reader.readline() == expected_reply
+            if ending == "quit":
+                client.sendall(encode_command(b"QUIT"))
+                assert reader.read() == b"+OK\r\n"
