@@ -72,7 +72,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
         file_(loop_, context.file_system),
         replica_([this] { OnMapChanged(); }, [this] { OnMapConfirmed(); }),
         metadata_(
-            options, context, replica_, [this] { AnnounceMap(); },
+            options, context, replica_, [this](protocol::MapStamp base) { SpreadUpdate(base); },
             [this](absl::Status status) { Fail(status); }),
         registrar_(options_, loop_, replica_, metadata_,
                    [this](absl::Status status) { Fail(status); }),
@@ -265,6 +265,10 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     }
   }
 
+  void SpreadUpdate(protocol::MapStamp base) {
+    GetMap().controller == self_ ? RelayMap(base) : AnnounceMap();
+  }
+
   // Asks `source` for its map, unless the previous request is less than `min_interval` old.
   void PullMap(MapVersion version, NodeId source, Duration min_interval) {
     if (!IsRunning() || version <= GetMap().version || source == self_.node) return;
@@ -334,6 +338,11 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     const MapVersion version = update.version;
     const protocol::MapStamp base = protocol::GetStamp(GetMap());
     if (!replica_.ApplyUpdate(std::move(update))) return PullMap(version, sender.node, 0s);
+    RelayMap(base);
+  }
+
+  // Sends the changes since `base` to this node's children in the relay tree.
+  void RelayMap(protocol::MapStamp base) {
     if (!IsRunning() || GetMap().version == base.version) return;
     const std::vector<NodeId> children =
         ListRelayTargets(GetMap(), self_.node, /*is_root=*/GetMap().controller == self_);

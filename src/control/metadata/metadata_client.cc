@@ -46,7 +46,7 @@ Duration DrawConflictBackoff(io::EventLoop& loop, int conflict_count, Duration m
 }
 
 MetadataClient::MetadataClient(const AgentOptions& options, const AgentContext& context,
-                               MapReplica& replica, Callback<void()> on_update,
+                               MapReplica& replica, Callback<void(protocol::MapStamp)> on_update,
                                StatusCallback on_fatal_error)
     : node_(options.node),
       cluster_name_(options.cluster_name),
@@ -274,8 +274,8 @@ void MetadataClient::StartUpdateAttempt() {
     SlotMap next = CreateNextMap();
     status = updates_.front().change(next);
     if (!status.ok() || !HasChanges(next)) return FinishUpdateAttempt(status);
-    CommitMap(std::move(next), [this](absl::Status status) {
-      if (status.ok()) on_update_();
+    CommitMap(std::move(next), [this, base = GetStamp(*replica_.GetMap())](absl::Status status) {
+      if (status.ok()) on_update_(base);
       FinishUpdateAttempt(status);
     });
   });

@@ -29,10 +29,11 @@ class MetadataClient {
   // Changes a copy of the latest map, whose version has been incremented.
   using MapChange = Callback<absl::Status(protocol::SlotMap&)>;
 
-  // Calls `on_update` after UpdateMap() has committed a change, and `on_fatal_error` if etcd
-  // belongs to another cluster than the replica's map before the first SchedulePoll().
+  // Calls `on_update` with the previous map after UpdateMap() has committed a change, and
+  // `on_fatal_error` if etcd belongs to another cluster than the replica's map before the first
+  // SchedulePoll().
   MetadataClient(const AgentOptions& options, const AgentContext& context, MapReplica& replica,
-                 Callback<void()> on_update, StatusCallback on_fatal_error);
+                 Callback<void(protocol::MapStamp)> on_update, StatusCallback on_fatal_error);
 
   // After a random delay, and periodically from then on, refreshes the map and checks that etcd
   // accepts writes and survives the loss of a machine.
@@ -96,7 +97,7 @@ class MetadataClient {
   io::EventLoop& loop_;
   const AgentHost& host_;
   MapReplica& replica_;
-  Callback<void()> on_update_;
+  Callback<void(protocol::MapStamp)> on_update_;
   StatusCallback on_fatal_error_;
   MetadataStore& metadata_store_;
   MapStore store_;
