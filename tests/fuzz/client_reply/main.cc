@@ -50,13 +50,25 @@ class FuzzedCall final : public BatchObserver {
   std::unique_ptr<Memory> memory_ = std::make_unique<Memory>();
 };
 
+// Each of the two nodes leads half of the slots and follows the others.
+std::string EncodeReplicatedRoutes(const std::vector<std::string>& addresses) {
+  protocol::SlotMap map{.version = 1};
+  for (const NodeId node : {0, 1}) {
+    map.nodes[node] = {.incarnation = 1, .client_address = addresses[node]};
+    const auto follower = static_cast<NodeId>(1 - node);
+    protocol::AppendRange(map.ranges, node * kSlotCount / 2, (node + 1) * kSlotCount / 2 - 1,
+                          {.active = {.epoch = 1, .voters = {{node, 1}, {follower, 1}}}});
+  }
+  return EncodeFrame(FrameType::kRoutes, protocol::EncodeRoutingTable(map, true));
+}
+
 std::string DrawReply(FuzzedDataProvider& input, const std::vector<std::string>& addresses) {
   const auto draw_number = [&](uint8_t maximum) {
     return input.ConsumeIntegralInRange<uint8_t>(0, maximum);
   };
   const uint32_t tag = draw_number(4);
   std::string bytes = input.ConsumeRandomLengthString(64);
-  switch (draw_number(4)) {
+  switch (draw_number(6)) {
     case 0:
       return EncodeHelloReply(input.ConsumeIntegral<uint64_t>());
     case 1: {
@@ -72,6 +84,20 @@ std::string DrawReply(FuzzedDataProvider& input, const std::vector<std::string>&
       const auto type = static_cast<FrameType>(128 + draw_number(5));
       return EncodeFrame(type, bytes, tag, draw_number(4));
     }
+    case 5:
+      return EncodeHelloReplyWithClock(input.ConsumeIntegral<uint64_t>());
+    case 6: {
+      const auto time_ns = input.ConsumeIntegral<uint64_t>();
+      std::string body(AsBytes(time_ns >> draw_number(63)));
+      const uint8_t item_count = draw_number(2);
+      for (uint16_t index = 0; index < item_count; ++index) {
+        AppendFixed(body,
+                    protocol::ResultHeader{index, {}, 0, static_cast<uint32_t>(bytes.size())});
+        body += bytes;
+      }
+      return SetFlags(EncodeFrame(FrameType::kResults, body, tag, item_count),
+                      protocol::kClockFlag);
+    }
     default:
       return bytes;
   }
@@ -80,10 +106,12 @@ std::string DrawReply(FuzzedDataProvider& input, const std::vector<std::string>&
 void RunSession(FuzzedDataProvider& input) {
   const std::vector<std::string> addresses = {"n0", "n1"};
   FakeEnvironment environment;
-  Core core({.seeds = {"n0"}}, environment);
+  Core core({.seeds = addresses}, environment);
   environment.AdvanceTime(core, {});
-  environment.Deliver("n0", EncodeHelloReply(1));
-  environment.Deliver("n0", EncodeRoutes(1, addresses, {0, 1}));
+  environment.Deliver("n0", EncodeHelloReplyWithClock(0));
+  environment.Deliver("n0", EncodeReplicatedRoutes(addresses));
+  if (input.ConsumeBool()) environment.Deliver("n1", EncodeHelloReplyWithClock(0));
+  if (input.ConsumeBool()) environment.AdvanceTime(core, {});
   std::list<FuzzedCall> calls;
   for (size_t count = 0; count < kMaxStepCount && input.remaining_bytes() > 0; ++count) {
     const std::string& address = addresses[input.ConsumeBool() ? 1 : 0];

@@ -19,11 +19,6 @@ using testing::SizeIs;
 
 std::string GetAddress(NodeId node) { return "n" + std::to_string(node); }
 
-std::string SetFlags(std::string frame, uint8_t flags) {
-  frame[offsetof(protocol::FrameHeader, flags)] = static_cast<char>(flags);
-  return frame;
-}
-
 class ClockVerifierTest : public testing::Test {
  protected:
   struct Request {
@@ -79,9 +74,8 @@ class ClockVerifierTest : public testing::Test {
       const std::string address = GetAddress(node);
       while (std::optional<RequestFrame> frame = environment_.TakeFrame(address)) {
         if (frame->header.type == FrameType::kHello) {
-          const std::string body(AsBytes(protocol::HelloReply{1, 1, GetNodeTimeNs(node)}));
-          environment_.Deliver(
-              address, SetFlags(EncodeFrame(FrameType::kHelloReply, body + "own"), hello_flags_));
+          environment_.Deliver(address,
+                               EncodeHelloReplyWithClock(GetNodeTimeNs(node), hello_flags_));
         } else if (frame->header.type == FrameType::kGetRoutes) {
           const bool needs_table = node == 0 && !core_->HasRoutingTable();
           environment_.Deliver(address,

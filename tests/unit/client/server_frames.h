@@ -77,6 +77,17 @@ inline std::string EncodeHelloReply(uint64_t unix_time_ms, std::string_view clus
   return EncodeFrame(protocol::FrameType::kHelloReply, body.append(cluster_id));
 }
 
+inline std::string SetFlags(std::string frame, uint8_t flags) {
+  frame[offsetof(protocol::FrameHeader, flags)] = static_cast<char>(flags);
+  return frame;
+}
+
+inline std::string EncodeHelloReplyWithClock(uint64_t monotonic_time_ns,
+                                             uint8_t flags = protocol::kClockFlag) {
+  const std::string body(AsBytes(protocol::HelloReply{1, 1, monotonic_time_ns}));
+  return SetFlags(EncodeFrame(protocol::FrameType::kHelloReply, body + "own"), flags);
+}
+
 inline std::string EncodeError(uint32_t tag, protocol::ErrorCode code, std::string_view message) {
   return EncodeFrame(protocol::FrameType::kError, std::string(AsBytes(code)).append(message), tag);
 }
