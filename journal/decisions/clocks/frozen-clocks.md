@@ -1,5 +1,7 @@
 # Reads on a machine whose clock stops
 
+[Joint pauses](joint-pauses.md) has since replaced the clock IDs and the assumption about clients that this file describes.
+
 ## The problem
 
 A leader read under a lease by its own `CLOCK_BOOTTIME`, which a hypervisor can stop together with every other guest clock.
