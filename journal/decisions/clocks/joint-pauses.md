@@ -104,4 +104,4 @@ main job sent 1 probe and 207 repetitions in 20,000 requests. The client reads i
 
 Suppose that the clocks of the client and of every node that it hears from stop for the same period, and that those nodes are cut off from the others afterwards. Their states and
 messages are then those of a run without the pause, in which the read must be answered. The others can have overwritten the key: for example, the
-leader and new followers, if both old followers stopped. So a read that does not await the leader, or a majority that excludes this, must assume that some clock ran.
+leader and new followers, if both old followers stopped. So a hedged or leaderless read, which cannot await the leader, must assume that one of those clocks ran.

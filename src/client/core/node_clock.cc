@@ -13,6 +13,7 @@ void NodeClock::CheckRate(Instant node_time, Instant send_time) {
 }
 
 void NodeClock::RecordSample(Instant node_time, Instant now, Duration offset) {
+  next_sample_time_ = node_time + kMinSampleInterval;
   // After a long gap, a new first sample excludes fewer anchors than the drift margin would.
   if (!HasSample() || node_time > node_time_ + protocol::kMaxAnchorAge) {
     first_sample_time_ =

@@ -36,7 +36,7 @@ class NodeClock {
   bool HasSample() const { return first_sample_time_ != Instant::max(); }
   void DiscardSamples() { *this = {}; }
   bool ShouldSample(Instant node_time) const {
-    return !HasSample() || node_time >= node_time_ + kMinSampleInterval;
+    return !HasSample() || node_time >= next_sample_time_;
   }
   // Discards the samples if `node_time`, which was read after `send_time`, shows that the node's
   // clock has stopped or runs slow.
@@ -69,6 +69,7 @@ class NodeClock {
   Instant node_time_;  // The node's clock had reached it at `sample_time_`.
   Instant sample_time_;
   Duration min_lead_ = Duration::max();  // ComputeMinLead() at `sample_time_`.
+  Instant next_sample_time_;             // On the node's clock.
   bool has_lagged_ = false;              // CheckRate() has failed on this connection.
 };
 
