@@ -31,7 +31,8 @@ recent write in doubt.
 
 **Deadlock.** Replies are in order. If one connection pipelines X and Y, and another Y and X, each can wait for a reply that is queued behind
 the other's parked write. A write therefore awaits only writes that have provably started earlier, which is acyclic. Across nodes, each
-report bounds the offset of the clocks.
+report bounds the offset of the clocks. Forwarding brought the deadlock back, because it answered a run of writes only as a whole: the
+contended workload got 10 to 289 refusals in 3 of 5 runs. It now answers a run's finished prefix at once.
 
 **Delayed acknowledgements.** A reply to a pooled connection that then stays idle is acknowledged after 40 ms. Linux acknowledges two small
 segments as soon as the application reads them. Of 300 replies on loopback, checked after 2 ms:

@@ -124,7 +124,18 @@ void CommandRouter::HandleAttempt(Operation& operation, bool may_wait) {
   if (!operation.forwarding.is_forwarded) return ScheduleSlot(slot, queue);
   operation.is_done = false;
   operation.is_queued = true;
-  if (--queue.unanswered_count == 0) FinishRun(slot, queue, may_wait);
+  if (--queue.unanswered_count == 0) return FinishRun(slot, queue, may_wait);
+  // A later write of the run may be parked until another client's reply is delivered, which may in
+  // turn await the replies of these.
+  for (auto& operations = queue.operations;
+       IsWrite(operation.type) && operations.front()->is_queued &&
+       ResolveWrite(static_cast<PendingWrite&>(*operations.front()));
+       --queue.run_size) {
+    FinishCommand(*operations.front());
+    operations.erase(operations.begin());
+    queue.refusal_time.reset();
+    queue.refusal_count = 0;
+  }
 }
 
 void CommandRouter::FinishRun(SlotId slot, SlotQueue& queue, bool may_wait) {

@@ -51,13 +51,16 @@ class ResendTrial {
     std::deque<ScriptedConnection> connections;
     for (size_t count = random_.DrawBetween(2, 6); count > 0; --count) {
       connections.emplace_back(client_, DrawServer().GetMachine());
-      for (size_t length = random_.DrawBetween(1, 12); length > 0; --length) {
-        const std::string key =
-            fmt::format("{}/shared{}", DrawServedRegister().keys.front(), random_.DrawBelow(2));
-        connections.back().QueueCommands({DrawOneOf<Command>(
-            random_,
-            {{"SET", key, "a"}, {"SETNX", key, "b"}, {"GETSET", key, "c"}, {"DEL", key}})});
-      }
+    }
+    // The commands of the connections start interleaved.
+    for (size_t count = random_.DrawBetween(2, 80); count > 0; --count) {
+      ScriptedConnection& connection = connections[random_.DrawBelow(connections.size())];
+      const std::string key =
+          fmt::format("{}/shared{}", DrawServedRegister().keys.front(), random_.DrawBelow(2));
+      connection.QueueCommands({DrawOneOf<Command>(
+          random_, {{"SET", key, "a"}, {"SETNX", key, "b"}, {"GETSET", key, "c"}, {"DEL", key}})});
+      connection.ReceiveReplies();
+      context_.world.RunFor(random_.DrawDuration({{}, 200us}));
     }
     WaitUntil(
         [&] {
