@@ -37,6 +37,7 @@ void CatalogCoordinator::Update() {
   const CatalogHead& head = context_.GetHead();
   if (std::exchange(head_version_, head.map_version) != head.map_version) {
     head_time_ = context_.loop.GetTime();
+    retry_time_ = Instant::min();
   }
   std::erase_if(commands_, [&](const QueuedCommand& command) {
     return std::ranges::count(head.batch.commands, command.bytes) > 0;
@@ -87,13 +88,15 @@ void CatalogCoordinator::TakeStep() {
   if (!IsController() || !HasWork()) return;
   step_timer_->Start(kPollInterval);
   if (now >= next_progress_request_time_) RequestProgress();
-  std::optional<CatalogHead> head = now >= next_commit_time_ ? PlanHead() : std::nullopt;
+  std::optional<CatalogHead> head =
+      !is_committing_ && now >= retry_time_ ? PlanHead() : std::nullopt;
   if (!head) return;
-  next_commit_time_ = Instant::max();
-  context_.ReplaceHead(*std::move(head), [this](const absl::Status& status) {
-    const Duration delay = status.ok() ? 0s : kPollInterval;
-    next_commit_time_ = context_.loop.GetTime() + delay;
-    step_timer_->Start(delay);
+  is_committing_ = true;
+  context_.ReplaceHead(*std::move(head), [this, version = head_version_](const absl::Status&) {
+    is_committing_ = false;
+    // Even a committed map is published only later, or never.
+    if (head_version_ == version) retry_time_ = context_.loop.GetTime() + kPollInterval;
+    step_timer_->Start(0s);
   });
 }
 

@@ -45,7 +45,8 @@ class CatalogCoordinator {
   MapVersion head_version_ = 0;
   Instant head_time_;  // At which this node got the head `head_version_`.
   Instant next_progress_request_time_ = Instant::min();
-  Instant next_commit_time_ = Instant::min();  // Instant::max() during a commit.
+  bool is_committing_ = false;
+  Instant retry_time_ = Instant::min();  // Of another attempt to replace that head.
   std::unique_ptr<io::Timer> step_timer_;
 };
 
