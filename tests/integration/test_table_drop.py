@@ -70,8 +70,7 @@ def test_put_that_arrives_after_a_drop_leaves_no_row(cluster):
         wait_until(is_delayed.is_set)
         cluster.run_cli("table", "drop", "items")
         is_dropped.set()
-        # The outcome is unknown if the client has given up a connection during the delay.
-        with pytest.raises((slotkv.TableDroppedError, slotkv.UnknownOutcomeError)):
+        with pytest.raises(slotkv.TableDroppedError):
             put.result()
     assert read_rows(cluster) == {}
 

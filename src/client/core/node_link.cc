@@ -373,6 +373,8 @@ bool NodeLink::HandleResult(const Request& request, ItemIndex index, KeyStatus s
     default: {
       const std::optional<Status> final_status = FindFinalStatus(status);
       if (!final_status) return false;
+      // The leader has found no earlier attempt in its log, and every later leader refuses one too.
+      if (status == KeyStatus::kTableDropped) call.CloseEarlierAttempts(index);
       call.RecordRefusal(index);
       FinishItem(call, index, *final_status);
       return true;

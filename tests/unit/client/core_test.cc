@@ -139,6 +139,14 @@ TEST_F(CoreTest, SendsTheRowFlagAndWriterTokenAndReportsTheirRefusals) {
   EXPECT_EQ(get.status, Status::kTableDropped);
 }
 
+TEST_F(CoreTest, RetryThatIsRefusedForADroppedTableHasNoUnknownOutcome) {
+  WriteItem write{"b", "value"};
+  SubmitWrites({&write, 1});
+  AnswerRequest("n0", KeyStatus::kUnknownOutcome);
+  AnswerRequest("n0", KeyStatus::kTableDropped);
+  EXPECT_EQ(write.status, Status::kTableDropped);
+}
+
 TEST_F(CoreTest, SendsOneFramePerNodeAndDuplicateKeysOnce) {
   EXPECT_FALSE(environment_.IsConnected("n1"));
   std::array items = {MakeGet("b", 2), MakeGet("a"), MakeGet("c"), MakeGet("b")};
