@@ -45,3 +45,5 @@ A run that is paused before its first save is not stopped by the import of a cop
 A marker without the paths would also stop the workers that each import their own copy into a new table.
 
 **Tests.** `test_import_of_*` in `tests/integration/test_bulk_ownership.py`.
+
+**Since 0.4.0,** [writer tokens](../../decisions/tables/writer-tokens.md) replace this fix.

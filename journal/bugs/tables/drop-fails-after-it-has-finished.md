@@ -11,4 +11,4 @@ A kill between the removal and the exit still looks like an unfinished drop; `ta
 
 **Cost.** None.
 
-**Test.** `test_drop_succeeds_although_another_catalog_shard_is_unreadable` in `tests/integration/test_table_drop.py`.
+**Test.** `test_drop_succeeds_although_its_last_request_fails` in `tests/integration/test_table_drop.py`.

@@ -17,3 +17,5 @@ IDs or its directory. Letting `--restart` replace every import of those paths wa
 **Cost.** If both the IDs and the machine change, the table stays hidden, and the command says so. It has to be dropped.
 
 **Tests.** `test_imports_of_other_ids_from_one_path_are_distinct` and `test_import_of_regenerated_ids_*` in `tests/integration/test_bulk_files.py`.
+
+**Since 0.4.0,** [writer tokens](../../decisions/tables/writer-tokens.md) replace this fix.

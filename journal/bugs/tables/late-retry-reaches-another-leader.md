@@ -24,4 +24,6 @@ the next run compare the value instead. It does so only after its own comparison
 
 **Cost.** One more save of the checkpoint, and one delete per item instead of one per slot, for the batches whose IDs are forgotten.
 
-**Tests.** `test_late_retry_is_discarded_by_a_leader_that_has_forgotten_less` and `test_retired_write_is_not_taken_for_done_after_a_kill` in `tests/integration/test_paused_restore.py`.
+**Tests.** `test_late_retry_is_discarded_by_a_leader_that_has_forgotten_less` and `test_rewritten_item_is_not_taken_for_done_after_a_kill` in `tests/integration/test_paused_restore.py`.
+
+**Since 0.4.0,** [writer tokens](../../decisions/tables/writer-tokens.md) replace this fix.

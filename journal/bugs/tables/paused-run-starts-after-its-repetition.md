@@ -17,3 +17,5 @@ and the catalog are in different slots, so no check can exclude that.
 **Cost.** Three requests per command. A restore that is then refused still stops another one that is checking its file.
 
 **Test.** `test_run_that_is_superseded_before_its_first_save_stops` in `tests/integration/test_bulk_ownership.py`.
+
+**Since 0.4.0,** [writer tokens](../../decisions/tables/writer-tokens.md) replace this fix.

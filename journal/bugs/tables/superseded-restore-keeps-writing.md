@@ -64,3 +64,5 @@ fails without the second read.
 before, and with rows of 16 bytes 1.9 to 3.5 s against 1.8 to 2.3 s. A `restore --merge` of another dump now always stops a running one; before, the running one could win.
 
 **Tests.** `tests/integration/test_paused_restore.py`. Its restore has `--timeout=3600`, so its writes outlive the pause like those of a suspended machine.
+
+**Since 0.4.0,** [writer tokens](../../decisions/tables/writer-tokens.md) replace this fix.

@@ -19,8 +19,8 @@ only a rare checkpoint had an unfinished slot. The test now asserts its premise.
 ## Where a writer's checkpoint lives
 
 A file beside the input may be unwritable, and would survive a cluster that was wiped, so that a resumed run skips rows
-that are gone. A key of the target cluster has neither fault. An input is identified by inode, size and change time;
-the modification time can be set back, and a checksum would read a terabyte before each start.
+that are gone. A key of the target cluster has neither fault. An input was first identified by inode, size and change time,
+because a checksum would read a terabyte before each start. [It now is by its checksum](writer-tokens.md).
 
 A key of the target still outlived its rows in one case. The catalog's records lay anywhere in the dump, so an
 interrupted restore showed tables. After `table drop` of those, the repeated restore skipped their records and reported
