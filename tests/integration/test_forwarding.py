@@ -31,6 +31,13 @@ def test_every_node_names_the_same_single_shard(shared_cluster):
     assert len(shards) == 1
 
 
+@pytest.mark.parametrize("name, node_count", [(None, 1), ("ioredis-cluster(refresher)", 3)])
+def test_client_that_reads_from_replicas_is_shown_none(shared_cluster, name, node_count):
+    client = shared_cluster.connect_to_node(client_name=name)
+    assert client.readonly()
+    assert len(client.execute_command("CLUSTER", "SLOTS")[0][2:]) == node_count
+
+
 @pytest.mark.smoke
 def test_largest_commands_are_forwarded(shared_cluster):
     [tag] = shared_cluster.list_keys_of_leader(1, 1, "large")

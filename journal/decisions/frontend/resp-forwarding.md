@@ -59,6 +59,9 @@ another. The lookups of a stage used up the time slice, its first key then yield
 With one budget, the clients of two nodes could hold all of both nodes' memory while their writes wait for memory at the other. Forwarded
 requests therefore have their own budget and reserve. The cache borrows that memory while it is idle.
 
+A leader first closed a stalled link after 400 ms, like any client. In 1 of 12 runs on an overloaded machine, that gave a `GETSET` of 1 MiB an
+unknown outcome without a fault. A link now gets 2 s.
+
 ## The primary
 
 Rendezvous hashing of the source address keeps the primary while other nodes fail. But a node that returns or joins would take its addresses back,
@@ -70,7 +73,7 @@ The stock clients showed three more things:
 
 | Observation | Consequence |
 |---|---|
-| With `read_from_replicas`, a pipeline of redis-py 4.3 sent `SET` to the primary and `GET` to a replica, which answered first. | A connection that has sent `READONLY` is shown no replicas. |
+| With `read_from_replicas`, a pipeline of redis-py 4.3 sent `SET` to the primary and `GET` to a replica, which answered first. | A connection that has sent `READONLY` is shown no replicas. That first left ioredis with only its dead seed in 4 of 6 failovers, since it sends `READONLY` to any replica that it asks for the map. Its connection for that has a fixed name, and is exempt. |
 | ioredis once lost its connection to a healthy primary. Probably a link remembered that the node had been down long before, and failed the search at once. | That state now lasts 1 s, and each node is asked twice. A node that reaches no candidate names none. |
 | redis-py 4.3 raises `cannot pickle '_thread.lock'` in every reload once the first node of its map is dead. That used to be the leader of slot 0. | It waits for its primary, as node-redis does. |
 
@@ -79,6 +82,21 @@ The stock clients showed three more things:
 A cursor had a 15-bit tag of the leader's key order, so one leader change in 32,767 went unnoticed and skipped keys. 53 bits cannot hold a
 slot, a position and a process. The leader now keeps the cursors that it has issued, and restarts the slot of any other. A foreign cursor passes only if
 this process holds the same one, with equal slot, 24-bit position and 15-bit nonce.
+
+## Cost
+
+One run of `python3 -m benchmarks metric forwarding`, with a test build, three 1-core nodes on four shared CPUs of an overloaded machine, and reads
+that need confirmations. Two thirds of the commands are forwarded. Only the ratios mean anything.
+
+| Busy us per key, all nodes | Sent to the leaders | Through one node |
+|---|---|---|
+| Pipelined `GET` | 0.55 | 5.6 |
+| Pipelined `SET` | 8.9 | 18.4 |
+| Single `GET` | 65 | 105 |
+| Single `SET` | 506 | 463 |
+
+The profile of pipelined `GET` is flat, with 46% on the receiving node. Its largest avoidable part, about 17%, is the leader's lookups: they are
+not staged, so nothing prefetches them, and each is made before its confirmation and again after it. That is not optimized yet.
 
 ## What a server cannot close
 

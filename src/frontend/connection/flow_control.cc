@@ -12,6 +12,8 @@ using enum MemoryPriority;
 
 // How long an incomplete request waits for memory before it is refused.
 constexpr Duration kRequestMemoryTimeout = std::chrono::seconds(5);
+// Closing a forwarding link loses the replies of many clients, so its node must have failed.
+constexpr Duration kPeerProgressTimeout = std::chrono::seconds(2);
 
 size_t ClampBytes(int64_t bytes, size_t min_bytes, size_t max_bytes) {
   return std::clamp<int64_t>(bytes, min_bytes, max_bytes);
@@ -330,7 +332,9 @@ bool FlowControl::CheckProgress() {
 }
 
 bool FlowControl::HasClientTimedOut() const {
-  return time_without_progress_ >= ProgressMonitor::kTimeout && IsBlockedByClient();
+  const Duration timeout =
+      connection_.GetClient().is_peer ? kPeerProgressTimeout : ProgressMonitor::kTimeout;
+  return time_without_progress_ >= timeout && IsBlockedByClient();
 }
 
 bool FlowControl::IsOutputBlocked() const {

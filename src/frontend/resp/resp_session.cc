@@ -28,6 +28,11 @@ KeyStatus ToKeyStatus(ReadStatus status) {
   return status == ReadStatus::kMoved ? KeyStatus::kMoved : KeyStatus::kUnavailable;
 }
 
+// In every mode, ioredis sends READONLY to a replica from which it loads the map.
+bool ReadsFromReplicas(const ClientState& client) {
+  return client.allows_follower_reads && !client.name.starts_with("ioredis-cluster(refresher)");
+}
+
 // Returns whether `operation` is for the leader of one slot.
 bool IsRoutable(const Operation& operation) {
   return operation.type != OperationType::kControl && operation.type != OperationType::kScan &&
@@ -503,10 +508,9 @@ void RespSession::SendReply(const Operation& operation) {
              read.type == OperationType::kPrimarySearch) {
     const auto search = LoadFixed<PrimarySearch>(read.keys.data());
     const NodeId self = core_.GetNode().options.node;
-    AddSingleShard(
-        core_.GetMap(), self,
-        SelectShard(search, core_.GetMap(), connection_.GetClient().allows_follower_reads),
-        search.format, writer);
+    AddSingleShard(core_.GetMap(), self,
+                   SelectShard(search, core_.GetMap(), ReadsFromReplicas(connection_.GetClient())),
+                   search.format, writer);
   } else if (read.state.status == ReadStatus::kOvertaken) {
     writer.AddError(
         "ERR the value was unreadable, and a later write of this connection has started");

@@ -239,6 +239,18 @@ TEST_F(ForwardingTest, WriteWaitsUntilItsPreviousValueHasMemory) {
   ExpectReplies(client, {"+OK", EncodeBulk(value), "$1\r\n1"});
 }
 
+TEST_F(ForwardingTest, LeaderWithoutFreeMemoryKeepsTheLinkOfANodeThatPausesBriefly) {
+  const std::string value(protocol::kMaxValueBytes, 'v');
+  leader_->entries["a"].value = value;
+  TestClient& client = Connect();
+  client.Send("GETSET a 1\r\n");
+  ASSERT_TRUE(world_.RunUntil([this] { return leader_->returned_value_bytes > 0; }, 1s));
+  server_process_->Pause();
+  world_.RunFor(1s);
+  server_process_->Resume();
+  EXPECT_EQ(client.ReadReply().size(), EncodeBulk(value).size());
+}
+
 TEST_F(ForwardingTest, StopsRetryingForAClosedConnection) {
   leader_->SetRoute("a", RouteKind::kHold);
   TestClient& client = Connect();
