@@ -11,3 +11,6 @@ keys filled a 64 MiB partition to 121%. Deletes then got `TRYAGAIN`, and most sl
 **Cost.** A table cannot be created on a full disk, as before that fix.
 
 **Test.** `PartitionTest.FullDiskAdmitsAnUpdateOfTheTableCatalogThatBarelyGrows`.
+
+**Replaced.** The [catalog has left the keys](../../decisions/tables/node-catalog.md), and a full disk refuses these puts like any other
+(`PartitionTest.FullDiskRefusesPutsOfFormerCatalogKeys`).

@@ -1,4 +1,4 @@
-# One unavailable catalog slot fails a whole table (open)
+# One unavailable catalog slot failed a whole table
 
 **Found by** a review of the documents, which admit it.
 
@@ -7,7 +7,7 @@ table fails, also for rows of healthy slots. No answer is wrong.
 
 **Cause.** A handle needs a lease from that shard.
 
-**Why it is not fixed.** Take a handle that cannot reach the shard. In one execution nothing else happens. In another, a client of 0.2.0 can reach it, drops the
+**Why no client could fix it.** Take a handle that cannot reach the shard. In one execution nothing else happens. In another, a client of 0.2.0 can reach it, drops the
 table and creates a new one. Until its deletes arrive, it has written only that shard, so the handle gets the same replies from every other slot in both. It must fail in the
 second, and so also in the first. Two designs were worked out and rejected for that reason:
 
@@ -31,4 +31,6 @@ The second of these was then built: a get went on when its renewal timed out. Th
 the table was created again and its 100 rows were written. Once two voters of the catalog slot were killed, an old handle returned 82 rows of the dropped table, against
 none without the change. It was reverted.
 
-**Test.** `test_table_serves_healthy_slots_without_its_catalog_slot` in `tests/integration/test_known_issues_bulk.py`, expected to fail.
+**Fix.** [Every node has the catalog](../../decisions/tables/node-catalog.md), and handles have no lease.
+
+**Test.** `test_table_opens_without_etcd_and_one_slot` in `tests/integration/test_catalog.py`.

@@ -26,3 +26,7 @@ rejects the queued first attempts of other tables, and does not stop a delayed r
 **Cost.** One more write of the shard per drop.
 
 **Tests.** `TableLeaseTest.Put*`, and `test_drop_marks_the_entry_before_it_deletes_rows` in `tests/integration/test_table_drop.py`.
+
+**Replaced.** The [nodes now refuse such a put](../../decisions/tables/node-catalog.md), and the client's rules above are deleted. I was wrong that they
+would have to store every dropped ID: IDs increase, so the live ones and the highest suffice. `test_late_put_leaves_no_row_behind_a_drop` and
+`test_put_that_arrives_after_a_drop_leaves_no_row` pass.

@@ -15,3 +15,5 @@ used up the reserve with growing shards, so a put now qualifies only if it enlar
 **Cost.** Nodes now know the catalog's key prefix. A node of 0.2.0 still refuses.
 
 **Test.** `test_table_is_dropped_at_the_disk_limit` in `tests/integration/test_table_drop.py`.
+
+**Replaced.** The [catalog has left the keys](../../decisions/tables/node-catalog.md), so a drop needs no put, and this exception is deleted. The test remains.

@@ -1,5 +1,7 @@
 # Tables
 
+The row keys are current. The catalog in keys and the leases were later replaced by [a catalog on the nodes](node-catalog.md).
+
 ## Problem
 
 Trainers and rankers address rows by integer ID and must agree on a dtype and a dimension. Hundreds of

@@ -1,0 +1,93 @@
+# The nodes hold the table catalog
+
+## Problem
+
+The catalog was 1,024 ordinary keys that only clients understood ([tables.md](tables.md)). Four open bugs followed, each with a failing test or an argument
+that no client could fix it:
+
+- A drop trusted the clocks of all clients, since a handle held a lease of 5 s.
+- A delayed put of a killed client [left its row](../../bugs/tables/delayed-put-outlasts-drop.md) behind a drop.
+- One unavailable slot [failed a whole table](../../bugs/tables/catalog-slot-stops-table.md).
+- Nothing stopped a paused import from overwriting the writes of its successor.
+
+All four need the nodes to know the tables. The design had to keep 30,000 tables, and opening a table without etcd.
+
+## Where the catalog lives
+
+These were compared by reasoning. Only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Inside the slot map | 30,000 tables take 1 to 4 MB, against 28 KB for the map of 200 nodes. Every node stores each map before a failover proceeds, and etcd accepts 1.5 MiB. |
+| In a slot, cached by the nodes | As durable as rows, but a cold start without that slot has no table, and nodes would need a client of their own. |
+| In further etcd keys, and in a file that is written before each map | A second path for restoring etcd, and a node that lacks the catalog could not store a map, which would delay failovers. |
+| A state machine on every node, whose stamp and latest batch are in the map | Chosen. The map's order and quorum cover each change until most voters have it in their files. |
+
+The map carries commands, not changed records: the command that publishes a restore of 30,000 tables has a few bytes. The cost is that the
+effect of a command is part of the stored format.
+
+I first planned one map per change. A merge of forked maps cannot always tell which branch took effect. Slots are merged so that both are safe, but
+a catalog cannot be. So a batch is proposed in one map and confirmed in the next, and a restore confirms every proposal that has taken effect. The first integrated
+version did that only in a forced restore. 1,000 seeds with tables passed; reading the code showed that an unforced one could leave no node with the map's stamp
+(`MapMergeCatalogTest`).
+
+I also designed separate quorums for linearizable queries, and dropped them for the [map's own](../control/map-confirmation.md).
+
+## Checking a request
+
+The first design put a catalog version in each request, so that a node could tell "dropped" from "not known yet". IDs and tokens that only increase make
+that unnecessary, and a dropped table needs no record. The price is that a restore keeps a dumped ID only if it exceeds every ID of the cluster.
+
+Only flagged items are checked. A raw put of a key that resembles a row key still succeeds: the node cannot know that it is meant as a row, and refusing it
+would reserve a part of the key space that applications may use.
+
+| Tables in the catalog | Tables in the calls | Check per key |
+|---|---|---|
+| 1 | 1 | 2.7 ns |
+| 26 | 26 | 3.6 ns |
+| 30,000 | 26 | 3.6 ns |
+
+That is one run of `slotkv-microbench --benchmark_filter=CheckRow`, with warm caches. An unflagged get pays one branch per stage.
+
+## Barriers
+
+The first design committed an entry with the map version in each of the 16,384 slots. No entry is needed. A leader that has applied the map, and leads the
+latest configuration in it, knows that every later leader has a later map. It only waits for the entries that it has already appended, and reports a bitmap.
+
+Followers answer reads, so the barrier also waits until every voter uses the new catalog. Without that, the simulator shows a follower that gets no map, applies
+the deletes under its grant, and reports a row as absent.
+
+Random faults caught 10 of 13 planted bugs within about 40 seeds each. The other three needed directed faults: a node that gets no map, one that restarts and gets no
+catalog, and a power loss on slow disks just after a batch has left the map. My first versions of the last two caught nothing in 113 seeds. A stale node that stays up
+blocks the barrier, so no row is deleted; and a fast disk stores the catalog before etcd commits again.
+
+## Costs
+
+Three nodes of one core and a Python client shared four CPUs of a machine with a load of 70 to 130 and a saturated disk, in test builds. The versions alternated,
+three runs each.
+
+| | Catalog in keys, 30,000 tables | On the nodes, 50 tables | On the nodes, 30,000 tables |
+|---|---|---|---|
+| Create a table, median, ms | 0.5, 0.8, 1.9 | 47, 17, 12 | 36, 28, 33 |
+| Create 30,000 from 64 clients, s | 9.4, 8.8, 10.4 | | 49, 27, 26 |
+| Open a table, median, ms | 0.08, 0.06, 0.14 | 0.33, 0.16, 0.30 | 0.32, 0.29, 0.34 |
+| List the tables, ms | 224, 258, 214 | 0.8, 0.8, 1.2 | 198, 223, 253 |
+| Drop an empty table, ms | 5,679, 5,678, 5,632 | 172, 122, 90 | 193, 157, 165 |
+| Drop 200,000 rows, ms | 7,156, 6,551, 7,351 | 1,082, 514, 452 | 521, 581, 674 |
+| Puts after a node is killed, ms | 817, 831, 904 | 771, 825, 779 | 697, 844, 839 |
+| Growth of a node's memory, MiB | 0.9, 0.9, 1.0 | | 7.5, 7.0, 6.9 |
+
+A creation now costs two map commits and needs etcd. The catalog's memory, about 250 bytes per table, has no share in the node's budget yet; it comes out of the margin.
+
+Three mistakes showed only in measurements:
+
+| Mistake | Before | After |
+|---|---|---|
+| A map that the controller's node committed outside the controller spread only by heartbeats | A creation took 200 ms | 139 ms |
+| The coordinator planned its next step before its commit was published, failed its own compare-and-swap, and waited 50 ms | 139 ms | 12 to 47 ms |
+| The migration read and deleted one shard at a time; now 32 | 13.9 s for 1,500 tables | 5.3 s |
+
+## What remains
+
+- A drop or takeover cannot return while a slot is unavailable. That slot's leader may be alive beyond a partition, with an appended write of the table.
+- If every copy of the catalog is lost, the tables stay unavailable until `force-recover`. Continuing by itself would discard tables whose disks may return.
