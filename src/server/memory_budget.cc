@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "frontend/connection/memory_limits.h"
+#include "replication/clock/slot_clock_table.h"
+#include "storage/slot_table.h"
 
 namespace slotkv::server {
 namespace {
@@ -18,6 +20,8 @@ constexpr size_t kMinBytesForConnectionReserve = 16 * kMiB;
 constexpr size_t kSpareOverheadBytes = 3 * kMiB;
 // A smaller index consists mostly of the first leaves of its slots.
 constexpr size_t kMinIndexBytesForMargin = 6 * kMiB;
+constexpr size_t kSlotClockBytes =
+    replication::SlotClockTable::kMemoryBytes + kSlotCount * sizeof(storage::LoggedClock);
 
 size_t ComputeConnectionReserve(const NodeOptions& options, size_t frontend_bytes) {
   // TLS connections are larger, so a small node accepts fewer of them.
@@ -69,6 +73,8 @@ absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t cor
     budget.margin_bytes += core_count * budget.resend_guard_bytes;
   }
   budget.margin_bytes += frontend::GetForwardedMemoryBytes(budget.frontend_bytes);
+  // Only slots with expiring keys use theirs. Simulated nodes have no overhead, and few slots.
+  budget.margin_bytes += std::min(kSlotClockBytes, options.process_overhead_bytes);
   return budget;
 }
 

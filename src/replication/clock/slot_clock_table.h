@@ -23,6 +23,8 @@ namespace slotkv::replication {
 // Threads: any core calls the const methods, and the owner core of a slot the others.
 class SlotClockTable {
  public:
+  static constexpr size_t kMemoryBytes = kSlotCount * kCacheLineBytes;
+
   explicit SlotClockTable(const PeerClocks& peers) : peers_(peers) {}
 
   // The result is unset if the clock is. Its `monotonic_time` may be after `now`.
@@ -61,6 +63,7 @@ class SlotClockTable {
     Sequence stamp_sequence;
     Duration stored_offset;  // Of the latest stored stamp, or zero.
   };
+  static_assert(kSlotCount * sizeof(SlotState) == kMemoryBytes);
 
   void StoreAnchor(SlotId slot, Sequence sequence, const Anchor& anchor);
 
