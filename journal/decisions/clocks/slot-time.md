@@ -58,6 +58,8 @@ whose time had passed.
 - My first version counted a pause on the word of one peer. [An old bug](../../bugs/clocks/dead-peer-confirms-wrong-clock.md) showed what follows: one machine whose
   monotonic clock jumps ahead would expire the keys of all its peers. A pause now needs most live peers, and a node discounts its own jump. The price is that a pause of two of three
   nodes is lost, because it looks the same as a jump of the third.
+- The test of such a jump on real nodes then lost keys in 4 of 20 runs. I compared each sample with the previous one, and a jump inside that one's round trip looks like a delay.
+  The comparison now uses the last sample with a short round trip.
 - The first clock of migrated records took the voters' Unix times from their answers to the seal. Those are 750 ms old once the old lease has ended, so
   every stored time read one second late. The fixtures of 0.2.0 and 0.3.0 showed it.
 - I expected a key whose time has passed to be safe from later faults. Seed 159 showed an unread, unswept key that was live again after a reboot of all nodes. No client had seen it absent, so it is only late.

@@ -62,13 +62,15 @@ void PeerClocks::RecordSample(Member peer, const ClockSample& sample) {
     return;
   }
   DetectPause(peer, sample.peer_time, sample.reply_time);
-  if (const std::optional<ClockSample> previous = FindSample(peer)) DetectJump(*previous, sample);
+  const PeerState previous = peers_[peer.node].Load();
+  if (previous.incarnation == peer.incarnation) DetectJump(previous.short_sample, sample);
   peers_[peer.node].Update([&](PeerState& state) {
     if (peer.incarnation > state.incarnation) {
-      state = {peer.incarnation, sample, {}, Instant::min()};
+      state = {peer.incarnation, sample, sample, {}, Instant::min()};
     } else if (peer.incarnation == state.incarnation &&
                sample.request_time > state.sample.request_time) {
       state.sample = sample;
+      if (sample.reply_time - sample.request_time <= kMinTickGap) state.short_sample = sample;
     }
   });
 }

@@ -52,6 +52,7 @@ class PeerClocks {
   struct PeerState {
     Incarnation incarnation;  // Zero before the first sample.
     ClockSample sample;
+    ClockSample short_sample;         // The latest whose round trip is too short to contain a jump.
     PauseLog::Pause suspected_pause;  // The latest that this peer's clock has shown.
     Instant suspicion_peer_time;      // The reading that showed it, or Instant::min().
   };

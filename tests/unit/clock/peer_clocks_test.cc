@@ -147,6 +147,17 @@ TEST_F(PeerClocksTest, JumpOfBothOwnClocksIsDiscountedAtTheFirstReply) {
   EXPECT_EQ(GetUnixTimeErrorMs(), 0);
 }
 
+TEST_F(PeerClocksTest, JumpBetweenAHeartbeatAndItsReplyIsDiscounted) {
+  StartNodes(3);
+  const Instant request_time = GetTime(0) + 1ms;
+  real_time_ += 1ms;
+  ShiftBothClocks(0, 2h);
+  for (const NodeId node : {1, 2})
+    peers_.RecordSample({node, 1}, {request_time, GetTime(node), GetTime(0)});
+  RunHeartbeats(1);
+  EXPECT_EQ(GetSlotLagMs(), 0);
+}
+
 TEST_F(PeerClocksTest, StallWithRunningClocksIsNoJump) {
   StartNodes(3);
   const ClockSample delayed_sample{GetTime(0), GetTime(1), GetTime(0) + 10s + 100ms};
