@@ -30,8 +30,8 @@ every replica's clock with real time, for every entry of its log. The design pas
 | `adopt_clock_of_shorter_log` | 192 |
 | `count_pause_twice` | 4 |
 
-The cluster simulator catches five of these with directed faults. It found neither `adopt_clock_of_shorter_log` in 40 s nor
-`reset_clock_of_uncommitted_put` in 15 s, on four workers of a busy machine. Scripted scenarios catch both.
+The cluster simulator catches four of these in seconds, with directed faults. It found `use_sample_before_stamp` once, and not in 10,000 later seeds. It found neither
+`adopt_clock_of_shorter_log` in 40 s nor `reset_clock_of_uncommitted_put` in 15 s, on four workers of a busy machine. Scripted scenarios catch those two.
 
 ## Where the code differs from the model
 
@@ -60,9 +60,23 @@ whose time had passed.
   nodes is lost, because it looks the same as a jump of the third.
 - The test of such a jump on real nodes then lost keys in 4 of 20 runs. I compared each sample with the previous one, and a jump inside that one's round trip looks like a delay.
   The comparison now uses the last sample with a short round trip.
+- A write read the clock twice, for its expiry time and for its stamp. An independent model tester saw, by reading, that the control loop can record a pause in between, which the key
+  would lose. The single-threaded simulator cannot show that. The write now anchors the clock at its first reading (`stamp_with_later_reading`).
 - The first clock of migrated records took the voters' Unix times from their answers to the seal. Those are 750 ms old once the old lease has ended, so
   every stored time read one second late. The fixtures of 0.2.0 and 0.3.0 showed it.
 - I expected a key whose time has passed to be safe from later faults. Seed 159 showed an unread, unswept key that was live again after a reboot of all nodes. No client had seen it absent, so it is only late.
+
+## Cost
+
+CPU time of all three nodes per 512-byte put, in `put_many` calls of 10,000 over 100,000 keys. The release builds ran alternately, on a machine with a load of 70 to 100 on 32 vCPUs.
+
+| Build | Plain, us | With a time to live, us | Ratio |
+|---|---|---|---|
+| 0.3.0 | 12.5, 14.5, 13.1 | 18.3, 17.6, 19.1 | 1.47, 1.22, 1.46 |
+| `d831815`, which has other changes too | 14.5, 14.6, 13.7 | 17.8, 23.9, 13.7 | 1.23, 1.64, 1.00 |
+
+The noise exceeds any difference. A plain put gains a few branches, and no clock read or byte in its stream. A put with a time to live still has an operation of its own
+and a second index entry, which are the candidates for a ratio of 1.2.
 
 ## What cannot be closed
 

@@ -244,8 +244,8 @@ bool WriteAdmission::ConfirmClock(const WriteOperation& operation, SlotRoute rou
 
 void WriteAdmission::AssignExpiryTime(const Replica& replica, WriteOperation& operation,
                                       Instant now) {
-  uint64_t time_ms =
-      clock_updater_.PrepareClock(replica, now).GetTimeMs() + operation.time_to_live_ms;
+  operation.expiry_stamp = clock_updater_.PrepareClock(replica, now);
+  uint64_t time_ms = operation.expiry_stamp.GetTimeMs() + operation.time_to_live_ms;
   if (operation.time_to_live_ms == 0) {
     const uint64_t unix_time_ms = core_.host.GetUnixTimeMs();
     const UnixTimeConverter converter(core_.ReadSlotClock(replica.slot).GetTimeMs(), unix_time_ms);
@@ -253,6 +253,13 @@ void WriteAdmission::AssignExpiryTime(const Replica& replica, WriteOperation& op
     time_ms = has_passed ? 1 : converter.ToSlotTimeMs(operation.unix_expiry_time_ms);
   }
   StoreFixed(GetExpiryTimeAddress(operation), std::min(time_ms, protocol::kMaxExpiryMs));
+}
+
+void WriteAdmission::AnchorExpiryStamp(const Replica& replica,
+                                       const WriteOperation& operation) const {
+  if (!operation.expiry_stamp.IsSet() || SLOTKV_PLANTED_BUG("stamp_with_later_reading")) return;
+  core_.clocks.AnchorClock(replica.slot, replica.GetLogState().last.sequence,
+                           operation.expiry_stamp);
 }
 
 WriteDecision WriteAdmission::DecideCondition(Replica& replica, WriteOperation& operation,
@@ -365,6 +372,7 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation
     // again, for which nothing searches, so a retry must not take this failure for its outcome.
     if (!operation.LogsFailure()) entry.request = {};
   }
+  if (decision.action == Action::kAppend) AnchorExpiryStamp(*replica, operation);
   operation.position = decision.action == Action::kAppend
                            ? log_sender_.AppendAndSend(*replica, entry, now)
                            : replica->GetLogState().last;
@@ -424,6 +432,7 @@ WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instan
 
 void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, Instant now) {
   SLOTKV_PROBE("replication.puts_absorbed");
+  AnchorExpiryStamp(replica, *run.last);
   EntryTrailer trailer;
   const WriteOperation* const first = &replica.held_writes->GetFirst();
   for (const WriteOperation* write = first; write != run.last; write = write->next) {

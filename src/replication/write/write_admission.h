@@ -82,6 +82,9 @@ class WriteAdmission {
   bool ConfirmClock(const WriteOperation& operation, SlotRoute route) const;
   // Converts the time to live or the Unix time of `operation` to a slot time.
   void AssignExpiryTime(const Replica& replica, WriteOperation& operation, Instant now);
+  // Call it before `operation` is appended. Another thread may have recorded an earlier pause since
+  // AssignExpiryTime(), which must not count towards the new time to live.
+  void AnchorExpiryStamp(const Replica& replica, const WriteOperation& operation) const;
   // A failed condition is a read of the end of the log. It needs the lease, and the commit of what
   // precedes it; without the lease, an entry of its own proves that this node still leads. The
   // failure of a retry is always logged, so that an earlier attempt that is still in transit cannot

@@ -6,6 +6,7 @@
 #include "base/types.h"
 #include "protocol/batch_format.h"
 #include "protocol/mutation.h"
+#include "replication/clock/slot_time.h"
 #include "replication/write/conditional_write.h"
 
 namespace slotkv::protocol {
@@ -69,6 +70,7 @@ struct WriteOperation {
   protocol::KeyStatus status_on_commit = protocol::KeyStatus::kOk;
   LogPosition position;  // Of the entry whose commit it awaits.
   Instant deadline;
+  SlotTimeStamp expiry_stamp;  // The reading from which its expiry time was computed, if any.
   uint64_t expired_by_ms = 0;  // For a delete: the slot time at its append. See SlotTimeStamp.
 };
 

@@ -59,8 +59,7 @@ function(slotkv_add_expiry_tests fault)
 endfunction()
 slotkv_add_expiry_tests(jump_of_all_wall_clocks follow_wall_clock)
 slotkv_add_expiry_tests(frozen_clocks_and_crash keep_stored_clock slot_time_never_decreases)
-slotkv_add_expiry_tests(short_freeze_and_crash count_pause_before_stamp count_pause_twice
-                        use_sample_before_stamp)
+slotkv_add_expiry_tests(short_freeze_and_crash count_pause_before_stamp count_pause_twice)
 slotkv_add_expiry_tests(reboot_of_all_nodes condition_keeps_expired_key expire_without_delete
                         ignore_boot_id scan_hides_expired_key)
 foreach(bug replace_unconfirmed_quorum_set skip_map_quorum skip_replaced_quorum_set

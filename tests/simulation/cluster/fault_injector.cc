@@ -417,9 +417,14 @@ void FaultInjector::FreezeMachineBrieflyAndCrash(const Fault& fault) {
   ScheduleEnd(crash, [&host = fault.host] { host.Crash(CrashKind::kPowerLoss, {}); });
 }
 
-// This sets each slot's time back to its last checkpoint.
-void FaultInjector::RebootAllNodes(const Fault& /*fault*/) {
-  for (NodeHost& host : cluster_.hosts) host.Crash(CrashKind::kPowerLoss, {});
+// This sets each slot's time back to its last checkpoint. No delete of an expired key commits just
+// before it.
+void FaultInjector::RebootAllNodes(const Fault& fault) {
+  constexpr Duration kStallDuration = milliseconds(400);
+  for (NodeHost& host : cluster_.hosts) {
+    StallDisk({fault.node, host, host.GetMachine(), kStallDuration + milliseconds(1)});
+    context_.world.Schedule(kStallDuration, [&host] { host.Crash(CrashKind::kPowerLoss, {}); });
+  }
 }
 
 // One long pause, or many that are each shorter than a lease.

@@ -29,7 +29,7 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             joint_commit_on_one_follower joint_lease_from_one_follower joint_quorum_of_any_voter
             seal_ignores_promise skip_provisional_lease_wait
             adopt_clock_of_shorter_log follow_wall_clock ignore_boot_id keep_stored_clock
-            reset_clock_of_uncommitted_put slot_time_never_decreases
+            reset_clock_of_uncommitted_put slot_time_never_decreases stamp_with_later_reading
             start_epoch_on_leader_only seal_without_recovery_source)
   add_test(NAME ReplicationScenariosCatch.${bug} COMMAND replication_test --gtest_brief=1)
   set_tests_properties(ReplicationScenariosCatch.${bug} PROPERTIES

@@ -309,6 +309,10 @@ FakePartition& ScriptedCluster::GetPartition(NodeId node, SlotId slot) {
 
 Replicator& ScriptedCluster::GetReplicator(NodeId node) { return processes_[node]->replicator; }
 
+PeerClocks& ScriptedCluster::GetPeerClocks(NodeId node) {
+  return processes_[node]->leases.GetPeerClocks();
+}
+
 SlotClockTable& ScriptedCluster::GetSlotClocks(NodeId node) {
   return processes_[node]->read_gate.GetSlotClocks();
 }

@@ -129,6 +129,7 @@ class ScriptedCluster {
   std::map<MessageType, int> TakeMessageCounts() { return std::exchange(message_counts_, {}); }
   FakePartition& GetPartition(NodeId node, SlotId slot = kTestSlot);
   Replicator& GetReplicator(NodeId node);
+  PeerClocks& GetPeerClocks(NodeId node);
   SlotClockTable& GetSlotClocks(NodeId node);
   Instant GetTime() const { return now_; }
 

@@ -127,6 +127,40 @@ TEST_F(SlotTimeTest, ConditionOnAnExpiringKeyAwaitsTheClockOfAVoter) {
   EXPECT_EQ(write.status, KeyStatus::kOk);
 }
 
+// Its hook runs between the computation of an expiry time and the append, as another thread can.
+class MockWriteObserver : public WriteObserver {
+ public:
+  MOCK_METHOD(bool, ReservePreviousValue, (WriteOperation&, size_t), (override));
+  MOCK_METHOD(void, OnWriteDone, (WriteOperation&), (override));
+};
+
+TEST_F(SlotTimeTest, PauseThatIsDetectedDuringAWriteDoesNotShortenItsTimeToLive) {
+  StallDisk(0);
+  WriteFirstExpiringKey();
+  GetPeerClocks(0).SetLivePeers(std::array<NodeId, 1>{1});
+  GetPeerClocks(0).RecordSample(GetMember(1), {GetTime(), GetTime(), GetTime()});
+  MockWriteObserver observer;
+  EXPECT_CALL(observer, ReservePreviousValue).WillOnce([this] {
+    GetPeerClocks(0).DetectPause(GetMember(1), GetTime() + 20s, GetTime());
+    return true;
+  });
+  EXPECT_CALL(observer, OnWriteDone);
+  ScriptedWrite write;
+  ConditionalWrite rule{.returns_value = true};
+  protocol::AppendMutation(write.mutations, {.key = "x", .expiry_time_ms = 1});
+  write.operation = {.mutations = write.mutations,
+                     .observer = &observer,
+                     .conditional = &rule,
+                     .time_to_live_ms = 500};
+  GetReplicator(0).SubmitWrite(write.operation, GetTime());
+  RunFor(kScriptedClockDelay + 1ms);
+  Heal();
+  RunFor(10ms);
+  const auto time_ms =
+      static_cast<int64_t>(GetSlotClocks(0).ReadClock(kTestSlot, GetTime()).GetTimeMs());
+  EXPECT_THAT(GetExpiryTimeMs(write) - time_ms, IsBetween(489, 500));
+}
+
 TEST_F(SlotTimeTest, StepOfAllWallClocksChangesOnlyTheConversionOfUnixTimes) {
   WriteFirstExpiringKey();
   SetAllUnixTimes(kUnixTimeMs + 2 * kHourMs);
