@@ -44,7 +44,7 @@ class ClockVerifier {
   // ContinueCheck(). Requires: every item has a result.
   bool VerifyResults(Call& call);
   // Queues more probes, or else revokes the unverified results and returns true. The caller then
-  // routes those items again.
+  // routes those items again. Requires: VerifyResults() has failed since SetReplicas().
   bool ContinueCheck(Call& call, Instant now);
   // Makes each item with an unverified result unfinished.
   void RevokeUnverifiedResults(Call& call) const;

@@ -299,6 +299,10 @@ void Core::InstallRoutingTable(protocol::RoutingTable table, Instant now) {
     calls_[index]->bypass.Reset();
     leader_bypass_.BypassLeaders(*calls_[index]);
   }
+  // The new replicas can include the witnesses of a call that awaits one.
+  for (size_t index = active_call_count_; index-- > 0;) {
+    if (calls_[index]->IsFinished()) OnCallFinished(*calls_[index]);
+  }
 }
 
 bool Core::ExpireCalls(Instant time, Status status) {
@@ -308,7 +312,7 @@ bool Core::ExpireCalls(Instant time, Status status) {
   for (auto& [address, link] : links_) {
     link.GetRequests().RemoveItems([&](Call& call, ItemIndex) { return is_expired(&call); });
   }
-  // OnCallFinished() moves only the last active call, which this order has already visited.
+  // ReleaseCall() moves only the last active call, which this order has already visited.
   for (size_t index = active_call_count_; index-- > 0;) {
     Call& call = *calls_[index];
     if (!is_expired(&call)) continue;

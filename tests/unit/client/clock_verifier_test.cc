@@ -77,9 +77,8 @@ class ClockVerifierTest : public testing::Test {
           environment_.Deliver(address,
                                EncodeHelloReplyWithClock(GetNodeTimeNs(node), hello_flags_));
         } else if (frame->header.type == FrameType::kGetRoutes) {
-          const bool needs_table = node == 0 && !core_->HasRoutingTable();
-          environment_.Deliver(address,
-                               needs_table ? routes_ : EncodeFrame(FrameType::kRoutes, ""));
+          environment_.Deliver(address, routes_.empty() ? EncodeFrame(FrameType::kRoutes, "")
+                                                        : std::exchange(routes_, {}));
         } else {
           requests.push_back({node, *frame});
         }
@@ -334,6 +333,34 @@ TEST_F(ClockVerifierTest, NewConnectionIsNoWitnessForEarlierAnchors) {
   AdvanceTime(1ms);
   EXPECT_THAT(Duration(SubmitGets({0}).at(0).frame.clock_claim.max_anchor_age_ns),
               testing::AllOf(testing::Ge(1ms), testing::Lt(20ms)));
+}
+
+TEST_F(ClockVerifierTest, CallFinishesIfANewRoutingTableMakesItsWitnessesSufficient) {
+  // The witnesses become all nodes that have replicas, or only replicas of the keys' slots.
+  for (const std::vector<NodeId>& voters : {std::vector<NodeId>{0, 3}, {0, 3, 4}}) {
+    StartCore(6, FollowerReads::kOff);
+    const Requests requests = SubmitGets({0, 3});
+    AnswerRequests(std::span(requests).first(2));
+    ASSERT_FALSE(IsCallDone());
+
+    protocol::SlotMap map{.version = 2};
+    protocol::SlotAssignment assignment{.active = {.epoch = 2}};
+    for (const NodeId node : voters) {
+      map.nodes[node] = {.incarnation = 1, .client_address = GetAddress(node)};
+      assignment.active.voters.push_back({node, 1});
+    }
+    protocol::AppendRange(map.ranges, 0, kSlotCount - 1, assignment);
+    routes_ = EncodeFrame(FrameType::kRoutes, protocol::EncodeRoutingTable(map, true));
+    // The timeout of another call makes the core request the table.
+    WriteItem write{.key = "key"};
+    CompletionCounter write_completions;
+    ASSERT_TRUE(core_->Submit({.writes = {&write, 1}}, write_completions));
+    for (int count = 0; count < 50 && !routes_.empty(); ++count) AdvanceTime(1ms);
+    AdvanceTime({});
+    EXPECT_TRUE(IsCallDone());
+    AdvanceTime(1s);
+    EXPECT_EQ(items_[0].GetValue(), "old");
+  }
 }
 
 TEST_F(ClockVerifierTest, TimeoutReturnsNoUnverifiedResult) {
