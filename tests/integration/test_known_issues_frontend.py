@@ -5,7 +5,7 @@ import redis
 import redis.crc
 
 from harness.known_bugs import expect_known_bug, mark_known_bug
-from harness.programs import MIB, wait_until
+from harness.programs import MIB
 from harness.wire import encode_command
 from test_node_sizes import connect_fleet, store_keys_of_maximal_mget
 

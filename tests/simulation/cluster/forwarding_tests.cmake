@@ -6,4 +6,6 @@ foreach(bug continue_refused_run direct_command_overtakes_forwarded
             forwarded_read_overtakes_held_read keep_read_after_refused_read trust_foreign_cursor)
   slotkv_add_directed_bug_test(${bug} move_slots pipelines)
 endforeach()
-slotkv_add_directed_bug_test(refuse_forwarded_write_in_doubt isolation pipelines)
+foreach(bug queue_refused_write_last refuse_forwarded_write_in_doubt)
+  slotkv_add_directed_bug_test(${bug} isolation pipelines)
+endforeach()
