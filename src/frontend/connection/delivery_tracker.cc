@@ -25,6 +25,9 @@ constexpr uint64_t kPromptTimeNs = ToNs(10s);
 // Many replicas ask about one connection. Reports that no write awaits are reused for this long.
 constexpr uint64_t kMaxReportAgeNs = ToNs(20ms);
 constexpr uint64_t kMaxReportAgeUnderPressureNs = ToNs(1ms);
+constexpr Duration kMinPause = 750ms;
+// The input that has arrived during a pause is read within this time after it.
+constexpr Duration kResumeTime = 1s;
 constexpr size_t kMinFormerWriterCount = 256;
 // Connection IDs of other processes have another random base.
 constexpr uint64_t kMaxClientId = uint64_t{1} << 40;
@@ -54,6 +57,16 @@ protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId
                      .alive_time = ToNs(std::max(alive_time.time_since_epoch(), Duration()))};
     writer.probe_sequence = writer.last_sequence;
   }
+  const Instant now{Duration(writer.last_sequence)};
+  if (const auto [pause_start, pause_end, pause_duration] =
+          core_.GetNode().context.read_gate.GetLeases().GetPeerClocks().GetTickGap(now);
+      pause_duration > kMinPause && now < pause_end + kResumeTime) {
+    // The rest of a long pipeline arrives as soon as the socket is read.
+    uint64_t& alive_time = writer.report.alive_time;
+    if (is_new) alive_time = std::min(alive_time, ToNs(pause_start.time_since_epoch()));
+    if (stream.HasPendingInput()) writer.resume_time = ToNs(pause_end.time_since_epoch());
+  }
+  const bool has_hung_up = stream.HasPeerHungUp() || writer.report.alive_time < writer.resume_time;
   const uint64_t source_id = connection.GetClient().source_id;
   uint64_t hash = source_id;
   for (const std::string_view argument : arguments) {
@@ -64,7 +77,7 @@ protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId
           .sequence = writer.last_sequence,
           .node = core_.GetNode().options.node,
           .core = core_.GetLoop().GetIndex(),
-          .flags = static_cast<uint8_t>((stream.HasPeerHungUp() ? protocol::kHungUpFlag : 0) |
+          .flags = static_cast<uint8_t>((has_hung_up ? protocol::kHungUpFlag : 0) |
                                         (is_pipelined ? protocol::kPipelinedFlag : 0))};
 }
 
@@ -129,7 +142,11 @@ LoopIndex DeliveryTracker::ReportDelivery(uint64_t connection_id, uint8_t flags,
       writer.prompt_end_time = now + kPromptTimeNs;
     }
     writer.connection->GetStream().SetPromptAcknowledgement(now < writer.prompt_end_time);
-    AppendFixed(reports, writer.report);
+    DeliveryReport report = writer.report;
+    if (report.alive_time < writer.resume_time) {
+      report.liveness = std::max(report.liveness, ClientLiveness::kHungUp);
+    }
+    AppendFixed(reports, report);
     return self;
   }
   DeliveryReport report{.connection_id = connection_id, .liveness = ClientLiveness::kLost};

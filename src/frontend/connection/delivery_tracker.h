@@ -54,6 +54,9 @@ class DeliveryTracker final : public replication::DeliveryReporter {
     uint64_t checkpoint_time = 0;
     uint64_t prompt_end_time = 0;  // See io::Stream::SetPromptAcknowledgement().
     uint64_t linger_start_time = 0;
+    // After a pause, its client's FIN may be queued behind input that the socket had no room for.
+    // It then counts as hung up until `alive_time` reaches this end of the pause.
+    uint64_t resume_time = 0;
   };
   // A connection that was lost, or has moved to `core`.
   struct FormerWriter {

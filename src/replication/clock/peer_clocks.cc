@@ -36,8 +36,13 @@ void PeerClocks::SetLivePeers(std::span<const NodeId> nodes) {
 }
 
 void PeerClocks::RecordTick(Instant now) {
-  const Instant previous_time = std::exchange(tick_time_, now).value_or(now);
-  if (now - previous_time > kMinTickGap) tick_gap_.Store({previous_time, now, now - previous_time});
+  if (now - kMinTickGap > tick_time_.load()) tick_gap_.Store(GetTickGap(now));
+  tick_time_ = now;
+}
+
+PauseLog::Pause PeerClocks::GetTickGap(Instant now) const {
+  const Instant tick_time = tick_time_.load();
+  return now - kMinTickGap > tick_time ? Pause{tick_time, now, now - tick_time} : tick_gap_.Load();
 }
 
 void PeerClocks::DetectPause(Member peer, Instant peer_time, Instant now) {

@@ -45,6 +45,8 @@ class PeerClocks {
   bool HasSampleAfter(NodeId node, Instant time) const;
   size_t GetLivePeerCount() const { return live_peer_count_.load(); }
   const PauseLog& GetPauses() const { return pauses_; }
+  // Returns the latest long time without a tick, which may last until `now`.
+  PauseLog::Pause GetTickGap(Instant now) const;
   // Returns by how much this process's clock may have jumped ahead after `time`.
   Duration GetMaxJumpAfter(Instant time) const { return jumps_.GetMaxPauseAfter(time); }
 
@@ -63,7 +65,7 @@ class PeerClocks {
 
   PauseLog pauses_;
   PauseLog jumps_;  // The pauses of real time, as this clock sees it.
-  std::optional<Instant> tick_time_;
+  std::atomic<Instant> tick_time_{Instant::max()};
   SequenceLocked<PauseLog::Pause> tick_gap_;  // The latest long one.
   std::atomic<size_t> live_peer_count_{0};
   std::array<std::atomic<bool>, kMaxNodeCount> is_live_{};

@@ -66,6 +66,13 @@ void DeliveryPoller::SendMessage(const DeliveryMessage& message, std::string_vie
   }
 }
 
+Instant DeliveryPoller::GetMinStartTime(const protocol::WriteOrigin& origin) const {
+  if (origin.node == GetSelf().node) return Instant(Duration(origin.sequence));
+  const auto offset = min_clock_offsets_.find(origin.node);
+  if (offset == min_clock_offsets_.end()) return Instant::min();
+  return Instant(Duration(origin.sequence + offset->second.count()));
+}
+
 bool DeliveryPoller::HandleMessage(std::string_view bytes) {
   ByteReader reader(bytes);
   const auto message = reader.ReadFixed<DeliveryMessage>();
@@ -107,11 +114,12 @@ void DeliveryPoller::ApplyReports(const DeliveryMessage& message, ByteReader rep
     }
     OriginConnection& connection = entry->second;
     table_.ApplyReport(connection, report);
-    if ((message.header.flags & kAwaitedFlag) == 0 || message.query_time < connection.query_time ||
-        message.query_time < now - kMaxRoundTripTime || message.query_time > now) {
+    if (message.query_time < now - kMaxRoundTripTime || message.query_time > now) continue;
+    const Instant report_time{Duration(report.report_time)};
+    min_clock_offsets_[message.reporter.node] = message.query_time - report_time;
+    if ((message.header.flags & kAwaitedFlag) == 0 || message.query_time < connection.query_time) {
       continue;
     }
-    const Instant report_time{Duration(report.report_time)};
     connection.query_time = message.query_time;
     connection.min_clock_offset = message.query_time - report_time;
     connection.max_clock_offset = now - report_time;

@@ -24,6 +24,9 @@ class DeliveryPoller {
   // Asks about the connections that are due. One is asked less often the longer it has not written.
   void SendPeriodicQueries(uint8_t flags, Instant now);
 
+  // Returns a lower bound on the start of the write of `origin`, by this node's clock.
+  Instant GetMinStartTime(const protocol::WriteOrigin& origin) const;
+
   // Answers, applies or relays `message`. Returns whether it was a report that a write awaits.
   bool HandleMessage(std::string_view message);
 
@@ -40,6 +43,7 @@ class DeliveryPoller {
   OriginTable& table_;
   DeliveryReporter* reporter_ = nullptr;
   std::vector<uint64_t> requested_ids_;
+  std::map<NodeId, Duration> min_clock_offsets_;  // By the last report of each node.
 };
 
 }  // namespace slotkv::replication

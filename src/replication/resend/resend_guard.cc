@@ -28,6 +28,12 @@ bool ResendGuard::IsUnrelated(const WriteOperation& operation) {
       store_.GetRecentWrites().FindTimeOfOthers(origin) != Instant::min()) {
     return false;
   }
+  // A resend that has overtaken a delayed write may already be forgotten.
+  const Instant start_time = store_.GetPoller().GetMinStartTime(origin);
+  if (store_.GetRecentWrites().GetGapEndTime() > start_time &&
+      GetArrivalTime(operation) - kMinClientTimeout > start_time) {
+    return false;
+  }
   if (!table_.MayContain(origin)) return true;
   bool has_match = table_.HasRefusal(origin);
   table_.VisitMatches(origin, /*includes_ineffective=*/true, [&](const OriginTable::Match&) {
@@ -55,6 +61,7 @@ WriteDecision ResendGuard::CheckWrite(Replica& replica, const WriteOperation& op
     if (finding.evidence == Evidence::kIncomplete) return {Action::kPark};
     if (finding.evidence == Evidence::kInDoubt) {
       SLOTKV_PROBE("resend.write_refused");
+      store_.GetRecentWrites().AddWrite(origin, now);  // Another attempt may still be in transit.
       if (finding.match) table_.RecordRefusal(origin, *finding.match, now);
       return kRefusal;
     }

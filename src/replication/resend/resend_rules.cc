@@ -5,9 +5,6 @@
 namespace slotkv::replication {
 namespace {
 
-// No client gives up sooner. So one that closes its side sooner has merely sent its last command,
-// and equal writes that wait together need not await each other if they have started this close.
-constexpr Duration kMinClientTimeout = std::chrono::milliseconds(100);
 // A write that takes longer to reach its leader may have been given up, although its node has not
 // seen the connection end.
 constexpr Duration kMaxTransitTime = std::chrono::seconds(1);

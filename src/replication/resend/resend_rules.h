@@ -6,6 +6,10 @@
 
 namespace slotkv::replication {
 
+// No client gives up sooner. So one that closes its side sooner has merely sent its last command,
+// and equal writes that wait together need not await each other if they have started this close.
+inline constexpr Duration kMinClientTimeout = std::chrono::milliseconds(100);
+
 enum class Evidence : uint8_t { kDistinct, kIncomplete, kInDoubt };
 
 // A RESP write that the leader has yet to append.

@@ -1,0 +1,82 @@
+"""An attempt of a RESP write arrives after a later attempt has been answered."""
+
+import contextlib
+import time
+
+import pytest
+
+from harness.programs import wait_until
+from harness.wire import encode_command
+from test_resp_resend import (LEADER, OBSERVER, RECEIVER, REFUSAL, delete_key_once_present,
+                              run_commands, send_commands)
+
+OK = b"+OK\r\n"
+
+
+def start_cluster(experiment):
+    experiment.start_cluster(3, cores=2, memory="128MiB", disk="512MiB")
+    return experiment.cluster, experiment.cluster.list_keys_of_leader(LEADER, 1)[0]
+
+
+def wait_until_disconnected(cluster, node):
+    client = cluster.connect_to_node(node)
+    wait_until(lambda: client.info()["connected_clients"] == 1)
+    time.sleep(0.5)
+    return client
+
+
+@pytest.mark.parametrize("has_second_attempt", [False, True])
+def test_second_attempt_is_dropped_after_the_third_was_refused(experiment, has_second_attempt):
+    cluster, key = start_cluster(experiment)
+    command = (b"SET", key, b"value")
+    with cluster.open_socket(RECEIVER) as connection:  # It ends before the reply is read.
+        send_commands(connection, command)
+        delete_key_once_present(cluster, key)
+    time.sleep(0.1)
+    with experiment.pause_processes(RECEIVER):
+        if has_second_attempt:
+            with cluster.open_socket(RECEIVER) as connection:
+                send_commands(connection, command)
+                time.sleep(0.5)  # The client's timeout.
+        assert run_commands(cluster, OBSERVER, command) == [REFUSAL]
+    assert not wait_until_disconnected(cluster, RECEIVER).exists(key)
+
+
+@pytest.mark.parametrize("other_write_count", [0, 8000])
+def test_late_attempt_is_dropped_after_other_writes(partitionable_experiment, other_write_count):
+    experiment = partitionable_experiment
+    cluster, key = start_cluster(experiment)
+    command = (b"SET", key, b"value")
+    other_writes = [(b"SET", b"{%s}%d" % (key, index), b"") for index in range(other_write_count)]
+    nodes, _ = experiment.get_endpoints()
+    connection = cluster.open_socket(RECEIVER)
+    send_commands(connection, (b"EXISTS", key))
+    assert connection.recv(4) == b":0\r\n"
+    start_time = time.monotonic()
+    with experiment.cut_links([(nodes[RECEIVER], nodes[LEADER])]):
+        send_commands(connection, command)
+        time.sleep(0.5)  # The client's timeout.
+        connection.close()
+        assert run_commands(cluster, OBSERVER, command) == [OK]
+        delete_key_once_present(cluster, key)
+        assert run_commands(cluster, OBSERVER, *other_writes) == [OK] * other_write_count
+        time.sleep(max(0, start_time + 1.4 - time.monotonic()))
+        print(f"The link was cut for {time.monotonic() - start_time:.1f} s")
+    assert not wait_until_disconnected(cluster, RECEIVER).exists(key)
+
+
+@pytest.mark.parametrize("row_count", [20, 1000, 10000])
+def test_late_pipeline_is_dropped_although_its_fin_is_queued(experiment, row_count):
+    """A paused node's full receive buffer keeps the client's FIN on the client's host."""
+    cluster, _ = start_cluster(experiment)
+    keys = [b"row-%d" % index for index in range(row_count)]
+    pipeline = [(b"SET", key, bytes(512)) for key in keys]
+    with experiment.pause_processes(RECEIVER):
+        with cluster.open_socket(RECEIVER) as connection, contextlib.suppress(TimeoutError):
+            connection.settimeout(2)
+            connection.sendall(b"".join(encode_command(*command) for command in pipeline))
+            connection.recv(1)
+        assert run_commands(cluster, OBSERVER, *pipeline) == [OK] * row_count
+        deletes = [(b"DEL", key) for key in keys]
+        assert run_commands(cluster, OBSERVER, *deletes) == [b":1\r\n"] * row_count
+    assert wait_until_disconnected(cluster, RECEIVER).dbsize() == 0
