@@ -149,7 +149,8 @@ class Experiment:
             statuses = [self.get_status(node) for node in self.nodes]
             return all(
                 status["settled"] and status["metadata"] == "available"
-                and status["version"] == statuses[0]["version"]
+                # The versions may differ, since each change of a table commits maps.
+                and status["nodes"] == statuses[0]["nodes"]
                 and [node["state"] for node in status["nodes"]] == ["up"] * len(self.nodes)
                 for status in statuses
             )

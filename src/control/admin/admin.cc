@@ -157,7 +157,7 @@ json AdminService::BuildStatus() const {
   const bool is_stalled = acks_ && acks_->IsStalled();
   status["quorum_nodes"] = quorum_nodes;
   status["map_confirmed"] = !is_stalled;
-  if (acks_ && !replica_.GetConfirmation().IsSettled()) status["settled"] = false;
+  if (is_stalled || !HasFinalQuorumSet(*map)) status["settled"] = false;
   if (is_stalled) {
     status["healthy"] = false;
     status["problems"].push_back(fmt::format(

@@ -5,8 +5,8 @@
 //    "healthy": true,    Every slot is healthy, no node is impaired, and etcd is available.
 //    "problems": ["node 2 is down"],
 //    "address_conflicts": [],  The problems of nodes that share a client address.
-//    "settled": true,    Every slot is healthy, every replica and leader is on its target node, and
-//                        the map is confirmed with its final quorum set.
+//    "settled": true,    Every slot is healthy, every replica and leader is on its target node,
+//                        "map_confirmed" holds, and the quorum set is not changing.
 //    "map_confirmed": true,  False once the map has awaited its quorum of nodes for 2 s.
 //    "quorum_nodes": [0, 1, 2],  The nodes that count towards that quorum.
 //    "node": 0,          The node that answers.
