@@ -108,14 +108,19 @@ def test_minority_refuses_to_read_the_catalog(cluster):
 
 
 def test_thirty_thousand_tables_stay_out_of_the_slot_map(cluster):
+    def get_map_bytes():
+        return cluster.get_cluster_status()["control"]["map_bytes"]
+
     cluster.create()
+    cluster.wait_until_settled()
+    initial_map_bytes = get_map_bytes()
     names = [f"team-{index % 100}/model-{index}" for index in range(30_000)]
     create_tables(cluster, names)
+    wait_until(lambda: get_map_bytes() < initial_map_bytes + 256)
     cluster.kill_processes(2)
     shutil.rmtree(cluster.get_data_directory(2))
     cluster.run_local("start")
     assert [table.name for table in read_tables(cluster, node=2)] == names
-    wait_until(lambda: cluster.get_cluster_status()["control"]["map_bytes"] < KIB)
 
     cluster.kill_processes(0, 1, 2, ETCD)
     cluster.run_local("start")
