@@ -43,6 +43,24 @@ def test_concurrent_equal_writes_succeed(
         list(pool.map(write_randomly, range(connection_count)))
 
 
+def test_equal_writes_succeed_while_connections_move_between_cores(small_cluster):
+    deadline = time.monotonic() + 8  # Uneven pipelines cause hundreds of moves in this time.
+
+    def write_until_deadline(index):
+        generator = random.Random(index)
+        with small_cluster.open_socket() as client, client.makefile("rb") as reader:
+            while time.monotonic() < deadline:
+                keys = generator.choices(range(500), k=generator.choice((1, 1, 5, 50)))
+                client.sendall(b"".join(
+                    generator.choice((b"SET %d value\r\n", b"DEL %d\r\n")) % key for key in keys))
+                for _ in keys:
+                    assert reader.readline() in (b"+OK\r\n", b":0\r\n", b":1\r\n")
+
+    with concurrent.futures.ThreadPoolExecutor(12) as pool:
+        list(pool.map(write_until_deadline, range(12)))
+    print("moved_clients:", small_cluster.connect_to_node().info()["moved_clients"])
+
+
 def test_equal_pipelines_of_many_connections_do_not_run_one_by_one(small_cluster):
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(small_cluster.open_socket(index % 3))

@@ -70,15 +70,18 @@ native write has no origin, and pays only the tests for one.
 The log writer bounded its queue of origin frames by dropping new ones. After a copy and a restart of all nodes, 5 of 200 seeds applied a
 write twice. It now drops only settlements.
 
-## Three that an independent model tester found
+## Four that an independent model tester found
 
-Each let a late attempt run after its resend. `tests/fault/test_late_attempts.py` has them.
+Three let a late attempt run after its resend. `tests/fault/test_late_attempts.py` has them.
 
 | Trigger | Cause | Fix |
 |---|---|---|
 | A link to the leader is cut, and 8,000 other writes follow the resend. | The resend was forgotten, and only a write whose client had hung up at its start was checked for that. | Any write that is over 100 ms old is. |
 | The third attempt is refused while the second waits at a paused node. | A refusal left no trace among the recent writes. | It does. |
 | A pipeline of 5 MB waits at a paused node. | Its FIN was queued behind the data, and 251 writes ran before the first reply drew a reset. | After a pause, a connection with more input than one read counts as hung up until a reply is acknowledged. |
+
+The fourth refused 74% of 1.4 M writes without a fault. A core remembered where a connection had moved in the same bounded queue as the
+lost connections, so after a few hundred moves an open connection counted as lost. That pointer now lasts until the connection ends.
 
 ## What cannot be closed
 

@@ -28,7 +28,7 @@ constexpr uint64_t kMaxReportAgeUnderPressureNs = ToNs(1ms);
 constexpr Duration kMinPause = 750ms;
 // The input that has arrived during a pause is read within this time after it.
 constexpr Duration kResumeTime = 1s;
-constexpr size_t kMinFormerWriterCount = 256;
+constexpr size_t kMinFinalReportCount = 256;
 // Connection IDs of other processes have another random base.
 constexpr uint64_t kMaxClientId = uint64_t{1} << 40;
 
@@ -104,9 +104,13 @@ void DeliveryTracker::RecordClose(Connection& connection) {
       (writer.linger_start_time != 0 && writer.report.liveness != ClientLiveness::kLost &&
        writer.report.acknowledged_sequence >= writer.last_sequence) ||
       SLOTKV_PLANTED_BUG("forget_lost_connection");
-  if (is_delivered && connection.GetClient().id > max_forgotten_client_id_) return;
   writer.report.liveness = is_delivered ? ClientLiveness::kClosed : ClientLiveness::kLost;
-  AddFormerWriter(writer.report, core_.GetLoop().GetIndex());
+  RecordEnd(writer.report);
+  for (const LoopIndex index : writer.former_cores) {
+    core_.GetLoop().Post(index, [&core = *core_.GetNode().cores[index], report = writer.report] {
+      core.GetDeliveryTracker().RecordEnd(report);
+    });
+  }
 }
 
 void DeliveryTracker::RecordDeparture(Connection& connection, Core& target) {
@@ -114,9 +118,11 @@ void DeliveryTracker::RecordDeparture(Connection& connection, Core& target) {
   if (entry.empty()) return;
   Writer& writer = entry.mapped();
   writer.connection = nullptr;
-  AddFormerWriter(writer.report, target.GetLoop().GetIndex());
+  std::erase(writer.former_cores, target.GetLoop().GetIndex());
+  writer.former_cores.push_back(core_.GetLoop().GetIndex());
+  next_cores_[writer.report.connection_id] = target.GetLoop().GetIndex();
   core_.GetLoop().Post(target.GetLoop().GetIndex(), [&target, writer] {
-    target.GetDeliveryTracker().former_writers_.erase(writer.report.connection_id);
+    target.GetDeliveryTracker().next_cores_.erase(writer.report.connection_id);
     target.GetDeliveryTracker().writers_[writer.report.connection_id] = writer;
   });
 }
@@ -149,11 +155,13 @@ LoopIndex DeliveryTracker::ReportDelivery(uint64_t connection_id, uint8_t flags,
     AppendFixed(reports, report);
     return self;
   }
+  if (const auto entry = next_cores_.find(connection_id); entry != next_cores_.end()) {
+    return entry->second;
+  }
   DeliveryReport report{.connection_id = connection_id, .liveness = ClientLiveness::kLost};
   const uint64_t client_id = connection_id - core_.GetNode().connection_id_base;
-  if (const auto entry = former_writers_.find(connection_id); entry != former_writers_.end()) {
-    if (entry->second.core != self) return entry->second.core;
-    report = entry->second.report;
+  if (const auto entry = final_reports_.find(connection_id); entry != final_reports_.end()) {
+    report = entry->second;
   } else if (client_id > max_forgotten_client_id_ &&
              (client_id < kMaxClientId || SLOTKV_PLANTED_BUG("report_for_earlier_process"))) {
     report.liveness = ClientLiveness::kClosed;
@@ -214,15 +222,19 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
   }
 }
 
-void DeliveryTracker::AddFormerWriter(const DeliveryReport& report, LoopIndex core) {
-  if (former_writers_.insert_or_assign(report.connection_id, FormerWriter{report, core}).second) {
-    former_ids_.push_back(report.connection_id);
+void DeliveryTracker::RecordEnd(const DeliveryReport& report) {
+  const uint64_t id_base = core_.GetNode().connection_id_base;
+  next_cores_.erase(report.connection_id);
+  if (report.liveness == ClientLiveness::kClosed &&
+      report.connection_id - id_base > max_forgotten_client_id_) {
+    return;
   }
-  if (former_ids_.size() <= std::max(kMinFormerWriterCount, writers_.capacity())) return;
-  max_forgotten_client_id_ =
-      std::max(max_forgotten_client_id_, former_ids_.front() - core_.GetNode().connection_id_base);
-  former_writers_.erase(former_ids_.front());
-  former_ids_.pop_front();
+  final_reports_[report.connection_id] = report;
+  ended_ids_.push_back(report.connection_id);
+  if (ended_ids_.size() <= std::max(kMinFinalReportCount, writers_.capacity())) return;
+  max_forgotten_client_id_ = std::max(max_forgotten_client_id_, ended_ids_.front() - id_base);
+  final_reports_.erase(ended_ids_.front());
+  ended_ids_.pop_front();
 }
 
 }  // namespace slotkv::frontend

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <span>
+#include <vector>
 
 #include "io/net/stream.h"
 #include "protocol/write_origin.h"
@@ -54,26 +55,24 @@ class DeliveryTracker final : public replication::DeliveryReporter {
     uint64_t checkpoint_time = 0;
     uint64_t prompt_end_time = 0;  // See io::Stream::SetPromptAcknowledgement().
     uint64_t linger_start_time = 0;
+    std::vector<LoopIndex> former_cores;  // Each knows where the connection went from there.
     // After a pause, its client's FIN may be queued behind input that the socket had no room for.
     // It then counts as hung up until `alive_time` reaches this end of the pause.
     uint64_t resume_time = 0;
-  };
-  // A connection that was lost, or has moved to `core`.
-  struct FormerWriter {
-    replication::DeliveryReport report;
-    LoopIndex core;
   };
 
   uint64_t GetConnectionId(Connection& connection) const;
   uint64_t GetTimeNs() const;
   void UpdateReport(Writer& writer) const;
-  void AddFormerWriter(const replication::DeliveryReport& report, LoopIndex core);
+  // Every core that has had the connection gets its final `report`.
+  void RecordEnd(const replication::DeliveryReport& report);
 
   Core& core_;
   absl::flat_hash_map<uint64_t, Writer> writers_;
-  absl::flat_hash_map<uint64_t, FormerWriter> former_writers_;
-  std::deque<uint64_t> former_ids_;  // Oldest first.
-  // An unknown connection with at most this ClientState::id may be a forgotten former writer.
+  absl::flat_hash_map<uint64_t, LoopIndex> next_cores_;  // Of the open connections that have left.
+  absl::flat_hash_map<uint64_t, replication::DeliveryReport> final_reports_;
+  std::deque<uint64_t> ended_ids_;  // Of `final_reports_`, oldest first.
+  // An unknown connection with at most this ClientState::id may have been lost, and then forgotten.
   uint64_t max_forgotten_client_id_ = 0;
 };
 
