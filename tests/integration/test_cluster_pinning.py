@@ -2,8 +2,8 @@
 
 import pytest
 import redis
-import slotkv
 
+from harness.bulk import import_client_package
 from harness.programs import wait_until
 
 SECRET = "secret-of-both-clusters"
@@ -29,6 +29,7 @@ def send_pipeline(cluster, *commands):
 
 @pytest.mark.parametrize("secret", [SECRET, ""])
 def test_outdated_seed_gets_no_request(cluster, other_cluster, secret):
+    slotkv = import_client_package()
     cluster_id = create_cluster(cluster, secret)
     create_cluster(other_cluster, secret)
     password = f"{cluster_id}:{secret}"
