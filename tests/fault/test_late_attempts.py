@@ -5,8 +5,10 @@ import time
 
 import pytest
 
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import wait_until
 from harness.wire import encode_command
+from network import CLIENTS
 from test_resp_resend import (LEADER, OBSERVER, RECEIVER, REFUSAL, delete_key_once_present,
                               run_commands, send_commands)
 
@@ -80,3 +82,47 @@ def test_late_pipeline_is_dropped_although_its_fin_is_queued(experiment, row_cou
         deletes = [(b"DEL", key) for key in keys]
         assert run_commands(cluster, OBSERVER, *deletes) == [b":1\r\n"] * row_count
     assert wait_until_disconnected(cluster, RECEIVER).dbsize() == 0
+
+
+def check_late_pipeline(cluster, pipeline, fault, expectation):
+    """Sends `pipeline` during `fault` on an established connection, times out, and resends it."""
+    connection = cluster.open_socket(RECEIVER)
+    send_commands(connection, (b"DEL", b"other"))
+    assert connection.recv(4) == b":0\r\n"
+    with fault:
+        with connection, contextlib.suppress(TimeoutError):
+            connection.settimeout(2)
+            send_commands(connection, *pipeline)
+            connection.recv(1)
+        assert run_commands(cluster, OBSERVER, *pipeline) == [OK] * len(pipeline)
+        deletes = [(b"DEL", command[1]) for command in pipeline]
+        assert run_commands(cluster, OBSERVER, *deletes) == [b":1\r\n"] * len(pipeline)
+    key_count = wait_until_disconnected(cluster, RECEIVER).dbsize()
+    with expectation:
+        assert key_count == 0
+
+
+@pytest.mark.parametrize("row_count", [1, 20])
+def test_retransmitted_attempt_is_dropped(partitionable_experiment, row_count):
+    """The client's kernel still retransmits the output of a socket that the client has closed."""
+    experiment = partitionable_experiment
+    cluster, _ = start_cluster(experiment)
+    pipeline = [(b"SET", b"row-%d" % index, b"value") for index in range(row_count)]
+    fault = experiment.cut_links([(CLIENTS, experiment.get_endpoints()[0][RECEIVER])])
+    check_late_pipeline(cluster, pipeline, fault, contextlib.nullcontext())
+
+
+@mark_known_bug("the client's FIN is queued behind more data than the node's socket holds")
+def test_late_pipeline_of_an_established_connection_is_dropped(experiment):
+    cluster, _ = start_cluster(experiment)
+    pipeline = [(b"SET", key, bytes(5000)) for key in cluster.list_keys_of_leader(OBSERVER, 1000)]
+    check_late_pipeline(cluster, pipeline, experiment.pause_processes(RECEIVER), expect_known_bug())
+
+
+@mark_known_bug("the client's FIN is queued behind more data than the node's socket holds")
+def test_long_retransmitted_pipeline_is_dropped(partitionable_experiment):
+    experiment = partitionable_experiment
+    cluster, _ = start_cluster(experiment)
+    pipeline = [(b"SET", b"row-%d" % index, bytes(512)) for index in range(2000)]
+    fault = experiment.cut_links([(CLIENTS, experiment.get_endpoints()[0][RECEIVER])])
+    check_late_pipeline(cluster, pipeline, fault, expect_known_bug())

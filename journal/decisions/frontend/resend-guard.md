@@ -83,6 +83,10 @@ Three let a late attempt run after its resend. `tests/fault/test_late_attempts.p
 The fourth refused 74% of 1.4 M writes without a fault. A core remembered where a connection had moved in the same bounded queue as the
 lost connections, so after a few hundred moves an open connection counted as lost. That pointer now lasts until the connection ends.
 
+Two more followed. A closed socket retransmits one segment over a healed link, and its FIN only after the acknowledgement; I had assumed
+that they arrive together. Each query now sends that acknowledgement, and such a write waits 20 ms. **Open:** a FIN behind more data than
+the socket holds stays hidden, and the pause rule covers only some of these cases. Reading ahead to the end of the input was not tried.
+
 ## What cannot be closed
 
 Each case has two executions that give the nodes the same input. In one the second write is new, there is no fault, and it must succeed. In

@@ -15,6 +15,8 @@ enum TcpState : uint8_t { kEstablished = 1, kFinWait1 = 4, kFinWait2 = 5, kClose
 }  // namespace
 
 DeliveryState QueryTcpDelivery(int descriptor) {
+  const int is_enabled = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
   // In this order, an acknowledgement between the calls overestimates the end of the output.
   int pending_bytes = 0;
   tcp_info info{};

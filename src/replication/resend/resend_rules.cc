@@ -9,6 +9,10 @@ namespace {
 // seen the connection end.
 constexpr Duration kMaxTransitTime = std::chrono::seconds(1);
 
+// After a retransmission timeout, a closed socket sends its FIN only once its data is acknowledged.
+// This covers the query that causes that acknowledgement, and several round trips to the client.
+constexpr Duration kHangUpDelay = std::chrono::milliseconds(20);
+
 // The bounds of this node's clock when that of the reporter of `connection` showed `time`.
 Instant GetMinLocalTime(const OriginConnection& connection, uint64_t time) {
   return Instant(Duration(time + connection.min_clock_offset.count()));
@@ -54,6 +58,10 @@ Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Inst
   if (connection.query_time < write.arrival_time) return Evidence::kIncomplete;
   bool is_in_doubt = false;
   if (connection.liveness == ClientLiveness::kOpen) {
+    if (other_time > GetMaxLocalTime(connection, connection.alive_time) + kMinClientTimeout &&
+        connection.query_time < write.arrival_time + kHangUpDelay) {
+      return Evidence::kIncomplete;
+    }
     is_in_doubt =
         other_time > GetMinLocalTime(connection, write.origin.sequence) &&
         write.arrival_time - kMaxTransitTime > GetMaxLocalTime(connection, write.origin.sequence);

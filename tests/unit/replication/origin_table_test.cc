@@ -192,9 +192,12 @@ TEST(ResendRulesTest, OnlyADelayedWriteCanHaveBeenOvertaken) {
     Duration delay;
     Duration other_delay;  // From the start of the write to the equal one.
     Evidence expected;
+    Duration report_delay{};  // After the arrival.
   };
   const std::vector<TestCase> test_cases = {
       {"open and prompt", kOpen, 500ms, 1ms, kDistinct},
+      {"open after a silence, and a FIN may follow", kOpen, 500ms, 200ms, kIncomplete},
+      {"open after a silence, and no FIN has followed", kOpen, 500ms, 200ms, kDistinct, 20ms},
       {"open and delayed", kOpen, 2s, 1ms, kInDoubt},
       {"open and delayed, after the other", kOpen, 2s, -1ms, kDistinct},
       {"half-closed and prompt", kHungUp, 5ms, 1ms, kDistinct},
@@ -205,8 +208,9 @@ TEST(ResendRulesTest, OnlyADelayedWriteCanHaveBeenOvertaken) {
   const uint64_t start_ns = kStartTime.time_since_epoch().count();
   for (const TestCase& test_case : test_cases) {
     const Instant now = kStartTime + test_case.delay;
-    const OriginConnection connection{
-        .liveness = test_case.liveness, .query_time = now, .alive_time = start_ns};
+    const OriginConnection connection{.liveness = test_case.liveness,
+                                      .query_time = now + test_case.report_delay,
+                                      .alive_time = start_ns};
     EXPECT_EQ(CheckForLateAttempt({MakeWrite(1, 1, start_ns), connection, now},
                                   kStartTime + test_case.other_delay, Instant::min(), now),
               test_case.expected)
