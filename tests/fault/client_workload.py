@@ -34,7 +34,8 @@ CLOCK_TOLERANCE_MS = 2
 # A change of leader delays expiry by one message, and a restart of all replicas by up to 150 ms.
 MAX_LOST_TIME_MS = 500
 NEVER = 2**63 - 1
-REFUSALS = ("MOVED", "TRYAGAIN", "UNAVAILABLE", "CLUSTERDOWN")
+# The cluster has the default topology. Only `leaders` may send MOVED or TRYAGAIN.
+REFUSALS = ("UNAVAILABLE", "CLUSTERDOWN")
 
 
 def encode_value(key, value_id):
