@@ -285,6 +285,16 @@ TEST_F(PeerNetworkTest, LowerIncarnationIsAdmittedOnEveryLoopOnlyIfTheMapNamesIt
   EXPECT_TRUE(SendUntilDelivered(*second, 1s));
 }
 
+TEST(PeerHelloTest, RefusalOfAnOldPeerNamesBothProtocolVersions) {
+  simulation::World world(1);
+  const auto process = world.AddMachine("node0").StartProcess(1);
+  PeerHello hello = MakeHello(MakeIdentity(0), process->GetControlLoop());
+  ASSERT_EQ(CheckHello(MakeIdentity(1), hello), absl::OkStatus());
+  hello.version = 1;
+  EXPECT_EQ(CheckHello(MakeIdentity(1), hello),
+            absl::FailedPreconditionError("the peer protocol version is 1, expected 2"));
+}
+
 // Plays node 0 over a plain stream.
 class RawPeerTest : public PeerNetworkTest {
  protected:
