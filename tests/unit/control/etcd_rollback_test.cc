@@ -12,6 +12,9 @@ using protocol::NodeList;
 using protocol::SlotMap;
 using namespace std::chrono_literals;
 
+// Whether the nodes whose maps a restore of etcd hides are a quorum, and so publish those maps.
+enum class HiddenSide { kHasQuorum, kLacksQuorum };
+
 class BackupCluster : public AgentCluster {
  public:
   explicit BackupCluster(size_t node_count, uint64_t seed = 1)
@@ -39,7 +42,7 @@ class BackupCluster : public AgentCluster {
   }
 
   // `nodes` and etcd form one side of a partition, and then `nodes` die.
-  void KillAfterPartition(const NodeList& nodes) {
+  void KillAfterPartition(const NodeList& nodes, HiddenSide side) {
     for (const auto& [other, info] : old_map.nodes) {
       if (protocol::ContainsNode(nodes, other)) continue;
       etcd.Partition(GetMachine(other));
@@ -49,6 +52,7 @@ class BackupCluster : public AgentCluster {
     }
     world.RunFor(10s);
     EXPECT_GT(ReadMap().version, old_map.version);
+    EXPECT_EQ(IsReconfigured(), side == HiddenSide::kHasQuorum);
     for (const NodeId node : nodes) {
       world.GetNetwork().ResetConnections(GetMachine(node), 1.0);
       KillNode(node);
@@ -75,6 +79,16 @@ class BackupCluster : public AgentCluster {
     world.RunFor(15s);
   }
 
+  // Restores `backup` by a transaction, so that etcd's revision keeps rising.
+  void WriteBackupKeys() {
+    Transaction transaction;
+    for (const auto& [key, value] : backup) transaction.puts.push_back({key, value});
+    for (const auto& [key, value] : etcd.GetContents()) {
+      if (!backup.contains(key)) transaction.deletes.push_back({key, key + '\0'});
+    }
+    etcd.GetDirectClient().Execute(transaction, [](auto) {});
+  }
+
   absl::Status ForceRecovery(NodeId holder, const NodeList& stopped_nodes) {
     return ExecuteAdmin(holder, {{"command", "force-recover"},
                                  {"confirm", true},
@@ -98,8 +112,10 @@ class BackupCluster : public AgentCluster {
     old_map = ReadMap();
   }
 
+  bool IsReconfigured() const { return GetPublishedMap().ranges != old_map.ranges; }
+
   bool WaitForReconfiguration() {
-    return WaitForMap([&](auto&) { return GetPublishedMap().ranges != old_map.ranges; }, 15s);
+    return WaitForMap([&](auto&) { return IsReconfigured(); }, 15s);
   }
 
   bool IsMapConfirmed(NodeId node) {
@@ -217,21 +233,24 @@ TEST(EtcdRollbackTest, SynchronizationNeedsAQuorumButNoEtcd) {
 }
 
 TEST(EtcdRollbackTest, KeysThatAreWrittenBackIntoARunningEtcdConfirmNothing) {
+  BackupCluster cluster(5);
+  cluster.KillAfterPartition({2, 3, 4}, HiddenSide::kHasQuorum);
+  cluster.WriteBackupKeys();
+  cluster.etcd.HealAll();
+  EXPECT_FALSE(cluster.WaitForReconfiguration());
+}
+
+TEST(EtcdRollbackTest, NeitherHalfReconfiguresIfKeysAreWrittenBackIntoARunningEtcd) {
   BackupCluster cluster(4);
-  cluster.KillAfterPartition({2, 3});
-  Transaction transaction;
-  for (const auto& [key, value] : cluster.backup) transaction.puts.push_back({key, value});
-  for (const auto& [key, value] : cluster.etcd.GetContents()) {
-    if (!cluster.backup.contains(key)) transaction.deletes.push_back({key, key + '\0'});
-  }
-  cluster.etcd.GetDirectClient().Execute(transaction, [](auto) {});
+  cluster.KillAfterPartition({2, 3}, HiddenSide::kLacksQuorum);
+  cluster.WriteBackupKeys();
   cluster.etcd.HealAll();
   EXPECT_FALSE(cluster.WaitForReconfiguration());
 }
 
 TEST(EtcdRollbackTest, RestartedNodeDoesNotConfirmTheBackupOfStaleNodes) {
   BackupCluster cluster(5);
-  cluster.KillAfterPartition({2, 3, 4});
+  cluster.KillAfterPartition({2, 3, 4}, HiddenSide::kHasQuorum);
   cluster.etcd.SetContents(cluster.backup);
   cluster.StartNode(1);
   cluster.etcd.HealAll();
@@ -271,7 +290,7 @@ TEST(EtcdRollbackTest, NewLearnerDelaysNoFailoverAfterARestartOfEtcd) {
 
 TEST(EtcdRollbackTest, NodeThatReturnsEmptyDoesNotConfirmABackup) {
   BackupCluster cluster(5);
-  cluster.KillAfterPartition({2, 3, 4});
+  cluster.KillAfterPartition({2, 3, 4}, HiddenSide::kHasQuorum);
   cluster.etcd.SetContents(cluster.backup);
   cluster.GetMachine(4).GetDisk().Wipe();
   cluster.StartNode(4);
@@ -511,6 +530,7 @@ TEST(EtcdRollbackTest, SilentVoterMayHaveLedThePendingConfigurationOfABackup) {
   cluster.CutOff({1});
   cluster.BlockActivations(false);
   cluster.world.RunFor(15s);
+  ASSERT_TRUE(cluster.IsReconfigured());
   cluster.ExpectNoForkAfterRestore({2, 3});
 }
 
@@ -539,6 +559,7 @@ TEST_F(PendingRecoveryTest, BackupDoesNotConfirmItsMap) {
   cluster_.CutOff({0, 1});
   cluster_.BlockActivations(false);
   cluster_.world.RunFor(15s);
+  ASSERT_TRUE(cluster_.IsReconfigured());
   cluster_.ExpectNoForkAfterRestore({2, 3, 4});
 }
 
@@ -554,11 +575,26 @@ TEST(EtcdRollbackTest, BackupOfARestoredMapConfirmsNothing) {
   BackupCluster cluster(5);
   cluster.etcd.SetContents({});
   cluster.world.RunFor(5s);
+  cluster.CutOff({0, 1});
+  ASSERT_EQ(cluster.ExecuteAdmin(3, {{"command", "restore-metadata"}}).status(), absl::OkStatus());
+  cluster.TakeBackupNow();
+  cluster.world.RunFor(15s);
+  ASSERT_TRUE(cluster.IsReconfigured());
+  cluster.ExpectNoForkAfterRestore({2, 3, 4});
+  EXPECT_FALSE(cluster.IsMapConfirmed(0));
+}
+
+TEST(EtcdRollbackTest, MinorityDoesNotPublishARestoredMap) {
+  BackupCluster cluster(5);
+  cluster.etcd.SetContents({});
+  cluster.world.RunFor(5s);
   cluster.CutOff({0, 1, 2});
   ASSERT_EQ(cluster.ExecuteAdmin(3, {{"command", "restore-metadata"}}).status(), absl::OkStatus());
   cluster.TakeBackupNow();
   cluster.world.RunFor(15s);
+  EXPECT_LT(cluster.GetPublishedMap().version, cluster.old_map.version);
   cluster.ExpectNoForkAfterRestore({3, 4});
+  EXPECT_TRUE(cluster.IsReconfigured());
 }
 
 TEST(EtcdRollbackTest, RepairDelayContinuesWhenTheControllerChanges) {
@@ -593,7 +629,7 @@ TEST(EtcdRollbackTest, LossOfTheControllerAndItsStandbysForksNothing) {
   BackupCluster cluster(60, /*seed=*/15);
   NodeList nodes = {cluster.old_map.controller.node};
   for (const NodeId standby : ListStandbys(cluster.old_map)) nodes.push_back(standby);
-  cluster.KillAfterPartition(nodes);
+  cluster.KillAfterPartition(nodes, HiddenSide::kLacksQuorum);
   cluster.ExpectNoForkAfterRestore(nodes);
   EXPECT_TRUE(cluster.WaitForReconfiguration());
 }
@@ -604,7 +640,7 @@ class ClusterSizeTest : public testing::TestWithParam<size_t> {};
 TEST_P(ClusterSizeTest, OnlyTheMajorityReconfigures) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     BackupCluster cluster(GetParam(), seed);
-    cluster.KillAfterPartition(cluster.ListTwoVoters());
+    cluster.KillAfterPartition(cluster.ListTwoVoters(), HiddenSide::kLacksQuorum);
     cluster.etcd.SetContents(cluster.backup);
     cluster.etcd.HealAll();
     EXPECT_TRUE(cluster.WaitForReconfiguration()) << "seed " << seed;
