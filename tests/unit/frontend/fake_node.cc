@@ -261,7 +261,7 @@ storage::Reader& FakeNode::GetReader(LoopIndex core) { return *cores_[core]; }
 void FakeNode::RequestConfirmation() {
   ++confirmation_count;
   RunAfter(control_loop_, timers_, 200us, [this, send_time = control_loop_.GetTime()] {
-    leases.RecordSupportReceived(kPeer, send_time);
+    leases.RecordSupportReceived(other_node_, send_time);
   });
 }
 

@@ -143,6 +143,7 @@ FrontendTest::FrontendTest(uint64_t seed)
       client_process_(world_.AddMachine("client").StartProcess(1)) {}
 
 FrontendTest::~FrontendTest() {
+  if (peer_process_ != nullptr) peer_process_->Crash();
   server_process_->Crash();
   client_process_->Crash();
 }
@@ -156,11 +157,36 @@ FakeNode& FrontendTest::GetNode() {
                             .max_entry_bytes = 4 * kKiB},
                            server_process_->GetFileSystem(), server_process_->GetServingLoops())
           .value();
-  node_ = std::make_unique<FakeNode>(server_process_->GetControlLoop(),
-                                     server_process_->GetServingLoops(), options_, read_mode_,
-                                     store_.get(), request_channels_);
-  node_->PublishMap(5, kPeerFirstSlot);
+  node_ = StartNode(*server_process_, kSelf, options_);
   return *node_;
+}
+
+FakeNode& FrontendTest::GetPeerNode() {
+  if (peer_node_ != nullptr) return *peer_node_;
+  peer_process_ = world_.AddMachine("node1").StartProcess(2);
+  GetNode();  // Opens `store_`.
+  server::FrontendOptions options = options_;
+  options.node = kPeer;
+  options.listen_address = "node1:7000";
+  peer_node_ = StartNode(*peer_process_, kPeer, options);
+  return *peer_node_;
+}
+
+std::unique_ptr<FakeNode> FrontendTest::StartNode(simulation::Process& process, NodeId node,
+                                                  const server::FrontendOptions& options) {
+  std::vector<io::RequestChannel*> request_channels;
+  if (options.resp_topology == server::RespTopology::kSingle) {
+    io::PeerNetwork& network = *networks_.emplace_back(
+        io::PeerNetwork::Create({.node = node, .listen_address = fmt::format("node{}:7001", node)},
+                                process.GetControlLoop(), process.GetServingLoops())
+            .value());
+    network.Start("test", 1);
+    request_channels = {&network.GetRequestChannel(0), &network.GetRequestChannel(1)};
+  }
+  auto fake_node = std::make_unique<FakeNode>(process.GetControlLoop(), process.GetServingLoops(),
+                                              options, read_mode_, store_.get(), request_channels);
+  fake_node->PublishMap(5, kPeerFirstSlot);
+  return fake_node;
 }
 
 TestClient& FrontendTest::Connect() {

@@ -4,8 +4,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <optional>
 
+#include "io/peer/peer_transport.h"
 #include "protocol/batch_format.h"
 #include "protocol/resp_reply.h"
 #include "tests/simulation/world/world.h"
@@ -85,6 +87,8 @@ class FrontendTest : public testing::Test {
 
   // Starts the node with `options_` on the first call.
   FakeNode& GetNode();
+  // Starts node `kPeer` on the first call. In the topology `kSingle`, GetNode() forwards to it.
+  FakeNode& GetPeerNode();
   TestClient& Connect();
   // Returns a numeric field of INFO, through a connection of its own.
   int64_t GetStatistic(std::string_view name);
@@ -93,15 +97,30 @@ class FrontendTest : public testing::Test {
   server::FrontendOptions options_{.listen_address = "node0:7000",
                                    .resp_topology = server::RespTopology::kLeaders,
                                    .memory_bytes = 6 * kMiB};
-  std::vector<io::RequestChannel*> request_channels_;
   replication::ReadMode read_mode_ = replication::ReadMode::kLease;
   std::unique_ptr<simulation::Process> server_process_;
   std::unique_ptr<simulation::Process> client_process_;
+  std::unique_ptr<simulation::Process> peer_process_;  // Null until GetPeerNode().
   std::unique_ptr<storage::Store> store_;
 
  private:
+  std::unique_ptr<FakeNode> StartNode(simulation::Process& process, NodeId node,
+                                      const server::FrontendOptions& options);
+
+  std::vector<std::unique_ptr<io::PeerNetwork>> networks_;
   std::unique_ptr<FakeNode> node_;
+  std::unique_ptr<FakeNode> peer_node_;
   std::deque<TestClient> clients_;
 };
+
+// Instantiate it with `testing::ValuesIn(kTopologies)`.
+class TopologyParameterTest : public FrontendTest,
+                              public testing::WithParamInterface<server::RespTopology> {
+ protected:
+  TopologyParameterTest() { options_.resp_topology = GetParam(); }
+};
+
+inline constexpr std::array kTopologies = {server::RespTopology::kSingle,
+                                           server::RespTopology::kLeaders};
 
 }  // namespace slotkv::frontend

@@ -18,31 +18,10 @@ using testing::StartsWith;
 // The leader serves the slots of "a" and "b", and the clients' node all others.
 class ForwardingTest : public FrontendTest {
  protected:
-  ForwardingTest() : leader_process_(world_.AddMachine("node1").StartProcess(2)) {
+  ForwardingTest() {
     options_.resp_topology = server::RespTopology::kSingle;
-    request_channels_ = StartPeerNetwork(*server_process_, kSelf);
-    GetNode();
-    server::FrontendOptions options = options_;
-    options.node = kPeer;
-    options.listen_address = "node1:7000";
-    leader_ = std::make_unique<FakeNode>(leader_process_->GetControlLoop(),
-                                         leader_process_->GetServingLoops(), options, read_mode_,
-                                         store_.get(), StartPeerNetwork(*leader_process_, kPeer));
-    leader_->PublishMap(5, kPeerFirstSlot);
+    leader_ = &GetPeerNode();
     for (const char* const key : {"a", "b"}) GetNode().SetRoute(key, RouteKind::kRedirect);
-  }
-  ~ForwardingTest() override {
-    leader_process_->Crash();
-    server_process_->Crash();
-  }
-
-  std::vector<io::RequestChannel*> StartPeerNetwork(simulation::Process& process, NodeId node) {
-    io::PeerNetwork& network = *networks_.emplace_back(
-        io::PeerNetwork::Create({.node = node, .listen_address = fmt::format("node{}:7001", node)},
-                                process.GetControlLoop(), process.GetServingLoops())
-            .value());
-    network.Start("test", 1);
-    return {&network.GetRequestChannel(0), &network.GetRequestChannel(1)};
   }
 
   static void ExpectReplies(TestClient& client, const std::vector<std::string>& prefixes) {
@@ -78,9 +57,7 @@ class ForwardingTest : public FrontendTest {
     return read_version() < first_version;
   }
 
-  std::unique_ptr<simulation::Process> leader_process_;
-  std::vector<std::unique_ptr<io::PeerNetwork>> networks_;
-  std::unique_ptr<FakeNode> leader_;
+  FakeNode* leader_ = nullptr;
 };
 
 TEST_F(ForwardingTest, AnswersDirectAndForwardedCommandsInOrder) {
@@ -162,7 +139,7 @@ TEST_F(ForwardingTest, TellsASentWriteFromAnUnsentOneWhenTheLeaderDies) {
   client.Send("SET a 1\r\n");
   world_.RunFor(50ms);
   client.Send("SET a 2\r\nGET a\r\nGET c\r\n");
-  leader_process_->Crash();
+  peer_process_->Crash();
   ExpectReplies(client, {"-UNKNOWNOUTCOME", "-UNAVAILABLE", "-UNAVAILABLE", "$-1"});
 }
 

@@ -12,14 +12,17 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 using testing::StartsWith;
 
-class IsolationTest : public FrontendTest {
+class IsolationTest : public TopologyParameterTest {
  protected:
   IsolationTest() { world_.GetNetwork().GetConditions().fragmentation_probability = 0; }
 
   Duration GetElapsedTime() { return world_.GetTime().time_since_epoch(); }
 };
 
-TEST_F(IsolationTest, NodeWithoutAMapDescribesNoCluster) {
+// For tests that expect the errors or timeouts of the topology `kLeaders`.
+class LeadersIsolationTest : public IsolationTest {};
+
+TEST_P(IsolationTest, NodeWithoutAMapDescribesNoCluster) {
   GetNode().PublishMap(0, kPeerFirstSlot);
   TestClient& client = Connect();
   client.Send(
@@ -29,7 +32,7 @@ TEST_F(IsolationTest, NodeWithoutAMapDescribesNoCluster) {
   }
 }
 
-TEST_F(IsolationTest, LeaderWithoutSupportMakesClientsAskAnotherNode) {
+TEST_P(LeadersIsolationTest, LeaderWithoutSupportMakesClientsAskAnotherNode) {
   FakeNode& node = GetNode();
   node.leases.ClearSupportReceived(kPeer);
   node.is_peer_reachable = false;
@@ -42,7 +45,7 @@ TEST_F(IsolationTest, LeaderWithoutSupportMakesClientsAskAnotherNode) {
   EXPECT_THAT(client.Execute({"CLUSTER", "INFO"}), HasSubstr("cluster_state:ok"));
 }
 
-TEST_F(IsolationTest, WritesAndReadsOfUnavailableSlotsShareOneTimeout) {
+TEST_P(LeadersIsolationTest, WritesAndReadsOfUnavailableSlotsShareOneTimeout) {
   std::string commands;
   for (const char* const key : {"a", "b", "c", "d"}) {
     GetNode().SetRoute(key, RouteKind::kHold);
@@ -55,7 +58,7 @@ TEST_F(IsolationTest, WritesAndReadsOfUnavailableSlotsShareOneTimeout) {
   EXPECT_LT(GetElapsedTime(), 4s);
 }
 
-TEST_F(IsolationTest, TimeoutOfOneSlotRefusesNoReadOfAHealthyOne) {
+TEST_P(LeadersIsolationTest, TimeoutOfOneSlotRefusesNoReadOfAHealthyOne) {
   GetNode().SetRoute("a", RouteKind::kHold);
   GetNode().entries = {{"b", {.value = "1", .expiry_time_ms = 1}},
                        {"c", {.value = "1", .expiry_time_ms = 1}}};
@@ -66,14 +69,14 @@ TEST_F(IsolationTest, TimeoutOfOneSlotRefusesNoReadOfAHealthyOne) {
   EXPECT_EQ(client.ReadReply(), ":0\r\n");
 }
 
-TEST_F(IsolationTest, ResultsBehindAHeldWriteAreLimitedPerConnection) {
+TEST_P(IsolationTest, ResultsBehindAHeldWriteAreLimitedPerConnection) {
   GetNode().SetRoute("a", RouteKind::kHold);
   Connect().Send("SET a 1\r\n" + RepeatString("EXISTS b\r\n", 50'000));
   world_.RunFor(1s);
   EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") / 4);
 }
 
-TEST_F(IsolationTest, WritesOfALeaderWithoutSupportLeaveTheWindowOpen) {
+TEST_P(IsolationTest, WritesOfALeaderWithoutSupportLeaveTheWindowOpen) {
   GetNode().leases.ClearSupportReceived(kPeer);
   GetNode().are_writes_paused = true;
   Connect().Send(RepeatString("SET a 1\r\n", 100));
@@ -82,7 +85,7 @@ TEST_F(IsolationTest, WritesOfALeaderWithoutSupportLeaveTheWindowOpen) {
   EXPECT_EQ(GetStatistic("write_bytes_in_flight"), 0);
 }
 
-TEST_F(IsolationTest, MultiGetWaitsForTheFlashQueue) {
+TEST_P(IsolationTest, MultiGetWaitsForTheFlashQueue) {
   FakeNode& node = GetNode();
   node.entries["a"] = {.value = "1", .is_on_flash = true};
   node.is_flash_congested = true;
@@ -94,7 +97,7 @@ TEST_F(IsolationTest, MultiGetWaitsForTheFlashQueue) {
   EXPECT_THAT(client.ReadReply(), StartsWith("*2"));
 }
 
-TEST_F(IsolationTest, MultiGetLimitIsExactForValuesOnFlash) {
+TEST_P(IsolationTest, MultiGetLimitIsExactForValuesOnFlash) {
   const std::string value(protocol::kMaxMultiGetBytes / 8, 'v');
   const auto expiry_time_ms = protocol::kMaxExpiryMs;
   GetNode().entries = {{"{t}a", {value, true, 0, expiry_time_ms}}, {"{t}b", {"1", true}}};
@@ -106,7 +109,7 @@ TEST_F(IsolationTest, MultiGetLimitIsExactForValuesOnFlash) {
   EXPECT_THAT(client.Execute(command).substr(0, 80), HasSubstr("exceed the limit"));
 }
 
-TEST_F(IsolationTest, LargeMultiGetQueuesItsFlashReadsInWindows) {
+TEST_P(IsolationTest, LargeMultiGetQueuesItsFlashReadsInWindows) {
   constexpr size_t kKeyCount = 20'000;
   FakeNode& node = GetNode();
   node.flash_delay = 10ms;
@@ -126,7 +129,7 @@ TEST_F(IsolationTest, LargeMultiGetQueuesItsFlashReadsInWindows) {
   EXPECT_EQ(node.retention_count, 0);
 }
 
-TEST_F(IsolationTest, ControlOperationsTakeTurns) {
+TEST_P(IsolationTest, ControlOperationsTakeTurns) {
   std::vector<TestClient*> clients;
   for (int index = 0; index < 100; ++index) clients.push_back(&Connect());
   for (TestClient* const client : clients) client->Send("SLOTKV STATUS\r\n");
@@ -135,7 +138,7 @@ TEST_F(IsolationTest, ControlOperationsTakeTurns) {
   for (TestClient* const client : clients) EXPECT_THAT(client->ReadReply(), HasSubstr("reply to"));
 }
 
-TEST_F(IsolationTest, QuitWaitsForAClientThatReadsSlowly) {
+TEST_P(IsolationTest, QuitWaitsForAClientThatReadsSlowly) {
   world_.GetNetwork().GetConditions().socket_buffer_bytes = 4 * kKiB;
   TestClient& client = Connect();
   client.GetStream().PauseInput();
@@ -147,7 +150,7 @@ TEST_F(IsolationTest, QuitWaitsForAClientThatReadsSlowly) {
   EXPECT_TRUE(client.WaitUntilClosed());
 }
 
-TEST_F(IsolationTest, StoppingNodeAnswersEarlierWritesAndRefusesLaterOnes) {
+TEST_P(LeadersIsolationTest, StoppingNodeAnswersEarlierWritesAndRefusesLaterOnes) {
   FakeNode& node = GetNode();
   node.are_writes_paused = true;
   TestClient& client = Connect();
@@ -164,7 +167,7 @@ TEST_F(IsolationTest, StoppingNodeAnswersEarlierWritesAndRefusesLaterOnes) {
   EXPECT_EQ(node.submitted_writes.size(), 1);
 }
 
-TEST_F(IsolationTest, RevokedWriterGivesUpItsTurn) {
+TEST_P(IsolationTest, RevokedWriterGivesUpItsTurn) {
   options_.access.read_write_passwords = {"old", "new"};
   FakeNode& node = GetNode();
   node.are_writes_paused = true;
@@ -192,7 +195,7 @@ TEST_F(IsolationTest, RevokedWriterGivesUpItsTurn) {
 }
 
 // The index of the fixture's store lacks the keys, as it does for an uncommitted write.
-TEST_F(IsolationTest, ValuesAboveTheirEstimateWaitForMemory) {
+TEST_P(IsolationTest, ValuesAboveTheirEstimateWaitForMemory) {
   const std::string value(100 * kKiB, 'v');
   world_.GetNetwork().GetConditions().socket_buffer_bytes = 4 * kKiB;
   TestClient& client = Connect();
@@ -211,7 +214,7 @@ TEST_F(IsolationTest, ValuesAboveTheirEstimateWaitForMemory) {
   EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") / 8);
 }
 
-TEST_F(IsolationTest, ValueAboveItsEstimateDoesNotWaitForTheWritesBehindIt) {
+TEST_P(IsolationTest, ValueAboveItsEstimateDoesNotWaitForTheWritesBehindIt) {
   FakeNode& node = GetNode();
   const std::string value(protocol::kMaxValueBytes, 'v');
   node.entries["a"] = {value};
@@ -222,7 +225,7 @@ TEST_F(IsolationTest, ValueAboveItsEstimateDoesNotWaitForTheWritesBehindIt) {
   EXPECT_LT(GetElapsedTime(), 1s);
 }
 
-TEST_F(IsolationTest, ExpiryChangesCountTheirValuesAgainstTheWindow) {
+TEST_P(IsolationTest, ExpiryChangesCountTheirValuesAgainstTheWindow) {
   FakeNode& node = GetNode();
   const SlotId slot = protocol::ComputeSlot("a");
   store_->GetIndex().GetPartition(slot % 2).Set({slot}, storage::MakeIndexKey("a", {}),
@@ -234,6 +237,10 @@ TEST_F(IsolationTest, ExpiryChangesCountTheirValuesAgainstTheWindow) {
   EXPECT_GT(node.submitted_writes.size(), 0);
   EXPECT_LT(node.submitted_writes.size(), 10);
 }
+
+INSTANTIATE_TEST_SUITE_P(Topologies, IsolationTest, testing::ValuesIn(kTopologies));
+INSTANTIATE_TEST_SUITE_P(Topologies, LeadersIsolationTest,
+                         testing::Values(server::RespTopology::kLeaders));
 
 }  // namespace
 }  // namespace slotkv::frontend

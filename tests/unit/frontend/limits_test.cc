@@ -15,7 +15,7 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::StartsWith;
 
-class LimitsTest : public FrontendTest {
+class LimitsTest : public TopologyParameterTest {
  protected:
   // The memory that the cores keep as credit, and that a few idle connections take.
   static constexpr int64_t kIdleBytes = 256 * kKiB;
@@ -74,7 +74,7 @@ class LimitsTest : public FrontendTest {
   const std::string max_value_ = std::string(protocol::kMaxValueBytes, 'v');
 };
 
-TEST_F(LimitsTest, RefusesAnOversizedCommandAtItsHeader) {
+TEST_P(LimitsTest, RefusesAnOversizedCommandAtItsHeader) {
   struct TestCase {
     std::vector<std::string> command;
     size_t header_size;
@@ -102,7 +102,7 @@ TEST_F(LimitsTest, RefusesAnOversizedCommandAtItsHeader) {
   EXPECT_TRUE(GetNode().submitted_writes.empty());
 }
 
-TEST_F(LimitsTest, ServesMaximalRequestsInMinimalMemory) {
+TEST_P(LimitsTest, ServesMaximalRequestsInMinimalMemory) {
   const std::string key(protocol::kMaxKeyBytes, 'k');
   TestClient& client = Connect();
   EXPECT_EQ(client.Execute({"SET", key, max_value_}), "+OK\r\n");
@@ -120,7 +120,7 @@ TEST_F(LimitsTest, ServesMaximalRequestsInMinimalMemory) {
   EXPECT_EQ(GetNode().submitted_writes.size(), protocol::kMaxBatchKeys);
 }
 
-TEST_F(LimitsTest, MalformedCommandClosesAfterItsError) {
+TEST_P(LimitsTest, MalformedCommandClosesAfterItsError) {
   TestClient& client = Connect();
   client.Send("SET a 1\r\n*1\r\n$x\r\n" + max_value_);
   EXPECT_EQ(client.ReadReply(), "+OK\r\n");
@@ -128,7 +128,7 @@ TEST_F(LimitsTest, MalformedCommandClosesAfterItsError) {
   EXPECT_TRUE(client.WaitUntilClosed());
 }
 
-TEST_F(LimitsTest, MonitorsOnlyConnectionsThatWaitForTheirClients) {
+TEST_P(LimitsTest, MonitorsOnlyConnectionsThatWaitForTheirClients) {
   GetNode().entries = {{"small", {"1"}}};
   TestClient& client = Connect();
   const auto& monitored_count = instrumentation::GetProbeCounter("frontend.connection_monitored");
@@ -142,7 +142,7 @@ TEST_F(LimitsTest, MonitorsOnlyConnectionsThatWaitForTheirClients) {
   EXPECT_EQ(monitored_count, initial_count + 1);
 }
 
-TEST_F(LimitsTest, ClientThatDoesNotReadIsPausedButNotClosed) {
+TEST_P(LimitsTest, ClientThatDoesNotReadIsPausedButNotClosed) {
   options_.memory_bytes = 32 * kMiB;
   GetNode().entries = {{"cached", {max_value_}}, {"flash", {max_value_, true}}};
   TestClient& batch_client = Connect();
@@ -164,7 +164,7 @@ TEST_F(LimitsTest, ClientThatDoesNotReadIsPausedButNotClosed) {
   EXPECT_EQ(GetStatistic("evicted_clients"), 0);
 }
 
-TEST_F(LimitsTest, EvictsClientsThatDoNotReadWhenOthersNeedTheMemory) {
+TEST_P(LimitsTest, EvictsClientsThatDoNotReadWhenOthersNeedTheMemory) {
   GetNode().entries = {{"large", {max_value_}}, {"small", {"1"}}};
   for (int index = 0; index < 6; ++index) {
     TestClient& client = Connect();
@@ -180,7 +180,7 @@ TEST_F(LimitsTest, EvictsClientsThatDoNotReadWhenOthersNeedTheMemory) {
   EXPECT_GT(GetStatistic("evicted_clients"), 0);
 }
 
-TEST_F(LimitsTest, ManyClientsThatDoNotReadAreEvictedTogether) {
+TEST_P(LimitsTest, ManyClientsThatDoNotReadAreEvictedTogether) {
   GetNode().entries = {{"large", {max_value_}}};
   constexpr int kClientCount = 60;
   for (int index = 0; index < kClientCount; ++index) {
@@ -194,7 +194,7 @@ TEST_F(LimitsTest, ManyClientsThatDoNotReadAreEvictedTogether) {
   EXPECT_LT(world_.GetTime() - start_time, 4s);
 }
 
-TEST_F(LimitsTest, ClientsThatDoNotReadSmallRepliesDelayNobodyAndStayOpen) {
+TEST_P(LimitsTest, ClientsThatDoNotReadSmallRepliesDelayNobodyAndStayOpen) {
   GetNode().entries = {{"row", {std::string(512, 'r')}}};
   for (int index = 0; index < 100; ++index) {
     TestClient& client = Connect();
@@ -211,7 +211,7 @@ TEST_F(LimitsTest, ClientsThatDoNotReadSmallRepliesDelayNobodyAndStayOpen) {
 }
 
 // No socket takes a whole reply, so each of these clients holds memory until it is evicted.
-TEST_F(LimitsTest, ClientsThatDoNotReadLargeRepliesCauseNoRefusal) {
+TEST_P(LimitsTest, ClientsThatDoNotReadLargeRepliesCauseNoRefusal) {
   GetNode().entries = {{"large", {max_value_}}};
   for (int index = 0; index < 40; ++index) {
     TestClient& client = Connect();
@@ -230,7 +230,7 @@ TEST_F(LimitsTest, ClientsThatDoNotReadLargeRepliesCauseNoRefusal) {
   }
 }
 
-TEST_F(LimitsTest, SlowReadersDoNotDelayBatchesOfRows) {
+TEST_P(LimitsTest, SlowReadersDoNotDelayBatchesOfRows) {
   GetNode().entries = {{"large", {max_value_}}};
   for (int index = 0; index < 300; ++index) {
     TestClient& client = Connect();
@@ -240,14 +240,14 @@ TEST_F(LimitsTest, SlowReadersDoNotDelayBatchesOfRows) {
   ExpectPromptBatches();
 }
 
-TEST_F(LimitsTest, IncompletePutsDoNotDelayBatchesOfRows) {
+TEST_P(LimitsTest, IncompletePutsDoNotDelayBatchesOfRows) {
   const std::string partial = EncodeCommand({"SET", "a", max_value_}).substr(0, 20 * kKiB);
   for (int index = 0; index < 1000; ++index) Connect().Send(partial);
   ExpectPromptBatches();
   EXPECT_GT(GetStatistic("overload_refusals"), 0);
 }
 
-TEST_F(LimitsTest, PipelineThatIsSentBeforeAnyReadCompletes) {
+TEST_P(LimitsTest, PipelineThatIsSentBeforeAnyReadCompletes) {
   options_.memory_bytes = 64 * kMiB;
   constexpr size_t kPairCount = 50000;
   TestClient& client = SendBlockingPipeline(kPairCount);
@@ -258,13 +258,13 @@ TEST_F(LimitsTest, PipelineThatIsSentBeforeAnyReadCompletes) {
   EXPECT_LT(GetStatistic("mem_clients_normal"), kIdleBytes);
 }
 
-TEST_F(LimitsTest, PipelineAboveTheBudgetIsClosed) {
+TEST_P(LimitsTest, PipelineAboveTheBudgetIsClosed) {
   EXPECT_TRUE(SendBlockingPipeline(50000).WaitUntilClosed());
   EXPECT_EQ(GetStatistic("evicted_clients"), 1);
   EXPECT_LT(GetStatistic("mem_clients_normal"), kIdleBytes);
 }
 
-TEST_F(LimitsTest, ConcurrentLargeRequestsAllComplete) {
+TEST_P(LimitsTest, ConcurrentLargeRequestsAllComplete) {
   std::vector<TestClient*> clients;
   for (int index = 0; index < 8; ++index) {
     clients.push_back(&Connect());
@@ -276,7 +276,7 @@ TEST_F(LimitsTest, ConcurrentLargeRequestsAllComplete) {
   }
 }
 
-TEST_F(LimitsTest, AbandonedPartialRequestsDoNotDeadlockTheBudget) {
+TEST_P(LimitsTest, AbandonedPartialRequestsDoNotDeadlockTheBudget) {
   const std::string partial = EncodeCommand({"SET", "a", max_value_}).substr(0, 200 * kKiB);
   for (int index = 0; index < 200; ++index) Connect().Send(partial);
   world_.RunFor(100ms);
@@ -289,7 +289,7 @@ TEST_F(LimitsTest, AbandonedPartialRequestsDoNotDeadlockTheBudget) {
   EXPECT_FALSE(GetNode().entries.contains("a"));
 }
 
-TEST_F(LimitsTest, SmallPartialRequestsDoNotDeadlockTheBudget) {
+TEST_P(LimitsTest, SmallPartialRequestsDoNotDeadlockTheBudget) {
   const std::string partial = EncodeCommand({"SET", "a", max_value_}).substr(0, 15 * kKiB);
   for (int index = 0; index < 400; ++index) Connect().Send("SET b 1\r\n" + partial);
   world_.RunFor(100ms);
@@ -297,7 +297,7 @@ TEST_F(LimitsTest, SmallPartialRequestsDoNotDeadlockTheBudget) {
   EXPECT_LT(world_.GetTime().time_since_epoch(), 10s);
 }
 
-TEST_F(LimitsTest, SlowWritesPauseWritersAndNotReaders) {
+TEST_P(LimitsTest, SlowWritesPauseWritersAndNotReaders) {
   FakeNode& node = GetNode();
   node.are_writes_paused = true;
   const std::string value(512, 'v');
@@ -321,7 +321,7 @@ TEST_F(LimitsTest, SlowWritesPauseWritersAndNotReaders) {
   }
 }
 
-TEST_F(LimitsTest, FullWriteWindowDoesNotPauseReadsBehindAFewWrites) {
+TEST_P(LimitsTest, FullWriteWindowDoesNotPauseReadsBehindAFewWrites) {
   FakeNode& node = GetNode();
   node.are_writes_paused = true;
   const std::string value(512, 'v');
@@ -343,7 +343,7 @@ TEST_F(LimitsTest, FullWriteWindowDoesNotPauseReadsBehindAFewWrites) {
   EXPECT_EQ(client.ReadResults(4, 5000).at(4999).status, KeyStatus::kOk);
 }
 
-TEST_F(LimitsTest, LowPriorityWritesAreThrottledOnlyBesideLookups) {
+TEST_P(LimitsTest, LowPriorityWritesAreThrottledOnlyBesideLookups) {
   FakeNode& node = GetNode();
   constexpr size_t kWriteCount = 200;
   const std::string value(512, 'v');
@@ -369,7 +369,7 @@ TEST_F(LimitsTest, LowPriorityWritesAreThrottledOnlyBesideLookups) {
   EXPECT_EQ(count_writes_in_flight(10, protocol::kLowPriorityFlag), kWriteCount);
 }
 
-TEST_F(LimitsTest, LargeCachedValuesKeepTheirPositionAmongSmallOnes) {
+TEST_P(LimitsTest, LargeCachedValuesKeepTheirPositionAmongSmallOnes) {
   GetNode().entries = {{"{a}large", {max_value_}}, {"{a}small", {"1"}}};
   const std::vector<std::string> keys = {"{a}small", "{a}large", "{a}absent", "{a}large"};
   TestClient& batch_client = Connect();
@@ -384,7 +384,7 @@ TEST_F(LimitsTest, LargeCachedValuesKeepTheirPositionAmongSmallOnes) {
                   EncodeBulk(max_value_));
 }
 
-TEST_F(LimitsTest, MoreInputThanTheBudgetIsServedWithoutErrors) {
+TEST_P(LimitsTest, MoreInputThanTheBudgetIsServedWithoutErrors) {
   const std::string pipeline =
       RepeatString(EncodeCommand({"SET", "a", std::string(512, 'v')}), 200);
   std::vector<TestClient*> clients(300);
@@ -402,7 +402,7 @@ TEST_F(LimitsTest, MoreInputThanTheBudgetIsServedWithoutErrors) {
   EXPECT_GT(GetStatistic("memory_stalls"), 0);
 }
 
-TEST_F(LimitsTest, StreamingWritersDoNotKeepTheBudgetFromOthers) {
+TEST_P(LimitsTest, StreamingWritersDoNotKeepTheBudgetFromOthers) {
   world_.GetNetwork().GetConditions().socket_buffer_bytes = 128 * kKiB;
   constexpr size_t kWriterCount = 40;
   constexpr size_t kWriteCount = 4000;
@@ -419,17 +419,17 @@ TEST_F(LimitsTest, StreamingWritersDoNotKeepTheBudgetFromOthers) {
       [&] { return node.submitted_writes.size() == kWriterCount * kWriteCount; }, 10s));
 }
 
-TEST_F(LimitsTest, PausedPipelinesHoldOnlyTheirGuaranteedInput) {
+TEST_P(LimitsTest, PausedPipelinesHoldOnlyTheirGuaranteedInput) {
   const std::string command = EncodeCommand({"SET", "a", std::string(1500, 'v')});
   EXPECT_LT(MeasureExcessBytes(RepeatString(command, 10), 10), int64_t{kMiB});
 }
 
-TEST_F(LimitsTest, PausedConnectionFreesTheBufferOfItsLastRequest) {
+TEST_P(LimitsTest, PausedConnectionFreesTheBufferOfItsLastRequest) {
   const std::string command = EncodeCommand({"SET", "a", std::string(4 * kKiB, 'v')});
   EXPECT_LT(MeasureExcessBytes(command + "GET a\r\n", 1), int64_t{kMiB});
 }
 
-TEST_F(LimitsTest, ClosingWithOperationsInFlightFreesTheirMemory) {
+TEST_P(LimitsTest, ClosingWithOperationsInFlightFreesTheirMemory) {
   FakeNode& node = GetNode();
   node.entries["flash"] = {std::string(50 * kKiB, 'v'), true};
   node.SetRoute("held", RouteKind::kHold);
@@ -449,7 +449,7 @@ TEST_F(LimitsTest, ClosingWithOperationsInFlightFreesTheirMemory) {
   EXPECT_LT(GetStatistic("mem_clients_normal"), kIdleBytes);
 }
 
-TEST_F(LimitsTest, DeliversRepliesAfterAHalfClose) {
+TEST_P(LimitsTest, DeliversRepliesAfterAHalfClose) {
   GetNode().write_delay = 1s;
   GetNode().entries["large"] = {max_value_, true};
   const simulation::EndpointHandle socket = simulation::Connection::Open(
@@ -467,7 +467,7 @@ TEST_F(LimitsTest, DeliversRepliesAfterAHalfClose) {
   EXPECT_TRUE(replies == "+OK\r\n" + EncodeBulk("1") + EncodeBulk(max_value_) + "+OK\r\n");
 }
 
-TEST_F(LimitsTest, RefusesConnectionsAboveTheLimit) {
+TEST_P(LimitsTest, RefusesConnectionsAboveTheLimit) {
   options_.max_connection_count = 2;
   TestClient& first_client = Connect();
   EXPECT_EQ(first_client.Execute({"PING"}), Connect().Execute({"PING"}));
@@ -485,7 +485,7 @@ TEST_F(LimitsTest, RefusesConnectionsAboveTheLimit) {
   EXPECT_EQ(GetStatistic("rejected_connections"), 3);
 }
 
-TEST_F(LimitsTest, UnauthenticatedClientHasLittleTimeAndMemory) {
+TEST_P(LimitsTest, UnauthenticatedClientHasLittleTimeAndMemory) {
   options_.access.read_write_passwords = {"secret"};
   TestClient& idle_client = Connect();
   TestClient& client = Connect();
@@ -497,7 +497,7 @@ TEST_F(LimitsTest, UnauthenticatedClientHasLittleTimeAndMemory) {
   EXPECT_TRUE(idle_client.IsClosed());
 }
 
-TEST_F(LimitsTest, MovesABusyConnectionToAnIdleCore) {
+TEST_P(LimitsTest, MovesABusyConnectionToAnIdleCore) {
   const std::string value(200 * kKiB, 'v');
   GetNode().entries["a"].value = value;
   world_.GetNetwork().GetConditions() = {.latency = {10us, 20us}, .socket_buffer_bytes = kMiB};
@@ -522,6 +522,8 @@ TEST_F(LimitsTest, MovesABusyConnectionToAnIdleCore) {
   EXPECT_EQ(first.Execute({"GET", "absent"}), "_\r\n");
   EXPECT_EQ(first.Execute({"CLIENT", "GETNAME"}), EncodeBulk("first"));
 }
+
+INSTANTIATE_TEST_SUITE_P(Topologies, LimitsTest, testing::ValuesIn(kTopologies));
 
 }  // namespace
 }  // namespace slotkv::frontend

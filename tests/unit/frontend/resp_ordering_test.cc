@@ -9,9 +9,12 @@ namespace {
 using namespace std::chrono_literals;
 using testing::StartsWith;
 
-using RespOrderingTest = FrontendTest;
+class RespOrderingTest : public TopologyParameterTest {};
 
-TEST_F(RespOrderingTest, GathersPipelinedGetsIntoOneLookup) {
+// For tests that expect the errors or timeouts of the topology `kLeaders`.
+class LeadersRespOrderingTest : public RespOrderingTest {};
+
+TEST_P(RespOrderingTest, GathersPipelinedGetsIntoOneLookup) {
   world_.GetNetwork().GetConditions().fragmentation_probability = 0;
   GetNode().entries["a"].value = "1";
   TestClient& client = Connect();
@@ -20,7 +23,7 @@ TEST_F(RespOrderingTest, GathersPipelinedGetsIntoOneLookup) {
   EXPECT_EQ(GetNode().lookup_call_count, 1);
 }
 
-TEST_F(RespOrderingTest, PipelinedInlineGetsKeepTheirOwnKeys) {
+TEST_P(RespOrderingTest, PipelinedInlineGetsKeepTheirOwnKeys) {
   world_.GetNetwork().GetConditions().fragmentation_probability = 0;
   GetNode().entries = {{"a", {"1"}}, {"b", {"2"}}};
   TestClient& client = Connect();
@@ -30,7 +33,7 @@ TEST_F(RespOrderingTest, PipelinedInlineGetsKeepTheirOwnKeys) {
   }
 }
 
-TEST_F(RespOrderingTest, ReadWaitsOnlyForWritesToItsSlot) {
+TEST_P(RespOrderingTest, ReadWaitsOnlyForWritesToItsSlot) {
   FakeNode& node = GetNode();
   node.are_writes_paused = true;
   TestClient& client = Connect();
@@ -45,7 +48,7 @@ TEST_F(RespOrderingTest, ReadWaitsOnlyForWritesToItsSlot) {
   }
 }
 
-TEST_F(RespOrderingTest, WriteDoesNotOvertakeAHeldRead) {
+TEST_P(RespOrderingTest, WriteDoesNotOvertakeAHeldRead) {
   FakeNode& node = GetNode();
   node.entries["a"].value = "old";
   node.leases.ClearSupportReceived(kPeer);
@@ -59,13 +62,13 @@ TEST_F(RespOrderingTest, WriteDoesNotOvertakeAHeldRead) {
   EXPECT_EQ(client.ReadReply(), "+OK\r\n");
 }
 
-TEST_F(RespOrderingTest, HeldReadIsRedirectedOnceTheLeaderIsKnown) {
+TEST_P(LeadersRespOrderingTest, HeldReadIsRedirectedOnceTheLeaderIsKnown) {
   GetNode().SetRoute("foo", RouteKind::kHold);
   world_.Schedule(1s, [&] { GetNode().SetRoute("foo", RouteKind::kRedirect); });
   EXPECT_EQ(Connect().Execute({"GET", "foo"}), "-MOVED 12182 node1:7000\r\n");
 }
 
-TEST_F(RespOrderingTest, PipelinedHeldReadsShareOneTimeout) {
+TEST_P(LeadersRespOrderingTest, PipelinedHeldReadsShareOneTimeout) {
   world_.GetNetwork().GetConditions().fragmentation_probability = 0;
   GetNode().SetRoute("a", RouteKind::kHold);
   TestClient& client = Connect();
@@ -77,7 +80,7 @@ TEST_F(RespOrderingTest, PipelinedHeldReadsShareOneTimeout) {
   EXPECT_EQ(client.Execute({"GET", "a"}), "$-1\r\n");
 }
 
-TEST_F(RespOrderingTest, RepeatsTheReadOfACorruptRecord) {
+TEST_P(LeadersRespOrderingTest, RepeatsTheReadOfACorruptRecord) {
   GetNode().entries["a"] = {.value = "1", .is_on_flash = true, .corrupt_read_count = 3};
   TestClient& client = Connect();
   EXPECT_EQ(client.Execute({"GET", "a"}), EncodeBulk("1"));
@@ -85,7 +88,7 @@ TEST_F(RespOrderingTest, RepeatsTheReadOfACorruptRecord) {
   EXPECT_THAT(client.Execute({"MGET", "a", "a"}), StartsWith("-TRYAGAIN"));
 }
 
-TEST_F(RespOrderingTest, RepeatedReadNeverSeesALaterWrite) {
+TEST_P(RespOrderingTest, RepeatedReadNeverSeesALaterWrite) {
   GetNode().entries["a"] = {.value = "old", .is_on_flash = true, .corrupt_read_count = 1};
   GetNode().flash_delay = 10ms;
   TestClient& client = Connect();
@@ -95,7 +98,7 @@ TEST_F(RespOrderingTest, RepeatedReadNeverSeesALaterWrite) {
   EXPECT_EQ(client.ReadReply(), "+OK\r\n");
 }
 
-TEST_F(RespOrderingTest, ContendedReadsRunOnTheOwnerCore) {
+TEST_P(RespOrderingTest, ContendedReadsRunOnTheOwnerCore) {
   FakeNode& node = GetNode();
   node.is_contended = true;
   node.entries["{t}a"] = {.value = "1"};
@@ -109,7 +112,7 @@ TEST_F(RespOrderingTest, ContendedReadsRunOnTheOwnerCore) {
   EXPECT_EQ(GetStatistic("held_reads"), 3);
 }
 
-TEST_F(RespOrderingTest, OneConfirmationCoversAPipeline) {
+TEST_P(RespOrderingTest, OneConfirmationCoversAPipeline) {
   read_mode_ = replication::ReadMode::kConfirm;
   world_.GetNetwork().GetConditions().fragmentation_probability = 0;
   TestClient& client = Connect();
@@ -121,8 +124,12 @@ TEST_F(RespOrderingTest, OneConfirmationCoversAPipeline) {
   }
 }
 
+// The RESP topology, and whether the node forwards the commands of half of the hash tags.
+enum class Routing { kLeaders, kSingle, kSingleWithForwarding };
+
 // Each connection has its own keys, so a sequential model predicts every reply.
-class RespModelTest : public FrontendTest, public testing::WithParamInterface<int> {
+class RespModelTest : public FrontendTest,
+                      public testing::WithParamInterface<std::tuple<int, Routing>> {
  protected:
   struct Script {
     TestClient* client;
@@ -130,7 +137,9 @@ class RespModelTest : public FrontendTest, public testing::WithParamInterface<in
     std::vector<std::string> expected_replies;
   };
 
-  RespModelTest() : FrontendTest(GetParam()) {}
+  RespModelTest() : FrontendTest(GetSeed()) {}
+
+  static int GetSeed() { return std::get<int>(GetParam()); }
 
   size_t DrawBelow(size_t bound) { return client_process_->GetLoop(0).GetRandom() % bound; }
 
@@ -156,8 +165,17 @@ class RespModelTest : public FrontendTest, public testing::WithParamInterface<in
     send({"SET", key, script.values[key]}, "+OK\r\n");
   }
 
-  void InjectFaults() {
-    FakeNode& node = GetNode();
+  // A leader refuses forwarded commands without a lease, and a FakeNode in ReadMode::kConfirm has
+  // no periodic heartbeats that would renew it.
+  void SendHeartbeats(FakeNode& node, io::EventLoop& loop, NodeId follower) {
+    world_.Schedule(200us, [&node, follower, send_time = loop.GetTime()] {
+      node.leases.RecordSupportReceived(follower, send_time);
+    });
+    world_.Schedule(replication::kHeartbeatInterval,
+                    [this, &node, &loop, follower] { SendHeartbeats(node, loop, follower); });
+  }
+
+  void InjectFaults(FakeNode& node) {
     node.is_contended = DrawBelow(4) == 0;
     node.is_flash_congested = DrawBelow(8) == 0;
     for (auto& [key, entry] : node.entries) {
@@ -166,23 +184,35 @@ class RespModelTest : public FrontendTest, public testing::WithParamInterface<in
       node.SetRoute(key, RouteKind::kHold);
       world_.Schedule(3ms, [&node, held_key = key] { node.SetRoute(held_key, RouteKind::kServe); });
     }
-    world_.Schedule(1ms, [this] { InjectFaults(); });
+    world_.Schedule(1ms, [this, &node] { InjectFaults(node); });
   }
 };
 
 TEST_P(RespModelTest, RepliesMatchSequentialExecution) {
-  options_.memory_bytes = GetParam() % 2 == 0 ? 6 * kMiB : 256 * kKiB;
-  if (GetParam() % 3 == 0) read_mode_ = replication::ReadMode::kConfirm;
+  const Routing routing = std::get<Routing>(GetParam());
+  const bool is_forwarding = routing == Routing::kSingleWithForwarding;
+  options_.resp_topology =
+      routing == Routing::kLeaders ? server::RespTopology::kLeaders : server::RespTopology::kSingle;
+  options_.memory_bytes = GetSeed() % 2 == 0 ? 6 * kMiB : 256 * kKiB;
+  if (GetSeed() % 3 == 0) read_mode_ = replication::ReadMode::kConfirm;
   world_.GetNetwork().GetConditions().fragmentation_probability = 0.5;
   world_.GetNetwork().GetConditions().socket_buffer_bytes = 4 * kKiB;
   std::vector<Script> scripts;
   for (int index = 0; index < 6; ++index) {
     Script& script = scripts.emplace_back(Script{&Connect()});
     for (int count = 0; count < 400; ++count) {
-      SendRandomCommand(script, fmt::format("{{{}-{}}}", index, DrawBelow(4)));
+      const size_t tag_index = DrawBelow(4);
+      const std::string tag = fmt::format("{{{}-{}}}", index, tag_index);
+      if (is_forwarding && tag_index < 2) GetNode().SetRoute(tag, RouteKind::kRedirect);
+      SendRandomCommand(script, tag);
     }
   }
-  InjectFaults();
+  InjectFaults(GetNode());
+  if (is_forwarding) {
+    InjectFaults(GetPeerNode());
+    SendHeartbeats(GetNode(), server_process_->GetControlLoop(), kPeer);
+    SendHeartbeats(GetPeerNode(), peer_process_->GetControlLoop(), kSelf);
+  }
   for (const Script& script : scripts) {
     for (const std::string& reply : script.expected_replies) {
       ASSERT_EQ(script.client->ReadReply(), reply);
@@ -190,11 +220,19 @@ TEST_P(RespModelTest, RepliesMatchSequentialExecution) {
     script.client->Disconnect();
   }
   world_.RunFor(10ms);
+  EXPECT_EQ(GetStatistic("forwarded_commands") > 0, is_forwarding);
   EXPECT_EQ(GetStatistic("write_bytes_in_flight"), 0);
   EXPECT_LE(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") / 8);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RespModelTest, testing::Range(0, 24));
+INSTANTIATE_TEST_SUITE_P(Seeds, RespModelTest,
+                         testing::Combine(testing::Range(0, 24),
+                                          testing::Values(Routing::kLeaders, Routing::kSingle,
+                                                          Routing::kSingleWithForwarding)));
+
+INSTANTIATE_TEST_SUITE_P(Topologies, RespOrderingTest, testing::ValuesIn(kTopologies));
+INSTANTIATE_TEST_SUITE_P(Topologies, LeadersRespOrderingTest,
+                         testing::Values(server::RespTopology::kLeaders));
 
 }  // namespace
 }  // namespace slotkv::frontend
