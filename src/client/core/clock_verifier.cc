@@ -138,6 +138,19 @@ bool ClockVerifier::ContinueCheck(Call& call, Instant now) {
   return true;
 }
 
+bool ClockVerifier::WithdrawUnprovenClaim(Call& call) const {
+  std::optional<StartBound>& claim = call.clock_check.claim;
+  if (!claim || call.IsFinished() || ProvesClaim(call, *claim)) return false;
+  SLOTKV_PROBE("client.clock_claim_of_stalled_call_withdrawn");
+  RevokeUnverifiedResults(call);
+  claim.reset();
+  call.unrouted_items.clear();
+  for (const ItemIndex index : ListItemIndexes(call)) {
+    if (call.IsUnfinished(index)) call.unrouted_items.push_back(index);
+  }
+  return true;
+}
+
 void ClockVerifier::RevokeUnverifiedResults(Call& call) const {
   ClockCheck& check = call.clock_check;
   if (!check.claim) return;

@@ -46,6 +46,9 @@ class ClockVerifier {
   // Queues more probes, or else revokes the unverified results and returns true. The caller then
   // routes those items again. Requires: VerifyResults() has failed since SetReplicas().
   bool ContinueCheck(Call& call, Instant now);
+  // For a call whose other items may never finish. If it has unverified results, ends its claim and
+  // returns true. The caller then routes all unfinished items again.
+  bool WithdrawUnprovenClaim(Call& call) const;
   // Makes each item with an unverified result unfinished.
   void RevokeUnverifiedResults(Call& call) const;
   // Call it for every call that is released.

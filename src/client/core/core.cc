@@ -73,7 +73,7 @@ void Core::HandleTimers() {
   for (size_t index = 0; index < active_call_count_; ++index) {
     Call& call = *calls_[index];
     if (call.IsCatalogRequest()) RerouteCatalogRequest(call, now);
-    if (now >= call.clock_check.time) ContinueClockCheck(call, now);
+    ContinueClockCheck(call, now);
     ScheduleTimer(call.clock_check.time);
     if (now >= call.hedge.time) read_router_.HedgeCall(call, now);
     ScheduleTimer(call.hedge.time);
@@ -135,7 +135,11 @@ void Core::OnCallFinished(Call& call) {
 }
 
 void Core::ContinueClockCheck(Call& call, Instant now) {
-  if (!clock_verifier_.ContinueCheck(call, now)) return;
+  const bool has_revoked_results =
+      now >= call.clock_check.time
+          ? clock_verifier_.ContinueCheck(call, now)
+          : now >= call.start_time + kStallTime && clock_verifier_.WithdrawUnprovenClaim(call);
+  if (!has_revoked_results) return;
   read_router_.RouteCall(call, now);
   RouteItems(call, now);
   leader_bypass_.BypassLeaders(call);
