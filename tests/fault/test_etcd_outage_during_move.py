@@ -12,7 +12,7 @@ MAX_ATTEMPT_COUNT = 20
 
 
 def do_resp_scans_finish(experiment):
-    """They do only if each node's topology names the leaders that serve."""
+    """With resp-topology=leaders, they do only if each node names the leaders that serve."""
     try:
         for node in experiment.nodes:
             list(experiment.cluster.connect_to_node(node).scan_iter(count=2048))
@@ -55,9 +55,9 @@ def freeze_etcd_during_move(experiment):
     pytest.fail(f"none of {MAX_ATTEMPT_COUNT} moves was interrupted")
 
 
-@pytest.mark.parametrize("node_count", [3, 4])
-def test_slot_serves_if_etcd_stops_during_its_move(experiment, node_count):
-    experiment.start_small_cluster(node_count)
+@pytest.mark.parametrize("node_count, topology", [(3, "single"), (4, "single"), (4, "leaders")])
+def test_slot_serves_if_etcd_stops_during_its_move(experiment, node_count, topology):
+    experiment.start_small_cluster(node_count, f"resp-topology={topology}")
     experiment.load_rows(key_count=5_000, rate=5_000)
     experiment.start_load()
     experiment.run_fault(freeze_etcd_during_move)

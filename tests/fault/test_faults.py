@@ -34,6 +34,13 @@ def test_partitions(partitionable_experiment, read_mode):
     check_fault_group(partitionable_experiment, "partitions", read_mode)
 
 
+def test_failovers_in_the_leaders_topology(experiment):
+    start_loaded_cluster(experiment, "resp-topology=leaders")
+    for fault in (faults.kill_node, faults.pause_node):
+        experiment.run_fault(fault)
+    experiment.stop_load_and_check()
+
+
 def test_default_client_reads_from_followers_of_a_large_cluster(experiment):
     experiment.start_small_cluster(24, "spin-interval=0")
     experiment.load_rows(key_count=5_000, rate=5_000, lookups_per_update=4, delete_share=0.1)
