@@ -124,6 +124,8 @@ def test_expiry_times_survive_migration_and_failover(cluster):
     cluster.run_cli("cluster", "move-slots", "--slots", client.keyslot("b"), "--to", 3)
     node = cluster.connect_to_node(3)
     assert {key: node.execute_command("PEXPIRETIME", key) for key in times} == times
+    assert cluster.list_leaders(3)[client.keyslot("b")] == 3
+    assert node.info()["forwarded_commands"] == 0
     cluster.kill_processes(3)
     cluster.run_cli("get", "{b}absent", expected_status=NOT_FOUND_STATUS)
     client = cluster.connect_to_cluster()
