@@ -124,7 +124,8 @@ def test_restored_slot_does_not_wait_for_a_lost_pending_follower(experiment):
     cluster.create(cores=1)
     cluster.run_local("add-node")
     etcd_command = cluster.get_processes(4)[0].cmdline()
-    slot = next(slot for slot in range(20) if interrupt_promotion(cluster, slot))
+    cluster.run_cli("cluster", "move-slots", "--slots", 0, "--from", 2, "--to", 3)
+    slot = next(slot for slot in range(1, 21) if interrupt_promotion(cluster, slot))
     # If node 1 resumed, it could complete the pending configuration, which then needs no new seal.
     cluster.kill_processes(1, 4)
     shutil.rmtree(cluster.get_local_status()["etcd"][0]["data_directory"])
@@ -137,6 +138,5 @@ def test_restored_slot_does_not_wait_for_a_lost_pending_follower(experiment):
     # Each earlier slot has moved, and so has lost its voters on nodes 1 and 3.
     wait_until(lambda: count_recoverable_slots(cluster) == slot)
 
-    if slot > 0:
-        recover_slots(cluster, "1,3")
+    recover_slots(cluster, "1,3")
     cluster.run_cli("cluster", "wait-healthy")
