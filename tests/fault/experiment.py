@@ -145,15 +145,22 @@ class Experiment:
 
     def wait_until_settled(self):
         """Waits until all nodes are up and agree on a map in which nothing is missing or moving."""
+        min_version = None
+
         def is_settled():
+            nonlocal min_version
             statuses = [self.get_status(node) for node in self.nodes]
-            return all(
+            if not all(
                 status["settled"] and status["metadata"] == "available"
-                # The versions may differ, since each change of a table commits maps.
                 and status["nodes"] == statuses[0]["nodes"]
                 and [node["state"] for node in status["nodes"]] == ["up"] * len(self.nodes)
                 for status in statuses
-            )
+            ):
+                return False
+            # The versions may never be equal, since each change of a table commits maps.
+            versions = [status["version"] for status in statuses]
+            min_version = min_version or max(versions)
+            return min(versions) >= min_version
 
         try:
             wait_until(is_settled)
