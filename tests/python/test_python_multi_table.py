@@ -8,6 +8,9 @@ import pytest
 import slotkv
 from harness.programs import MAX_VALUE_BYTES, wait_until
 
+# Each repeated get doubles the delay allowance of ClockVerifier, so 7 raise it from 2 to 256 ms.
+# The rest is for its decay, and for nodes that the scheduler delays for longer.
+MAX_REPEATED_CALL_COUNT = 20
 TABLE_COUNT = 26
 
 
@@ -17,9 +20,10 @@ def create_rows(table, ids, offset=0):
 
 
 def count_messages(cluster):
-    """Omits repetitions, which depend on how late the scheduler runs the nodes."""
+    """Returns the number of all batches, and of the repetitions among them."""
     infos = [cluster.connect_to_node(node).info() for node in range(3)]
-    return sum(info["total_batches_processed"] - info["repeated_batches"] for info in infos)
+    return np.array([sum(info[field] for info in infos)
+                     for field in ("total_batches_processed", "repeated_batches")])
 
 
 @pytest.fixture
@@ -43,14 +47,15 @@ def test_returns_each_request_in_order(client, tables):
 
 
 def test_sends_one_message_per_node(client, shared_cluster, tables):
-    call_count, ids = 50, np.arange(4)
-    first_count, start_time = count_messages(shared_cluster), time.monotonic()
+    call_count, ids = 400, np.arange(4)
+    first_counts, start_time = count_messages(shared_cluster), time.monotonic()
     for _ in range(call_count // 2):
         client.put_rows([(table, ids, create_rows(table, ids)) for table in tables])
         assert all(found.all() for _, found in client.get_rows((table, ids) for table in tables))
-    renewal_count = 1 + int(time.monotonic() - start_time)  # One batch per second for all tables.
-    message_count = count_messages(shared_cluster) - first_count
-    assert call_count <= message_count <= 3 * (call_count + renewal_count)
+    retry_count = 1 + int(time.monotonic() - start_time)  # Nodes count a retry as a new batch.
+    message_count, repetition_count = count_messages(shared_cluster) - first_counts
+    assert call_count <= message_count - repetition_count <= 3 * (call_count + retry_count)
+    assert repetition_count <= 3 * MAX_REPEATED_CALL_COUNT
 
 
 def test_last_put_wins_across_batches(client, table_name, table):
