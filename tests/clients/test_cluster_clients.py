@@ -30,9 +30,10 @@ def await_round(process):
     return int(line)
 
 
+@pytest.mark.parametrize("topology", ["single", "leaders"])
 @pytest.mark.parametrize("name", COMMANDS)
-def test_counters_stay_exact_through_migration_and_failover(cluster, name):
-    cluster.create()
+def test_counters_stay_exact_through_migration_and_failover(cluster, name, topology):
+    cluster.create(server_option=f"resp-topology={topology}")
     cluster.wait_until_settled()
     process = cluster.programs.start_process(
         *COMMANDS[name], cluster.base_port,
@@ -42,7 +43,10 @@ def test_counters_stay_exact_through_migration_and_failover(cluster, name):
     cluster.run_cli("cluster", "rebalance")
     await_round(process)
     # redis-py 4.3 cannot reload its map without the first node of that map.
-    node = (cluster.find_primary() + (1 if name == "redis-py" else 0)) % 4
+    if topology == "leaders":
+        node = 1
+    else:
+        node = (cluster.find_primary() + (1 if name == "redis-py" else 0)) % 4
     cluster.kill_processes(node)
     await_round(process)
     cluster.run_local("start-node", "--node", node)
