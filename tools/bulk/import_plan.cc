@@ -139,10 +139,13 @@ class ImportPlanner {
   // Completes `plan` for contents that no checkpoint describes.
   void PlanNewInput(ImportPlan& plan) const {
     // The job of an import of data format 3 has no input ID, and a name that starts with its paths.
+    // Another part of the table can have the same paths, so only --restart replaces that job.
     const auto is_migrated_job = [paths = FormatPaths(input_)](const protocol::JobRecord& job) {
       return job.input_id == 0 && job.name.starts_with(paths);
     };
-    if (const auto* const job = FindJob(is_migrated_job)) plan.command.replaced_token = job->token;
+    if (const auto* const job = FindJob(is_migrated_job); job && options_.should_restart) {
+      plan.command.replaced_token = job->token;
+    }
 
     const auto* const named_job = FindJob([&](const auto& job) { return job.name == job_name_; });
     const uint64_t replaced_input_id =
