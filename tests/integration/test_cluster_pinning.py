@@ -71,6 +71,8 @@ def test_configured_password_may_resemble_a_pinned_one(cluster):
     cluster_id = create_cluster(cluster, password)
     assert cluster.connect_to_node(password=password).ping()
     assert cluster.connect_to_node(password=f"{cluster_id}:{password}").ping()
+    result = cluster.run_cli("cluster", "rebalance", "--cluster-id", OTHER_ID, expected_status=1)
+    assert f"does not belong to cluster {OTHER_ID}" in result.stderr
 
 
 def test_node_without_etcd_checks_the_cluster_of_its_directory(cluster):

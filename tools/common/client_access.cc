@@ -35,8 +35,7 @@ constexpr auto kTlsFlags = std::to_array<TlsFlag>({
 }  // namespace
 
 std::string ClientAccess::GetRespPassword() const {
-  const std::string prefix = cluster_id + ':';
-  return cluster_id.empty() || password.starts_with(prefix) ? password : prefix + password;
+  return cluster_id.empty() ? password : cluster_id + ':' + password;
 }
 
 std::unique_ptr<tls::ClientSession> ClientAccess::StartTlsSession(

@@ -35,3 +35,11 @@ whether its user means A or B, so it behaves the same in both cases, and is wron
 The first draft compared with the ID in the slot map. A node that starts without etcd has no map, so the operator's password
 would have failed for `restore-metadata`, when it is needed most. The node uses its directory's ID until it has a map. An empty
 node answers `LOADING`, which the tools retry.
+
+## A pinned password on a node
+
+An independent model tester started a second cluster from a shell in which the runbook had exported the first one's pinned password. Nodes read the
+same variable, so they took the whole text as their secret, and accepted the first cluster's clients, even with `--cluster-id`.
+
+Checking the ID also for a configured password would close that, and lock out an existing password of the same form. Instead, the runbook
+exports the secret and the ID separately, and `--cluster-id` always adds its own prefix, so a node checks up to two.

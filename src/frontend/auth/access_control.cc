@@ -10,6 +10,7 @@ namespace slotkv::frontend {
 namespace {
 
 constexpr Duration kLogInterval = std::chrono::seconds(1);
+constexpr size_t kMaxPinCount = 2;  // --cluster-id pins a password that may already be pinned.
 
 absl::Status CheckClusterId(Core& core, std::string_view expected_id) {
   const std::string& own_id = core.GetMap().version == 0 ? core.GetNode().context.stored_cluster_id
@@ -74,10 +75,11 @@ absl::Status AccessControl::Authenticate(Connection& connection, std::string_vie
                                          std::string_view password) {
   ClientState& client = connection.GetClient();
   PasswordDigest digest = ComputePasswordDigest(password);
-  // A configured password can itself have the form of a pinned one.
-  const bool is_configured =
-      policy_.RequiresPassword() && credentials_.FindRole(kDefaultUser, digest).has_value();
-  if (const auto pinned = ParsePinnedPassword(password); pinned && !is_configured) {
+  for (size_t pin_count = 0; pin_count < kMaxPinCount; ++pin_count) {
+    const std::optional<PinnedPassword> pinned = ParsePinnedPassword(password);
+    // A configured password can itself have the form of a pinned one.
+    if (!pinned || (policy_.RequiresPassword() && credentials_.FindRole(kDefaultUser, digest)))
+      break;
     if (absl::Status status = CheckClusterId(connection.GetCore(), pinned->cluster_id);
         !status.ok()) {
       stats_.authentication_failure_count.Add();
@@ -85,7 +87,8 @@ absl::Status AccessControl::Authenticate(Connection& connection, std::string_vie
       connection.CloseAfterReplies();
       return status;
     }
-    digest = ComputePasswordDigest(pinned->secret);
+    password = pinned->secret;
+    digest = ComputePasswordDigest(password);
   }
   const std::optional<Role> role = credentials_.FindRole(user, digest);
   if (!role.has_value()) {
