@@ -151,6 +151,22 @@ TEST_F(ClockVerifierTest, SingleGetAwaitsOneProbeThatIsSentWithIt) {
   EXPECT_EQ(items_[0].GetValue(), "old");
 }
 
+TEST_F(ClockVerifierTest, StalledGetRepeatsItsUnverifiedResultsWithoutAClaim) {
+  StartCore(3, FollowerReads::kOff);
+  const Requests requests = SubmitGets({0, 1}, 1s);
+  ASSERT_EQ(requests.at(0).node, 0);
+  ASSERT_TRUE(requests[0].HasClaim());
+  AnswerRequest(requests[0]);
+  const Requests repetitions = AdvanceTime(Core::kStallTime);
+  ASSERT_EQ(repetitions.at(0).node, 0);
+  EXPECT_FALSE(repetitions[0].HasClaim());
+  AnswerRequest(repetitions[0], "new");
+  AdvanceTime(1s);
+  ASSERT_TRUE(IsCallDone());
+  EXPECT_EQ(items_[0].GetValue(), "new");
+  EXPECT_EQ(items_[1].status, Status::kTimeout);
+}
+
 TEST_F(ClockVerifierTest, ManyConcurrentGetsUseConfirmationsUnlessTheyAreLeaderless) {
   StartCore(3);
   std::vector<GetItem> items(2 * ClockVerifier::kMaxProbingCallCount, {.key = "b"});  // Of node 0.
