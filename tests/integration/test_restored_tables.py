@@ -66,6 +66,9 @@ def test_nothing_of_a_dropped_table_applies_to_the_restored_one(cluster, tmp_pat
 def test_table_of_another_cluster_with_an_equal_id_is_another_table(
         cluster, other_cluster, tmp_path):
     other_cluster.create()
+    for target in (cluster, other_cluster):  # After equal restores, both assign the same IDs.
+        create_tables(target, ["restored"])
+        target.run_cli("table", "drop", "restored")
     path = tmp_path / "all.dump"
     import_arrays(cluster, tmp_path, "items", IDS, ROWS)
     cluster.run_cli("dump", path)

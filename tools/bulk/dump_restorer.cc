@@ -104,6 +104,8 @@ DumpRestorer::DumpRestorer(const std::filesystem::path& path) {
           shard_records[std::string(entry.key)] = {index, std::string(entry.value)};
         } else if (const std::optional<uint64_t> table_id = client::DecodeTableId(entry.key)) {
           if (!has_other_keys_) table_ids.insert(*table_id);
+          if (*table_id <= protocol::kMaxTableId)
+            last_row_table_id_ = std::max(last_row_table_id_, *table_id);
         } else {
           has_other_keys_ = true;
         }
@@ -256,7 +258,8 @@ std::vector<TableRecord> DumpRestorer::AddTables(Client& client, const State& st
   std::vector<TableRecord> tables;
   for (auto dumped = live_tables_.begin(); dumped != live_tables_.end();) {
     protocol::AddTables command{.token = state.token,
-                                .min_last_table_id = used_ids.empty() ? 0 : *used_ids.rbegin()};
+                                .min_last_table_id = std::max(
+                                    last_row_table_id_, used_ids.empty() ? 0 : *used_ids.rbegin())};
     for (size_t size = 2 * kMaxEncodedTableBytes;
          size < protocol::kMaxCatalogRequestBytes && dumped != live_tables_.end(); ++dumped) {
       command.tables.push_back(
@@ -264,6 +267,10 @@ std::vector<TableRecord> DumpRestorer::AddTables(Client& client, const State& st
       size += EncodeRecord(command.tables.back()).size();
     }
     std::ranges::move(client::ChangeCatalog(client, command).tables, std::back_inserter(tables));
+  }
+  // No later table may adopt dumped rows that have no table.
+  if (last_row_table_id_ > (tables.empty() ? 0 : tables.back().id)) {
+    client::ChangeCatalog(client, protocol::AddTables{state.token, {}, last_row_table_id_});
   }
   return tables;
 }

@@ -70,6 +70,7 @@ class DumpRestorer {
 
   std::optional<DumpReader> reader_;
   std::vector<protocol::TableRecord> live_tables_;  // Of the dump, in order of ID.
+  uint64_t last_row_table_id_ = 0;                  // The highest in any row key of the dump.
   bool has_other_keys_ = false;
   // By each table ID of the dump: its key prefix in the cluster, or "" if its rows are skipped.
   absl::flat_hash_map<uint64_t, std::string> key_prefixes_;

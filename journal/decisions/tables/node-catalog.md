@@ -87,6 +87,13 @@ Three mistakes showed only in measurements:
 | The coordinator planned its next step before its commit was published, failed its own compare-and-swap, and waited 50 ms | 139 ms | 12 to 47 ms |
 | The migration read and deleted one shard at a time; now 32 | 13.9 s for 1,500 tables | 5.3 s |
 
+## Two bugs that an independent model tester found
+
+| Bug | Cause | Fix and test |
+|---|---|---|
+| A new table returned 100 of 100 rows that had been copied from another cluster, or restored without their table | I had dropped the clock from the IDs, so every cluster counted from 1. | IDs start at a random point, and a restore reserves every ID that has rows in its dump. `test_table_id_reuse.py` |
+| A paused restore whose tables were dropped overwrote 1,956 of 2,000 newer puts | The drop left the restore's token valid for its other keys. | Dropping any of its tables ends the restore. `test_abandoned_restore.py` |
+
 ## What remains
 
 - A drop or takeover cannot return while a slot is unavailable. That slot's leader may be alive beyond a partition, with an appended write of the table.

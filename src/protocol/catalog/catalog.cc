@@ -88,11 +88,15 @@ void Catalog::MarkTableLive(TableId table_id) {
 void Catalog::MarkTableDropping(TableId table_id) {
   TableRecord& table = tables_.at(table_id);
   table.state = TableState::kDropping;
-  table.restore_id = 0;
+  // A restore fails without this table, and must not go on to write its other keys.
+  const auto writes_table = [&, restore_id =
+                                    std::exchange(table.restore_id, 0)](const JobRecord& job) {
+    return job.table_id == table_id || (job.table_id == 0 && job.input_id == restore_id);
+  };
   table.drop_version = state_.revocation_version = state_.version;
   dropping_table_ids_.insert(table_id);
   while (true) {
-    const auto job = std::ranges::find(state_.jobs, table_id, &JobRecord::table_id);
+    const auto job = std::ranges::find_if(state_.jobs, writes_table);
     if (job == state_.jobs.end()) return;
     EndJob(job->token, /*is_finished=*/false);
   }

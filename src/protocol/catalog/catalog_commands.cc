@@ -107,6 +107,18 @@ CommandResult ExecuteCommand(const RecoverCatalog& command, Catalog& catalog) {
   return {};
 }
 
+// The IDs of a cluster start at a random point, so that a new table does not adopt row keys that
+// were copied from another cluster. A restore instead continues the IDs of its dump.
+void SeedTableIds(const LoggedCommand& logged, Catalog& catalog) {
+  const auto* const command = std::get_if<ClientCommand>(&logged.command);
+  if (command == nullptr || catalog.GetLastTableId() != 0) return;
+  const auto* const job = std::get_if<BeginJob>(command);
+  if (std::holds_alternative<CreateTable>(*command) || (job != nullptr && job->definition)) {
+    constexpr int kSeedBits = 39;
+    catalog.RaiseLastTableId(logged.request_id >> (64 - kSeedBits));
+  }
+}
+
 }  // namespace
 
 CatalogBatch MakeBatch(CatalogStamp base, CatalogVersion previous_version,
@@ -123,6 +135,7 @@ void ExecuteBatch(const CatalogBatch& batch, Catalog& catalog,
     catalog.SetVersion(++version);
     const std::optional<LoggedCommand> logged = DecodeRecord<LoggedCommand>(bytes);
     if (!logged) continue;
+    SeedTableIds(*logged, catalog);
     CommandResult result = std::visit(
         [&](const auto& command) { return ExecuteCommand(command, catalog); }, logged->command);
     result.reply.version = version;

@@ -175,6 +175,8 @@ CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog) {
   if (job == nullptr || job->table_id != 0) return RefuseAsSuperseded();
   // A dump must not use up the cluster's IDs.
   constexpr TableId kMaxRequestedId = kMaxTableId / 4 * 3;
+  if (command.tables.empty())
+    catalog.RaiseLastTableId(std::min(command.min_last_table_id, kMaxRequestedId));
   CommandResult result;
   for (const auto& [definition, preferred_id] : command.tables) {
     if (const auto error = CheckTableDefinition(definition)) {
