@@ -55,9 +55,9 @@ async function connectGlide() {
     } while (isCluster ? !cursor.isFinished() : cursor !== "0");
   }
   // Outside a batch, glide sends concurrent commands in any order, also to Valkey.
-  function sendSequence(key) {
+  function sendSequence(key, value) {
     const batch = new (isCluster ? library.ClusterBatch : library.Batch)(/* isAtomic= */ false);
-    return client.exec(batch.set(key, "value").get(key).del([key]), /* raiseOnError= */ true);
+    return client.exec(batch.set(key, value).get(key).del([key]), /* raiseOnError= */ true);
   }
   return { client, scanKeys, sendSequence };
 }
@@ -68,8 +68,8 @@ function connectClient() {
 }
 
 async function main() {
-  async function sendUnawaited(key) {
-    const commands = [client.set(key, "value"), client.get(key), client.del(key)];
+  async function sendUnawaited(key, value) {
+    const commands = [client.set(key, value), client.get(key), client.del(key)];
     await Promise.allSettled(commands);
     return Promise.all(commands);
   }
@@ -77,9 +77,10 @@ async function main() {
   const makeReport = () => ({ errors: [], wrong_sequences: [], incomplete_scans: [] });
   let report = makeReport();
 
-  async function checkSequence(key) {
-    const replies = await sendSequence(key);
-    if (replies.join() !== "OK,value,1") report.wrong_sequences.push(replies);
+  async function checkSequence(key, round) {
+    const value = `${key}:${round}`;
+    const replies = await sendSequence(key, value);
+    if (replies.join() !== `OK,${value},1`) report.wrong_sequences.push(replies);
   }
   async function checkScan() {
     const pages = [];
@@ -90,13 +91,15 @@ async function main() {
 
   const successCounts = Array(TASK_COUNT).fill(0);
   successCounts.forEach(async (_, task) => {
+    let keyGeneration = 0;
     for (let round = 0; ; ++round) {
       try {
-        await (task === 0 ? checkScan() : checkSequence(`{${task}}${round}`));
+        await (task === 0 ? checkScan() : checkSequence(`{${task}}${keyGeneration}`, round));
         ++successCounts[task];
         await sleep(Math.random() * 4);
       } catch (error) {
         report.errors.push(error.message);
+        ++keyGeneration;  // A failed write may still take effect.
         await sleep(100);
       }
     }

@@ -1,8 +1,9 @@
 """Stock clients keep their order and miss no key, while slots move and nodes fail.
 
-Each program sends SET, GET and DEL of many new keys without waiting in between, and scans for the
-stable keys. For each line of input it prints a report of what went wrong since the previous one,
-once all of its tasks have succeeded again.
+Each program sends SET, GET and DEL of many keys without waiting in between, and scans for the
+stable keys. It reuses its keys until an error, with a new value in each round. For each line of
+input it prints a report of what went wrong since the previous one, once all of its tasks have
+succeeded again.
 """
 
 import json
