@@ -50,10 +50,12 @@ class Comparison:
         self.tag = "{%s}" % cluster.list_keys_of_leader(0, 1)[0].decode()
         self._reference = reference
         self._cluster = cluster
-        self.reconnect()
+        self.node = Connection(cluster.open_socket(0))
 
     def reconnect(self):
-        self.node = Connection(self._cluster.open_socket(0))
+        """Uses another address, so that no write counts as a resend of one before a crash."""
+        self.node = Connection(socket.create_connection(
+            ("127.0.0.1", self._cluster.base_port), TIMEOUT_SECONDS, ("127.0.0.2", 0)))
 
     def select_protocol(self, version):
         for connection in (self.node, self._reference):
