@@ -174,6 +174,10 @@ def test_stale_nodes_do_not_roll_a_slot_back(partitionable_experiment, tmp_path)
             return False
 
     assert write_value(leader, "old")
+    # A stale node that stored a map after the backup would detect the rollback by itself.
+    processes = cluster.get_processes(*experiment.nodes)
+    for process in processes:
+        process.suspend()
     etcd_address = cluster.get_local_status()["etcd"][0]["address"]
     cluster.programs.run_command("etcdctl", "--endpoints", etcd_address, "snapshot", "save",
                                  tmp_path / "backup")
@@ -183,6 +187,8 @@ def test_stale_nodes_do_not_roll_a_slot_back(partitionable_experiment, tmp_path)
         [etcd, *(endpoints[node] for node in majority)],
     ))
     with experiment.cut_links(links + [link[::-1] for link in links]):
+        for process in processes:
+            process.resume()
         end_time = time.monotonic() + GAP_SECONDS
         wait_until(lambda: any(write_value(node, "new") for node in majority))
         time.sleep(max(0, end_time - time.monotonic()))
