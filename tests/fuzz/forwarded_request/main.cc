@@ -17,6 +17,7 @@ void CheckWrite(const ForwardedHeader& header, std::string_view body) {
   SLOTKV_CHECK(reader.IsValid());
   if (!write->has_rule) return;
   write->operation.conditional = &write->rule;
+  write->operation.resp_origin = &write->origin;
   WriteFields fields = EncodeWriteFields(write->operation);
   const auto original_flags = LoadFixed<WriteFields>(body.data()).flags;
   SLOTKV_CHECK((fields.flags & ~original_flags) == 0);
