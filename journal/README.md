@@ -21,9 +21,12 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### decisions/clocks
 
 - [One rule for the time by which keys expire](decisions/clocks/clock-quorum.md)
+- [The downtime of a reboot does not count towards a time to live](decisions/clocks/downtime.md)
 - [Expiry](decisions/clocks/expiry.md)
 - [Expiry at a follower](decisions/clocks/follower-expiry.md)
 - [Reads on a machine whose clock stops](decisions/clocks/frozen-clocks.md)
+- [Reads when the client pauses together with the node](decisions/clocks/joint-pauses.md)
+- [A time to live is measured in slot time](decisions/clocks/slot-time.md)
 
 ### decisions/control
 
@@ -31,6 +34,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [An etcd that is slow, full, rebuilt or on one host](decisions/control/etcd-faults.md)
 - [Heartbeats and failure detection](decisions/control/failure-detection.md)
 - [Moving leaders off an overloaded node](decisions/control/leader-balancing.md)
+- [Confirming each slot map by a quorum of nodes](decisions/control/map-confirmation.md)
 - [Surviving the loss or rollback of etcd](decisions/control/metadata-recovery.md)
 - [Slots with two voters beyond a partition](decisions/control/partitions.md)
 - [Placement and the size of the map](decisions/control/placement.md)
@@ -51,6 +55,8 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Reads ahead of background work](decisions/frontend/read-latency.md)
 - [The throughput of cached reads](decisions/frontend/read-throughput.md)
 - [Requests that have expired](decisions/frontend/request-deadlines.md)
+- [Refuse the resend of a RESP write](decisions/frontend/resend-guard.md)
+- [Nodes forward RESP commands, and clients see one shard](decisions/frontend/resp-forwarding.md)
 - [Scans for clients](decisions/frontend/scan.md)
 - [One scheduler for each core](decisions/frontend/scheduler.md)
 - [How a loop receives and sends](decisions/frontend/socket-io.md)
@@ -70,6 +76,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Moving slots without disturbing reads](decisions/replication/migration.md)
 - [The peer transport](decisions/replication/peer-transport.md)
 - [Entry types, and absorbing the puts of a hot key](decisions/replication/put-absorption.md)
+- [One owner for the decision to answer a read](decisions/replication/read-authority.md)
 - [Lookups during a reconfiguration](decisions/replication/reconfiguration-latency.md)
 - [Remembering damage and repairing single records](decisions/replication/record-repair.md)
 - [Lookup stalls while a node rejoins](decisions/replication/rejoin-stalls.md)
@@ -84,6 +91,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### decisions/security
 
 - [Roles, rotation and unauthenticated connections](decisions/security/access-control.md)
+- [The cluster ID in the password](decisions/security/pinned-passwords.md)
 - [TLS](decisions/security/tls.md)
 
 ### decisions/storage
@@ -97,6 +105,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Trusting a data directory only if it is whole](decisions/storage/data-directory.md)
 - [Growing a partition's file beside commits](decisions/storage/file-growth.md)
 - [The CPU cost of reads from a saturated device](decisions/storage/flash-read-cost.md)
+- [Foreign partition files at an upgrade](decisions/storage/foreign-files-at-an-upgrade.md)
 - [The layout of the index](decisions/storage/index-layout.md)
 - [Sharing the device, and reading from flash](decisions/storage/io-scheduler.md)
 - [The digest of long keys](decisions/storage/key-digest.md)
@@ -105,13 +114,16 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Group commit, cleaning and reserved space](decisions/storage/log-space.md)
 - [Lending idle memory to the cache](decisions/storage/memory-lending.md)
 - [Less regular workloads on flash](decisions/storage/mixed-workloads.md)
+- [Upgrades are a full stop and start](decisions/storage/upgrade-while-stopped.md)
 - [Aligning writes to physical sectors](decisions/storage/write-alignment.md)
 
 ### decisions/tables
 
 - [Import, export, dump and restore](decisions/tables/bulk-data.md)
 - [One call for the rows of several tables](decisions/tables/multi-table-calls.md)
+- [The nodes hold the table catalog](decisions/tables/node-catalog.md)
 - [Tables](decisions/tables/tables.md)
+- [Fencing imports and restores with writer tokens](decisions/tables/writer-tokens.md)
 
 ### decisions/tooling
 
@@ -129,6 +141,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 
 - [Baseline](measurements/cluster/baseline.md)
 - [Checks of the final code](measurements/cluster/checks-of-the-final-code.md)
+- [Cost and independent checks of the new safety designs](measurements/cluster/checks-of-the-new-safety-designs.md)
 - [Comparing a large node with one-core nodes](measurements/cluster/core-scaling.md)
 - [What the last fixes of 0.3.0 cost the main job](measurements/cluster/cost-of-the-last-fixes.md)
 - [The latency of a batch on 24 and 200 nodes](measurements/cluster/fleet-latency.md)
@@ -152,6 +165,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [An asynchronous call read a reused key buffer](bugs/client/async-key-not-copied.md)
 - [A client read from and wrote to another cluster](bugs/client/client-follows-other-cluster.md)
 - [A native client could not find a provisional leader](bugs/client/client-misses-provisional-leader.md)
+- [A new routing table crashed a call that awaited a witness](bugs/client/clock-check-after-new-routes.md)
 - [A follower that refused the password failed a get](bugs/client/follower-refusal-fails-get.md)
 - [A forked worker blocked forever in its first TLS call](bugs/client/fork-inherits-openssl-lock.md)
 - [Workers that were forked from C returned each other's rows](bugs/client/fork-without-python-hooks.md)
@@ -163,6 +177,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Python aborted at exit while a daemon thread was in a call](bugs/client/python-abort-at-exit.md)
 - [Python used another cluster's table handle on its own cluster](bugs/client/python-accepts-foreign-table.md)
 - [Python's first call failed with a NumPy timeout, or at exit](bugs/client/python-first-call-fails.md)
+- [Python read a reused buffer too late, and lost masks](bugs/client/python-reads-arguments-late.md)
 - [Python raised IndexError and OverflowError](bugs/client/python-wrong-exceptions.md)
 - [A repeated write reported "no effect" although it was applied](bugs/client/repeated-write-reports-no-effect.md)
 - [Retries filled a slow link, and a failover made no progress](bugs/client/retries-fill-slow-link.md)
@@ -173,13 +188,14 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Ctrl-C took up to 10 s](bugs/client/slow-keyboard-interrupt.md)
 - [A large write never completed on a slow link](bugs/client/slow-link-never-completes.md)
 - [Rare calls with short timeouts never finished a handshake](bugs/client/sparse-calls-never-connect.md)
+- [A get with an unavailable slot discarded the results of healthy slots](bugs/client/stalled-get-discards-healthy-results.md)
 - [A leader's client port is unreachable (partly open)](bugs/client/unreachable-client-port.md)
 
 ### bugs/clocks
 
 - [A dead peer's last sample confirmed a wrong clock](bugs/clocks/dead-peer-confirms-wrong-clock.md)
 - [DEL counted an expired key on a leader whose clock was behind](bugs/clocks/del-counts-expired-key.md)
-- [A write with a time to live waits 10 ms beside a dead node (open)](bugs/clocks/expiring-write-awaits-a-dead-voter.md)
+- [A write with a time to live waits 10 ms beside a dead node](bugs/clocks/expiring-write-awaits-a-dead-voter.md)
 - [Keys expired early after a pause during an upgrade (open)](bugs/clocks/expiry-during-an-upgrade.md)
 - [The first sample after a pause verified a wrong clock](bugs/clocks/first-sample-verifies-wrong-clock.md)
 - [A follower's PTTL was low by a round trip](bugs/clocks/follower-ttl-is-low.md)
@@ -221,7 +237,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The rejoin delay of a flapping node kept slots stopped](bugs/control/rejoin-delay-keeps-slots-stopped.md)
 - [Nodes never learned of a replaced etcd member](bugs/control/replaced-etcd-members-are-unknown.md)
 - [A replacement machine waited for nodes that could not mark its predecessor down](bugs/control/replacement-awaits-spare-nodes.md)
-- [A node that died while etcd was paused did not rejoin (open)](bugs/control/restart-after-an-etcd-pause.md)
+- [A node that died while etcd was paused did not rejoin](bugs/control/restart-after-an-etcd-pause.md)
 - [`restore-metadata` counted empty nodes and old lists as witnesses](bugs/control/restore-counts-false-witnesses.md)
 - [`restore-metadata` brought a removed node back](bugs/control/restore-revives-removed-node.md)
 - [One machine with etcd and a leader came back old, and a put was lost](bugs/control/rollback-to-before-an-activation.md)
@@ -236,7 +252,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Later commands overtook a redirected or refused one](bugs/frontend/commands-overtake-a-refused-command.md)
 - [Pipelines of EXPIRE timed out on a healthy cluster](bugs/frontend/expire-pipelines-time-out.md)
 - [A node kept serving a batch of gets after its timeout](bugs/frontend/expired-get-frame-continues.md)
-- [valkey-glide stops answering if a scan overlaps a redirect (open)](bugs/frontend/glide-deadlocks-in-a-scan.md)
+- [valkey-glide stops answering if a scan overlaps a redirect](bugs/frontend/glide-deadlocks-in-a-scan.md)
 - [One HTTP request crashed a node](bugs/frontend/http-range-header-overflows-the-stack.md)
 - [A replaced leader answered TRYAGAIN without end](bugs/frontend/isolated-leader-never-redirects.md)
 - [A maximal MGET exceeds the memory of a small node](bugs/frontend/maximal-mget-exceeds-small-nodes.md)
@@ -327,12 +343,13 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A power loss discarded every replica if its torn sectors were unreadable](bugs/storage/unreadable-torn-sector.md)
 - [After an upgrade, a disk of 1 MB values that was 84% full refused every put](bugs/storage/upgrade-fills-a-disk-of-large-values.md)
 - [A recalled loan evicted rows that fit without it](bugs/storage/warm-cache-test-misses-its-ratio.md)
+- [A copy on XFS stopped the original directory](bugs/storage/xfs-copy-stops-the-original.md)
 
 ### bugs/tables
 
 - [A restore after an abandoned one skipped the keys](bugs/tables/abandoned-restore-resumes.md)
 - [Puts of catalog keys used up the space for deletes](bugs/tables/catalog-puts-exhaust-the-reserve.md)
-- [One unavailable catalog slot fails a whole table (open)](bugs/tables/catalog-slot-stops-table.md)
+- [One unavailable catalog slot failed a whole table](bugs/tables/catalog-slot-stops-table.md)
 - [A repeated import or restore started again, and reverted newer writes](bugs/tables/chmod-restarts-import.md)
 - [A put that outlasted a drop left its row behind](bugs/tables/delayed-put-outlasts-drop.md)
 - [`table drop` could fail after it had finished](bugs/tables/drop-fails-after-it-has-finished.md)
@@ -340,7 +357,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A dump shortened the largest expiry time](bugs/tables/dump-shortens-expiry.md)
 - [A dump had half of a table](bugs/tables/dump-splits-table.md)
 - [An export that was killed while it renamed its files left no usable pair](bugs/tables/export-interrupted-between-renames.md)
-- [An import exceeds its rate after a drain (open)](bugs/tables/import-exceeds-its-rate-after-a-drain.md)
+- [An import seemed to exceed its rate after a drain](bugs/tables/import-exceeds-its-rate-after-a-drain.md)
 - [`import` missed changes made through `numpy.memmap`](bugs/tables/import-misses-mapped-writes.md)
 - [Imports from equal paths on two machines published an incomplete table](bugs/tables/imports-share-a-path.md)
 - [`export --resume` published files of any age](bugs/tables/late-export-resumes-its-renames.md)

@@ -85,6 +85,9 @@ this process holds the same one, with equal slot, 24-bit position and 15-bit non
 
 ## Cost
 
+In six runs of the release build on an idle machine, a forwarded command took this multiple of a direct one's busy time: pipelined `GET` 5.1 to 8.4,
+pipelined `SET` 0.98 to 1.27, single `GET` 1.3 to 1.6, single `SET` 1.02 to 1.15. The first estimate, below, overstated the pipelines' cost.
+
 One run of `python3 -m benchmarks metric forwarding`, with a test build, three 1-core nodes on four shared CPUs of an overloaded machine, and reads
 that need confirmations. Two thirds of the commands are forwarded. Only the ratios mean anything.
 
