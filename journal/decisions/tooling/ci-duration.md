@@ -56,3 +56,23 @@ on idle machines found one failure in eight runs, a [collision of table IDs](../
 failed only when it was fast. That it was also the failure in CI is an inference.
 
 `test_faults.py` alone took 9 minutes in one worker, so its test functions are now distributed separately.
+
+## Stages side by side
+
+The stages took 24 to 35 minutes in sequence on 32 cores, and the target is 15. Each figure is from one run on a busy machine, so none proves a gain by itself.
+
+| Change | Result |
+|---|---|
+| Precompiled GoogleTest, Abseil and standard headers | `catch_up_test.cc` took 9.4 CPU seconds instead of 14.8. The lint preset has none, and so finds missing includes. Chosen. |
+| Less optimization for the tests | With those headers, 7.6 s at `-O1`, 6.8 at `-Og` and 7.1 at `-O0`. Rejected: the tests would no longer run inline code as it is released. |
+| One compiler cache for checkouts at different paths | A second checkout hit 24 of 24 unchanged files with g++. With Clang, files that use a precompiled header miss. Chosen. |
+| 12 pytest workers instead of 6, with whole modules | 634 s for 4,864 s of tests, whose longest modules take 280 s. |
+| The same, but single tests unless they share a fixture, and fault tests first | 510 s on an overloaded machine; 392 s for 783 tests beside the other builds. Chosen. |
+| The other presets build at idle priority during `make test` | They ended before it; the linters 74 s after it. On a saturated machine they starve. Chosen. |
+| The sanitizers, stock clients, packages and fuzzers on their own CPUs and ports | 232 s, for stages that took 610 s in total. Chosen. |
+
+The whole run took 1,118 s with a partly filled cache, which misses the target. `make test` is 786 s of that: about 200 s for the minimal root and the build,
+187 s for CTest and 392 s for pytest. Running those two concurrently is untried, since the simulator would take the processors from tests with deadlines.
+The demo runs alone, because it fails if the disk is busy.
+
+With 12 workers at a load average of 60, `test_writers_of_large_values_share_little_memory` failed once at dfcd1bf: a node closed one of its 32 concurrent TLS handshakes.
