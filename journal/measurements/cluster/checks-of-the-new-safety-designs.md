@@ -55,3 +55,8 @@ Their authors had not listed four of the 13. Ten were repaired, and showed no bu
 
 Two tests were flaky. In one, a map that was committed after the backup of etcd let the stale nodes detect the rollback. In the other, a random write after a
 crash equalled one before it, and the guard refused it.
+
+## Memory of the smallest node (open)
+
+Two tests that passed at dfcd1bf now fail at times, and are marked as a known bug. In five runs each, a node of 64 MiB peaked at 61.4 to 64.1 MiB beside a fleet's
+connections, and at 60.3 to 63.2 MiB for a maximal `MGET`. Other runs reached 64.3 and 64.2. Which of the new components took the margin has not been measured.
