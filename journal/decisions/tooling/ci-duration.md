@@ -71,7 +71,7 @@ The stages took 24 to 35 minutes in sequence on 32 cores, and the target is 15. 
 | The other presets build at idle priority during `make test` | They ended before it; the linters 74 s after it. On a saturated machine they starve. Chosen. |
 | The sanitizers, stock clients, packages and fuzzers on their own CPUs and ports | 232 s, for stages that took 610 s in total. Chosen. |
 
-The whole run took 1,118 s with a partly filled cache, which misses the target. `make test` is 786 s of that: about 200 s for the minimal root and the build,
+The whole run took 932 s with every g++ file cached and 1,118 s with a partly filled cache, which misses the target. `make test` is 786 s of the latter: about 200 s for the minimal root and the build,
 187 s for CTest and 392 s for pytest. Running those two concurrently is untried, since the simulator would take the processors from tests with deadlines.
 The demo runs alone, because it fails if the disk is busy.
 
