@@ -4,7 +4,7 @@ import pytest
 import redis
 
 from harness.bulk import import_client_package
-from harness.programs import wait_until
+from harness.programs import format_flags, wait_until
 
 SECRET = "secret-of-both-clusters"
 OTHER_ID = "0" * 32
@@ -66,13 +66,17 @@ def test_pinned_password_needs_the_secret(cluster):
         assert [reply.split()[0] for reply in replies] == [b"-WRONGPASS", b"-NOAUTH", b"+OK"]
 
 
-def test_configured_password_may_resemble_a_pinned_one(cluster):
+@pytest.mark.parametrize("key", ["password", "read_only_password", "admin_password"])
+def test_node_refuses_a_pinned_password_as_its_own(programs, tmp_path, key):
     password = f"{OTHER_ID}:{SECRET}"
-    cluster_id = create_cluster(cluster, password)
-    assert cluster.connect_to_node(password=password).ping()
-    assert cluster.connect_to_node(password=f"{cluster_id}:{password}").ping()
-    result = cluster.run_cli("cluster", "rebalance", "--cluster-id", OTHER_ID, expected_status=1)
-    assert f"does not belong to cluster {OTHER_ID}" in result.stderr
+    path = tmp_path / "password"
+    path.write_text(f"rotated\n{password}\n")
+    flags = format_flags(node=0, data_directory="d", etcd="127.0.0.1:1", memory="1GiB", disk="1GiB")
+    for extra_flags, environment in ((format_flags(**{f"{key}_file": path}), {}),
+                                     ([], {f"SLOTKV_{key.upper()}": password})):
+        error = programs.get_error("slotkv-server", "--check-config", *flags, *extra_flags,
+                                   environment={"SLOTKV_PASSWORD": "plain", **environment})
+        assert "give the node only SECRET" in error and SECRET not in error
 
 
 def test_node_without_etcd_checks_the_cluster_of_its_directory(cluster):

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/address.h"
+#include "frontend/auth/credentials.h"
 #include "tools/common/client_access.h"
 #include "tools/common/errors.h"
 
@@ -28,6 +29,11 @@ void LoadPasswords(const SecurityConfig& config, server::ClientAccessPolicy& pol
   for (const Secrets* const passwords :
        {&policy.read_write_passwords, &policy.read_only_passwords, &policy.admin_passwords}) {
     for (const std::string& password : *passwords) {
+      if (frontend::ParsePinnedPassword(password)) {
+        ThrowError(
+            "a password has the form CLUSTER_ID:SECRET, which is for clients; give the node only "
+            "SECRET");
+      }
       if (earlier_passwords.contains(password)) {
         ThrowError("the read-only, read-write and admin passwords must differ; two are equal");
       }

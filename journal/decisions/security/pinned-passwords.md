@@ -41,5 +41,11 @@ node answers `LOADING`, which the tools retry.
 An independent model tester started a second cluster from a shell in which the runbook had exported the first one's pinned password. Nodes read the
 same variable, so they took the whole text as their secret, and accepted the first cluster's clients, even with `--cluster-id`.
 
-Checking the ID also for a configured password would close that, and lock out an existing password of the same form. Instead, the runbook
-exports the secret and the ID separately, and `--cluster-id` always adds its own prefix, so a node checks up to two.
+| Option | Result |
+|---|---|
+| Accept a configured password as it is, and export the secret and the ID separately in the runbook | Built first. It kept every existing password, and left the wrong answer to anyone who departs from the runbook. |
+| Always check the ID | Closes it, but an existing password of that form locks out all clients, with no message on the node. |
+| Remove the prefix from a configured password | Convenient, but an existing password of 32 random digits, a colon and a short suffix would silently become that suffix. |
+| **Always check the ID, and refuse such a password at start-up and reload** | Chosen. It deletes the special case in `Authenticate`. The rare existing password of that form must be rotated before the upgrade. |
+
+`--cluster-id` always adds its own prefix, so a node checks up to two.

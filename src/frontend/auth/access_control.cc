@@ -74,12 +74,9 @@ void AccessControl::SetTransport(ClientState& client, Transport transport) {
 absl::Status AccessControl::Authenticate(Connection& connection, std::string_view user,
                                          std::string_view password) {
   ClientState& client = connection.GetClient();
-  PasswordDigest digest = ComputePasswordDigest(password);
   for (size_t pin_count = 0; pin_count < kMaxPinCount; ++pin_count) {
     const std::optional<PinnedPassword> pinned = ParsePinnedPassword(password);
-    // A configured password can itself have the form of a pinned one.
-    if (!pinned || (policy_.RequiresPassword() && credentials_.FindRole(kDefaultUser, digest)))
-      break;
+    if (!pinned) break;
     if (absl::Status status = CheckClusterId(connection.GetCore(), pinned->cluster_id);
         !status.ok()) {
       stats_.authentication_failure_count.Add();
@@ -88,8 +85,8 @@ absl::Status AccessControl::Authenticate(Connection& connection, std::string_vie
       return status;
     }
     password = pinned->secret;
-    digest = ComputePasswordDigest(password);
   }
+  const PasswordDigest digest = ComputePasswordDigest(password);
   const std::optional<Role> role = credentials_.FindRole(user, digest);
   if (!role.has_value()) {
     stats_.authentication_failure_count.Add();
