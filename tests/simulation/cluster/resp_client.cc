@@ -104,7 +104,8 @@ bool RespClient::HandleError(OperationHandle handle, std::string_view error) {
   const bool is_unknown = error.starts_with("UNKNOWNOUTCOME ");
   history_.EndOperation(handle, is_unknown ? Outcome::kUnknown : Outcome::kFailed);
   std::string& address = addresses_[handle.target->slot];
-  if (error.starts_with("MOVED ")) {
+  const bool may_redirect = context_.scenario.resp_topology == server::RespTopology::kLeaders;
+  if (may_redirect && error.starts_with("MOVED ")) {
     if (!caller_.SendsReadOnly()) {
       address = error.substr(error.rfind(' ') + 1);
     } else if (context_.random.DrawBool(0.3)) {
@@ -113,8 +114,8 @@ bool RespClient::HandleError(OperationHandle handle, std::string_view error) {
     return true;
   }
   address.clear();
-  return is_unknown || error.starts_with("TRYAGAIN ") || error.starts_with("CLUSTERDOWN ") ||
-         error.starts_with("UNAVAILABLE ") ||
+  return is_unknown || (may_redirect && error.starts_with("TRYAGAIN ")) ||
+         error.starts_with("CLUSTERDOWN ") || error.starts_with("UNAVAILABLE ") ||
          (context_.may_lack_space && error.starts_with("DISKFULL ")) ||
          (context_.scenario.may_fill_index && error.starts_with("OOM "));
 }
