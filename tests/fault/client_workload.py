@@ -78,6 +78,7 @@ class ClientWorkload:
         self._value_ids = itertools.count(1)
         self._last_value_ids = {}  # By key; a likely operand of a successful comparison.
         self._operations = []
+        self._fault_intervals = []  # The start and end time of each fault, in ascending order.
         self._is_stopping = threading.Event()
         self._executor = concurrent.futures.ThreadPoolExecutor(32)
         self._futures = []
@@ -102,10 +103,14 @@ class ClientWorkload:
 
     def start_phase(self, name, is_outage=False):
         self._raise_worker_errors()
+        self._fault_intervals.append([time.monotonic_ns(), NEVER])
 
     def wait_until_available(self):
+        """The last call of a phase, which follows the cluster's recovery, ends its fault."""
         self._table.get_rows(ROW_IDS)
         self._write_filler(numpy.arange(0, FILLER_ROW_COUNT, 16))
+        if self._fault_intervals:
+            self._fault_intervals[-1][1] = time.monotonic_ns()
 
     def check_history(self):
         """Stops the workers, reads everything once more, and checks each key's operations."""
@@ -113,6 +118,7 @@ class ClientWorkload:
         self._raise_worker_errors()
         self._read_keys("final", self._client, KEYS)
         self._read_rows("final", self._table, ROW_IDS)
+        self._widen_expiry_windows()
         path = self._output_directory / "history.jsonl"
         path.write_text("".join(json.dumps(operation) + "\n" for operation in self._operations))
         counts = collections.Counter((operation["client"], operation["outcome"])
@@ -124,6 +130,15 @@ class ClientWorkload:
                        "export", "drop"):
             assert counts[client, "ok"] > 0, client
         path.unlink()
+
+    def _widen_expiry_windows(self):
+        """Adds MAX_LOST_TIME_MS for each write whose key's lifetime overlaps a fault."""
+        for operation in self._operations:
+            window = operation.get("options", {}).get("expires")
+            if window and window[1] != NEVER and any(
+                    start_time <= window[1] and operation["start"] <= end_time
+                    for start_time, end_time in self._fault_intervals):
+                window[1] += MAX_LOST_TIME_MS * 10**6
 
     def _raise_worker_errors(self):
         for future in self._futures:
@@ -190,7 +205,7 @@ class ClientWorkload:
                     arguments["keep_ttl"] = options["keeps_expiry"] = True
             yield operation, arguments
             if ttl_ms:
-                latest_time = time.monotonic_ns() + (ttl_ms + MAX_LOST_TIME_MS) * 10**6
+                latest_time = time.monotonic_ns() + (ttl_ms + CLOCK_TOLERANCE_MS) * 10**6
                 options["expires"] = [operation["start"] + (ttl_ms - CLOCK_TOLERANCE_MS) * 10**6,
                                       latest_time if operation["outcome"] == "ok" else NEVER]
 
