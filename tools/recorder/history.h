@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "tools/checker/linearizability.h"
 
@@ -31,12 +32,14 @@ struct Operation {
   std::string expected_value;  // The bytes of that of `options`.
 };
 
+int64_t GetTime();
+
 // Every part of a value names its put, so a mix of two values equals no value.
 std::string BuildValue(std::string_view key, uint64_t value_id);
 // Returns the ID of `value`, or one that no put has if any byte of it is wrong.
 uint64_t ParseValue(std::string_view key, std::string_view value);
 
-// Threads: every method is thread-safe.
+// Threads: every method but Flush() is thread-safe.
 class History {
  public:
   // Creates the file `path`, or throws.
@@ -46,12 +49,31 @@ class History {
   Operation StartOperation(OperationType type, std::string key);
   // Records that `operation` ends now. A value is recorded as its ID if every byte of it is right.
   void FinishOperation(std::string_view client_name, const Operation& operation);
+  // Records a fault between `start_time` and now. It may delay the expiry of the keys of that time.
+  void RecordFault(int64_t start_time);
+  // Completes the file. Requires: all operations and faults have been recorded.
   void Flush();
 
  private:
+  struct FinishedOperation {
+    std::string client_name;
+    Operation operation;
+    int64_t end_time;
+  };
+
+  struct Fault {
+    int64_t start_time;
+    int64_t end_time;
+  };
+
+  void WriteOperation(std::string_view client_name, const Operation& operation, int64_t end_time);
+  bool OverlapsFault(int64_t start_time, int64_t end_time) const;
+
   std::atomic<uint64_t> next_value_id_{0};
   std::mutex mutex_;
   std::ofstream file_;
+  std::vector<Fault> faults_;
+  std::vector<FinishedOperation> expiring_writes_;  // A later fault may widen their windows.
 };
 
 }  // namespace slotkv::recorder

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "tools/recorder/conditional_recorder.h"
+#include "tools/recorder/fault_monitor.h"
 
 namespace slotkv::recorder {
 namespace {
@@ -90,6 +91,11 @@ class ClientThreads {
 
 // Returns whether the final read of every key succeeded.
 bool RecordHistory(const Workload& workload, History& history, uint64_t random_seed) {
+  std::vector<std::jthread> monitors;
+  monitors.reserve(workload.seeds.size());
+  for (const std::string& address : workload.seeds) {
+    monitors.emplace_back(MonitorFaults, address, std::cref(workload), std::ref(history));
+  }
   NativeRecorder prober("native-probe", FollowerReads::kOff, workload, history);
   ConditionalWorkload conditional(workload, history);
   {
@@ -103,6 +109,7 @@ bool RecordHistory(const Workload& workload, History& history, uint64_t random_s
   }
   const bool is_complete = prober.ExecuteBatch(OperationType::kGet, workload.keys) &&
                            prober.ExecuteBatch(OperationType::kGet, conditional.GetKeys());
+  monitors.clear();
   history.Flush();
   return is_complete;
 }
