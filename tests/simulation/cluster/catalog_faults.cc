@@ -42,7 +42,7 @@ void CatalogFaults::MakeNodeStale() {
   SetMessageFilter(node, IsMessageOfType<control::MapUpdate, control::CatalogEnvelope>);
   const Duration map_delay = context_.random.DrawDuration({{}, kMaxPhaseDuration});
   context_.expiry_tolerance.RecordFault(context_.world.GetTime(), map_delay,
-                                        /*may_reboot_all_replicas=*/false);
+                                        /*max_lost_time=*/{});
   if (context_.random.DrawBool(0.4)) cluster_.hosts[node].Crash(CrashKind::kProcess, map_delay);
   context_.world.Schedule(map_delay, [this, node, &machine] {
     cluster_.etcd.Heal(machine);
@@ -74,8 +74,6 @@ void CatalogFaults::LosePowerAfterBatch(const protocol::CatalogBatch& batch) {
   }
   spdlog::warn("FAULT all nodes lose power after catalog version {}", batch.result.version);
   SLOTKV_PROBE("fault.power_loss_after_batch");
-  context_.expiry_tolerance.RecordFault(context_.world.GetTime(), {},
-                                        /*may_reboot_all_replicas=*/true);
   for (NodeHost& host : cluster_.hosts) host.Crash(CrashKind::kPowerLoss, {});
   ScheduleFault();
 }

@@ -136,17 +136,29 @@ void FaultInjector::InjectNextFault() {
   if (type.category == Category::kDataLoss) {
     node = ClaimBadDisk(node);
     bad_disk_time_ = std::max(bad_disk_time_, end_time);
+    context_.expiry_tolerance.RecordReboot(node, {context_.world.GetTime(), end_time});
   }
   end_time_ = std::max(end_time_, end_time);
   spdlog::warn("FAULT {} of node {} for {} ms", type.name, node, duration / milliseconds(1));
   ++instrumentation::GetProbeCounter(fmt::format("fault.{}", type.name));
   if (type.inject != &FaultInjector::JumpWallClock &&
       type.inject != &FaultInjector::JumpAllWallClocks) {
-    context_.expiry_tolerance.RecordFault(context_.world.GetTime(), duration,
-                                          !context_.scenario.must_stay_available);
+    context_.expiry_tolerance.RecordFault(
+        context_.world.GetTime(), duration,
+        DelaysMessagesOrStopsClocks(type) ? duration : Duration::zero());
   }
   NodeHost& host = cluster_.hosts[node];
   (this->*type.inject)({node, host, host.GetMachine(), duration});
+}
+
+bool FaultInjector::DelaysMessagesOrStopsClocks(const FaultType& type) {
+  using Self = FaultInjector;
+  constexpr std::array kMethods = {
+      &Self::IsolateNode,        &Self::PartitionOneWay,        &Self::SplitNetwork,
+      &Self::DegradeMachineLink, &Self::DegradeNetwork,         &Self::DisturbMachineMessages,
+      &Self::DisturbAllMessages, &Self::FreezeMachinesAndCrash, &Self::FreezeMachine,
+      &Self::StopEtcdDuringMove, &Self::StartDuplicateNode};
+  return std::ranges::count(kMethods, type.inject) > 0;
 }
 
 Duration FaultInjector::DrawFaultDuration(const FaultType& type) {
@@ -405,7 +417,7 @@ void FaultInjector::FreezeMachineBrieflyAndCrash(const Fault& fault) {
   Process* const process = fault.host.FindProcess();
   if (process == nullptr || context_.scenario.read_mode == replication::ReadMode::kLease) return;
   constexpr Duration kPause = milliseconds(400);
-  context_.expiry_tolerance.RecordFault(context_.world.GetTime(), kPause, false);
+  context_.expiry_tolerance.RecordFault(context_.world.GetTime(), kPause, /*max_lost_time=*/kPause);
   process->Freeze();
   context_.world.Schedule(kPause, [&host = fault.host] {
     if (Process* const frozen = host.FindProcess()) frozen->Resume();
@@ -533,7 +545,7 @@ void FaultInjector::ForkEtcd(const Fault& /*fault*/) {
   end_time_ = std::max(end_time_, fork_end_time_);
   const Instant now = context_.world.GetTime();
   context_.expiry_tolerance.RecordFault(now, fork_end_time_ - now,
-                                        /*may_reboot_all_replicas=*/true);
+                                        /*max_lost_time=*/fork_end_time_ - now);
 }
 
 void FaultInjector::StallDisk(const Fault& fault) { fault.machine.GetDisk().Stall(fault.duration); }

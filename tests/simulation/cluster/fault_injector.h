@@ -53,6 +53,8 @@ class FaultInjector {
   bool IsAllowed(const FaultType& type) const {
     return type.category != Category::kSevere || !context_.scenario.must_stay_available;
   }
+  // NodeHost records the other events that delay expiry: restarts and reboots.
+  static bool DelaysMessagesOrStopsClocks(const FaultType& type);
   void InjectNextFault();
   Duration DrawFaultDuration(const FaultType& type);
   // Fails the run unless `observer` reports a healthy cluster between `start_time` and `end_time_`.

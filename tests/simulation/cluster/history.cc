@@ -149,7 +149,7 @@ void History::CheckLinearizability() {
   for (const Register& target : registers_) {
     for (const checker::Operation& operation : target.operations) {
       if (!operation.options || !operation.options->expiry) continue;
-      context_.expiry_tolerance.WidenWindow(operation, message_delay);
+      context_.expiry_tolerance.WidenWindow(operation, target.slot, message_delay);
     }
     const checker::CheckResult result = checker::CheckLinearizability(target.operations);
     if (result.verdict == checker::Verdict::kLinearizable) continue;

@@ -44,11 +44,16 @@ void LogDifferences(const protocol::SlotMap* previous, const protocol::SlotMap& 
 void MapLogger::LogChanges() {
   if (write_count_ == etcd_.GetWriteCount()) return;
   write_count_ = etcd_.GetWriteCount();
-  if (!spdlog::should_log(spdlog::level::debug)) return;
-  store_.Read(map_, [this](absl::StatusOr<control::StoredMap> stored) {
+  const bool should_log = spdlog::should_log(spdlog::level::debug);
+  if (!should_log && context_.scenario.conditional_probability == 0) return;
+  store_.Read(map_, [this, should_log](absl::StatusOr<control::StoredMap> stored) {
     if (!stored.ok() || stored->map == nullptr) return;
-    LogDifferences(map_.get(), *stored->map);
+    if (should_log) LogDifferences(map_.get(), *stored->map);
     map_ = stored->map;
+    for (SlotId slot = 0; slot < context_.scenario.slot_count; ++slot) {
+      context_.expiry_tolerance.RecordVoters(context_.world.GetTime(), slot,
+                                             map_->GetAssignment(slot));
+    }
   });
 }
 

@@ -77,6 +77,7 @@ void NodeHost::Supervise() {
   } else if (process_ == nullptr && context_.world.GetTime() >= restart_time_) {
     StartProcess();
   }
+  if (process_ != nullptr) last_running_time_ = context_.world.GetTime();
   context_.world.Schedule(context_.random.DrawDuration({{}, milliseconds(100)}),
                           [this] { Supervise(); });
 }
@@ -87,6 +88,11 @@ void NodeHost::StartProcess() {
                options_.partition_count);
   is_shutting_down_ = false;
   start_time_ = context_.world.GetTime();
+  if (last_running_time_) {
+    const ExpiryTolerance::Interval downtime{*last_running_time_, start_time_};
+    context_.expiry_tolerance.RecordRestart(options_.node, downtime);
+    if (!machine_.IsPoweredOn()) context_.expiry_tolerance.RecordReboot(options_.node, downtime);
+  }
   exit_downtime_ = context_.random.DrawDuration({{}, milliseconds(1500)});
   // Tasks yield never, sometimes or always. In the last case the cores are also busy.
   constexpr std::array<Duration, 3> kMaxTaskTimeSteps = {

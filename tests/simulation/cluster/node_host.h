@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "server/node.h"
 #include "tests/simulation/cluster/faulty_peer_network.h"
@@ -54,7 +55,8 @@ class NodeHost {
   Instant restart_time_;
   Duration exit_downtime_{};
   bool is_shutting_down_ = false;
-  Instant start_time_;  // Of the latest process.
+  Instant start_time_;                        // Of the latest process.
+  std::optional<Instant> last_running_time_;  // When Supervise() last found or started a process.
   Instant storage_fault_end_time_ = Instant::min();
   Instant full_file_system_end_time_ = Instant::min();
 

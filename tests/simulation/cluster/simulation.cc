@@ -188,8 +188,8 @@ class Simulation {
       const Instant start_time = context_.world.GetTime();
       leader_outages_->StartOutage();
       WaitUntil([this] { return leader_outages_->HasOutageEnded(); }, kLivenessTimeout);
-      context_.expiry_tolerance.RecordFault(start_time, context_.world.GetTime() - start_time,
-                                            /*may_reboot_all_replicas=*/false);
+      const Duration duration = context_.world.GetTime() - start_time;
+      context_.expiry_tolerance.RecordFault(start_time, duration, /*max_lost_time=*/duration);
       WaitUntilSettled();
     }
   }
@@ -280,8 +280,6 @@ class Simulation {
     if (context_.HasFailed()) return;
     if (context_.random.DrawBool(0.5)) {
       spdlog::info("final power loss of all nodes");
-      context_.expiry_tolerance.RecordFault(context_.world.GetTime(), {},
-                                            /*may_reboot_all_replicas=*/true);
       for (NodeHost& host : cluster_.hosts) host.Crash(CrashKind::kPowerLoss, {});
     } else {
       const size_t node = context_.random.DrawBelow(cluster_.hosts.size());
@@ -339,7 +337,7 @@ class Simulation {
   SimulatedLogClock log_clock_;
   History history_;
   Cluster cluster_;
-  MapLogger map_logger_{cluster_.etcd};
+  MapLogger map_logger_{context_, cluster_.etcd};
   std::map<std::string, uint64_t> logged_probe_counts_;
   CatalogFaults catalog_faults_{context_, cluster_};
   FaultInjector injector_;
