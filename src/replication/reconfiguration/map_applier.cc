@@ -38,13 +38,13 @@ void MapApplier::ApplyMapToSlot(SlotId slot) {
     return;
   }
 
-  leaderless_sessions_.ApplyAssignment(slot, assignment);
+  leases_.leaderless_sessions.ApplyAssignment(slot, assignment);
   Replica& replica = core_.replicas.GetOrCreateReplica(slot);
   const protocol::Configuration& configuration = assignment.GetLatestConfiguration();
   replica.SetPlacement(assignment, node, is_named,
                        core_.peers.FindPeer(configuration.GetLeader().node, slot));
   if (!is_named || configuration.HasVoter(core_.cluster.GetSelf())) {
-    learner_space_.CancelReservation(replica);
+    log_.learner_space.CancelReservation(replica);
   }
   if (configuration.epoch != replica.GetEpoch()) {
     LeaveEpoch(replica, assignment);
@@ -53,9 +53,10 @@ void MapApplier::ApplyMapToSlot(SlotId slot) {
   if (!assignment.pending) LeaseHandover::EndHandover(replica);
   if (replica.IsLeader()) UpdateLeadership(replica, assignment);
   UpdateRoute(slot, assignment);
-  if (read_gate_.GetRoute(slot).kind != SlotRoute::Kind::kServe) append_times_.ClearSlot(slot);
-  write_admission_.ReleaseHeldWrites(replica);
-  if (!is_named && !disposal_.IsNeededAsSpare(replica)) DropReplicaIfIdle(replica);
+  if (read_gate_.GetRoute(slot).kind != SlotRoute::Kind::kServe)
+    leases_.append_times.ClearSlot(slot);
+  roles_.write_admission.ReleaseHeldWrites(replica);
+  if (!is_named && !log_.disposal.IsNeededAsSpare(replica)) DropReplicaIfIdle(replica);
 }
 
 bool MapApplier::AdvanceToEpoch(SlotId slot, Epoch epoch, NodeId source) {
@@ -106,7 +107,7 @@ void MapApplier::BeginNextMap() {
     if (previous_info == nullptr || previous_info->incarnation != info.incarnation ||
         previous_info->state != info.state) {
       changed_nodes_.push_back(node);
-      if (previous_map_->IsUp(node)) transfers_.RecordAbsence(node);
+      if (previous_map_->IsUp(node)) roles_.transfers.RecordAbsence(node);
     }
   }
 }
@@ -133,18 +134,18 @@ void MapApplier::BeginNextRun() {
 void MapApplier::BeginEpoch(Replica& replica, const SlotAssignment& assignment) {
   replica.AbortCopy();
   replica.BeginEpoch(assignment, core_.cluster.GetSelf());
-  if (replica.IsLeader()) reconfigurator_.BeginReconfiguration(replica, assignment);
-  outcomes_.RequestTakeoverNotice(replica);
+  if (replica.IsLeader()) roles_.reconfigurator.BeginReconfiguration(replica, assignment);
+  log_.outcomes.RequestTakeoverNotice(replica);
 }
 
 void MapApplier::UpdateLeadership(Replica& replica, const SlotAssignment& assignment) {
-  log_sender_.UpdateFollowers(replica, assignment);
-  successor_warmer_.UpdateSuccessor(replica, assignment);
+  roles_.log_sender.UpdateFollowers(replica, assignment);
+  roles_.successor_warmer.UpdateSuccessor(replica, assignment);
   const bool awaits_activation =
       replica.GetLeadership()->GetPhase() == Leadership::Phase::kAwaitingActivation ||
       replica.IsServingProvisionally();
   if (awaits_activation && !assignment.pending) {
-    reconfigurator_.Activate(replica);
+    roles_.reconfigurator.Activate(replica);
   }
 }
 
@@ -157,9 +158,9 @@ bool MapApplier::SucceedsItself(const SlotAssignment& assignment) const {
 
 void MapApplier::LeaveEpoch(Replica& replica, const SlotAssignment& assignment) {
   if (!SLOTKV_PLANTED_BUG("keep_grant_in_new_epoch")) GrantHolder::ReleaseGrant(replica);
-  grantor_.RevokeGrants(replica);
-  seal_responder_.TakeDeferredSeal(replica.slot);
-  if (handover_.LeaveEpochWithLease(replica, assignment)) return;
+  leases_.grantor.RevokeGrants(replica);
+  roles_.seal_responder.TakeDeferredSeal(replica.slot);
+  if (leases_.handover.LeaveEpochWithLease(replica, assignment)) return;
   if (read_gate_.GetRoute(replica.slot).kind == SlotRoute::Kind::kServe &&
       (!replica.IsLeader() || !SucceedsItself(assignment))) {
     read_gate_.SetRoute(replica.slot, SlotRoute::Kind::kHold, {});
@@ -190,7 +191,7 @@ void MapApplier::UpdateRoute(SlotId slot, const SlotAssignment& assignment) {
     return read_gate_.SetRoute(slot, SlotRoute::Kind::kRedirect, {successor, successor});
   }
   if (replica != nullptr && replica->handover_lease->state != HandoverLease::State::kNone) {
-    return handover_.UpdateExpiringRoute(*replica);
+    return leases_.handover.UpdateExpiringRoute(*replica);
   }
   const NodeId leader = protocol::GetRoutedLeader(core_.cluster.GetMap(), assignment);
   if (replica != nullptr && replica->IsLeader()) {

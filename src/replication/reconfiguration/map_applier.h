@@ -6,46 +6,21 @@
 
 #include "replication/cluster_view.h"
 #include "replication/core_services.h"
-#include "replication/lease/grantor.h"
-#include "replication/lease/leaderless_sessions.h"
-#include "replication/lease/lease_handover.h"
-#include "replication/lease/read_gate.h"
-#include "replication/reconfiguration/reconfiguration.h"
-#include "replication/reconfiguration/replica_disposal.h"
-#include "replication/reconfiguration/seal_responder.h"
-#include "replication/reconfiguration/space_reservations.h"
-#include "replication/stream/log_sender.h"
-#include "replication/transfer/succession.h"
-#include "replication/write/write_admission.h"
-#include "replication/write/write_outcome.h"
+#include "replication/layers.h"
 
 namespace slotkv::replication {
 
 // Applies each new map to the slots that it affects, a few slots at a time.
 class MapApplier {
  public:
-  MapApplier(const CoreServices& core, ReadGate& read_gate, ClusterView& cluster,
-             SpaceReservations& learner_space, WriteOutcomes& outcomes, ReplicaDisposal& disposal,
-             Grantor& grantor, SuccessorWarmer& successor_warmer, TransferQueue& transfers,
-             LogSender& log_sender, WriteAdmission& write_admission, LeaseHandover& handover,
-             SealResponder& seal_responder, Reconfigurator& reconfigurator,
-             AppendTimeTracker& append_times, LeaderlessSessions& leaderless_sessions)
+  MapApplier(const CoreServices& core, ReadGate& read_gate, ClusterView& cluster, LogLayer& log,
+             LeaseLayer& leases, RoleLayer& roles)
       : core_(core),
         read_gate_(read_gate),
         cluster_(cluster),
-        learner_space_(learner_space),
-        outcomes_(outcomes),
-        disposal_(disposal),
-        grantor_(grantor),
-        successor_warmer_(successor_warmer),
-        transfers_(transfers),
-        log_sender_(log_sender),
-        write_admission_(write_admission),
-        handover_(handover),
-        seal_responder_(seal_responder),
-        reconfigurator_(reconfigurator),
-        append_times_(append_times),
-        leaderless_sessions_(leaderless_sessions) {}
+        log_(log),
+        leases_(leases),
+        roles_(roles) {}
 
   // Makes the replica of `slot`, and the slot's route, follow the current map. It creates the
   // replica, changes its epoch or role, or deletes it.
@@ -88,19 +63,9 @@ class MapApplier {
   const CoreServices core_;
   ReadGate& read_gate_;
   ClusterView& cluster_;
-  SpaceReservations& learner_space_;
-  WriteOutcomes& outcomes_;
-  ReplicaDisposal& disposal_;
-  Grantor& grantor_;
-  SuccessorWarmer& successor_warmer_;
-  TransferQueue& transfers_;
-  LogSender& log_sender_;
-  WriteAdmission& write_admission_;
-  LeaseHandover& handover_;
-  SealResponder& seal_responder_;
-  Reconfigurator& reconfigurator_;
-  AppendTimeTracker& append_times_;
-  LeaderlessSessions& leaderless_sessions_;
+  LogLayer& log_;
+  LeaseLayer& leases_;
+  RoleLayer& roles_;
   std::shared_ptr<const protocol::SlotMap> previous_map_;
   std::shared_ptr<const protocol::SlotMap> next_map_;
   bool is_applying_ = false;
