@@ -84,14 +84,15 @@ SlotLogState LogPartition::GetLogState(SlotId slot) const {
           .durable_sequence = state->committed.sequence + state->durable_count};
 }
 
-void LogPartition::Append(SlotId slot, const protocol::LogEntry& entry) {
+void LogPartition::Append(SlotId slot, const protocol::LogEntry& entry,
+                          const Reservation& reservation) {
   SlotState& state = slots_.GetOrCreate(slot);
   const Sequence sequence = entry.position.sequence;
   SLOTKV_CHECK(sequence > state.committed.sequence && sequence <= state.GetLastSequence() + 1,
                "slot {} cannot append sequence {}: committed {}, last {}", slot, sequence,
                state.committed.sequence, state.GetLastSequence());
   if (state.generation == 0) state.generation = ++segments_.header.last_generation;
-  auto pending = slots_.GetPool().Acquire(entry);
+  auto pending = slots_.GetPool().Acquire(entry, reservation);
   // Such a record would never fit in a batch.
   SLOTKV_CHECK(pending->counts.max_record_bytes <= context_.geometry.GetRecordLimit(),
                "a record of {} bytes exceeds the limit of {}", pending->counts.max_record_bytes,
@@ -186,9 +187,10 @@ void LogPartition::BeginCopy(SlotId slot) {
   context_.index.CreateStagingTable(slot);
 }
 
-void LogPartition::AppendToCopy(SlotId slot, std::string_view mutations) {
+void LogPartition::AppendToCopy(SlotId slot, std::string_view mutations,
+                                const Reservation& reservation) {
   SlotState& state = GetStateWithCopy(slot);
-  if (!mutations.empty()) writer_.QueueCopy(state, mutations);
+  if (!mutations.empty()) writer_.QueueCopy(state, mutations, reservation);
 }
 
 void LogPartition::AbortCopy(SlotId slot) {

@@ -24,8 +24,8 @@ class LogPartition final : public Partition, public RecordSource {
                Callback<void(absl::StatusOr<RecoveryReport>)> on_done) override;
   SlotLogState GetLogState(SlotId slot) const override;
 
-  Admission CheckAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin) override {
-    return admission_.CheckAdmission(slot, mutations, origin);
+  Reservation ReserveSpace(SlotId slot, std::string_view mutations, WriteOrigin origin) override {
+    return admission_.ReserveSpace(slot, mutations, origin);
   }
   Pressure GetPressure() const override { return admission_.GetPressure(); }
   SpaceUsage GetSpaceUsage(SlotId slot) const override { return contents_.GetSpaceUsage(slot); }
@@ -33,7 +33,8 @@ class LogPartition final : public Partition, public RecordSource {
     return admission_.AddsKeys(slot, mutations);
   }
 
-  void Append(SlotId slot, const protocol::LogEntry& entry) override;
+  void Append(SlotId slot, const protocol::LogEntry& entry,
+              const Reservation& reservation) override;
   void StoreClock(const StoredClock& clock) override;
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
   void Prefetch(SlotId slot, PrefetchStage stage) const override;
@@ -83,7 +84,8 @@ class LogPartition final : public Partition, public RecordSource {
   }
 
   void BeginCopy(SlotId slot) override;
-  void AppendToCopy(SlotId slot, std::string_view mutations) override;
+  void AppendToCopy(SlotId slot, std::string_view mutations,
+                    const Reservation& reservation) override;
   void AbortCopy(SlotId slot) override;
   void AppendOrigins(std::string_view origins) override { writer_.QueueOrigins(origins); }
   uint32_t GetLogOrdinal() const override {

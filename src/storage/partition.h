@@ -22,6 +22,7 @@
 #include "protocol/mutation.h"
 #include "storage/index/index.h"
 #include "storage/read/scan_query.h"
+#include "storage/reservation.h"
 #include "storage/space_usage.h"
 #include "storage/stored_clock.h"
 
@@ -32,23 +33,6 @@ struct SlotLogState {
   LogPosition last;  // Durable or not.
   LogPosition committed;
   Sequence durable_sequence = 0;  // Between committed.sequence and last.sequence.
-};
-
-// Who asks to write. Leaders are refused first, so that a follower accepts what a leader admitted.
-enum class WriteOrigin : uint8_t {
-  kLeader,
-  kFollower,
-  // A slot is unavailable until this write is accepted, so it may use the space beyond the capacity
-  // that keeps cleaning efficient, and exceed the memory limit of uncommitted entries.
-  kPendingVoter,
-};
-
-enum class Admission : uint8_t {
-  kAdmitted,
-  kBusy,       // Local I/O or cleaning will make room; OnWritable() follows.
-  kBacklog,    // Uncommitted entries exhaust their memory; only commits make room.
-  kDiskFull,   // Not returned for an entry without puts, unless it exceeds 1/4 of a segment.
-  kIndexFull,  // Returned only if a put has a key that is not in the index.
 };
 
 // The limits at which WriteOrigin::kLeader is refused.
@@ -159,9 +143,8 @@ class Partition {
 
   virtual SlotLogState GetLogState(SlotId slot) const = 0;
 
-  // Returns whether Append() or AppendToCopy() may be called now with `mutations`. The start of an
-  // epoch needs no admission, since a reconfiguration needs it to commit anything and so make room.
-  virtual Admission CheckAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin) = 0;
+  // Decides whether Append() or AppendToCopy() may be called now with `mutations`.
+  virtual Reservation ReserveSpace(SlotId slot, std::string_view mutations, WriteOrigin origin) = 0;
   virtual Pressure GetPressure() const = 0;
   virtual SpaceUsage GetSpaceUsage(SlotId slot) const = 0;
   // Returns whether `mutations` put a key that the committed contents of `slot` lack.
@@ -169,8 +152,9 @@ class Partition {
 
   // Copies `entry` to the log and schedules a group commit. If the log already has that sequence,
   // the entry there, which has another epoch, and all later ones are discarded.
-  // Requires: admission; committed.sequence < entry's sequence <= last.sequence + 1.
-  virtual void Append(SlotId slot, const protocol::LogEntry& entry) = 0;
+  // Requires: committed.sequence < entry's sequence <= last.sequence + 1.
+  virtual void Append(SlotId slot, const protocol::LogEntry& entry,
+                      const Reservation& reservation) = 0;
 
   // Replaces the stored clock of its slot. It becomes durable in call order with the entries and
   // the installations, and outlives the slot's contents.
@@ -256,8 +240,9 @@ class Partition {
   // A copy replaces a slot. Until it is installed it is invisible, also after a crash, and the
   // slot's log and contents are unchanged. BeginCopy() discards an unfinished copy.
   virtual void BeginCopy(SlotId slot) = 0;
-  // Applies `mutations` to the copy, in call order. Requires: admission as kFollower.
-  virtual void AppendToCopy(SlotId slot, std::string_view mutations) = 0;
+  // Applies `mutations` to the copy, in call order.
+  virtual void AppendToCopy(SlotId slot, std::string_view mutations,
+                            const Reservation& reservation) = 0;
   virtual void AbortCopy(SlotId slot) = 0;
   // Atomically and durably replaces the slot by the copy, with an empty log that is committed
   // through `position`. The state changes just before `on_done`; until then the caller must not

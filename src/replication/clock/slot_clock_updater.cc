@@ -126,8 +126,9 @@ void SlotClockUpdater::Poll(Instant now) {
       const std::optional<SlotId> slot = checkpoint_slots_[index];
       if (slot &&
           core_.options.index->GetPartition(index).GetStats().expiring_key_count.Get() > 0 &&
-          core_.options.partitions[index]->CheckAdmission(
-              *slot, {}, storage::WriteOrigin::kLeader) == storage::Admission::kAdmitted) {
+          core_.options.partitions[index]
+              ->ReserveSpace(*slot, {}, storage::WriteOrigin::kLeader)
+              .IsGranted()) {
         WriteStamp(*slot, core_.clocks.ReadStoredClock(*slot, now));
       }
     }

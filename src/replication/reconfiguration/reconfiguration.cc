@@ -411,7 +411,7 @@ void Reconfigurator::StartEpoch(Replica& replica) {
   leadership.StartEpoch(replica.GetLogState());
   log_sender_.AppendAndSend(replica,
                             {.request = {.timestamp_ms = leadership.GetAdoptedPosition().epoch}},
-                            core_.host.GetTime());
+                            storage::Reservation::MakeUnchecked(), core_.host.GetTime());
 }
 
 void Reconfigurator::ContinueFetch(Replica& replica) {

@@ -5,14 +5,16 @@
 namespace slotkv::replication {
 
 AcceptResult FollowerAdmission::AdmitReplicatedWrite(Replica& replica, std::string_view mutations,
-                                                     bool is_committed) {
-  storage::Admission admission = CheckReplicatedWrite(replica, mutations);
+                                                     bool is_committed,
+                                                     storage::Reservation& reservation) {
+  reservation = ReserveSpace(replica, mutations);
   // Committed data is freed once it is written. Until then, the next write gets kBusy.
-  if (admission == storage::Admission::kBacklog && is_committed &&
+  if (reservation.admission == storage::Admission::kBacklog && is_committed &&
       replica.partition.GetPressure() == storage::Pressure{}) {
-    admission = replica.partition.CheckAdmission(replica.slot, mutations,
+    reservation = replica.partition.ReserveSpace(replica.slot, mutations,
                                                  storage::WriteOrigin::kPendingVoter);
   }
+  const storage::Admission admission = reservation.admission;
   switch (admission) {
     case storage::Admission::kAdmitted:
       learner_space_.ReleaseReceivedBytes(replica, mutations.size());
@@ -59,17 +61,19 @@ bool FollowerAdmission::MayExceedLimits(const Replica& replica,
          log.last.epoch < replica.GetEpoch();
 }
 
-storage::Admission FollowerAdmission::CheckReplicatedWrite(Replica& replica,
-                                                           std::string_view mutations) const {
-  if (!mutations.empty() && disposal_.MustYieldSpace(replica)) return storage::Admission::kDiskFull;
-  const storage::Admission admission =
-      replica.partition.CheckAdmission(replica.slot, mutations, storage::WriteOrigin::kFollower);
-  if (admission == storage::Admission::kAdmitted || !MayExceedLimits(replica, admission)) {
-    return admission;
+storage::Reservation FollowerAdmission::ReserveSpace(Replica& replica,
+                                                     std::string_view mutations) const {
+  if (!mutations.empty() && disposal_.MustYieldSpace(replica)) {
+    return {storage::Admission::kDiskFull};
+  }
+  const storage::Reservation reservation =
+      replica.partition.ReserveSpace(replica.slot, mutations, storage::WriteOrigin::kFollower);
+  if (reservation.IsGranted() || !MayExceedLimits(replica, reservation.admission)) {
+    return reservation;
   }
   SLOTKV_PROBE("replication.pending_voter_beyond_capacity");
-  return replica.partition.CheckAdmission(replica.slot, mutations,
-                                          storage::WriteOrigin::kPendingVoter);
+  return replica.partition.ReserveSpace(replica.slot, mutations,
+                                        storage::WriteOrigin::kPendingVoter);
 }
 
 }  // namespace slotkv::replication

@@ -27,17 +27,17 @@ class FollowerAdmission {
         voter_health_(voter_health),
         disposal_(disposal) {}
 
-  // Checks for room for another node's `mutations`. Returns kAppended if they can be written now.
-  // `is_committed` states that they are part of a copy, or of an entry that the sender has
-  // committed.
-  AcceptResult AdmitReplicatedWrite(Replica& replica, std::string_view mutations,
-                                    bool is_committed);
+  // Checks for room for another node's `mutations`. Returns kAppended if it has granted
+  // `reservation`. `is_committed` states that they are part of a copy, or of an entry that the
+  // sender has committed.
+  AcceptResult AdmitReplicatedWrite(Replica& replica, std::string_view mutations, bool is_committed,
+                                    storage::Reservation& reservation);
 
  private:
   // Returns whether the replica's uncommitted entries are freed only after it has accepted more.
   // The disk capacity is exceeded only if the controller has no alternative to this node.
   bool MayExceedLimits(const Replica& replica, storage::Admission admission) const;
-  storage::Admission CheckReplicatedWrite(Replica& replica, std::string_view mutations) const;
+  storage::Reservation ReserveSpace(Replica& replica, std::string_view mutations) const;
 
   const CoreServices core_;
   SpaceReservations& learner_space_;

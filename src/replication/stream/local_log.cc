@@ -83,16 +83,17 @@ AcceptResult LocalLog::AcceptEntry(Replica& replica, Member sender, const Append
   // An equal entry must stay: it, or one after it, may be part of a commit's quorum.
   if (!has_sequence || replica.GetUncommittedEpoch(position.sequence) != position.epoch) {
     const bool is_committed = position.sequence <= message.committed.sequence;
-    result = entry.IsEpochStart()
-                 ? AcceptResult::kAppended
-                 : follower_admission_.AdmitReplicatedWrite(replica, entry.mutations, is_committed);
+    auto reservation = storage::Reservation::MakeUnchecked();
+    result = entry.IsEpochStart() ? AcceptResult::kAppended
+                                  : follower_admission_.AdmitReplicatedWrite(
+                                        replica, entry.mutations, is_committed, reservation);
     if (result != AcceptResult::kAppended) return result;
     if (has_sequence) SLOTKV_PROBE("replication.suffix_replaced");
     core_.origins.RecordEntry(replica, entry);
     if (entry.NeedsTimeStamp()) {
       clock_updater_.AcceptStamp(replica, position.sequence, message.stamp, sender, has_sequence);
     }
-    replica.partition.Append(replica.slot, entry);
+    replica.partition.Append(replica.slot, entry, reservation);
     if (has_sequence) clock_updater_.StoreClock(replica);
   }
   replica.commits.RecordMatch(position.sequence);

@@ -70,12 +70,13 @@ void LogSender::UpdateFollowers(Replica& replica, const protocol::SlotAssignment
   }
 }
 
-LogPosition LogSender::AppendAndSend(Replica& replica, protocol::LogEntry entry, Instant now) {
+LogPosition LogSender::AppendAndSend(Replica& replica, protocol::LogEntry entry,
+                                     const storage::Reservation& reservation, Instant now) {
   const Sequence sequence = replica.GetLogState().last.sequence + 1;
   entry.position = {replica.GetEpoch(), sequence};
   core_.origins.RecordEntry(replica, entry);
   if (entry.NeedsTimeStamp()) clock_updater_.StampOwnEntry(replica, sequence, now);
-  replica.partition.Append(replica.slot, entry);
+  replica.partition.Append(replica.slot, entry, reservation);
   if (replica.IsCompact() || (replica.IsServing() && replica.GetLeadership()->GetVoterCount() ==
                                                          protocol::kReplicaCount)) {
     append_times_.RecordAppend(replica.slot, sequence, now);

@@ -27,7 +27,8 @@ class LogSender {
 
   // Appends `entry` at the next position, which it returns, and sends it to every follower that is
   // up to date.
-  LogPosition AppendAndSend(Replica& replica, protocol::LogEntry entry, Instant now);
+  LogPosition AppendAndSend(Replica& replica, protocol::LogEntry entry,
+                            const storage::Reservation& reservation, Instant now);
 
   // Requires: replica.CanCompact(), and no caller holds a reference into its Leadership.
   void CompactReplica(Replica& replica);

@@ -32,14 +32,15 @@ bool CopyReceiver::HandleCopyChunk(Replica& replica, const CopyChunk& chunk,
     return true;
   }
   if (!payload.empty()) {
-    const AcceptResult result =
-        follower_admission_.AdmitReplicatedWrite(replica, payload, /*is_committed=*/true);
+    storage::Reservation reservation;
+    const AcceptResult result = follower_admission_.AdmitReplicatedWrite(
+        replica, payload, /*is_committed=*/true, reservation);
     if (result == AcceptResult::kPostponed) return false;
     if (result == AcceptResult::kRefused) {
       RefuseCopy(replica, chunk);
       return true;
     }
-    replica.partition.AppendToCopy(replica.slot, payload);
+    replica.partition.AppendToCopy(replica.slot, payload, reservation);
     transfers_.RecordReceivedBytes(payload.size());
   }
   ++copy.next_chunk_index;

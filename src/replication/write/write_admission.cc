@@ -94,10 +94,10 @@ bool WriteAdmission::ReleaseHeldWrites(Replica& replica) {
     }
     const Instant now = core_.host.GetTime();
     if (const PutRun run = FindPutRun(replica, now); run.absorbed_count > 0) {
-      const Action action = DecideWrite(&replica, *run.last, now).action;
-      if (action == Action::kHold) return false;
-      if (action == Action::kAppend) {
-        AppendPutRun(replica, run, now);
+      const WriteDecision decision = DecideWrite(&replica, *run.last, now);
+      if (decision.action == Action::kHold) return false;
+      if (decision.action == Action::kAppend && decision.status == KeyStatus::kOk) {
+        AppendPutRun(replica, run, decision, now);
         continue;
       }
     }
@@ -109,18 +109,18 @@ bool WriteAdmission::ReleaseHeldWrites(Replica& replica) {
 }
 
 bool WriteAdmission::AppendIfAdmitted(Replica& replica, std::string_view mutations) {
-  if (CheckAdmission(replica, mutations) != storage::Admission::kAdmitted) return false;
-  log_sender_.AppendAndSend(replica, {.mutations = mutations}, core_.host.GetTime());
+  const storage::Reservation reservation = ReserveSpace(replica, mutations);
+  if (!reservation.IsGranted()) return false;
+  log_sender_.AppendAndSend(replica, {.mutations = mutations}, reservation, core_.host.GetTime());
   return true;
 }
 
 bool WriteAdmission::AppendRepairIfAdmitted(Replica& replica, std::string_view put) {
-  if (CheckAdmission(replica, {}) != storage::Admission::kAdmitted ||
-      replica.partition.CheckAdmission(replica.slot, put, storage::WriteOrigin::kFollower) !=
-          storage::Admission::kAdmitted) {
-    return false;
-  }
-  log_sender_.AppendAndSend(replica, {.mutations = put}, core_.host.GetTime());
+  if (!ReserveSpace(replica, {}).IsGranted()) return false;
+  const storage::Reservation reservation =
+      replica.partition.ReserveSpace(replica.slot, put, storage::WriteOrigin::kFollower);
+  if (!reservation.IsGranted()) return false;
+  log_sender_.AppendAndSend(replica, {.mutations = put}, reservation, core_.host.GetTime());
   return true;
 }
 
@@ -200,17 +200,20 @@ storage::Admission WriteAdmission::CheckVoters(const Replica& replica, std::stri
   return admission;
 }
 
-storage::Admission WriteAdmission::CheckAdmission(Replica& replica, std::string_view mutations) {
-  storage::Admission admission = CheckVoters(replica, mutations);
-  if (admission == storage::Admission::kAdmitted) {
-    admission =
-        replica.partition.CheckAdmission(replica.slot, mutations, storage::WriteOrigin::kLeader);
-    if (!IsRefusal(admission)) return admission;
-    voter_health_.RecordRefusal(admission);
+storage::Reservation WriteAdmission::ReserveSpace(Replica& replica, std::string_view mutations) {
+  const storage::Admission admission = CheckVoters(replica, mutations);
+  const bool have_voters_room = admission == storage::Admission::kAdmitted;
+  storage::Reservation reservation =
+      have_voters_room
+          ? replica.partition.ReserveSpace(replica.slot, mutations, storage::WriteOrigin::kLeader)
+          : storage::Reservation{admission};
+  if (IsRefusal(reservation.admission)) {
+    if (have_voters_room) voter_health_.RecordRefusal(reservation.admission);
+    if (!voter_health_.ConfirmShortage(replica.slot)) {
+      reservation.admission = storage::Admission::kBusy;
+    }
   }
-  return IsRefusal(admission) && !voter_health_.ConfirmShortage(replica.slot)
-             ? storage::Admission::kBusy
-             : admission;
+  return reservation;
 }
 
 KeyStatus WriteAdmission::CheckCatalog(const WriteOperation& operation) const {
@@ -266,8 +269,7 @@ WriteDecision WriteAdmission::DecideCondition(Replica& replica, WriteOperation& 
                                               SlotRoute route) {
   using Verdict = ConditionEvaluator::Verdict;
   const auto [verdict, mutations] = evaluator_.Evaluate(
-      replica, operation,
-      [&] { return CheckAdmission(replica, {}) != storage::Admission::kAdmitted; },
+      replica, operation, [&] { return !ReserveSpace(replica, {}).IsGranted(); },
       [&] { return ConfirmClock(operation, route); });
   if (verdict == Verdict::kAwaitsClock) return HoldForClock(replica.slot);
   if (verdict == Verdict::kAwaitsValue) return {Action::kHold};
@@ -292,11 +294,10 @@ WriteDecision WriteAdmission::RefuseForSpace(Replica& replica, const WriteOperat
   if (!operation.LogsFailure() || SLOTKV_PLANTED_BUG("refused_retry_not_logged")) {
     return {Action::kFinish, status};
   }
-  if (CheckAdmission(replica, {}) != storage::Admission::kAdmitted) {
-    return HoldAndPoll(replica);
-  }
+  const storage::Reservation reservation = ReserveSpace(replica, {});
+  if (!reservation.IsGranted()) return HoldAndPoll(replica);
   SLOTKV_PROBE("replication.refused_retry_logged");
-  return {Action::kAppend, status};
+  return {.action = Action::kAppend, .status = status, .reservation = reservation};
 }
 
 WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& operation,
@@ -335,7 +336,8 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
     decision = resend_guard_.CheckWrite(*replica, operation, decision, now);
   }
   if (decision.action != Action::kAppend) return decision;
-  switch (CheckAdmission(*replica, decision.mutations)) {
+  decision.reservation = ReserveSpace(*replica, decision.mutations);
+  switch (decision.reservation.admission) {
     case storage::Admission::kAdmitted:
       return decision;
     case storage::Admission::kDiskFull:
@@ -351,7 +353,7 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
 }
 
 void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation,
-                                     WriteDecision decision, Instant now) {
+                                     const WriteDecision& decision, Instant now) {
   if (decision.action == Action::kPark) {
     return resend_guard_.ParkWrite(operation, replica->held_writes.GetMutable(), now);
   }
@@ -374,7 +376,7 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation
   }
   if (decision.action == Action::kAppend) AnchorExpiryStamp(*replica, operation);
   operation.position = decision.action == Action::kAppend
-                           ? log_sender_.AppendAndSend(*replica, entry, now)
+                           ? log_sender_.AppendAndSend(*replica, entry, decision.reservation, now)
                            : replica->GetLogState().last;
   operation.status_on_commit = decision.status;
   if (entry.mutations.starts_with(static_cast<char>(protocol::MutationType::kDelete))) {
@@ -430,7 +432,8 @@ WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instan
   return run;
 }
 
-void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, Instant now) {
+void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, const WriteDecision& decision,
+                                  Instant now) {
   SLOTKV_PROBE("replication.puts_absorbed");
   AnchorExpiryStamp(replica, *run.last);
   EntryTrailer trailer;
@@ -443,9 +446,9 @@ void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, Instant now) {
   }
   const LogPosition position = log_sender_.AppendAndSend(replica,
                                                          {.request = run.last->request,
-                                                          .mutations = run.last->mutations,
+                                                          .mutations = decision.mutations,
                                                           .absorbed_requests = trailer.GetBytes()},
-                                                         now);
+                                                         decision.reservation, now);
   for (size_t index = 0; index <= run.absorbed_count; ++index) {
     WriteOperation& write = replica.held_writes.GetMutable().Pop();
     write.position = position;

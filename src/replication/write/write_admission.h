@@ -73,7 +73,8 @@ class WriteAdmission {
   storage::Admission CheckVoters(const Replica& replica, std::string_view mutations);
   storage::Admission CheckVoter(const Replica& replica, Peer& peer,
                                 std::string_view mutations) const;
-  storage::Admission CheckAdmission(Replica& replica, std::string_view mutations);
+  // Asks the other voters and the partition.
+  storage::Reservation ReserveSpace(Replica& replica, std::string_view mutations);
   // Returns kOk, or the status with which the catalog refuses the table or token of `operation`.
   protocol::KeyStatus CheckCatalog(const WriteOperation& operation) const;
   WriteDecision HoldAndPoll(const Replica& replica);
@@ -97,7 +98,7 @@ class WriteAdmission {
   // `replica` is null if this node has no state for the slot.
   WriteDecision DecideWrite(Replica* replica, WriteOperation& operation, Instant now);
   // Requires: `decision` is not kHold.
-  void ExecuteDecision(Replica* replica, WriteOperation& operation, WriteDecision decision,
+  void ExecuteDecision(Replica* replica, WriteOperation& operation, const WriteDecision& decision,
                        Instant now);
   // Returns whether `operation` probably repeats the slot's last put, which is still in flight.
   bool DetectHotKey(const Replica& replica, const WriteOperation& operation);
@@ -105,7 +106,8 @@ class WriteAdmission {
   void CompactIfPossible(Replica& replica);
   // Returns the longest run that starts with the first held write of `replica`.
   PutRun FindPutRun(const Replica& replica, Instant now);
-  void AppendPutRun(Replica& replica, PutRun run, Instant now);
+  // `decision` is that of `run.last`.
+  void AppendPutRun(Replica& replica, PutRun run, const WriteDecision& decision, Instant now);
   void ReadmitWrites(WriteQueue writes);
   void ReleaseCongestedWrites(Instant now);
 

@@ -6,6 +6,7 @@
 
 #include "protocol/batch_format.h"
 #include "protocol/mutation.h"
+#include "storage/reservation.h"
 
 namespace slotkv::replication {
 
@@ -18,6 +19,7 @@ struct WriteDecision {
   protocol::KeyStatus status = protocol::KeyStatus::kOk;
   std::string_view mutations;  // For kAppend.
   bool has_effect = true;      // ResendGuard resets it if it knows that the keys stay as they are.
+  storage::Reservation reservation;  // For `mutations`.
 };
 
 // The status of a request, by the type of its entry.

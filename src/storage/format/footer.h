@@ -54,11 +54,6 @@ struct FooterPageHeader {
 };
 static_assert(sizeof(FooterEntry) == 32 && sizeof(FooterPageHeader) == 16);
 
-// Returns how many footer entries the record of `mutation` needs.
-inline uint32_t CountFooterEntries(const protocol::Mutation& mutation) {
-  return mutation.HasExpiry() ? 2 : 1;
-}
-
 inline uint32_t GetEntriesPerPage(const Geometry& geometry) {
   return (geometry.page_bytes - sizeof(FooterPageHeader)) / sizeof(FooterEntry);
 }

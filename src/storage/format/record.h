@@ -30,6 +30,11 @@ inline uint32_t GetRecordSize(const protocol::Mutation& mutation) {
   return RoundUp(sizeof(uint64_t) + mutation.GetEncodedSize(), kRecordAlignment);
 }
 
+// Returns how many footer entries the record of `mutation` needs.
+inline uint32_t CountFooterEntries(const protocol::Mutation& mutation) {
+  return mutation.HasExpiry() ? 2 : 1;
+}
+
 // Writes GetRecordSize(mutation) bytes to `destination`, for the file offset `offset`.
 inline void StoreRecord(char* destination, const protocol::Mutation& mutation,
                         SegmentGeneration generation, uint64_t offset) {

@@ -38,15 +38,17 @@ AdmissionControl::AdmissionControl(PartitionContext& context, SlotTable& slots, 
                                           context.budget.uncommitted_bytes);
 }
 
-Admission AdmissionControl::CheckAdmission(SlotId slot, std::string_view mutations,
+Reservation AdmissionControl::ReserveSpace(SlotId slot, std::string_view mutations,
                                            WriteOrigin origin) {
-  const Admission admission = Decide(slot, mutations, origin);
-  if (admission == Admission::kBusy) {
+  Reservation reservation{.is_from_leader = origin == WriteOrigin::kLeader,
+                          .counts = CountMutations(mutations)};
+  reservation.admission = DecideAdmission(slot, mutations, origin, reservation);
+  if (reservation.admission == Admission::kBusy) {
     has_waiting_writer_ = true;
     context_.AwaitProgress();
     retry_timer_->StartIfInactive(kRetryDelay);
   }
-  return admission;
+  return reservation;
 }
 
 Pressure AdmissionControl::GetPressure() const {
@@ -75,11 +77,10 @@ void AdmissionControl::NotifyWriters() {
   context_.listener->OnWritable();
 }
 
-Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, WriteOrigin origin) {
-  PendingEntryPool& pool = slots_.GetPool();
+Admission AdmissionControl::DecideAdmission(SlotId slot, std::string_view mutations,
+                                            WriteOrigin origin, Reservation& reservation) {
+  const PendingEntryPool& pool = slots_.GetPool();
   const bool is_leader = origin == WriteOrigin::kLeader;
-  pool.SetLeaderOrigin(is_leader);
-  pool.SetIndexReservation(true);
   // A faster node's entries can keep the pool full, and must not starve this node's own writes.
   const bool is_within_own_share =
       is_leader && pool.GetLeaderMemoryBytes() < context_.budget.uncommitted_bytes / 4;
@@ -92,9 +93,9 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
     return state.durable_count < state.GetUncommitted().size() ? GetBacklogResult()
                                                                : Admission::kBacklog;
   }
-  const MutationCounts counts = CountMutations(mutations);
+  const MutationCounts& counts = reservation.counts;
   if (counts.has_expiry) context_.index.ExpectExpiringKeys();
-  const auto size = static_cast<int64_t>(counts.GetLogBytes());
+  const auto size = static_cast<int64_t>(EstimateLogBytes(counts));
   const bool has_puts = counts.put_count > 0;
   // The repair of a corrupt record adds no live bytes.
   if (has_puts && space_.IsAtCapacity(origin, size) &&
@@ -102,7 +103,7 @@ Admission AdmissionControl::Decide(SlotId slot, std::string_view mutations, Writ
     return contents_.IsCollecting() ? Admission::kBusy : Admission::kDiskFull;
   }
   if (has_puts) {
-    const Admission admission = CheckIndex(slot, mutations, counts.put_count, origin);
+    const Admission admission = CheckIndex(slot, mutations, origin, reservation);
     if (admission != Admission::kAdmitted) return admission;
   }
   return CheckHeadroom(size, has_puts, origin);
@@ -147,8 +148,9 @@ bool AdmissionControl::MustYieldMemory(SlotId slot, std::string_view mutations) 
          state->GetUncommitted().size() * GetEntryMemoryBytes(mutations.size()) >= quarter_bytes;
 }
 
-Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, size_t put_count,
-                                       WriteOrigin origin) {
+Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, WriteOrigin origin,
+                                       Reservation& reservation) {
+  const size_t put_count = reservation.counts.put_count;
   // Every uncommitted put counts as a new key, so the usual case needs no lookup.
   PartitionIndex& index = context_.index;
   // A leader's own puts take at most a quarter of the room, or those of each node could keep the
@@ -188,8 +190,8 @@ Admission AdmissionControl::CheckIndex(SlotId slot, std::string_view mutations, 
       origin == WriteOrigin::kLeader && is_limited_by_reservations && !is_full;
   if (absent_count == 0 && !may_starve_inserts) {
     // A followed hot slot would otherwise keep all of the room reserved.
-    pool.SetIndexReservation(state == nullptr || MayRemoveKeys(*state) ||
-                             CountMutations(mutations).has_expiry);
+    reservation.reserves_index =
+        state == nullptr || MayRemoveKeys(*state) || reservation.counts.has_expiry;
     return Admission::kAdmitted;
   }
   if (is_full) {

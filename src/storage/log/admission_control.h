@@ -15,7 +15,7 @@ class AdmissionControl {
                    LogWriter& writer, const LogSealer& sealer, const Cleaner& cleaner,
                    SpaceBudget& space);
 
-  Admission CheckAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin);
+  Reservation ReserveSpace(SlotId slot, std::string_view mutations, WriteOrigin origin);
   Pressure GetPressure() const;
   bool AddsKeys(SlotId slot, std::string_view mutations) const {
     return contents_.CountAbsentKeys({slot}, mutations) > 0;
@@ -27,15 +27,17 @@ class AdmissionControl {
   void UpdateCapacityStatistic() const;
 
  private:
-  Admission Decide(SlotId slot, std::string_view mutations, WriteOrigin origin);
+  // Reads the `counts` of `reservation`, and may reset its `reserves_index`. So does CheckIndex().
+  Admission DecideAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin,
+                            Reservation& reservation);
   // Returns whether `mutations`, which have a put, only replace one committed record by one that is
   // not larger.
   bool IsOverwrite(SlotId slot, std::string_view mutations) const;
   // Returns the memory of uncommitted entries at which `origin` is refused.
   size_t GetMemoryLimit(WriteOrigin origin) const;
   bool MustYieldMemory(SlotId slot, std::string_view mutations) const;
-  Admission CheckIndex(SlotId slot, std::string_view mutations, size_t put_count,
-                       WriteOrigin origin);
+  Admission CheckIndex(SlotId slot, std::string_view mutations, WriteOrigin origin,
+                       Reservation& reservation);
   // Ends the index reservations of the uncommitted entries that add no key.
   void ReleaseNeedlessReservations(const SlotState& state);
   // `size` is in log bytes. Unless `has_puts`, the entry may use the reserve for deletes.

@@ -94,9 +94,10 @@ bool LogWriter::FormatAtOnce(SlotState& state, PendingEntry& entry, std::string_
   return true;
 }
 
-void LogWriter::QueueCopy(SlotState& state, std::string_view mutations) {
+void LogWriter::QueueCopy(SlotState& state, std::string_view mutations,
+                          const Reservation& reservation) {
   queue_.Push({&state, CopyItem{state.copy_generation,
-                                slots_.GetPool().Acquire({.mutations = mutations})}});
+                                slots_.GetPool().Acquire({.mutations = mutations}, reservation)}});
   Schedule();
 }
 

@@ -31,7 +31,7 @@ class LogWriter {
   // Writes the last uncommitted entry of `state`, which has just been copied from `mutations`.
   void QueueEntry(SlotState& state, std::string_view mutations);
   // Writes `mutations` and applies them to the staging table of `state`.
-  void QueueCopy(SlotState& state, std::string_view mutations);
+  void QueueCopy(SlotState& state, std::string_view mutations, const Reservation& reservation);
   void QueueInstall(SlotState& state, LogPosition position, uint64_t max_timestamp_ms,
                     Callback<void()> on_done);
   void QueueClock(SlotState& state, const ClockFrame& clock);

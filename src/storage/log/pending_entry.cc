@@ -1,6 +1,6 @@
 #include "storage/log/pending_entry.h"
 
-#include "storage/format/footer.h"
+#include "base/check.h"
 
 namespace slotkv::storage {
 namespace {
@@ -15,25 +15,6 @@ size_t GetEntryMemoryBytes(size_t mutation_bytes) {
          TransientAllocator::RoundUpToSizeClass(sizeof(PendingEntry) + mutation_bytes);
 }
 
-uint64_t MutationCounts::GetLogBytes() const {
-  return sizeof(FrameHeader) + sizeof(SlotMark) + records_bytes +
-         uint64_t{record_count} * sizeof(FooterEntry);
-}
-
-MutationCounts CountMutations(std::string_view mutations) {
-  MutationCounts counts;
-  for (ByteReader reader(mutations); !reader.IsAtEnd();) {
-    const protocol::Mutation mutation = protocol::ReadMutation(reader);
-    counts.record_count += CountFooterEntries(mutation);
-    if (mutation.type == protocol::MutationType::kPut)
-      counts.put_count += CountFooterEntries(mutation);
-    counts.has_expiry |= mutation.HasExpiry();
-    counts.records_bytes += GetRecordSize(mutation);
-    counts.max_record_bytes = std::max(counts.max_record_bytes, GetRecordSize(mutation));
-  }
-  return counts;
-}
-
 void PendingEntry::operator delete(PendingEntry* entry, std::destroying_delete_t) {
   const TransientAllocator::Block block(
       reinterpret_cast<char*>(entry),
@@ -41,7 +22,9 @@ void PendingEntry::operator delete(PendingEntry* entry, std::destroying_delete_t
   entry->~PendingEntry();
 }
 
-std::unique_ptr<PendingEntry> PendingEntryPool::Acquire(const protocol::LogEntry& source) {
+std::unique_ptr<PendingEntry> PendingEntryPool::Acquire(const protocol::LogEntry& source,
+                                                        const Reservation& reservation) {
+  SLOTKV_CHECK(reservation.IsGranted(), "an entry is appended without a reservation");
   const auto size = static_cast<uint32_t>(source.mutations.size());
   const size_t payload_bytes = size + source.absorbed_requests.size();
   char* const memory = allocator_.Allocate(sizeof(PendingEntry) + payload_bytes).release();
@@ -50,19 +33,19 @@ std::unique_ptr<PendingEntry> PendingEntryPool::Acquire(const protocol::LogEntry
                                   .position = source.position,
                                   .request = source.request,
                                   .id = ++last_id_,
-                                  .counts = CountMutations(source.mutations),
+                                  .counts = reservation.counts,
                                   .size = size,
                                   .type = source.type,
                                   .absorbed_count = source.GetAbsorbedCount(),
-                                  .is_from_leader = is_leader_origin_ && !source.IsEpochStart()});
+                                  .is_from_leader = reservation.is_from_leader,
+                                  .reserves_index = reservation.reserves_index});
   StoreBytes(StoreBytes(memory + sizeof(PendingEntry), source.mutations), source.absorbed_requests);
   entry->counts.records_bytes += source.absorbed_requests.size();
 
   const size_t allocated_bytes = GetEntryMemoryBytes(payload_bytes);
   if (entry->is_from_leader) leader_bytes_ += allocated_bytes;
   if (!source.IsEpochStart()) used_bytes_ += allocated_bytes;
-  log_bytes_ += entry->counts.GetLogBytes();
-  entry->reserves_index = std::exchange(reserves_index_, true);
+  log_bytes_ += EstimateLogBytes(entry->counts);
   const size_t put_count = entry->reserves_index ? entry->counts.put_count : 0;
   put_count_ += put_count;
   if (put_count > 0) ++reserving_entry_count_;
@@ -75,7 +58,7 @@ void PendingEntryPool::Release(std::unique_ptr<PendingEntry> entry) {
   const size_t allocated_bytes = GetEntryMemoryBytes(entry->GetPayloadBytes());
   if (entry->is_from_leader) leader_bytes_ -= allocated_bytes;
   if (!entry->GetLogEntry().IsEpochStart()) used_bytes_ -= allocated_bytes;
-  log_bytes_ -= entry->counts.GetLogBytes();
+  log_bytes_ -= EstimateLogBytes(entry->counts);
   ReleaseIndexReservation(*entry);
 }
 

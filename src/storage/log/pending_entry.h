@@ -9,26 +9,20 @@
 
 #include "base/transient_allocator.h"
 #include "protocol/mutation.h"
+#include "storage/format/footer.h"
 #include "storage/index/lookup.h"
+#include "storage/reservation.h"
 
 namespace slotkv::storage {
 
 // The frames of an entry, headers included. It has several only if it exceeds a batch.
 using Placement = absl::InlinedVector<Location, 1>;
 
-struct MutationCounts {
-  // In both, a put with an expiry time counts twice, as it does in a footer and in the index.
-  uint32_t record_count = 0;
-  uint32_t put_count = 0;
-  uint32_t records_bytes = 0;  // In a PendingEntry, it includes the absorbed requests.
-  uint32_t max_record_bytes = 0;
-  bool has_expiry = false;
-
-  // Returns about how much of a log segment the mutations take as one entry.
-  uint64_t GetLogBytes() const;
-};
-
-MutationCounts CountMutations(std::string_view mutations);
+// Returns about how much of a log segment the mutations of `counts` take as one entry.
+inline uint64_t EstimateLogBytes(const MutationCounts& counts) {
+  return sizeof(FrameHeader) + sizeof(SlotMark) + counts.records_bytes +
+         uint64_t{counts.record_count} * sizeof(FooterEntry);
+}
 
 // Calls `visit(mutation)` for each of the well-formed `mutations`.
 template <typename Visitor>
@@ -78,11 +72,8 @@ class PendingEntryPool {
                    std::pmr::memory_resource* resource)
       : allocator_(region_bytes, cache_limit_bytes, resource) {}
 
-  // Sets PendingEntry::is_from_leader of the entries that are acquired from now on.
-  void SetLeaderOrigin(bool is_leader) { is_leader_origin_ = is_leader; }
-  // Sets PendingEntry::reserves_index of the next entry.
-  void SetIndexReservation(bool reserves_index) { reserves_index_ = reserves_index; }
-  std::unique_ptr<PendingEntry> Acquire(const protocol::LogEntry& source);
+  std::unique_ptr<PendingEntry> Acquire(const protocol::LogEntry& source,
+                                        const Reservation& reservation);
   void Release(std::unique_ptr<PendingEntry> entry);
   void ReleaseIndexReservation(PendingEntry& entry);
 
@@ -99,8 +90,6 @@ class PendingEntryPool {
   TransientAllocator allocator_;
   size_t used_bytes_ = 0;
   size_t leader_bytes_ = 0;
-  bool is_leader_origin_ = false;
-  bool reserves_index_ = true;
   uint64_t log_bytes_ = 0;
   size_t put_count_ = 0;
   size_t leader_put_count_ = 0;

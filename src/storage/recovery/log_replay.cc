@@ -196,7 +196,8 @@ bool LogReplay::RestoreUncommitted(SlotState& state, const LocatedFrame& frame) 
     return true;
   }
   SLOTKV_PROBE("recovery.uncommitted_entry");
-  auto entry = slots_.GetPool().Acquire(frame.MakeEntry(partial_mutations_));
+  auto entry = slots_.GetPool().Acquire(frame.MakeEntry(partial_mutations_),
+                                        Reservation::MakeUnchecked(partial_mutations_));
   for (const Location& location : partial_placement_)
     slots_.AddFragment(entry->placement, location);
   entry->is_formatted = true;

@@ -171,7 +171,8 @@ TEST(CrashScenarioTest, Cockroach32631FullFileSystemRefusesPutsAndRecovers) {
     expected[std::to_string(expected.size())] = value;
   }
   EXPECT_GT(expected.size(), 20);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, EncodePut("new", value)), Admission::kDiskFull);
+  EXPECT_EQ(node.WaitForReservation(kSlot, EncodePut("new", value)).admission,
+            Admission::kDiskFull);
   EXPECT_TRUE(node.failure.ok());
 
   conditions.capacity_bytes = node.GetDisk().GetAllocatedBytes();
@@ -195,10 +196,10 @@ TEST(CrashScenarioTest, RaftEngine344FailedWriteStopsThePartition) {
   node.Write(kSlot, EncodePut("key", "1"));
   node.WaitForDurableCommits();
   node.GetDisk().GetConditions().write_error_probability = 1;
-  node.GetPartition().Append(kSlot, {.position = {1, 2}, .mutations = EncodePut("key", "2")});
+  node.AppendUnchecked(kSlot, {.position = {1, 2}, .mutations = EncodePut("key", "2")});
   node.WaitUntil([&] { return !node.failure.ok(); }, "OnFailure()");
   node.GetDisk().GetConditions().write_error_probability = 0;
-  node.GetPartition().Append(kSlot, {.position = {1, 3}, .mutations = EncodePut("key", "3")});
+  node.AppendUnchecked(kSlot, {.position = {1, 3}, .mutations = EncodePut("key", "3")});
   node.WaitForDurableCommits();
   EXPECT_EQ(node.GetPartition().GetLogState(kSlot).durable_sequence, 1);
 

@@ -58,7 +58,7 @@ TEST(DamageTest, FileIsSetAsideOnAFullFileSystem) {
   capacity_bytes = node.GetDisk().GetAllocatedBytes();
   EXPECT_TRUE(absl::IsDataLoss(node.TryStart().value().damage));
   node.Restart();
-  EXPECT_EQ(node.WaitForAdmission(kSlot, EncodePut("new", "3")), Admission::kDiskFull);
+  EXPECT_EQ(node.WaitForReservation(kSlot, EncodePut("new", "3")).admission, Admission::kDiskFull);
 
   capacity_bytes = UINT64_MAX;
   node.world.RunFor(1s);

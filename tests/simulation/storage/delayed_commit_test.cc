@@ -30,12 +30,12 @@ TEST(DelayedCommitTest, FullPartitionStopsCarryingItsStalledEntries) {
       return EncodePut(std::to_string(count), std::string(value_bytes, 'v'));
     };
     const auto follow_put = [&](SlotId slot) {
-      if (node.WaitForAdmission(slot, encode_put(), WriteOrigin::kPendingVoter) !=
+      if (node.WaitForReservation(slot, encode_put(), WriteOrigin::kPendingVoter).admission !=
           Admission::kAdmitted) {
         return false;
       }
       const Sequence sequence = node.GetPartition().GetLogState(slot).last.sequence + 1;
-      node.GetPartition().Append(slot, {{1, sequence}, {}, encode_put()});
+      node.AppendUnchecked(slot, {{1, sequence}, {}, encode_put()});
       node.WaitForDurableCommits();
       return true;
     };

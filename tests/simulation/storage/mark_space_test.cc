@@ -30,7 +30,7 @@ class MarkSpaceTest : public testing::TestWithParam<bool> {
   void AppendEntry(SlotId slot, std::string_view mutations) {
     Partition& partition = node_.GetPartition();
     const Sequence sequence = partition.GetLogState(slot).last.sequence + 1;
-    partition.Append(slot, {.position = {epoch_, sequence}, .mutations = mutations});
+    node_.AppendUnchecked(slot, {.position = {epoch_, sequence}, .mutations = mutations});
   }
 
   bool IsDurable(SlotId slot) {

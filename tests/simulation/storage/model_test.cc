@@ -156,18 +156,16 @@ class ModelRun {
     return mutations;
   }
 
-  bool IsAdmitted(SlotId slot, std::string_view mutations, WriteOrigin origin) {
-    if (random_.DrawBool(0.5))
-      return node_.WaitForAdmission(slot, mutations, origin) == Admission::kAdmitted;
-    return GetPartition().CheckAdmission(slot, mutations, origin) == Admission::kAdmitted;
+  Reservation ReserveSpace(SlotId slot, std::string_view mutations, WriteOrigin origin) {
+    return random_.DrawBool(0.5) ? node_.WaitForReservation(slot, mutations, origin)
+                                 : GetPartition().ReserveSpace(slot, mutations, origin);
   }
 
   void Append(SlotId slot, bool should_replace) {
     const std::string mutations = DrawMutations();
-    if (!IsAdmitted(slot, mutations,
-                    random_.DrawBool(0.5) ? WriteOrigin::kLeader : WriteOrigin::kFollower)) {
-      return;
-    }
+    const Reservation reservation = ReserveSpace(
+        slot, mutations, random_.DrawBool(0.5) ? WriteOrigin::kLeader : WriteOrigin::kFollower);
+    if (!reservation.IsGranted()) return;
     CheckState();
     ReplicaModel& replica = slots_[slot].GetReplica();
     Sequence sequence = replica.GetLastSequence() + 1;
@@ -186,7 +184,7 @@ class ModelRun {
       }
       entry.absorbed_requests = absorbed_requests;
     }
-    GetPartition().Append(slot, entry);
+    GetPartition().Append(slot, entry, reservation);
     replica.Append(entry);
   }
 
@@ -235,9 +233,11 @@ class ModelRun {
         ++model.replacement_count;
         model.ForgetOldReplicas();
       });
-    } else if (const std::string mutations = DrawMutations();
-               IsAdmitted(slot, mutations, WriteOrigin::kFollower)) {
-      GetPartition().AppendToCopy(slot, mutations);
+    } else {
+      const std::string mutations = DrawMutations();
+      const Reservation reservation = ReserveSpace(slot, mutations, WriteOrigin::kFollower);
+      if (!reservation.IsGranted()) return;
+      GetPartition().AppendToCopy(slot, mutations, reservation);
       ApplyMutations(mutations, *model.copy);
     }
   }

@@ -56,9 +56,9 @@ void LimitIndex(TestNode& node, size_t index_bytes) {
 
 void FillFollowerMemory(TestNode& node, std::string_view put, SlotId slot = kSlot) {
   for (Sequence sequence = 1;
-       node.WaitForAdmission(slot, put, WriteOrigin::kFollower) == Admission::kAdmitted;
+       node.WaitForReservation(slot, put, WriteOrigin::kFollower).admission == Admission::kAdmitted;
        ++sequence) {
-    node.GetPartition().Append(slot, {.position = {1, sequence}, .mutations = put});
+    node.AppendUnchecked(slot, {.position = {1, sequence}, .mutations = put});
   }
 }
 
@@ -88,7 +88,7 @@ TEST(PartitionTest, OperationsOnEverySlotShareSyncs) {
   node.Write(0, "");
   Partition& partition = node.GetPartition();
   for (SlotId slot = 1; slot < kSlotCount; ++slot) {
-    partition.Append(slot, {.position = {1, 1}});
+    node.AppendUnchecked(slot, {.position = {1, 1}});
   }
   node.WaitUntil([&] { return node.durable_sequences.size() == kSlotCount; }, "all are durable");
   size_t installed_count = 0;
@@ -158,11 +158,12 @@ TEST(PartitionTest, BacklogRefusesLeadersFirstAndAlsoNoOps) {
   TestNode node;
   const std::string put = EncodePut("key", std::string(500, 'v'));
   while (node.Append(kSlot, put) == Admission::kAdmitted) continue;
-  EXPECT_EQ(node.WaitForAdmission(kSlot, put), Admission::kBacklog);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kFollower), Admission::kAdmitted);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, ""), Admission::kBacklog);
+  EXPECT_EQ(node.WaitForReservation(kSlot, put).admission, Admission::kBacklog);
+  EXPECT_EQ(node.WaitForReservation(kSlot, put, WriteOrigin::kFollower).admission,
+            Admission::kAdmitted);
+  EXPECT_EQ(node.WaitForReservation(kSlot, "").admission, Admission::kBacklog);
   node.CommitDurableEntries(kSlot);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, put), Admission::kAdmitted);
+  EXPECT_EQ(node.WaitForReservation(kSlot, put).admission, Admission::kAdmitted);
 }
 
 TEST(PartitionTest, LogWhoseSegmentsArePinnedByUncommittedEntriesReportsABacklog) {
@@ -172,10 +173,11 @@ TEST(PartitionTest, LogWhoseSegmentsArePinnedByUncommittedEntriesReportsABacklog
   Sequence sequence = 1;
   // The starts of epochs need no admission, so they use up every segment.
   while (partition.GetLogState(kSlot).durable_sequence == sequence) {
-    for (int count = 0; count < 20; ++count) partition.Append(kSlot, {.position = {1, ++sequence}});
+    for (int count = 0; count < 20; ++count)
+      node.AppendUnchecked(kSlot, {.position = {1, ++sequence}});
     node.WaitForDurableCommits();
   }
-  EXPECT_EQ(node.WaitForAdmission(kSlot, EncodeDelete("key"), WriteOrigin::kFollower),
+  EXPECT_EQ(node.WaitForReservation(kSlot, EncodeDelete("key"), WriteOrigin::kFollower).admission,
             Admission::kBacklog)
       << "kBusy would pause the link that carries the commit notices";
 
@@ -192,8 +194,9 @@ TEST(PartitionTest, LargestEntryOfALeaderLeavesRoomForAFollower) {
   const std::string value(protocol::kMaxEntryBytes / 2 - 16, 'v');
   const std::string puts = EncodePut("a", value) + EncodePut("b", value);
   ASSERT_EQ(node.Append(kSlot, puts), Admission::kAdmitted);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, puts), Admission::kBacklog);
-  EXPECT_EQ(node.WaitForAdmission(kSlot + 1, puts, WriteOrigin::kFollower), Admission::kAdmitted);
+  EXPECT_EQ(node.WaitForReservation(kSlot, puts).admission, Admission::kBacklog);
+  EXPECT_EQ(node.WaitForReservation(kSlot + 1, puts, WriteOrigin::kFollower).admission,
+            Admission::kAdmitted);
 }
 
 TEST(PartitionTest, BacklogOfAFollowerRefusesNeitherAPendingVoterNorALeader) {
@@ -203,9 +206,11 @@ TEST(PartitionTest, BacklogOfAFollowerRefusesNeitherAPendingVoterNorALeader) {
   const std::string put = EncodePut("key", std::string(500, 'v'));
   // One slot stops at three quarters of the limit.
   for (const SlotId slot : {kSlot + 1, kSlot + 2, kSlot + 3}) FillFollowerMemory(node, put, slot);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kFollower), Admission::kBacklog);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kPendingVoter), Admission::kAdmitted);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, put), Admission::kAdmitted);
+  EXPECT_EQ(node.WaitForReservation(kSlot, put, WriteOrigin::kFollower).admission,
+            Admission::kBacklog);
+  EXPECT_EQ(node.WaitForReservation(kSlot, put, WriteOrigin::kPendingVoter).admission,
+            Admission::kAdmitted);
+  EXPECT_EQ(node.WaitForReservation(kSlot, put).admission, Admission::kAdmitted);
 }
 
 TEST(PartitionTest, HotSlotLeavesMemoryToTheOtherSlotsOfAFollower) {
@@ -213,9 +218,10 @@ TEST(PartitionTest, HotSlotLeavesMemoryToTheOtherSlotsOfAFollower) {
   node.options = kProductionOptions;
   const std::string put = EncodePut("key", std::string(500, 'v'));
   FillFollowerMemory(node, put);
-  EXPECT_EQ(node.WaitForAdmission(kSlot + 1, put, WriteOrigin::kFollower), Admission::kAdmitted);
-  node.GetPartition().Append(kSlot + 1, {.position = {1, 1}, .mutations = put});
-  EXPECT_EQ(node.GetPartition().CheckAdmission(kSlot, put, WriteOrigin::kFollower),
+  EXPECT_EQ(node.WaitForReservation(kSlot + 1, put, WriteOrigin::kFollower).admission,
+            Admission::kAdmitted);
+  node.AppendUnchecked(kSlot + 1, {.position = {1, 1}, .mutations = put});
+  EXPECT_EQ(node.GetPartition().ReserveSpace(kSlot, put, WriteOrigin::kFollower).admission,
             Admission::kBacklog)
       << "kBusy would pause the hot slot's link without a timeout";
 }
@@ -227,7 +233,7 @@ TEST(PartitionTest, OverwritesDoNotStarveANewKeyOfIndexReservations) {
   node.Write(kSlot, overwrite);
   while (node.Append(kSlot, overwrite) == Admission::kAdmitted) continue;
   for (int count = 0; count < 2; ++count) node.GetPartition().CommitNextEntry(kSlot, {});
-  EXPECT_EQ(node.WaitForAdmission(kSlot, EncodePut("new", "")), Admission::kAdmitted);
+  EXPECT_EQ(node.WaitForReservation(kSlot, EncodePut("new", "")).admission, Admission::kAdmitted);
 }
 
 TEST(PartitionTest, FollowedOverwritesDoNotStarveALeaderOfIndexReservations) {
@@ -237,17 +243,18 @@ TEST(PartitionTest, FollowedOverwritesDoNotStarveALeaderOfIndexReservations) {
   const std::string insert = EncodePut("new", "");
   node.Write(kSlot, overwrite);
   const auto follow_overwrite = [&] {
-    ASSERT_EQ(node.WaitForAdmission(kSlot, overwrite, WriteOrigin::kFollower),
+    ASSERT_EQ(node.WaitForReservation(kSlot, overwrite, WriteOrigin::kFollower).admission,
               Admission::kAdmitted);
     const Sequence sequence = node.GetPartition().GetLogState(kSlot).last.sequence + 1;
-    node.GetPartition().Append(kSlot, {{1, sequence}, {}, overwrite});
+    node.AppendUnchecked(kSlot, {{1, sequence}, {}, overwrite});
   };
-  while (node.WaitForAdmission(kSlot, insert) == Admission::kAdmitted) follow_overwrite();
+  while (node.WaitForReservation(kSlot, insert).admission == Admission::kAdmitted)
+    follow_overwrite();
   for (int count = 0; count < 10; ++count) follow_overwrite();
   for (int count = 0; count < 2; ++count) {
     node.GetPartition().CommitNextEntry(kSlot, {});
   }
-  EXPECT_EQ(node.WaitForAdmission(kSlot, insert), Admission::kAdmitted);
+  EXPECT_EQ(node.WaitForReservation(kSlot, insert).admission, Admission::kAdmitted);
 }
 
 TEST(PartitionTest, FullFileSystemLeavesFreedSpaceToFollowersFirst) {
@@ -265,10 +272,10 @@ TEST(PartitionTest, FullFileSystemLeavesFreedSpaceToFollowersFirst) {
       node.Write(kSlot, EncodeDelete(std::to_string(deleted_count++)));
   };
   delete_percent(2);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, encode_put(0), WriteOrigin::kFollower),
+  EXPECT_EQ(node.WaitForReservation(kSlot, encode_put(0), WriteOrigin::kFollower).admission,
             Admission::kAdmitted);
   while (node.TryWrite(kSlot, encode_put(count)) == Admission::kAdmitted) ++count;
-  EXPECT_EQ(node.WaitForAdmission(kSlot, encode_put(0), WriteOrigin::kFollower),
+  EXPECT_EQ(node.WaitForReservation(kSlot, encode_put(0), WriteOrigin::kFollower).admission,
             Admission::kAdmitted);
   delete_percent(10);
   EXPECT_EQ(node.TryWrite(kSlot, encode_put(0)), Admission::kAdmitted);
@@ -283,8 +290,8 @@ TEST(PartitionTest, FullDiskRefusesLeadersFirstAndDeletesMakeRoom) {
   while (node.TryWrite(kSlot, encode_put(count)) == Admission::kAdmitted) ++count;
   EXPECT_GT(node.GetPartition().GetStats().live_bytes.Get(), node.options.disk_bytes * 85 / 100);
   EXPECT_EQ(node.GetPartition().GetPressure(), (Pressure{.is_disk_full = true}));
-  EXPECT_EQ(node.WaitForAdmission(kSlot, encode_put(count)), Admission::kDiskFull);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, encode_put(count), WriteOrigin::kFollower),
+  EXPECT_EQ(node.WaitForReservation(kSlot, encode_put(count)).admission, Admission::kDiskFull);
+  EXPECT_EQ(node.WaitForReservation(kSlot, encode_put(count), WriteOrigin::kFollower).admission,
             Admission::kAdmitted);
 
   for (int i = 0; i < count; i += 2) node.Write(kSlot, EncodeDelete(std::to_string(i)));
@@ -336,18 +343,18 @@ TEST(PartitionTest, FullFollowerAdmitsOnlyAnOverwriteThatDoesNotGrow) {
   const std::string value(16 * kKiB, 'v');
   FillDisk(node, value.size());
   const auto check_admission = [&](const std::string& mutations) {
-    return node.WaitForAdmission(kSlot, mutations, WriteOrigin::kFollower);
+    return node.WaitForReservation(kSlot, mutations, WriteOrigin::kFollower).admission;
   };
   for (Sequence sequence = node.GetPartition().GetLogState(kSlot).last.sequence + 1;; ++sequence) {
     const std::string put = EncodePut(fmt::format("followed {}", sequence), value);
     if (check_admission(put) != Admission::kAdmitted) break;
-    node.GetPartition().Append(kSlot, {{1, sequence}, {}, put});
+    node.AppendUnchecked(kSlot, {{1, sequence}, {}, put});
     node.WaitUntil([&] { return node.durable_sequences[kSlot] == sequence; }, "durability");
     node.CommitDurableEntries(kSlot);
   }
   EXPECT_EQ(check_admission(EncodePut("0", value + "12345678")), Admission::kDiskFull);
   EXPECT_EQ(check_admission(EncodePut("0", value) + EncodePut("new", "")), Admission::kDiskFull);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, EncodePut("0", value)), Admission::kDiskFull);
+  EXPECT_EQ(node.WaitForReservation(kSlot, EncodePut("0", value)).admission, Admission::kDiskFull);
   EXPECT_EQ(check_admission(EncodePut("0", value)), Admission::kAdmitted);
   node.GetPartition().BeginCopy(kSlot);
   EXPECT_EQ(check_admission(EncodePut("0", value)), Admission::kDiskFull);
@@ -390,18 +397,19 @@ TEST(PartitionTest, LargeDeleteOnAFullDiskBecomesDurableOrIsRefused) {
     int count = FillDisk(node, 710000);
     // A follower's disk can be fuller than a leader's.
     for (const std::string put = EncodePut("last", std::string(710000, 'v'));
-         node.WaitForAdmission(kSlot + count, put, origin) == Admission::kAdmitted; ++count) {
-      node.GetPartition().Append(kSlot + count, {{1, 1}, {}, put});
+         node.WaitForReservation(kSlot + count, put, origin).admission == Admission::kAdmitted;
+         ++count) {
+      node.AppendUnchecked(kSlot + count, {{1, 1}, {}, put});
       node.WaitUntil([&] { return node.durable_sequences[kSlot + count] == 1; }, "durability");
       node.CommitDurableEntries(kSlot + count);
     }
     for (const int key_count : {20000, 65536, 20000, 65536, 20000}) {
       const std::string deletes = EncodeLongKeys(key_count, false);
-      const Admission admission = node.WaitForAdmission(0, deletes, origin);
+      const Admission admission = node.WaitForReservation(0, deletes, origin).admission;
       if (admission == Admission::kDiskFull && key_count == 65536) continue;
       ASSERT_EQ(admission, Admission::kAdmitted);
       const Sequence sequence = node.GetPartition().GetLogState(0).last.sequence + 1;
-      node.GetPartition().Append(0, {{1, sequence}, {}, deletes});
+      node.AppendUnchecked(0, {{1, sequence}, {}, deletes});
       node.WaitUntil([&] { return node.durable_sequences[0] == sequence; }, "a delete is durable");
       node.CommitDurableEntries(0);
     }
@@ -418,7 +426,8 @@ TEST(PartitionTest, LeaderThatAdmitsALargeEntryCanFollowAnother) {
     for (int number = 0; node.Append(0, puts) != Admission::kAdmitted; ++number) {
       node.Write(kSlot, EncodeDelete(std::to_string(number)));
     }
-    EXPECT_EQ(node.WaitForAdmission(kSlot + 1, puts, WriteOrigin::kFollower), Admission::kAdmitted)
+    EXPECT_EQ(node.WaitForReservation(kSlot + 1, puts, WriteOrigin::kFollower).admission,
+              Admission::kAdmitted)
         << value_bytes;
   }
 }
@@ -436,8 +445,9 @@ TEST(PartitionTest, FollowerWhoseIndexIsNotFullAcceptsTheLargestEntry) {
   node.world.RunFor(1s);
   ASSERT_EQ(node.GetPartition().GetPressure(), Pressure{});
   const std::string puts = EncodeLongKeys(65536, true);
-  ASSERT_EQ(node.WaitForAdmission(0, puts, WriteOrigin::kFollower), Admission::kAdmitted);
-  node.GetPartition().Append(0, {{1, 1}, {}, puts});
+  ASSERT_EQ(node.WaitForReservation(0, puts, WriteOrigin::kFollower).admission,
+            Admission::kAdmitted);
+  node.AppendUnchecked(0, {{1, 1}, {}, puts});
   node.WaitUntil([&] { return node.durable_sequences[0] == 1; }, "the entry is durable");
   node.CommitDurableEntries(0);
 }
@@ -478,9 +488,9 @@ TEST(PartitionTest, LargeEntryTakesIndexMemoryFromTheCacheAtOnce) {
   }
   const std::string puts = EncodeLongKeys(65536, true);
   int attempt_count = 1;
-  for (;
-       node.GetPartition().CheckAdmission(0, puts, WriteOrigin::kLeader) != Admission::kAdmitted &&
-       attempt_count < 20;
+  for (; node.GetPartition().ReserveSpace(0, puts, WriteOrigin::kLeader).admission !=
+             Admission::kAdmitted &&
+         attempt_count < 20;
        ++attempt_count) {
     node.world.RunFor(2ms);
   }
@@ -603,10 +613,11 @@ TEST(PartitionTest, IndexThatIsFullForFollowersRecoversWithAnyHashSecret) {
         for (int index = 0; index < 10; ++index) {
           puts += EncodePut(std::to_string(key_count + index), "");
         }
-        if (node.WaitForAdmission(slot, puts, WriteOrigin::kFollower) != Admission::kAdmitted)
+        if (node.WaitForReservation(slot, puts, WriteOrigin::kFollower).admission !=
+            Admission::kAdmitted)
           break;
         const Sequence sequence = node.GetPartition().GetLogState(slot).last.sequence + 1;
-        node.GetPartition().Append(slot, {{1, sequence}, {}, puts});
+        node.AppendUnchecked(slot, {{1, sequence}, {}, puts});
         node.WaitUntil([&] { return node.durable_sequences[slot] == sequence; }, "durability");
         node.CommitDurableEntries(slot);
       }
@@ -624,11 +635,12 @@ TEST(PartitionTest, RefusalOfALargeEntryLeavesNoLastingPressure) {
   node.options = kProductionOptions;
   node.options.max_extra_index_bytes = kMiB;
   const std::string puts = EncodeLongKeys(65536, true);
-  ASSERT_EQ(node.WaitForAdmission(kSlot, puts), Admission::kIndexFull);
+  ASSERT_EQ(node.WaitForReservation(kSlot, puts).admission, Admission::kIndexFull);
   EXPECT_EQ(node.GetPartition().GetPressure(), Pressure{});
 
   // A follower is full for as long as its leader resends the entry.
-  ASSERT_EQ(node.WaitForAdmission(kSlot, puts, WriteOrigin::kFollower), Admission::kIndexFull);
+  ASSERT_EQ(node.WaitForReservation(kSlot, puts, WriteOrigin::kFollower).admission,
+            Admission::kIndexFull);
   EXPECT_EQ(node.GetPartition().GetPressure(), Pressure{.is_index_full = true});
   node.world.RunFor(1s);
   EXPECT_EQ(node.GetPartition().GetPressure(), Pressure{});
@@ -641,7 +653,7 @@ TEST(PartitionTest, FullIndexRefusesOnlyNewKeys) {
   EXPECT_EQ(node.GetPartition().GetPressure(), (Pressure{.is_index_full = true}));
   EXPECT_TRUE(node.GetPartition().AddsKeys(kSlot, EncodePut("new", "")));
   EXPECT_FALSE(node.GetPartition().AddsKeys(kSlot, EncodePut("a0", "") + EncodeDelete("new")));
-  EXPECT_EQ(node.WaitForAdmission(kSlot, EncodePut("new", ""), WriteOrigin::kFollower),
+  EXPECT_EQ(node.WaitForReservation(kSlot, EncodePut("new", ""), WriteOrigin::kFollower).admission,
             Admission::kAdmitted);
   node.Write(kSlot, EncodePut("a0", "overwritten"));
   node.Write(kSlot, EncodeDelete("a1"));
@@ -660,12 +672,16 @@ TEST(PartitionTest, IndexThatUncommittedPutsReserveIsFullForAPendingVoter) {
   std::string put;
   for (int index = 0;; ++index) {
     put = EncodePut(fmt::format("b{}", index), "");
-    if (node.WaitForAdmission(kSlot, put, WriteOrigin::kFollower) != Admission::kAdmitted) break;
+    if (node.WaitForReservation(kSlot, put, WriteOrigin::kFollower).admission !=
+        Admission::kAdmitted)
+      break;
     const Sequence sequence = node.GetPartition().GetLogState(kSlot).last.sequence + 1;
-    node.GetPartition().Append(kSlot, {{1, sequence}, {}, put});
+    node.AppendUnchecked(kSlot, {{1, sequence}, {}, put});
   }
-  EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kFollower), Admission::kBacklog);
-  EXPECT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kPendingVoter), Admission::kIndexFull);
+  EXPECT_EQ(node.WaitForReservation(kSlot, put, WriteOrigin::kFollower).admission,
+            Admission::kBacklog);
+  EXPECT_EQ(node.WaitForReservation(kSlot, put, WriteOrigin::kPendingVoter).admission,
+            Admission::kIndexFull);
 }
 
 TEST(PartitionTest, RepeatedPutsOfAFewKeysDoNotFillTheIndexOfAPendingVoter) {
@@ -673,8 +689,9 @@ TEST(PartitionTest, RepeatedPutsOfAFewKeysDoNotFillTheIndexOfAPendingVoter) {
   LimitIndex(node, 0);
   for (Sequence sequence = 1; sequence <= 2000; ++sequence) {
     const std::string put = EncodePut(std::to_string(sequence % 10), "");
-    ASSERT_EQ(node.WaitForAdmission(kSlot, put, WriteOrigin::kPendingVoter), Admission::kAdmitted);
-    node.GetPartition().Append(kSlot, {{1, sequence}, {}, put});
+    ASSERT_EQ(node.WaitForReservation(kSlot, put, WriteOrigin::kPendingVoter).admission,
+              Admission::kAdmitted);
+    node.AppendUnchecked(kSlot, {{1, sequence}, {}, put});
   }
 }
 
@@ -759,11 +776,12 @@ TEST(PartitionTest, FullIndexRecoversAfterItsKeysHaveBeenReplaced) {
       for (int index = 0;; ++index) {
         const SlotId slot = first_slot + index % count;
         const std::string puts = encode_keys(slot, index / count, true);
-        if (node.WaitForAdmission(slot, puts, WriteOrigin::kFollower) != Admission::kAdmitted) {
+        if (node.WaitForReservation(slot, puts, WriteOrigin::kFollower).admission !=
+            Admission::kAdmitted) {
           return index;
         }
         const Sequence sequence = node.GetPartition().GetLogState(slot).last.sequence + 1;
-        node.GetPartition().Append(slot, {{1, sequence}, {}, puts});
+        node.AppendUnchecked(slot, {{1, sequence}, {}, puts});
         node.WaitUntil([&] { return node.durable_sequences[slot] == sequence; }, "durability");
         node.CommitDurableEntries(slot);
       }

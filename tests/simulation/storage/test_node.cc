@@ -131,26 +131,27 @@ void TestNode::WaitUntil(absl::FunctionRef<bool()> predicate, std::string_view d
   Require(world.RunUntil([&] { return IsCrashed() || predicate(); }, kTimeout), description);
 }
 
-Admission TestNode::WaitForAdmission(SlotId slot, std::string_view mutations, WriteOrigin origin) {
+Reservation TestNode::WaitForReservation(SlotId slot, std::string_view mutations,
+                                         WriteOrigin origin) {
   const Instant deadline = world.GetTime() + kTimeout;
   while (!IsCrashed()) {
-    const Admission admission = GetPartition().CheckAdmission(slot, mutations, origin);
-    if (admission != Admission::kBusy) return admission;
+    const Reservation reservation = GetPartition().ReserveSpace(slot, mutations, origin);
+    if (reservation.admission != Admission::kBusy) return reservation;
     Require(world.GetTime() < deadline, "kBusy ends");
     is_writable_ = false;
     WaitUntil([&] { return is_writable_; }, "OnWritable() follows kBusy");
   }
-  return Admission::kBusy;
+  return {Admission::kBusy};
 }
 
 Admission TestNode::Append(SlotId slot, std::string_view mutations, Epoch epoch) {
-  const Admission admission = WaitForAdmission(slot, mutations);
-  if (admission != Admission::kAdmitted) return admission;
+  const Reservation reservation = WaitForReservation(slot, mutations);
+  if (!reservation.IsGranted()) return reservation.admission;
   const Sequence sequence = GetPartition().GetLogState(slot).last.sequence + 1;
-  GetPartition().Append(slot, {.position = {epoch, sequence}, .mutations = mutations});
+  GetPartition().Append(slot, {.position = {epoch, sequence}, .mutations = mutations}, reservation);
   durable_sequences.erase(slot);
   WaitUntil([&] { return durable_sequences[slot] == sequence; }, "an entry becomes durable");
-  return admission;
+  return Admission::kAdmitted;
 }
 
 Admission TestNode::TryWrite(SlotId slot, std::string_view mutations) {
@@ -177,9 +178,9 @@ void TestNode::CommitDurableEntries(SlotId slot) {
 }
 
 void TestNode::AppendToCopy(SlotId slot, std::string_view mutations) {
-  Require(WaitForAdmission(slot, mutations, WriteOrigin::kFollower) == Admission::kAdmitted,
-          "a part of a copy is admitted");
-  GetPartition().AppendToCopy(slot, mutations);
+  const Reservation reservation = WaitForReservation(slot, mutations, WriteOrigin::kFollower);
+  Require(reservation.IsGranted(), "a part of a copy is admitted");
+  GetPartition().AppendToCopy(slot, mutations, reservation);
 }
 
 void TestNode::InstallCopy(SlotId slot, LogPosition position) {

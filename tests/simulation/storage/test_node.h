@@ -63,8 +63,8 @@ class TestNode final : public PartitionListener {
   // The following run the world until their operation has finished or the process has crashed.
   void WaitUntil(absl::FunctionRef<bool()> predicate, std::string_view description);
   // Never returns kBusy, unless the process has crashed.
-  Admission WaitForAdmission(SlotId slot, std::string_view mutations,
-                             WriteOrigin origin = WriteOrigin::kLeader);
+  Reservation WaitForReservation(SlotId slot, std::string_view mutations,
+                                 WriteOrigin origin = WriteOrigin::kLeader);
   // Appends an entry in `epoch` and waits until it is durable.
   Admission Append(SlotId slot, std::string_view mutations, Epoch epoch = 1);
   // Also commits it.
@@ -74,6 +74,10 @@ class TestNode final : public PartitionListener {
   void Write(SlotId slot, std::string_view mutations, KeyValueMap& expected);
   void CommitDurableEntries(SlotId slot);
   void WaitForDurableCommits() { world.RunFor(std::chrono::milliseconds(100)); }
+  // Appends `entry` without admission, and does not wait.
+  void AppendUnchecked(SlotId slot, const protocol::LogEntry& entry) {
+    GetPartition().Append(slot, entry, Reservation::MakeUnchecked(entry.mutations));
+  }
   void AppendToCopy(SlotId slot, std::string_view mutations);
   void InstallCopy(SlotId slot, LogPosition position);
   // Overwrites a few keys of a slot of its own until `segment_count` segments have been cleaned.

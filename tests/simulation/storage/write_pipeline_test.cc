@@ -65,8 +65,9 @@ TEST(WritePipelineTest, EntryThatIsReplacedAfterFormattingIsNotRecovered) {
   Partition& partition = node.GetPartition();
   const auto append = [&](LogPosition position, std::string_view value) {
     const std::string put = EncodePut("key", value);
-    ASSERT_EQ(partition.CheckAdmission(kSlot, put, WriteOrigin::kFollower), Admission::kAdmitted);
-    partition.Append(kSlot, {.position = position, .mutations = put});
+    ASSERT_EQ(partition.ReserveSpace(kSlot, put, WriteOrigin::kFollower).admission,
+              Admission::kAdmitted);
+    node.AppendUnchecked(kSlot, {.position = position, .mutations = put});
   };
   append({1, 2}, "2");
   node.world.RunFor(500us);

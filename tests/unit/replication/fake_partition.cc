@@ -86,7 +86,7 @@ storage::SlotLogState FakePartition::GetLogState(SlotId slot) const {
 }
 
 storage::Admission FakePartition::CheckAdmission(SlotId /*slot*/, std::string_view mutations,
-                                                 storage::WriteOrigin origin) {
+                                                 storage::WriteOrigin origin) const {
   if (is_throttled_) return storage::Admission::kBusy;
   if (origin == storage::WriteOrigin::kFollower &&
       disk_.log.last.sequence - disk_.log.committed.sequence >= uncommitted_limit_) {
@@ -99,7 +99,16 @@ storage::Admission FakePartition::CheckAdmission(SlotId /*slot*/, std::string_vi
   return is_full ? storage::Admission::kDiskFull : storage::Admission::kAdmitted;
 }
 
-void FakePartition::Append(SlotId /*slot*/, const protocol::LogEntry& entry) {
+void FakePartition::CheckReservation(std::string_view mutations,
+                                     const storage::Reservation& reservation) {
+  SLOTKV_CHECK(reservation.IsGranted() && reservation.counts.records_bytes ==
+                                              storage::CountMutations(mutations).records_bytes,
+               "the reservation does not cover the appended mutations");
+}
+
+void FakePartition::Append(SlotId /*slot*/, const protocol::LogEntry& entry,
+                           const storage::Reservation& reservation) {
+  CheckReservation(entry.mutations, reservation);
   storage::SlotLogState& log = disk_.log;
   const Sequence sequence = entry.position.sequence;
   SLOTKV_CHECK(sequence > log.committed.sequence && sequence <= log.last.sequence + 1);
@@ -186,7 +195,9 @@ void FakePartition::ImportCachedValues(SlotId /*slot*/, std::string_view puts) {
   ApplyMutations(imported_values_, puts);
 }
 
-void FakePartition::AppendToCopy(SlotId /*slot*/, std::string_view mutations) {
+void FakePartition::AppendToCopy(SlotId /*slot*/, std::string_view mutations,
+                                 const storage::Reservation& reservation) {
+  CheckReservation(mutations, reservation);
   ApplyMutations(copy_, mutations);
 }
 

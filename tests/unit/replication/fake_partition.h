@@ -63,8 +63,11 @@ class FakePartition final : public storage::Partition {
   void Recover(storage::PartitionListener& listener,
                Callback<void(absl::StatusOr<storage::RecoveryReport>)> on_done) override;
   storage::SlotLogState GetLogState(SlotId slot) const override;
-  storage::Admission CheckAdmission(SlotId slot, std::string_view mutations,
-                                    storage::WriteOrigin origin) override;
+  storage::Reservation ReserveSpace(SlotId slot, std::string_view mutations,
+                                    storage::WriteOrigin origin) override {
+    return {.admission = CheckAdmission(slot, mutations, origin),
+            .counts = storage::CountMutations(mutations)};
+  }
   storage::Pressure GetPressure() const override { return pressure_; }
   // Counts one byte for each key.
   storage::SpaceUsage GetSpaceUsage(SlotId /*slot*/) const override {
@@ -77,7 +80,8 @@ class FakePartition final : public storage::Partition {
     return reader.IsValid() && first.type == protocol::MutationType::kPut &&
            !disk_.contents.contains(std::string(first.key));
   }
-  void Append(SlotId slot, const protocol::LogEntry& entry) override;
+  void Append(SlotId slot, const protocol::LogEntry& entry,
+              const storage::Reservation& reservation) override;
   void StoreClock(const storage::StoredClock& clock) override { disk_.clocks = {clock}; }
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
   void Prefetch(SlotId /*slot*/, storage::PrefetchStage /*stage*/) const override {}
@@ -126,7 +130,8 @@ class FakePartition final : public storage::Partition {
     copy_.clear();
     is_copy_damaged_ = false;
   }
-  void AppendToCopy(SlotId slot, std::string_view mutations) override;
+  void AppendToCopy(SlotId slot, std::string_view mutations,
+                    const storage::Reservation& reservation) override;
   void AbortCopy(SlotId /*slot*/) override { copy_.clear(); }
   void InstallCopy(SlotId slot, LogPosition position, uint64_t max_timestamp_ms,
                    Callback<void()> on_done) override;
@@ -134,6 +139,9 @@ class FakePartition final : public storage::Partition {
   const storage::PartitionStats& GetStats() const override { return stats_; }
 
  private:
+  storage::Admission CheckAdmission(SlotId slot, std::string_view mutations,
+                                    storage::WriteOrigin origin) const;
+  static void CheckReservation(std::string_view mutations, const storage::Reservation& reservation);
   protocol::LogEntry GetEntry(Sequence sequence) const;
 
   SlotId slot_;
