@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 
-from benchmarks import fleet_latency
+from benchmarks import fleet_client, fleet_latency
 from benchmarks.cases import CASES, Case
 from benchmarks.deployment import Deployer
 from benchmarks.environment import BenchmarkError, Environment, UnavailableError
@@ -72,6 +72,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="for slotkv-server")
 
     descriptions = {name: case.description for name, case in CASES.items()}
+    descriptions[fleet_client.NAME] = fleet_client.DESCRIPTION
     descriptions[fleet_latency.NAME] = fleet_latency.DESCRIPTION
     parser = argparse.ArgumentParser(
         prog="python3 -m benchmarks", formatter_class=argparse.RawDescriptionHelpFormatter,
@@ -87,7 +88,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--output-directory", type=Path, default=BUILD_DIRECTORY / "benchmark-results")
     metric = commands.add_parser("metric", parents=[common],
                                  help="run slotkv once, and print one figure last")
-    metric.add_argument("case", choices=CASES, metavar="CASE")
+    metric.add_argument("case", choices=[*CASES, fleet_client.NAME], metavar="CASE")
     return parser.parse_args()
 
 
@@ -104,6 +105,10 @@ def list_sections(arguments: argparse.Namespace,
             "network and memory": lambda: [measure_network_and_memory(environment)],
             "disk": lambda: [measure_disk(environment)]}
     for name in CASES if "all" in arguments.cases else arguments.cases:
+        if name == fleet_client.NAME:  # It has no deployment.
+            yield name, fleet_client.DESCRIPTION, {
+                "slotkv": partial(fleet_client.measure_fleet_client, environment)}
+            continue
         if name == fleet_latency.NAME:  # It has two deployments.
             yield name, fleet_latency.DESCRIPTION, {
                 "slotkv": partial(fleet_latency.measure_fleet_latency, environment)}
@@ -150,6 +155,11 @@ def run_cases(arguments: argparse.Namespace, environment: Environment) -> int:
 
 
 def print_metric(name: str, environment: Environment) -> None:
+    if name == fleet_client.NAME:
+        measurements = fleet_client.measure_fleet_client(environment)
+        print(format_table(measurements))
+        print(f"{name}: {fleet_client.METRIC}: {fleet_client.compute_metric(measurements):.2f}")
+        return
     case = CASES[name]
     measurements = measure_system(case, Deployer(environment, case.shape), "slotkv")
     print(format_table(measurements))

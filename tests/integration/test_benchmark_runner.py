@@ -54,6 +54,12 @@ def test_case_reports_its_metric_and_removes_its_data(run_benchmarks, tmp_path, 
     assert not list((tmp_path / "data").iterdir())
 
 
+def test_fleet_client_measures_the_library_beside_bare_tcp(run_benchmarks, tmp_path):
+    result = run_benchmarks("fleet_client")
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "slotkv / bare TCP, late, TLS" in (tmp_path / "results.md").read_text()
+
+
 def test_system_that_cannot_run_is_reported_and_fails_the_run(run_benchmarks, tmp_path):
     result = run_benchmarks("single_get", "--only=slotkv", f"--bin-directory={tmp_path}")
     assert result.returncode == 1
