@@ -38,6 +38,11 @@ inline constexpr uint8_t kTimingFlag = 2;
 // Of kResults: the node has nearly all of its values in memory, also those that it only follows,
 // and CPU time to spare for the cost that follower reads add to writes.
 inline constexpr uint8_t kFollowerReadyFlag = 4;
+// Of kGet and kGetWithExpiry: the client may send any later get to a follower, so the node should
+// hold read leases for the slots that it follows.
+inline constexpr uint8_t kHedgingFlag = 4;
+// Of kWrite: the writes may wait for the commit windows of their replicas.
+inline constexpr uint8_t kDelayableFlag = 4;
 // Of kGet and kGetWithExpiry: the keys' leaders do not respond to the client, so their followers
 // should prepare to answer without them.
 inline constexpr uint8_t kLeaderlessFlag = 8;
