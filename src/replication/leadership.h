@@ -8,6 +8,7 @@
 
 #include "protocol/slot_map.h"
 #include "replication/clock/slot_time.h"
+#include "replication/quorum.h"
 #include "replication/single_writer.h"
 #include "replication/stream/progress.h"
 #include "replication/write/uncommitted_keys.h"
@@ -50,8 +51,8 @@ struct JointQuorum {
 
   bool HasFollower(Member member) const { return std::ranges::count(followers, member) > 0; }
 
-  Members followers;                  // Those that are voters of the active configuration too.
-  bool needs_both_followers = false;  // The leader is not.
+  Members followers;  // Those that are voters of the active configuration too.
+  Quorum quorum;
   Members awaited_promises;
 };
 
@@ -86,6 +87,7 @@ class Leadership {
   bool IsServing() const { return phase_ >= Phase::kServingProvisionally; }
   bool IsProvisional() const { return phase_ == Phase::kServingProvisionally; }
   bool HasJointQuorum() const { return joint_quorum && joint_quorum->awaited_promises.empty(); }
+  Quorum GetQuorum() const { return IsProvisional() ? joint_quorum->quorum : Quorum(); }
   size_t GetVoterCount() const { return voter_count_; }
   NodeId GetPreviousLeader() const { return previous_leader_; }
   Adoption* GetAdoption() const { return adoption_.get(); }  // Null once IsReplicating().

@@ -9,18 +9,14 @@ namespace slotkv::replication {
 namespace {
 
 Sequence GetJointQuorumSequence(Leadership& leadership) {
-  const JointQuorum& quorum = *leadership.joint_quorum;
-  Sequence min_sequence = UINT64_MAX;
-  Sequence max_sequence = 0;
-  for (const Member follower : quorum.followers) {
-    const Progress* const progress = leadership.FindProgress(follower);
-    const Sequence sequence = progress == nullptr ? 0 : progress->GetDurableSequence();
-    min_sequence = std::min(min_sequence, sequence);
-    max_sequence = std::max(max_sequence, sequence);
-  }
-  return quorum.needs_both_followers && !SLOTKV_PLANTED_BUG("joint_commit_on_one_follower")
-             ? min_sequence
-             : max_sequence;
+  std::array<Sequence, 2> sequences{};
+  std::ranges::transform(leadership.joint_quorum->followers, sequences.begin(), [&](Member member) {
+    const Progress* const progress = leadership.FindProgress(member);
+    return progress == nullptr ? 0 : progress->GetDurableSequence();
+  });
+  const Quorum quorum =
+      SLOTKV_PLANTED_BUG("joint_commit_on_one_follower") ? Quorum() : leadership.GetQuorum();
+  return quorum.SelectValue(sequences);
 }
 
 }  // namespace
@@ -111,11 +107,12 @@ void Replica::WriteBackVoters() const {
 
 Sequence Replica::GetVoterSequence() const {
   if (IsServingProvisionally()) return GetJointQuorumSequence(*leadership_);
-  Sequence max_sequence = 0;
+  std::array<Sequence, 2> sequences{};
+  size_t voter_count = 0;
   VisitDurableSequences([&](bool is_voter, Sequence sequence) {
-    if (is_voter) max_sequence = std::max(max_sequence, sequence);
+    if (is_voter) sequences.at(voter_count++) = sequence;
   });
-  return max_sequence;
+  return Quorum().SelectValue(sequences);
 }
 
 bool Replica::MayBeOfForkedEpoch(Sequence sequence, bool is_other_log_longer) const {

@@ -40,7 +40,7 @@ Instant ConfirmationRequester::RequestConfirmation(const replication::ReadTicket
   const NodeId self = node_.options.node;
   const auto [first, second] = std::ranges::minmax(
       ticket.route.nodes, {}, [self](NodeId id) -> NodeId { return id - self; });
-  const bool needs_both = ticket.route.access == replication::SlotRoute::Access::kJointReadWrite;
+  const bool needs_both = ticket.route.GetQuorum().NeedsBothFollowers();
   Instant wait_start_time = Instant::min();
   for (const NodeId node : {first, second}) {
     if (node == self || (!needs_both && wait_start_time + kHedgeDelay > now)) continue;

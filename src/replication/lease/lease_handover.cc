@@ -129,13 +129,13 @@ void LeaseHandover::ReadUnderReceivedLease(Replica& replica) {
 }
 
 Instant LeaseHandover::GetLeaseExpiry(const Leadership& leadership) const {
-  Instant support_time = Instant::min();
+  std::array<Instant, 2> support_times{Instant::min(), Instant::min()};
+  size_t voter_count = 0;
   for (const Progress& progress : leadership.GetFollowers()) {
     if (!progress.IsVoter()) continue;
-    support_time =
-        std::max(support_time, leases_.GetReceivedSupportTime(progress.GetMember().node));
+    support_times.at(voter_count++) = leases_.GetReceivedSupportTime(progress.GetMember().node);
   }
-  return support_time + kUsableLeaseDuration;
+  return leadership.GetQuorum().SelectValue(support_times) + kUsableLeaseDuration;
 }
 
 }  // namespace slotkv::replication

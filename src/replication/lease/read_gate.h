@@ -10,6 +10,7 @@
 #include "replication/lease/follower_gate.h"
 #include "replication/lease/lease_table.h"
 #include "replication/lease/read_time.h"
+#include "replication/quorum.h"
 
 namespace slotkv::replication {
 
@@ -39,12 +40,11 @@ struct alignas(8) SlotRoute {
   bool HoldsWrites() const { return kind == Kind::kHold || access > Access::kJointReadWrite; }
   // Returns whether `nodes` are voters whose support or confirmation validates a read.
   bool HasSupporters() const { return kind == Kind::kServe && access <= Access::kReadOnly; }
+  Quorum GetQuorum() const { return Quorum(access != Access::kJointReadWrite); }
   // Returns whether `is_supporter(node)` holds for enough of `nodes`. Requires: HasSupporters().
   template <typename Predicate>
   bool IsSupported(Predicate is_supporter) const {
-    const bool needs_both = access == Access::kJointReadWrite;
-    return is_supporter(nodes[0]) ? !needs_both || is_supporter(nodes[1])
-                                  : !needs_both && is_supporter(nodes[1]);
+    return GetQuorum().IsReached(nodes, is_supporter);
   }
   bool IsLedElsewhere() const { return kind == Kind::kRedirect || access == Access::kFollowerRead; }
   // Requires: not kServe.

@@ -16,8 +16,7 @@ constexpr size_t kStepsPerYieldCheck = 16;
 
 SlotRoute::Access GetLeaderAccess(const Replica& replica) {
   if (!replica.IsServing()) return SlotRoute::Access::kReadOnly;
-  return replica.IsServingProvisionally() &&
-                 replica.GetLeadership()->joint_quorum->needs_both_followers &&
+  return replica.GetLeadership()->GetQuorum().NeedsBothFollowers() &&
                  !SLOTKV_PLANTED_BUG("joint_lease_from_one_follower")
              ? SlotRoute::Access::kJointReadWrite
              : SlotRoute::Access::kReadWrite;

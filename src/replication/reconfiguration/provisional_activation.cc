@@ -13,19 +13,19 @@ constexpr uint8_t kActivationTimeoutTickCount = 5;
 // Returns null unless the configurations of `assignment` have two voters in common.
 std::unique_ptr<JointQuorum> CreateJointQuorum(const protocol::SlotAssignment& assignment) {
   const Member leader = assignment.pending->GetLeader();
-  auto quorum = std::make_unique<JointQuorum>();
-  quorum->needs_both_followers = !assignment.active.HasVoter(leader);
+  auto joint = std::make_unique<JointQuorum>();
+  joint->quorum = Quorum(assignment.active.HasVoter(leader));
   for (const Member follower : std::span(assignment.pending->voters).subspan(1)) {
     if (assignment.active.HasVoter(follower) || SLOTKV_PLANTED_BUG("joint_quorum_of_any_voter")) {
-      quorum->followers.push_back(follower);
+      joint->followers.push_back(follower);
     }
   }
-  if (quorum->followers.size() < (quorum->needs_both_followers ? 2 : 1)) return nullptr;
+  if (joint->followers.size() < joint->quorum.GetFollowerCount()) return nullptr;
   const Member old_leader = assignment.active.GetLeader();
-  if (old_leader == leader) return quorum;
-  quorum->awaited_promises = quorum->followers;
-  if (!assignment.pending->HasVoter(old_leader)) quorum->awaited_promises.push_back(old_leader);
-  return quorum;
+  if (old_leader == leader) return joint;
+  joint->awaited_promises = joint->followers;
+  if (!assignment.pending->HasVoter(old_leader)) joint->awaited_promises.push_back(old_leader);
+  return joint;
 }
 
 // The map of a core can be newer than the state of its replicas.

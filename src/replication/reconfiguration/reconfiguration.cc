@@ -84,8 +84,8 @@ bool IsSealComplete(const Adoption& adoption) {
     has_up_to_date_contents |= answer.last.sequence > 0;
   }
   const size_t voter_count = adoption.active.voters.size();
-  if (named_count + 1 >= voter_count) return true;
-  if (answer_count < voter_count || up_to_date_count + 1 < voter_count ||
+  if (Quorum::IsIntersectedBy(named_count, voter_count)) return true;
+  if (answer_count < voter_count || !Quorum::IsIntersectedBy(up_to_date_count, voter_count) ||
       !has_up_to_date_contents) {
     return false;
   }
@@ -99,8 +99,8 @@ bool IsRedundant(const Adoption& adoption, Member source) {
     return answer.member != source && adoption.active.HasVoter(answer.member);
   };
   return adoption.recovery_sources.empty() &&
-         std::ranges::count_if(adoption.answers, is_other_voter) + 1 >=
-             std::ssize(adoption.active.voters);
+         Quorum::IsIntersectedBy(std::ranges::count_if(adoption.answers, is_other_voter),
+                                 adoption.active.voters.size());
 }
 
 // Returns whether `answer` continues an earlier forced recovery that was never activated, and lacks
@@ -311,9 +311,9 @@ bool Reconfigurator::TickReconfiguration(Replica& replica) {
   core_.reports.AddReport(protocol::SlotReport::Type::kActivate, replica, core_.cluster.GetSelf());
   if (leadership.IsProvisional() || !TickJointQuorum(core_, replica)) return false;
   SLOTKV_PROBE("replication.activated_provisionally");
-  if (leadership.joint_quorum->needs_both_followers) SLOTKV_PROBE("replication.joint_quorum_of_3");
   LeaseHandover::EndHandover(replica);
   leadership.ActivateProvisionally();
+  if (leadership.GetQuorum().NeedsBothFollowers()) SLOTKV_PROBE("replication.joint_quorum_of_3");
   CommitAdoptedLog(replica);
   return true;
 }
