@@ -5,7 +5,6 @@ import contextlib
 import resource
 
 from harness.bench import Bench
-from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import KIB, MAX_VALUE_BYTES, MIB, wait_until
 from harness.wire import encode_command
 
@@ -24,14 +23,6 @@ def connect_fleet(cluster):
             client.sendall(encode_command(b"PING"))
         assert {client.recv(100) for client in sockets} == {b"+PONG\r\n"}
         yield sockets
-
-
-def check_smallest_node_memory(cluster):
-    """Only an excess of up to 4 MiB counts as the known bug."""
-    peak_bytes = cluster.get_peak_resident_bytes(0)
-    assert peak_bytes <= 68 * MIB
-    with expect_known_bug():
-        assert peak_bytes <= 64 * MIB
 
 
 def test_node_with_64_partitions_restarts_with_other_core_counts(cluster):
@@ -54,7 +45,6 @@ def test_smallest_node_serves_the_clients_of_a_fleet(cluster):
         assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
 
 
-@mark_known_bug("a node of 64 MiB and 2 cores has no margin for large requests")
 def test_clients_of_a_fleet_take_no_memory_from_the_index(cluster):
     cluster.create(cores=2, memory=64 * MIB, disk=1792 * MIB)
     cluster.wait_until_settled()
@@ -71,7 +61,7 @@ def test_clients_of_a_fleet_take_no_memory_from_the_index(cluster):
 
     with connect_fleet(cluster), concurrent.futures.ThreadPoolExecutor(8) as executor:
         assert all(executor.map(transfer_large_value, large_keys * 2))
-        check_smallest_node_memory(cluster)
+        assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
 
 
 def store_keys_of_maximal_mget(cluster):
@@ -86,11 +76,10 @@ def store_keys_of_maximal_mget(cluster):
     return client, keys
 
 
-@mark_known_bug("a node of 64 MiB and 2 cores has no margin for large requests")
 def test_maximal_mget_stays_within_memory(cluster):
     client, keys = store_keys_of_maximal_mget(cluster)
     assert client.mget(keys) == [b"v" * 64] * len(keys)
-    check_smallest_node_memory(cluster)
+    assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
 
 
 def test_replica_that_does_not_fit_goes_to_a_node_with_room(cluster):

@@ -1,6 +1,8 @@
+#include <link.h>
 #include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sysexits.h>
@@ -34,6 +36,23 @@ constexpr int kExitSignal = SIGUSR1;
 void ConfigureAllocator() {
   mallopt(M_MMAP_THRESHOLD, 256 * kKiB);
   mallopt(M_TRIM_THRESHOLD, 512 * kKiB);
+}
+
+// Unmaps the resident pages of the read-only segments. Most were used only by the dynamic linker
+// and the libraries' constructors. The others return from the page cache on their next use.
+void ReleaseStartupPages() {
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t, void*) {
+        for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+          if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+          const uintptr_t address = object->dlpi_addr + segment.p_vaddr;
+          const size_t page_offset = address % getpagesize();
+          madvise(reinterpret_cast<void*>(address - page_offset), page_offset + segment.p_filesz,
+                  MADV_DONTNEED);
+        }
+        return 0;
+      },
+      nullptr);
 }
 
 // Raises the descriptor limit to its maximum, and lowers the connection limit to fit within it, so
@@ -115,6 +134,7 @@ int RunNode(ServerConfig config, const ServerConfigLoader& loader) {
                SLOTKV_VERSION, config.node.node, config.node.client_listen_address,
                config.node.peer_listen_address, loops.size());
   LenderThread lender_thread(*runtime, node->GetIndex(), config.node.memory_bytes);
+  ReleaseStartupPages();
   runtime->Start();
 
   bool is_shutting_down = false;
