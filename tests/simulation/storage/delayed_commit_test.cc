@@ -35,7 +35,7 @@ TEST(DelayedCommitTest, FullPartitionStopsCarryingItsStalledEntries) {
         return false;
       }
       const Sequence sequence = node.GetPartition().GetLogState(slot).last.sequence + 1;
-      node.AppendUnchecked(slot, {{1, sequence}, {}, encode_put()});
+      node.AppendReserved(slot, {{1, sequence}, {}, encode_put()});
       node.WaitForDurableCommits();
       return true;
     };

@@ -58,7 +58,7 @@ void FillFollowerMemory(TestNode& node, std::string_view put, SlotId slot = kSlo
   for (Sequence sequence = 1;
        node.WaitForReservation(slot, put, WriteOrigin::kFollower).admission == Admission::kAdmitted;
        ++sequence) {
-    node.AppendUnchecked(slot, {.position = {1, sequence}, .mutations = put});
+    node.AppendReserved(slot, {.position = {1, sequence}, .mutations = put});
   }
 }
 
@@ -220,7 +220,7 @@ TEST(PartitionTest, HotSlotLeavesMemoryToTheOtherSlotsOfAFollower) {
   FillFollowerMemory(node, put);
   EXPECT_EQ(node.WaitForReservation(kSlot + 1, put, WriteOrigin::kFollower).admission,
             Admission::kAdmitted);
-  node.AppendUnchecked(kSlot + 1, {.position = {1, 1}, .mutations = put});
+  node.AppendReserved(kSlot + 1, {.position = {1, 1}, .mutations = put});
   EXPECT_EQ(node.GetPartition().ReserveSpace(kSlot, put, WriteOrigin::kFollower).admission,
             Admission::kBacklog)
       << "kBusy would pause the hot slot's link without a timeout";
@@ -246,7 +246,7 @@ TEST(PartitionTest, FollowedOverwritesDoNotStarveALeaderOfIndexReservations) {
     ASSERT_EQ(node.WaitForReservation(kSlot, overwrite, WriteOrigin::kFollower).admission,
               Admission::kAdmitted);
     const Sequence sequence = node.GetPartition().GetLogState(kSlot).last.sequence + 1;
-    node.AppendUnchecked(kSlot, {{1, sequence}, {}, overwrite});
+    node.AppendReserved(kSlot, {{1, sequence}, {}, overwrite});
   };
   while (node.WaitForReservation(kSlot, insert).admission == Admission::kAdmitted)
     follow_overwrite();
@@ -348,7 +348,7 @@ TEST(PartitionTest, FullFollowerAdmitsOnlyAnOverwriteThatDoesNotGrow) {
   for (Sequence sequence = node.GetPartition().GetLogState(kSlot).last.sequence + 1;; ++sequence) {
     const std::string put = EncodePut(fmt::format("followed {}", sequence), value);
     if (check_admission(put) != Admission::kAdmitted) break;
-    node.AppendUnchecked(kSlot, {{1, sequence}, {}, put});
+    node.AppendReserved(kSlot, {{1, sequence}, {}, put});
     node.WaitUntil([&] { return node.durable_sequences[kSlot] == sequence; }, "durability");
     node.CommitDurableEntries(kSlot);
   }
@@ -399,7 +399,7 @@ TEST(PartitionTest, LargeDeleteOnAFullDiskBecomesDurableOrIsRefused) {
     for (const std::string put = EncodePut("last", std::string(710000, 'v'));
          node.WaitForReservation(kSlot + count, put, origin).admission == Admission::kAdmitted;
          ++count) {
-      node.AppendUnchecked(kSlot + count, {{1, 1}, {}, put});
+      node.AppendReserved(kSlot + count, {{1, 1}, {}, put});
       node.WaitUntil([&] { return node.durable_sequences[kSlot + count] == 1; }, "durability");
       node.CommitDurableEntries(kSlot + count);
     }
@@ -409,7 +409,7 @@ TEST(PartitionTest, LargeDeleteOnAFullDiskBecomesDurableOrIsRefused) {
       if (admission == Admission::kDiskFull && key_count == 65536) continue;
       ASSERT_EQ(admission, Admission::kAdmitted);
       const Sequence sequence = node.GetPartition().GetLogState(0).last.sequence + 1;
-      node.AppendUnchecked(0, {{1, sequence}, {}, deletes});
+      node.AppendReserved(0, {{1, sequence}, {}, deletes});
       node.WaitUntil([&] { return node.durable_sequences[0] == sequence; }, "a delete is durable");
       node.CommitDurableEntries(0);
     }
@@ -447,7 +447,7 @@ TEST(PartitionTest, FollowerWhoseIndexIsNotFullAcceptsTheLargestEntry) {
   const std::string puts = EncodeLongKeys(65536, true);
   ASSERT_EQ(node.WaitForReservation(0, puts, WriteOrigin::kFollower).admission,
             Admission::kAdmitted);
-  node.AppendUnchecked(0, {{1, 1}, {}, puts});
+  node.AppendReserved(0, {{1, 1}, {}, puts});
   node.WaitUntil([&] { return node.durable_sequences[0] == 1; }, "the entry is durable");
   node.CommitDurableEntries(0);
 }
@@ -617,7 +617,7 @@ TEST(PartitionTest, IndexThatIsFullForFollowersRecoversWithAnyHashSecret) {
             Admission::kAdmitted)
           break;
         const Sequence sequence = node.GetPartition().GetLogState(slot).last.sequence + 1;
-        node.AppendUnchecked(slot, {{1, sequence}, {}, puts});
+        node.AppendReserved(slot, {{1, sequence}, {}, puts});
         node.WaitUntil([&] { return node.durable_sequences[slot] == sequence; }, "durability");
         node.CommitDurableEntries(slot);
       }
@@ -676,7 +676,7 @@ TEST(PartitionTest, IndexThatUncommittedPutsReserveIsFullForAPendingVoter) {
         Admission::kAdmitted)
       break;
     const Sequence sequence = node.GetPartition().GetLogState(kSlot).last.sequence + 1;
-    node.AppendUnchecked(kSlot, {{1, sequence}, {}, put});
+    node.AppendReserved(kSlot, {{1, sequence}, {}, put});
   }
   EXPECT_EQ(node.WaitForReservation(kSlot, put, WriteOrigin::kFollower).admission,
             Admission::kBacklog);
@@ -691,7 +691,7 @@ TEST(PartitionTest, RepeatedPutsOfAFewKeysDoNotFillTheIndexOfAPendingVoter) {
     const std::string put = EncodePut(std::to_string(sequence % 10), "");
     ASSERT_EQ(node.WaitForReservation(kSlot, put, WriteOrigin::kPendingVoter).admission,
               Admission::kAdmitted);
-    node.AppendUnchecked(kSlot, {{1, sequence}, {}, put});
+    node.AppendReserved(kSlot, {{1, sequence}, {}, put});
   }
 }
 
@@ -781,7 +781,7 @@ TEST(PartitionTest, FullIndexRecoversAfterItsKeysHaveBeenReplaced) {
           return index;
         }
         const Sequence sequence = node.GetPartition().GetLogState(slot).last.sequence + 1;
-        node.AppendUnchecked(slot, {{1, sequence}, {}, puts});
+        node.AppendReserved(slot, {{1, sequence}, {}, puts});
         node.WaitUntil([&] { return node.durable_sequences[slot] == sequence; }, "durability");
         node.CommitDurableEntries(slot);
       }

@@ -135,8 +135,8 @@ Reservation TestNode::WaitForReservation(SlotId slot, std::string_view mutations
                                          WriteOrigin origin) {
   const Instant deadline = world.GetTime() + kTimeout;
   while (!IsCrashed()) {
-    const Reservation reservation = GetPartition().ReserveSpace(slot, mutations, origin);
-    if (reservation.admission != Admission::kBusy) return reservation;
+    reservation_ = GetPartition().ReserveSpace(slot, mutations, origin);
+    if (reservation_.admission != Admission::kBusy) return reservation_;
     Require(world.GetTime() < deadline, "kBusy ends");
     is_writable_ = false;
     WaitUntil([&] { return is_writable_; }, "OnWritable() follows kBusy");

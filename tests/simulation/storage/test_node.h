@@ -74,7 +74,11 @@ class TestNode final : public PartitionListener {
   void Write(SlotId slot, std::string_view mutations, KeyValueMap& expected);
   void CommitDurableEntries(SlotId slot);
   void WaitForDurableCommits() { world.RunFor(std::chrono::milliseconds(100)); }
-  // Appends `entry` without admission, and does not wait.
+  // Appends `entry` under the result of the last WaitForReservation(), and does not wait.
+  void AppendReserved(SlotId slot, const protocol::LogEntry& entry) {
+    GetPartition().Append(slot, entry, std::exchange(reservation_, {}));
+  }
+  // The same without admission.
   void AppendUnchecked(SlotId slot, const protocol::LogEntry& entry) {
     GetPartition().Append(slot, entry, Reservation::MakeUnchecked(entry.mutations));
   }
@@ -103,6 +107,7 @@ class TestNode final : public PartitionListener {
   simulation::Machine& machine_;
   std::unique_ptr<simulation::Process> process_;
   std::unique_ptr<Store> store_;
+  Reservation reservation_;
   bool is_writable_ = false;
 };
 

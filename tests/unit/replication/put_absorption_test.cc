@@ -99,5 +99,18 @@ TEST_F(PutAbsorptionTest, RequestWhoseRetryWasRefusedIsNotAbsorbed) {
   EXPECT_EQ(Read(0, "k"), "3");
 }
 
+TEST_F(PutAbsorptionTest, RunWhoseRefusalIsLoggedIsNotAppended) {
+  SubmitInBatch(0, kTestSlot, "k", "1", MakeRequest(1));
+  const ScriptedWrite& second = SubmitInBatch(0, kTestSlot, "k", "2", MakeRequest(2));
+  ScriptedWrite& third = SubmitInBatch(0, kTestSlot, "k", "3", MakeRequest(3));
+  third.operation.has_successor = true;
+  GetPartition(0).SetKeyLimit(0);
+  SetImpairment(0, protocol::Impairment::kDiskFull);
+  RunFor(milliseconds(200));
+  EXPECT_EQ(second.status, KeyStatus::kDiskFull);
+  EXPECT_EQ(third.status, KeyStatus::kDiskFull);
+  EXPECT_EQ(Read(0, "k"), "1");
+}
+
 }  // namespace
 }  // namespace slotkv::replication
