@@ -1,10 +1,13 @@
 """A table catalog that is stored in keys moves to the nodes, whole and exactly once."""
 
 import collections
+import fcntl
+import os
 
+import numpy
 import pytest
 
-from harness.bulk import export_table, read_values
+from harness.bulk import ArrayFiles, export_table, list_tables, read_values
 from harness.catalog import (
     DROP_TABLE, FORGET_TABLE, State, create_table, encode_row_key, execute_command, query_catalog,
     read_tables
@@ -12,8 +15,8 @@ from harness.catalog import (
 from harness.programs import wait_until
 from released_rows import extract_cluster
 from large_catalog import (
-    ARCHIVE_NAME, DROPPING_NAMES, EMPTY_NAMES, IDS, IMPORTING_NAMES, LIVE_NAMES, RESTORING_NAME,
-    ROWS
+    ARCHIVE_NAME, DROPPING_NAMES, EMPTY_NAMES, IDS, IMPORTING_NAMES, INPUT_DIRECTORY, LIVE_NAMES,
+    RESTORING_NAME, ROWS
 )
 
 pytestmark = pytest.mark.usefixtures("closed_archive_ports")
@@ -77,3 +80,31 @@ def test_tables_are_migrated_only_once(cluster):
     cluster.run_local("start")
     assert read_tables(cluster) == expected_tables
     assert cluster.connect_to_cluster().get("slotkv:tables:0") == shard
+
+
+@pytest.fixture
+def archived_input():
+    """The paths that the archive's interrupted imports read, locked against other test runs."""
+    INPUT_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    descriptor = os.open(INPUT_DIRECTORY, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    files = ArrayFiles(INPUT_DIRECTORY, "input")
+    yield files
+    files.ids.unlink(missing_ok=True)
+    files.rows.unlink(missing_ok=True)
+    os.close(descriptor)
+
+
+def test_only_its_own_ids_replace_a_migrated_import(cluster, tmp_path, archived_input):
+    def import_part(ids):
+        flags = archived_input.save_arrays(ids, ROWS).flags
+        cluster.run_cli("import", "--table", "importing", "--restart", *flags)
+
+    extract_cluster(cluster, ARCHIVE_NAME)
+    cluster.run_local("start")
+    import_part(IDS + len(IDS))
+    assert list_tables(cluster)["importing"]["state"] == "importing"
+
+    import_part(IDS)
+    export_table(cluster, tmp_path, "importing").assert_contents(
+        numpy.arange(2 * len(IDS)), numpy.concatenate([ROWS, ROWS]))

@@ -1,5 +1,6 @@
 #include "tools/bulk/import_plan.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/utsname.h>
 
@@ -20,6 +21,22 @@ using State = WriteCheckpoint::State;
 std::string FormatPaths(const ImportInput& input) {
   return fmt::format("--ids {:?} --rows {:?}", canonical(input.GetIdsPath()).string(),
                      canonical(input.GetRowsPath()).string());
+}
+
+// Returns the start of the job name that data format 3 has for `input`. The checksum of samples of
+// the IDs file distinguishes the parts of a table that have equal paths.
+std::string FormatMigratedNamePrefix(const ImportInput& input) {
+  constexpr uint64_t kSampleCount = 64;
+  constexpr uint64_t kSampleBytes = 4096;
+  const File ids_file(input.GetIdsPath(), O_RDONLY);
+  const uint64_t file_bytes = ids_file.GetSize();
+  uint64_t checksum = file_bytes;
+  for (uint64_t index = 0; index < kSampleCount; ++index) {
+    const uint64_t offset = file_bytes * index / kSampleCount;
+    checksum = ComputeChecksum(ids_file.Read(offset, std::min(kSampleBytes, file_bytes - offset)),
+                               checksum);
+  }
+  return fmt::format("{} (IDs {:016x}, ", FormatPaths(input), checksum);
 }
 
 // Equal paths in two containers of one host are different directories.
@@ -138,10 +155,10 @@ class ImportPlanner {
 
   // Completes `plan` for contents that no checkpoint describes.
   void PlanNewInput(ImportPlan& plan) const {
-    // The job of an import of data format 3 has no input ID, and a name that starts with its paths.
-    // Another part of the table can have the same paths, so only --restart replaces that job.
-    const auto is_migrated_job = [paths = FormatPaths(input_)](const protocol::JobRecord& job) {
-      return job.input_id == 0 && job.name.starts_with(paths);
+    // The job of an import of data format 3 has no input ID. It cannot resume, so only --restart
+    // replaces it.
+    const auto is_migrated_job = [prefix = FormatMigratedNamePrefix(input_)](const auto& job) {
+      return job.input_id == 0 && job.name.starts_with(prefix);
     };
     if (const auto* const job = FindJob(is_migrated_job); job && options_.should_restart) {
       plan.command.replaced_token = job->token;

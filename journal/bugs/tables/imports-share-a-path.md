@@ -19,3 +19,8 @@ IDs or its directory. Letting `--restart` replace every import of those paths wa
 **Tests.** `test_imports_of_other_ids_from_one_path_are_distinct` and `test_import_of_regenerated_ids_*` in `tests/integration/test_bulk_files.py`.
 
 **Since 0.4.0,** [writer tokens](../../decisions/tables/writer-tokens.md) replace this fix.
+
+**It came back with the upgrade to 0.4.0.** A migrated job has no input ID, and `--restart` replaced any migrated job whose name began with
+the command's paths: the option that is rejected above. The command now computes the sample checksum of 0.3.0, and replaces only the job whose name has it.
+The directory's checksum is not compared, since two parts can be staged in one directory in turn. A part whose IDs were regenerated therefore leaves its table hidden, and the command
+names the unfinished job. `test_only_its_own_ids_replace_a_migrated_import` uses the archive of a real 0.3.0 cluster, and fails without the fix.

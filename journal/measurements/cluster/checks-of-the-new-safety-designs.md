@@ -30,7 +30,7 @@ They had the documents and the code. All eleven wrong results came from directed
 | Slot time | A pause between two readings of the clock shortened a time to live by up to 881 ms. | Fixed |
 | Catalog | A new table adopted copied or restored rows. | Fixed |
 | | An abandoned restore kept its token, and overwrote 1,956 of 2,000 puts. | Fixed |
-| | After an upgrade, one part of an import replaced another with equal paths. | Open with `--restart`; comparing the old name's checksum of the IDs would close it |
+| | After an upgrade, one part of an import replaced another with equal paths. | [Fixed](../../bugs/tables/imports-share-a-path.md) |
 | Pinned passwords | Nodes that inherit another cluster's pinned password accept its clients. | Fixed for `--cluster-id` |
 
 The guard's design considered a resend that follows its first attempt. Five of its six finds are the reverse order.
