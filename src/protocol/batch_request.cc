@@ -39,9 +39,10 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
   const bool is_catalog_request = IsCatalogRequest(header.type);
   const int valid_flags =
       (may_use_followers ? kFollowerReadsFlag : 0) |
-      (is_get ? kLeaderlessFlag | kClockFlag | kRepeatedGetFlag | kRowKeysFlag : 0) |
+      (is_get ? kHedgingFlag | kLeaderlessFlag | kClockFlag | kRepeatedGetFlag | kRowKeysFlag : 0) |
       (header.type >= FrameType::kGet && !is_catalog_request ? kTimingFlag : 0);
-  const int valid_write_flags = header.type == FrameType::kWrite ? kLowPriorityFlag : 0;
+  const int valid_write_flags =
+      header.type == FrameType::kWrite ? kLowPriorityFlag | kDelayableFlag : 0;
   if ((header.flags & ~(valid_flags | valid_write_flags)) != 0) {
     return FrameError{ErrorCode::kMalformed,
                       fmt::format("flags {:#04x} are not valid for frame type {}", header.flags,

@@ -189,6 +189,7 @@ class Call {
   std::vector<ItemIndex> unrouted_items;  // Unfinished items that no link holds.
   Instant retry_time;                     // When `unrouted_items` are routed again.
   uint32_t retry_count = 0;
+  bool is_delayable = false;  // See WriteDelayPolicy.
   Hedge hedge;
   Bypass bypass;
   ClockCheck clock_check;

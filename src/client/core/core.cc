@@ -35,6 +35,8 @@ bool Core::Submit(const Batch& batch, BatchObserver& observer) {
   call.observer = &observer;
   call.start_time = now;
   call.deadline = now + batch.timeout;
+  call.is_delayable = call.IsWrite() && write_delay_policy_.BeginWrite(now) &&
+                      batch.timeout >= WriteDelayPolicy::kMinTimeout;
   links_to_send_.clear();
   read_router_.RouteCall(call, now);
   ScheduleTimer(std::min({call.deadline, now + kStallTime, call.hedge.time}));
@@ -150,6 +152,7 @@ void Core::ReleaseCall(Call& call) {
   std::swap(calls_[call.pool_index], calls_[--active_call_count_]);
   calls_[call.pool_index]->pool_index = call.pool_index;
   read_router_.OnCallFinished(call);
+  if (call.IsWrite()) write_delay_policy_.EndWrite(context_.environment.GetTime());
   call.observer->OnBatchDone();
 }
 

@@ -13,6 +13,7 @@
 #include "client/core/leader_bypass.h"
 #include "client/core/node_link.h"
 #include "client/core/read_router.h"
+#include "client/core/write_delay_policy.h"
 #include "protocol/routing_table.h"
 
 namespace slotkv::client {
@@ -136,6 +137,7 @@ class Core final : private LinkObserver {
   size_t active_call_count_ = 0;
   Instant timer_time_ = Instant::min();
   bool is_cancelled_ = false;
+  WriteDelayPolicy write_delay_policy_;
 
   // Scratch space.
   std::vector<ItemIndex> hash_table_;

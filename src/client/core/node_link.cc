@@ -165,6 +165,7 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
     end = StoreFixed(end, request.HasClockClaim() ? claim : protocol::ClockClaim{});
   }
   if (call.IsWrite() && context_.has_low_write_priority) flags |= protocol::kLowPriorityFlag;
+  if (call.is_delayable) flags |= protocol::kDelayableFlag;
   if (call.IsGet() && call.HasRowKeys()) flags |= protocol::kRowKeysFlag;
   if (call.IsWrite()) {
     const uint64_t time_ms = ToMilliseconds(now);
