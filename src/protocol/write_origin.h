@@ -29,6 +29,8 @@ struct WriteOrigin {
   // The leader sets it in the fingerprint of a write that has changed nothing.
   static constexpr uint64_t kNoEffectBit = 1;
 
+  static constexpr Duration kSilenceUnit = std::chrono::milliseconds(100);
+
   static uint64_t MakeFingerprint(SlotId slot, uint64_t source_id, uint64_t command_hash) {
     return uint64_t{slot} << kSlotShift | source_id % kSourceCount << kSourceShift |
            (command_hash >> (64 - kSourceShift) & ~kNoEffectBit);
@@ -45,7 +47,9 @@ struct WriteOrigin {
   LoopIndex core = 0;
   OriginKind kind = OriginKind::kWrite;
   uint8_t flags = 0;
-  uint16_t reserved = 0;
+  // If not zero, the client's close may be queued behind more input, and the client was last known
+  // to be connected at most this many kSilenceUnit before `sequence`. UINT16_MAX is any time.
+  uint16_t silence = 0;
 };
 static_assert(sizeof(WriteOrigin) == 32);
 

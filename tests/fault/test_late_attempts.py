@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import wait_until
 from harness.wire import encode_command
 from network import CLIENTS
@@ -84,7 +83,7 @@ def test_late_pipeline_is_dropped_although_its_fin_is_queued(experiment, row_cou
     assert wait_until_disconnected(cluster, RECEIVER).dbsize() == 0
 
 
-def check_late_pipeline(cluster, pipeline, fault, expectation):
+def check_late_pipeline(cluster, pipeline, fault):
     """Sends `pipeline` during `fault` on an established connection, times out, and resends it."""
     connection = cluster.open_socket(RECEIVER)
     send_commands(connection, (b"DEL", b"other"))
@@ -97,9 +96,7 @@ def check_late_pipeline(cluster, pipeline, fault, expectation):
         assert run_commands(cluster, OBSERVER, *pipeline) == [OK] * len(pipeline)
         deletes = [(b"DEL", command[1]) for command in pipeline]
         assert run_commands(cluster, OBSERVER, *deletes) == [b":1\r\n"] * len(pipeline)
-    key_count = wait_until_disconnected(cluster, RECEIVER).dbsize()
-    with expectation:
-        assert key_count == 0
+    assert wait_until_disconnected(cluster, RECEIVER).dbsize() == 0
 
 
 @pytest.mark.parametrize("row_count", [1, 20])
@@ -109,20 +106,44 @@ def test_retransmitted_attempt_is_dropped(partitionable_experiment, row_count):
     cluster, _ = start_cluster(experiment)
     pipeline = [(b"SET", b"row-%d" % index, b"value") for index in range(row_count)]
     fault = experiment.cut_links([(CLIENTS, experiment.get_endpoints()[0][RECEIVER])])
-    check_late_pipeline(cluster, pipeline, fault, contextlib.nullcontext())
+    check_late_pipeline(cluster, pipeline, fault)
 
 
-@mark_known_bug("the client's FIN is queued behind more data than the node's socket holds")
 def test_late_pipeline_of_an_established_connection_is_dropped(experiment):
     cluster, _ = start_cluster(experiment)
     pipeline = [(b"SET", key, bytes(5000)) for key in cluster.list_keys_of_leader(OBSERVER, 1000)]
-    check_late_pipeline(cluster, pipeline, experiment.pause_processes(RECEIVER), expect_known_bug())
+    check_late_pipeline(cluster, pipeline, experiment.pause_processes(RECEIVER))
 
 
-@mark_known_bug("the client's FIN is queued behind more data than the node's socket holds")
 def test_long_retransmitted_pipeline_is_dropped(partitionable_experiment):
     experiment = partitionable_experiment
     cluster, _ = start_cluster(experiment)
     pipeline = [(b"SET", b"row-%d" % index, bytes(512)) for index in range(2000)]
     fault = experiment.cut_links([(CLIENTS, experiment.get_endpoints()[0][RECEIVER])])
-    check_late_pipeline(cluster, pipeline, fault, expect_known_bug())
+    check_late_pipeline(cluster, pipeline, fault)
+
+
+def test_late_pipeline_of_conditional_writes_is_dropped(experiment):
+    cluster, _ = start_cluster(experiment)
+    keys = cluster.list_keys_of_leader(OBSERVER, 1000)
+    pipeline = [(b"SET", key, bytes(5000), b"NX") for key in keys]
+    check_late_pipeline(cluster, pipeline, experiment.pause_processes(RECEIVER))
+
+
+def test_repeated_pipeline_of_a_live_client_runs_after_a_silence(experiment):
+    """Only the acknowledgement of a reply's first byte tells it from a late attempt."""
+    cluster, _ = start_cluster(experiment)
+    keys = [b"row-%d" % index for index in range(1000)]
+    value = bytes(5000)
+    deletes = [(b"DEL", key) for key in keys]
+    with cluster.open_socket(RECEIVER) as connection, connection.makefile("rb") as reader:
+        send_commands(connection, (b"HELLO", b"3"), (b"PING",))
+        while reader.readline() != b"+PONG\r\n":
+            pass
+        for name, options, reply in [(b"SET", (), OK), (b"SET", (b"NX",), OK),
+                                     (b"SETNX", (), b":1\r\n"), (b"GETSET", (), b"_\r\n")]:
+            pipeline = [(name, key, value, *options) for key in keys]
+            assert REFUSAL not in run_commands(cluster, OBSERVER, *pipeline, *deletes)
+            time.sleep(0.2)
+            send_commands(connection, *pipeline, *deletes)
+            assert [reader.readline() for _ in range(2000)] == [reply] * 1000 + [b":1\r\n"] * 1000

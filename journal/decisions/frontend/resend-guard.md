@@ -84,8 +84,8 @@ The fourth refused 74% of 1.4 M writes without a fault. A core remembered where 
 lost connections, so after a few hundred moves an open connection counted as lost. That pointer now lasts until the connection ends.
 
 Two more followed. A closed socket retransmits one segment over a healed link, and its FIN only after the acknowledgement; I had assumed
-that they arrive together. Each query now sends that acknowledgement, and such a write waits 20 ms. **Open:** a FIN behind more data than
-the socket holds stays hidden, and the pause rule covers only some of these cases. Reading ahead to the end of the input was not tried.
+that they arrive together. Each query now sends that acknowledgement, and such a write waits 20 ms. A FIN behind more data than
+the socket holds still stayed hidden. A [probe](late-pipeline-probe.md) closed that, and replaced the pause rule.
 
 ## What cannot be closed
 
@@ -97,7 +97,7 @@ the other it is a resend.
 | A proxy has read the reply and lost it. | The proxy has passed the reply on. |
 | The reply was acknowledged, the client gives up, and its reset is lost. | The client has read the reply, and its connection is idle. |
 | It has another source address. | Another host sends the same write. Matching all addresses would let any host's write use up the one error. |
-| The first attempt is delayed in the network, and arrives without the FIN behind it. | A live client sends that write now. RESP has no way to probe a client before the reply. |
+| The first attempt is delayed in the network, and arrives without the FIN behind it. | A live client sends that write now. This was a wrong argument: the reply's first byte is a [probe](late-pipeline-probe.md). |
 | A new equal write precedes it. | The two swap roles, and the second must be let through after one error. The writes that take effect are still no more than the calls. |
 
 Two more follow from bounded resources. A client may resend after any time, or resend an answered pipeline of any length, and no bounded

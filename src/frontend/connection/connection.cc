@@ -78,7 +78,7 @@ void Connection::CloseAfterReplies() {
 }
 
 void Connection::Advance() {
-  if (state_ == State::kDetached) Close();
+  if (must_close_) Close();
   if (state_ == State::kOpen || state_ == State::kClosing) {
     if (GetStall() == Stall::kBacklog || GetStall() == Stall::kMemory) FlushResults();
     stream_->Flush();
@@ -99,6 +99,11 @@ void Connection::Advance() {
 
 void Connection::CloseAfterLinger() {
   core_.GetDeliveryTracker().ShouldLinger(*this) ? StartTimer(kLingerPollInterval) : Close();
+}
+
+void Connection::ScheduleClose() {
+  must_close_ = true;
+  core_.Schedule(*this);
 }
 
 void Connection::Close() {
@@ -208,8 +213,7 @@ bool Connection::MoveIfUnbalanced(size_t input_bytes) {
   stream_->Detach([this, target](io::Socket socket) {
     target->SendConnection(core_.GetLoop(), std::move(socket), std::move(client_));
     client_.has_used_keys = false;  // The new connection counts in its place.
-    state_ = State::kDetached;
-    core_.Schedule(*this);
+    ScheduleClose();
   });
   return true;
 }

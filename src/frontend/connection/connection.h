@@ -77,6 +77,9 @@ class Connection final : private io::StreamHandler {
   const protocol::WriteOrigin* FindUnansweredWrite() const {
     return session_ == nullptr ? nullptr : session_->FindUnansweredWrite();
   }
+  void SendReplyType(uint64_t sequence, bool has_previous_value) {
+    if (session_ != nullptr) session_->SendReplyType(sequence, has_previous_value);
+  }
 
   // For sessions and the read, write and scan paths.
 
@@ -99,6 +102,8 @@ class Connection final : private io::StreamHandler {
 
   // Discards further input, and closes the connection once its replies are sent.
   void CloseAfterReplies();
+  // Calls Close() in a later task.
+  void ScheduleClose();
   void Close();
 
   // For the core.
@@ -111,7 +116,7 @@ class Connection final : private io::StreamHandler {
  private:
   static constexpr std::chrono::seconds kAuthenticationTimeout{5};
 
-  enum class State : uint8_t { kOpen, kClosing, kMoving, kDetached, kClosed };
+  enum class State : uint8_t { kOpen, kClosing, kMoving, kClosed };
 
   size_t LimitNextReceive() override { return flow_.ComputeReceiveLimit(); }
   size_t OnReceive(std::string_view input) override;
@@ -137,6 +142,7 @@ class Connection final : private io::StreamHandler {
   Core& core_;
   ClientState client_;
   State state_ = State::kOpen;
+  bool must_close_ = false;
   bool has_input_ended_ = false;
   bool has_output_ended_ = false;
   bool has_recent_input_ = false;  // While closing.

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "frontend/core.h"
+#include "replication/resend/resend_rules.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -25,9 +26,9 @@ constexpr uint64_t kPromptTimeNs = ToNs(10s);
 // Many replicas ask about one connection. Reports that no write awaits are reused for this long.
 constexpr uint64_t kMaxReportAgeNs = ToNs(20ms);
 constexpr uint64_t kMaxReportAgeUnderPressureNs = ToNs(1ms);
-constexpr Duration kMinPause = 750ms;
-// The input that has arrived during a pause is read within this time after it.
-constexpr Duration kResumeTime = 1s;
+// A connection that keeps pipelining renews its `open_time` before that counts as a silence.
+constexpr uint64_t kMinSilenceNs = ToNs(replication::kMinClientTimeout);
+constexpr uint64_t kOpenCheckIntervalNs = ToNs(20ms);
 constexpr size_t kMinFinalReportCount = 256;
 // Connection IDs of other processes have another random base.
 constexpr uint64_t kMaxClientId = uint64_t{1} << 40;
@@ -48,37 +49,31 @@ protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId
   writer.last_sequence =
       std::max({writer.last_sequence + 1, writer.sent_sequence + 1, GetTimeNs()});
   if (is_new) {
-    // While the node was paused, its kernel may have accepted the connection and its input.
-    const Instant alive_time =
-        std::min(connection.GetClient().connect_time,
-                 core_.GetLoop().GetTime() - stream.QueryDelivery().input_idle_time);
     writer.connection = &connection;
-    writer.report = {.connection_id = id,
-                     .alive_time = ToNs(std::max(alive_time.time_since_epoch(), Duration()))};
+    writer.report.connection_id = id;
     writer.probe_sequence = writer.last_sequence;
+    // While the node was paused, its kernel may have accepted the connection and its input.
+    const io::DeliveryState state = UpdateOpenTime(writer);
+    const Instant alive_time = std::min(
+        connection.GetClient().connect_time,
+        core_.GetLoop().GetTime() - std::max(state.input_idle_time, state.open_age.value_or(0s)));
+    writer.report.alive_time = ToNs(std::max(alive_time.time_since_epoch(), Duration()));
   }
-  const Instant now{Duration(writer.last_sequence)};
-  if (const auto [pause_start, pause_end, pause_duration] =
-          core_.GetNode().context.read_gate.GetLeases().GetPeerClocks().GetTickGap(now);
-      pause_duration > kMinPause && now < pause_end + kResumeTime) {
-    // The rest of a long pipeline arrives as soon as the socket is read.
-    uint64_t& alive_time = writer.report.alive_time;
-    if (is_new) alive_time = std::min(alive_time, ToNs(pause_start.time_since_epoch()));
-    if (stream.HasPendingInput()) writer.resume_time = ToNs(pause_end.time_since_epoch());
-  }
-  const bool has_hung_up = stream.HasPeerHungUp() || writer.report.alive_time < writer.resume_time;
+  const bool has_hung_up = stream.HasPeerHungUp();
   const uint64_t source_id = connection.GetClient().source_id;
   uint64_t hash = source_id;
   for (const std::string_view argument : arguments) {
     hash = ComputeChecksum(AsBytes(std::array{hash, ComputeChecksum(argument)}));
   }
-  return {.fingerprint = protocol::WriteOrigin::MakeFingerprint(slot, source_id, hash),
-          .connection_id = id,
-          .sequence = writer.last_sequence,
-          .node = core_.GetNode().options.node,
-          .core = core_.GetLoop().GetIndex(),
-          .flags = static_cast<uint8_t>((has_hung_up ? protocol::kHungUpFlag : 0) |
-                                        (is_pipelined ? protocol::kPipelinedFlag : 0))};
+  return {
+      .fingerprint = protocol::WriteOrigin::MakeFingerprint(slot, source_id, hash),
+      .connection_id = id,
+      .sequence = writer.last_sequence,
+      .node = core_.GetNode().options.node,
+      .core = core_.GetLoop().GetIndex(),
+      .flags = static_cast<uint8_t>((has_hung_up ? protocol::kHungUpFlag : 0) |
+                                    (is_pipelined ? protocol::kPipelinedFlag : 0)),
+      .silence = is_pipelined || stream.HasPendingInput() ? MeasureSilence(writer) : uint16_t{0}};
 }
 
 bool DeliveryTracker::ShouldLinger(Connection& connection) {
@@ -148,11 +143,7 @@ LoopIndex DeliveryTracker::ReportDelivery(uint64_t connection_id, uint8_t flags,
       writer.prompt_end_time = now + kPromptTimeNs;
     }
     writer.connection->GetStream().SetPromptAcknowledgement(now < writer.prompt_end_time);
-    DeliveryReport report = writer.report;
-    if (report.alive_time < writer.resume_time) {
-      report.liveness = std::max(report.liveness, ClientLiveness::kHungUp);
-    }
-    AppendFixed(reports, report);
+    AppendFixed(reports, writer.report);
     return self;
   }
   if (const auto entry = next_cores_.find(connection_id); entry != next_cores_.end()) {
@@ -171,6 +162,14 @@ LoopIndex DeliveryTracker::ReportDelivery(uint64_t connection_id, uint8_t flags,
   return self;
 }
 
+void DeliveryTracker::ProbeClient(uint64_t connection_id, uint64_t sequence, uint8_t flags) {
+  const auto entry = writers_.find(connection_id);
+  if (entry == writers_.end() || entry->second.connection == nullptr) return;
+  // There is only one such byte, so it must follow a new mark.
+  if (UpdateOpenTime(entry->second).pending_bytes > 0) return;
+  entry->second.connection->SendReplyType(sequence, (flags & replication::kPreviousValueFlag) != 0);
+}
+
 void DeliveryTracker::PostDeliveryMessage(LoopIndex core, std::string message) {
   core_.GetLoop().Post(
       core, [sink = core_.GetNode().context.write_sinks[core], message = std::move(message)] {
@@ -186,11 +185,38 @@ uint64_t DeliveryTracker::GetTimeNs() const {
   return ToNs(core_.GetLoop().GetTime().time_since_epoch());
 }
 
+io::DeliveryState DeliveryTracker::UpdateOpenTime(Writer& writer) const {
+  const uint64_t now = writer.open_check_time = GetTimeNs();
+  const io::DeliveryState state = writer.connection->GetStream().QueryDelivery();
+  uint64_t& open_time = writer.report.open_time;
+  if (state.open_age) open_time = std::max(open_time, now - std::min(now, ToNs(*state.open_age)));
+  const bool has_passed_mark = state.acknowledged_bytes > writer.mark_offset;
+  if (has_passed_mark) open_time = std::max(open_time, writer.mark_time);
+  if (has_passed_mark || state.pending_bytes == 0) {
+    writer.mark_offset = state.acknowledged_bytes + state.pending_bytes;
+    writer.mark_time = now;
+  }
+  return state;
+}
+
+uint16_t DeliveryTracker::MeasureSilence(Writer& writer) const {
+  const uint64_t now = writer.last_sequence;
+  if (now >= writer.open_check_time + kOpenCheckIntervalNs) UpdateOpenTime(writer);
+  if (now <= writer.report.open_time + kMinSilenceNs) return 0;
+  const uint64_t silence =
+      (now - writer.report.open_time) / ToNs(protocol::WriteOrigin::kSilenceUnit);
+  return std::min<uint64_t>(silence + 1, UINT16_MAX);
+}
+
 void DeliveryTracker::UpdateReport(Writer& writer) const {
   const Connection& connection = *writer.connection;
   DeliveryReport& report = writer.report;
   report.report_time = GetTimeNs();
-  const io::DeliveryState state = connection.GetStream().QueryDelivery();
+  const io::DeliveryState state = UpdateOpenTime(writer);
+  report.has_more_input = state.has_unread_input || !connection.IsAwaitingInput() ||
+                                  connection.GetStream().HasUndeliveredInput()
+                              ? 1
+                              : 0;
   const protocol::WriteOrigin* const unanswered = connection.FindUnansweredWrite();
   const uint64_t answered_sequence = unanswered == nullptr
                                          ? std::max(writer.last_sequence, report.report_time)

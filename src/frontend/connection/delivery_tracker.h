@@ -37,6 +37,7 @@ class DeliveryTracker final : public replication::DeliveryReporter {
   void RecordArrival(Connection& connection);
 
   LoopIndex ReportDelivery(uint64_t connection_id, uint8_t flags, std::string& reports) override;
+  void ProbeClient(uint64_t connection_id, uint64_t sequence, uint8_t flags) override;
   void PostDeliveryMessage(LoopIndex core, std::string message) override;
 
  private:
@@ -56,13 +57,18 @@ class DeliveryTracker final : public replication::DeliveryReporter {
     uint64_t prompt_end_time = 0;  // See io::Stream::SetPromptAcknowledgement().
     uint64_t linger_start_time = 0;
     std::vector<LoopIndex> former_cores;  // Each knows where the connection went from there.
-    // After a pause, its client's FIN may be queued behind input that the socket had no room for.
-    // It then counts as hung up until `alive_time` reaches this end of the pause.
-    uint64_t resume_time = 0;
+    // Output beyond `mark_offset` is from after `mark_time`.
+    uint64_t mark_offset = 0;
+    uint64_t mark_time = 0;
+    uint64_t open_check_time = 0;  // Of the last UpdateOpenTime().
   };
 
   uint64_t GetConnectionId(Connection& connection) const;
   uint64_t GetTimeNs() const;
+  // Returns the state of the socket, from which it has advanced `writer.report.open_time`.
+  io::DeliveryState UpdateOpenTime(Writer& writer) const;
+  // Returns protocol::WriteOrigin::silence for the last write of `writer`.
+  uint16_t MeasureSilence(Writer& writer) const;
   void UpdateReport(Writer& writer) const;
   // Every core that has had the connection gets its final `report`.
   void RecordEnd(const replication::DeliveryReport& report);

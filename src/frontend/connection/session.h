@@ -39,6 +39,9 @@ class Session {
   virtual void OnWritePartsDone(PendingWrite& /*write*/, WritePartSet /*parts*/) {}
   // Returns the origin of the first RESP write whose reply has not been written, or null.
   virtual const protocol::WriteOrigin* FindUnansweredWrite() const { return nullptr; }
+  // If the next reply is for the RESP write `sequence`, sends the byte with which it begins if the
+  // write succeeds. Should the reply turn out to begin with another, the connection closes.
+  virtual void SendReplyType(uint64_t /*sequence*/, bool /*has_previous_value*/) {}
   // Writes the results that were waiting to share a frame.
   virtual void FlushResults() {}
   // Releases the operations that are done, without replies. No other call follows.

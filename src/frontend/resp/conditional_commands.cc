@@ -259,6 +259,15 @@ void AddWriteReply(const PendingWrite& write, protocol::RespWriter& reply) {
   }
 }
 
+char GetSuccessReplyType(const PendingWrite& write, bool has_previous_value,
+                         protocol::RespVersion version) {
+  if (write.reply_format == ReplyFormat::kPreviousValue) {
+    return has_previous_value || version == protocol::RespVersion::kResp2 ? '$' : '_';
+  }
+  return write.type == OperationType::kPut && write.reply_format != ReplyFormat::kBoolean ? '+'
+                                                                                          : ':';
+}
+
 int64_t GetExpiryReply(const PendingRead& read) {
   const storage::Lookup& lookup = read.lookups.front();
   if (lookup.result == storage::Lookup::Result::kAbsent) return -2;

@@ -39,6 +39,9 @@ void ExecuteInFormat(CommandCall& call) {
 
 // Adds the reply to a write whose status is kOk or kConditionFailed, unless it is a value.
 void AddWriteReply(const PendingWrite& write, protocol::RespWriter& reply);
+// Returns the first byte of the reply that the unfinished `write` gets if it succeeds.
+char GetSuccessReplyType(const PendingWrite& write, bool has_previous_value,
+                         protocol::RespVersion version);
 // Returns the reply of TTL or one of its relatives.
 int64_t GetExpiryReply(const PendingRead& read);
 

@@ -159,9 +159,14 @@ void RespSession::OnOperationDone(Operation& operation) {
   }
   if (barrier_ == &operation && (operation.is_done || !IsQuery(operation.type))) barrier_ = nullptr;
   while (!operations_.IsEmpty() && operations_.GetFirst().is_done) {
-    Operation& first = operations_.Pop();
+    Operation& first = operations_.GetFirst();
+    if (sent_reply_type_ == 0) {
+      SendReply(first);
+    } else if (!SendReplyRemainder(static_cast<PendingWrite&>(first))) {
+      return connection_.ScheduleClose();
+    }
+    operations_.Pop();
     if (IsRoutable(first)) RecordTimeout(first);
-    SendReply(first);
     if (!first.following_replies.empty()) connection_.GetStream().Write(first.following_replies);
     connection_.ReleaseOperation(first);
   }
@@ -185,6 +190,32 @@ const protocol::WriteOrigin* RespSession::FindUnansweredWrite() const {
   while (operation != nullptr && !IsWrite(operation->type)) operation = operation->next_reply;
   return operation == nullptr ? nullptr
                               : &static_cast<const PendingWrite*>(operation)->write_origin;
+}
+
+void RespSession::SendReplyType(uint64_t sequence, bool has_previous_value) {
+  if (sent_reply_type_ != 0 || operations_.IsEmpty() || !IsWrite(operations_.GetFirst().type))
+    return;
+  const auto& write = static_cast<const PendingWrite&>(operations_.GetFirst());
+  if (write.write_origin.sequence != sequence) return;
+  SLOTKV_PROBE("frontend.client_probed");
+  sent_reply_type_ =
+      GetSuccessReplyType(write, has_previous_value, connection_.GetClient().resp_version);
+  connection_.GetStream().Write({&sent_reply_type_, 1});
+}
+
+bool RespSession::SendReplyRemainder(const PendingWrite& write) {
+  if (write.status != KeyStatus::kOk && write.status != KeyStatus::kConditionFailed) return false;
+  std::string reply;
+  RespWriter writer(reply, connection_.GetClient().resp_version);
+  if (write.conditional != nullptr && write.conditional->has_previous_value) {
+    writer.AddBulkString(write.conditional->previous_value);
+  } else {
+    AddWriteReply(write, writer);
+  }
+  if (reply.front() != sent_reply_type_) return false;
+  sent_reply_type_ = 0;
+  connection_.GetStream().Write(std::string_view(reply).substr(1));
+  return true;
 }
 
 void RespSession::DiscardResults() {

@@ -28,6 +28,7 @@ class RespSession final : public Session {
   void RefuseRequest(Refusal refusal) override;
   void OnOperationDone(Operation& operation) override;
   const protocol::WriteOrigin* FindUnansweredWrite() const override;
+  void SendReplyType(uint64_t sequence, bool has_previous_value) override;
   void DiscardResults() override;
 
   // For the handlers of commands. These may stall the connection instead of having any effect.
@@ -83,6 +84,8 @@ class RespSession final : public Session {
   void FinishReply();
   void WriteError(std::string_view message);
   void SendReply(const Operation& operation);
+  // Sends the reply without its first byte. Returns false if that is not `sent_reply_type_`.
+  bool SendReplyRemainder(const PendingWrite& write);
   // Clients retry TRYAGAIN, behind their later commands.
   std::string_view GetRefusalCode() const {
     return forwards_commands_ ? "UNAVAILABLE" : "TRYAGAIN";
@@ -98,6 +101,7 @@ class RespSession final : public Session {
   std::unique_ptr<CommandRouter> router_;  // Null until a command is forwarded.
   const bool forwards_commands_;
   uint32_t next_tag_ = 0;
+  char sent_reply_type_ = 0;       // Of the first operation, after SendReplyType().
   bool is_command_alone_ = false;  // No other input has arrived with the current command.
   size_t largest_write_bytes_ = 0;
   // Commands that arrived together share one hold timeout.

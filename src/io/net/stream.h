@@ -4,6 +4,7 @@
 #include <absl/status/status.h>
 
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -26,7 +27,10 @@ struct DeliveryState {
   uint64_t acknowledged_bytes = 0;
   uint64_t pending_bytes = 0;
   Duration input_idle_time{};  // Since the kernel last received input.
-  bool has_hung_up = false;    // The peer has closed its side. Unread input may remain.
+  // The peer's socket was still open this long ago. It then accepted new output, or the connection.
+  std::optional<Duration> open_age;
+  bool has_unread_input = false;
+  bool has_hung_up = false;  // The peer has closed its side. Unread input may remain.
   bool has_failed = false;
 };
 

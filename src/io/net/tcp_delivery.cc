@@ -12,6 +12,18 @@ namespace {
 // Values of tcp_info::tcpi_state, which only <netinet/tcp.h> names.
 enum TcpState : uint8_t { kEstablished = 1, kFinWait1 = 4, kFinWait2 = 5, kClose = 7 };
 
+// The kernel's timestamps advance at least this often.
+constexpr Duration kMaxJiffy = std::chrono::milliseconds(10);
+
+// Requires: all output is acknowledged.
+std::optional<Duration> GetOpenAge(const tcp_info& info) {
+  // A closed socket resets the connection for new bytes, but still acknowledges repeated ones.
+  if (info.tcpi_total_retrans > 0) return std::nullopt;
+  // Without output, `tcpi_last_data_sent` counts from the end of the handshake.
+  const std::chrono::microseconds handshake_time(info.tcpi_data_segs_out == 0 ? info.tcpi_rtt : 0);
+  return std::chrono::milliseconds(info.tcpi_last_data_sent) + handshake_time + kMaxJiffy;
+}
+
 }  // namespace
 
 DeliveryState QueryTcpDelivery(int descriptor) {
@@ -19,15 +31,19 @@ DeliveryState QueryTcpDelivery(int descriptor) {
   setsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
   // In this order, an acknowledgement between the calls overestimates the end of the output.
   int pending_bytes = 0;
+  int unread_bytes = 0;
   tcp_info info{};
   socklen_t size = sizeof(info);
   if (ioctl(descriptor, SIOCOUTQ, &pending_bytes) != 0 ||
+      ioctl(descriptor, SIOCINQ, &unread_bytes) != 0 ||
       getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
     return {.pending_bytes = 1, .has_failed = true};
   }
   return {.acknowledged_bytes = info.tcpi_bytes_acked,
           .pending_bytes = static_cast<uint64_t>(pending_bytes),
           .input_idle_time = std::chrono::milliseconds(info.tcpi_last_data_recv),
+          .open_age = pending_bytes == 0 ? GetOpenAge(info) : std::nullopt,
+          .has_unread_input = unread_bytes > 0,
           .has_hung_up = info.tcpi_state != kEstablished && info.tcpi_state != kFinWait1 &&
                          info.tcpi_state != kFinWait2,
           .has_failed = info.tcpi_state == kClose};

@@ -10,8 +10,9 @@
 namespace slotkv::replication {
 
 // MessageHeader::flags of both messages.
-inline constexpr uint8_t kAwaitedFlag = 1;   // A write waits for the report.
-inline constexpr uint8_t kPressureFlag = 2;  // The requester needs the report to free memory.
+inline constexpr uint8_t kAwaitedFlag = 1;        // A write waits for the report.
+inline constexpr uint8_t kPressureFlag = 2;       // The requester needs the report to free memory.
+inline constexpr uint8_t kPreviousValueFlag = 4;  // The probed write would return a value.
 
 // The payload of kDeliveryQuery is connection IDs, and that of kDeliveryReport is DeliveryReports.
 struct DeliveryMessage {
@@ -19,6 +20,9 @@ struct DeliveryMessage {
   io::PeerEndpoint requester;
   io::PeerEndpoint reporter;
   Instant query_time;  // By the requester's clock.
+  // If not zero, this write of the query's one connection would succeed, and awaits only proof that
+  // its client is still connected.
+  uint64_t probe_sequence = 0;
 };
 
 enum class ClientLiveness : uint64_t {
@@ -37,6 +41,8 @@ struct DeliveryReport {
   uint64_t consumed_sequence = 0;      // The client has gone on after the replies through this one.
   uint64_t alive_time = 0;             // The client had not given up the connection by then.
   uint64_t report_time = 0;
+  uint64_t open_time = 0;       // The client's socket has accepted output from this time or later.
+  uint64_t has_more_input = 0;  // Not all received commands have started.
 };
 
 // The frontend of one core. Threads: that core.
@@ -47,6 +53,9 @@ class DeliveryReporter {
   // Appends a DeliveryReport to `reports`, unless the connection is between two cores. Returns the
   // core to ask instead, or this one. `flags` are those of the query.
   virtual LoopIndex ReportDelivery(uint64_t connection_id, uint8_t flags, std::string& reports) = 0;
+  // Sends the first byte of the successful reply to the write `sequence`, if that is the next
+  // output. A closed socket answers it with a reset.
+  virtual void ProbeClient(uint64_t connection_id, uint64_t sequence, uint8_t flags) = 0;
   // Passes `message` to WriteSink::HandleDeliveryMessage() of `core`, in a later task. It follows
   // the connections that this core has sent there.
   virtual void PostDeliveryMessage(LoopIndex core, std::string message) = 0;

@@ -14,7 +14,22 @@ void DeliveryPoller::RequestReport(OriginConnection& connection) {
   if (!std::exchange(connection.is_requested, true)) requested_ids_.push_back(connection.id);
 }
 
+void DeliveryPoller::RequestProbe(const protocol::WriteOrigin& origin, bool has_previous_value) {
+  DeliveryMessage& query = probes_[origin.connection_id];
+  if (query.probe_sequence != 0 && query.probe_sequence < origin.sequence) return;
+  const uint8_t flags = kAwaitedFlag | (has_previous_value ? kPreviousValueFlag : 0);
+  query = {{MessageType::kDeliveryQuery, flags},
+           GetSelf(),
+           {origin.node, origin.core},
+           {},
+           origin.sequence};
+}
+
 void DeliveryPoller::SendAwaitedQueries(Instant now) {
+  for (auto& [id, query] : std::exchange(probes_, {})) {
+    query.query_time = now;
+    SendMessage(query, AsBytes(id));
+  }
   Queries queries;
   for (const uint64_t id : requested_ids_) {
     const auto entry = table_.GetConnections().find(id);
@@ -66,11 +81,14 @@ void DeliveryPoller::SendMessage(const DeliveryMessage& message, std::string_vie
   }
 }
 
-Instant DeliveryPoller::GetMinStartTime(const protocol::WriteOrigin& origin) const {
-  if (origin.node == GetSelf().node) return Instant(Duration(origin.sequence));
+Instant DeliveryPoller::GetMinSendTime(const protocol::WriteOrigin& origin) const {
+  if (origin.silence == UINT16_MAX) return Instant::min();
+  const uint64_t time =
+      origin.sequence - origin.silence * protocol::WriteOrigin::kSilenceUnit.count();
+  if (origin.node == GetSelf().node) return Instant(Duration(time));
   const auto offset = min_clock_offsets_.find(origin.node);
   if (offset == min_clock_offsets_.end()) return Instant::min();
-  return Instant(Duration(origin.sequence + offset->second.count()));
+  return Instant(Duration(time + offset->second.count()));
 }
 
 bool DeliveryPoller::HandleMessage(std::string_view bytes) {
@@ -95,6 +113,9 @@ void DeliveryPoller::AnswerQuery(DeliveryMessage message, ByteReader ids) {
   Queries moved_queries;
   while (ids.GetRemainder().size() >= sizeof(uint64_t)) {
     const auto id = ids.ReadFixed<uint64_t>();
+    if (message.probe_sequence != 0) {
+      reporter_->ProbeClient(id, message.probe_sequence, message.header.flags);
+    }
     const LoopIndex core = reporter_->ReportDelivery(id, message.header.flags, reports);
     if (core != GetSelf().loop) AppendFixed(moved_queries[{GetSelf().node, core}], id);
   }
@@ -109,7 +130,7 @@ void DeliveryPoller::ApplyReports(const DeliveryMessage& message, ByteReader rep
     const auto report = reports.ReadFixed<DeliveryReport>();
     const auto entry = table_.GetConnections().find(report.connection_id);
     if (entry == table_.GetConnections().end() || report.liveness > ClientLiveness::kLost ||
-        report.report_time > INT64_MAX / 4 || report.alive_time > INT64_MAX / 4) {
+        std::max({report.report_time, report.alive_time, report.open_time}) > INT64_MAX / 4) {
       continue;
     }
     OriginConnection& connection = entry->second;
@@ -124,6 +145,8 @@ void DeliveryPoller::ApplyReports(const DeliveryMessage& message, ByteReader rep
     connection.min_clock_offset = message.query_time - report_time;
     connection.max_clock_offset = now - report_time;
     connection.alive_time = report.alive_time;
+    connection.open_time = report.open_time;
+    connection.has_more_input = report.has_more_input != 0;
   }
 }
 

@@ -20,12 +20,15 @@ class DeliveryPoller {
 
   // Makes the next SendAwaitedQueries() ask about `connection`.
   void RequestReport(OriginConnection& connection);
+  // The same for DeliveryReporter::ProbeClient(). Only a connection's earliest write counts.
+  void RequestProbe(const protocol::WriteOrigin& origin, bool has_previous_value);
   void SendAwaitedQueries(Instant now);
   // Asks about the connections that are due. One is asked less often the longer it has not written.
   void SendPeriodicQueries(uint8_t flags, Instant now);
 
-  // Returns a lower bound on the start of the write of `origin`, by this node's clock.
-  Instant GetMinStartTime(const protocol::WriteOrigin& origin) const;
+  // Returns a lower bound on the start of the write of `origin` or of its silence, by this node's
+  // clock.
+  Instant GetMinSendTime(const protocol::WriteOrigin& origin) const;
 
   // Answers, applies or relays `message`. Returns whether it was a report that a write awaits.
   bool HandleMessage(std::string_view message);
@@ -43,6 +46,7 @@ class DeliveryPoller {
   OriginTable& table_;
   DeliveryReporter* reporter_ = nullptr;
   std::vector<uint64_t> requested_ids_;
+  std::map<uint64_t, DeliveryMessage> probes_;    // By connection ID.
   std::map<NodeId, Duration> min_clock_offsets_;  // By the last report of each node.
 };
 

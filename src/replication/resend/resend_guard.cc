@@ -29,9 +29,9 @@ bool ResendGuard::IsUnrelated(const WriteOperation& operation) {
     return false;
   }
   // A resend that has overtaken a delayed write may already be forgotten.
-  const Instant start_time = store_.GetPoller().GetMinStartTime(origin);
-  if (store_.GetRecentWrites().GetGapEndTime() > start_time &&
-      GetArrivalTime(operation) - kMinClientTimeout > start_time) {
+  const Instant send_time = store_.GetPoller().GetMinSendTime(origin);
+  if (store_.GetRecentWrites().GetGapEndTime() > send_time &&
+      GetArrivalTime(operation) - kMinClientTimeout > send_time) {
     return false;
   }
   if (!table_.MayContain(origin)) return true;
@@ -79,7 +79,8 @@ ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, 
   if (effect == WriteEffect::kRepetition || effect == WriteEffect::kRenewal) return finding;
   const protocol::WriteOrigin& origin = *operation.resp_origin;
   OriginConnection& connection = table_.GetConnection(origin);
-  const ArrivedWrite write{origin, connection, GetArrivalTime(operation)};
+  const ArrivedWrite write{origin, connection, GetArrivalTime(operation),
+                           operation.conditional != nullptr};
   if (effect == WriteEffect::kChange) {
     const RecentWrites& recent = store_.GetRecentWrites();
     finding.evidence =
@@ -91,6 +92,11 @@ ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, 
     if (evidence == Evidence::kInDoubt) finding.match.emplace(match);
     return evidence == Evidence::kDistinct || (evidence == Evidence::kIncomplete && !stops_early);
   });
+  if (finding.evidence == Evidence::kUnprobed) {
+    store_.GetPoller().RequestProbe(
+        origin, write.is_conditional && operation.conditional->has_previous_value);
+    finding.evidence = Evidence::kIncomplete;
+  }
   // Once this write is appended, the others that wait beside it need a recent report about it.
   if (finding.evidence == Evidence::kIncomplete) store_.GetPoller().RequestReport(connection);
   return finding;

@@ -56,23 +56,37 @@ Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Inst
   const OriginConnection& connection = write.connection;
   if (SLOTKV_PLANTED_BUG("apply_late_attempt")) return Evidence::kDistinct;
   if (connection.query_time < write.arrival_time) return Evidence::kIncomplete;
-  bool is_in_doubt = false;
-  if (connection.liveness == ClientLiveness::kOpen) {
-    if (other_time > GetMaxLocalTime(connection, connection.alive_time) + kMinClientTimeout &&
-        connection.query_time < write.arrival_time + kHangUpDelay) {
-      return Evidence::kIncomplete;
+  const Instant max_resend_time = std::max(other_time, gap_end_time);
+  const Instant alive_time = GetMaxLocalTime(connection, connection.alive_time);
+  const auto is_recent = [&](Instant time) {
+    return time >= std::max(write.arrival_time - kMinClientTimeout, now - kMaxTransitTime);
+  };
+  // A client closes its socket before it resends.
+  const bool was_open = max_resend_time <= GetMinLocalTime(connection, connection.open_time) ||
+                        is_recent(GetMaxLocalTime(connection, connection.open_time));
+  const Evidence probe_evidence = was_open || SLOTKV_PLANTED_BUG("overlook_queued_close")
+                                      ? Evidence::kDistinct
+                                      : Evidence::kUnprobed;
+  if (connection.liveness != ClientLiveness::kOpen) {
+    if (max_resend_time > GetMinLocalTime(connection, connection.alive_time) &&
+        (connection.HasEnded() || !is_recent(alive_time))) {
+      return Evidence::kInDoubt;
     }
-    is_in_doubt =
-        other_time > GetMinLocalTime(connection, write.origin.sequence) &&
-        write.arrival_time - kMaxTransitTime > GetMaxLocalTime(connection, write.origin.sequence);
-  } else {
-    const Instant alive_time = GetMaxLocalTime(connection, connection.alive_time);
-    is_in_doubt =
-        std::max(other_time, gap_end_time) > GetMinLocalTime(connection, connection.alive_time) &&
-        (connection.HasEnded() || write.arrival_time - kMinClientTimeout > alive_time ||
-         now - kMaxTransitTime > alive_time);
+    if (write.origin.silence == 0 || was_open) return Evidence::kDistinct;
+    return connection.HasEnded() ? Evidence::kInDoubt : probe_evidence;
   }
-  return is_in_doubt ? Evidence::kInDoubt : Evidence::kDistinct;
+  if (other_time > GetMinLocalTime(connection, write.origin.sequence) &&
+      write.arrival_time - kMaxTransitTime > GetMaxLocalTime(connection, write.origin.sequence)) {
+    return Evidence::kInDoubt;
+  }
+  const bool is_pipelined = (write.origin.flags & protocol::kPipelinedFlag) != 0;
+  if (was_open || (is_pipelined && !write.is_conditional)) return probe_evidence;
+  // A probe fixes the type of the reply, so these writes first wait for the end of the input.
+  if ((is_pipelined || other_time > alive_time + kMinClientTimeout) &&
+      connection.query_time < write.arrival_time + kHangUpDelay) {
+    return Evidence::kIncomplete;
+  }
+  return connection.has_more_input ? probe_evidence : Evidence::kDistinct;
 }
 
 }  // namespace slotkv::replication

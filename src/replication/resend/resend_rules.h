@@ -10,13 +10,15 @@ namespace slotkv::replication {
 // and equal writes that wait together need not await each other if they have started this close.
 inline constexpr Duration kMinClientTimeout = std::chrono::milliseconds(100);
 
-enum class Evidence : uint8_t { kDistinct, kIncomplete, kInDoubt };
+// kUnprobed lacks only proof that the write's client has not closed the connection.
+enum class Evidence : uint8_t { kDistinct, kUnprobed, kIncomplete, kInDoubt };
 
 // A RESP write that the leader has yet to append.
 struct ArrivedWrite {
   const protocol::WriteOrigin& origin;
   const OriginConnection& connection;
   Instant arrival_time;
+  bool is_conditional = false;
 };
 
 // Returns whether `write` may be the resend of `match`.

@@ -67,7 +67,8 @@ foreach(bug replace_unconfirmed_quorum_set skip_map_quorum skip_replaced_quorum_
   slotkv_add_directed_bug_test(${bug} etcd_fork .)
 endforeach()
 foreach(bug apply_late_attempt copy_omits_origins forget_lost_connection forget_refused_resend
-            forget_unread_reply full_guard_drops_write report_for_earlier_process
+            forget_unread_reply full_guard_drops_write overlook_queued_close
+            report_for_earlier_process
             restart_forgets_origins sealing_forgets_origins trust_old_report trust_open_connection)
   slotkv_add_directed_bug_test(${bug} lost_reply .)
 endforeach()

@@ -22,6 +22,7 @@ class ResendTrial {
 
   void Run() {
     RepeatWritesWithoutFault();
+    RepeatWriteAfterSilence();
     auto loss =
         DrawOneOf(random_, {Loss::kUnreadReplies, Loss::kUnreadReplies, Loss::kDroppedReplies,
                             Loss::kDroppedReplies, Loss::kDelayedCommands, Loss::kPausedNode});
@@ -71,6 +72,27 @@ class ResendTrial {
     for (const ScriptedConnection& connection : connections) CheckSuccess(connection);
     connections.clear();
     context_.world.RunFor(1s);
+  }
+
+  // It looks like a late attempt whose close is queued, until its client is probed.
+  void RepeatWriteAfterSilence() {
+    ScriptedConnection connection = OpenFirstConnection();
+    context_.world.RunFor(1s);
+    const std::string key = target_.keys.front() + "/silent";
+    const auto write =
+        DrawOneOf<Command>(random_, {{"SET", key, "a"}, {"SETNX", key, "b"}, {"GETSET", key, "c"}});
+    Call(write);
+    Call({"DEL", key});
+    connection.QueueCommands({write});
+    QueueUnreadInput(connection);
+    WaitUntil([&] { return connection.ReceiveReplies(); }, "the replies after a silence");
+    CheckSuccess(connection);
+  }
+
+  // The node reads no further than a serial command while earlier ones are in flight.
+  void QueueUnreadInput(ScriptedConnection& connection) const {
+    connection.QueueCommands(
+        {{"HELLO"}, {"ECHO", std::string(context_.scenario.network.socket_buffer_bytes, 'x')}});
   }
 
   void ResendAfterFirstAttempt(Loss loss) {
@@ -124,6 +146,7 @@ class ResendTrial {
       network_.PartitionOneWay(client_, first_host_.GetMachine());
     }
     first->QueueCommands(pipeline_);
+    if (random_.DrawBool(0.5)) QueueUnreadInput(*first);
     first->SendCommands();
     context_.world.RunFor(random_.DrawDuration({200ms, 3s}));
     first.reset();
@@ -189,7 +212,10 @@ class ResendTrial {
   void DeleteKeysOncePresent() {
     const Instant deadline = context_.world.GetTime() + kTimeout;
     while (Call({"GET", keys_.back()}).empty() && !context_.HasFailed()) {
-      if (context_.world.GetTime() > deadline) context_.Fail("the pipeline was never applied");
+      if (context_.world.GetTime() > deadline) {
+        // The rest of a long pipeline does not run after 100 ms without an acknowledged reply.
+        keys_.size() > 2 ? keys_.pop_back() : context_.Fail("the pipeline was never applied");
+      }
       context_.world.RunFor(10ms);
     }
     for (const std::string& key : keys_) Call({"DEL", key});

@@ -54,9 +54,20 @@ io::DeliveryState Endpoint::QueryDelivery() {
   if (!connection_.is_black_hole_ && network.IsReachable(peer_.machine_, machine_)) {
     acknowledged_bytes_ = peer_.received_bytes_;
   }
-  return {acknowledged_bytes_, sent_bytes_ - acknowledged_bytes_,
-          network.events_.GetScheduler().GetTime() - receive_time_, has_input_ended_,
-          !failure_.ok()};
+  const Instant now = network.events_.GetScheduler().GetTime();
+  return {.acknowledged_bytes = acknowledged_bytes_,
+          .pending_bytes = sent_bytes_ - acknowledged_bytes_,
+          .input_idle_time = now - receive_time_,
+          .open_age =
+              sent_bytes_ == acknowledged_bytes_ ? std::optional(now - send_time_) : std::nullopt,
+          .has_unread_input = HasInput(),
+          .has_hung_up = HasInputEnded(),
+          .has_failed = !failure_.ok()};
+}
+
+bool Endpoint::HasInputEnded() const {
+  return has_input_ended_ &&
+         input_.size() <= connection_.network_.conditions_.socket_buffer_bytes / 8;
 }
 
 void Endpoint::Close() {
@@ -75,6 +86,7 @@ void Endpoint::Transmit(SegmentKind kind, std::string_view bytes) {
   if (is_lossy && random.DrawBool(conditions.loss_probability)) {
     delay += random.DrawDuration(conditions.retransmission_delay);
   }
+  if (kind == SegmentKind::kData || kind == SegmentKind::kAccept) send_time_ = scheduler.GetTime();
   peer_.incoming_segments_.push_back({scheduler.GetTime() + delay, kind, std::string(bytes)});
   peer_.arrival_event_.ScheduleIfIdle(delay);
 }

@@ -25,7 +25,8 @@ class Endpoint {
   // Removes and returns up to `max_bytes` of the bytes that have arrived.
   std::string TakeInput(size_t max_bytes = std::string::npos);
   bool HasInput() const { return !input_.empty(); }
-  bool HasInputEnded() const { return has_input_ended_; }
+  // Most of the socket buffer is the sender's, where a FIN waits behind the data.
+  bool HasInputEnded() const;
   const absl::Status& GetFailure() const { return failure_; }
   // An acknowledgement takes no time, but needs a route.
   io::DeliveryState QueryDelivery();
@@ -61,6 +62,7 @@ class Endpoint {
   uint64_t acknowledged_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   Instant receive_time_;  // Of the last data.
+  Instant send_time_;     // The same, or of the handshake.
   bool is_established_ = false;
   bool is_awaiting_delivery_ = false;
   bool is_closed_ = false;

@@ -1,0 +1,47 @@
+# Probe the client before a late pipeline runs
+
+## Problem
+
+A client that times out closes its socket and resends elsewhere. Its kernel keeps the unsent part of the first attempt, up to 4 MB by
+default, with the FIN behind it. When the node resumes or the link heals, the connection looks open, and the first writes of a pipeline of
+1 MB ran over newer deletes before a reply drew the reset. Two tests in `tests/fault/test_late_attempts.py` showed it every time.
+
+## Options
+
+Only the last was built. The others fail on paper.
+
+| Option | Result |
+|---|---|
+| Refuse only writes that equal one of the silence | A long resend overflows the table of recent writes by itself. Refusing for that gap too would fail every bulk load on an idle connection of a busy cluster. |
+| Read ahead until the FIN shows | A 64 MiB node has no 4 MB per connection. A live client's input may never end, so it needs a bound, and a larger `SO_SNDBUF` defeats any bound. |
+| Grow the kernel's buffer with `SO_RCVLOWAT` | The same bound. Older kernels allow 3 MB. |
+| Send a byte of urgent data, which the client skips | A stack or firewall that ignores the URG flag delivers it as part of a reply. |
+| Run one write, and await the acknowledgement of its reply | That write can already revive a key. |
+| **Send the first byte of the reply before the write runs** | Chosen. It takes no memory and one round trip, for any amount of queued input. |
+
+A closed socket resets the connection for a new byte, so its acknowledgement proves that the client had not resent by then. Any other
+output serves too. `DeliveryTracker` keeps the time of the last such proof, and a pipelined write carries its age. So a connection that
+streams is never parked, and neither is one in whose silence the guard has missed nothing.
+
+## The first byte fixes the reply's type
+
+RESP has no neutral prefix. The leader therefore asks for the probe only after it has evaluated the write, and when nothing else stands in
+its way. If a fault or a competing write then changes the type, the node closes the connection. It counts as lost, so its resends are guarded.
+
+Pollers of `SET lock 1 NX` would meet that race without any fault. So a conditional or single write first waits up to 20 ms for the end of
+its input, as before, and is probed only if more input is waiting.
+
+## Details that were easy to get wrong
+
+- A closed socket still acknowledges a retransmission of bytes that it already had. So `tcpi_last_data_sent` is a proof only on a
+  connection without retransmissions. The others compare the acknowledged offset with a mark.
+- "The input ends at a command" is no proof for a pipeline. redis-py sends pieces of 6 KB that end at commands, and a healed link first
+  carries only one segment.
+- A paused node accepts a connection long after its kernel has. `tcpi_last_data_sent` starts at the handshake, which replaces the earlier
+  rule for pauses of over 750 ms.
+
+## What remains
+
+A command that arrives alone, on a connection that looks open, is not probed merely because the guard has a gap. The probe would close
+that too. It would also park every write of a connection that is slower than the guard's memory, as thousands are under overload, and a
+parked write takes about twice the CPU time. The case needs a broken link, a FIN in a later segment, and a resend that is already forgotten.
