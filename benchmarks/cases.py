@@ -7,6 +7,7 @@ from functools import partial
 
 from benchmarks import follower_reads
 from benchmarks.core_scaling import COST_EFFICIENCY, measure_core_scaling
+from benchmarks.commit_window import measure_commit_window
 from benchmarks.deployment import ROW_BYTES, Deployment, Shape
 from benchmarks.environment import MIB, BenchmarkError, format_list
 from benchmarks.failover import RECOVERY, WORST_P99, measure_failover, measure_rolling_restart
@@ -302,6 +303,10 @@ CASES = {
         "One server core; 3,400 connections; 1 to 5 keys per message",
         Shape("fleet_fanout", 1_000_000, cores_per_node=1, is_single_core=True),
         ["slotkv", "valkey", "memcached"], measure_fleet_fanout, PEAK_RATE),
+    "commit_window": Case(
+        "The updates of fleet_machine with and without hedging, and writers that await each put",
+        Shape("ranking_memory", 500_000, cores_per_node=4), ["slotkv"], measure_commit_window,
+        UPDATE_COST, metric_index=4),
     "fleet_machine": Case(
         "The load of one of 200 machines on each node: one key per message, 3,000 connections",
         Shape("ranking_memory", 3_000_000, cores_per_node=4), ["slotkv"], measure_fleet_machine,
