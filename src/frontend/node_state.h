@@ -41,6 +41,7 @@ struct CoreStats {
   Counter write_stall_count;
   Counter memory_stall_count;
   Counter evicted_connection_count;
+  Counter shed_connection_count;
   Counter moved_connection_count;
   Counter write_bytes_in_flight;
   Counter client_bytes;  // Without what the reserve covers.

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from harness.programs import REPOSITORY, TIMEOUT_SECONDS, wait_until
+from harness.programs import MIB, REPOSITORY, TIMEOUT_SECONDS, wait_until
 from network import find_missing_requirement, open_private_network
 from test_complete_answers import CONDA_DIRECTORY, NPM_PACKAGES
 
@@ -17,6 +17,9 @@ COMMANDS = {
     "redis-py-debian": ["/usr/bin/python3", DIRECTORY / "resend.py"],
     "redis-py-conda": [CONDA_DIRECTORY / "python", DIRECTORY / "resend.py"],
 } | {package: ["node", DIRECTORY / "resend.js", package] for package in NPM_PACKAGES}
+STALLING_COMMANDS = {"redis-py-conda": [CONDA_DIRECTORY / "python", DIRECTORY / "stall.py"]} | {
+    package: ["node", DIRECTORY / "stall.js", package] for package in ("ioredis5", "ioredis6")}
+ENVIRONMENT = os.environ | {"NODE_PATH": REPOSITORY / "build/clients/node_modules"}
 NODES = range(3)
 
 
@@ -37,8 +40,7 @@ def test_default_resend_does_not_revive_a_deleted_key(cluster, firewall, client,
     with contextlib.ExitStack() as process_stack:
         process = process_stack.enter_context(subprocess.Popen(
             [*COMMANDS[client], mode, str(cluster.base_port)], text=True,
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-            env=os.environ | {"NODE_PATH": REPOSITORY / "build/clients/node_modules"}))
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=ENVIRONMENT))
         process_stack.callback(process.kill)
         assert process.stdout.readline() == "connected\n"
         with contextlib.ExitStack() as stack:
@@ -60,3 +62,27 @@ def test_default_resend_does_not_revive_a_deleted_key(cluster, firewall, client,
     is_resent = client.startswith(("ioredis", "redis-py-conda")) or (
         client == "redis-py-debian" and mode == "cluster")
     assert outcome.startswith("error: UNKNOWNOUTCOME" if is_resent else "error: "), outcome
+
+
+@pytest.mark.parametrize("client", STALLING_COMMANDS)
+def test_stalled_client_applies_each_write_once(cluster, client):
+    cluster.create(memory=64 * MIB)
+    cluster.wait_until_settled()
+    keys = [f"{{tag}}{index}" for index in range(12_000)]  # More than the resend guard holds.
+    observer = cluster.connect_to_node()
+    deleted_counts = []
+    with contextlib.ExitStack() as stack:
+        process = stack.enter_context(subprocess.Popen(
+            [*STALLING_COMMANDS[client], str(cluster.base_port), str(len(keys))], text=True,
+            stdout=subprocess.PIPE, env=ENVIRONMENT))
+        stack.callback(process.kill)
+
+        def delete_keys_until_exit():
+            has_exited = process.poll() is not None
+            deleted_counts.append(observer.delete(*keys[::100]))
+            return has_exited
+
+        wait_until(delete_keys_until_exit)
+        assert sum(deleted_counts) == len(keys[::100])
+        assert process.stdout.read() == f"{len(keys)}\n"
+    assert observer.info()["shed_clients"] > 0

@@ -136,7 +136,7 @@ def test_first_attempt_is_dropped_after_its_resend_has_overtaken_it(experiment, 
     assert not client.exists(key)
 
 
-def test_resend_is_refused_after_the_node_has_closed_a_stalled_connection(experiment):
+def test_resend_is_refused_while_its_first_connection_is_stalled(experiment):
     cluster, key = start_cluster(experiment)
     command, large_key = (b"SET", key, b"value"), b"{%s}large" % key
     client = cluster.connect_to_node(LEADER)
@@ -147,9 +147,8 @@ def test_resend_is_refused_after_the_node_has_closed_a_stalled_connection(experi
         send_commands(stalled, command, *large_gets)
         delete_key_once_present(cluster, key)
         # The node cannot buffer the rest of the pipeline of a client that does not read.
-        with pytest.raises(ConnectionError):
-            for _ in range(1000):
-                send_commands(stalled, *large_gets * 100)
-        assert client.info()["evicted_clients"] == 1
+        for _ in range(300):
+            stalled.sendall(encode_command(b"GET", large_key) * 3200)
+        assert client.info()["shed_clients"] == 1
         assert run_commands(cluster, RECEIVER, command) == [REFUSAL]
     assert not client.exists(key)

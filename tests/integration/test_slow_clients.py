@@ -114,8 +114,8 @@ def test_long_pipeline_completes(cluster):
     assert execute_pipeline(cluster, 50_000, ROW) == [True, ROW] * 50_000
 
 
-def test_pipeline_above_the_budget_is_closed_with_a_logged_cause(cluster, key):
-    with pytest.raises(redis.ConnectionError):
+def test_pipeline_above_the_budget_is_refused_with_a_logged_cause(cluster, key):
+    with pytest.raises(redis.ResponseError, match="UNAVAILABLE this connection stalled"):
         execute_pipeline(cluster, 1000, LARGE_VALUE[:100_000])
     assert any("does not read its replies" in log for log in cluster.read_node_logs().values())
     assert cluster.get_peak_resident_bytes(0) <= MEMORY_BYTES

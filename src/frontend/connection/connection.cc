@@ -81,6 +81,9 @@ void Connection::Advance() {
   if (must_close_) Close();
   if (state_ == State::kOpen || state_ == State::kClosing) {
     if (GetStall() == Stall::kBacklog || GetStall() == Stall::kMemory) FlushResults();
+    if (shedder_.HasRefusals() && operation_count_ == 0 && stream_->GetOutputBytes() == 0) {
+      shedder_.WriteRefusals(*stream_);
+    }
     stream_->Flush();
     flow_.Advance();
     const bool is_answered = flow_.GetBacklogBytes() == 0 && !HasOperations();
@@ -111,6 +114,7 @@ void Connection::Close() {
   state_ = State::kClosed;
   core_.GetDeliveryTracker().RecordClose(*this);
   flow_.CancelReservations();
+  shedder_ = {};
   if (session_ != nullptr) session_->DiscardResults();
   if (timer_ != nullptr) timer_->Cancel();
   stream_.reset();
@@ -141,8 +145,9 @@ size_t Connection::OnReceive(std::string_view input) {
 }
 
 void Connection::OnOutputDrained() {
+  shedder_.OnOutputDrained();
   flow_.OnOutputDrained();
-  if (has_input_ended_) Advance();
+  if (has_input_ended_ || shedder_.HasRefusals()) Advance();
 }
 
 void Connection::OnBuffersChanged() { core_.Schedule(*this); }

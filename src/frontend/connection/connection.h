@@ -9,6 +9,7 @@
 #include "frontend/connection/flow_control.h"
 #include "frontend/connection/session.h"
 #include "frontend/connection/slot_order.h"
+#include "frontend/resp/command_shedder.h"
 #include "frontend/resp/topology.h"
 #include "io/loop/event_loop.h"
 #include "protocol/resp_writer.h"
@@ -65,6 +66,7 @@ class Connection final : private io::StreamHandler {
   io::Stream& GetStream() const { return *stream_; }
   FlowControl& GetFlowControl() { return flow_; }
   SlotOrder& GetSlotOrder() { return order_; }
+  CommandShedder& GetShedder() { return shedder_; }
   bool IsOpen() const { return state_ == State::kOpen; }
   bool IsClosed() const { return state_ == State::kClosed; }
   // Returns a time that was read after the current request was received.
@@ -91,7 +93,7 @@ class Connection final : private io::StreamHandler {
   // Returns the encoded topology, or null if the connection has stalled.
   const std::string* AdmitTopology(TopologyFormat format);
 
-  bool HasOperations() const { return operation_count_ > 0; }
+  bool HasOperations() const { return operation_count_ > 0 || shedder_.HasRefusals(); }
   void AddOperation() { ++operation_count_; }
   void ChargeOperation(Operation& operation, size_t bytes, bool is_held) {
     flow_.ChargeOperation(operation, bytes, is_held);
@@ -149,6 +151,7 @@ class Connection final : private io::StreamHandler {
   bool is_awaiting_input_ = true;
   FlowControl flow_{core_, *this};
   SlotOrder order_{*this};
+  CommandShedder shedder_;
   std::unique_ptr<Session> session_;  // Null until the first byte shows the protocol.
   std::unique_ptr<io::Stream> stream_;
   std::unique_ptr<io::Timer> timer_;  // Limits authentication and closing.

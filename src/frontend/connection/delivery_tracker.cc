@@ -89,6 +89,12 @@ bool DeliveryTracker::ShouldLinger(Connection& connection) {
              (is_acknowledged ? kMinLingerTimeNs : kMaxLingerTimeNs);
 }
 
+bool DeliveryTracker::HasRecentWrite(Connection& connection) const {
+  const auto entry = writers_.find(GetConnectionId(connection));
+  return entry != writers_.end() &&
+         GetTimeNs() < entry->second.last_sequence + ToNs(replication::kMinResendWindow);
+}
+
 void DeliveryTracker::RecordClose(Connection& connection) {
   auto entry = writers_.extract(GetConnectionId(connection));
   if (entry.empty()) return;

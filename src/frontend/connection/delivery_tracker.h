@@ -30,6 +30,8 @@ class DeliveryTracker final : public replication::DeliveryReporter {
   // Returns whether `connection`, which has sent all replies and is about to close, should wait for
   // their acknowledgement, or for the reset of a client that has not read them.
   bool ShouldLinger(Connection& connection);
+  // Returns whether `connection` has started a write within replication::kMinResendWindow.
+  bool HasRecentWrite(Connection& connection) const;
   // Call it before the stream of `connection` is destroyed.
   void RecordClose(Connection& connection);
   // Call these before `connection` is sent to `target`, and when it has arrived.

@@ -341,6 +341,15 @@ bool FlowControl::IsOutputBlocked() const {
   return is_socket_full_ || connection_.GetStream().GetOutputBytes() > 0;
 }
 
+void FlowControl::ResumeForShedding() {
+  if (stall_ == Stall::kNone || stall_ == Stall::kBacklog || stall_ == Stall::kMemory ||
+      stall_ == Stall::kOperation) {
+    CancelWait();
+    ResumeInput();
+    core_.Schedule(connection_);  // Advance() restarts the wait of `waiting_operations_`.
+  }
+}
+
 bool FlowControl::AdmitWork() {
   if (GetBacklogBytes() >= GetBacklogLimit()) {
     connection_.GetStream().Flush();

@@ -106,6 +106,8 @@ class FlowControl {
   // Returns whether the client has made no progress for the monitor's timeout.
   bool HasClientTimedOut() const;
   bool IsOutputBlocked() const;
+  // Ends any stall that lasts until the client reads. Requires: the shedder is active.
+  void ResumeForShedding();
   // Returns the class of the work that the slice has left.
   io::WorkClass SelectWorkClass() const;
   MemorySemaphore& GetSemaphore() const { return semaphore_; }

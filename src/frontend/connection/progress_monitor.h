@@ -11,7 +11,8 @@ class Connection;
 class Core;
 
 // Watches the connections of one core that wait for their clients to read or to send. While others
-// lack memory, it closes those that have made no progress for kTimeout. Threads: its core.
+// lack memory, it closes those that have made no progress for kTimeout. A RESP client would then
+// resend its recent writes, so its pending commands are shed instead. Threads: its core.
 class ProgressMonitor {
  public:
   static constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
@@ -27,7 +28,8 @@ class ProgressMonitor {
 
  private:
   void CheckConnections();
-  void EvictConnection(Connection& connection);
+  // Returns how much memory of `connection` later tasks may free.
+  size_t ReclaimMemory(Connection& connection);
 
   Core& core_;
   std::unique_ptr<io::Timer> timer_;

@@ -71,6 +71,9 @@ RespSession::RespSession(Connection& connection)
       forwards_commands_(core_.GetNode().ForwardsCommands()) {}
 
 size_t RespSession::ProcessInput(std::string_view input) {
+  if (CommandShedder& shedder = connection_.GetShedder(); shedder.IsActive()) [[unlikely]] {
+    return shedder.DiscardCommands(connection_, parser_, input);
+  }
   protocol::RespCommand& command = core_.GetCommand();
   const ReadStage& stage = core_.GetReadPath().GetStage();
   size_t offset = 0;  // The staged commands begin here.

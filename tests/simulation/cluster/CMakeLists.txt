@@ -72,9 +72,10 @@ foreach(bug apply_late_attempt copy_omits_origins forget_lost_connection forget_
             restart_forgets_origins sealing_forgets_origins trust_old_report trust_open_connection)
   slotkv_add_directed_bug_test(${bug} lost_reply .)
 endforeach()
+slotkv_add_directed_bug_test(evict_recent_writer stalled_writer .)
 
 # Random runs never select these faults.
-foreach(fault none lost_reply
+foreach(fault none lost_reply stalled_writer
               etcd_fork etcd_outage_during_move forced_recovery power_loss_with_empty_disk)
   add_test(NAME ClusterSimulation.PassesSeedsWithFault/${fault}
            COMMAND slotkv-simulate --seed-count 250 --fault ${fault} --workers 1)

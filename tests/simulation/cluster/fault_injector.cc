@@ -70,6 +70,7 @@ std::vector<std::string> FaultInjector::ListFaultNames() {
   std::vector<std::string> names;
   names.emplace_back(kNoFault);
   names.emplace_back(kLostReplyFault);
+  names.emplace_back(kStalledWriterFault);
   for (const FaultType& type : GetFaultTypes()) names.emplace_back(type.name);
   return names;
 }

@@ -42,12 +42,35 @@ class ResendTrial {
     } else {
       ResendBeforeFirstAttempt(loss);
     }
+    CheckThatKeysAreAbsent();
+  }
+
+  void RunStalledWriter() {
+    ScriptedConnection writer = OpenFirstConnection();
+    for (size_t index = 0; index < 120; ++index) {
+      keys_.push_back(fmt::format("{}/{}", target_.keys.front(), index));
+      pipeline_.push_back({"SET", keys_.back(), "value"});
+    }
+    writer.QueueCommands(pipeline_);
+    WaitUntil([&] { return writer.SendCommands(); }, "room in the socket");
+    DeleteKeysOncePresent();
+    const std::string text(1000, 'x');
+    for (size_t bytes = 0; bytes < context_.scenario.memory_bytes / 4; bytes += text.size()) {
+      writer.QueueCommands({{"ECHO", text}});
+      WaitUntil([&] { return writer.HasEnded() || writer.SendCommands(); }, "room in the socket");
+    }
+    WaitUntil([&] { return writer.HasEnded() || writer.ReceiveReplies(); }, "every reply");
+    if (writer.HasEnded()) Resend();
+    CheckThatKeysAreAbsent();
+  }
+
+ private:
+  void CheckThatKeysAreAbsent() {
     for (const std::string& key : keys_) {
       if (!Call({"GET", key}).empty()) context_.Fail(fmt::format("SET {} was applied twice", key));
     }
   }
 
- private:
   void RepeatWritesWithoutFault() {
     std::deque<ScriptedConnection> connections;
     for (size_t count = random_.DrawBetween(2, 6); count > 0; --count) {
@@ -299,6 +322,10 @@ class ResendTrial {
 
 void RunResendTrial(RunContext& context, History& history, Cluster& cluster) {
   ResendTrial(context, history, cluster).Run();
+}
+
+void RunStalledWriterTrial(RunContext& context, History& history, Cluster& cluster) {
+  ResendTrial(context, history, cluster).RunStalledWriter();
 }
 
 }  // namespace slotkv::simulation

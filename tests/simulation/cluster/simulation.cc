@@ -63,7 +63,7 @@ class Simulation {
         history_(context_),
         cluster_(context_),
         injector_(context_, cluster_, only_fault),
-        is_resend_trial_(only_fault == kLostReplyFault) {
+        only_fault_(only_fault) {
     spdlog::info("seed {}: {}", seed, DescribeScenario(context_.scenario));
     for (uint32_t id = 0; id < cluster_.client_machines.size(); ++id) {
       Machine& machine = *cluster_.client_machines[id];
@@ -79,9 +79,12 @@ class Simulation {
   }
 
   RunResult Run() {
-    if (is_resend_trial_) {
+    if (only_fault_ == kLostReplyFault) {
       WaitUntilSettled();
       RunResendTrial(context_, history_, cluster_);
+    } else if (only_fault_ == kStalledWriterFault) {
+      WaitUntilSettled();
+      RunStalledWriterTrial(context_, history_, cluster_);
     } else {
       RunWorkloadWithFaults();
       CheckLiveness();
@@ -341,7 +344,7 @@ class Simulation {
   std::map<std::string, uint64_t> logged_probe_counts_;
   CatalogFaults catalog_faults_{context_, cluster_};
   FaultInjector injector_;
-  bool is_resend_trial_;
+  std::string only_fault_;
   std::optional<LeaderOutages> leader_outages_;
   std::optional<ScanWorkload> scan_workload_;
   std::deque<NativeClient> native_clients_;

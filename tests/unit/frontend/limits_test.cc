@@ -20,13 +20,20 @@ class LimitsTest : public TopologyParameterTest {
   // The memory that the cores keep as credit, and that a few idle connections take.
   static constexpr int64_t kIdleBytes = 256 * kKiB;
 
-  // Sends `pair_count` SET and GET pairs. Like redis-py, reads nothing until the socket has taken
-  // them all.
-  TestClient& SendBlockingPipeline(size_t pair_count) {
+  static constexpr const char* kShedError = "-UNAVAILABLE this connection stalled";
+
+  // Sends `pair_count` SET and GET pairs, and then `suffix`.
+  TestClient& SendBlockingPipeline(size_t pair_count, const std::string& suffix = {}) {
     GetNode().entries["row"] = {row_};
+    return SendWithoutReading(
+        RepeatString(EncodeCommand({"SET", "a", row_}) + "GET row\r\n", pair_count) + suffix);
+  }
+
+  // Like redis-py, reads nothing until the socket has taken all of `commands`.
+  TestClient& SendWithoutReading(std::string_view commands) {
     TestClient& client = Connect();
     client.GetStream().PauseInput();
-    client.Send(RepeatString(EncodeCommand({"SET", "a", row_}) + "GET row\r\n", pair_count));
+    client.Send(commands);
     EXPECT_TRUE(world_.RunUntil([&] { return client.GetStream().GetOutputBytes() == 0; }, 30s));
     client.GetStream().ResumeInput();
     return client;
@@ -258,10 +265,63 @@ TEST_P(LimitsTest, PipelineThatIsSentBeforeAnyReadCompletes) {
   EXPECT_LT(GetStatistic("mem_clients_normal"), kIdleBytes);
 }
 
-TEST_P(LimitsTest, PipelineAboveTheBudgetIsClosed) {
-  EXPECT_TRUE(SendBlockingPipeline(50000).WaitUntilClosed());
+TEST_P(LimitsTest, ReadPipelineAboveTheBudgetIsClosed) {
+  EXPECT_TRUE(
+      SendWithoutReading(RepeatString(EncodeCommand({"ECHO", row_}), 50000)).WaitUntilClosed());
   EXPECT_EQ(GetStatistic("evicted_clients"), 1);
   EXPECT_LT(GetStatistic("mem_clients_normal"), kIdleBytes);
+}
+
+TEST_P(LimitsTest, WritePipelineAboveTheBudgetGetsAnErrorForEachCommandThatHasNotRun) {
+  constexpr size_t kPairCount = 50000;
+  TestClient& client = SendBlockingPipeline(kPairCount);
+  client.GetStream().PauseInput();
+  world_.RunFor(1s);
+  EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") / 4);
+  client.GetStream().ResumeInput();
+  size_t index = 0;
+  std::string reply = client.ReadReply();
+  for (; !reply.starts_with('-'); reply = client.ReadReply(), ++index) {
+    ASSERT_EQ(reply, index % 2 == 0 ? "+OK\r\n" : EncodeBulk(row_));
+  }
+  EXPECT_THAT(reply, StartsWith(kShedError));
+  const size_t write_count = (index + 1) / 2;
+  while (++index < 2 * kPairCount) ASSERT_EQ(client.ReadReply(), reply);
+  EXPECT_EQ(client.Execute({"PING"}), "+PONG\r\n");
+  EXPECT_EQ(GetNode().submitted_writes.size(), write_count);
+  EXPECT_EQ(GetStatistic("shed_clients"), 1);
+  EXPECT_LT(GetStatistic("mem_clients_normal"), kIdleBytes);
+}
+
+TEST_P(LimitsTest, SheddingAnswersEachKindOfInputOnce) {
+  constexpr size_t kPairCount = 10000;
+  TestClient& client = SendBlockingPipeline(
+      kPairCount, "\r\n" + EncodeCommand({"SET", "b", max_value_}) +
+                      EncodeCommand({"SET", "b", max_value_ + "x"}) + "MULTI\r\n");
+  for (size_t index = 0; index < 2 * kPairCount; ++index) client.ReadReply();
+  for (int index = 0; index < 3; ++index) EXPECT_THAT(client.ReadReply(), StartsWith(kShedError));
+  EXPECT_THAT(client.Execute({"SET", "b", "1"}), StartsWith("-ERR transactions"));
+  EXPECT_FALSE(GetNode().entries.contains("b"));
+
+  TestClient& malformed = SendBlockingPipeline(kPairCount, "*x\r\nPING\r\n");
+  for (size_t index = 0; index < 2 * kPairCount + 1; ++index) malformed.ReadReply();
+  EXPECT_TRUE(malformed.WaitUntilClosed());
+  EXPECT_FALSE(malformed.HasInput());
+}
+
+TEST_P(LimitsTest, WritersThatDoNotReadAreClosedOnlyAfterTheResendWindow) {
+  GetNode().entries = {{"large", {max_value_}}};
+  for (int index = 0; index < 40; ++index) {
+    TestClient& client = Connect();
+    EXPECT_EQ(client.Execute({"SET", "a", "1"}), "+OK\r\n");
+    client.GetStream().PauseInput();
+    client.Send(RepeatString("GET large\r\n", 100));
+  }
+  ExpectPromptBatches();
+  world_.RunFor(59s - world_.GetTime().time_since_epoch());
+  EXPECT_EQ(GetStatistic("evicted_clients"), 0);
+  EXPECT_TRUE(Connect().Execute({"GET", "large"}) == EncodeBulk(max_value_));
+  EXPECT_GT(GetStatistic("evicted_clients"), 0);
 }
 
 TEST_P(LimitsTest, ConcurrentLargeRequestsAllComplete) {

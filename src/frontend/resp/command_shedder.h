@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string_view>
+
+#include "io/net/stream.h"
+#include "protocol/resp_request.h"
+
+namespace slotkv::frontend {
+
+class Connection;
+
+// Frees the input of a stalled RESP connection that must stay open, because its client would resend
+// its writes (journal/bugs/frontend/eviction-causes-a-resend.md). While active, it discards each
+// command, and keeps only the count of the errors that are due. Threads: the connection's core.
+class CommandShedder {
+ public:
+  void Start() { is_active_ = true; }
+  bool IsActive() const { return is_active_; }
+  bool HasRefusals() const { return refusal_count_ > 0; }
+
+  // Takes the place of Session::ProcessInput() while IsActive().
+  size_t DiscardCommands(Connection& connection, protocol::RespRequestParser& parser,
+                         std::string_view input);
+  // Writes up to kGuaranteedBytes of errors, which take no memory from the budget.
+  // Requires: the replies of all earlier commands are sent.
+  void WriteRefusals(io::Stream& stream);
+  // Commands run again once the socket has taken the last error.
+  void OnOutputDrained() { is_active_ = HasRefusals(); }
+
+ private:
+  bool is_active_ = false;
+  size_t refusal_count_ = 0;  // Zero unless `is_active_`.
+};
+
+}  // namespace slotkv::frontend
