@@ -27,6 +27,7 @@ class LogPartition final : public Partition, public RecordSource {
   Reservation ReserveSpace(SlotId slot, std::string_view mutations, WriteOrigin origin) override {
     return admission_.ReserveSpace(slot, mutations, origin);
   }
+  size_t GetFollowerCredit() const override { return admission_.GetFollowerCredit(); }
   Pressure GetPressure() const override { return admission_.GetPressure(); }
   SpaceUsage GetSpaceUsage(SlotId slot) const override { return contents_.GetSpaceUsage(slot); }
   bool AddsKeys(SlotId slot, std::string_view mutations) const override {

@@ -117,7 +117,6 @@ struct PartitionStats {
   Counter live_bytes;
   Counter used_bytes;  // In segments that are not free.
   Counter capacity_bytes;
-  Counter follower_memory_bytes;  // For uncommitted entries, beyond what clients' writes can take.
   Counter appended_bytes;
   Counter padding_bytes;
   Counter cleaner_written_bytes;
@@ -145,6 +144,10 @@ class Partition {
 
   // Decides whether Append() or AppendToCopy() may be called now with `mutations`.
   virtual Reservation ReserveSpace(SlotId slot, std::string_view mutations, WriteOrigin origin) = 0;
+  // Returns the sum of EstimateCreditCost() over the uncommitted entries of other leaders, up to
+  // which
+  // the disk, the index and the memory of uncommitted entries all have room for them.
+  virtual size_t GetFollowerCredit() const = 0;
   virtual Pressure GetPressure() const = 0;
   virtual SpaceUsage GetSpaceUsage(SlotId slot) const = 0;
   // Returns whether `mutations` put a key that the committed contents of `slot` lack.

@@ -51,6 +51,15 @@ inline MutationCounts CountMutations(std::string_view mutations) {
   return counts;
 }
 
+// Returns a bound on what an entry takes of a follower's disk, of its index, and of its memory for
+// uncommitted entries.
+inline uint32_t EstimateCreditCost(const MutationCounts& counts, size_t absorbed_bytes) {
+  constexpr uint32_t kEntryBytes = 192;
+  constexpr uint32_t kKeyBytes = 40;  // In a footer or in the index.
+  return kEntryBytes + counts.record_count * kKeyBytes +
+         (counts.records_bytes + absorbed_bytes) * 5 / 4;
+}
+
 // The result of Partition::ReserveSpace(). A granted one covers one append of the same mutations,
 // before any other change of the partition. Discarding it costs nothing.
 struct Reservation {

@@ -83,7 +83,9 @@ LogPosition LogSender::AppendAndSend(Replica& replica, protocol::LogEntry entry,
   }
   transfers_.RecordAppendedEntry(entry.mutations.size());
   // A stream times out the entries that it carries.
-  const bool needs_tick = !SendNewEntry(replica, entry);
+  const bool needs_tick = !SendNewEntry(
+      replica, entry,
+      storage::EstimateCreditCost(reservation.counts, entry.absorbed_requests.size()));
   if (needs_tick || SLOTKV_PLANTED_BUG("acknowledge_at_one_replica")) {
     core_.sweeps.ScheduleRetry(replica);
     core_.sweeps.AwaitDurability(replica);
@@ -168,7 +170,8 @@ bool LogSender::TickFollowers(Replica& replica) {
   return needs_tick;
 }
 
-bool LogSender::SendNewEntry(Replica& replica, const protocol::LogEntry& entry) {
+bool LogSender::SendNewEntry(Replica& replica, const protocol::LogEntry& entry,
+                             uint32_t credit_cost) {
   const auto can_stream = [&](CompactVoter voter) {
     return replica.GetLag(voter) < Replica::kMaxCompactLag &&
            StreamSender::HasRoom(*core_.peers.GetProcess(voter.process).peer);
@@ -183,7 +186,7 @@ bool LogSender::SendNewEntry(Replica& replica, const protocol::LogEntry& entry) 
     for (const CompactVoter voter : replica.GetCompactVoters()) {
       peers.push_back(core_.peers.GetProcess(voter.process).peer);
     }
-    stream_sender_.SendEntry(peers, replica, entry);
+    stream_sender_.SendEntry(peers, replica, entry, credit_cost);
     return true;
   }
   const std::span<Progress> followers = replica.GetLeadership()->GetFollowers();
@@ -198,7 +201,7 @@ bool LogSender::SendNewEntry(Replica& replica, const protocol::LogEntry& entry) 
     }
   }
   if (peers.empty()) return false;
-  stream_sender_.SendEntry(peers, replica, entry);
+  stream_sender_.SendEntry(peers, replica, entry, credit_cost);
   return peers.size() == followers.size();
 }
 

@@ -40,7 +40,7 @@ class LogSender {
 
  private:
   // Returns whether streams carry `entry` to every follower, and there is one.
-  bool SendNewEntry(Replica& replica, const protocol::LogEntry& entry);
+  bool SendNewEntry(Replica& replica, const protocol::LogEntry& entry, uint32_t credit_cost);
   // Returns whether the follower needs another tick.
   bool TickProgress(Replica& replica, Progress& progress);
   // Returns whether a follower that has made no progress for a tick is probed now.

@@ -144,10 +144,12 @@ AcceptResult StreamReceiver::AcceptEntry(Member sender, const AppendMessage& mes
 }
 
 size_t StreamReceiver::ComputeCredit() const {
-  // All entries of a stream can be for one partition. The partitions of a node have equal limits.
-  const storage::Partition& partition = *core_.options.partitions[core_.options.core];
-  return partition.GetStats().follower_memory_bytes.Get() /
-         std::max(active_peers_.size(), protocol::kReplicaCount - 1);
+  // All entries of a stream can be for one partition.
+  size_t credit_bytes = SIZE_MAX;
+  for (const storage::Partition* const partition : core_.options.partitions) {
+    if (partition != nullptr) credit_bytes = std::min(credit_bytes, partition->GetFollowerCredit());
+  }
+  return credit_bytes / std::max(active_peers_.size(), protocol::kReplicaCount - 1);
 }
 
 void StreamReceiver::CollectDurableEntries(Peer& peer) {

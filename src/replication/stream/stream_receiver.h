@@ -33,7 +33,7 @@ class StreamReceiver {
 
  private:
   AcceptResult AcceptEntry(Member sender, const AppendMessage& message, std::string_view payload);
-  // Returns each stream's share of the memory for uncommitted entries.
+  // Returns each stream's share of Partition::GetFollowerCredit().
   size_t ComputeCredit() const;
   void CollectDurableEntries(Peer& peer);
 

@@ -14,9 +14,6 @@ constexpr size_t kMaxBufferedBytes = 60 * kKiB;
 // Bounds the memory for a follower that receives entries and acknowledges none.
 constexpr size_t kMaxUnacknowledgedCount = 65536;
 
-// Returns about how much an entry takes of a follower's memory, with its header and rounding.
-uint32_t EstimateMemoryBytes(uint32_t payload_bytes) { return payload_bytes * 5 / 4 + 256; }
-
 }  // namespace
 
 StreamSender::StreamSender(const CoreServices& core)
@@ -41,7 +38,7 @@ bool StreamSender::HasCredit(Peer& peer) {
 }
 
 void StreamSender::SendEntry(std::span<Peer* const> peers, const Replica& replica,
-                             const protocol::LogEntry& entry) {
+                             const protocol::LogEntry& entry, uint32_t credit_cost) {
   const Sequence distance = entry.position.sequence - replica.commits.GetCommitSequence();
   const SlotTimeStamp stamp = ReadEntryStamp(core_, replica.slot, entry);
   const StreamEntryHeader header{
@@ -68,8 +65,7 @@ void StreamSender::SendEntry(std::span<Peer* const> peers, const Replica& replic
   for (Peer* const peer : peers) {
     const StreamIndex index = peer->writer.AddEntry({start, end});
     if (!is_buffered) peer->writer.Flush(entry.mutations);
-    peer->outgoing.GetMutable().Push(index, replica.slot, entry.position,
-                                     EstimateMemoryBytes(header.payload_bytes));
+    peer->outgoing.GetMutable().Push(index, replica.slot, entry.position, credit_cost);
     ScheduleFlush(*peer);
   }
   if (!is_buffered) FlushWriters();

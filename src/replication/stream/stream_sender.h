@@ -31,7 +31,7 @@ class StreamSender {
   bool HasCredit(Peer& peer);
   // Requires: each of `peers` has room, `replica` is serving, and `entry` is its last one.
   void SendEntry(std::span<Peer* const> peers, const Replica& replica,
-                 const protocol::LogEntry& entry);
+                 const protocol::LogEntry& entry, uint32_t credit_cost);
   // Call it when a leader has committed an entry.
   void OnCommit();
   void HandleDurableRange(Peer& peer, Member sender, const StreamRange& range);

@@ -221,6 +221,8 @@ class PartitionIndex {
   virtual bool CanInsert(size_t key_count, size_t table_count) = 0;
   bool CanInsert(size_t key_count) { return CanInsert(key_count, key_count); }
   virtual IndexFill GetFill() const = 0;
+  // Returns by how many bytes the tables can grow before IndexFill::kFull.
+  virtual size_t GetFollowerRoom() const = 0;
   // Returns an upper bound of the keys that fit.
   virtual size_t GetMaxKeyCount() const = 0;
   // Lowers the capacity by up to `bytes`, and returns by how much: at most by half, and only until

@@ -376,11 +376,15 @@ size_t PartitionTables::ShrinkCapacity(size_t bytes) {
 IndexFill PartitionTables::GetFill() const {
   const size_t capacity = GetCapacity();
   const size_t reserve_bytes = GetReserveBytes(capacity);
-  if (GetUsedBytes() >= capacity - reserve_bytes / 2 || is_request_too_large_)
-    return IndexFill::kFull;
+  if (GetFollowerRoom() == 0 || is_request_too_large_) return IndexFill::kFull;
   return GetUsedBytes() >= capacity - reserve_bytes || IsReserveFragmented()
              ? IndexFill::kNearlyFull
              : IndexFill::kNormal;
+}
+
+size_t PartitionTables::GetFollowerRoom() const {
+  const size_t limit = GetCapacity() - GetReserveBytes(GetCapacity()) / 2;
+  return limit - std::min(limit, GetUsedBytes());
 }
 
 bool PartitionTables::IsReserveFragmented() const {

@@ -77,6 +77,7 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
   bool CanInsert(size_t key_count, size_t table_count) override;
   size_t ShrinkCapacity(size_t bytes) override;
   IndexFill GetFill() const override;
+  size_t GetFollowerRoom() const override;
   size_t GetMaxKeyCount() const override {
     return cache_.GetMaxTableLimit() / static_cast<size_t>(allocator_.GetPageFormat().entry_size);
   }

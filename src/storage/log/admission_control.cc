@@ -13,6 +13,8 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(2);
 constexpr Duration kRefusalPressureDuration = std::chrono::seconds(1);
 constexpr size_t kPutCountPerCacheStep = 16;
 constexpr size_t kMinLargePutCount = 1024;
+// Deletes and overwrites go on in groups while a follower has no space left.
+constexpr size_t kMinSpaceCreditBytes = 16 * kKiB;
 
 bool MayRemoveKeys(const SlotState& state) {
   return state.copy_generation != 0 ||
@@ -33,10 +35,7 @@ AdmissionControl::AdmissionControl(PartitionContext& context, SlotTable& slots, 
       sealer_(sealer),
       cleaner_(cleaner),
       space_(space),
-      retry_timer_(context.loop.CreateTimer([this] { context_.SchedulePoll(); })) {
-  context.stats.follower_memory_bytes.Set(context.budget.follower_uncommitted_bytes -
-                                          context.budget.uncommitted_bytes);
-}
+      retry_timer_(context.loop.CreateTimer([this] { context_.SchedulePoll(); })) {}
 
 Reservation AdmissionControl::ReserveSpace(SlotId slot, std::string_view mutations,
                                            WriteOrigin origin) {
@@ -49,6 +48,13 @@ Reservation AdmissionControl::ReserveSpace(SlotId slot, std::string_view mutatio
     retry_timer_->StartIfInactive(kRetryDelay);
   }
   return reservation;
+}
+
+size_t AdmissionControl::GetFollowerCredit() const {
+  const size_t space_bytes =
+      std::min<size_t>(space_.GetFollowerRoom(), context_.index.GetFollowerRoom());
+  return std::min(std::max(space_bytes, kMinSpaceCreditBytes),
+                  context_.budget.follower_uncommitted_bytes - context_.budget.uncommitted_bytes);
 }
 
 Pressure AdmissionControl::GetPressure() const {

@@ -16,6 +16,7 @@ class AdmissionControl {
                    SpaceBudget& space);
 
   Reservation ReserveSpace(SlotId slot, std::string_view mutations, WriteOrigin origin);
+  size_t GetFollowerCredit() const;
   Pressure GetPressure() const;
   bool AddsKeys(SlotId slot, std::string_view mutations) const {
     return contents_.CountAbsentKeys({slot}, mutations) > 0;

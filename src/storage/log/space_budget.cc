@@ -54,6 +54,11 @@ bool SpaceBudget::IsAtCapacity(WriteOrigin origin, int64_t size) const {
          used_bytes + large_bytes + margin_bytes >= follower_limit;
 }
 
+uint64_t SpaceBudget::GetFollowerRoom() const {
+  const uint64_t limit = follower_capacity_ + segments_.GetGapBytes();
+  return limit - std::min(limit, context_.stats.live_bytes.Get());
+}
+
 bool SpaceBudget::HasGarbageInCurrentSegment() const {
   if (segments_.unsealed_log.empty() || segments_.spare_log.empty()) return false;
   const SegmentIndex index = segments_.unsealed_log.back();

@@ -17,6 +17,8 @@ class SpaceBudget {
   // also whether they would reach that of a follower with a large entry of `size` log bytes.
   bool IsAtCapacity(WriteOrigin origin, int64_t size = 0) const;
   uint64_t GetLeaderCapacity() const;
+  // Returns how much uncommitted data fits beside the live data before a follower is refused.
+  uint64_t GetFollowerRoom() const;
   // Lowers the leader's capacity by the gaps that exceed the charges of the live records.
   void MeasureGaps();
   // Returns whether an entry of `size` log bytes can exceed the margins of admission.

@@ -257,6 +257,41 @@ TEST(PartitionTest, FollowedOverwritesDoNotStarveALeaderOfIndexReservations) {
   EXPECT_EQ(node.WaitForReservation(kSlot, insert).admission, Admission::kAdmitted);
 }
 
+TEST(PartitionTest, FollowerAcceptsEveryEntryWithinItsCredit) {
+  for (const Admission limit : {Admission::kDiskFull, Admission::kIndexFull}) {
+    SCOPED_TRACE(limit == Admission::kDiskFull ? "disk" : "index");
+    TestNode node;
+    if (limit == Admission::kIndexFull) {
+      LimitIndex(node, 2 * kMiB);
+    } else {
+      node.options.disk_bytes = 4 * kMiB;
+    }
+    int key_count = 0;
+    const auto encode_puts = [&] {
+      std::string puts;
+      for (int count = 0; count < 20; ++count) {
+        puts += EncodePut(std::to_string(key_count++),
+                          std::string(limit == Admission::kDiskFull ? 100 : 0, 'v'));
+      }
+      return puts;
+    };
+    const size_t initial_credit = node.GetPartition().GetFollowerCredit();
+    while (node.TryWrite(kSlot, encode_puts()) == Admission::kAdmitted) continue;
+    ASSERT_EQ(node.TryWrite(kSlot, encode_puts()), limit);
+
+    const size_t credit = node.GetPartition().GetFollowerCredit();
+    EXPECT_LT(credit, initial_credit);
+    for (size_t cost = 0; cost < credit;) {
+      const std::string puts = encode_puts();
+      const Reservation reservation = node.WaitForReservation(kSlot, puts, WriteOrigin::kFollower);
+      ASSERT_EQ(reservation.admission, Admission::kAdmitted) << cost << " of " << credit;
+      cost += EstimateCreditCost(reservation.counts, 0);
+      const Sequence sequence = node.GetPartition().GetLogState(kSlot).last.sequence + 1;
+      node.AppendReserved(kSlot, {{1, sequence}, {}, puts});
+    }
+  }
+}
+
 TEST(PartitionTest, FullFileSystemLeavesFreedSpaceToFollowersFirst) {
   TestNode node;
   node.options.disk_bytes = 8 * kMiB;

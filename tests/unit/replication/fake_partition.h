@@ -51,7 +51,8 @@ class FakePartition final : public storage::Partition {
   void SetUncommittedLimit(size_t limit) { uncommitted_limit_ = limit; }
   void SetThrottled(bool is_throttled) { is_throttled_ = is_throttled; }
   void SetIndexFull(bool is_full) { pressure_.is_index_full = is_full; }
-  void SetFollowerMemory(size_t bytes) { stats_.follower_memory_bytes.Set(bytes); }
+  void SetFollowerMemory(size_t bytes) { follower_credit_ = bytes; }
+  size_t GetFollowerCredit() const override { return follower_credit_; }
   void SetCacheWarm(bool is_warm) { stats_.is_cache_warm.Set(is_warm ? 1 : 0); }
   void SetDiskFull(bool is_full) { pressure_.is_disk_full = is_full; }
   // Makes the record of `key` unreadable for scans.
@@ -157,6 +158,7 @@ class FakePartition final : public storage::Partition {
   storage::Pressure pressure_;
   size_t uncommitted_limit_ = SIZE_MAX;
   bool is_throttled_ = false;
+  size_t follower_credit_ = SIZE_MAX;
   size_t key_limit_ = SIZE_MAX;
   size_t reserved_key_count_ = 0;
   storage::PartitionStats stats_;
