@@ -5,7 +5,7 @@ from pathlib import Path
 
 from benchmarks.deployment import Deployment
 from benchmarks.generator import Generator
-from benchmarks.measurement import PEAK_RATE, Measurement, divide, summarize_run
+from benchmarks.measurement import PEAK_RATE, Measurement, divide, sum_changes, summarize_run
 
 UPDATE_COST = "busy us per update"
 LOOKUPS_PER_SECOND_PER_CORE = 500_000
@@ -46,3 +46,30 @@ def measure_operation_cost(deployment: Deployment) -> Iterator[Measurement]:
     measurement.metrics[PEAK_RATE] = peak["server"]["lookups_per_second_per_core"]
     measurement.reports.append(peak)
     yield measurement
+
+
+def measure_put_cost(deployment: Deployment) -> Iterator[Measurement]:
+    """Measures updates alone, at their peak rate, in each shape that takes a path of its own."""
+    def measure(variant: str, generator: Generator) -> Measurement:
+        report = generator.execute("run", lookups_per_update=0, rate=0)
+        update_count = report["updates"]["count"]
+        return Measurement(variant, deployment.describe(generator), {
+            UPDATE_COST: divide(1e6 * report["server"]["busy_seconds"], update_count),
+            "updates/s": report["updates"]["per_second"],
+            "log bytes per update": divide(sum_changes(report, "appended_bytes"), update_count),
+        }, [report])
+
+    deployment.overwrite_until_cleaning()
+    yield measure("Zipf", deployment.generator)
+    options = deployment.generator.options
+    variants: dict[str, dict[str, object]] = {
+        "uniform": {},
+        "uniform, one hash tag": {"key_shape": "hash-tag"},
+        "uniform, with a time to live": {"time_to_live_seconds": 3600}}
+    for key_set, (variant, overrides) in enumerate(variants.items(), start=1):
+        generator = deployment.generator.override(
+            key_set=key_set, key_count=options["key_count"] // 4, zipf_exponent=0,
+            state=f"{options['state']}.{key_set}", **overrides)
+        generator.execute("load")
+        yield measure(variant, generator)
+        generator.execute("delete")

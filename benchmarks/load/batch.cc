@@ -70,6 +70,7 @@ std::span<WriteItem> Batch::PrepareUpdates(std::span<const BatchKey> keys, doubl
                                       workload.value_max_bytes);
     EncodeValue(stamps_[index], {next_value, size});
     updates_[index].value.emplace(next_value, size);
+    updates_[index].time_to_live = std::chrono::seconds(workload.time_to_live_seconds);
     next_value += size;
   }
   return updates_;

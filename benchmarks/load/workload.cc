@@ -103,6 +103,9 @@ void AddDataOptions(OptionAdder& adder, Workload& workload) {
                   protocol::kMaxValueBytes, "Value sizes are uniform from this size");
   adder.AddNumber("--value-max-bytes", workload.value_max_bytes, kMinValueBytes,
                   protocol::kMaxValueBytes, "... to this size");
+  adder.AddNumber(
+      "--time-to-live-seconds", workload.time_to_live_seconds, 0, UINT32_MAX,
+      "Of native puts, or 0 for none; a key that expires during the run counts as lost");
   adder.AddChoice("--write-priority", workload.has_low_write_priority,
                   {{"normal", false}, {"low", true}},
                   "Low makes native writes yield to lookups, like those of the bulk commands");

@@ -42,6 +42,7 @@ struct Workload {
   std::string slots;
   uint32_t value_min_bytes = 256;
   uint32_t value_max_bytes = 768;
+  uint32_t time_to_live_seconds = 0;
   bool allow_missing = false;
 
   uint32_t batch_size = 100;
