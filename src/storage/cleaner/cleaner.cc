@@ -77,7 +77,7 @@ void Cleaner::StartPassIfNeeded() {
   if (oldest) indexes.push_back(*oldest);
   if (indexes.empty()) {
     if (is_urgent) starved_live_bytes_ = context_.stats.live_bytes.Get();
-    if (!space_.CanGrow()) space_.ClearDemand();
+    if (!space_.CanGrow()) space_.ClearHeadroomRequest();
     return;
   }
   if (was_oldest_cleaned_) SLOTKV_PROBE("cleaner.tombstone_budget_exceeded");

@@ -182,7 +182,7 @@ bool SurvivorWriter::RelocateKeys() {
 void SurvivorWriter::Publish() {
   for (const Output& output : outputs_) {
     ManifestEntry& entry = segments_[output.index].entry;
-    if (entry.kind != SegmentKind::kSurvivor) entry.birth = stamp_;
+    if (entry.kind != SegmentKind::kSurvivor) entry.min_ordinal = stamp_;
     entry.kind = SegmentKind::kSurvivor;
     entry.body_bytes = output.body_bytes;
     entry.page_count = output.footer->GetPageCount();

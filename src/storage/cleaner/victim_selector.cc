@@ -22,11 +22,11 @@ VictimSelector::VictimSelector(const PartitionContext& context, const SegmentTab
   for (SegmentIndex index = 0; index < segments.GetCount(); ++index) {
     const ManifestEntry& entry = segments[index].entry;
     if (entry.kind == SegmentKind::kFree) continue;
-    if (entry.birth < lowest_births_[0]) {
-      lowest_births_ = {entry.birth, lowest_births_[0]};
+    if (entry.min_ordinal < lowest_births_[0]) {
+      lowest_births_ = {entry.min_ordinal, lowest_births_[0]};
       oldest_ = index;
     } else {
-      lowest_births_[1] = std::min(lowest_births_[1], entry.birth);
+      lowest_births_[1] = std::min(lowest_births_[1], entry.min_ordinal);
     }
   }
 }

@@ -31,14 +31,14 @@ struct BatchHeader {
 };
 
 enum class FrameType : uint8_t {
-  kEntry = 1,         // A log entry, or a fragment of one.
-  kCarriedEntry = 2,  // Repeats an uncommitted entry. Void unless a kCarryEnd covers it.
-  kCarryEnd = 3,      // The carried entries from `position.sequence` on replace their originals.
-  kCopy = 4,          // Mutations of an uninstalled copy.
-  kInstall = 5,       // The slot is now `generation`, committed through `position`.
-  kMark = 6,          // Like kInstall, but encoded as a SlotMark.
-  kOrigins = 7,       // Only the protocol::WriteOrigins of an entry, for any slots.
-  kClock = 8,         // Encoded as a ClockFrame.
+  kEntry = 1,          // A log entry, or a fragment of one.
+  kReloggedEntry = 2,  // Repeats an uncommitted entry. Void unless a kRelogEnd covers it.
+  kRelogEnd = 3,       // The relogged entries from `position.sequence` on replace their originals.
+  kCopy = 4,           // Mutations of an uninstalled copy.
+  kInstall = 5,        // The slot is now `generation`, committed through `position`.
+  kMark = 6,           // Like kInstall, but encoded as a SlotMark.
+  kOrigins = 7,        // Only the protocol::WriteOrigins of an entry, for any slots.
+  kClock = 8,          // Encoded as a ClockFrame.
 };
 
 inline constexpr uint8_t kFirstFragment = 1;
@@ -68,7 +68,7 @@ static_assert(sizeof(ClockFrame) == 24);
 
 struct FrameHeader {
   SlotMark mark;
-  // kInstall: only the timestamp. kCarryEnd: the nonce is the address at which the carry began.
+  // kInstall: only the timestamp. kRelogEnd: the nonce is the address at which the relog began.
   protocol::RequestId request;
   uint32_t records_bytes : 24 = 0;
   uint32_t absorbed_count : 8 = 0;  // The RequestIds that follow the records of a last fragment.

@@ -25,7 +25,7 @@ struct ManifestEntry {
   SegmentKind kind : 8 = SegmentKind::kFree;
   uint32_t nonce : 24 = 0;  // Random for each process that allocates segments.
   SegmentOrdinal ordinal = 0;
-  SegmentOrdinal birth = 0;  // The lowest stamp of its footer pages.
+  SegmentOrdinal min_ordinal = 0;  // The lowest stamp of its footer pages.
   uint32_t body_bytes = 0;
   uint16_t page_count = 0;
   uint16_t footer_nonce = 0;  // Changes with each recovery of an unsealed segment.

@@ -253,7 +253,7 @@ Admission AdmissionControl::CheckHeadroom(int64_t size, bool has_puts, WriteOrig
     return Admission::kBusy;
   }
   if (IsSpaceExpected()) {
-    space_.Demand(required_bytes);
+    space_.RequestHeadroom(required_bytes);
     return Admission::kBusy;
   }
   SLOTKV_PROBE("admission.no_segment");
@@ -271,7 +271,7 @@ Admission AdmissionControl::CheckReserves(int64_t size, int64_t required_bytes, 
   const int64_t committed_headroom = space_.GetHeadroom() + space_.GetUncommittedReserve();
   if (is_large) {
     // This node's uncommitted entries may await the same decision of the entry's leader, so the
-    // entry takes the space for carrying them, and half of the reserve for deletes.
+    // entry takes the space for relogging them, and half of the reserve for deletes.
     if (origin != WriteOrigin::kLeader && writer_.IsIdle() &&
         committed_headroom + space_.GetDeleteReserve() / (has_puts ? 2 : 1) >= size) {
       SLOTKV_PROBE("admission.large_entry_in_reserve");

@@ -20,7 +20,7 @@ void LogSealer::Poll(bool is_space_short) {
     }
     return Advance(/*should_seal=*/true, window_size);
   }
-  CarryStalledEntries(is_space_short);
+  RelogStalledEntries(is_space_short);
   if (segments_.sealed_log.size() > window_size) Advance(/*should_seal=*/false, window_size);
 }
 
@@ -42,18 +42,18 @@ size_t LogSealer::GetWindowSize(bool is_space_short) const {
   return std::max({min_size, economical_size, size_t{2}});
 }
 
-void LogSealer::CarryStalledEntries(bool is_space_short) {
-  if (segments_.unsealed_log.empty() || writer_.IsCarrying()) return;
+void LogSealer::RelogStalledEntries(bool is_space_short) {
+  if (segments_.unsealed_log.empty() || writer_.IsRelogging()) return;
   const SegmentOrdinal last_ordinal = segments_.GetOrdinal(segments_.unsealed_log.back());
-  if (std::exchange(has_started_carry_, false)) carry_end_ordinal_ = last_ordinal;
-  // A carry that cannot finish would block the empty entries that end the stall.
-  if (segments_.unsealed_log.size() < 2 || !space_.HasRoomForCarry()) return;
+  if (std::exchange(has_started_relog_, false)) relog_end_ordinal_ = last_ordinal;
+  // A relog that cannot finish would block the empty entries that end the stall.
+  if (segments_.unsealed_log.size() < 2 || !space_.HasRoomForRelog()) return;
   // Entries in the newest segments are most likely about to commit.
   const ptrdiff_t recent_count = is_space_short ? 1 : 2;
-  // Carried entries fill less than three times their size, so carrying cannot go on by itself. When
-  // space is short, marks and empty entries would use up the space for the carry while it waits
-  // that long, so each new segment allows one.
-  const bool is_urgent = is_space_short && last_ordinal > carry_end_ordinal_;
+  // Relogged entries fill less than three times their size, so relogging cannot go on by itself.
+  // When space is short, marks and empty entries would use up the space for the relog while it
+  // waits that long, so each new segment allows one.
+  const bool is_urgent = is_space_short && last_ordinal > relog_end_ordinal_;
   const uint64_t tolerated_bytes = (is_urgent ? 1 : 3) * slots_.GetPool().GetLogBytes();
   if (segments_.unsealed_log.size() <=
       recent_count + tolerated_bytes / context_.geometry.segment_bytes)
@@ -65,8 +65,8 @@ void LogSealer::CarryStalledEntries(bool is_space_short) {
     if (entries.empty() || !entries.front()->is_formatted) continue;
     const uint64_t offset = entries.front()->placement.front().offset;
     if (segments_.GetOrdinal(context_.geometry.GetSegmentIndex(offset)) < recent_ordinal) {
-      writer_.QueueCarry(state);
-      has_started_carry_ = true;
+      writer_.QueueRelog(state);
+      has_started_relog_ = true;
     }
   }
 }

@@ -21,12 +21,12 @@ class LogSealer {
   void Poll(bool is_space_short);
 
   // Returns whether the cleaner is about to get another segment.
-  bool IsWorking() const { return is_advancing_ || CanSeal() || writer_.IsCarrying(); }
+  bool IsWorking() const { return is_advancing_ || CanSeal() || writer_.IsRelogging(); }
 
  private:
   bool CanSeal() const;
   size_t GetWindowSize(bool is_space_short) const;
-  void CarryStalledEntries(bool is_space_short);
+  void RelogStalledEntries(bool is_space_short);
   void Advance(bool should_seal, size_t window_size);
   void QueueMarks();
   void FinishAdvance();
@@ -38,9 +38,9 @@ class LogSealer {
   const SpaceBudget& space_;
 
   // The following describe the step in progress.
-  bool has_started_carry_ = false;
-  // Where the last carry ended, including the marks of the seals that it made possible.
-  SegmentOrdinal carry_end_ordinal_ = 0;
+  bool has_started_relog_ = false;
+  // Where the last relog ended, including the marks of the seals that it made possible.
+  SegmentOrdinal relog_end_ordinal_ = 0;
   bool is_advancing_ = false;
   bool should_seal_ = false;
   SegmentOrdinal replay_ordinal_ = 0;

@@ -46,7 +46,7 @@ void LogWriter::Poll() {
     const SegmentIndex index = segments_.Allocate();
     ManifestEntry& entry = segments_[index].entry;
     entry.kind = SegmentKind::kUnsealedLog;
-    entry.birth = entry.ordinal;
+    entry.min_ordinal = entry.ordinal;
     segments_.spare_log.push_back(index);
     is_registering_spare_ = true;
     is_waiting_for_spare_ = false;
@@ -114,9 +114,9 @@ void LogWriter::QueueClock(SlotState& state, const ClockFrame& clock) {
   Schedule();
 }
 
-void LogWriter::QueueCarry(SlotState& state) {
-  ++carry_count_;
-  queue_.Push({&state, std::make_unique<Carry>()});
+void LogWriter::QueueRelog(SlotState& state) {
+  ++relog_count_;
+  queue_.Push({&state, std::make_unique<Relog>()});
   Schedule();
 }
 
@@ -269,7 +269,8 @@ void LogWriter::CompleteBatch(uint32_t end_offset) {
     items = items.subspan(group.size());
     PrefetchStates(group);
     for (Item& item : group) {
-      std::visit([&](auto& operation) { Complete(*item.state, operation); }, item.operation);
+      std::visit([&](auto& operation) { CompleteOperation(*item.state, operation); },
+                 item.operation);
     }
   }
   written_items_.clear();
@@ -334,7 +335,7 @@ bool LogWriter::FormatMark() {
 
 bool LogWriter::FormatItem() {
   Item& item = queue_.GetFirst();
-  if (!std::visit([&](auto& operation) { return Format(*item.state, operation); },
+  if (!std::visit([&](auto& operation) { return FormatOperation(*item.state, operation); },
                   item.operation)) {
     return false;
   }
@@ -343,14 +344,14 @@ bool LogWriter::FormatItem() {
   return true;
 }
 
-bool LogWriter::Format(SlotState& state, EntryItem& item) {
+bool LogWriter::FormatOperation(SlotState& state, EntryItem& item) {
   PendingEntry* const entry = FindEntry(state, item);
   if (entry == nullptr) return true;
   entry->is_formatted = FormatEntry(FrameType::kEntry, state, *entry, entry->placement);
   return entry->is_formatted;
 }
 
-bool LogWriter::Format(SlotState& state, CopyItem& item) {
+bool LogWriter::FormatOperation(SlotState& state, CopyItem& item) {
   if (item.generation != state.copy_generation) return true;
   const FrameHeader header{
       .mark = {.type = FrameType::kCopy, .slot = state.slot, .generation = item.generation}};
@@ -362,7 +363,7 @@ bool LogWriter::Format(SlotState& state, CopyItem& item) {
   return formatted_bytes_ == item.data->size;
 }
 
-bool LogWriter::Format(SlotState& state, std::unique_ptr<Install>& install) {
+bool LogWriter::FormatOperation(SlotState& state, std::unique_ptr<Install>& install) {
   if (!FormatEmptyFrame(
           {.mark = {FrameType::kInstall, 0, state.slot, state.copy_generation, install->position},
            .request = {.timestamp_ms = install->max_timestamp_ms}})) {
@@ -373,37 +374,37 @@ bool LogWriter::Format(SlotState& state, std::unique_ptr<Install>& install) {
   return true;
 }
 
-bool LogWriter::Format(SlotState& state, std::unique_ptr<Carry>& carry) {
-  if (carry->start_address == 0) {
+bool LogWriter::FormatOperation(SlotState& state, std::unique_ptr<Relog>& relog) {
+  if (relog->start_address == 0) {
     if (state.is_installing) return true;
-    carry->generation = state.generation;
-    carry->start_address = batch_.GetAddress();
+    relog->generation = state.generation;
+    relog->start_address = batch_.GetAddress();
     for (const auto& entry : state.GetUncommitted()) {
       if (entry->is_formatted)
-        carry->entries.emplace_back().item = {entry->position.sequence, entry->id};
+        relog->entries.emplace_back().item = {entry->position.sequence, entry->id};
     }
   }
-  if (carry->entries.empty() || carry->generation != state.generation) return true;
-  for (; carry->formatted_count < carry->entries.size(); ++carry->formatted_count) {
-    Carry::Entry& carried = carry->entries[carry->formatted_count];
-    const PendingEntry* const entry = FindEntry(state, carried.item);
+  if (relog->entries.empty() || relog->generation != state.generation) return true;
+  for (; relog->formatted_count < relog->entries.size(); ++relog->formatted_count) {
+    Relog::Entry& relogged = relog->entries[relog->formatted_count];
+    const PendingEntry* const entry = FindEntry(state, relogged.item);
     if (entry != nullptr &&
-        !FormatEntry(FrameType::kCarriedEntry, state, *entry, carried.placement)) {
+        !FormatEntry(FrameType::kReloggedEntry, state, *entry, relogged.placement)) {
       return false;
     }
     formatted_bytes_ = 0;
   }
   // An entry that commits before this frame is durable is applied from its original, and recovery
   // applies it again from here. That is harmless, because all later entries follow it here too.
-  return FormatEmptyFrame({.mark = {FrameType::kCarryEnd,
+  return FormatEmptyFrame({.mark = {FrameType::kRelogEnd,
                                     0,
                                     state.slot,
                                     state.generation,
                                     {.sequence = state.committed.sequence + 1}},
-                           .request = {.nonce = carry->start_address}});
+                           .request = {.nonce = relog->start_address}});
 }
 
-bool LogWriter::Format(SlotState& state, std::unique_ptr<ClockFrame>& clock) {
+bool LogWriter::FormatOperation(SlotState& state, std::unique_ptr<ClockFrame>& clock) {
   if (!batch_.HasRoom(sizeof(ClockFrame), 0)) return false;
   AddClock(state, *clock);
   return true;
@@ -467,34 +468,34 @@ bool LogWriter::FormatEmptyFrame(const FrameHeader& header) {
   return true;
 }
 
-void LogWriter::Complete(SlotState& state, EntryItem& item) {
+void LogWriter::CompleteOperation(SlotState& state, EntryItem& item) {
   if (item.id <= slots_.GetMaxDiscardedId() && FindEntry(state, item) == nullptr) return;
   state.durable_count = item.sequence - state.committed.sequence;
   durable_slots_.push_back(state.slot);
 }
 
-void LogWriter::Complete(SlotState& /*state*/, CopyItem& item) {
+void LogWriter::CompleteOperation(SlotState& /*state*/, CopyItem& item) {
   slots_.GetPool().Release(std::move(item.data));
 }
 
-void LogWriter::Complete(SlotState& state, std::unique_ptr<Install>& install) {
+void LogWriter::CompleteOperation(SlotState& state, std::unique_ptr<Install>& install) {
   slots_.ResetLog(state, std::exchange(state.copy_generation, 0), install->position);
   state.is_installing = false;
   contents_.PromoteStagingTable(state.slot);
   install_callbacks_.push_back(std::move(install->on_done));
 }
 
-void LogWriter::Complete(SlotState& state, std::unique_ptr<Carry>& carry) {
-  for (Carry::Entry& carried : carry->entries) {
-    if (PendingEntry* const entry = FindEntry(state, carried.item)) {
-      SLOTKV_PROBE("storage.entry_carried");
-      entry->placement.swap(carried.placement);
-    } else if (!carried.placement.empty()) {
-      SLOTKV_PROBE("storage.carry_overtaken");
+void LogWriter::CompleteOperation(SlotState& state, std::unique_ptr<Relog>& relog) {
+  for (Relog::Entry& relogged : relog->entries) {
+    if (PendingEntry* const entry = FindEntry(state, relogged.item)) {
+      SLOTKV_PROBE("storage.entry_relogged");
+      entry->placement.swap(relogged.placement);
+    } else if (!relogged.placement.empty()) {
+      SLOTKV_PROBE("storage.relog_overtaken");
     }
-    slots_.ClearPlacement(carried.placement);
+    slots_.ClearPlacement(relogged.placement);
   }
-  if (--carry_count_ == 0) context_.SchedulePoll();
+  if (--relog_count_ == 0) context_.SchedulePoll();
 }
 
 }  // namespace slotkv::storage

@@ -36,7 +36,7 @@ class LogWriter {
                     Callback<void()> on_done);
   void QueueClock(SlotState& state, const ClockFrame& clock);
   // Writes the uncommitted entries of `state` again, so that their segments can be sealed.
-  void QueueCarry(SlotState& state);
+  void QueueRelog(SlotState& state);
 
   // Writes a mark for `state` into the padding of a batch, or else after a delay.
   void QueueMark(SlotState& state);
@@ -61,7 +61,7 @@ class LogWriter {
            written_items_.empty();
   }
   bool IsWriting() const { return is_writing_; }
-  bool IsCarrying() const { return carry_count_ > 0; }
+  bool IsRelogging() const { return relog_count_ > 0; }
 
  private:
   // The entry may be discarded and its sequence reused while this item waits.
@@ -78,7 +78,7 @@ class LogWriter {
     uint64_t max_timestamp_ms;
     Callback<void()> on_done;
   };
-  struct Carry {
+  struct Relog {
     struct Entry {
       EntryItem item;
       Placement placement;
@@ -91,7 +91,7 @@ class LogWriter {
   };
   struct Item {
     SlotState* state;
-    std::variant<EntryItem, CopyItem, std::unique_ptr<Install>, std::unique_ptr<Carry>,
+    std::variant<EntryItem, CopyItem, std::unique_ptr<Install>, std::unique_ptr<Relog>,
                  std::unique_ptr<ClockFrame>>
         operation;
   };
@@ -123,11 +123,11 @@ class LogWriter {
   bool FormatMark();
   bool FormatOrigins();
   bool FormatItem();
-  bool Format(SlotState& state, EntryItem& item);
-  bool Format(SlotState& state, CopyItem& item);
-  bool Format(SlotState& state, std::unique_ptr<Install>& install);
-  bool Format(SlotState& state, std::unique_ptr<Carry>& carry);
-  bool Format(SlotState& state, std::unique_ptr<ClockFrame>& clock);
+  bool FormatOperation(SlotState& state, EntryItem& item);
+  bool FormatOperation(SlotState& state, CopyItem& item);
+  bool FormatOperation(SlotState& state, std::unique_ptr<Install>& install);
+  bool FormatOperation(SlotState& state, std::unique_ptr<Relog>& relog);
+  bool FormatOperation(SlotState& state, std::unique_ptr<ClockFrame>& clock);
   bool FormatEntry(FrameType type, const SlotState& state, const PendingEntry& entry,
                    Placement& placement);
   template <typename Visitor>
@@ -138,11 +138,11 @@ class LogWriter {
   void AddClock(const SlotState& state, const ClockFrame& clock);
 
   // Each is called once the item is durable.
-  void Complete(SlotState& state, EntryItem& item);
-  void Complete(SlotState& state, CopyItem& item);
-  void Complete(SlotState& state, std::unique_ptr<Install>& install);
-  void Complete(SlotState& state, std::unique_ptr<Carry>& carry);
-  static void Complete(SlotState& /*state*/, std::unique_ptr<ClockFrame>& /*clock*/) {}
+  void CompleteOperation(SlotState& state, EntryItem& item);
+  void CompleteOperation(SlotState& state, CopyItem& item);
+  void CompleteOperation(SlotState& state, std::unique_ptr<Install>& install);
+  void CompleteOperation(SlotState& state, std::unique_ptr<Relog>& relog);
+  static void CompleteOperation(SlotState& /*state*/, std::unique_ptr<ClockFrame>& /*clock*/) {}
 
   PartitionContext& context_;
   SegmentTable& segments_;
@@ -162,7 +162,7 @@ class LogWriter {
   size_t formatted_bytes_ = 0;       // Of the mutations that are being split into fragments.
   std::vector<Item> batch_items_;    // Those whose last frame is in `batch_`.
   std::vector<Item> written_items_;  // The same for the batch in flight.
-  size_t carry_count_ = 0;
+  size_t relog_count_ = 0;
   std::vector<SlotId> durable_slots_;
   std::vector<Callback<void()>> install_callbacks_;
 

@@ -136,8 +136,8 @@ double SpaceBudget::GetGrowthUrgency() {
 
 double SpaceBudget::GetUrgency(int64_t expected_bytes, int64_t target_headroom) {
   const int64_t headroom = GetHeadroom();
-  if (headroom >= demanded_bytes_) ClearDemand();
-  if (headroom + expected_bytes < demanded_bytes_) return 1;
+  if (headroom >= requested_headroom_bytes_) ClearHeadroomRequest();
+  if (headroom + expected_bytes < requested_headroom_bytes_) return 1;
   return std::max(0.0, 1 - static_cast<double>(headroom + expected_bytes) / target_headroom);
 }
 

@@ -32,17 +32,19 @@ class SpaceBudget {
   // Returns the headroom below which the cleaner works.
   int64_t GetTargetHeadroom() const;
   // Returns the part of the log's space that is set aside for uncommitted entries: they may have to
-  // be written and then carried.
+  // be written and then relogged.
   int64_t GetUncommittedReserve() const { return 2 * slots_.GetPool().GetLogBytes(); }
   int64_t GetDeleteReserve() const { return 2 * int64_t{context_.geometry.segment_bytes}; }
 
-  bool HasRoomForCarry() const {
+  bool HasRoomForRelog() const {
     return GetHeadroom() + GetDeleteReserve() + context_.geometry.segment_bytes / 4 >= 0;
   }
 
   // Asks for space until the headroom has reached `size`, for a write that waits.
-  void Demand(int64_t size) { demanded_bytes_ = std::max(demanded_bytes_, size); }
-  void ClearDemand() { demanded_bytes_ = 0; }
+  void RequestHeadroom(int64_t size) {
+    requested_headroom_bytes_ = std::max(requested_headroom_bytes_, size);
+  }
+  void ClearHeadroomRequest() { requested_headroom_bytes_ = 0; }
   bool CanGrow() const { return preparer_.GetRemainingCount() > 0; }
   // Each returns 0 if the work is not needed, and up to 1 if writers have to wait for it.
   double GetCleaningUrgency();
@@ -66,7 +68,7 @@ class SpaceBudget {
   const uint64_t follower_capacity_;
   const uint64_t leader_capacity_;
   uint64_t uncharged_gap_bytes_ = 0;
-  int64_t demanded_bytes_ = 0;
+  int64_t requested_headroom_bytes_ = 0;
   int64_t credit_bytes_ = 0;
 };
 

@@ -109,7 +109,7 @@ void SlotReader::Finish(RetainedRead& read, std::span<const std::span<char>> fra
     const auto frame = ConsumeFrame(bytes, salt);
     // No checksum covers a frame whose type reads as kMark.
     const bool is_expected =
-        frame && bytes.empty() && frame->header.mark.type <= FrameType::kCarriedEntry &&
+        frame && bytes.empty() && frame->header.mark.type <= FrameType::kReloggedEntry &&
         frame->header.mark.slot == read.slot &&
         frame->header.mark.position.sequence == read.first_sequence + entries.size();
     std::optional<std::string_view> mutations =

@@ -69,10 +69,10 @@ void LogReplay::AnalyzeFrame(const LocatedFrame& frame, SegmentOrdinal ordinal) 
   }
   History& history = histories_[mark.slot];
   const Sequence sequence = mark.position.sequence;
-  if (mark.type == FrameType::kCarryEnd) {
+  if (mark.type == FrameType::kRelogEnd) {
     const Rewind start{frame.header.request.nonce, sequence};
     history.rewinds.push_back(start);
-    history.carries.push_back({start, frame.address});
+    history.relogs.push_back({start, frame.address});
   } else if (mark.type == FrameType::kEntry && (mark.flags & kFirstFragment) != 0) {
     if (sequence <= history.max_sequence) history.rewinds.push_back({frame.address, sequence});
     history.max_sequence = sequence;
@@ -84,21 +84,21 @@ void LogReplay::AnalyzeFrame(const LocatedFrame& frame, SegmentOrdinal ordinal) 
 bool LogReplay::IsInFinalLog(const LocatedFrame& frame) const {
   const SlotMark& mark = frame.header.mark;
   const auto history = histories_.find(mark.slot);
-  if ((mark.type != FrameType::kEntry && mark.type != FrameType::kCarriedEntry) ||
+  if ((mark.type != FrameType::kEntry && mark.type != FrameType::kReloggedEntry) ||
       mark.generation != slots_.GetGeneration(mark.slot) || history == histories_.end()) {
     return false;
   }
   const Sequence sequence = mark.position.sequence;
-  const auto covers_frame = [&](const Carry& carry) {
-    return frame.address >= carry.start.address && frame.address < carry.end_address &&
-           sequence >= carry.start.first_sequence;
+  const auto covers_frame = [&](const Relog& relog) {
+    return frame.address >= relog.start.address && frame.address < relog.end_address &&
+           sequence >= relog.start.first_sequence;
   };
   const auto voids_frame = [&](const Rewind& rewind) {
     return frame.address < rewind.address && sequence >= rewind.first_sequence;
   };
-  if (mark.type == FrameType::kCarriedEntry &&
-      std::ranges::none_of(history->second.carries, covers_frame)) {
-    SLOTKV_PROBE("recovery.carry_void");
+  if (mark.type == FrameType::kReloggedEntry &&
+      std::ranges::none_of(history->second.relogs, covers_frame)) {
+    SLOTKV_PROBE("recovery.relog_void");
     return false;
   }
   if (std::ranges::none_of(history->second.rewinds, voids_frame)) return true;

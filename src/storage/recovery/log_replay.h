@@ -41,15 +41,16 @@ class LogReplay {
     LogAddress address;
     Sequence first_sequence;
   };
-  // The carried frames from `start.address` to `end_address` with at least that sequence are valid.
-  struct Carry {
+  // The relogged frames from `start.address` to `end_address` with at least that sequence are
+  // valid.
+  struct Relog {
     Rewind start;
     LogAddress end_address;
   };
   struct History {
     Sequence max_sequence = 0;  // Of the frames that no rewind has voided.
     std::vector<Rewind> rewinds;
-    std::vector<Carry> carries;
+    std::vector<Relog> relogs;
   };
 
   struct LocatedFrame : Frame {

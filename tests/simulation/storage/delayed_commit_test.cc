@@ -19,8 +19,8 @@ TEST(DelayedCommitTest, DeleteCountsAKeyThatExpiredOnlyAfterTheWrite) {
   EXPECT_EQ(node.GetPartition().CommitNextEntry(kSlot, CachePriority::kStandby, time_ms), 1);
 }
 
-// For some sizes, a carry and the marks that follow it fill whole segments.
-TEST(DelayedCommitTest, FullPartitionStopsCarryingItsStalledEntries) {
+// For some sizes, a relog and the marks that follow it fill whole segments.
+TEST(DelayedCommitTest, FullPartitionStopsReloggingItsStalledEntries) {
   constexpr SlotId kUsedSlotCount = 12;
   for (size_t value_bytes = 200; value_bytes < 700; value_bytes += 5) {
     TestNode node;
@@ -42,9 +42,9 @@ TEST(DelayedCommitTest, FullPartitionStopsCarryingItsStalledEntries) {
     // Each slot keeps one uncommitted entry.
     while (follow_put(count % kUsedSlotCount)) node.CommitDurableEntries(++count % kUsedSlotCount);
     node.world.RunFor(std::chrono::seconds(1));
-    const uint64_t carry_count = GetProbeCount("storage.entry_carried");
+    const uint64_t relog_count = GetProbeCount("storage.entry_relogged");
     node.world.RunFor(std::chrono::seconds(1));
-    EXPECT_EQ(GetProbeCount("storage.entry_carried"), carry_count) << value_bytes;
+    EXPECT_EQ(GetProbeCount("storage.entry_relogged"), relog_count) << value_bytes;
   }
 }
 
