@@ -107,7 +107,9 @@ void Batch::SetAllStatuses(Status status) const {
 
 void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
   batch_ = batch;
+  items_.clear();
   AbandonAttempts();
+  hedge = {};
   retry_count = 0;
   write_states_.clear();
   for (const WriteItem& item : batch.writes) {
@@ -160,7 +162,6 @@ void Call::AddItems(std::span<UserItem> user_items, std::vector<ItemIndex>& hash
 }
 
 void Call::AddScans() {
-  items_.clear();
   for (ScanItem& item : batch_.scans) {
     items_.push_back(
         {.encoded_size = static_cast<uint32_t>(GetEncodedScanSize(*batch_.scan_options)),
@@ -274,8 +275,12 @@ void Call::Finish(ItemIndex index, Status status) {
 
 void Call::AbandonAttempts() {
   ++generation_;
-  bypass.Reset();
+  ClearAwaitedNodes();
   unrouted_items.clear();
+}
+
+void Call::ClearAwaitedNodes() {
+  for (Item& item : items_) item.awaited_nodes = kNoReplicas;
 }
 
 void Call::RevokeResult(ItemIndex index) {

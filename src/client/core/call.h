@@ -1,12 +1,14 @@
 // One batch of gets or writes, from its submission until every item has a status.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/types.h"
+#include "client/core/cluster_view.h"
 #include "client/core/node_clock.h"
 #include "client/core/random_source.h"
 #include "protocol/batch_format.h"
@@ -48,39 +50,19 @@ class BatchObserver {
 
   // Every item has its status and is not accessed again. Must not call the core.
   virtual void OnBatchDone() = 0;
+
+  // When the last request of the batch was passed to its socket. A driver whose sends take time
+  // sets it to Instant::max() until then.
+  std::atomic<Instant> send_time{Instant::min()};
 };
 
 using ItemIndex = uint32_t;
 
-// Where the gets of a call have been sent. See read_router.h.
+// The schedule of the hedges of a get call. See read_router.h.
 struct Hedge {
-  struct Attempts {
-    NodeId node = kNoNode;     // Of the latest one.
-    uint8_t untried_mask = 0;  // The replicas to which a hedge may go.
-  };
-
   Instant time = Instant::max();  // Of the next round.
-  Duration delay{};               // Before the first round.
-  uint32_t round_count = 0;
+  Duration delay{};               // From the last send until a reply is late.
   bool uses_fewest_nodes = false;
-  std::vector<Attempts> attempts;  // By item.
-  std::vector<NodeId> slow_nodes;  // Those that a round has found to owe a reply.
-};
-
-// The leaderless attempts of a call, of which an item has at most one. See leader_bypass.h.
-struct Bypass {
-  // Keeps the capacity of the vectors.
-  void Reset() {
-    retry_time = Instant::max();
-    retry_count = 0;
-    refused_items.clear();
-    has_attempt.clear();
-  }
-
-  Instant retry_time = Instant::max();
-  uint32_t retry_count = 0;
-  std::vector<ItemIndex> refused_items;
-  std::vector<bool> has_attempt;  // By item, or empty. A link holds the attempt.
 };
 
 // The evidence that the client's clock has not stopped before a get call. See clock_verifier.h.
@@ -89,7 +71,7 @@ struct ClockCheck {
   enum class Plan : uint8_t {
     kReplies,
     kProbes,
-    kConfirmations,  // Only the leaderless requests use `claim`.
+    kConfirmations,  // Only the requests to followers use `claim`.
   };
 
   struct Evidence {
@@ -113,7 +95,6 @@ struct ClockCheck {
   std::vector<Evidence> evidence;
   std::vector<NodeId> answering_nodes;  // By item. kNoNode unless its result rests on `claim`.
   Instant time = Instant::max();        // Of the next ClockVerifier::ContinueCheck().
-  Duration probe_delay{};
   std::optional<Instant> timeout_time;  // Set once all other replicas have been probed.
   bool has_revoked_results = false;
   Plan plan = Plan::kReplies;
@@ -151,6 +132,21 @@ class Call {
   // A catalog request is one item, which goes to the leader of `slot`.
   void SetCatalogSlot(SlotId slot) { items_.front().slot = slot; }
   size_t GetEncodedSize(ItemIndex index) const { return items_[index].encoded_size; }
+
+  // Returns when the first attempts had all been sent, or `now`. Requires: it is not released.
+  Instant GetSendTime(Instant now) const {
+    return std::max(start_time, std::min(observer->send_time.load(std::memory_order_relaxed), now));
+  }
+  // Returns the nodes whose links hold an attempt of a get, the latest first.
+  const Replicas& GetAwaitedNodes(ItemIndex index) const { return items_[index].awaited_nodes; }
+  void AddAwaitedNode(ItemIndex index, NodeId node) {
+    Replicas& nodes = items_[index].awaited_nodes;
+    nodes = {node, nodes[0], nodes[1]};
+  }
+  void RemoveAwaitedNode(ItemIndex index, NodeId node) {
+    std::ranges::fill(std::ranges::remove(items_[index].awaited_nodes, node), kNoNode);
+  }
+  void ClearAwaitedNodes();
 
   // Each encodes one attempt and returns the address that follows it.
   char* StoreGet(char* destination, ItemIndex index) const;
@@ -191,7 +187,6 @@ class Call {
   uint32_t retry_count = 0;
   bool is_delayable = false;  // See WriteDelayPolicy.
   Hedge hedge;
-  Bypass bypass;
   ClockCheck clock_check;
 
  private:
@@ -201,6 +196,7 @@ class Call {
     ItemIndex previous_duplicate = kNoItem;
     uint32_t encoded_size = 0;
     SlotId slot = 0;
+    Replicas awaited_nodes = kNoReplicas;
     bool is_unfinished = false;  // False also for an item that a later duplicate stands for.
   };
 

@@ -22,16 +22,10 @@ bool HasClockSample(const NodeLink* link) {
 
 }  // namespace
 
-void ClockVerifier::SetReplicas(const protocol::RoutingTable& table) {
-  replicas_.assign(kSlotCount, {kNoNode, kNoNode, kNoNode});
+void ClockVerifier::UpdateReplicaNodes() {
   replica_nodes_.reset();
   bool has_single_replica = false;
-  for (SlotId slot = 0; slot < kSlotCount; ++slot) {
-    Replicas& replicas = replicas_[slot];
-    replicas.front() = table.leaders[slot];
-    if (!table.followers.empty()) {
-      std::ranges::replace_copy(table.followers[slot], &replicas[1], table.leaders[slot], kNoNode);
-    }
+  for (const auto& [leader, replicas] : cluster_.slots) {
     has_single_replica |= std::ranges::count(replicas, kNoNode) > 1;
     for (const NodeId node : replicas) {
       if (node != kNoNode) replica_nodes_.set(node);
@@ -39,8 +33,9 @@ void ClockVerifier::SetReplicas(const protocol::RoutingTable& table) {
   }
   // A node without replicas can have the address of the node that has replaced it.
   for (const bool has_replicas : {false, true}) {
-    for (const auto& [node, address] : table.addresses) {
-      if (replica_nodes_[node] == has_replicas) context_.links[node]->SetNode(node);
+    for (size_t node = 0; node < cluster_.links.size(); ++node) {
+      NodeLink* const link = cluster_.links[node];
+      if (link != nullptr && replica_nodes_[node] == has_replicas) link->SetNode(node);
     }
   }
   if (has_single_replica) replica_nodes_.set();
@@ -51,25 +46,24 @@ void ClockVerifier::BeginCheck(Call& call, Instant now) {
   predictions_.clear();
   NodeSet nodes;
   for (const NodeLink* const link : context_.links_to_send) {
-    if (!HasClockSample(link) || !link->IsResponsive()) continue;
+    if (!HasClockSample(link) || ranking_.GetLeaderRank(link->GetNode()) >= Rank::kSilent) {
+      continue;
+    }
     nodes.set(link->GetNode());
     AddPrediction(*link, now);
   }
   const size_t asked_count = predictions_.size();
-  // A follower's confirmation needs one particular node, the leader.
-  const bool asks_only_leaders =
-      call.hedge.time == Instant::max() && call.bypass.has_attempt.empty();
   if (!IsQuorum(call, nodes) && !AddWitnesses(call, nodes, now)) return;
   ClockCheck& check = call.clock_check;
   const auto added_witnesses = std::span(predictions_).subspan(asked_count);
   if (added_witnesses.empty()) {
     check.plan = ClockCheck::Plan::kReplies;
-  } else if (asks_only_leaders && probing_call_count_ >= kMaxProbingCallCount) {
+  } else if (probing_call_count_ >= kMaxProbingCallCount && AsksOnlyLeaders(call)) {
     check.plan = ClockCheck::Plan::kConfirmations;
   } else {
     check.plan = ClockCheck::Plan::kProbes;
     ++probing_call_count_;
-    for (const Evidence& witness : added_witnesses) QueueProbe(call, *context_.links[witness.node]);
+    for (const Evidence& witness : added_witnesses) QueueProbe(call, *cluster_.links[witness.node]);
   }
   check.offset = offset_;
   check.delay_allowance = delay_allowance_;
@@ -85,8 +79,7 @@ bool ClockVerifier::VerifyResults(Call& call) {
   ClockCheck& check = call.clock_check;
   if (!check.claim || ProvesClaim(call, *check.claim)) return true;
   if (check.time == Instant::max()) {
-    check.probe_delay = probe_policy_.RecordBatch(call.GetItemCount());
-    check.time = call.start_time + check.probe_delay;
+    check.time = call.GetSendTime(context_.environment.GetPollTime()) + call.hedge.delay;
   } else if (check.timeout_time) {
     check.time = call.start_time;  // The new evidence may prove a weaker claim.
   }
@@ -116,20 +109,17 @@ bool ClockVerifier::ContinueCheck(Call& call, Instant now) {
   NodeSet probed_nodes;
   for (const ItemIndex index : ListItemIndexes(call)) {
     if (!LacksWitness(call, index, witnesses)) continue;
-    for (const NodeId node : replicas_[call.GetSlot(index)]) {
-      NodeLink* const link = context_.FindLink(node);
+    for (const NodeId node : GetReplicas(call.GetSlot(index))) {
+      NodeLink* const link = cluster_.FindLink(node);
       if (!HasClockSample(link) || node == check.answering_nodes[index]) continue;
       expects_reply = true;
       if (check.timeout_time || probed_nodes[node]) continue;
       probed_nodes.set(node);
-      link->MarkSlow();
+      ranking_.RecordLateNode(node, call.start_time, call.hedge.delay);
       QueueProbe(call, *link);
     }
   }
-  if (!check.timeout_time) {
-    probe_policy_.RecordLateBatch(call.GetItemCount(), check.probe_delay);
-    check.timeout_time = now + kWitnessTimeout;
-  }
+  if (!check.timeout_time) check.timeout_time = now + kWitnessTimeout;
   check.time = *check.timeout_time;
   if (expects_reply && now < check.time) return false;
   SLOTKV_PROBE("client.clock_claim_withdrawn");
@@ -182,7 +172,7 @@ ClockVerifier::NodeSet ClockVerifier::SelectWitnesses(std::span<const Evidence> 
 }
 
 bool ClockVerifier::HasReplicaPair(SlotId slot, const NodeSet& nodes, NodeId answering_node) const {
-  const auto count = std::ranges::count_if(replicas_[slot], [&](NodeId node) {
+  const auto count = std::ranges::count_if(GetReplicas(slot), [&](NodeId node) {
     return node != kNoNode && (nodes[node] || node == answering_node);
   });
   return count >= (SLOTKV_PLANTED_BUG("answering_node_is_witness") ? 1 : 2);
@@ -209,13 +199,21 @@ bool ClockVerifier::ProvesClaim(const Call& call, const StartBound& claim) const
          });
 }
 
+// A follower's confirmation needs one particular node, the leader.
+bool ClockVerifier::AsksOnlyLeaders(const Call& call) const {
+  return std::ranges::all_of(ListItemIndexes(call), [&](ItemIndex index) {
+    return !call.IsUnfinished(index) ||
+           call.GetAwaitedNodes(index).front() == cluster_.slots[call.GetSlot(index)].leader;
+  });
+}
+
 bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
   // Probes alternate between the followers, so that each has the anchors for leaderless reads.
   const bool is_reversed = (context_.random.DrawNonZero() & 2) != 0;
   const auto get_rank = [&](NodeId node) {
-    const NodeLink* const link = context_.FindLink(node);
-    const int cost = !HasClockSample(link) ? 3 : !link->IsResponsive() ? 2 : nodes[node] ? 0 : 1;
-    return std::pair<int, int>(cost, is_reversed ? -node : node);
+    if (!HasClockSample(cluster_.FindLink(node))) return std::tuple(Rank::kUnusable, true, +node);
+    const Rank rank = nodes[node] ? Rank::kPrompt : ranking_.GetLeaderRank(node);
+    return std::tuple(std::min(rank, Rank::kSilent), !nodes[node], is_reversed ? -node : +node);
   };
   bool has_pair = false;
   for (const ItemIndex index : ListItemIndexes(call)) {
@@ -225,12 +223,12 @@ bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
       continue;
     }
     if (has_pair && nodes.count() >= kQuorumSize) break;
-    Replicas replicas = replicas_[call.GetSlot(index)];
+    Replicas replicas = GetReplicas(call.GetSlot(index));
     std::ranges::sort(replicas, {}, get_rank);
-    const bool can_have_pair = HasClockSample(context_.FindLink(replicas[1]));
+    const bool can_have_pair = HasClockSample(cluster_.FindLink(replicas[1]));
     has_pair |= can_have_pair;
     for (const NodeId node : std::span(replicas).first(can_have_pair ? 2 : replicas.size())) {
-      NodeLink* const link = context_.FindLink(node);
+      NodeLink* const link = cluster_.FindLink(node);
       if (link == nullptr || nodes[node]) continue;
       if (can_have_pair) {
         nodes.set(node);
@@ -280,7 +278,7 @@ void ClockVerifier::AdvanceSendClock(const StartBound& claim, Instant now) {
   Duration drift_margin{};
   for (const auto& [node, bound] : predictions_) {
     if (!bound.Implies(claim)) continue;
-    drift_margin = std::max(drift_margin, context_.links[node]->GetClock().PredictDriftMargin(now));
+    drift_margin = std::max(drift_margin, cluster_.links[node]->GetClock().PredictDriftMargin(now));
   }
   if (lost_time > drift_margin + kMinDelayAllowance) offset_ += lost_time - drift_margin;
 }

@@ -9,11 +9,9 @@
 // client's.
 #pragma once
 
-#include <array>
 #include <bitset>
 #include <vector>
 
-#include "client/core/hedge_policy.h"
 #include "client/core/read_router.h"
 
 namespace slotkv::client {
@@ -30,12 +28,15 @@ class ClockVerifier {
   // If no other replica replies for this long, the get is repeated without a claim.
   static constexpr Duration kWitnessTimeout = std::chrono::milliseconds(50);
 
-  // `send_clock_offset` is that of node_clock.h. Only this object changes it.
-  ClockVerifier(const RouterContext& context, Duration& send_clock_offset)
-      : context_(context), offset_(send_clock_offset) {}
+  // Only this object changes LinkContext::send_clock_offset.
+  ClockVerifier(const ClusterView& cluster, NodeRanking& ranking, LinkContext& context)
+      : cluster_(cluster),
+        ranking_(ranking),
+        context_(context),
+        offset_(context.send_clock_offset) {}
 
-  // Requires: each node of `table` has a link.
-  void SetReplicas(const protocol::RoutingTable& table);
+  // Call it for each new routing table. It also tells each link its node.
+  void UpdateReplicaNodes();
 
   // Sets the claim of a new get call, whose requests are queued at `links_to_send`. If those nodes
   // are too few, it queues *clock probes*, gets without a key, at further replicas.
@@ -44,7 +45,7 @@ class ClockVerifier {
   // ContinueCheck(). Requires: every item has a result.
   bool VerifyResults(Call& call);
   // Queues more probes, or else revokes the unverified results and returns true. The caller then
-  // routes those items again. Requires: VerifyResults() has failed since SetReplicas().
+  // routes those items again. Requires: VerifyResults() has failed under this routing table.
   bool ContinueCheck(Call& call, Instant now);
   // For a call whose other items may never finish. If it has unverified results, ends its claim and
   // returns true. The caller then routes all unfinished items again.
@@ -56,9 +57,10 @@ class ClockVerifier {
 
  private:
   using NodeSet = std::bitset<kMaxNodeCount>;
-  using Replicas = std::array<NodeId, protocol::kReplicaCount>;
   using Evidence = ClockCheck::Evidence;
 
+  // It ignores redirects: a later leader may share a host with the replica that it replaces.
+  const Replicas& GetReplicas(SlotId slot) const { return cluster_.slots[slot].replicas; }
   static NodeSet SelectWitnesses(std::span<const Evidence> evidence, const StartBound& claim);
   // Returns whether two replicas of `slot` are each in `nodes` or equal to `answering_node`.
   bool HasReplicaPair(SlotId slot, const NodeSet& nodes, NodeId answering_node = kNoNode) const;
@@ -70,6 +72,7 @@ class ClockVerifier {
   // Returns whether the evidence of `call` would verify all of its results under `claim`.
   bool ProvesClaim(const Call& call, const StartBound& claim) const;
 
+  bool AsksOnlyLeaders(const Call& call) const;
   // Adds the replicas to be probed to `nodes`. Returns false if no item can get a witness.
   bool AddWitnesses(Call& call, NodeSet& nodes, Instant now);
   void AddPrediction(const NodeLink& link, Instant now);
@@ -80,13 +83,12 @@ class ClockVerifier {
   // affects only the anchors before `now`.
   void AdvanceSendClock(const StartBound& claim, Instant now);
 
-  const RouterContext context_;
+  const ClusterView& cluster_;
+  NodeRanking& ranking_;
+  LinkContext& context_;
   Duration& offset_;
-  // By slot, without redirects: a later leader may share a host with the replica that it replaces.
-  std::vector<Replicas> replicas_;
   NodeSet replica_nodes_;  // All bits are set if a slot has fewer than two replicas.
   Duration delay_allowance_ = kMinDelayAllowance;
-  HedgePolicy probe_policy_;
   size_t probing_call_count_ = 0;
   std::vector<Evidence> predictions_;  // Scratch space.
 };

@@ -15,8 +15,8 @@ Core::Core(const CoreOptions& options, Environment& environment)
       context_{environment,       *this, random_, options.password, options.has_low_write_priority,
                options.cluster_id},
       max_seed_wait_(options.max_seed_wait),
-      leaders_(kSlotCount, kNoNode),
-      read_router_(options.follower_reads, options.min_auto_fanout, router_context_) {
+      read_router_(options.follower_reads, options.min_auto_fanout, cluster_, ranking_, context_) {
+  context_.may_hedge = options.follower_reads != FollowerReads::kOff;
   for (const std::string& seed : options.seeds) seed_links_.push_back(&GetOrCreateLink(seed));
 }
 
@@ -37,21 +37,12 @@ bool Core::Submit(const Batch& batch, BatchObserver& observer) {
   call.deadline = now + batch.timeout;
   call.is_delayable = call.IsWrite() && write_delay_policy_.BeginWrite(now) &&
                       batch.timeout >= WriteDelayPolicy::kMinTimeout;
-  links_to_send_.clear();
-  read_router_.RouteCall(call, now);
-  ScheduleTimer(std::min({call.deadline, now + kStallTime, call.hedge.time}));
-  if (read_router_.TakeRefreshRequest()) RefreshFollowers();
+  if (call.IsGet()) read_router_.RouteGets(call, now);
   RouteItems(call, now);
-  leader_bypass_.RecordCall();
-  leader_bypass_.BypassLeaders(call);
-  if (call.IsGet()) {
-    ScheduleTimer(leader_bypass_.ScheduleCheck(now));
-    clock_verifier_.BeginCheck(call, now);
-  }
-  for (NodeLink* const link : links_to_send_) {
-    link->Send(now);
-    if (link->HasFailed()) ScheduleTimer(now);
-  }
+  if (call.IsGet()) clock_verifier_.BeginCheck(call, now);
+  ScheduleTimer(std::min({call.deadline, now + kStallTime, call.hedge.time}));
+  if (read_router_.TakeRefreshRequest(now)) RefreshFollowers();
+  SendRequests(now);
   return true;
 }
 
@@ -69,7 +60,6 @@ void Core::HandleTimers() {
   }
   // A caller with a short timeout never reaches kStallTime.
   if (ExpireCalls(now, Status::kTimeout)) needs_refresh_ = true;
-  BypassSilentLeaders(now);
 
   bool is_stalled = !HasRoutingTable() && !is_cancelled_;
   for (size_t index = 0; index < active_call_count_; ++index) {
@@ -77,7 +67,7 @@ void Core::HandleTimers() {
     if (call.IsCatalogRequest()) RerouteCatalogRequest(call, now);
     ContinueClockCheck(call, now);
     ScheduleTimer(call.clock_check.time);
-    if (now >= call.hedge.time) read_router_.HedgeCall(call, now);
+    if (now >= call.hedge.time) read_router_.HedgeGets(call, now);
     ScheduleTimer(call.hedge.time);
     if (!call.unrouted_items.empty() && now >= call.retry_time) RouteItems(call, now);
     if (!call.unrouted_items.empty()) ScheduleTimer(call.retry_time);
@@ -88,17 +78,30 @@ void Core::HandleTimers() {
       ScheduleTimer(call.start_time + kStallTime);
     }
   }
-  links_to_send_.clear();
-  for (auto& [address, link] : links_) {
-    if (!link.HasFailed() || !link.GetRequests().HasQueuedRequests()) continue;
-    is_stalled = true;
-    reload_time_ = std::min(reload_time_, now + kReloadDelay);
-    is_reloading_ = now >= reload_time_;
-  }
+  SendRequests(now);
+  if (now >= context_.timer_time) HandleLinkTimers(now);
 
   if ((is_stalled || needs_refresh_) && now >= next_refresh_time_) RefreshRoutingTable(now);
   if (is_stalled || needs_refresh_) ScheduleTimer(next_refresh_time_);
-  for (auto& [address, link] : links_) ScheduleTimer(link.HandleTimers(now));
+  SendRequests(now);
+}
+
+void Core::SendRequests(Instant now) {
+  for (NodeLink* const link : context_.links_to_send) link->Send(now);
+  context_.links_to_send.clear();
+}
+
+void Core::HandleLinkTimers(Instant now) {
+  Instant next_time = Instant::max();
+  for (auto& [address, link] : links_) {
+    next_time = std::min(next_time, link.HandleTimers(now));
+    if (!link.HasFailed() || !link.GetRequests().HasQueuedRequests()) continue;
+    reload_time_ = std::min(reload_time_, now + kReloadDelay);
+    is_reloading_ = now >= reload_time_;
+    if (now >= next_refresh_time_) RefreshRoutingTable(now);
+    next_time = std::min(next_time, next_refresh_time_);
+  }
+  context_.timer_time = next_time;
 }
 
 void Core::Cancel() {
@@ -142,16 +145,14 @@ void Core::ContinueClockCheck(Call& call, Instant now) {
           ? clock_verifier_.ContinueCheck(call, now)
           : now >= call.start_time + kStallTime && clock_verifier_.WithdrawUnprovenClaim(call);
   if (!has_revoked_results) return;
-  read_router_.RouteCall(call, now);
+  read_router_.RouteGets(call, now);
   RouteItems(call, now);
-  leader_bypass_.BypassLeaders(call);
 }
 
 void Core::ReleaseCall(Call& call) {
   clock_verifier_.EndCheck(call);
   std::swap(calls_[call.pool_index], calls_[--active_call_count_]);
   calls_[call.pool_index]->pool_index = call.pool_index;
-  read_router_.OnCallFinished(call);
   if (call.IsWrite()) write_delay_policy_.EndWrite(context_.environment.GetTime());
   call.observer->OnBatchDone();
 }
@@ -161,21 +162,21 @@ void Core::OnItemReturned(Call& call, ItemIndex index) {
   call.unrouted_items.push_back(index);
 }
 
-void Core::OnBypassRefused(Call& call, ItemIndex index, bool is_redirect) {
-  // The first attempt would wait at the old leader until the next routing table arrives.
-  if (read_router_.IsLedByFollower(call.GetSlot(index))) return OnItemReturned(call, index);
-  leader_bypass_.RecordRefusal(call, index, is_redirect, context_.environment.GetTime());
-  ScheduleTimer(call.bypass.retry_time);
+void Core::OnFollowerRefused(Call& call, ItemIndex index, NodeId follower) {
+  const Instant now = context_.environment.GetPollTime();
+  read_router_.RecordRefusal(call, call.GetSlot(index), follower, now);
+  call.unrouted_items.push_back(index);
+  call.retry_time = now;
+  ScheduleTimer(now);
 }
 
 void Core::OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) {
   SLOTKV_PROBE("client.redirected");
-  if (payload.leader == leaders_[slot]) read_router_.OnFollowerRefused(slot);
   if (payload.map_version <= version_) return;  // The node has yet to learn the client's map.
   needs_refresh_ = true;
   ScheduleTimer(next_refresh_time_);
-  if (payload.leader < links_by_node_.size() && links_by_node_[payload.leader] != nullptr) {
-    leaders_[slot] = static_cast<NodeId>(payload.leader);
+  if (payload.leader < cluster_.links.size() && cluster_.links[payload.leader] != nullptr) {
+    cluster_.slots[slot].leader = static_cast<NodeId>(payload.leader);
     if (context_.environment.GetTime() < call.start_time + kImmediateRedirectPeriod) {
       call.retry_count = 0;
     }
@@ -190,8 +191,6 @@ void Core::OnRoutingTable(protocol::RoutingTable table) {
   if (received_table_) ScheduleTimer(Instant::min());
 }
 
-void Core::OnLinkFailed() { ScheduleTimer(Instant::min()); }
-
 NodeLink& Core::GetOrCreateLink(const std::string& address) {
   return links_.try_emplace(address, address, context_).first->second;
 }
@@ -205,16 +204,16 @@ void Core::RouteItems(Call& call, Instant now) {
   if (call.IsCatalogRequest()) call.SetCatalogSlot(DrawCatalogSlot(now));
   std::erase_if(call.unrouted_items, [&](ItemIndex index) {
     if (!call.IsUnfinished(index)) return true;  // By a hedge.
-    NodeLink* const link = FindLink(leaders_[call.GetSlot(index)]);
+    NodeLink* const link = cluster_.FindLeaderLink(call.GetSlot(index));
     if (link == nullptr) return false;
-    if (link->GetRequests().AddItem(call, index)) links_to_send_.push_back(link);
+    if (!call.IsGet() || !link->HoldsItem(call, index)) link->AddItem(call, index);
     return true;
   });
   if (!call.unrouted_items.empty()) ScheduleRetry(call, now);
 }
 
 bool Core::IsLeaderResponsive(SlotId slot, Instant now) const {
-  const NodeLink* const link = FindLink(leaders_[slot]);
+  const NodeLink* const link = cluster_.FindLeaderLink(slot);
   return link != nullptr && !link->HasFailed() &&
          !link->IsSilentSince(now - NodeLink::kProbeDelay - kStallTime);
 }
@@ -230,26 +229,11 @@ SlotId Core::DrawCatalogSlot(Instant now) {
 void Core::RerouteCatalogRequest(Call& call, Instant now) {
   if (!call.unrouted_items.empty() || IsLeaderResponsive(call.GetSlot(0), now)) return;
   // A request that was sent stays, since its node may only be distant.
-  NodeLink* const link = FindLink(leaders_[call.GetSlot(0)]);
+  NodeLink* const link = cluster_.FindLeaderLink(call.GetSlot(0));
   if (link != nullptr && !link->IsEstablished()) {
     link->GetRequests().RemoveItems([&](Call& other, ItemIndex) { return &other == &call; });
   }
   OnItemReturned(call, 0);
-}
-
-void Core::BypassSilentLeaders(Instant now) {
-  const auto active_calls = std::span(calls_).first(active_call_count_);
-  Instant oldest_get_time = now;
-  for (const auto& call : active_calls) {
-    if (call->IsGet()) oldest_get_time = std::min(oldest_get_time, call->start_time);
-  }
-  const bool has_new_suspect = leader_bypass_.CheckLinks(now, oldest_get_time);
-  for (const auto& call : active_calls) {
-    if (!call->IsGet()) continue;
-    if (has_new_suspect) leader_bypass_.BypassLeaders(*call, now);
-    if (now >= call->bypass.retry_time) leader_bypass_.RetryRefusedItems(*call);
-    ScheduleTimer(std::min(call->bypass.retry_time, leader_bypass_.ScheduleCheck(now)));
-  }
 }
 
 bool Core::AwaitSeeds(Instant now) {
@@ -273,38 +257,50 @@ bool Core::IsClusterReplaced() const {
   return has_other_cluster;
 }
 
-void Core::InstallRoutingTable(protocol::RoutingTable table, Instant now) {
+void Core::UpdateClusterView(const protocol::RoutingTable& table) {
+  cluster_.node_count = table.addresses.size();
+  cluster_.links.assign(table.addresses.empty() ? 0 : table.addresses.rbegin()->first + 1, nullptr);
+  for (const auto& [node, address] : table.addresses) {
+    cluster_.links[node] = &GetOrCreateLink(address);
+  }
+  for (SlotId slot = 0; slot < kSlotCount; ++slot) {
+    const NodeId leader = table.leaders[slot];
+    cluster_.slots[slot] = {leader, {leader, kNoNode, kNoNode}};
+    if (table.followers.empty()) continue;
+    std::ranges::replace_copy(table.followers[slot], &cluster_.slots[slot].replicas[1], leader,
+                              kNoNode);
+  }
+  clock_verifier_.UpdateReplicaNodes();
+  ranking_.WatchAllNodes();
+}
+
+void Core::InstallRoutingTable(const protocol::RoutingTable& table, Instant now) {
   version_ = table.version;
   reload_time_ = Instant::max();
   is_reloading_ = false;
-  links_by_node_.assign(table.addresses.empty() ? 0 : table.addresses.rbegin()->first + 1, nullptr);
-  std::set<std::string> node_addresses;
-  for (const auto& [node, address] : table.addresses) {
-    links_by_node_[node] = &GetOrCreateLink(address);
-    node_addresses.insert(address);
+  UpdateClusterView(table);
+  for (const auto& call : std::span(calls_).first(active_call_count_)) {
+    call->retry_time = now;
+    call->ClearAwaitedNodes();  // An address may now have another node.
+    if (call->IsGet()) read_router_.RestartHedgeDelay(*call, now);
   }
-  clock_verifier_.SetReplicas(table);
-  leaders_ = std::move(table.leaders);
-  read_router_.SetFollowers(std::move(table.followers), table.addresses.size());
+  const std::set<NodeLink*> node_links(cluster_.links.begin(), cluster_.links.end());
   for (auto entry = links_.begin(); entry != links_.end();) {
     NodeLink& link = entry->second;
-    link.GetRequests().RemoveLeaderlessItems();
     // A former leader may be paused or cut off, so its items do not wait for its reply.
     link.GetRequests().RemoveItems([&](Call& call, ItemIndex index) {
-      if (FindLink(leaders_[call.GetSlot(index)]) == &link) return false;
+      if (IsLeader(link, call.GetSlot(index))) {
+        call.AddAwaitedNode(index, link.GetNode());
+        return false;
+      }
       SLOTKV_PROBE("client.item_rerouted");
       call.unrouted_items.push_back(index);
       return true;
     });
-    const bool is_node = node_addresses.contains(entry->first);
+    const bool is_node = node_links.contains(&link);
     if (!is_node) link.Close();
     const bool is_seed = std::ranges::find(seed_links_, &link) != seed_links_.end();
     entry = is_node || is_seed ? std::next(entry) : links_.erase(entry);
-  }
-  for (size_t index = 0; index < active_call_count_; ++index) {
-    calls_[index]->retry_time = now;
-    calls_[index]->bypass.Reset();
-    leader_bypass_.BypassLeaders(*calls_[index]);
   }
   // The new replicas can include the witnesses of a call that awaits one.
   for (size_t index = active_call_count_; index-- > 0;) {
@@ -318,12 +314,15 @@ bool Core::ExpireCalls(Instant time, Status status) {
   if (status == Status::kTimeout && IsClusterReplaced()) status = Status::kWrongCluster;
   for (auto& [address, link] : links_) {
     link.GetRequests().RemoveItems([&](Call& call, ItemIndex) { return is_expired(&call); });
+    if (link.GetRequests().HasQueuedRequests()) context_.timer_time = Instant::min();
   }
   // ReleaseCall() moves only the last active call, which this order has already visited.
   for (size_t index = active_call_count_; index-- > 0;) {
     Call& call = *calls_[index];
     if (!is_expired(&call)) continue;
-    if (call.IsGet() && status == Status::kTimeout) leader_bypass_.RecordGetTimeout();
+    // A short timeout ends a get before its first hedge.
+    if (call.IsGet() && status == Status::kTimeout)
+      read_router_.RecordLateNodes(call, call.start_time);
     clock_verifier_.RevokeUnverifiedResults(call);
     call.FinishRemainingItems(status);
     ReleaseCall(call);
@@ -334,7 +333,7 @@ bool Core::ExpireCalls(Instant time, Status status) {
 void Core::RefreshFollowers() {
   needs_refresh_ = true;
   ScheduleTimer(next_refresh_time_);
-  for (NodeLink* const link : links_by_node_) {
+  for (NodeLink* const link : cluster_.links) {
     if (link != nullptr && link->HasFailed()) link->RequestRoutes(version_);
   }
 }
@@ -357,7 +356,7 @@ void Core::RefreshRoutingTable(Instant now) {
     best_score = score;
     choice = link;
   };
-  for (NodeLink* const link : links_by_node_) {
+  for (NodeLink* const link : cluster_.links) {
     if (link == nullptr) continue;
     consider_link(link,
                   is_unrestricted || !(link->HasFailed() || link->IsSilentSince(now - kStallTime)));

@@ -10,7 +10,6 @@
 #include "client/core/call.h"
 #include "client/core/clock_verifier.h"
 #include "client/core/environment.h"
-#include "client/core/leader_bypass.h"
 #include "client/core/node_link.h"
 #include "client/core/read_router.h"
 #include "client/core/write_delay_policy.h"
@@ -53,7 +52,7 @@ class Core final : private LinkObserver {
 
   WriteId CreateWriteId();
 
-  Instant GetTimerTime() const { return timer_time_; }
+  Instant GetTimerTime() const { return std::min(timer_time_, context_.timer_time); }
   void HandleTimers();
 
   // Finishes all present and future batches with kCancelled or kUnknownOutcome.
@@ -74,23 +73,26 @@ class Core final : private LinkObserver {
  private:
   void OnCallFinished(Call& call) override;
   void OnItemReturned(Call& call, ItemIndex index) override;
-  void OnBypassRefused(Call& call, ItemIndex index, bool is_redirect) override;
+  void OnFollowerRefused(Call& call, ItemIndex index, NodeId follower) override;
+  void OnGetAnswered(const Call& call) override { read_router_.RecordReply(call); }
   void OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) override;
   bool IsLeader(const NodeLink& link, SlotId slot) const override {
-    return FindLink(leaders_[slot]) == &link;
+    return cluster_.FindLeaderLink(slot) == &link;
   }
-  void OnHotSlot(SlotId slot) override { read_router_.OnHotSlot(slot); }
+  void OnHotSlot(SlotId slot) override { read_router_.RecordHotSlot(slot); }
   void OnRoutingTable(protocol::RoutingTable table) override;
-  void OnLinkFailed() override;
+  void OnLinkChanged(const NodeLink& link) override { ranking_.WatchNode(link.GetNode()); }
 
   NodeLink& GetOrCreateLink(const std::string& address);
-  NodeLink* FindLink(NodeId node) const {
-    return node < links_by_node_.size() ? links_by_node_[node] : nullptr;
-  }
   void ScheduleTimer(Instant time) { timer_time_ = std::min(timer_time_, time); }
   void ScheduleRetry(Call& call, Instant now);
 
-  // Queues the unrouted items of `call` at their leaders, and lists those in `links_to_send_`.
+  // Empties LinkContext::links_to_send.
+  void SendRequests(Instant now);
+  // Visits every link, so it runs only at LinkContext::timer_time.
+  void HandleLinkTimers(Instant now);
+
+  // Queues the unrouted items of `call` at their leaders.
   void RouteItems(Call& call, Instant now);
   // Returns whether the leader of `slot` has neither failed nor missed a probe.
   bool IsLeaderResponsive(SlotId slot, Instant now) const;
@@ -102,13 +104,12 @@ class Core final : private LinkObserver {
   void ContinueClockCheck(Call& call, Instant now);
   // Notifies the observer of `call`, and returns the call to the pool.
   void ReleaseCall(Call& call);
-  // Runs the timers of `leader_bypass_`.
-  void BypassSilentLeaders(Instant now);
   // Returns whether the first routing table has to wait, because a seed may be of another cluster.
   bool AwaitSeeds(Instant now);
   // Returns whether every address has failed, and some because another cluster has taken them.
   bool IsClusterReplaced() const;
-  void InstallRoutingTable(protocol::RoutingTable table, Instant now);
+  void InstallRoutingTable(const protocol::RoutingTable& table, Instant now);
+  void UpdateClusterView(const protocol::RoutingTable& table);
   // Finishes with `status` the calls whose deadline is at most `time`. Returns whether any was.
   bool ExpireCalls(Instant time, Status status);
   void RefreshRoutingTable(Instant now);
@@ -121,12 +122,11 @@ class Core final : private LinkObserver {
   LinkContext context_;
   std::map<std::string, NodeLink> links_;  // By address.
   std::vector<NodeLink*> seed_links_;
-  std::vector<NodeLink*> links_by_node_;  // Null for an ID that the routing table lacks.
+  ClusterView cluster_;
 
   const Duration max_seed_wait_;
   std::optional<Instant> seed_wait_end_;
   MapVersion version_ = 0;
-  std::vector<NodeId> leaders_;  // By slot. Redirects from newer maps overwrite entries.
   std::optional<protocol::RoutingTable> received_table_;
   bool needs_refresh_ = false;
   Instant next_refresh_time_ = Instant::min();
@@ -141,12 +141,10 @@ class Core final : private LinkObserver {
 
   // Scratch space.
   std::vector<ItemIndex> hash_table_;
-  std::vector<NodeLink*> links_to_send_;
 
-  const RouterContext router_context_{leaders_, links_by_node_, links_to_send_, random_};
+  NodeRanking ranking_{cluster_};
   ReadRouter read_router_;
-  LeaderBypass leader_bypass_{router_context_, read_router_};
-  ClockVerifier clock_verifier_{router_context_, context_.send_clock_offset};
+  ClockVerifier clock_verifier_{cluster_, ranking_, context_};
 };
 
 }  // namespace slotkv::client

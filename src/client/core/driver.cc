@@ -82,6 +82,7 @@ void Driver::Execute(const Batch& batch) {
   AcquireLock(lock);
   if (!SubmitLocked(batch, waiter)) return;
   SendOutput(lock, /*is_idle=*/true);
+  waiter.send_time.store(network_.GetTime(), std::memory_order_relaxed);
   Instant check_time = GetInterruptCheckTime();
   while (!waiter.is_batch_done) {
     if (has_poller_) {
@@ -113,6 +114,8 @@ void Driver::Submit(const Batch& batch, Client::Completion on_done) {
   HandOverPolling();
   lock.unlock();
   if (has_output) network_.GetSendQueue().Send(/*is_idle=*/false);
+  // If the batch is done and another has taken its entry, this only moves that one's first hedge.
+  async_batch.send_time.store(network_.GetTime(), std::memory_order_relaxed);
 }
 
 void Driver::Poll(Duration max_wait) {
@@ -159,6 +162,7 @@ void Driver::AcquireLock(Lock& lock) const {
 }
 
 bool Driver::SubmitLocked(const Batch& batch, BatchObserver& observer) {
+  observer.send_time.store(Instant::max(), std::memory_order_relaxed);
   const bool is_running = core_.Submit(batch, observer);
   if (has_poller_ && core_.GetTimerTime() < poll_end_) {
     poll_end_ = Instant::min();

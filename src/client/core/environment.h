@@ -41,6 +41,8 @@ class Environment {
   virtual ~Environment() = default;
 
   virtual Instant GetTime() const = 0;  // Monotonic.
+  // Returns a recent time up to which all input has been passed to the handlers, or is being.
+  virtual Instant GetPollTime() const { return GetTime(); }
   // Replaces `password` if it has been rotated.
   virtual void RefreshPassword(std::string& /*password*/) {}
   // Output is buffered until the connection is established. A failure is reported by OnClose().

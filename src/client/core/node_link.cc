@@ -72,7 +72,11 @@ Status ConvertErrorCode(ErrorCode code) {
 
 void NodeLink::Send(Instant now) {
   if (!HasUnsentRequests()) return;
-  if (!IsAwaitingReply()) progress_time_ = now;
+  if (HasFailed()) ScheduleTimer(now);
+  if (!IsAwaitingReply()) {
+    progress_time_ = now;
+    ScheduleTimer(now + kProbeDelay);
+  }
   if (connection_ == nullptr) {
     if (now < reconnect_time_) return;
     connection_ = context_.environment.Connect(address_, *this);
@@ -95,7 +99,6 @@ void NodeLink::Send(Instant now) {
 }
 
 Instant NodeLink::HandleTimers(Instant now) {
-  if (std::exchange(has_new_input_, false)) progress_time_ = now;
   const Duration timeout = GetSilenceTimeout(now);
   if (IsAwaitingReply() && now >= progress_time_ + timeout) {
     SLOTKV_PROBE("client.silent_connection_closed");
@@ -122,7 +125,6 @@ void NodeLink::Close() {
   clock_.DiscardSamples();
   is_established_ = false;
   is_follower_ready_ = false;
-  is_slow_ = false;
   is_awaiting_routes_ = false;
   routes_request_.reset();
   requests_.RequeueSentRequests();
@@ -150,8 +152,8 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
   char* const frame = connection_->ReserveOutput(request.max_frame_bytes);
   char* const body = frame + sizeof(FrameHeader);
   char* end = body;
-  uint8_t flags = GetFrameFlags(request.has_follower_read);
-  flags |= protocol::kTimingFlag | (request.is_leaderless ? protocol::kLeaderlessFlag : 0);
+  uint8_t flags = protocol::kTimingFlag | (serves_follower_reads_ ? request.flags : 0);
+  if (request.is_get && context_.may_hedge) flags |= protocol::kHedgingFlag;
   const Instant send_time = now + context_.send_clock_offset;
   end = StoreFixed(end, protocol::RequestTiming{ToNanoseconds(send_time.time_since_epoch()),
                                                 ToNanoseconds(call.deadline - now)});
@@ -186,8 +188,7 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
 }
 
 size_t NodeLink::OnReceive(std::string_view input) {
-  has_new_input_ = true;
-  is_slow_ = false;
+  progress_time_ = std::max(progress_time_, context_.environment.GetPollTime());
   std::string_view rest = input;
   while (!rest.empty()) {
     if (static_cast<uint8_t>(rest.front()) != protocol::kBatchMagic) {
@@ -252,6 +253,7 @@ bool NodeLink::HandleHelloReply(uint8_t flags, std::string_view body) {
   --context_.connecting_link_count;
   clock_.RecordSample(node_time, context_.environment.GetTime(), context_.send_clock_offset);
   is_established_ = true;
+  context_.observer.OnLinkChanged(*this);
   is_rejected_ = false;
   is_of_other_cluster_ = false;
   context_.clock_offset_ms =
@@ -299,7 +301,14 @@ bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
       context_.environment.GetTime() < request->send_time + kSilenceTimeout) {
     slow_link_end_ = Instant::min();
   }
-  is_follower_ready_ = (header.flags & protocol::kFollowerReadyFlag) != 0;
+  const bool is_ready = (header.flags & protocol::kFollowerReadyFlag) != 0;
+  if (std::exchange(is_follower_ready_, is_ready) != is_ready)
+    context_.observer.OnLinkChanged(*this);
+  if (const Call& call = *request->call;
+      request->is_get && header.item_count == request->unanswered_count && request->IsFor(call) &&
+      !call.IsFinished() && request->send_time == call.start_time && !request->items.empty()) {
+    context_.observer.OnGetAnswered(call);
+  }
   ByteReader reader(body);
   if ((header.flags & protocol::kClockFlag) != 0) {
     const Instant node_time = ConvertNodeTime(reader.ReadFixed<uint64_t>(), reader);
@@ -381,7 +390,7 @@ bool NodeLink::HandleResult(const Request& request, ItemIndex index, KeyStatus s
       return true;
     }
   }
-  ReturnItem(request, index, status == KeyStatus::kMoved);
+  ReturnItem(request, index);
   return true;
 }
 
@@ -408,7 +417,7 @@ bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
     if (!request->IsAwaited(index)) continue;
     request->call->RecordRefusal(index);
     if (code == ErrorCode::kOverloaded) {
-      ReturnItem(*request, index, /*is_redirect=*/false);
+      ReturnItem(*request, index);
     } else {
       FinishItem(*request->call, index, ConvertErrorCode(code));
     }
@@ -459,10 +468,14 @@ void NodeLink::AdoptAcceptedTime(uint64_t accepted_time_ms, uint64_t rejected_ti
   }
 }
 
-void NodeLink::ReturnItem(const Request& request, ItemIndex index, bool is_redirect) {
-  if (request.is_leaderless)
-    return context_.observer.OnBypassRefused(*request.call, index, is_redirect);
-  context_.observer.OnItemReturned(*request.call, index);
+void NodeLink::ReturnItem(const Request& request, ItemIndex index) {
+  Call& call = *request.call;
+  call.RemoveAwaitedNode(index, node_);
+  if (request.HasFollowerRead() && !context_.observer.IsLeader(*this, call.GetSlot(index))) {
+    context_.observer.OnFollowerRefused(call, index, node_);
+  } else {
+    context_.observer.OnItemReturned(call, index);
+  }
 }
 
 void NodeLink::FinishItem(Call& call, ItemIndex index, Status status) {
@@ -476,7 +489,8 @@ void NodeLink::Fail(std::string problem) {
   is_of_other_cluster_ = false;
   reconnect_time_ = context_.environment.GetTime() +
                     context_.random.DrawBackoff(failure_count_++, kMaxReconnectDelay);
-  context_.observer.OnLinkFailed();
+  context_.observer.OnLinkChanged(*this);
+  ScheduleTimer(Instant::min());
 }
 
 void NodeLink::Reject(Status status, std::string problem) {
@@ -486,6 +500,7 @@ void NodeLink::Reject(Status status, std::string problem) {
     if (context_.observer.IsLeader(*this, call.GetSlot(index))) {
       FinishItem(call, index, status);
     } else {
+      call.RemoveAwaitedNode(index, node_);
       context_.observer.OnItemReturned(call, index);
     }
     return true;

@@ -23,13 +23,16 @@ class LinkObserver {
   virtual void OnCallFinished(Call& call) = 0;
   // The link no longer holds the item, which needs another attempt.
   virtual void OnItemReturned(Call& call, ItemIndex index) = 0;
-  // A leaderless request has not answered the item. Its other attempts continue.
-  virtual void OnBypassRefused(Call& call, ItemIndex index, bool is_redirect) = 0;
+  // Replaces OnItemReturned() for a get that was sent to `follower` as such.
+  virtual void OnFollowerRefused(Call& call, ItemIndex index, NodeId follower) = 0;
+  // A node is about to complete its reply to a first attempt of the get `call`.
+  virtual void OnGetAnswered(const Call& call) = 0;
   virtual void OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) = 0;
   virtual bool IsLeader(const NodeLink& link, SlotId slot) const = 0;
   virtual void OnHotSlot(SlotId slot) = 0;
   virtual void OnRoutingTable(protocol::RoutingTable table) = 0;
-  virtual void OnLinkFailed() = 0;
+  // The link has failed, or has learned how its node serves as a follower.
+  virtual void OnLinkChanged(const NodeLink& link) = 0;
 };
 
 struct LinkContext {
@@ -48,6 +51,9 @@ struct LinkContext {
   // follows the highest time that any node has reported.
   uint64_t clock_offset_ms = 0;
   Duration send_clock_offset{};  // See node_clock.h.
+  bool may_hedge = false;
+  std::vector<NodeLink*> links_to_send;  // Each has a new request, and needs a call of Send().
+  Instant timer_time = Instant::max();   // No link needs HandleTimers() earlier.
 };
 
 // The conversation with one address: connection, handshake, requests and replies. It connects when
@@ -70,6 +76,15 @@ class NodeLink final : private ConnectionHandler {
       : address_(std::move(address)), context_(context) {}
 
   RequestTable& GetRequests() { return requests_; }
+  // Queues an item. `flags` are the FrameHeader::flags that it needs.
+  void AddItem(Call& call, ItemIndex index, uint8_t flags = 0) {
+    call.AddAwaitedNode(index, node_);
+    if (requests_.AddItem(call, index, flags)) context_.links_to_send.push_back(this);
+  }
+  // Requires: the item is a get.
+  bool HoldsItem(const Call& call, ItemIndex index) const {
+    return std::ranges::count(call.GetAwaitedNodes(index), node_) > 0;
+  }
   NodeId GetNode() const { return node_; }
   void SetNode(NodeId node) { node_ = node; }
   // It has a sample while the link is established.
@@ -78,9 +93,12 @@ class NodeLink final : private ConnectionHandler {
   // protocol::ClockClaim.
   bool UsesClockClaims() const { return uses_clock_claims_; }
   // Asks for a routing table that is newer than `version`, at the next Send().
-  void RequestRoutes(MapVersion version) { routes_request_ = version; }
+  void RequestRoutes(MapVersion version) {
+    routes_request_ = version;
+    context_.links_to_send.push_back(this);
+  }
   // Asks for an immediate reply at the next Send(). No routing table has a higher version.
-  void RequestProbe() { routes_request_ = routes_request_.value_or(UINT64_MAX); }
+  void RequestProbe() { RequestRoutes(routes_request_.value_or(UINT64_MAX)); }
 
   // Connects if necessary, and sends as many queued requests as the limits allow.
   void Send(Instant now);
@@ -92,12 +110,12 @@ class NodeLink final : private ConnectionHandler {
   // Returns whether the last connection failed and no later one has served a request.
   bool HasFailed() const { return failure_count_ > 0; }
   // Returns whether the node has owed a reply, and sent nothing, since before `time`.
-  bool IsSilentSince(Instant time) const {
-    return IsAwaitingReply() && !has_new_input_ && progress_time_ < time;
+  bool IsSilentSince(Instant time) const { return IsAwaitingReply() && progress_time_ < time; }
+  // Returns since when the node has owed the reply to a get or a handshake, or Instant::max().
+  Instant GetOldestGetTime() const {
+    return connection_ != nullptr && !is_established_ ? progress_time_
+                                                      : requests_.GetOldestGetTime();
   }
-  // Records that the node is late with a reply. Its next input revokes that.
-  void MarkSlow() { is_slow_ = IsAwaitingReply(); }
-  bool IsResponsive() const { return !is_slow_ && !HasFailed(); }
   // True also before the first handshake.
   bool MayServeFollowerReads() const { return serves_follower_reads_; }
   // Returns whether the node's latest results had protocol::kFollowerReadyFlag.
@@ -127,9 +145,7 @@ class NodeLink final : private ConnectionHandler {
   }
   bool HasUnsentRequests() const { return routes_request_ || requests_.HasQueuedRequests(); }
 
-  uint8_t GetFrameFlags(bool uses_followers) const {
-    return uses_followers && serves_follower_reads_ ? protocol::kFollowerReadsFlag : 0;
-  }
+  void ScheduleTimer(Instant time) { context_.timer_time = std::min(context_.timer_time, time); }
   void QueueControlFrame(protocol::FrameHeader header, std::string_view body);
   void QueueRequestFrame(const Request& request, Instant now);
 
@@ -150,7 +166,7 @@ class NodeLink final : private ConnectionHandler {
   uint64_t ComputeClockOffset(uint64_t node_time_ms) const;
   // Lowers the clock offset only if `rejected_time_ms` was too far ahead for the node.
   void AdoptAcceptedTime(uint64_t accepted_time_ms, uint64_t rejected_time_ms);
-  void ReturnItem(const Request& request, ItemIndex index, bool is_redirect);
+  void ReturnItem(const Request& request, ItemIndex index);
   void FinishItem(Call& call, ItemIndex index, Status status);
   // Closes the connection. The link keeps its items for the next one.
   void Fail(std::string problem);
@@ -170,10 +186,7 @@ class NodeLink final : private ConnectionHandler {
   bool serves_follower_reads_ = true;
   bool is_follower_ready_ = false;
   bool uses_clock_claims_ = false;
-  bool is_slow_ = false;
-  // Since the last HandleTimers(). A flag saves a clock read per reply.
-  bool has_new_input_ = false;
-  Instant progress_time_;  // When input was last noticed, or the wait for a reply began.
+  Instant progress_time_;  // When input last arrived, or the wait for a reply began.
 
   Duration slow_link_timeout_ = kSilenceTimeout;
   Instant slow_link_end_ = Instant::min();

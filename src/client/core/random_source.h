@@ -18,6 +18,9 @@ class RandomSource {
     return value != 0 ? value : DrawSplitMix(state_);
   }
 
+  // Returns a number of at least 0 and below 1.
+  float DrawFraction() { return static_cast<float>(DrawSplitMix(state_) >> 40) / (1 << 24); }
+
   // Returns a duration between half of `maximum` and `maximum`. Requires: `maximum` >= 2 ns.
   Duration DrawJitter(Duration maximum) {
     const auto half = static_cast<uint64_t>(maximum.count() / 2);

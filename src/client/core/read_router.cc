@@ -7,178 +7,204 @@
 namespace slotkv::client {
 namespace {
 
-using Candidates = NodeCover::Candidates;
 using protocol::kReplicaCount;
 
-// Bit `i` of a mask stands for replica `i` of a slot. The leader is the first.
-constexpr uint8_t kLeaderMask = 1;
-constexpr uint8_t kAllReplicasMask = (1 << kReplicaCount) - 1;
-constexpr Candidates kNoCandidates{kNoNode, kNoNode, kNoNode};
 // With more items per node, messages cost little, and a batch is faster if all nodes work on it.
 constexpr size_t kMaxCoveredItemsPerNode = 128;
-// A message costs as much as about this many keys.
-constexpr size_t kMaxAutoItemsPerNode = 20;
+constexpr Duration kSilentLeaderRefreshInterval = std::chrono::milliseconds(50);
+constexpr int kFallbackDelayFactor = 8;
 
 }  // namespace
 
-void ReadRouter::SetFollowers(std::vector<protocol::Followers> followers, size_t node_count) {
-  if (mode_ != FollowerReads::kOff) followers_ = std::move(followers);
-  node_count_ = node_count;
-}
-
-void ReadRouter::RouteCall(Call& call, Instant now) {
-  Hedge& hedge = call.hedge;
-  hedge.time = Instant::max();
-  hedge.round_count = 0;
-  if (mode_ == FollowerReads::kOff || followers_.empty() || !call.IsGet()) return;
+void ReadRouter::RouteGets(Call& call, Instant now) {
   if (now >= period_end_) BeginPeriod(now);
-  hedge.uses_fewest_nodes = ShouldUseFewestNodes(call.unrouted_items.size());
-  const bool uses_all_replicas = mode_ == FollowerReads::kAllSlots;
-  if (!uses_all_replicas && !hedge.uses_fewest_nodes && !has_hot_slots_) return;
-  hedge.attempts.assign(call.GetItemCount(), {});
-  std::erase_if(call.unrouted_items, [&](ItemIndex index) {
-    const SlotId slot = call.GetSlot(index);
-    const Candidates replicas = GetReplicas(slot);
-    uint8_t mask = kAllReplicasMask;
-    if (!uses_all_replicas && !is_hot_[slot]) {
-      mask = hedge.uses_fewest_nodes ? GetReadyMask(replicas) : kLeaderMask;
-      if (mask == kLeaderMask) return false;
-    }
-    Candidates candidates = SelectCandidates(replicas, mask);
-    if (candidates == kNoCandidates) return false;
-    if (is_refused_[slot] && candidates.front() != kNoNode) {
-      candidates = SelectCandidates(replicas, kLeaderMask);
-    }
-    hedge.attempts[index].untried_mask = mask;
-    AddItem(index, candidates);
-    return true;
-  });
-  if (items_.empty()) return;
-  has_used_followers_ = true;
-  hedge.delay = hedge_policy_.RecordBatch(call.GetItemCount());
-  hedge.time = now + hedge.delay;
-  hedge.slow_nodes.clear();
-  QueueItems(call);
+  ranking_.UpdateRanks(context_.environment.GetPollTime(), context_.random.DrawFraction());
+  RestartHedgeDelay(call, now);
+  if (mode_ == FollowerReads::kOff) return;
+  const size_t key_count = call.unrouted_items.size();
+  const size_t first_link_count = context_.links_to_send.size();
+  call.hedge.uses_fewest_nodes = ShouldUseFewestNodes(key_count);
+  std::erase_if(call.unrouted_items, [&](ItemIndex index) { return RouteGet(call, index); });
+  QueueChosenItems(call);
+  policy_.RecordFirstAttempts(context_.links_to_send.size() - first_link_count, key_count);
 }
 
-void ReadRouter::HedgeCall(Call& call, Instant now) {
+void ReadRouter::HedgeGets(Call& call, Instant now) {
   Hedge& hedge = call.hedge;
-  const Instant fallback_time = call.start_time + kLeaderFallbackDelay;
-  const bool is_fallback = now >= fallback_time;
-  const bool is_first = hedge.round_count++ == 0;
-  hedge.time = is_fallback ? Instant::max() : fallback_time;
-  // One claim covers both rounds.
-  if (!is_fallback && is_first) {
-    if (!hedge_policy_.ClaimHedge()) return;
-    hedge.time = std::min(hedge.time, now + 2 * hedge.delay);
+  // A reply that waits in its socket while this thread is delayed is not late.
+  const Instant poll_time = context_.environment.GetPollTime();
+  if (poll_time < hedge.time) return;
+  hedge.delay = policy_.GetDelay(call.GetItemCount());
+  hedge.time = call.GetSendTime(now) + hedge.delay;
+  if (poll_time < hedge.time) return;
+  // The backlog of calls grows with their age, so this delay bounds the rate of the rounds.
+  const Duration age = now - call.start_time;
+  hedge.time = now + std::max(hedge.delay, age / 4);
+
+  RecordLateNodes(call, poll_time - hedge.delay);
+  ranking_.UpdateRanks(poll_time, /*tolerance=*/0);
+  const bool needs_leader =
+      age >= std::max(kLeaderFallbackDelay, kFallbackDelayFactor * hedge.delay);
+  for (ItemIndex index = 0; index < call.GetItemCount(); ++index) {
+    if (call.IsUnfinished(index)) HedgeGet(call, index, needs_leader);
   }
-  for (ItemIndex index = 0; index < hedge.attempts.size(); ++index) {
-    const NodeId node = hedge.attempts[index].node;
-    NodeLink* const link = context_.FindLink(node);
-    if (link == nullptr || !call.IsUnfinished(index)) continue;
-    link->MarkSlow();
-    if (std::ranges::count(hedge.slow_nodes, node) == 0) hedge.slow_nodes.push_back(node);
-  }
-  for (ItemIndex index = 0; index < hedge.attempts.size(); ++index) {
-    const uint8_t mask = hedge.attempts[index].untried_mask;
-    if (mask == 0 || !call.IsUnfinished(index)) continue;
-    if (is_fallback) {
-      if ((mask & kLeaderMask) != 0) call.unrouted_items.push_back(index);
-      continue;
-    }
-    const Candidates replicas = GetReplicas(call.GetSlot(index));
-    // A follower may be waiting for a commit, which only the leader need not do.
-    Candidates candidates = SelectCandidates(replicas, mask & kLeaderMask);
-    if (candidates == kNoCandidates) candidates = SelectCandidates(replicas, mask);
-    if (candidates != kNoCandidates) AddItem(index, candidates);
-  }
-  if (!items_.empty()) SLOTKV_PROBE("client.read_hedged");
-  QueueItems(call);
+  if (items_.empty()) return;
+  SLOTKV_PROBE("client.read_hedged");
+  const size_t key_count = items_.size();
+  const size_t first_link_count = context_.links_to_send.size();
+  QueueChosenItems(call);
+  policy_.RecordHedges(context_.links_to_send.size() - first_link_count, key_count);
 }
 
-void ReadRouter::OnCallFinished(const Call& call) {
-  const Hedge& hedge = call.hedge;
-  if (hedge.round_count == 0) return;
-  // A hedge often overtakes a node that is merely busy, but it then only adds to the load.
-  if (std::ranges::any_of(hedge.slow_nodes, [this](NodeId node) {
-        const NodeLink* const link = context_.FindLink(node);
-        return link != nullptr && !link->IsResponsive();
-      })) {
-    hedge_policy_.RecordUsefulHedge();
-  } else {
-    hedge_policy_.RecordLateBatch(hedge.attempts.size(), hedge.delay);
+void ReadRouter::RecordLateNodes(const Call& call, Instant send_time) {
+  for (ItemIndex index = 0; index < call.GetItemCount(); ++index) {
+    if (!call.IsUnfinished(index)) continue;
+    for (const NodeId node : call.GetAwaitedNodes(index)) {
+      ranking_.RecordLateNode(node, send_time, call.hedge.delay);
+    }
   }
+}
+
+void ReadRouter::RestartHedgeDelay(Call& call, Instant now) const {
+  call.hedge.delay = policy_.GetDelay(call.GetItemCount());
+  if (mode_ != FollowerReads::kOff) call.hedge.time = now + call.hedge.delay;
+}
+
+void ReadRouter::RecordReply(const Call& call) {
+  const Instant poll_time = context_.environment.GetPollTime();
+  policy_.RecordWait(call.GetItemCount(), poll_time - call.GetSendTime(poll_time));
+}
+
+void ReadRouter::RecordRefusal(Call& call, SlotId slot, NodeId follower, Instant now) {
+  ranking_.RecordRefusal(follower, now);
+  Duration delay = call.hedge.delay;
+  // The followers of a silent leader soon answer together, or else not before the failover.
+  if (const NodeId leader = cluster_.slots[slot].leader;
+      ranking_.GetLeaderRank(leader) == Rank::kSilent) {
+    delay = std::max(kMinRetryDelay, (now - ranking_.GetSilenceTime(leader)) / 4);
+  }
+  call.hedge.time = std::max(call.hedge.time, now + std::min(delay, kLeaderFallbackDelay));
+}
+
+bool ReadRouter::TakeRefreshRequest(Instant now) {
+  if (now - refresh_time_ < refresh_interval_) return false;
+  refresh_time_ = now;
+  refresh_interval_ = Duration::max();
+  return true;
 }
 
 void ReadRouter::BeginPeriod(Instant now) {
   period_end_ = now + kPeriod;
-  needs_refresh_ = std::exchange(has_used_followers_, false);
-  is_refused_.reset();
+  if (!has_hot_slots_) return;
   is_hot_ = std::exchange(stays_hot_, {});
   has_hot_slots_ = is_hot_.any();
 }
 
 bool ReadRouter::ShouldUseFewestNodes(size_t item_count) const {
-  if (mode_ == FollowerReads::kAllSlots) return item_count <= kMaxCoveredItemsPerNode * node_count_;
-  return mode_ == FollowerReads::kAuto && std::min(item_count, node_count_) >= min_auto_fanout_ &&
-         item_count <= kMaxAutoItemsPerNode * node_count_;
+  const size_t node_count = cluster_.node_count;
+  if (mode_ == FollowerReads::kAllSlots) return item_count <= kMaxCoveredItemsPerNode * node_count;
+  return mode_ == FollowerReads::kAuto && std::min(item_count, node_count) >= min_auto_fanout_ &&
+         item_count <= protocol::kKeysPerMessageCost * node_count;
 }
 
-Candidates ReadRouter::GetReplicas(SlotId slot) const {
-  Candidates replicas{context_.leaders[slot], kNoNode, kNoNode};
-  if (followers_.empty()) return replicas;
+Replicas ReadRouter::GetReplicas(SlotId slot) const {
+  const auto& [leader, replicas] = cluster_.slots[slot];
   // A redirect may have made one of the followers the leader.
-  std::ranges::replace_copy(followers_[slot], replicas.begin() + 1, replicas.front(), kNoNode);
-  return replicas;
+  return {leader, replicas[1] != leader ? replicas[1] : kNoNode,
+          replicas[2] != leader ? replicas[2] : kNoNode};
 }
 
-uint8_t ReadRouter::GetReadyMask(const Candidates& replicas) const {
-  uint8_t mask = kLeaderMask;
-  for (size_t index = 1; index < kReplicaCount; ++index) {
-    const NodeLink* const link = context_.FindLink(replicas[index]);
-    if (link != nullptr && link->IsFollowerReady()) mask |= 1 << index;
-  }
-  return mask;
+Rank ReadRouter::GetRank(SlotId slot, NodeId node) const {
+  return node == cluster_.slots[slot].leader ? ranking_.GetLeaderRank(node)
+                                             : ranking_.GetFollowerRank(node, IsSpread(slot));
 }
 
-Candidates ReadRouter::SelectCandidates(Candidates replicas, uint8_t mask) const {
+ReadRouter::Choice ReadRouter::ChooseBest(SlotId slot, Replicas replicas) const {
+  const bool is_spread = IsSpread(slot);
+  const std::array ranks{ranking_.GetLeaderRank(replicas[0]),
+                         ranking_.GetFollowerRank(replicas[1], is_spread),
+                         ranking_.GetFollowerRank(replicas[2], is_spread)};
+  const Rank best_rank = std::ranges::min(ranks);
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    const NodeLink* const link = context_.FindLink(replicas[index]);
-    if ((mask >> index & 1) == 0 || link == nullptr || !link->IsResponsive() ||
-        (index > 0 && !link->MayServeFollowerReads())) {
-      replicas[index] = kNoNode;
-    }
+    if (ranks[index] != best_rank) replicas[index] = kNoNode;
   }
-  return replicas;
+  return {replicas, best_rank};
 }
 
-void ReadRouter::AddItem(ItemIndex index, const Candidates& candidates) {
+bool ReadRouter::RouteGet(Call& call, ItemIndex index) {
+  const SlotId slot = call.GetSlot(index);
+  const NodeId leader = cluster_.slots[slot].leader;
+  const Rank leader_rank = ranking_.GetLeaderRank(leader);
+  const bool prefers_leader = !call.hedge.uses_fewest_nodes && !IsSpread(slot);
+  if (!prefers_leader || leader_rank != Rank::kPrompt) {
+    const Choice choice = ChooseBest(slot, GetReplicas(slot));
+    if (choice.rank < Rank::kSilent && (!prefers_leader || choice.rank < leader_rank)) {
+      items_.push_back(index);
+      candidates_.push_back(choice.candidates);
+      return true;
+    }
+    if (leader_rank == Rank::kUnusable) return false;
+  }
+  cluster_.links[leader]->AddItem(call, index);
+  return true;
+}
+
+void ReadRouter::HedgeGet(Call& call, ItemIndex index, bool needs_leader) {
+  const Replicas& awaited_nodes = call.GetAwaitedNodes(index);
+  if (awaited_nodes == kNoReplicas) return;  // It is unrouted.
+  const SlotId slot = call.GetSlot(index);
+  Rank awaited_rank = Rank::kUnusable;
+  for (const NodeId node : awaited_nodes)
+    awaited_rank = std::min(awaited_rank, GetRank(slot, node));
+  Replicas replicas = GetReplicas(slot);
+  for (NodeId& node : replicas) {
+    const NodeLink* const link = cluster_.FindLink(node);
+    if (link == nullptr || link->HoldsItem(call, index)) node = kNoNode;
+  }
+  Choice choice = ChooseBest(slot, replicas);
+  const bool is_abandoned = awaited_rank >= Rank::kSilent;
+  if (choice.rank >= std::min(awaited_rank, Rank::kSilent) ||
+      !(is_abandoned || policy_.AllowsHedge(/*is_urgent=*/awaited_rank >= Rank::kSlow))) {
+    if (replicas.front() == kNoNode || !(is_abandoned || needs_leader)) return;
+    choice.candidates = replicas;
+  }
+  // Only the leader never waits for the commit of a key that is being written.
+  if (choice.candidates.front() != kNoNode)
+    choice.candidates = {replicas.front(), kNoNode, kNoNode};
   items_.push_back(index);
-  candidates_.push_back(candidates);
+  candidates_.push_back(choice.candidates);
 }
 
-void ReadRouter::QueueItems(Call& call) {
+void ReadRouter::QueueAttempt(Call& call, ItemIndex index, NodeId node) {
+  const NodeId leader = cluster_.slots[call.GetSlot(index)].leader;
+  uint8_t flags = 0;
+  if (node != leader) {
+    const bool is_leaderless = ranking_.GetLeaderRank(leader) >= Rank::kSilent;
+    flags = protocol::kFollowerReadsFlag | (is_leaderless ? protocol::kLeaderlessFlag : 0);
+    refresh_interval_ =
+        std::min(refresh_interval_, is_leaderless ? kSilentLeaderRefreshInterval : kPeriod);
+  }
+  cluster_.links[node]->AddItem(call, index, flags);
+}
+
+void ReadRouter::QueueChosenItems(Call& call) {
+  if (items_.empty()) return;
   const uint64_t random = context_.random.DrawNonZero();
   if (call.hedge.uses_fewest_nodes) {
-    cover_.ChooseNodes(candidates_, context_.links.size(), random, choices_);
+    cover_.ChooseNodes(candidates_, cluster_.links.size(), random, choices_);
   } else {
     choices_.clear();
     for (size_t index = 0; index < items_.size(); ++index) {
-      uint8_t choice = (random / 2 + call.GetSlot(items_[index])) % kReplicaCount;
+      // All clients replace the leader of a slot by the same follower, so only that one caches it.
+      const SlotId slot = call.GetSlot(items_[index]);
+      uint8_t choice =
+          IsSpread(slot) ? (random / 2 + slot) % kReplicaCount : 1 + std::popcount(slot) % 2;
       while (candidates_[index][choice] == kNoNode) choice = (choice + 1) % kReplicaCount;
       choices_.push_back(choice);
     }
   }
   for (size_t index = 0; index < items_.size(); ++index) {
-    const uint8_t choice = choices_[index];
-    Hedge::Attempts& attempts = call.hedge.attempts[items_[index]];
-    attempts.node = candidates_[index][choice];
-    attempts.untried_mask &= ~(1 << choice);
-    NodeLink* const link = context_.links[attempts.node];
-    if (link->GetRequests().AddItem(call, items_[index],
-                                    choice > 0 ? ReadTarget::kFollower : ReadTarget::kLeader)) {
-      context_.links_to_send.push_back(link);
-    }
+    QueueAttempt(call, items_[index], candidates_[index][choices_[index]]);
   }
   items_.clear();
   candidates_.clear();

@@ -1,98 +1,106 @@
-// Sends gets to followers as well as leaders: it covers a batch with few nodes, spreads a hot slot
-// over its replicas, and hedges a batch that awaits a slow node. A node answers only if the answer
-// is linearizable, so these choices affect speed alone
-// (journal/decisions/replication/follower-reads.md).
+// Chooses the replicas to which a get goes (journal/decisions/client/hedging.md).
+//
+// Its first attempt goes to a replica of the best rank. Among those, the router prefers the leader,
+// or else covers the batch with few nodes or spreads a hot slot. Whenever the get is late, it is
+// *hedged*: it also goes to a replica that ranks better than all that it awaits. A node answers
+// only if the answer is linearizable, so these choices affect speed alone.
 #pragma once
 
 #include <bitset>
 #include <vector>
 
-#include "client/core/call.h"
-#include "client/core/hedge_policy.h"
 #include "client/core/node_cover.h"
 #include "client/core/node_link.h"
-#include "protocol/routing_table.h"
+#include "client/core/node_ranking.h"
+#include "protocol/hedge_policy.h"
 
 namespace slotkv::client {
 
-// The parts of the core that a ReadRouter uses.
-struct RouterContext {
-  NodeLink* FindLink(NodeId node) const { return node < links.size() ? links[node] : nullptr; }
-
-  const std::vector<NodeId>& leaders;     // By slot.
-  const std::vector<NodeLink*>& links;    // By node; possibly null.
-  std::vector<NodeLink*>& links_to_send;  // Receives each link at which a request starts.
-  RandomSource& random;
-};
-
 class ReadRouter {
  public:
-  // A refusal lasts to the end of its period, and a hot slot to the end of the next one.
+  // A slot stays hot to the end of the next period.
   static constexpr Duration kPeriod = std::chrono::seconds(1);
-  // By then, every unanswered item of a call is sent to its leader, whatever the hedges cost.
+  // By then, an unanswered get is sent to its leader, unless all nodes are about as slow.
   static constexpr Duration kLeaderFallbackDelay = std::chrono::milliseconds(50);
+  // Before a follower that has refused the get of a silent leader is asked again.
+  static constexpr Duration kMinRetryDelay = std::chrono::milliseconds(1);
   // With fewer keys or nodes, FollowerReads::kAuto saves too few messages to pay for slower writes.
   static constexpr size_t kMinAutoFanout = 24;
 
-  ReadRouter(FollowerReads mode, size_t min_auto_fanout, const RouterContext& context)
-      : mode_(mode), min_auto_fanout_(min_auto_fanout), context_(context) {}
+  ReadRouter(FollowerReads mode, size_t min_auto_fanout, const ClusterView& cluster,
+             NodeRanking& ranking, LinkContext& context)
+      : mode_(mode),
+        min_auto_fanout_(min_auto_fanout),
+        cluster_(cluster),
+        ranking_(ranking),
+        context_(context) {}
 
-  // `followers` is empty or indexed by slot.
-  void SetFollowers(std::vector<protocol::Followers> followers, size_t node_count);
-  bool HasFollowers() const { return !followers_.empty(); }
-  // Returns whether a redirect has made one of the routing table's followers the leader of `slot`.
-  bool IsLedByFollower(SlotId slot) const {
-    return HasFollowers() && std::ranges::count(followers_[slot], context_.leaders[slot]) > 0;
-  }
-  // Returns the leader and the followers of `slot`, with kNoNode for a missing one.
-  NodeCover::Candidates GetReplicas(SlotId slot) const;
+  // Queues the first attempts of the unrouted gets of `call`, and sets its hedge time. The caller
+  // sends the remaining ones to their leaders.
+  void RouteGets(Call& call, Instant now);
+  // Queues the late gets of `call` at other replicas, if its hedge time has passed.
+  void HedgeGets(Call& call, Instant now);
+  // Restarts the hedge delay of `call`, some of whose gets are about to be sent again.
+  void RestartHedgeDelay(Call& call, Instant now) const;
 
-  // Queues those unrouted items of a new call for which followers are an option, and sets its
-  // hedge time. The caller sends the remaining items to their leaders.
-  void RouteCall(Call& call, Instant now);
-  // Queues the unanswered items of `call` at other replicas. Requires: its hedge time has passed.
-  void HedgeCall(Call& call, Instant now);
-  void OnCallFinished(const Call& call);
+  // The nodes that the get `call` awaits are late with what was sent up to `send_time`.
+  void RecordLateNodes(const Call& call, Instant send_time);
+  // A node has completed its reply to a first attempt of `call`.
+  void RecordReply(const Call& call);
   // A node has flagged a result of `slot` as hot.
-  void OnHotSlot(SlotId slot) { has_hot_slots_ = is_hot_[slot] = stays_hot_[slot] = true; }
-  // A follower has redirected a get of `slot`.
-  void OnFollowerRefused(SlotId slot) { is_refused_[slot] = true; }
+  void RecordHotSlot(SlotId slot) { has_hot_slots_ = is_hot_[slot] = stays_hot_[slot] = true; }
+  // `follower` has not answered a get of `slot`.
+  void RecordRefusal(Call& call, SlotId slot, NodeId follower, Instant now);
 
-  // Returns true once per period while followers are in use. No redirect tells a client that a
-  // replica has moved or come back, so the caller then refreshes the routing table.
-  bool TakeRefreshRequest() { return std::exchange(needs_refresh_, false); }
+  // Returns true once per period while followers are in use, and more often in place of a silent
+  // leader. No redirect tells a client that a replica has moved or come back, so the caller then
+  // refreshes the routing table.
+  bool TakeRefreshRequest(Instant now);
 
  private:
+  // The replicas of the best rank for one attempt, the leader first.
+  struct Choice {
+    Replicas candidates = kNoReplicas;
+    Rank rank = Rank::kUnusable;
+  };
+
   void BeginPeriod(Instant now);
   bool ShouldUseFewestNodes(size_t item_count) const;
-  // Returns the mask of the leader, and of the followers that are ready for reads.
-  uint8_t GetReadyMask(const NodeCover::Candidates& replicas) const;
-  // Returns the `replicas` in `mask` whose links are responsive, with kNoNode for the others.
-  NodeCover::Candidates SelectCandidates(NodeCover::Candidates replicas, uint8_t mask) const;
-  void AddItem(ItemIndex index, const NodeCover::Candidates& candidates);
-  // Chooses a node for each added item, and queues the item there.
-  void QueueItems(Call& call);
+  // Returns whether `slot` is read from all of its replicas, ready or not.
+  bool IsSpread(SlotId slot) const {
+    return mode_ == FollowerReads::kAllSlots || (has_hot_slots_ && is_hot_[slot]);
+  }
+  // Returns the leader and the followers of `slot`.
+  Replicas GetReplicas(SlotId slot) const;
+  Rank GetRank(SlotId slot, NodeId node) const;
+  // `replicas` is the result of GetReplicas(), possibly with some removed.
+  Choice ChooseBest(SlotId slot, Replicas replicas) const;
+  // Returns false if the item stays unrouted.
+  bool RouteGet(Call& call, ItemIndex index);
+  void HedgeGet(Call& call, ItemIndex index, bool needs_leader);
+  void QueueAttempt(Call& call, ItemIndex index, NodeId node);
+  // Chooses a node for each of `items_`, and queues the item there.
+  void QueueChosenItems(Call& call);
 
   const FollowerReads mode_;
   const size_t min_auto_fanout_;
-  const RouterContext context_;
-  std::vector<protocol::Followers> followers_;
-  size_t node_count_ = 0;
-
-  Instant period_end_ = Instant::min();
-  bool has_used_followers_ = false;  // In this period.
-  bool needs_refresh_ = false;
-  std::bitset<kSlotCount> is_refused_;  // In this period.
-  bool has_hot_slots_ = false;
-  std::bitset<kSlotCount> is_hot_;
-  std::bitset<kSlotCount> stays_hot_;  // In the next period.
-  HedgePolicy hedge_policy_;
+  const ClusterView& cluster_;
+  NodeRanking& ranking_;
+  LinkContext& context_;
 
   // Scratch space. The vectors are parallel.
   NodeCover cover_;
   std::vector<ItemIndex> items_;
-  std::vector<NodeCover::Candidates> candidates_;
+  std::vector<Replicas> candidates_;
   std::vector<uint8_t> choices_;
+
+  protocol::HedgePolicy policy_;
+  Instant refresh_time_;  // Of the last request.
+  Duration refresh_interval_ = Duration::max();
+  Instant period_end_ = Instant::min();
+  bool has_hot_slots_ = false;
+  std::bitset<kSlotCount> is_hot_;
+  std::bitset<kSlotCount> stays_hot_;  // In the next period.
 };
 
 }  // namespace slotkv::client

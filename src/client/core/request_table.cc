@@ -9,7 +9,9 @@ void RequestTable::QueueEmptyRequest(Call& call) {
   }
   queued_.splice(queued_.end(), free_, free_.begin());
   Request& request = queued_.back();
-  request.has_follower_read = request.is_leaderless = request.is_clock_probe = false;
+  request.is_clock_probe = false;
+  request.is_get = call.IsGet();
+  request.flags = 0;
   request.call = &call;
   request.call_generation = call.GetGeneration();
   request.items.clear();
@@ -67,16 +69,9 @@ void RequestTable::RemoveItems(ItemPredicate predicate) {
   RemoveQueuedItems(predicate);
 }
 
-void RequestTable::RemoveLeaderlessItems() {
-  for (Request& request : sent_) {
-    if (!request.is_leaderless) continue;
-    std::ranges::replace_if(
-        request.items, [](ItemIndex index) { return index != Request::kAnswered; },
-        Request::kAbandoned);
-  }
-  for (Request& request : queued_) {
-    if (request.is_leaderless) request.items.clear();
-  }
+Instant RequestTable::GetOldestGetTime() const {
+  const auto request = std::ranges::find_if(sent_, &Request::is_get);
+  return request != sent_.end() ? request->send_time : Instant::max();
 }
 
 void RequestTable::RequeueSentRequests() {

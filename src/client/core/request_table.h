@@ -10,9 +10,6 @@
 
 namespace slotkv::client {
 
-// The role in which a node is asked for an item.
-enum class ReadTarget : uint8_t { kLeader, kFollower, kLeaderlessFollower };
-
 // One kGet or kWrite frame: the items of one call that go to one node.
 struct Request {
   // Values of `items` in a sent request, besides the index of an item that awaits its result.
@@ -28,19 +25,20 @@ struct Request {
     return index < kAbandoned && IsFor(*call) && call->IsUnfinished(index);
   }
 
+  bool HasFollowerRead() const { return (flags & protocol::kFollowerReadsFlag) != 0; }
   // Returns whether the call needs the clock in the reply.
   bool IsClockAwaited() const { return IsFor(*call) && call->clock_check.claim.has_value(); }
   bool HasClockClaim() const {
     return IsClockAwaited() &&
-           (is_leaderless || call->clock_check.plan != ClockCheck::Plan::kConfirmations);
+           (HasFollowerRead() || call->clock_check.plan != ClockCheck::Plan::kConfirmations);
   }
 
   uint32_t tag = 0;
   bool is_sent = false;
   bool is_clock_probe = false;  // It is sent even if it has no item.
-  bool has_follower_read = false;
-  bool is_leaderless = false;  // All of its items are for ReadTarget::kLeaderlessFollower.
-  Call* call = nullptr;        // Its batch is this request's only while an item is awaited.
+  bool is_get = false;
+  uint8_t flags = 0;     // Those FrameHeader::flags that any of its items needs.
+  Call* call = nullptr;  // Its batch is this request's only while an item is awaited.
   uint64_t call_generation = 0;
   std::vector<ItemIndex> items;
   size_t max_frame_bytes = 0;  // Not lowered when items are removed.
@@ -61,18 +59,15 @@ class RequestTable {
   using ItemPredicate = absl::FunctionRef<bool(Call&, ItemIndex)>;
 
   // Queues an item. Returns whether it starts a request.
-  bool AddItem(Call& call, ItemIndex index, ReadTarget target = ReadTarget::kLeader) {
-    const bool is_leaderless = target == ReadTarget::kLeaderlessFollower;
+  bool AddItem(Call& call, ItemIndex index, uint8_t flags) {
     const size_t size = call.GetEncodedSize(index);
     const bool is_new = queued_.empty() || !queued_.back().IsFor(call) ||
-                        queued_.back().is_leaderless != is_leaderless ||
                         queued_.back().items.size() == protocol::kMaxBatchKeys ||
                         queued_.back().max_frame_bytes + size > protocol::kMaxRequestBytes;
     if (is_new) QueueEmptyRequest(call);
     queued_.back().items.push_back(index);
     queued_.back().max_frame_bytes += size;
-    queued_.back().has_follower_read |= target == ReadTarget::kFollower;
-    queued_.back().is_leaderless = is_leaderless;
+    queued_.back().flags |= flags;
     return is_new;
   }
 
@@ -89,13 +84,13 @@ class RequestTable {
 
   // Removes or abandons each unanswered item for which `predicate` returns true.
   void RemoveItems(ItemPredicate predicate);
-  // Removes or abandons all items of the leaderless requests.
-  void RemoveLeaderlessItems();
   // Queues the unanswered items of the sent requests again. Requires: the connection is closed.
   void RequeueSentRequests();
 
   bool HasQueuedRequests() const { return !queued_.empty(); }
   bool HasSentRequests() const { return !sent_.empty(); }
+  // Returns the send time of the oldest sent get or clock probe, or Instant::max().
+  Instant GetOldestGetTime() const;
   size_t GetSentBytes() const { return sent_bytes_; }
 
  private:

@@ -299,10 +299,10 @@ std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address,
 
 void TcpNetwork::WaitForEvents(Instant spin_end, Instant end) {
   while (true) {
+    const Instant now = event_time_ = GetTime();
     const int count = epoll_wait(epoll_.Get(), events_.data(), static_cast<int>(events_.size()), 0);
     event_count_ = std::max(count, 0);
     if (count > 0) break;
-    const Instant now = GetTime();
     if (now >= end) return;
     if (now < spin_end) continue;
     // The timeout of epoll_wait() is in milliseconds, and epoll_pwait2() needs Linux 5.11.
@@ -319,6 +319,7 @@ void TcpNetwork::WaitForEvents(Instant spin_end, Instant end) {
 }
 
 void TcpNetwork::DispatchEvents() {
+  poll_time_ = event_time_;
   for (const epoll_event& event : GetEvents()) {
     if (auto* const connection = static_cast<TcpConnection*>(event.data.ptr)) {
       connection->HandleEvents(event.events);

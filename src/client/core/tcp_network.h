@@ -30,6 +30,7 @@ class TcpNetwork final : public Environment {
   ~TcpNetwork() override;
 
   Instant GetTime() const override { return std::chrono::steady_clock::now(); }
+  Instant GetPollTime() const override { return poll_time_; }
   void RefreshPassword(std::string& password) override;
   std::unique_ptr<Connection> Connect(const std::string& address,
                                       ConnectionHandler& handler) override;
@@ -60,6 +61,8 @@ class TcpNetwork final : public Environment {
   TcpConnection* dispatching_connection_ = nullptr;  // Reset if its handler destroys it.
   std::array<epoll_event, 128> events_{};  // Each points to its connection; an interrupt to null.
   size_t event_count_ = 0;
+  Instant event_time_;  // Just before the epoll_wait() that has returned `events_`.
+  Instant poll_time_;   // The `event_time_` of the last DispatchEvents().
   SendQueue send_queue_;
   bool has_new_output_ = false;
 };

@@ -14,6 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using protocol::FrameType;
+using protocol::HedgePolicy;
 using testing::IsEmpty;
 using testing::SizeIs;
 
@@ -230,7 +231,7 @@ TEST_F(ClockVerifierTest, JointPauseRepeatsOnlyResultsThatLackAWitness) {
   PauseWithNodes(1, 3s);
   AnswerRequests(SubmitGets({0, 1, 2}));
   ASSERT_FALSE(IsCallDone());
-  const Requests requests = AdvanceTime(HedgePolicy::kInitialDelay);
+  const Requests requests = AdvanceTime(HedgePolicy::kMinDelay);
   ASSERT_THAT(requests, SizeIs(1));
   EXPECT_EQ(requests[0].node, 0);
   EXPECT_GT(requests[0].GetLostTime(), 2990ms);
@@ -246,7 +247,7 @@ TEST_F(ClockVerifierTest, SendClockMakesUpForADetectedPause) {
   PauseWithNodes(1, 3s);
   const Requests first_requests = SubmitGets({0, 1, 2});
   AnswerRequests(first_requests);
-  AnswerRequests(AdvanceTime(HedgePolicy::kInitialDelay));
+  AnswerRequests(AdvanceTime(HedgePolicy::kMinDelay));
   const Requests requests = SubmitGets({0, 1, 2});
   EXPECT_GT(
       Duration(requests[0].frame.timing.send_time_ns - first_requests[0].frame.timing.send_time_ns),
@@ -261,7 +262,7 @@ TEST_F(ClockVerifierTest, PausedReplicasOfOtherSlotsAreNoWitnessesUnlessTheyAreA
   PauseWithNodes(ClockVerifier::kQuorumSize - 1, 3s);
   AnswerRequests(SubmitGets({0, 1, 2, 3, 4, 5, 6}));
   ASSERT_FALSE(IsCallDone());
-  AnswerRequests(AdvanceTime(HedgePolicy::kInitialDelay), "new");
+  AnswerRequests(AdvanceTime(HedgePolicy::kMinDelay), "new");
   ASSERT_TRUE(IsCallDone());
   EXPECT_EQ(items_.back().GetValue(), "new");
 }
@@ -281,7 +282,7 @@ TEST_F(ClockVerifierTest, LateWitnessIsReplacedAndThenAvoided) {
   const Requests requests = SubmitGets({0});
   AnswerRequest(requests[0]);
   const NodeId late_node = requests[1].node;
-  for (const Request& probe : AdvanceTime(HedgePolicy::kInitialDelay)) {
+  for (const Request& probe : AdvanceTime(HedgePolicy::kMinDelay)) {
     EXPECT_TRUE(probe.IsProbe());
     if (probe.node != late_node) AnswerRequest(probe);
   }
@@ -298,7 +299,7 @@ TEST_F(ClockVerifierTest, HedgedGetDoesNotAwaitTheLateNode) {
     StartCore(3, FollowerReads::kAllSlots);
     const Requests requests = SubmitGets({0});
     AnswerRequest(requests.at(1));
-    for (const Duration duration : {HedgePolicy::kInitialDelay, Duration::zero()}) {
+    for (const Duration duration : {HedgePolicy::kMinDelay, Duration::zero()}) {
       for (const Request& request : AdvanceTime(duration)) {
         if (request.node != requests[0].node) AnswerRequest(request);
       }
@@ -312,7 +313,7 @@ TEST_F(ClockVerifierTest, HedgeUnderADisprovedClaimIsIgnored) {
   const Requests first_requests = SubmitGets({0});
   for (Duration& lead : clock_leads_) lead += 3s;
   AnswerRequest(first_requests.at(1));
-  Requests requests = AdvanceTime(HedgePolicy::kInitialDelay);
+  Requests requests = AdvanceTime(HedgePolicy::kMinDelay);
   for (; requests.at(0).GetLostTime() < 1s; requests = AdvanceTime({})) {
     std::erase_if(requests,
                   [&](const Request& request) { return request.node == first_requests[0].node; });

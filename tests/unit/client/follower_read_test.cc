@@ -10,8 +10,10 @@ namespace slotkv::client {
 namespace {
 
 using protocol::FrameType;
+using protocol::HedgePolicy;
 using protocol::KeyStatus;
 using protocol::kFollowerReadsFlag;
+using std::chrono::microseconds;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 using testing::ElementsAre;
@@ -148,7 +150,8 @@ TEST_F(FollowerReadClientTest, OneNodeCoversABatchOfThreeLeaders) {
   StartCore(FollowerReads::kAllSlots);
   const std::vector<Request> requests = SubmitGets({"a", "b", "c", "d"});
   ASSERT_THAT(requests, SizeIs(1));
-  EXPECT_EQ(requests[0].frame.header.flags, kFollowerReadsFlag | protocol::kTimingFlag);
+  EXPECT_EQ(requests[0].frame.header.flags,
+            kFollowerReadsFlag | protocol::kTimingFlag | protocol::kHedgingFlag);
   Answer(requests[0], "value");
   EXPECT_EQ(completions_.count, 1);
 }
@@ -174,10 +177,8 @@ TEST_F(FollowerReadClientTest, AutoUsesAFollowerOnlyWhileItIsReady) {
   ready_nodes_ = {};
   ReadBatch(3);
   EXPECT_THAT(SubmitGets({"a", "b", "c"}), SizeIs(3));
-  AdvanceTime(HedgePolicy::kMaxDelay);
-  for (const Request& request : TakeRequests()) {
-    EXPECT_NE(request.frame.header.flags & protocol::kLeaderlessFlag, 0) << "a get was hedged";
-  }
+  AdvanceTime(milliseconds(15));
+  EXPECT_THAT(TakeRequests(), SizeIs(0));
 }
 
 TEST_F(FollowerReadClientTest, AutoSendsSmallAndLargeBatchesToLeaders) {
@@ -200,7 +201,7 @@ TEST_F(FollowerReadClientTest, AutoHedgesToLeadersAndReadyFollowers) {
   ready_nodes_ = {0, 1};
   ReadBatch(3);
   const NodeId late_node = SubmitGets({"a", "b", "c"}).at(0).node;
-  AdvanceTime(HedgePolicy::kInitialDelay);
+  AdvanceTime(HedgePolicy::kMinDelay);
   const std::vector<Request> hedges = TakeRequests();
   ASSERT_THAT(hedges, SizeIs(2));
   EXPECT_EQ(hedges[0].node, 1 - late_node);
@@ -227,7 +228,7 @@ TEST_F(FollowerReadClientTest, OnlyAHotSlotIsSpreadAndOnlyWhileItIsHot) {
 TEST_F(FollowerReadClientTest, LateResultOfAHedgedGetReachesNoCall) {
   StartCore(FollowerReads::kAllSlots);
   const Request first = SubmitGetToFollower();
-  AdvanceTime(HedgePolicy::kInitialDelay);
+  AdvanceTime(HedgePolicy::kMinDelay);
   const Request hedge = TakeRequests().at(0);
   EXPECT_EQ(hedge.node, 0);
   Answer(hedge, "hedge");
@@ -244,7 +245,7 @@ TEST_F(FollowerReadClientTest, LateResultOfAHedgedGetReachesNoCall) {
 TEST_F(FollowerReadClientTest, FirstAttemptCanStillWinAfterAHedge) {
   StartCore(FollowerReads::kAllSlots);
   const Request first = SubmitGetToFollower();
-  AdvanceTime(HedgePolicy::kInitialDelay);
+  AdvanceTime(HedgePolicy::kMinDelay);
   const Request hedge = TakeRequests().at(0);
   Answer(first, "first");
   Answer(hedge, "hedge");
@@ -254,21 +255,22 @@ TEST_F(FollowerReadClientTest, FirstAttemptCanStillWinAfterAHedge) {
 TEST_F(FollowerReadClientTest, SlowNodeIsAvoidedUntilItReplies) {
   StartCore(FollowerReads::kAllSlots);
   const Request first = SubmitGetToFollower();
-  AdvanceTime(HedgePolicy::kInitialDelay);
+  AdvanceTime(HedgePolicy::kMinDelay);
   Answer(TakeRequests().at(0), "value");
   EXPECT_THAT(ReadRepeatedly("b", 100), ElementsAre(0, 3 - first.node));
   Answer(first, "value");
   EXPECT_THAT(ReadRepeatedly("b", 100), ElementsAre(0, 1, 2));
 }
 
-TEST_F(FollowerReadClientTest, RefusedSlotGoesToItsLeaderForOnePeriod) {
+TEST_F(FollowerReadClientTest, RefusedGetGoesToItsLeaderAndTheFollowerIsAvoidedBriefly) {
   StartCore(FollowerReads::kAllSlots);
-  Answer(SubmitGetToFollower(), AsBytes(protocol::MovedPayload{5, 0}), KeyStatus::kMoved);
+  const Request refused = SubmitGetToFollower();
+  Answer(refused, AsBytes(protocol::MovedPayload{5, 0}), KeyStatus::kMoved);
   const Request retry = TakeRequests().at(0);
   EXPECT_EQ(retry.node, 0);
   Answer(retry, "value");
-  EXPECT_THAT(ReadRepeatedly("b", 100), ElementsAre(0));
-  AdvanceTime(ReadRouter::kPeriod);
+  EXPECT_THAT(ReadRepeatedly("b", 100), ElementsAre(0, 3 - refused.node));
+  AdvanceTime(NodeRanking::kRefusalDuration);
   EXPECT_THAT(ReadRepeatedly("b", 100), ElementsAre(0, 1, 2));
 }
 
@@ -279,113 +281,232 @@ TEST_F(FollowerReadClientTest, NodeWithoutTheFeatureGetsOnlyTheSlotsThatItLeads)
   EXPECT_THAT(ReadRepeatedly("a", 100), ElementsAre(0, 1, 2));
 }
 
-class LeaderBypassTest : public FollowerReadClientTest {
+// The default routing in a cluster of three nodes, whose first attempts go to the leaders.
+class HedgeTest : public FollowerReadClientTest {
  protected:
-  void SetUp() override { StartCore(FollowerReads::kHotSlots); }
+  struct Traffic {
+    std::array<int, kNodeCount> message_counts{};
+    int key_count = 0;
+    Duration max_latency{};
+  };
+
+  void SetUp() override { StartCore(FollowerReads::kAuto, ReadRouter::kMinAutoFanout); }
 
   // Returns the gets that are sent within `duration`.
   std::vector<Request> RunFor(Duration duration) {
     std::vector<Request> requests;
-    for (; duration > Duration::zero(); duration -= milliseconds(1)) {
-      AdvanceTime(milliseconds(1));
+    for (; duration > Duration::zero(); duration -= kStep) {
+      AdvanceTime(kStep);
       std::ranges::move(TakeRequests(), std::back_inserter(requests));
     }
     return requests;
+  }
+
+  // Returns the next get, which must be sent alone and within `timeout`.
+  Request AwaitRequest(Duration timeout) {
+    std::vector<Request> requests;
+    for (; requests.empty() && timeout > Duration::zero(); timeout -= kStep)
+      requests = RunFor(kStep);
+    EXPECT_THAT(requests, SizeIs(1));
+    return requests.at(0);
+  }
+
+  // Leaves a get unanswered at node 0 until that node is Rank::kSilent, and returns the get.
+  Request SilenceLeader() {
+    silent_node_ = 0;
+    Request request = SubmitGets({"b"}).at(0);
+    Answer(AwaitRequest(kMaxHedgeDelay), "value");
+    RunFor(NodeRanking::kMinSilenceDuration);
+    return request;
   }
 
   void Refuse(const Request& request) {
     Answer(request, AsBytes(protocol::MovedPayload{5, 0}), KeyStatus::kMoved);
   }
 
-  static constexpr Duration kSuspicionTime = 3 * LeaderBypass::kCheckInterval;
+  // Reads a key of each leader `batch_count` times, with 1 ms between the calls. Each node replies
+  // after its element of `delays`.
+  Traffic RunBatches(int batch_count, const std::array<Duration, kNodeCount>& delays) {
+    Traffic traffic;
+    const auto receive_requests = [&](const std::vector<Request>& requests) {
+      for (const Request& request : requests) {
+        ++traffic.message_counts[request.node];
+        traffic.key_count += static_cast<int>(request.frame.items.size());
+        replies_.emplace(environment_.GetTime() + delays[request.node], request);
+      }
+      while (!replies_.empty() && replies_.begin()->first <= environment_.GetTime()) {
+        Answer(replies_.extract(replies_.begin()).mapped(), "value");
+      }
+    };
+    for (; batch_count > 0; --batch_count) {
+      const Instant start_time = environment_.GetTime();
+      completions_.count = 0;
+      receive_requests(SubmitGets({"a", "b", "c"}));
+      while (completions_.count == 0) receive_requests(RunFor(kStep));
+      traffic.max_latency = std::max(traffic.max_latency, environment_.GetTime() - start_time);
+      for (int count = 0; count < milliseconds(1) / kStep; ++count) receive_requests(RunFor(kStep));
+    }
+    return traffic;
+  }
+
+  static bool IsLeaderless(const Request& request) {
+    return (request.frame.header.flags & protocol::kLeaderlessFlag) != 0;
+  }
+
+  static constexpr Duration kStep = microseconds(50);
+  static constexpr Duration kMaxHedgeDelay = milliseconds(3);  // To a follower that is not ready.
+  std::multimap<Instant, Request> replies_;                    // By the time at which each is due.
 };
 
-TEST_F(LeaderBypassTest, SlowLeaderThatAnswersProbesIsNotBypassed) {
+TEST_F(HedgeTest, LateGetGoesToAReadyFollowerOneDelayAfterTheLastSend) {
+  ready_nodes_ = {2};
+  ReadBatch(3);
+  completions_.send_time = Instant::max();
   SubmitGets({"b"});
-  EXPECT_THAT(RunFor(milliseconds(100)), SizeIs(0));
+  EXPECT_THAT(RunFor(milliseconds(1)), SizeIs(0));
+  completions_.send_time = environment_.GetTime();
+  EXPECT_THAT(RunFor(HedgePolicy::kMinDelay - kStep), SizeIs(0));
+  const Request hedge = AwaitRequest(kStep);
+  EXPECT_EQ(hedge.node, 2);
+  EXPECT_FALSE(IsLeaderless(hedge));
 }
 
-TEST_F(LeaderBypassTest, LeaderWithABacklogIsProbedOncePerSeveralCalls) {
+TEST_F(HedgeTest, FollowerThatIsNotReadyReplacesOnlyAStalledLeader) {
+  SubmitGets({"b"});
+  EXPECT_THAT(RunFor(NodeRanking::kMinStallDuration - kStep), SizeIs(0));
+  EXPECT_NE(AwaitRequest(milliseconds(1)).node, 0);
+}
+
+TEST_F(HedgeTest, SlowLeaderThatSendsOtherRepliesIsNotReportedAsSilent) {
+  SubmitGets({"b"});
+  for (int count = 0; count < 100; ++count) {
+    WriteItem write{.key = "b"};
+    ASSERT_TRUE(core_->Submit({.writes = {&write, 1}, .timeout = seconds(1)}, completions_));
+    for (const Request& request : RunFor(milliseconds(1))) {
+      EXPECT_FALSE(IsLeaderless(request));
+      if (request.frame.header.type == FrameType::kWrite) Answer(request, "");
+    }
+  }
+}
+
+TEST_F(HedgeTest, SlowNodeLosesItsReadsAndRegainsThemGradually) {
+  const std::array<Duration, kNodeCount> delays{milliseconds(20)};
+  EXPECT_LE(RunBatches(200, delays).max_latency, kMaxHedgeDelay);
+  const Traffic traffic = RunBatches(2000, delays);
+  EXPECT_LE(traffic.message_counts[0], 10);
+  EXPECT_LE(traffic.max_latency, kMaxHedgeDelay);
+  RunBatches(3000, {});
+  EXPECT_EQ(RunBatches(100, {}).message_counts[0], 100);
+
+  EXPECT_LE(RunBatches(200, {microseconds(500)}).message_counts[0], 25);
+  EXPECT_THAT(RunBatches(1000, {}).message_counts[0],
+              testing::AllOf(testing::Gt(200), testing::Lt(800)));
+}
+
+TEST_F(HedgeTest, OneStallCostsANodeNoLaterRead) {
+  RunBatches(1, {milliseconds(100)});
+  RunBatches(100, {});
+  EXPECT_EQ(RunBatches(100, {}).message_counts[0], 100);
+}
+
+TEST_F(HedgeTest, OverloadOfAllNodesAddsNoMessage) {
+  ready_nodes_ = {0, 1, 2};
+  RunBatches(10, {});
   routes_request_count_ = 0;
-  for (uint64_t index = 0; index < 2 * LeaderBypass::kCallsPerProbe; ++index) {
-    const Request request = SubmitGets({"b"}).at(0);
-    ASSERT_THAT(RunFor(2 * LeaderBypass::kCheckInterval), SizeIs(0));
-    Answer(request, "value");
+  const Traffic traffic = RunBatches(100, {milliseconds(10), milliseconds(10), milliseconds(10)});
+  EXPECT_THAT(traffic.message_counts, testing::Each(100));
+  EXPECT_EQ(RunBatches(100, {milliseconds(5), milliseconds(10), milliseconds(20)}).key_count, 300);
+  EXPECT_EQ(routes_request_count_, 0);
+}
+
+TEST_F(HedgeTest, HedgesAddAtMostATenthOfTheLoad) {
+  ready_nodes_ = {0, 1, 2};
+  int key_count = 0;
+  for (int index = 0; index < 2000; ++index) {
+    std::array<Duration, kNodeCount> delays{};
+    delays[index % kNodeCount] = microseconds(500);
+    const Traffic traffic = RunBatches(1, delays);
+    if (index >= 1000) key_count += traffic.key_count;
   }
-  EXPECT_EQ(routes_request_count_, 2);
+  EXPECT_NEAR(key_count, 3300, 10);
 }
 
-TEST_F(LeaderBypassTest, LeaderThatAnsweredAProbeIsBypassedAfterTheProbeInterval) {
-  const Request request = SubmitGets({"b"}).at(0);
-  RunFor(kSuspicionTime);
-  Answer(request, "value");
-  RunFor(LeaderBypass::kProbeInterval);
-  silent_node_ = 0;
-  SubmitGets({"b"});
-  EXPECT_THAT(RunFor(kSuspicionTime), SizeIs(1));
-}
-
-TEST_F(LeaderBypassTest, GetsAlsoGoToAFollowerUntilTheSilentLeaderReplies) {
-  silent_node_ = 0;
-  const Request first = SubmitGets({"b"}).at(0);
-  const std::vector<Request> bypasses = RunFor(kSuspicionTime);
-  ASSERT_THAT(bypasses, SizeIs(1));
-  EXPECT_EQ(bypasses[0].node, 1);
-  EXPECT_EQ(bypasses[0].frame.header.flags, protocol::kLeaderlessFlag | protocol::kTimingFlag);
-  Answer(bypasses[0], "value");
-  EXPECT_EQ(completions_.count, 1);
-  EXPECT_THAT(SubmitGets({"b"}), SizeIs(2));
-  core_->CancelBatch(completions_);
+TEST_F(HedgeTest, GetsGoToAFollowerUntilTheSilentLeaderReplies) {
+  const Request first = SilenceLeader();
+  const std::vector<Request> requests = SubmitGets({"b"});
+  ASSERT_THAT(requests, SizeIs(1));
+  EXPECT_NE(requests[0].node, 0);
+  EXPECT_TRUE(IsLeaderless(requests[0]));
+  Answer(requests[0], "value");
+  EXPECT_EQ(completions_.count, 2);
   Answer(first, "late");
-  EXPECT_THAT(SubmitGets({"b"}), SizeIs(1));
+  EXPECT_THAT(ReadRepeatedly("b", 100), ElementsAre(0));
 }
 
-TEST_F(LeaderBypassTest, GetsWithAShortTimeoutBypassASilentLeader) {
+TEST_F(HedgeTest, ClosedConnectionIsBypassedAtOnceAndOpenedAgain) {
+  environment_.Close("n0");
+  const Request request = SubmitGets({"b"}).at(0);
+  EXPECT_TRUE(IsLeaderless(request));
+  Answer(request, "value");
+  EXPECT_THAT(ReadRepeatedly("b", 10), ElementsAre(0));
+}
+
+TEST_F(HedgeTest, GetsWithAShortTimeoutBypassASilentLeader) {
   silent_node_ = 0;
-  for (Duration elapsed{}; elapsed < kSuspicionTime; elapsed += milliseconds(1)) {
-    SubmitGets({"b"}, milliseconds(1));
-    RunFor(milliseconds(1));
+  for (Duration elapsed{}; elapsed < kMaxHedgeDelay; elapsed += microseconds(100)) {
+    SubmitGets({"b"}, microseconds(100));
+    RunFor(microseconds(100));
   }
-  EXPECT_THAT(SubmitGets({"b"}, milliseconds(1)), SizeIs(2));
+  EXPECT_NE(SubmitGets({"b"}, microseconds(100)).at(0).node, 0);
 }
 
-TEST_F(LeaderBypassTest, RefusedGetTriesTheOtherFollowerAndNotTheLeaderAgain) {
-  silent_node_ = 0;
-  const Request first = SubmitGets({"b"}).at(0);
-  Refuse(RunFor(kSuspicionTime).at(0));
-  const std::vector<Request> retries = RunFor(LeaderBypass::kRetryPeriod);
-  ASSERT_THAT(retries, SizeIs(1));
-  EXPECT_EQ(retries[0].node, 2);
-  Refuse(retries[0]);
-  EXPECT_THAT(RunFor(LeaderBypass::kRetryPeriod), SizeIs(0));
-  Answer(first, "value");
-  EXPECT_EQ(completions_.count, 1);
+TEST_F(HedgeTest, RefusedGetTriesTheOtherFollowerAndTheLeaderOnlyOnce) {
+  SilenceLeader();
+  const Request refused = SubmitGets({"b"}).at(0);
+  Refuse(refused);
+  const Request leader_request = AwaitRequest(kStep);
+  EXPECT_EQ(leader_request.node, 0);
+  const Request retry = AwaitRequest(milliseconds(2));
+  EXPECT_EQ(retry.node, 3 - refused.node);
+  Refuse(retry);
+  int retry_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    for (const Request& request : RunFor(milliseconds(1))) {
+      EXPECT_NE(request.node, 0);
+      Refuse(request);
+      ++retry_count;
+    }
+  }
+  EXPECT_LT(retry_count, 30);
+  Answer(leader_request, "value");
+  EXPECT_EQ(items_[0].GetValue(), "value");
 }
 
-TEST_F(LeaderBypassTest, NewRoutingTablesSendNoGetToTheLeaderTwice) {
+TEST_F(HedgeTest, NewRoutingTablesSendNoGetToTheLeaderTwice) {
   silent_node_ = 0;
   SubmitGets({"b"});
   RunFor(Core::kStallTime);
   ++map_version_;
   const std::vector<Request> requests = RunFor(seconds(1));
-  ASSERT_THAT(requests, SizeIs(1));
-  EXPECT_EQ(requests[0].node, 1);
+  ASSERT_THAT(requests, SizeIs(testing::AnyOf(1, 2)));
+  for (const Request& request : requests) EXPECT_NE(request.node, 0);
 }
 
-TEST_F(LeaderBypassTest, GetFollowsARedirectToTheSuccessorWithoutANewRoutingTable) {
-  silent_node_ = 0;
-  SubmitGets({"b"});
-  Answer(RunFor(kSuspicionTime).at(0), AsBytes(protocol::MovedPayload{6, 2}), KeyStatus::kMoved);
+TEST_F(HedgeTest, GetFollowsARedirectToTheSuccessorWithoutANewRoutingTable) {
+  SilenceLeader();
+  const Request request = SubmitGets({"b"}).at(0);
+  const NodeId successor = 3 - request.node;
+  Answer(request, AsBytes(protocol::MovedPayload{6, successor}), KeyStatus::kMoved);
   const std::vector<Request> retries = TakeRequests();
   ASSERT_THAT(retries, SizeIs(1));
-  EXPECT_EQ(retries[0].node, 2);
+  EXPECT_EQ(retries[0].node, successor);
 }
 
 TEST_F(FollowerReadClientTest, GetReachesTheLeaderWhenNoHedgeIsAllowed) {
   StartCore(FollowerReads::kAllSlots);
-  for (int count = 0; count < 200; ++count) {  // Hedges in vain use up the credit.
+  for (int count = 0; count < 400; ++count) {  // These hedges use up the credit.
     const Request first = SubmitGets({"b"}).at(0);
-    AdvanceTime(HedgePolicy::kMaxDelay);
+    AdvanceTime(milliseconds(3));
     for (const Request& hedge : TakeRequests()) Answer(hedge, "value");
     Answer(first, "value");
   }
@@ -422,25 +543,15 @@ TEST(NodeCoverTest, PrefersDominantNodesToTheNodeWithTheMostItems) {
   }
 }
 
-TEST(HedgePolicyTest, DelaySettlesNearThe97thPercentile) {
+TEST(HedgePolicyTest, DelayFollowsTheMedianWaitAndNotASlowMinority) {
   HedgePolicy policy;
-  RandomSource random(1);
-  int late_count = 0;
-  for (int count = 0; count < 10000; ++count) {
-    const Duration delay = policy.RecordBatch(100);
-    if (random.DrawJitter(milliseconds(4)) <= delay) continue;
-    policy.RecordLateBatch(100, delay);
-    ++late_count;
+  for (int count = 0; count < 3000; ++count) {
+    policy.RecordWait(100, count % 3 == 0 ? seconds(1) : milliseconds(1));
   }
-  EXPECT_NEAR(late_count, 330, 50);
-  EXPECT_LT(policy.RecordBatch(1), HedgePolicy::kInitialDelay);
-}
-
-TEST(HedgePolicyTest, EachOfSeveralLateBatchesRaisesTheDelayUpToTwiceItsValue) {
-  HedgePolicy policy;
-  const Duration delay = policy.RecordBatch(100);
-  for (int count = 0; count < 1000; ++count) policy.RecordLateBatch(100, delay);
-  EXPECT_EQ(policy.RecordBatch(100), 2 * delay - 2 * delay / 256);
+  EXPECT_NEAR(policy.GetDelay(100) / microseconds(HedgePolicy::kDelayPerMedianWait), 1000, 100);
+  EXPECT_EQ(policy.GetDelay(1), HedgePolicy::kMinDelay);
+  for (int count = 0; count < 120; ++count) policy.RecordWait(100, {});
+  EXPECT_EQ(policy.GetDelay(100), HedgePolicy::kMinDelay);
 }
 
 }  // namespace
