@@ -10,7 +10,8 @@ from benchmarks.core_scaling import COST_EFFICIENCY, measure_core_scaling
 from benchmarks.commit_window import measure_commit_window
 from benchmarks.deployment import ROW_BYTES, Deployment, Shape
 from benchmarks.environment import MIB, BenchmarkError, format_list
-from benchmarks.failover import RECOVERY, WORST_P99, measure_failover, measure_rolling_restart
+from benchmarks.failover import (RECOVERY, SLOWEST_UPDATE, WORST_P99, measure_failover,
+                                 measure_rolling_restart)
 from benchmarks.fanout import MESSAGES_PER_BATCH, measure_fanout
 from benchmarks.fleet_machine import measure_fleet_machine
 from benchmarks.forwarding import COST_RATIO, measure_forwarding
@@ -28,6 +29,7 @@ from benchmarks.overload import USEFUL_SHARE, measure_overload
 from benchmarks.ranking_mixed import (FIO_RATIO, MAIN_SHAPE, measure_fio_p99_us,
                                       measure_ranking_mixed)
 from benchmarks.servers import NODE_COUNT, SLOT_COUNT, Kvrocks
+from benchmarks.slow_node import measure_slow_node
 
 FLEET_CONNECTION_COUNT = 3400
 RESTART_RATE = "restart keys/s per core"
@@ -330,6 +332,18 @@ CASES = {
         "The main job at 1.5 M lookups/s while a node is killed, paused or cut off",
         Shape("ranking_memory", 3_000_000, disk_to_data_ratio=6, lookup_rate=1_500_000),
         ["slotkv"], measure_failover, RECOVERY),
+    "slow_node": Case(
+        "The main job at 400 k lookups/s while a node lacks disk, processor or network capacity",
+        Shape("ranking_memory", 300_000, cores_per_node=1, lookup_rate=400_000),
+        ["slotkv"], measure_slow_node, SLOWEST_UPDATE),
+    "slow_node_24": Case(
+        "slow_node on 24 nodes",
+        Shape("ranking_memory", 300_000, cores_per_node=1, node_count=24, lookup_rate=400_000),
+        ["slotkv"], measure_slow_node, SLOWEST_UPDATE),
+    "slow_node_cold": Case(
+        "ranking_tiered at 60 k lookups/s while a node's disk has too few reads",
+        Shape("ranking_tiered", 1_000_000, cores_per_node=1, is_tiered=True, lookup_rate=60_000),
+        ["slotkv"], measure_slow_node, RECOVERY),
     "rolling_restart": Case(
         "The main job at 1.5 M lookups/s while each node is restarted in turn",
         Shape("ranking_memory", 3_000_000, disk_to_data_ratio=6, lookup_rate=1_500_000),

@@ -19,7 +19,7 @@ OUTAGE_TRIAL_COUNT = 5  # The length of an outage, in Environment.trial_seconds.
 LIMIT_US = 1000
 FAILOVER_INTERVAL_SECONDS = 0.1
 STABLE_INTERVAL_COUNT = 5
-CUT_OFF_GROUP_ID = 61000
+NODE_GROUP_ID = 61000
 RECOVERY = "seconds until the lookup p99 is within 1 ms"
 SLOWEST_UPDATE = "slowest update, s"
 WORST_P99 = "highest lookup p99 of an interval, us"
@@ -66,6 +66,26 @@ def wait_until_settled(cluster: SlotkvCluster) -> None:
                timeout_seconds=300)
 
 
+def restart_node(cluster: SlotkvCluster, node: int, launcher: Sequence[str] = ()) -> None:
+    cluster.run_local_command("stop-node", "--node", str(node))
+    cluster.run_local_command("start-node", "--node", str(node), launcher=launcher)
+    wait_until_settled(cluster)
+
+
+@contextlib.contextmanager
+def mark_connections(cluster: SlotkvCluster, node: int) -> Iterator[None]:
+    """Restarts `node` with NODE_GROUP_ID. The table `failover` gives its connections mark 1."""
+    run_command(["nft", f"""add table ip failover
+        add chain ip failover input {{ type filter hook input priority 0; }}
+        add chain ip failover output {{ type filter hook output priority 0; }}
+        add rule ip failover output meta skgid {NODE_GROUP_ID} ct mark set 1"""])
+    try:
+        restart_node(cluster, node, ("setpriv", "--keep-groups", f"--regid={NODE_GROUP_ID}"))
+        yield
+    finally:
+        run_command(["nft", "delete table ip failover"])
+
+
 @contextlib.contextmanager
 def prepare_kill(cluster: SlotkvCluster, node: int) -> Iterator[Callable[[], object]]:
     """Like the next two, yields a function that injects the fault, and repairs it on exit."""
@@ -84,19 +104,8 @@ def prepare_pause(cluster: SlotkvCluster, node: int) -> Iterator[Callable[[], ob
 
 @contextlib.contextmanager
 def prepare_cut_off(cluster: SlotkvCluster, node: int) -> Iterator[Callable[[], object]]:
-    """Restarts `node` with a group ID by which the firewall recognizes its connections."""
-    run_command(["nft", f"""add table ip failover
-        add chain ip failover input {{ type filter hook input priority 0; }}
-        add chain ip failover output {{ type filter hook output priority 0; }}
-        add rule ip failover output meta skgid {CUT_OFF_GROUP_ID} ct mark set 1"""])
-    try:
-        cluster.run_local_command("stop-node", "--node", str(node))
-        cluster.run_local_command("start-node", "--node", str(node), launcher=(
-            "setpriv", "--keep-groups", f"--regid={CUT_OFF_GROUP_ID}"))
-        wait_until_settled(cluster)
+    with mark_connections(cluster, node):
         yield partial(run_command, ["nft", "add rule ip failover input ct mark 1 drop"])
-    finally:
-        run_command(["nft", "delete table ip failover"])
 
 
 def has_private_network() -> bool:
