@@ -104,12 +104,11 @@ struct TlsOptions {
 };
 
 // Which gets may go to a follower instead of their slot's leader. Every answer is linearizable.
-// Except with kOff, the followers also answer while a leader has failed.
+// Except with kOff, other replicas also answer for a node that is late, slow or has failed.
 enum class FollowerReads : uint8_t {
   kOff,
   kHotSlots,  // Spreads over its replicas each slot that a node reports as hot.
-  // Also sends each batch to as few nodes as possible, and hedges a slow node. Every replica then
-  // caches the values, and every write waits for both followers.
+  // Also sends each batch to as few nodes as possible. Every replica then caches the values.
   kAllSlots,
   // kAllSlots for a batch that would reach many nodes with few keys each, and only for followers
   // that have all of their values in memory and are not busy. Otherwise kHotSlots.
