@@ -24,7 +24,7 @@ from benchmarks.measurement import (P50, P99, PEAK_RATE, RATE_WITHIN_LIMIT, Meas
                                     sum_changes, summarize_latency, summarize_peak, summarize_run,
                                     warm_cache)
 from benchmarks.multi_table import TIME_RATIO, measure_multi_table
-from benchmarks.operation_cost import UPDATE_COST, measure_operation_cost
+from benchmarks.operation_cost import UPDATE_COST, measure_operation_cost, measure_put_cost
 from benchmarks.overload import USEFUL_SHARE, measure_overload
 from benchmarks.ranking_mixed import (FIO_RATIO, MAIN_SHAPE, measure_fio_p99_us,
                                       measure_ranking_mixed)
@@ -261,6 +261,9 @@ CASES = {
     "operation_cost": Case(
         "Busy CPU time and disk traffic per operation of the main job, at 0.5 M lookups/s per core",
         Shape("ranking_memory", 3_000_000), ["slotkv"], measure_operation_cost, UPDATE_COST),
+    "put_cost": Case(
+        "Busy CPU time per put at the peak rate: plain, under one hash tag and with a time to live",
+        Shape("ranking_memory", 3_000_000), ["slotkv"], measure_put_cost, UPDATE_COST),
     "ranking_tiered": Case(
         "The main job on 6 cores; each node stores 8 times its memory",
         Shape("ranking_tiered", 8_000_000, is_tiered=True),

@@ -27,3 +27,17 @@ A component's state for one slot stays inside `Replica`, because a table per com
 `SingleWriter<Value, Writer>` makes the compiler reject a change by any other class. `Progress` and `Leadership` have named transitions.
 
 The change passed the scenario tests, their 47 planted bugs and 5,400 simulator seeds at the first attempt. It was not timed by itself.
+
+## Layers and a dispatch table
+
+By release 0.3.0 `Replicator` had 29 components. `MapApplier` and `MessageDispatcher` took 16 arguments each, and 40 message types were
+dispatched by numeric ranges and four switches, each with its own check of the message's size.
+
+| Option | Result |
+|---|---|
+| Merge components into a few large classes | Not built. It restores the shared mutable state that the components removed. |
+| Group by directory (streams, leases, transfers) | Not built. The groups would call each other in cycles: the committer needs the grantor, which the follower's committer precedes. |
+| **Group by dependency order: `LogLayer`, `LeaseLayer`, `RoleLayer`** | Chosen. `Replicator` has six collaborators, and no constructor has more than eight arguments. |
+
+A row of the table in `message_dispatch.cc` names a message's struct, its fencing and its handler. The size check is written once. A
+truncated commit notice or copy reply used to be handled with zero fields, and is now ignored.
