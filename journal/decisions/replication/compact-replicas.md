@@ -63,3 +63,17 @@ The next table compares a build before absorption with one after credits, by bat
 
 Replication is now about a seventh of an update's cost, so it cannot close the gap to 4.5 us. With small values, the kernel takes 2.4 us
 per update, nearly all of it per packet and per disk request, and only 0.02 us in the copy into the socket. A shorter entry header was therefore not built.
+
+## Measured again: both representations stay
+
+A review proposed to delete the compact form, since the table above shows no gain in the main job. `CanCompact()` was made to return
+false, and the two builds took turns on three 1-core nodes of a heavily loaded machine. Cells are us of profile samples per update.
+
+| Main job, two runs each | Compact | Never compact |
+|---|---|---|
+| Replication and the prefetching of its state | 4.3, 4.3 | 8.4, 8.8 |
+| Application to the index, which is the same code | 2.3, 2.5 | 2.3, 3.1 |
+| Ratio | 1.9, 1.7 | 3.7, 2.8 |
+
+The load doubled every figure, and neither build kept up with the rate. The ratio still shows that the compact form saves at least a
+third of replication's time. The earlier comparison used the whole busy time, whose noise exceeds that.
