@@ -75,6 +75,17 @@ A forced quorum cannot be protected: the lost nodes never learn of it. If only t
 | Idle bytes per node and second | 19,374 | 17,331, with the shorter heartbeat of this release |
 | Connections per node after the start | 51 | 55 |
 
+200 real nodes on an idle machine of 32 vCPUs, by `test_failover` of `scale_benchmark.py`. The longest delay of a slot, in three alternating runs:
+
+| Fault | `dfcd1bf`, s | With the confirmation, s |
+|---|---|---|
+| Kill | 0.63, 0.50, 0.61 | 0.52, 0.54, 0.50 |
+| Pause | 0.77, 0.79, 0.89 | 0.92, 0.92, 0.85 |
+| Kill of the controller and etcd's leader | 0.69, 0.59, 0.95 | 0.86, 0.73, 0.93 |
+
+The second commit also has forwarding and the resend guard. Its conditional RESP writes had 31 to 42 unknown outcomes against 2 to 4, and the whole test took 40 s
+against 30. Neither difference has been traced.
+
 ## Wrong guesses
 
 - Heartbeats first carried the confirmed stamp: 21,681 idle bytes, over the limit of 20,480. They now show only that their sender waits.
