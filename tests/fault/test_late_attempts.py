@@ -1,11 +1,12 @@
 """An attempt of a RESP write arrives after a later attempt has been answered."""
 
 import contextlib
+import itertools
 import time
 
 import pytest
 
-from harness.programs import wait_until
+from harness.programs import MIB, wait_until
 from harness.wire import encode_command
 from network import CLIENTS
 from test_resp_resend import (LEADER, OBSERVER, RECEIVER, REFUSAL, delete_key_once_present,
@@ -144,6 +145,42 @@ def test_repeated_pipeline_of_a_live_client_runs_after_a_silence(experiment):
                                      (b"SETNX", (), b":1\r\n"), (b"GETSET", (), b"_\r\n")]:
             pipeline = [(name, key, value, *options) for key in keys]
             assert REFUSAL not in run_commands(cluster, OBSERVER, *pipeline, *deletes)
-            time.sleep(0.2)
+            time.sleep(1 if options or name == b"GETSET" else 0.2)
             send_commands(connection, *pipeline, *deletes)
             assert [reader.readline() for _ in range(2000)] == [reply] * 1000 + [b":1\r\n"] * 1000
+
+
+def test_full_disk_does_not_close_a_suspected_connection(experiment):
+    """Its client would resend earlier writes, which the guard may have forgotten."""
+    experiment.start_cluster(3, cores=1, memory="128MiB", disk="128MiB")
+    cluster = experiment.cluster
+    [key] = cluster.list_keys_of_leader(LEADER, 1)
+    command = (b"SET", key, bytes(MIB))
+    with cluster.open_socket(RECEIVER) as connection, connection.makefile("rb") as reader:
+        time.sleep(0.2)
+        assert run_commands(cluster, OBSERVER, command, (b"DEL", key)) == [OK, b":1\r\n"]
+        for index in itertools.count():
+            filler = (b"SET", b"{%s}%d" % (key, index), bytes(MIB // 4))
+            if run_commands(cluster, LEADER, filler)[0].startswith(b"-DISKFULL"):
+                break
+        send_commands(connection, command, (b"PING",))
+        assert reader.readline().startswith(b"-DISKFULL")
+        assert reader.readline() == b"+PONG\r\n"
+
+
+def test_condition_behind_unread_replies_is_refused_instead_of_probed(experiment):
+    """A competing write could change the type of its reply, and so close the connection."""
+    cluster, key = start_cluster(experiment)
+    command = (b"SET", key, b"value", b"NX")
+    assert run_commands(cluster, OBSERVER, (b"DEL", key)) == [b":0\r\n"]
+    with cluster.open_socket(RECEIVER) as connection, connection.makefile("rb") as reader:
+        start_time = time.monotonic()
+        send_commands(connection, (b"SET", b"{%s}earlier" % key, b"value"))
+        time.sleep(0.2)
+        assert run_commands(cluster, OBSERVER, command, (b"DEL", key)) == [OK, b":1\r\n"]
+        connection.sendall(encode_command(*command) + b"PI")
+        counts_as_read = time.monotonic() - start_time > 0.9
+        assert reader.readline() == OK
+        assert reader.readline() in ([REFUSAL, OK] if counts_as_read else [REFUSAL])
+        connection.sendall(b"NG\r\n")
+        assert reader.readline() == b"+PONG\r\n"

@@ -31,6 +31,20 @@ its way. If a fault or a competing write then changes the type, the node closes 
 Pollers of `SET lock 1 NX` would meet that race without any fault. So a conditional or single write first waits up to 20 ms for the end of
 its input, as before, and is probed only if more input is waiting.
 
+A review found that this close is not harmless. The client resends its whole pipeline, and the guard may have forgotten the answered
+part. Three causes needed no fault:
+
+| Cause | Fix |
+|---|---|
+| The disk or index is full. Space was checked after the guard, so this closed the connection every time. | The guard checks the space before it probes. |
+| The slot moves, with `resp_topology = "leaders"`. | A probed write is forwarded instead of redirected. |
+| A competing write changes a condition. | Such a write is probed only if no earlier reply to a write can be unread. Otherwise it is refused unless its input ends. |
+
+The last fix has a price: a `SET NX` pipeline of over 1 MB, 0.1 to 1 s after the previous one, gets errors if the guard has a gap in between.
+What is left is a write that fails between its probe and its commit. No reply is possible then, since every continuation of `+` or `:` is a
+success to some client. The close equals a crash of the node at that moment, and falls under the same limit: no bounded table remembers an
+answered pipeline of any length.
+
 ## Details that were easy to get wrong
 
 - A closed socket still acknowledges a retransmission of bytes that it already had. So `tcpi_last_data_sent` is a proof only on a

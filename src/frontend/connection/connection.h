@@ -79,8 +79,8 @@ class Connection final : private io::StreamHandler {
   const protocol::WriteOrigin* FindUnansweredWrite() const {
     return session_ == nullptr ? nullptr : session_->FindUnansweredWrite();
   }
-  void SendReplyType(uint64_t sequence, bool has_previous_value) {
-    if (session_ != nullptr) session_->SendReplyType(sequence, has_previous_value);
+  void SendReplyType(uint64_t sequence, bool has_previous_value, bool may_close) {
+    if (session_ != nullptr) session_->SendReplyType(sequence, has_previous_value, may_close);
   }
 
   // For sessions and the read, write and scan paths.

@@ -46,8 +46,13 @@ protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId
   const io::Stream& stream = connection.GetStream();
   const auto [entry, is_new] = writers_.try_emplace(id);
   Writer& writer = entry->second;
+  const bool has_read_replies =
+      is_new || (connection.FindUnansweredWrite() == nullptr &&
+                 ToNs(connection.GetMinArrivalTime().time_since_epoch()) >=
+                     writer.last_sequence + kReadTimeNs);
   writer.last_sequence =
       std::max({writer.last_sequence + 1, writer.sent_sequence + 1, GetTimeNs()});
+  if (has_read_replies) writer.first_unread_sequence = writer.last_sequence;
   if (is_new) {
     writer.connection = &connection;
     writer.report.connection_id = id;
@@ -173,7 +178,9 @@ void DeliveryTracker::ProbeClient(uint64_t connection_id, uint64_t sequence, uin
   if (entry == writers_.end() || entry->second.connection == nullptr) return;
   // There is only one such byte, so it must follow a new mark.
   if (UpdateOpenTime(entry->second).pending_bytes > 0) return;
-  entry->second.connection->SendReplyType(sequence, (flags & replication::kPreviousValueFlag) != 0);
+  entry->second.connection->SendReplyType(
+      sequence, (flags & replication::kPreviousValueFlag) != 0,
+      /*may_close=*/sequence == entry->second.first_unread_sequence);
 }
 
 void DeliveryTracker::PostDeliveryMessage(LoopIndex core, std::string message) {

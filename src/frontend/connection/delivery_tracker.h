@@ -48,6 +48,7 @@ class DeliveryTracker final : public replication::DeliveryReporter {
     Connection* connection = nullptr;  // Null while it moves to this core.
     replication::DeliveryReport report;
     uint64_t last_sequence = 0;
+    uint64_t first_unread_sequence = 0;  // The client has read the replies to all earlier writes.
     // The replies through `sent_sequence` are acknowledged once `sent_offset` bytes are.
     uint64_t sent_sequence = 0;
     uint64_t sent_offset = 0;

@@ -41,7 +41,9 @@ class Session {
   virtual const protocol::WriteOrigin* FindUnansweredWrite() const { return nullptr; }
   // If the next reply is for the RESP write `sequence`, sends the byte with which it begins if the
   // write succeeds. Should the reply turn out to begin with another, the connection closes.
-  virtual void SendReplyType(uint64_t /*sequence*/, bool /*has_previous_value*/) {}
+  // Unless `may_close`, it sends nothing if a competing write could cause that.
+  virtual void SendReplyType(uint64_t /*sequence*/, bool /*has_previous_value*/,
+                             bool /*may_close*/) {}
   // Writes the results that were waiting to share a frame.
   virtual void FlushResults() {}
   // Releases the operations that are done, without replies. No other call follows.

@@ -268,6 +268,13 @@ char GetSuccessReplyType(const PendingWrite& write, bool has_previous_value,
                                                                                           : ':';
 }
 
+bool HasVariableReplyType(const PendingWrite& write, protocol::RespVersion version) {
+  if (write.reply_format == ReplyFormat::kPreviousValue)
+    return version == protocol::RespVersion::kResp3;
+  return GetSuccessReplyType(write, false, version) == '+' && write.conditional != nullptr &&
+         write.conditional->condition != protocol::WriteCondition::kNone;
+}
+
 int64_t GetExpiryReply(const PendingRead& read) {
   const storage::Lookup& lookup = read.lookups.front();
   if (lookup.result == storage::Lookup::Result::kAbsent) return -2;

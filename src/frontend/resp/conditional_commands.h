@@ -42,6 +42,8 @@ void AddWriteReply(const PendingWrite& write, protocol::RespWriter& reply);
 // Returns the first byte of the reply that the unfinished `write` gets if it succeeds.
 char GetSuccessReplyType(const PendingWrite& write, bool has_previous_value,
                          protocol::RespVersion version);
+// Returns whether that byte depends on the state of the key.
+bool HasVariableReplyType(const PendingWrite& write, protocol::RespVersion version);
 // Returns the reply of TTL or one of its relatives.
 int64_t GetExpiryReply(const PendingRead& read);
 

@@ -153,8 +153,7 @@ void RespSession::RefuseRequest(Refusal refusal) {
 }
 
 void RespSession::OnOperationDone(Operation& operation) {
-  if (IsRoutable(operation) && !FailRepeatedRead(operation) && forwards_commands_ &&
-      (router_ != nullptr || IsInterruption(GetStatus(operation)))) {
+  if (IsRoutable(operation) && !FailRepeatedRead(operation) && ShouldRoute(operation)) {
     GetRouter().HandleAttempt(operation, !HasTimedOutInput());
   }
   if (operation.is_done && IsQuery(operation.type)) {
@@ -195,11 +194,12 @@ const protocol::WriteOrigin* RespSession::FindUnansweredWrite() const {
                               : &static_cast<const PendingWrite*>(operation)->write_origin;
 }
 
-void RespSession::SendReplyType(uint64_t sequence, bool has_previous_value) {
+void RespSession::SendReplyType(uint64_t sequence, bool has_previous_value, bool may_close) {
   if (sent_reply_type_ != 0 || operations_.IsEmpty() || !IsWrite(operations_.GetFirst().type))
     return;
   const auto& write = static_cast<const PendingWrite&>(operations_.GetFirst());
   if (write.write_origin.sequence != sequence) return;
+  if (!may_close && HasVariableReplyType(write, connection_.GetClient().resp_version)) return;
   SLOTKV_PROBE("frontend.client_probed");
   sent_reply_type_ =
       GetSuccessReplyType(write, has_previous_value, connection_.GetClient().resp_version);
@@ -238,11 +238,18 @@ inline bool RespSession::HasForwardedCommands(SlotId slot) const {
          !SLOTKV_PLANTED_BUG("direct_command_overtakes_forwarded");
 }
 
+bool RespSession::ShouldRoute(const Operation& operation) const {
+  // A redirect cannot follow the first byte of a successful reply.
+  const bool is_probed = sent_reply_type_ != 0 && &operation == &operations_.GetFirst();
+  if (forwards_commands_ || is_probed)
+    return router_ != nullptr || IsInterruption(GetStatus(operation));
+  return router_ != nullptr && router_->HasCommands(GetSlot(operation));
+}
+
 bool RespSession::ShouldForward(SlotId slot, bool allows_follower) const {
-  return forwards_commands_ &&
-         (HasForwardedCommands(slot) ||
-          (!allows_follower && core_.GetNode().context.read_gate.GetRoute(slot).kind ==
-                                   replication::SlotRoute::Kind::kRedirect));
+  return HasForwardedCommands(slot) || (forwards_commands_ && !allows_follower &&
+                                        core_.GetNode().context.read_gate.GetRoute(slot).kind ==
+                                            replication::SlotRoute::Kind::kRedirect);
 }
 
 void RespSession::StartRead(OperationType type, SlotId slot, Arguments keys, ReplyFormat format) {

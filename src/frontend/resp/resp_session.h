@@ -28,7 +28,7 @@ class RespSession final : public Session {
   void RefuseRequest(Refusal refusal) override;
   void OnOperationDone(Operation& operation) override;
   const protocol::WriteOrigin* FindUnansweredWrite() const override;
-  void SendReplyType(uint64_t sequence, bool has_previous_value) override;
+  void SendReplyType(uint64_t sequence, bool has_previous_value, bool may_close) override;
   void DiscardResults() override;
 
   // For the handlers of commands. These may stall the connection instead of having any effect.
@@ -67,6 +67,8 @@ class RespSession final : public Session {
 
   CommandRouter& GetRouter();
   bool HasForwardedCommands(SlotId slot) const;
+  // Returns whether the CommandRouter takes the result of an attempt of `operation`.
+  bool ShouldRoute(const Operation& operation) const;
   bool ShouldForward(SlotId slot, bool allows_follower) const;
   // Returns false if the connection has stalled.
   bool ForwardRead(OperationType type, SlotId slot, Arguments keys, ReplyFormat format);

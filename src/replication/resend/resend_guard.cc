@@ -63,7 +63,7 @@ WriteDecision ResendGuard::CheckWrite(Replica& replica, const WriteOperation& op
       SLOTKV_PROBE("resend.write_refused");
       store_.GetRecentWrites().AddWrite(origin, now);  // Another attempt may still be in transit.
       if (finding.match) table_.RecordRefusal(origin, *finding.match, now);
-      return kRefusal;
+      return {Action::kFinish, finding.refusal};
     }
   }
   if (decision.has_effect) return decision;
@@ -92,14 +92,25 @@ ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, 
     if (evidence == Evidence::kInDoubt) finding.match.emplace(match);
     return evidence == Evidence::kDistinct || (evidence == Evidence::kIncomplete && !stops_early);
   });
-  if (finding.evidence == Evidence::kUnprobed) {
-    store_.GetPoller().RequestProbe(
-        origin, write.is_conditional && operation.conditional->has_previous_value);
-    finding.evidence = Evidence::kIncomplete;
-  }
+  if (finding.evidence == Evidence::kUnprobed) return AwaitProbe(operation, now);
   // Once this write is appended, the others that wait beside it need a recent report about it.
   if (finding.evidence == Evidence::kIncomplete) store_.GetPoller().RequestReport(connection);
   return finding;
+}
+
+ResendGuard::Finding ResendGuard::AwaitProbe(const WriteOperation& operation, Instant now) {
+  if (const protocol::KeyStatus status = check_space_(operation);
+      status != protocol::KeyStatus::kOk) {
+    return {.evidence = Evidence::kInDoubt, .refusal = status};
+  }
+  const ConditionalWrite* const rule = operation.conditional;
+  // DeliveryReporter::ProbeClient() may decline such a write.
+  if (rule != nullptr && now >= GetArrivalTime(operation) + kEvidenceTimeout)
+    return {Evidence::kInDoubt};
+  store_.GetPoller().RequestProbe(*operation.resp_origin,
+                                  rule != nullptr && rule->has_previous_value);
+  store_.GetPoller().RequestReport(table_.GetConnection(*operation.resp_origin));
+  return {Evidence::kIncomplete};
 }
 
 Evidence ResendGuard::AwaitReport(OriginConnection& connection, Evidence evidence, Instant now) {

@@ -15,9 +15,18 @@ namespace slotkv::replication {
 // connection and slot are parked behind it; no other write waits.
 class ResendGuard {
  public:
+  using SpaceCheck = Callback<protocol::KeyStatus(const WriteOperation&)>;
+
   // `on_release` takes back parked writes of one slot, and must decide them again.
-  ResendGuard(const CoreServices& core, OriginStore& store, Callback<void(WriteQueue)> on_release)
-      : core_(core), store_(store), table_(store.GetTable()), on_release_(std::move(on_release)) {}
+  // `check_space` returns kDiskFull or kIndexFull if that would refuse a write now, and otherwise
+  // kOk.
+  ResendGuard(const CoreServices& core, OriginStore& store, Callback<void(WriteQueue)> on_release,
+              SpaceCheck check_space)
+      : core_(core),
+        store_(store),
+        table_(store.GetTable()),
+        on_release_(std::move(on_release)),
+        check_space_(std::move(check_space)) {}
 
   // The following require that `operation` has an origin, and that `replica` is serving.
 
@@ -43,11 +52,14 @@ class ResendGuard {
   struct Finding {
     Evidence evidence = Evidence::kDistinct;
     std::optional<OriginTable::Match> match;  // For kInDoubt: the write that it may repeat.
+    protocol::KeyStatus refusal = protocol::KeyStatus::kPossibleResend;  // For kInDoubt.
   };
 
   // Requests the reports that are missing: all of them, or if `stops_early`, the first.
   Finding ExamineWrite(const WriteOperation& operation, WriteEffect effect, bool stops_early,
                        Instant now);
+  // Requests the probe that `operation` awaits, unless it cannot lead to a successful reply.
+  Finding AwaitProbe(const WriteOperation& operation, Instant now);
   // Returns kInDoubt in place of kIncomplete once the reports about `connection` have shown no
   // progress for too long.
   Evidence AwaitReport(OriginConnection& connection, Evidence evidence, Instant now);
@@ -57,6 +69,7 @@ class ResendGuard {
   OriginStore& store_;
   OriginTable& table_;
   Callback<void(WriteQueue)> on_release_;
+  SpaceCheck check_space_;
   std::map<std::pair<uint64_t, SlotId>, ParkedWrites> parked_;  // By connection ID and slot.
   WriteEffect last_effect_ = WriteEffect::kChange;              // Of the last kPark.
   bool has_new_report_ = false;

@@ -216,6 +216,14 @@ storage::Reservation WriteAdmission::ReserveSpace(Replica& replica, std::string_
   return reservation;
 }
 
+KeyStatus WriteAdmission::CheckSpace(const WriteOperation& operation) {
+  Replica* const replica = core_.replicas.FindReplica(operation.slot);
+  if (replica == nullptr || !replica->IsServing()) return KeyStatus::kOk;
+  const storage::Admission admission = ReserveSpace(*replica, operation.mutations).admission;
+  if (!IsRefusal(admission)) return KeyStatus::kOk;
+  return admission == storage::Admission::kDiskFull ? KeyStatus::kDiskFull : KeyStatus::kIndexFull;
+}
+
 KeyStatus WriteAdmission::CheckCatalog(const WriteOperation& operation) const {
   if (operation.catalog_checks == 0) return KeyStatus::kOk;
   if ((operation.catalog_checks & protocol::kRowFlag) != 0 &&
@@ -334,6 +342,9 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   }
   if (operation.resp_origin != nullptr) {
     decision = resend_guard_.CheckWrite(*replica, operation, decision, now);
+    if (decision.status == KeyStatus::kDiskFull || decision.status == KeyStatus::kIndexFull) {
+      return RefuseForSpace(*replica, operation, decision.status);
+    }
   }
   if (decision.action != Action::kAppend) return decision;
   decision.reservation = ReserveSpace(*replica, decision.mutations);

@@ -77,6 +77,7 @@ class WriteAdmission {
   storage::Reservation ReserveSpace(Replica& replica, std::string_view mutations);
   // Returns kOk, or the status with which the catalog refuses the table or token of `operation`.
   protocol::KeyStatus CheckCatalog(const WriteOperation& operation) const;
+  protocol::KeyStatus CheckSpace(const WriteOperation& operation);  // See ResendGuard::SpaceCheck.
   WriteDecision HoldAndPoll(const Replica& replica);
   WriteDecision HoldForClock(SlotId slot);
   // Returns whether the clock is confirmed for `operation`, and otherwise requests that.
@@ -122,7 +123,8 @@ class WriteAdmission {
   SlotClockUpdater& clock_updater_;
   ConditionEvaluator evaluator_{core_, [this](Replica& replica) { ReleaseHeldWrites(replica); }};
   ResendGuard resend_guard_{core_, core_.origins,
-                            [this](WriteQueue writes) { ReadmitWrites(writes); }};
+                            [this](WriteQueue writes) { ReadmitWrites(writes); },
+                            [this](const WriteOperation& write) { return CheckSpace(write); }};
   SlotSweep congestion_sweep_{core_.poll_timer};  // Serving leaders that hold writes.
   SlotSweep deferral_sweep_{core_.poll_timer};    // Replicas whose held writes are ready.
   SlotSweep clock_sweep_{core_.poll_timer};       // Those whose first one awaits ConfirmClock().
