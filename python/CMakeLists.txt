@@ -24,7 +24,7 @@ if(SLOTKV_BUILD_WHEEL)
   install(RUNTIME_DEPENDENCY_SET libraries DESTINATION libraries
           PRE_EXCLUDE_REGEXES "^(ld-.*|lib(c|m|dl|rt|pthread|gcc_s|stdc..|ssl|crypto))\\.so")
   # The licences of those libraries. Abseil's file refers to the text of Apache-2.0.
-  foreach(package libabsl-dev libfmt-dev libxxhash-dev)
+  foreach(package libabsl-dev libeigen3-dev libfmt-dev libxxhash-dev)
     file(REAL_PATH /usr/share/doc/${package}/copyright path)
     install(FILES ${path} DESTINATION libraries/licenses RENAME ${package}.txt)
   endforeach()

@@ -39,9 +39,10 @@ enum class Status : uint8_t {
   kInvalidItem,
   kUnsupported,  // Never returned. Kept for source compatibility.
   kInvalidSlot,
-  kWrongCluster,  // The call timed out, and only nodes of another cluster answer.
-  kWrongProcess,  // The client was created before a fork(), and this is the child.
-  kSuperseded,    // Only for an import or restore: another run has taken over.
+  kWrongCluster,      // The call timed out, and only nodes of another cluster answer.
+  kWrongProcess,      // The client was created before a fork(), and this is the child.
+  kSuperseded,        // Only for an import or restore: another run has taken over.
+  kResultOutOfRange,  // The result of a row update is not finite, or overflows the table's dtype.
 };
 
 // Returns a sentence that describes `status` and names the limit, if any.

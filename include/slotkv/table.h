@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "slotkv/client.h"
+#include "slotkv/training.h"
 
 namespace slotkv {
 
@@ -30,6 +31,7 @@ enum class DataType : uint8_t {
   kUint16,
   kUint32,
   kUint64,
+  kBfloat16,
 };
 
 class TableError : public ClientError {
@@ -62,8 +64,17 @@ struct TableSchema {
   std::string name;  // 1 to 128 ASCII letters, digits and "_-.:/".
   DataType dtype = DataType::kFloat32;
   size_t dimension = 0;  // Elements per row. A row has 1 byte to 1 MiB.
+  Initializer initializer{};
+  Optimizer optimizer{};
+  // If not zero, a row expires this long after its last update, or put without a time to live.
+  std::chrono::milliseconds time_to_live{0};
 
   size_t GetRowBytes() const { return dimension * GetElementBytes(dtype); }
+  // Returns the type of deltas and gradients: float32 for a 16-bit float, and otherwise `dtype`.
+  DataType GetOperandType() const;
+  // Returns the row in a scanned `value`, without its optimizer's state, or nullopt for a wrong
+  // size.
+  std::optional<std::string_view> ExtractRow(std::string_view value) const;
   bool operator==(const TableSchema&) const = default;
 };
 
@@ -110,15 +121,25 @@ class Table {
 
   const TableInfo& GetInfo() const;
 
-  // Fills each row whose status is not kOk with zeros.
+  // Fills an absent row with its initial value, and a failed one with zeros.
   Status GetRows(std::span<const uint64_t> ids, std::span<char> rows, std::span<Status> statuses,
                  Client::Timeout timeout = {}) const;
-  // Of the rows that have the same ID, the last wins. With a zero `time_to_live`, none expires.
+  // Of the rows that have the same ID, the last wins. A zero `time_to_live` means the table's.
   Status PutRows(std::span<const uint64_t> ids, std::span<const char> rows,
                  std::span<Status> statuses, Client::Timeout timeout = {},
                  std::chrono::milliseconds time_to_live = {}) const;
   Status DeleteRows(std::span<const uint64_t> ids, std::span<Status> statuses,
                     Client::Timeout timeout = {}) const;
+
+  // Each changes a row on its leader: exactly once for kOk, at most once for kUnknownOutcome, and
+  // otherwise never. The operands of equal IDs are summed. `deltas` has `dimension` elements of
+  // GetOperandType() for each ID. Each throws TableError, before it sends anything, if an operand
+  // or `learning_rate` is not finite, or if gradients are for a table without an optimizer.
+  Status AddRows(std::span<const uint64_t> ids, std::span<const char> deltas,
+                 std::span<Status> statuses, Client::Timeout timeout = {}) const;
+  Status ApplyGradients(std::span<const uint64_t> ids, std::span<const char> gradients,
+                        float learning_rate, std::span<Status> statuses,
+                        Client::Timeout timeout = {}) const;
 
   // The spans must stay valid until `on_done`; the handle need not.
   void GetRowsAsync(std::span<const uint64_t> ids, std::span<char> rows, std::span<Status> statuses,
@@ -128,6 +149,12 @@ class Table {
                     std::chrono::milliseconds time_to_live = {}) const;
   void DeleteRowsAsync(std::span<const uint64_t> ids, std::span<Status> statuses,
                        Completion on_done, Client::Timeout timeout = {}) const;
+  void AddRowsAsync(std::span<const uint64_t> ids, std::span<const char> deltas,
+                    std::span<Status> statuses, Completion on_done,
+                    Client::Timeout timeout = {}) const;
+  void ApplyGradientsAsync(std::span<const uint64_t> ids, std::span<const char> gradients,
+                           float learning_rate, std::span<Status> statuses, Completion on_done,
+                           Client::Timeout timeout = {}) const;
 
  private:
   friend class client::RowCall;
@@ -157,12 +184,19 @@ using RowsToPut = TableRows<const char>;
 Status GetRows(Client& client, std::span<const RowsToGet> requests, Client::Timeout timeout = {});
 Status PutRows(Client& client, std::span<const RowsToPut> requests, Client::Timeout timeout = {},
                std::chrono::milliseconds time_to_live = {});
+Status AddRows(Client& client, std::span<const RowsToPut> requests, Client::Timeout timeout = {});
+Status ApplyGradients(Client& client, std::span<const RowsToPut> requests, float learning_rate,
+                      Client::Timeout timeout = {});
 
 // The spans in `requests` must stay valid until `on_done`; `requests` and the handles need not.
 void GetRowsAsync(Client& client, std::span<const RowsToGet> requests, Table::Completion on_done,
                   Client::Timeout timeout = {});
 void PutRowsAsync(Client& client, std::span<const RowsToPut> requests, Table::Completion on_done,
                   Client::Timeout timeout = {}, std::chrono::milliseconds time_to_live = {});
+void AddRowsAsync(Client& client, std::span<const RowsToPut> requests, Table::Completion on_done,
+                  Client::Timeout timeout = {});
+void ApplyGradientsAsync(Client& client, std::span<const RowsToPut> requests, float learning_rate,
+                         Table::Completion on_done, Client::Timeout timeout = {});
 
 // The catalog functions block, throw TableError, and are safe in any number of processes at once.
 // Creating and dropping a table need etcd.
@@ -170,7 +204,8 @@ void PutRowsAsync(Client& client, std::span<const RowsToPut> requests, Table::Co
 Table OpenTable(Client& client, std::string_view name);
 // Throws kSchemaMismatch if the table has another dtype or dimension.
 Table OpenTable(Client& client, const TableSchema& schema);
-// Like OpenTable(), but first creates the table if it does not exist.
+// Creates the table if it does not exist. Throws kSchemaMismatch if any field of its schema
+// differs.
 Table CreateTable(Client& client, const TableSchema& schema);
 
 // Returns the entries in order of name, including those of dropped tables that still have rows.

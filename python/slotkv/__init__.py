@@ -16,6 +16,7 @@ from slotkv.errors import (
     ProtocolError,
     RequestError,
     RequestTimeoutError,
+    ResultOutOfRangeError,
     RowSizeError,
     SchemaMismatchError,
     Status,
@@ -26,9 +27,11 @@ from slotkv.errors import (
     WrongClusterError,
 )
 from slotkv.table import AsyncTable, Table
+from slotkv.training import Adagrad, Normal, RowwiseAdagrad, Sgd, Uniform
 
 __version__ = VERSION
 __all__ = [
+    "Adagrad",
     "AsyncClient",
     "AsyncTable",
     "AuthenticationError",
@@ -39,17 +42,22 @@ __all__ = [
     "ConnectError",
     "Error",
     "InvalidRequestError",
+    "Normal",
     "PermissionDeniedError",
     "ProtocolError",
     "RequestError",
     "RequestTimeoutError",
+    "ResultOutOfRangeError",
     "RowSizeError",
+    "RowwiseAdagrad",
     "SchemaMismatchError",
+    "Sgd",
     "Status",
     "Table",
     "TableDroppedError",
     "TableNotFoundError",
     "TlsOptions",
+    "Uniform",
     "UnknownOutcomeError",
     "UnsupportedError",
     "WrongClusterError",

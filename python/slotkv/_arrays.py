@@ -103,12 +103,13 @@ def convert_ids(ids: ArrayLike, should_copy: bool = False) -> NDArray[Any]:
     return np.array([_convert_id(item) for item in elements.flat], np.uint64).reshape(values.shape)
 
 
-def _check_dtype(actual: np.dtype[Any], expected: np.dtype[Any]) -> None:
+def _check_dtype(actual: np.dtype[Any], expected: np.dtype[Any], parameter: str) -> None:
     if actual != expected and actual.newbyteorder() != expected:
         # astype() fails for an object array of vectors, such as a pandas column.
-        expression = "numpy.stack(rows)" if actual.kind == "O" else "rows"
+        expression = f"numpy.stack({parameter})" if actual.kind == "O" else parameter
+        verb = "has" if parameter == "rows" else "takes"
         raise SchemaMismatchError(
-            f"rows has dtype {actual} and the table has {expected}; "
+            f"{parameter} has dtype {actual} and the table {verb} {expected}; "
             f"to convert, pass {expression}.astype('{expected}')"
         )
 
@@ -144,32 +145,42 @@ def _convert_to_integers(
     return values.astype(dtype)
 
 
-def _convert_numbers(rows: ArrayLike, values: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
+def _convert_numbers(
+    rows: ArrayLike, values: NDArray[Any], dtype: np.dtype[Any], parameter: str
+) -> NDArray[Any]:
     """Converts the list `rows`, which NumPy reads as `values`. Only a float may be rounded."""
     for element in _iterate_elements(rows):
         if isinstance(element, np.ndarray) and element.ndim > 0:
-            _check_dtype(element.dtype, dtype)
+            _check_dtype(element.dtype, dtype, parameter)
     if values.dtype.kind in "iuf":
         convert = _convert_to_floats if dtype.kind == "f" else _convert_to_integers
         if (converted := convert(rows, values, dtype)) is not None:
             return converted
-    raise SchemaMismatchError(f"rows has values that the table's dtype {dtype} cannot represent")
+    raise SchemaMismatchError(
+        f"{parameter} has values that the table's dtype {dtype} cannot represent"
+    )
 
 
 def convert_rows(
-    rows: ArrayLike, dtype: np.dtype[Any], shape: tuple[int, ...], should_copy: bool
+    rows: ArrayLike,
+    dtype: np.dtype[Any],
+    shape: tuple[int, ...],
+    should_copy: bool,
+    parameter: str = "rows",
 ) -> NDArray[Any]:
     """Returns `rows` as a C-contiguous array, if it has `dtype` in any byte order and `shape`."""
     if should_copy or type(rows) is not np.ndarray:
-        rows = _read_values(rows, "rows", should_copy)
+        rows = _read_values(rows, parameter, should_copy)
     values = np.asarray(rows)
     if not _is_typed(rows):
         if values.size == 0 and 0 in shape:
             return np.empty(shape, dtype)
-        values = _convert_numbers(rows, values, dtype)
-    _check_dtype(values.dtype, dtype)
+        values = _convert_numbers(rows, values, dtype, parameter)
+    _check_dtype(values.dtype, dtype, parameter)
     if values.shape != shape:
-        raise SchemaMismatchError(f"rows has shape {values.shape}; ids and the table need {shape}")
+        raise SchemaMismatchError(
+            f"{parameter} has shape {values.shape}; ids and the table need {shape}"
+        )
     return values.astype(dtype, "C", copy=False)
 
 

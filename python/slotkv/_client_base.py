@@ -14,7 +14,8 @@ from slotkv import _native, _requests
 from slotkv._requests import Bytes
 from slotkv._session import Path, Session, TlsOptions
 from slotkv.errors import SchemaMismatchError, Status
-from slotkv.table import AsyncTable, Table
+from slotkv.table import AsyncTable, Table, get_info_fields
+from slotkv.training import NativeOptions
 
 AnyTable = TypeVar("AnyTable", Table, AsyncTable)
 FollowerReads = Literal["off", "hot_slots", "all_slots", "auto"]  # In the order of the C++ enum.
@@ -111,16 +112,22 @@ class ClientBase:
             yield entries
 
     def _create_handle(self, table_class: type[AnyTable], info: _native.TableInfo) -> AnyTable:
-        return table_class(self._session, info.name, info.dtype, info.dimension, info.table_id)
+        return table_class(self._session, *get_info_fields(info))
 
     def _create_table(
-        self, table_class: type[AnyTable], name: str, dtype: DTypeLike, dimension: int
+        self,
+        table_class: type[AnyTable],
+        name: str,
+        dtype: DTypeLike,
+        dimension: int,
+        options: NativeOptions,
     ) -> AnyTable:
         if dtype is None:  # NumPy would choose float64.
             raise TypeError("dtype must be a NumPy dtype, not None")
         if not 0 < operator.index(dimension) <= 2**20:
             raise ValueError(f"dimension is {dimension}; a row must have 1 byte to 1 MiB")
-        info = self._session.get_connection().create_table(name, np.dtype(dtype).name, dimension)
+        connection = self._session.get_connection()
+        info = connection.create_table(name, np.dtype(dtype).name, dimension, options)
         return self._create_handle(table_class, info)
 
     def _open_table(

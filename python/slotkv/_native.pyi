@@ -6,6 +6,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from slotkv.training import NativeOptions
+
 _Bytes = bytes | str | bytearray | memoryview
 
 VERSION: str
@@ -14,11 +16,17 @@ def describe_status(__status: int) -> str: ...
 def get_fork_count() -> int: ...
 
 class TableInfo:
-    def __init__(self, __name: str, __dtype: str, __dimension: int, __table_id: int) -> None: ...
+    def __init__(
+        self, __name: str, __dtype: str, __dimension: int, __table_id: int, __options: NativeOptions
+    ) -> None: ...
+    @property
+    def training_options(self) -> NativeOptions: ...
     @property
     def name(self) -> str: ...
     @property
     def dtype(self) -> str: ...
+    @property
+    def operand_dtype(self) -> str: ...
     @property
     def dimension(self) -> int: ...
     @property
@@ -45,7 +53,9 @@ class Connection:
     def close(self) -> None: ...
     def get_with_expiry(self, __key: _Bytes, __timeout: float | None) -> tuple[int, bytes, int]: ...
     def open_table(self, __name: str) -> TableInfo: ...
-    def create_table(self, __name: str, __dtype: str, __dimension: int) -> TableInfo: ...
+    def create_table(
+        self, __name: str, __dtype: str, __dimension: int, __options: NativeOptions
+    ) -> TableInfo: ...
     def drop_table(self, __name: str) -> None: ...
     def list_tables(self) -> list[TableInfo]: ...
 
@@ -78,9 +88,8 @@ class WriteCall(Call):
         __values: list[_Bytes] | None,
         __time_to_live_ms: int,
         __should_keep_expiry: bool,
-        __if_absent: bool,
-        __if_present: bool,
-        __if_equal: _Bytes | None,
+        __condition: int,
+        __if_equal: list[_Bytes] | None,
     ) -> None: ...
 
 class RowCall(Call):
@@ -92,6 +101,9 @@ class RowCall(Call):
         __type: int,
         __has_one_deadline: bool,
         __time_to_live_ms: int,
+        __learning_rate: float,
+        __condition: int,
+        __expected_rows: NDArray[Any] | None,
     ) -> None: ...
     def split_results(
         self, __found: NDArray[np.bool_]

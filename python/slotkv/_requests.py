@@ -93,6 +93,47 @@ def prepare_get_many(keys: Iterable[Bytes]) -> Request[list[bytes | None]]:
     return Request(call, call.get_values)
 
 
+def convert_condition(if_absent: bool, if_present: bool, if_equal: object) -> int:
+    """Returns the value of slotkv::Condition in C++."""
+    flags = [bool(if_absent), bool(if_present), if_equal is not None]
+    if sum(flags) > 1:
+        raise ValueError("at most one of if_absent, if_present and if_equal may be given")
+    return flags.index(True) + 1 if any(flags) else 0
+
+
+def _create_write_call(
+    keys: Iterable[Bytes],
+    values: list[Bytes] | None,
+    if_equal: Iterable[Bytes] | None,
+    ttl: TimeToLive = None,
+    keep_ttl: bool = False,
+    if_absent: bool = False,
+    if_present: bool = False,
+) -> _native.WriteCall:
+    condition = convert_condition(if_absent, if_present, if_equal)
+    if keep_ttl and ttl is not None:
+        raise ValueError("at most one of ttl and keep_ttl may be given")
+    expected_values = None
+    if condition or keep_ttl:
+        keys = [key.encode() if isinstance(key, str) else copy_bytes(key) for key in keys]
+        if len(keys) > 1 and len(set(keys)) < len(keys):
+            raise ValueError("a call with a condition or keep_ttl must not repeat a key")
+        if if_equal is not None:
+            if isinstance(if_equal, (str, bytes, bytearray, memoryview)):
+                raise TypeError("if_equal must be an iterable with one value for each key")
+            expected_values = [copy_bytes(value) for value in if_equal]
+            if len(expected_values) != len(keys):
+                raise ValueError(f"if_equal has {len(expected_values)} values for {len(keys)} keys")
+    time_to_live_ms = convert_time_to_live(ttl)
+    return _native.WriteCall(keys, values, time_to_live_ms, keep_ttl, condition, expected_values)
+
+
+def _request_outcomes(call: _native.WriteCall, is_conditional: bool) -> Request[list[bool] | None]:
+    if not is_conditional:
+        return Request(call, lambda: None)
+    return Request(call, lambda: [status == Status.OK for status in call.get_statuses()])
+
+
 def prepare_put(
     key: Bytes,
     value: Bytes,
@@ -102,17 +143,19 @@ def prepare_put(
     if_present: bool,
     if_equal: Bytes | None,
 ) -> Request[bool]:
-    if if_absent + if_present + (if_equal is not None) > 1:
-        raise ValueError("at most one of if_absent, if_present and if_equal may be given")
-    if keep_ttl and ttl is not None:
-        raise ValueError("at most one of ttl and keep_ttl may be given")
-    call = _native.WriteCall(
-        (key,), [value], convert_time_to_live(ttl), keep_ttl, if_absent, if_present, if_equal
-    )
+    expected = None if if_equal is None else [if_equal]
+    call = _create_write_call((key,), [value], expected, ttl, keep_ttl, if_absent, if_present)
     return Request(call, lambda: call.get_statuses() == _OK_STATUS)
 
 
-def prepare_put_many(items: Pairs, ttl: TimeToLive) -> Request[None]:
+def prepare_put_many(
+    items: Pairs,
+    ttl: TimeToLive,
+    keep_ttl: bool,
+    if_absent: bool,
+    if_present: bool,
+    if_equal: Iterable[Bytes] | None,
+) -> Request[list[bool] | None]:
     keys: list[Bytes] = []
     values: list[Bytes] = []
     if type(items) is dict:
@@ -129,15 +172,17 @@ def prepare_put_many(items: Pairs, ttl: TimeToLive) -> Request[None]:
                 key, value = map(copy_bytes, pair)
             keys.append(key if type(key) is bytes else copy_bytes(key))
             values.append(value if type(value) is bytes else copy_bytes(value))
-    call = _native.WriteCall(keys, values, convert_time_to_live(ttl), False, False, False, None)
-    return Request(call, lambda: None)
+    call = _create_write_call(keys, values, if_equal, ttl, keep_ttl, if_absent, if_present)
+    return _request_outcomes(call, if_absent or if_present or if_equal is not None)
 
 
 def prepare_delete(key: Bytes, if_equal: Bytes | None) -> Request[bool]:
-    call = _native.WriteCall((key,), None, 0, False, False, False, if_equal)
+    call = _create_write_call((key,), None, None if if_equal is None else [if_equal])
     return Request(call, lambda: call.get_statuses() == _OK_STATUS)
 
 
-def prepare_delete_many(keys: Iterable[Bytes]) -> Request[None]:
+def prepare_delete_many(
+    keys: Iterable[Bytes], if_equal: Iterable[Bytes] | None
+) -> Request[list[bool] | None]:
     _check_key_collection(keys)
-    return Request(_native.WriteCall(keys, None, 0, False, False, False, None), lambda: None)
+    return _request_outcomes(_create_write_call(keys, None, if_equal), if_equal is not None)

@@ -10,7 +10,8 @@ from slotkv import _requests
 from slotkv._client_base import ClientBase, ValueAndExpiry
 from slotkv._requests import Bytes, Pairs, TimeToLive
 from slotkv._session import AsyncResult, defer_errors, iterate_in_thread, read_in_thread
-from slotkv.table import AsyncTable, RowsAndMask, prepare_get_rows, prepare_put_rows
+from slotkv.table import AsyncTable, RowsAndMask, prepare_get_rows, prepare_put_rows, prepare_update
+from slotkv.training import Initializer, Optimizer, encode_options
 
 
 class AsyncClient(ClientBase):
@@ -71,9 +72,18 @@ class AsyncClient(ClientBase):
 
     @defer_errors
     def put_many(
-        self, items: Pairs, *, ttl: TimeToLive = None, timeout: float | None = None
-    ) -> AsyncResult[None]:
-        return self._session.execute_async(_requests.prepare_put_many(items, ttl), timeout)
+        self,
+        items: Pairs,
+        *,
+        ttl: TimeToLive = None,
+        keep_ttl: bool = False,
+        if_absent: bool = False,
+        if_present: bool = False,
+        if_equal: Iterable[Bytes] | None = None,
+        timeout: float | None = None,
+    ) -> AsyncResult[list[bool] | None]:
+        request = _requests.prepare_put_many(items, ttl, keep_ttl, if_absent, if_present, if_equal)
+        return self._session.execute_async(request, timeout)
 
     @defer_errors
     def delete(
@@ -83,9 +93,14 @@ class AsyncClient(ClientBase):
 
     @defer_errors
     def delete_many(
-        self, keys: Iterable[Bytes], *, timeout: float | None = None
-    ) -> AsyncResult[None]:
-        return self._session.execute_async(_requests.prepare_delete_many(keys), timeout)
+        self,
+        keys: Iterable[Bytes],
+        *,
+        if_equal: Iterable[Bytes] | None = None,
+        timeout: float | None = None,
+    ) -> AsyncResult[list[bool] | None]:
+        request = _requests.prepare_delete_many(keys, if_equal)
+        return self._session.execute_async(request, timeout)
 
     def scan(
         self, prefix: Bytes = b"", *, timeout: float | None = None
@@ -115,9 +130,39 @@ class AsyncClient(ClientBase):
     ) -> AsyncResult[None]:
         return self._session.execute_async(prepare_put_rows(AsyncTable, requests, ttl), timeout)
 
-    async def create_table(self, name: str, dtype: DTypeLike, dimension: int) -> AsyncTable:
+    @defer_errors
+    def add_rows(
+        self,
+        requests: Iterable[tuple[AsyncTable, ArrayLike, ArrayLike]],
+        timeout: float | None = None,
+    ) -> AsyncResult[None]:
+        request = prepare_update(AsyncTable, requests, None)
+        return self._session.execute_async(request, timeout)
+
+    @defer_errors
+    def apply_gradients(
+        self,
+        requests: Iterable[tuple[AsyncTable, ArrayLike, ArrayLike]],
+        timeout: float | None = None,
+        *,
+        learning_rate: float,
+    ) -> AsyncResult[None]:
+        request = prepare_update(AsyncTable, requests, float(learning_rate))
+        return self._session.execute_async(request, timeout)
+
+    async def create_table(
+        self,
+        name: str,
+        dtype: DTypeLike,
+        dimension: int,
+        *,
+        initializer: Initializer = None,
+        optimizer: Optimizer = None,
+        ttl: TimeToLive = None,
+    ) -> AsyncTable:
+        options = encode_options(initializer, optimizer, ttl)
         return await asyncio.to_thread(
-            lambda: self._create_table(AsyncTable, name, dtype, dimension)
+            lambda: self._create_table(AsyncTable, name, dtype, dimension, options)
         )
 
     async def open_table(

@@ -7,7 +7,8 @@ from numpy.typing import ArrayLike, DTypeLike
 from slotkv import _requests
 from slotkv._client_base import ClientBase, ValueAndExpiry
 from slotkv._requests import Bytes, Pairs, TimeToLive
-from slotkv.table import RowsAndMask, Table, prepare_get_rows, prepare_put_rows
+from slotkv.table import RowsAndMask, Table, prepare_get_rows, prepare_put_rows, prepare_update
+from slotkv.training import Initializer, Optimizer, encode_options
 
 
 class Client(ClientBase):
@@ -63,10 +64,22 @@ class Client(ClientBase):
         return self._session.execute(request, timeout)
 
     def put_many(
-        self, items: Pairs, *, ttl: TimeToLive = None, timeout: float | None = None
-    ) -> None:
-        """Writes a mapping or (key, value) pairs. Of equal keys, the last wins."""
-        self._session.execute(_requests.prepare_put_many(items, ttl), timeout)
+        self,
+        items: Pairs,
+        *,
+        ttl: TimeToLive = None,
+        keep_ttl: bool = False,
+        if_absent: bool = False,
+        if_present: bool = False,
+        if_equal: Iterable[Bytes] | None = None,
+        timeout: float | None = None,
+    ) -> list[bool] | None:
+        """Writes a mapping or (key, value) pairs. Of equal keys, the last wins.
+
+        With a condition, returns whether each key was written. `if_equal` has a value per key.
+        """
+        request = _requests.prepare_put_many(items, ttl, keep_ttl, if_absent, if_present, if_equal)
+        return self._session.execute(request, timeout)
 
     def delete(
         self, key: Bytes, *, if_equal: Bytes | None = None, timeout: float | None = None
@@ -74,8 +87,16 @@ class Client(ClientBase):
         """Deletes the key, whether or not it exists. Returns False only if `if_equal` fails."""
         return self._session.execute(_requests.prepare_delete(key, if_equal), timeout)
 
-    def delete_many(self, keys: Iterable[Bytes], *, timeout: float | None = None) -> None:
-        self._session.execute(_requests.prepare_delete_many(keys), timeout)
+    def delete_many(
+        self,
+        keys: Iterable[Bytes],
+        *,
+        if_equal: Iterable[Bytes] | None = None,
+        timeout: float | None = None,
+    ) -> list[bool] | None:
+        """Deletes the keys. With `if_equal`, a value per key, returns whether each was deleted."""
+        request = _requests.prepare_delete_many(keys, if_equal)
+        return self._session.execute(request, timeout)
 
     def scan(
         self, prefix: Bytes = b"", *, timeout: float | None = None
@@ -111,9 +132,37 @@ class Client(ClientBase):
         """Like get_rows(), but durably writes each (table, ids, rows). It is not atomic."""
         self._session.execute(prepare_put_rows(Table, requests, ttl), timeout)
 
-    def create_table(self, name: str, dtype: DTypeLike, dimension: int) -> Table:
+    def add_rows(
+        self, requests: Iterable[tuple[Table, ArrayLike, ArrayLike]], timeout: float | None = None
+    ) -> None:
+        """Like put_rows(), but calls Table.add_rows() for each (table, ids, deltas)."""
+        request = prepare_update(Table, requests, None)
+        self._session.execute(request, timeout)
+
+    def apply_gradients(
+        self,
+        requests: Iterable[tuple[Table, ArrayLike, ArrayLike]],
+        timeout: float | None = None,
+        *,
+        learning_rate: float,
+    ) -> None:
+        """Like put_rows(), but calls Table.apply_gradients() for each (table, ids, gradients)."""
+        request = prepare_update(Table, requests, float(learning_rate))
+        self._session.execute(request, timeout)
+
+    def create_table(
+        self,
+        name: str,
+        dtype: DTypeLike,
+        dimension: int,
+        *,
+        initializer: Initializer = None,
+        optimizer: Optimizer = None,
+        ttl: TimeToLive = None,
+    ) -> Table:
         """Opens the table, and creates it if it is absent. Many processes may do so at once."""
-        return self._create_table(Table, name, dtype, dimension)
+        options = encode_options(initializer, optimizer, ttl)
+        return self._create_table(Table, name, dtype, dimension, options)
 
     def open_table(self, name: str, dtype: DTypeLike = None, dimension: int | None = None) -> Table:
         """Opens an existing table, and checks `dtype` and `dimension` if they are given."""

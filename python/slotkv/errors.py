@@ -33,6 +33,7 @@ class Status(enum.IntEnum):
     WRONG_CLUSTER = 20
     WRONG_PROCESS = 21
     SUPERSEDED = 22
+    RESULT_OUT_OF_RANGE = 23
 
 
 class Error(Exception):
@@ -112,6 +113,10 @@ class RowSizeError(RequestError):
     """The value of a row's key does not have the table's row size."""
 
 
+class ResultOutOfRangeError(RequestError, ArithmeticError):
+    """The result of a row's update is not finite or overflows. That row is unchanged."""
+
+
 class WrongClusterError(RequestTimeoutError):
     """The timeout expired, and only nodes of another cluster answer at the client's addresses."""
 
@@ -132,6 +137,7 @@ _ERROR_CLASSES: dict[int, type[RequestError]] = {
     Status.CANCELLED: ClientClosedError,
     Status.TABLE_DROPPED: TableDroppedError,
     Status.ROW_SIZE_MISMATCH: RowSizeError,
+    Status.RESULT_OUT_OF_RANGE: ResultOutOfRangeError,
     Status.WRONG_CLUSTER: WrongClusterError,
 }
 

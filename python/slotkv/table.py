@@ -1,5 +1,6 @@
 """Tables: NumPy rows that are addressed by integer IDs."""
 
+import datetime
 from collections.abc import AsyncIterator, Iterable, Iterator
 from functools import partial
 from typing import Any
@@ -7,15 +8,23 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from slotkv import _arrays, _native
-from slotkv._requests import Request, TimeToLive, check_status, convert_time_to_live
+from slotkv import _arrays, _native, training
+from slotkv._requests import (
+    Request,
+    TimeToLive,
+    check_status,
+    convert_condition,
+    convert_time_to_live,
+)
 from slotkv._session import AsyncResult, Session, defer_errors, iterate_in_thread
 
 RowsAndMask = tuple[NDArray[Any], NDArray[np.bool_]]
+OptionalMask = NDArray[np.bool_] | None
 IdsAndRows = tuple[NDArray[np.int64], NDArray[Any]]
-_NativeRequest = tuple[_native.TableInfo, NDArray[Any], NDArray[Any] | np.dtype[Any], bytes]
+_NativeRequest = tuple[_native.TableInfo, NDArray[Any], NDArray[Any] | np.dtype[Any] | None, bytes]
 
-_GET, _PUT, _DELETE = range(3)  # The values of client::RowCall::Type in C++.
+# The values of client::RowCall::Type in C++.
+_GET, _PUT, _DELETE, _ADD, _APPLY_GRADIENTS = range(5)
 
 
 def _get_found_mask(call: _native.RowCall) -> NDArray[np.bool_]:
@@ -23,21 +32,38 @@ def _get_found_mask(call: _native.RowCall) -> NDArray[np.bool_]:
     return found  # Status.OK is 0.
 
 
+def get_info_fields(info: _native.TableInfo) -> tuple[Any, ...]:
+    """Returns the arguments that construct `info`."""
+    return info.name, info.dtype, info.dimension, info.table_id, info.training_options
+
+
+def _get_operand_name(learning_rate: float | None) -> str:
+    return "deltas" if learning_rate is None else "gradients"
+
+
+def _create_update_call(
+    requests: list[_NativeRequest], has_one_deadline: bool, learning_rate: float | None
+) -> _native.RowCall:
+    """`learning_rate` is None for an addition."""
+    call_type = _ADD if learning_rate is None else _APPLY_GRADIENTS
+    return _native.RowCall(requests, call_type, has_one_deadline, 0, learning_rate or 0.0, 0, None)
+
+
 class _TableBase:
     # An asynchronous call may outlive its task, and other tasks run meanwhile, so it never shares
     # memory with the caller.
     _is_async: bool
 
-    def __init__(self, session: Session, name: str, dtype: str, dimension: int, table_id: int):
+    def __init__(self, session: Session, *info_fields: Any):
         self._session = session
         self._cluster_id = session.cluster_id
-        self._info = _native.TableInfo(name, dtype, dimension, table_id)
-        self._dtype: np.dtype[Any] = np.dtype(dtype)
-        self._dimension = dimension
+        self._info = _native.TableInfo(*info_fields)
+        self._dtype: np.dtype[Any] = np.dtype(self._info.dtype)
+        self._operand_dtype: np.dtype[Any] = np.dtype(self._info.operand_dtype)
+        self._dimension = self._info.dimension
 
     def __reduce__(self) -> tuple[Any, ...]:
-        info = self._info
-        return type(self), (self._session, info.name, info.dtype, info.dimension, info.table_id)
+        return type(self), (self._session, *get_info_fields(self._info))
 
     def __repr__(self) -> str:
         return f"<slotkv.{type(self).__name__} {self.name!r} {self.dtype}[{self.dimension}]>"
@@ -54,6 +80,18 @@ class _TableBase:
     def dimension(self) -> int:
         return self._dimension
 
+    @property
+    def initializer(self) -> training.Initializer:
+        return training.decode_initializer(self._info.training_options)
+
+    @property
+    def optimizer(self) -> training.Optimizer:
+        return training.decode_optimizer(self._info.training_options)
+
+    @property
+    def ttl(self) -> datetime.timedelta | None:
+        return datetime.timedelta(milliseconds=self._info.training_options[2]) or None
+
     def _prepare_get(self, ids: ArrayLike, out: NDArray[Any] | None) -> Request[RowsAndMask]:
         id_array = _arrays.convert_ids(ids)
         shape = (*id_array.shape, self._dimension)
@@ -62,7 +100,8 @@ class _TableBase:
         output: NDArray[Any] | np.dtype[Any] = self._dtype
         if out is not None and not self._is_async and out.flags.c_contiguous:
             output = out
-        call = _native.RowCall([(self._info, id_array, output, self._cluster_id)], _GET, False, 0)
+        request = (self._info, id_array, output, self._cluster_id)
+        call = _native.RowCall([request], _GET, False, 0, 0.0, 0, None)
 
         def build_result() -> RowsAndMask:
             [(rows, found)] = call.split_results(_get_found_mask(call))
@@ -72,21 +111,60 @@ class _TableBase:
 
         return Request(call, build_result)
 
-    def _convert_put(self, ids: ArrayLike, rows: ArrayLike, should_copy: bool) -> _NativeRequest:
+    def _convert_write(
+        self, ids: ArrayLike, rows: ArrayLike, should_copy: bool, parameter: str
+    ) -> _NativeRequest:
+        """`parameter` is "rows", "deltas" or "gradients"."""
         id_array = _arrays.convert_ids(ids, should_copy)
         shape = (*id_array.shape, self._dimension)
-        row_array = _arrays.convert_rows(rows, self._dtype, shape, should_copy or self._is_async)
+        dtype = self._dtype if parameter == "rows" else self._operand_dtype
+        should_copy = should_copy or self._is_async
+        row_array = _arrays.convert_rows(rows, dtype, shape, should_copy, parameter)
         return self._info, id_array, row_array, self._cluster_id
 
-    def _prepare_put(self, ids: ArrayLike, rows: ArrayLike, ttl: TimeToLive) -> Request[None]:
-        request = self._convert_put(ids, rows, False)
-        call = _native.RowCall([request], _PUT, False, convert_time_to_live(ttl))
-        return Request(call, lambda: None)
+    def _prepare_write(
+        self,
+        request: _NativeRequest,
+        call_type: int,
+        ttl: TimeToLive,
+        condition: int,
+        if_equal: ArrayLike | None,
+    ) -> Request[OptionalMask]:
+        ids = request[1]
+        id_shape = ids.shape
+        if condition and np.unique(ids).size < ids.size:
+            raise ValueError("a call with a condition must not repeat an ID")
+        expected = None
+        if if_equal is not None:
+            shape = (*id_shape, self._dimension)
+            expected = _arrays.convert_rows(if_equal, self._dtype, shape, True, "if_equal")
+        ttl_ms = convert_time_to_live(ttl)
+        call = _native.RowCall([request], call_type, False, ttl_ms, 0.0, condition, expected)
+        return Request(call, lambda: _get_found_mask(call).reshape(id_shape) if condition else None)
 
-    def _prepare_delete(self, ids: ArrayLike) -> Request[None]:
-        request = (self._info, _arrays.convert_ids(ids), None, self._cluster_id)
-        call = _native.RowCall([request], _DELETE, False, 0)
-        return Request(call, lambda: None)
+    def _prepare_put(
+        self,
+        ids: ArrayLike,
+        rows: ArrayLike,
+        ttl: TimeToLive,
+        if_absent: bool,
+        if_present: bool,
+        if_equal: ArrayLike | None,
+    ) -> Request[OptionalMask]:
+        condition = convert_condition(if_absent, if_present, if_equal)
+        request = self._convert_write(ids, rows, if_equal is not None, "rows")
+        return self._prepare_write(request, _PUT, ttl, condition, if_equal)
+
+    def _prepare_delete(self, ids: ArrayLike, if_equal: ArrayLike | None) -> Request[OptionalMask]:
+        condition = convert_condition(False, False, if_equal)
+        request = (self._info, _arrays.convert_ids(ids, bool(condition)), None, self._cluster_id)
+        return self._prepare_write(request, _DELETE, None, condition, if_equal)
+
+    def _prepare_update(
+        self, ids: ArrayLike, operands: ArrayLike, learning_rate: float | None
+    ) -> Request[None]:
+        request = self._convert_write(ids, operands, False, _get_operand_name(learning_rate))
+        return Request(_create_update_call([request], False, learning_rate), lambda: None)
 
     def _scan_rows(self, timeout: float | None) -> Iterator[IdsAndRows]:
         scan = _native.Scan(self._info, True)
@@ -114,7 +192,7 @@ class Table(_TableBase):
     ) -> RowsAndMask:
         """Returns the rows, of shape (*ids.shape, dimension), and a mask of those that exist.
 
-        An absent row is zeros. If `out` is given, it receives the rows and is returned.
+        An absent row has its initial value. If `out` is given, it receives the rows and is returned.
         """
         return self._session.execute(self._prepare_get(ids, out), timeout)
 
@@ -124,14 +202,44 @@ class Table(_TableBase):
         rows: ArrayLike,
         *,
         ttl: TimeToLive = None,
+        if_absent: bool = False,
+        if_present: bool = False,
+        if_equal: ArrayLike | None = None,
+        timeout: float | None = None,
+    ) -> OptionalMask:
+        """Durably writes `rows`, and resets their optimizer state. Of equal IDs, the last wins.
+
+        They expire after `ttl` seconds, or else the table's. With a condition, the IDs must
+        differ, and the result is a mask of the written rows.
+        """
+        request = self._prepare_put(ids, rows, ttl, if_absent, if_present, if_equal)
+        return self._session.execute(request, timeout)
+
+    def add_rows(
+        self, ids: ArrayLike, deltas: ArrayLike, *, timeout: float | None = None
+    ) -> None:
+        """Atomically adds each delta to its row, exactly once. Deltas of equal IDs are summed."""
+        request = self._prepare_update(ids, deltas, None)
+        self._session.execute(request, timeout)
+
+    def apply_gradients(
+        self,
+        ids: ArrayLike,
+        gradients: ArrayLike,
+        learning_rate: float,
+        *,
         timeout: float | None = None,
     ) -> None:
-        """Durably writes `rows`, which expire after `ttl` seconds. Of equal IDs, the last wins."""
-        self._session.execute(self._prepare_put(ids, rows, ttl), timeout)
+        """Like add_rows(), but each row takes one step of the table's optimizer."""
+        request = self._prepare_update(ids, gradients, float(learning_rate))
+        self._session.execute(request, timeout)
 
-    def delete_rows(self, ids: ArrayLike, *, timeout: float | None = None) -> None:
-        """Deletes the rows, whether or not they exist."""
-        self._session.execute(self._prepare_delete(ids), timeout)
+    def delete_rows(
+        self, ids: ArrayLike, *, if_equal: ArrayLike | None = None, timeout: float | None = None
+    ) -> OptionalMask:
+        """Deletes the rows, if they exist. With `if_equal`, returns a mask of the deleted ones."""
+        request = self._prepare_delete(ids, if_equal)
+        return self._session.execute(request, timeout)
 
     def scan_rows(self, *, timeout: float | None = None) -> Iterator[IdsAndRows]:
         """Yields all rows as batches of (ids, rows), with the guarantees of Client.scan()."""
@@ -156,13 +264,39 @@ class AsyncTable(_TableBase):
         rows: ArrayLike,
         *,
         ttl: TimeToLive = None,
+        if_absent: bool = False,
+        if_present: bool = False,
+        if_equal: ArrayLike | None = None,
         timeout: float | None = None,
-    ) -> AsyncResult[None]:
-        return self._session.execute_async(self._prepare_put(ids, rows, ttl), timeout)
+    ) -> AsyncResult[OptionalMask]:
+        request = self._prepare_put(ids, rows, ttl, if_absent, if_present, if_equal)
+        return self._session.execute_async(request, timeout)
 
     @defer_errors
-    def delete_rows(self, ids: ArrayLike, *, timeout: float | None = None) -> AsyncResult[None]:
-        return self._session.execute_async(self._prepare_delete(ids), timeout)
+    def add_rows(
+        self, ids: ArrayLike, deltas: ArrayLike, *, timeout: float | None = None
+    ) -> AsyncResult[None]:
+        request = self._prepare_update(ids, deltas, None)
+        return self._session.execute_async(request, timeout)
+
+    @defer_errors
+    def apply_gradients(
+        self,
+        ids: ArrayLike,
+        gradients: ArrayLike,
+        learning_rate: float,
+        *,
+        timeout: float | None = None,
+    ) -> AsyncResult[None]:
+        request = self._prepare_update(ids, gradients, float(learning_rate))
+        return self._session.execute_async(request, timeout)
+
+    @defer_errors
+    def delete_rows(
+        self, ids: ArrayLike, *, if_equal: ArrayLike | None = None, timeout: float | None = None
+    ) -> AsyncResult[OptionalMask]:
+        request = self._prepare_delete(ids, if_equal)
+        return self._session.execute_async(request, timeout)
 
     def scan_rows(self, *, timeout: float | None = None) -> AsyncIterator[IdsAndRows]:
         return iterate_in_thread(self._scan_rows(timeout))
@@ -211,17 +345,17 @@ def prepare_get_rows(
             converted.append((table._info, id_array, table._dtype, table._cluster_id))
         except (TypeError, ValueError) as error:
             raise _locate_error(error, len(converted), request, table_class, ["ids"]) from None
-    call = _native.RowCall(converted, _GET, True, 0)
+    call = _native.RowCall(converted, _GET, True, 0, 0.0, 0, None)
     return Request(
         call, lambda: call.split_results(_get_found_mask(call)), partial(_describe_row, converted)
     )
 
 
-def prepare_put_rows(
+def _convert_writes(
     table_class: type[_TableBase],
     requests: Iterable[tuple[_TableBase, ArrayLike, ArrayLike]],
-    ttl: TimeToLive,
-) -> Request[None]:
+    parameter: str,
+) -> list[_NativeRequest]:
     converted: list[_NativeRequest] = []
     is_lazy = _is_lazy(requests)
     for request in requests:
@@ -230,9 +364,28 @@ def prepare_put_rows(
             if not isinstance(table, table_class):
                 raise TypeError
             should_copy = is_lazy or _is_lazy(request) or not isinstance(rows, np.ndarray)
-            converted.append(table._convert_put(ids, rows, should_copy))
+            converted.append(table._convert_write(ids, rows, should_copy, parameter))
         except (TypeError, ValueError) as error:
-            fields = ["ids", "rows"]
+            fields = ["ids", parameter]
             raise _locate_error(error, len(converted), request, table_class, fields) from None
-    call = _native.RowCall(converted, _PUT, True, convert_time_to_live(ttl))
+    return converted
+
+
+def prepare_update(
+    table_class: type[_TableBase],
+    requests: Iterable[tuple[_TableBase, ArrayLike, ArrayLike]],
+    learning_rate: float | None,
+) -> Request[None]:
+    converted = _convert_writes(table_class, requests, _get_operand_name(learning_rate))
+    call = _create_update_call(converted, True, learning_rate)
+    return Request(call, lambda: None, partial(_describe_row, converted))
+
+
+def prepare_put_rows(
+    table_class: type[_TableBase],
+    requests: Iterable[tuple[_TableBase, ArrayLike, ArrayLike]],
+    ttl: TimeToLive,
+) -> Request[None]:
+    converted = _convert_writes(table_class, requests, "rows")
+    call = _native.RowCall(converted, _PUT, True, convert_time_to_live(ttl), 0.0, 0, None)
     return Request(call, lambda: None, partial(_describe_row, converted))

@@ -117,11 +117,13 @@ py::list GetCall::GetValues() const {
 }
 
 WriteCall::WriteCall(const py::iterable& keys, const std::optional<py::list>& values,
-                     WriteItem prototype, py::handle expected_value) {
-  if (!expected_value.is_none()) prototype.expected_value = pins_.Pin(expected_value, "if_equal");
+                     WriteItem prototype, const std::optional<py::list>& expected_values) {
   VisitItems(keys, [&](py::handle key) {
     prototype.key = pins_.Pin(key, "key");
     if (values) prototype.value = pins_.Pin((*values)[items_.size()], "value");
+    if (expected_values) {
+      prototype.expected_value = pins_.Pin((*expected_values)[items_.size()], "if_equal");
+    }
     items_.push_back(prototype);
   });
 }
@@ -147,9 +149,14 @@ Py_buffer& RowCall::BufferView::Export(py::handle object, int flags) {
   return view_;
 }
 
-RowCall::RowCall(const py::list& requests, const client::RowCall::Options& options)
+RowCall::RowCall(const py::list& requests, const client::RowCall::Options& options,
+                 py::handle expected_rows)
     : options_(options), requests_(requests.size()) {
   options_.is_output_zeroed = true;
+  if (!expected_rows.is_none()) {
+    expected_rows_.Export(expected_rows, PyBUF_SIMPLE);
+    options_.expected_rows = expected_rows_.GetBytes();
+  }
   for (size_t index = 0; index < requests_.size(); ++index) {
     const py::tuple fields = requests[index];
     Request& request = requests_[index];

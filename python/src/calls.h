@@ -60,9 +60,10 @@ class GetCall final : public Call {
 class WriteCall final : public Call {
  public:
   // `values` is nullopt for deletes, or has one element for each key. `prototype` provides the
-  // other fields of every item, and `expected_value` is None unless its condition is kIfEqual.
+  // other fields of every item, and `expected_values` is like `values` if its condition is
+  // kIfEqual.
   WriteCall(const pybind11::iterable& keys, const std::optional<pybind11::list>& values,
-            WriteItem prototype, pybind11::handle expected_value);
+            WriteItem prototype, const std::optional<pybind11::list>& expected_values);
 
   void Run(Connection& connection, Client::Timeout timeout, Client::Completion on_done) override;
   void Fail(Status status) override;
@@ -78,8 +79,10 @@ class RowCall final : public Call {
  public:
   // Each request is (TableInfo, ids, rows, the table's cluster ID). `ids` is a buffer of 64-bit
   // integers, which is copied. `rows` is a C-contiguous buffer, or None for a delete, or for a get
-  // the dtype of an array to allocate. Run() provides `options.timeout`.
-  RowCall(const pybind11::list& requests, const client::RowCall::Options& options);
+  // the dtype of an array to allocate. Run() provides `options.timeout`. `expected_rows` is a
+  // C-contiguous buffer or None.
+  RowCall(const pybind11::list& requests, const client::RowCall::Options& options,
+          pybind11::handle expected_rows);
 
   void Run(Connection& connection, Client::Timeout timeout, Client::Completion on_done) override;
   void Fail(Status status) override;
@@ -119,6 +122,7 @@ class RowCall final : public Call {
 
   client::RowCall::Options options_;
   std::vector<Request> requests_;
+  BufferView expected_rows_;
   std::vector<uint64_t> ids_;  // Of all requests in order, like `statuses_`.
   std::vector<Status> statuses_;
   Status failure_ = Status::kOk;

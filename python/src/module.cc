@@ -68,9 +68,34 @@ void TranslateException(std::exception_ptr exception) {
   }
 }
 
+// NativeOptions of python/slotkv/training.py.
+using TrainingOptions =
+    std::tuple<std::tuple<uint8_t, double, uint64_t>, std::tuple<uint8_t, double, double>, int64_t>;
+
+TableSchema MakeSchema(const std::string& name, std::string_view dtype, size_t dimension,
+                       const TrainingOptions& options) {
+  const auto& [initializer, optimizer, time_to_live_ms] = options;
+  const auto& [initializer_type, scale, seed] = initializer;
+  const auto& [optimizer_type, epsilon, initial_accumulator] = optimizer;
+  return {name,
+          ParseDataType(dtype),
+          dimension,
+          {static_cast<Initializer::Type>(initializer_type), scale, seed},
+          {static_cast<Optimizer::Type>(optimizer_type), epsilon, initial_accumulator},
+          milliseconds(time_to_live_ms)};
+}
+
+TrainingOptions GetTrainingOptions(const TableInfo& info) {
+  const Initializer& initializer = info.schema.initializer;
+  const Optimizer& optimizer = info.schema.optimizer;
+  return {{static_cast<uint8_t>(initializer.type), initializer.scale, initializer.seed},
+          {static_cast<uint8_t>(optimizer.type), optimizer.epsilon, optimizer.initial_accumulator},
+          info.schema.time_to_live.count()};
+}
+
 TableInfo CreateTableInfo(const std::string& name, std::string_view dtype, size_t dimension,
-                          uint64_t table_id) {
-  return {{name, ParseDataType(dtype), dimension}, table_id};
+                          uint64_t table_id, const TrainingOptions& options) {
+  return {MakeSchema(name, dtype, dimension, options), table_id};
 }
 
 void DefineTableInfo(py::module_& module) {
@@ -81,6 +106,10 @@ void DefineTableInfo(py::module_& module) {
           "dtype", [](const TableInfo& info) { return GetDataTypeName(info.schema.dtype); })
       .def_property_readonly("dimension",
                              [](const TableInfo& info) { return info.schema.dimension; })
+      .def_property_readonly("training_options", &GetTrainingOptions)
+      .def_property_readonly(
+          "operand_dtype",
+          [](const TableInfo& info) { return GetDataTypeName(info.schema.GetOperandType()); })
       .def_readonly("table_id", &TableInfo::table_id)
       .def_readonly("is_dropped", &TableInfo::is_dropped);
 }
@@ -132,8 +161,9 @@ void DefineConnection(py::module_& module) {
              return ComputeWithoutGil([&] { return OpenTable(self.GetClient(), name).GetInfo(); });
            })
       .def("create_table",
-           [](Connection& self, const std::string& name, std::string_view dtype, size_t dimension) {
-             const TableSchema schema{name, ParseDataType(dtype), dimension};
+           [](Connection& self, const std::string& name, std::string_view dtype, size_t dimension,
+              const TrainingOptions& options) {
+             const TableSchema schema = MakeSchema(name, dtype, dimension, options);
              return ComputeWithoutGil(
                  [&] { return CreateTable(self.GetClient(), schema).GetInfo(); });
            })
@@ -179,13 +209,9 @@ void DefineCalls(py::module_& module) {
 
   py::class_<WriteCall, Call>(module, "WriteCall")
       .def(py::init([](const py::iterable& keys, const std::optional<py::list>& values,
-                       int64_t time_to_live_ms, bool should_keep_expiry, bool if_absent,
-                       bool if_present, py::handle if_equal) {
-        const Condition condition = if_absent             ? Condition::kIfAbsent
-                                    : if_present          ? Condition::kIfPresent
-                                    : !if_equal.is_none() ? Condition::kIfEqual
-                                                          : Condition::kNone;
-        const WriteItem prototype{.condition = condition,
+                       int64_t time_to_live_ms, bool should_keep_expiry, uint8_t condition,
+                       const std::optional<py::list>& if_equal) {
+        const WriteItem prototype{.condition = static_cast<Condition>(condition),
                                   .should_keep_expiry = should_keep_expiry,
                                   .time_to_live = milliseconds(time_to_live_ms)};
         return std::make_unique<WriteCall>(keys, values, prototype, if_equal);
@@ -193,12 +219,15 @@ void DefineCalls(py::module_& module) {
 
   py::class_<RowCall, Call>(module, "RowCall")
       .def(py::init([](const py::list& requests, uint8_t type, bool has_one_deadline,
-                       int64_t time_to_live_ms) {
+                       int64_t time_to_live_ms, float learning_rate, uint8_t condition,
+                       py::handle expected_rows) {
         using enum client::RowCall::TimeoutScope;
         const client::RowCall::Options options{.type = static_cast<client::RowCall::Type>(type),
                                                .timeout_scope = has_one_deadline ? kCall : kBatch,
-                                               .time_to_live = milliseconds(time_to_live_ms)};
-        return std::make_unique<RowCall>(requests, options);
+                                               .time_to_live = milliseconds(time_to_live_ms),
+                                               .learning_rate = learning_rate,
+                                               .condition = static_cast<Condition>(condition)};
+        return std::make_unique<RowCall>(requests, options, expected_rows);
       }))
       .def("split_results", &RowCall::SplitResults);
 }

@@ -37,9 +37,10 @@ py::tuple Scan::ReadRows(Connection& connection, Client::Timeout timeout, const 
       for (const ScanEntry& entry : page.entries) {
         const std::optional<uint64_t> row_id = info.DecodeKey(entry.key);
         if (!row_id || status != Status::kOk) continue;
-        if (entry.value.size() != info.schema.GetRowBytes()) status = Status::kRowSizeMismatch;
+        const std::optional<std::string_view> row = info.schema.ExtractRow(entry.value);
+        if (!row) status = Status::kRowSizeMismatch;
         AppendFixed(ids, *row_id);
-        rows += entry.value;
+        rows += row.value_or("");
       }
     }
   });

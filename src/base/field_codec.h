@@ -6,9 +6,10 @@
 //
 // An unsigned integer, a bool or an enumerator is a varint. A string or a vector is its size and
 // its elements, an optional is a bool and any value, and a variant is its index and its value. An
-// enumeration names its highest enumerator kMaxValue.
+// enumeration names its highest enumerator kMaxValue. A double is the varint of its bits.
 #pragma once
 
+#include <bit>
 #include <limits>
 #include <optional>
 #include <tuple>
@@ -23,6 +24,8 @@ template <typename T>
 void AppendField(std::string& output, const T& value) {
   if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
     AppendVarint(output, static_cast<uint64_t>(value));
+  } else if constexpr (std::is_same_v<T, double>) {
+    AppendVarint(output, std::bit_cast<uint64_t>(value));
   } else if constexpr (std::is_same_v<T, std::string>) {
     AppendString(output, value);
   } else if constexpr (requires { T::GetFields(value); }) {
@@ -47,6 +50,8 @@ void ReadField(ByteReader& reader, T& value) {
     value = static_cast<T>(reader.ReadVarint(std::numeric_limits<T>::max()));
   } else if constexpr (std::is_enum_v<T>) {
     value = static_cast<T>(reader.ReadVarint(static_cast<uint64_t>(T::kMaxValue)));
+  } else if constexpr (std::is_same_v<T, double>) {
+    value = std::bit_cast<double>(reader.ReadVarint());
   } else if constexpr (std::is_same_v<T, std::string>) {
     value = reader.ReadString();
   } else if constexpr (requires { T::GetFields(value); }) {

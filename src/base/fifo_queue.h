@@ -65,6 +65,12 @@ class IntrusiveQueue {
     last_ = &element;
   }
 
+  void PushAll(IntrusiveQueue other) {
+    if (other.IsEmpty()) return;
+    (IsEmpty() ? first_ : last_->*kNext) = other.first_;
+    last_ = other.last_;
+  }
+
   T& Pop() { return *std::exchange(first_, first_->*kNext); }
 
  private:

@@ -1,1 +1,2 @@
 slotkv_add_library(slotkv_protocol slotkv_base)
+target_link_libraries(slotkv_protocol PRIVATE Eigen3::Eigen)

@@ -149,6 +149,10 @@ enum class KeyStatus : uint8_t {
   kTableDropped = 12,
   kTokenRevoked = 13,
   kPossibleResend = 14,  // Only for a write with a WriteOrigin, and never sent in this protocol.
+  // The failures of a row update.
+  kRowSizeMismatch = 16,
+  kResultOutOfRange = 17,
+  kInvalidUpdate = 18,  // The operand has the wrong size, or the table has no optimizer.
 };
 
 // ResultHeader::flags of a get: its slot dominates the node's load, so followers should share it.

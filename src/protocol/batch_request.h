@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "protocol/batch_format.h"
+#include "protocol/row/row_update.h"
 
 namespace slotkv::protocol {
 
@@ -43,6 +44,7 @@ struct WriteItem {
   WriteOptions options;
   std::string_view expected_value;
   Mutation mutation;  // Without an expiry time.
+  RowUpdate update;
 };
 
 // Returns whether the fields of `options` agree with each other and with `mutation`.
@@ -56,8 +58,14 @@ inline WriteItem ReadWriteItem(ByteReader& reader) {
     item.options = reader.ReadFixed<WriteOptions>();
     item.expected_value = reader.ReadBytes(item.options.expected_value_size);
   }
+  const bool has_update = (item.header.flags & kUpdateFlag) != 0;
+  if (has_update) item.update = reader.ReadFixed<RowUpdate>();
   item.mutation = ReadMutation(reader);
-  if ((item.header.flags & ~(kCatalogCheckMask | kRetryFlag | kOptionsFlag)) != 0 ||
+  if (has_update && (has_options || (item.header.flags & kRowFlag) == 0 || !item.update.IsValid() ||
+                     item.mutation.type != MutationType::kPut)) {
+    reader.Fail();
+  }
+  if ((item.header.flags & ~(kCatalogCheckMask | kRetryFlag | kOptionsFlag | kUpdateFlag)) != 0 ||
       item.mutation.HasExpiry() ||
       (has_options && !AreWriteOptionsValid(item.options, item.mutation))) {
     reader.Fail();

@@ -1,5 +1,7 @@
 #include "tools/bulk/dumped_tables.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 #include <set>
 
@@ -26,6 +28,11 @@ DumpedTables::Records EncodeCatalogRecords(std::vector<TableRecord> tables) {
     const TableSchema schema = client::MakeTableInfo(table).schema;
     value += fmt::format("\n{} {} {} {} {}", schema.name, GetDataTypeName(schema.dtype),
                          schema.dimension, table.id, IsLive(table) ? "live" : "dropped");
+    const protocol::TableDefinition& definition = table.definition;
+    if (definition !=
+        protocol::TableDefinition{definition.name, definition.dtype, definition.dimension}) {
+      value += " " + absl::Base64Escape(EncodeRecord(definition));
+    }
   }
   return records;
 }

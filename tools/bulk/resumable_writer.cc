@@ -189,7 +189,8 @@ void ResumableWriter::CheckValuesAreStored(std::span<const WriteItem> items) {
       ThrowError("a read failed: {} Repeat the command to resume.", DescribeStatus(status));
     }
     if (status != Status::kOk || gets[index].GetValue() != *items[index].value ||
-        expiry_times[index] != items[index].expiry_time) {
+        (items[index].time_to_live.count() == 0 &&
+         expiry_times[index] != items[index].expiry_time)) {
       ++differing_count;
     }
   }

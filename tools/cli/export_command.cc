@@ -107,12 +107,13 @@ void RunExport(const ExportFlags& flags) {
   const auto write_row = [&](const ScanEntry& entry) {
     const std::optional<uint64_t> id = info.DecodeKey(entry.key);
     if (!id) return false;
-    if (entry.value.size() != row_bytes) {
+    const std::optional<std::string_view> row = info.schema.ExtractRow(entry.value);
+    if (!row) {
       ThrowError("row {} has {} bytes, but the rows of table {} have {}; rewrite or delete it", *id,
                  entry.value.size(), flags.table, row_bytes);
     }
     ids.AppendRow(AsBytes(*id));
-    rows.AppendRow(entry.value);
+    rows.AppendRow(*row);
     return true;
   };
   output.RunScan(

@@ -95,7 +95,8 @@ void WriteRows(ImportInput& input, const TableInfo& info, ResumableWriter& write
     for (size_t index = 0; index < size; ++index) {
       storage->keys[index] = info.EncodeKey(ids[index]);
       batch.items.push_back({.key = AsBytes(storage->keys[index]),
-                             .value = std::string_view(&rows[index * row_bytes], row_bytes)});
+                             .value = std::string_view(&rows[index * row_bytes], row_bytes),
+                             .time_to_live = info.schema.time_to_live});
       batch.positions.push_back(row++);
     }
     duplicate_order.AdmitBatch(ids, row, writer);

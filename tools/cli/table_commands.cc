@@ -30,7 +30,7 @@ void RunList(const TableFlags& flags) {
   std::string text = fmt::format("{:{}}  DTYPE    DIMENSION  STATE\n", "NAME", name_width);
   nlohmann::json entries = nlohmann::json::array();
   for (const TableInfo& info : tables) {
-    const auto& [name, dtype, dimension] = info.schema;
+    const auto& [name, dtype, dimension, initializer, optimizer, time_to_live] = info.schema;
     const std::string_view state = GetStateName(info);
     text += fmt::format("{:{}}  {:7}  {:9}  {}\n", name, name_width, GetDataTypeName(dtype),
                         dimension, state);

@@ -118,6 +118,9 @@ void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
   }
   if (IsWrite()) {
     AddItems(batch.writes, hash_table);
+    if (batch.row_update.IsSet()) {
+      for (Item& item : items_) item.encoded_size += sizeof(protocol::RowUpdate);
+    }
   } else if (IsScan()) {
     AddScans();
   } else if (IsCatalogRequest()) {
@@ -197,11 +200,13 @@ char* Call::StoreWrite(char* destination, ItemIndex index, uint64_t time_ms,
   const uint64_t flags = (is_retry || needs_logged_failure ? protocol::kRetryFlag : 0) |
                          (HasOptions(item) ? protocol::kOptionsFlag : 0) |
                          (HasRowKeys() ? protocol::kRowFlag : 0) |
+                         (batch_.row_update.IsSet() ? protocol::kUpdateFlag : 0) |
                          batch_.writer_token << protocol::kWriterTokenShift;
   destination = StoreFixed(destination, protocol::WriteItemHeader{state.request, flags});
   if (HasOptions(item)) {
     destination = StoreBytes(StoreFixed(destination, MakeOptions(item)), item.expected_value);
   }
+  if (batch_.row_update.IsSet()) destination = StoreFixed(destination, batch_.row_update);
   return protocol::StoreMutation(destination, MakeMutation(item));
 }
 

@@ -13,6 +13,7 @@
 #include "client/core/random_source.h"
 #include "protocol/batch_format.h"
 #include "protocol/catalog/catalog_records.h"
+#include "protocol/row/row_update.h"
 #include "slotkv/client.h"
 #include "slotkv/scan.h"
 
@@ -37,6 +38,8 @@ struct Batch {
   CatalogRequest* catalog_request = nullptr;
   bool has_row_keys = false;  // If so, nodes refuse the gets or writes of a dropped table.
   protocol::WriterToken writer_token = 0;  // If not zero, nodes refuse writes once it is revoked.
+  // If it is set, each write has a distinct row key, an operand as its value, and no options.
+  protocol::RowUpdate row_update;
 
   size_t GetItemCount() const {
     return gets.size() + writes.size() + scans.size() + (catalog_request != nullptr ? 1 : 0);

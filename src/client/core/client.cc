@@ -83,6 +83,9 @@ std::string_view DescribeStatus(Status status) {
     case Status::kWrongProcess:
       return "The client was created before a fork(); the child must create its own. The operation "
              "had no effect.";
+    case Status::kResultOutOfRange:
+      return "The result of the update is not finite, or overflows the table's dtype; the row is "
+             "unchanged.";
     case Status::kSuperseded:
       return "Another run has taken over, or the table was dropped; the write had no effect.";
   }

@@ -55,6 +55,12 @@ std::optional<Status> FindFinalStatus(KeyStatus status) {
       return Status::kTableDropped;
     case KeyStatus::kTokenRevoked:
       return Status::kSuperseded;
+    case KeyStatus::kRowSizeMismatch:
+      return Status::kRowSizeMismatch;
+    case KeyStatus::kResultOutOfRange:
+      return Status::kResultOutOfRange;
+    case KeyStatus::kInvalidUpdate:
+      return Status::kInvalidItem;
     default:
       return std::nullopt;
   }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/row/row_arithmetic.h"
+
 namespace slotkv::client {
 namespace {
 
@@ -13,7 +15,13 @@ namespace {
 constexpr size_t kMaxBatchRowCount = 16384;
 constexpr size_t kMaxBatchRowBytes = size_t{8} << 20;
 
-bool IsFailure(Status status) { return status != Status::kOk && status != Status::kNotFound; }
+bool IsFailure(Status status) {
+  return status != Status::kOk && status != Status::kNotFound && status != Status::kConditionFailed;
+}
+
+std::string_view GetRow(std::span<const char> rows, size_t row, size_t row_bytes) {
+  return {&rows[row * row_bytes], row_bytes};
+}
 
 }  // namespace
 
@@ -25,7 +33,15 @@ void RowCall::AddPart(const RowsToPut& request) {
                      fmt::format("table \"{}\": {}", schema.name, problem));
   };
   const size_t row_count = request.ids.size();
-  const size_t row_bytes = schema.GetRowBytes();
+  const size_t row_bytes =
+      schema.dimension * GetElementBytes(IsUpdate() ? schema.GetOperandType() : schema.dtype);
+  if (options_.type == Type::kApplyGradients && schema.optimizer.type == Optimizer::Type::kNone) {
+    throw_error("gradients need an optimizer, and the table was created without one");
+  }
+  if (options_.condition == Condition::kIfEqual &&
+      options_.expected_rows.size() != row_count * row_bytes) {
+    throw_error("expected_rows must have one row for each ID");
+  }
   if (table.client_ != &client_) {
     throw_error("the handle belongs to another client; open the table with the calling one");
   }
@@ -37,8 +53,30 @@ void RowCall::AddPart(const RowsToPut& request) {
     throw_error(
         fmt::format("statuses has {} elements; ids has {}", request.statuses.size(), row_count));
   }
-  parts_.push_back({table.info_, request.ids, request.rows, {}, request.statuses, row_bytes});
+  parts_.push_back(
+      {table.info_, request.ids, request.rows, {}, request.statuses, row_bytes, unsent_count_});
   unsent_count_ += row_count;
+}
+
+protocol::RowUpdate RowCall::GetRowUpdate() const {
+  if (!IsUpdate()) return {};
+  if (options_.type == Type::kAdd) return {protocol::RowOperator::kAdd};
+  return protocol::RowUpdate::MakeGradientStep(options_.learning_rate);
+}
+
+void RowCall::MergeOperands() {
+  if (!GetRowUpdate().IsValid()) {
+    throw TableError(TableError::Code::kInvalidArgument,
+                     fmt::format("learning_rate is {}; it must be finite and not negative",
+                                 options_.learning_rate));
+  }
+  operands_.Reserve(unsent_count_);
+  for (const Part& part : parts_) {
+    for (size_t row = 0; row < part.ids.size(); ++row) {
+      operands_.AddRow(*part.info, part.ids[row], GetRow(part.input_rows, row, part.row_bytes),
+                       part.statuses[row]);
+    }
+  }
 }
 
 Status RowCall::Execute() {
@@ -68,8 +106,9 @@ bool RowCall::PrepareNextBatch() {
   if (unsent_count_ == 0) return false;
   UpdateTimeout();
   if (unsent_status_ == Status::kOk) {
-    BuildItems();
-    return true;
+    // A whole batch of an update can be repetitions.
+    while (unsent_count_ > 0 && gets_.empty() && writes_.empty()) BuildItems();
+    return !gets_.empty() || !writes_.empty();
   }
   for (Part& part : parts_) FailUnsentRows(part, unsent_status_);
   return false;
@@ -96,17 +135,14 @@ void RowCall::BuildItems() {
         std::min({part.ids.size() - part.sent_count, free_keys.size(), free_bytes / row_bytes});
     for (RowKey& row_key : free_keys.first(row_count)) {
       const size_t row = part.sent_count++;
+      if (IsRepetition(part, row)) continue;
       row_key = part.info->EncodeKey(part.ids[row]);
       const std::string_view key(row_key.data(), row_key.size());
       if (IsGet()) {
         gets_.push_back(
             {.key = key, .buffer = part.output_rows.subspan(row * row_bytes, row_bytes)});
-      } else if (options_.type == Type::kPut) {
-        writes_.push_back({.key = key,
-                           .value = std::string_view(&part.input_rows[row * row_bytes], row_bytes),
-                           .time_to_live = options_.time_to_live});
       } else {
-        writes_.push_back({.key = key});
+        writes_.push_back(MakeWriteItem(part, row, key));
       }
     }
     unsent_count_ -= row_count;
@@ -115,6 +151,20 @@ void RowCall::BuildItems() {
     free_keys = free_keys.subspan(row_count);
     free_bytes -= row_count * row_bytes;
   }
+}
+
+WriteItem RowCall::MakeWriteItem(const Part& part, size_t row, std::string_view key) const {
+  if (IsUpdate()) return {.key = key, .value = operands_.GetOperand(part.first_row_index + row)};
+  WriteItem item{.key = key, .condition = options_.condition};
+  if (item.condition == Condition::kIfEqual) {
+    item.expected_value = GetRow(options_.expected_rows, row, part.row_bytes);
+  }
+  if (options_.type == Type::kPut) {
+    item.value = GetRow(part.input_rows, row, part.row_bytes);
+    item.time_to_live =
+        options_.time_to_live.count() != 0 ? options_.time_to_live : part.info->schema.time_to_live;
+  }
+  return item;
 }
 
 void RowCall::CollectResults() {
@@ -128,6 +178,7 @@ void RowCall::CollectResults() {
   for (Part& part : parts_) {
     bool is_table_dropped = false;
     for (size_t row = part.finished_count; row < part.sent_count; ++row) {
+      if (IsRepetition(part, row)) continue;
       const Status status = get_status(index++, part.row_bytes);
       SetStatus(part, row, status);
       if (!IsFailure(status)) continue;
@@ -153,12 +204,18 @@ void RowCall::FailUnsentRows(Part& part, Status status) {
 void RowCall::SetStatus(const Part& part, size_t row, Status status) const {
   part.statuses[row] = status;
   const bool is_zeroed = options_.is_output_zeroed && row >= part.sent_count;
-  if (status != Status::kOk && IsGet() && !is_zeroed) {
+  if (status == Status::kNotFound && part.info->schema.initializer != Initializer{}) {
+    protocol::StoreInitialRow(part.info->schema.initializer,
+                              static_cast<protocol::ElementType>(part.info->schema.dtype),
+                              AsBytes(part.info->EncodeKey(part.ids[row])),
+                              part.output_rows.subspan(row * part.row_bytes, part.row_bytes));
+  } else if (status != Status::kOk && IsGet() && !is_zeroed) {
     std::ranges::fill(part.output_rows.subspan(row * part.row_bytes, part.row_bytes), 0);
   }
 }
 
 Status RowCall::ComputeResult() const {
+  operands_.CopyStatuses();
   Status result = Status::kOk;
   for (const Part& part : parts_) {
     for (const Status status : part.statuses) {

@@ -6,15 +6,16 @@
 #include <vector>
 
 #include "client/core/batch_access.h"
+#include "client/table/merged_operands.h"
 #include "slotkv/table.h"
 
 namespace slotkv::client {
 
-// One get, put or delete of the rows of any number of tables, as a sequence of batches that the
-// tables share. slotkv/table.h has the contract. Threads: one at a time.
+// One get, put, delete or update of the rows of any number of tables, as a sequence of batches that
+// the tables share. slotkv/table.h has the contract. Threads: one at a time.
 class RowCall {
  public:
-  enum class Type : uint8_t { kGet, kPut, kDelete };
+  enum class Type : uint8_t { kGet, kPut, kDelete, kAdd, kApplyGradients };
   enum class TimeoutScope : uint8_t { kBatch, kCall };
 
   struct Options {
@@ -24,6 +25,10 @@ class RowCall {
     std::chrono::milliseconds time_to_live{};
     // The rows of a get are zeros already. Writing gigabytes of them would delay a failed call.
     bool is_output_zeroed = false;
+    float learning_rate = 0;  // For kApplyGradients.
+    // For a put or delete. kConditionFailed is the status of a row, but no failure of the call.
+    Condition condition = Condition::kNone;
+    std::span<const char> expected_rows;  // For Condition::kIfEqual, which requires one request.
   };
 
   // Throws TableError if a table belongs to another client or a span has the wrong size.
@@ -36,6 +41,7 @@ class RowCall {
       AddPart({request.table, request.ids, request.rows, request.statuses});
       if constexpr (!std::is_const_v<Byte>) parts_.back().output_rows = request.rows;
     }
+    if (IsUpdate()) MergeOperands();
   }
 
   // Call one of these, once.
@@ -50,7 +56,8 @@ class RowCall {
     std::span<const char> input_rows;
     std::span<char> output_rows;
     std::span<Status> statuses;
-    size_t row_bytes = 0;
+    size_t row_bytes = 0;        // For an update, the size of an operand.
+    size_t first_row_index = 0;  // Among the rows of all requests.
     size_t sent_count = 0;
     size_t finished_count = 0;
   };
@@ -58,13 +65,23 @@ class RowCall {
   static void SubmitNextBatch(const std::shared_ptr<RowCall>& call, Table::Completion on_done);
 
   bool IsGet() const { return options_.type == Type::kGet; }
-  Batch GetBatch() { return {.gets = gets_, .writes = writes_, .has_row_keys = true}; }
+  bool IsUpdate() const { return options_.type >= Type::kAdd; }
+  // Returns whether the row has no item, because an earlier one carries its operand.
+  bool IsRepetition(const Part& part, size_t row) const {
+    return IsUpdate() && operands_.IsRepetition(part.first_row_index + row);
+  }
+  protocol::RowUpdate GetRowUpdate() const;
+  Batch GetBatch() {
+    return {.gets = gets_, .writes = writes_, .has_row_keys = true, .row_update = GetRowUpdate()};
+  }
 
   void AddPart(const RowsToPut& request);
+  void MergeOperands();
   // Takes the results of the previous batch. Returns false if the call is finished.
   bool PrepareNextBatch();
   void UpdateTimeout();
   void BuildItems();
+  WriteItem MakeWriteItem(const Part& part, size_t row, std::string_view key) const;
   void CollectResults();
   void FailUnsentRows(Part& part, Status status);
   void SetStatus(const Part& part, size_t row, Status status) const;
@@ -75,6 +92,7 @@ class RowCall {
   const Instant start_time_ = std::chrono::steady_clock::now();
   Client::Timeout batch_timeout_ = options_.timeout;
   std::vector<Part> parts_;
+  MergedOperands operands_;
   size_t unsent_count_ = 0;
   Status unsent_status_ = Status::kOk;  // Any other value: no further row is sent.
   // The current batch is the gets or the writes.

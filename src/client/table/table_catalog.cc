@@ -181,7 +181,10 @@ Table CreateTable(Client& client, const TableSchema& schema) {
       if (reply.status != CatalogStatus::kConflict) reply = CheckReply(std::move(reply));
     }
     if (const TableRecord* const table = client::FindServedTable(reply)) {
-      return CheckSchema(OpenRecord(client, *table), schema);
+      Table handle = CheckSchema(OpenRecord(client, *table), schema);
+      const auto error = protocol::CompareTrainingOptions(table->definition, definition);
+      if (error) throw TableError(TableError::Code::kSchemaMismatch, *error);
+      return handle;
     }
   }
 }

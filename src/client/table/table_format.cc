@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/catalog/table_definition.h"
+#include "protocol/row/row_arithmetic.h"
 
 namespace slotkv {
 namespace {
@@ -62,6 +63,17 @@ DataType ParseDataType(std::string_view name) {
   throw TableError(TableError::Code::kInvalidArgument, message);
 }
 
+DataType TableSchema::GetOperandType() const {
+  return static_cast<DataType>(protocol::GetOperandType(static_cast<protocol::ElementType>(dtype)));
+}
+
+std::optional<std::string_view> TableSchema::ExtractRow(std::string_view value) const {
+  const size_t row_bytes = GetRowBytes();
+  const size_t state_bytes = optimizer.CountAccumulators(dimension) * sizeof(float);
+  if (value.size() != row_bytes && value.size() != row_bytes + state_bytes) return std::nullopt;
+  return value.substr(0, row_bytes);
+}
+
 std::string TableInfo::GetKeyPrefix() const { return protocol::EncodeRowKeyPrefix(table_id); }
 
 RowKey TableInfo::EncodeKey(uint64_t row_id) const {
@@ -85,15 +97,21 @@ void ValidateTableName(std::string_view name) { ThrowIfInvalid(protocol::CheckTa
 
 protocol::TableDefinition MakeTableDefinition(const TableSchema& schema) {
   protocol::TableDefinition definition{
-      schema.name, static_cast<protocol::ElementType>(schema.dtype),
-      static_cast<uint32_t>(std::min<size_t>(schema.dimension, UINT32_MAX))};
+      schema.name,
+      static_cast<protocol::ElementType>(schema.dtype),
+      static_cast<uint32_t>(std::min<size_t>(schema.dimension, UINT32_MAX)),
+      schema.initializer,
+      schema.optimizer,
+      static_cast<uint64_t>(schema.time_to_live.count())};
   ThrowIfInvalid(protocol::CheckTableDefinition(definition));
   return definition;
 }
 
 TableInfo MakeTableInfo(const protocol::TableRecord& table) {
-  const auto& [name, dtype, dimension] = table.definition;
-  return {.schema = {name, static_cast<DataType>(dtype), dimension},
+  const protocol::TableDefinition& definition = table.definition;
+  return {.schema = {definition.name, static_cast<DataType>(definition.dtype), definition.dimension,
+                     definition.initializer, definition.optimizer,
+                     std::chrono::milliseconds(definition.time_to_live_ms)},
           .table_id = table.id,
           .is_dropped = !table.IsServed(),
           .is_importing = table.state == protocol::TableState::kImporting};

@@ -293,16 +293,18 @@ size_t BatchSession::ProcessWrites(std::string_view items) {
   const size_t max_memory_bytes = connection_.GetFlowControl().GetWriteGroupLimit();
   size_t memory_bytes = 0;
   for (ByteReader reader(items); !reader.IsAtEnd() && writes.size() < WritePath::kMaxBatchSize;) {
-    const auto [header, options, expected_value, mutation] = protocol::ReadWriteItem(reader);
+    const auto [header, options, expected_value, mutation, update] =
+        protocol::ReadWriteItem(reader);
     memory_bytes += sizeof(PendingWrite) + mutation.GetEncodedSize();
     if ((header.flags & protocol::kOptionsFlag) != 0 ||
         mutation.key.size() > protocol::kMaxKeyBytes || memory_bytes > max_memory_bytes) {
       break;
     }
-    writes.push_back(
-        {protocol::GetEncodedBytes(mutation), header.request, protocol::ComputeSlot(mutation.key),
-         static_cast<uint16_t>(item_index_ + writes.size()),
-         (header.flags & protocol::kRetryFlag) != 0, header.flags & protocol::kCatalogCheckMask});
+    writes.push_back({protocol::GetEncodedBytes(mutation), header.request,
+                      protocol::ComputeSlot(mutation.key),
+                      static_cast<uint16_t>(item_index_ + writes.size()),
+                      (header.flags & protocol::kRetryFlag) != 0,
+                      header.flags & protocol::kCatalogCheckMask, update});
   }
   // A loop of its own overlaps the cache misses of the routes.
   const auto is_held = [&](const PlainWrite& write) {
@@ -350,7 +352,6 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
     }
     WriteRequest request{is_put ? OperationType::kPut : OperationType::kDelete, slot,
                          mutation.GetEncodedSize(), rule ? &*rule : nullptr};
-    EstimateValue(core_, mutation.key, /*min_value_bytes=*/0, request);
     PendingWrite* const write = path.StartWrite(connection_, request);
     if (write == nullptr) return 0;
     write->AddMutation(mutation);
@@ -360,6 +361,7 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
     write->frame_item_index = item_index_;
     write->request = item.header.request;
     write->catalog_checks = item.header.flags & protocol::kCatalogCheckMask;
+    write->update = item.update;
     write->client_deadline = deadline_;
     write->is_retry = (item.header.flags & protocol::kRetryFlag) != 0;
     AddOperation(*write, item_index_);
@@ -412,7 +414,9 @@ void BatchSession::CheckStageTables(size_t count) {
   ReadStage& stage = core_.GetReadPath().GetStage();
   const protocol::TableView& tables = core_.GetTables();
   for (size_t index = 0; index < count; ++index) {
-    const KeyStatus refusal = tables.CheckRow(stage.lookups[index].key);
+    storage::Lookup& lookup = stage.lookups[index];
+    lookup.value = tables.OmitOptimizerState(lookup.key, lookup.value);
+    const KeyStatus refusal = tables.CheckRow(lookup.key);
     if (refusal == KeyStatus::kOk || SLOTKV_PLANTED_BUG("get_skips_table_check")) continue;
     ReadStatus& status = stage.statuses[index];
     if (refusal == KeyStatus::kTableDropped && status != ReadStatus::kOnFlash) {
@@ -555,6 +559,9 @@ BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
         GetReadResult(read.state.status, read.lookups.front(), read.state.route.nodes[0]);
     if (read.reply_format == ReplyFormat::kValueWithExpiry)
       result.AddExpiryTime(read.lookups.front(), core_.GetExpiryClock());
+    if (read.needs_table_check) {
+      result.value = core_.GetTables().OmitOptimizerState(read.lookups.front().key, result.value);
+    }
     return CheckTable(read, read.lookups.front().key, result);
   }
   const auto& scan = static_cast<const PendingScan&>(operation);

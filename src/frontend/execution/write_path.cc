@@ -13,7 +13,8 @@ namespace {
 using protocol::KeyStatus;
 
 constexpr size_t kWriteWork = 2 * Connection::kItemWork;
-// A slot's writes read flash one at a time, so a window must hold few enough to finish in time.
+// A RESP connection's writes to a slot read flash one at a time, so a window must hold few enough
+// to finish in time.
 constexpr size_t kFlashReadWindowBytes = 8 * kKiB;
 // A returned value may exceed its estimate by this much without a reservation.
 constexpr size_t kUnreservedValueBytes = 256;
@@ -231,6 +232,7 @@ bool WritePath::StartWrites(Connection& connection, std::span<const PlainWrite> 
     part.slot = write.slot;
     part.is_retry = write.is_retry;
     part.catalog_checks = write.catalog_checks;
+    part.update = write.update;
     part.request = write.request;
     part.client_deadline = client_deadline;
     part.mutations = {group.next_mutation, write.mutation.size()};

@@ -29,6 +29,7 @@ struct PlainWrite {
   uint16_t frame_item_index;
   bool is_retry;
   uint64_t catalog_checks = 0;
+  protocol::RowUpdate update;
 };
 
 // Returns whether the leader must evaluate `rule`, instead of appending `mutation` as it is.

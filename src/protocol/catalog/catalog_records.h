@@ -5,6 +5,7 @@
 #include "base/field_codec.h"
 #include "base/types.h"
 #include "protocol/catalog/row_key.h"
+#include "slotkv/training.h"
 
 namespace slotkv::protocol {
 
@@ -25,16 +26,25 @@ enum class ElementType : uint8_t {
   kUint16,
   kUint32,
   kUint64,
-  kMaxValue = kUint64,
+  kBfloat16,
+  kMaxValue = kBfloat16,
 };
 
 struct TableDefinition {
-  static auto GetFields(auto& self) { return std::tie(self.name, self.dtype, self.dimension); }
+  static auto GetFields(auto& self) {
+    return std::tie(self.name, self.dtype, self.dimension, self.initializer.type,
+                    self.initializer.scale, self.initializer.seed, self.optimizer.type,
+                    self.optimizer.epsilon, self.optimizer.initial_accumulator,
+                    self.time_to_live_ms);
+  }
   bool operator==(const TableDefinition&) const = default;
 
   std::string name;
   ElementType dtype = ElementType::kFloat32;
   uint32_t dimension = 0;
+  Initializer initializer;
+  Optimizer optimizer;
+  uint64_t time_to_live_ms = 0;  // Zero: rows do not expire by default.
 };
 
 // A table only moves to later states.

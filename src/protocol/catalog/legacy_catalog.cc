@@ -1,5 +1,6 @@
 #include "protocol/catalog/legacy_catalog.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
@@ -33,7 +34,8 @@ std::optional<TableRecord> DecodeEntry(const std::string& line) {
   const std::vector<std::string> fields = absl::StrSplit(line, ' ');
   TableRecord table;
   uint64_t id_field = 0;
-  if (fields.size() != 5 || !absl::SimpleAtoi(fields[2], &table.definition.dimension) ||
+  if (fields.size() < 5 || fields.size() > 6 ||
+      !absl::SimpleAtoi(fields[2], &table.definition.dimension) ||
       !absl::SimpleAtoi(fields[3], &id_field) || (fields[4] != "live" && fields[4] != "dropped")) {
     return std::nullopt;
   }
@@ -47,6 +49,13 @@ std::optional<TableRecord> DecodeEntry(const std::string& line) {
   const std::optional<ElementType> dtype = FindElementType(fields[1]);
   if (!dtype || table.id == 0 || table.id > kMaxTableId) return std::nullopt;
   table.definition.dtype = *dtype;
+  if (fields.size() == 6) {  // Only in a dump.
+    std::string bytes;
+    if (!absl::Base64Unescape(fields[5], &bytes)) return std::nullopt;
+    const std::optional<TableDefinition> definition = DecodeRecord<TableDefinition>(bytes);
+    if (!definition) return std::nullopt;
+    table.definition = *definition;
+  }
   if (CheckTableDefinition(table.definition)) return std::nullopt;
   return table;
 }

@@ -1,4 +1,4 @@
-// The valid names, element types and dimensions of tables.
+// The valid definitions of tables, and the sizes of their rows.
 #pragma once
 
 #include <array>
@@ -16,7 +16,7 @@ struct ElementTypeInfo {
 };
 
 // In the order of ElementType.
-inline constexpr std::array<ElementTypeInfo, 11> kElementTypes = {{{"float16", 2},
+inline constexpr std::array<ElementTypeInfo, 12> kElementTypes = {{{"float16", 2},
                                                                    {"float32", 4},
                                                                    {"float64", 8},
                                                                    {"int8", 1},
@@ -26,9 +26,21 @@ inline constexpr std::array<ElementTypeInfo, 11> kElementTypes = {{{"float16", 2
                                                                    {"uint8", 1},
                                                                    {"uint16", 2},
                                                                    {"uint32", 4},
-                                                                   {"uint64", 8}}};
+                                                                   {"uint64", 8},
+                                                                   {"bfloat16", 2}}};
 
 std::optional<ElementType> FindElementType(std::string_view name);
+
+inline size_t GetElementBytes(ElementType dtype) {
+  return kElementTypes.at(static_cast<size_t>(dtype)).element_bytes;
+}
+inline size_t GetRowBytes(const TableDefinition& table) {
+  return table.dimension * GetElementBytes(table.dtype);
+}
+// Returns the size of a row together with its optimizer's state.
+inline size_t GetStoredBytes(const TableDefinition& table) {
+  return GetRowBytes(table) + table.optimizer.CountAccumulators(table.dimension) * sizeof(float);
+}
 
 // Returns `text` for an error message: shortened, escaped and in quotation marks.
 std::string QuoteText(std::string_view text);
@@ -36,8 +48,11 @@ std::string QuoteText(std::string_view text);
 // Each returns an error message, or nullopt if its argument is valid.
 std::optional<std::string> CheckTableName(std::string_view name);
 std::optional<std::string> CheckTableDefinition(const TableDefinition& definition);
-// Returns an error message, or nullopt if the two definitions of one name are equal.
+// Returns an error message, or nullopt if the two definitions have the same dtype and dimension.
 std::optional<std::string> CompareTableDefinitions(const TableDefinition& actual,
                                                    const TableDefinition& expected);
+// The same for their initializers, optimizers and times to live.
+std::optional<std::string> CompareTrainingOptions(const TableDefinition& actual,
+                                                  const TableDefinition& expected);
 
 }  // namespace slotkv::protocol

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/catalog/catalog.h"
+#include "protocol/catalog/table_definition.h"
 
 namespace slotkv::protocol {
 
@@ -11,9 +12,18 @@ TableView::TableView(const Catalog& catalog, MapVersion map_version)
       version_(catalog.GetVersion()),
       map_version_(map_version),
       tasks_(ListSlotTasks(catalog)) {
-  served_prefixes_.reserve(catalog.GetTables().size());
+  definition_indexes_.reserve(catalog.GetTables().size());
   for (const auto& [table_id, table] : catalog.GetTables()) {
-    if (table.IsServed()) served_prefixes_.insert(LoadPrefix(EncodeRowKeyPrefix(table_id).data()));
+    if (!table.IsServed()) continue;
+    const uint64_t prefix = LoadPrefix(EncodeRowKeyPrefix(table_id).data());
+    TableDefinition definition = table.definition;
+    definition.name.clear();
+    if (definitions_.empty() || definitions_.back() != definition)
+      definitions_.push_back(definition);
+    definition_indexes_[prefix] = definitions_.size() - 1;
+    const RowSizes sizes{static_cast<uint32_t>(GetRowBytes(definition)),
+                         static_cast<uint32_t>(GetStoredBytes(definition))};
+    if (sizes.stored_bytes > sizes.row_bytes) stateful_sizes_[prefix] = sizes;
   }
   for (const JobRecord& job : catalog.GetJobs()) tokens_.push_back(job.token);
 }

@@ -1,12 +1,13 @@
 // What the serving cores need of one version of the catalog.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <vector>
 
 #include "base/bytes.h"
 #include "protocol/batch_format.h"
+#include "protocol/catalog/catalog_records.h"
 #include "protocol/catalog/row_key.h"
 #include "protocol/catalog/slot_task.h"
 
@@ -25,13 +26,25 @@ class TableView {
 
   // `key` is a row key or starts with its prefix.
   bool IsRowServed(std::string_view key) const {
-    return key.size() >= kRowKeyPrefixBytes && served_prefixes_.contains(LoadPrefix(key.data()));
+    return key.size() >= kRowKeyPrefixBytes && definition_indexes_.contains(LoadPrefix(key.data()));
   }
   // Returns kOk, kTableDropped, or kUnavailable for a table that a later catalog may have.
   KeyStatus CheckRow(std::string_view key) const {
     if (IsRowServed(key)) return KeyStatus::kOk;
     return DecodeRowKeyPrefix(key) > last_table_id_ ? KeyStatus::kUnavailable
                                                     : KeyStatus::kTableDropped;
+  }
+  // Returns the definition of the row's table, without its name. Requires: IsRowServed(key).
+  const TableDefinition& GetDefinition(std::string_view key) const {
+    return definitions_[definition_indexes_.at(LoadPrefix(key.data()))];
+  }
+  // Returns what a get of the row `key` shows of its `stored_value`.
+  std::string_view OmitOptimizerState(std::string_view key, std::string_view stored_value) const {
+    if (stateful_sizes_.empty() || key.size() < kRowKeyPrefixBytes) return stored_value;
+    const auto entry = stateful_sizes_.find(LoadPrefix(key.data()));
+    return entry != stateful_sizes_.end() && entry->second.stored_bytes == stored_value.size()
+               ? stored_value.substr(0, entry->second.row_bytes)
+               : stored_value;
   }
   // Returns kOk, kTokenRevoked, or kUnavailable for a token that a later catalog may have.
   KeyStatus CheckToken(WriterToken token) const;
@@ -44,7 +57,15 @@ class TableView {
     return LoadFixed<uint32_t>(key) | uint64_t{LoadFixed<uint16_t>(key + 4)} << 32;
   }
 
-  absl::flat_hash_set<uint64_t> served_prefixes_;
+  struct RowSizes {
+    uint32_t row_bytes;
+    uint32_t stored_bytes;
+  };
+
+  // Both maps are by the key prefix of a served table.
+  absl::flat_hash_map<uint64_t, size_t> definition_indexes_;
+  absl::flat_hash_map<uint64_t, RowSizes> stateful_sizes_;  // Only if its optimizer has state.
+  std::vector<TableDefinition> definitions_;  // Consecutive tables share an equal one.
   TableId last_table_id_ = 0;
   CatalogVersion version_ = 0;
   MapVersion map_version_ = 0;

@@ -35,11 +35,6 @@ struct ConditionalWrite {
   // The result of `returns_value`, for kOk and kConditionFailed.
   bool has_previous_value = false;
   std::string previous_value;
-
-  // For the replicator's use.
-
-  uint32_t flash_tag = 0;  // Of the outstanding read of its key's value.
-  Epoch flash_epoch = 0;
 };
 
 }  // namespace slotkv::replication

@@ -9,10 +9,7 @@ namespace {
 // Searching this many mutations costs about as much as allocating an index.
 constexpr size_t kMaxSearchedMutationCount = 8;
 
-struct SearchResult {
-  std::optional<protocol::Mutation> mutation;
-  bool is_complete = true;
-};
+using SearchResult = UncommittedKeys::SearchResult;
 
 SearchResult SearchEntries(const storage::Partition& partition, SlotId slot,
                            storage::SlotLogState log, std::string_view key, size_t max_count) {
@@ -30,6 +27,12 @@ SearchResult SearchEntries(const storage::Partition& partition, SlotId slot,
 }
 
 }  // namespace
+
+SearchResult UncommittedKeys::SearchLastEntries(const storage::Partition& partition, SlotId slot,
+                                                std::string_view key) {
+  return SearchEntries(partition, slot, partition.GetLogState(slot), key,
+                       kMaxSearchedMutationCount);
+}
 
 std::optional<protocol::Mutation> UncommittedKeys::FindLastMutation(
     const storage::Partition& partition, SlotId slot, std::string_view key) {

@@ -14,6 +14,14 @@ namespace slotkv::replication {
 // Requires: entries are only appended and committed, as during one leadership.
 class UncommittedKeys {
  public:
+  struct SearchResult {
+    std::optional<protocol::Mutation> mutation;
+    bool is_complete = true;
+  };
+
+  // Like FindLastMutation(), but incomplete if that would need the index.
+  static SearchResult SearchLastEntries(const storage::Partition& partition, SlotId slot,
+                                        std::string_view key);
   // Returns the last uncommitted mutation of `key`, which is valid until the partition changes.
   std::optional<protocol::Mutation> FindLastMutation(const storage::Partition& partition,
                                                      SlotId slot, std::string_view key);

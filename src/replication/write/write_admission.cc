@@ -22,7 +22,7 @@ constexpr Duration kMinCommitTimeout = std::chrono::seconds(2);
 // Heartbeats confirm the clock without notifying this core.
 constexpr Duration kClockPollInterval = std::chrono::milliseconds(1);
 
-// Returns nullopt unless `operation` is one put without a condition.
+// Returns nullopt unless `operation` is one put or update without a condition.
 std::optional<std::string_view> GetPlainPutKey(const WriteOperation& operation) {
   ByteReader reader(operation.mutations);
   const protocol::Mutation mutation = protocol::ReadMutation(reader);
@@ -103,6 +103,13 @@ bool WriteAdmission::ReleaseHeldWrites(Replica& replica) {
     }
     const WriteDecision decision = DecideWrite(&replica, replica.held_writes->GetFirst(), now);
     if (decision.action == Action::kHold) return false;
+    if (decision.action == Action::kAppend && decision.status == KeyStatus::kOk) {
+      if (const PutRun run = ApplyUpdateRun(replica, now); run.absorbed_count > 0) {
+        AppendPutRun(replica, run, decision, now);
+        evaluator_.ReleaseResult();
+        continue;
+      }
+    }
     ExecuteDecision(&replica, replica.held_writes.GetMutable().Pop(), decision, now);
   }
   return true;
@@ -129,8 +136,15 @@ void WriteAdmission::Poll(Instant now) {
                 [this](Replica& replica) { ReleaseHeldWrites(replica); });
   ContinueSweep(core_, clock_sweep_, now, [this](Replica& replica) { ReleaseHeldWrites(replica); });
   ReleaseCongestedWrites(now);
+  value_loader_.Poll(now);
   resend_guard_.Poll(now);
   core_.poll_timer.RequestPoll(deduplicator_.FreeIndexes(now));
+}
+
+void WriteAdmission::ResumeLoadedWrites(WriteQueue writes) {
+  Replica& replica = core_.replicas.GetOrCreateReplica(writes.GetFirst().slot);
+  if (replica.HasHeldWrites()) writes.PushAll(std::exchange(replica.held_writes.GetMutable(), {}));
+  ReadmitWrites(writes);
 }
 
 void WriteAdmission::ReadmitWrites(WriteQueue writes) {
@@ -273,28 +287,32 @@ void WriteAdmission::AnchorExpiryStamp(const Replica& replica,
                            operation.expiry_stamp);
 }
 
-WriteDecision WriteAdmission::DecideCondition(Replica& replica, WriteOperation& operation,
-                                              SlotRoute route) {
-  using Verdict = ConditionEvaluator::Verdict;
-  const auto [verdict, mutations] = evaluator_.Evaluate(
-      replica, operation, [&] { return !ReserveSpace(replica, {}).IsGranted(); },
-      [&] { return ConfirmClock(operation, route); });
+WriteDecision WriteAdmission::DecideOperator(Replica& replica, WriteOperation& operation,
+                                             SlotRoute route, Instant now) {
+  using Verdict = WriteEvaluator::Verdict;
+  if (operation.update.IsSet() &&
+      tables_->GetDefinition(*GetPlainPutKey(operation)).time_to_live_ms != 0) {
+    operation.expiry_stamp = clock_updater_.PrepareClock(replica, now);
+  }
+  const auto [verdict, status, mutations] = evaluator_.Evaluate(
+      replica, operation, *tables_, [&] { return ConfirmClock(operation, route); });
   if (verdict == Verdict::kAwaitsClock) return HoldForClock(replica.slot);
-  if (verdict == Verdict::kAwaitsValue) return {Action::kHold};
-  if (verdict == Verdict::kCongested) return HoldAndPoll(replica);
   if (verdict == Verdict::kUnreadable) return {Action::kFinish, KeyStatus::kUnavailable};
-  if (verdict == Verdict::kPassed) return {Action::kAppend, KeyStatus::kOk, mutations};
-  if (!mutations.empty()) return {Action::kAppend, KeyStatus::kConditionFailed, mutations};
+  // A write that is held after its read may have to repeat it.
+  if (verdict == Verdict::kAwaitsValue && ReserveSpace(replica, {}).IsGranted())
+    return {Action::kLoadValue};
+  if (verdict != Verdict::kResolved) return HoldAndPoll(replica);
+  if (!mutations.empty()) return {Action::kAppend, status, mutations};
   const bool has_lease = read_gate_.Validate(replica.slot, route, core_.host.GetTime()) ||
                          SLOTKV_PLANTED_BUG("condition_skips_lease_check");
   if (!has_lease || (operation.LogsFailure() && !SLOTKV_PLANTED_BUG("failed_retry_not_logged"))) {
     SLOTKV_PROBE("replication.failed_condition_logged");
-    return {Action::kAppend, KeyStatus::kConditionFailed};
+    return {Action::kAppend, status};
   }
   const storage::SlotLogState log = replica.GetLogState();
   const bool is_committed =
       log.last == log.committed || SLOTKV_PLANTED_BUG("condition_fails_early");
-  return {is_committed ? Action::kFinish : Action::kAwaitLastEntry, KeyStatus::kConditionFailed};
+  return {is_committed ? Action::kFinish : Action::kAwaitLastEntry, status};
 }
 
 WriteDecision WriteAdmission::RefuseForSpace(Replica& replica, const WriteOperation& operation,
@@ -325,6 +343,7 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
     return HoldAndPoll(*replica);
   }
 
+  if (value_loader_.IsBlocked(operation)) return {Action::kLoadValue};
   WriteDecision decision = deduplicator_.Deduplicate(*replica, operation);
   // A duplicate gets its true outcome. A refusal by the catalog is not logged, because the next run
   // of a job repeats the request IDs with its own token.
@@ -334,9 +353,10 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   }
   if (protocol::HasExpiryTime(operation.mutations)) AssignExpiryTime(*replica, operation, now);
   decision.mutations = operation.mutations;
-  if (operation.conditional != nullptr) {
-    decision = DecideCondition(*replica, operation, route);
-    if (decision.action == Action::kHold || decision.status == KeyStatus::kUnavailable) {
+  if (operation.HasOperator()) {
+    decision = DecideOperator(*replica, operation, route, now);
+    if (decision.action == Action::kHold || decision.action == Action::kLoadValue ||
+        decision.status == KeyStatus::kUnavailable) {
       return decision;
     }
   }
@@ -368,6 +388,7 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation
   if (decision.action == Action::kPark) {
     return resend_guard_.ParkWrite(operation, replica->held_writes.GetMutable(), now);
   }
+  if (decision.action == Action::kLoadValue) return value_loader_.AddWrite(operation);
   if (decision.action == Action::kFinish) {
     FinishWrite(operation, decision.status);
     return;
@@ -380,10 +401,12 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation
     entry.absorbed_requests = trailer.GetBytes();
   }
   if (decision.status != KeyStatus::kOk && !SLOTKV_PLANTED_BUG("log_failure_as_write")) {
-    entry.type = GetEntryType(decision.status);
+    // No entry type states why an update has failed, so its entry only proves the leadership.
+    const bool has_type = HasEntryType(decision.status);
+    entry.type = GetEntryType(has_type ? decision.status : KeyStatus::kConditionFailed);
     // If this attempt times out, it is refused as retryable. The next one is then a first attempt
     // again, for which nothing searches, so a retry must not take this failure for its outcome.
-    if (!operation.LogsFailure()) entry.request = {};
+    if (!operation.LogsFailure() || !has_type) entry.request = {};
   }
   if (decision.action == Action::kAppend) AnchorExpiryStamp(*replica, operation);
   operation.position = decision.action == Action::kAppend
@@ -393,12 +416,9 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation
   if (entry.mutations.starts_with(static_cast<char>(protocol::MutationType::kDelete))) {
     operation.expired_by_ms = core_.clocks.ReadClock(operation.slot, now).GetExpiredByMs();
   }
-  if (operation.conditional != nullptr) evaluator_.ReleaseResult();
+  if (operation.HasOperator()) evaluator_.ReleaseResult();
   AwaitCommit(*replica, operation, now);
-  // The tick frees the index of the uncommitted keys.
-  if (operation.conditional != nullptr || decision.action != Action::kAppend) {
-    core_.sweeps.ScheduleRetry(*replica);
-  }
+  if (decision.action != Action::kAppend) core_.sweeps.ScheduleRetry(*replica);
 }
 
 void WriteAdmission::CompactIfPossible(Replica& replica) {
@@ -413,6 +433,38 @@ bool WriteAdmission::DetectHotKey(const Replica& replica, const WriteOperation& 
   const auto hash = static_cast<uint16_t>(ComputeChecksum(*key));
   return std::exchange(last_key_hashes_[replica.slot % last_key_hashes_.size()], hash) == hash &&
          !replica.appended_writes->IsEmpty();
+}
+
+bool WriteAdmission::CanJoinRun(const Replica& replica, const WriteOperation& write,
+                                Instant now) const {
+  const bool is_new = !write.is_retry && (deduplicator_.IsNewRequest(replica, write) ||
+                                          SLOTKV_PLANTED_BUG("absorb_late_first_attempt"));
+  return now < write.client_deadline && CheckCatalog(write) == KeyStatus::kOk &&
+         !value_loader_.IsBlocked(write) && (is_new || SLOTKV_PLANTED_BUG("absorb_duplicate"));
+}
+
+WriteAdmission::PutRun WriteAdmission::ApplyUpdateRun(const Replica& replica, Instant now) {
+  const WriteOperation& first = replica.held_writes->GetFirst();
+  PutRun run{&replica.held_writes->GetFirst()};
+  if (!first.update.IsSet() || first.next == nullptr || !CanJoinRun(replica, first, now))
+    return run;
+  const std::optional<std::string_view> key = GetPlainPutKey(first);
+  for (WriteOperation* write = first.next;
+       write != nullptr && run.absorbed_count < protocol::kMaxAbsorbedCount; write = write->next) {
+    if (!write->update.IsSet() || GetPlainPutKey(*write) != key ||
+        !CanJoinRun(replica, *write, now))
+      break;
+    // An entry has one outcome, so an update that fails ends the run.
+    if (!SLOTKV_PLANTED_BUG("run_keeps_one_update") &&
+        !evaluator_.ApplyNextUpdate(*write, *tables_) &&
+        !SLOTKV_PLANTED_BUG("run_absorbs_failed_update")) {
+      break;
+    }
+    SLOTKV_PROBE("replication.update_absorbed");
+    run = {write, run.absorbed_count + 1};
+  }
+  run.last->expiry_stamp = first.expiry_stamp;
+  return run;
 }
 
 WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instant now) {
@@ -431,10 +483,8 @@ WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instan
     return fingerprints.empty() || run.absorbed_count + 2 < EntryTrailer::kMaxRespWriteCount;
   };
   const auto is_in_run = [&](const WriteOperation* write) {
-    return write != nullptr && GetPlainPutKey(*write) == key && now < write->client_deadline &&
-           CheckCatalog(*write) == KeyStatus::kOk && add_origin(*write) &&
-           ((!write->is_retry && deduplicator_.IsNewRequest(replica, *write)) ||
-            SLOTKV_PLANTED_BUG("absorb_duplicate"));
+    return write != nullptr && GetPlainPutKey(*write) == key && !write->update.IsSet() &&
+           CanJoinRun(replica, *write, now) && add_origin(*write);
   };
   if (!key || !replica.IsServing() || !is_in_run(run.last)) return run;
   while (run.absorbed_count < protocol::kMaxAbsorbedCount && is_in_run(run.last->next)) {
@@ -450,7 +500,7 @@ void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, const WriteDecis
   EntryTrailer trailer;
   const WriteOperation* const first = &replica.held_writes->GetFirst();
   for (const WriteOperation* write = first; write != run.last; write = write->next) {
-    trailer.AddAbsorbedRequest(write->request);
+    if (!SLOTKV_PLANTED_BUG("forget_absorbed_requests")) trailer.AddAbsorbedRequest(write->request);
   }
   for (const WriteOperation* write = first; write != run.last->next; write = write->next) {
     if (write->resp_origin != nullptr) trailer.AddOrigin(*write->resp_origin, /*has_effect=*/true);

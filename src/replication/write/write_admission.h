@@ -10,15 +10,16 @@
 #include "replication/stream/log_sender.h"
 #include "replication/stream/voter_health.h"
 #include "replication/transfer/transfer_queue.h"
-#include "replication/write/condition_evaluator.h"
 #include "replication/write/deduplicator.h"
+#include "replication/write/write_evaluator.h"
 
 namespace slotkv::replication {
 
 // Decides whether a client's write is appended, held, deduplicated, redirected or refused.
 //
-// The puts of a hot key are *deferred* until the streams are flushed, and then share one entry that
-// has the last value and all request IDs (journal/decisions/replication/put-absorption.md).
+// The puts or updates of a hot key are *deferred* until the streams are flushed, and then share one
+// entry that has the last value and all request IDs
+// (journal/decisions/replication/put-absorption.md).
 class WriteAdmission {
  public:
   WriteAdmission(const CoreServices& core, ReadGate& read_gate, const RequestTable& request_table,
@@ -62,7 +63,8 @@ class WriteAdmission {
   }
 
  private:
-  // Held puts of one key that directly follow each other, of which the last absorbs the others.
+  // Held puts or updates of one key that directly follow each other, of which the last absorbs the
+  // others.
   struct PutRun {
     WriteOperation* last;
     size_t absorbed_count = 0;
@@ -87,11 +89,12 @@ class WriteAdmission {
   // Call it before `operation` is appended. Another thread may have recorded an earlier pause since
   // AssignExpiryTime(), which must not count towards the new time to live.
   void AnchorExpiryStamp(const Replica& replica, const WriteOperation& operation) const;
-  // A failed condition is a read of the end of the log. It needs the lease, and the commit of what
+  // A failed operator is a read of the end of the log. It needs the lease, and the commit of what
   // precedes it; without the lease, an entry of its own proves that this node still leads. The
-  // failure of a retry is always logged, so that an earlier attempt that is still in transit cannot
-  // succeed.
-  WriteDecision DecideCondition(Replica& replica, WriteOperation& operation, SlotRoute route);
+  // failed condition of a retry is always logged, so that an earlier attempt that is still in
+  // transit cannot succeed.
+  WriteDecision DecideOperator(Replica& replica, WriteOperation& operation, SlotRoute route,
+                               Instant now);
   // The refusal of a retry is logged, so that an earlier attempt that is still in transit cannot
   // take effect, and the client knows the outcome of the whole write.
   WriteDecision RefuseForSpace(Replica& replica, const WriteOperation& operation,
@@ -107,8 +110,14 @@ class WriteAdmission {
   void CompactIfPossible(Replica& replica);
   // Returns the longest run that starts with the first held write of `replica`.
   PutRun FindPutRun(const Replica& replica, Instant now);
-  // `decision` is that of `run.last`.
+  // Returns whether `write` may share an entry without a decision of its own.
+  bool CanJoinRun(const Replica& replica, const WriteOperation& write, Instant now) const;
+  // Applies the updates that follow the first held write of `replica`, a successful update that was
+  // decided last, to the mutations of that decision. Returns their run.
+  PutRun ApplyUpdateRun(const Replica& replica, Instant now);
+  // `decision` has the value after `run.last`.
   void AppendPutRun(Replica& replica, PutRun run, const WriteDecision& decision, Instant now);
+  void ResumeLoadedWrites(WriteQueue writes);
   void ReadmitWrites(WriteQueue writes);
   void ReleaseCongestedWrites(Instant now);
 
@@ -121,7 +130,8 @@ class WriteAdmission {
   LogSender& log_sender_;
   std::shared_ptr<const protocol::TableView> tables_ = std::make_shared<protocol::TableView>();
   SlotClockUpdater& clock_updater_;
-  ConditionEvaluator evaluator_{core_, [this](Replica& replica) { ReleaseHeldWrites(replica); }};
+  ValueLoader value_loader_{core_, [this](WriteQueue writes) { ResumeLoadedWrites(writes); }};
+  WriteEvaluator evaluator_{core_, value_loader_};
   ResendGuard resend_guard_{core_, core_.origins,
                             [this](WriteQueue writes) { ReadmitWrites(writes); },
                             [this](const WriteOperation& write) { return CheckSpace(write); }};

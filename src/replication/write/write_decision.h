@@ -12,7 +12,7 @@ namespace slotkv::replication {
 
 // What to do with a write now.
 struct WriteDecision {
-  enum class Action : uint8_t { kHold, kPark, kFinish, kAppend, kAwaitLastEntry };
+  enum class Action : uint8_t { kHold, kPark, kLoadValue, kFinish, kAppend, kAwaitLastEntry };
 
   Action action;
   // Unless for kFinish, it is reported after the commit.
@@ -31,7 +31,11 @@ inline protocol::KeyStatus GetEntryStatus(protocol::EntryType type) {
   return kEntryStatuses[static_cast<size_t>(type)];
 }
 
-// Requires: `status` is in kEntryStatuses.
+inline bool HasEntryType(protocol::KeyStatus status) {
+  return std::ranges::count(kEntryStatuses, status) > 0;
+}
+
+// Requires: HasEntryType(status).
 inline protocol::EntryType GetEntryType(protocol::KeyStatus status) {
   return static_cast<protocol::EntryType>(std::ranges::find(kEntryStatuses, status) -
                                           kEntryStatuses.begin());

@@ -6,6 +6,7 @@
 #include "base/types.h"
 #include "protocol/batch_format.h"
 #include "protocol/mutation.h"
+#include "protocol/row/row_update.h"
 #include "replication/clock/slot_time.h"
 #include "replication/write/conditional_write.h"
 
@@ -36,6 +37,7 @@ class WriteObserver {
 // One atomic write to one slot. The submitter keeps it and its mutations alive until it is done.
 struct WriteOperation {
   bool LogsFailure() const { return is_retry || has_successor; }
+  bool HasOperator() const { return conditional != nullptr || update.IsSet(); }
 
   SlotId slot = 0;
   bool is_retry = false;
@@ -44,6 +46,8 @@ struct WriteOperation {
   std::string_view mutations;
   WriteObserver* observer = nullptr;
   ConditionalWrite* conditional = nullptr;
+  // If it is set, `mutations` is one put of the operand, and `catalog_checks` has kRowFlag.
+  protocol::RowUpdate update;
   uint64_t catalog_checks = 0;  // The item's flags within protocol::kCatalogCheckMask.
   const protocol::WriteOrigin* resp_origin = nullptr;  // Null for a native write.
   Instant client_deadline = Instant::max();  // From then on it is refused instead of appended.
@@ -57,8 +61,8 @@ struct WriteOperation {
   bool has_successor = false;
 
   // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull,
-  // kIndexFull, kConditionFailed, kPossibleResend, kTableDropped or kTokenRevoked. For a retry,
-  // kDiskFull and kIndexFull also decide every other attempt.
+  // kIndexFull, kConditionFailed, kPossibleResend, a refusal by the catalog or a failure of
+  // `update`. For a retry, kDiskFull and kIndexFull also decide every other attempt.
   protocol::KeyStatus status = protocol::KeyStatus::kOk;
   bool is_duplicate = false;           // An earlier attempt has decided `status`.
   NodeId leader = kNoNode;             // For kMoved.

@@ -29,6 +29,7 @@ void CheckFrame(std::string_view input) {
       AppendFixed(encoded_body, item.header);
       if ((item.header.flags & kOptionsFlag) != 0) AppendFixed(encoded_body, item.options);
       encoded_body.append(item.expected_value);
+      if (item.update.IsSet()) AppendFixed(encoded_body, item.update);
       SLOTKV_CHECK(item.options.expiry_ms <= kMaxExpiryMs && !item.mutation.HasExpiry());
       AppendMutation(encoded_body, item.mutation);
     }

@@ -42,6 +42,13 @@ class Table:
     name: str
     dtype: int
     dimension: int
+    initializer_type: int
+    initializer_scale_bits: int
+    initializer_seed: int
+    optimizer_type: int
+    epsilon_bits: int
+    initial_accumulator_bits: int
+    time_to_live_ms: int
     state: int
     restore_id: int
     drop_version: int
@@ -128,7 +135,7 @@ def create_table(cluster: Cluster, name: str, node: int = 0) -> int:
 
 def begin_job(cluster: Cluster, run_id: int, table_name: str | None = None) -> int:
     """Takes over the import of `table_name`, or else the restore, and returns the new token."""
-    definition = [True, table_name, INT8, 1] if table_name else [False]
+    definition = [True, table_name, INT8, 1, *[0] * 7] if table_name else [False]
     version = query_catalog(cluster, "any").version
     return execute_command(cluster, BEGIN_JOB, *definition, "input", 1, run_id, version, 0).token
 

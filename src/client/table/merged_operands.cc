@@ -1,0 +1,50 @@
+#include "client/table/merged_operands.h"
+
+#include <fmt/core.h>
+
+#include "protocol/row/row_arithmetic.h"
+
+namespace slotkv::client {
+
+void MergedOperands::Reserve(size_t row_count) {
+  rows_.reserve(row_count);
+  first_indexes_.reserve(row_count);
+}
+
+void MergedOperands::AddRow(const TableInfo& table, uint64_t row_id, std::string_view operand,
+                            Status& status) {
+  const DataType operand_type = table.schema.GetOperandType();
+  const auto dtype = static_cast<protocol::ElementType>(operand_type);
+  if (!protocol::AreElementsFinite(dtype, operand)) {
+    throw TableError(TableError::Code::kInvalidArgument,
+                     fmt::format("table \"{}\": the delta or gradient of ID {} is not finite",
+                                 table.schema.name, row_id));
+  }
+  const auto [entry, is_first] = first_indexes_.try_emplace({table.table_id, row_id}, rows_.size());
+  rows_.push_back({operand, &status, entry->second});
+  if (is_first) return;
+  Row& first = rows_[entry->second];
+  if (first.sum_offset == kNoSum) {
+    first.sum_offset = sums_.size();
+    sums_.insert(sums_.end(), first.operand.begin(), first.operand.end());
+  }
+  // The tables of other clusters share the ID 0, and every row of theirs fails.
+  if (operand.size() == first.operand.size() &&
+      !protocol::AddOperand(dtype, operand, &sums_[first.sum_offset])) {
+    throw TableError(TableError::Code::kInvalidArgument,
+                     fmt::format("table \"{}\": the sum for the repeated ID {} overflows {}",
+                                 table.schema.name, row_id, GetDataTypeName(operand_type)));
+  }
+}
+
+std::string_view MergedOperands::GetOperand(size_t row_index) const {
+  const Row& row = rows_[row_index];
+  if (row.sum_offset == kNoSum) return row.operand;
+  return {&sums_[row.sum_offset], row.operand.size()};
+}
+
+void MergedOperands::CopyStatuses() const {
+  for (const Row& row : rows_) *row.status = *rows_[row.first_index].status;
+}
+
+}  // namespace slotkv::client

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "slotkv/table.h"
+
+namespace slotkv::client {
+
+// Sums the deltas or gradients that one call has for the same row, so that the row gets one update.
+// The first occurrence of a row carries the sum, and the others are *repetitions*. A row index
+// counts the rows of all requests.
+class MergedOperands {
+ public:
+  void Reserve(size_t row_count);
+  // Adds the next row. `operand` and `status` must outlive this object. Throws TableError if the
+  // operand or the sum is not finite, or overflows.
+  void AddRow(const TableInfo& table, uint64_t row_id, std::string_view operand, Status& status);
+
+  bool IsRepetition(size_t row_index) const { return rows_[row_index].first_index != row_index; }
+  // Requires: not IsRepetition(). The result is valid until the next AddRow().
+  std::string_view GetOperand(size_t row_index) const;
+  // Gives each repetition the status of its first occurrence.
+  void CopyStatuses() const;
+
+ private:
+  static constexpr size_t kNoSum = SIZE_MAX;
+
+  struct Row {
+    std::string_view operand;
+    Status* status;
+    size_t first_index;
+    size_t sum_offset = kNoSum;  // In `sums_`.
+  };
+
+  std::vector<Row> rows_;
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, size_t> first_indexes_;  // By table and ID.
+  std::vector<char> sums_;
+};
+
+}  // namespace slotkv::client
