@@ -28,11 +28,14 @@ class HedgePolicy {
     return std::max(delays_[std::bit_width(item_count)], GetMinDelay(item_count));
   }
 
-  // A node has completed its reply `wait` after the last send of a batch of `item_count` keys.
-  void RecordWait(size_t item_count, Duration wait) {
+  // Half of the nodes of a batch of `item_count` keys had replied `wait` after its last send. Its
+  // delay was `initial_delay`. Concurrent batches are late together, and then at most double that.
+  void RecordWait(size_t item_count, Duration wait, Duration initial_delay) {
     const Duration delay = GetDelay(item_count);
     delays_[std::bit_width(item_count)] =
-        wait > delay / kDelayPerMedianWait ? delay + delay / 32 : delay - delay / 33;
+        wait > delay / kDelayPerMedianWait
+            ? std::clamp(2 * initial_delay, delay, delay + delay / 16)
+            : delay - delay / 17;
   }
 
   void RecordFirstAttempts(size_t message_count, size_t key_count) {

@@ -65,6 +65,8 @@ using ItemIndex = uint32_t;
 struct Hedge {
   Instant time = Instant::max();  // Of the next round.
   Duration delay{};               // From the last send until a reply is late.
+  Duration initial_delay{};
+  int replies_until_median = 0;  // Of the first attempts.
   bool uses_fewest_nodes = false;
 };
 

@@ -74,7 +74,7 @@ class Core final : private LinkObserver {
   void OnCallFinished(Call& call) override;
   void OnItemReturned(Call& call, ItemIndex index) override;
   void OnFollowerRefused(Call& call, ItemIndex index, NodeId follower) override;
-  void OnGetAnswered(const Call& call) override { read_router_.RecordReply(call); }
+  void OnGetAnswered(Call& call) override { read_router_.RecordReply(call); }
   void OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) override;
   bool IsLeader(const NodeLink& link, SlotId slot) const override {
     return cluster_.FindLeaderLink(slot) == &link;

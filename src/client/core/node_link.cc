@@ -310,7 +310,7 @@ bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
   const bool is_ready = (header.flags & protocol::kFollowerReadyFlag) != 0;
   if (std::exchange(is_follower_ready_, is_ready) != is_ready)
     context_.observer.OnLinkChanged(*this);
-  if (const Call& call = *request->call;
+  if (Call& call = *request->call;
       request->is_get && header.item_count == request->unanswered_count && request->IsFor(call) &&
       !call.IsFinished() && request->send_time == call.start_time && !request->items.empty()) {
     context_.observer.OnGetAnswered(call);

@@ -26,7 +26,7 @@ class LinkObserver {
   // Replaces OnItemReturned() for a get that was sent to `follower` as such.
   virtual void OnFollowerRefused(Call& call, ItemIndex index, NodeId follower) = 0;
   // A node is about to complete its reply to a first attempt of the get `call`.
-  virtual void OnGetAnswered(const Call& call) = 0;
+  virtual void OnGetAnswered(Call& call) = 0;
   virtual void OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) = 0;
   virtual bool IsLeader(const NodeLink& link, SlotId slot) const = 0;
   virtual void OnHotSlot(SlotId slot) = 0;

@@ -20,13 +20,15 @@ void ReadRouter::RouteGets(Call& call, Instant now) {
   if (now >= period_end_) BeginPeriod(now);
   ranking_.UpdateRanks(context_.environment.GetPollTime(), context_.random.DrawFraction());
   RestartHedgeDelay(call, now);
-  if (mode_ == FollowerReads::kOff) return;
   const size_t key_count = call.unrouted_items.size();
   const size_t first_link_count = context_.links_to_send.size();
   call.hedge.uses_fewest_nodes = ShouldUseFewestNodes(key_count);
   std::erase_if(call.unrouted_items, [&](ItemIndex index) { return RouteGet(call, index); });
   QueueChosenItems(call);
-  policy_.RecordFirstAttempts(context_.links_to_send.size() - first_link_count, key_count);
+  const size_t message_count = context_.links_to_send.size() - first_link_count;
+  policy_.RecordFirstAttempts(message_count, key_count);
+  call.hedge.initial_delay = call.hedge.delay;
+  call.hedge.replies_until_median = static_cast<int>(message_count + 1) / 2;
 }
 
 void ReadRouter::HedgeGets(Call& call, Instant now) {
@@ -70,9 +72,11 @@ void ReadRouter::RestartHedgeDelay(Call& call, Instant now) const {
   if (mode_ != FollowerReads::kOff) call.hedge.time = now + call.hedge.delay;
 }
 
-void ReadRouter::RecordReply(const Call& call) {
+void ReadRouter::RecordReply(Call& call) {
+  if (--call.hedge.replies_until_median != 0) return;
   const Instant poll_time = context_.environment.GetPollTime();
-  policy_.RecordWait(call.GetItemCount(), poll_time - call.GetSendTime(poll_time));
+  policy_.RecordWait(call.GetItemCount(), poll_time - call.GetSendTime(poll_time),
+                     call.hedge.initial_delay);
 }
 
 void ReadRouter::RecordRefusal(Call& call, SlotId slot, NodeId follower, Instant now) {
@@ -136,15 +140,15 @@ bool ReadRouter::RouteGet(Call& call, ItemIndex index) {
   const NodeId leader = cluster_.slots[slot].leader;
   const Rank leader_rank = ranking_.GetLeaderRank(leader);
   const bool prefers_leader = !call.hedge.uses_fewest_nodes && !IsSpread(slot);
-  if (!prefers_leader || leader_rank != Rank::kPrompt) {
+  if (mode_ != FollowerReads::kOff && (!prefers_leader || leader_rank != Rank::kPrompt)) {
     const Choice choice = ChooseBest(slot, GetReplicas(slot));
     if (choice.rank < Rank::kSilent && (!prefers_leader || choice.rank < leader_rank)) {
       items_.push_back(index);
       candidates_.push_back(choice.candidates);
       return true;
     }
-    if (leader_rank == Rank::kUnusable) return false;
   }
+  if (leader_rank == Rank::kUnusable) return false;
   cluster_.links[leader]->AddItem(call, index);
   return true;
 }

@@ -35,8 +35,8 @@ class ReadRouter {
         ranking_(ranking),
         context_(context) {}
 
-  // Queues the first attempts of the unrouted gets of `call`, and sets its hedge time. The caller
-  // sends the remaining ones to their leaders.
+  // Queues the first attempts of the unrouted gets of `call`, and sets its hedge time. Those that
+  // remain unrouted have no known leader.
   void RouteGets(Call& call, Instant now);
   // Queues the late gets of `call` at other replicas, if its hedge time has passed.
   void HedgeGets(Call& call, Instant now);
@@ -46,7 +46,7 @@ class ReadRouter {
   // The nodes that the get `call` awaits are late with what was sent up to `send_time`.
   void RecordLateNodes(const Call& call, Instant send_time);
   // A node has completed its reply to a first attempt of `call`.
-  void RecordReply(const Call& call);
+  void RecordReply(Call& call);
   // A node has flagged a result of `slot` as hot.
   void RecordHotSlot(SlotId slot) { has_hot_slots_ = is_hot_[slot] = stays_hot_[slot] = true; }
   // `follower` has not answered a get of `slot`.

@@ -543,14 +543,21 @@ TEST(NodeCoverTest, PrefersDominantNodesToTheNodeWithTheMostItems) {
   }
 }
 
+TEST(HedgePolicyTest, BatchesThatAreLateTogetherAtMostDoubleTheDelay) {
+  HedgePolicy policy;
+  const Duration delay = policy.GetDelay(1);
+  for (int count = 0; count < 1000; ++count) policy.RecordWait(1, seconds(1), delay);
+  EXPECT_EQ(policy.GetDelay(1), 2 * delay);
+}
+
 TEST(HedgePolicyTest, DelayFollowsTheMedianWaitAndNotASlowMinority) {
   HedgePolicy policy;
   for (int count = 0; count < 3000; ++count) {
-    policy.RecordWait(100, count % 3 == 0 ? seconds(1) : milliseconds(1));
+    policy.RecordWait(100, count % 3 == 0 ? seconds(1) : milliseconds(1), policy.GetDelay(100));
   }
   EXPECT_NEAR(policy.GetDelay(100) / microseconds(HedgePolicy::kDelayPerMedianWait), 1000, 100);
   EXPECT_EQ(policy.GetDelay(1), HedgePolicy::kMinDelay);
-  for (int count = 0; count < 120; ++count) policy.RecordWait(100, {});
+  for (int count = 0; count < 120; ++count) policy.RecordWait(100, {}, policy.GetDelay(100));
   EXPECT_EQ(policy.GetDelay(100), HedgePolicy::kMinDelay);
 }
 
