@@ -6,9 +6,9 @@ the receiver's protocol input, which adds half to its cost. Needs root, iproute2
 
 import contextlib
 import ctypes
+import multiprocessing
 import os
 import socket
-import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -23,6 +23,7 @@ MAX_FLOW_COUNT = 1000
 CLONE_NEWNET = 0x40000000
 SO_BUSY_POLL = 46
 SO_INCOMING_NAPI_ID = 56
+SO_PREFER_BUSY_POLL = 69
 
 Endpoint = tuple[str, str]  # A namespace and its address.
 
@@ -42,10 +43,17 @@ def open_udp_socket(endpoint: Endpoint) -> socket.socket:
 
 
 def poll_receive_queue(receiver: socket.socket, cpu: int) -> None:
-    """Runs the protocol input of the queue of `receiver` on `cpu`, until it gets a datagram."""
+    """Runs the protocol input of the queue of `receiver` on `cpu`, while the parent lives."""
     os.sched_setaffinity(0, [cpu])
-    receiver.setsockopt(socket.SOL_SOCKET, SO_BUSY_POLL, 2**31 - 1)
-    receiver.recv(1)
+    receiver.setsockopt(socket.SOL_SOCKET, SO_BUSY_POLL, 1)
+    receiver.setsockopt(socket.SOL_SOCKET, SO_PREFER_BUSY_POLL, 1)
+    parent_pid = os.getppid()
+    # A blocking call would deliver packets only in batches of eight.
+    while os.getppid() == parent_pid:
+        try:
+            receiver.recv(1, socket.MSG_DONTWAIT)
+        except BlockingIOError:
+            pass
 
 
 @contextlib.contextmanager
@@ -64,11 +72,11 @@ def poll_receive_queues(source: Endpoint, destination: Endpoint,
             queue_id = receiver.getsockopt(socket.SOL_SOCKET, SO_INCOMING_NAPI_ID)
             if queue_id == 0 or queue_id in queue_ids:
                 continue
-            thread = threading.Thread(target=poll_receive_queue,
-                                      args=(receiver, cpus[len(queue_ids)]))
-            thread.start()
-            stack.callback(thread.join)
-            stack.callback(sender.send, b"1")
+            process = multiprocessing.Process(target=poll_receive_queue,
+                                              args=(receiver, cpus[len(queue_ids)]))
+            process.start()
+            stack.callback(process.join)
+            stack.callback(process.kill)
             queue_ids.add(queue_id)
             if len(queue_ids) == len(cpus):
                 yield
@@ -89,11 +97,14 @@ def configure_interface(namespace: str, host: str, input_cpus: Sequence[int],
                         route: str) -> list[str]:
     """Returns the prefix of a command that runs in `namespace`."""
     prefix = ["ip", "netns", "exec", namespace]
-    # veth has receive queues only with GRO on and TSO off.
+    # veth has receive queues only with GRO on and TSO off. With deferred interrupts, a sender does
+    # not process a queue between two polls.
     run_command([*prefix, "sh", "-ec", f"""
         ip address add {host}/24 dev eth0
         ethtool --set-channels eth0 rx {len(input_cpus)} tx {len(input_cpus)}
         ethtool --features eth0 gro on tso off
+        echo 1 > /sys/class/net/eth0/napi_defer_hard_irqs
+        echo 20000000 > /sys/class/net/eth0/gro_flush_timeout
         ip link set lo up
         ip link set eth0 up
         ip route add {route}"""])

@@ -46,12 +46,16 @@ def test_returns_each_request_in_order(client, tables):
     assert client.get_rows([]) == [] and client.put_rows([]) is None
 
 
-def test_sends_one_message_per_node(client, shared_cluster, tables):
+def test_sends_one_message_per_node(shared_cluster, tables):
     call_count, ids = 400, np.arange(4)
     first_counts, start_time = count_messages(shared_cluster), time.monotonic()
-    for _ in range(call_count // 2):
-        client.put_rows([(table, ids, create_rows(table, ids)) for table in tables])
-        assert all(found.all() for _, found in client.get_rows((table, ids) for table in tables))
+    # Hedges would add a message for each node that the scheduler delays.
+    with slotkv.Client(shared_cluster.seed, password="", timeout=120,
+                       follower_reads="off") as client:
+        for _ in range(call_count // 2):
+            client.put_rows([(table, ids, create_rows(table, ids)) for table in tables])
+            results = client.get_rows((table, ids) for table in tables)
+            assert all(found.all() for _, found in results)
     retry_count = 1 + int(time.monotonic() - start_time)  # Nodes count a retry as a new batch.
     message_count, repetition_count = count_messages(shared_cluster) - first_counts
     assert call_count <= message_count - repetition_count <= 3 * (call_count + retry_count)
