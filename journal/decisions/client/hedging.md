@@ -1,0 +1,31 @@
+# One ranking of nodes for hedging, steering and failures
+
+## Problem
+
+| Evidence | Cause |
+|---|---|
+| With 1% of late messages, a batch to 200 leaders had a p99 of 5,135 us, and a covered one 1,057. Hedged bare TCP had 583. | Only covered batches were hedged. Their delay began at 1 ms and included the caller's own sends. |
+| One of three nodes had 40% of the disk reads that it needed, 70% of the bandwidth, or lost 4% of its packets. Lookups waited 4 to 11 s. | The node answered probes, so it kept its reads. A killed node cost 0.04 s. |
+| After a kill, pause or cut, the slowest lookup took 31 to 51 ms. | Two checks of 5 ms and a probe preceded the first request to a follower. |
+
+Four mechanisms had separate timers and state: hedge rounds, a fallback to the leader, `LeaderBypass` with its probes, and the delay of clock probes.
+
+## Design
+
+`NodeRanking` gives each node one rank, and `ReadRouter` has one rule: send a get to a replica that ranks better than all that it awaits.
+[The manual](../../../docs/client.md#late-nodes) lists the ranks. The options below were reasoned through, unless they have numbers.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The delay | Four times the median wait for a call's middle reply | The 97th percentile of calls, as before: one slow node of three is in every call, so it raises the delay until it is no longer late. |
+| Reacting within milliseconds | A node that owes a late reply gets no more reads. That clocks the load to its capacity, without a threshold on any resource. | A moving average of latency: it learns of a stall only from the reply that ends it. |
+| Remembering | A count of late events with a half-life of 1.5 s, against three times the median node's | A penalty that drains linearly: under uniform noise its differences perform a random walk, and shed healthy nodes. |
+| Returning gradually | A share of the calls | A share of the slots: with 1% of its slots, a node of three is still in 30% of the batches. |
+| Followers with cold caches | Only for a slow or stalled leader, and the same follower for a slot in all clients | At the hedge delay: at a hit ratio of 0.86, a moved key costs seven times the flash reads, which makes the next node late. |
+| A refusal | Avoids that follower for 20 ms | Per slot for 1 s, as before: a follower without a lease refuses thousands of slots, one by one. |
+| Whose delay it is | A reply is late only by the time of the last poll | The present time: a descheduled caller, or a synchronous one between calls, would blame the nodes. |
+
+## What failed
+
+- **One sample per reply.** When a lossy node resumed, its backlog arrived as a hundred consecutive samples, each of which raised the delay by 3%.
+  Now a call gives one sample, and calls that are late together at most double the delay.

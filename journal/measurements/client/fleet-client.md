@@ -1,0 +1,39 @@
+# One caller against 200 endpoints
+
+## Why
+
+Every other case has 3 to 24 nodes, or 200 that compete for the caller's CPUs. In the fleet a batch is about 39 messages of one to three keys,
+the caller's caches are cold, and some node is always late. `python3 -m benchmarks metric fleet_client` measures that shape.
+
+## An earlier study of transports
+
+A model helper measured these floors on a shared Xeon VM, for 39 messages and 100 batches/s, in us. They decided that the client keeps TCP and epoll.
+
+| Design | Client CPU | p50 | p99 |
+|---|---|---|---|
+| TCP, epoll | 286 | 291 | 528 |
+| The same on loopback | 404 | 408 | 736 |
+| TCP, io_uring | 308 | 310 | 629 |
+| TCP, AES-GCM | 413 | 418 | 786 |
+| UDP | 232 | 270 | 440 |
+| UDP, AES-GCM | 366 | 475 | 807 |
+| AF_XDP, which needs privileges | 103 | 254 | 403 |
+| Six UDP relays, at 86% more server time | 149 | 254 | 422 |
+| slotkv 0.3.0 | 431 | 437 | 807 |
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| The floor speaks the batch protocol to the same mock, with the same cover and OpenSSL | The study had a protocol of its own. Now both callers send the same bytes, so their difference is the library's work. |
+| The floor merges, routes and encodes before its timing starts | No real client can, so it is a strict floor. |
+| Several callers of each kind run at once, each on its own CPU | One caller yields 100 samples per second. Noise of the host then also affects both kinds alike. |
+| Latency counts from the intended time, without the harness's own work | A batch waits for the one before it, but not for the check of that one's rows. |
+| The slot map comes from `PlaceInitialSlots`, and keys from a Zipf law over 20 billion | That gives the 39 messages that 200 real nodes showed. |
+| The mock runs the node's `ClientClock` on each claim | A reply is delayed by 60 us exactly if the claim leaves no lease. A worse claim of the client thus costs latency here too. |
+| A follower holds a key for 60 us with the probability that it is between an invalidation and a commit | The key's update rate follows from its rank and 2 M updates/s. The 60 us and the commit interval of 2 ms are assumed, not measured. |
+
+## What failed
+
+The study kept protocol input off the sender with busy-polling NAPI threads, which the kernel of the idle machine lacks. Now one process per
+receive queue polls a socket of that queue without blocking.
