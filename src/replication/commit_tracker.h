@@ -1,13 +1,9 @@
 #pragma once
 
-#include <span>
-
 #include "base/types.h"
 #include "storage/partition.h"
 
 namespace slotkv::replication {
-
-struct Grantee;
 
 // Decides how much of one replica's log is committed. Streams and per-slot messages both feed it.
 // Invariant: the commit sequence never decreases, and is at most the matched sequence.
@@ -23,15 +19,9 @@ class [[gnu::packed]] CommitTracker {
   // Requires: `sequence` is at least the matched sequence.
   void RecordMatch(Sequence sequence) { uncommitted_count_ = sequence - commit_sequence_; }
 
-  // Learns that the other log is committed through `sequence`, or that an activation has committed
-  // this leader's. Returns whether the commit sequence has advanced.
+  // Learns that the other log is committed through `sequence`, or that a quorum or an activation
+  // has committed this leader's. Returns whether the commit sequence has advanced.
   bool LearnCommit(Sequence sequence);
-
-  // Commits the entries that are durable here and on another voter, and that every grantee has
-  // invalidated. The index refers only to records on this node's disk, so its log is one of the
-  // two. Requires: this process leads the active configuration.
-  void CommitQuorum(Sequence durable_sequence, Sequence voter_sequence,
-                    std::span<const Grantee> grantees);
 
  private:
   Sequence commit_sequence_ = 0;

@@ -12,6 +12,7 @@
 
 namespace slotkv::replication {
 
+class GrantHolder;
 class OriginStore;
 
 // The clock, tables and queues of one core. None of them implements a rule of the protocol. The
@@ -28,6 +29,7 @@ struct CoreServices {
   ReplicaSweeps& sweeps;
   ReportQueue& reports;
   OriginStore& origins;
+  GrantHolder& grants;
   SlotClockTable& clocks;
   PeerClocks& peer_clocks;
 };

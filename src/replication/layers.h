@@ -67,14 +67,12 @@ struct LogLayer {
 // The leases, grants and sessions under which a replica serves reads.
 struct LeaseLayer {
   LeaseLayer(const CoreServices& core, LeaseTable& lease_table, ReadGate& read_gate, LogLayer& log)
-      : grant_holder(core, read_gate.GetFollowerGate()),
-        grantor(core, read_gate.GetFollowerGate()),
+      : grantor(core, read_gate.GetFollowerGate()),
         follower_committer(core, lease_table, log.local_log),
         leaderless_sessions(core, lease_table, read_gate.GetFollowerGate(), follower_committer),
         append_times(read_gate.GetAppendTimes()),
         handover(core, lease_table, read_gate, log.local_log) {}
 
-  GrantHolder grant_holder;
   Grantor grantor;
   FollowerCommitter follower_committer;
   LeaderlessSessions leaderless_sessions;
@@ -100,7 +98,7 @@ struct RoleLayer {
         follower(core, log.disposal, log.local_log),
         copy_receiver(core, log.request_table, log.learner_space, log.disposal,
                       log.follower_admission, log.local_log, transfers, log.clock_updater),
-        seal_responder(core, lease_table, write_admission, leases.handover),
+        seal_responder(core, lease_table, write_admission, leases.handover, leases.grantor),
         reconfigurator(core, log.outcomes, log.local_log, committer, log_sender, leases.handover,
                        seal_responder, log.clock_updater) {}
 

@@ -79,19 +79,6 @@ Peer& GetSendingPeer(Target target, Input input) {
   return target.core.peers.GetPeer({input.sender.member.node, input.sender.loop});
 }
 
-// Returns null if the slot of `message` is invalid or has no replica.
-Replica* FindLeaseReplica(Target target, const ReadLeaseMessage& message) {
-  const SlotId slot = message.header.slot;
-  return slot < kSlotCount ? target.core.replicas.FindReplica(slot) : nullptr;
-}
-
-// A link delivers to the newest process of a node, whose IDs start again from 1.
-bool IsAnswerForThisProcess(Target target, const ReadLeaseMessage& message) {
-  return message.header.slot < kSlotCount &&
-         (message.incarnation == target.core.cluster.GetSelf().incarnation ||
-          SLOTKV_PLANTED_BUG("answer_for_earlier_process"));
-}
-
 constexpr void AddStreamRoutes(RouteTable& table) {
   table.AddRoute<StreamBlock>({kStreamBlock}, Scope::kCore, [](Target target, Input input, auto&) {
     return target.stream_receiver.HandleBlock(GetSendingPeer(target, input), input.sender.member,
@@ -235,43 +222,16 @@ constexpr void AddTransferRoutes(RouteTable& table) {
 }
 
 constexpr void AddLeaseRoutes(RouteTable& table) {
-  table.AddRoute<ReadLeaseMessage>(
-      {kLeaseRequest}, Scope::kCore, [](Target target, Input input, auto& message) {
-        target.leases.grantor.HandleLeaseRequest(input.sender, message);
-      });
-  table.AddRoute<ReadLeaseMessage>(
-      {kLeaseReply}, Scope::kCore, [](Target target, Input input, auto& message) {
-        if (!IsAnswerForThisProcess(target, message)) return;
-        target.leases.grant_holder.HandleLeaseReply(input.sender, message);
-      });
-  table.AddRoute<ReadLeaseMessage>(
-      {kGrantRequest}, Scope::kCore, [](Target target, Input input, auto& message) {
-        if (message.header.slot < kSlotCount &&
-            target.leases.grantor.HandleGrantRequest(input.sender, message)) {
-          target.roles.committer.AdvanceCommit(*FindLeaseReplica(target, message));
-        }
-      });
-  table.AddRoute<ReadLeaseMessage>({kGrantReply, kInvalidate, kRevoke}, Scope::kCore,
+  table.AddRoute<ReadLeaseMessage>({kLeaseRequest, kInvalidateReply}, Scope::kCore,
                                    [](Target target, Input input, auto& message) {
-                                     if (!IsAnswerForThisProcess(target, message)) return;
-                                     target.leases.grant_holder.HandleGrantorMessage(input.sender,
-                                                                                     message);
+                                     target.leases.grantor.HandleMessage(input.sender, message,
+                                                                         input.payload);
                                    });
-  table.AddRoute<ReadLeaseMessage>(
-      {kInvalidateReply}, Scope::kCore, [](Target target, Input input, auto& message) {
-        Replica* const replica = FindLeaseReplica(target, message);
-        if (replica != nullptr &&
-            Grantor::HandleInvalidateReply(*replica, input.sender.member, message)) {
-          target.ResumeAfterGrantees(*replica);
-        }
-      });
-  table.AddRoute<ReadLeaseMessage>(
-      {kRelease}, Scope::kCore, [](Target target, Input input, auto& message) {
-        Replica* const replica = FindLeaseReplica(target, message);
-        if (replica != nullptr && Grantor::HandleRelease(*replica, input.sender.member, message)) {
-          target.ResumeAfterGrantees(*replica);
-        }
-      });
+  table.AddRoute<ReadLeaseMessage>({kLeaseReply, kInvalidate, kRevalidate}, Scope::kCore,
+                                   [](Target target, Input input, auto& message) {
+                                     target.core.grants.HandleMessage(input.sender, message,
+                                                                      input.payload);
+                                   });
   table.AddRoute<MessageHeader>(
       {kLeaderProbe, kLeaderProbeReply, kLeaderlessRequest, kLeaderlessReply, kForwardedEntry},
       Scope::kCore, [](Target target, Input input, auto& header) {

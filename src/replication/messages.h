@@ -25,15 +25,12 @@ enum class MessageType : uint8_t {
   kCopyReply = 10,    // CopyReply.
   kPressure = 11,     // MessageHeader alone. Concerns the sending core, not a slot.
   kCacheFill = 12,    // CommitNotice, from the leader. The payload is puts of its cached values.
-  // Each of the following is a ReadLeaseMessage. Its epoch need not be applied first.
-  kLeaseRequest = 13,  // From a follower. Concerns the sending core, not a slot.
-  kLeaseReply = 14,
-  kGrantRequest = 15,  // From a follower.
-  kGrantReply = 16,
-  kInvalidate = 17,  // From the leader.
+  // Each of these five is a ReadLeaseMessage, and concerns the sending core, not a slot.
+  kLeaseRequest = 13,  // From a follower. The payload is the SlotIds for which it asks grants.
+  kLeaseReply = 14,    // From the leader, like the next two. The payload is GrantUpdates.
+  kRevalidate = 16,
+  kInvalidate = 17,  // In place of either of those two, if an update awaits its confirmation.
   kInvalidateReply = 18,
-  kRevoke = 19,   // From the leader.
-  kRelease = 20,  // From a follower, which no longer reads under this grant or an earlier one.
   // These four concern the sending core, not a slot. See stream_sender.h.
   kStreamBlock = 21,     // StreamBlock, from the leader.
   kDurableRange = 22,    // StreamRange, from the follower.
@@ -69,7 +66,6 @@ inline constexpr uint8_t kGapFlag = 1;           // The append did not follow `m
 inline constexpr uint8_t kRefusedFlag = 2;       // No room for the entry. Also of kCopyReply.
 inline constexpr uint8_t kNeedsCopyFlag = 4;     // The follower's contents must be replaced.
 inline constexpr uint8_t kAwaitsCommitFlag = 8;  // The follower holds uncommitted entries.
-inline constexpr uint8_t kInvalidatedFlag = 16;  // Through `durable_sequence`. See read_lease.h.
 // MessageHeader::flags of kFetchReply and kCopyChunk: the sender now waits for the receiver.
 inline constexpr uint8_t kEndOfBatchFlag = 1;
 // MessageHeader::flags of kSeal: the old leader may go on reading. If it does, its kSealReply has
@@ -215,17 +211,26 @@ struct CopyReply {
   uint64_t delay_ns = 0;  // Until the receiving core accepts more without exceeding its rate.
 };
 
-// A reply repeats its request, with kRefusedFlag if it refuses a lease or a grant.
+// See read_lease.h. A kLeaseReply with kRefusedFlag ends the lease, and has no `update_index`.
 struct ReadLeaseMessage {
   MessageHeader header;
-  uint64_t lease_id = 0;
-  uint64_t grant_id = 0;
-  // kLeaseRequest: the follower's count of such requests. kGrantReply: no later entry has
-  // committed. kInvalidate: the last entry to invalidate.
-  Sequence sequence = 0;
   // The follower's, which tells it the IDs of its own process from those of an earlier one.
   Incarnation incarnation = 0;
-  Instant reply_time;  // Of kLeaseReply, on the leader's clock.
+  uint64_t lease_id = 0;
+  // The leader numbers its messages from 1. The follower confirms those through this one.
+  uint64_t update_index = 0;
+  uint64_t request_index = 0;  // Of the renewal that the message requests or grants, or zero.
+  Instant reply_time;          // With a granted renewal, on the leader's clock.
+};
+
+struct GrantUpdate {
+  // A refusal also ends the slot's grant.
+  bool IsRefusal() const { return limit.epoch == 0; }
+
+  SlotId slot = 0;
+  uint16_t reserved = 0;
+  uint32_t uncommitted_count = 0;  // From the leader's commit sequence to `limit`.
+  LogPosition limit;               // Its epoch is the leader's current one.
 };
 
 // A reply repeats its request, with the sender's highest map version as the epoch.

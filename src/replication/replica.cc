@@ -79,7 +79,7 @@ bool Replica::CanCompact() const {
            last_sequence - progress.GetDurableSequence() < kMaxCompactLag;
   };
   return !is_compact_ && IsServing() && !IsServingProvisionally() && held_writes->IsEmpty() &&
-         grantees->empty() && leadership_->GetNoticeSequence() <= commits.GetCommitSequence() &&
+         leadership_->GetNoticeSequence() <= commits.GetCommitSequence() &&
          leadership_->GetFollowers().size() == protocol::kReplicaCount - 1 &&
          std::ranges::all_of(leadership_->GetFollowers(), is_streamed_voter);
 }
@@ -95,8 +95,7 @@ void Replica::Compact(std::array<PeerProcessId, protocol::kReplicaCount - 1> pro
 }
 
 void Replica::WriteBackVoters() const {
-  SLOTKV_CHECK(held_writes->IsEmpty() && grantees->empty(),
-               "slot {} has gained a held write or a grantee without Expand()", slot);
+  SLOTKV_CHECK(held_writes->IsEmpty(), "slot {} has gained a held write without Expand()", slot);
   is_compact_ = false;
   for (size_t index = 0; index < voters_.size(); ++index) {
     Progress& progress = leadership_->GetFollowers()[index];
@@ -105,14 +104,18 @@ void Replica::WriteBackVoters() const {
   }
 }
 
-Sequence Replica::GetVoterSequence() const {
-  if (IsServingProvisionally()) return GetJointQuorumSequence(*leadership_);
-  std::array<Sequence, 2> sequences{};
+std::array<Sequence, protocol::kReplicaCount - 1> Replica::GetVoterSequences() const {
+  std::array<Sequence, protocol::kReplicaCount - 1> sequences{};
   size_t voter_count = 0;
   VisitDurableSequences([&](bool is_voter, Sequence sequence) {
     if (is_voter) sequences.at(voter_count++) = sequence;
   });
-  return Quorum().SelectValue(sequences);
+  return sequences;
+}
+
+Sequence Replica::GetVoterSequence() const {
+  if (IsServingProvisionally()) return GetJointQuorumSequence(*leadership_);
+  return Quorum().SelectValue(GetVoterSequences());
 }
 
 bool Replica::MayBeOfForkedEpoch(Sequence sequence, bool is_other_log_longer) const {

@@ -105,7 +105,7 @@ using CompactVoters = std::array<CompactVoter, protocol::kReplicaCount - 1>;
 // SingleWriter member is the per-slot state of one component.
 //
 // A put uses only the first cache line of a follower, and of a *compact* leader: one that serves,
-// streams to two other voters and no learner, and has no grantee, held write or due commit notice.
+// streams to two other voters and no learner, and has no held write or due commit notice.
 // That line then caches the voters' Progress, and GetLeadership() writes it back.
 class alignas(kCacheLineBytes) Replica {
  public:
@@ -171,13 +171,13 @@ class alignas(kCacheLineBytes) Replica {
       visit(progress.IsVoter(), progress.GetDurableSequence());
     }
   }
+  // Returns the durable sequences of the other voters, and zero for a missing one.
+  // Requires: IsLeader().
+  std::array<Sequence, protocol::kReplicaCount - 1> GetVoterSequences() const;
   // Returns the last sequence that is durable on another voter or, while the leader serves
   // provisionally, on enough followers of its joint quorum. Requires: IsLeader().
   Sequence GetVoterSequence() const;
   bool HasHeldWrites() const { return !is_compact_ && !held_writes->IsEmpty(); }
-  std::span<const Grantee> GetGrantees() const {
-    return is_compact_ ? std::span<const Grantee>() : *grantees;
-  }
 
   // Returns whether the map requires this node to keep the replica.
   bool IsNamed() const { return is_named_; }
@@ -209,7 +209,6 @@ class alignas(kCacheLineBytes) Replica {
   }
   // A commit holds in every later epoch, so its notice need not be of the current one.
   bool AcceptsCommitNotices() const { return !MayHaveDiverged() && !IsLeader() && !IsInstalling(); }
-  bool HasGrant() const { return has_grant_; }
 
   // Returns the epoch of the entry at `sequence`, which must be uncommitted.
   Epoch GetUncommittedEpoch(Sequence sequence) const {
@@ -263,13 +262,6 @@ class alignas(kCacheLineBytes) Replica {
   void MarkDamaged() { is_damaged_ = true; }
   void MarkEvicted() { is_evicted_ = true; }
 
-  Grant* GetGrant() const { return grant_.get(); }  // Null unless it is a follower.
-  // Returns the previous grant.
-  std::unique_ptr<Grant> ExchangeGrant(std::unique_ptr<Grant> grant) {
-    has_grant_ = grant != nullptr;
-    return std::exchange(grant_, std::move(grant));
-  }
-
   // The members through `requests_` are the first cache line.
   storage::Partition& partition;
   // In log order. They outlive the leadership that appended them.
@@ -300,10 +292,9 @@ class alignas(kCacheLineBytes) Replica {
   bool is_evicted_ : 1 = false;
   bool may_have_diverged_ : 1 = false;
   bool is_verified_ : 1 = true;
-  // Each of these three states whether a pointer below is set.
+  // Each of these two states whether a pointer below is set.
   bool is_leader_ : 1 = false;
   bool has_leader_peer_ : 1 = false;
-  bool has_grant_ : 1 = false;
   mutable bool is_compact_ : 1 = false;
   Epoch epoch_ = 0;
   union {
@@ -315,15 +306,14 @@ class alignas(kCacheLineBytes) Replica {
   std::unique_ptr<Leadership> leadership_;
   Peer* leader_peer_ = nullptr;
   Member leader_;
-  std::unique_ptr<Grant> grant_;
   bool awaits_proof_ = false;  // A match of the committed entries ends `may_have_diverged_`.
   bool has_voter_digests_ = false;
 
  public:
-  // Not appended. Both this and `grantees` may change only after Expand().
+  // Not appended. It may change only after Expand().
   SingleWriter<WriteQueue, class WriteAdmission> held_writes;
   // They outlive the leadership that added them.
-  SingleWriter<std::vector<Grantee>, class Grantor> grantees;
+  SingleWriter<Grantees, class Grantor> grantees;
   ReplyState replies;
   SingleWriter<IncomingCopy, class CopyReceiver> incoming_copy;
 

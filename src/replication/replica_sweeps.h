@@ -26,6 +26,7 @@ class ReplicaSweeps {
   void AddToCommitSweep(SlotId slot) { commit_sweep_.Push(slot); }
   bool IsInCommitSweep(SlotId slot) const { return commit_sweep_.Contains(slot); }
   bool HasPendingCommits() const { return !commit_sweep_.IsEmpty(); }
+  bool IsCommitSweepInProgress() const { return commit_sweep_.IsInProgress(); }
   void StartCommitSweep() { commit_sweep_.StartEarly(); }
 
   // Adds `replica` to the commit sweep when more of its log becomes durable.

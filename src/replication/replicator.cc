@@ -66,7 +66,7 @@ void Replicator::Poll() {
       core_, sweeps_.commit_sweep_, now, [this](Replica& replica) { AdvanceLog(replica); },
       PrefetchScope::kCommit);
   leases_.grantor.Poll(now, [this](Replica& replica) { dispatcher_.ResumeAfterGrantees(replica); });
-  leases_.grant_holder.PollHeldLeases(now);
+  grants_.Poll(now);
   leases_.leaderless_sessions.Poll(now);
   roles_.expiry_sweeper.RetryRefusedDeletes();
   roles_.slot_tasks.Poll(now);
@@ -93,7 +93,7 @@ void Replicator::Poll() {
 
 void Replicator::RequestGrant(SlotId slot) {
   leases_.leaderless_sessions.SendClaimedRequests();
-  if (!leases_.leaderless_sessions.HasGrant(slot)) leases_.grant_holder.SendGrantRequest(slot);
+  if (!leases_.leaderless_sessions.HasGrant(slot)) grants_.SendGrantRequest(slot);
 }
 
 void Replicator::PreviewWrites(std::span<const SlotId> slots) {
@@ -143,7 +143,7 @@ void Replicator::OnDamage(SlotId slot) {
     spdlog::error(
         "slot {} has a corrupt record on this node's disk; it will be repaired from a peer", slot);
   }
-  GrantHolder::ReleaseGrant(*replica);
+  grants_.ReleaseGrant(slot);
   sweeps_.ScheduleRetry(*replica);
 }
 

@@ -95,6 +95,7 @@ class Replicator final : public WriteSink,
   }
 
   void RequestGrant(SlotId slot) override;
+  void KeepLeases() override { grants_.KeepLeases(); }
   void SuspectLeader(SlotId slot) override { leases_.leaderless_sessions.SuspectLeader(slot); }
 
   void OnDurable(std::span<const SlotId> slots) override;
@@ -131,12 +132,16 @@ class Replicator final : public WriteSink,
                            sweeps_,
                            reports_,
                            origins_,
+                           grants_,
                            read_gate_.GetSlotClocks(),
                            lease_table_.GetPeerClocks()};
   OriginStore origins_{core_};
+  GrantHolder grants_{core_, read_gate_.GetFollowerGate()};
 
-  LogLayer log_{core_, lease_table_, read_gate_,
-                [this](SlotId slot) { leases_.leaderless_sessions.StopReads(slot); }};
+  LogLayer log_{core_, lease_table_, read_gate_, [this](SlotId slot) {
+                  grants_.ReleaseGrant(slot);
+                  leases_.leaderless_sessions.StopReads(slot);
+                }};
   LeaseLayer leases_{core_, lease_table_, read_gate_, log_};
   RoleLayer roles_{core_, lease_table_, read_gate_, log_, leases_};
   MapApplier map_applier_{core_, read_gate_, cluster_, log_, leases_, roles_};

@@ -231,6 +231,9 @@ size_t BatchSession::BeginFrame(std::string_view input) {
   reports_time_ |= has_claim;
   CoreStats& stats = core_.GetStats();
   (has_claim && header_.item_count == 0 ? stats.clock_probe_count : stats.batch_count).Add();
+  if ((header_.flags & protocol::kHedgingFlag) != 0 && header_.type != FrameType::kWrite) {
+    core_.GetReadPath().GetHedgeReporter().ReportHedgingClient(connection_.GetArrivalTime());
+  }
   if ((header_.flags & protocol::kRepeatedGetFlag) != 0) stats.repeated_batch_count.Add();
   connection_.GetFlowControl().SetThrottled((header_.flags & protocol::kLowPriorityFlag) != 0 &&
                                             core_.GetNode().is_serving_lookups);
@@ -263,7 +266,7 @@ size_t BatchSession::ProcessGets(std::string_view items) {
     stage.AddKey(key, items.size() - reader.GetRemainder().size());
   }
   if ((header_.flags & protocol::kLeaderlessFlag) != 0) [[unlikely]] {
-    path.GetSuspicionReporter().ReportSuspectedLeaders({stage.lookups.data(), stage.size});
+    path.GetHedgeReporter().ReportSuspectedLeaders({stage.lookups.data(), stage.size});
   }
   stage.is_bulk = header_.item_count > ReadStage::kCapacity;
   const storage::Reader::Scope scope(path.GetReader());

@@ -11,6 +11,7 @@ using replication::FollowerGate;
 using replication::SlotRoute;
 
 constexpr Duration kSuspicionReportInterval = std::chrono::milliseconds(1);
+constexpr Duration kLeaseDemandInterval = std::chrono::seconds(1);
 
 void CallGrantRequester(NodeState& node, io::EventLoop& loop, SlotId slot) {
   const LoopIndex owner =
@@ -53,7 +54,16 @@ bool PrepareFollowerWait(NodeState& node, io::EventLoop& loop, const PendingRead
   return true;
 }
 
-void SuspicionReporter::ReportSuspectedLeaders(std::span<const storage::Lookup> lookups) {
+void HedgeReporter::RequestLeases(Instant now) {
+  next_demand_time_ = now + kLeaseDemandInterval;
+  if (!node_.context.read_gate.GetFollowerGate().IsEnabled()) return;
+  for (size_t core = 0; core < node_.cores.size(); ++core) {
+    loop_.Post(core,
+               [&requester = *node_.context.grant_requesters[core]] { requester.KeepLeases(); });
+  }
+}
+
+void HedgeReporter::ReportSuspectedLeaders(std::span<const storage::Lookup> lookups) {
   const replication::ReadGate& gate = node_.context.read_gate;
   const FollowerGate& follower_gate = gate.GetFollowerGate();
   if (!follower_gate.IsEnabled()) return;

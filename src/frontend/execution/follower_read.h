@@ -16,17 +16,27 @@ bool PrepareFollowerWait(NodeState& node, io::EventLoop& loop, const PendingRead
 // Requires: the slot has had a grant. Threads: that of `loop`.
 void RequestLeaseRenewal(NodeState& node, io::EventLoop& loop, SlotId slot, Instant arrival_time);
 
-// Tells the owner cores which leaders do not respond to clients. Threads: that of `loop`.
-class SuspicionReporter {
+// Tells the owner cores that clients hedge, and which leaders do not respond to them.
+// Threads: that of `loop`.
+class HedgeReporter {
  public:
-  SuspicionReporter(NodeState& node, io::EventLoop& loop) : node_(node), loop_(loop) {}
+  HedgeReporter(NodeState& node, io::EventLoop& loop) : node_(node), loop_(loop) {}
 
+  // Call it for each request with protocol::kHedgingFlag.
+  void ReportHedgingClient(Instant arrival_time) {
+    if (arrival_time >= next_demand_time_) [[unlikely]] {
+      RequestLeases(arrival_time);
+    }
+  }
   // `lookups` are the keys of a request with protocol::kLeaderlessFlag.
   void ReportSuspectedLeaders(std::span<const storage::Lookup> lookups);
 
  private:
+  void RequestLeases(Instant now);
+
   NodeState& node_;
   io::EventLoop& loop_;
+  Instant next_demand_time_ = Instant::min();
   // By leader and owner core.
   absl::flat_hash_map<std::pair<NodeId, LoopIndex>, Instant> next_report_times_;
 };

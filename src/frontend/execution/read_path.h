@@ -49,7 +49,7 @@ class ReadPath {
   storage::Reader& GetReader() const { return reader_; }
   const replication::ReadAuthority& GetAuthority() const { return authority_; }
   ReadWaiters& GetWaiters() { return waiters_; }
-  SuspicionReporter& GetSuspicionReporter() { return suspicion_reporter_; }
+  HedgeReporter& GetHedgeReporter() { return hedge_reporter_; }
   bool IsFlashCongested() const { return reader_.IsCongested(); }
   // The stage is empty between the calls of sessions.
   ReadStage& GetStage() { return stage_; }
@@ -128,7 +128,7 @@ class ReadPath {
   replication::ReadAuthority authority_{gate_};
   ReadWaiters waiters_;
   ConfirmationRequester& confirmations_ = waiters_.GetConfirmations();
-  SuspicionReporter suspicion_reporter_{node_, loop_};
+  HedgeReporter hedge_reporter_{node_, loop_};
   ReadStage stage_;
   OperationPool<PendingRead> pool_;
   std::vector<PendingRead*> scheduled_reads_;

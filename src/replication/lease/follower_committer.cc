@@ -57,7 +57,9 @@ FollowerLog FollowerCommitter::DescribeLog(const Group& group, SlotId slot) {
       SLOTKV_PLANTED_BUG("offer_before_sync") ? log.last.sequence : log.durable_sequence;
   if (durable_sequence > log.committed.sequence && IsLeaderSilent(group, *replica) &&
       leases_.BeginCommitOffer(group.leader.node, core_.host.GetTime())) {
-    if (!SLOTKV_PLANTED_BUG("offer_under_grant")) GrantHolder::ReleaseGrant(*replica);
+    if (!SLOTKV_PLANTED_BUG("offer_under_grant")) {
+      core_.grants.InvalidateOfferedEntries(*replica, durable_sequence);
+    }
     replica->commit_offer_epoch.GetMutable() = log.last.epoch;
     description.offered_sequence = durable_sequence;
   }

@@ -17,7 +17,7 @@ namespace slotkv::replication {
 // The leader may be running without having applied the entry, and must then not serve the older
 // value. A follower therefore offers only kFollowerCommitDelay after the leader's last entry and
 // heartbeat, and reports the offer in its later replies (append_times.h has the leader's side).
-// It also releases its grant, offers nothing in a pending epoch, and supports no passed lease.
+// It also invalidates the entry, offers nothing in a pending epoch, and supports no passed lease.
 class FollowerCommitter {
  public:
   // The other voters of an active configuration in which this process is a follower.

@@ -8,10 +8,7 @@ constexpr Duration kGrantRequestInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
-FollowerGate::FollowerGate(bool is_enabled)
-    : slots_(is_enabled ? kSlotCount : 0),
-      waits_(slots_.size()),
-      invalidation_counts_(is_enabled ? kBucketCount : 0) {}
+FollowerGate::FollowerGate(bool is_enabled) : slots_(is_enabled ? kSlotCount : 0) {}
 
 bool FollowerGate::Validate(SlotId slot, uint16_t version, const ReadTime& time) const {
   Lease& lease = *slots_[slot].lease.load();
@@ -28,11 +25,6 @@ bool FollowerGate::Validate(SlotId slot, uint16_t version, const ReadTime& time)
   return (is_covered || SLOTKV_PLANTED_BUG("skip_read_lease_check")) && GetVersion(slot) == version;
 }
 
-void FollowerGate::RecordContention(SlotId slot) const {
-  std::atomic<bool>& flag = waits_[slot].has_contention;
-  if (!flag.load(std::memory_order_relaxed)) flag.store(true, std::memory_order_relaxed);
-}
-
 bool FollowerGate::ClaimRenewal(SlotId slot, Instant arrival_time) const {
   std::atomic<Instant>& renewal_time = slots_[slot].lease.load()->renewal_time;
   Instant time = renewal_time.load();
@@ -40,13 +32,13 @@ bool FollowerGate::ClaimRenewal(SlotId slot, Instant arrival_time) const {
 }
 
 bool FollowerGate::ClaimGrantRequest(SlotId slot, Instant now) const {
-  Instant request_time = waits_[slot].request_time.load();
+  Instant request_time = slots_[slot].request_time.load();
   return now >= request_time + kGrantRequestInterval &&
-         waits_[slot].request_time.compare_exchange_strong(request_time, now);
+         slots_[slot].request_time.compare_exchange_strong(request_time, now);
 }
 
 bool FollowerGate::MayAwaitGrant(SlotId slot, Instant now) const {
-  const Instant request_time = waits_[slot].request_time.load();
+  const Instant request_time = slots_[slot].request_time.load();
   return now < request_time + kFollowerWaitTimeout || now >= request_time + kGrantRequestInterval;
 }
 
@@ -63,13 +55,18 @@ void FollowerGate::EndGrant(SlotId slot) {
 
 void FollowerGate::RecordRefusal(SlotId slot, Instant now) {
   // The readers' time can be that of their request's arrival, which is earlier than `now`.
-  waits_[slot].request_time.store(now - 2 * kFollowerWaitTimeout);
+  slots_[slot].request_time.store(now - 2 * kFollowerWaitTimeout);
   signal_.NotifyChange(slot);
 }
 
-bool FollowerGate::TakeContention(SlotId slot) {
-  std::atomic<bool>& flag = waits_[slot].has_contention;
-  return flag.load(std::memory_order_relaxed) && flag.exchange(false, std::memory_order_relaxed);
+void FollowerGate::SetInvalidatedEntries(SlotId slot, Sequence applied_sequence,
+                                         Sequence invalidated_sequence, KeyMask keys) {
+  SlotState& state = slots_[slot];
+  state.invalidated_sequence.store(invalidated_sequence, std::memory_order_release);
+  state.applied_sequence.store(applied_sequence, std::memory_order_release);
+  // Readers load `invalidated_keys` first, so this store also publishes the two sequences.
+  state.invalidated_keys.store(keys);
+  signal_.NotifyChange(slot);
 }
 
 }  // namespace slotkv::replication

@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/clock_drift.h"
 #include "base/instrumentation.h"
+#include "base/prefetch.h"
 #include "base/types.h"
 #include "replication/lease/change_signal.h"
 #include "replication/lease/read_time.h"
@@ -28,6 +29,8 @@ class GrantRequester {
 
   // If the slot has a grant, this serves a claim of FollowerGate::ClaimRenewal().
   virtual void RequestGrant(SlotId slot) = 0;
+  // A client may hedge its gets, so every slot that the core follows needs a grant.
+  virtual void KeepLeases() = 0;
   // A client gets no response from the leader of `slot`. See leaderless_sessions.h.
   virtual void SuspectLeader(SlotId slot) = 0;
 };
@@ -50,8 +53,9 @@ class FollowerGate {
     std::atomic<Instant> leader_support_time{Instant::min()};
   };
 
-  // Identifies the keys that are invalidated together.
-  using Bucket = uint32_t;
+  // A set of the keys of one slot, with one bit for all keys that hash to it.
+  using KeyMask = uint64_t;
+  static constexpr KeyMask kAllKeys = UINT64_MAX;
 
   explicit FollowerGate(bool is_enabled);
 
@@ -72,10 +76,13 @@ class FollowerGate {
            SLOTKV_PLANTED_BUG("read_after_leaderless_window");
   }
 
-  static Bucket GetBucket(std::string_view key) { return ComputeChecksum(key) % kBucketCount; }
+  static KeyMask GetKeyMask(std::string_view key) {
+    return KeyMask{1} << ComputeChecksum(key) % 64;
+  }
   // Returns whether the leader may have committed a write of `key` that is not in the index yet.
-  bool IsInvalidated(std::string_view key) const {
-    return invalidation_counts_[GetBucket(key)].load() != 0 &&
+  bool IsInvalidated(SlotId slot, std::string_view key) const {
+    const KeyMask mask = slots_[slot].invalidated_keys.load();
+    return mask != 0 && (mask & GetKeyMask(key)) != 0 &&
            !SLOTKV_PLANTED_BUG("read_invalidated_key");
   }
 
@@ -86,10 +93,10 @@ class FollowerGate {
 
   // For a read of an invalidated key. While the slot is granted, the leader has committed no entry
   // above the invalidated sequence. Once that is applied, the read may ignore later invalidations.
-  Sequence GetInvalidatedSequence(SlotId slot) const { return waits_[slot].invalidated.load(); }
-  Sequence GetAppliedSequence(SlotId slot) const { return waits_[slot].applied.load(); }
-  // Makes the owner invalidate the slot's next entries as late as possible.
-  void RecordContention(SlotId slot) const;
+  Sequence GetInvalidatedSequence(SlotId slot) const {
+    return slots_[slot].invalidated_sequence.load();
+  }
+  Sequence GetAppliedSequence(SlotId slot) const { return slots_[slot].applied_sequence.load(); }
 
   // For a read that the lease of its grant does not cover. A renewal that is sent after
   // `arrival_time` confirms it. Returns whether the caller must call the slot's GrantRequester.
@@ -107,39 +114,25 @@ class FollowerGate {
   void EndGrant(SlotId slot);
   // Redirects the reads that await a grant.
   void RecordRefusal(SlotId slot, Instant now);
-  // The calls for one bucket nest.
-  void Invalidate(Bucket bucket) { invalidation_counts_[bucket].fetch_add(1); }
-  void Revalidate(Bucket bucket) { invalidation_counts_[bucket].fetch_sub(1); }
-  void SetInvalidatedSequence(SlotId slot, Sequence sequence) {
-    waits_[slot].invalidated.store(sequence);
-  }
-  void SetAppliedSequence(SlotId slot, Sequence sequence) {
-    waits_[slot].applied.store(sequence);
-    signal_.NotifyChange(slot);
-  }
-  // Returns whether RecordContention() was called since the previous call.
-  bool TakeContention(SlotId slot);
+  // Requires: `slot` has a grant.
+  Lease& GetLease(SlotId slot) const { return *slots_[slot].lease.load(); }
+  void PrefetchSlot(SlotId slot) const { PrefetchObject<Access::kWrite>(&slots_[slot]); }
+  // `keys` includes those of the entries after `applied_sequence` through `invalidated_sequence`.
+  void SetInvalidatedEntries(SlotId slot, Sequence applied_sequence, Sequence invalidated_sequence,
+                             KeyMask keys);
 
  private:
-  static constexpr size_t kBucketCount = 32768;
-
-  // What every read loads. Writes of keys do not change it.
   struct SlotState {
     std::atomic<Lease*> lease{nullptr};
     std::atomic<uint16_t> version{0};
-  };
-
-  struct WaitState {
-    std::atomic<Sequence> invalidated{0};
-    std::atomic<Sequence> applied{0};
+    std::atomic<KeyMask> invalidated_keys{0};
+    std::atomic<Sequence> invalidated_sequence{0};
+    std::atomic<Sequence> applied_sequence{0};
     mutable std::atomic<Instant> request_time{Instant::min()};
-    mutable std::atomic<bool> has_contention{false};
   };
 
   ChangeSignal signal_;
   std::vector<SlotState> slots_;
-  std::vector<WaitState> waits_;
-  std::vector<std::atomic<uint32_t>> invalidation_counts_;  // By bucket.
 };
 
 }  // namespace slotkv::replication

@@ -2,204 +2,273 @@
 
 #include <algorithm>
 
-#include "protocol/slot_hash.h"
+#include "replication/stream/replica_prefetch.h"
 
 namespace slotkv::replication {
 namespace {
 
-using Phase = HeldLease::Phase;
-
-constexpr size_t kMaxReleasesPerPoll = 64;
-// After a leader has refused a lease or not answered, as one that predates these messages does.
+constexpr size_t kReleasedSlotsPerPoll = 512;
+// After a leader has refused a lease or not answered.
 constexpr Duration kLeaseRetryDelay = std::chrono::seconds(1);
-// Invalidating with the acknowledgement costs no message, but a key is then unreadable until the
-// slowest disk has the entry. After a read has had to wait, this many acknowledgements leave the
-// invalidation to the leader's request, which comes one round trip before the commit.
-constexpr uint16_t kLateAcknowledgementCount = 1024;
-
-// Requires: replica.HasGrant().
-Grant& GetGrant(const Replica& replica) { return *replica.GetGrant(); }
+// With more invalidated entries, all keys of the slot are invalidated instead.
+constexpr Sequence kMaxHashedEntryCount = 32;
 
 // Returns whether the log is the leader's, and nothing is about to replace the contents.
 bool CanServeReads(const Replica& replica) {
-  return replica.GetLeaderPeer() != nullptr && !replica.RequestsRemoval() && !replica.NeedsCopy() &&
+  return replica.HasLeaderPeer() && !replica.RequestsRemoval() && !replica.NeedsCopy() &&
          !replica.HasIncomingCopy() &&
          replica.commits.GetMatchedSequence() == replica.GetLogState().last.sequence;
 }
 
-// Requires: `sequence` is at most the replica's matched sequence.
-void InvalidateEntries(Replica& replica, Sequence sequence) {
-  Grant& grant = GetGrant(replica);
-  if (sequence <= grant.invalidated_sequence) return;
-  const Sequence applied_sequence = replica.GetLogState().committed.sequence;
-  for (Sequence next = std::max(grant.invalidated_sequence, applied_sequence) + 1; next <= sequence;
-       ++next) {
-    ByteReader reader(replica.partition.GetUncommittedEntry(replica.slot, next).mutations);
-    while (!reader.IsAtEnd()) {
-      const FollowerGate::Bucket bucket =
-          FollowerGate::GetBucket(protocol::ReadMutation(reader).key);
-      grant.gate.Invalidate(bucket);
-      grant.invalidations.push_back({next, bucket});
-    }
-  }
-  grant.invalidated_sequence = sequence;
-  grant.gate.SetInvalidatedSequence(replica.slot, sequence);
-}
-
-// Returns false if the replica lacks an entry that the leader committed before the grant.
-bool ActivateGrant(Replica& replica, Sequence commit_sequence) {
-  Grant& grant = GetGrant(replica);
-  if (grant.is_active) return true;
-  if (!CanServeReads(replica) || (replica.commits.GetMatchedSequence() < commit_sequence &&
-                                  !SLOTKV_PLANTED_BUG("accept_grant_behind_commit"))) {
-    return false;
-  }
-  SLOTKV_PROBE("replication.grant_activated");
-  // A delayed reply under an earlier grant can report any entry of this log as invalidated.
-  InvalidateEntries(replica, SLOTKV_PLANTED_BUG("forget_invalidations_of_earlier_grant")
-                                 ? std::min(commit_sequence, replica.commits.GetMatchedSequence())
-                                 : replica.commits.GetMatchedSequence());
-  GrantHolder::RevalidateAppliedEntries(replica);
-  grant.is_active = true;
-  grant.gate.BeginGrant(replica.slot, grant.lease.shared);
-  return true;
-}
-
-// Returns false if the replica cannot do what `message` asks, and must release its grant.
-bool ContinueGrant(Replica& replica, const ReadLeaseMessage& message) {
-  if (message.header.type == MessageType::kGrantReply) {
-    return (message.header.flags & kRefusedFlag) == 0 && ActivateGrant(replica, message.sequence);
-  }
-  if (message.header.type == MessageType::kRevoke || !GetGrant(replica).is_active ||
-      message.sequence > replica.commits.GetMatchedSequence()) {
-    return false;
-  }
-  InvalidateEntries(replica, message.sequence);
-  ReadLeaseMessage reply = message;
-  reply.header.type = MessageType::kInvalidateReply;
-  SendMessage(*GetGrant(replica).lease.peer, reply);
-  return true;
-}
-
 }  // namespace
 
-void GrantHolder::SendGrantRequest(SlotId slot) {
-  Replica* const replica = core_.replicas.FindReplica(slot);
-  const Instant now = core_.host.GetTime();
-  HeldLease* const lease = replica != nullptr && !replica->IsLeader() && CanServeReads(*replica) &&
-                                   core_.cluster.GetMap().IsCurrent(replica->GetLeader())
-                               ? GetOrRequestLease(*replica, now)
-                               : nullptr;
-  if (lease == nullptr) return gate_.RecordRefusal(slot, now);
-  RenewLeaseForReads(*lease);
-  if (replica->HasGrant() && GetGrant(*replica).is_active && &GetGrant(*replica).lease == lease) {
-    return;
+void GrantHolder::KeepLeases() {
+  const Instant end_time = core_.host.GetTime() + kReadLeaseIdleTimeout;
+  if (std::exchange(demand_end_time_, end_time) != Instant::min()) return;
+  for (SlotId slot = 0; slot < kSlotCount; ++slot) {
+    if (core_.replicas.FindReplica(slot) != nullptr) request_sweep_.Push(slot);
   }
-  ReleaseGrant(*replica);
-  replica->ExchangeGrant(std::make_unique<Grant>(*lease, gate_, ++last_id_));
-  lease->slots.Push(slot);
-  SendMessage(*lease->peer,
-              ReadLeaseMessage{MakeHeader(MessageType::kGrantRequest, *replica), lease->id,
-                               GetGrant(*replica).id, 0, core_.cluster.GetSelf().incarnation});
+  request_sweep_.StartEarly();
 }
 
-void GrantHolder::HandleLeaseReply(const io::PeerSender& sender, const ReadLeaseMessage& reply) {
-  const auto entry = held_leases_.find({sender.member.node, sender.loop});
-  if (entry == held_leases_.end()) return;
-  HeldLease& lease = entry->second;
-  // A later process of the leader's node knows nothing about the grants of this lease.
-  if (lease.phase != Phase::kActive || reply.lease_id != lease.id ||
+void GrantHolder::SendGrantRequest(SlotId slot) {
+  const Replica* const replica = core_.replicas.FindReplica(slot);
+  const Instant now = core_.host.GetTime();
+  Lease* const lease = replica == nullptr ? nullptr : GetOrRequestLease(*replica, now);
+  if (lease == nullptr) return gate_.RecordRefusal(slot, now);
+  RenewLeaseForReads(*lease);
+  if (has_grant_[slot]) return;
+  AppendFixed(lease->requested_slots, slot);
+  SendLeaseMessage(*lease, MessageType::kLeaseRequest);
+}
+
+void GrantHolder::ScheduleGrantRequest(SlotId slot) {
+  if (demand_end_time_ != Instant::min()) request_sweep_.ScheduleSlot(slot, kRetryTickInterval);
+}
+
+void GrantHolder::HandleMessage(const io::PeerSender& sender, const ReadLeaseMessage& message,
+                                std::string_view payload) {
+  const auto entry = leases_.find({sender.member.node, sender.loop});
+  if (entry == leases_.end()) return;
+  Lease& lease = entry->second;
+  // A link connects the newest processes of two nodes, whose IDs and indexes start again from 1.
+  if (lease.phase != Lease::Phase::kActive ||
+      (message.lease_id != lease.id && !SLOTKV_PLANTED_BUG("apply_update_of_earlier_lease")) ||
       (sender.member != lease.grantor && !SLOTKV_PLANTED_BUG("renew_read_lease_by_any_process")) ||
-      reply.sequence != lease.request_count) {
+      (message.incarnation != core_.cluster.GetSelf().incarnation &&
+       !SLOTKV_PLANTED_BUG("answer_for_earlier_process"))) {
     return;
   }
-  if ((reply.header.flags & kRefusedFlag) != 0) {
+  const bool is_after_gap = message.update_index > lease.update_index + 1 &&
+                            !SLOTKV_PLANTED_BUG("ignore_lost_grant_update");
+  if ((message.header.flags & kRefusedFlag) != 0 || is_after_gap ||
+      payload.size() % sizeof(GrantUpdate) != 0) {
     return EndLease(lease, core_.host.GetTime());
   }
+  if (message.update_index <= lease.update_index && !SLOTKV_PLANTED_BUG("repeat_grant_update")) {
+    return;
+  }
+  lease.update_index = std::max(lease.update_index, message.update_index);
+  ApplyUpdates(lease, ByteReader(payload));
+  if (message.header.type == MessageType::kInvalidate) {
+    SendLeaseMessage(lease, MessageType::kInvalidateReply);
+  }
+  if (message.request_index == lease.request_index) ExtendLease(lease, message.reply_time);
+}
+
+void GrantHolder::InvalidateOfferedEntries(const Replica& replica, Sequence sequence) {
+  offered_positions_[replica.slot] = {replica.GetEpoch(), sequence};
+  if (has_grant_[replica.slot] && sequence > gate_.GetInvalidatedSequence(replica.slot)) {
+    InvalidateEntries(replica, sequence);
+  }
+}
+
+void GrantHolder::ReleaseGrant(SlotId slot) {
+  Lease* const lease = FindGrantLease(slot);
+  if (lease == nullptr) return;
+  has_grant_[slot] = false;
+  --lease->grant_count;
+  gate_.EndGrant(slot);
+  ScheduleGrantRequest(slot);
+}
+
+void GrantHolder::Poll(Instant now) {
+  if (now >= demand_end_time_) demand_end_time_ = Instant::min();
+  if (request_sweep_.IsInProgress() || request_sweep_.IsAboutToStart(now)) {
+    RequestMissingGrants(now);
+  }
+  request_sweep_.RequestPoll();
+  if (now >= poll_time_) {
+    poll_time_ = Instant::max();
+    for (auto& [endpoint, lease] : leases_) {
+      if (lease.phase == Lease::Phase::kActive) ScheduleLeasePoll(PollActiveLease(lease, now));
+      if (lease.phase == Lease::Phase::kEnding) ScheduleLeasePoll(PollEndingLease(lease, now));
+    }
+  }
+  core_.poll_timer.RequestPoll(poll_time_);
+}
+
+GrantHolder::Lease* GrantHolder::FindGrantLease(SlotId slot) const {
+  return has_grant_[slot] ? static_cast<Lease*>(&gate_.GetLease(slot)) : nullptr;
+}
+
+void GrantHolder::ApplyUpdates(Lease& lease, ByteReader updates) {
+  while (!updates.IsAtEnd()) {
+    std::array<GrantUpdate, kPrefetchBatchSize> batch;
+    std::array<SlotId, kPrefetchBatchSize> slots;
+    size_t count = 0;
+    while (count < batch.size() && !updates.IsAtEnd()) {
+      batch[count] = updates.ReadFixed<GrantUpdate>();
+      const SlotId slot = batch[count].slot;
+      if (slot >= kSlotCount || core_.replicas.FindReplica(slot) == nullptr) continue;
+      gate_.PrefetchSlot(slot);
+      slots[count++] = slot;
+    }
+    PrefetchReplicas(core_.replicas, std::span(slots).first(count), PrefetchScope::kLog);
+    for (const GrantUpdate& update : std::span(batch).first(count)) {
+      if (ApplyUpdate(lease, *core_.replicas.FindReplica(update.slot), update)) continue;
+      if (FindGrantLease(update.slot) == &lease) ReleaseGrant(update.slot);
+      gate_.RecordRefusal(update.slot, core_.host.GetTime());
+    }
+  }
+  core_.sweeps.StartCommitSweep();
+}
+
+bool GrantHolder::ApplyUpdate(Lease& lease, Replica& replica, const GrantUpdate& update) {
+  const auto [epoch, limit] = update.limit;
+  if (update.IsRefusal() || epoch != replica.GetEpoch() || !replica.IsFollowerOf(lease.grantor) ||
+      update.uncommitted_count > limit || !CanServeReads(replica)) {
+    return false;
+  }
+  const Sequence matched_sequence = replica.commits.GetMatchedSequence();
+  if (limit > matched_sequence && !SLOTKV_PLANTED_BUG("accept_grant_behind_commit")) return false;
+  const bool is_new = FindGrantLease(replica.slot) != &lease;
+  if (is_new && FollowerGate::IsGranted(gate_.GetVersion(replica.slot))) return false;
+
+  const Sequence invalidated_sequence =
+      std::min(std::max(limit, GetOfferedSequence(replica)), matched_sequence);
+  if (is_new || invalidated_sequence != gate_.GetInvalidatedSequence(replica.slot)) {
+    InvalidateEntries(replica, invalidated_sequence);
+  }
+  if (replica.RecordCommit({epoch, limit - update.uncommitted_count})) {
+    core_.sweeps.AddToCommitSweep(replica.slot);
+  }
+  if (is_new) {
+    SLOTKV_PROBE("replication.grant_activated");
+    has_grant_[replica.slot] = true;
+    ++lease.grant_count;
+    gate_.BeginGrant(replica.slot, lease);
+  }
+  return true;
+}
+
+Sequence GrantHolder::GetOfferedSequence(const Replica& replica) {
+  if (offered_positions_.empty() || SLOTKV_PLANTED_BUG("revalidate_offered_entry")) return 0;
+  const auto entry = offered_positions_.find(replica.slot);
+  if (entry == offered_positions_.end()) return 0;
+  const LogPosition position = entry->second;
+  if (position.epoch == replica.GetEpoch() && position > replica.GetLogState().committed) {
+    return position.sequence;
+  }
+  offered_positions_.erase(entry);
+  return 0;
+}
+
+void GrantHolder::InvalidateEntries(const Replica& replica, Sequence limit) {
+  const Sequence applied_sequence = replica.GetLogState().committed.sequence;
+  FollowerGate::KeyMask mask =
+      limit > applied_sequence + kMaxHashedEntryCount ? FollowerGate::kAllKeys : 0;
+  for (Sequence sequence = applied_sequence + 1;
+       sequence <= limit && mask != FollowerGate::kAllKeys; ++sequence) {
+    ByteReader reader(replica.partition.GetUncommittedEntry(replica.slot, sequence).mutations);
+    while (!reader.IsAtEnd()) mask |= FollowerGate::GetKeyMask(protocol::ReadMutation(reader).key);
+  }
+  gate_.SetInvalidatedEntries(replica.slot, applied_sequence, limit, mask);
+}
+
+GrantHolder::Lease* GrantHolder::GetOrRequestLease(const Replica& replica, Instant now) {
+  if (!CanServeReads(replica) || !core_.cluster.GetMap().IsCurrent(replica.GetLeader())) {
+    return nullptr;
+  }
+  Lease& lease = leases_[replica.GetLeaderPeer()->endpoint];
+  if (lease.phase == Lease::Phase::kNone && now >= lease.retry_time) {
+    lease.phase = Lease::Phase::kActive;
+    lease.peer = replica.GetLeaderPeer();
+    lease.grantor = replica.GetLeader();
+    lease.first_slot = replica.slot;
+    lease.id = ++last_lease_id_;
+    lease.update_index = 0;
+    lease.deadline = now + kUsableReadLeaseDuration;
+    SendRenewal(lease, now);
+    ScheduleLeasePoll(now + kReadLeaseRenewalInterval);
+  }
+  if (lease.phase != Lease::Phase::kActive || lease.grantor != replica.GetLeader() ||
+      now >= lease.deadline) {
+    return nullptr;
+  }
+  lease.use_time = now;
+  return &lease;
+}
+
+void GrantHolder::RequestMissingGrants(Instant now) {
+  ContinueSweep(core_, request_sweep_, now, [&](const Replica& replica) {
+    if (now >= demand_end_time_ || has_grant_[replica.slot] || replica.IsLeader()) return;
+    const protocol::SlotAssignment& assignment = core_.cluster.GetAssignment(replica.slot);
+    if (assignment.pending || !assignment.active.HasVoter(core_.cluster.GetSelf())) return;
+    ScheduleGrantRequest(replica.slot);
+    // It has the grant of a leaderless session.
+    if (FollowerGate::IsGranted(gate_.GetVersion(replica.slot))) return;
+    if (Lease* const lease = GetOrRequestLease(replica, now)) {
+      AppendFixed(lease->requested_slots, replica.slot);
+    }
+  });
+  for (auto& [endpoint, lease] : leases_) {
+    if (!lease.requested_slots.empty()) SendLeaseMessage(lease, MessageType::kLeaseRequest);
+  }
+}
+
+void GrantHolder::SendLeaseMessage(Lease& lease, MessageType type, uint64_t request_index) const {
+  const ReadLeaseMessage message{.header = {type},
+                                 .incarnation = core_.cluster.GetSelf().incarnation,
+                                 .lease_id = lease.id,
+                                 .update_index = lease.update_index,
+                                 .request_index = request_index};
+  SendMessage(*lease.peer, message, lease.requested_slots);
+  lease.requested_slots.clear();
+}
+
+void GrantHolder::SendRenewal(Lease& lease, Instant now) const {
+  lease.is_awaiting_reply = true;
+  lease.request_time = now;
+  lease.renewal_time.store(now);
+  SendLeaseMessage(lease, MessageType::kLeaseRequest, ++lease.request_index);
+}
+
+void GrantHolder::RenewLeaseForReads(Lease& lease) const {
+  if (!lease.is_awaiting_reply && lease.renewal_time.load() == Instant::max()) {
+    SendRenewal(lease, core_.host.GetTime());
+  }
+}
+
+void GrantHolder::ExtendLease(Lease& lease, Instant reply_time) {
   lease.is_awaiting_reply = false;
   lease.deadline = lease.request_time + kUsableReadLeaseDuration;
-  core_.peer_clocks.RecordSample(sender.member,
-                                 {lease.request_time, reply.reply_time, core_.host.GetTime()});
-  lease.shared.expiry.store(lease.deadline);
+  core_.peer_clocks.RecordSample(lease.grantor,
+                                 {lease.request_time, reply_time, core_.host.GetTime()});
+  lease.expiry.store(lease.deadline);
   gate_.GetSignal().NotifyChange(lease.first_slot);
   RenewLeaseForReads(lease);
 }
 
-void GrantHolder::HandleGrantorMessage(const io::PeerSender& sender,
-                                       const ReadLeaseMessage& message) {
-  Replica* const replica = core_.replicas.FindReplica(message.header.slot);
-  if (replica != nullptr && replica->HasGrant() && GetGrant(*replica).id == message.grant_id) {
-    if (sender.member != GetGrant(*replica).lease.grantor || ContinueGrant(*replica, message))
-      return;
-    GetGrant(*replica).gate.RecordRefusal(replica->slot, core_.host.GetTime());
-    ReleaseGrant(*replica);
-  } else if ((message.header.flags & kRefusedFlag) == 0) {
-    // The grant has ended. The leader may have missed its release.
-    ReadLeaseMessage release = message;
-    release.header.type = MessageType::kRelease;
-    SendMessage(core_.peers.GetPeer({sender.member.node, sender.loop}), release);
+void GrantHolder::EndLease(Lease& lease, Instant now) {
+  SLOTKV_PROBE("replication.read_lease_ended");
+  if (lease.expiry.exchange(Instant::min()) == Instant::min()) {
+    lease.retry_time = now + kLeaseRetryDelay;
   }
-}
-
-bool GrantHolder::InvalidateBeforeAcknowledgement(Replica& replica, Sequence sequence) {
-  Grant& grant = GetGrant(replica);
-  if (!grant.is_active || sequence <= grant.invalidated_sequence) return true;
-  if (grant.gate.TakeContention(replica.slot)) {
-    grant.late_acknowledgement_count = kLateAcknowledgementCount;
-  }
-  if (grant.late_acknowledgement_count > 0) {
-    --grant.late_acknowledgement_count;
-    return false;
-  }
-  InvalidateEntries(replica, sequence);
-  return true;
-}
-
-void GrantHolder::RevalidateAppliedEntries(Replica& replica) {
-  Grant& grant = GetGrant(replica);
-  const Sequence applied_sequence = replica.GetLogState().committed.sequence;
-  auto* end = grant.invalidations.begin();
-  for (; end != grant.invalidations.end() && end->sequence <= applied_sequence; ++end) {
-    grant.gate.Revalidate(end->bucket);
-  }
-  grant.invalidations.erase(grant.invalidations.begin(), end);
-  grant.gate.SetAppliedSequence(replica.slot, applied_sequence);
-}
-
-void GrantHolder::ReleaseGrant(Replica& replica) {
-  const std::unique_ptr<Grant> grant = replica.ExchangeGrant(nullptr);
-  if (grant == nullptr) return;
-  if (grant->is_active) grant->gate.EndGrant(replica.slot);
-  for (const Grant::Invalidation& invalidation : grant->invalidations) {
-    grant->gate.Revalidate(invalidation.bucket);
-  }
-  SendMessage(*grant->lease.peer, ReadLeaseMessage{MakeHeader(MessageType::kRelease, replica),
-                                                   grant->lease.id, grant->id});
-}
-
-void GrantHolder::PollHeldLeases(Instant now) {
-  if (now < poll_time_) return core_.poll_timer.RequestPoll(poll_time_);
-  poll_time_ = Instant::max();
-  size_t release_count = 0;
-  for (auto& [endpoint, lease] : held_leases_) {
-    if (lease.phase == Phase::kActive) {
-      const Instant next_time = PollActiveLease(lease, now);
-      poll_time_ = std::min(poll_time_, next_time);
-    }
-    if (lease.phase != Phase::kEnding) continue;
-    for (; !lease.slots.IsEmpty() && release_count < kMaxReleasesPerPoll; ++release_count) {
-      Replica* const replica = core_.replicas.FindReplica(lease.slots.Pop());
-      if (replica != nullptr && replica->HasGrant() && &GetGrant(*replica).lease == &lease) {
-        ReleaseGrant(*replica);
-      }
-    }
-    if (lease.slots.IsEmpty()) {
-      lease.phase = Phase::kNone;
-    } else {
-      poll_time_ = now;
-    }
-  }
-  core_.poll_timer.RequestPoll(poll_time_);
+  lease.phase = SLOTKV_PLANTED_BUG("keep_grants_of_ended_lease") ? Lease::Phase::kNone
+                                                                 : Lease::Phase::kEnding;
+  lease.next_released_slot = 0;
+  ScheduleLeasePoll(now);
 }
 
 void GrantHolder::ScheduleLeasePoll(Instant time) {
@@ -207,65 +276,30 @@ void GrantHolder::ScheduleLeasePoll(Instant time) {
   core_.poll_timer.RequestPoll(time);
 }
 
-void GrantHolder::SendLeaseRequest(HeldLease& lease, Instant now) const {
-  lease.is_awaiting_reply = true;
-  lease.request_time = now;
-  lease.shared.renewal_time.store(now);
-  SendMessage(*lease.peer, ReadLeaseMessage{.header = {MessageType::kLeaseRequest},
-                                            .lease_id = lease.id,
-                                            .sequence = ++lease.request_count,
-                                            .incarnation = core_.cluster.GetSelf().incarnation});
-}
-
-void GrantHolder::RenewLeaseForReads(HeldLease& lease) const {
-  if (!lease.is_awaiting_reply && lease.shared.renewal_time.load() == Instant::max()) {
-    SendLeaseRequest(lease, core_.host.GetTime());
-  }
-}
-
-void GrantHolder::EndLease(HeldLease& lease, Instant now) {
-  SLOTKV_PROBE("replication.read_lease_ended");
-  if (lease.shared.expiry.exchange(Instant::min()) == Instant::min()) {
-    lease.retry_time = now + kLeaseRetryDelay;
-  }
-  lease.phase = SLOTKV_PLANTED_BUG("keep_grants_of_ended_lease") ? Phase::kNone : Phase::kEnding;
-  ScheduleLeasePoll(now);
-}
-
-HeldLease* GrantHolder::GetOrRequestLease(const Replica& replica, Instant now) {
-  const protocol::NodeInfo& leader = *core_.cluster.GetMap().FindNode(replica.GetLeader().node);
-  HeldLease& lease = held_leases_[{
-      replica.GetLeader().node,
-      protocol::GetOwnerCore(replica.slot, leader.partition_count, leader.core_count)}];
-  if (lease.phase == Phase::kNone && now >= lease.retry_time) {
-    lease.phase = Phase::kActive;
-    lease.peer = replica.GetLeaderPeer();
-    lease.grantor = replica.GetLeader();
-    lease.first_slot = replica.slot;
-    lease.id = ++last_id_;
-    lease.deadline = now + kUsableReadLeaseDuration;
-    lease.use_time = now;
-    SendLeaseRequest(lease, now);
-    ScheduleLeasePoll(now + kReadLeaseRenewalInterval);
-  }
-  return lease.phase == Phase::kActive && lease.grantor == replica.GetLeader() &&
-                 now < lease.deadline
-             ? &lease
-             : nullptr;
-}
-
-Instant GrantHolder::PollActiveLease(HeldLease& lease, Instant now) {
-  if (lease.shared.is_used.exchange(false, std::memory_order_relaxed)) lease.use_time = now;
-  if (now >= lease.deadline || now >= lease.use_time + kReadLeaseIdleTimeout) {
+Instant GrantHolder::PollActiveLease(Lease& lease, Instant now) {
+  if (lease.is_used.exchange(false, std::memory_order_relaxed)) lease.use_time = now;
+  const bool is_needed = now < lease.use_time + kReadLeaseIdleTimeout ||
+                         (now < demand_end_time_ && lease.grant_count > 0);
+  if (now >= lease.deadline || !is_needed) {
     EndLease(lease, now);
     return now;
   }
   // With one request at a time, a follower that does not hear its leader loses the lease.
   // Renewing slightly early lets the leases of a core share one wake-up.
   if (!lease.is_awaiting_reply && now >= lease.request_time + kReadLeaseRenewalInterval / 2) {
-    SendLeaseRequest(lease, now);
+    SendRenewal(lease, now);
   }
   return std::min(lease.deadline, now + kReadLeaseRenewalInterval);
+}
+
+Instant GrantHolder::PollEndingLease(Lease& lease, Instant now) {
+  for (size_t count = 0; count < kReleasedSlotsPerPoll && lease.grant_count > 0; ++count) {
+    const SlotId slot = lease.next_released_slot++;
+    if (FindGrantLease(slot) == &lease) ReleaseGrant(slot);
+  }
+  if (lease.grant_count > 0) return now;
+  lease.phase = Lease::Phase::kNone;
+  return Instant::max();
 }
 
 }  // namespace slotkv::replication

@@ -8,217 +8,357 @@
 namespace slotkv::replication {
 namespace {
 
-// A grantee's acknowledgement of a durable entry usually invalidates it too. A commit waits at most
-// this long for that, before the grantee is asked with a message of its own.
-constexpr Duration kInvalidationDelay = std::chrono::milliseconds(2);
+// On a core that batches nothing, a grantee is late once it has delayed a commit for this long.
+constexpr Duration kMinCommitTimeout = std::chrono::milliseconds(2);
 // The holder sends the second renewal only if the reply to the first came before its lease ended.
 constexpr uint64_t kProbationRenewalCount = 2;
 // A lease that is requested this soon after another has ended probably replaces one that failed.
 constexpr Duration kProbationPeriod = std::chrono::seconds(5);
+// Bounds how long the first key of a long commit sweep stays invalidated.
+constexpr size_t kMaxQueuedBytes = 64 * sizeof(GrantUpdate);
 
-Grantee* FindGrantee(std::vector<Grantee>& grantees, Member member) {
-  const auto grantee = std::ranges::find(grantees, member, &Grantee::member);
-  return grantee == grantees.end() ? nullptr : &*grantee;
+Sequence ExpandSequence(const Replica& replica, uint32_t low_bits) {
+  const Sequence commit_sequence = replica.commits.GetCommitSequence();
+  return commit_sequence + static_cast<int32_t>(low_bits - commit_sequence);
 }
 
-// A holder requests a lease only after it has ended the grants of the previous one.
-bool HasLease(const Grantee& grantee, Instant now) {
-  return grantee.lease->holder == grantee.member && grantee.lease->id == grantee.lease_id &&
-         now < grantee.lease->expiry;
+Sequence GetConfirmedLimit(const Replica& replica, const Grantee& grantee) {
+  return ExpandSequence(replica, grantee.confirmed_limit_bits);
 }
 
-void SendToGrantee(const Replica& replica, const Grantee& grantee, MessageType type,
-                   Sequence sequence = 0) {
-  SendMessage(*grantee.peer,
-              ReadLeaseMessage{MakeHeader(type, replica), grantee.lease_id, grantee.grant_id,
-                               sequence, grantee.member.incarnation});
+Sequence GetSentLimit(const Replica& replica, const Grantee& grantee) {
+  return ExpandSequence(replica, grantee.sent_limit_bits);
 }
 
-void RequestInvalidation(const Replica& replica, Grantee& grantee, Sequence sequence) {
-  if (grantee.is_revoked ||
-      sequence <= std::max(grantee.invalidated_sequence, grantee.requested_sequence)) {
-    return;
-  }
-  SLOTKV_PROBE("replication.invalidation_requested");
-  grantee.requested_sequence = sequence;
-  SendToGrantee(replica, grantee, MessageType::kInvalidate, sequence);
-}
-
-bool IsAwaited(const Grantee& grantee) {
-  return grantee.is_revoked || grantee.invalidated_sequence < grantee.requested_sequence;
-}
-
-// Returns false if the lease of `request` has ended, or another process may still hold one.
-bool RenewLease(GivenLease& lease, Member sender, const ReadLeaseMessage& request, Instant now) {
-  const bool is_valid = now < lease.expiry;
-  if (sender == lease.holder && request.lease_id == lease.id) {
-    if (!is_valid && !SLOTKV_PLANTED_BUG("renew_expired_read_lease")) return false;
-  } else if (std::tie(sender.incarnation, request.lease_id) <
-                 std::tie(lease.holder.incarnation, lease.id) ||
-             (sender != lease.holder && is_valid)) {
-    return false;
-  }
-  GivenLease next{sender, request.lease_id, now + kReadLeaseDuration};
-  if (sender == lease.holder && request.lease_id == lease.id) {
-    next.renewal_count = lease.renewal_count + 1;
-    next.is_on_probation = lease.is_on_probation && next.renewal_count < kProbationRenewalCount;
-  } else if (sender == lease.holder) {
-    next.is_on_probation =
-        lease.renewal_count < kProbationRenewalCount || now < lease.expiry + kProbationPeriod;
-  }
-  lease = next;
-  return true;
+GrantUpdate MakeUpdate(const Replica& replica, const Grantee& grantee) {
+  const Sequence limit = GetSentLimit(replica, grantee);
+  return {.slot = replica.slot,
+          .uncommitted_count = static_cast<uint32_t>(limit - replica.commits.GetCommitSequence()),
+          .limit = {replica.GetEpoch(), limit}};
 }
 
 }  // namespace
 
-void Grantor::HandleLeaseRequest(const io::PeerSender& sender, const ReadLeaseMessage& request) {
-  const io::PeerEndpoint endpoint{sender.member.node, sender.loop};
-  const bool is_renewed = gate_.IsEnabled() && RenewLease(given_leases_[endpoint], sender.member,
-                                                          request, core_.host.GetTime());
-  ReadLeaseMessage reply = request;
-  reply.header = {MessageType::kLeaseReply, is_renewed ? uint8_t{0} : kRefusedFlag};
-  reply.reply_time = core_.host.GetTime();
-  SendMessage(core_.peers.GetPeer(endpoint), reply);
-}
-
-bool Grantor::HandleGrantRequest(const io::PeerSender& sender, const ReadLeaseMessage& request) {
-  ReadLeaseMessage reply = request;
-  reply.header.type = MessageType::kGrantReply;
-  const Grantee* const grantee = AddGrantee(sender, request);
-  if (grantee != nullptr) {
-    reply.sequence = grantee->invalidated_sequence;
-  } else {
-    reply.header.flags = kRefusedFlag;
+void Grantor::HandleMessage(const io::PeerSender& sender, const ReadLeaseMessage& message,
+                            std::string_view payload) {
+  Lease& lease = GetOrCreateLease({sender.member.node, sender.loop});
+  if (message.request_index != 0 &&
+      !(gate_.IsEnabled() && RenewLease(lease, sender.member, message.lease_id))) {
+    SendMessage(*lease.peer, ReadLeaseMessage{.header = {MessageType::kLeaseReply, kRefusedFlag},
+                                              .incarnation = sender.member.incarnation,
+                                              .lease_id = message.lease_id});
+    return;
   }
-  SendMessage(core_.peers.GetPeer({sender.member.node, sender.loop}), reply);
-  return grantee != nullptr;
-}
-
-bool Grantor::HandleInvalidateReply(Replica& replica, Member sender,
-                                    const ReadLeaseMessage& reply) {
-  Grantee* const grantee = FindGrantee(replica.grantees.GetMutable(), sender);
-  if (grantee == nullptr || grantee->is_revoked || grantee->grant_id != reply.grant_id) {
-    return false;
+  if (lease.serial == 0 || lease.holder != sender.member ||
+      (lease.id != message.lease_id && !SLOTKV_PLANTED_BUG("confirm_under_earlier_lease"))) {
+    return;
   }
-  grantee->invalidated_sequence = std::max(grantee->invalidated_sequence, reply.sequence);
-  return true;
+  ConfirmUpdates(lease, message.update_index);
+  if (message.header.type != MessageType::kLeaseRequest) return;
+  GrantSlots(lease, ByteReader(payload));
+  SendUpdates(lease, MessageType::kLeaseReply, message.request_index);
 }
 
-bool Grantor::HandleRelease(Replica& replica, Member sender, const ReadLeaseMessage& release) {
-  return std::erase_if(replica.grantees.GetMutable(), [&](const Grantee& grantee) {
-           return grantee.member == sender && (grantee.grant_id <= release.grant_id ||
-                                               SLOTKV_PLANTED_BUG("release_later_grant"));
-         }) > 0;
-}
-
-bool Grantor::RecordGranteeProgress(Replica& replica, Member sender, const AppendReply& reply) {
-  Grantee* const grantee = FindGrantee(replica.grantees.GetMutable(), sender);
-  if (grantee == nullptr || grantee->is_revoked) return false;
-  grantee->durable_sequence = std::max(grantee->durable_sequence, reply.durable_sequence);
-  if ((reply.header.flags & kInvalidatedFlag) != 0) {
-    grantee->invalidated_sequence = std::max(grantee->invalidated_sequence, reply.durable_sequence);
-  }
-  return true;
-}
-
-void Grantor::RequestInvalidations(Replica& replica) {
-  Sequence sequence = replica.GetQuorumSequence();
-  if (sequence <= replica.commits.GetCommitSequence()) return;
-  // Reads of an invalidated key wait for the commit, so the requests follow the slowest grantee.
-  for (const Grantee& grantee : *replica.grantees) {
-    sequence = std::min(sequence, std::max(grantee.durable_sequence, grantee.invalidated_sequence));
-  }
-  for (Grantee& grantee : replica.grantees.GetMutable())
-    RequestInvalidation(replica, grantee, sequence);
-  invalidation_sweep_.ScheduleSlot(replica.slot, kInvalidationDelay);
-}
-
-void Grantor::RequestOverdueInvalidations(Replica& replica) {
-  if (!replica.IsServing()) return;
-  const Sequence sequence = replica.GetQuorumSequence();
-  if (sequence <= replica.commits.GetCommitSequence()) return;
-  // The others keep serving these keys for as long as a stalled grantee delays the commit.
+void Grantor::AnnounceCommit(Replica& replica) {
+  if (!HasLeases()) return;
   for (Grantee& grantee : replica.grantees.GetMutable()) {
-    if (grantee.durable_sequence < sequence) RequestInvalidation(replica, grantee, sequence);
+    Lease* const lease = FindLease(grantee);
+    if (lease == nullptr || grantee.is_revoked) continue;
+    grantee.is_late = 0;
+    QueueUpdate(*lease, MakeUpdate(replica, grantee));
   }
-  ScheduleGranteeTimeout(replica, core_.host.GetTime());
-}
-
-bool Grantor::TickGrantees(Replica& replica) {
-  const Instant now = core_.host.GetTime();
-  const size_t removed_count =
-      std::erase_if(replica.grantees.GetMutable(), [now](const Grantee& grantee) {
-        return !HasLease(grantee, now) ||
-               (IsAwaited(grantee) && SLOTKV_PLANTED_BUG("skip_read_lease_wait"));
-      });
-  if (removed_count > 0) SLOTKV_PROBE("replication.grantee_expired");
-  for (const Grantee& grantee : *replica.grantees) {
-    if (!IsAwaited(grantee)) continue;
-    SendToGrantee(replica, grantee,
-                  grantee.is_revoked ? MessageType::kRevoke : MessageType::kInvalidate,
-                  grantee.requested_sequence);
-  }
-  ScheduleGranteeTimeout(replica, now);
-  return removed_count > 0;
+  // The grantees that were late need a timeout again.
+  if (is_blocked_[replica.slot]) StartCommitTimeout(replica, replica.GetQuorumSequence());
 }
 
 void Grantor::RevokeGrants(Replica& replica) {
-  if (replica.grantees->empty()) return;
-  const Instant now = core_.host.GetTime();
-  std::erase_if(replica.grantees.GetMutable(),
-                [now](const Grantee& grantee) { return !HasLease(grantee, now); });
   for (Grantee& grantee : replica.grantees.GetMutable()) {
+    Lease* const lease = FindLease(grantee);
+    if (lease == nullptr || grantee.is_revoked) continue;
     SLOTKV_PROBE("replication.grant_revoked");
-    grantee.is_revoked = true;
-    SendToGrantee(replica, grantee, MessageType::kRevoke);
-  }
-  ScheduleGranteeTimeout(replica, now);
-}
-
-void Grantor::Poll(Instant now, absl::FunctionRef<void(Replica&)> on_expiry) {
-  ContinueSweep(core_, invalidation_sweep_, now,
-                [this](Replica& replica) { RequestOverdueInvalidations(replica); });
-  ContinueSweep(core_, grantee_timeout_sweep_, now, [&](Replica& replica) {
-    if (TickGrantees(replica)) on_expiry(replica);
-  });
-}
-
-void Grantor::ScheduleGranteeTimeout(const Replica& replica, Instant now) {
-  for (const Grantee& grantee : *replica.grantees) {
-    if (!IsAwaited(grantee)) continue;
-    grantee_timeout_sweep_.Push(replica.slot);
-    grantee_timeout_sweep_.LimitStartTime(
-        HasLease(grantee, now) ? std::min(grantee.lease->expiry, now + kRetryTickInterval) : now);
+    grantee.is_revoked = 1;
+    is_blocked_[replica.slot] = true;
+    QueueUpdate(*lease, {.slot = replica.slot}, /*needs_reply=*/true);
   }
 }
 
-const Grantee* Grantor::AddGrantee(const io::PeerSender& sender, const ReadLeaseMessage& request) {
-  Replica* const replica = core_.replicas.FindReplica(request.header.slot);
-  const auto lease = given_leases_.find({sender.member.node, sender.loop});
-  if (replica == nullptr || !replica->IsServing() || replica->IsServingProvisionally() ||
-      replica->GetEpoch() != request.header.epoch || lease == given_leases_.end() ||
-      lease->second.is_on_probation) {
-    return nullptr;
+bool Grantor::AwaitsGrantees(const Replica& replica) const {
+  const auto has_lease = [this](const Grantee& grantee) { return FindLease(grantee) != nullptr; };
+  return std::ranges::any_of(*replica.grantees, has_lease) &&
+         !SLOTKV_PLANTED_BUG("answer_seal_before_release");
+}
+
+void Grantor::Poll(Instant now, absl::FunctionRef<void(Replica&)> on_release) {
+  if (leases_.empty()) return;
+  if (now >= min_expiry_) EndExpiredLeases(now);
+  core_.poll_timer.RequestPoll(min_expiry_);
+  ContinueSweep(core_, release_sweep_, now, on_release);
+  HandleCommitTimeouts(now);
+  // The updates of one commit sweep share a message. The rest of that sweep requests a poll.
+  if (core_.sweeps.IsCommitSweepInProgress()) return;
+  for (Lease* const lease : queued_leases_) {
+    if (!lease->queued_updates.empty()) SendUpdates(*lease, MessageType::kRevalidate);
+  }
+  queued_leases_.clear();
+}
+
+Grantor::Lease* Grantor::FindLease(const Grantee& grantee) const {
+  if (grantee.lease_serial == 0) return nullptr;
+  Lease* const lease = leases_[grantee.lease_index];
+  return lease->serial == grantee.lease_serial ? lease : nullptr;
+}
+
+Grantor::Lease& Grantor::GetOrCreateLease(io::PeerEndpoint endpoint) {
+  Lease& lease = leases_by_endpoint_[endpoint];
+  if (lease.peer == nullptr) {
+    lease.peer = &core_.peers.GetPeer(endpoint);
+    lease.index = leases_.size();
+    leases_.push_back(&lease);
+  }
+  return lease;
+}
+
+bool Grantor::RenewLease(Lease& lease, Member sender, uint64_t lease_id) {
+  const Instant now = core_.host.GetTime();
+  const bool is_valid = now < lease.expiry;
+  if (sender == lease.holder && lease_id == lease.id) {
+    if (!is_valid && !SLOTKV_PLANTED_BUG("renew_expired_read_lease")) return false;
+    lease.is_on_probation &= ++lease.renewal_count < kProbationRenewalCount;
+  } else if (std::tie(sender.incarnation, lease_id) <
+                 std::tie(lease.holder.incarnation, lease.id) ||
+             (sender != lease.holder && is_valid)) {
+    return false;
+  } else {
+    // A holder requests a lease only after it has ended the grants of the previous one.
+    EndLease(lease);
+    lease.is_on_probation =
+        sender == lease.holder &&
+        (lease.renewal_count < kProbationRenewalCount || now < lease.expiry + kProbationPeriod);
+    lease.holder = sender;
+    lease.id = lease_id;
+    lease.renewal_count = 0;
+    lease.update_index = 0;
+  }
+  if (lease.serial == 0) {
+    lease.serial = last_serial_ = std::max(last_serial_ + 1, 1U);
+    ++active_lease_count_;
+  }
+  lease.expiry = now + kReadLeaseDuration;
+  min_expiry_ = std::min(min_expiry_, lease.expiry);
+  core_.poll_timer.RequestPoll(min_expiry_);
+  return true;
+}
+
+void Grantor::EndLease(Lease& lease) {
+  if (std::exchange(lease.serial, 0) == 0) return;
+  --active_lease_count_;
+  lease.queued_updates.clear();
+  lease.needs_reply = false;
+  lease.unconfirmed_updates = {};
+  if (is_blocked_.none()) return;
+  SLOTKV_PROBE("replication.grantee_expired");
+  for (SlotId slot = 0; slot < kSlotCount; ++slot) {
+    if (is_blocked_[slot]) release_sweep_.Push(slot);
+  }
+  if (!HasLeases()) is_blocked_.reset();
+  release_sweep_.StartEarly();
+}
+
+void Grantor::EndExpiredLeases(Instant now) {
+  min_expiry_ = Instant::max();
+  for (Lease* const lease : leases_) {
+    if (now >= lease->expiry) {
+      EndLease(*lease);
+    } else {
+      min_expiry_ = std::min(min_expiry_, lease->expiry);
+    }
+  }
+}
+
+Grantee* Grantor::AddGrantee(Replica& replica, const Lease& lease) {
+  if (!replica.IsServing() || replica.IsServingProvisionally()) return nullptr;
+  Grantees& grantees = replica.grantees.GetMutable();
+  for (Grantee& grantee : grantees) {
+    if (FindLease(grantee) != &lease) continue;
+    if (!SLOTKV_PLANTED_BUG("forget_invalidations_of_earlier_grant")) return &grantee;
+    grantee = {};
   }
   // A seal need not include a learner, which could therefore read on.
-  const Progress* const progress = replica->GetLeadership()->FindProgress(sender.member);
+  Leadership& leadership = *replica.GetLeadership();
+  Progress* const progress = leadership.FindProgress(lease.holder);
   if (progress == nullptr || (!progress->IsVoter() && !SLOTKV_PLANTED_BUG("grant_to_learner")) ||
       progress->GetMode() != Progress::Mode::kStreaming) {
     return nullptr;
   }
-  const Grantee grantee{.member = sender.member,
-                        .peer = &progress->GetPeer(),
-                        .lease = &lease->second,
-                        .lease_id = request.lease_id,
-                        .grant_id = request.grant_id,
-                        .invalidated_sequence = replica->commits.GetCommitSequence(),
-                        .durable_sequence = progress->GetDurableSequence()};
-  if (!HasLease(grantee, core_.host.GetTime())) return nullptr;
-  Grantee* const previous = FindGrantee(replica->grantees.GetMutable(), sender.member);
-  if (previous == nullptr) return &replica->grantees.GetMutable().emplace_back(grantee);
-  if (previous->grant_id < grantee.grant_id) *previous = grantee;
-  return previous->grant_id == grantee.grant_id ? previous : nullptr;
+  const size_t voter_index =
+      std::ranges::count_if(leadership.GetFollowers().data(), progress, &Progress::IsVoter);
+  Grantee& grantee = grantees[std::min(voter_index, grantees.size() - 1)];
+  // It belongs to a voter whose process the map has replaced.
+  if (FindLease(grantee) != nullptr) return nullptr;
+  const auto limit_bits = static_cast<uint32_t>(replica.commits.GetCommitSequence());
+  grantee = {.lease_serial = lease.serial,
+             .lease_index = lease.index,
+             .confirmed_limit_bits = limit_bits,
+             .sent_limit_bits = limit_bits};
+  return &grantee;
+}
+
+void Grantor::GrantSlots(Lease& lease, ByteReader slots) {
+  while (!slots.IsAtEnd()) {
+    const auto slot = slots.ReadFixed<SlotId>();
+    if (!slots.IsValid() || slot >= kSlotCount) return;
+    Replica* const replica = lease.is_on_probation ? nullptr : core_.replicas.FindReplica(slot);
+    const Grantee* const grantee = replica == nullptr ? nullptr : AddGrantee(*replica, lease);
+    QueueUpdate(lease, grantee == nullptr ? GrantUpdate{slot} : MakeUpdate(*replica, *grantee));
+  }
+}
+
+Sequence Grantor::RaiseLimits(Replica& replica, Sequence quorum_sequence) {
+  if (quorum_sequence <= replica.commits.GetCommitSequence()) return quorum_sequence;
+  Grantees& grantees = replica.grantees.GetMutable();
+  const auto durable_sequences = replica.GetVoterSequences();
+  std::array<Lease*, std::tuple_size_v<Grantees>> leases{};
+  Sequence confirmed_sequence = quorum_sequence;
+  Sequence ready_sequence = quorum_sequence;  // Each grantee can confirm it in one round trip.
+  for (size_t index = 0; index < grantees.size(); ++index) {
+    const Grantee& grantee = grantees[index];
+    leases[index] = grantee.is_revoked ? nullptr : FindLease(grantee);
+    if (leases[index] == nullptr ||
+        (grantee.is_late && SLOTKV_PLANTED_BUG("skip_read_lease_wait"))) {
+      continue;
+    }
+    confirmed_sequence = std::min(confirmed_sequence, GetConfirmedLimit(replica, grantee));
+    ready_sequence = std::min(
+        ready_sequence, grantee.is_late
+                            ? GetConfirmedLimit(replica, grantee)
+                            : std::max(durable_sequences[index], GetSentLimit(replica, grantee)));
+  }
+  for (size_t index = 0; index < grantees.size(); ++index) {
+    Grantee& grantee = grantees[index];
+    if (leases[index] == nullptr) continue;
+    const Sequence limit = grantee.is_late ? quorum_sequence : ready_sequence;
+    if (limit > GetSentLimit(replica, grantee)) {
+      SLOTKV_PROBE("replication.invalidation_requested");
+      grantee.sent_limit_bits = static_cast<uint32_t>(limit);
+      QueueUpdate(*leases[index], MakeUpdate(replica, grantee), /*needs_reply=*/true);
+    }
+    const bool is_awaited =
+        grantee.confirmed_limit_bits != grantee.sent_limit_bits ||
+        std::max(durable_sequences[index], GetSentLimit(replica, grantee)) < quorum_sequence;
+    if (is_awaited && !grantee.is_late) StartCommitTimeout(replica, quorum_sequence);
+  }
+  is_blocked_[replica.slot] = confirmed_sequence < quorum_sequence;
+  return SLOTKV_PLANTED_BUG("commit_before_invalidation") ? quorum_sequence : confirmed_sequence;
+}
+
+void Grantor::ConfirmUpdates(Lease& lease, uint64_t update_index) {
+  FifoQueue<UnconfirmedUpdate>& updates = lease.unconfirmed_updates;
+  while (!updates.IsEmpty() && updates.GetFirst().update_index <= update_index) {
+    const UnconfirmedUpdate update = updates.Pop();
+    Replica* const replica = core_.replicas.FindReplica(update.slot);
+    if (replica == nullptr) continue;
+    for (Grantee& grantee : replica->grantees.GetMutable()) {
+      if (grantee.lease_serial != lease.serial) continue;
+      // The revocation is the last update of a grant, and the slot has no later grant before it.
+      if (update.limit == LogPosition{}) {
+        grantee = {};
+        release_sweep_.Push(update.slot);
+      } else {
+        grantee.confirmed_limit_bits = static_cast<uint32_t>(update.limit.sequence);
+        core_.sweeps.AddToCommitSweep(update.slot);
+      }
+    }
+  }
+  core_.sweeps.StartCommitSweep();
+  release_sweep_.StartEarly();
+}
+
+void Grantor::StartCommitTimeout(const Replica& replica, Sequence sequence) {
+  if (has_timeout_[replica.slot]) return;
+  has_timeout_[replica.slot] = true;
+  // A follower with the same load delays both its sync and its acknowledgement.
+  const Instant time = core_.host.GetTime() + kMinCommitTimeout + 2 * core_.host.GetBatchInterval();
+  timeouts_.Push({time, replica.slot, {replica.GetEpoch(), sequence}});
+  core_.poll_timer.RequestPoll(time);
+}
+
+void Grantor::HandleCommitTimeouts(Instant now) {
+  for (size_t count = 1; !timeouts_.IsEmpty(); ++count) {
+    const CommitTimeout timeout = timeouts_.GetFirst();
+    const bool is_blocked = is_blocked_[timeout.slot];
+    if (is_blocked &&
+        (now < timeout.time || (count % kYieldStepSize == 0 && core_.host.ShouldYield()))) {
+      return core_.poll_timer.RequestPoll(timeout.time);
+    }
+    timeouts_.Pop();
+    has_timeout_[timeout.slot] = false;
+    Replica* const replica = is_blocked ? core_.replicas.FindReplica(timeout.slot) : nullptr;
+    if (replica == nullptr || !replica->IsServing()) continue;
+    if (replica->GetEpoch() == timeout.position.epoch) {
+      MarkLateGrantees(*replica, timeout.position.sequence);
+    }
+    if (RaiseLimits(*replica, replica->GetQuorumSequence()) >
+        replica->commits.GetCommitSequence()) {
+      core_.sweeps.AddToCommitSweep(timeout.slot);
+      core_.sweeps.StartCommitSweep();
+    }
+  }
+}
+
+// A grantee stays late until the next commit, and the limit of a late one is never lowered. So two
+// slow grantees cannot withdraw each other's confirmations for ever.
+void Grantor::MarkLateGrantees(Replica& replica, Sequence sequence) {
+  Grantees& grantees = replica.grantees.GetMutable();
+  const auto durable_sequences = replica.GetVoterSequences();
+  Sequence late_limit = UINT64_MAX;
+  for (size_t index = 0; index < grantees.size(); ++index) {
+    Grantee& grantee = grantees[index];
+    const Sequence limit = GetConfirmedLimit(replica, grantee);
+    if (FindLease(grantee) != nullptr && limit < sequence &&
+        (limit < GetSentLimit(replica, grantee) || durable_sequences[index] < sequence)) {
+      SLOTKV_PROBE("replication.grantee_late");
+      grantee.is_late = 1;
+      late_limit = std::min(late_limit, limit);
+    }
+  }
+  for (Grantee& grantee : grantees) {
+    Lease* const lease = FindLease(grantee);
+    // The reply to an unconfirmed update would raise the confirmed limit again.
+    if (lease == nullptr || grantee.is_late || GetSentLimit(replica, grantee) <= late_limit ||
+        grantee.confirmed_limit_bits != grantee.sent_limit_bits) {
+      continue;
+    }
+    SLOTKV_PROBE("replication.invalidation_withdrawn");
+    Grantee lowered = grantee;
+    lowered.confirmed_limit_bits = lowered.sent_limit_bits = static_cast<uint32_t>(late_limit);
+    QueueUpdate(*lease, MakeUpdate(replica, lowered));
+    if (!SLOTKV_PLANTED_BUG("commit_withdrawn_invalidation")) grantee = lowered;
+  }
+}
+
+void Grantor::QueueUpdate(Lease& lease, const GrantUpdate& update, bool needs_reply) {
+  if (lease.queued_updates.empty()) {
+    queued_leases_.push_back(&lease);
+    core_.poll_timer.RequestPoll(Instant::min());
+  } else if (lease.queued_updates.size() >= kMaxQueuedBytes) {
+    SendUpdates(lease, MessageType::kRevalidate);
+  }
+  AppendFixed(lease.queued_updates, update);
+  if (!needs_reply) return;
+  lease.needs_reply = true;
+  lease.unconfirmed_updates.Push({lease.update_index + 1, update.slot, update.limit});
+}
+
+void Grantor::SendUpdates(Lease& lease, MessageType type, uint64_t request_index) const {
+  const ReadLeaseMessage message{
+      .header = {std::exchange(lease.needs_reply, false) ? MessageType::kInvalidate : type},
+      .incarnation = lease.holder.incarnation,
+      .lease_id = lease.id,
+      .update_index = ++lease.update_index,
+      .request_index = request_index,
+      .reply_time = request_index == 0 ? Instant() : core_.host.GetTime()};
+  SendMessage(*lease.peer, message, lease.queued_updates);
+  lease.queued_updates.clear();
 }
 
 }  // namespace slotkv::replication

@@ -307,7 +307,7 @@ void LeaderlessSessions::HandlePartnerLog(RequesterSession& session,
     return session.ungranted_slots.ScheduleSlot(slot, kExchangeInterval);
   }
   SLOTKV_PROBE("replication.leaderless_grant");
-  GrantHolder::ReleaseGrant(*core_.replicas.FindReplica(slot));
+  core_.grants.ReleaseGrant(slot);
   session.slots.set(slot);
   gate_.BeginGrant(slot, session.lease);
 }

@@ -63,12 +63,11 @@ ReadTicket ReadAuthority::BeginFollowerRead(ReadTicket ticket, const ReadTime& t
     return {{}, slot, Obstacle::kOldReadLease};
   }
   const bool has_invalidated_key = std::ranges::any_of(
-      lookups, [&](const storage::Lookup& lookup) { return gate.IsInvalidated(lookup.key); });
+      lookups, [&](const storage::Lookup& lookup) { return gate.IsInvalidated(slot, lookup.key); });
   if (!has_invalidated_key ||
       (progress != nullptr && HasAppliedEarlierEntries(granted_ticket, time, *progress))) {
     return granted_ticket;
   }
-  gate.RecordContention(slot);
   return {{}, slot, Obstacle::kInvalidatedKey};
 }
 

@@ -51,6 +51,7 @@ void MapApplier::ApplyMapToSlot(SlotId slot) {
   }
   if (!assignment.pending) LeaseHandover::EndHandover(replica);
   if (replica.IsLeader()) UpdateLeadership(replica, assignment);
+  core_.grants.ScheduleGrantRequest(slot);
   UpdateRoute(slot, assignment);
   if (read_gate_.GetRoute(slot).kind != SlotRoute::Kind::kServe)
     leases_.append_times.ClearSlot(slot);
@@ -156,7 +157,7 @@ bool MapApplier::SucceedsItself(const SlotAssignment& assignment) const {
 }
 
 void MapApplier::LeaveEpoch(Replica& replica, const SlotAssignment& assignment) {
-  if (!SLOTKV_PLANTED_BUG("keep_grant_in_new_epoch")) GrantHolder::ReleaseGrant(replica);
+  if (!SLOTKV_PLANTED_BUG("keep_grant_in_new_epoch")) core_.grants.ReleaseGrant(replica.slot);
   leases_.grantor.RevokeGrants(replica);
   roles_.seal_responder.TakeDeferredSeal(replica.slot);
   if (leases_.handover.LeaveEpochWithLease(replica, assignment)) return;

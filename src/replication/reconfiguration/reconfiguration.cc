@@ -255,7 +255,7 @@ bool Reconfigurator::HandleFetchReply(Replica& replica, Member sender, const App
   const uint8_t silent_tick_count = adoption.silent_tick_count;
   // The link of a source that has been suspended or marked down may deliver only a few entries.
   if (core_.cluster.GetMap().IsLive(sender)) adoption.silent_tick_count = 0;
-  LocalLog::CompareLogs(replica, message, payload);
+  local_log_.CompareLogs(replica, message, payload);
   // The report would make a removed leader lead again, although its disk may be unreadable. The
   // other two voters hold its commits, and are tried first.
   if (message.entry_epoch == 0 && sender == adoption.active.GetLeader() &&

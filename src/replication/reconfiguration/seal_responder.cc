@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "replication/lease/grantor.h"
 #include "replication/stream/follower_messages.h"
 
 namespace slotkv::replication {
@@ -84,7 +83,7 @@ void SealResponder::HandleFetch(Replica& replica, const FetchRequest& request) {
 }
 
 bool SealResponder::DeferSealIfGranted(const Replica& replica) {
-  has_deferred_seal_[replica.slot] = Grantor::AwaitsGrantees(replica);
+  has_deferred_seal_[replica.slot] = grantor_.AwaitsGrantees(replica);
   return has_deferred_seal_[replica.slot];
 }
 

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "replication/core_services.h"
+#include "replication/lease/grantor.h"
 #include "replication/lease/lease_handover.h"
 #include "replication/lease/lease_table.h"
 #include "replication/write/write_admission.h"
@@ -14,8 +15,12 @@ namespace slotkv::replication {
 class SealResponder {
  public:
   SealResponder(const CoreServices& core, const LeaseTable& leases, WriteAdmission& write_admission,
-                LeaseHandover& handover)
-      : core_(core), leases_(leases), write_admission_(write_admission), handover_(handover) {}
+                LeaseHandover& handover, const Grantor& grantor)
+      : core_(core),
+        leases_(leases),
+        write_admission_(write_admission),
+        handover_(handover),
+        grantor_(grantor) {}
 
   // Returns this replica's answer to a seal of `active`.
   SealReply MakeSealReply(const Replica& replica, const protocol::Configuration& active) const;
@@ -35,6 +40,7 @@ class SealResponder {
   const LeaseTable& leases_;
   WriteAdmission& write_admission_;
   LeaseHandover& handover_;
+  const Grantor& grantor_;
   std::bitset<kSlotCount> has_deferred_seal_;
   std::bitset<kSlotCount> is_answering_fetch_;  // From the retained log.
 };

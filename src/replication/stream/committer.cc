@@ -24,10 +24,12 @@ void Committer::AdvanceCommit(Replica& replica) {
 
   const storage::SlotLogState log = replica.GetLogState();
   const Sequence voter_sequence = replica.GetVoterSequence();
-  replica.commits.CommitQuorum(log.durable_sequence, voter_sequence, replica.GetGrantees());
+  // The index refers only to records on this node's disk, so its log is one of the two copies.
+  const Sequence quorum_sequence = SLOTKV_PLANTED_BUG("acknowledge_at_one_replica")
+                                       ? log.durable_sequence
+                                       : std::min(log.durable_sequence, voter_sequence);
+  replica.commits.LearnCommit(grantor_.RequestCommit(replica, quorum_sequence));
   if (log.durable_sequence < voter_sequence) core_.sweeps.AwaitDurability(replica);
-  const bool has_grantees = !replica.GetGrantees().empty();
-  if (has_grantees) grantor_.RequestInvalidations(replica);
   if (replica.commits.GetCommitSequence() <= log.committed.sequence) return;
 
   append_times_.PrefetchSlot(replica.slot);
@@ -35,14 +37,13 @@ void Committer::AdvanceCommit(Replica& replica) {
   append_times_.RecordApplied(replica.slot,
                               std::min(replica.commits.GetCommitSequence(), log.durable_sequence),
                               log.last.sequence);
+  grantor_.AnnounceCommit(replica);
   stream_sender_.OnCommit();
   if (replica.IsCompact() ||
-      (!has_grantees && log.committed.sequence >= replica.GetLeadership()->GetNoticeSequence())) {
+      log.committed.sequence >= replica.GetLeadership()->GetNoticeSequence()) {
     return;
   }
   commit_notice_sweep_.ScheduleSlot(replica.slot, kCommitNoticeDelay);
-  // Reads may be waiting at a grantee.
-  if (has_grantees) commit_notice_sweep_.StartEarly();
 }
 
 void Committer::SendDueCommitNotices(Instant now) {

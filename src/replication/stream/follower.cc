@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "replication/lease/grantee.h"
 
 namespace slotkv::replication {
 namespace {
@@ -47,8 +46,6 @@ Acknowledgement Follower::AcknowledgeStreamEntry(Replica& replica, LogPosition p
   if (position.sequence > GetAcknowledgeableSequence(replica)) {
     return Acknowledgement::kAwaitsDurability;
   }
-  // Reads of an invalidated key wait for the commit, so a grantee replies without delay.
-  if (replica.HasGrant()) ReplyIfMoreIsDurable(replica);
   return Acknowledgement::kDurable;
 }
 
@@ -84,10 +81,6 @@ void Follower::SendAppendReply(Replica& replica, uint8_t flags) {
     reply.matched_sequence = replica.commits.GetMatchedSequence();
     reply.durable_sequence = replica.replies.acknowledged_sequence_ =
         GetAcknowledgeableSequence(replica);
-    if (replica.HasGrant() &&
-        GrantHolder::InvalidateBeforeAcknowledgement(replica, reply.durable_sequence)) {
-      reply.header.flags |= kInvalidatedFlag;
-    }
   }
   SendMessage(*replica.GetLeaderPeer(), reply);
 }
@@ -109,7 +102,7 @@ void Follower::ReplyIfMoreIsDurable(Replica& replica) {
 
 AcceptResult Follower::AcceptLeaderEntry(Replica& replica, const AppendMessage& message,
                                          std::string_view payload) {
-  LocalLog::CompareLogs(replica, message, payload);
+  local_log_.CompareLogs(replica, message, payload);
   if (replica.NeedsCopy()) return AcceptResult::kGap;
   return local_log_.AcceptEntry(replica, replica.GetFollowedLeader(), message, payload);
 }

@@ -30,9 +30,8 @@ void LocalLog::ApplyCommittedEntries(Replica& replica) {
       std::min(replica.commits.GetCommitSequence(), log.durable_sequence);
   if (last_sequence < replica.commits.GetCommitSequence()) core_.sweeps.AwaitDurability(replica);
   const bool is_leader = replica.IsLeader();
-  const auto priority = is_leader || replica.IsPreferredLeader() || replica.HasGrant()
-                            ? storage::CachePriority::kServing
-                            : storage::CachePriority::kStandby;
+  const auto priority = is_leader || replica.IsPreferredLeader() ? storage::CachePriority::kServing
+                                                                 : storage::CachePriority::kStandby;
   for (Sequence sequence = log.committed.sequence + 1; sequence <= last_sequence; ++sequence) {
     const protocol::LogEntry entry = replica.partition.GetUncommittedEntry(replica.slot, sequence);
     entry.VisitRequests([&](protocol::RequestId request) {
@@ -50,7 +49,7 @@ void LocalLog::ApplyCommittedEntries(Replica& replica) {
         replica.partition.CommitNextEntry(replica.slot, priority, expired_by_ms);
     outcomes_.FinishAppendedWrites(replica, entry.position, deleted_key_count);
   }
-  if (replica.HasGrant()) GrantHolder::RevalidateAppliedEntries(replica);
+  core_.grants.RevalidateAppliedEntries(replica);
 }
 
 void LocalLog::CompareLogs(Replica& replica, const AppendMessage& message,
@@ -64,7 +63,7 @@ void LocalLog::CompareLogs(Replica& replica, const AppendMessage& message,
       replica.CompareWithLeaderLog({epoch, message.previous_sequence});
     }
   }
-  if (replica.MayHaveDiverged()) GrantHolder::ReleaseGrant(replica);
+  if (replica.MayHaveDiverged()) core_.grants.ReleaseGrant(replica.slot);
 }
 
 AcceptResult LocalLog::AcceptEntry(Replica& replica, Member sender, const AppendMessage& message,

@@ -32,7 +32,7 @@ class LocalLog {
                            std::string_view payload);
 
   // Calls Replica::CompareWithLeaderLog() with each position that `message` states.
-  static void CompareLogs(Replica& replica, const AppendMessage& message, std::string_view payload);
+  void CompareLogs(Replica& replica, const AppendMessage& message, std::string_view payload);
 
  private:
   const CoreServices core_;

@@ -157,9 +157,9 @@ void LogSender::HandleAppendReply(Replica& replica, Progress& progress, const Ap
     transfers_.SendMissingEntries(replica, progress);
   }
 
-  bool may_commit = Grantor::RecordGranteeProgress(replica, progress.GetMember(), reply);
-  may_commit |= RecordDurableSequence(core_.reports, replica, progress, reply.durable_sequence);
-  if (may_commit) committer_.AdvanceCommit(replica);
+  if (RecordDurableSequence(core_.reports, replica, progress, reply.durable_sequence)) {
+    committer_.AdvanceCommit(replica);
+  }
 }
 
 bool LogSender::TickFollowers(Replica& replica) {

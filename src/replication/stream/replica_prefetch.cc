@@ -18,8 +18,7 @@ void PrefetchReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
   }
   const std::span<const Replica*> replicas = std::span(found).first(count);
   const auto needs_all_state = [scope](const Replica* replica) {
-    return scope == PrefetchScope::kAllState || replica->HasGrant() ||
-           (replica->IsLeader() && !replica->IsCompact());
+    return scope == PrefetchScope::kAllState || (replica->IsLeader() && !replica->IsCompact());
   };
   for (const Replica* const replica : replicas) {
     if (needs_all_state(replica)) PrefetchObject(replica);

@@ -160,10 +160,12 @@ void StreamSender::CollectCommittedEntries(Peer& peer) {
         peer.writer.AddCommittedIndex(core_.cluster.GetSelf().incarnation, entry.index);
         return true;
       }
-      // Later entries wait only for what they need too: the logs at both ends of the stream.
+      // Later entries wait only for what they need too: the logs at both ends of the stream,
+      // and the grantees.
       const bool is_advancing = stream.unacknowledged.HasEntryThrough(entry.index) ||
                                 core_.sweeps.IsInCommitSweep(entry.slot) ||
-                                sequence > replica.GetLogState().durable_sequence;
+                                sequence > replica.GetLogState().durable_sequence ||
+                                sequence <= replica.GetVoterSequence();
       if (is_advancing && !stream.uncommitted.IsOverdue(entry)) return false;
       SLOTKV_PROBE("replication.stream_passed_uncommitted_entry");
       replica.GetLeadership()->RequireCommitNotice(sequence);

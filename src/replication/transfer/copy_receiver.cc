@@ -16,7 +16,7 @@ bool CopyReceiver::HandleCopyChunk(Replica& replica, const CopyChunk& chunk,
                                    std::string_view payload) {
   IncomingCopy& copy = replica.incoming_copy.GetMutable();
   if (chunk.chunk_index == 0 && (copy.epoch != replica.GetEpoch() || chunk.copy_id > copy.id)) {
-    GrantHolder::ReleaseGrant(replica);
+    core_.grants.ReleaseGrant(replica.slot);
     replica.BeginCopy();
     copy = {.epoch = replica.GetEpoch(), .id = chunk.copy_id};
     core_.sweeps.ScheduleRetry(replica);

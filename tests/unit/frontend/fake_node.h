@@ -72,6 +72,7 @@ class FakeNode final : private storage::Store,
   size_t confirmation_count = 0;
   size_t grant_request_count = 0;
   size_t suspicion_count = 0;
+  size_t lease_demand_count = 0;
   size_t queued_write_bytes = 0;
   size_t returned_value_bytes = 0;
   std::set<std::string> expired_keys;                         // Their deletes have been requested.
@@ -86,6 +87,7 @@ class FakeNode final : private storage::Store,
   storage::IoScheduler& GetScheduler(LoopIndex core) override { return store_->GetScheduler(core); }
   void RequestConfirmation() override;
   void RequestGrant(SlotId /*slot*/) override { ++grant_request_count; }
+  void KeepLeases() override { ++lease_demand_count; }
   void SuspectLeader(SlotId /*slot*/) override { ++suspicion_count; }
   void ExecuteCatalogRequest(protocol::CatalogRequest /*request*/,
                              Callback<void(const protocol::CatalogReply&)> on_done) override {

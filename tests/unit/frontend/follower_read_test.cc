@@ -33,9 +33,9 @@ class FollowerFrontendTest : public FrontendTest {
     return client;
   }
 
-  void InvalidateKey(Sequence sequence) {
-    GetGate().Invalidate(FollowerGate::GetBucket("k"));
-    GetGate().SetInvalidatedSequence(slot_, sequence);
+  void InvalidateKey(Sequence sequence, Sequence applied_sequence = 0) {
+    GetGate().SetInvalidatedEntries(slot_, applied_sequence, sequence,
+                                    FollowerGate::GetKeyMask("k"));
   }
 
   // Delivers a stamp and a heartbeat reply of the leader, without delay.
@@ -81,6 +81,18 @@ TEST_F(FollowerFrontendTest, LeaderlessFrameReportsItsLeaderAndRequestsNoGrant) 
   world_.RunFor(milliseconds(1));
   EXPECT_EQ(GetNode().suspicion_count, 1);
   EXPECT_EQ(GetNode().grant_request_count, 0);
+}
+
+TEST_F(FollowerFrontendTest, HedgingFramesAskEachCoreOnceToKeepItsLeases) {
+  TestClient& client = Connect();
+  std::string frame = EncodeGets(1, {"k"});
+  client.Send(frame);
+  world_.RunFor(milliseconds(5));
+  EXPECT_EQ(GetNode().lease_demand_count, 0);
+  frame[offsetof(protocol::FrameHeader, flags)] = protocol::kHedgingFlag;
+  client.Send(frame + frame);
+  world_.RunFor(milliseconds(5));
+  EXPECT_EQ(GetNode().lease_demand_count, server_process_->GetServingLoops().size());
 }
 
 TEST_F(FollowerFrontendTest, LateConfirmationCompletesALeaderlessReadOfAHeldSlot) {
@@ -135,7 +147,7 @@ TEST_F(FollowerFrontendTest, InvalidatedKeyAwaitsOnlyTheWritesBeforeItsRead) {
   EXPECT_FALSE(client.HasInput());
   InvalidateKey(2);
   GetNode().entries["k"].value = "v2";
-  GetGate().SetAppliedSequence(slot_, 1);
+  InvalidateKey(2, /*applied_sequence=*/1);
   EXPECT_EQ(client.ReadReply(), EncodeBulk("v2"));
   EXPECT_THAT(client.Execute({"GET", "k"}), StartsWith("-MOVED"));
 }

@@ -10,7 +10,9 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             refuse_appended_write seal_omits_uncommitted_entries skip_lease_check skip_lease_wait
             accept_grant_behind_commit answer_seal_before_release commit_before_invalidation
             forget_invalidations_of_earlier_grant grant_to_learner keep_grant_in_new_epoch
-            keep_grants_of_ended_lease read_invalidated_key release_later_grant
+            keep_grants_of_ended_lease read_invalidated_key repeat_grant_update
+            apply_update_of_earlier_lease commit_withdrawn_invalidation confirm_under_earlier_lease
+            ignore_lost_grant_update revalidate_offered_entry
             renew_expired_read_lease renew_read_lease_by_any_process skip_read_lease_check
             skip_read_lease_wait answer_for_earlier_process
             condition_fails_early condition_skips_lease_check failed_retry_not_logged

@@ -18,29 +18,25 @@ TEST(FollowerGateTest, ConcurrentReaderSeesEveryCommitBeforeItsArrival) {
   std::atomic<uint64_t> applied_value{0};    // In the follower's index.
 
   const std::jthread owner([&] {
-    const FollowerGate::Bucket bucket = FollowerGate::GetBucket("k");
     gate.BeginGrant(kSlot, lease);
     for (uint64_t value = 1; value <= kCommitCount; ++value) {
-      gate.Invalidate(bucket);
-      committed_value = value;
       const bool releases_grant = value % 4 == 0;
       if (releases_grant) {
         gate.EndGrant(kSlot);
-        gate.Revalidate(bucket);
-      }
-      applied_value = value;
-      if (releases_grant) {
-        gate.BeginGrant(kSlot, lease);
       } else {
-        gate.Revalidate(bucket);
+        gate.SetInvalidatedEntries(kSlot, value - 1, value, FollowerGate::GetKeyMask("k"));
       }
+      committed_value = value;
+      applied_value = value;
+      gate.SetInvalidatedEntries(kSlot, value, value, 0);
+      if (releases_grant) gate.BeginGrant(kSlot, lease);
     }
   });
 
   for (uint64_t last_value = 0; last_value < kCommitCount;) {
     const uint64_t minimum_value = committed_value;
     const uint16_t version = gate.GetVersion(kSlot);
-    if (!FollowerGate::IsGranted(version) || gate.IsInvalidated("k")) continue;
+    if (!FollowerGate::IsGranted(version) || gate.IsInvalidated(kSlot, "k")) continue;
     const uint64_t value = applied_value;
     if (!gate.Validate(kSlot, version, ReadTime::FromNodeClock(Instant()))) continue;
     ASSERT_GE(value, minimum_value);

@@ -25,14 +25,6 @@ class FollowerReadTest : public ScenarioFixture {
     });
   }
 
-  // Writes "v2", and makes a read at node 1 wait for it.
-  void RecordContention() {
-    WithholdAtFollower({MessageType::kCommitNotice});
-    ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
-    ASSERT_EQ(ReadFromFollower(1, "k"), "invalidated");
-    Heal();
-  }
-
   // Returns how long `write` took, or one second.
   Duration WaitForWrite(const ScriptedWrite& write) {
     const Instant start_time = GetTime();
@@ -40,15 +32,11 @@ class FollowerReadTest : public ScenarioFixture {
     return GetTime() - start_time;
   }
 
-  // Makes follower 1 release its first grant, without the leader having asked.
-  void ReleaseGrantOfFollower() {
-    const ReadLeaseMessage revoke{.header = {MessageType::kRevoke},
-                                  .grant_id = kFirstGrantId,
-                                  .incarnation = GetMember(1).incarnation};
-    GetReplicator(1).HandleMessage({GetMember(0)}, AsBytes(revoke));
+  // Gives `node` the grants that a hedging client causes.
+  void KeepLeases(NodeId node) {
+    GetReplicator(node).KeepLeases();
+    RunFor(milliseconds(5));
   }
-
-  static constexpr uint64_t kFirstGrantId = 2;  // The lease has the first ID.
 };
 
 TEST_F(FollowerReadTest, BothFollowersSeeEachAcknowledgedWrite) {
@@ -69,29 +57,81 @@ TEST_F(FollowerReadTest, KeyIsInvalidatedUntilItsCommitArrives) {
   EXPECT_EQ(ReadFromFollower(1, "other"), "absent");
   DeliverWithheldMessages(MessageType::kCommitNotice);
   RunFor(milliseconds(1));
+  GetReplicator(1).Poll();
   EXPECT_EQ(ReadFromFollower(1, "k"), "v2");
 }
 
-TEST_F(FollowerReadTest, ContendedSlotIsInvalidatedOnlyJustBeforeTheCommit) {
-  RecordContention();
+TEST_F(FollowerReadTest, KeyIsInvalidatedOnlyJustBeforeTheCommit) {
   StallDisk(0);
-  const ScriptedWrite& write = Submit(0, "k", "v3");
+  const ScriptedWrite& write = Submit(0, "k", "v2");
   RunFor(milliseconds(20));
-  EXPECT_EQ(ReadFromFollower(1, "k"), "v2");
+  EXPECT_EQ(ReadFromFollower(1, "k"), "v1");
   Heal();
   RunFor(milliseconds(5));
   EXPECT_EQ(write.status, KeyStatus::kOk);
-  EXPECT_EQ(ReadFromFollower(1, "k"), "v3");
+  EXPECT_EQ(ReadFromFollower(1, "k"), "v2");
 }
 
-TEST_F(FollowerReadTest, ContendedSlotStaysReadableWhileTheOtherGranteeStalls) {
+TEST_F(FollowerReadTest, KeyStaysReadableWhileTheOtherGranteeStalls) {
   AcquireGrant(2);
-  RecordContention();
   Isolate(2);
-  const ScriptedWrite& write = Submit(0, "k", "v3");
+  const ScriptedWrite& write = Submit(0, "k", "v2");
   RunFor(milliseconds(20));
-  EXPECT_EQ(ReadFromFollower(1, "k"), "v2");
+  EXPECT_EQ(ReadFromFollower(1, "k"), "v1");
   EXPECT_LE(WaitForWrite(write), kReadLeaseDuration);
+}
+
+TEST_F(FollowerReadTest, InvalidationIsWithdrawnWhileTheOtherGranteeDoesNotConfirm) {
+  AcquireGrant(2);
+  WithholdMessages([](NodeId sender, NodeId, MessageType type) {
+    return sender == 2 && type == MessageType::kInvalidateReply;
+  });
+  const ScriptedWrite& write = Submit(0, "k", "v2");
+  RunFor(milliseconds(10));
+  EXPECT_EQ(ReadFromFollower(1, "k"), "v1");
+  EXPECT_EQ(ReadFromFollower(2, "k"), "invalidated");
+
+  WithholdAtFollower({MessageType::kInvalidate});
+  DeliverWithheldMessages(MessageType::kInvalidateReply);
+  RunFor(milliseconds(10));
+  EXPECT_EQ(write.status, std::nullopt);
+  DeliverWithheldMessages(MessageType::kInvalidate);
+  RunFor(milliseconds(5));
+  EXPECT_EQ(write.status, KeyStatus::kOk);
+  for (const NodeId node : {1, 2}) EXPECT_EQ(ReadFromFollower(node, "k"), "v2");
+}
+
+TEST_F(FollowerReadTest, HedgingKeepsGrantsWithoutAnyReadAndInLaterEpochs) {
+  KeepLeases(2);
+  EXPECT_EQ(ReadFromFollower(2, "k"), "v1");
+  ASSERT_TRUE(Reconfigure({1, 0, 2}));
+  ASSERT_EQ(Write(1, "k", "v2"), KeyStatus::kOk);
+  RunFor(kRetryTickInterval);
+  EXPECT_EQ(ReadFromFollower(2, "k"), "v2");
+}
+
+TEST_F(FollowerReadTest, KeyWithAWriteInFlightIsReadableAtOnceAfterTheLeaderFails) {
+  KeepLeases(2);
+  Submit(0, "k", "v2");
+  Isolate(0);
+  RunFor(milliseconds(5));
+  for (const NodeId node : {1, 2}) {
+    ASSERT_GT(GetDisk(node).log.durable_sequence, GetDisk(node).log.committed.sequence);
+    EXPECT_EQ(ReadFromFollower(node, "k"), "v1");
+  }
+}
+
+TEST_F(FollowerReadTest, WritesOfOneCommitShareTheirLeaseMessages) {
+  AcquireGrant(2);
+  TakeMessageCounts();
+  for (int index = 0; index < 10; ++index) SubmitInBatch(0, kTestSlot, std::to_string(index), "v");
+  RunFor(milliseconds(10));
+  ASSERT_EQ(ReadFromFollower(2, "9"), "v");
+  auto counts = TakeMessageCounts();
+  EXPECT_EQ(counts[MessageType::kInvalidate], 2);
+  EXPECT_EQ(counts[MessageType::kInvalidateReply], 2);
+  EXPECT_EQ(counts[MessageType::kRevalidate], 2);
+  EXPECT_EQ(counts[MessageType::kAppendReply] + counts[MessageType::kCommitNotice], 0);
 }
 
 TEST_F(FollowerReadTest, WriteDoesNotAwaitTheDiskOfAGrantee) {
@@ -149,6 +189,17 @@ TEST_F(FollowerReadTest, DelayedRenewalDoesNotReviveALease) {
   EXPECT_EQ(ReadFromFollower(1, "k"), "unavailable");
 }
 
+TEST_F(FollowerReadTest, DelayedRenewalDoesNotReviveALeaseThatLostNoUpdate) {
+  WithholdAtFollower({MessageType::kLeaseRequest, MessageType::kAppend});
+  RunFor(kReadLeaseRenewalInterval);
+  SuspendPolls(1);
+  RunFor(kReadLeaseDuration - kReadLeaseRenewalInterval);
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  DeliverWithheldMessages(MessageType::kLeaseRequest);
+  RunFor(milliseconds(3));
+  EXPECT_EQ(ReadFromFollower(1, "k"), "unavailable");
+}
+
 TEST_F(FollowerReadTest, NewLeaseDoesNotCoverTheGrantsOfTheOldOne) {
   Isolate(1);
   WaitForWrite(Submit(0, "k", "v2"));
@@ -185,35 +236,71 @@ TEST_F(FollowerReadTest, FollowerThatLacksACommitDoesNotUseItsGrant) {
   EXPECT_EQ(Write(0, "k", "v3"), KeyStatus::kOk);
 }
 
-TEST_F(FollowerReadTest, DelayedReleaseDoesNotEndALaterGrant) {
-  WithholdAtFollower({MessageType::kRelease});
-  ReleaseGrantOfFollower();
-  AcquireGrant(1);
-  ASSERT_EQ(ReadFromFollower(1, "k"), "v1");
-  DeliverWithheldMessages(MessageType::kRelease);
-  RunFor(milliseconds(1));
-  WithholdAtFollower({MessageType::kAppend, MessageType::kInvalidate});
-  EXPECT_EQ(Write(0, "k", "v2"), std::nullopt);
+TEST_F(FollowerReadTest, RepeatedUpdateDoesNotUndoALaterOne) {
+  WithholdAtFollower({MessageType::kCommitNotice});
+  const GrantUpdate first_grant{.slot = kTestSlot, .limit = GetDisk(0).log.committed};
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  const ReadLeaseMessage reply{.header = {MessageType::kLeaseReply},
+                               .incarnation = GetMember(1).incarnation,
+                               .lease_id = 1,
+                               .update_index = 2};
+  GetReplicator(1).HandleMessage({GetMember(0)},
+                                 std::string(AsBytes(reply)).append(AsBytes(first_grant)));
+  EXPECT_EQ(ReadFromFollower(1, "k"), "invalidated");
 }
 
-TEST_F(FollowerReadTest, RevocationForAnEarlierProcessEndsNoGrant) {
-  const ReadLeaseMessage revoke{.header = {MessageType::kRevoke},
-                                .grant_id = kFirstGrantId + 1,
-                                .incarnation = GetMember(1).incarnation - 1};
-  GetReplicator(1).HandleMessage({GetMember(0)}, AsBytes(revoke));
-  RunFor(milliseconds(2));
-  WithholdAtFollower({MessageType::kAppend, MessageType::kInvalidate});
-  EXPECT_EQ(Write(0, "k", "v2"), std::nullopt);
+TEST_F(FollowerReadTest, LostUpdateEndsTheLease) {
+  WithholdAtFollower({MessageType::kInvalidate, MessageType::kAppend, MessageType::kCommitNotice});
+  const ScriptedWrite& write = Submit(0, "k", "v2");
+  WaitForWrite(write);
+  ASSERT_EQ(write.status, KeyStatus::kOk);
+  EXPECT_EQ(ReadFromFollower(1, "k"), "unavailable");
 }
 
-TEST_F(FollowerReadTest, DelayedAcknowledgementHoldsForALaterGrant) {
-  WithholdAtFollower({MessageType::kAppendReply, MessageType::kInvalidate, MessageType::kRelease,
-                      MessageType::kCommitNotice});
+TEST_F(FollowerReadTest, UpdateOfAnotherProcessOrLeaseIsIgnored) {
+  struct TestCase {
+    std::string_view name;
+    Member sender;
+    Incarnation incarnation;
+    uint64_t lease_id;
+  };
+  const Incarnation incarnation = GetMember(1).incarnation;
+  for (const TestCase& test_case :
+       {TestCase{"later leader", {0, GetMember(0).incarnation + 1}, incarnation, 1},
+        TestCase{"earlier follower", GetMember(0), incarnation - 1, 1},
+        TestCase{"earlier lease", GetMember(0), incarnation, 0}}) {
+    SCOPED_TRACE(test_case.name);
+    const ReadLeaseMessage update{.header = {MessageType::kInvalidate},
+                                  .incarnation = test_case.incarnation,
+                                  .lease_id = test_case.lease_id,
+                                  .update_index = 3};
+    TakeMessageCounts();
+    GetReplicator(1).HandleMessage({test_case.sender}, AsBytes(update));
+    EXPECT_TRUE(TakeMessageCounts().empty());
+  }
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  EXPECT_EQ(ReadFromFollower(1, "k"), "v2");
+}
+
+TEST_F(FollowerReadTest, ReplyUnderAnEarlierLeaseConfirmsNothing) {
+  WithholdAtFollower({MessageType::kInvalidate});
   const ScriptedWrite& write = Submit(0, "k", "v2");
   RunFor(milliseconds(10));
-  ReleaseGrantOfFollower();
+  const ReadLeaseMessage reply{.header = {MessageType::kInvalidateReply}, .update_index = 3};
+  GetReplicator(0).HandleMessage({GetMember(1)}, AsBytes(reply));
+  RunFor(milliseconds(10));
+  EXPECT_EQ(write.status, std::nullopt);
+}
+
+TEST_F(FollowerReadTest, DelayedReplyHoldsForALaterGrant) {
+  WithholdAtFollower(
+      {MessageType::kAppend, MessageType::kInvalidateReply, MessageType::kCommitNotice});
+  const ScriptedWrite& write = Submit(0, "k", "v2");
+  RunFor(milliseconds(10));
+  ASSERT_EQ(ReadFromFollower(1, "k"), "unavailable");
+  DeliverWithheldMessages(MessageType::kAppend);
   AcquireGrant(1);
-  DeliverWithheldMessages(MessageType::kAppendReply);
+  DeliverWithheldMessages(MessageType::kInvalidateReply);
   RunFor(milliseconds(2));
   ASSERT_EQ(write.status, KeyStatus::kOk);
   EXPECT_EQ(ReadFromFollower(1, "k"), "invalidated");
@@ -269,10 +356,10 @@ TEST_F(FollowerReadTest, UnusedLeaseEndsAndDelaysNoWrite) {
 }
 
 TEST_F(FollowerReadTest, WritesAndReadsResumeAfterTheLossOfEachMessageType) {
+  KeepLeases(1);
   for (const MessageType type :
-       {MessageType::kLeaseRequest, MessageType::kLeaseReply, MessageType::kGrantRequest,
-        MessageType::kGrantReply, MessageType::kInvalidate, MessageType::kInvalidateReply,
-        MessageType::kRevoke, MessageType::kRelease}) {
+       {MessageType::kLeaseRequest, MessageType::kLeaseReply, MessageType::kInvalidate,
+        MessageType::kInvalidateReply, MessageType::kCommitNotice}) {
     SCOPED_TRACE(static_cast<int>(type));
     const std::string value = std::to_string(static_cast<int>(type));
     WithholdAtFollower({type});

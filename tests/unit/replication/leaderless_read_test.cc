@@ -239,12 +239,21 @@ TEST_F(LeaderlessReadTest, LeaderDoesNotWaitForFollowersThatHaveBothRestarted) {
   EXPECT_TRUE(Reconfigure({0, 1}, milliseconds(500)));
 }
 
-TEST_F(LeaderlessReadTest, FollowerReleasesItsGrantBeforeItOffersACommit) {
+TEST_F(LeaderlessReadTest, FollowerInvalidatesAnEntryBeforeItOffersIt) {
   GetReplicator(1).RequestGrant(kTestSlot);
   RunFor(milliseconds(3));
   ASSERT_EQ(ReadFromFollower(1, "other"), "absent");
   CommitOnlyAtSecondFollower();
-  EXPECT_EQ(ReadFromFollower(1, "other"), "unavailable");
+  EXPECT_EQ(ReadFromFollower(1, "k"), "invalidated");
+
+  const ReadLeaseMessage delayed_update{.header = {MessageType::kRevalidate},
+                                        .incarnation = GetMember(1).incarnation,
+                                        .lease_id = 1,
+                                        .update_index = 3};
+  const GrantUpdate grant{.slot = kTestSlot, .limit = GetDisk(1).log.committed};
+  GetReplicator(1).HandleMessage({GetMember(0)},
+                                 std::string(AsBytes(delayed_update)).append(AsBytes(grant)));
+  EXPECT_EQ(ReadFromFollower(1, "k"), "invalidated");
 }
 
 TEST_F(LeaderlessReadTest, FollowerThatHasOfferedACommitUsesNoPassedLease) {

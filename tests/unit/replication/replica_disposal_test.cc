@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "replication/lease/grantee.h"
 #include "replication/resend/origin_store.h"
 #include "tests/unit/replication/fake_partition.h"
 #include "tests/unit/replication/mock_host.h"
@@ -61,9 +62,11 @@ class ReplicaDisposalTest : public testing::Test {
   ReportQueue reports_{host_, poll_timer_};
   PeerClocks peer_clocks_;
   SlotClockTable clocks_{peer_clocks_};
-  const CoreServices core_{options_, host_,    poll_timer_, cluster_, replicas_,   peers_,
-                           sweeps_,  reports_, origins_,    clocks_,  peer_clocks_};
+  const CoreServices core_{options_, host_,    poll_timer_, cluster_, replicas_, peers_,
+                           sweeps_,  reports_, origins_,    grants_,  clocks_,   peer_clocks_};
   OriginStore origins_{core_};
+  FollowerGate follower_gate_{/*is_enabled=*/false};
+  GrantHolder grants_{core_, follower_gate_};
   SpaceReservations learner_space_{core_};
   ReplicaDisposal disposal_{core_, learner_space_, [](SlotId) {}};
 };

@@ -15,7 +15,9 @@ MessageHeader GetEquivalentHeader(std::string_view message) {
   auto header = LoadFixed<MessageHeader>(message.data());
   if (header.type == MessageType::kStreamBlock) header.type = MessageType::kAppend;
   if (header.type == MessageType::kDurableRange) header.type = MessageType::kAppendReply;
-  if (header.type == MessageType::kCommittedRange) header.type = MessageType::kCommitNotice;
+  if (header.type == MessageType::kCommittedRange || header.type == MessageType::kRevalidate) {
+    header.type = MessageType::kCommitNotice;
+  }
   return header;
 }
 
