@@ -47,6 +47,9 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
       {"etcd_fork", kSevere, &Self::ForkEtcd},
       {"stalled_disk", kTolerable, &Self::StallDisk},
       {"slow_disk", kTolerable, &Self::SlowDisk},
+      {"throttled_disk", kTolerable, &Self::ThrottleDisk},
+      {"throttled_link", kTolerable, &Self::ThrottleLink},
+      {"throttled_cpu", kTolerable, &Self::ThrottleCpu},
       {"full_file_system", kTolerable, &Self::FillFileSystem},
       {"disk_errors", kDataLoss, &Self::FailDiskOperations},
       {"empty_disk", kDataLoss, &Self::WipeDisk},
@@ -158,7 +161,8 @@ bool FaultInjector::DelaysMessagesOrStopsClocks(const FaultType& type) {
       &Self::IsolateNode,        &Self::PartitionOneWay,        &Self::SplitNetwork,
       &Self::DegradeMachineLink, &Self::DegradeNetwork,         &Self::DisturbMachineMessages,
       &Self::DisturbAllMessages, &Self::FreezeMachinesAndCrash, &Self::FreezeMachine,
-      &Self::StopEtcdDuringMove, &Self::StartDuplicateNode};
+      &Self::StopEtcdDuringMove, &Self::StartDuplicateNode,     &Self::ThrottleLink,
+      &Self::ThrottleCpu};
   return std::ranges::count(kMethods, type.inject) > 0;
 }
 
@@ -555,6 +559,23 @@ void FaultInjector::SlowDisk(const Fault& fault) {
   DurationRange& latency = fault.machine.GetDisk().GetConditions().latency;
   latency.maximum = DrawOneOf<Duration>(random_, {milliseconds(30), milliseconds(400)});
   ScheduleEnd(fault, [this, &latency] { latency = context_.scenario.disk_latency; });
+}
+
+void FaultInjector::ThrottleDisk(const Fault& fault) {
+  Throttle& throttle = fault.machine.GetDisk().GetThrottle();
+  throttle.SetRate(DrawOneOf(random_, {64 * kKiB, 256 * kKiB, kMiB}));
+  ScheduleEnd(fault, [&throttle] { throttle.SetRate(0); });
+}
+
+void FaultInjector::ThrottleLink(const Fault& fault) {
+  Throttle& throttle = fault.machine.GetLinkThrottle();
+  throttle.SetRate(DrawOneOf(random_, {32 * kKiB, 128 * kKiB, 512 * kKiB}));
+  ScheduleEnd(fault, [&throttle] { throttle.SetRate(0); });
+}
+
+void FaultInjector::ThrottleCpu(const Fault& fault) {
+  fault.machine.SetCpuPercent(DrawOneOf(random_, {5, 20, 60}));
+  ScheduleEnd(fault, [&machine = fault.machine] { machine.SetCpuPercent(100); });
 }
 
 void FaultInjector::FillFileSystem(const Fault& fault) {

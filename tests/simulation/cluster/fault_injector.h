@@ -103,6 +103,9 @@ class FaultInjector {
   void ForkEtcd(const Fault& fault);
   void StallDisk(const Fault& fault);
   void SlowDisk(const Fault& fault);
+  void ThrottleDisk(const Fault& fault);
+  void ThrottleLink(const Fault& fault);
+  void ThrottleCpu(const Fault& fault);
   void FillFileSystem(const Fault& fault);
   void FailDiskOperations(const Fault& fault);
   void WipeDisk(const Fault& fault);

@@ -80,7 +80,8 @@ void Endpoint::Transmit(SegmentKind kind, std::string_view bytes) {
   const NetworkConditions& conditions = connection_.network_.conditions_;
   Scheduler& scheduler = connection_.network_.events_.GetScheduler();
   Random& random = scheduler.GetRandom();
-  Duration delay = random.DrawDuration(conditions.latency);
+  Duration delay = random.DrawDuration(conditions.latency) +
+                   machine_.GetLinkThrottle().QueueTransfer(bytes.size(), scheduler.GetTime());
   const bool is_lossy =
       conditions.lossy_machine == nullptr || connection_.HasEndpointOn(*conditions.lossy_machine);
   if (is_lossy && random.DrawBool(conditions.loss_probability)) {

@@ -88,8 +88,9 @@ std::optional<CrashKind> Disk::CountOperation() {
   return crash_kind_;
 }
 
-Duration Disk::DrawLatency() {
+Duration Disk::DrawLatency(size_t size) {
   return std::max(stall_end_ - scheduler_.GetTime(), Duration::zero()) +
+         throttle_.QueueTransfer(std::max(size, 4 * kKiB), scheduler_.GetTime()) +
          scheduler_.GetRandom().DrawDuration(conditions_.latency);
 }
 

@@ -12,6 +12,7 @@
 
 #include "tests/simulation/world/scheduler.h"
 #include "tests/simulation/world/sparse_file.h"
+#include "tests/simulation/world/throttle.h"
 
 namespace slotkv::simulation {
 
@@ -60,6 +61,8 @@ class Disk {
                : sector_bytes_;
   }
   DiskConditions& GetConditions() { return conditions_; }
+  // An operation counts as at least 4 KiB.
+  Throttle& GetThrottle() { return throttle_; }
 
   // No operation that starts within `duration` completes before it has elapsed.
   void Stall(Duration duration) { stall_end_ = scheduler_.GetTime() + duration; }
@@ -93,7 +96,7 @@ class Disk {
 
   // Counts an operation, and returns the crash that is due during it.
   std::optional<CrashKind> CountOperation();
-  Duration DrawLatency();
+  Duration DrawLatency(size_t size);
   // Returns an I/O error with `probability`.
   absl::Status DrawError(double probability);
   bool DrawLostWrite() {
@@ -111,6 +114,7 @@ class Disk {
   Scheduler& scheduler_;
   uint32_t sector_bytes_;
   DiskConditions conditions_;
+  Throttle throttle_;
   Instant stall_end_;
   uint64_t operation_count_ = 0;
   uint64_t crash_operation_count_ = 0;

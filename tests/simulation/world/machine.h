@@ -30,6 +30,11 @@ class Machine {
   // See SimulatedCpu. With the default of zero, no task yields and no loop is busy.
   Duration GetMaxTaskTimeStep() const { return max_task_time_step_; }
   void SetMaxTaskTimeStep(Duration step) { max_task_time_step_ = step; }
+  // The machine's loops run only in the first `percent` ms of every 100, as under a CPU quota.
+  int GetCpuPercent() const { return cpu_percent_; }
+  void SetCpuPercent(int percent) { cpu_percent_ = percent; }
+  // All of the machine's outgoing segments share it.
+  Throttle& GetLinkThrottle() const { return link_throttle_; }
 
   // Starts a process with a control loop and `serving_loop_count` serving loops, after powering the
   // machine on if necessary. The process must be destroyed before the world.
@@ -55,6 +60,8 @@ class Machine {
   Clock clock_;
   Disk disk_;
   Duration max_task_time_step_{};
+  int cpu_percent_ = 100;
+  mutable Throttle link_throttle_;
   bool is_powered_on_ = true;
   std::vector<Process*> processes_;
 };

@@ -24,6 +24,11 @@ class SimulatedCpu {
 
  private:
   void RunJobs() {
+    constexpr Duration kQuotaPeriod = std::chrono::milliseconds(100);
+    const Duration phase = machine_.GetScheduler().GetTime().time_since_epoch() % kQuotaPeriod;
+    if (phase >= kQuotaPeriod * machine_.GetCpuPercent() / 100) {
+      return run_event_.Schedule(kQuotaPeriod - phase);
+    }
     scheduler_.UpdateTime();
     // Stands in for the completions of a real poll. Simulated reads are too few to make a core
     // busy.

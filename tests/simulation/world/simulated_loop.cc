@@ -91,15 +91,16 @@ void SimulatedLoop::Read(io::FileHandle file, uint64_t offset, std::span<char> b
                          io::IoCallback on_done) {
   const SparseFile& contents = CheckTransfer(file, offset, buffer);
   std::ranges::fill(buffer, '\xDB');  // Exposes a use of the buffer before `on_done`.
-  StartDiskOperation([this, &contents, offset, buffer, on_done = std::move(on_done)]() mutable {
-    const std::set<uint64_t>& unreadable = disk_.GetConditions().unreadable_offsets;
-    const bool is_readable =
-        unreadable.lower_bound(offset) == unreadable.lower_bound(offset + buffer.size());
-    const absl::Status status =
-        disk_.DrawError(is_readable ? disk_.GetConditions().read_error_probability : 1);
-    if (status.ok()) contents.Read(offset, buffer);
-    on_done(status);
-  });
+  StartDiskOperation(
+      buffer.size(), [this, &contents, offset, buffer, on_done = std::move(on_done)]() mutable {
+        const std::set<uint64_t>& unreadable = disk_.GetConditions().unreadable_offsets;
+        const bool is_readable =
+            unreadable.lower_bound(offset) == unreadable.lower_bound(offset + buffer.size());
+        const absl::Status status =
+            disk_.DrawError(is_readable ? disk_.GetConditions().read_error_probability : 1);
+        if (status.ok()) contents.Read(offset, buffer);
+        on_done(status);
+      });
 }
 
 void SimulatedLoop::Write(io::FileHandle file, uint64_t offset, std::span<const char> buffer,
@@ -107,7 +108,8 @@ void SimulatedLoop::Write(io::FileHandle file, uint64_t offset, std::span<const 
   const std::string_view bytes(buffer.data(), buffer.size());
   const auto write = writes_in_flight_.insert(
       writes_in_flight_.end(), {CheckTransfer(file, offset, buffer), offset, std::string(bytes)});
-  StartDiskOperation([this, write, bytes, mode, on_done = std::move(on_done)]() mutable {
+  StartDiskOperation(bytes.size(), [this, write, bytes, mode,
+                                    on_done = std::move(on_done)]() mutable {
     SLOTKV_CHECK(bytes == write->bytes, "the buffer changed during a write at {}", write->offset);
     absl::Status status = disk_.CheckCapacity(write->file, write->offset, bytes.size());
     status.Update(disk_.DrawError(disk_.GetConditions().write_error_probability));
@@ -126,8 +128,8 @@ void SimulatedLoop::Write(io::FileHandle file, uint64_t offset, std::span<const 
 
 void SimulatedLoop::Sync(io::FileHandle file, io::IoCallback on_done) {
   SparseFile& contents = process_.file_system_->GetFile(file);
-  StartDiskOperation([this, &contents, write_count = contents.GetWriteCount(),
-                      on_done = std::move(on_done)]() mutable {
+  StartDiskOperation(0, [this, &contents, write_count = contents.GetWriteCount(),
+                         on_done = std::move(on_done)]() mutable {
     const absl::Status status = disk_.DrawError(disk_.GetConditions().sync_error_probability);
     if (status.ok()) contents.Sync(write_count);
     on_done(status);
@@ -139,7 +141,7 @@ void SimulatedLoop::Allocate(io::FileHandle file, uint64_t offset, uint64_t size
   SparseFile& contents = process_.file_system_->GetFile(file);
   SLOTKV_CHECK(offset + size <= contents.GetSize(), "cannot allocate {} bytes at {} of {}", size,
                offset, contents.GetSize());
-  StartDiskOperation([this, &contents, offset, size, on_done = std::move(on_done)]() mutable {
+  StartDiskOperation(0, [this, &contents, offset, size, on_done = std::move(on_done)]() mutable {
     const absl::Status status = disk_.CheckCapacity(contents, offset, size);
     if (status.ok()) contents.Allocate(offset, size);
     on_done(status);
@@ -208,8 +210,8 @@ SparseFile& SimulatedLoop::CheckTransfer(io::FileHandle handle, uint64_t offset,
   return file;
 }
 
-void SimulatedLoop::StartDiskOperation(Callback<void()> complete) {
-  events_.ScheduleOnce(disk_.DrawLatency(), [this, complete = std::move(complete)]() mutable {
+void SimulatedLoop::StartDiskOperation(size_t size, Callback<void()> complete) {
+  events_.ScheduleOnce(disk_.DrawLatency(size), [this, complete = std::move(complete)]() mutable {
     GetScheduler().UpdateTime();
     complete();
   });

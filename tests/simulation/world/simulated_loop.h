@@ -70,7 +70,7 @@ class SimulatedLoop final : public io::EventLoop {
   }
   // Returns the file, after checking the requirements of direct I/O.
   SparseFile& CheckTransfer(io::FileHandle handle, uint64_t offset, std::span<const char> buffer);
-  void StartDiskOperation(Callback<void()> complete);
+  void StartDiskOperation(size_t size, Callback<void()> complete);
 
   Process& process_;
   Machine& machine_;
