@@ -118,6 +118,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   void SubmitLoad(const protocol::LoadReport& report) override {
     load_ = report;
+    if (IsRunning() && report.rates.write_rate > 0) monitor_->RecordWrites();
     if (!IsRunning() || (report.slots.empty() && !report.IsShortOfSpace())) return;
     const NodeId controller = GetMap().controller.node;
     if (controller == self_.node) {
@@ -308,7 +309,8 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   void HandleMessage(Member sender, const Heartbeat& heartbeat) {
     monitor_->HandleHeartbeat(sender, heartbeat);
-    const bool is_periodic = heartbeat.kind == HeartbeatKind::kPeriodic;
+    const bool is_periodic = heartbeat.kind == HeartbeatKind::kPeriodic ||
+                             heartbeat.kind == HeartbeatKind::kPeriodicProbe;
     PullMap(heartbeat.stored_version, sender.node,
             is_periodic ? kGossipInterval : kMapRequestRetryDelay);
     if (heartbeat.stored_version > heartbeat.published_version) {
@@ -424,7 +426,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
                          .suspects = monitor_->GetLiveness().ListSuspects(),
                          .requests_rejoin = ShouldRejoin()};
     report.health = context_.host.BuildHealthReport();
-    report.health.has_lossy_network = monitor_->GetLiveness().HasLossyNetwork();
+    report.health.RecordDelay(protocol::kNetwork, monitor_->GetLiveness().ComputeNetworkDelay());
     if (report != FailureReport{.origin = self_}) {
       SendToController(report);
       for (const NodeId standby : ListStandbys(GetMap())) DeliverReport(standby, report);

@@ -153,7 +153,9 @@ void Controller::RunStep() {
     next.nodes.at(self_.node).state = NodeState::kUp;
   }
   detector_.UpdateNodeStates(next, now);
-  const Instant review_time = suspensions_.UpdateNodeStates(next, now);
+  const Instant review_time =
+      suspensions_.UpdateNodeStates(next, loads_.CollectFreshReports(now), now);
+  reconciler_.SetUnprovenNodes(suspensions_.ListUnprovenNodes());
   const Instant next_step_time = reconciler_.Reconcile(next, now, RetargetSlots(next, now));
   replica_.GetConfirmation().UpdateQuorumSets(next, reachable_down_nodes_);
   if (const auto standbys = ListStandbys(next); !next.IsLive(self_) && !standbys.empty()) {

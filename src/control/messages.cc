@@ -18,6 +18,13 @@ void AppendTime(std::string& output, Instant time) {
 }
 Instant ReadTime(ByteReader& reader) { return Instant(Duration(reader.ReadFixed<int64_t>())); }
 
+void AppendMilliseconds(std::string& output, Duration duration) {
+  AppendVarint(output, std::min<uint64_t>(duration / std::chrono::milliseconds(1), UINT32_MAX));
+}
+Duration ReadMilliseconds(ByteReader& reader) {
+  return std::chrono::milliseconds(reader.ReadVarint(UINT32_MAX));
+}
+
 void AppendBody(std::string& output, const Heartbeat& heartbeat) {
   AppendTime(output, heartbeat.send_time);
   AppendVarint(output, heartbeat.published_version);
@@ -29,8 +36,7 @@ void AppendBody(std::string& output, const Heartbeat& heartbeat) {
   AppendFlag(output, heartbeat.hears_controller);
   AppendVarint(output, heartbeat.unix_time_ms);
   AppendFixed(output, heartbeat.commit_offer_id);
-  AppendVarint(output, heartbeat.round_index);
-  AppendFixed(output, heartbeat.loss_count);
+  AppendMilliseconds(output, heartbeat.echo_hold);
 }
 
 Message ReadHeartbeat(ByteReader& reader) {
@@ -40,13 +46,12 @@ Message ReadHeartbeat(ByteReader& reader) {
                    .echo_incarnation = reader.ReadVarint(),
                    .echo_time = ReadTime(reader),
                    .kind = static_cast<HeartbeatKind>(
-                       reader.ReadVarint(static_cast<uint64_t>(HeartbeatKind::kReply))),
+                       reader.ReadVarint(static_cast<uint64_t>(HeartbeatKind::kPeriodicProbe))),
                    .is_controlling = ReadFlag(reader),
                    .hears_controller = ReadFlag(reader),
                    .unix_time_ms = reader.ReadVarint(),
                    .commit_offer_id = reader.ReadFixed<uint64_t>(),
-                   .round_index = static_cast<uint32_t>(reader.ReadVarint(UINT32_MAX)),
-                   .loss_count = reader.ReadFixed<uint8_t>()};
+                   .echo_hold = ReadMilliseconds(reader)};
 }
 
 void AppendBody(std::string& output, const MapRequest& request) {
@@ -73,23 +78,20 @@ Message ReadMapUpdate(ByteReader& reader) {
 void AppendHealth(std::string& output, const protocol::HealthReport& health) {
   AppendVarint(output, static_cast<uint64_t>(health.shortage));
   AppendFlag(output, health.is_nearly_full);
-  AppendVarint(output, health.disk_latency / std::chrono::milliseconds(1));
+  for (const Duration delay : health.delays) AppendMilliseconds(output, delay);
   protocol::AppendNodeIds(output, health.trailing_nodes);
   AppendFlag(output, health.stuck_slot.has_value());
   if (health.stuck_slot) AppendVarint(output, *health.stuck_slot);
-  AppendFlag(output, health.has_lossy_network);
 }
 
 protocol::HealthReport ReadHealth(ByteReader& reader) {
-  protocol::HealthReport health{
-      .shortage = static_cast<protocol::Impairment>(
-          reader.ReadVarint(static_cast<uint64_t>(protocol::kMaxImpairment))),
-      .is_nearly_full = ReadFlag(reader),
-      .disk_latency = std::chrono::milliseconds(reader.ReadVarint(UINT32_MAX))};
+  protocol::HealthReport health{.shortage = static_cast<protocol::Impairment>(reader.ReadVarint(
+                                    static_cast<uint64_t>(protocol::kMaxImpairment))),
+                                .is_nearly_full = ReadFlag(reader)};
+  for (Duration& delay : health.delays) delay = ReadMilliseconds(reader);
   const auto nodes = protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
   health.trailing_nodes.insert(nodes.begin(), nodes.end());
   if (ReadFlag(reader)) health.stuck_slot = reader.ReadVarint(kSlotCount - 1);
-  health.has_lossy_network = ReadFlag(reader);
   return health;
 }
 

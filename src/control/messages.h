@@ -16,9 +16,10 @@
 namespace slotkv::control {
 
 enum class HeartbeatKind : uint8_t {
-  kPeriodic,  // A receiver that watches the sender answers with its own next heartbeat.
-  kProbe,     // The receiver answers at once.
-  kReply,     // An immediate answer. Only a receiver that watches the sender answers it.
+  kPeriodic,       // A receiver that watches the sender answers with its own next heartbeat.
+  kProbe,          // The receiver answers at once.
+  kReply,          // An immediate answer. Only a receiver that watches the sender answers it.
+  kPeriodicProbe,  // Replaces kPeriodic while the sender takes writes. It is answered at once.
 };
 
 // Both a heartbeat and the reply to the receiver's latest heartbeat.
@@ -34,8 +35,7 @@ struct Heartbeat {
   bool hears_controller = false;  // The sender has just had a reply from a working controller.
   uint64_t unix_time_ms = 0;
   uint64_t commit_offer_id = 0;  // For the receiver's entries. See replication::CommitOfferId.
-  uint32_t round_index = 0;      // Of the sender's latest round of periodic heartbeats.
-  uint8_t loss_count = 0;        // In how many of its last 32 rounds it missed one of the receiver.
+  Duration echo_hold{};          // Since the sender received the heartbeat of `echo_time`.
 
   bool operator==(const Heartbeat&) const = default;
 };

@@ -56,6 +56,8 @@ enum class MessageType : uint8_t {
   kConfirmationReply = 61,
   kDeliveryQuery = 70,  // DeliveryMessage, between any two cores.
   kDeliveryReport = 71,
+  kDelayProbe = 86,  // DelayProbe, between any two cores. See server/delay_meter.h.
+  kDelayProbeReply = 87,
   kDigestRequest = 90,  // DigestMessage, with a zero epoch.
   kDigestReply = 91,
   kPlacementProbe = 32,  // PlacementProbe, from the leader.
@@ -266,5 +268,10 @@ struct FollowerLog {
 };
 
 static_assert(sizeof(MessageHeader) == 16 && sizeof(AppendMessage) == 80);
+
+struct DelayProbe {
+  MessageHeader header;
+  int64_t request_time_ns = 0;  // By the requester's clock. The reply repeats it.
+};
 
 }  // namespace slotkv::replication

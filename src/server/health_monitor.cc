@@ -8,18 +8,18 @@
 namespace slotkv::server {
 namespace {
 
-constexpr Duration kCheckInterval = std::chrono::milliseconds(200);
-constexpr int kMaxUnansweredChecks = 5;
+constexpr Duration kCheckInterval = protocol::kDelayInterval;
+constexpr int kMaxUnansweredChecks = 10;
 constexpr Duration kMaxDiskOperationAge = std::chrono::seconds(2);
 
 }  // namespace
 
 HealthMonitor::HealthMonitor(io::EventLoop& control_loop, std::vector<io::EventLoop*> loops,
-                             std::vector<const replication::Replicator*> replicators,
+                             std::span<const std::unique_ptr<ServingCore>> serving_cores,
                              storage::Store& store)
     : control_loop_(control_loop),
       loops_(std::move(loops)),
-      replicators_(std::move(replicators)),
+      serving_cores_(serving_cores),
       store_(store),
       cores_(loops_.size()),
       timer_(control_loop.CreateTimer([this] { CheckCores(); })) {
@@ -34,19 +34,16 @@ protocol::HealthReport HealthMonitor::BuildReport() const {
     if (core.report.stuck_slot) report.stuck_slot = core.report.stuck_slot;
     report.trailing_nodes.insert(core.report.trailing_nodes.begin(),
                                  core.report.trailing_nodes.end());
-  }
-  auto ages = disk_operation_ages_;
-  std::ranges::sort(ages);
-  const Duration latency = ages[ages.size() / 2];
-  if (latency * protocol::kSlowDiskRatio >= protocol::kSlowDiskLatency) {
-    report.disk_latency = latency;
+    for (const protocol::Resource resource : protocol::kResources) {
+      report.RecordDelay(resource, core.report.delays[resource]);
+    }
+    report.RecordDelay(protocol::kCpu, (core.unanswered_check_count - 1) * kCheckInterval);
   }
   return report;
 }
 
 void HealthMonitor::CheckCores() {
   timer_->Start(kCheckInterval);
-  disk_operation_ages_[++check_count_ % disk_operation_ages_.size()] = {};
   const bool was_healthy = std::exchange(is_healthy_, true);
   for (size_t index = 0; index < cores_.size(); ++index) {
     CoreHealth& core = cores_[index];
@@ -65,12 +62,12 @@ void HealthMonitor::CheckCores() {
 
 void HealthMonitor::QueryCore(LoopIndex core) {
   control_loop_.Post(core, [this, core] {
+    storage::IoScheduler& scheduler = store_.GetScheduler(core);
     auto health = std::make_unique<CoreHealth>(
-        CoreHealth{.disk_operation_age = store_.GetScheduler(core).GetOldestOperationAge(),
-                   .report = replicators_[core]->AssessCoreHealth()});
+        CoreHealth{.disk_operation_age = scheduler.GetOldestOperationAge(),
+                   .report = serving_cores_[core]->MeasureHealth()});
+    health->report.RecordDelay(protocol::kDisk, scheduler.TakeLongestWait());
     loops_[core]->Post(kControlLoop, [this, core, health = std::move(health)] {
-      Duration& max_age = disk_operation_ages_[check_count_ % disk_operation_ages_.size()];
-      max_age = std::max(max_age, health->disk_operation_age);
       cores_[core] = std::move(*health);
     });
   });

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <array>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "io/loop/event_loop.h"
 #include "protocol/health_report.h"
-#include "replication/replicator.h"
+#include "server/serving_core.h"
 #include "storage/store.h"
 
 namespace slotkv::server {
@@ -16,9 +16,9 @@ namespace slotkv::server {
 // Threads: the control loop.
 class HealthMonitor {
  public:
-  // `replicators` has one element per element of `loops`.
+  // `serving_cores` has one element per element of `loops`.
   HealthMonitor(io::EventLoop& control_loop, std::vector<io::EventLoop*> loops,
-                std::vector<const replication::Replicator*> replicators, storage::Store& store);
+                std::span<const std::unique_ptr<ServingCore>> serving_cores, storage::Store& store);
 
   bool IsHealthy() const { return is_healthy_; }
   protocol::HealthReport BuildReport() const;
@@ -36,14 +36,10 @@ class HealthMonitor {
 
   io::EventLoop& control_loop_;
   std::vector<io::EventLoop*> loops_;
-  std::vector<const replication::Replicator*> replicators_;
+  std::span<const std::unique_ptr<ServingCore>> serving_cores_;
   storage::Store& store_;
   std::vector<CoreHealth> cores_;
   bool is_healthy_ = true;
-  // The highest `disk_operation_age` at each of the last checks. Their median is the disk's
-  // latency, which one slow operation does not raise.
-  std::array<Duration, 9> disk_operation_ages_{};
-  size_t check_count_ = 0;
   std::unique_ptr<io::Timer> timer_;
 };
 

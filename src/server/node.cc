@@ -245,7 +245,7 @@ class WiredNode final : public Node,
     for (const auto& core : cores_) replicators.push_back(&core->GetReplicator());
     replication_monitor_.emplace(environment_.control_loop, environment_.loops, replicators,
                                  leases_.GetUnixTimeEstimator());
-    health_monitor_.emplace(environment_.control_loop, environment_.loops, replicators, *store_);
+    health_monitor_.emplace(environment_.control_loop, environment_.loops, cores_, *store_);
   }
 
   // Followers fall behind only through a write or a new map.

@@ -81,7 +81,7 @@ std::string DescribeServiceProblem(const protocol::SlotMap& map, NodeId node,
                                    const nlohmann::json& status) {
   // The node's own measurements also count while no controller can put them in the map.
   protocol::NodeInfo info = map.nodes.at(node);
-  info.impairment = std::max(info.impairment, health.shortage);
+  if (health.shortage != protocol::Impairment::kNone) info.impairment = health.shortage;
   if (info.impairment <= protocol::Impairment::kStuckSlot) {
     if (const protocol::SlotRange* const range = FindRangeWithoutQuorum(map, node, status)) {
       return fmt::format("node {} reaches no quorum of slots {}-{}", node, range->first,

@@ -51,6 +51,12 @@ void ServingCore::ApplyMap(std::shared_ptr<const protocol::SlotMap> map) {
   map_timer_->StartIfInactive(Duration::zero());
 }
 
+protocol::HealthReport ServingCore::MeasureHealth() {
+  protocol::HealthReport report = replicator_.AssessCoreHealth();
+  if (map_ != nullptr) delay_meter_.FinishInterval(*map_, report);
+  return report;
+}
+
 void ServingCore::ContinueMapApplication() {
   if (replicator_.ContinueMapApplication([this] { return loop_.GetScheduler().ShouldYield(); })) {
     // A partner that applies an activation first revokes the grant, and reads wait for this map.

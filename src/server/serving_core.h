@@ -9,6 +9,7 @@
 #include "io/peer/peer_transport.h"
 #include "replication/lease/confirmation.h"
 #include "replication/replicator.h"
+#include "server/delay_meter.h"
 
 namespace slotkv::server {
 
@@ -42,6 +43,9 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   // Recovers the core's partitions, and tells the listener about each.
   void Recover();
   void ApplyMap(std::shared_ptr<const protocol::SlotMap> map);
+  // Returns the core's part of its node's report, without the disk delay. Call it once in every
+  // protocol::kDelayInterval.
+  protocol::HealthReport MeasureHealth();
 
  private:
   void FinishRecovery(size_t partition_index, absl::StatusOr<storage::RecoveryReport> report);
@@ -62,6 +66,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   void OnStorageFailure(const absl::Status& status) override;
 
   bool OnPeerMessage(const io::PeerSender& sender, std::string_view message) override {
+    if (delay_meter_.HandleMessage(sender, message)) return true;
     if (!confirmations_.HandleMessage(sender, message)) {
       return replicator_.HandleMessage(sender, message);
     }
@@ -87,6 +92,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   MapVersion requested_map_version_ = 0;
   replication::Replicator replicator_;
   replication::ConfirmationExchange confirmations_;
+  DelayMeter delay_meter_{loop_, transport_};
   std::unique_ptr<io::Timer> poll_timer_;
   std::unique_ptr<io::Timer> map_timer_;
   std::unique_ptr<io::Timer> urgent_map_timer_;

@@ -146,6 +146,12 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     return pieces_.empty() ? Duration::zero() : loop_.GetTime() - pieces_.front().start_time;
   }
 
+  Duration TakeLongestWait() override {
+    const Instant now = loop_.GetTime();
+    for (const Piece& piece : pieces_) RecordWait(piece, now);
+    return std::exchange(longest_wait_, {});
+  }
+
  private:
   struct Operation {
     IoClass io_class;
@@ -162,6 +168,7 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     absl::Status status;
     size_t retry_count;
     std::unique_ptr<io::Timer> retry_timer;
+    Instant queue_time = Instant::max();  // Set for a small lookup that has others before it.
   };
   using OperationIterator = std::list<Operation>::iterator;
 
@@ -181,6 +188,9 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
 
   void Enqueue(Operation operation) {
     const IoClass io_class = operation.io_class;
+    if (io_class == IoClass::kLookup && !GetState(io_class).queue.empty()) {
+      operation.queue_time = loop_.GetTime();
+    }
     *operation_pool_.AppendTo(GetState(io_class).queue) = std::move(operation);
     Issue(io_class);
   }
@@ -359,7 +369,11 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     --operation->piece_count;
     --state.piece_count;
     state.cost_bytes -= piece->cost_bytes;
-    if (operation->destination != nullptr && status.ok()) RecordRead(io_class, piece->start_time);
+    const Instant now = loop_.GetTime();
+    RecordWait(*piece, now);
+    if (operation->destination != nullptr && status.ok()) {
+      RecordRead(io_class, piece->start_time, now);
+    }
     if (io_class == IoClass::kCommit) device_.commit_count.fetch_sub(1, std::memory_order_relaxed);
     piece_pool_.Recycle(pieces_, piece);
     operation->status.Update(status);
@@ -400,8 +414,13 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     on_done(std::move(status));
   }
 
-  void RecordRead(IoClass io_class, Instant start_time) {
-    const Instant now = loop_.GetTime();
+  void RecordWait(const Piece& piece, Instant now) {
+    if (piece.operation->io_class > IoClass::kCommit) return;
+    const Instant start_time = std::min(piece.operation->queue_time, piece.start_time);
+    longest_wait_ = std::max(longest_wait_, now - start_time);
+  }
+
+  void RecordRead(IoClass io_class, Instant start_time, Instant now) {
     const Duration latency = now - start_time;
     monitor_.RecordReadLatency(latency);
     if (!IsLookup(io_class)) return;
@@ -433,6 +452,7 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
   // Beside small lookups. A burst that fits a depth never lowers it, so this one starts low.
   io::DepthController paced_bulk_depth_{io::DepthController::kMinDepth};
   Duration mean_lookup_latency_{};
+  Duration longest_wait_{};
   std::unique_ptr<io::Timer> timer_;
   std::unique_ptr<io::Timer> space_timer_;
   std::vector<Callback<void()>> space_retries_;

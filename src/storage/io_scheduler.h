@@ -54,6 +54,9 @@ class IoScheduler {
 
   // Returns for how long the oldest operation that the device has not completed has been in it.
   virtual Duration GetOldestOperationAge() const = 0;
+  // Returns the longest wait of a lookup or a commit since the previous call, whether or not it has
+  // ended. A small lookup's includes its time in the queue.
+  virtual Duration TakeLongestWait() = 0;
 };
 
 // The schedulers of all cores and the state that they share.

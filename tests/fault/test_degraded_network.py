@@ -36,7 +36,7 @@ def drop_large_packets(experiment):
     *peers, victim = experiment.get_endpoints()[0]
     links = [(peer, victim) for peer in peers]
     with experiment.cut_links(links, f"meta length >= {MAX_PACKET_BYTES}"):
-        wait_until(lambda: get_condition() == ("suspended", "trailing"))
+        wait_until(lambda: get_condition() == ("suspended", "slow_network"))
         experiment.recorder.wait_until_available()
         end_time = time.monotonic() + MIN_SUSPENSION_SECONDS + 1
         while time.monotonic() < end_time:

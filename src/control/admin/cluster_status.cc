@@ -50,11 +50,13 @@ const ImpairmentText& GetImpairmentText(protocol::Impairment impairment) {
       {"", ""},
       {"stuck_slot", "writes to one of its slots time out; its /health names the slot"},
       {"trailing", "its log trails the other replicas; check its network and CPU"},
-      {"lossy_network", "its heartbeats have repeated gaps; check its network and CPU"},
+      {"slow_network", "its network is slow or loses packets; check its link"},
       {"slow_disk", "its disk is slow; check the device"},
       {"index_full", "its index is full; raise `memory`, add nodes or delete keys"},
       {"disk_full", "its disk limit is reached; raise `disk`, add nodes or delete keys"},
-      {"file_system_full", "its file system is full; free space in it"}};
+      {"file_system_full", "its file system is full; free space in it"},
+      {"slow_cpu",
+       "its serving threads lack processor time; check CPU limits and other processes"}};
   static_assert(std::size(kTexts) == static_cast<size_t>(protocol::kMaxImpairment) + 1);
   return kTexts[static_cast<size_t>(impairment)];
 }
@@ -170,7 +172,7 @@ std::string DescribeNodeState(const protocol::NodeInfo& info) {
 
 std::string DescribeNodeProblem(NodeId node, const protocol::NodeInfo& info) {
   const char* const effect =
-      info.impairment == protocol::Impairment::kTrailing ? "is impaired" : "refuses puts";
+      protocol::IsSpaceShortage(info.impairment) ? "refuses puts" : "is impaired";
   const std::string condition =
       info.state == NodeState::kUp ? effect : fmt::format("is {}", GetStateName(info.state));
   if (info.impairment != protocol::Impairment::kNone) {

@@ -61,7 +61,7 @@ void PeerLiveness::BeginRound(bool is_healthy) {
   if (now > temporary_peer_expiry_) {
     absl::erase_if(peers_, [](const auto& entry) { return !entry.second.is_permanent; });
   }
-  for (auto& [node, peer] : peers_) peer.link_quality.RecordRound(HasJustAnswered(peer));
+  for (auto& [node, peer] : peers_) peer.link_delay.FinishInterval(now);
 }
 
 bool PeerLiveness::AddTemporaryPeer(Member member) {
@@ -103,10 +103,12 @@ bool PeerLiveness::HearsAllPeers() const {
          });
 }
 
-bool PeerLiveness::HasLossyNetwork() const {
-  const size_t lossy_count = std::ranges::count_if(
-      peers_, [](const auto& entry) { return entry.second.link_quality.IsLossy(); });
-  return 2 * lossy_count > peers_.size();
+Duration PeerLiveness::ComputeNetworkDelay() const {
+  std::vector<Duration> delays;
+  for (const auto& [node, peer] : peers_) {
+    if (IsAnswerExpected(node, peer)) delays.push_back(peer.link_delay.GetMeanDelay());
+  }
+  return io::ComputeOwnDelay(std::move(delays));
 }
 
 std::vector<NodeId> PeerLiveness::ListLivePeers() const {

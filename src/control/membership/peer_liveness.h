@@ -5,10 +5,10 @@
 #pragma once
 
 #include "control/confirmation/map_confirmation.h"
-#include "control/membership/link_quality.h"
 #include "control/membership/peer_selection.h"
 #include "control/membership/scheduling_delay.h"
 #include "io/loop/event_loop.h"
+#include "io/peer/link_delay.h"
 #include "replication/lease/lease_table.h"
 
 namespace slotkv::control {
@@ -27,10 +27,11 @@ struct WatchedPeer {
   bool is_permanent = false;  // False for a controller that is watched only temporarily.
   bool is_follower = false;   // It is a voter of a slot that this node leads.
   bool hears_controller = false;
-  LinkQuality link_quality;
+  io::LinkDelay link_delay;
   Instant add_time;
   Instant answered_time = Instant::min();  // The send time of the last heartbeat it answered.
   std::optional<Instant> unanswered_time;  // The send time of its last heartbeat.
+  Instant receive_time;                    // Of that heartbeat.
 };
 
 class PeerLiveness {
@@ -64,8 +65,8 @@ class PeerLiveness {
   bool HasReachableMajority() const;
   // Returns whether every peer that is not marked down has just answered.
   bool HearsAllPeers() const;
-  // Returns whether the links to most peers are lossy.
-  bool HasLossyNetwork() const;
+  // Returns the delay that the heartbeats to most of the live peers have.
+  Duration ComputeNetworkDelay() const;
   // Returns the permanent peers that are not marked down.
   std::vector<NodeId> ListLivePeers() const;
   // Empty unless IsConnected(): a node that hears nobody is itself the likely fault.

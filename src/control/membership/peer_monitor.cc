@@ -6,6 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMinConfirmationInterval = 100us;
+// Load reports sample the writes, so some reports of a node with few writes have none.
+constexpr Duration kWriteIdleTimeout = 10s;
 
 }  // namespace
 
@@ -32,9 +34,9 @@ void PeerMonitor::SetStoredMap(MapPointer map) {
 
 void PeerMonitor::SendHeartbeats() {
   liveness_.BeginRound(IsHealthy());
-  ++round_index_;
-  for (auto& [node, peer] : liveness_.GetPeers())
-    SendHeartbeat(node, peer, HeartbeatKind::kPeriodic);
+  const bool has_writes = write_time_ > loop_.GetTime() - kWriteIdleTimeout;
+  const HeartbeatKind kind = has_writes ? HeartbeatKind::kPeriodicProbe : HeartbeatKind::kPeriodic;
+  for (auto& [node, peer] : liveness_.GetPeers()) SendHeartbeat(node, peer, kind);
 }
 
 void PeerMonitor::ProbePeer(NodeId node) {
@@ -74,14 +76,18 @@ void PeerMonitor::SendHeartbeat(NodeId node, WatchedPeer& peer, HeartbeatKind ki
                       .kind = kind,
                       .is_controlling = is_controlling_,
                       .hears_controller = controller_watch_.HearsController(),
-                      .unix_time_ms = loop_.GetUnixTimeMs(),
-                      .round_index = round_index_,
-                      .loss_count = peer.link_quality.GetLossCount()};
+                      .unix_time_ms = loop_.GetUnixTimeMs()};
+  if (kind != HeartbeatKind::kReply) {
+    const Duration max_hold =
+        kind == HeartbeatKind::kPeriodic ? replication::kHeartbeatInterval : 0s;
+    peer.link_delay.RecordRequest(heartbeat.send_time, max_hold);
+  }
   leases_.GetPeerClocks().RecordTick(heartbeat.send_time);
   if (echo_time) {
     leases_.RecordSupportGiven(node, heartbeat.send_time);
     heartbeat.echo_incarnation = peer.incarnation;
     heartbeat.echo_time = *echo_time;
+    heartbeat.echo_hold = heartbeat.send_time - peer.receive_time;
   }
   heartbeat.commit_offer_id = leases_.GetCommitOfferId(node);
   ++sent_heartbeat_count_;
@@ -98,23 +104,25 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
     const protocol::NodeInfo* const info = map_->FindNode(sender.node);
     const bool is_superseded = info != nullptr && info->incarnation > sender.incarnation;
     if (is_superseded || heartbeat.kind == HeartbeatKind::kReply) return;
-    WatchedPeer peer{.incarnation = sender.incarnation, .unanswered_time = heartbeat.send_time};
+    WatchedPeer peer{.incarnation = sender.incarnation,
+                     .unanswered_time = heartbeat.send_time,
+                     .receive_time = now};
     return SendHeartbeat(sender.node, peer, HeartbeatKind::kReply);
   }
   // It precedes the renewal of the lease, which lets the cores delete expired keys.
   RecordClocks(sender, heartbeat, is_answer);
   WatchedPeer& peer = entry->second;
   peer.hears_controller = heartbeat.hears_controller;
-  if (heartbeat.kind == HeartbeatKind::kPeriodic) {
-    peer.link_quality.RecordPeriodicHeartbeat(heartbeat);
-  }
+  if (is_answer) peer.link_delay.RecordReply(heartbeat.echo_time, now, heartbeat.echo_hold);
   if (is_answer && heartbeat.echo_time > peer.answered_time) {
     peer.answered_time = heartbeat.echo_time;
     RecordAnswer(sender, heartbeat);
   }
   peer.unanswered_time = std::max(peer.unanswered_time, std::optional(heartbeat.send_time));
-  if (heartbeat.kind == HeartbeatKind::kProbe)
+  peer.receive_time = now;
+  if (heartbeat.kind == HeartbeatKind::kProbe || heartbeat.kind == HeartbeatKind::kPeriodicProbe) {
     SendHeartbeat(sender.node, peer, HeartbeatKind::kReply);
+  }
 }
 
 void PeerMonitor::RecordAnswer(Member sender, const Heartbeat& answer) {

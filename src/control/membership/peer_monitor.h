@@ -22,6 +22,8 @@ class PeerMonitor {
   // While `is_healthy` is false, or the host is unhealthy, no heartbeat is sent or answered.
   void SetHealthy(bool is_healthy) { is_healthy_ = is_healthy; }
   void SetControlling(bool is_controlling) { is_controlling_ = is_controlling; }
+  // Call it for each load report that has writes.
+  void RecordWrites() { write_time_ = loop_.GetTime(); }
 
   // Call it once in every heartbeat interval.
   void SendHeartbeats();
@@ -57,7 +59,7 @@ class PeerMonitor {
   uint64_t sent_heartbeat_count_ = 0;
   bool is_healthy_ = true;
   bool is_controlling_ = false;
-  uint32_t round_index_ = 0;
+  Instant write_time_ = Instant::min();
   Instant last_confirmation_time_;
   std::unique_ptr<io::Timer> confirmation_timer_;
 };

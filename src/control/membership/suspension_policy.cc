@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/instrumentation.h"
+#include "control/placement/spare_capacity.h"
 
 namespace slotkv::control {
 namespace {
@@ -19,9 +20,43 @@ constexpr Duration kShortageDelay = std::chrono::milliseconds(400);
 constexpr Duration kSingleReporterDelay = std::chrono::milliseconds(600);
 constexpr Duration kReadmissionGracePeriod = std::chrono::seconds(3);
 // Saturated nodes trail each other for seconds. The two ends of a faulty link do so for good.
-constexpr Duration kUnsuspendedTrailingDelay = std::chrono::seconds(12);
+// A node that trails or is slow, and cannot be suspended, is therefore named only after this long.
+constexpr Duration kUnsuspendedNamingDelay = std::chrono::seconds(12);
 // In an outage, writes time out on every node. Their marks must not cost a map version each.
 constexpr Duration kMinStuckMarkInterval = std::chrono::seconds(3);
+// For how long a severe delay must last. A single stall of a healthy machine is shorter.
+constexpr Duration kMinSlownessDuration = std::chrono::milliseconds(850);
+constexpr Duration kMinRelapseDuration = std::chrono::milliseconds(350);
+// A transfer of replicas loads its ends more than their peers, so they may have this delay.
+constexpr Duration kMaxCatchUpDelay = std::chrono::milliseconds(200);
+// A voter with a shorter delay is better off than a node that trails.
+constexpr Duration kMaxSoundDelay = std::chrono::milliseconds(100);
+
+// By protocol::Resource.
+constexpr std::array kSlownessImpairments = {Impairment::kSlowCpu, Impairment::kSlowDisk,
+                                             Impairment::kSlowNetwork};
+
+bool IsSlowness(Impairment impairment) {
+  return std::ranges::count(kSlownessImpairments, impairment) > 0;
+}
+
+// Of two impairments of a node, the one with the higher rank may be the cause of the other.
+int GetCauseRank(Impairment impairment) {
+  const Impairment ranked = IsSlowness(impairment) ? Impairment::kSlowDisk : impairment;
+  return static_cast<int>(ranked);
+}
+
+// Returns whether `node` receives replicas, or sends some and `resource` is its network.
+bool IsLoadedByTransfer(const SlotMap& map, NodeId node, protocol::Resource resource) {
+  return std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
+    const protocol::Configuration& active = range.assignment.active;
+    const bool is_sender = resource == protocol::kNetwork && active.GetLeader().node == node;
+    return std::ranges::any_of(range.assignment.target, [&](NodeId target) {
+      return (target == node || is_sender) && map.IsUp(target) &&
+             !active.HasVoter(map.GetCurrentMember(target));
+    });
+  });
+}
 
 }  // namespace
 
@@ -34,8 +69,7 @@ Impairment SuspensionPolicy::NodeRecord::GetImpairment(Instant now) const {
   if (shortage.Get(now) != Impairment::kNone && now - shortage_start_time >= kShortageDelay) {
     return shortage.Get(now);
   }
-  if (disk_latency.Get(now) >= protocol::kSlowDiskLatency) return Impairment::kSlowDisk;
-  if (has_lossy_network.Get(now)) return Impairment::kLossyNetwork;
+  if (slow_resource) return kSlownessImpairments[*slow_resource];
   // Reports that outlive a suspension concern the learner, not the voter.
   if (now >= probation_end_time && now - kReadmissionGracePeriod < probation_end_time) {
     return Impairment::kNone;
@@ -54,8 +88,7 @@ void SuspensionPolicy::RecordReport(const SlotMap& map, Member origin,
   record.shortage.Record(report.shortage, now);
   record.is_nearly_full.Record(report.is_nearly_full, now);
   record.has_stuck_slot.Record(report.stuck_slot.has_value(), now);
-  record.has_lossy_network.Record(report.has_lossy_network, now);
-  record.disk_latency.Record(report.disk_latency, now);
+  delay_scores_.RecordDelays(map, origin, report.delays, now);
   // A suspended node leads only by an outdated map.
   if (!map.IsLive(origin)) return;
   for (const NodeId node : report.trailing_nodes) {
@@ -80,21 +113,31 @@ void SuspensionPolicy::RecordSlotReports(std::span<const protocol::SlotReport> r
   }
 }
 
-Instant SuspensionPolicy::UpdateNodeStates(SlotMap& map, Instant now) {
+Instant SuspensionPolicy::UpdateNodeStates(SlotMap& map, const LoadTable::Entries& loads,
+                                           Instant now) {
   std::erase_if(records_, [&](const auto& entry) {
     const auto& [member, record] = entry;
     return !map.IsCurrent(member) ||
            std::max(record.report_time, record.probation_end_time) < now - kMaxProbation;
   });
   if (now >= next_stuck_mark_time_) UpdateStuckMarks(now);
+  for (const auto& [member, record] : records_) UpdateSlowResource(map, loads, member, now);
   Instant review_time = Instant::max();
   for (const auto& [node, info] : map.nodes) {
     const Member member{node, info.incarnation};
     if (info.impairment == Impairment::kNone && !records_.contains(member)) continue;
-    UpdateNodeState(map, member, records_[member], now);
+    UpdateNodeState(map, loads, member, now);
     if (info.impairment != Impairment::kNone) review_time = now + kReviewInterval;
   }
   return review_time;
+}
+
+std::set<NodeId> SuspensionPolicy::ListUnprovenNodes() const {
+  std::set<NodeId> nodes;
+  for (const auto& [member, record] : records_) {
+    if (IsSlowness(record.suspension_cause)) nodes.insert(member.node);
+  }
+  return nodes;
 }
 
 void SuspensionPolicy::UpdateStuckMarks(Instant now) {
@@ -106,8 +149,33 @@ void SuspensionPolicy::UpdateStuckMarks(Instant now) {
   }
 }
 
-void SuspensionPolicy::UpdateNodeState(SlotMap& map, Member member, NodeRecord& record,
+void SuspensionPolicy::UpdateSlowResource(const SlotMap& map, const LoadTable::Entries& loads,
+                                          Member member, Instant now) {
+  NodeRecord& record = records_.at(member);
+  // Reports of short delays keep a record alive, but not the memory of a suspension.
+  if (record.probation_end_time < now - kMaxProbation) {
+    record.probation = {};
+    record.suspension_cause = Impairment::kNone;
+  }
+  const bool was_slow = IsSlowness(record.suspension_cause);
+  const bool is_up = map.IsUp(member.node);
+  auto resource = delay_scores_.FindSlowResource(
+      member, was_slow && is_up ? kMinRelapseDuration : kMinSlownessDuration, now);
+  if (resource && is_up) {
+    const bool is_catching_up =
+        !was_slow && IsLoadedByTransfer(map, member.node, *resource) &&
+        delay_scores_.GetMeanDelay(member, *resource, now) < kMaxCatchUpDelay;
+    if (is_catching_up || HasExcessLoad(map, loads, member.node)) {
+      delay_scores_.ClearScores(member.node);
+      resource.reset();
+    }
+  }
+  if (!std::exchange(record.slow_resource, resource)) record.slowness_start_time = now;
+}
+
+void SuspensionPolicy::UpdateNodeState(SlotMap& map, const LoadTable::Entries& loads, Member member,
                                        Instant now) {
+  NodeRecord& record = records_[member];
   protocol::NodeInfo& info = map.nodes.at(member.node);
   if (info.state == NodeState::kDown || info.state == NodeState::kStopping) {
     info.impairment = Impairment::kNone;
@@ -124,15 +192,22 @@ void SuspensionPolicy::UpdateNodeState(SlotMap& map, Member member, NodeRecord& 
   const bool is_on_probation = now < record.probation_end_time;
   // A full learner drops replicas and then only trails, but the remedy is still more space.
   const Impairment cause =
-      std::max({measured, is_inherited ? info.impairment : Impairment::kNone,
-                is_on_probation ? record.suspension_cause : Impairment::kNone});
-  if (cause == Impairment::kNone || !CanSuspend(map, member, cause, now) ||
+      std::ranges::max({measured, is_inherited ? info.impairment : Impairment::kNone,
+                        is_on_probation ? record.suspension_cause : Impairment::kNone},
+                       {}, GetCauseRank);
+  // Overloading the other voters would delay more requests than a node that is merely slow does.
+  const bool is_needed = !is_on_probation && !is_inherited && IsSlowness(cause) &&
+                         record.CountTrailingReports(now) == 0 &&
+                         !HaveVotersSpareCapacity(map, loads, member.node);
+  if (cause == Impairment::kNone || is_needed || !CanSuspend(map, member, cause, now) ||
       SLOTKV_PLANTED_BUG("keep_impaired_voter")) {
     info.state = NodeState::kUp;
     info.impairment = record.is_marked_stuck ? Impairment::kStuckSlot : Impairment::kNone;
     const bool keeps_trailing = measured == Impairment::kTrailing &&
-                                now - record.trailing_start_time >= kUnsuspendedTrailingDelay;
-    if (IsSpaceShortage(measured) || keeps_trailing) info.impairment = measured;
+                                now - record.trailing_start_time >= kUnsuspendedNamingDelay;
+    const bool stays_slow =
+        IsSlowness(measured) && now - record.slowness_start_time >= kUnsuspendedNamingDelay;
+    if (IsSpaceShortage(measured) || keeps_trailing || stays_slow) info.impairment = measured;
     return;
   }
   if (!is_on_probation) {
@@ -153,17 +228,13 @@ void SuspensionPolicy::UpdateNodeState(SlotMap& map, Member member, NodeRecord& 
 bool SuspensionPolicy::CanSuspend(const SlotMap& map, Member member, Impairment impairment,
                                   Instant now) const {
   const NodeRecord& candidate = records_.at(member);
-  const Duration max_disk_latency =
-      std::max(candidate.disk_latency.Get(now), protocol::kSlowDiskLatency) /
-      protocol::kSlowDiskRatio;
+  const protocol::Resource resource = candidate.slow_resource.value_or(protocol::kDisk);
+  const Duration max_delay = std::max(delay_scores_.GetMeanDelay(member, resource, now) / 2,
+                                      candidate.slow_resource ? Duration{} : kMaxSoundDelay);
   // The two ends of a slow link report each other. A faulty node has more reporters than its peers.
-  const size_t report_count_limit = std::max<size_t>(candidate.CountTrailingReports(now), 1);
-  // A suspension begins only beside sound voters, but a brief fault of another kind must not end
-  // it.
-  const auto is_relevant = [&](Impairment kind) {
-    return now >= candidate.probation_end_time ||
-           (kind != Impairment::kTrailing && kind == candidate.GetImpairment(now));
-  };
+  // A slow node's own report of a voter does not count against that voter.
+  const size_t report_count_limit =
+      std::max<size_t>(candidate.CountTrailingReports(now), candidate.slow_resource ? 2 : 1);
   const auto is_better = [&](Member voter) {
     if (voter.node == member.node || !map.IsLive(voter)) return false;
     const auto entry = records_.find(voter);
@@ -171,11 +242,10 @@ bool SuspensionPolicy::CanSuspend(const SlotMap& map, Member member, Impairment 
     const NodeRecord& record = entry->second;
     if (record.shortage.Get(now) != Impairment::kNone) return false;
     if (IsSpaceShortage(impairment)) return !record.is_nearly_full.Get(now);
-    const bool is_slow = record.disk_latency.Get(now) > max_disk_latency;
-    const bool is_trailing = record.CountTrailingReports(now) >= report_count_limit;
-    return !(is_slow && is_relevant(Impairment::kSlowDisk)) &&
-           !(is_trailing && is_relevant(Impairment::kTrailing)) &&
-           !(record.has_lossy_network.Get(now) && is_relevant(Impairment::kLossyNetwork));
+    // A suspension begins only beside sound voters, but a brief fault of theirs must not end it.
+    if (now < candidate.probation_end_time || map.IsSuspended(member.node)) return true;
+    return !record.slow_resource && delay_scores_.GetMeanDelay(voter, resource, now) <= max_delay &&
+           record.CountTrailingReports(now) < report_count_limit;
   };
   return std::ranges::all_of(map.ranges, [&](const protocol::SlotRange& range) {
     const protocol::SlotAssignment& assignment = range.assignment;

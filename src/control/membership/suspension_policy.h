@@ -1,4 +1,4 @@
-// Takes the votes of a node that answers heartbeats, but is full or does not keep up. No I/O.
+// Takes the votes of a node that answers heartbeats, but is full, slow or does not keep up. No I/O.
 //
 // A node cannot decide that by itself, since all nodes may be full or slow at once. It is suspended
 // only while each of its slots has two other voters that are better off. It stays a learner, so its
@@ -8,6 +8,8 @@
 #include <map>
 #include <span>
 
+#include "control/membership/delay_scores.h"
+#include "control/placement/load_table.h"
 #include "protocol/slot_map.h"
 #include "protocol/slot_report.h"
 
@@ -31,7 +33,11 @@ class SuspensionPolicy {
 
   // Suspends and readmits nodes of `map`, and sets the impairment of each. Returns when to call it
   // again if no report arrives.
-  Instant UpdateNodeStates(protocol::SlotMap& map, Instant now);
+  Instant UpdateNodeStates(protocol::SlotMap& map, const LoadTable::Entries& loads, Instant now);
+
+  // Returns the nodes that were recently suspended as slow. A learner serves no lookups, so they
+  // have yet to show that they can, and get their leaderships back in small steps.
+  std::set<NodeId> ListUnprovenNodes() const;
 
  private:
   // The highest value of a measurement since it was last low for kEvidenceLifetime.
@@ -59,8 +65,8 @@ class SuspensionPolicy {
     RecentPeak<bool> refuses_replicas;
     RecentPeak<bool> has_stuck_slot;
     bool is_marked_stuck = false;
-    RecentPeak<bool> has_lossy_network;
-    RecentPeak<Duration> disk_latency;
+    std::optional<protocol::Resource> slow_resource;
+    Instant slowness_start_time;
     std::map<NodeId, RecentPeak<bool>> is_trailing;  // By reporting leader.
     Instant trailing_confirmation_time;  // Before it, a single reporter does not suffice.
     Instant trailing_start_time;
@@ -76,11 +82,15 @@ class SuspensionPolicy {
   };
 
   void UpdateStuckMarks(Instant now);
-  void UpdateNodeState(protocol::SlotMap& map, Member member, NodeRecord& record, Instant now);
+  void UpdateSlowResource(const protocol::SlotMap& map, const LoadTable::Entries& loads,
+                          Member member, Instant now);
+  void UpdateNodeState(protocol::SlotMap& map, const LoadTable::Entries& loads, Member member,
+                       Instant now);
   // Returns whether each slot of `member` has two other voters that do not share `impairment`.
   bool CanSuspend(const protocol::SlotMap& map, Member member, protocol::Impairment impairment,
                   Instant now) const;
 
+  DelayScores delay_scores_;
   std::map<Member, NodeRecord> records_;
   Instant next_stuck_mark_time_ = Instant::min();
 };

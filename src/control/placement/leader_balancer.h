@@ -23,7 +23,7 @@ inline constexpr Duration kSlotCooldown = std::chrono::seconds(60);
 
 class LeaderBalancer {
  public:
-  using Reports = std::map<NodeId, LoadTable::Entry>;
+  using Reports = LoadTable::Entries;
 
   // Returns the followers of the busy slots of `node` that report only on request, because they
   // are idle. A node without a report gets no leadership, since its load is unknown.

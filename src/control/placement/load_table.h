@@ -15,12 +15,14 @@ class LoadTable {
     Instant arrival_time;
   };
 
+  using Entries = std::map<NodeId, Entry>;
+
   void RecordReport(NodeId node, protocol::LoadReport report, Instant now) {
     entries_[node] = {std::move(report), now};
   }
 
   // Erases the reports that their nodes have not replaced in time, and returns the others.
-  const std::map<NodeId, Entry>& CollectFreshReports(Instant now) {
+  const Entries& CollectFreshReports(Instant now) {
     std::erase_if(entries_, [&](const auto& entry) {
       return now - entry.second.arrival_time > protocol::kLoadReportInterval * 5 / 2;
     });
@@ -28,7 +30,7 @@ class LoadTable {
   }
 
  private:
-  std::map<NodeId, Entry> entries_;
+  Entries entries_;
 };
 
 }  // namespace slotkv::control

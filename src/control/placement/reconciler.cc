@@ -285,10 +285,23 @@ size_t Reconciler::GetChangeBudget(Instant now) const {
   return kPlannedChangeBatchSize * (1 + delay / kPlannedChangeInterval);
 }
 
+std::map<NodeId, size_t> Reconciler::ComputeUnprovenBudgets(const SlotMap& map) const {
+  std::map<NodeId, size_t> budgets;
+  for (const protocol::SlotRange& range : map.ranges) {
+    const protocol::NodeList& target = range.assignment.target;
+    if (!target.empty() && unproven_nodes_.contains(target.front())) {
+      budgets[target.front()] += range.GetSlotCount();
+    }
+  }
+  for (auto& [node, count] : budgets) count = (count - 1) / kUnprovenTransferRoundCount + 1;
+  return budgets;
+}
+
 Instant Reconciler::ReconcileRanges(SlotMap& map, Instant now) {
   size_t change_budget = GetChangeBudget(now);
   has_deferred_changes_ = false;
   size_t transfer_budget = now >= next_transfer_time_ ? kLeaderTransferBatchSize : 0;
+  std::map<NodeId, size_t> node_budgets = ComputeUnprovenBudgets(map);
   Instant next_step_time = Instant::max();
   std::vector<protocol::SlotRange> ranges;
   std::vector<SlotReport> slot_reports;
@@ -329,11 +342,14 @@ Instant Reconciler::ReconcileRanges(SlotMap& map, Instant now) {
       } else if (auto transfer = next || first >= transfer_end
                                      ? std::nullopt
                                      : TransferLeadership(map, range.assignment, slot_reports)) {
-        if (transfer_budget == 0) {
+        size_t& node_budget =
+            node_budgets.try_emplace(range.assignment.target.front(), kSlotCount).first->second;
+        if (transfer_budget == 0 || node_budget == 0) {
           next_step_time = std::min(next_step_time, next_transfer_time_);
         } else {
           next = std::move(transfer);
           --transfer_budget;
+          --node_budget;
           next_transfer_time_ = now + kLeaderTransferInterval;
         }
       }

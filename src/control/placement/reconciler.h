@@ -18,6 +18,8 @@ namespace slotkv::control {
 // and redirects every client, so the rounds are large and rare.
 inline constexpr size_t kLeaderTransferBatchSize = 2048;
 inline constexpr Duration kLeaderTransferInterval = std::chrono::seconds(1);
+// An unproven node gets its leaderships in this many rounds.
+inline constexpr size_t kUnprovenTransferRoundCount = 8;
 
 // Promotions, and the handover of a stopping node, begin for this many slots in each interval. A
 // node that reconfigures thousands of slots at once holds the writes of each until all are done.
@@ -50,6 +52,9 @@ class Reconciler {
   // Returns when to reconcile again if no report arrives and the map does not change.
   // A repair avoids `full_nodes`.
   Instant Reconcile(protocol::SlotMap& map, Instant now, const std::set<NodeId>& full_nodes = {});
+
+  // See SuspensionPolicy::ListUnprovenNodes().
+  void SetUnprovenNodes(std::set<NodeId> nodes) { unproven_nodes_ = std::move(nodes); }
 
   // Call it for each map while another node is the controller, so that the repair delay continues
   // if this one takes the role.
@@ -96,6 +101,8 @@ class Reconciler {
   // Returns for how many slots a planned change may begin. Batches that a slow etcd has delayed
   // begin together.
   size_t GetChangeBudget(Instant now) const;
+  // Returns how many slots each unproven node may begin to lead in one round.
+  std::map<NodeId, size_t> ComputeUnprovenBudgets(const protocol::SlotMap& map) const;
   Instant ReconcileRanges(protocol::SlotMap& map, Instant now);
 
   Duration repair_delay_;
@@ -104,6 +111,7 @@ class Reconciler {
   std::map<Epoch, Instant> pair_deadlines_;
   std::map<NodeId, std::set<SlotId>> repaired_slots_;  // Those of each node before its repair.
   std::set<std::string> used_racks_;
+  std::set<NodeId> unproven_nodes_;
   Instant next_transfer_time_ = Instant::min();
   Instant next_change_time_ = Instant::min();  // Of planned changes.
   bool has_deferred_changes_ = false;

@@ -71,6 +71,10 @@ uint64_t ReadCluster(Source source) {
   return source.GetCluster().*kField;
 }
 
+uint64_t ReadImpairment(Source source, std::string_view cause) {
+  return source.GetCluster().impairment == cause ? 1 : 0;
+}
+
 template <uint64_t ReplicationStatistics::*kField>
 uint64_t ReadReplication(Source source) {
   return source.GetNode().context.host.GetReplicationStatistics().*kField;
@@ -452,38 +456,29 @@ constexpr NodeStatistic kClusterStatistics[] = {
      ReadCluster<&ClusterStatistics::is_healthy>,
      {"healthy", "1 unless a core or the disk has stalled."}},
     {"impaired_by_stuck_slot",
-     [](Source source) -> uint64_t {
-       return source.GetCluster().impairment == "stuck_slot" ? 1 : 0;
-     },
+     [](Source source) { return ReadImpairment(source, "stuck_slot"); },
      {R"(impaired{cause="stuck_slot"})",
-      "1 while this node is suspended, or refuses puts, for that cause."}},
+      "1 while this node is suspended, slow or refuses puts, for that cause."}},
     {"impaired_by_trailing",
-     [](Source source) -> uint64_t { return source.GetCluster().impairment == "trailing" ? 1 : 0; },
+     [](Source source) { return ReadImpairment(source, "trailing"); },
      {R"(impaired{cause="trailing"})"}},
-    {"impaired_by_lossy_network",
-     [](Source source) -> uint64_t {
-       return source.GetCluster().impairment == "lossy_network" ? 1 : 0;
-     },
-     {R"(impaired{cause="lossy_network"})"}},
+    {"impaired_by_slow_cpu",
+     [](Source source) { return ReadImpairment(source, "slow_cpu"); },
+     {R"(impaired{cause="slow_cpu"})"}},
     {"impaired_by_slow_disk",
-     [](Source source) -> uint64_t {
-       return source.GetCluster().impairment == "slow_disk" ? 1 : 0;
-     },
+     [](Source source) { return ReadImpairment(source, "slow_disk"); },
      {R"(impaired{cause="slow_disk"})"}},
+    {"impaired_by_slow_network",
+     [](Source source) { return ReadImpairment(source, "slow_network"); },
+     {R"(impaired{cause="slow_network"})"}},
     {"impaired_by_index_full",
-     [](Source source) -> uint64_t {
-       return source.GetCluster().impairment == "index_full" ? 1 : 0;
-     },
+     [](Source source) { return ReadImpairment(source, "index_full"); },
      {R"(impaired{cause="index_full"})"}},
     {"impaired_by_disk_full",
-     [](Source source) -> uint64_t {
-       return source.GetCluster().impairment == "disk_full" ? 1 : 0;
-     },
+     [](Source source) { return ReadImpairment(source, "disk_full"); },
      {R"(impaired{cause="disk_full"})"}},
     {"impaired_by_file_system_full",
-     [](Source source) -> uint64_t {
-       return source.GetCluster().impairment == "file_system_full" ? 1 : 0;
-     },
+     [](Source source) { return ReadImpairment(source, "file_system_full"); },
      {R"(impaired{cause="file_system_full"})"}},
     {"ready",
      ReadCluster<&ClusterStatistics::is_ready>,

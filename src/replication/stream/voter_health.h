@@ -33,7 +33,7 @@ class VoterHealth {
   // Otherwise it is held, because the controller may still suspend that voter.
   bool ConfirmShortage(SlotId slot);
 
-  // Returns the core's part of its node's report, without the disk latency.
+  // Returns the core's part of its node's report, without the delays.
   protocol::HealthReport AssessCoreHealth() const;
 
  private:

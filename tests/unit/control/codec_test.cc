@@ -101,9 +101,11 @@ TEST(MessageCodecTest, DecodesWhatItEncodesAndRejectsTruncation) {
       MapUpdate{12, {"first", "", "third"}},
       FailureReport{{1, 2}, {{3, 4}, {4095, 6}}, true, false},
       SlotReportBatch{{{SlotReport::Type::kDamaged, 16383, 8, {2, 300}}}, true},
-      FailureReport{
-          .origin = {3, 9},
-          .health = {protocol::Impairment::kDiskFull, true, std::chrono::seconds(1), {2, 3}}},
+      FailureReport{.origin = {3, 9},
+                    .health = {protocol::Impairment::kDiskFull,
+                               true,
+                               {std::chrono::seconds(1), {}, std::chrono::milliseconds(5)},
+                               {2, 3}}},
       protocol::LoadReport{97, 85, {4'500'000, 900}, {{16383, {70000, 0}}, {5, {0, 32}}}},
       LoadRequest{}};
   for (const Message& message : messages) {

@@ -41,7 +41,7 @@ TEST_F(SuspensionTest, LastsAsLongAsItsCause) {
   const TestCase test_cases[] = {
       {1, {.shortage = Impairment::kFileSystemFull}, Impairment::kFileSystemFull},
       {1, {.shortage = Impairment::kIndexFull}, Impairment::kIndexFull},
-      {1, {.disk_latency = protocol::kSlowDiskLatency}, Impairment::kSlowDisk},
+      {1, {.delays = {0ms, 100ms}}, Impairment::kSlowDisk},
       {0, {.trailing_nodes = {1}}, Impairment::kTrailing},
       {1, {.trailing_nodes = {1}}, Impairment::kTrailing}};
   for (const auto& [reporter, report, expected_impairment] : test_cases) {
@@ -58,7 +58,7 @@ TEST_F(SuspensionTest, LastsAsLongAsItsCause) {
 TEST_F(SuspensionTest, ProbationDoublesEvenIfTheNodeWasTheController) {
   const NodeId node = cluster_.ReadMap().controller.node;
   for (const Duration probation : {kMinProbation, 2 * kMinProbation, 4 * kMinProbation}) {
-    SetHealth({node}, {.disk_latency = 1s});
+    SetHealth({node}, {.delays = {0ms, 1s}});
     ExpectSuspension(node, Impairment::kSlowDisk);
     SetHealth({node}, {});
     EXPECT_FALSE(WaitUntilUp(node, probation));
@@ -114,7 +114,7 @@ TEST_F(SuspensionTest, OutlastsOtherKindsOfSlownessOnTheRemainingVoters) {
   SetHealth({0}, {.trailing_nodes = {1}});
   ExpectSuspension(1, Impairment::kTrailing);
   SetHealth({1}, {.trailing_nodes = {0}});
-  SetHealth({2}, {.disk_latency = 50ms});
+  SetHealth({2}, {.delays = {0ms, 50ms}});
   EXPECT_FALSE(WaitUntilUp(1, 10s));
 }
 
@@ -131,8 +131,8 @@ TEST_F(SuspensionTest, ProbationDoesNotElapseWhileTheNodeIsDown) {
 
 TEST_F(SuspensionTest, SharedSlownessChangesNothing) {
   const MapVersion version = cluster_.ReadMap().version;
-  SetHealth({0, 1}, {.disk_latency = 60ms});
-  SetHealth({2}, {.disk_latency = 200ms});
+  SetHealth({0, 1}, {.delays = {0ms, 60ms}});
+  SetHealth({2}, {.delays = {0ms, 200ms}});
   cluster_.world.RunFor(10s);
   SetHealth({0}, {.trailing_nodes = {1}});
   SetHealth({1}, {.trailing_nodes = {0}});
@@ -178,7 +178,7 @@ TEST_F(SuspensionTest, FullNodeKeepsItsVotesIfAnotherIsNearlyFull) {
 }
 
 TEST_F(SuspensionTest, EndsWhenASlotNeedsTheNode) {
-  SetHealth({1}, {.disk_latency = 1s});
+  SetHealth({1}, {.delays = {0ms, 1s}});
   ExpectSuspension(1, Impairment::kSlowDisk);
   cluster_.KillNode(2);
   EXPECT_TRUE(cluster_.WaitForFailover(2, 1s));

@@ -1,0 +1,139 @@
+#include <gtest/gtest.h>
+
+#include "control/placement/reconciler.h"
+#include "tests/unit/control/agent_cluster.h"
+
+namespace slotkv::control {
+namespace {
+
+using protocol::Impairment;
+using protocol::ResourceDelays;
+using protocol::SlotMap;
+using namespace std::chrono_literals;
+
+constexpr NodeId kSlowNode = 1;
+
+bool WaitForSuspension(AgentCluster& cluster, Duration timeout) {
+  return cluster.WaitForMap([](const SlotMap& map) { return map.IsSuspended(kSlowNode); }, timeout);
+}
+
+size_t CountLedSlots(const SlotMap& map) {
+  size_t count = 0;
+  for (const protocol::SlotRange& range : map.ranges) {
+    if (range.assignment.active.GetLeader().node == kSlowNode) count += range.GetSlotCount();
+  }
+  return count;
+}
+
+TEST(SlowNodeTest, MilderDelayIsSuspendedLaterAndItsResourceIsNamed) {
+  struct TestCase {
+    std::string_view name;
+    ResourceDelays delays;
+    Duration min_time;
+    Duration max_time;
+    Impairment expected_impairment;
+  };
+  const TestCase test_cases[] = {
+      {"processor", {80ms, 80ms, 200ms}, 600ms, 1100ms, Impairment::kSlowCpu},
+      {"disk that pauses the links", {0ms, 80ms, 300ms}, 600ms, 1100ms, Impairment::kSlowDisk},
+      {"network", {0ms, 0ms, 50ms}, 600ms, 1100ms, Impairment::kSlowNetwork},
+      {"mildly slow disk", {0ms, 25ms, 0ms}, 2s, 3s, Impairment::kSlowDisk},
+      {"barely slow disk", {0ms, 20ms, 0ms}, 10s, 20s, Impairment::kSlowDisk}};
+  for (const size_t node_count : {3, 24}) {
+    for (const auto& [name, delays, min_time, max_time, expected_impairment] : test_cases) {
+      SCOPED_TRACE(name);
+      AgentCluster cluster(node_count);
+      ASSERT_TRUE(cluster.WaitUntilSettled());
+      cluster.GetProcess(kSlowNode).health.delays = delays;
+      EXPECT_FALSE(WaitForSuspension(cluster, min_time));
+      EXPECT_TRUE(WaitForSuspension(cluster, max_time - min_time));
+      EXPECT_EQ(cluster.ReadMap().nodes.at(kSlowNode).impairment, expected_impairment);
+    }
+  }
+}
+
+TEST(SlowNodeTest, RandomStallsOfABusyHostChangeNothing) {
+  AgentCluster cluster(3);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  const MapVersion version = cluster.ReadMap().version;
+  simulation::Random& random = cluster.GetMachine(0).GetScheduler().GetRandom();
+  for (int interval = 0; interval < 6000; ++interval) {
+    for (const NodeId node : {0, 1, 2}) {
+      protocol::HealthReport& health = cluster.GetProcess(node).health;
+      health = {};
+      for (const protocol::Resource resource : protocol::kResources) {
+        health.RecordDelay(resource,
+                           random.DrawDuration({0ms, random.DrawBool(0.1) ? 300ms : 8ms}));
+      }
+    }
+    cluster.world.RunFor(protocol::kDelayInterval);
+  }
+  EXPECT_EQ(cluster.ReadMap().version, version);
+}
+
+TEST(SlowNodeTest, LoadDecidesWhetherASuspensionHelps) {
+  struct TestCase {
+    std::string_view name;
+    uint32_t own_read_rate;  // The others have 100,000 each.
+    uint32_t other_busy_percent;
+    protocol::NodeState expected_state;
+    Impairment expected_impairment;
+  };
+  using enum protocol::NodeState;
+  const TestCase test_cases[] = {
+      {"others have the capacity", 100'000, 70, kSuspended, Impairment::kSlowCpu},
+      {"others would be overloaded", 100'000, 85, kUp, Impairment::kSlowCpu},
+      {"others serve its reads already", 10'000, 85, kSuspended, Impairment::kSlowCpu},
+      {"it has a hot slot", 300'000, 30, kUp, Impairment::kNone}};
+  for (const TestCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    AgentCluster cluster(3);
+    ASSERT_TRUE(cluster.WaitUntilSettled());
+    cluster.GetProcess(kSlowNode).health.delays = {80ms};
+    for (int second = 0; second < 15; ++second) {
+      for (const NodeId node : {0, 1, 2}) {
+        const protocol::RequestRates rates{node == kSlowNode ? test_case.own_read_rate : 100'000};
+        cluster.GetProcess(node).agent->SubmitLoad(
+            {.busy_percent = node == kSlowNode ? 100 : test_case.other_busy_percent,
+             .rates = rates,
+             .slots = {{0, rates}}});
+      }
+      cluster.world.RunFor(1s);
+    }
+    EXPECT_EQ(cluster.ReadMap().nodes.at(kSlowNode).state, test_case.expected_state);
+    EXPECT_EQ(cluster.ReadMap().nodes.at(kSlowNode).impairment, test_case.expected_impairment);
+  }
+}
+
+TEST(SlowNodeTest, NodeThatTakesOverIsNotSuspendedToo) {
+  AgentCluster cluster(4);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.GetProcess(kSlowNode).health.delays = {400ms};
+  ASSERT_TRUE(WaitForSuspension(cluster, 2s));
+  cluster.GetProcess(2).health.delays = {80ms};
+  EXPECT_FALSE(cluster.WaitForMap(
+      [](const SlotMap& map) { return !map.IsUp(2) || map.IsUp(kSlowNode); }, 20s));
+}
+
+TEST(SlowNodeTest, LeadershipsReturnInStepsAndARelapseEndsThemEarly) {
+  AgentCluster cluster(3, /*seed=*/1, /*slot_count=*/3 * 10 * kUnprovenTransferRoundCount);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  ResourceDelays& delays = cluster.GetProcess(kSlowNode).health.delays;
+  delays = {0ms, 80ms};
+  ASSERT_TRUE(cluster.WaitForFailover(kSlowNode, 2s));
+  delays = {};
+  ASSERT_TRUE(cluster.WaitForMap([](const SlotMap& map) { return CountLedSlots(map) > 0; }, 10s));
+  cluster.world.RunFor(kLeaderTransferInterval / 2);
+  for (const size_t expected_count : {10, 20, 30}) {
+    EXPECT_EQ(CountLedSlots(cluster.ReadMap()), expected_count);
+    cluster.world.RunFor(kLeaderTransferInterval);
+  }
+  delays = {0ms, 80ms};
+  EXPECT_TRUE(WaitForSuspension(cluster, 600ms));
+  delays = {};
+  cluster.world.RunFor(1s);
+  EXPECT_TRUE(cluster.WaitUntilSettled());
+}
+
+}  // namespace
+}  // namespace slotkv::control
