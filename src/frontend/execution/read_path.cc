@@ -21,6 +21,8 @@ constexpr size_t kResultOverheadBytes = 32;
 // The retry interval grows with the time since a read was last held, between these limits.
 constexpr Duration kMinRetryInterval = 20us;
 constexpr Duration kMaxRetryInterval = 1ms;
+// A follower probes the leader for which a read has waited this long.
+constexpr Duration kLeaderSuspicionDelay = 1ms;
 // After this many failed version checks, a read runs on the owner core, where they cannot fail.
 constexpr uint32_t kMaxContentionCount = 2;
 // Each queued flash read takes about 200 bytes, which no budget covers.
@@ -378,6 +380,10 @@ void ReadPath::AttemptRead(PendingRead& read) {
     const bool should_wait =
         PrepareFollowerWait(node_, loop_, read, ticket) || !slot_route.IsLedElsewhere();
     ticket.route = should_wait ? SlotRoute{} : slot_route;
+    // The leader's connection to this node can stall while its clients still get replies.
+    if (!should_wait || loop_.GetTime() >= state.time.arrival_time + kLeaderSuspicionDelay) {
+      hedge_reporter_.ReportSuspectedLeaders(lookups.first(1));
+    }
   }
   const SlotRoute route = ticket.route;
   if (is_served && route.IsLedElsewhere()) stats_.follower_read_count.Add(lookups.size());
