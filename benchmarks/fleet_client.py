@@ -5,9 +5,9 @@ import json
 import resource
 import subprocess
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO
 
 from benchmarks.environment import (BenchmarkError, Environment, UnavailableError, format_list,
                                     pin_command, run_command)
@@ -83,8 +83,23 @@ def create_certificate(directory: Path) -> list[str]:
     return [f"--certificate-file={certificate_file}", f"--key-file={key_file}"]
 
 
-def run_callers(command: Sequence[str]) -> Metrics:
-    report = json.loads(run_command(command))
+@contextlib.contextmanager
+def start_program(command: Sequence[str]) -> Iterator[tuple[IO[bytes], IO[bytes]]]:
+    """Yields the input and the output of slotkv-fleet-bench, once it awaits the input's end."""
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdin is not None and process.stdout is not None
+        read_line(process.stdout)
+        yield process.stdin, process.stdout
+
+
+def read_line(output: IO[bytes]) -> bytes:
+    if line := output.readline():
+        return line
+    raise BenchmarkError("slotkv-fleet-bench has failed")
+
+
+def read_metrics(output: IO[bytes]) -> Metrics:
+    report = json.loads(read_line(output))
     return {**{f"{name} us": value / 1000 for name, value in report["latency_ns"].items()},
             MESSAGES_PER_BATCH: report["message_count"] / report["batch_count"],
             CALLER_COST: report["cpu_ns"] / 1000 / report["batch_count"]}
@@ -98,12 +113,12 @@ def measure_variant(testbed: Testbed, variant: Variant, tls_flags: Sequence[str]
     call = [*flags, "call", f"--leaders={variant.uses_only_leaders}", f"--seconds={seconds}"]
     commands = {"slotkv": [*testbed.library_callers, *call],
                 BARE_TCP: [*testbed.bare_callers, *call, "--bare"]}
-    with (subprocess.Popen([*testbed.nodes, *serve], stdin=subprocess.PIPE,
-                           stdout=subprocess.PIPE) as nodes, ThreadPoolExecutor() as executor):
-        if nodes.stdout is None or not nodes.stdout.readline():
-            raise BenchmarkError(f"the mock nodes exited with status {nodes.wait()}")
-        for system, metrics in zip(commands, executor.map(run_callers, commands.values())):
-            yield Measurement(system + variant.suffix, testbed.description, metrics)
+    with start_program([*testbed.nodes, *serve]), contextlib.ExitStack() as stack:
+        pipes = [stack.enter_context(start_program(command)) for command in commands.values()]
+        for input_pipe, _ in pipes:
+            input_pipe.close()
+        for system, (_, output) in zip(commands, pipes):
+            yield Measurement(system + variant.suffix, testbed.description, read_metrics(output))
 
 
 def measure_fleet_client(environment: Environment) -> list[Measurement]:

@@ -32,8 +32,8 @@ class BareCaller final : public Caller {
           "connect");
       WatchInput(epoll_, descriptor.Get(), node);
       sockets_.emplace_back(std::move(descriptor), tls_context);
-      while (!sockets_.back().IsEstablished()) PollReplies();
     }
+    while (!std::ranges::all_of(sockets_, &FrameSocket::IsEstablished)) PollReplies();
   }
 
   void PrepareBatch(std::span<GetItem> items) override {

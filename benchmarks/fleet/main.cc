@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
+#include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "benchmarks/fleet/mock_nodes.h"
@@ -37,6 +38,13 @@ uint64_t CountSentMessages() {
   return count;
 }
 
+// Prints a line, and returns at the end of the standard input.
+void AwaitParent() {
+  std::puts("ready");
+  std::fflush(stdout);
+  std::cin.ignore(std::numeric_limits<std::streamsize>::max());
+}
+
 void MeasureCallers(Settings settings) {
   if (settings.uses_only_leaders) settings.client.follower_reads = FollowerReads::kHotSlots;
   // The library's threads inherit the affinity of this thread, and not that of their caller.
@@ -52,7 +60,11 @@ void MeasureCallers(Settings settings) {
       results[index] = RunOpenLoop(*callers[index], seconds);
     }));
   };
-  run_callers(std::min(settings.seconds, 2.0));  // Opens the connections.
+  const double warmup_seconds = std::min(settings.seconds, 0.7);
+  run_callers(warmup_seconds);  // Opens the connections.
+  // Handshakes stall the nodes, so no process measures until all have connected.
+  AwaitParent();
+  run_callers(warmup_seconds);
   const uint64_t first_message_count = CountSentMessages();
   Duration cpu_time = -ReadCpuTime(CLOCK_PROCESS_CPUTIME_ID);
   run_callers(settings.seconds);
@@ -88,14 +100,15 @@ int RunCommand(int argument_count, char** arguments) {
   app.add_option("--cpus", settings.cpus, "One thread of nodes, or one caller, runs on each");
   CLI::App* const serve = app.add_subcommand("serve", "Run the nodes until the input ends");
   serve->add_flag("--late", settings.has_late_messages, "Delay 1% of the replies");
-  CLI::App* const call = app.add_subcommand("call", "Fetch 100 batches per second per caller");
+  CLI::App* const call =
+      app.add_subcommand("call", "Once the input ends, fetch 100 batches per second");
   call->add_flag("--bare", settings.is_bare, "Use bare TCP instead of slotkv::Client");
   call->add_flag("--leaders", settings.uses_only_leaders, "Send each first attempt to a leader");
   call->add_option("--seconds", settings.seconds, "Measured time")->check(CLI::Range(0.01, 3600.0));
   call->add_option("--send-threads", settings.client.send_thread_count, "send_thread_count");
   CLI11_PARSE(app, argument_count, arguments);
   if (serve->parsed()) {
-    RunMockNodes(topology, settings.cpus, settings.has_late_messages);
+    RunMockNodes(topology, settings.cpus, settings.has_late_messages, AwaitParent);
   } else {
     MeasureCallers(settings);
   }

@@ -3,7 +3,6 @@
 #include <sys/epoll.h>
 
 #include <atomic>
-#include <cstdio>
 #include <deque>
 #include <map>
 #include <unordered_map>
@@ -175,7 +174,8 @@ class NodeGroup {
 
 }  // namespace
 
-void RunMockNodes(const Topology& topology, const std::string& cpus, bool has_late_messages) {
+void RunMockNodes(const Topology& topology, const std::string& cpus, bool has_late_messages,
+                  void (*await_stop)()) {
   const size_t thread_count = std::max<size_t>(ParseRangeList("cpus", cpus, CPU_SETSIZE).size(), 1);
   const std::string routes = topology.EncodeRoutes();
   std::deque<NodeGroup> groups;
@@ -187,9 +187,7 @@ void RunMockNodes(const Topology& topology, const std::string& cpus, bool has_la
   auto threads = StartThreads(thread_count, cpus, [&](size_t index) {
     while (!is_stopping) groups[index].PollConnections();
   });
-  std::puts("listening");
-  std::fflush(stdout);
-  while (std::getchar() != EOF) continue;
+  await_stop();
   is_stopping = true;
   JoinThreads(std::move(threads));
 }

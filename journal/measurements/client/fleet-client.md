@@ -37,3 +37,6 @@ A model helper measured these floors on a shared Xeon VM, for 39 messages and 10
 
 The study kept protocol input off the sender with busy-polling NAPI threads, which the kernel of the idle machine lacks. Now one process per
 receive queue polls a socket of that queue without blocking.
+
+The first runs showed a p99 of 4.7 ms with TLS, three times the floor's. I suspected a lock in the client. In fact the floor's process was still in
+its 800 handshakes, which stalled the mock. Both processes now connect before either measures.
