@@ -104,13 +104,17 @@ std::string DrawReply(FuzzedDataProvider& input, const std::vector<std::string>&
 }
 
 void RunSession(FuzzedDataProvider& input) {
+  constexpr uint8_t kHelloFlags = protocol::kClockFlag | protocol::kFollowerReadsFlag;
   const std::vector<std::string> addresses = {"n0", "n1"};
   FakeEnvironment environment;
-  Core core({.seeds = addresses}, environment);
+  Core core({.seeds = addresses,
+             .follower_reads = input.PickValueInArray(
+                 {FollowerReads::kOff, FollowerReads::kAuto, FollowerReads::kAllSlots})},
+            environment);
   environment.AdvanceTime(core, {});
-  environment.Deliver("n0", EncodeHelloReplyWithClock(0));
+  environment.Deliver("n0", EncodeHelloReplyWithClock(0, kHelloFlags));
   environment.Deliver("n0", EncodeReplicatedRoutes(addresses));
-  if (input.ConsumeBool()) environment.Deliver("n1", EncodeHelloReplyWithClock(0));
+  if (input.ConsumeBool()) environment.Deliver("n1", EncodeHelloReplyWithClock(0, kHelloFlags));
   if (input.ConsumeBool()) environment.AdvanceTime(core, {});
   std::list<FuzzedCall> calls;
   for (size_t count = 0; count < kMaxStepCount && input.remaining_bytes() > 0; ++count) {
