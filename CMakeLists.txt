@@ -34,7 +34,7 @@ endif()
 
 foreach(directory src/io src/storage/index src/storage src/replication src/control src/frontend
                   src/server tools/common tools/server tools/bulk tools/cli benchmarks/load
-                  benchmarks/client benchmarks/fleet benchmarks/python tools/checker
+                  benchmarks/client benchmarks/fleet benchmarks/python benchmarks/updates tools/checker
                   tools/recorder)
   add_subdirectory(${directory} ${exclusion})
 endforeach()

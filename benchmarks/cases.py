@@ -28,6 +28,8 @@ from benchmarks.operation_cost import UPDATE_COST, measure_operation_cost, measu
 from benchmarks.overload import USEFUL_SHARE, measure_overload
 from benchmarks.ranking_mixed import (FIO_RATIO, MAIN_SHAPE, measure_fio_p99_us,
                                       measure_ranking_mixed)
+from benchmarks.row_updates import (LOST_COUNT, RATE_RATIO, measure_row_updates,
+                                    measure_update_faults)
 from benchmarks.servers import NODE_COUNT, SLOT_COUNT, Kvrocks
 from benchmarks.slow_node import measure_slow_node
 
@@ -319,6 +321,14 @@ CASES = {
     "multi_table": Case(
         "One Python call for 4 rows of each of 26 tables, and other shapes",
         Shape("cached_batch", 100_000), ["slotkv"], measure_multi_table, TIME_RATIO),
+    "row_updates": Case(
+        "add_rows and apply_gradients against puts, with 400 skewed writers and with uniform ones",
+        Shape("cached_batch", 1_000_000, disk_to_data_ratio=6), ["slotkv"], measure_row_updates,
+        RATE_RATIO, metric_index=1),
+    "update_faults": Case(
+        "Lost and repeated updates of 16 and of 400 writers, through a kill and a rebalance",
+        Shape("cached_batch", 1_000_000, disk_to_data_ratio=6, spare_node_count=2), ["slotkv"],
+        measure_update_faults, LOST_COUNT),
     "bulk_load": Case(
         "The main job at 150 k lookups/s beside a bulk load and a bulk delete",
         Shape("ranking_memory", 3_000_000, disk_to_data_ratio=4), ["slotkv"], measure_bulk_load,

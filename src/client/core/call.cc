@@ -264,7 +264,7 @@ void Call::Finish(ItemIndex index, Status status) {
     return;
   }
   if (IsWrite() && status != Status::kOk && status != Status::kConditionFailed &&
-      write_states_[index].open_attempt_count > 0) {
+      status != Status::kResultOutOfRange && write_states_[index].open_attempt_count > 0) {
     status = Status::kUnknownOutcome;
   }
   if (IsWrite()) {

@@ -100,10 +100,10 @@ WriteDecision Deduplicator::Deduplicate(const Replica& replica, WriteOperation& 
   if (const auto outcome = FindUncommittedOutcome(replica, operation.request)) {
     SLOTKV_PROBE("replication.duplicate_of_uncommitted");
     operation.is_duplicate = true;
-    return {Action::kAwaitLastEntry, GetEntryStatus(*outcome)};
+    return {Action::kAwaitLastEntry, GetEntryStatus(*outcome, operation.update.IsSet())};
   }
   const auto [outcome, may_be_forgotten] = FindCommittedOutcome(replica, operation.request);
-  if (may_be_forgotten) {
+  if (may_be_forgotten && !SLOTKV_PLANTED_BUG("treat_forgotten_request_as_new")) {
     // A first attempt that is still in transit must be rejected too.
     if (operation.is_retry) replica.GetLeadership()->RecordRetry(operation.request.timestamp_ms);
     return RejectRequestId(replica, operation);
@@ -112,7 +112,7 @@ WriteDecision Deduplicator::Deduplicate(const Replica& replica, WriteOperation& 
   SLOTKV_PROBE("replication.duplicate_of_committed");
   operation.is_duplicate = true;
   if (*outcome != protocol::EntryType::kWrite) SLOTKV_PROBE("replication.duplicate_of_refusal");
-  return {Action::kFinish, GetEntryStatus(*outcome)};
+  return {Action::kFinish, GetEntryStatus(*outcome, operation.update.IsSet())};
 }
 
 void Deduplicator::RecordCompaction(const Replica& replica) {

@@ -401,12 +401,12 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation
     entry.absorbed_requests = trailer.GetBytes();
   }
   if (decision.status != KeyStatus::kOk && !SLOTKV_PLANTED_BUG("log_failure_as_write")) {
-    // No entry type states why an update has failed, so its entry only proves the leadership.
-    const bool has_type = HasEntryType(decision.status);
-    entry.type = GetEntryType(has_type ? decision.status : KeyStatus::kConditionFailed);
+    // Without a type, the entry only proves the leadership.
+    const std::optional<protocol::EntryType> type = FindEntryType(decision.status);
+    entry.type = type.value_or(protocol::EntryType::kConditionFailed);
     // If this attempt times out, it is refused as retryable. The next one is then a first attempt
     // again, for which nothing searches, so a retry must not take this failure for its outcome.
-    if (!operation.LogsFailure() || !has_type) entry.request = {};
+    if (!operation.LogsFailure() || !type) entry.request = {};
   }
   if (decision.action == Action::kAppend) AnchorExpiryStamp(*replica, operation);
   operation.position = decision.action == Action::kAppend
@@ -500,7 +500,7 @@ void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, const WriteDecis
   EntryTrailer trailer;
   const WriteOperation* const first = &replica.held_writes->GetFirst();
   for (const WriteOperation* write = first; write != run.last; write = write->next) {
-    if (!SLOTKV_PLANTED_BUG("forget_absorbed_requests")) trailer.AddAbsorbedRequest(write->request);
+    trailer.AddAbsorbedRequest(write->request);
   }
   for (const WriteOperation* write = first; write != run.last->next; write = write->next) {
     if (write->resp_origin != nullptr) trailer.AddOrigin(*write->resp_origin, /*has_effect=*/true);

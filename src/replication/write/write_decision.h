@@ -27,18 +27,20 @@ inline constexpr std::array<protocol::KeyStatus, protocol::kEntryTypeCount> kEnt
     protocol::KeyStatus::kOk, protocol::KeyStatus::kConditionFailed, protocol::KeyStatus::kDiskFull,
     protocol::KeyStatus::kIndexFull};
 
-inline protocol::KeyStatus GetEntryStatus(protocol::EntryType type) {
-  return kEntryStatuses[static_cast<size_t>(type)];
+// That its result is in range is the condition of a row update.
+inline protocol::KeyStatus GetEntryStatus(protocol::EntryType type, bool is_update) {
+  return is_update && type == protocol::EntryType::kConditionFailed
+             ? protocol::KeyStatus::kResultOutOfRange
+             : kEntryStatuses[static_cast<size_t>(type)];
 }
 
-inline bool HasEntryType(protocol::KeyStatus status) {
-  return std::ranges::count(kEntryStatuses, status) > 0;
-}
-
-// Requires: HasEntryType(status).
-inline protocol::EntryType GetEntryType(protocol::KeyStatus status) {
-  return static_cast<protocol::EntryType>(std::ranges::find(kEntryStatuses, status) -
-                                          kEntryStatuses.begin());
+// Returns nullopt if no entry can record `status`.
+inline std::optional<protocol::EntryType> FindEntryType(protocol::KeyStatus status) {
+  if (status == protocol::KeyStatus::kResultOutOfRange)
+    return protocol::EntryType::kConditionFailed;
+  const auto* const entry = std::ranges::find(kEntryStatuses, status);
+  if (entry == kEntryStatuses.end()) return std::nullopt;
+  return static_cast<protocol::EntryType>(entry - kEntryStatuses.begin());
 }
 
 }  // namespace slotkv::replication

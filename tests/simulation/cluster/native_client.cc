@@ -23,14 +23,14 @@ client::CoreOptions MakeCoreOptions(RunContext& context) {
   return options;
 }
 
+}  // namespace
+
 bool IsExpectedFailure(const RunContext& context, Status status) {
   if (context.scenario.must_stay_available) return false;
   return status == Status::kTimeout || status == Status::kUnknownOutcome ||
          (context.may_lack_space && status == Status::kDiskFull) ||
          (context.scenario.may_fill_index && status == Status::kIndexFull);
 }
-
-}  // namespace
 
 class NativeClient::StreamConnection final : public client::Connection, private io::StreamHandler {
  public:
@@ -135,9 +135,13 @@ void NativeClient::WriteRegisters(std::span<Register* const> registers,
 }
 
 void NativeClient::ScanSlot(const ScanOptions& options, ScanItem& item, BatchCallback on_done) {
+  SubmitUnrecordedBatch(
+      {.timeout = kAvailabilityTimeout, .scans = {&item, 1}, .scan_options = &options},
+      std::move(on_done));
+}
+
+void NativeClient::SubmitUnrecordedBatch(const client::Batch& batch, BatchCallback on_done) {
   RunningCall& call = calls_.emplace_back(*this, std::move(on_done));
-  const client::Batch batch{
-      .timeout = kAvailabilityTimeout, .scans = {&item, 1}, .scan_options = &options};
   if (!core_.Submit(batch, call)) FinishCall(call);
   UpdateTimer();
 }

@@ -12,6 +12,9 @@ namespace slotkv::simulation {
 // The longest delay that a single failure or a migration may cause.
 inline constexpr Duration kAvailabilityTimeout = std::chrono::seconds(4);
 
+// Returns whether the scenario allows a call to end with the failure `status`.
+bool IsExpectedFailure(const RunContext& context, Status status);
+
 // The production client core on a machine of its own. It records its calls in a History.
 class NativeClient final : private client::Environment {
  public:
@@ -36,6 +39,8 @@ class NativeClient final : private client::Environment {
                       BatchCallback on_done);
   // Reads one page, and records nothing. Both arguments must stay valid until `on_done`.
   void ScanSlot(const ScanOptions& options, ScanItem& item, BatchCallback on_done);
+  // Only the items of `batch` receive statuses. They must stay valid until `on_done`.
+  void SubmitUnrecordedBatch(const client::Batch& batch, BatchCallback on_done);
 
  private:
   class StreamConnection;

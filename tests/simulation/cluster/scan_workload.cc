@@ -61,8 +61,10 @@ void ScanWorkload::HandlePage() {
     }
   }
   for (const ScanEntry& entry : item_.entries) {
-    // The TableWorkload checks these.
-    if (context_.scenario.has_tables && protocol::DecodeRowKeyPrefix(entry.key) != 0) continue;
+    // The TableWorkload or the UpdateWorkload checks these.
+    if ((context_.scenario.has_tables || context_.scenario.has_row_updates) &&
+        protocol::DecodeRowKeyPrefix(entry.key) != 0)
+      continue;
     if (PipelineClient::OwnsKey(entry.key)) continue;
     if (!matching_keys.contains(entry.key) || !returned_keys_.emplace(entry.key).second) {
       return context_.Fail(fmt::format("the scan of slot {} repeats or must not return key {}",

@@ -149,6 +149,9 @@ Scenario DrawScenario(Random& random) {
   Scenario scenario = DrawIndependentMachineScenario(random);
   scenario.has_shared_host =
       scenario.read_mode == replication::ReadMode::kClientClock && random.DrawBool(0.4);
+  scenario.has_row_updates = !scenario.MayFillNodes() && !scenario.has_growing_data &&
+                             !scenario.has_mass_deletion && !scenario.has_leader_outages &&
+                             random.DrawBool(scenario.has_cold_data ? 0.4 : 0.1);
   return scenario;
 }
 
@@ -170,6 +173,7 @@ std::string DescribeScenario(const Scenario& scenario) {
       {scenario.has_pipelines, "pipelines"},
       {scenario.has_memory_loans, "memory loans"},
       {scenario.has_tables, "tables"},
+      {scenario.has_row_updates, "row updates"},
       {scenario.has_catalog_faults, "catalog faults"},
       {scenario.has_growing_data, "growing data"},
       {scenario.has_mass_deletion, "mass deletion"},

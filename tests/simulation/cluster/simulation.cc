@@ -13,6 +13,7 @@
 #include "tests/simulation/cluster/resp_client.h"
 #include "tests/simulation/cluster/scan_workload.h"
 #include "tests/simulation/cluster/table_workload.h"
+#include "tests/simulation/cluster/update_workload.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -179,10 +180,14 @@ class Simulation {
         [](std::span<const Status>) {});
   }
 
-  void RunLeaderOutages() {
+  std::vector<NativeClient*> ListNativeClients() {
     std::vector<NativeClient*> clients;
     for (NativeClient& client : native_clients_) clients.push_back(&client);
-    leader_outages_.emplace(context_, history_, cluster_, std::move(clients));
+    return clients;
+  }
+
+  void RunLeaderOutages() {
+    leader_outages_.emplace(context_, history_, cluster_, ListNativeClients());
     // A client that reads from followers retries a refused connection only once per period.
     RunFor(3 * client::ReadRouter::kPeriod);
     WaitUntilSettled();
@@ -224,6 +229,9 @@ class Simulation {
       native_clients_.front().WriteSlotRepeatedly(/*slot=*/0);
     }
     for (TableWorkload& workload : table_workloads_) workload.Start();
+    if (context_.scenario.has_row_updates) {
+      update_workload_.emplace(context_, ListNativeClients()).Start();
+    }
     scan_workload_.emplace(context_, history_, native_clients_.back()).Start();
     if (context_.scenario.has_catalog_faults && injector_.HasFaults()) {
       catalog_faults_.Start(context_.world.GetTime() + kCatalogFaultPeriod);
@@ -242,6 +250,7 @@ class Simulation {
     for (RespClient& client : resp_clients_) client.StopWorkload();
     if (pipeline_client_) pipeline_client_->StopWorkload();
     scan_workload_->Stop();
+    if (update_workload_) update_workload_->Stop();
     FinishTableCycles();
     // Every time to live ends before the final crash moves a slot to another clock.
     if (context_.scenario.has_only_clock_skew) RunFor(seconds(4));
@@ -262,12 +271,22 @@ class Simulation {
     }
   }
 
+  void CheckUpdatedRows() {
+    if (!update_workload_) return;
+    update_workload_->CheckAllRows();
+    if (!WaitUntil([this] { return update_workload_->HasCheckedAllRows(); }, kLivenessTimeout) &&
+        !context_.HasFailed()) {
+      context_.Fail("without faults, an updated row is not readable");
+    }
+  }
+
   void CheckLiveness() {
     AccessAllRegisters(OperationType::kGet);
     if (!context_.scenario.MayFillNodes()) {
       WaitUntilSettled();
       CheckOtherReplicas();
     }
+    CheckUpdatedRows();
     AccessAllRegisters(OperationType::kDelete);
     WaitUntilSettled();
     if (context_.random.DrawBool(0.2)) CheckOtherReplicas();
@@ -351,6 +370,7 @@ class Simulation {
   std::deque<RespClient> resp_clients_;
   std::deque<TableWorkload> table_workloads_;
   std::optional<PipelineClient> pipeline_client_;
+  std::optional<UpdateWorkload> update_workload_;
 };
 
 }  // namespace

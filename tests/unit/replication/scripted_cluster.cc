@@ -65,6 +65,7 @@ class ScriptedCluster::Process final : public ReplicatorHost {
         replicator({.node = member.node,
                     .partitions = {&partition, &second_partition},
                     .index = index.get(),
+                    .reader = &reader,
                     .request_table_bytes = cluster.request_table_bytes_,
                     .boot_id = cluster.boot_id_},
                    *this, leases, read_gate) {
@@ -106,6 +107,7 @@ class ScriptedCluster::Process final : public ReplicatorHost {
   FakePartition partition;
   FakePartition second_partition{kSecondSlot, {}};
   // It stays empty.
+  FakeReader reader;
   std::unique_ptr<storage::Index> index = storage::Index::Create(
       {.partition_count = 2, .memory_bytes = storage::GetMinimumIndexBytes(2)});
   Replicator replicator;
@@ -308,6 +310,8 @@ bool ScriptedCluster::HasReport(protocol::SlotReport::Type type, NodeId subject)
 FakePartition& ScriptedCluster::GetPartition(NodeId node, SlotId slot) {
   return slot == kTestSlot ? processes_[node]->partition : processes_[node]->second_partition;
 }
+
+FakeReader& ScriptedCluster::GetReader(NodeId node) { return processes_[node]->reader; }
 
 Replicator& ScriptedCluster::GetReplicator(NodeId node) { return processes_[node]->replicator; }
 

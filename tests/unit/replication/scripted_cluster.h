@@ -14,6 +14,7 @@
 #include "replication/lease/read_authority.h"
 #include "replication/replicator.h"
 #include "tests/unit/replication/fake_partition.h"
+#include "tests/unit/replication/fake_reader.h"
 
 namespace slotkv::replication {
 
@@ -128,6 +129,7 @@ class ScriptedCluster {
   // Returns how many messages of each type have been sent since the last call.
   std::map<MessageType, int> TakeMessageCounts() { return std::exchange(message_counts_, {}); }
   FakePartition& GetPartition(NodeId node, SlotId slot = kTestSlot);
+  FakeReader& GetReader(NodeId node);
   Replicator& GetReplicator(NodeId node);
   PeerClocks& GetPeerClocks(NodeId node);
   SlotClockTable& GetSlotClocks(NodeId node);
