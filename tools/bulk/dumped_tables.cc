@@ -31,7 +31,7 @@ DumpedTables::Records EncodeCatalogRecords(std::vector<TableRecord> tables) {
     const protocol::TableDefinition& definition = table.definition;
     if (definition !=
         protocol::TableDefinition{definition.name, definition.dtype, definition.dimension}) {
-      value += " " + absl::Base64Escape(EncodeRecord(definition));
+      value += fmt::format(" {}", absl::Base64Escape(EncodeRecord(definition)));
     }
   }
   return records;

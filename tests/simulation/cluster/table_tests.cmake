@@ -13,3 +13,6 @@ slotkv_add_table_bug_tests(
   paused_run_follows_its_successor paused_run_replaces_its_successor)
 slotkv_add_table_bug_tests(
   "catalog faults" barrier_skips_followers replace_unstored_catalog_batch use_outdated_catalog)
+slotkv_add_table_bug_tests(
+  "row updates" absorb_duplicate forget_absorbed_requests run_absorbs_failed_update
+  run_keeps_one_update update_resets_accumulators)

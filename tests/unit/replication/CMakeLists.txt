@@ -21,6 +21,7 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             absorb_conditional_put absorb_duplicate acknowledge_absorbed_put copy_omits_entry_types
             forget_absorbed_requests log_failure_as_write search_omits_absorbed_requests
             absorb_late_first_attempt run_absorbs_failed_update trust_stale_flash_read
+            pipeline_overtakes_flash_read treat_forgotten_request_as_new
             compact_voter_of_any_process compact_with_learner
             range_covers_earlier_entries range_of_other_process range_spans_omitted_entry
             commit_on_one_offer grant_ignores_own_log grant_ignores_partner_log ignore_commit_offer

@@ -29,6 +29,7 @@ class RowUpdateTest : public ScenarioFixture {
     uint64_t nonce = 0;
     bool is_retry = false;
     NodeId node = 0;
+    const protocol::WriteOrigin* origin = nullptr;
   };
   const ScriptedWrite& SubmitAddition(char delta, AdditionOptions options) {
     ScriptedWrite& write = writes_.emplace_back();
@@ -36,6 +37,7 @@ class RowUpdateTest : public ScenarioFixture {
                              {.key = MakeKey(options.row_id), .value = {&delta, 1}});
     write.operation = {kTestSlot, options.is_retry, {options.nonce, 1000}, write.mutations, &write};
     write.operation.update = {protocol::RowOperator::kAdd};
+    write.operation.resp_origin = options.origin;
     write.operation.catalog_checks = protocol::kRowFlag;
     GetReplicator(options.node).SubmitWrite(write.operation, GetTime());
     return write;
@@ -69,6 +71,20 @@ TEST_F(RowUpdateTest, FlashReadHoldsOnlyItsOwnKey) {
   CompleteRead(10);
   EXPECT_EQ(cold_update.status, KeyStatus::kOk);
   EXPECT_EQ(GetCommittedValue(), 'x');
+}
+
+TEST_F(RowUpdateTest, RespConnectionKeepsItsOrderAcrossKeys) {
+  const protocol::WriteOrigin origin{.connection_id = 1};
+  protocol::WriteOrigin later_origin = origin;
+  later_origin.fingerprint = 16;
+  later_origin.sequence = 1;
+  MoveToFlash(4096);
+  SubmitAddition(1, {.origin = &origin});
+  const ScriptedWrite& later_write = SubmitAddition(1, {.row_id = 1, .origin = &later_origin});
+  EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  EXPECT_EQ(later_write.status, std::nullopt);
+  CompleteRead(10);
+  EXPECT_EQ(later_write.status, KeyStatus::kOk);
 }
 
 TEST_F(RowUpdateTest, WaitingUpdatesShareOneReadAndOneEntry) {
