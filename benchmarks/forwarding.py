@@ -9,6 +9,7 @@ BUSY_TIME = "busy us per key"
 COST_RATIO = "busy time / that of direct commands"
 WORKLOADS: dict[str, dict[str, object]] = {
     "pipelined GET": {},
+    "MGET": {"protocol": "resp-multi"},
     "pipelined SET": {"lookups_per_update": 0, "write_batch_size": 100},
     "single GET": {"batch_size": 1, "depth": 1, "threads": 1},
     "single SET": {"lookups_per_update": 0, "write_batch_size": 1, "depth": 1, "threads": 1},
@@ -21,7 +22,7 @@ def measure_forwarding(deployment: Deployment) -> Iterator[Measurement]:
         busy_times = []
         for variant, routing in (("direct", "leaders"), ("forwarded", "advertised")):
             generator = deployment.generator.override(protocol="resp", resp_routing=routing,
-                                                      rate=0, **options)
+                                                      rate=0).override(**options)
             report = generator.execute("run")
             measurement = measure_run(f"{name}, {variant}", deployment.describe(generator), report)
             key_count = max(get_operations(report)["count"], 1)

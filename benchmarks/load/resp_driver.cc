@@ -17,6 +17,7 @@ class RespDriver final : public PipelinedDriver {
  public:
   explicit RespDriver(const Workload& workload) : PipelinedDriver(workload) {
     const Topology topology = DiscoverTopology(workload, workload.resp_routing);
+    has_one_shard_ = topology.ranges.size() == 1;
     leaders_.resize(topology.is_cluster ? kSlotCount : 1);
     for (const SlotRange& range : topology.ranges) {
       const size_t node_index = FindOrAddNode(range.addresses[0]);
@@ -35,7 +36,7 @@ class RespDriver final : public PipelinedDriver {
       const SlotId slot = GetSlot(batch.GetKey(first));
       end = first + 1;
       while (workload_.protocol == Protocol::kRespMulti && end < batch.GetItemCount() &&
-             GetSlot(batch.GetKey(end)) == slot &&
+             ((has_one_shard_ && batch.updates.empty()) || GetSlot(batch.GetKey(end)) == slot) &&
              (batch.updates.empty() ||
               batch.updates[end].value.has_value() == batch.updates[first].value.has_value())) {
         ++end;
@@ -118,6 +119,7 @@ class RespDriver final : public PipelinedDriver {
   std::vector<uint16_t> leaders_;         // Node indexes by slot. One element if standalone.
   std::vector<RespReplyParser> parsers_;  // By node index.
   std::vector<std::string_view> arguments_;
+  bool has_one_shard_ = false;  // As slotkv advertises, whose MGET may span slots.
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/loop/scheduler.h"
+#include "protocol/catalog/table_view.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -49,6 +50,10 @@ bool Core::HasLease(SlotId slot, Instant time) const {
          gate.Validate(slot, route, replication::ReadTime::FromNodeClock(time));
 }
 
+MapVersion Core::GetCatalogMapVersion() const {
+  return GetTables().GetMapVersion() == 0 ? map_->version : GetTables().GetMapVersion();
+}
+
 void Core::ShrinkCommand() {
   if (command_.arguments.capacity() > kMaxRetainedArgumentCount) command_ = protocol::RespCommand();
 }
@@ -76,6 +81,7 @@ void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
   led_slots_ = nullptr;
   ClearTopology();
   forwarding_links_.CheckNodeStates();
+  fetch_links_.OnMapChanged();
 }
 
 const std::shared_ptr<const SlotSet>& Core::GetLedSlots() {

@@ -14,6 +14,7 @@
 #include "frontend/execution/read_path.h"
 #include "frontend/execution/scan_path.h"
 #include "frontend/execution/write_path.h"
+#include "frontend/forwarding/fetch_link.h"
 #include "frontend/forwarding/forwarding_link.h"
 #include "frontend/monitoring/request_monitor.h"
 #include "frontend/node_state.h"
@@ -47,11 +48,14 @@ class alignas(kCacheLineBytes) Core {
   const protocol::TableView& GetTables() const {
     return node_.context.write_sinks[loop_.GetIndex()]->GetTables();
   }
+  // Returns the version of a map whose catalog has every change that this core has seen.
+  MapVersion GetCatalogMapVersion() const;
   AccessControl& GetAccessControl() { return access_control_; }
   RequestMonitor& GetRequestMonitor() { return request_monitor_; }
   MemorySemaphore& GetSemaphore() { return semaphore_; }
   MemorySemaphore& GetPeerSemaphore() { return peer_semaphore_; }
   ForwardingLinks& GetForwardingLinks() { return forwarding_links_; }
+  FetchLinks& GetFetchLinks() { return fetch_links_; }
   ProgressMonitor& GetProgressMonitor() { return progress_monitor_; }
   DeliveryTracker& GetDeliveryTracker() { return delivery_tracker_; }
   ConnectionBalancer& GetBalancer() { return balancer_; }
@@ -125,6 +129,7 @@ class alignas(kCacheLineBytes) Core {
   ScanPath scan_path_{*this};
   CatalogPath catalog_path_{*this};
   ForwardingLinks forwarding_links_{*this};
+  FetchLinks fetch_links_{*this};
   OperationPool<ControlOperation> control_operations_{0};
   std::array<size_t, 2> control_operation_counts_{};  // By `is_administrative`.
   protocol::RespCommand command_;

@@ -15,27 +15,6 @@ using protocol::kRowKeyPrefixBytes;
 
 static_assert(sizeof(RowKey) == protocol::kRowKeyBytes);
 
-constexpr uint64_t kMixMultiplier = 0x9E3779B97F4A7C15;
-constexpr uint64_t kUnmixMultiplier = 0xF1DE83E19937733D;
-static_assert(kMixMultiplier * kUnmixMultiplier == 1);
-
-// A bijection, which the other multiplier inverts. CRC16 is linear, so without it some patterns of
-// IDs, such as multiples of 2^32, would reach only some of the slots.
-uint64_t MixBits(uint64_t value, uint64_t multiplier) {
-  value = (value ^ value >> 32) * multiplier;
-  return value ^ value >> 32;
-}
-
-// Stores `value` in base 128, most significant digit first. Each byte has its high bit set, so it
-// is never a brace.
-template <size_t kDigitCount>
-void StoreDigits(char* destination, uint64_t value) {
-#pragma GCC unroll 10
-  for (size_t index = 0; index < kDigitCount; ++index) {
-    destination[index] = static_cast<char>(0x80 | (value >> (7 * (kDigitCount - 1 - index))));
-  }
-}
-
 uint64_t LoadDigits(std::string_view digits) {
   uint64_t value = 0;
   for (const char digit : digits) value = value << 7 | (digit & 0x7F);
@@ -77,16 +56,13 @@ std::optional<std::string_view> TableSchema::ExtractRow(std::string_view value) 
 std::string TableInfo::GetKeyPrefix() const { return protocol::EncodeRowKeyPrefix(table_id); }
 
 RowKey TableInfo::EncodeKey(uint64_t row_id) const {
-  RowKey key;
-  StoreDigits<kRowKeyPrefixBytes>(key.data(), table_id);
-  StoreDigits<sizeof(key) - kRowKeyPrefixBytes>(key.data() + kRowKeyPrefixBytes,
-                                                MixBits(row_id, kMixMultiplier));
-  return key;
+  return protocol::EncodeRowKey(table_id, row_id);
 }
 
 std::optional<uint64_t> TableInfo::DecodeKey(std::string_view key) const {
   if (key.size() != sizeof(RowKey)) return std::nullopt;
-  const uint64_t row_id = MixBits(LoadDigits(key.substr(kRowKeyPrefixBytes)), kUnmixMultiplier);
+  const uint64_t row_id =
+      protocol::MixBits(LoadDigits(key.substr(kRowKeyPrefixBytes)), protocol::kUnmixMultiplier);
   if (!std::ranges::equal(EncodeKey(row_id), key)) return std::nullopt;
   return row_id;
 }

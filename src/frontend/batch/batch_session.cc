@@ -272,6 +272,7 @@ size_t BatchSession::ProcessGets(std::string_view items) {
   const storage::Reader::Scope scope(path.GetReader());
   const size_t count = path.ResolveStage(connection_, read_time_);
   if ((header_.flags & protocol::kRowKeysFlag) != 0) CheckStageTables(count);
+  if (is_peer_) RefuseLargeValues(count);
   DeferKeys(count);
   // A large value ends its stage, so only the last one is checked.
   const bool includes_expiry = header_.type == FrameType::kGetWithExpiry;
@@ -430,6 +431,18 @@ void BatchSession::CheckStageTables(size_t count) {
   }
 }
 
+void BatchSession::RefuseLargeValues(size_t count) {
+  ReadStage& stage = core_.GetReadPath().GetStage();
+  for (size_t index = 0; index < count; ++index) {
+    ReadStatus& status = stage.statuses[index];
+    const storage::Lookup& lookup = stage.lookups[index];
+    if ((status == ReadStatus::kReady && lookup.value.size() > FetchLink::kMaxValueBytes) ||
+        (status == ReadStatus::kOnFlash && lookup.location.size > FetchLink::kMaxValueBytes)) {
+      status = ReadStatus::kUnavailable;
+    }
+  }
+}
+
 void BatchSession::DeferKeys(size_t count) {
   ReadPath& path = core_.GetReadPath();
   for (size_t index = 0; index < count; ++index) {
@@ -558,6 +571,9 @@ BatchSession::Result BatchSession::CheckTable(const Operation& operation, std::s
 BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
   if (operation.type == OperationType::kGet) {
     const auto& read = static_cast<const PendingRead&>(operation);
+    if (is_peer_ && read.lookups.front().value.size() > FetchLink::kMaxValueBytes) {
+      return {KeyStatus::kUnavailable};
+    }
     Result result =
         GetReadResult(read.state.status, read.lookups.front(), read.state.route.nodes[0]);
     if (read.reply_format == ReplyFormat::kValueWithExpiry)
@@ -620,6 +636,7 @@ char* BatchSession::StoreResultsPrefix(char* destination, uint32_t tag, size_t i
       .tag = tag,
       .item_count = static_cast<uint32_t>(item_count)};
   destination = StoreFixed(destination, header);
+  if (is_peer_) return StoreFixed(destination, uint64_t{core_.GetCatalogMapVersion()});
   const uint64_t time_ns = connection_.GetArrivalTime().time_since_epoch().count();
   return reports_time_ ? StoreFixed(destination, time_ns) : destination;
 }

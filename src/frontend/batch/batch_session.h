@@ -41,6 +41,8 @@ class BatchSession final : public Session {
   // rows of a table are deleted only once every core refuses it, so a check that does not precede
   // the lookup's task never lets a deleted row pass as absent.
   void CheckStageTables(size_t count);
+  // Fails those whose values exceed FetchLink::kMaxValueBytes.
+  void RefuseLargeValues(size_t count);
   // Defers those of the first `count` keys of the stage that need it.
   void DeferKeys(size_t count);
   // Answers the others in one frame.
@@ -67,8 +69,9 @@ class BatchSession final : public Session {
   Result GetMovedResult(SlotId slot, NodeId leader) const;
   char* StoreResult(char* destination, size_t item_index, const Result& result);
   // The prefix of a frame of results is its header, and the node's time if the client needs that.
+  // A FetchLink gets Core::GetCatalogMapVersion() instead of the time.
   size_t GetResultsPrefixSize() const {
-    return sizeof(protocol::FrameHeader) + (reports_time_ ? sizeof(uint64_t) : 0);
+    return sizeof(protocol::FrameHeader) + (reports_time_ || is_peer_ ? sizeof(uint64_t) : 0);
   }
   char* StoreResultsPrefix(char* destination, uint32_t tag, size_t item_count,
                            size_t body_size) const;
@@ -82,6 +85,7 @@ class BatchSession final : public Session {
 
   Connection& connection_;
   Core& core_;
+  const bool is_peer_ = connection_.GetClient().is_peer;
   protocol::FrameHeader header_;  // Of the current frame.
   size_t remaining_bytes_ = 0;    // Of that frame, once it is being executed or discarded.
   size_t item_index_ = 0;

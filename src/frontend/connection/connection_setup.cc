@@ -9,14 +9,15 @@
 namespace slotkv::frontend {
 
 bool Connection::StartSession(char first_byte) {
-  if (client_.is_peer) {
+  const bool is_batch = static_cast<uint8_t>(first_byte) == protocol::kBatchMagic;
+  if (client_.is_peer && !is_batch) {
     session_ = std::make_unique<ForwardedSession>(*this);
     order_.EnableFences();
     return true;
   }
   AccessControl& access = core_.GetAccessControl();
   std::optional<Session::Refusal> refusal;
-  if (client_.transport == Transport::kUnknown) {
+  if (client_.transport == Transport::kUnknown && !client_.is_peer) {
     const bool is_handshake = tls::StartsHandshake(first_byte);
     if (is_handshake && access.GetPolicy().tls.IsEnabled()) {
       access.SetTransport(client_, Transport::kTls);
@@ -29,7 +30,7 @@ bool Connection::StartSession(char first_byte) {
     // TLS may have been required when the connection was accepted.
     if (!refusal.has_value()) access.AuthenticateWithoutPassword(*this);
   }
-  if (static_cast<uint8_t>(first_byte) == protocol::kBatchMagic) {
+  if (is_batch) {
     session_ = std::make_unique<BatchSession>(*this);
     order_.EnableFences();
   } else {

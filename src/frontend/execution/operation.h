@@ -136,6 +136,7 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     replication::ReadProgress progress;
     uint64_t expired_by_ms = UINT64_MAX;  // The lowest of its attempts. See ExpiryClock.
     uint64_t reply_time_ms = 0;  // The time to live or the Unix time that `reply_format` asks for.
+    MapVersion catalog_map_version = 0;  // If forwarded: the leader's Core::GetCatalogMapVersion().
     std::optional<Instant> hold_time;
     Instant client_deadline = Instant::max();
   } state;

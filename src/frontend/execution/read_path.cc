@@ -212,6 +212,13 @@ size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTim
   return count;
 }
 
+void ReadPath::PrepareStage(Connection& connection) {
+  if (gate_.GetMode() == replication::ReadMode::kLease) return;
+  stage_.time = gate_.GetReadTime(connection.GetArrivalTime());
+  BeginStageReads(connection);
+  RequestStageConfirmations(0, loop_.GetTime());
+}
+
 PendingRead& ReadPath::DeferKey(Connection& connection, size_t index, Instant deadline) {
   const Lookup& lookup = stage_.lookups[index];
   PendingRead& read = CreateRead(connection, OperationType::kGet, lookup.slot, {&lookup.key, 1});
@@ -321,6 +328,20 @@ Instant ReadPath::RequestStageConfirmation(size_t index, Instant now) {
   return confirmations_.RequestConfirmation(stage_.tickets[index], stage_.time.arrival_time, now);
 }
 
+bool ReadPath::IsUnconfirmed(size_t index) const {
+  const ReadTicket& ticket = stage_.tickets[index];
+  return ticket.AllowsLookup() && !authority_.IsCovered(ticket, stage_.time);
+}
+
+void ReadPath::RequestStageConfirmations(size_t begin, Instant now) {
+  for (size_t index = begin; index < stage_.size; ++index) {
+    const SlotRoute route = stage_.tickets[index].route;
+    const bool has_same_voters =
+        index > 0 && route.HasSupporters() && route.nodes == stage_.tickets[index - 1].route.nodes;
+    if (!has_same_voters && IsUnconfirmed(index)) RequestStageConfirmation(index, now);
+  }
+}
+
 bool ReadPath::ExpectsConfirmation(size_t index) {
   if (!stage_.tickets[index].AllowsLookup()) return false;
   const Instant now = loop_.GetTime();
@@ -329,19 +350,11 @@ bool ReadPath::ExpectsConfirmation(size_t index) {
 
 bool ReadPath::StallForConfirmation(Connection& connection) {
   const auto& tickets = stage_.tickets;
-  const auto is_unconfirmed = [&](size_t index) {
-    return tickets[index].AllowsLookup() && !authority_.IsCovered(tickets[index], stage_.time);
-  };
-  if (!is_unconfirmed(0)) return false;
+  if (!IsUnconfirmed(0)) return false;
   const Instant now = loop_.GetTime();
   const Instant deadline = RequestStageConfirmation(0, now);
   if (now >= deadline) return false;
-  for (size_t index = 1; index < stage_.size; ++index) {
-    const SlotRoute route = tickets[index].route;
-    const bool has_same_voters =
-        route.HasSupporters() && route.nodes == tickets[index - 1].route.nodes;
-    if (!has_same_voters && is_unconfirmed(index)) RequestStageConfirmation(index, now);
-  }
+  RequestStageConfirmations(1, now);
   connection.SetStall(Stall::kConfirmation);
   // A connection outlives its operations.
   Operation& placeholder = pool_.Acquire(OperationType::kGet, connection);

@@ -10,6 +10,7 @@
 #include "frontend/execution/follower_read.h"
 #include "frontend/execution/read_waiters.h"
 #include "frontend/node_state.h"
+#include "protocol/catalog/row_key.h"
 #include "protocol/slot_hash.h"
 
 namespace slotkv::frontend {
@@ -34,6 +35,7 @@ struct ReadStage {
   std::array<replication::ReadTicket, kCapacity> tickets;
   std::array<ReadStatus, kCapacity> statuses;
   std::array<uint32_t, kCapacity> end_offsets;
+  std::array<protocol::RowKey, kCapacity> row_keys;  // For keys that are not in the input.
 };
 
 // Returns whether a key of a stage needs a PendingRead.
@@ -62,6 +64,9 @@ class ReadPath {
   size_t ResolveStage(Connection& connection) {
     return ResolveStage(connection, gate_.GetReadTime(connection.GetArrivalTime()));
   }
+
+  // Requests the confirmations that a later ResolveStage() of the same keys would wait for.
+  void PrepareStage(Connection& connection);
 
   // Continues the read of key `index` of the stage. It completes after this call has returned.
   // It is not repeated from `deadline` on. Requires: IsDeferred() of its status.
@@ -98,6 +103,9 @@ class ReadPath {
   Instant RequestStageConfirmation(size_t index, Instant now);
   // The same, but returns whether the confirmation is about to arrive.
   bool ExpectsConfirmation(size_t index);
+  bool IsUnconfirmed(size_t index) const;
+  // Requests them for the unconfirmed keys from `begin` on.
+  void RequestStageConfirmations(size_t begin, Instant now);
   // Stalls `connection` if the first key of the stage is about to get a confirmation. The requests
   // then wait in its input, which costs no lookup and no memory per key.
   bool StallForConfirmation(Connection& connection);

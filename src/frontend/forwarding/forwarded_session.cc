@@ -274,6 +274,7 @@ bool ForwardedSession::BeginBody(uint32_t tag, size_t max_bytes, size_t size) {
   if (size <= max_bytes) {
     reply.status = KeyStatus::kOk;
     reply.body_size = size;
+    reply.result = core_.GetCatalogMapVersion();
   } else {
     reply.required_bytes = size;
   }

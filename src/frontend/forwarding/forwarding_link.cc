@@ -14,13 +14,8 @@ using protocol::KeyStatus;
 // A held read occupies the leader's side of the link, so it soon returns to wait on this side.
 constexpr Duration kReadAttemptTimeout = 1s;
 constexpr Duration kWriteAttemptTimeout = replication::kHoldTimeout;
-// Counting ticks, not time, keeps a pause of this process from counting against the node.
-constexpr Duration kTickInterval = 500ms;
-constexpr int kMaxSilentTickCount = (kWriteAttemptTimeout + 1s) / kTickInterval;
-constexpr int kMaxIdleTickCount = 30s / kTickInterval;
 // After a timeout, the rest of a long pipeline fails within this period, without one of its own.
 constexpr Duration kSilencePeriod = 1s;
-constexpr size_t kReceiveBytes = 32 * kKiB;  // Keeps the task that handles replies short.
 
 // Requires: a write that has reserved memory for a reply has a rule.
 void AppendReplyBody(Operation& operation, std::string_view bytes, size_t remaining_bytes) {
@@ -53,6 +48,7 @@ void FinishAttempt(Operation& operation, const ForwardedReply& reply) {
                    : reply.status == KeyStatus::kMoved ? ReadStatus::kMoved
                                                        : ReadStatus::kUnavailable;
     state.route.nodes.fill(reply.leader);
+    state.catalog_map_version = reply.result;
   }
   operation.connection->CompleteOperation(operation);
 }
@@ -60,11 +56,9 @@ void FinishAttempt(Operation& operation, const ForwardedReply& reply) {
 }  // namespace
 
 ForwardingLink::ForwardingLink(Core& core, NodeId node)
-    : core_(core),
-      node_(node),
+    : RequestLink(core, node),
       nonce_state_(core.GetLoop().GetRandom()),
-      send_timer_(core.GetLoop().CreateTimer(io::WorkClass::kRead, [this] { SendRequests(); })),
-      tick_timer_(core.GetLoop().CreateTimer([this] { CheckProgress(); })) {}
+      send_timer_(core.GetLoop().CreateTimer(io::WorkClass::kRead, [this] { SendRequests(); })) {}
 
 void ForwardingLink::SendRun(std::span<Operation* const> run) {
   for (Operation* const operation : run) {
@@ -76,27 +70,13 @@ void ForwardingLink::SendRun(std::span<Operation* const> run) {
     }
     unsent_requests_.push_back({operation, operation != run.front()});
   }
-  idle_tick_count_ = 0;
   send_timer_->StartIfInactive(Duration::zero());
-}
-
-void ForwardingLink::CheckNodeState() {
-  if (IsNodeDown()) FailLink();
-}
-
-bool ForwardingLink::IsNodeDown() const {
-  const protocol::NodeInfo* const info = core_.GetMap().FindNode(node_);
-  return info == nullptr || info->state == protocol::NodeState::kDown;
-}
-
-void ForwardingLink::RecordSilence() {
-  silence_end_time_ = core_.GetLoop().GetTime() + kSilencePeriod;
 }
 
 void ForwardingLink::SendRequests() {
   if (stream_ == nullptr) {
-    if (dial_ == nullptr && !unsent_requests_.empty()) StartDial();
-    if (dial_ == nullptr || IsNodeDown() || core_.GetLoop().GetTime() < silence_end_time_) {
+    if (!IsDialing() && !unsent_requests_.empty()) StartDial();
+    if (!IsDialing() || IsNodeDown() || core_.GetLoop().GetTime() < silence_end_time_) {
       RefuseUnsentRequests();
     }
     return;
@@ -121,41 +101,18 @@ void ForwardingLink::SendRequests() {
   } else if (stream_->GetOutputBytes() == 0) {
     send_timer_->Start(Duration::zero());
   }
-  UpdateCharge();
-}
-
-void ForwardingLink::StartDial() {
-  const protocol::NodeInfo* const info = core_.GetMap().FindNode(node_);
-  if (info == nullptr) return;
-  const NodeState& node = core_.GetNode();
-  const LoopIndex loop = core_.GetLoop().GetIndex();
-  const auto target_loop = static_cast<LoopIndex>((loop + node.options.node) % info->core_count);
-  dial_ = node.context.request_channels[loop]->DialPeer(
-      {node_, target_loop}, info->peer_address,
-      [this](absl::StatusOr<io::Socket> socket) { OnDialDone(std::move(socket)); });
-}
-
-void ForwardingLink::OnDialDone(absl::StatusOr<io::Socket> socket) {
-  dial_.reset();
-  if (absl::IsDeadlineExceeded(socket.status())) RecordSilence();
-  if (!socket.ok()) return RefuseUnsentRequests();
-  stream_ = io::AdoptSocket(core_.GetLoop(), *std::move(socket), *this);
-  stream_->SetWorkClass(io::WorkClass::kRead);
-  stream_->SetReceiveLimit(kReceiveBytes);
-  silent_tick_count_ = 0;
-  tick_timer_->Start(kTickInterval);
-  SendRequests();
+  UpdateCharge(request_prefix_.capacity());
 }
 
 void ForwardingLink::EncodeRequest(const Request& request, Instant now) {
   Operation& operation = *request.operation;
   const bool is_resp3 =
       operation.connection->GetClient().resp_version == protocol::RespVersion::kResp3;
-  ForwardedHeader header{.tag = next_tag_,
-                         .max_reply_bytes = operation.forwarding.reserved_bytes,
+  ForwardedHeader header{.type = operation.type,
+                         .reply_format = operation.reply_format,
                          .slot = GetSlot(operation),
-                         .type = operation.type,
-                         .reply_format = operation.reply_format};
+                         .tag = next_tag_,
+                         .max_reply_bytes = operation.forwarding.reserved_bytes};
   header.flags = (request.continues_run ? ForwardedHeader::kContinuesRunFlag : 0) |
                  (is_resp3 ? ForwardedHeader::kResp3Flag : 0);
   header.timing.send_time_ns = now.time_since_epoch().count();
@@ -208,14 +165,10 @@ bool ForwardingLink::WritePieces() {
   return true;
 }
 
-size_t ForwardingLink::OnReceive(std::string_view input) {
-  silent_tick_count_ = 0;
+std::optional<size_t> ForwardingLink::ReceiveReplies(std::string_view input) {
   std::string_view remainder = input;
   while (remainder.size() >= (reply_ ? 1 : sizeof(ForwardedReply))) {
-    if (!ReceiveReply(remainder)) {
-      FailLink();
-      return 0;
-    }
+    if (!ReceiveReply(remainder)) return std::nullopt;
   }
   return input.size() - remainder.size();
 }
@@ -245,17 +198,6 @@ bool ForwardingLink::ReceiveReply(std::string_view& input) {
   return true;
 }
 
-void ForwardingLink::CheckProgress() {
-  if (sent_operations_.empty() && unsent_requests_.empty()) {
-    if (++idle_tick_count_ >= kMaxIdleTickCount) return FailLink();
-  } else if (++silent_tick_count_ > kMaxSilentTickCount) {
-    SLOTKV_PROBE("frontend.silent_link_closed");
-    RecordSilence();
-    return FailLink();
-  }
-  tick_timer_->Start(kTickInterval);
-}
-
 void ForwardingLink::RefuseUnsentRequests() {
   pieces_.reset();
   for (const Request& request : std::exchange(unsent_requests_, {})) {
@@ -263,23 +205,13 @@ void ForwardingLink::RefuseUnsentRequests() {
   }
 }
 
-void ForwardingLink::FailLink() {
-  dial_.reset();
-  stream_.reset();
+void ForwardingLink::OnFailure(bool was_silent) {
+  if (was_silent) silence_end_time_ = core_.GetLoop().GetTime() + kSilencePeriod;
   reply_.reset();
-  tick_timer_->Cancel();
-  UpdateCharge();
   for (const auto& [tag, operation] : std::exchange(sent_operations_, {})) {
     FinishAttempt(*operation, {.status = KeyStatus::kUnknownOutcome});
   }
   RefuseUnsentRequests();
-}
-
-void ForwardingLink::UpdateCharge() {
-  const size_t bytes =
-      stream_ == nullptr ? 0 : stream_->GetMemoryBytes() + request_prefix_.capacity();
-  core_.GetPeerSemaphore().ChargeBytes(
-      static_cast<int64_t>(bytes - std::exchange(charged_bytes_, bytes)));
 }
 
 }  // namespace slotkv::frontend

@@ -10,11 +10,9 @@
 #include <span>
 
 #include "frontend/forwarding/forwarding_wire.h"
-#include "io/peer/request_channel.h"
+#include "frontend/forwarding/request_link.h"
 
 namespace slotkv::frontend {
-
-class Core;
 
 // One connection over which all RESP clients of a core reach a node. It makes single attempts: each
 // operation gets the status of one, and then Connection::CompleteOperation().
@@ -22,14 +20,12 @@ class Core;
 // The link never stops reading, since each operation has reserved the memory for its reply. It
 // copies a request only as fast as the socket takes it. So it holds little memory, and no client
 // can block it. Threads: its core.
-class ForwardingLink final : private io::StreamHandler {
+class ForwardingLink final : public RequestLink {
  public:
   ForwardingLink(Core& core, NodeId node);
 
   // Completes no operation before it returns.
   void SendRun(std::span<Operation* const> run);
-  // Ends the attempts in flight if the core's map has given up the node.
-  void CheckNodeState();
 
  private:
   struct Request {
@@ -37,33 +33,25 @@ class ForwardingLink final : private io::StreamHandler {
     bool continues_run;
   };
 
-  size_t OnReceive(std::string_view input) override;
+  bool HasRequests() const override {
+    return !sent_operations_.empty() || !unsent_requests_.empty();
+  }
+  void OnConnected() override { SendRequests(); }
+  void OnFailure(bool was_silent) override;
+  std::optional<size_t> ReceiveReplies(std::string_view input) override;
   void OnOutputDrained() override { send_timer_->StartIfInactive(Duration::zero()); }
-  void OnClose(const absl::Status& /*status*/) override { FailLink(); }
 
-  bool IsNodeDown() const;
-  void RecordSilence();
   void SendRequests();
-  void StartDial();
-  void OnDialDone(absl::StatusOr<io::Socket> socket);
   void EncodeRequest(const Request& request, Instant now);
   void AssignRequestId(PendingWrite& write);
   // Returns whether the stream has taken all of `pieces_`.
   bool WritePieces();
   // Removes what it handles from `input`. Returns false if the reply is malformed.
   bool ReceiveReply(std::string_view& input);
-  void CheckProgress();
   void RefuseUnsentRequests();
-  void FailLink();
-  void UpdateCharge();
 
-  Core& core_;
-  const NodeId node_;
   uint64_t nonce_state_;
-  std::unique_ptr<io::PendingDial> dial_;
-  std::unique_ptr<io::Stream> stream_;
   Instant silence_end_time_ = Instant::min();  // Until then, requests do not wait for a dial.
-  size_t charged_bytes_ = 0;
 
   std::deque<Request> unsent_requests_;
   std::string request_prefix_;
@@ -73,10 +61,7 @@ class ForwardingLink final : private io::StreamHandler {
   absl::btree_map<uint32_t, Operation*> sent_operations_;  // By tag.
   std::optional<ForwardedReply> reply_;  // `body_size` counts the bytes that are still to come.
 
-  int silent_tick_count_ = 0;
-  int idle_tick_count_ = 0;
   std::unique_ptr<io::Timer> send_timer_;
-  std::unique_ptr<io::Timer> tick_timer_;
 };
 
 // The links of one core. Reads have their own, because a leader pauses a connection that writes.

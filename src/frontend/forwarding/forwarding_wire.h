@@ -22,13 +22,13 @@ struct ForwardedHeader {
   static constexpr uint8_t kResp3Flag = 2;
   static constexpr size_t kMaxBodyBytes = protocol::kMaxRequestBytes;
 
+  OperationType type{};  // Never protocol::kBatchMagic, with which a FetchLink begins.
+  ReplyFormat reply_format{};
+  SlotId slot = 0;
   uint32_t body_size = 0;
   uint32_t tag = 0;              // One higher than that of the connection's previous request.
   uint32_t max_reply_bytes = 0;  // What the sender has reserved for the body of the reply.
   uint32_t key_count = 0;
-  SlotId slot = 0;
-  OperationType type{};
-  ReplyFormat reply_format{};
   uint32_t flags = 0;
   protocol::RequestTiming timing;
 };
@@ -58,7 +58,8 @@ struct ForwardedReply {
   NodeId leader = kNoNode;  // For kMoved.
   // For kUnavailable: if not zero, the request needs this `max_reply_bytes`.
   uint32_t required_bytes = 0;
-  // For kOk: the number of deleted keys. For kRequestIdRejected: an accepted timestamp.
+  // For kOk: the number of deleted keys, or Core::GetCatalogMapVersion() for a read. For
+  // kRequestIdRejected: an accepted timestamp.
   uint64_t result = 0;
 };
 static_assert(sizeof(ForwardedReply) == 24);

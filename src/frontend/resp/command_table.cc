@@ -74,6 +74,7 @@ constexpr CommandSpec kSlowLogCommands[] = {
 };
 
 constexpr CommandSpec kSlotkvCommands[] = {
+    {"slotkv|getrows", -4, ExecuteGetRows, "string", "Reads rows of a table.", kRead},
     {"slotkv|hotkeys", 2, ExecuteHotKeys, "server", "Lists this node's busiest keys.", kRead},
     {"slotkv|hotslots", 2, ExecuteHotSlots, "server", "Lists this node's busiest slots.", kAnyRole},
     {"slotkv|leaders", 2, ExecuteTopology<TopologyFormat::kSlots, /*kShowsLeaders=*/true>,
@@ -93,7 +94,7 @@ constexpr CommandSpec MakeKeyCommand(std::string_view name, int arity,
 constexpr CommandSpec kCommands[] = {
     {"get", 2, ExecuteGet, "string", "Reads one key.", kRead, {1, 1, 1}},
     {"set", -3, ExecuteSet, "string", "Durably writes one key.", kWrite, {1, 1, 1}},
-    {"mget", -2, ExecuteMultiGet, "string", "Reads keys of one slot.", kRead, {1, -1, 1}},
+    {"mget", -2, ExecuteMultiGet, "string", "Reads keys of any slots.", kRead, {1, -1, 1}},
     {"mset", -3, ExecuteMultiSet, "string", "Writes keys of one slot.", kWrite, {1, -1, 2}},
     {"del", -2, ExecuteDelete, "generic", "Deletes keys of one slot.", kWrite, {1, -1, 1}},
     {"unlink", -2, ExecuteDelete, "generic", "Is equivalent to DEL.", kWrite, {1, -1, 1}},
@@ -319,7 +320,8 @@ const CommandSpec* ResolveCommand(Arguments arguments, RespWriter& reply) {
     reply.AddError(FormatArityError(spec->name));
     return nullptr;
   }
-  if (spec->keys.first == 0 && arguments.size() > kMaxKeylessArgumentCount) {
+  if (spec->keys.first == 0 && spec->handler != ExecuteGetRows &&
+      arguments.size() > kMaxKeylessArgumentCount) {
     reply.AddError(fmt::format("ERR '{}' with {} arguments exceeds the limit of {} arguments",
                                spec->name, arguments.size(), kMaxKeylessArgumentCount));
     return nullptr;

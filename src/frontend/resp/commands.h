@@ -10,6 +10,7 @@ namespace slotkv::frontend {
 // data_commands.cc
 void ExecuteGet(CommandCall& call);
 void ExecuteMultiGet(CommandCall& call);
+void ExecuteGetRows(CommandCall& call);
 void ExecuteExists(CommandCall& call);
 void ExecuteSet(CommandCall& call);
 void ExecuteMultiSet(CommandCall& call);

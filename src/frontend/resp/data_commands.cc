@@ -10,21 +10,24 @@
 namespace slotkv::frontend {
 namespace {
 
-// Returns the slot of the keys, which are every `step`th argument after the name, or nullopt after
-// adding an error to the reply if they are in several slots.
-std::optional<SlotId> FindCommonSlot(CommandCall& call, size_t step) {
-  const SlotId slot = protocol::ComputeSlot(call.arguments[1]);
-  for (size_t index = 1 + step; index < call.arguments.size(); index += step) {
-    if (protocol::ComputeSlot(call.arguments[index]) != slot) {
-      call.reply.AddError("CROSSSLOT Keys in request don't hash to the same slot");
-      return std::nullopt;
-    }
+// Returns the slot of every `step`th of `items`, or nullopt if they are in several slots.
+std::optional<SlotId> FindCommonSlot(Arguments items, size_t step) {
+  const SlotId slot = protocol::ComputeSlot(items.front());
+  for (size_t index = step; index < items.size(); index += step) {
+    if (protocol::ComputeSlot(items[index]) != slot) return std::nullopt;
   }
   return slot;
 }
 
+// The same for the arguments after the name. With nullopt, it adds an error to the reply.
+std::optional<SlotId> RequireCommonSlot(CommandCall& call, size_t step) {
+  const std::optional<SlotId> slot = FindCommonSlot(call.arguments.subspan(1), step);
+  if (!slot) call.reply.AddError("CROSSSLOT Keys in request don't hash to the same slot");
+  return slot;
+}
+
 void StartRead(CommandCall& call, OperationType type) {
-  const std::optional<SlotId> slot = FindCommonSlot(call, 1);
+  const std::optional<SlotId> slot = RequireCommonSlot(call, 1);
   if (slot.has_value()) call.session.StartRead(type, *slot, call.arguments.subspan(1));
 }
 
@@ -32,7 +35,7 @@ void StartWrite(CommandCall& call, OperationType type,
                 const replication::ConditionalWrite* rule = nullptr) {
   const bool is_put = type == OperationType::kPut;
   const size_t step = is_put ? 2 : 1;
-  const std::optional<SlotId> slot = FindCommonSlot(call, step);
+  const std::optional<SlotId> slot = RequireCommonSlot(call, step);
   if (!slot.has_value()) return;
   const Arguments items = call.arguments.subspan(1);
   size_t bytes = items.size() / step * sizeof(protocol::MutationHeader);
@@ -57,7 +60,37 @@ void StartWrite(CommandCall& call, OperationType type,
 // Only for a GET that the session could not stage.
 void ExecuteGet(CommandCall& call) { StartRead(call, OperationType::kGet); }
 
-void ExecuteMultiGet(CommandCall& call) { StartRead(call, OperationType::kMultiGet); }
+void ExecuteMultiGet(CommandCall& call) {
+  const Arguments keys = call.arguments.subspan(1);
+  if (const std::optional<SlotId> slot = FindCommonSlot(keys, 1)) {
+    return call.session.StartRead(OperationType::kMultiGet, *slot, keys);
+  }
+  call.session.StartMultiRead(keys);
+}
+
+void ExecuteGetRows(CommandCall& call) {
+  const std::string_view table = call.arguments[2];
+  const size_t separator = table.find('@');
+  const uint64_t version = separator == std::string_view::npos
+                               ? 0
+                               : MultiRead::ParseRowId(table.substr(separator + 1)).value_or(0);
+  if (table.size() > protocol::kMaxKeyBytes ||
+      (separator != std::string_view::npos && version == 0)) {
+    return call.reply.AddError(fmt::format("ERR no such table '{}'", EscapeArgument(table)));
+  }
+  const Arguments ids = call.arguments.subspan(3);
+  if (ids.size() > protocol::kMaxBatchKeys) {
+    return call.reply.AddError(fmt::format("ERR a batch of {} rows exceeds the limit of {} rows",
+                                           ids.size(), protocol::kMaxBatchKeys));
+  }
+  for (const std::string_view id : ids) {
+    if (MultiRead::ParseRowId(id)) continue;
+    return call.reply.AddError(fmt::format("ERR row ID '{}' is not a decimal integer from 0 to {}",
+                                           EscapeArgument(id), UINT64_MAX));
+  }
+  call.session.StartMultiRead(ids,
+                              TableReference{std::string(table.substr(0, separator)), version});
+}
 
 void ExecuteExists(CommandCall& call) { StartRead(call, OperationType::kExists); }
 

@@ -25,6 +25,13 @@ size_t GetEncodedSizeBound(std::span<const storage::Lookup> lookups) {
   return bytes;
 }
 
+void AppendValues(std::string& output, std::span<const storage::Lookup> lookups,
+                  protocol::RespVersion version) {
+  const size_t old_size = output.size();
+  output.resize(old_size + GetEncodedSizeBound(lookups));
+  output.resize(StoreValues(output.data() + old_size, lookups, version) - output.data());
+}
+
 void SendLookups(io::Stream& stream, std::span<const storage::Lookup> lookups,
                  protocol::RespVersion version) {
   // A large value ends its stage, so only the last one is checked.

@@ -12,6 +12,8 @@ namespace slotkv::frontend {
 char* StoreValues(char* destination, std::span<const storage::Lookup> lookups,
                   protocol::RespVersion version);
 size_t GetEncodedSize(std::span<const storage::Lookup> lookups, protocol::RespVersion version);
+void AppendValues(std::string& output, std::span<const storage::Lookup> lookups,
+                  protocol::RespVersion version);
 size_t GetEncodedSizeBound(std::span<const storage::Lookup> lookups);
 // Requires: `lookups` is not empty.
 void SendLookups(io::Stream& stream, std::span<const storage::Lookup> lookups,

@@ -6,6 +6,7 @@
 #include "frontend/core.h"
 #include "frontend/forwarding/key_count.h"
 #include "frontend/resp/command_prefetch.h"
+#include "frontend/resp/commands.h"
 #include "frontend/resp/conditional_commands.h"
 #include "frontend/resp/read_replies.h"
 #include "frontend/resp/scan_command.h"
@@ -72,16 +73,23 @@ RespSession::RespSession(Connection& connection)
 
 size_t RespSession::ProcessInput(std::string_view input) {
   if (CommandShedder& shedder = connection_.GetShedder(); shedder.IsActive()) [[unlikely]] {
-    return shedder.DiscardCommands(connection_, parser_, input);
+    fetch_.reset();
+    if (multi_read_ == nullptr) return shedder.DiscardCommands(connection_, parser_, input);
+    if (!multi_read_->IsStreaming())
+      multi_read_->Fail("UNAVAILABLE no memory is available for this request");
   }
   protocol::RespCommand& command = core_.GetCommand();
   const ReadStage& stage = core_.GetReadPath().GetStage();
   size_t offset = 0;  // The staged commands begin here.
   size_t prefetch_end = 0;
   while (offset < input.size() && connection_.IsRunning()) {
-    if (barrier_ != nullptr) {
+    if (barrier_ != nullptr || (fetch_ != nullptr && !fetch_->IsDone())) {
       connection_.SetStall(Stall::kOperation);
       break;
+    }
+    if (multi_read_ != nullptr) {
+      offset += ContinueMultiRead(input.substr(offset));
+      continue;
     }
     size_t stage_end = offset;
     ParseResult result = ParseResult::kIncomplete;
@@ -116,10 +124,13 @@ size_t RespSession::ProcessInput(std::string_view input) {
         continue;
       }
       if (!connection_.GetFlowControl().AdmitStep(0)) break;
+      command_input_ = input.substr(offset, command.size);
       is_command_alone_ = command.size == input.size();
       if (!command.arguments.empty()) ExecuteCommand(command.arguments);
       if (connection_.GetStall() != Stall::kNone) break;
       connection_.AddWork(Connection::kItemWork);
+      if (multi_read_ != nullptr) continue;
+      ConsumeFetchedKeys(1);
     }
     if (result == ParseResult::kComplete || result == ParseResult::kDiscarded) {
       offset += command.size;
@@ -153,7 +164,8 @@ void RespSession::RefuseRequest(Refusal refusal) {
 }
 
 void RespSession::OnOperationDone(Operation& operation) {
-  if (IsRoutable(operation) && !FailRepeatedRead(operation) && ShouldRoute(operation)) {
+  if (IsRoutable(operation) && (multi_read_ != nullptr || !FailRepeatedRead(operation)) &&
+      ShouldRoute(operation)) {
     GetRouter().HandleAttempt(operation, !HasTimedOutInput());
   }
   if (operation.is_done && IsQuery(operation.type)) {
@@ -162,14 +174,17 @@ void RespSession::OnOperationDone(Operation& operation) {
   if (barrier_ == &operation && (operation.is_done || !IsQuery(operation.type))) barrier_ = nullptr;
   while (!operations_.IsEmpty() && operations_.GetFirst().is_done) {
     Operation& first = operations_.GetFirst();
-    if (sent_reply_type_ == 0) {
+    if (multi_read_ != nullptr) {
+      AddToMultiRead(static_cast<PendingRead&>(first));
+    } else if (sent_reply_type_ == 0) {
       SendReply(first);
     } else if (!SendReplyRemainder(static_cast<PendingWrite&>(first))) {
       return connection_.ScheduleClose();
     }
     operations_.Pop();
     if (IsRoutable(first)) RecordTimeout(first);
-    if (!first.following_replies.empty()) connection_.GetStream().Write(first.following_replies);
+    if (!first.following_replies.empty() && multi_read_ == nullptr)
+      connection_.GetStream().Write(first.following_replies);
     connection_.ReleaseOperation(first);
   }
 }
@@ -222,6 +237,8 @@ bool RespSession::SendReplyRemainder(const PendingWrite& write) {
 }
 
 void RespSession::DiscardResults() {
+  fetch_.reset();
+  multi_read_.reset();
   while (!operations_.IsEmpty()) {
     Operation& operation = operations_.Pop();
     if (operation.is_done || operation.is_queued) connection_.ReleaseOperation(operation);
@@ -241,7 +258,7 @@ inline bool RespSession::HasForwardedCommands(SlotId slot) const {
 bool RespSession::ShouldRoute(const Operation& operation) const {
   // A redirect cannot follow the first byte of a successful reply.
   const bool is_probed = sent_reply_type_ != 0 && &operation == &operations_.GetFirst();
-  if (forwards_commands_ || is_probed)
+  if (IsForwarding() || is_probed)
     return router_ != nullptr || IsInterruption(GetStatus(operation));
   return router_ != nullptr && router_->HasCommands(GetSlot(operation));
 }
@@ -269,6 +286,34 @@ void RespSession::StartRead(OperationType type, SlotId slot, Arguments keys, Rep
   read.reply_format = format;
   QueueOperation(read);
   if (path.StartRead(read, !HasTimedOut(slot, /*is_write=*/false))) barrier_ = &read;
+}
+
+void RespSession::StartMultiRead(Arguments items, std::optional<TableReference> table) {
+  if (!AdmitSerialCommand()) return;
+  multi_read_ = std::make_unique<MultiRead>(connection_, command_input_, items, std::move(table));
+}
+
+size_t RespSession::ContinueMultiRead(std::string_view input) {
+  ReadStage& stage = core_.GetReadPath().GetStage();
+  const size_t offset = multi_read_->FillStage(input, stage);
+  if (stage.size > 0) {
+    multi_read_->SetOffset(ExecuteStage(offset));
+    return 0;
+  }
+  if (!AdmitSerialCommand()) return 0;
+  fetch_.reset();
+  if (!multi_read_->Finish()) return 0;
+  // The monitor refers to a key of the last stage.
+  core_.GetRequestMonitor().FinishInput(connection_, /*was_stalled=*/true);
+  return std::exchange(multi_read_, nullptr)->GetCommandSize();
+}
+
+void RespSession::AddToMultiRead(const PendingRead& read) {
+  if (GetStatus(read) != KeyStatus::kOk) {
+    return multi_read_->Fail(FormatSlotError(KeyStatus::kUnavailable, read.GetSlot(), kNoNode));
+  }
+  multi_read_->AddRead(read);
+  multi_read_->AddEncodedValues(read.following_replies);
 }
 
 bool RespSession::ForwardRead(OperationType type, SlotId slot, Arguments keys, ReplyFormat format) {
@@ -391,12 +436,18 @@ inline bool RespSession::StageKey(std::string_view key, size_t end_offset) {
 size_t RespSession::ExecuteStage(size_t begin_offset) {
   ReadPath& path = core_.GetReadPath();
   ReadStage& stage = path.GetStage();
+  if (StartFetch()) {
+    stage.size = 0;
+    return begin_offset;
+  }
+  if (fetch_ != nullptr) stage.size = std::min(stage.size, fetch_->GetKeyCount());
   // Replies are ordered, so the keys that follow a bulk read gain nothing by overtaking it.
   stage.is_bulk = stage.IsFull() ||
                   (!operations_.IsEmpty() && operations_.GetLast().type == OperationType::kGet &&
                    static_cast<PendingRead&>(operations_.GetLast()).IsBulk());
   const storage::Reader::Scope scope(path.GetReader());
   size_t count = path.ResolveStage(connection_);
+  if (fetch_ != nullptr) fetch_->CopyResults(stage, count);
   core_.RecordKeyUse(connection_.GetClient());
   size_t index = 0;
   size_t forwarded_count = 0;
@@ -412,7 +463,7 @@ size_t RespSession::ExecuteStage(size_t begin_offset) {
         (status == ReadStatus::kOnFlash || !HasTimedOut(slot, /*is_write=*/false))) {
       QueueOperation(path.DeferKey(connection_, index));
       if (status != ReadStatus::kOnFlash) barrier_ = &operations_.GetLast();
-    } else if (status == ReadStatus::kMoved && forwards_commands_) {
+    } else if (status == ReadStatus::kMoved && IsForwarding()) {
       if (!ForwardRead(OperationType::kGet, slot, {&lookup.key, 1}, ReplyFormat::kDefault)) break;
       ++forwarded_count;
       // A later lookup of the slot must not be older than this one, so the stage ends before it.
@@ -425,26 +476,50 @@ size_t RespSession::ExecuteStage(size_t begin_offset) {
     ++index;
   }
   if (barrier_ != nullptr) path.RequestExpiries(index - 1, count);
-  core_.GetStats().command_count.Add(index);
+  forwarded_count += ConsumeFetchedKeys(index);
+  if (multi_read_ == nullptr) core_.GetStats().command_count.Add(index);
   core_.GetStats().read_key_count.Add(index - forwarded_count);
   stage.size = 0;
   return index == 0 ? begin_offset : stage.end_offsets[index - 1];
 }
 
+bool RespSession::StartFetch() {
+  const bool is_ordered = multi_read_ == nullptr;
+  if (fetch_ != nullptr || !IsForwarding() || HasTimedOutInput() ||
+      (is_ordered && connection_.GetClient().allows_follower_reads)) {
+    return false;
+  }
+  if (!connection_.GetFlowControl().AdmitStep(0)) return true;
+  ReadPath& path = core_.GetReadPath();
+  fetch_ = RemoteFetch::Start(connection_, path.GetStage(), is_ordered);
+  if (fetch_ != nullptr) path.PrepareStage(connection_);
+  return fetch_ != nullptr;
+}
+
+size_t RespSession::ConsumeFetchedKeys(size_t count) {
+  if (fetch_ == nullptr) return 0;
+  const size_t fetched_count = fetch_->ConsumeKeys(count);
+  core_.GetStats().forwarded_command_count.Add(fetched_count);
+  if (multi_read_ != nullptr) multi_read_->RecordCatalog(fetch_->GetCatalogMapVersion());
+  if (fetch_->GetKeyCount() == 0) fetch_.reset();
+  return fetched_count;
+}
+
 size_t RespSession::WriteStagedValues(size_t begin, size_t count) {
-  const ReadStage& stage = core_.GetReadPath().GetStage();
+  ReadStage& stage = core_.GetReadPath().GetStage();
   size_t end = begin;
   while (end < count && stage.statuses[end] == ReadStatus::kReady) ++end;
   const auto lookups = std::span(stage.lookups).subspan(begin, end - begin);
   const protocol::RespVersion version = connection_.GetClient().resp_version;
+  if (multi_read_ != nullptr) multi_read_->OmitOptimizerStates(lookups);
   if (operations_.IsEmpty()) {
-    SendLookups(connection_.GetStream(), lookups, version);
+    multi_read_ != nullptr ? multi_read_->AddLookups(lookups)
+                           : SendLookups(connection_.GetStream(), lookups, version);
     return end;
   }
   std::string& replies = operations_.GetLast().following_replies;
   const size_t old_size = replies.size();
-  replies.resize(old_size + GetEncodedSizeBound(lookups));
-  replies.resize(StoreValues(replies.data() + old_size, lookups, version) - replies.data());
+  AppendValues(replies, lookups, version);
   connection_.GetFlowControl().ChargeQueuedReplies(replies.size() - old_size);
   return end;
 }
@@ -471,7 +546,7 @@ void RespSession::ExecuteCommand(Arguments arguments) {
     call.reply.AddError(fmt::format(
         "ERR transactions are not supported, so '{}' was not executed; send it without MULTI",
         spec->name));
-  } else if (spec->keys.first > 0 ||
+  } else if (spec->keys.first > 0 || spec->handler == ExecuteGetRows ||
              connection_.GetFlowControl().AdmitStep(core_.GetCommand().size)) {
     spec->handler(call);
   }
@@ -514,6 +589,7 @@ void RespSession::FinishReply() {
 }
 
 void RespSession::WriteError(std::string_view message) {
+  if (multi_read_ != nullptr) return multi_read_->Fail(message);
   BeginReply().AddError(message);
   FinishReply();
 }

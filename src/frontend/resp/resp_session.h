@@ -5,7 +5,9 @@
 #include "frontend/connection/connection.h"
 #include "frontend/execution/write_path.h"
 #include "frontend/forwarding/command_router.h"
+#include "frontend/forwarding/remote_fetch.h"
 #include "frontend/resp/command_table.h"
+#include "frontend/resp/multi_read.h"
 #include "protocol/resp_request.h"
 
 namespace slotkv::frontend {
@@ -22,7 +24,9 @@ class RespSession final : public Session {
   explicit RespSession(Connection& connection);
 
   size_t ProcessInput(std::string_view input) override;
-  bool IsBetweenRequests() const override { return parser_.IsIdle(); }
+  bool IsBetweenRequests() const override {
+    return parser_.IsIdle() && fetch_ == nullptr && multi_read_ == nullptr;
+  }
   size_t GetRequestSizeBound() const override { return parser_.GetSizeBound(); }
   size_t GetMinRequestSize() const override { return parser_.GetMinSize(); }
   void RefuseRequest(Refusal refusal) override;
@@ -36,6 +40,9 @@ class RespSession final : public Session {
   Connection& GetConnection() const { return connection_; }
   void StartRead(OperationType type, SlotId slot, Arguments keys,
                  ReplyFormat format = ReplyFormat::kDefault);
+  // Reads keys of any slots, or rows of `table`, after all earlier commands and before all later
+  // ones.
+  void StartMultiRead(Arguments items, std::optional<TableReference> table = std::nullopt);
   // The caller fills the buffer of the write. Returns null if the connection has stalled, or the
   // write is refused.
   PendingWrite* StartWrite(WriteRequest request);
@@ -60,12 +67,20 @@ class RespSession final : public Session {
   // Executes the staged GETs, or a prefix of them, and empties the stage. Returns the offset in the
   // input at which the executed commands end. The first begins at `begin_offset`.
   size_t ExecuteStage(size_t begin_offset);
+  // Returns whether the stage has to wait for `fetch_`.
+  bool StartFetch();
+  // Returns how many of these keys of `fetch_` had a result.
+  size_t ConsumeFetchedKeys(size_t count);
+  // `input` begins with the command of `multi_read_`. Returns its size once it has ended, or 0.
+  size_t ContinueMultiRead(std::string_view input);
+  void AddToMultiRead(const PendingRead& read);
   // Writes the run of available values that begins at key `begin`. Returns where it ends.
   size_t WriteStagedValues(size_t begin, size_t count);
   void ExecuteCommand(Arguments arguments);
   void QueueOperation(Operation& operation);
 
   CommandRouter& GetRouter();
+  bool IsForwarding() const { return forwards_commands_ || multi_read_ != nullptr; }
   bool HasForwardedCommands(SlotId slot) const;
   // Returns whether the CommandRouter takes the result of an attempt of `operation`.
   bool ShouldRoute(const Operation& operation) const;
@@ -101,6 +116,9 @@ class RespSession final : public Session {
   const Operation* barrier_ = nullptr;  // No later command starts until it is done.
   SlotOrder& order_ = connection_.GetSlotOrder();
   std::unique_ptr<CommandRouter> router_;  // Null until a command is forwarded.
+  std::unique_ptr<RemoteFetch> fetch_;     // Of the next keys of the input.
+  std::unique_ptr<MultiRead> multi_read_;
+  std::string_view command_input_;  // Of the current command.
   const bool forwards_commands_;
   uint32_t next_tag_ = 0;
   char sent_reply_type_ = 0;       // Of the first operation, after SendReplyType().

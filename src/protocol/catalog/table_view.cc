@@ -8,13 +8,15 @@
 namespace slotkv::protocol {
 
 TableView::TableView(const Catalog& catalog, MapVersion map_version)
-    : last_table_id_(catalog.GetLastTableId()),
+    : has_catalog_(true),
+      last_table_id_(catalog.GetLastTableId()),
       version_(catalog.GetVersion()),
       map_version_(map_version),
       tasks_(ListSlotTasks(catalog)) {
   definition_indexes_.reserve(catalog.GetTables().size());
   for (const auto& [table_id, table] : catalog.GetTables()) {
     if (!table.IsServed()) continue;
+    if (table.state == TableState::kLive) live_ids_[table.definition.name] = table_id;
     const uint64_t prefix = LoadPrefix(EncodeRowKeyPrefix(table_id).data());
     TableDefinition definition = table.definition;
     definition.name.clear();
@@ -26,6 +28,13 @@ TableView::TableView(const Catalog& catalog, MapVersion map_version)
     if (sizes.stored_bytes > sizes.row_bytes) stateful_sizes_[prefix] = sizes;
   }
   for (const JobRecord& job : catalog.GetJobs()) tokens_.push_back(job.token);
+}
+
+std::pair<KeyStatus, TableId> TableView::FindTable(std::string_view name, TableId table_id) const {
+  const auto entry = live_ids_.find(std::string(name));
+  if (entry != live_ids_.end() && (table_id == 0 || table_id == entry->second))
+    return {KeyStatus::kOk, entry->second};
+  return {has_catalog_ ? KeyStatus::kNotFound : KeyStatus::kUnavailable, 0};
 }
 
 KeyStatus TableView::CheckToken(WriterToken token) const {

@@ -49,6 +49,10 @@ class TableView {
   // Returns kOk, kTokenRevoked, or kUnavailable for a token that a later catalog may have.
   KeyStatus CheckToken(WriterToken token) const;
 
+  // Returns kOk and the ID of the live table `name`, which must be `table_id` unless that is zero.
+  // Otherwise returns kNotFound, or kUnavailable if this view lacks the catalog.
+  std::pair<KeyStatus, TableId> FindTable(std::string_view name, TableId table_id = 0) const;
+
   MapVersion GetMapVersion() const { return map_version_; }
   const std::vector<SlotTask>& GetTasks() const { return tasks_; }
 
@@ -65,7 +69,9 @@ class TableView {
   // Both maps are by the key prefix of a served table.
   absl::flat_hash_map<uint64_t, size_t> definition_indexes_;
   absl::flat_hash_map<uint64_t, RowSizes> stateful_sizes_;  // Only if its optimizer has state.
-  std::vector<TableDefinition> definitions_;  // Consecutive tables share an equal one.
+  std::vector<TableDefinition> definitions_;            // Consecutive tables share an equal one.
+  absl::flat_hash_map<std::string, TableId> live_ids_;  // By name.
+  bool has_catalog_ = false;
   TableId last_table_id_ = 0;
   CatalogVersion version_ = 0;
   MapVersion map_version_ = 0;

@@ -36,14 +36,19 @@ void RespClient::IssueRandomCommand() {
           ? history_.BeginConditionalWrite(target, /*is_native=*/false, id_)
           : history_.BeginOperation(target, type, id_);
 
-  const std::vector<std::string> command = MakeCommand(handle);
+  std::vector<std::string> command = MakeCommand(handle);
+  const std::string& other_key =
+      history_.GetRegisters()[get_count_ % history_.GetRegisters().size()].keys.front();
+  const bool spans_slots = command[0] == "GET" && ++get_count_ % 3 == 0;
+  if (spans_slots) command = {"MGET", other_key, command[1]};
   const std::vector<std::string_view> arguments(command.begin(), command.end());
   std::string& address = addresses_[target.slot];
   if (address.empty()) {
     address = GetClientAddress(GetNodeName(random.DrawBelow(context_.scenario.node_count)));
   }
   const auto timeout = DrawOneOf<Duration>(random, {milliseconds(400), milliseconds(5000)});
-  caller_.SendCommand(address, arguments, timeout, [this, handle](Reply reply) {
+  caller_.SendCommand(address, arguments, timeout, [this, handle, spans_slots](Reply reply) {
+    if (spans_slots && reply.size() == 3) reply = reply.last(1);
     if (!HandleReply(handle, reply)) {
       context_.Fail(
           fmt::format("key {}: unexpected RESP reply ({} values, text \"{}\", integer {})",

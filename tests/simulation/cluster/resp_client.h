@@ -36,6 +36,7 @@ class RespClient {
   std::unique_ptr<Process> process_;
   RespCaller caller_;
   std::vector<std::string> addresses_;  // By slot. Empty: any node.
+  size_t get_count_ = 0;
   bool is_workload_running_ = false;
 };
 

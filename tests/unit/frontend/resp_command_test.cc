@@ -61,7 +61,6 @@ TEST_F(RespCommandTest, RefusesInvalidCommandsWithoutWriting) {
         "-ERR invalid expire time in 'pexpire' command: 72057594037927936 exceeds the limit of "
         "72057594037927935"},
        {"MSET a 1 b 2", cross_slot},
-       {"MGET a b", cross_slot},
        {"DEL a b", cross_slot},
        {"EXISTS a b", cross_slot},
        {R"(INCR "a\r\n")", R"(-ERR unknown command 'INCR', with args beginning with: 'a\r\n' )"},

@@ -1,0 +1,31 @@
+# Read keys of any slots over RESP
+
+## Problem
+
+A Go or Java ranker has no native client, and needs one command per batch. Pipelined `GET`s worked on any node, but each remote key was an
+operation, a queue, a request and a reply of its own: 0.61 M keys/s against 3.71 M sent to the leaders. None was hedged.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Embed the native client in each core | It has the routing and hedging, but no memory limits: one command can fetch 64 GiB. Local keys would take a socket. Not built. |
+| A batched request type in `CommandRouter` | Repeats its retries, reservations and ordering rules for a second kind of operation. Not built. |
+| **An optimistic fetch in the batch protocol, with the router as its fallback** | Chosen. |
+
+`RemoteFetch` sends one native frame per leader while the commands wait in the input. They are then parsed again, and take the fetched values
+as if those were local. A key without a value, because it is large, moved or unavailable, is forwarded as before. So the fetch has no retry
+and no reservation, and its receiver is the existing `BatchSession`. `MGET` and `GETROWS` run their keys through the same stages.
+
+| Rule | Reason | Planted bug |
+|---|---|---|
+| A pipeline fetches only the first key of each slot. | A held key or a hedge can be read after a later one. | `fetch_reorders_slot` |
+| Each reply has its node's catalog version. `GETROWS` awaits that catalog, resolves the name again, and restarts if it has changed. | The receiving node may not know of a drop whose deletes it has just read, or of a publication. | `get_rows_trusts_old_catalog` |
+| An array is buffered up to 1 MiB. A longer one is streamed, except for its last byte. | Clients take an error inside an array for a value, and 65,536 rows do not fit a small node. | |
+
+## Hedges
+
+The delay and the budget are the client's `HedgePolicy`. Under a hypervisor, a follower answers without its leader only by the caller's clock,
+which needs a witness. A node that has a replica of the slot is such a witness itself, so three nodes hedge fully and need no confirmations for
+fetches. **In a larger cluster of virtual machines, a hedge still needs the late leader's confirmation.** Closing that takes the client's
+`ClockVerifier` in the node, which was not built.

@@ -1,0 +1,86 @@
+#include "frontend/forwarding/request_link.h"
+
+#include "base/instrumentation.h"
+#include "frontend/core.h"
+
+namespace slotkv::frontend {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Counting ticks, not time, keeps a pause of this process from counting against the node.
+constexpr Duration kTickInterval = 500ms;
+constexpr int kMaxSilentTickCount = (replication::kHoldTimeout + 1s) / kTickInterval;
+constexpr int kMaxIdleTickCount = 30s / kTickInterval;
+constexpr size_t kReceiveBytes = 32 * kKiB;  // Keeps the task that handles replies short.
+
+}  // namespace
+
+RequestLink::RequestLink(Core& core, NodeId node)
+    : core_(core),
+      node_(node),
+      tick_timer_(core.GetLoop().CreateTimer([this] { CheckProgress(); })) {}
+
+void RequestLink::CheckNodeState() {
+  if (IsNodeDown()) FailLink();
+}
+
+bool RequestLink::IsNodeDown() const {
+  const protocol::NodeInfo* const info = core_.GetMap().FindNode(node_);
+  return info == nullptr || info->state == protocol::NodeState::kDown;
+}
+
+void RequestLink::StartDial() {
+  const protocol::NodeInfo* const info = core_.GetMap().FindNode(node_);
+  const NodeState& node = core_.GetNode();
+  if (info == nullptr || node.context.request_channels.empty()) return;
+  const LoopIndex loop = core_.GetLoop().GetIndex();
+  const auto target_loop = static_cast<LoopIndex>((loop + node.options.node) % info->core_count);
+  dial_ = node.context.request_channels[loop]->DialPeer(
+      {node_, target_loop}, info->peer_address,
+      [this](absl::StatusOr<io::Socket> socket) { OnDialDone(std::move(socket)); });
+}
+
+void RequestLink::FailLink(bool was_silent) {
+  dial_.reset();
+  stream_.reset();
+  tick_timer_->Cancel();
+  UpdateCharge();
+  OnFailure(was_silent);
+}
+
+void RequestLink::UpdateCharge(size_t extra_bytes) {
+  const size_t bytes = stream_ == nullptr ? 0 : stream_->GetMemoryBytes() + extra_bytes;
+  core_.GetPeerSemaphore().ChargeBytes(
+      static_cast<int64_t>(bytes - std::exchange(charged_bytes_, bytes)));
+}
+
+size_t RequestLink::OnReceive(std::string_view input) {
+  silent_tick_count_ = idle_tick_count_ = 0;
+  const std::optional<size_t> size = ReceiveReplies(input);
+  if (!size) FailLink();
+  return size.value_or(0);
+}
+
+void RequestLink::OnDialDone(absl::StatusOr<io::Socket> socket) {
+  dial_.reset();
+  if (!socket.ok()) return FailLink(absl::IsDeadlineExceeded(socket.status()));
+  stream_ = io::AdoptSocket(core_.GetLoop(), *std::move(socket), *this);
+  stream_->SetWorkClass(io::WorkClass::kRead);
+  stream_->SetReceiveLimit(kReceiveBytes);
+  silent_tick_count_ = idle_tick_count_ = 0;
+  tick_timer_->Start(kTickInterval);
+  OnConnected();
+}
+
+void RequestLink::CheckProgress() {
+  if (!HasRequests()) {
+    if (++idle_tick_count_ >= kMaxIdleTickCount) return FailLink();
+  } else if (++silent_tick_count_ > kMaxSilentTickCount) {
+    SLOTKV_PROBE("frontend.silent_link_closed");
+    return FailLink(/*was_silent=*/true);
+  }
+  tick_timer_->Start(kTickInterval);
+}
+
+}  // namespace slotkv::frontend
