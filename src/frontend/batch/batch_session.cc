@@ -221,7 +221,7 @@ size_t BatchSession::BeginFrame(std::string_view input) {
   const protocol::RequestTiming timing = protocol::ReadRequestTiming(header_, reader);
   deadline_ = connection_.GetClient().deadline_estimator.EstimateDeadline(
       timing, connection_.GetArrivalTime());
-  if (core_.GetLoop().GetTime() >= deadline_) {
+  if (connection_.GetSliceTime() >= deadline_) {
     SLOTKV_PROBE("frontend.frame_expired");
     core_.GetStats().expired_batch_count.Add();
     FailFrame({ErrorCode::kOverloaded, "timeout expired"});

@@ -165,12 +165,13 @@ void Connection::OnClose(const absl::Status& status) {
 }
 
 size_t Connection::ProcessInput(std::string_view input) {
+  slice_time_ = core_.GetLoop().GetTime();
   // Requests that were stalled keep their arrival time, so one confirmation covers them all.
   size_t consumed_bytes =
       stalled_bytes_ == 0 ? 0 : session_->ProcessInput(input.substr(0, stalled_bytes_));
   core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/true);
   if (IsRunning() && input.size() > stalled_bytes_) {
-    arrival_time_ = core_.GetLoop().GetTime();
+    arrival_time_ = stalled_bytes_ == 0 ? slice_time_ : core_.GetLoop().GetTime();
     if (is_awaiting_input_) drain_time_ = arrival_time_;
     min_arrival_time_ = drain_time_;
     if (!stream_->HasPendingInput()) drain_time_ = arrival_time_;

@@ -71,6 +71,8 @@ class Connection final : private io::StreamHandler {
   bool IsClosed() const { return state_ == State::kClosed; }
   // Returns a time that was read after the current request was received.
   Instant GetArrivalTime() const { return arrival_time_; }
+  // Returns a time that was read in the current call of the session.
+  Instant GetSliceTime() const { return slice_time_; }
   // Returns when the socket was last known to lack the current request.
   Instant GetMinArrivalTime() const { return min_arrival_time_; }
   // Returns whether every request that has arrived has started.
@@ -157,6 +159,7 @@ class Connection final : private io::StreamHandler {
   std::unique_ptr<io::Timer> timer_;  // Limits authentication and closing.
 
   Instant arrival_time_;
+  Instant slice_time_;
   Instant min_arrival_time_;
   Instant drain_time_;  // Of the latest receive that has emptied the socket.
   Instant close_deadline_;

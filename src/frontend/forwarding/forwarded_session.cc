@@ -19,7 +19,7 @@ ForwardedSession::ForwardedSession(Connection& connection)
           core_.GetLoop().CreateTimer(io::WorkClass::kRead, [this] { StartUnblockedReads(); })) {}
 
 size_t ForwardedSession::ProcessInput(std::string_view input) {
-  const Instant now = core_.GetLoop().GetTime();
+  const Instant now = connection_.GetSliceTime();
   std::string_view remainder = input;
   while (remainder.size() >= sizeof(header_) && connection_.IsRunning()) {
     header_ = LoadFixed<ForwardedHeader>(remainder.data());

@@ -30,6 +30,10 @@ void CheckEnterResult(int result) {
                "io_uring_enter: {}", std::system_category().message(-result));
 }
 
+const io_uring_cqe& GetFirstCompletion(const io_uring& ring) {
+  return ring.cq.cqes[*ring.cq.khead & ring.cq.ring_mask];
+}
+
 }  // namespace
 
 Ring::~Ring() {
@@ -112,9 +116,14 @@ void Ring::Wait(Duration timeout, unsigned completion_count) {
       io_uring_submit_and_wait_timeout(&ring_, &completion, completion_count, &timespec, nullptr));
 }
 
+bool Ring::HasMultishotCompletion() const {
+  return io_uring_cq_ready(&ring_) > 0 &&
+         (GetFirstCompletion(ring_).flags & IORING_CQE_F_MORE) != 0;
+}
+
 bool Ring::DispatchCompletion() {
   if (io_uring_cq_ready(&ring_) == 0) return false;
-  const io_uring_cqe& completion = ring_.cq.cqes[*ring_.cq.khead & ring_.cq.ring_mask];
+  const io_uring_cqe& completion = GetFirstCompletion(ring_);
   const uint64_t operation = completion.user_data;
   const int result = completion.res;
   const bool is_last = (completion.flags & IORING_CQE_F_MORE) == 0;

@@ -44,6 +44,8 @@ class Ring {
   bool Poll();
   // Like Poll(), but waits up to `timeout` for `completion_count` completions.
   void Wait(Duration timeout, unsigned completion_count = 1);
+  // Returns whether the next collected completion is of an operation that continues.
+  bool HasMultishotCompletion() const;
   // Passes one collected completion to its handler. Returns false if there is none.
   bool DispatchCompletion();
 

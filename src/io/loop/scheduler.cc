@@ -71,12 +71,10 @@ bool Scheduler::RunJobs() {
     for (ClassState& state : classes_) state.lead = 0ns;
     return false;
   }
-  const DeadlineQueue& jobs = classes_[index].jobs;
+  JobQueue& jobs = classes_[index].jobs;
   const Instant end_time = time_ + kPolicies[index].turn_duration;
   do {
-    auto& job = static_cast<Job&>(*jobs.GetFirst().entry);
-    job.Dequeue();
-    job.Run();
+    jobs.Pop().Run();
     FinishTask(static_cast<WorkClass>(index));
   } while (!jobs.IsEmpty() && time_ < end_time);
   has_run_reads_ = static_cast<WorkClass>(index) == WorkClass::kRead;

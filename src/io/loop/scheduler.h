@@ -2,19 +2,10 @@
 
 #include <array>
 
-#include "io/loop/deadline_queue.h"
 #include "io/loop/event_loop.h"
+#include "io/loop/job_queue.h"
 
 namespace slotkv::io {
-
-// Work that waits for its turn in a Scheduler. Destroying it, even in Run(), cancels it.
-class Job : public DeadlineQueue::Entry {
- public:
-  virtual void Run() = 0;
-
- protected:
-  ~Job() = default;
-};
 
 // Divides the time of one event loop between the classes of work
 // (journal/decisions/frontend/scheduler.md).
@@ -58,12 +49,8 @@ class Scheduler {
   // The remaining methods are for the loop.
 
   uint32_t GetSaturatingReadCount() const { return saturating_read_count_; }
-  // Ensures that Enqueue() does not allocate while at most `job_count` jobs of the class wait.
-  void Reserve(WorkClass work_class, size_t job_count) {
-    GetState(work_class).jobs.Reserve(job_count);
-  }
   // Takes `job` out of any queue, and appends it to that of `work_class`.
-  void Enqueue(Job& job, WorkClass work_class) { GetState(work_class).jobs.Insert(job, Instant()); }
+  void Enqueue(Job& job, WorkClass work_class) { GetState(work_class).jobs.Push(job); }
   // Runs some jobs of the class whose turn it is. Returns false if there is no job.
   bool RunJobs();
   // Returns whether the loop should ask the kernel for new events before it runs further jobs.
@@ -82,7 +69,7 @@ class Scheduler {
 
  private:
   struct ClassState {
-    DeadlineQueue jobs;
+    JobQueue jobs;
     Duration lead{};                   // The time that this class owes to the later ones.
     Duration window_start_duration{};  // GetClassDuration() at `window_start_time_`.
   };

@@ -28,23 +28,34 @@ constexpr Duration kMaxReadBatchDelay = 200us;
 
 }  // namespace
 
-// It is in `timers_` until it expires, and then in the scheduler.
-class UringLoop::LoopTimer final : public Timer, public Job {
+// It is in `timers_` or `deferred_timers_` until it expires, and then in the scheduler.
+class UringLoop::LoopTimer final : public Timer, public Job, public DeadlineQueue::Entry {
  public:
   LoopTimer(UringLoop& loop, WorkClass work_class, Callback<void()> on_expiry)
       : loop_(loop), work_class_(work_class), on_expiry_(std::move(on_expiry)) {
     loop_.timers_.Reserve(++loop_.timer_count_);
-    loop_.scheduler_.Reserve(work_class, loop_.timer_count_);
   }
   ~LoopTimer() override { --loop_.timer_count_; }
 
   void Start(Duration delay) override {
-    loop_.timers_.Insert(*this, delay > 0ns ? loop_.GetTime() + delay : loop_.scheduler_.GetTime());
+    if (delay > 0ns) {
+      Job::Dequeue();
+      loop_.timers_.Insert(*this, loop_.GetTime() + delay);
+    } else {
+      Entry::Dequeue();
+      loop_.deferred_timers_.Push(*this);
+    }
   }
-  void Cancel() override { Dequeue(); }
-  bool IsActive() const override { return IsQueued(); }
+  void Cancel() override {
+    Job::Dequeue();
+    Entry::Dequeue();
+  }
+  bool IsActive() const override { return Job::IsQueued() || Entry::IsQueued(); }
 
-  void Expire() { loop_.scheduler_.Enqueue(*this, work_class_); }
+  void Expire() {
+    Entry::Dequeue();
+    loop_.scheduler_.Enqueue(*this, work_class_);
+  }
   void Run() override { on_expiry_(); }
 
  private:
@@ -205,10 +216,11 @@ void UringLoop::StartWakePoll() {
   ring_.StartPoll(router_.GetWakeDescriptor(position_).Get(), POLLIN, /*is_multishot=*/true, *this);
 }
 
-// The completions of sockets, commits and background I/O only queue jobs. So the time of all
-// completions is charged to reads.
+// The completions of commits and background I/O only queue jobs. So the time of all completions is
+// charged to reads. The readiness of sockets takes too little time for a clock read of its own.
 void UringLoop::RunCompletions() {
   if (ring_.Poll()) {
+    for (; ring_.HasMultishotCompletion(); has_traffic_ = true) ring_.DispatchCompletion();
     scheduler_.FinishPoll();
   } else {
     scheduler_.UpdateTime();
@@ -228,6 +240,7 @@ void UringLoop::QueueTasksAndTimers() {
   while (!timers_.IsEmpty() && timers_.GetFirst().deadline <= scheduler_.GetTime()) {
     static_cast<LoopTimer&>(*timers_.GetFirst().entry).Expire();
   }
+  while (!deferred_timers_.IsEmpty()) static_cast<LoopTimer&>(deferred_timers_.Pop()).Expire();
 }
 
 void UringLoop::RunTasks() {

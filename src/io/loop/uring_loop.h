@@ -3,6 +3,7 @@
 #include <list>
 
 #include "io/disk/disk_queue.h"
+#include "io/loop/deadline_queue.h"
 #include "io/loop/runtime.h"
 #include "io/loop/scheduler.h"
 #include "io/loop/spin_policy.h"
@@ -80,6 +81,7 @@ class UringLoop final : public EventLoop, CompletionHandler {
   bool is_stop_requested_ = false;
   size_t timer_count_ = 0;
   DeadlineQueue timers_;
+  JobQueue deferred_timers_;  // Those with a zero delay.
   Ring ring_;
   DiskQueue disk_queue_{ring_};
   StreamContext stream_context_{scheduler_, ring_};

@@ -185,20 +185,20 @@ size_t BufferedStream::MoveInputBefore(char* end, size_t max_bytes) {
   return contents.size();
 }
 
-void BufferedStream::DeliverInput(std::string_view bytes) {
+bool BufferedStream::DeliverInput(std::string_view bytes) {
   if (is_reading_ahead_) {
     AppendReadAheadInput(bytes);
-    handler_.OnReadAhead();
-  } else if (input_ != nullptr) {
-    AppendInput(bytes);
-    OfferBufferedInput();
-  } else {
-    // Whole messages are handled in the caller's buffer, without a copy.
-    size_t consumed_bytes = 0;
-    if (CallHandler([&] { consumed_bytes = handler_.OnReceive(bytes); })) {
-      AppendInput(bytes.substr(consumed_bytes));
-    }
+    return CallHandler([this] { handler_.OnReadAhead(); });
   }
+  if (input_ != nullptr) {
+    AppendInput(bytes);
+    return OfferBufferedInput();
+  }
+  // Whole messages are handled in the caller's buffer, without a copy.
+  size_t consumed_bytes = 0;
+  if (!CallHandler([&] { consumed_bytes = handler_.OnReceive(bytes); })) return false;
+  AppendInput(bytes.substr(consumed_bytes));
+  return true;
 }
 
 void BufferedStream::SetEndOfInput() {

@@ -73,13 +73,18 @@ class BufferedStream : public Stream {
   bool IsOutputPolled() const { return is_output_polled_; }
   size_t GetReceiveLimit() const { return std::min(receive_limit_, handler_.LimitNextReceive()); }
   void RequestService();
+  // Returns whether the scheduled service has no input to deliver and no output to send.
+  bool IsServiceShort() const {
+    return is_service_scheduled_ && !must_offer_input_ && output_bytes_ == 0;
+  }
 
   // Moves the unconsumed input to the bytes before `end`, and returns its size, unless that exceeds
   // `max_bytes`. The subclass must then pass it to DeliverInput() with the new bytes, which spares
   // copying those.
   size_t MoveInputBefore(char* end, size_t max_bytes);
-  // Passes received bytes to the handler. May destroy the stream. Requires: IsInputNeeded().
-  void DeliverInput(std::string_view bytes);
+  // Passes received bytes to the handler, and returns whether the stream still exists. Requires:
+  // IsInputNeeded().
+  bool DeliverInput(std::string_view bytes);
   // These report the socket's state and never call the handler. A new stream is not writable.
   void SetEndOfInput();
   void SetWritable();

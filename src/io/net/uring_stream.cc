@@ -187,7 +187,12 @@ void UringStream::Receive() {
       context_.has_received_reads |= GetWorkClass() == WorkClass::kRead;
       ResumeReceiving();  // Any further read waits for the other current events.
       const size_t prefix_bytes = MoveInputBefore(buffer, StreamContext::kPrefixBytes);
-      return DeliverInput({buffer - prefix_bytes, prefix_bytes + size});
+      // A handler that has flushed its reply needs no second task.
+      if (DeliverInput({buffer - prefix_bytes, prefix_bytes + size}) && IsServiceShort()) {
+        Job::Dequeue();
+        RunService();
+      }
+      return;
     }
     if (size == 0) {
       SetEndOfInput();
