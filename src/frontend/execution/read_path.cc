@@ -215,7 +215,9 @@ size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTim
 void ReadPath::PrepareStage(Connection& connection) {
   if (gate_.GetMode() == replication::ReadMode::kLease) return;
   stage_.time = gate_.GetReadTime(connection.GetArrivalTime());
-  BeginStageReads(connection);
+  for (size_t index = 0; index < stage_.size; ++index) {
+    stage_.tickets[index] = authority_.BeginRead(stage_.lookups[index].slot, stage_.time);
+  }
   RequestStageConfirmations(0, loop_.GetTime());
 }
 
@@ -316,7 +318,7 @@ bool ReadPath::StartRead(PendingRead& read, bool may_hold) {
 
 void ReadPath::BeginStageReads(Connection& connection) {
   confirmations_.MonitorAppendTimes(stage_.time);
-  const ReadScope scope = GetReadScope(connection);
+  const ReadScope scope = stage_.has_fetched_keys ? ReadScope::kLeader : GetReadScope(connection);
   const std::span<const Lookup> lookups(stage_.lookups.data(), stage_.size);
   for (size_t index = 0; index < lookups.size(); ++index) {
     stage_.tickets[index] =
@@ -370,11 +372,20 @@ bool ReadPath::StallForConfirmation(Connection& connection) {
 
 void ReadPath::LookUpServedKeys() {
   const std::span<Lookup> lookups(stage_.lookups.data(), stage_.size);
-  for (size_t begin = 0; begin < lookups.size();) {
-    size_t end = begin;
-    while (end < lookups.size() && stage_.tickets[end].AllowsLookup()) ++end;
-    if (end > begin) reader_.LookUp(lookups.subspan(begin, end - begin));
-    begin = std::max(end, begin + 1);
+  if (std::ranges::all_of(std::span(stage_.tickets).first(stage_.size),
+                          &ReadTicket::AllowsLookup)) {
+    return reader_.LookUp(lookups);
+  }
+  // One call overlaps the cache misses of all keys.
+  absl::InlinedVector<Lookup, ReadStage::kCapacity> served_lookups;
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    if (stage_.tickets[index].AllowsLookup()) served_lookups.push_back(lookups[index]);
+  }
+  if (served_lookups.empty()) return;
+  reader_.LookUp({served_lookups.data(), served_lookups.size()});
+  const Lookup* result = served_lookups.data();
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    if (stage_.tickets[index].AllowsLookup()) lookups[index] = *result++;
   }
 }
 

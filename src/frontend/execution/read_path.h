@@ -29,7 +29,8 @@ struct ReadStage {
   }
 
   size_t size = 0;
-  bool is_bulk = false;  // Whether the keys are part of a request that exceeds one stage.
+  bool is_bulk = false;           // Whether the keys are part of a request that exceeds one stage.
+  bool has_fetched_keys = false;  // The session itself gets all keys that other nodes lead.
   replication::ReadTime time;
   std::array<storage::Lookup, kCapacity> lookups;
   std::array<replication::ReadTicket, kCapacity> tickets;

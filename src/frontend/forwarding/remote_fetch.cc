@@ -34,7 +34,8 @@ std::unique_ptr<RemoteFetch> RemoteFetch::Start(Connection& connection, const Re
     return nullptr;
   }
   auto fetch = std::make_unique<RemoteFetch>(connection);
-  if (fetch->SelectKeys(stage, is_ordered) < min_count) return nullptr;
+  fetch->missing_count_ = fetch->SelectKeys(stage, is_ordered);
+  if (fetch->missing_count_ < min_count) return nullptr;
 
   const Instant now = fetch->start_time_ = core.GetLoop().GetTime();
   absl::InlinedVector<Target, ReadStage::kCapacity> targets;
@@ -106,6 +107,7 @@ void RemoteFetch::AddResult(size_t attempt, KeyStatus status, std::string_view v
     return;
   }
   --pending_count_;
+  missing_count_ -= key.state == KeyState::kSkipped ? 0 : 1;
 }
 
 void RemoteFetch::FinishResults(MapVersion catalog_map_version, Instant now) {

@@ -25,6 +25,8 @@ class RemoteFetch {
   ~RemoteFetch();
 
   bool IsDone() const { return is_done_; }
+  // Returns whether every selected key has a result.
+  bool IsComplete() const { return missing_count_ == 0; }
   // Returns the highest Core::GetCatalogMapVersion() of the nodes that have answered.
   MapVersion GetCatalogMapVersion() const { return catalog_map_version_; }
   // Counts the keys that ConsumeKeys() has yet to pass.
@@ -74,6 +76,7 @@ class RemoteFetch {
   size_t key_count_ = 0;
   size_t first_key_ = 0;
   size_t pending_count_ = 0;
+  size_t missing_count_ = 0;  // Pending or failed.
   std::string key_bytes_;
   std::string values_;
   std::vector<uint8_t> attempts_;  // The index of the key of each sent item.

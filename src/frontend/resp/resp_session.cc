@@ -446,7 +446,9 @@ size_t RespSession::ExecuteStage(size_t begin_offset) {
                   (!operations_.IsEmpty() && operations_.GetLast().type == OperationType::kGet &&
                    static_cast<PendingRead&>(operations_.GetLast()).IsBulk());
   const storage::Reader::Scope scope(path.GetReader());
+  stage.has_fetched_keys = fetch_ != nullptr && fetch_->IsComplete();
   size_t count = path.ResolveStage(connection_);
+  stage.has_fetched_keys = false;
   if (fetch_ != nullptr) fetch_->CopyResults(stage, count);
   core_.RecordKeyUse(connection_.GetClient());
   size_t index = 0;
