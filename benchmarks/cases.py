@@ -14,7 +14,7 @@ from benchmarks.failover import (RECOVERY, SLOWEST_UPDATE, WORST_P99, measure_fa
                                  measure_rolling_restart)
 from benchmarks.fanout import MESSAGES_PER_BATCH, measure_fanout
 from benchmarks.fleet_machine import measure_fleet_machine
-from benchmarks.forwarding import COST_RATIO, measure_forwarding
+from benchmarks.forwarding import BUSY_TIME, COST_RATIO, measure_forwarding
 from benchmarks.generality import BASE_RATE, measure_generality
 from benchmarks.generator import Report
 from benchmarks.machine import FIO_FILE_BYTES, measure_bare_tcp, measure_peak_read_rate
@@ -26,6 +26,7 @@ from benchmarks.measurement import (P50, P99, PEAK_RATE, RATE_WITHIN_LIMIT, Meas
 from benchmarks.multi_table import TIME_RATIO, measure_multi_table
 from benchmarks.operation_cost import UPDATE_COST, measure_operation_cost, measure_put_cost
 from benchmarks.overload import USEFUL_SHARE, measure_overload
+from benchmarks.read_costs import measure_read_costs
 from benchmarks.ranking_mixed import (FIO_RATIO, MAIN_SHAPE, measure_fio_p99_us,
                                       measure_ranking_mixed)
 from benchmarks.row_updates import (LOST_COUNT, RATE_RATIO, measure_row_updates,
@@ -288,6 +289,9 @@ CASES = {
         "RESP commands through one node, against the same sent to their leaders",
         Shape("cached_batch", 400_000, cores_per_node=1, disk_to_data_ratio=8), ["slotkv"],
         measure_forwarding, COST_RATIO, metric_index=1),
+    "read_costs": Case(
+        "Each way to read cached rows, with its busy time", Shape("ranking_memory", 3_000_000),
+        ["slotkv"], measure_read_costs, BUSY_TIME),
     "single_get": Case(
         "One client reads one key at a time",
         Shape("single_get", 400_000, cores_per_node=1, is_single_core=True),
