@@ -21,8 +21,7 @@ constexpr Duration kLingerPollInterval = 5ms;
 }  // namespace
 
 Connection::Connection(Core& core, io::Socket socket, ClientState client)
-    : core_(core),
-      client_(std::move(client)),
+    : RequestContext(core, std::move(client)),
       stream_(io::AdoptSocket(core.GetLoop(), std::move(socket), *this)) {
   // The first requests of many new connections can arrive together, and their cost is unknown.
   stream_->SetWorkClass(io::WorkClass::kTransfer);
@@ -103,6 +102,8 @@ void Connection::Advance() {
 void Connection::CloseAfterLinger() {
   core_.GetDeliveryTracker().ShouldLinger(*this) ? StartTimer(kLingerPollInterval) : Close();
 }
+
+void Connection::ScheduleAdvance() { core_.Schedule(*this); }
 
 void Connection::ScheduleClose() {
   must_close_ = true;

@@ -3,8 +3,6 @@
 #include <memory>
 #include <string>
 
-#include "frontend/auth/credentials.h"
-#include "frontend/batch/deadline_estimator.h"
 #include "frontend/connection/connection_balancer.h"
 #include "frontend/connection/flow_control.h"
 #include "frontend/connection/session.h"
@@ -12,38 +10,8 @@
 #include "frontend/resp/command_shedder.h"
 #include "frontend/resp/topology.h"
 #include "io/loop/event_loop.h"
-#include "protocol/resp_writer.h"
-#include "replication/lease/read_time.h"
 
 namespace slotkv::frontend {
-
-class Core;
-
-enum class Transport : uint8_t { kUnknown, kPlaintext, kTls };
-
-// What a connection keeps when it moves to another core.
-struct ClientState {
-  uint64_t id = 0;
-  uint64_t source_id = 0;  // See io::ComputeSourceId().
-  Instant connect_time;
-  bool is_peer = false;  // Another node's ForwardingLink, which the peer port has authenticated.
-  bool is_rejected = false;  // It exceeds the connection limit, and only gets an error.
-  bool must_evict = false;   // It exceeds the limit until its core closes an unauthenticated one.
-  bool is_authenticated = false;
-  Role role = Role::kReadOnly;  // If it is authenticated.
-  Transport transport = Transport::kUnknown;
-  uint8_t authentication_failure_count = 0;
-  PasswordDigest password_digest{};
-  bool allows_follower_reads = false;
-  bool has_used_keys = false;      // It counts in NodeState::primary_pins.
-  bool is_in_transaction = false;  // Between MULTI and EXEC or DISCARD.
-  protocol::RespVersion resp_version = protocol::RespVersion::kResp2;
-  std::string name;
-  std::string library_name;
-  std::string library_version;
-  replication::ClientClock clock;
-  DeadlineEstimator deadline_estimator;
-};
 
 // Where a connection is in the lists of its core. Only the core uses it.
 struct ListMembership {
@@ -54,23 +22,17 @@ struct ListMembership {
 
 // One client connection: its transport, session and lifetime. It outlives its stream until its
 // operations have completed, and only the core destroys it. Threads: its core.
-class Connection final : private io::StreamHandler {
+class Connection final : public RequestContext, private io::StreamHandler {
  public:
-  // The work of one request or key, beside the bytes that it copies.
-  static constexpr size_t kItemWork = 512;
-
   Connection(Core& core, io::Socket socket, ClientState client);
 
-  Core& GetCore() const { return core_; }
-  ClientState& GetClient() { return client_; }
   io::Stream& GetStream() const { return *stream_; }
   FlowControl& GetFlowControl() { return flow_; }
+  RequestBudget& GetBudget() override { return flow_; }
   SlotOrder& GetSlotOrder() { return order_; }
   CommandShedder& GetShedder() { return shedder_; }
   bool IsOpen() const { return state_ == State::kOpen; }
-  bool IsClosed() const { return state_ == State::kClosed; }
-  // Returns a time that was read after the current request was received.
-  Instant GetArrivalTime() const { return arrival_time_; }
+  bool IsClosed() const override { return state_ == State::kClosed; }
   // Returns a time that was read in the current call of the session.
   Instant GetSliceTime() const { return slice_time_; }
   // Returns when the socket was last known to lack the current request.
@@ -88,21 +50,23 @@ class Connection final : private io::StreamHandler {
   // For sessions and the read, write and scan paths.
 
   bool IsRunning() const { return GetStall() == Stall::kNone && state_ == State::kOpen; }
-  Stall GetStall() const { return flow_.GetStall(); }
-  void SetStall(Stall stall) { flow_.SetStall(stall); }
-  void Resume() { flow_.ResumeInput(); }
-  void AddWork(size_t work) { flow_.AddWork(work); }
+  Stall GetStall() const override { return flow_.GetStall(); }
+  void SetStall(Stall stall) override { flow_.SetStall(stall); }
+  void Resume() override { flow_.ResumeInput(); }
+  void ScheduleAdvance() override;
+  void AddWork(size_t work) override { flow_.AddWork(work); }
   // Returns the encoded topology, or null if the connection has stalled.
   const std::string* AdmitTopology(TopologyFormat format);
 
   bool HasOperations() const { return operation_count_ > 0 || shedder_.HasRefusals(); }
-  void AddOperation() { ++operation_count_; }
-  void ChargeOperation(Operation& operation, size_t bytes, bool is_held) {
+  void ChargeOperation(Operation& operation, size_t bytes, bool is_held) override {
     flow_.ChargeOperation(operation, bytes, is_held);
   }
-  void CompleteOperation(Operation& operation);
-  void CompleteWriteParts(PendingWrite& write, WritePartSet parts);
-  void ReleaseOperation(Operation& operation);
+  void CompleteOperation(Operation& operation) override;
+  void CompleteWriteParts(PendingWrite& write, WritePartSet parts) override;
+  void ReleaseOperation(Operation& operation) override;
+  void AddWrite(WritePart& write) override { order_.AddWrite(write); }
+  void RemoveWrite(const WritePart& write) override { order_.RemoveWrite(write); }
 
   // Discards further input, and closes the connection once its replies are sent.
   void CloseAfterReplies();
@@ -143,8 +107,6 @@ class Connection final : private io::StreamHandler {
   void StartTimer(Duration delay);
   void OnTimer();
 
-  Core& core_;
-  ClientState client_;
   State state_ = State::kOpen;
   bool must_close_ = false;
   bool has_input_ended_ = false;
@@ -158,13 +120,11 @@ class Connection final : private io::StreamHandler {
   std::unique_ptr<io::Stream> stream_;
   std::unique_ptr<io::Timer> timer_;  // Limits authentication and closing.
 
-  Instant arrival_time_;
   Instant slice_time_;
   Instant min_arrival_time_;
   Instant drain_time_;  // Of the latest receive that has emptied the socket.
   Instant close_deadline_;
   size_t stalled_bytes_ = 0;  // The prefix of the unconsumed input that `arrival_time_` covers.
-  size_t operation_count_ = 0;
   ConnectionBalancer::ConnectionLoad load_;
   ListMembership membership_;
 };

@@ -4,31 +4,16 @@
 #include <optional>
 
 #include "frontend/connection/memory_semaphore.h"
-#include "frontend/execution/operation.h"
+#include "frontend/execution/request_context.h"
 
 namespace slotkv::frontend {
 
-class Core;
-
-// Why a connection has paused its input. The request at which it stalled stays in the stream and
-// is decoded again when the connection resumes.
-enum class Stall : uint8_t {
-  kNone,
-  kYield,        // It has used its time slice.
-  kBacklog,      // Its output and operations in flight are at their limit.
-  kMemory,       // It waits for its own replies to drain, and then for the semaphore.
-  kOperation,    // The request must follow an operation in flight.
-  kWriteWindow,  // The core's writes in flight are at their limit.
-  kFlashQueue,
-  kConfirmation,  // Its next read awaits one. The read path resumes it.
-  kTopology,      // The control loop is building the reply.
-  kControlQueue,  // The core has too many operations on the control loop.
-};
+class Connection;
 
 // Decides when one connection may receive, start requests and build replies, and charges its memory
-// to the core's semaphore. The backlog is the unsent output plus the operations in flight. The
-// methods named Admit...() stall the connection if they refuse. Threads: the connection's core.
-class FlowControl {
+// to the core's semaphore. The backlog is the unsent output plus the operations in flight.
+// Threads: the connection's core.
+class FlowControl final : public RequestBudget {
  public:
   // Work is measured in bytes copied. A slice takes about 50 us.
   static constexpr size_t kSliceWork = 256 * kKiB;
@@ -55,25 +40,17 @@ class FlowControl {
   // paces its writes, and rises with the load of any of their replicas
   // (journal/decisions/frontend/write-pacing.md).
   void SetThrottled(bool is_throttled) { is_throttled_ = is_throttled; }
-  // Admits a step that needs `bytes` for a reply or an operation.
-  bool AdmitStep(size_t bytes);
-  bool AdmitWrite(size_t bytes);
-  // Like AdmitWrite(), without a turn in the core's window.
-  bool AdmitWriteMemory(size_t bytes);
-  // Admits a stage of reads. Returns how many bytes it may need without further admission, or 0 if
-  // the connection has stalled.
-  size_t AdmitStage();
-  // Returns whether a reply or an operation that has started may take `bytes` more.
-  bool ReserveMemory(size_t bytes);
-  // For an operation whose ReserveMemory() has failed. Calls `retry` whenever that may have changed
-  // until it returns true, which it must do if the connection is closed.
-  void AwaitMemory(Callback<bool()> retry);
+  bool AdmitStep(size_t bytes) override;
+  bool AdmitWrite(size_t bytes) override;
+  bool AdmitWriteMemory(size_t bytes) override;
+  size_t AdmitStage() override;
+  bool ReserveMemory(size_t bytes) override;
+  void AwaitMemory(Callback<bool()> retry) override;
   // The same for an operation whose reply precedes those of the other waiters.
   void AwaitMemoryFirst(Callback<bool()> retry);
   // While the operation of the first reply waits for memory, the later ones cannot free any.
   void SetFirstReplyWaiting(bool is_waiting) { is_first_reply_waiting_ = is_waiting; }
-  // Returns whether one more operation may be held, without delaying other requests.
-  bool CanHoldOperation() const;
+  bool CanHoldOperation() const override;
   void ChargeOperation(Operation& operation, size_t bytes, bool is_held);
   // Charges bytes that were added to an operation's `following_replies`, until its release.
   void ChargeQueuedReplies(size_t bytes) { active_bytes_ += bytes; }

@@ -12,6 +12,8 @@
 
 namespace slotkv::frontend {
 
+class Connection;
+
 struct SlotRefusal {
   protocol::KeyStatus status = protocol::KeyStatus::kUnavailable;
   NodeId leader = kNoNode;

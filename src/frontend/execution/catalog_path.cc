@@ -16,20 +16,20 @@ size_t EstimateMemoryBytes(const protocol::CatalogRequest& request, size_t body_
 
 }  // namespace
 
-bool CatalogPath::StartRequest(Connection& connection, const protocol::FrameHeader& header,
+bool CatalogPath::StartRequest(RequestContext& context, const protocol::FrameHeader& header,
                                std::string_view body) {
-  if (operation_count_ == kMaxOperationCount || !connection.GetFlowControl().CanHoldOperation()) {
+  if (operation_count_ == kMaxOperationCount || !context.GetBudget().CanHoldOperation()) {
     return false;
   }
   std::optional<protocol::CatalogRequest> request =
       protocol::DecodeCatalogRequest(header.type, body);
   SLOTKV_CHECK(request.has_value(), "the body of frame {} was not checked", header.tag);
   ++operation_count_;
-  CatalogOperation& operation = pool_.Acquire(OperationType::kCatalog, connection);
+  CatalogOperation& operation = pool_.Acquire(OperationType::kCatalog, context);
   operation.tag = header.tag;
-  connection.AddOperation();
-  connection.ChargeOperation(operation, EstimateMemoryBytes(*request, body.size()),
-                             /*is_held=*/true);
+  context.AddOperation();
+  context.ChargeOperation(operation, EstimateMemoryBytes(*request, body.size()),
+                          /*is_held=*/true);
   core_.GetLoop().Post(kControlLoop, [this, &operation, request = *std::move(request)]() mutable {
     core_.GetNode().context.host.ExecuteCatalogRequest(
         std::move(request), [this, &operation](const protocol::CatalogReply& reply) {
@@ -43,7 +43,7 @@ void CatalogPath::PostReply(CatalogOperation& operation, std::string reply) {
   core_.GetNode().context.control_loop.Post(core_.GetLoop().GetIndex(),
                                             [&operation, reply = std::move(reply)]() mutable {
                                               operation.reply = std::move(reply);
-                                              operation.connection->CompleteOperation(operation);
+                                              operation.context->CompleteOperation(operation);
                                             });
 }
 

@@ -23,9 +23,9 @@ class CatalogPath {
 
   explicit CatalogPath(Core& core) : core_(core) {}
 
-  // Returns false if the core already has kMaxOperationCount requests, or `connection` may hold no
+  // Returns false if the core already has kMaxOperationCount requests, or `context` may hold no
   // more. Requires: `header` and `body` are a valid kReadCatalog or kChangeCatalog frame.
-  bool StartRequest(Connection& connection, const protocol::FrameHeader& header,
+  bool StartRequest(RequestContext& context, const protocol::FrameHeader& header,
                     std::string_view body);
   void Recycle(CatalogOperation& operation) {
     --operation_count_;

@@ -18,7 +18,7 @@
 
 namespace slotkv::frontend {
 
-class Connection;
+class RequestContext;
 class ReadPath;
 class WritePath;
 
@@ -80,7 +80,7 @@ struct Operation {
   uint32_t charged_bytes = 0;
   uint32_t pool_index = 0;
   ForwardingState forwarding;
-  Connection* connection = nullptr;
+  RequestContext* context = nullptr;
   Operation* next_reply = nullptr;
   std::string following_replies;  // RESP: those between this operation's and the next one's.
 };
@@ -258,7 +258,7 @@ class OperationPool {
   explicit OperationPool(size_t max_unused_bytes) : max_unused_bytes_(max_unused_bytes) {}
 
   // Only the members of Operation are initialized.
-  T& Acquire(OperationType type, Connection& connection) {
+  T& Acquire(OperationType type, RequestContext& context) {
     if (unused_.empty()) {
       operations_.push_back(std::make_unique<T>());
       operations_.back()->pool_index = operations_.size() - 1;
@@ -272,7 +272,7 @@ class OperationPool {
     operation.is_held = operation.is_done = operation.is_queued = false;
     operation.forwarding = {};
     operation.charged_bytes = 0;
-    operation.connection = &connection;
+    operation.context = &context;
     operation.next_reply = nullptr;
     operation.following_replies.clear();
     return operation;

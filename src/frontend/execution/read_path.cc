@@ -54,9 +54,9 @@ bool ExceedsMultiGetLimit(std::span<const Lookup> lookups) {
   return bytes > protocol::kMaxMultiGetBytes;
 }
 
-ReadScope GetReadScope(Connection& connection) {
-  return connection.GetClient().allows_follower_reads ? ReadScope::kFollower
-                                                      : ReadScope::kLeaderlessFollower;
+ReadScope GetReadScope(RequestContext& context) {
+  return context.GetClient().allows_follower_reads ? ReadScope::kFollower
+                                                   : ReadScope::kLeaderlessFollower;
 }
 
 size_t GetKeyBytes(const PendingRead& read) {
@@ -64,15 +64,15 @@ size_t GetKeyBytes(const PendingRead& read) {
 }
 
 void CompleteRead(PendingRead& read) {
-  read.connection->GetCore().GetRequestMonitor().RecordRead(read);
+  read.context->GetCore().GetRequestMonitor().RecordRead(read);
   if (read.keys.size() >= kMinDeferredKeyBytes && read.state.status == ReadStatus::kReady) {
     // The reply needs no key, and may be as large as the values.
     for (Lookup& lookup : read.lookups) lookup.key = {};
     std::string().swap(read.keys);
   }
   // A result that waits for earlier replies counts against the backlog, which limits such results.
-  read.connection->ChargeOperation(read, read.charged_bytes, /*is_held=*/false);
-  read.connection->CompleteOperation(read);
+  read.context->ChargeOperation(read, read.charged_bytes, /*is_held=*/false);
+  read.context->CompleteOperation(read);
 }
 
 }  // namespace
@@ -153,12 +153,12 @@ inline ReadPath::Verdict ReadPath::DecideRead(const ReadTicket& ticket,
   return Verdict::kValid;
 }
 
-size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTime& time) {
-  const size_t allowance = connection.GetFlowControl().AdmitStage();
+size_t ReadPath::ResolveStage(RequestContext& context, const replication::ReadTime& time) {
+  const size_t allowance = context.GetBudget().AdmitStage();
   if (allowance == 0) return 0;
   stage_.time = time;
-  BeginStageReads(connection);
-  if (StallForConfirmation(connection)) return 0;
+  BeginStageReads(context);
+  if (StallForConfirmation(context)) return 0;
   LookUpServedKeys();
   size_t total_bytes = 0;
   size_t ready_count = 0;
@@ -182,7 +182,7 @@ size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTim
     } else if (lookup.result == Lookup::Result::kAbsent) {
       lookup.value = {};
     } else if (reader_.IsCongested()) {
-      if (count == 0) connection.SetStall(Stall::kFlashQueue);
+      if (count == 0) context.SetStall(Stall::kFlashQueue);
       break;
     } else {
       status = ReadStatus::kOnFlash;
@@ -190,8 +190,8 @@ size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTim
     }
     // The key that exceeds the allowance is the last of this stage, if there is memory for it.
     if (total_bytes + bytes > allowance &&
-        !(count == 0 ? connection.GetFlowControl().AdmitStep(bytes)
-                     : connection.GetFlowControl().ReserveMemory(total_bytes + bytes))) {
+        !(count == 0 ? context.GetBudget().AdmitStep(bytes)
+                     : context.GetBudget().ReserveMemory(total_bytes + bytes))) {
       break;
     }
     stage_.statuses[count++] = status;
@@ -200,11 +200,11 @@ size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTim
     total_bytes += bytes;
   }
   stats_.follower_read_count.Add(follower_count);
-  connection.AddWork(total_bytes + count * Connection::kItemWork);
+  context.AddWork(total_bytes + count * RequestContext::kItemWork);
   stats_.samplers.reads.RecordRequests(count, [this](size_t index) -> size_t {
     return stage_.statuses[index] == ReadStatus::kMoved ? kSlotCount : stage_.lookups[index].slot;
   });
-  RequestMonitor& monitor = connection.GetCore().GetRequestMonitor();
+  RequestMonitor& monitor = context.GetCore().GetRequestMonitor();
   monitor.AddImmediateReads(ready_count, stage_.lookups.front().key);
   monitor.SampleReads(count, time.arrival_time, [this](size_t index) {
     return stage_.statuses[index] == ReadStatus::kMoved ? nullptr : &stage_.lookups[index];
@@ -212,18 +212,18 @@ size_t ReadPath::ResolveStage(Connection& connection, const replication::ReadTim
   return count;
 }
 
-void ReadPath::PrepareStage(Connection& connection) {
+void ReadPath::PrepareStage(RequestContext& context) {
   if (gate_.GetMode() == replication::ReadMode::kLease) return;
-  stage_.time = gate_.GetReadTime(connection.GetArrivalTime());
+  stage_.time = gate_.GetReadTime(context.GetArrivalTime());
   for (size_t index = 0; index < stage_.size; ++index) {
     stage_.tickets[index] = authority_.BeginRead(stage_.lookups[index].slot, stage_.time);
   }
   RequestStageConfirmations(0, loop_.GetTime());
 }
 
-PendingRead& ReadPath::DeferKey(Connection& connection, size_t index, Instant deadline) {
+PendingRead& ReadPath::DeferKey(RequestContext& context, size_t index, Instant deadline) {
   const Lookup& lookup = stage_.lookups[index];
-  PendingRead& read = CreateRead(connection, OperationType::kGet, lookup.slot, {&lookup.key, 1});
+  PendingRead& read = CreateRead(context, OperationType::kGet, lookup.slot, {&lookup.key, 1});
   read.state.status = stage_.statuses[index];
   read.state.time = stage_.time;
   read.state.is_bulk = stage_.is_bulk;
@@ -241,7 +241,7 @@ PendingRead& ReadPath::DeferKey(Connection& connection, size_t index, Instant de
   read.lookups.front().location = lookup.location;
   read.lookups.front().expiry_time_ms = lookup.expiry_time_ms;
   read.state.required_bytes = lookup.location.size;
-  connection.ChargeOperation(read, GetKeyBytes(read) + lookup.location.size, false);
+  context.ChargeOperation(read, GetKeyBytes(read) + lookup.location.size, false);
   FetchValues(read);
   return read;
 }
@@ -266,15 +266,15 @@ size_t ReadPath::GetReadBytes(std::span<const std::string_view> keys) {
   return bytes;
 }
 
-PendingRead& ReadPath::CreateRead(Connection& connection, OperationType type, SlotId slot,
+PendingRead& ReadPath::CreateRead(RequestContext& context, OperationType type, SlotId slot,
                                   std::span<const std::string_view> keys) {
-  PendingRead& read = pool_.Acquire(type, connection);
-  connection.AddOperation();
+  PendingRead& read = pool_.Acquire(type, context);
+  context.AddOperation();
   read.state = {.origin = this,
                 .executor = this,
-                .scope = GetReadScope(connection),
+                .scope = GetReadScope(context),
                 .is_bulk = keys.size() > ReadStage::kCapacity,
-                .time = gate_.GetReadTime(connection.GetArrivalTime())};
+                .time = gate_.GetReadTime(context.GetArrivalTime())};
   read.keys.clear();
   read.keys.reserve(GetReadBytes(keys) - sizeof(PendingRead) - keys.size() * sizeof(Lookup));
   for (const std::string_view key : keys) read.keys.append(key);
@@ -283,7 +283,7 @@ PendingRead& ReadPath::CreateRead(Connection& connection, OperationType type, Sl
   for (size_t index = 0; index < keys.size(); key_address += keys[index++].size()) {
     read.lookups[index] = {.key = {key_address, keys[index].size()}, .slot = slot};
   }
-  connection.ChargeOperation(read, GetKeyBytes(read), true);
+  context.ChargeOperation(read, GetKeyBytes(read), true);
   return read;
 }
 
@@ -296,12 +296,13 @@ bool ReadPath::StartRead(PendingRead& read, bool may_hold) {
   } else {
     AttemptRead(read);
   }
-  read.connection->AddWork(read.state.required_bytes + read.lookups.size() * Connection::kItemWork);
+  read.context->AddWork(read.state.required_bytes +
+                        read.lookups.size() * RequestContext::kItemWork);
   ReadStatus& status = read.state.status;
   if (status != ReadStatus::kMoved) {
     stats_.samplers.reads.RecordRequests(read.lookups.size(),
                                          [&](size_t) { return read.GetSlot(); });
-    read.connection->GetCore().GetRequestMonitor().SampleReads(
+    read.context->GetCore().GetRequestMonitor().SampleReads(
         read.lookups.size(), read.state.time.arrival_time,
         [&](size_t index) { return &read.lookups[index]; });
   }
@@ -316,9 +317,9 @@ bool ReadPath::StartRead(PendingRead& read, bool may_hold) {
   return must_wait && may_hold;
 }
 
-void ReadPath::BeginStageReads(Connection& connection) {
+void ReadPath::BeginStageReads(RequestContext& context) {
   confirmations_.MonitorAppendTimes(stage_.time);
-  const ReadScope scope = stage_.has_fetched_keys ? ReadScope::kLeader : GetReadScope(connection);
+  const ReadScope scope = stage_.has_fetched_keys ? ReadScope::kLeader : GetReadScope(context);
   const std::span<const Lookup> lookups(stage_.lookups.data(), stage_.size);
   for (size_t index = 0; index < lookups.size(); ++index) {
     stage_.tickets[index] =
@@ -350,23 +351,23 @@ bool ReadPath::ExpectsConfirmation(size_t index) {
   return now < RequestStageConfirmation(index, now);
 }
 
-bool ReadPath::StallForConfirmation(Connection& connection) {
+bool ReadPath::StallForConfirmation(RequestContext& context) {
   const auto& tickets = stage_.tickets;
   if (!IsUnconfirmed(0)) return false;
   const Instant now = loop_.GetTime();
   const Instant deadline = RequestStageConfirmation(0, now);
   if (now >= deadline) return false;
   RequestStageConfirmations(1, now);
-  connection.SetStall(Stall::kConfirmation);
+  context.SetStall(Stall::kConfirmation);
   // A connection outlives its operations.
-  Operation& placeholder = pool_.Acquire(OperationType::kGet, connection);
-  connection.AddOperation();
-  const auto resume_connection = [&connection, &placeholder] {
-    connection.ReleaseOperation(placeholder);
-    if (connection.GetStall() == Stall::kConfirmation) return connection.Resume();
-    connection.GetCore().Schedule(connection);
+  Operation& placeholder = pool_.Acquire(OperationType::kGet, context);
+  context.AddOperation();
+  const auto resume_context = [&context, &placeholder] {
+    context.ReleaseOperation(placeholder);
+    if (context.GetStall() == Stall::kConfirmation) return context.Resume();
+    context.ScheduleAdvance();
   };
-  waiters_.AddWaiter({tickets.front(), stage_.time, deadline, &connection, resume_connection}, now);
+  waiters_.AddWaiter({tickets.front(), stage_.time, deadline, &context, resume_context}, now);
   return true;
 }
 
@@ -469,9 +470,9 @@ void ReadPath::HandleExpiredKeys(PendingRead& read, SlotRoute route) {
 
 bool ReadPath::AdmitValues(PendingRead& read, size_t bytes) {
   if (bytes <= read.state.admitted_bytes) return true;
-  if (!read.connection->GetFlowControl().ReserveMemory(bytes)) return false;
+  if (!read.context->GetBudget().ReserveMemory(bytes)) return false;
   read.state.admitted_bytes = bytes;
-  read.connection->ChargeOperation(read, GetKeyBytes(read) + bytes, false);
+  read.context->ChargeOperation(read, GetKeyBytes(read) + bytes, false);
   return true;
 }
 
@@ -525,7 +526,7 @@ void ReadPath::HoldRead(PendingRead& read) {
   PendingRead::State& state = read.state;
   if (state.admitted_bytes > 0 || state.has_met_corruption) read.values = std::vector<char>();
   state.admitted_bytes = 0;
-  read.connection->ChargeOperation(read, GetKeyBytes(read), true);
+  read.context->ChargeOperation(read, GetKeyBytes(read), true);
   const Instant now = loop_.GetTime();
   const bool is_new = !state.hold_time.has_value();
   const Instant hold_time = state.hold_time.emplace(state.hold_time.value_or(now));
@@ -538,7 +539,7 @@ void ReadPath::HoldRead(PendingRead& read) {
     return waiters_.AddWaiter({.ticket = ticket,
                                .time = state.time,
                                .deadline = std::min(hold_time + timeout, state.client_deadline),
-                               .connection = read.connection,
+                               .context = read.context,
                                .on_wake = [this, &read] { RetryRead(read, loop_.GetTime()); }},
                               now);
   }
@@ -573,7 +574,7 @@ void ReadPath::RetryScheduledReads() {
 
 void ReadPath::RetryRead(PendingRead& read, Instant now) {
   PendingRead::State& state = read.state;
-  if (read.connection->IsClosed() || now >= state.client_deadline ||
+  if (read.context->IsClosed() || now >= state.client_deadline ||
       now >= state.hold_time.value_or(now) + replication::kHoldTimeout) {
     state.status = ReadStatus::kUnavailable;
     return CompleteRead(read);
@@ -589,8 +590,8 @@ void ReadPath::RetryRead(PendingRead& read, Instant now) {
     // Backpressure has no timeout. A read that met corruption keeps its timeout, because the
     // backlog may consist of replies that are queued behind it.
     if (state.has_met_corruption) return ScheduleRetry(read);
-    return read.connection->GetFlowControl().AwaitMemory([this, &read, bytes] {
-      if (!read.connection->IsClosed() && !AdmitValues(read, bytes)) return false;
+    return read.context->GetBudget().AwaitMemory([this, &read, bytes] {
+      if (!read.context->IsClosed() && !AdmitValues(read, bytes)) return false;
       RetryRead(read, read.state.hold_time.emplace(loop_.GetTime()));
       return true;
     });

@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
-#include "frontend/connection/connection.h"
 #include "frontend/execution/expiry_clock.h"
 #include "frontend/execution/follower_read.h"
 #include "frontend/execution/read_waiters.h"
+#include "frontend/execution/request_context.h"
 #include "frontend/node_state.h"
 #include "protocol/catalog/row_key.h"
 #include "protocol/slot_hash.h"
@@ -58,20 +58,20 @@ class ReadPath {
   ReadStage& GetStage() { return stage_; }
 
   // Looks up the keys of the stage and sets their statuses; the value of an absent key is empty.
-  // Returns how many of the first keys `connection` may answer now. If none, it has stalled.
+  // Returns how many of the first keys `context` may answer now. If none, it has stalled.
   // Requires: a Reader::Scope, which lasts until those keys are answered or deferred.
-  size_t ResolveStage(Connection& connection, const replication::ReadTime& time);
+  size_t ResolveStage(RequestContext& context, const replication::ReadTime& time);
   // For requests without a send time.
-  size_t ResolveStage(Connection& connection) {
-    return ResolveStage(connection, gate_.GetReadTime(connection.GetArrivalTime()));
+  size_t ResolveStage(RequestContext& context) {
+    return ResolveStage(context, gate_.GetReadTime(context.GetArrivalTime()));
   }
 
   // Requests the confirmations that a later ResolveStage() of the same keys would wait for.
-  void PrepareStage(Connection& connection);
+  void PrepareStage(RequestContext& context);
 
   // Continues the read of key `index` of the stage. It completes after this call has returned.
   // It is not repeated from `deadline` on. Requires: IsDeferred() of its status.
-  PendingRead& DeferKey(Connection& connection, size_t index, Instant deadline = Instant::max());
+  PendingRead& DeferKey(RequestContext& context, size_t index, Instant deadline = Instant::max());
 
   // Starts the deletes of the expired keys from `begin` to `end` of the stage, which wait behind a
   // held read. They then share one commit, instead of holding the connection for one each.
@@ -80,7 +80,7 @@ class ReadPath {
   // Returns the memory that a read of `keys` needs apart from its values.
   static size_t GetReadBytes(std::span<const std::string_view> keys);
   // Prepares an atomic read of `keys`, which are all in `slot`.
-  PendingRead& CreateRead(Connection& connection, OperationType type, SlotId slot,
+  PendingRead& CreateRead(RequestContext& context, OperationType type, SlotId slot,
                           std::span<const std::string_view> keys);
   // Starts `read`, which may complete during the call. Returns whether it is held.
   bool StartRead(PendingRead& read, bool may_hold);
@@ -99,7 +99,7 @@ class ReadPath {
   Verdict DecideRead(const replication::ReadTicket& ticket, const replication::ReadTime& time,
                      std::span<const storage::Lookup> lookups, uint64_t& expired_by_ms);
 
-  void BeginStageReads(Connection& connection);
+  void BeginStageReads(RequestContext& context);
   // Requests a confirmation for key `index` of the stage. Returns until when it is expected.
   Instant RequestStageConfirmation(size_t index, Instant now);
   // The same, but returns whether the confirmation is about to arrive.
@@ -107,9 +107,9 @@ class ReadPath {
   bool IsUnconfirmed(size_t index) const;
   // Requests them for the unconfirmed keys from `begin` on.
   void RequestStageConfirmations(size_t begin, Instant now);
-  // Stalls `connection` if the first key of the stage is about to get a confirmation. The requests
+  // Stalls `context` if the first key of the stage is about to get a confirmation. The requests
   // then wait in its input, which costs no lookup and no memory per key.
-  bool StallForConfirmation(Connection& connection);
+  bool StallForConfirmation(RequestContext& context);
   void LookUpServedKeys();
   // Makes one attempt on this core and sets the status of `read`.
   void AttemptRead(PendingRead& read);

@@ -74,7 +74,7 @@ Instant ReadWaiters::ContinueWait(const Waiter& waiter, Instant now) {
 bool ReadWaiters::IsReady(const Waiter& waiter, Instant now) {
   if (waiter.ticket.AllowsLookup()) confirmations_.MonitorAppendTimes(waiter.time);
   return waiter.ticket.route.kind == SlotRoute::Kind::kRedirect || now >= waiter.deadline ||
-         authority_.ShouldRepeatRead(waiter.ticket, waiter.time) || waiter.connection->IsClosed();
+         authority_.ShouldRepeatRead(waiter.ticket, waiter.time) || waiter.context->IsClosed();
 }
 
 void ReadWaiters::ScheduleCheck(Queue& queue, Instant time, Instant now) {

@@ -8,7 +8,7 @@
 
 namespace slotkv::frontend {
 
-class Connection;
+class RequestContext;
 
 // The reads and scans of one core that wait for their slot. They are woken by the change or the
 // confirmation that they need. Timers serve only deadlines and lost requests. Threads: its core.
@@ -20,7 +20,7 @@ class ReadWaiters {
     replication::ReadTicket ticket;
     replication::ReadTime time;
     Instant deadline;
-    const Connection* connection = nullptr;  // Must live until `on_wake`.
+    const RequestContext* context = nullptr;  // Must live until `on_wake`.
     // Runs once: after the awaited event, the deadline or the connection's close.
     Callback<void()> on_wake;
   };

@@ -38,7 +38,7 @@ bool HasProgressed(const PendingScan& scan) {
 void ReleasePage(PendingScan& scan) {
   scan.admitted_bytes = 0;
   scan.page.shrink_to_fit();
-  scan.connection->ChargeOperation(scan, scan.GetMemoryBytes(), true);
+  scan.context->ChargeOperation(scan, scan.GetMemoryBytes(), true);
 }
 
 void FinishSlot(PendingScan& scan) {
@@ -134,43 +134,42 @@ uint64_t ScanPath::GetOrderId() const {
   return core_.GetNode().context.store.GetPartition(0).GetScanOrderId();
 }
 
-PendingScan* ScanPath::StartScan(Connection& connection, ScanRequest request) {
-  if (!connection.GetFlowControl().AdmitStep(0)) return nullptr;
-  if (!connection.GetFlowControl().CanHoldOperation()) {
-    connection.SetStall(Stall::kOperation);
+PendingScan* ScanPath::StartScan(RequestContext& context, ScanRequest request) {
+  if (!context.GetBudget().AdmitStep(0)) return nullptr;
+  if (!context.GetBudget().CanHoldOperation()) {
+    context.SetStall(Stall::kOperation);
     return nullptr;
   }
   // The pool reuses no scan, so all members have their initial values.
-  PendingScan& scan = pool_.Acquire(OperationType::kScan, connection);
+  PendingScan& scan = pool_.Acquire(OperationType::kScan, context);
   scan.request = std::move(request);
   scan.slot = scan.request.slot;
   scan.cursor = {.next_hash = scan.request.next_hash};
   scan.page.resize(sizeof(ScanPageHeader));
   scan.origin = &core_;
   scan.required_bytes = page_bytes_;
-  scan.time = gate_.GetReadTime(connection.GetArrivalTime());
+  scan.time = gate_.GetReadTime(context.GetArrivalTime());
   scan.deadline = core_.GetLoop().GetTime() + replication::kHoldTimeout;
-  connection.AddOperation();
-  connection.AddWork(4 * Connection::kItemWork);
-  connection.ChargeOperation(scan, scan.GetMemoryBytes(), true);
+  context.AddOperation();
+  context.AddWork(4 * RequestContext::kItemWork);
+  context.ChargeOperation(scan, scan.GetMemoryBytes(), true);
   QueueScan(scan);
   return &scan;
 }
 
-PendingScan* ScanPath::StartItem(Connection& connection, const protocol::ScanItem& item,
+PendingScan* ScanPath::StartItem(RequestContext& context, const protocol::ScanItem& item,
                                  const replication::ReadTime& time) {
   const auto [order_id, next_hash] = item.header.position;
   const bool has_restarted =
       order_id != 0 && order_id != GetOrderId() && !SLOTKV_PLANTED_BUG("scan_ignores_order");
   if (has_restarted) SLOTKV_PROBE("frontend.scan_restarted");
   PendingScan* const scan = StartScan(
-      connection,
-      {.slot = item.header.slot,
-       .next_hash = has_restarted ? 0 : next_hash,
-       .has_restarted = has_restarted,
-       .includes_values = (item.header.flags & protocol::ScanItemHeader::kValuesFlag) != 0,
-       .key_prefix = std::string(item.key_prefix),
-       .max_key_size = item.header.max_key_size});
+      context, {.slot = item.header.slot,
+                .next_hash = has_restarted ? 0 : next_hash,
+                .has_restarted = has_restarted,
+                .includes_values = (item.header.flags & protocol::ScanItemHeader::kValuesFlag) != 0,
+                .key_prefix = std::string(item.key_prefix),
+                .max_key_size = item.header.max_key_size});
   if (scan != nullptr) scan->time = time;
   return scan;
 }
@@ -192,7 +191,7 @@ void ScanPath::DispatchScans() {
 }
 
 void ScanPath::AdvanceScan(PendingScan& scan, Instant now) {
-  if (scan.connection->IsClosed() || now >= scan.deadline) {
+  if (scan.context->IsClosed() || now >= scan.deadline) {
     if (!scan.expired_puts.empty()) DiscardStep(scan);
     return CompleteScan(scan, HasProgressed(scan) ? ReadStatus::kReady : ReadStatus::kUnavailable);
   }
@@ -224,21 +223,20 @@ void ScanPath::AdvanceScan(PendingScan& scan, Instant now) {
 
 bool ScanPath::AdmitPage(PendingScan& scan) {
   if (scan.admitted_bytes >= scan.required_bytes) return true;
-  Connection& connection = *scan.connection;
-  if (!connection.GetFlowControl().ReserveMemory(scan.required_bytes - scan.admitted_bytes))
-    return false;
+  RequestContext& context = *scan.context;
+  if (!context.GetBudget().ReserveMemory(scan.required_bytes - scan.admitted_bytes)) return false;
   scan.admitted_bytes = scan.required_bytes;
   scan.page.reserve(scan.admitted_bytes);
   scan.page_end_time = core_.GetLoop().GetTime() + kMaxPageDuration;
-  connection.ChargeOperation(scan, scan.GetMemoryBytes(), false);
+  context.ChargeOperation(scan, scan.GetMemoryBytes(), false);
   return true;
 }
 
 void ScanPath::AwaitPageMemory(PendingScan& scan) {
   if (HasProgressed(scan)) return CompleteScan(scan, ReadStatus::kReady);
   ReleasePage(scan);
-  scan.connection->GetFlowControl().AwaitMemory([this, &scan] {
-    if (!scan.connection->IsClosed() && !AdmitPage(scan)) return false;
+  scan.context->GetBudget().AwaitMemory([this, &scan] {
+    if (!scan.context->IsClosed() && !AdmitPage(scan)) return false;
     // Backpressure has no timeout.
     scan.deadline = core_.GetLoop().GetTime() + replication::kHoldTimeout;
     QueueScan(scan);
@@ -298,7 +296,7 @@ void ScanPath::SuspendScan(PendingScan& scan, bool awaits_slot) {
         {.ticket = scan.ticket,
          .time = scan.time,
          .deadline = scan.deadline,
-         .connection = scan.connection,
+         .context = scan.context,
          .on_wake = [this, &scan] { QueueScan(scan); }},
         core_.GetLoop().GetTime());
   }
@@ -319,9 +317,9 @@ void ScanPath::CompleteScan(PendingScan& scan, ReadStatus status) {
   // A small page may wait for others, and must not keep them from being admitted.
   if (scan.page.size() < kMinUndelayedPageBytes) {
     scan.page.shrink_to_fit();
-    scan.connection->ChargeOperation(scan, scan.GetMemoryBytes(), false);
+    scan.context->ChargeOperation(scan, scan.GetMemoryBytes(), false);
   }
-  scan.connection->CompleteOperation(scan);
+  scan.context->CompleteOperation(scan);
 }
 
 }  // namespace slotkv::frontend

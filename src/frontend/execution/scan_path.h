@@ -81,10 +81,10 @@ class ScanPath {
   // Identifies the order of this node's keys. Never zero.
   uint64_t GetOrderId() const;
 
-  // Returns a scan that completes later, or null if `connection` has stalled.
-  PendingScan* StartScan(Connection& connection, ScanRequest request);
+  // Returns a scan that completes later, or null if `context` has stalled.
+  PendingScan* StartScan(RequestContext& context, ScanRequest request);
   // Like StartScan(), for an item of the batch protocol.
-  PendingScan* StartItem(Connection& connection, const protocol::ScanItem& item,
+  PendingScan* StartItem(RequestContext& context, const protocol::ScanItem& item,
                          const replication::ReadTime& time);
   void Recycle(PendingScan& scan) { pool_.Release(scan); }
 

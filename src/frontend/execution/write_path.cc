@@ -12,7 +12,7 @@ namespace {
 
 using protocol::KeyStatus;
 
-constexpr size_t kWriteWork = 2 * Connection::kItemWork;
+constexpr size_t kWriteWork = 2 * RequestContext::kItemWork;
 // A RESP connection's writes to a slot read flash one at a time, so a window must hold few enough
 // to finish in time.
 constexpr size_t kFlashReadWindowBytes = 8 * kKiB;
@@ -165,33 +165,33 @@ WritePath::WritePath(NodeState& node, io::EventLoop& loop, CoreStats& stats)
       result_timer_(loop.CreateTimer([this] { results_.SendAll(); })),
       partial_result_timer_(loop.CreateTimer([this] { ReportPartialWrites(); })) {}
 
-bool WritePath::IsWindowOpenFor(const Connection& connection) const {
+bool WritePath::IsWindowOpenFor(const RequestContext& context) const {
   return stats_.write_bytes_in_flight.Get() < node_.limits.write_window_bytes &&
-         (waiters_.empty() || waiters_.front() == &connection);
+         (waiters_.empty() || waiters_.front() == &context);
 }
 
-bool WritePath::IsSlotHeld(SlotId slot, const Connection& connection) const {
+bool WritePath::IsSlotHeld(SlotId slot, const RequestContext& context) const {
   const replication::ReadGate& gate = node_.context.read_gate;
   const replication::SlotRoute route = gate.GetRoute(slot);
   return route.HoldsWrites() ||
          (route.HasSupporters() &&
           !gate.Validate(slot, route,
-                         replication::ReadTime::FromNodeClock(connection.GetArrivalTime())));
+                         replication::ReadTime::FromNodeClock(context.GetArrivalTime())));
 }
 
-PendingWrite* WritePath::StartWrite(Connection& connection, const WriteRequest& request) {
-  FlowControl& flow = connection.GetFlowControl();
+PendingWrite* WritePath::StartWrite(RequestContext& context, const WriteRequest& request) {
+  RequestBudget& budget = context.GetBudget();
   const size_t bytes = EstimateMemoryBytes(request, 1);
-  if (!(request.is_forwarded ? flow.AdmitWriteMemory(bytes) : flow.AdmitWrite(bytes)))
+  if (!(request.is_forwarded ? budget.AdmitWriteMemory(bytes) : budget.AdmitWrite(bytes)))
     return nullptr;
-  PendingWrite& write = QueueWrite(connection, request, 1);
+  PendingWrite& write = QueueWrite(context, request, 1);
   if (request.is_forwarded) return &write;
   SampleWrite(request.slot);
-  connection.GetSlotOrder().AddWrite(write);
+  context.AddWrite(write);
   return &write;
 }
 
-bool WritePath::StartWrites(Connection& connection, std::span<const PlainWrite> writes,
+bool WritePath::StartWrites(RequestContext& context, std::span<const PlainWrite> writes,
                             Instant client_deadline,
                             absl::FunctionRef<void(PendingWrite&)> on_start) {
   struct Group {
@@ -215,10 +215,10 @@ bool WritePath::StartWrites(Connection& connection, std::span<const PlainWrite> 
   }
   size_t bytes = 0;
   for (const Group& group : groups) bytes += EstimateMemoryBytes(group.request, group.part_count);
-  if (!connection.GetFlowControl().AdmitWrite(bytes)) return false;
+  if (!context.GetBudget().AdmitWrite(bytes)) return false;
 
   for (Group& group : groups) {
-    group.operation = &QueueWrite(connection, group.request, group.part_count);
+    group.operation = &QueueWrite(context, group.request, group.part_count);
     group.next_mutation = group.operation->buffer.get() + group.operation->other_parts.size_bytes();
     on_start(*group.operation);
   }
@@ -237,28 +237,28 @@ bool WritePath::StartWrites(Connection& connection, std::span<const PlainWrite> 
     part.client_deadline = client_deadline;
     part.mutations = {group.next_mutation, write.mutation.size()};
     group.next_mutation = StoreBytes(group.next_mutation, write.mutation);
-    connection.GetSlotOrder().AddWrite(part);
+    context.AddWrite(part);
     SampleWrite(write.slot);
   }
   return true;
 }
 
-void WritePath::FinishSlice(Connection& connection, bool has_written) {
+void WritePath::FinishSlice(RequestContext& context, bool has_written) {
   if (PendingWrite* const local_batch = submissions_.SendAll()) SubmitBatch(local_batch);
-  const bool is_waiting = connection.GetStall() == Stall::kWriteWindow;
-  if (!waiters_.empty() && waiters_.front() == &connection) {
+  const bool is_waiting = context.GetStall() == Stall::kWriteWindow;
+  if (!waiters_.empty() && waiters_.front() == &context) {
     if (is_waiting && !has_written) return;
     waiters_.pop_front();
   }
   if (is_waiting) {
     stats_.write_stall_count.Add();
-    waiters_.push_back(&connection);
+    waiters_.push_back(&context);
   }
   ResumeFirstWaiter();
 }
 
-void WritePath::RemoveWaiter(Connection& connection) {
-  std::erase(waiters_, &connection);
+void WritePath::RemoveWaiter(RequestContext& context) {
+  std::erase(waiters_, &context);
   ResumeFirstWaiter();
 }
 
@@ -275,9 +275,9 @@ void WritePath::Recycle(PendingWrite& write) {
   buffers_.ShrinkToLimit(pool_.GetUnusedBytes());
 }
 
-PendingWrite& WritePath::QueueWrite(Connection& connection, const WriteRequest& request,
+PendingWrite& WritePath::QueueWrite(RequestContext& context, const WriteRequest& request,
                                     size_t part_count) {
-  PendingWrite& write = pool_.Acquire(request.type, connection);
+  PendingWrite& write = pool_.Acquire(request.type, context);
   PrefetchObject<Access::kWrite>(pool_.PeekUnused(3));
   write.buffer = buffers_.Allocate(GetBufferBytes(request, part_count));
   write.buffer_bytes = buffers_.GetCapacity(GetBufferBytes(request, part_count));
@@ -294,11 +294,11 @@ PendingWrite& WritePath::QueueWrite(Connection& connection, const WriteRequest& 
   }
 
   const size_t bytes = EstimateMemoryBytes(request, part_count);
-  connection.AddOperation();
-  connection.ChargeOperation(write, write.GetMemoryBytes() + request.reply_bytes,
-                             !request.is_forwarded && IsSlotHeld(request.slot, connection));
-  connection.AddWork(part_count * kWriteWork + bytes - sizeof(PendingWrite));
-  write.arrival_time = connection.GetArrivalTime();
+  context.AddOperation();
+  context.ChargeOperation(write, write.GetMemoryBytes() + request.reply_bytes,
+                          !request.is_forwarded && IsSlotHeld(request.slot, context));
+  context.AddWork(part_count * kWriteWork + bytes - sizeof(PendingWrite));
+  write.arrival_time = context.GetArrivalTime();
   operation_count_ += is_stopped_ ? 0 : 1;
   write.is_stopped = is_stopped_;
   if (request.is_forwarded) return write;
@@ -452,27 +452,27 @@ void WritePath::CompleteBatch(PendingWrite* first) {
 }
 
 void WritePath::CompleteWrite(PendingWrite& write, Instant now) {
-  Connection& connection = *write.connection;
+  RequestContext& context = *write.context;
   stats_.write_bytes_in_flight.Subtract(write.window_bytes);
   RecordResults(write, ~write.answered_parts, now);
   if (write.conditional != nullptr) {
-    connection.ChargeOperation(write, write.GetMemoryBytes(), write.is_held);
-    connection.GetCore().GetSemaphore().ChargeBytes(-static_cast<int64_t>(write.rule->extra_bytes));
+    context.ChargeOperation(write, write.GetMemoryBytes(), write.is_held);
+    context.GetCore().GetSemaphore().ChargeBytes(-static_cast<int64_t>(write.rule->extra_bytes));
   }
-  connection.CompleteOperation(write);
+  context.CompleteOperation(write);
   ResumeFirstWaiter();
 }
 
 void WritePath::ReleaseWindow(PendingWrite& write) {
   stats_.write_bytes_in_flight.Subtract(std::exchange(write.window_bytes, 0));
-  if (write.connection->GetFlowControl().CanHoldOperation()) {
-    write.connection->ChargeOperation(write, write.charged_bytes, /*is_held=*/true);
+  if (write.context->GetBudget().CanHoldOperation()) {
+    write.context->ChargeOperation(write, write.charged_bytes, /*is_held=*/true);
   }
   ResumeFirstWaiter();
 }
 
 void WritePath::CompleteParts(PendingWrite& write, WritePartSet done_parts) {
-  Connection& connection = *write.connection;
+  RequestContext& context = *write.context;
   const WritePartSet new_parts = done_parts & ~write.answered_parts;
   const size_t freed_bytes = write.window_bytes * new_parts.count() /
                              (write.GetPartCount() - write.answered_parts.count());
@@ -480,27 +480,26 @@ void WritePath::CompleteParts(PendingWrite& write, WritePartSet done_parts) {
   stats_.write_bytes_in_flight.Subtract(freed_bytes);
   write.answered_parts = done_parts;
   RecordResults(write, new_parts, loop_.GetTime());
-  connection.CompleteWriteParts(write, new_parts);
+  context.CompleteWriteParts(write, new_parts);
   ResumeFirstWaiter();
 }
 
 void WritePath::RecordResults(PendingWrite& write, WritePartSet parts, Instant now) {
-  RequestMonitor& monitor = write.connection->GetCore().GetRequestMonitor();
-  SlotOrder& order = write.connection->GetSlotOrder();
+  RequestMonitor& monitor = write.context->GetCore().GetRequestMonitor();
   for (size_t index = 0; index < write.GetPartCount(); ++index) {
     if (!parts[index]) continue;
     const WritePart& part = write.GetPart(index);
     monitor.RecordWrite(part, now);
     CountFailure(stats_, part.status);
-    order.RemoveWrite(part);
+    write.context->RemoveWrite(part);
   }
 }
 
 void WritePath::ResumeFirstWaiter() {
   if (waiters_.empty()) return;
-  Connection& connection = *waiters_.front();
-  if (connection.GetStall() == Stall::kWriteWindow && IsWindowOpenFor(connection)) {
-    connection.Resume();
+  RequestContext& context = *waiters_.front();
+  if (context.GetStall() == Stall::kWriteWindow && IsWindowOpenFor(context)) {
+    context.Resume();
   }
 }
 

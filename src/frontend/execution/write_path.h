@@ -6,7 +6,7 @@
 #include <deque>
 #include <vector>
 
-#include "frontend/connection/connection.h"
+#include "frontend/execution/request_context.h"
 #include "frontend/node_state.h"
 
 namespace slotkv::frontend {
@@ -48,23 +48,23 @@ class WritePath final : private replication::WriteObserver {
 
   WritePath(NodeState& node, io::EventLoop& loop, CoreStats& stats);
 
-  // Returns whether `connection` may start a write. While the window of writes in flight is full,
+  // Returns whether `context` may start a write. While the window of writes in flight is full,
   // connections take turns.
-  bool IsWindowOpenFor(const Connection& connection) const;
+  bool IsWindowOpenFor(const RequestContext& context) const;
   // Returns whether the owner core is likely to hold a write to `slot`. Such a write does not count
   // against the window, so that it cannot delay the writes to other slots.
-  bool IsSlotHeld(SlotId slot, const Connection& connection) const;
+  bool IsSlotHeld(SlotId slot, const RequestContext& context) const;
 
   // Queues a write to which the caller adds `mutation_bytes` of mutations during this slice.
   // Returns null if the connection has stalled.
-  PendingWrite* StartWrite(Connection& connection, const WriteRequest& request);
+  PendingWrite* StartWrite(RequestContext& context, const WriteRequest& request);
   // Queues up to kMaxBatchSize writes as one operation per owner core, and calls `on_start` for
   // each operation. Returns false, and queues none, if the connection has stalled.
-  bool StartWrites(Connection& connection, std::span<const PlainWrite> writes,
+  bool StartWrites(RequestContext& context, std::span<const PlainWrite> writes,
                    Instant client_deadline, absl::FunctionRef<void(PendingWrite&)> on_start);
   // Sends the queued writes, and gives the turn to the next connection.
-  void FinishSlice(Connection& connection, bool has_written);
-  void RemoveWaiter(Connection& connection);
+  void FinishSlice(RequestContext& context, bool has_written);
+  void RemoveWaiter(RequestContext& context);
 
   // Refuses all later writes of this core's connections.
   void StopWrites();
@@ -104,7 +104,7 @@ class WritePath final : private replication::WriteObserver {
   };
 
   // `request` describes the first part, but has the `mutation_bytes` of all.
-  PendingWrite& QueueWrite(Connection& connection, const WriteRequest& request, size_t part_count);
+  PendingWrite& QueueWrite(RequestContext& context, const WriteRequest& request, size_t part_count);
   LoopIndex GetOwnerCore(SlotId slot) const;
   void SampleWrite(SlotId slot);
 
@@ -134,7 +134,7 @@ class WritePath final : private replication::WriteObserver {
   // Those of this core's slots that have both unfinished parts and unreported results.
   std::vector<PendingWrite*> partial_writes_;
   std::unique_ptr<io::Timer> partial_result_timer_;
-  std::deque<Connection*> waiters_;
+  std::deque<RequestContext*> waiters_;
   size_t operation_count_ = 0;  // Of this core's connections, without the stopped ones.
   bool is_stopped_ = false;
   std::atomic<bool> is_drained_{false};

@@ -180,7 +180,7 @@ void ForwardedSession::StartPinQuery(uint64_t source_id) {
   core_.GetLoop().Post(kControlLoop, [&core = core_, operation, source_id] {
     operation->reply.assign(core.GetNode().primary_pins.IsPinned(source_id) ? 1 : 0, '\1');
     core.GetNode().context.control_loop.Post(core.GetLoop().GetIndex(), [operation] {
-      operation->connection->CompleteOperation(*operation);
+      operation->context->CompleteOperation(*operation);
     });
   });
 }

@@ -50,7 +50,7 @@ void FinishAttempt(Operation& operation, const ForwardedReply& reply) {
     state.route.nodes.fill(reply.leader);
     state.catalog_map_version = reply.result;
   }
-  operation.connection->CompleteOperation(operation);
+  operation.context->CompleteOperation(operation);
 }
 
 }  // namespace
@@ -84,7 +84,7 @@ void ForwardingLink::SendRequests() {
   const Instant now = core_.GetLoop().GetTime();
   while (!unsent_requests_.empty()) {
     const Request request = unsent_requests_.front();
-    if (!pieces_ && request.operation->connection->IsClosed()) {
+    if (!pieces_ && request.operation->context->IsClosed()) {
       unsent_requests_.pop_front();
       FinishAttempt(*request.operation, {});
       continue;
@@ -107,7 +107,7 @@ void ForwardingLink::SendRequests() {
 void ForwardingLink::EncodeRequest(const Request& request, Instant now) {
   Operation& operation = *request.operation;
   const bool is_resp3 =
-      operation.connection->GetClient().resp_version == protocol::RespVersion::kResp3;
+      operation.context->GetClient().resp_version == protocol::RespVersion::kResp3;
   ForwardedHeader header{.type = operation.type,
                          .reply_format = operation.reply_format,
                          .slot = GetSlot(operation),

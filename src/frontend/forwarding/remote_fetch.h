@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "frontend/connection/connection.h"
 #include "frontend/execution/read_path.h"
 #include "frontend/forwarding/fetch_link.h"
 

@@ -30,7 +30,7 @@ void RequestMonitor::RecordRead(const PendingRead& read) {
                                                  &storage::Lookup::result) > 0;
   (has_read_flash ? stats_.flash_reads : stats_.memory_reads).Record(latency, read.lookups.size());
   if (latency < slow_threshold_) return;
-  AddSlowRequest(*read.connection,
+  AddSlowRequest(*read.context,
                  {.arrival_time = read.state.time.arrival_time,
                   .duration = latency,
                   .command = GetReadCommand(read),
@@ -53,7 +53,7 @@ void RequestMonitor::RecordWrite(const WritePart& write, Instant now) {
   const bool is_put =
       LoadFixed<protocol::MutationType>(write.mutations.data()) == protocol::MutationType::kPut;
   const bool was_held = write.parent->is_held || write.status == protocol::KeyStatus::kUnavailable;
-  AddSlowRequest(*write.parent->connection,
+  AddSlowRequest(*write.parent->context,
                  {.arrival_time = write.parent->arrival_time,
                   .duration = latency,
                   .command = is_put ? "SET" : "DEL",
@@ -62,15 +62,15 @@ void RequestMonitor::RecordWrite(const WritePart& write, Instant now) {
                  get_key);
 }
 
-void RequestMonitor::RecordImmediateReads(Connection& connection, bool was_stalled) {
+void RequestMonitor::RecordImmediateReads(RequestContext& context, bool was_stalled) {
   const size_t key_count = std::exchange(immediate_read_count_, 0);
-  const Duration latency = loop_.GetTime() - connection.GetArrivalTime();
+  const Duration latency = loop_.GetTime() - context.GetArrivalTime();
   stats_.memory_reads.Record(latency, key_count);
   if (latency < slow_threshold_) [[likely]] {
     return;
   }
-  AddSlowRequest(connection,
-                 {.arrival_time = connection.GetArrivalTime(),
+  AddSlowRequest(context,
+                 {.arrival_time = context.GetArrivalTime(),
                   .duration = latency,
                   .command = "GET",
                   .cause = was_stalled ? "backpressure" : "execution",
@@ -78,13 +78,13 @@ void RequestMonitor::RecordImmediateReads(Connection& connection, bool was_stall
                  [this] { return first_immediate_key_; });
 }
 
-void RequestMonitor::AddSlowRequest(Connection& connection, SlowRequest request,
+void RequestMonitor::AddSlowRequest(RequestContext& context, SlowRequest request,
                                     absl::FunctionRef<std::string_view()> get_key) {
-  request.client_id = connection.GetClient().id;
+  request.client_id = context.GetClient().id;
   SlowRequest* const entry = slow_log_.Add(request);
   if (entry == nullptr) return;
   entry->first_key = KeyPrefix(get_key());
-  entry->client_name = decltype(entry->client_name)(connection.GetClient().name);
+  entry->client_name = decltype(entry->client_name)(context.GetClient().name);
   stats_.slow_request_count.Add();
 }
 

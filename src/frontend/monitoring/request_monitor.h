@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "frontend/connection/connection.h"
+#include "frontend/execution/request_context.h"
 #include "frontend/monitoring/hot_key_table.h"
 #include "frontend/monitoring/latency_histogram.h"
 #include "frontend/monitoring/random_stride.h"
@@ -35,8 +35,8 @@ class RequestMonitor {
     immediate_read_count_ += key_count;
   }
   // `was_stalled` tells whether the input had to wait before its execution.
-  void FinishInput(Connection& connection, bool was_stalled) {
-    if (immediate_read_count_ > 0) RecordImmediateReads(connection, was_stalled);
+  void FinishInput(RequestContext& context, bool was_stalled) {
+    if (immediate_read_count_ > 0) RecordImmediateReads(context, was_stalled);
   }
 
   // Offers `key_count` keys for sampling. `find_lookup(index)` returns one of them, or null if
@@ -58,10 +58,10 @@ class RequestMonitor {
   HotKeyTable& GetHotKeys() { return hot_keys_; }
 
  private:
-  void RecordImmediateReads(Connection& connection, bool was_stalled);
+  void RecordImmediateReads(RequestContext& context, bool was_stalled);
   // Calls `get_key` only for a new entry. Under overload every request is slow, and its key is no
   // longer in the processor's cache.
-  void AddSlowRequest(Connection& connection, SlowRequest request,
+  void AddSlowRequest(RequestContext& context, SlowRequest request,
                       absl::FunctionRef<std::string_view()> get_key);
 
   const io::EventLoop& loop_;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "frontend/connection/connection.h"
 #include "frontend/execution/read_path.h"
 #include "frontend/resp/command_table.h"
 

@@ -398,7 +398,7 @@ void RespSession::StartControlOperation(ControlFunction function, bool is_admini
                                       version = connection_.GetClient().resp_version]() mutable {
     function(RespWriter(operation.reply, version), [&core, &operation] {
       core.GetNode().context.control_loop.Post(core.GetLoop().GetIndex(), [&operation] {
-        operation.connection->CompleteOperation(operation);
+        operation.context->CompleteOperation(operation);
       });
     });
   });

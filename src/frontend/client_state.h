@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+
+#include "frontend/auth/credentials.h"
+#include "frontend/batch/deadline_estimator.h"
+#include "protocol/resp_writer.h"
+#include "replication/lease/read_time.h"
+
+namespace slotkv::frontend {
+
+enum class Transport : uint8_t { kUnknown, kPlaintext, kTls };
+
+// What a connection keeps when it moves to another core.
+struct ClientState {
+  uint64_t id = 0;
+  uint64_t source_id = 0;  // See io::ComputeSourceId().
+  Instant connect_time;
+  bool is_peer = false;  // Another node's ForwardingLink, which the peer port has authenticated.
+  bool is_rejected = false;  // It exceeds the connection limit, and only gets an error.
+  bool must_evict = false;   // It exceeds the limit until its core closes an unauthenticated one.
+  bool is_authenticated = false;
+  Role role = Role::kReadOnly;  // If it is authenticated.
+  Transport transport = Transport::kUnknown;
+  uint8_t authentication_failure_count = 0;
+  PasswordDigest password_digest{};
+  bool allows_follower_reads = false;
+  bool has_used_keys = false;      // It counts in NodeState::primary_pins.
+  bool is_in_transaction = false;  // Between MULTI and EXEC or DISCARD.
+  protocol::RespVersion resp_version = protocol::RespVersion::kResp2;
+  std::string name;
+  std::string library_name;
+  std::string library_version;
+  replication::ClientClock clock;
+  DeadlineEstimator deadline_estimator;
+};
+
+}  // namespace slotkv::frontend
