@@ -17,7 +17,7 @@ class RespDriver final : public PipelinedDriver {
  public:
   explicit RespDriver(const Workload& workload) : PipelinedDriver(workload) {
     const Topology topology = DiscoverTopology(workload, workload.resp_routing);
-    has_one_shard_ = topology.ranges.size() == 1;
+    has_one_shard_ = topology.ranges.size() == 1 && topology.ranges[0].addresses.size() > 1;
     leaders_.resize(topology.is_cluster ? kSlotCount : 1);
     for (const SlotRange& range : topology.ranges) {
       const size_t node_index = FindOrAddNode(range.addresses[0]);
