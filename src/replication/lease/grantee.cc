@@ -24,7 +24,10 @@ bool CanServeReads(const Replica& replica) {
 
 void GrantHolder::KeepLeases() {
   const Instant end_time = core_.host.GetTime() + kReadLeaseIdleTimeout;
-  if (std::exchange(demand_end_time_, end_time) != Instant::min()) return;
+  // The first map schedules a request for each of its slots.
+  if (std::exchange(demand_end_time_, end_time) != Instant::min() || !core_.cluster.HasMap()) {
+    return;
+  }
   for (SlotId slot = 0; slot < kSlotCount; ++slot) {
     if (core_.replicas.FindReplica(slot) != nullptr) request_sweep_.Push(slot);
   }
