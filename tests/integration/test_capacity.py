@@ -9,13 +9,15 @@ from harness.bench import Bench
 from harness.programs import KIB, MIB, wait_until
 
 MEMORY_BYTES = 64 * MIB
+# No key repeats, since the resend guard may refuse a SET that equals one from before a crash.
+KEY_INDEXES = itertools.count()
 
 
 def put_until_refused(cluster, value):
     """Returns the first key that node 0 refuses, and the error message."""
     client = cluster.connect_to_node()
     tag = cluster.list_keys_of_leader(0, 1)[0].decode()
-    for index in itertools.count():
+    for index in KEY_INDEXES:
         key = f"{{{tag}}}{index}"
         try:
             client.set(key, value)

@@ -3,7 +3,7 @@
 ## Problem
 
 A stock client resends a write whose reply it has missed, and the write then overwrites a newer put or revives a deleted key. In a
-prototype, 9 of 14 combinations of client and fault did so. A node's own eviction of a stalled connection triggers it without any fault.
+prototype, 9 of 14 combinations of client and fault did so. A node's own eviction of a stalled connection [triggered it](../../bugs/frontend/eviction-causes-a-resend.md) without any fault.
 
 An [earlier entry](../../bugs/frontend/stock-clients-resend-applied-writes.md) called this unfixable, since a resend has the bytes of a
 new write. That argument missed two things. An error is never a wrong answer, and clients do not retry `UNKNOWNOUTCOME`. And a resend

@@ -35,7 +35,8 @@ std::string OriginStore::CarryOrigins(size_t partition_index, uint32_t min_ordin
   if (SLOTKV_PLANTED_BUG("sealing_forgets_origins")) return {};
   return table_.CarryOrigins(
       [&](SlotId slot) { return core_.replicas.GetPartitionIndex(slot) == partition_index; },
-      min_ordinal, core_.options.partitions[partition_index]->GetLogOrdinal(), max_bytes);
+      min_ordinal, core_.options.partitions[partition_index]->GetLogOrdinal(), max_bytes,
+      core_.host.GetTime());
 }
 
 void OriginStore::AddOrigins(std::string_view origins, uint32_t ordinal) {

@@ -19,6 +19,10 @@ constexpr size_t kSweepCountPerStep = 128;
 constexpr Duration kExpirySweepInterval = std::chrono::seconds(10);
 // A connection with at most this many records keeps them while busier ones cause memory pressure.
 constexpr uint32_t kProtectedRecordCount = 16;
+// The bits of a summary's fingerprint that hold its age in ms. A summary of a lost connection also
+// refuses new writes, so a copy or a restart must not renew it.
+constexpr uint64_t kSummaryAgeMask = UINT16_MAX;
+static_assert(kMinResendWindow <= std::chrono::milliseconds(kSummaryAgeMask));
 
 WriteOrigin MakeOrigin(const OriginConnection& connection, OriginKind kind, uint64_t fingerprint,
                        uint64_t sequence) {
@@ -102,6 +106,8 @@ bool OriginTable::HasRoomForConnection(uint64_t id) const {
 }
 
 void OriginTable::AddSummary(WriteOrigin origin, Instant now) {
+  const std::chrono::milliseconds age(
+      origin.kind == OriginKind::kWrite ? 0 : origin.fingerprint & kSummaryAgeMask);
   if (!HasRoomForConnection(origin.connection_id)) {
     origin = MakeAnonymous(origin);
     if (connections_.contains(overflow_connection_id_)) {
@@ -112,7 +118,8 @@ void OriginTable::AddSummary(WriteOrigin origin, Instant now) {
   OriginConnection& connection = GetConnection(origin);
   connection.summarized_sequence = std::max(connection.summarized_sequence, origin.sequence);
   connection.is_settlement_unsaved |= origin.sequence <= connection.settled_sequence;
-  connection.summary_time = connection.write_time = now;
+  connection.summary_time = std::max<Instant>(connection.summary_time, now - age);
+  connection.write_time = now;
 }
 
 void OriginTable::ApplyReport(OriginConnection& connection, const DeliveryReport& report) {
@@ -211,31 +218,31 @@ bool OriginTable::HasRefusal(const WriteOrigin& origin) const {
   });
 }
 
-std::string OriginTable::ExportSlot(SlotId slot, size_t max_bytes) const {
+std::string OriginTable::ExportSlot(SlotId slot, size_t max_bytes, Instant now) const {
   std::vector<const Record*> records;
   for (auto record = records_.lower_bound({WriteOrigin::MakeFingerprint(slot, 0, 0)});
        record != records_.end() && WriteOrigin{record->fingerprint}.GetSlot() == slot; ++record) {
     records.push_back(&*record);
   }
-  return EncodeOrigins(records, OriginKind::kSlotSummary, slot, max_bytes);
+  return EncodeOrigins(records, OriginKind::kSlotSummary, slot, max_bytes, now);
 }
 
 std::string OriginTable::CarryOrigins(absl::FunctionRef<bool(SlotId)> includes_slot,
-                                      uint32_t min_ordinal, uint32_t new_ordinal,
-                                      size_t max_bytes) {
+                                      uint32_t min_ordinal, uint32_t new_ordinal, size_t max_bytes,
+                                      Instant now) {
   std::vector<const Record*> records;
   for (const Record& record : records_) {
     if (record.ordinal < min_ordinal && includes_slot(WriteOrigin{record.fingerprint}.GetSlot())) {
       records.push_back(&record);
     }
   }
-  std::string origins = EncodeOrigins(records, OriginKind::kSummary, 0, max_bytes);
+  std::string origins = EncodeOrigins(records, OriginKind::kSummary, 0, max_bytes, now);
   for (const Record* const record : records) record->ordinal = new_ordinal;
   return origins;
 }
 
 std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, OriginKind summary_kind,
-                                       SlotId slot, size_t max_bytes) const {
+                                       SlotId slot, size_t max_bytes, Instant now) const {
   const size_t max_count = std::max<size_t>(max_bytes / sizeof(WriteOrigin), 4);
   const size_t max_summary_count = max_count / 4;
   const size_t max_record_count = max_count - max_summary_count;
@@ -255,15 +262,26 @@ std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, Orig
     }
   }
 
-  std::map<uint64_t, uint64_t> summarized_sequences;  // By connection ID.
+  struct Summary {
+    uint64_t sequence = 0;
+    Instant time;  // When the last of its writes was added.
+  };
+  std::map<uint64_t, Summary> summaries;  // By connection ID.
+  Instant max_summary_time;
+  const auto extend_summary = [&](uint64_t id, uint64_t sequence, Instant time) {
+    Summary& summary = summaries[id];
+    summary = {std::max(summary.sequence, sequence), std::max(summary.time, time)};
+    max_summary_time = std::max(max_summary_time, time);
+  };
   if (summary_kind == OriginKind::kSummary || filter_.HasSlot(slot)) {
     for (const auto& [id, connection] : connections_) {
-      if (connection.HasSummary()) summarized_sequences[id] = connection.summarized_sequence;
+      if (!connection.HasSummary()) continue;
+      extend_summary(id, connection.summarized_sequence, connection.summary_time);
     }
   }
   for (; records.size() > max_record_count; records.pop_back()) {
-    uint64_t& sequence = summarized_sequences[records.back()->connection_id];
-    sequence = std::max(sequence, records.back()->sequence);
+    const Record& record = *records.back();
+    extend_summary(record.connection_id, record.sequence, now);
   }
 
   std::string origins;
@@ -271,16 +289,16 @@ std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, Orig
     AppendFixed(origins, MakeOrigin(connections_.at(record->connection_id), OriginKind::kWrite,
                                     record->fingerprint, record->sequence));
   }
-  for (const auto& [id, sequence] : summarized_sequences) {
+  const bool is_anonymous = summaries.size() > max_summary_count;
+  for (const auto& [id, summary] : summaries) {
     const OriginConnection& connection = connections_.at(id);
-    const WriteOrigin summary =
-        MakeOrigin(connection, summary_kind,
-                   WriteOrigin::MakeFingerprint(slot, connection.source, 0), sequence);
-    if (summarized_sequences.size() > max_summary_count) {
-      AppendFixed(origins, MakeAnonymous(summary));
-      break;
-    }
-    AppendFixed(origins, summary);
+    const Duration age = now - (is_anonymous ? max_summary_time : summary.time);
+    const uint64_t age_ms = std::clamp(age, {}, kMinResendWindow) / std::chrono::milliseconds(1);
+    const WriteOrigin origin = MakeOrigin(
+        connection, summary_kind, WriteOrigin::MakeFingerprint(slot, connection.source, 0) | age_ms,
+        summary.sequence);
+    AppendFixed(origins, is_anonymous ? MakeAnonymous(origin) : origin);
+    if (is_anonymous) break;
   }
   return origins;
 }

@@ -91,9 +91,9 @@ class OriginTable {
   // Both encode at most `max_bytes` of unsettled writes for AddOrigin(): those of `slot`, or those
   // of the slots of `includes_slot` that only log segments below `min_ordinal` hold. The latter are
   // from then on in the segment `new_ordinal` or a later one.
-  std::string ExportSlot(SlotId slot, size_t max_bytes) const;
+  std::string ExportSlot(SlotId slot, size_t max_bytes, Instant now) const;
   std::string CarryOrigins(absl::FunctionRef<bool(SlotId)> includes_slot, uint32_t min_ordinal,
-                           uint32_t new_ordinal, size_t max_bytes);
+                           uint32_t new_ordinal, size_t max_bytes, Instant now);
 
   // Returns the settlements since the last call as encoded origins, and drops unused connections.
   std::string FinishInterval(Instant now);
@@ -125,7 +125,7 @@ class OriginTable {
                     absl::FunctionRef<bool(const Match&)> visit);
   // Leaves in `records` those that are encoded one by one.
   std::string EncodeOrigins(std::vector<const Record*>& records, protocol::OriginKind summary_kind,
-                            SlotId slot, size_t max_bytes) const;
+                            SlotId slot, size_t max_bytes, Instant now) const;
 
   size_t capacity_;
   absl::btree_set<Record> records_;  // Includes settled ones until the sweep reaches them.

@@ -43,7 +43,8 @@ bool CopySender::SendBufferedMutations(const Replica& replica) {
   const size_t max_bytes = std::max<size_t>(peer_.link_window_bytes, 64 * kKiB);
   const std::string requests = request_table_.Export(replica.GetRequests(), max_bytes);
   if (requests.size() > max_bytes) omitted_timestamp_ms_ = LoadFixed<uint64_t>(requests.data());
-  const std::string origins = core_.origins.GetTable().ExportSlot(replica.slot, max_bytes / 2);
+  const std::string origins =
+      core_.origins.GetTable().ExportSlot(replica.slot, max_bytes / 2, core_.host.GetTime());
   std::string payload;
   AppendFixed(payload, static_cast<uint32_t>(origins.size()));
   return SendChunk(replica, MessageType::kCopyEnd, payload.append(origins).append(requests));

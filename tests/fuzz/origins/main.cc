@@ -30,7 +30,7 @@ void FuzzTrailer(std::string_view input) {
     table.AddOrigin(origin, origin.core, now);
     const auto known = table.GetConnections().find(origin.connection_id);
     if (origin.kind > protocol::OriginKind::kSettled && known != table.GetConnections().end()) {
-      table.ApplyReport(known->second, {origin.connection_id, ClientLiveness{origin.reserved % 5U},
+      table.ApplyReport(known->second, {origin.connection_id, ClientLiveness{origin.silence % 5U},
                                         origin.sequence, origin.fingerprint});
     } else if (origin.kind == protocol::OriginKind::kSettled) {
       table.ContinueSweep(now);
@@ -38,10 +38,12 @@ void FuzzTrailer(std::string_view input) {
     }
     HasMatch(table, origin);
     SLOTKV_CHECK(table.GetUsage() <= table.GetMaxUsage());
-    SLOTKV_CHECK(table.ExportSlot(origin.GetSlot(), kMaxExportBytes).size() <= kMaxExportBytes);
+    SLOTKV_CHECK(table.ExportSlot(origin.GetSlot(), kMaxExportBytes, now).size() <=
+                 kMaxExportBytes);
   });
-  SLOTKV_CHECK(table.CarryOrigins([](SlotId) { return true; }, 256, 257, kMaxExportBytes).size() <=
-               kMaxExportBytes);
+  SLOTKV_CHECK(
+      table.CarryOrigins([](SlotId) { return true; }, 256, 257, kMaxExportBytes, now).size() <=
+      kMaxExportBytes);
 }
 
 }  // namespace

@@ -103,8 +103,8 @@ TEST_F(OriginTableTest, FullTableAndItsExportsLoseNoUnacknowledgedWrite) {
       ASSERT_LE(table.GetUsage(), table.GetMaxUsage());
     }
     for (const std::string& origins :
-         {table.ExportSlot(kSlot, 4 * kKiB),
-          table.CarryOrigins([](SlotId) { return true; }, 1, 2, 4 * kKiB)}) {
+         {table.ExportSlot(kSlot, 4 * kKiB, kStartTime),
+          table.CarryOrigins([](SlotId) { return true; }, 1, 2, 4 * kKiB, kStartTime)}) {
       ASSERT_LE(origins.size(), 4 * kKiB);
       OriginTable receiver(64 * kKiB);
       protocol::VisitOrigins(origins,
@@ -128,6 +128,27 @@ TEST_F(OriginTableTest, SummaryMatchesFewOtherWritesAndExpires) {
   EXPECT_LT(match_count, 10);
   Sweep(kStartTime + kMinResendWindow);
   EXPECT_FALSE(Remembers(table_, write_count));
+}
+
+TEST(OriginSummaryTest, CopiesNeitherRenewNorShortenItsWindow) {
+  for (const uint64_t connection_count : {1, 100}) {
+    SCOPED_TRACE(connection_count);
+    std::array tables{OriginTable(64 * kKiB), OriginTable(64 * kKiB)};
+    for (uint64_t id = 1; id <= connection_count; ++id) {
+      WriteOrigin summary{WriteOrigin::MakeFingerprint(kSlot, 0, 0), id, 1};
+      summary.kind = protocol::OriginKind::kSlotSummary;
+      tables[0].AddOrigin(summary, 0, kStartTime);
+    }
+    for (int copy_count = 1; copy_count <= 20; ++copy_count) {
+      const Instant now = kStartTime + copy_count * 10s;
+      OriginTable& sender = tables[(copy_count + 1) % 2];
+      OriginTable& receiver = tables[copy_count % 2];
+      protocol::VisitOrigins(sender.ExportSlot(kSlot, 4 * kKiB, now),
+                             [&](auto origin) { receiver.AddOrigin(origin, 0, now); });
+      for (OriginTable& table : tables) table.FinishInterval(now);
+      ASSERT_EQ(Remembers(receiver, 1), now < kStartTime + kMinResendWindow) << copy_count;
+    }
+  }
 }
 
 TEST(RecentWritesTest, KnowsEachWriteOrAGapThatCoversIt) {
