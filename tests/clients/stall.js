@@ -1,12 +1,13 @@
 // Usage: node stall.js PACKAGE PORT WRITE_COUNT. With the default settings of ioredis, sends that
-// many SETs and then 32 MB of other commands before it reads. Prints how many SETs have succeeded.
+// many SETs and then 32 MB of other commands. Reads once its standard input ends, and prints how
+// many SETs have succeeded.
 const [packageName, port, writeCount] = process.argv.slice(2);
 
 async function main() {
   const client = new (require(packageName))(Number(port), "127.0.0.1").on("error", () => {});
   await client.ping();
   const socket = client.stream.pause();
-  setTimeout(() => socket.resume(), 2000);
+  process.stdin.on("end", () => socket.resume()).resume();
   const calls = [];
   for (let index = 0; index < Number(writeCount); ++index) {
     calls.push(client.set(`{tag}${index}`, "value"));

@@ -74,12 +74,15 @@ def test_stalled_client_applies_each_write_once(cluster, client):
     with contextlib.ExitStack() as stack:
         process = stack.enter_context(subprocess.Popen(
             [*STALLING_COMMANDS[client], str(cluster.base_port), str(len(keys))], text=True,
-            stdout=subprocess.PIPE, env=ENVIRONMENT))
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=ENVIRONMENT))
         stack.callback(process.kill)
 
         def delete_keys_until_exit():
             has_exited = process.poll() is not None
             deleted_counts.append(observer.delete(*keys[::100]))
+            statistics = observer.info()
+            if statistics["shed_clients"] + statistics["evicted_clients"] > 0:
+                process.stdin.close()
             return has_exited
 
         wait_until(delete_keys_until_exit)

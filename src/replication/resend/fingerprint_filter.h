@@ -11,7 +11,7 @@
 namespace slotkv::replication {
 
 // A Bloom filter of the fingerprints for which an OriginTable has no room. It takes its memory only
-// while it is not empty.
+// while it is not empty. Half of the bits of a write also depend on its connection.
 class FingerprintFilter {
  public:
   explicit FingerprintFilter(size_t memory_bytes)
@@ -19,7 +19,9 @@ class FingerprintFilter {
 
   void AddWrite(const protocol::WriteOrigin& origin) {
     bits_.resize(bit_count_);
-    for (const size_t index : ComputeIndexes(origin)) bits_[index] = true;
+    for (const uint64_t id : {kAnyConnection, origin.connection_id}) {
+      for (const size_t index : ComputeIndexes(origin, id)) bits_[index] = true;
+    }
     slots_[origin.GetSlot()] = true;
   }
   // Adds every fingerprint of `slot`.
@@ -29,18 +31,24 @@ class FingerprintFilter {
 
   bool HasSlot(SlotId slot) const { return slots_[slot]; }
   bool MayContain(const protocol::WriteOrigin& origin) const {
-    return slots_[origin.GetSlot()] &&
-           (whole_slots_[origin.GetSlot()] ||
-            std::ranges::all_of(ComputeIndexes(origin),
-                                [&](size_t index) { return bits_[index]; }));
+    return slots_[origin.GetSlot()] && MayBelongTo(origin, kAnyConnection);
+  }
+  // Requires: MayContain(origin).
+  bool MayBelongTo(const protocol::WriteOrigin& origin, uint64_t connection_id) const {
+    return whole_slots_[origin.GetSlot()] ||
+           std::ranges::all_of(ComputeIndexes(origin, connection_id),
+                               [&](size_t index) { return bits_[index]; });
   }
 
  private:
-  std::array<size_t, 6> ComputeIndexes(const protocol::WriteOrigin& origin) const {
-    const uint64_t fingerprint = origin.fingerprint & ~protocol::WriteOrigin::kNoEffectBit;
-    std::array<size_t, 6> indexes{};
+  static constexpr uint64_t kAnyConnection = 0;
+
+  std::array<size_t, 3> ComputeIndexes(const protocol::WriteOrigin& origin,
+                                       uint64_t connection_id) const {
+    const std::array key{origin.fingerprint & ~protocol::WriteOrigin::kNoEffectBit, connection_id};
+    std::array<size_t, 3> indexes{};
     for (size_t seed = 0; seed < indexes.size(); ++seed) {
-      indexes[seed] = ComputeChecksum(AsBytes(fingerprint), seed) % bit_count_;
+      indexes[seed] = ComputeChecksum(AsBytes(key), seed) % bit_count_;
     }
     return indexes;
   }

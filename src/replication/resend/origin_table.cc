@@ -86,7 +86,6 @@ void OriginTable::AddRecord(const WriteOrigin& origin, Record record, Instant no
       records_.size() >= std::min(capacity_, kMaxBurstCount)) {
     SLOTKV_PROBE("resend.write_summarized");
     if (SLOTKV_PLANTED_BUG("full_guard_drops_write")) return;
-    filter_.AddWrite(origin);
     return AddSummary(origin, now);
   }
   OriginConnection& connection = GetConnection(origin);
@@ -115,6 +114,7 @@ void OriginTable::AddSummary(WriteOrigin origin, Instant now) {
     }
     overflow_connection_id_ = origin.connection_id;
   }
+  if (origin.kind == OriginKind::kWrite) filter_.AddWrite(origin);
   OriginConnection& connection = GetConnection(origin);
   connection.summarized_sequence = std::max(connection.summarized_sequence, origin.sequence);
   connection.is_settlement_unsaved |= origin.sequence <= connection.settled_sequence;
@@ -159,7 +159,8 @@ void OriginTable::VisitMatches(const WriteOrigin& origin, bool includes_ineffect
   }
   for (auto& [id, connection] : connections_) {
     if (id == origin.connection_id || !connection.HasSummary() ||
-        (connection.source != origin.GetSource() && connection.reporter.node != kNoNode)) {
+        (connection.source != origin.GetSource() && connection.reporter.node != kNoNode) ||
+        !filter_.MayBelongTo(origin, id)) {
       continue;
     }
     if (!visit({connection, origin.fingerprint, 0, connection.acknowledged_sequence + 1,

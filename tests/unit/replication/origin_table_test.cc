@@ -130,6 +130,15 @@ TEST_F(OriginTableTest, SummaryMatchesFewOtherWritesAndExpires) {
   EXPECT_FALSE(Remembers(table_, write_count));
 }
 
+TEST_F(OriginTableTest, SummaryDoesNotStandForTheSummarizedWriteOfAnotherConnection) {
+  for (uint64_t index = 1; index <= 2 * table_.GetCapacity(); ++index) {
+    table_.AddOrigin(MakeWrite(index, 1, index), 0, kStartTime);
+  }
+  table_.AddOrigin(MakeWrite(0, 2, 1), 0, kStartTime);
+  EXPECT_FALSE(FindMatch(table_, MakeWrite(0, 2, 2)));
+  EXPECT_EQ(FindMatch(table_, MakeWrite(0, 3, 1)).value().connection.id, 2);
+}
+
 TEST(OriginSummaryTest, CopiesNeitherRenewNorShortenItsWindow) {
   for (const uint64_t connection_count : {1, 100}) {
     SCOPED_TRACE(connection_count);
