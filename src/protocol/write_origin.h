@@ -47,8 +47,8 @@ struct WriteOrigin {
   LoopIndex core = 0;
   OriginKind kind = OriginKind::kWrite;
   uint8_t flags = 0;
-  // If not zero, the client's close may be queued behind more input, and the client was last known
-  // to be connected at most this many kSilenceUnit before `sequence`. UINT16_MAX is any time.
+  // If not zero, the client was last known to be connected at most this many kSilenceUnit
+  // before `sequence`. UINT16_MAX is any time.
   uint16_t silence = 0;
 };
 static_assert(sizeof(WriteOrigin) == 32);

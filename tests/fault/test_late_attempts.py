@@ -2,13 +2,14 @@
 
 import contextlib
 import itertools
+import socket
 import time
 
 import pytest
 
 from harness.programs import MIB, wait_until
 from harness.wire import encode_command
-from network import CLIENTS
+from network import CLIENTS, run_nft
 from test_resp_resend import (LEADER, OBSERVER, RECEIVER, REFUSAL, delete_key_once_present,
                               run_commands, send_commands)
 
@@ -108,6 +109,35 @@ def test_retransmitted_attempt_is_dropped(partitionable_experiment, row_count):
     pipeline = [(b"SET", b"row-%d" % index, b"value") for index in range(row_count)]
     fault = experiment.cut_links([(CLIENTS, experiment.get_endpoints()[0][RECEIVER])])
     check_late_pipeline(cluster, pipeline, fault)
+
+
+@pytest.mark.parametrize("other_write_count", [0, 8000])
+def test_single_attempt_is_dropped_although_its_fin_is_lost(
+    partitionable_experiment, other_write_count
+):
+    """The other writes make the guard forget the resend."""
+    experiment = partitionable_experiment
+    cluster, key = start_cluster(experiment)
+    links = [(CLIENTS, experiment.get_endpoints()[0][RECEIVER])]
+    command = (b"SET", key, b"value")
+    other_writes = [(b"DEL", b"{%s}%d" % (key, index)) for index in range(other_write_count)]
+    with cluster.open_socket(RECEIVER) as connection:
+        send_commands(connection, (b"DEL", b"other"))
+        assert connection.recv(4) == b":0\r\n"
+        run_nft(["add chain ip faults fins { type filter hook input priority 1; }",
+                 f"add rule ip faults fins tcp sport {connection.getsockname()[1]} "
+                 "tcp flags & fin == fin drop"])
+        with experiment.cut_links(links):
+            # MSG_EOR keeps the FIN out of the retransmitted segment.
+            connection.sendall(encode_command(*command), socket.MSG_EOR)
+            time.sleep(0.3)  # The client's timeout.
+            connection.close()
+            assert run_commands(cluster, OBSERVER, command, (b"DEL", key)) == [OK, b":1\r\n"]
+            assert run_commands(cluster, OBSERVER, *other_writes) == [b":0\r\n"] * other_write_count
+    client = cluster.connect_to_node(RECEIVER)
+    wait_until(lambda: client.exists(key) or client.info()["connected_clients"] == 1)
+    time.sleep(0.5)
+    assert not client.exists(key)
 
 
 def test_late_pipeline_of_an_established_connection_is_dropped(experiment):

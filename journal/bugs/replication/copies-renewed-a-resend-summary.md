@@ -16,5 +16,9 @@ It should end after 60 s. But each copy and restart started that time again, so 
 
 **Fix.** An exported summary carries its age.
 
+**A related refusal without a fault.** In 1 of 20 runs, a client that repeated one `DEL` beside a stalled bulk load was refused. All
+connections shared the filter's bits, so its own summarized `DEL` could match the stalled connection, and time out. A unit test shows that
+match. Three of a write's six bits now also depend on its connection.
+
 **Remains.** The refusals within those 60 s. Reports that survive their node would prevent the first source: a leader could send its
 settlements in the stream.

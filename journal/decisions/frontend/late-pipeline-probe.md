@@ -28,7 +28,7 @@ streams is never parked, and neither is one in whose silence the guard has misse
 RESP has no neutral prefix. The leader therefore asks for the probe only after it has evaluated the write, and when nothing else stands in
 its way. If a fault or a competing write then changes the type, the node closes the connection. It counts as lost, so its resends are guarded.
 
-Pollers of `SET lock 1 NX` would meet that race without any fault. So a conditional or single write first waits up to 20 ms for the end of
+Pollers of `SET lock 1 NX` would meet that race without any fault. So a conditional write first waits up to 20 ms for the end of
 its input, as before, and is probed only if more input is waiting.
 
 A review found that this close is not harmless. The client resends its whole pipeline, and the guard may have forgotten the answered
@@ -54,8 +54,25 @@ answered pipeline of any length.
 - A paused node accepts a connection long after its kernel has. `tcpi_last_data_sent` starts at the handshake, which replaces the earlier
   rule for pauses of over 750 ms.
 
+## Single commands
+
+A command that arrived alone was at first not probed, for fear of the cost. With its FIN lost, it revived a key whether or not the guard
+remembered the resend (`test_single_attempt_is_dropped_although_its_fin_is_lost`). Linux merges the FIN into a short retransmitted
+segment, so the test must prevent that. Single and pipelined writes now follow one rule. The receiver cannot tell a retransmission from a
+first segment, and a more compact table of recent writes would only make its gaps rarer.
+
+Three alternating runs of the test build, with three nodes of one core and 512 MiB on three CPUs of an overloaded machine:
+
+| Load | Before | After |
+|---|---|---|
+| `SET`s on 50 connections, thousands per second | 5.5, 12.7, 12.0 | 10.5, 10.4, 9.3 |
+| The same on 900 | 13.6, 17.0, 13.0 | 13.0, 12.8, 12.4 |
+| A `SET` after 1 s of silence, beside a bulk load; median in ms | 3.3, 2.8, 1.7 | 3.5, 3.7, 3.1 |
+| The same with `NX` | 2.8, 2.3, 2.3 | 25.7, 25.7, 24.3 |
+
+The throughput was lower in five of six pairs, but this noise does not allow a figure.
+
 ## What remains
 
-A command that arrives alone, on a connection that looks open, is not probed merely because the guard has a gap. The probe would close
-that too. It would also park every write of a connection that is slower than the guard's memory, as thousands are under overload, and a
-parked write takes about twice the CPU time. The case needs a broken link, a FIN in a later segment, and a resend that is already forgotten.
+A conditional write whose FIN is lost, or over 20 ms late, still runs. A probe would close that, but would also close the connection of a
+live client that loses a race for a lock. Holding the key's other writes during the probe would avoid both, and was not tried.

@@ -70,15 +70,14 @@ protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId
   for (const std::string_view argument : arguments) {
     hash = ComputeChecksum(AsBytes(std::array{hash, ComputeChecksum(argument)}));
   }
-  return {
-      .fingerprint = protocol::WriteOrigin::MakeFingerprint(slot, source_id, hash),
-      .connection_id = id,
-      .sequence = writer.last_sequence,
-      .node = core_.GetNode().options.node,
-      .core = core_.GetLoop().GetIndex(),
-      .flags = static_cast<uint8_t>((has_hung_up ? protocol::kHungUpFlag : 0) |
-                                    (is_pipelined ? protocol::kPipelinedFlag : 0)),
-      .silence = is_pipelined || stream.HasPendingInput() ? MeasureSilence(writer) : uint16_t{0}};
+  return {.fingerprint = protocol::WriteOrigin::MakeFingerprint(slot, source_id, hash),
+          .connection_id = id,
+          .sequence = writer.last_sequence,
+          .node = core_.GetNode().options.node,
+          .core = core_.GetLoop().GetIndex(),
+          .flags = static_cast<uint8_t>((has_hung_up ? protocol::kHungUpFlag : 0) |
+                                        (is_pipelined ? protocol::kPipelinedFlag : 0)),
+          .silence = MeasureSilence(writer)};
 }
 
 bool DeliveryTracker::ShouldLinger(Connection& connection) {

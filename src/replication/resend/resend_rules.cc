@@ -79,13 +79,9 @@ Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Inst
       write.arrival_time - kMaxTransitTime > GetMaxLocalTime(connection, write.origin.sequence)) {
     return Evidence::kInDoubt;
   }
-  const bool is_pipelined = (write.origin.flags & protocol::kPipelinedFlag) != 0;
-  if (was_open || (is_pipelined && !write.is_conditional)) return probe_evidence;
-  // A probe fixes the type of the reply, so these writes first wait for the end of the input.
-  if ((is_pipelined || other_time > alive_time + kMinClientTimeout) &&
-      connection.query_time < write.arrival_time + kHangUpDelay) {
-    return Evidence::kIncomplete;
-  }
+  if (was_open || !write.is_conditional) return probe_evidence;
+  // A probe fixes the type of the reply, so a conditional write first waits for the input's end.
+  if (connection.query_time < write.arrival_time + kHangUpDelay) return Evidence::kIncomplete;
   return connection.has_more_input ? probe_evidence : Evidence::kDistinct;
 }
 

@@ -225,11 +225,11 @@ TEST(ResendRulesTest, OnlyADelayedWriteCanHaveBeenOvertaken) {
     Duration report_delay{};  // After the arrival.
   };
   const std::vector<TestCase> test_cases = {
-      {"open and prompt", kOpen, 500ms, 1ms, kDistinct},
-      {"open after a silence, and a FIN may follow", kOpen, 500ms, 200ms, kIncomplete},
-      {"open after a silence, and no FIN has followed", kOpen, 500ms, 200ms, kDistinct, 20ms},
+      {"open and prompt", kOpen, 500ms, 1ms, kUnprobed},
+      {"open after a silence, and a FIN may follow", kOpen, 500ms, 200ms, kUnprobed},
+      {"open after a silence, and no FIN has followed", kOpen, 500ms, 200ms, kUnprobed, 20ms},
       {"open and delayed", kOpen, 2s, 1ms, kInDoubt},
-      {"open and delayed, after the other", kOpen, 2s, -1ms, kDistinct},
+      {"open and delayed, after the other", kOpen, 2s, -1ms, kUnprobed},
       {"half-closed and prompt", kHungUp, 5ms, 1ms, kDistinct},
       {"half-closed and delayed", kHungUp, 500ms, 1ms, kInDoubt},
       {"half-closed and delayed, after the other", kHungUp, 500ms, -1ms, kDistinct},
