@@ -23,22 +23,22 @@ bool HasClockSample(const NodeLink* link) {
 }  // namespace
 
 void ClockVerifier::UpdateReplicaNodes() {
-  replica_nodes_.reset();
+  replica_nodes_ = {};
   bool has_single_replica = false;
   for (const auto& [leader, replicas] : cluster_.slots) {
     has_single_replica |= std::ranges::count(replicas, kNoNode) > 1;
     for (const NodeId node : replicas) {
-      if (node != kNoNode) replica_nodes_.set(node);
+      if (node != kNoNode) replica_nodes_.Insert(node);
     }
   }
   // A node without replicas can have the address of the node that has replaced it.
   for (const bool has_replicas : {false, true}) {
     for (size_t node = 0; node < cluster_.links.size(); ++node) {
       NodeLink* const link = cluster_.links[node];
-      if (link != nullptr && replica_nodes_[node] == has_replicas) link->SetNode(node);
+      if (link != nullptr && replica_nodes_.Contains(node) == has_replicas) link->SetNode(node);
     }
   }
-  if (has_single_replica) replica_nodes_.set();
+  if (has_single_replica) replica_nodes_.size = SIZE_MAX;
 }
 
 void ClockVerifier::BeginCheck(Call& call, Instant now) {
@@ -49,7 +49,7 @@ void ClockVerifier::BeginCheck(Call& call, Instant now) {
     if (!HasClockSample(link) || ranking_.GetLeaderRank(link->GetNode()) >= Rank::kSilent) {
       continue;
     }
-    nodes.set(link->GetNode());
+    nodes.Insert(link->GetNode());
     AddPrediction(*link, now);
   }
   const size_t asked_count = predictions_.size();
@@ -113,8 +113,8 @@ bool ClockVerifier::ContinueCheck(Call& call, Instant now) {
       NodeLink* const link = cluster_.FindLink(node);
       if (!HasClockSample(link) || node == check.answering_nodes[index]) continue;
       expects_reply = true;
-      if (check.timeout_time || probed_nodes[node]) continue;
-      probed_nodes.set(node);
+      if (check.timeout_time || probed_nodes.Contains(node)) continue;
+      probed_nodes.Insert(node);
       ranking_.RecordLateNode(node, call.start_time, call.hedge.delay);
       QueueProbe(call, *link);
     }
@@ -166,21 +166,21 @@ ClockVerifier::NodeSet ClockVerifier::SelectWitnesses(std::span<const Evidence> 
                                                       const StartBound& claim) {
   NodeSet witnesses;
   for (const auto& [node, bound] : evidence) {
-    if (bound.Implies(claim) || SLOTKV_PLANTED_BUG("ignore_witness_clock")) witnesses.set(node);
+    if (bound.Implies(claim) || SLOTKV_PLANTED_BUG("ignore_witness_clock")) witnesses.Insert(node);
   }
   return witnesses;
 }
 
 bool ClockVerifier::HasReplicaPair(SlotId slot, const NodeSet& nodes, NodeId answering_node) const {
   const auto count = std::ranges::count_if(GetReplicas(slot), [&](NodeId node) {
-    return node != kNoNode && (nodes[node] || node == answering_node);
+    return node != kNoNode && (nodes.Contains(node) || node == answering_node);
   });
   return count >= (SLOTKV_PLANTED_BUG("answering_node_is_witness") ? 1 : 2);
 }
 
 bool ClockVerifier::IsQuorum(const Call& call, const NodeSet& nodes) const {
-  if ((replica_nodes_ & ~nodes).none()) return true;
-  return nodes.count() >= kQuorumSize &&
+  if (nodes.size >= replica_nodes_.size && (replica_nodes_.bits & ~nodes.bits).none()) return true;
+  return nodes.size >= kQuorumSize &&
          std::ranges::any_of(ListItemIndexes(call), [&](ItemIndex index) {
            return HasReplicaPair(call.GetSlot(index), nodes);
          });
@@ -212,8 +212,9 @@ bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
   const bool is_reversed = (context_.random.DrawNonZero() & 2) != 0;
   const auto get_rank = [&](NodeId node) {
     if (!HasClockSample(cluster_.FindLink(node))) return std::tuple(Rank::kUnusable, true, +node);
-    const Rank rank = nodes[node] ? Rank::kPrompt : ranking_.GetLeaderRank(node);
-    return std::tuple(std::min(rank, Rank::kSilent), !nodes[node], is_reversed ? -node : +node);
+    const Rank rank = nodes.Contains(node) ? Rank::kPrompt : ranking_.GetLeaderRank(node);
+    return std::tuple(std::min(rank, Rank::kSilent), !nodes.Contains(node),
+                      is_reversed ? -node : +node);
   };
   bool has_pair = false;
   for (const ItemIndex index : ListItemIndexes(call)) {
@@ -222,16 +223,16 @@ bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
       has_pair = true;
       continue;
     }
-    if (has_pair && nodes.count() >= kQuorumSize) break;
+    if (has_pair && nodes.size >= kQuorumSize) break;
     Replicas replicas = GetReplicas(call.GetSlot(index));
     std::ranges::sort(replicas, {}, get_rank);
     const bool can_have_pair = HasClockSample(cluster_.FindLink(replicas[1]));
     has_pair |= can_have_pair;
     for (const NodeId node : std::span(replicas).first(can_have_pair ? 2 : replicas.size())) {
       NodeLink* const link = cluster_.FindLink(node);
-      if (link == nullptr || nodes[node]) continue;
+      if (link == nullptr || nodes.Contains(node)) continue;
       if (can_have_pair) {
-        nodes.set(node);
+        nodes.Insert(node);
         AddPrediction(*link, now);
       } else if (!HasClockSample(link)) {
         link->RequestProbe();  // The handshake provides a sample for later calls.

@@ -56,7 +56,16 @@ class ClockVerifier {
   void EndCheck(Call& call);
 
  private:
-  using NodeSet = std::bitset<kMaxNodeCount>;
+  struct NodeSet {
+    bool Contains(NodeId node) const { return bits[node]; }
+    void Insert(NodeId node) {
+      size += Contains(node) ? 0 : 1;
+      bits[node] = true;
+    }
+
+    size_t size = 0;
+    std::bitset<kMaxNodeCount> bits;
+  };
   using Evidence = ClockCheck::Evidence;
 
   // It ignores redirects: a later leader may share a host with the replica that it replaces.
@@ -87,7 +96,7 @@ class ClockVerifier {
   NodeRanking& ranking_;
   LinkContext& context_;
   Duration& offset_;
-  NodeSet replica_nodes_;  // All bits are set if a slot has fewer than two replicas.
+  NodeSet replica_nodes_;  // Its size is SIZE_MAX if a slot has fewer than two replicas.
   Duration delay_allowance_ = kMinDelayAllowance;
   size_t probing_call_count_ = 0;
   std::vector<Evidence> predictions_;  // Scratch space.

@@ -28,6 +28,8 @@ class Connection {
  public:
   virtual ~Connection() = default;
 
+  // Starts to load what the next output will touch.
+  virtual void PrefetchOutput() {}
   // Returns space for `size` more bytes of output, valid until the next call of any method.
   virtual char* ReserveOutput(size_t size) = 0;
   // Queues the first `size` reserved bytes.

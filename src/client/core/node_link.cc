@@ -76,6 +76,18 @@ Status ConvertErrorCode(ErrorCode code) {
 
 }  // namespace
 
+void NodeLink::PrefetchLinks(std::span<NodeLink* const> links) {
+  for (const NodeLink* const link : links) PrefetchObject<Access::kWrite>(link);
+  for (const NodeLink* const link : links) {
+    link->requests_.PrefetchRequest();
+    PrefetchLine<Access::kWrite>(link->connection_.get());
+  }
+  for (const NodeLink* const link : links) {
+    link->requests_.PrefetchItems();
+    if (link->is_established_) link->connection_->PrefetchOutput();
+  }
+}
+
 void NodeLink::Send(Instant now) {
   if (!HasUnsentRequests()) return;
   if (HasFailed()) ScheduleTimer(now);

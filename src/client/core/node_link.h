@@ -75,6 +75,9 @@ class NodeLink final : private ConnectionHandler {
   NodeLink(std::string address, LinkContext& context)
       : address_(std::move(address)), context_(context) {}
 
+  // Starts to load what a new request at each of `links` will touch. Their cache misses overlap.
+  static void PrefetchLinks(std::span<NodeLink* const> links);
+
   RequestTable& GetRequests() { return requests_; }
   // Queues an item. `flags` are the FrameHeader::flags that it needs.
   void AddItem(Call& call, ItemIndex index, uint8_t flags = 0) {

@@ -13,16 +13,41 @@ using protocol::kReplicaCount;
 constexpr size_t kMaxCoveredItemsPerNode = 128;
 constexpr Duration kSilentLeaderRefreshInterval = std::chrono::milliseconds(50);
 constexpr int kFallbackDelayFactor = 8;
+// The links of fewer nodes cause too few cache misses to pay for a prefetch.
+constexpr size_t kMinPrefetchedNodeCount = 16;
 
 }  // namespace
 
+template <typename NodeGetter>
+void ReadRouter::PrefetchLinks(size_t count, NodeGetter get_node) {
+  if (std::min(count, cluster_.node_count) < kMinPrefetchedNodeCount) return;
+  std::bitset<kMaxNodeCount> is_listed;
+  prefetched_links_.resize(count);
+  size_t link_count = 0;
+  for (size_t index = 0; index < count; ++index) {
+    const NodeId node = get_node(index);
+    if (node == kNoNode) continue;
+    prefetched_links_[link_count] = cluster_.links[node];
+    link_count += is_listed[node] ? 0 : 1;
+    is_listed[node] = true;
+  }
+  NodeLink::PrefetchLinks(std::span(prefetched_links_).first(link_count));
+}
+
 void ReadRouter::RouteGets(Call& call, Instant now) {
+  const size_t key_count = call.unrouted_items.size();
+  const auto get_slot = [&](size_t position) {
+    return &cluster_.slots[call.GetSlot(call.unrouted_items[position])];
+  };
+  for (size_t position = 0; position < key_count; ++position) PrefetchLine(get_slot(position));
   if (now >= period_end_) BeginPeriod(now);
   ranking_.UpdateRanks(context_.environment.GetPollTime(), context_.random.DrawFraction());
   RestartHedgeDelay(call, now);
-  const size_t key_count = call.unrouted_items.size();
-  const size_t first_link_count = context_.links_to_send.size();
   call.hedge.uses_fewest_nodes = ShouldUseFewestNodes(key_count);
+  if (!call.hedge.uses_fewest_nodes) {
+    PrefetchLinks(key_count, [&](size_t position) { return get_slot(position)->leader; });
+  }
+  const size_t first_link_count = context_.links_to_send.size();
   std::erase_if(call.unrouted_items, [&](ItemIndex index) { return RouteGet(call, index); });
   QueueChosenItems(call);
   const size_t message_count = context_.links_to_send.size() - first_link_count;
@@ -207,8 +232,10 @@ void ReadRouter::QueueChosenItems(Call& call) {
       choices_.push_back(choice);
     }
   }
+  const auto get_node = [this](size_t index) { return candidates_[index][choices_[index]]; };
+  PrefetchLinks(items_.size(), get_node);
   for (size_t index = 0; index < items_.size(); ++index) {
-    QueueAttempt(call, items_[index], candidates_[index][choices_[index]]);
+    QueueAttempt(call, items_[index], get_node(index));
   }
   items_.clear();
   candidates_.clear();

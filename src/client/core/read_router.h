@@ -75,6 +75,9 @@ class ReadRouter {
   Rank GetRank(SlotId slot, NodeId node) const;
   // `replicas` is the result of GetReplicas(), possibly with some removed.
   Choice ChooseBest(SlotId slot, Replicas replicas) const;
+  // Prefetches the link of `get_node(i)` for each `i` below `count`, if the cluster is large.
+  template <typename NodeGetter>
+  void PrefetchLinks(size_t count, NodeGetter get_node);
   // Returns false if the item stays unrouted.
   bool RouteGet(Call& call, ItemIndex index);
   void HedgeGet(Call& call, ItemIndex index, bool needs_leader);
@@ -88,11 +91,12 @@ class ReadRouter {
   NodeRanking& ranking_;
   LinkContext& context_;
 
-  // Scratch space. The vectors are parallel.
+  // Scratch space. The first three vectors are parallel.
   NodeCover cover_;
   std::vector<ItemIndex> items_;
   std::vector<Replicas> candidates_;
   std::vector<uint8_t> choices_;
+  std::vector<NodeLink*> prefetched_links_;
 
   protocol::HedgePolicy policy_;
   Instant refresh_time_;  // Of the last request.

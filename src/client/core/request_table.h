@@ -5,6 +5,7 @@
 #include <list>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "client/core/call.h"
 #include "protocol/batch_format.h"
 
@@ -57,6 +58,17 @@ class RequestTable {
   static constexpr size_t kMaxSentCount = 16384;
 
   using ItemPredicate = absl::FunctionRef<bool(Call&, ItemIndex)>;
+
+  // The two stages of a prefetch of the next new request.
+  void PrefetchRequest() const {
+    if (!free_.empty()) PrefetchObject<Access::kWrite>(&free_.front());
+    PrefetchLine(requests_.data());
+  }
+  void PrefetchItems() const {
+    if (free_.empty()) return;
+    PrefetchLine<Access::kWrite>(free_.front().items.data());
+    if (free_.size() > 1) PrefetchLine<Access::kWrite>(&*std::next(free_.begin()));
+  }
 
   // Queues an item. Returns whether it starts a request.
   bool AddItem(Call& call, ItemIndex index, uint8_t flags) {

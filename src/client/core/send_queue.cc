@@ -63,7 +63,7 @@ void SendQueue::Send(bool is_idle) {
   Lock lock(mutex_);
   const bool was_awake = awake_thread_count_ > 0;
   // Later output is not this caller's to send.
-  const uint64_t end_count = dequeued_count_ + queue_.size();
+  const uint64_t end_count = dequeued_count_ + queue_.GetSize();
   WakeThread(lock, std::max<size_t>(awake_thread_count_, 1));
   // An awake thread sends until the queue is empty. More senders would merge fewer messages.
   if (was_awake || (awake_thread_count_ > 0 && !is_idle)) return;
@@ -80,14 +80,11 @@ void SendQueue::StopThreads() {
 
 void SendQueue::Enqueue(const std::shared_ptr<Socket>& socket) {
   socket->state_ = Socket::State::kQueuedOrSending;
-  if (free_entries_.empty()) free_entries_.emplace_back();
-  queue_.splice(queue_.end(), free_entries_, free_entries_.begin());
-  queue_.back() = socket;
+  queue_.Push(socket);
 }
 
 void SendQueue::SendNext(Lock& lock) {
-  const std::shared_ptr<Socket> socket = std::move(queue_.front());
-  free_entries_.splice(free_entries_.begin(), queue_, queue_.begin());
+  const std::shared_ptr<Socket> socket = queue_.Pop();
   ++dequeued_count_;
   ByteQueue& output = socket->current_output_;
   bool is_full = false;
@@ -119,7 +116,7 @@ void SendQueue::SetEvents(const Socket& socket, uint32_t events) const {
 
 void SendQueue::WakeThread(Lock& lock, size_t sender_count) {
   if (awake_thread_count_ >= threads_.size() ||
-      queue_.size() < (sender_count + 1) * kMinSocketsPerThread) {
+      queue_.GetSize() < (sender_count + 1) * kMinSocketsPerThread) {
     return;
   }
   ++awake_thread_count_;
@@ -135,7 +132,7 @@ void SendQueue::RunThread() {
     wake_condition_.wait(lock, [this] { return pending_wake_count_ > 0 || is_stopping_; });
     if (pending_wake_count_ == 0) return;
     --pending_wake_count_;
-    while (!queue_.empty()) {
+    while (!queue_.IsEmpty()) {
       SendNext(lock);
       WakeThread(lock, awake_thread_count_ + 1);
     }

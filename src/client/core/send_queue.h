@@ -2,13 +2,13 @@
 
 #include <condition_variable>
 #include <cstdint>
-#include <list>
 #include <memory>
 #include <mutex>
 #include <thread>
 #include <vector>
 
 #include "base/byte_queue.h"
+#include "base/fifo_queue.h"
 #include "base/file_descriptor.h"
 
 namespace slotkv::client {
@@ -65,7 +65,6 @@ class SendQueue {
 
  private:
   using Lock = std::unique_lock<std::mutex>;
-  using SocketList = std::list<std::shared_ptr<Socket>>;
 
   void Enqueue(const std::shared_ptr<Socket>& socket);
   void SendNext(Lock& lock);
@@ -76,8 +75,7 @@ class SendQueue {
 
   const int epoll_descriptor_;
   std::mutex mutex_;  // Guards the fields below and those of the sockets. Not held in send().
-  SocketList queue_;
-  SocketList free_entries_;
+  FifoQueue<std::shared_ptr<Socket>> queue_;
   uint64_t dequeued_count_ = 0;
   size_t awake_thread_count_ = 0;  // Includes `pending_wake_count_`.
   size_t pending_wake_count_ = 0;

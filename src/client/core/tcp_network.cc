@@ -14,6 +14,7 @@
 
 #include "base/address.h"
 #include "base/byte_queue.h"
+#include "base/prefetch.h"
 #include "base/secrets.h"
 #include "client/core/address_resolver.h"
 #include "client/core/open_ssl_guard.h"
@@ -29,7 +30,7 @@ bool IsErrnoTransient(int error = errno) { return error == EAGAIN || error == EI
 
 }  // namespace
 
-class TcpNetwork::TcpConnection final : public Connection {
+class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connection {
  public:
   TcpConnection(TcpNetwork& network, const std::string& address, ConnectionHandler& handler)
       : network_(network),
@@ -53,6 +54,12 @@ class TcpNetwork::TcpConnection final : public Connection {
     tls_.reset();
   }
 
+  void PrefetchOutput() override {
+    PrefetchObject<Access::kWrite>(this);
+    PrefetchBytes<Access::kWrite>(output_.Reserve(kTypicalRequestBytes).data(),
+                                  kTypicalRequestBytes);
+    PrefetchObject<Access::kWrite>(socket_.get());
+  }
   char* ReserveOutput(size_t size) override { return output_.Reserve(size).data(); }
   void CommitOutput(size_t size) override { output_.Commit(size); }
 
@@ -93,6 +100,7 @@ class TcpNetwork::TcpConnection final : public Connection {
   }
 
  private:
+  static constexpr size_t kTypicalRequestBytes = 128;
   static constexpr size_t kMinReceiveBytes = 16 * kKiB;
   static constexpr size_t kMaxReceiveBytes = 256 * kKiB;
 
@@ -181,6 +189,8 @@ class TcpNetwork::TcpConnection final : public Connection {
   ssize_t ReceiveBytes() {
     ByteQueue& queue = tls_ != nullptr ? tls_->GetSocketInput() : input_;
     const std::span<char> space = queue.Reserve(receive_bytes_);
+    PrefetchBuffer<Access::kWrite>(space.data(), space.size());
+    if (tls_ != nullptr) PrefetchBuffer<Access::kWrite>(input_.Reserve(kKiB).data(), kKiB);
     const ssize_t size = recv(socket_->GetDescriptor(), space.data(), space.size(), 0);
     if (size < 0) return -errno;
     queue.Commit(size);
@@ -242,20 +252,21 @@ class TcpNetwork::TcpConnection final : public Connection {
     watched_events_ = 0;
   }
 
+  // PrefetchOutput() reads these two, which are in the first cache line.
+  ByteQueue output_;
+  std::shared_ptr<SendQueue::Socket> socket_;
   TcpNetwork& network_;
   ConnectionHandler& handler_;
   const std::string host_;
   const std::shared_ptr<Resolution> resolution_;
   const size_t attempt_index_ = 0;
   std::vector<const addrinfo*> untried_addresses_;
-  std::shared_ptr<SendQueue::Socket> socket_;
   bool is_connected_ = false;  // From then on, the send queue has the output and sets EPOLLOUT.
   int watched_descriptor_ = -1;
   uint32_t watched_events_ = 0;
   size_t receive_bytes_ = kMinReceiveBytes;
   ssize_t receive_result_ = 0;  // Of ReceiveBytes(), for the event that is being handled.
   ByteQueue input_;
-  ByteQueue output_;
   std::unique_ptr<tls::ClientSession> tls_ = CreateTlsSession();  // Null for plaintext.
   std::string failure_;
   bool is_refused_ = false;
