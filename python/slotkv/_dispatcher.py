@@ -1,6 +1,7 @@
 """Resolves the futures of native calls on their event loops."""
 
 import asyncio
+import os
 import time
 from typing import Any
 
@@ -48,6 +49,7 @@ class Dispatcher:
         """
         self._is_spinning = self._pending_count > 0 and time.monotonic() < self._spin_end_time
         if self._is_spinning:
+            os.sched_yield()  # The thread that receives the reply may need this CPU.
             self._loop.call_soon(self._prevent_sleep)
 
     def _resolve_futures(self) -> None:
