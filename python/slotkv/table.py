@@ -25,6 +25,8 @@ _NativeRequest = tuple[_native.TableInfo, NDArray[Any], NDArray[Any] | np.dtype[
 
 # The values of client::RowCall::Type in C++.
 _GET, _PUT, _DELETE, _ADD, _APPLY_GRADIENTS = range(5)
+_ARRAY_TYPE = np.ndarray
+_INT64 = np.dtype(np.int64)
 
 
 def _get_found_mask(call: _native.RowCall) -> NDArray[np.bool_]:
@@ -341,8 +343,11 @@ def prepare_get_rows(
             table, ids = request
             if not isinstance(table, table_class):
                 raise TypeError
-            id_array = _arrays.convert_ids(ids, is_lazy or type(request) is not tuple)
-            converted.append((table._info, id_array, table._dtype, table._cluster_id))
+            should_copy = is_lazy or type(request) is not tuple
+            # For the usual array, the call would cost more than the conversion.
+            if type(ids) is not _ARRAY_TYPE or ids.dtype is not _INT64 or should_copy:
+                ids = _arrays.convert_ids(ids, should_copy)
+            converted.append((table._info, ids, table._dtype, table._cluster_id))
         except (TypeError, ValueError) as error:
             raise _locate_error(error, len(converted), request, table_class, ["ids"]) from None
     call = _native.RowCall(converted, _GET, True, 0, 0.0, 0, None)

@@ -1,5 +1,6 @@
 #include "calls.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -12,6 +13,9 @@ namespace slotkv::python {
 namespace {
 
 namespace py = pybind11;
+
+// A view costs a third of an array of its own, but keeps the rows of other requests allocated.
+constexpr size_t kMaxSharedRequestBytes = 16 * kKiB;
 
 template <typename Item>
 py::bytes ListStatuses(const std::vector<Item>& items) {
@@ -36,15 +40,20 @@ py::object TakeResult(PyObject* result) {
   return py::reinterpret_steal<py::object>(result);
 }
 
-// Returns a NumPy array of zeros with the shape (*ids.shape, dimension).
-py::object AllocateRows(const Py_buffer& ids, size_t dimension, py::handle dtype) {
+py::object SliceArray(py::handle array, size_t start, size_t count) {
+  return TakeResult(PySequence_GetSlice(array.ptr(), static_cast<Py_ssize_t>(start),
+                                        static_cast<Py_ssize_t>(start + count)));
+}
+
+// Returns a NumPy array of zeros with the shape (*id_shape, dimension).
+py::object AllocateRows(std::span<const Py_ssize_t> id_shape, size_t dimension, py::handle dtype) {
   // An import may release the GIL, which could deadlock in a static initializer.
   static py::handle create_array;
   if (!create_array)
     create_array = py::object(py::module_::import("numpy").attr("zeros")).release();
-  const py::tuple shape(ids.ndim + 1);
-  for (int axis = 0; axis < ids.ndim; ++axis) shape[axis] = ids.shape[axis];
-  shape[ids.ndim] = dimension;
+  const py::tuple shape(id_shape.size() + 1);
+  for (size_t axis = 0; axis < id_shape.size(); ++axis) shape[axis] = id_shape[axis];
+  shape[id_shape.size()] = dimension;
   const std::array arguments = {shape.ptr(), dtype.ptr()};
   PyObject* rows = nullptr;
   CallInterpreter([&] {
@@ -157,32 +166,59 @@ RowCall::RowCall(const py::list& requests, const client::RowCall::Options& optio
     expected_rows_.Export(expected_rows, PyBUF_SIMPLE);
     options_.expected_rows = expected_rows_.GetBytes();
   }
+  const bool is_get = options.type == client::RowCall::Type::kGet;
+  absl::flat_hash_map<std::pair<PyObject*, size_t>, RowArray*>
+      shared_arrays;                               // By dtype, dimension.
+  py::detail::make_caster<TableInfo> info_caster;  // Its construction looks the type up.
   for (size_t index = 0; index < requests_.size(); ++index) {
     const py::tuple fields = requests[index];
     Request& request = requests_[index];
     request.info_object = fields[0];
-    request.info = &request.info_object.cast<const TableInfo&>();
+    request.info = py::detail::load_type(info_caster, request.info_object);
     request.cluster_id = fields[3];
     BufferView id_view;
     Py_buffer& ids = id_view.Export(fields[1], PyBUF_STRIDES);
-    if (ids.itemsize != sizeof(uint64_t)) throw py::type_error("ids must have 64-bit elements");
-    request.row_count = ids.len / sizeof(uint64_t);
-    const size_t first_row = ids_.size();
-    ids_.resize(first_row + request.row_count);
-    if (ids.len > 0 && PyBuffer_ToContiguous(&ids_[first_row], &ids, ids.len, 'C') != 0) {
-      throw py::error_already_set();
-    }
-    using enum client::RowCall::Type;
-    if (options.type == kDelete) continue;
+    request.row_count = CopyIds(ids);
+    const TableSchema& schema = request.info->schema;
     py::object rows = fields[2];
-    if (PyObject_CheckBuffer(rows.ptr()) == 0) {
-      rows = AllocateRows(ids, request.info->schema.dimension, rows);
+    const bool is_dtype = is_get && PyObject_CheckBuffer(rows.ptr()) == 0;
+    if (is_dtype && ids.ndim == 1 && requests_.size() > 1 &&
+        request.row_count * schema.GetRowBytes() <= kMaxSharedRequestBytes) {
+      RowArray*& array = shared_arrays[{rows.ptr(), schema.dimension}];
+      if (array == nullptr) array = &arrays_.emplace_front();
+      request.array = array;
     } else {
-      options_.is_output_zeroed = false;
+      request.array = &arrays_.emplace_front();
+      if (is_dtype) rows = AllocateRows(std::span(ids.shape, ids.ndim), schema.dimension, rows);
+      if (!rows.is_none()) request.array->view.Export(rows, is_get ? PyBUF_CONTIG : PyBUF_SIMPLE);
+      options_.is_output_zeroed &= is_dtype;
     }
-    request.rows.Export(rows, options.type == kGet ? PyBUF_CONTIG : PyBUF_SIMPLE);
+    request.first_row = request.array->row_count;
+    request.array->row_count += request.row_count;
+    ++request.array->request_count;
+  }
+  for (const auto& [key, array] : shared_arrays) {
+    const auto row_count = static_cast<Py_ssize_t>(array->row_count);
+    array->view.Export(AllocateRows({&row_count, 1}, key.second, key.first), PyBUF_CONTIG);
   }
   statuses_.resize(ids_.size());
+}
+
+size_t RowCall::CopyIds(Py_buffer& ids) {
+  if (ids.itemsize != sizeof(uint64_t)) throw py::type_error("ids must have 64-bit elements");
+  const size_t first_row = ids_.size();
+  ids_.resize(first_row + ids.len / sizeof(uint64_t));
+  if (ids.len > 0 && PyBuffer_ToContiguous(&ids_[first_row], &ids, ids.len, 'C') != 0) {
+    throw py::error_already_set();
+  }
+  return ids_.size() - first_row;
+}
+
+std::span<char> RowCall::GetRowBytes(const Request& request) {
+  const std::span<char> bytes = request.array->view.GetBytes();
+  if (request.array->request_count == 1) return bytes;
+  const size_t row_bytes = request.info->schema.GetRowBytes();
+  return bytes.subspan(request.first_row * row_bytes, request.row_count * row_bytes);
 }
 
 void RowCall::Run(Connection& connection, Client::Timeout timeout, Client::Completion on_done) {
@@ -192,7 +228,7 @@ void RowCall::Run(Connection& connection, Client::Timeout timeout, Client::Compl
   for (const Request& request : requests_) {
     table_rows.push_back({connection.GetTable(*request.info, std::string_view(request.cluster_id)),
                           std::span(ids_).subspan(first_row, request.row_count),
-                          request.rows.GetBytes(),
+                          GetRowBytes(request),
                           std::span(statuses_).subspan(first_row, request.row_count)});
     first_row += request.row_count;
   }
@@ -214,7 +250,7 @@ void RowCall::Fail(Status status) {
   failure_ = status;
   std::ranges::fill(statuses_, status);
   if (options_.type != client::RowCall::Type::kGet || options_.is_output_zeroed) return;
-  for (const Request& request : requests_) std::ranges::fill(request.rows.GetBytes(), 0);
+  for (const Request& request : requests_) std::ranges::fill(GetRowBytes(request), 0);
 }
 
 py::bytes RowCall::GetStatuses() const {
@@ -222,16 +258,18 @@ py::bytes RowCall::GetStatuses() const {
 }
 
 py::list RowCall::SplitResults(py::handle found) const {
-  py::list results;
-  Py_ssize_t end = 0;
-  for (const Request& request : requests_) {
-    const py::handle rows = request.rows.Get().obj;
-    const Py_ssize_t start = std::exchange(end, end + static_cast<Py_ssize_t>(request.row_count));
-    py::object mask = TakeResult(PySequence_GetSlice(found.ptr(), start, end));
-    if (request.rows.Get().ndim != 2) {
-      mask = mask.attr("reshape")(rows.attr("shape")[py::slice(0, -1, 1)]);
-    }
-    results.append(py::make_tuple(rows, mask));
+  py::list results(requests_.size());
+  size_t first_row = 0;
+  for (size_t index = 0; index < requests_.size(); ++index) {
+    const Request& request = requests_[index];
+    const Py_buffer& buffer = request.array->view.Get();
+    const py::object rows = request.array->request_count == 1
+                                ? py::reinterpret_borrow<py::object>(buffer.obj)
+                                : SliceArray(buffer.obj, request.first_row, request.row_count);
+    py::object mask = SliceArray(found, first_row, request.row_count);
+    first_row += request.row_count;
+    if (buffer.ndim != 2) mask = mask.attr("reshape")(rows.attr("shape")[py::slice(0, -1, 1)]);
+    results[index] = py::make_tuple(rows, mask);
   }
   return results;
 }

@@ -3,6 +3,7 @@
 
 #include <pybind11/pybind11.h>
 
+#include <forward_list>
 #include <optional>
 #include <string>
 #include <vector>
@@ -112,16 +113,29 @@ class RowCall final : public Call {
     Py_buffer view_{};
   };
 
+  // An array with the rows of one request, or of several small gets whose results are views of it.
+  struct RowArray {
+    BufferView view;
+    size_t row_count = 0;
+    size_t request_count = 0;
+  };
+
   struct Request {
     pybind11::object info_object;
     const TableInfo* info = nullptr;  // Owned by `info_object`.
     pybind11::bytes cluster_id;
     size_t row_count = 0;
-    BufferView rows;
+    RowArray* array = nullptr;
+    size_t first_row = 0;  // In `array`.
   };
+
+  // Appends the elements of `ids` to `ids_`, and returns their number.
+  size_t CopyIds(Py_buffer& ids);
+  static std::span<char> GetRowBytes(const Request& request);
 
   client::RowCall::Options options_;
   std::vector<Request> requests_;
+  std::forward_list<RowArray> arrays_;
   BufferView expected_rows_;
   std::vector<uint64_t> ids_;  // Of all requests in order, like `statuses_`.
   std::vector<Status> statuses_;
