@@ -15,6 +15,8 @@ class ConnectionHandler {
  public:
   virtual ~ConnectionHandler() = default;
 
+  // Starts to load what OnReceive() will touch.
+  virtual void PrefetchReceive() const {}
   // `input` is all received bytes that were not consumed yet. Returns how many are consumed.
   virtual size_t OnReceive(std::string_view input) = 0;
   // The connection could not be established or has ended. No call follows.

@@ -132,6 +132,10 @@ class NodeLink final : private ConnectionHandler {
   std::string DescribeProblem() const;
 
  private:
+  void PrefetchReceive() const override {
+    PrefetchObject<Access::kWrite>(this);
+    requests_.PrefetchSentRequest();
+  }
   size_t OnReceive(std::string_view input) override;
   void OnClose(std::string_view reason) override;
   void OnRefusal(std::string_view reason) override {

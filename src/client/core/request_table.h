@@ -62,12 +62,16 @@ class RequestTable {
   // The two stages of a prefetch of the next new request.
   void PrefetchRequest() const {
     if (!free_.empty()) PrefetchObject<Access::kWrite>(&free_.front());
-    PrefetchLine(requests_.data());
   }
   void PrefetchItems() const {
     if (free_.empty()) return;
     PrefetchLine<Access::kWrite>(free_.front().items.data());
     if (free_.size() > 1) PrefetchLine<Access::kWrite>(&*std::next(free_.begin()));
+  }
+
+  void PrefetchSentRequest() const {
+    if (!sent_.empty()) PrefetchObject<Access::kWrite>(&sent_.front());
+    PrefetchLine(requests_.data());
   }
 
   // Queues an item. Returns whether it starts a request.

@@ -59,6 +59,7 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
     PrefetchBytes<Access::kWrite>(output_.Reserve(kTypicalRequestBytes).data(),
                                   kTypicalRequestBytes);
     PrefetchObject<Access::kWrite>(socket_.get());
+    PrefetchObject<Access::kWrite>(tls_.get());
   }
   char* ReserveOutput(size_t size) override { return output_.Reserve(size).data(); }
   void CommitOutput(size_t size) override { output_.Commit(size); }
@@ -75,6 +76,8 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
   void ReceiveInput(uint32_t events) {
     if (is_connected_ && (events & ~EPOLLOUT) != 0) receive_result_ = ReceiveBytes();
   }
+
+  void PrefetchHandler() const { handler_.PrefetchReceive(); }
 
   void HandleEvents(uint32_t events) {
     if (socket_ == nullptr) {
@@ -188,12 +191,21 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
   // Returns the number of new bytes, 0 at the end of input, or a negated errno.
   ssize_t ReceiveBytes() {
     ByteQueue& queue = tls_ != nullptr ? tls_->GetSocketInput() : input_;
-    const std::span<char> space = queue.Reserve(receive_bytes_);
-    PrefetchBuffer<Access::kWrite>(space.data(), space.size());
-    if (tls_ != nullptr) PrefetchBuffer<Access::kWrite>(input_.Reserve(kKiB).data(), kKiB);
+    // Small replies share a buffer, since one per connection is cold in a large cluster.
+    std::span<char>& free_input = network_.free_input_;
+    const bool is_shared = tls_ == nullptr && queue.GetContents().empty() &&
+                           receive_bytes_ == kMinReceiveBytes &&
+                           free_input.size() >= receive_bytes_;
+    const std::span<char> space =
+        is_shared ? free_input.first(receive_bytes_) : queue.Reserve(receive_bytes_);
     const ssize_t size = recv(socket_->GetDescriptor(), space.data(), space.size(), 0);
     if (size < 0) return -errno;
-    queue.Commit(size);
+    if (is_shared) {
+      shared_input_ = {space.data(), static_cast<size_t>(size)};
+      free_input = free_input.subspan(size);
+    } else {
+      queue.Commit(size);
+    }
     // A poll reads each connection once, so the size of a read must follow the rate of replies.
     if (static_cast<size_t>(size) == space.size()) {
       receive_bytes_ = std::min(2 * receive_bytes_, kMaxReceiveBytes);
@@ -202,12 +214,21 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
   }
 
   // The handler may destroy this connection.
+  void PassInput() {
+    const TcpNetwork& network = network_;
+    const std::string_view shared_input = std::exchange(shared_input_, {});
+    const size_t consumed_size =
+        handler_.OnReceive(shared_input.empty() ? input_.GetContents() : shared_input);
+    if (network.dispatching_connection_ == nullptr) return;
+    if (shared_input.empty()) return input_.Consume(consumed_size);
+    if (consumed_size < shared_input.size()) input_.Append(shared_input.substr(consumed_size));
+  }
+
+  // The handler may destroy this connection.
   void HandleInput() {
     if (receive_result_ > 0) {
       if (tls_ != nullptr && !DecryptInput()) return;
-      const TcpNetwork& network = network_;
-      const size_t consumed_size = handler_.OnReceive(input_.GetContents());
-      if (network.dispatching_connection_ != nullptr) input_.Consume(consumed_size);
+      PassInput();
     } else if (receive_result_ == 0) {
       Fail("the other side closed the connection");
     } else if (const int error = static_cast<int>(-receive_result_); !IsErrnoTransient(error)) {
@@ -252,7 +273,7 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
     watched_events_ = 0;
   }
 
-  // PrefetchOutput() reads these two, which are in the first cache line.
+  // PrefetchOutput() needs these two first, so they are in the first cache line.
   ByteQueue output_;
   std::shared_ptr<SendQueue::Socket> socket_;
   TcpNetwork& network_;
@@ -265,7 +286,8 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
   int watched_descriptor_ = -1;
   uint32_t watched_events_ = 0;
   size_t receive_bytes_ = kMinReceiveBytes;
-  ssize_t receive_result_ = 0;  // Of ReceiveBytes(), for the event that is being handled.
+  ssize_t receive_result_ = 0;     // Of ReceiveBytes(), for the event that is being handled.
+  std::string_view shared_input_;  // Of the same event, in place of `input_` while that is empty.
   ByteQueue input_;
   std::unique_ptr<tls::ClientSession> tls_ = CreateTlsSession();  // Null for plaintext.
   std::string failure_;
@@ -322,6 +344,9 @@ void TcpNetwork::WaitForEvents(Instant spin_end, Instant end) {
     pollfd descriptor{.fd = epoll_.Get(), .events = POLLIN};
     ppoll(&descriptor, 1, &timeout, nullptr);
   }
+  free_input_ = input_buffer_;
+  for (const epoll_event& event : GetEvents())
+    PrefetchObject<Access::kWrite>(static_cast<const TcpConnection*>(event.data.ptr));
   for (const epoll_event& event : GetEvents()) {
     if (auto* const connection = static_cast<TcpConnection*>(event.data.ptr)) {
       connection->ReceiveInput(event.events);
@@ -331,6 +356,9 @@ void TcpNetwork::WaitForEvents(Instant spin_end, Instant end) {
 
 void TcpNetwork::DispatchEvents() {
   poll_time_ = event_time_;
+  for (const epoll_event& event : GetEvents()) {
+    if (event.data.ptr != nullptr) static_cast<TcpConnection*>(event.data.ptr)->PrefetchHandler();
+  }
   for (const epoll_event& event : GetEvents()) {
     if (auto* const connection = static_cast<TcpConnection*>(event.data.ptr)) {
       connection->HandleEvents(event.events);

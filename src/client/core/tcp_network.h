@@ -61,6 +61,8 @@ class TcpNetwork final : public Environment {
   TcpConnection* dispatching_connection_ = nullptr;  // Reset if its handler destroys it.
   std::array<epoll_event, 128> events_{};  // Each points to its connection; an interrupt to null.
   size_t event_count_ = 0;
+  std::vector<char> input_buffer_ = std::vector<char>(96 * kKiB);  // For the input of `events_`.
+  std::span<char> free_input_;                                     // Its unused part.
   Instant event_time_;  // Just before the epoll_wait() that has returned `events_`.
   Instant poll_time_;   // The `event_time_` of the last DispatchEvents().
   SendQueue send_queue_;
