@@ -46,6 +46,18 @@ def test_returns_each_request_in_order(client, tables):
     assert client.get_rows([]) == [] and client.put_rows([]) is None
 
 
+def test_requests_of_one_row_shape_get_disjoint_arrays(client, table):
+    all_ids = np.arange(3000)
+    table.put_rows(all_ids, create_rows(table, all_ids))
+    id_arrays = [all_ids[:3], all_ids[:0], all_ids, all_ids[9:1:-2], all_ids[:4].reshape(2, 2),
+                 all_ids[:3]]
+    results = client.get_rows([(table, ids) for ids in id_arrays])
+    for ids, (rows, found) in zip(id_arrays, results, strict=True):
+        assert found.shape == ids.shape and found.all() and rows.flags.c_contiguous
+        assert np.array_equal(rows, create_rows(table, ids))
+        rows[...] = 0
+
+
 def test_sends_one_message_per_node(shared_cluster, tables):
     call_count, ids = 400, np.arange(4)
     first_counts, start_time = count_messages(shared_cluster), time.monotonic()
