@@ -436,8 +436,8 @@ void BatchSession::RefuseLargeValues(size_t count) {
   for (size_t index = 0; index < count; ++index) {
     ReadStatus& status = stage.statuses[index];
     const storage::Lookup& lookup = stage.lookups[index];
-    if ((status == ReadStatus::kReady && lookup.value.size() > FetchLink::kMaxValueBytes) ||
-        (status == ReadStatus::kOnFlash && lookup.location.size > FetchLink::kMaxValueBytes)) {
+    if ((status == ReadStatus::kReady && lookup.value.size() > kMaxFetchedValueBytes) ||
+        (status == ReadStatus::kOnFlash && lookup.location.size > kMaxFetchedValueBytes)) {
       status = ReadStatus::kUnavailable;
     }
   }
@@ -571,7 +571,7 @@ BatchSession::Result BatchSession::CheckTable(const Operation& operation, std::s
 BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
   if (operation.type == OperationType::kGet) {
     const auto& read = static_cast<const PendingRead&>(operation);
-    if (is_peer_ && read.lookups.front().value.size() > FetchLink::kMaxValueBytes) {
+    if (is_peer_ && read.lookups.front().value.size() > kMaxFetchedValueBytes) {
       return {KeyStatus::kUnavailable};
     }
     Result result =

@@ -41,7 +41,7 @@ class BatchSession final : public Session {
   // rows of a table are deleted only once every core refuses it, so a check that does not precede
   // the lookup's task never lets a deleted row pass as absent.
   void CheckStageTables(size_t count);
-  // Fails those whose values exceed FetchLink::kMaxValueBytes.
+  // Fails those whose values exceed kMaxFetchedValueBytes.
   void RefuseLargeValues(size_t count);
   // Defers those of the first `count` keys of the stage that need it.
   void DeferKeys(size_t count);

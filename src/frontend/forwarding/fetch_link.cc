@@ -29,12 +29,12 @@ std::optional<uint32_t> FetchLink::SendRequest(FrameHeader header, std::string_v
     }
     return std::nullopt;
   }
-  if (IsNodeSilent(now) || pending_item_count_ >= kMaxPendingItemCount ||
+  if (IsNodeSilent(now) || parser_.GetPendingCount() >= kMaxPendingItemCount ||
       stream_->GetOutputBytes() >= core_.GetLimits().small_bytes) {
     return std::nullopt;
   }
   if (!HasRequests()) progress_time_ = now;
-  pending_item_count_ += header.item_count;
+  parser_.ExpectResults(header.item_count);
   header.tag = next_tag_++;
   const size_t size = sizeof(header) + body.size();
   StoreBytes(StoreFixed(stream_->ReserveOutput(size), header), body);
@@ -47,41 +47,22 @@ std::optional<uint32_t> FetchLink::SendRequest(FrameHeader header, std::string_v
 void FetchLink::OnFailure(bool was_silent) {
   // The close of an idle link is no evidence against the node.
   has_failed_ |= was_silent || HasRequests() || core_.GetLoop().GetTime() < min_dial_time_;
-  pending_item_count_ = frame_.item_count = 0;
+  parser_ = {};
 }
 
 std::optional<size_t> FetchLink::ReceiveReplies(std::string_view input) {
   progress_time_ = core_.GetLoop().GetTime();
-  ByteReader reader(input);
-  size_t consumed_bytes = 0;
-  while (reader.IsValid() && !reader.IsAtEnd()) {
-    if (frame_.item_count == 0) {
-      const auto header = reader.ReadFixed<FrameHeader>();
-      catalog_map_version_ = reader.ReadFixed<uint64_t>();
-      if (!reader.IsValid()) break;
-      if (header.type != protocol::FrameType::kResults || header.item_count > pending_item_count_) {
-        return std::nullopt;
-      }
-      frame_ = header;
-      consumed_bytes = input.size() - reader.GetRemainder().size();
-    }
-    const auto entry = receivers_.find(frame_.tag);
+  return parser_.ParseFrames(input, [this](uint32_t tag, MapVersion catalog_map_version,
+                                           auto parse_results) {
+    const auto entry = receivers_.find(tag);
     const Receiver receiver = entry == receivers_.end() ? Receiver{} : entry->second;
-    for (; frame_.item_count > 0; --frame_.item_count, --pending_item_count_) {
-      const auto result = reader.ReadFixed<ResultHeader>();
-      if (reader.IsValid() && result.payload_size > kMaxValueBytes) return std::nullopt;
-      const std::string_view payload = reader.ReadBytes(result.payload_size);
-      if (!reader.IsValid()) break;
-      consumed_bytes = input.size() - reader.GetRemainder().size();
-      if (result.item_index < receiver.attempt_count) {
-        receiver.fetch->AddResult(receiver.first_attempt + result.item_index, result.status,
-                                  payload);
-      }
-    }
+    parse_results([&](const ResultHeader& result, std::string_view payload) {
+      if (result.item_index >= receiver.attempt_count) return;
+      receiver.fetch->AddResult(receiver.first_attempt + result.item_index, result.status, payload);
+    });
     if (receiver.fetch != nullptr)
-      receiver.fetch->FinishResults(catalog_map_version_, progress_time_);
-  }
-  return consumed_bytes;
+      receiver.fetch->FinishResults(catalog_map_version, progress_time_);
+  });
 }
 
 const SlotSet& FetchLinks::GetVotedSlots() {

@@ -4,9 +4,9 @@
 
 #include <map>
 
+#include "frontend/forwarding/fetch_parser.h"
 #include "frontend/forwarding/request_link.h"
 #include "frontend/resp/led_slots.h"
-#include "protocol/batch_format.h"
 #include "protocol/hedge_policy.h"
 
 namespace slotkv::frontend {
@@ -17,9 +17,6 @@ class RemoteFetch;
 // nothing: while it is not connected or the node is behind, it refuses requests.
 class FetchLink final : public RequestLink {
  public:
-  // The node refuses a larger value, so a result is short and needs no reservation.
-  static constexpr size_t kMaxValueBytes = 16 * kKiB;
-
   struct Receiver {
     RemoteFetch* fetch;
     uint16_t first_attempt;
@@ -38,7 +35,7 @@ class FetchLink final : public RequestLink {
   void CancelRequest(uint32_t tag) { receivers_.erase(tag); }
 
  private:
-  bool HasRequests() const override { return pending_item_count_ > 0; }
+  bool HasRequests() const override { return parser_.GetPendingCount() > 0; }
   void OnConnected() override { has_failed_ = false; }
   void OnOutputDrained() override { UpdateCharge(); }
   void OnFailure(bool was_silent) override;
@@ -46,12 +43,10 @@ class FetchLink final : public RequestLink {
 
   absl::flat_hash_map<uint32_t, Receiver> receivers_;  // By tag.
   uint32_t next_tag_ = 0;
-  size_t pending_item_count_ = 0;  // Includes those of cancelled requests.
-  Instant progress_time_;          // Of the last reply, or of the first request since then.
+  FetchParser parser_;     // It also expects the results of cancelled requests.
+  Instant progress_time_;  // Of the last reply, or of the first request since then.
   Instant min_dial_time_ = Instant::min();
   bool has_failed_ = false;
-  protocol::FrameHeader frame_;         // `item_count` counts the results that are still to come.
-  MapVersion catalog_map_version_ = 0;  // Of `frame_`.
 };
 
 // What the RemoteFetch objects of one core share.

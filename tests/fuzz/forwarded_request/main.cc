@@ -1,6 +1,7 @@
 // Checks that every accepted forwarded request is within its body and its slot, and that a write
-// encodes back to the same fields.
+// encodes back to the same fields. Also checks that fetched results do not depend on fragmentation.
 #include "base/check.h"
+#include "frontend/forwarding/fetch_parser.h"
 #include "frontend/forwarding/forwarding_wire.h"
 #include "protocol/slot_hash.h"
 
@@ -38,11 +39,38 @@ void CheckRequest(std::string_view input) {
   SLOTKV_CHECK(keys.size() == header.key_count && size == body.size());
 }
 
+// Returns the tags, headers and payloads of the results, if `input` arrives in steps of
+// `step_bytes`.
+std::string ListFetchedResults(std::string_view input, size_t step_bytes) {
+  constexpr size_t kResultCount = 100;
+  FetchParser parser;
+  parser.ExpectResults(kResultCount);
+  std::string results;
+  const auto on_frame = [&](uint32_t tag, MapVersion /*version*/, auto parse_results) {
+    parse_results([&](const protocol::ResultHeader& header, std::string_view payload) {
+      SLOTKV_CHECK(payload.size() <= kMaxFetchedValueBytes);
+      results.append(AsBytes(tag)).append(AsBytes(header)).append(payload);
+    });
+  };
+  for (size_t begin = 0, end = 0; end < input.size();) {
+    end += step_bytes;
+    const std::optional<size_t> size =
+        parser.ParseFrames(input.substr(begin, end - begin), on_frame);
+    if (!size) break;
+    begin += *size;
+    SLOTKV_CHECK(parser.GetPendingCount() <= kResultCount);
+  }
+  return results;
+}
+
 }  // namespace
 }  // namespace slotkv::frontend
 
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer requires this name.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  slotkv::frontend::CheckRequest({reinterpret_cast<const char*>(data), size});
+  using slotkv::frontend::ListFetchedResults;
+  const std::string_view input(reinterpret_cast<const char*>(data), size);
+  slotkv::frontend::CheckRequest(input);
+  SLOTKV_CHECK(ListFetchedResults(input, size) == ListFetchedResults(input, 7));
   return 0;
 }
