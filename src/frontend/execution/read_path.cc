@@ -214,7 +214,7 @@ size_t ReadPath::ResolveStage(RequestContext& context, const replication::ReadTi
 
 void ReadPath::PrepareStage(RequestContext& context) {
   if (gate_.GetMode() == replication::ReadMode::kLease) return;
-  stage_.time = gate_.GetReadTime(context.GetArrivalTime());
+  stage_.time = gate_.GetReadTime(context.GetMinReadTime());
   for (size_t index = 0; index < stage_.size; ++index) {
     stage_.tickets[index] = authority_.BeginRead(stage_.lookups[index].slot, stage_.time);
   }
@@ -274,7 +274,7 @@ PendingRead& ReadPath::CreateRead(RequestContext& context, OperationType type, S
                 .executor = this,
                 .scope = GetReadScope(context),
                 .is_bulk = keys.size() > ReadStage::kCapacity,
-                .time = gate_.GetReadTime(context.GetArrivalTime())};
+                .time = gate_.GetReadTime(context.GetMinReadTime())};
   read.keys.clear();
   read.keys.reserve(GetReadBytes(keys) - sizeof(PendingRead) - keys.size() * sizeof(Lookup));
   for (const std::string_view key : keys) read.keys.append(key);

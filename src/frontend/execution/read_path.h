@@ -63,7 +63,7 @@ class ReadPath {
   size_t ResolveStage(RequestContext& context, const replication::ReadTime& time);
   // For requests without a send time.
   size_t ResolveStage(RequestContext& context) {
-    return ResolveStage(context, gate_.GetReadTime(context.GetArrivalTime()));
+    return ResolveStage(context, gate_.GetReadTime(context.GetMinReadTime()));
   }
 
   // Requests the confirmations that a later ResolveStage() of the same keys would wait for.

@@ -1,6 +1,9 @@
 // All that the read, write, scan and catalog paths know about the source of a request.
 #pragma once
 
+#include <algorithm>
+
+#include "base/instrumentation.h"
 #include "frontend/client_state.h"
 #include "frontend/execution/operation.h"
 
@@ -58,6 +61,12 @@ class RequestContext {
   ClientState& GetClient() { return client_; }
   // Returns a time that was read after the current request was received.
   Instant GetArrivalTime() const { return arrival_time_; }
+  // A read returns a state from this time or later. It follows the arrival of the request, and
+  // every earlier result from another node, which this node's replica may lag.
+  Instant GetMinReadTime() const { return std::max(arrival_time_, remote_result_time_); }
+  void RecordRemoteResult(Instant now) {
+    if (!SLOTKV_PLANTED_BUG("read_precedes_remote_result")) remote_result_time_ = now;
+  }
   virtual RequestBudget& GetBudget() = 0;
   virtual bool IsClosed() const = 0;
 
@@ -85,6 +94,7 @@ class RequestContext {
   Core& core_;
   ClientState client_;
   Instant arrival_time_;
+  Instant remote_result_time_ = Instant::min();
   size_t operation_count_ = 0;
 };
 

@@ -148,7 +148,7 @@ PendingScan* ScanPath::StartScan(RequestContext& context, ScanRequest request) {
   scan.page.resize(sizeof(ScanPageHeader));
   scan.origin = &core_;
   scan.required_bytes = page_bytes_;
-  scan.time = gate_.GetReadTime(context.GetArrivalTime());
+  scan.time = gate_.GetReadTime(context.GetMinReadTime());
   scan.deadline = core_.GetLoop().GetTime() + replication::kHoldTimeout;
   context.AddOperation();
   context.AddWork(4 * RequestContext::kItemWork);

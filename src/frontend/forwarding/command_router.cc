@@ -183,6 +183,7 @@ void CommandRouter::FinishRun(SlotId slot, SlotQueue& queue, bool may_wait) {
 void CommandRouter::FinishCommand(Operation& operation) {
   operation.is_done = true;
   operation.is_queued = false;
+  connection_.RecordRemoteResult(core_.GetLoop().GetTime());
   size_t value_bytes = 0;
   if (IsKeyRead(operation.type)) {
     const auto& read = static_cast<const PendingRead&>(operation);

@@ -23,6 +23,7 @@ namespace slotkv::frontend {
 // 4. A write that may have taken effect keeps its request ID. The failure of one that has a
 //    successor is logged, so its retry is not evaluated again after that successor.
 // 5. The results of the reads that follow a refused read are discarded.
+// 6. A later direct read is no older than these results (RequestContext::GetMinReadTime()).
 // Threads: the connection's core.
 class CommandRouter {
  public:

@@ -66,6 +66,7 @@ RemoteFetch::RemoteFetch(Connection& connection)
     : connection_(connection), core_(connection.GetCore()) {}
 
 RemoteFetch::~RemoteFetch() {
+  connection_.RecordRemoteResult(core_.GetLoop().GetTime());
   CancelRequests();
   connection_.ChargeOperation(charge_, 0, /*is_held=*/false);
 }
@@ -73,7 +74,11 @@ RemoteFetch::~RemoteFetch() {
 void RemoteFetch::CopyResults(ReadStage& stage, size_t count) const {
   for (size_t index = 0; index < count; ++index) {
     const Key& key = keys_[keys_[first_key_ + index].source];
-    if (key.state < KeyState::kAbsent) continue;
+    if (key.state < KeyState::kAbsent) {
+      // A local lookup is only as new as the arrival of the stage.
+      if (keys_[first_key_ + index].follows_remote_key) stage.statuses[index] = ReadStatus::kMoved;
+      continue;
+    }
     const bool is_present = key.state == KeyState::kPresent;
     stage.statuses[index] = ReadStatus::kReady;
     storage::Lookup& lookup = stage.lookups[index];
@@ -134,6 +139,8 @@ size_t RemoteFetch::SelectKeys(const ReadStage& stage, bool is_ordered) {
       size_t previous = index - 1;
       while (keys_[previous].slot != lookup.slot) --previous;
       if (stage.lookups[previous].key == lookup.key) key.source = keys_[previous].source;
+      key.follows_remote_key =
+          is_ordered && (keys_[previous].leader != kNoNode || keys_[previous].follows_remote_key);
       // Fetched keys are read in any order, and before all skipped ones.
       if (key.source != index || (is_ordered && !SLOTKV_PLANTED_BUG("fetch_reorders_slot")))
         continue;

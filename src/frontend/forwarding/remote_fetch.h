@@ -52,8 +52,9 @@ class RemoteFetch {
     SlotId slot = 0;
     NodeId leader = kNoNode;
     KeyState state = KeyState::kSkipped;
-    uint8_t source = 0;         // The index of the key whose result it shares, or its own.
-    uint8_t attempt_count = 0;  // In flight.
+    uint8_t source = 0;               // The index of the key whose result it shares, or its own.
+    bool follows_remote_key = false;  // In its slot, and must not be read before that.
+    uint8_t attempt_count = 0;        // In flight.
   };
   using Target = std::pair<NodeId, uint8_t>;  // A node and the index of a key.
 

@@ -71,6 +71,36 @@ TEST_F(ForwardingTest, AnswersDirectAndForwardedCommandsInOrder) {
   EXPECT_EQ(GetStatistic("forwarded_commands"), 9);
 }
 
+class ForwardingConfirmationTest : public FrontendTest {};
+
+TEST_F(ForwardingConfirmationTest, DirectReadIsNoOlderThanAnEarlierForwardedOne) {
+  options_.resp_topology = server::RespTopology::kSingle;
+  read_mode_ = replication::ReadMode::kConfirm;
+  GetNode().entries["a"] = {"old"};
+  read_mode_ = replication::ReadMode::kLease;
+  GetPeerNode().entries["a"] = {.value = "new", .is_on_flash = true};
+  GetPeerNode().flash_delay = 100ms;
+  const auto reads_old_value = [this] {
+    GetNode().is_peer_reachable = true;
+    GetNode().SetRoute("a", RouteKind::kRedirect);
+    TestClient& client = Connect();
+    client.Send("GET c\r\nGET a\r\nHELLO 2\r\nGET a\r\n");
+    world_.RunFor(50ms);  // The first GET has a confirmation that covers the arrival of all.
+    GetNode().is_peer_reachable = false;
+    GetNode().SetRoute("a", RouteKind::kServe);
+    for (const char* const reply : {"$-1", "$3\r\nnew", "*"}) {
+      EXPECT_THAT(client.ReadReply(), StartsWith(reply));
+    }
+    world_.RunFor(50ms);
+    const bool is_old = client.HasInput() && client.ReadReply() == EncodeBulk("old");
+    client.Disconnect();
+    return is_old;
+  };
+  EXPECT_FALSE(reads_old_value());
+  const instrumentation::ScopedPlantedBug bug("read_precedes_remote_result");
+  EXPECT_TRUE(reads_old_value());
+}
+
 TEST_F(ForwardingTest, ForwardsRedirectedWritesAheadOfLaterCommands) {
   const auto get_final_value = [this] {
     GetNode().SetRoute("a", RouteKind::kHold);
