@@ -92,16 +92,16 @@ void Core::SendRequests(Instant now) {
 }
 
 void Core::HandleLinkTimers(Instant now) {
-  Instant next_time = Instant::max();
-  for (auto& [address, link] : links_) {
-    next_time = std::min(next_time, link.HandleTimers(now));
-    if (!link.HasFailed() || !link.GetRequests().HasQueuedRequests()) continue;
+  for (const auto& [link, time] : context_.timers) {
+    if (time > now) continue;
+    link->HandleTimers(now);
+    if (!link->HasFailed() || !link->GetRequests().HasQueuedRequests()) continue;
     reload_time_ = std::min(reload_time_, now + kReloadDelay);
     is_reloading_ = now >= reload_time_;
     if (now >= next_refresh_time_) RefreshRoutingTable(now);
-    next_time = std::min(next_time, next_refresh_time_);
+    link->ScheduleTimer(next_refresh_time_);
   }
-  context_.timer_time = next_time;
+  context_.timer_time = std::ranges::min(context_.timers, {}, &LinkTimer::time).time;
 }
 
 void Core::Cancel() {
@@ -314,7 +314,7 @@ bool Core::ExpireCalls(Instant time, Status status) {
   if (status == Status::kTimeout && IsClusterReplaced()) status = Status::kWrongCluster;
   for (auto& [address, link] : links_) {
     link.GetRequests().RemoveItems([&](Call& call, ItemIndex) { return is_expired(&call); });
-    if (link.GetRequests().HasQueuedRequests()) context_.timer_time = Instant::min();
+    if (link.GetRequests().HasQueuedRequests()) link.ScheduleTimer(Instant::min());
   }
   // ReleaseCall() moves only the last active call, which this order has already visited.
   for (size_t index = active_call_count_; index-- > 0;) {

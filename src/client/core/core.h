@@ -89,7 +89,6 @@ class Core final : private LinkObserver {
 
   // Empties LinkContext::links_to_send.
   void SendRequests(Instant now);
-  // Visits every link, so it runs only at LinkContext::timer_time.
   void HandleLinkTimers(Instant now);
 
   // Queues the unrouted items of `call` at their leaders.

@@ -76,6 +76,23 @@ Status ConvertErrorCode(ErrorCode code) {
 
 }  // namespace
 
+NodeLink::NodeLink(std::string address, LinkContext& context)
+    : address_(std::move(address)), context_(context), timer_index_(context.timers.size()) {
+  context.timers.push_back({this});
+}
+
+NodeLink::~NodeLink() {
+  context_.timers[timer_index_] = context_.timers.back();
+  context_.timers.back().link->timer_index_ = timer_index_;
+  context_.timers.pop_back();
+}
+
+void NodeLink::ScheduleTimer(Instant time) {
+  Instant& timer_time = context_.timers[timer_index_].time;
+  timer_time = std::min(timer_time, time);
+  context_.timer_time = std::min(context_.timer_time, time);
+}
+
 void NodeLink::PrefetchLinks(std::span<NodeLink* const> links) {
   for (const NodeLink* const link : links) PrefetchObject<Access::kWrite>(link);
   for (const NodeLink* const link : links) {
@@ -116,7 +133,7 @@ void NodeLink::Send(Instant now) {
   connection_->Flush();
 }
 
-Instant NodeLink::HandleTimers(Instant now) {
+void NodeLink::HandleTimers(Instant now) {
   const Duration timeout = GetSilenceTimeout(now);
   if (IsAwaitingReply() && now >= progress_time_ + timeout) {
     SLOTKV_PROBE("client.silent_connection_closed");
@@ -132,9 +149,14 @@ Instant NodeLink::HandleTimers(Instant now) {
     RequestRoutes(std::numeric_limits<MapVersion>::max());
   }
   Send(now);
-  if (IsAwaitingReply())
-    return progress_time_ + (is_probe_due ? GetSilenceTimeout(now) : kProbeDelay);
-  return HasUnsentRequests() ? reconnect_time_ : Instant::max();
+  Instant& timer_time = context_.timers[timer_index_].time;
+  if (IsAwaitingReply()) {
+    // The reply to a probe sets no timer, so the next probe is checked for in any case.
+    timer_time = std::min(progress_time_ + GetSilenceTimeout(now),
+                          (is_probe_due ? now : progress_time_) + kProbeDelay);
+  } else {
+    timer_time = HasUnsentRequests() ? reconnect_time_ : Instant::max();
+  }
 }
 
 void NodeLink::Close() {
@@ -232,7 +254,11 @@ size_t NodeLink::OnReceive(std::string_view input) {
     if (connection_ == nullptr) return 0;
     rest.remove_prefix(frame_size);
   }
-  if (HasUnsentRequests()) Send(context_.environment.GetTime());
+  if (HasUnsentRequests()) {
+    Send(context_.environment.GetTime());
+  } else if (!IsAwaitingReply()) {
+    context_.timers[timer_index_].time = Instant::max();
+  }
   return input.size() - rest.size();
 }
 

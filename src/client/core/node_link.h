@@ -35,6 +35,11 @@ class LinkObserver {
   virtual void OnLinkChanged(const NodeLink& link) = 0;
 };
 
+struct LinkTimer {
+  NodeLink* link = nullptr;
+  Instant time = Instant::max();  // Of its next HandleTimers().
+};
+
 struct LinkContext {
   Environment& environment;
   LinkObserver& observer;
@@ -53,7 +58,8 @@ struct LinkContext {
   Duration send_clock_offset{};  // See node_clock.h.
   bool may_hedge = false;
   std::vector<NodeLink*> links_to_send;  // Each has a new request, and needs a call of Send().
-  Instant timer_time = Instant::max();   // No link needs HandleTimers() earlier.
+  Instant timer_time = Instant::max();   // No element of `timers` is earlier.
+  std::vector<LinkTimer> timers;  // One per link. Finding the due ones touches no other link.
 };
 
 // The conversation with one address: connection, handshake, requests and replies. It connects when
@@ -72,8 +78,10 @@ class NodeLink final : private ConnectionHandler {
   static constexpr Duration kSlowLinkPeriod = std::chrono::minutes(10);
   static constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(200);
 
-  NodeLink(std::string address, LinkContext& context)
-      : address_(std::move(address)), context_(context) {}
+  NodeLink(std::string address, LinkContext& context);
+  NodeLink(const NodeLink&) = delete;
+  NodeLink& operator=(const NodeLink&) = delete;
+  ~NodeLink() override;
 
   // Starts to load what a new request at each of `links` will touch. Their cache misses overlap.
   static void PrefetchLinks(std::span<NodeLink* const> links);
@@ -105,8 +113,9 @@ class NodeLink final : private ConnectionHandler {
 
   // Connects if necessary, and sends as many queued requests as the limits allow.
   void Send(Instant now);
-  // Closes a silent connection, or reconnects. Returns when it must be called again.
-  Instant HandleTimers(Instant now);
+  // Closes a silent connection, or reconnects. It sets the link's LinkTimer.
+  void HandleTimers(Instant now);
+  void ScheduleTimer(Instant time);
   // Requires: the link holds no item.
   void Close();
 
@@ -152,7 +161,6 @@ class NodeLink final : private ConnectionHandler {
   }
   bool HasUnsentRequests() const { return routes_request_ || requests_.HasQueuedRequests(); }
 
-  void ScheduleTimer(Instant time) { context_.timer_time = std::min(context_.timer_time, time); }
   void QueueControlFrame(protocol::FrameHeader header, std::string_view body);
   void QueueRequestFrame(const Request& request, Instant now);
 
@@ -182,6 +190,7 @@ class NodeLink final : private ConnectionHandler {
 
   const std::string address_;
   LinkContext& context_;
+  size_t timer_index_;  // In LinkContext::timers.
   NodeId node_ = kNoNode;
   NodeClock clock_;
   RequestTable requests_;
