@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from benchmarks.deployment import Deployment
 from benchmarks.forwarding import BUSY_TIME
-from benchmarks.measurement import Measurement
+from benchmarks.measurement import Measurement, sum_changes
 
 MAIN_JOB = {"lookups_per_update": 15}
 FLEET = {"batch_size": 1, "connections": 47, "depth": 48}
@@ -34,8 +34,12 @@ def measure_read_costs(deployment: Deployment) -> Iterator[Measurement]:
         generator = deployment.generator.override(rate=rate * core_count, lookups_per_update="inf")
         report = generator.execute("run", **options)
         lookups = report["lookups"]
+        key_count = max(lookups["count"], 1)
         yield Measurement(name, deployment.describe(), {
             "keys/s": lookups["per_second"],
-            BUSY_TIME: 1e6 * report["server"]["busy_seconds"] / max(lookups["count"], 1),
+            BUSY_TIME: 1e6 * report["server"]["busy_seconds"] / key_count,
             "p50 us": lookups["latency_us"]["p50"],
-            "p99 us": lookups["latency_us"]["p99"]}, [report])
+            "p99 us": lookups["latency_us"]["p99"],
+            "p99.9 us": lookups["latency_us"]["p99.9"],
+            **{f"{counter} per 100 keys": 100 * sum_changes(report, counter) / key_count
+               for counter in ("total_batches_processed", "clock_probes", "held_reads")}}, [report])

@@ -85,8 +85,8 @@ void ExecuteGetRows(CommandCall& call) {
   }
   for (const std::string_view id : ids) {
     if (MultiRead::ParseRowId(id)) continue;
-    return call.reply.AddError(fmt::format("ERR row ID '{}' is not a decimal integer from 0 to {}",
-                                           EscapeArgument(id), UINT64_MAX));
+    return call.reply.AddError(
+        fmt::format("ERR row ID '{}' is not a 64-bit decimal integer", EscapeArgument(id)));
   }
   call.session.StartMultiRead(ids,
                               TableReference{std::string(table.substr(0, separator)), version});

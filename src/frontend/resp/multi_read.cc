@@ -47,9 +47,11 @@ MultiRead::MultiRead(Connection& connection, std::string_view command, Arguments
 MultiRead::~MultiRead() { connection_.ChargeOperation(charge_, 0, /*is_held=*/false); }
 
 std::optional<uint64_t> MultiRead::ParseRowId(std::string_view text) {
-  uint64_t id = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
-  return error == std::errc() && end == text.end() ? std::optional(id) : std::nullopt;
+  const auto parse_as = [text](auto id) {
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
+    return error == std::errc() && end == text.end() ? std::optional<uint64_t>(id) : std::nullopt;
+  };
+  return text.starts_with('-') ? parse_as(int64_t{}) : parse_as(uint64_t{});
 }
 
 size_t MultiRead::FillStage(std::string_view command, ReadStage& stage) const {

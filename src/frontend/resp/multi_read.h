@@ -26,7 +26,7 @@ class MultiRead {
             std::optional<TableReference> table);
   ~MultiRead();
 
-  // Returns nullopt unless `text` is a decimal row ID.
+  // Returns nullopt unless `text` is a signed or unsigned decimal integer of 64 bits.
   static std::optional<uint64_t> ParseRowId(std::string_view text);
 
   size_t GetCommandSize() const { return command_size_; }

@@ -143,11 +143,12 @@ TEST_F(MultiReadTest, GetRowsReturnsRowsAndNamesInvalidArguments) {
     EXPECT_EQ(client_->Execute({"SLOTKV", "GETROWS", table, "7", "8", "18446744073709551615"}),
               "*3\r\n$1\r\n1\r\n$-1\r\n$4\r\nlast\r\n");
   }
+  EXPECT_EQ(client_->Execute({"SLOTKV", "GETROWS", "items", "-1"}), "*1\r\n$4\r\nlast\r\n");
   for (const std::string table : {"users", "users@1", "items@", "items@0"}) {
     EXPECT_EQ(client_->Execute({"SLOTKV", "GETROWS", table, "7"}),
               "-ERR no such table '" + table + "'\r\n");
   }
-  for (const std::string id : {"", "-1", "7x", "18446744073709551616"}) {
+  for (const std::string id : {"", "-", "-9223372036854775809", "7x", "18446744073709551616"}) {
     EXPECT_THAT(client_->Execute({"SLOTKV", "GETROWS", "items", "7", id}),
                 StartsWith("-ERR row ID '" + id + "' is not"));
   }
