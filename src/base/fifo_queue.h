@@ -23,20 +23,18 @@ class FifoQueue {
     return ring_[(first_index_ + offset) & (ring_.size() - 1)];
   }
 
+  T& operator[](size_t offset) { return ring_[(first_index_ + offset) & (ring_.size() - 1)]; }
+
   // Returns up to `max_count` of the first items: as many as are contiguous in memory.
   std::span<const T> Peek(size_t max_count) const {
     return std::span(ring_).subspan(first_index_,
                                     std::min({max_count, size_, ring_.size() - first_index_}));
   }
 
-  void Push(T item) {
-    if (size_ == ring_.size()) {
-      std::ranges::rotate(ring_, ring_.begin() + static_cast<ptrdiff_t>(first_index_));
-      first_index_ = 0;
-      ring_.resize(std::max<size_t>(2 * size_, 16));
-    }
-    ring_[(first_index_ + size_++) & (ring_.size() - 1)] = std::move(item);
-  }
+  void Push(T item) { AddElement() = std::move(item); }
+  // Adds a default item. Filling it in place avoids a copy, whose wide loads would have to wait for
+  // all earlier stores.
+  T& Emplace() { return AddElement() = T{}; }
 
   T Pop() {
     T item = std::move(GetFirst());
@@ -46,6 +44,17 @@ class FifoQueue {
   }
 
  private:
+  T& AddElement() {
+    if (size_ == ring_.size()) [[unlikely]]
+      GrowRing();
+    return (*this)[size_++];
+  }
+  [[gnu::noinline]] void GrowRing() {
+    std::ranges::rotate(ring_, ring_.begin() + static_cast<ptrdiff_t>(first_index_));
+    first_index_ = 0;
+    ring_.resize(std::max<size_t>(2 * size_, 16));
+  }
+
   std::vector<T> ring_;  // Its size is zero or a power of two.
   size_t first_index_ = 0;
   size_t size_ = 0;

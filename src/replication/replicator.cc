@@ -96,16 +96,12 @@ void Replicator::RequestGrant(SlotId slot) {
   if (!leases_.leaderless_sessions.HasGrant(slot)) grants_.SendGrantRequest(slot);
 }
 
-void Replicator::PreviewWrites(std::span<const SlotId> slots) {
-  for (const SlotId slot : slots) leases_.append_times.PrefetchSlot(slot);
-  PrefetchReplicas(replicas_, slots, PrefetchScope::kLog);
-}
-
 void Replicator::SubmitWrite(WriteOperation& operation, Instant now) {
-  roles_.write_admission.AdmitWrite(operation, now);
+  roles_.write_admission.QueueWrite(operation, now);
 }
 
 void Replicator::FlushWrites(Instant now) {
+  roles_.write_admission.AdmitBlock(now);
   // Otherwise the poll that appends them flushes.
   if (!roles_.write_admission.HasDeferredPuts()) roles_.stream_sender.FlushIfDue(now);
 }

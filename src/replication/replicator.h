@@ -77,7 +77,6 @@ class Replicator final : public WriteSink,
   // Does a bounded amount of the work that is due.
   void Poll();
 
-  void PreviewWrites(std::span<const SlotId> slots) override;
   void SubmitWrite(WriteOperation& operation, Instant now) override;
   void FlushWrites(Instant now) override;
   uint64_t GetMaxRequestTimestampMs() const override {

@@ -296,19 +296,22 @@ size_t BatchSession::ProcessWrites(std::string_view items) {
   absl::InlinedVector<PlainWrite, WritePath::kMaxBatchSize> writes;
   const size_t max_memory_bytes = connection_.GetFlowControl().GetWriteGroupLimit();
   size_t memory_bytes = 0;
+  std::array<size_t, WritePath::kMaxBatchSize> item_ends;
   for (ByteReader reader(items); !reader.IsAtEnd() && writes.size() < WritePath::kMaxBatchSize;) {
-    const auto [header, options, expected_value, mutation, update] =
-        protocol::ReadWriteItem(reader);
+    auto [header, options, expected_value, mutation, update] = protocol::ReadWriteItem(reader);
+    const bool has_only_time_to_live = options.expiry_mode == protocol::ExpiryMode::kRelative &&
+                                       options.condition == protocol::WriteCondition::kNone;
+    if (has_only_time_to_live) mutation.expiry_time_ms = protocol::kMaxExpiryMs;
     memory_bytes += sizeof(PendingWrite) + mutation.GetEncodedSize();
-    if ((header.flags & protocol::kOptionsFlag) != 0 ||
+    if (((header.flags & protocol::kOptionsFlag) != 0 && !has_only_time_to_live) ||
         mutation.key.size() > protocol::kMaxKeyBytes || memory_bytes > max_memory_bytes) {
       break;
     }
-    writes.push_back({protocol::GetEncodedBytes(mutation), header.request,
-                      protocol::ComputeSlot(mutation.key),
+    item_ends[writes.size()] = items.size() - reader.GetRemainder().size();
+    writes.push_back({mutation, header.request, protocol::ComputeSlot(mutation.key),
                       static_cast<uint16_t>(item_index_ + writes.size()),
                       (header.flags & protocol::kRetryFlag) != 0,
-                      header.flags & protocol::kCatalogCheckMask, update});
+                      header.flags & protocol::kCatalogCheckMask, update, options.expiry_ms});
   }
   // A loop of its own overlaps the cache misses of the routes.
   const auto is_held = [&](const PlainWrite& write) {
@@ -322,7 +325,7 @@ size_t BatchSession::ProcessWrites(std::string_view items) {
     return 0;
   }
   item_index_ += writes.size();
-  return writes.back().mutation.end() - items.begin();
+  return item_ends[writes.size() - 1];
 }
 
 size_t BatchSession::ProcessSingleWrite(std::string_view items) {

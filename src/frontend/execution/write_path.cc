@@ -209,7 +209,7 @@ bool WritePath::StartWrites(RequestContext& context, std::span<const PlainWrite>
     Group* group = std::ranges::find(groups, owner, &Group::owner);
     if (group == groups.end())
       group = &groups.emplace_back(Group{owner, {.slot = writes[index].slot}});
-    group->request.mutation_bytes += writes[index].mutation.size();
+    group->request.mutation_bytes += writes[index].mutation.GetEncodedSize();
     ++group->part_count;
     write_groups[index] = group;
   }
@@ -233,10 +233,11 @@ bool WritePath::StartWrites(RequestContext& context, std::span<const PlainWrite>
     part.is_retry = write.is_retry;
     part.catalog_checks = write.catalog_checks;
     part.update = write.update;
+    part.time_to_live_ms = write.time_to_live_ms;
     part.request = write.request;
     part.client_deadline = client_deadline;
-    part.mutations = {group.next_mutation, write.mutation.size()};
-    group.next_mutation = StoreBytes(group.next_mutation, write.mutation);
+    part.mutations = {group.next_mutation, write.mutation.GetEncodedSize()};
+    group.next_mutation = protocol::StoreMutation(group.next_mutation, write.mutation);
     context.AddWrite(part);
     SampleWrite(write.slot);
   }
@@ -328,25 +329,18 @@ void WritePath::SampleWrite(SlotId slot) {
 void WritePath::SubmitBatch(PendingWrite* first) {
   // The completion of its last part can recycle an operation, so the parts are listed first.
   std::array<WritePart*, kMaxBatchSize> parts;
-  std::array<SlotId, kMaxBatchSize> slots;
   size_t count = 0;
   for (PendingWrite* write = first; write != nullptr; write = write->next_in_batch) {
     PrefetchObject<Access::kWrite>(write->next_in_batch);
     for (size_t index = 0; index < write->GetPartCount(); ++index) {
       WritePart& part = write->GetPart(index);
       part.observer = this;
-      slots[count] = part.slot;
       parts[count++] = &part;
     }
   }
-  const bool is_remote = first->origin != this;
   replication::WriteSink& sink = *node_.context.write_sinks[loop_.GetIndex()];
-  sink.PreviewWrites(std::span(slots).first(count));
   const Instant now = loop_.GetTime();
   for (size_t index = 0; index < count; ++index) {
-    if (is_remote && index + 1 < count) {
-      PrefetchBuffer(parts[index + 1]->mutations.data(), parts[index + 1]->mutations.size());
-    }
     WritePart& part = *parts[index];
     JoinChain(part);
     if (IsCancelled(part) || part.parent->is_stopped) {

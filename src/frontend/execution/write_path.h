@@ -23,13 +23,14 @@ struct WriteRequest {
 
 // An unconditional write of one key, to a slot that is not held.
 struct PlainWrite {
-  std::string_view mutation;  // Encoded.
+  protocol::Mutation mutation;
   protocol::RequestId request;
   SlotId slot;
   uint16_t frame_item_index;
   bool is_retry;
   uint64_t catalog_checks = 0;
   protocol::RowUpdate update;
+  uint64_t time_to_live_ms = 0;  // If it is set, `mutation` has a placeholder as its expiry time.
 };
 
 // Returns whether the leader must evaluate `rule`, instead of appending `mutation` as it is.

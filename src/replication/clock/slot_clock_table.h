@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "base/on_demand_array.h"
+#include "base/prefetch.h"
 #include "base/sequence_locked.h"
 #include "replication/clock/peer_clocks.h"
 #include "replication/clock/slot_time.h"
@@ -27,6 +28,7 @@ class SlotClockTable {
 
   explicit SlotClockTable(const PeerClocks& peers) : peers_(peers) {}
 
+  void PrefetchClock(SlotId slot) const { PrefetchLine<Access::kWrite>(&slots_[slot]); }
   // The result is unset if the clock is. Its `monotonic_time` may be after `now`.
   SlotTimeStamp ReadClock(SlotId slot, Instant now) const;
   // Returns an upper bound on the clock of the replica that has sent the last stamp, or nullopt if

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/instrumentation.h"
+#include "base/prefetch.h"
 #include "base/types.h"
 #include "replication/clock/slot_clock_table.h"
 #include "replication/lease/append_times.h"
@@ -88,6 +89,7 @@ class ReadGate {
   AppendTimeTable& GetAppendTimes() { return append_times_; }
   const AppendTimeTable& GetAppendTimes() const { return append_times_; }
 
+  void PrefetchRoute(SlotId slot) const { PrefetchLine(&routes_[slot]); }
   SlotRoute GetRoute(SlotId slot) const { return routes_[slot].load(); }
 
   // Returns whether this node leads `slot` under a lease that covers `time`, and `route` still

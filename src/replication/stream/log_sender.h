@@ -25,6 +25,7 @@ class LogSender {
   // Makes the followers those that `assignment` names, keeping the progress of known ones.
   void UpdateFollowers(Replica& replica, const protocol::SlotAssignment& assignment);
 
+  void PrefetchAppend(SlotId slot) const { append_times_.PrefetchSlot(slot); }
   // Appends `entry` at the next position, which it returns, and sends it to every follower that is
   // up to date.
   LogPosition AppendAndSend(Replica& replica, protocol::LogEntry entry,

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "replication/stream/replica_prefetch.h"
 #include "replication/write/entry_trailer.h"
@@ -19,6 +18,7 @@ using Action = WriteDecision::Action;
 constexpr size_t kMaxCongestedSlotsPerSweep = 16;
 // However long a write was held, it has an unknown outcome only this long after its append.
 constexpr Duration kMinCommitTimeout = std::chrono::seconds(2);
+constexpr size_t kValuePrefetchDistance = 2;  // In groups.
 // Heartbeats confirm the clock without notifying this core.
 constexpr Duration kClockPollInterval = std::chrono::milliseconds(1);
 
@@ -31,6 +31,13 @@ std::optional<std::string_view> GetPlainPutKey(const WriteOperation& operation) 
     return std::nullopt;
   }
   return mutation.key;
+}
+
+// Returns whether `operation` has the key of the slot's last put, which is still in flight.
+bool IsHotKey(const Replica& replica, const WriteOperation& operation) {
+  if (replica.appended_writes->IsEmpty() || operation.is_retry) return false;
+  const std::optional<std::string_view> key = GetPlainPutKey(operation);
+  return key && key == GetPlainPutKey(replica.appended_writes->GetLast());
 }
 
 // Requires: `operation` has an expiry time.
@@ -56,7 +63,7 @@ bool IsRefusal(storage::Admission admission) {
 
 }  // namespace
 
-void WriteAdmission::AdmitWrite(WriteOperation& operation, Instant now) {
+void WriteAdmission::QueueWrite(WriteOperation& operation, Instant now) {
   operation.deadline = now + kHoldTimeout;
   operation.deleted_key_count = 0;
   operation.status_on_commit = KeyStatus::kOk;
@@ -66,23 +73,97 @@ void WriteAdmission::AdmitWrite(WriteOperation& operation, Instant now) {
   }
   // Nothing checks the timestamp of a write without deduplication, so it must not be stored.
   if (operation.request.nonce == 0) operation.request = {};
-  if (operation.resp_origin != nullptr && resend_guard_.ParkIfBlocked(operation)) return;
-  Replica* replica = core_.replicas.FindReplica(operation.slot);
-  if (replica != nullptr && !replica->HasHeldWrites() && DetectHotKey(*replica, operation)) {
-    deferral_sweep_.Push(operation.slot);
+  block_.AddWrite(operation);
+}
+
+void WriteAdmission::AdmitBlock(Instant now) {
+  due_group_count_ = block_.GetGroupCount();
+  ContinueBlock(now);
+}
+
+void WriteAdmission::ContinueBlock(Instant now) {
+  while (due_group_count_ > 0) {
+    std::array<SlotId, kPrefetchBatchSize> slots;
+    std::array<const WriteOperation*, kPrefetchBatchSize> last_writes;
+    size_t count = 0;
+    for (size_t write_count = 0; count < due_group_count_ && write_count < slots.size(); ++count) {
+      const WriteBlock::Group& group = block_.GetGroup(count);
+      write_count += group.write_count;
+      slots[count] = group.slot;
+      last_writes[count] = &group.writes.GetLast();
+      PrefetchObject<Access::kWrite>(last_writes[count]);
+      read_gate_.PrefetchRoute(group.slot);
+      log_sender_.PrefetchAppend(group.slot);
+    }
+    PrefetchReplicas(core_.replicas, std::span(slots).first(count), PrefetchScope::kLog);
+    for (const WriteOperation* const write : std::span(last_writes).first(count)) {
+      PrefetchLine(write->mutations.data());
+      if (write->time_to_live_ms != 0) core_.clocks.PrefetchClock(write->slot);
+    }
+    due_group_count_ -= count;
+    for (size_t index = 0; index < count; ++index) {
+      if (index + kValuePrefetchDistance < count) {
+        const std::string_view mutations = last_writes[index + kValuePrefetchDistance]->mutations;
+        PrefetchBuffer(mutations.data(), mutations.size());
+      }
+      AdmitGroup(block_.PopGroup(), now);
+    }
+    if (due_group_count_ > 0 && core_.host.ShouldYield()) {
+      return core_.poll_timer.RequestPoll(Instant::min());
+    }
+  }
+}
+
+void WriteAdmission::AdmitGroup(WriteBlock::Group group, Instant now) {
+  WriteQueue writes;
+  while (!group.writes.IsEmpty()) {
+    WriteOperation& write = group.writes.Pop();
+    if (write.resp_origin == nullptr || !resend_guard_.ParkIfBlocked(write)) writes.Push(write);
+  }
+  if (writes.IsEmpty()) return;
+  Replica* replica = core_.replicas.FindReplica(group.slot);
+  if (replica != nullptr && !replica->HasHeldWrites() && IsHotKey(*replica, writes.GetFirst())) {
+    deferral_sweep_.Push(group.slot);
     deferral_sweep_.LimitStartTime(stream_sender_.GetEarliestFlushTime());
   } else if (replica == nullptr || !replica->HasHeldWrites()) {
-    const WriteDecision decision = DecideWrite(replica, operation, now);
-    if (decision.action != Action::kHold) {
-      ExecuteDecision(replica, operation, decision, now);
-      if (decision.action == Action::kAppend) CompactIfPossible(*replica);
+    while (AdmitNextWrite(replica, writes, now)) {
+      if (!writes.IsEmpty()) continue;
+      if (replica != nullptr) CompactIfPossible(*replica);
       return;
     }
   }
-  replica = &core_.replicas.GetOrCreateReplica(operation.slot);
+  replica = &core_.replicas.GetOrCreateReplica(group.slot);
   replica->Expand();
-  replica->held_writes.GetMutable().Push(operation);
+  replica->held_writes.GetMutable().PushAll(writes);
   core_.sweeps.ScheduleRetry(*replica);
+}
+
+bool WriteAdmission::AdmitNextWrite(Replica* replica, WriteQueue& writes, Instant now) {
+  const auto is_success = [](const WriteDecision& decision) {
+    return decision.action == Action::kAppend && decision.status == KeyStatus::kOk;
+  };
+  const bool may_have_run = replica != nullptr && writes.GetFirst().next != nullptr;
+  if (may_have_run) {
+    if (const PutRun run = FindPutRun(*replica, writes, now); run.absorbed_count > 0) {
+      const WriteDecision decision = DecideWrite(replica, *run.last, now);
+      if (decision.action == Action::kHold) return false;
+      if (is_success(decision)) {
+        AppendPutRun(*replica, writes, run, decision, now);
+        return true;
+      }
+    }
+  }
+  const WriteDecision decision = DecideWrite(replica, writes.GetFirst(), now);
+  if (decision.action == Action::kHold) return false;
+  if (may_have_run && is_success(decision)) {
+    if (const PutRun run = ApplyUpdateRun(*replica, writes, now); run.absorbed_count > 0) {
+      AppendPutRun(*replica, writes, run, decision, now);
+      evaluator_.ReleaseResult();
+      return true;
+    }
+  }
+  ExecuteDecision(replica, writes, decision, now);
+  return true;
 }
 
 bool WriteAdmission::ReleaseHeldWrites(Replica& replica) {
@@ -92,25 +173,9 @@ bool WriteAdmission::ReleaseHeldWrites(Replica& replica) {
       deferral_sweep_.StartEarly();
       break;
     }
-    const Instant now = core_.host.GetTime();
-    if (const PutRun run = FindPutRun(replica, now); run.absorbed_count > 0) {
-      const WriteDecision decision = DecideWrite(&replica, *run.last, now);
-      if (decision.action == Action::kHold) return false;
-      if (decision.action == Action::kAppend && decision.status == KeyStatus::kOk) {
-        AppendPutRun(replica, run, decision, now);
-        continue;
-      }
+    if (!AdmitNextWrite(&replica, replica.held_writes.GetMutable(), core_.host.GetTime())) {
+      return false;
     }
-    const WriteDecision decision = DecideWrite(&replica, replica.held_writes->GetFirst(), now);
-    if (decision.action == Action::kHold) return false;
-    if (decision.action == Action::kAppend && decision.status == KeyStatus::kOk) {
-      if (const PutRun run = ApplyUpdateRun(replica, now); run.absorbed_count > 0) {
-        AppendPutRun(replica, run, decision, now);
-        evaluator_.ReleaseResult();
-        continue;
-      }
-    }
-    ExecuteDecision(&replica, replica.held_writes.GetMutable().Pop(), decision, now);
   }
   return true;
 }
@@ -132,6 +197,7 @@ bool WriteAdmission::AppendRepairIfAdmitted(Replica& replica, std::string_view p
 }
 
 void WriteAdmission::Poll(Instant now) {
+  ContinueBlock(now);
   ContinueSweep(core_, deferral_sweep_, now,
                 [this](Replica& replica) { ReleaseHeldWrites(replica); });
   ContinueSweep(core_, clock_sweep_, now, [this](Replica& replica) { ReleaseHeldWrites(replica); });
@@ -383,10 +449,11 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   return HoldAndPoll(*replica);
 }
 
-void WriteAdmission::ExecuteDecision(Replica* replica, WriteOperation& operation,
+void WriteAdmission::ExecuteDecision(Replica* replica, WriteQueue& writes,
                                      const WriteDecision& decision, Instant now) {
+  WriteOperation& operation = writes.Pop();
   if (decision.action == Action::kPark) {
-    return resend_guard_.ParkWrite(operation, replica->held_writes.GetMutable(), now);
+    return resend_guard_.ParkWrite(operation, writes, now);
   }
   if (decision.action == Action::kLoadValue) return value_loader_.AddWrite(operation);
   if (decision.action == Action::kFinish) {
@@ -427,14 +494,6 @@ void WriteAdmission::CompactIfPossible(Replica& replica) {
   log_sender_.CompactReplica(replica);
 }
 
-bool WriteAdmission::DetectHotKey(const Replica& replica, const WriteOperation& operation) {
-  const std::optional<std::string_view> key = GetPlainPutKey(operation);
-  if (!key || operation.is_retry) return false;
-  const auto hash = static_cast<uint16_t>(ComputeChecksum(*key));
-  return std::exchange(last_key_hashes_[replica.slot % last_key_hashes_.size()], hash) == hash &&
-         !replica.appended_writes->IsEmpty();
-}
-
 bool WriteAdmission::CanJoinRun(const Replica& replica, const WriteOperation& write,
                                 Instant now) const {
   const bool is_new = !write.is_retry && (deduplicator_.IsNewRequest(replica, write) ||
@@ -443,9 +502,10 @@ bool WriteAdmission::CanJoinRun(const Replica& replica, const WriteOperation& wr
          !value_loader_.IsBlocked(write) && (is_new || SLOTKV_PLANTED_BUG("absorb_duplicate"));
 }
 
-WriteAdmission::PutRun WriteAdmission::ApplyUpdateRun(const Replica& replica, Instant now) {
-  const WriteOperation& first = replica.held_writes->GetFirst();
-  PutRun run{&replica.held_writes->GetFirst()};
+WriteAdmission::PutRun WriteAdmission::ApplyUpdateRun(const Replica& replica,
+                                                      const WriteQueue& writes, Instant now) {
+  const WriteOperation& first = writes.GetFirst();
+  PutRun run{&writes.GetFirst()};
   if (!first.update.IsSet() || first.next == nullptr || !CanJoinRun(replica, first, now))
     return run;
   const std::optional<std::string_view> key = GetPlainPutKey(first);
@@ -467,8 +527,9 @@ WriteAdmission::PutRun WriteAdmission::ApplyUpdateRun(const Replica& replica, In
   return run;
 }
 
-WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instant now) {
-  PutRun run{&replica.held_writes->GetFirst()};
+WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, const WriteQueue& writes,
+                                                  Instant now) {
+  PutRun run{&writes.GetFirst()};
   const std::optional<std::string_view> key = GetPlainPutKey(*run.last);
   // The resend guard checks only the last write of a run, against the entries before the run.
   absl::InlinedVector<uint64_t, EntryTrailer::kMaxRespWriteCount> fingerprints;
@@ -493,12 +554,12 @@ WriteAdmission::PutRun WriteAdmission::FindPutRun(const Replica& replica, Instan
   return run;
 }
 
-void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, const WriteDecision& decision,
-                                  Instant now) {
+void WriteAdmission::AppendPutRun(Replica& replica, WriteQueue& writes, PutRun run,
+                                  const WriteDecision& decision, Instant now) {
   SLOTKV_PROBE("replication.puts_absorbed");
   AnchorExpiryStamp(replica, *run.last);
   EntryTrailer trailer;
-  const WriteOperation* const first = &replica.held_writes->GetFirst();
+  const WriteOperation* const first = &writes.GetFirst();
   for (const WriteOperation* write = first; write != run.last; write = write->next) {
     trailer.AddAbsorbedRequest(write->request);
   }
@@ -511,7 +572,7 @@ void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, const WriteDecis
                                                           .absorbed_requests = trailer.GetBytes()},
                                                          decision.reservation, now);
   for (size_t index = 0; index <= run.absorbed_count; ++index) {
-    WriteOperation& write = replica.held_writes.GetMutable().Pop();
+    WriteOperation& write = writes.Pop();
     write.position = position;
     if (SLOTKV_PLANTED_BUG("acknowledge_absorbed_put") && index < run.absorbed_count) {
       FinishWrite(write, KeyStatus::kOk);
@@ -519,7 +580,6 @@ void WriteAdmission::AppendPutRun(Replica& replica, PutRun run, const WriteDecis
       AwaitCommit(replica, write, now);
     }
   }
-  core_.sweeps.ScheduleRetry(replica);
 }
 
 }  // namespace slotkv::replication

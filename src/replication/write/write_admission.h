@@ -11,6 +11,7 @@
 #include "replication/stream/voter_health.h"
 #include "replication/transfer/transfer_queue.h"
 #include "replication/write/deduplicator.h"
+#include "replication/write/write_block.h"
 #include "replication/write/write_evaluator.h"
 
 namespace slotkv::replication {
@@ -34,7 +35,11 @@ class WriteAdmission {
         log_sender_(log_sender),
         clock_updater_(clock_updater) {}
 
-  void AdmitWrite(WriteOperation& operation, Instant now);
+  // Adds `operation` to the block.
+  void QueueWrite(WriteOperation& operation, Instant now);
+  size_t GetQueuedWriteCount() const { return block_.GetWriteCount(); }
+  // Admits the queued writes. If the task should yield, the next poll continues.
+  void AdmitBlock(Instant now);
 
   // `tables` decides every later append, also that of a write which is held now.
   void SetTables(std::shared_ptr<const protocol::TableView> tables) { tables_ = std::move(tables); }
@@ -52,7 +57,7 @@ class WriteAdmission {
 
   // Releases the deferred puts and retries the writes that are held for congestion, if that is due.
   void Poll(Instant now);
-  bool HasDeferredPuts() const { return !deferral_sweep_.IsEmpty(); }
+  bool HasDeferredPuts() const { return due_group_count_ > 0 || !deferral_sweep_.IsEmpty(); }
   // Call it when a partition may have room again.
   void OnWritable() { congestion_sweep_.StartEarly(); }
   void OnClockConfirmed() { clock_sweep_.StartEarly(); }
@@ -63,13 +68,18 @@ class WriteAdmission {
   }
 
  private:
-  // Held puts or updates of one key that directly follow each other, of which the last absorbs the
+  // Puts or updates of one key that directly follow each other, of which the last absorbs the
   // others.
   struct PutRun {
     WriteOperation* last;
     size_t absorbed_count = 0;
   };
 
+  void ContinueBlock(Instant now);
+  void AdmitGroup(WriteBlock::Group group, Instant now);
+  // Removes the first of `writes`, or a run that starts with it, and executes its decision. Returns
+  // false instead if it has to be held. `replica` is null if this node has no state for their slot.
+  bool AdmitNextWrite(Replica* replica, WriteQueue& writes, Instant now);
   // Returns the reason for which a voter would have to refuse `mutations`. A write that only the
   // leader can append would never commit, and would block the deletes behind it.
   storage::Admission CheckVoters(const Replica& replica, std::string_view mutations);
@@ -101,22 +111,21 @@ class WriteAdmission {
                                protocol::KeyStatus status);
   // `replica` is null if this node has no state for the slot.
   WriteDecision DecideWrite(Replica* replica, WriteOperation& operation, Instant now);
-  // Requires: `decision` is not kHold.
-  void ExecuteDecision(Replica* replica, WriteOperation& operation, const WriteDecision& decision,
+  // Removes the first of `writes`. Requires: its `decision` is not kHold.
+  void ExecuteDecision(Replica* replica, WriteQueue& writes, const WriteDecision& decision,
                        Instant now);
-  // Returns whether `operation` probably repeats the slot's last put, which is still in flight.
-  bool DetectHotKey(const Replica& replica, const WriteOperation& operation);
   // Requires: no caller holds a reference into the Leadership of `replica`.
   void CompactIfPossible(Replica& replica);
-  // Returns the longest run that starts with the first held write of `replica`.
-  PutRun FindPutRun(const Replica& replica, Instant now);
+  // Returns the longest run that starts with the first of `writes`.
+  PutRun FindPutRun(const Replica& replica, const WriteQueue& writes, Instant now);
   // Returns whether `write` may share an entry without a decision of its own.
   bool CanJoinRun(const Replica& replica, const WriteOperation& write, Instant now) const;
-  // Applies the updates that follow the first held write of `replica`, a successful update that was
+  // Applies the updates that follow the first of `writes`, a successful update that was
   // decided last, to the mutations of that decision. Returns their run.
-  PutRun ApplyUpdateRun(const Replica& replica, Instant now);
+  PutRun ApplyUpdateRun(const Replica& replica, const WriteQueue& writes, Instant now);
   // `decision` has the value after `run.last`.
-  void AppendPutRun(Replica& replica, PutRun run, const WriteDecision& decision, Instant now);
+  void AppendPutRun(Replica& replica, WriteQueue& writes, PutRun run, const WriteDecision& decision,
+                    Instant now);
   void ResumeLoadedWrites(WriteQueue writes);
   void ReadmitWrites(WriteQueue writes);
   void ReleaseCongestedWrites(Instant now);
@@ -138,8 +147,8 @@ class WriteAdmission {
   SlotSweep congestion_sweep_{core_.poll_timer};  // Serving leaders that hold writes.
   SlotSweep deferral_sweep_{core_.poll_timer};    // Replicas whose held writes are ready.
   SlotSweep clock_sweep_{core_.poll_timer};       // Those whose first one awaits ConfirmClock().
-  // A hash of the key that was last put, by the low bits of its slot.
-  std::array<uint16_t, 1024> last_key_hashes_{};
+  WriteBlock block_;
+  size_t due_group_count_ = 0;  // Those of `block_` that precede the last call of AdmitBlock().
 };
 
 }  // namespace slotkv::replication

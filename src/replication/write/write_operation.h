@@ -29,7 +29,7 @@ class WriteObserver {
   virtual bool ReservePreviousValue(WriteOperation& /*operation*/, size_t /*size*/) { return true; }
   // Optional. The operation waits for other clients, which may need to start writes meanwhile.
   virtual void OnWriteParked(WriteOperation& /*operation*/) {}
-  // Called exactly once per operation, on the owner core, possibly before SubmitWrite() returns.
+  // Called exactly once per operation, on the owner core, possibly before FlushWrites() returns.
   // It must not submit another write.
   virtual void OnWriteDone(WriteOperation& operation) = 0;
 };
@@ -83,14 +83,11 @@ class WriteSink {
  public:
   virtual ~WriteSink() = default;
 
-  // Optional. Prefetches for up to kPrefetchBatchSize writes that are about to be submitted.
-  virtual void PreviewWrites(std::span<const SlotId> /*slots*/) {}
-
   // Writes to one slot are appended in the order of submission. A write is held while its slot is
   // being reconfigured, its leader has no lease, the log is congested or its condition awaits
   // a value or a clock, for at most kHoldTimeout. `now` was read after the write was received.
   virtual void SubmitWrite(WriteOperation& operation, Instant now) = 0;
-  // Optional. Sends a batch of submitted writes to the followers ahead of the core's other work.
+  // Admits the submitted writes as one block. It must follow them within the same task.
   virtual void FlushWrites(Instant /*now*/) {}
 
   // Returns the tables as this core knows them. The result is valid during the current task.

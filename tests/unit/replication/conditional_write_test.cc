@@ -18,6 +18,7 @@ class ConditionalWriteTest : public ScenarioFixture {
     protocol::AppendMutation(write.mutations, mutation);
     write.operation = {kTestSlot, is_retry, request, write.mutations, &write, &rule};
     GetReplicator(node).SubmitWrite(write.operation, GetTime());
+    GetReplicator(node).FlushWrites(GetTime());
     return write;
   }
 

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "base/split_mix.h"
+#include "replication/write/write_block.h"
 #include "tests/unit/replication/scenario_fixture.h"
 
 namespace slotkv::replication {
@@ -41,9 +43,46 @@ TEST_F(PutAbsorptionTest, ConcurrentPutsShareEntriesAndTheLastValueWins) {
   }
 }
 
+TEST_F(PutAbsorptionTest, PutsOfOneBlockShareOneEntryAcrossWritesOfOtherSlots) {
+  const Sequence start_sequence = GetLastSequence();
+  for (const char* const value : {"1", "2", "3"}) {
+    SubmitInBatch(0, kTestSlot, "k", value);
+    SubmitInBatch(0, kSecondSlot, "k", value);
+  }
+  RunFor(milliseconds(10));
+  EXPECT_EQ(GetLastSequence(), start_sequence + 1);
+  EXPECT_EQ(Read(0, "k"), "3");
+}
+
+TEST(WriteBlockTest, KeepsTheOrderOfEachSlotDespiteCollisionsAndFullGroups) {
+  constexpr std::array<SlotId, 8> kSlots = {1, 1, 1, 1, 2, 2 + 2039, 2 + 2 * 2039, 3};
+  std::vector<WriteOperation> writes(5000);
+  std::map<SlotId, const WriteOperation*> last_writes;
+  WriteBlock block;
+  size_t removed_count = 0;
+  const auto remove_group = [&] {
+    WriteBlock::Group group = block.PopGroup();
+    EXPECT_LE(group.write_count, WriteBlock::kMaxGroupSize);
+    for (; !group.writes.IsEmpty(); ++removed_count) {
+      const WriteOperation* const write = &group.writes.Pop();
+      EXPECT_EQ(write->slot, group.slot);
+      EXPECT_TRUE(std::less()(std::exchange(last_writes[write->slot], write), write));
+    }
+  };
+  for (size_t index = 0; index < writes.size(); ++index) {
+    writes[index].slot = kSlots[MixBits(index) % kSlots.size()];
+    block.AddWrite(writes[index]);
+    if (index % 7 == 0) remove_group();
+    ASSERT_EQ(block.GetWriteCount(), index + 1 - removed_count);
+  }
+  while (block.GetGroupCount() > 0) remove_group();
+  EXPECT_EQ(removed_count, writes.size());
+}
+
 TEST_F(PutAbsorptionTest, PutsDoNotPassAnotherWriteOfTheirSlot) {
   const Sequence start_sequence = GetLastSequence();
-  for (const char* const key : {"k", "k", "other", "k"}) SubmitInBatch(0, kTestSlot, key, "v");
+  Submit(0, "k", "v");
+  for (const char* const key : {"k", "other", "k"}) SubmitInBatch(0, kTestSlot, key, "v");
   const ScriptedWrite& deletion = SubmitInBatch(0, kTestSlot, "k", nullptr);
   SubmitInBatch(0, kTestSlot, "k", "v");
   RunFor(milliseconds(10));
@@ -100,7 +139,7 @@ TEST_F(PutAbsorptionTest, RequestWhoseRetryWasRefusedIsNotAbsorbed) {
 }
 
 TEST_F(PutAbsorptionTest, RunWhoseRefusalIsLoggedIsNotAppended) {
-  SubmitInBatch(0, kTestSlot, "k", "1", MakeRequest(1));
+  Submit(0, "k", "1", MakeRequest(1));
   const ScriptedWrite& second = SubmitInBatch(0, kTestSlot, "k", "2", MakeRequest(2));
   ScriptedWrite& third = SubmitInBatch(0, kTestSlot, "k", "3", MakeRequest(3));
   third.operation.has_successor = true;

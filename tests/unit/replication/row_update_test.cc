@@ -40,6 +40,7 @@ class RowUpdateTest : public ScenarioFixture {
     write.operation.resp_origin = options.origin;
     write.operation.catalog_checks = protocol::kRowFlag;
     GetReplicator(options.node).SubmitWrite(write.operation, GetTime());
+    GetReplicator(options.node).FlushWrites(GetTime());
     return write;
   }
 

@@ -131,6 +131,7 @@ ScriptedCluster::ScriptedCluster(SlotId last_slot, ReadMode read_mode)
 ScriptedCluster::~ScriptedCluster() = default;
 
 void ScriptedCluster::RunFor(Duration duration) {
+  FlushBatches();
   for (const Instant end = now_ + duration; now_ < end;) {
     now_ += milliseconds(1);
     for (const auto& process : processes_) Step(*process);
@@ -228,7 +229,7 @@ void ScriptedCluster::Heal() {
 ScriptedWrite& ScriptedCluster::Submit(NodeId node, const std::string& key, const char* value,
                                        protocol::RequestId request, bool is_retry) {
   ScriptedWrite& write = SubmitInBatch(node, kTestSlot, key, value, request, is_retry);
-  GetReplicator(node).FlushWrites(now_);
+  FlushBatches();
   return write;
 }
 
@@ -242,7 +243,13 @@ ScriptedWrite& ScriptedCluster::SubmitInBatch(NodeId node, SlotId slot, const st
                                : protocol::Mutation{protocol::MutationType::kDelete, key});
   write.operation = {slot, is_retry, request, write.mutations, &write};
   GetReplicator(node).SubmitWrite(write.operation, now_);
+  unflushed_nodes_.insert(node);
   return write;
+}
+
+void ScriptedCluster::FlushBatches() {
+  for (const NodeId node : std::exchange(unflushed_nodes_, {}))
+    GetReplicator(node).FlushWrites(now_);
 }
 
 std::optional<protocol::KeyStatus> ScriptedCluster::Write(NodeId node, const std::string& key,

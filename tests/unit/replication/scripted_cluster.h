@@ -109,6 +109,8 @@ class ScriptedCluster {
   // The write shares its messages with the others that precede the next poll.
   ScriptedWrite& SubmitInBatch(NodeId node, SlotId slot, const std::string& key, const char* value,
                                protocol::RequestId request = {}, bool is_retry = false);
+  // Admits the writes of SubmitInBatch(). RunFor() does so too.
+  void FlushBatches();
   // Submits a write and runs for long enough to commit it.
   std::optional<protocol::KeyStatus> Write(NodeId node, const std::string& key, const char* value,
                                            protocol::RequestId request = {}, bool is_retry = false);
@@ -157,6 +159,7 @@ class ScriptedCluster {
   std::vector<std::unique_ptr<Process>> processes_;
   std::vector<protocol::SlotReport> reports_;
   std::list<ScriptedWrite> writes_;
+  std::set<NodeId> unflushed_nodes_;
   std::set<std::pair<NodeId, NodeId>> disconnected_pairs_;
   std::set<NodeId> nodes_without_maps_;
   std::set<NodeId> stalled_disks_;

@@ -34,6 +34,7 @@ class SlotTimeTest : public testing::Test, public ScriptedCluster {
                        .conditional = rule,
                        .time_to_live_ms = time_to_live_ms};
     GetReplicator(0).SubmitWrite(write.operation, GetTime());
+    GetReplicator(0).FlushWrites(GetTime());
     return write;
   }
 
@@ -153,6 +154,7 @@ TEST_F(SlotTimeTest, PauseThatIsDetectedDuringAWriteDoesNotShortenItsTimeToLive)
                      .conditional = &rule,
                      .time_to_live_ms = 500};
   GetReplicator(0).SubmitWrite(write.operation, GetTime());
+  GetReplicator(0).FlushWrites(GetTime());
   RunFor(kScriptedClockDelay + 1ms);
   Heal();
   RunFor(10ms);

@@ -124,11 +124,26 @@ TEST_F(StreamTest, OnlyABusyCoreDelaysItsNextSend) {
   EXPECT_EQ(TakeMessageCounts()[kStreamBlock], 2);
 }
 
+TEST_F(StreamTest, BusyCoreAdmitsALargeBlockInSeveralTasks) {
+  MakeBusy(0);
+  const Sequence start_sequence = GetPartition(0).GetDisk().log.last.sequence;
+  const ScriptedWrite* last_write = nullptr;
+  for (int index = 0; index < 200; ++index) {
+    last_write = &SubmitPut(kTestSlot, std::to_string(index));
+  }
+  FlushBatches();
+  EXPECT_EQ(GetPartition(0).GetDisk().log.last.sequence - start_sequence,
+            WriteBlock::kMaxGroupSize);
+  RunFor(milliseconds(50));
+  EXPECT_EQ(last_write->status, KeyStatus::kOk);
+}
+
 TEST_F(StreamTest, BusyCoreReleasesHeldWritesInSeveralTasks) {
   MakeBusy(0);
   const Sequence start_sequence = GetPartition(0).GetDisk().log.last.sequence;
   // The second put of the key is deferred, and holds the others.
   SubmitPut(kTestSlot, "0");
+  FlushBatches();
   const ScriptedWrite* last_write = nullptr;
   for (int index = 0; index < 200; ++index)
     last_write = &SubmitPut(kTestSlot, std::to_string(index));
