@@ -82,7 +82,7 @@ void Contents::PrefetchKeys(TableId table, std::string_view mutations) const {
     if (mutation.key.size() > kMaxPrefetchedKeyBytes) continue;
     const IndexKey key = MakeIndexKey(mutation.key, context_.digest_secret);
     if (mutation.type == protocol::MutationType::kPut) {
-      context_.index.PrefetchPut(table, key, mutation.value);
+      context_.index.PrefetchPut(table, key, mutation.value, mutation.HasExpiry());
     } else {
       context_.index.Prefetch(table, key, Access::kWrite);
     }

@@ -6,7 +6,10 @@
 namespace slotkv::storage {
 namespace {
 
-constexpr size_t kMaxPrefetchedEntryCount = 8;  // Of one slot.
+// Includes the first key.
+void PrefetchEntry(const PendingEntry* entry) {
+  PrefetchBytes(entry, sizeof(PendingEntry) + kCacheLineBytes / 2);
+}
 
 }  // namespace
 
@@ -124,14 +127,20 @@ void LogPartition::Prefetch(SlotId slot, PrefetchStage stage) const {
   if (stage == PrefetchStage::kEntry) {
     PrefetchObject<Access::kWrite>(&slots_.GetRetainedChain(*state));
   }
-  const size_t entry_count = std::min<size_t>(state->durable_count, kMaxPrefetchedEntryCount);
+  const size_t entry_count = std::min<size_t>(state->durable_count, kPrefetchedEntryCount);
   for (const auto& entry : state->GetUncommitted().first(entry_count)) {
     if (stage == PrefetchStage::kEntry) {
-      PrefetchBytes(entry.get(), sizeof(PendingEntry) + kCacheLineBytes / 2);
+      PrefetchEntry(entry.get());
     } else {
       contents_.PrefetchKeys({slot}, entry->GetMutations());
     }
   }
+}
+
+void LogPartition::PrefetchEntries(SlotId slot, size_t entry_count) const {
+  const auto entries = slots_.Find(slot)->GetUncommitted().first(entry_count);
+  for (const auto& entry : entries) PrefetchEntry(entry.get());
+  for (const auto& entry : entries) contents_.PrefetchKeys({slot}, entry->GetMutations());
 }
 
 uint32_t LogPartition::CommitNextEntry(SlotId slot, CachePriority priority,

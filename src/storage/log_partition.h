@@ -39,6 +39,7 @@ class LogPartition final : public Partition, public RecordSource {
   void StoreClock(const StoredClock& clock) override;
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
   void Prefetch(SlotId slot, PrefetchStage stage) const override;
+  void PrefetchEntries(SlotId slot, size_t entry_count) const override;
   uint32_t CommitNextEntry(SlotId slot, CachePriority priority, uint64_t expired_by_ms) override;
 
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,

@@ -176,6 +176,10 @@ class Partition {
   // Optional. Starts loading memory that calls for `slot` need. Each stage reads what the previous
   // one loads, so call one stage for a batch of slots, then the next.
   virtual void Prefetch(SlotId slot, PrefetchStage stage) const = 0;
+  // Those stages cover this many entries of a slot.
+  static constexpr size_t kPrefetchedEntryCount = 4;
+  // Optional. Runs all stages for the next `entry_count` calls of CommitNextEntry() for `slot`.
+  virtual void PrefetchEntries(SlotId /*slot*/, size_t /*entry_count*/) const {}
 
   // Applies the first uncommitted entry to the index, atomically for readers, and returns how many
   // keys it deleted that had no expiry time up to `expired_by_ms`. The commit

@@ -33,6 +33,11 @@ void LocalLog::ApplyCommittedEntries(Replica& replica) {
   const auto priority = is_leader || replica.IsPreferredLeader() ? storage::CachePriority::kServing
                                                                  : storage::CachePriority::kStandby;
   for (Sequence sequence = log.committed.sequence + 1; sequence <= last_sequence; ++sequence) {
+    if (last_sequence - log.committed.sequence > storage::Partition::kPrefetchedEntryCount &&
+        (sequence - log.committed.sequence) % kPrefetchBatchSize == 1) {
+      replica.partition.PrefetchEntries(
+          replica.slot, std::min<size_t>(last_sequence - sequence + 1, kPrefetchBatchSize));
+    }
     const protocol::LogEntry entry = replica.partition.GetUncommittedEntry(replica.slot, sequence);
     entry.VisitRequests([&](protocol::RequestId request) {
       if (SLOTKV_PLANTED_BUG("forget_absorbed_requests") && request != entry.request) return;

@@ -67,8 +67,10 @@ bool StreamReceiver::HandleBlock(Peer& peer, Member sender, std::string_view mes
   }
 
   std::array<SlotId, kMaxBlockEntryCount> slots;
-  std::ranges::transform(entries, slots.begin(),
-                         [](const BlockEntry& entry) { return entry.header.slot; });
+  for (size_t offset = 0; offset < entries.size(); ++offset) {
+    slots[offset] = entries[offset].header.slot;
+    if (entries[offset].stamp.IsSet()) core_.clocks.PrefetchClock(slots[offset]);
+  }
   PrefetchReplicas(core_.replicas, std::span(slots).first(entries.size()), PrefetchScope::kLog);
   for (size_t offset = 0; offset < entries.size(); ++offset) {
     const StreamIndex index = first_index + offset;

@@ -21,6 +21,10 @@ class ExpiryTables {
                IndexStats& stats)
       : live_tables_(live_tables), editor_(memory, allocator), stats_(stats) {}
 
+  void PrefetchSlot(SlotId slot) const {
+    PrefetchLine(&live_tables_[slot]);
+    bounds_.prefetch(slot);
+  }
   // Returns zero if `code` has no entry.
   uint64_t Find(TableId table, KeyCode code) const;
   void Set(TableId table, KeyCode code, uint64_t time_ms);

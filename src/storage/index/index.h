@@ -132,7 +132,8 @@ class PartitionIndex {
   // `access` is kWrite if that call replaces or removes the key's value.
   virtual void Prefetch(TableId table, const IndexKey& key, Access access) const = 0;
   // The same for a call of Set() with `value`.
-  virtual void PrefetchPut(TableId table, const IndexKey& key, std::string_view value) const = 0;
+  virtual void PrefetchPut(TableId table, const IndexKey& key, std::string_view value,
+                           bool has_expiry) const = 0;
 
   virtual std::optional<Location> Find(TableId table, const IndexKey& key) const = 0;
 

@@ -30,8 +30,14 @@ size_t GetReserveBytes(size_t capacity) {
 // Keeps the version of a live table odd for its lifetime, unless an atomic update already does.
 class PartitionTables::Update {
  public:
-  Update(PartitionTables& tables, TableId table)
+  enum Kind : uint8_t {
+    kLayout,
+    kWord,  // It only replaces the word of an entry in the table of keys, or changes expiry times.
+  };
+
+  Update(PartitionTables& tables, TableId table, Kind kind = kLayout)
       : tables_(tables),
+        kind_(kind),
         slot_(table.slot),
         is_outermost_(table.kind == TableKind::kLive &&
                       tables.slots_[slot_].version.Load() % 2 == 0),
@@ -42,6 +48,7 @@ class PartitionTables::Update {
   Update& operator=(const Update&) = delete;
 
   ~Update() {
+    if (kind_ == kLayout) tables_.prefetcher_->RecordLayoutChange(slot_);
     if (is_outermost_) tables_.EndAtomicUpdate(slot_);
     tables_.stats_.key_count.Add(tables_.GetKeyCount(slot_) - key_count_);
     tables_.stats_.index_bytes.Set(tables_.GetUsedBytes());
@@ -49,6 +56,7 @@ class PartitionTables::Update {
 
  private:
   PartitionTables& tables_;
+  Kind kind_;
   SlotId slot_;
   bool is_outermost_;
   uint64_t key_count_;
@@ -76,7 +84,7 @@ PartitionTables::PartitionTables(const NodeState& node, size_t partition_index,
                  std::max(spans.budget.size() / kCompactionDivisor, kMinCompactionBytes),
                  spans.budget.size() / 8 * 7),
       prefetcher_(std::make_unique<WritePrefetcher>(memory_, node.page_format, slots_,
-                                                    cache_.GetRecycler())) {
+                                                    node.expiry_tables, cache_.GetRecycler())) {
   stats_.index_limit_bytes.Set(GetCapacity() - GetReserveBytes(GetCapacity()));
   AdjustTableLimit();
 }
@@ -85,10 +93,11 @@ void PartitionTables::Prefetch(TableId table, const IndexKey& key, Access access
   prefetcher_->Add(table.slot, GetTable(table), key, hasher_.ComputeCode(key), access);
 }
 
-void PartitionTables::PrefetchPut(TableId table, const IndexKey& key,
-                                  std::string_view value) const {
+void PartitionTables::PrefetchPut(TableId table, const IndexKey& key, std::string_view value,
+                                  bool has_expiry) const {
   prefetcher_->Add(table.slot, GetTable(table), key, hasher_.ComputeCode(key), Access::kWrite,
-                   value);
+                   value, has_expiry);
+  if (has_expiry) expiries_.PrefetchSlot(table.slot);
 }
 
 std::optional<Location> PartitionTables::Find(TableId table, const IndexKey& key) const {
@@ -127,7 +136,8 @@ std::optional<Location> PartitionTables::Set(TableId table_id, const IndexKey& k
   }
 
   const size_t previous_used_bytes = GetUsedBytes();
-  if (const Update update(*this, table_id); position.is_found) {
+  if (const Update update(*this, table_id, position.is_found ? Update::kWord : Update::kLayout);
+      position.is_found) {
     editor_.Replace(position, {code, word});
     if (previous_word.HasExpiry() && !location.has_expiry) expiries_.Erase(table_id, code);
   } else {
@@ -142,14 +152,14 @@ std::optional<Location> PartitionTables::Set(TableId table_id, const IndexKey& k
 
 void PartitionTables::SetExpiry(TableId table, const IndexKey& key, uint64_t time_ms) {
   ExpectExpiringKeys();
-  const KeyCode code = hasher_.ComputeCode(key);
-  const auto position = editor_.Find(GetTable(table), code);
+  const auto [code, position] = FindKey(table, key);
   if (!position.word.HasExpiry()) return;
+  const size_t previous_used_bytes = GetUsedBytes();
   {
-    const Update update(*this, table);
+    const Update update(*this, table, Update::kWord);
     expiries_.Set(table, code, time_ms);
   }
-  CountSet(/*may_have_allocated=*/true);
+  CountSet(GetUsedBytes() > previous_used_bytes);
 }
 
 void PartitionTables::ScanExpiredKeys(SlotId slot, uint64_t time_ms, ScanCursor& cursor,
@@ -184,7 +194,7 @@ bool PartitionTables::Relocate(TableId table, const IndexKey& key, Location from
   if (position.word.IsCached()) {
     memory_.GetBlock(position.word.GetBlock()).packed_location = PackLocation(to);
   } else {
-    const Update update(*this, table);
+    const Update update(*this, table, Update::kWord);
     editor_.Replace(position, {code, EntryWord::MakeUncached(to)});
   }
   return true;
@@ -424,7 +434,7 @@ uint64_t PartitionTables::HandleEviction(const Block& block) {
   const KeyCode code = hasher_.ComputeCode(block.GetKey());
   const auto position = editor_.FindInLeaf(block.leaf, code);
   SLOTKV_CHECK(position.word.IsCached(), "a cached value of slot {} has no entry", block.slot);
-  const Update update(*this, {block.slot});
+  const Update update(*this, {block.slot}, Update::kWord);
   editor_.Replace(position, {code, EntryWord::MakeUncached(UnpackLocation(block.packed_location))});
   return code.hash;
 }

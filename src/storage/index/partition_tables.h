@@ -28,7 +28,8 @@ class alignas(kCacheLineBytes) PartitionTables final : public PartitionIndex {
   PartitionTables(const NodeState& node, size_t partition_index, const PartitionSpans& spans);
 
   void Prefetch(TableId table, const IndexKey& key, Access access) const override;
-  void PrefetchPut(TableId table, const IndexKey& key, std::string_view value) const override;
+  void PrefetchPut(TableId table, const IndexKey& key, std::string_view value,
+                   bool has_expiry) const override;
   std::optional<Location> Find(TableId table, const IndexKey& key) const override;
   std::optional<Location> Set(TableId table, const IndexKey& key, Location location,
                               const std::optional<std::string_view>& value,

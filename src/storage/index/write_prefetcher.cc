@@ -25,24 +25,43 @@ void WritePrefetcher::LoadBatch() {
   const EntryArray entries = memory_.GetEntries(page_format_);
   std::array<Hit, kMaxBatchSize> hits;
   size_t hit_count = 0;
+  std::array<const Search*, kMaxBatchSize> expiring;
+  size_t expiring_count = 0;
   for (size_t index = 0; index < searches.size(); ++index) {
     Search& search = searches[index];
     const Probe& probe = probes[index];
-    const SlotHeader& header = slots_[search.slot];
-    const uint64_t version = header.version.Load();
-    if (search.table == &header.table && version % 2 == 0) search.version = version;
+    if (search.table == &slots_[search.slot].table) {
+      search.version = layout_versions_[HashSlot(search.slot)];
+    }
     search.leaf = probe.child;
     search.entry = probe.search.GetEntry();
     search.index = probe.search.GetPosition();
     search.is_found = probe.search.IsFound();
+    const EntryWord word = search.is_found ? entries.LoadWord(search.entry) : EntryWord{};
+    if (word.HasExpiry() || copies_[first_index + index].has_expiry) {
+      expiring[expiring_count++] = &search;
+    }
     if (!search.is_found) {
       if (search.access == Access::kWrite) PrefetchInsert(probe.GetLeaf(), entries, search.index);
-    } else if (const EntryWord word = entries.LoadWord(search.entry); word.IsCached()) {
+    } else if (word.IsCached()) {
       hits[hit_count++] = {first_index + index, &memory_.GetBlock(word.GetBlock())};
     }
   }
+  if (expiring_count > 0) LoadExpiryTimes(std::span(expiring).first(expiring_count));
   LoadBlocks(std::span(hits).first(hit_count));
   for (size_t index = 0; index < kCopyPrefetchDistance; ++index) PrefetchCopy(first_index + index);
+}
+
+void WritePrefetcher::LoadExpiryTimes(std::span<const Search* const> searches) const {
+  std::array<Probe, kMaxBatchSize> storage;
+  const auto probes = std::span(storage).first(searches.size());
+  for (size_t index = 0; index < searches.size(); ++index) {
+    probes[index].code = searches[index]->code;
+    probes[index].memory = memory_;
+    probes[index].SetChild(expiry_tables_[searches[index]->slot].root.Load());
+  }
+  DescendToLeaves(probes);
+  SearchLeaves(probes, page_format_.MakeExpiryFormat());
 }
 
 // A prefetch that misses the TLB does not retire until its page is found, so such misses overlap
