@@ -12,16 +12,17 @@ constexpr size_t kCarriedOriginDivisor = 16;
 void LogSealer::Poll(bool is_space_short) {
   if (next_state_index_) QueueMarks();
   if (is_advancing_) return;
-  const size_t window_size = GetWindowSize(is_space_short);
   if (CanSeal()) {
     if (const auto& footer = segments_[segments_.unsealed_log.front()].footer) {
       footer->Flush();
       if (footer->IsWriting()) return;
     }
-    return Advance(/*should_seal=*/true, window_size);
+    return Advance(/*should_seal=*/true, is_space_short);
   }
   RelogStalledEntries(is_space_short);
-  if (segments_.sealed_log.size() > window_size) Advance(/*should_seal=*/false, window_size);
+  if (segments_.sealed_log.size() > GetWindowSize(is_space_short)) {
+    Advance(/*should_seal=*/false, is_space_short);
+  }
 }
 
 bool LogSealer::CanSeal() const {
@@ -38,7 +39,7 @@ size_t LogSealer::GetWindowSize(bool is_space_short) const {
   const size_t min_size = 4 * marks_bytes / geometry.segment_bytes;
   if (is_space_short) return min_size;
   const size_t economical_size =
-      std::min<size_t>(32 * marks_bytes / geometry.segment_bytes, geometry.segment_count / 32);
+      std::min<size_t>(128 * marks_bytes / geometry.segment_bytes, geometry.segment_count / 32);
   return std::max({min_size, economical_size, size_t{2}});
 }
 
@@ -71,7 +72,8 @@ void LogSealer::RelogStalledEntries(bool is_space_short) {
   }
 }
 
-void LogSealer::Advance(bool should_seal, size_t window_size) {
+void LogSealer::Advance(bool should_seal, bool is_space_short) {
+  const size_t window_size = GetWindowSize(is_space_short);
   const size_t sealed_count = segments_.sealed_log.size() + should_seal;
   const size_t first_index = sealed_count - std::min(sealed_count, window_size);
   replay_ordinal_ =
@@ -85,7 +87,16 @@ void LogSealer::Advance(bool should_seal, size_t window_size) {
   }
   is_advancing_ = true;
   should_seal_ = should_seal;
-  next_state_index_ = 0;
+  if (replay_ordinal_ <= min_mark_ordinal_) {
+    next_state_index_ = slots_.GetStates().size();
+  } else {
+    // Renewing the older half of the window saves the visits of all slots at the next seals.
+    const size_t middle_index = first_index + (is_space_short ? 0 : window_size / 2);
+    min_mark_ordinal_ = middle_index < segments_.sealed_log.size()
+                            ? segments_.GetOrdinal(segments_.sealed_log[middle_index])
+                            : replay_ordinal_;
+    next_state_index_ = 0;
+  }
   QueueMarks();
 }
 
@@ -94,9 +105,9 @@ void LogSealer::QueueMarks() {
   for (size_t& index = *next_state_index_; index < states.size();) {
     SlotState& state = states[index++];
     const LoggedClock* const clock = slots_.FindClock(state);
-    state.should_repeat_clock = clock != nullptr && clock->ordinal < replay_ordinal_;
+    state.should_repeat_clock = clock != nullptr && clock->ordinal < min_mark_ordinal_;
     if (state.should_repeat_clock ||
-        (state.generation != 0 && state.mark_ordinal < replay_ordinal_)) {
+        (state.generation != 0 && state.mark_ordinal < min_mark_ordinal_)) {
       writer_.QueueMark(state);
     }
     if (index % kSlotCountPerStep == 0 && context_.ShouldYield()) return context_.SchedulePoll();

@@ -27,7 +27,7 @@ class LogSealer {
   bool CanSeal() const;
   size_t GetWindowSize(bool is_space_short) const;
   void RelogStalledEntries(bool is_space_short);
-  void Advance(bool should_seal, size_t window_size);
+  void Advance(bool should_seal, bool is_space_short);
   void QueueMarks();
   void FinishAdvance();
 
@@ -44,6 +44,9 @@ class LogSealer {
   bool is_advancing_ = false;
   bool should_seal_ = false;
   SegmentOrdinal replay_ordinal_ = 0;
+  // Once the queued marks are written, each slot has a mark and any clock at or after this ordinal,
+  // unless its generation has begun there.
+  SegmentOrdinal min_mark_ordinal_ = 0;
   std::optional<size_t> next_state_index_;  // While the slots are being checked for a mark.
 };
 
