@@ -22,7 +22,9 @@ struct PoolMemory {
 DirectBufferPool::DirectBufferPool(const Geometry& geometry, const MemoryBudget& budget)
     : batch_bytes_(geometry.GetBatchBufferBytes()),
       // A transfer of records that are not aligned has up to two more blocks.
-      transfer_bytes_(RoundUp(budget.transfer_bytes + 2 * geometry.write_block_bytes, kPageBytes)) {
+      transfer_bytes_(RoundUp(std::max(budget.transfer_bytes, budget.survivor_write_bytes) +
+                                  2 * geometry.write_block_bytes,
+                              kPageBytes)) {
   if (budget.pool_bytes < batch_bytes_) return;
   const auto memory = std::make_shared<PoolMemory>(budget.pool_bytes);
   char* const start = memory->arena.GetBytes().data();

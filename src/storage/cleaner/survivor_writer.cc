@@ -96,8 +96,8 @@ void SurvivorWriter::Add(const SegmentWalker::Item& item) {
 char* SurvivorWriter::ExtendBody(uint32_t size) {
   if (buffered_bytes_ + size > buffer_.size()) {
     const uint32_t block_bytes = context_.geometry.write_block_bytes;
-    WriteBlocks(
-        RoundUp(std::max<size_t>(context_.budget.transfer_bytes, size) + block_bytes, block_bytes));
+    WriteBlocks(RoundUp(std::max<size_t>(context_.budget.survivor_write_bytes, size) + block_bytes,
+                        block_bytes));
   }
   outputs_.back().body_bytes += size;
   PrefetchForAppend(buffer_.GetSpan().subspan(buffered_bytes_), size);

@@ -37,7 +37,7 @@ class SurvivorWriter {
   void Flush();
   bool IsWriting() const;
   // Returns whether Add() should wait, so that the buffers in flight stay bounded.
-  bool IsCongested() const { return writing_bytes_ > 2 * context_.budget.transfer_bytes; }
+  bool IsCongested() const { return writing_bytes_ > 2 * context_.budget.survivor_write_bytes; }
   // Repoints some of the keys whose records have been written. Returns false if there are none.
   bool RelocateKeys();
   // Enters the pass in the manifest entries. Requires: its keys are relocated, and the file was

@@ -56,8 +56,11 @@ FooterWriter::FooterWriter(PartitionContext& context, IoClass io_class, SegmentI
 
 void FooterWriter::Add(const FooterEntry& entry, SegmentOrdinal stamp) {
   const Geometry& geometry = context_.geometry;
-  if (buffer_.size() == 0)
-    buffer_ = DirectBuffer(GetPagesPerTransfer(geometry) * geometry.page_bytes);
+  if (buffer_.size() == 0) {
+    const size_t size = context_.budget.footer_write_bytes;
+    buffer_ =
+        size < context_.budget.transfer_bytes ? DirectBuffer(size) : context_.buffers.Acquire(size);
+  }
   header_.stamp = stamp;
   const char* const end = StoreFixed(
       GetCurrentPage().data() + sizeof(header_) + header_.entry_count * sizeof(entry), entry);

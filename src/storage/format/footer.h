@@ -63,7 +63,7 @@ inline uint64_t GetFooterBytes(const Geometry& geometry, uint32_t entry_count) {
   return uint64_t{(entry_count + entries_per_page - 1) / entries_per_page} * geometry.page_bytes;
 }
 
-// Returns how many pages are written together, and read together while the node serves.
+// Returns how many pages are read together while the node serves.
 inline uint32_t GetPagesPerTransfer(const Geometry& geometry) {
   return std::clamp<uint32_t>(geometry.segment_bytes / 64 / geometry.page_bytes, 1, 8);
 }

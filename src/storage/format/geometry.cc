@@ -138,7 +138,16 @@ MemoryBudget ComputeMemoryBudget(const StoreOptions& options, const Geometry& ge
   budget.transfer_bytes = std::min<size_t>(geometry.segment_bytes / 4, 128 * kKiB);
   budget.read_bytes =
       std::clamp(memory_bytes / 256, 2 * budget.transfer_bytes, 4 * budget.transfer_bytes);
-  if (memory_bytes >= kMinPoolMemoryBytes) budget.pool_bytes = Arena::kHugePageBytes;
+  // Submitting a write costs the core 20 to 40 us, whatever its size.
+  const bool has_large_writes = memory_bytes >= kMinHugePageTablesMemoryBytes;
+  budget.survivor_write_bytes = has_large_writes
+                                    ? 2 * budget.transfer_bytes - geometry.write_block_bytes
+                                    : budget.transfer_bytes;
+  budget.footer_write_bytes =
+      (has_large_writes ? 4 : 1) * size_t{GetPagesPerTransfer(geometry)} * geometry.page_bytes;
+  if (memory_bytes >= kMinPoolMemoryBytes) {
+    budget.pool_bytes = (has_large_writes ? 2 : 1) * Arena::kHugePageBytes;
+  }
   budget.liveness_bytes = LivenessMap::GetMemoryBytes(geometry.GetFileBytes(), memory_bytes / 256);
   budget.entry_region_bytes = std::bit_floor(budget.uncommitted_bytes / 8);
   const size_t table_bytes = budget.liveness_bytes + budget.entry_region_bytes +
@@ -151,9 +160,9 @@ MemoryBudget ComputeMemoryBudget(const StoreOptions& options, const Geometry& ge
   const size_t uncommitted_bytes = 2 * budget.uncommitted_bytes + options.max_entry_bytes;
   // Each of the two ends of a background transfer can exceed its limit by one record.
   const size_t transfer_bytes =
-      4 * budget.transfer_bytes + 2 * budget.read_bytes + 2 * geometry.max_record_bytes;
+      4 * budget.survivor_write_bytes + 2 * budget.read_bytes + 2 * geometry.max_record_bytes;
   // Two unsealed log segments, the open survivor segment, the cleaner and the scrubber.
-  const size_t footer_bytes = 5 * GetPagesPerTransfer(geometry) * geometry.page_bytes;
+  const size_t footer_bytes = 5 * budget.footer_write_bytes;
   budget.total_bytes = std::max<size_t>(geometry.max_batch_bytes, budget.pool_bytes) +
                        uncommitted_bytes + transfer_bytes + footer_bytes +
                        budget.retained_entry_count * RetainedLog::kBytesPerEntry +

@@ -90,12 +90,14 @@ struct MemoryBudget {
   size_t uncommitted_bytes = 0;
   size_t follower_uncommitted_bytes = 0;
   size_t retained_entry_count = 0;
-  size_t transfer_bytes = 0;      // The usual size of a background read or write.
-  size_t read_bytes = 0;          // Of background reads in flight, above which no more start.
-  size_t pool_bytes = 0;          // Of the DirectBufferPool. Zero if memory is short.
-  size_t liveness_bytes = 0;      // Of the LivenessMap.
-  size_t entry_region_bytes = 0;  // Of the PendingEntryPool.
-  size_t write_memory_bytes = 0;  // Of PartitionContext::write_memory. Zero if memory is short.
+  size_t transfer_bytes = 0;        // The usual size of a background read or write.
+  size_t survivor_write_bytes = 0;  // The same for the records that the cleaner keeps.
+  size_t footer_write_bytes = 0;    // A multiple of the page size.
+  size_t read_bytes = 0;            // Of background reads in flight, above which no more start.
+  size_t pool_bytes = 0;            // Of the DirectBufferPool. Zero if memory is short.
+  size_t liveness_bytes = 0;        // Of the LivenessMap.
+  size_t entry_region_bytes = 0;    // Of the PendingEntryPool.
+  size_t write_memory_bytes = 0;    // Of PartitionContext::write_memory. Zero if memory is short.
   size_t total_bytes = 0;
 };
 
