@@ -25,6 +25,8 @@ class SlotQueue {
     slots_.Push(slot);
   }
 
+  std::span<const SlotId> PeekSlots(size_t max_count) const { return slots_.Peek(max_count); }
+
   // Both require that the queue is not empty.
   SlotId GetFirst() { return slots_.GetFirst(); }
   SlotId Pop() {
@@ -68,6 +70,10 @@ class SlotSweep {
   // Requests a poll for when PopDue() next has a result.
   void RequestPoll() { timer_.RequestPoll(remaining_count_ > 0 ? Instant::min() : start_time_); }
 
+  // Returns up to `max_count` of the slots that remain in the current sweep.
+  std::span<const SlotId> PeekDueSlots(size_t max_count) const {
+    return queue_.PeekSlots(std::min(max_count, remaining_count_));
+  }
   bool IsInProgress() const { return remaining_count_ > 0; }
   bool IsAboutToStart(Instant now) const { return remaining_count_ == 0 && now >= start_time_; }
 

@@ -32,7 +32,13 @@ class EntryWindow {
 
   // Requires: `index` exceeds that of every entry.
   void Push(StreamIndex index, SlotId slot, LogPosition position, uint32_t cost_bytes = 0) {
-    entries_.Push({index, position, slot, tick_count_, cost_bytes});
+    Entry& entry = entries_.Emplace();
+    entry.index = index;
+    entry.position.epoch = position.epoch;
+    entry.slot = slot;
+    entry.position.sequence = position.sequence;
+    entry.tick_count = tick_count_;
+    entry.cost_bytes = cost_bytes;
     cost_bytes_ += cost_bytes;
   }
   Entry Pop() {

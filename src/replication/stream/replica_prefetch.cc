@@ -4,17 +4,28 @@
 
 namespace slotkv::replication {
 
+void AnnounceReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
+                      PrefetchScope scope) {
+  for (const SlotId slot : slots) {
+    const Replica* const replica = table.FindReplica(slot);
+    if (replica == nullptr) continue;
+    PrefetchLine<Access::kWrite>(replica);
+    if (scope != PrefetchScope::kReplica) {
+      table.GetPartition(slot).Prefetch(slot, storage::PrefetchStage::kLogState);
+    }
+  }
+}
+
 void PrefetchReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
                       PrefetchScope scope) {
   using Stage = storage::PrefetchStage;
   if (slots.size() < 2) return;
+  AnnounceReplicas(table, slots, scope);
   std::array<const Replica*, kPrefetchBatchSize> found;
   size_t count = 0;
   for (const SlotId slot : slots) {
     found[count] = table.FindReplica(slot);
-    if (found[count] == nullptr) continue;
-    PrefetchLine<Access::kWrite>(found[count++]);
-    if (scope != PrefetchScope::kReplica) table.GetPartition(slot).Prefetch(slot, Stage::kLogState);
+    if (found[count] != nullptr) ++count;
   }
   const std::span<const Replica*> replicas = std::span(found).first(count);
   const auto needs_all_state = [scope](const Replica* replica) {

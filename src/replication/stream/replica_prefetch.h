@@ -17,6 +17,10 @@ enum class PrefetchScope : uint8_t {
   kCommit,    // Like kLog, and what applying the next entry needs.
 };
 
+// Starts the first level of PrefetchReplicas(), and waits for nothing.
+void AnnounceReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
+                      PrefetchScope scope);
+
 // Loads the state of up to kPrefetchBatchSize slots into the CPU cache, one level of pointers at a
 // time. With thousands of slots per core, each visit of a slot otherwise waits for a chain of cache
 // misses.
@@ -30,16 +34,19 @@ inline constexpr size_t kYieldStepSize = 16;
 template <typename Visitor>
 void ContinueSweep(const CoreServices& core, SlotSweep& sweep, Instant now, Visitor visit,
                    PrefetchScope scope = PrefetchScope::kAllState) {
+  // A commit takes nine dependent cache misses, which a step waits for only once.
+  const size_t step_size = scope == PrefetchScope::kCommit ? kPrefetchBatchSize : kYieldStepSize;
   do {
-    std::array<SlotId, kYieldStepSize> slots;
+    std::array<SlotId, kPrefetchBatchSize> slots;
     size_t count = 0;
-    for (; count < slots.size(); ++count) {
+    for (; count < step_size; ++count) {
       const std::optional<SlotId> slot = sweep.PopDue(now);
       if (!slot) break;
       slots[count] = *slot;
     }
     if (count == 0) break;
     PrefetchReplicas(core.replicas, std::span(slots).first(count), scope);
+    AnnounceReplicas(core.replicas, sweep.PeekDueSlots(step_size), scope);
     for (const SlotId slot : std::span(slots).first(count)) {
       if (Replica* const replica = core.replicas.FindReplica(slot)) visit(*replica);
     }

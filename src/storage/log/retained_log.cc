@@ -13,14 +13,11 @@ void RetainedLog::Add(Chain& chain, Sequence sequence, std::span<const Fragment>
     if (index >= segment_uses_.size()) segment_uses_.resize(index + 1);
     SegmentUse& use = segment_uses_[index];
     if (use.ordinal != fragment.ordinal) use = {fragment.ordinal, last_id_ + 1};
-    AddNode({.offset = fragment.frame.offset / kRecordAlignment,
-             .size = fragment.frame.size / kRecordAlignment,
-             .is_first_fragment = &fragment == fragments.data() ? 1U : 0U},
-            chain.last_id);
+    AddNode(Node::PackFrame(fragment.frame, &fragment == fragments.data()), chain.last_id);
   }
   chain.last_sequence = sequence;
   chain.last_id = last_id_;
-  if (sequence % kSkipDistance == 0) AddNode({}, std::exchange(chain.skip_id, last_id_));
+  if (sequence % kSkipDistance == 0) AddNode(0, std::exchange(chain.skip_id, last_id_));
 }
 
 std::vector<RetainedLog::Entry> RetainedLog::Find(const Chain& chain, Sequence first_sequence,
@@ -50,20 +47,19 @@ std::vector<RetainedLog::Entry> RetainedLog::Find(const Chain& chain, Sequence f
 SegmentOrdinal RetainedLog::GetOldestOrdinal() const {
   for (uint64_t id = last_id_ - nodes_.size() + 1; id <= last_id_; ++id) {
     const Node& node = GetNode(id);
-    if (node.size == 0) continue;  // It is only a link.
-    const SegmentUse& use =
-        segment_uses_[geometry_.GetSegmentIndex(node.offset * kRecordAlignment)];
+    if (node.frame_bits == 0) continue;
+    const SegmentUse& use = segment_uses_[geometry_.GetSegmentIndex(node.GetFrame().offset)];
     return id < use.first_id ? 0 : use.ordinal;
   }
   return 0;
 }
 
-void RetainedLog::AddNode(Node node, uint64_t linked_id) {
+void RetainedLog::AddNode(uint64_t frame_bits, uint64_t linked_id) {
   if (nodes_.size() < capacity_) nodes_.emplace_back();
   ++last_id_;
-  node.distance = Contains(linked_id) ? last_id_ - linked_id : 0;
   const size_t index = (last_id_ - 1) % capacity_;
-  nodes_[index] = node;
+  nodes_[index].frame_bits = frame_bits;
+  nodes_[index].distance = Contains(linked_id) ? last_id_ - linked_id : 0;
   PrefetchObject<Access::kWrite>(nodes_.data() +
                                  std::min(index + kPrefetchBatchSize, capacity_ - 1));
 }
@@ -71,12 +67,11 @@ void RetainedLog::AddNode(Node node, uint64_t linked_id) {
 RetainedLog::Entry RetainedLog::GetEntry(uint64_t id) const {
   for (Entry entry; Contains(id); --id) {
     const Node& node = GetNode(id);
-    const Location frame{node.offset * kRecordAlignment,
-                         static_cast<uint32_t>(node.size * kRecordAlignment)};
+    const Location frame = node.GetFrame();
     const SegmentUse& use = segment_uses_[geometry_.GetSegmentIndex(frame.offset)];
     if (id < use.first_id) break;
     entry.insert(entry.begin(), {frame, use.ordinal});
-    if (node.is_first_fragment != 0) return entry;
+    if (node.IsFirstFragment()) return entry;
   }
   return {};
 }

@@ -52,10 +52,20 @@ class RetainedLog {
 
   // IDs count from 1. The offset and the size are in units of kRecordAlignment.
   struct [[gnu::packed]] Node {
-    uint64_t offset : 40;
-    uint64_t size : 23;
-    uint64_t is_first_fragment : 1;  // Otherwise the previous node is of the same entry.
-    uint32_t distance;               // The link, as a difference of IDs. Zero for none.
+    // Bit fields would be assembled in memory, by loads that wait for all earlier stores.
+    static uint64_t PackFrame(Location frame, bool is_first_fragment) {
+      return frame.offset / kRecordAlignment << 24 | frame.size / kRecordAlignment << 1 |
+             static_cast<uint64_t>(is_first_fragment);
+    }
+    Location GetFrame() const {
+      return {(frame_bits >> 24) * kRecordAlignment,
+              static_cast<uint32_t>((frame_bits >> 1 & 0x7FFFFF) * kRecordAlignment)};
+    }
+    // Otherwise the previous node is of the same entry.
+    bool IsFirstFragment() const { return (frame_bits & 1) != 0; }
+
+    uint64_t frame_bits;  // Zero if the node is only a link.
+    uint32_t distance;    // The link, as a difference of IDs. Zero for none.
   };
   static_assert(kMaxPartitionBytes / kRecordAlignment <= uint64_t{1} << 40);
   static_assert(sizeof(Node) == kBytesPerEntry);
@@ -66,8 +76,8 @@ class RetainedLog {
     uint64_t first_id = 0;
   };
 
-  // Adds `node` with a link to `linked_id`.
-  void AddNode(Node node, uint64_t linked_id);
+  // Adds a node with a link to `linked_id`.
+  void AddNode(uint64_t frame_bits, uint64_t linked_id);
   // Returns zero if node `id` has no link.
   uint64_t GetLinkedId(uint64_t id) const {
     return GetNode(id).distance == 0 ? 0 : id - GetNode(id).distance;
