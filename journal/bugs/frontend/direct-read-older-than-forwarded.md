@@ -9,3 +9,6 @@ reply was linearizable by itself, but the pipeline's order was broken. A `GET` b
 
 A direct read now counts from the connection's last result from another node, if that is later. Only commands that have waited pay for it,
 with one more confirmation. The planted bug is `read_precedes_remote_result`.
+
+The first fix also counted a fetch that had sent nothing. Each retry of a stage then moved the time past its confirmation, and the pipeline
+never finished. The load generator showed that at once; no unit test combined pipelines, forwarding and confirmations.

@@ -66,7 +66,7 @@ RemoteFetch::RemoteFetch(Connection& connection)
     : connection_(connection), core_(connection.GetCore()) {}
 
 RemoteFetch::~RemoteFetch() {
-  connection_.RecordRemoteResult(core_.GetLoop().GetTime());
+  if (first_key_ > 0) connection_.RecordRemoteResult(core_.GetLoop().GetTime());
   CancelRequests();
   connection_.ChargeOperation(charge_, 0, /*is_held=*/false);
 }

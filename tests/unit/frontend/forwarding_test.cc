@@ -71,13 +71,26 @@ TEST_F(ForwardingTest, AnswersDirectAndForwardedCommandsInOrder) {
   EXPECT_EQ(GetStatistic("forwarded_commands"), 9);
 }
 
-class ForwardingConfirmationTest : public FrontendTest {};
+class ForwardingConfirmationTest : public FrontendTest {
+ protected:
+  ForwardingConfirmationTest() {
+    options_.resp_topology = server::RespTopology::kSingle;
+    read_mode_ = replication::ReadMode::kConfirm;
+    GetNode().entries["a"] = {"old"};
+    read_mode_ = replication::ReadMode::kLease;
+    GetPeerNode();
+  }
+};
+
+TEST_F(ForwardingConfirmationTest, PipelineWithTooFewKeysToFetchNeedsOneConfirmation) {
+  GetNode().SetRoute("a", RouteKind::kRedirect);
+  TestClient& client = Connect();
+  client.Send(RepeatString("GET c\r\n", 10) + "GET a\r\n");
+  for (int index = 0; index < 11; ++index) EXPECT_EQ(client.ReadReply(), "$-1\r\n");
+  EXPECT_EQ(GetNode().confirmation_count, 1);
+}
 
 TEST_F(ForwardingConfirmationTest, DirectReadIsNoOlderThanAnEarlierForwardedOne) {
-  options_.resp_topology = server::RespTopology::kSingle;
-  read_mode_ = replication::ReadMode::kConfirm;
-  GetNode().entries["a"] = {"old"};
-  read_mode_ = replication::ReadMode::kLease;
   GetPeerNode().entries["a"] = {.value = "new", .is_on_flash = true};
   GetPeerNode().flash_delay = 100ms;
   const auto reads_old_value = [this] {
