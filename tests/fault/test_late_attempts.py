@@ -111,15 +111,15 @@ def test_retransmitted_attempt_is_dropped(partitionable_experiment, row_count):
     check_late_pipeline(cluster, pipeline, fault)
 
 
-@pytest.mark.parametrize("other_write_count", [0, 8000])
+@pytest.mark.parametrize("other_write_count, options", [(0, []), (8000, []), (0, [b"NX"])])
 def test_single_attempt_is_dropped_although_its_fin_is_lost(
-    partitionable_experiment, other_write_count
+    partitionable_experiment, other_write_count, options
 ):
     """The other writes make the guard forget the resend."""
     experiment = partitionable_experiment
     cluster, key = start_cluster(experiment)
     links = [(CLIENTS, experiment.get_endpoints()[0][RECEIVER])]
-    command = (b"SET", key, b"value")
+    command = (b"SET", key, b"value", *options)
     other_writes = [(b"DEL", b"{%s}%d" % (key, index)) for index in range(other_write_count)]
     with cluster.open_socket(RECEIVER) as connection:
         send_commands(connection, (b"DEL", b"other"))
@@ -178,6 +178,21 @@ def test_repeated_pipeline_of_a_live_client_runs_after_a_silence(experiment):
             time.sleep(1 if options or name == b"GETSET" else 0.2)
             send_commands(connection, *pipeline, *deletes)
             assert [reader.readline() for _ in range(2000)] == [reply] * 1000 + [b":1\r\n"] * 1000
+
+
+def test_probed_clients_that_race_for_a_lock_all_get_a_reply(experiment):
+    cluster, key = start_cluster(experiment)
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(cluster.open_socket(index % 3)) for index in range(9)]
+        readers = [stack.enter_context(connection.makefile("rb")) for connection in connections]
+        for _ in range(10):
+            time.sleep(0.15)
+            assert run_commands(cluster, OBSERVER, (b"SET", key, b"1", b"NX"),
+                                (b"DEL", key)) == [OK, b":1\r\n"]
+            for connection in connections:
+                send_commands(connection, (b"SET", key, b"1", b"NX"))
+            assert sorted(reader.readline() for reader in readers) == [b"$-1\r\n"] * 8 + [OK]
+            assert run_commands(cluster, OBSERVER, (b"DEL", key)) == [b":1\r\n"]
 
 
 def test_full_disk_does_not_close_a_suspected_connection(experiment):

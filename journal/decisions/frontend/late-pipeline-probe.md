@@ -72,7 +72,8 @@ Three alternating runs of the test build, with three nodes of one core and 512 M
 
 The throughput was lower in five of six pairs, but this noise does not allow a figure.
 
-## What remains
+## Conditional commands
 
-A conditional write whose FIN is lost, or over 20 ms late, still runs. A probe would close that, but would also close the connection of a
-live client that loses a race for a lock. Holding the key's other writes during the probe would avoid both, and was not tried.
+With the wait of 20 ms, a conditional write whose FIN was lost still ran. It is now probed like any other, which deletes that wait. A probe alone would
+close the connection of a live client that loses a race for a lock, so the key's other RESP writes are parked meanwhile. Two pipelines can then wait
+for each other, since only a connection's first unanswered write can be probed; a limit of 0.5 s ends that. Native writes do not wait.

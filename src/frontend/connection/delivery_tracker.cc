@@ -175,11 +175,15 @@ LoopIndex DeliveryTracker::ReportDelivery(uint64_t connection_id, uint8_t flags,
 void DeliveryTracker::ProbeClient(uint64_t connection_id, uint64_t sequence, uint8_t flags) {
   const auto entry = writers_.find(connection_id);
   if (entry == writers_.end() || entry->second.connection == nullptr) return;
+  Writer& writer = entry->second;
+  const io::DeliveryState state = UpdateOpenTime(writer);
   // There is only one such byte, so it must follow a new mark.
-  if (UpdateOpenTime(entry->second).pending_bytes > 0) return;
-  entry->second.connection->SendReplyType(
+  if (state.pending_bytes > 0) return;
+  const bool has_more_input = state.has_unread_input || !writer.connection->IsAwaitingInput() ||
+                              writer.connection->GetStream().HasUndeliveredInput();
+  writer.connection->SendReplyType(
       sequence, (flags & replication::kPreviousValueFlag) != 0,
-      /*may_close=*/sequence == entry->second.first_unread_sequence);
+      /*may_close=*/sequence == writer.first_unread_sequence || !has_more_input);
 }
 
 void DeliveryTracker::PostDeliveryMessage(LoopIndex core, std::string message) {
@@ -225,10 +229,6 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
   DeliveryReport& report = writer.report;
   report.report_time = GetTimeNs();
   const io::DeliveryState state = UpdateOpenTime(writer);
-  report.has_more_input = state.has_unread_input || !connection.IsAwaitingInput() ||
-                                  connection.GetStream().HasUndeliveredInput()
-                              ? 1
-                              : 0;
   const protocol::WriteOrigin* const unanswered = connection.FindUnansweredWrite();
   const uint64_t answered_sequence = unanswered == nullptr
                                          ? std::max(writer.last_sequence, report.report_time)

@@ -41,8 +41,7 @@ struct DeliveryReport {
   uint64_t consumed_sequence = 0;      // The client has gone on after the replies through this one.
   uint64_t alive_time = 0;             // The client had not given up the connection by then.
   uint64_t report_time = 0;
-  uint64_t open_time = 0;       // The client's socket has accepted output from this time or later.
-  uint64_t has_more_input = 0;  // Not all received commands have started.
+  uint64_t open_time = 0;  // The client's socket has accepted output from this time or later.
 };
 
 // The frontend of one core. Threads: that core.

@@ -146,7 +146,6 @@ void DeliveryPoller::ApplyReports(const DeliveryMessage& message, ByteReader rep
     connection.max_clock_offset = now - report_time;
     connection.alive_time = report.alive_time;
     connection.open_time = report.open_time;
-    connection.has_more_input = report.has_more_input != 0;
   }
 }
 

@@ -43,7 +43,6 @@ struct OriginConnection {
   Duration max_clock_offset{};
   uint64_t alive_time = 0;
   uint64_t open_time = 0;
-  bool has_more_input = false;
   Instant wait_start_time = Instant::max();  // Writes have waited since then, without progress.
 };
 

@@ -15,6 +15,13 @@ constexpr Duration kQueryIntervalPerWrite = std::chrono::microseconds(20);
 // More parked writes than these are examined once per round of queries, not after each report.
 constexpr size_t kMaxEagerWriteCount = 64;
 constexpr Duration kMaxQueryInterval = std::chrono::milliseconds(20);
+// Bounds the wait for another write's probe, whose client may be unreachable, or may in turn wait.
+constexpr Duration kMaxProbeWait = std::chrono::milliseconds(500);
+
+std::string_view GetFirstKey(const WriteOperation& operation) {
+  ByteReader reader(operation.mutations);
+  return protocol::ReadMutation(reader).key;
+}
 
 Instant GetArrivalTime(const WriteOperation& operation) {
   return operation.deadline - kHoldTimeout;
@@ -22,9 +29,20 @@ Instant GetArrivalTime(const WriteOperation& operation) {
 
 }  // namespace
 
+bool ResendGuard::IsKeyProbed(const WriteOperation& operation) const {
+  for (ByteReader reader(operation.mutations); !probes_.empty() && !reader.IsAtEnd();) {
+    const auto probe = probes_.find(protocol::ReadMutation(reader).key);
+    if (probe != probes_.end() && probe->second.operation != &operation &&
+        core_.host.GetTime() < probe->second.end_time) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool ResendGuard::IsUnrelated(const WriteOperation& operation) {
   const protocol::WriteOrigin& origin = *operation.resp_origin;
-  if ((origin.flags & protocol::kHungUpFlag) != 0 ||
+  if ((origin.flags & protocol::kHungUpFlag) != 0 || IsKeyProbed(operation) ||
       store_.GetRecentWrites().FindTimeOfOthers(origin) != Instant::min()) {
     return false;
   }
@@ -50,6 +68,10 @@ WriteDecision ResendGuard::CheckWrite(Replica& replica, const WriteOperation& op
   decision.has_effect = decision.status == protocol::KeyStatus::kOk;
   if (!IsUnrelated(operation)) {
     if (table_.HasRefusal(origin)) return kRefusal;
+    if (decision.has_effect && IsKeyProbed(operation)) {
+      last_effect_.reset();
+      return {Action::kPark};
+    }
     const Instant other_time = store_.GetRecentWrites().FindTimeOfOthers(origin);
     const WriteEffect effect = ClassifyWrite(
         core_, replica, operation, decision,
@@ -79,8 +101,7 @@ ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, 
   if (effect == WriteEffect::kRepetition || effect == WriteEffect::kRenewal) return finding;
   const protocol::WriteOrigin& origin = *operation.resp_origin;
   OriginConnection& connection = table_.GetConnection(origin);
-  const ArrivedWrite write{origin, connection, GetArrivalTime(operation),
-                           operation.conditional != nullptr};
+  const ArrivedWrite write{origin, connection, GetArrivalTime(operation)};
   if (effect == WriteEffect::kChange) {
     const RecentWrites& recent = store_.GetRecentWrites();
     finding.evidence =
@@ -104,9 +125,12 @@ ResendGuard::Finding ResendGuard::AwaitProbe(const WriteOperation& operation, In
     return {.evidence = Evidence::kInDoubt, .refusal = status};
   }
   const ConditionalWrite* const rule = operation.conditional;
-  // DeliveryReporter::ProbeClient() may decline such a write.
-  if (rule != nullptr && now >= GetArrivalTime(operation) + kEvidenceTimeout)
-    return {Evidence::kInDoubt};
+  if (rule != nullptr) {
+    // DeliveryReporter::ProbeClient() may decline such a write.
+    if (now >= GetArrivalTime(operation) + kEvidenceTimeout) return {Evidence::kInDoubt};
+    probes_[std::string(GetFirstKey(operation))] = {&operation,
+                                                    GetArrivalTime(operation) + kMaxProbeWait};
+  }
   store_.GetPoller().RequestProbe(*operation.resp_origin,
                                   rule != nullptr && rule->has_previous_value);
   store_.GetPoller().RequestReport(table_.GetConnection(*operation.resp_origin));
@@ -170,11 +194,20 @@ void ResendGuard::ReleaseWrites(Instant now) {
   for (auto entry = parked_.begin(); entry != parked_.end();) {
     const WriteQueue writes = entry->second.writes;
     const WriteOperation& first = writes.GetFirst();
+    std::optional<WriteEffect>& effect = entry->second.effect;
+    const bool is_key_probed = IsKeyProbed(first);
+    if (is_key_probed) effect.reset();
     if (now < std::min(first.deadline, first.client_deadline) &&
-        ExamineWrite(first, entry->second.effect, /*stops_early=*/++index % stride != 0, now)
-                .evidence == Evidence::kIncomplete) {
+        (effect
+             ? ExamineWrite(first, *effect, /*stops_early=*/++index % stride != 0, now).evidence ==
+                   Evidence::kIncomplete
+             : is_key_probed)) {
       ++entry;
       continue;
+    }
+    if (const auto probe = probes_.find(GetFirstKey(first));
+        probe != probes_.end() && probe->second.operation == &first) {
+      probes_.erase(probe);
     }
     --table_.GetConnection(*first.resp_origin).reference_count;
     entry = parked_.erase(entry);

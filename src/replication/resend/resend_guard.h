@@ -12,7 +12,8 @@ namespace slotkv::replication {
 // Keeps a leader from applying two attempts of one RESP command (docs/resends.md). A write that
 // equals a recent one of another connection is *parked* until reports about the two connections
 // show that it is a command of its own, and is otherwise refused. The later writes of its
-// connection and slot are parked behind it; no other write waits.
+// connection and slot are parked behind it. While the client of a conditional write is probed,
+// so are the other RESP writes that would change its key, and with that the type of its reply.
 class ResendGuard {
  public:
   using SpaceCheck = Callback<protocol::KeyStatus(const WriteOperation&)>;
@@ -47,7 +48,11 @@ class ResendGuard {
  private:
   struct ParkedWrites {
     WriteQueue writes;
-    WriteEffect effect = WriteEffect::kChange;  // Of the first.
+    std::optional<WriteEffect> effect;  // Of the first; unknown once it awaits another's probe.
+  };
+  struct KeyProbe {
+    const WriteOperation* operation = nullptr;
+    Instant end_time;
   };
   struct Finding {
     Evidence evidence = Evidence::kDistinct;
@@ -55,6 +60,8 @@ class ResendGuard {
     protocol::KeyStatus refusal = protocol::KeyStatus::kPossibleResend;  // For kInDoubt.
   };
 
+  // Returns whether another write of a key of `operation` awaits the probe of its client.
+  bool IsKeyProbed(const WriteOperation& operation) const;
   // Requests the reports that are missing: all of them, or if `stops_early`, the first.
   Finding ExamineWrite(const WriteOperation& operation, WriteEffect effect, bool stops_early,
                        Instant now);
@@ -71,7 +78,8 @@ class ResendGuard {
   Callback<void(WriteQueue)> on_release_;
   SpaceCheck check_space_;
   std::map<std::pair<uint64_t, SlotId>, ParkedWrites> parked_;  // By connection ID and slot.
-  WriteEffect last_effect_ = WriteEffect::kChange;              // Of the last kPark.
+  std::optional<WriteEffect> last_effect_;                      // Of the last kPark.
+  std::map<std::string, KeyProbe, std::less<>> probes_;  // By key. Each is first in `parked_`.
   bool has_new_report_ = false;
   size_t round_count_ = 0;
   Instant park_time_;   // Of the last ParkWrite().

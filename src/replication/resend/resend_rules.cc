@@ -9,10 +9,6 @@ namespace {
 // seen the connection end.
 constexpr Duration kMaxTransitTime = std::chrono::seconds(1);
 
-// After a retransmission timeout, a closed socket sends its FIN only once its data is acknowledged.
-// This covers the query that causes that acknowledgement, and several round trips to the client.
-constexpr Duration kHangUpDelay = std::chrono::milliseconds(20);
-
 // The bounds of this node's clock when that of the reporter of `connection` showed `time`.
 Instant GetMinLocalTime(const OriginConnection& connection, uint64_t time) {
   return Instant(Duration(time + connection.min_clock_offset.count()));
@@ -79,10 +75,7 @@ Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Inst
       write.arrival_time - kMaxTransitTime > GetMaxLocalTime(connection, write.origin.sequence)) {
     return Evidence::kInDoubt;
   }
-  if (was_open || !write.is_conditional) return probe_evidence;
-  // A probe fixes the type of the reply, so a conditional write first waits for the input's end.
-  if (connection.query_time < write.arrival_time + kHangUpDelay) return Evidence::kIncomplete;
-  return connection.has_more_input ? probe_evidence : Evidence::kDistinct;
+  return probe_evidence;
 }
 
 }  // namespace slotkv::replication

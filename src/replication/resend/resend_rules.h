@@ -18,7 +18,6 @@ struct ArrivedWrite {
   const protocol::WriteOrigin& origin;
   const OriginConnection& connection;
   Instant arrival_time;
-  bool is_conditional = false;
 };
 
 // Returns whether `write` may be the resend of `match`.
