@@ -18,7 +18,7 @@ endif()
 
 # Each component links only to components that precede it. Those of the client are also parts of
 # shared objects. Without interposition, the compiler still inlines their functions.
-foreach(component base tls protocol client)
+foreach(component base tls protocol client bulk)
   add_subdirectory(src/${component} ${exclusion})
   set_target_properties(slotkv_${component} PROPERTIES POSITION_INDEPENDENT_CODE ON
                                                        DISABLE_PRECOMPILE_HEADERS ON)

@@ -76,7 +76,7 @@ test-packages: package
 	@$(INSTALL) test
 	scripts/check_packages.sh --port-range=$(PORT_RANGE) $(PYTEST_FLAGS)
 
-# Needs npm and micromamba, which fetch the clients, Valkey and NumPy 2.
+# Needs npm and micromamba, which fetch the clients, Valkey, NumPy 2, PyTorch and the file formats.
 test-clients:
 	@$(INSTALL) build test
 	$(call BUILD,test) --target $(SMOKE_PROGRAMS) slotkv_python
@@ -88,8 +88,9 @@ test-clients:
 	$(call PYTEST,test) tests/clients tests/integration/test_differential.py \
 		--basetemp=build/test/clients --valkey-server=$(CURDIR)/build/valkey/bin/valkey-server
 	micromamba create --yes --quiet --prefix $(CURDIR)/build/numpy2 --channel conda-forge \
-		python=3.11 'numpy>=2' psutil pytest pytest-xdist redis-py
-	build/numpy2/bin/python -m pytest tests/python/test_python_arguments.py \
+		python=3.11 'numpy>=2' psutil pytest pytest-xdist redis-py 'pytorch=*=cpu_generic*' \
+		pyarrow-core libparquet safetensors
+	build/numpy2/bin/python -m pytest tests/frameworks tests/python/test_python_arguments.py \
 		tests/python/test_python_tables.py tests/python/test_python_multi_table.py \
 		--numprocesses=3 --dist=loadgroup --port-range=$(PORT_RANGE) --basetemp=build/test/numpy2 \
 		$(PYTEST_FLAGS)

@@ -31,8 +31,7 @@ async def main() -> None:
     arguments = parser.parse_args()
 
     async with slotkv.AsyncClient(arguments.seed) as client:
-        users = await client.open_table("users")
-        items = await client.open_table("items", users.dtype, users.dimension)
+        users, items = await client.open_tables(["users", "items"])
         for user_id in arguments.user_ids:
             print(f"user {user_id}: {await rank_items(client, users, items, user_id)}")
 

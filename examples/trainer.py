@@ -1,40 +1,35 @@
-"""Learns user and item embeddings from synthetic clicks, and keeps them in slotkv.
+"""Learns user and item embeddings from synthetic clicks with PyTorch, and keeps them in slotkv.
 
-A user clicks the items whose ID has the same last digit as the user's. Several trainers may run at
-once: the last write of a row wins, which stochastic gradient descent tolerates.
+A user clicks the items whose ID has the same last digit as the user's. Any number of trainers may
+run at once: the nodes apply every gradient exactly once.
 """
 
 import argparse
 
-import numpy as np
+import torch
 
 import slotkv
+import slotkv.torch
 
 USER_COUNT = 1000
 ITEM_COUNT = 1000
 DIMENSION = 32
 BATCH_SIZE = 500
-LEARNING_RATE = 0.3
+LEARNING_RATE = 0.2
 
 
-def train_batch(
-    client: slotkv.Client, users: slotkv.Table, items: slotkv.Table, random: np.random.Generator
-) -> float:
-    """Makes one step of logistic regression, and returns the mean absolute error before it."""
-    user_ids = random.choice(USER_COUNT, BATCH_SIZE, replace=False)
-    item_ids = random.integers(ITEM_COUNT, size=BATCH_SIZE)
+def draw_batch() -> tuple[torch.Tensor, torch.Tensor]:
+    """Returns the IDs of users and of items. Each bag has one."""
+    user_ids = torch.randint(USER_COUNT, (BATCH_SIZE, 1))
+    item_ids = torch.randint(ITEM_COUNT, (BATCH_SIZE, 1))
     item_ids[::2] += user_ids[::2] % 10 - item_ids[::2] % 10  # Half of the examples are clicks.
-    clicks = (user_ids % 10 == item_ids % 10).astype(np.float32)
+    return user_ids, item_ids
 
-    results = client.get_rows([(users, user_ids), (items, item_ids)])
-    for rows, found in results:  # An absent row starts with random values.
-        rows[~found] = random.normal(0, 0.1, (np.count_nonzero(~found), DIMENSION))
-    (user_rows, _), (item_rows, _) = results
-    errors = clicks - 1 / (1 + np.exp(-np.sum(user_rows * item_rows, axis=1)))
-    steps = LEARNING_RATE * errors[:, np.newaxis]
-    client.put_rows([(users, user_ids, user_rows + steps * item_rows),
-                     (items, item_ids, item_rows + steps * user_rows)])
-    return float(np.mean(np.abs(errors)))
+
+def create_embedding(client: slotkv.Client, name: str) -> slotkv.torch.EmbeddingBag:
+    table = client.create_table(name, "float32", DIMENSION, optimizer=slotkv.Adagrad(),
+                                initializer=slotkv.Uniform(0.1, seed=sum(name.encode())))
+    return slotkv.torch.EmbeddingBag(table, mode="sum", learning_rate=LEARNING_RATE)
 
 
 def main() -> None:
@@ -43,14 +38,19 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=300)
     arguments = parser.parse_args()
 
-    random = np.random.default_rng(0)
     with slotkv.Client(arguments.seed) as client:
-        users = client.create_table("users", np.float32, DIMENSION)
-        items = client.create_table("items", np.float32, DIMENSION)
+        users, items = create_embedding(client, "users"), create_embedding(client, "items")
+        next_batch = draw_batch()
         for step in range(1, arguments.steps + 1):
-            error = train_batch(client, users, items, random)
+            (user_ids, item_ids), next_batch = next_batch, draw_batch()
+            users.prefetch(next_batch[0])
+            items.prefetch(next_batch[1])
+            clicks = (user_ids % 10 == item_ids % 10).float().squeeze(1)
+            logits = (users(user_ids) * items(item_ids)).sum(dim=1)
+            loss = torch.nn.functional.binary_cross_entropy_with_logits(logits, clicks)
+            loss.backward()  # Updates the rows.
             if step % 50 == 0:
-                print(f"step {step}: mean error {error:.3f}")
+                print(f"step {step}: loss {loss.item():.3f}")
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ find_package(pybind11 2.10 CONFIG REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS src/*.cc)
 pybind11_add_module(slotkv_python NO_EXTRAS ${sources})
-target_link_libraries(slotkv_python PRIVATE slotkv_client)
+target_link_libraries(slotkv_python PRIVATE slotkv_bulk)
 target_link_options(slotkv_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(slotkv_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY slotkv)
 
@@ -24,7 +24,7 @@ if(SLOTKV_BUILD_WHEEL)
   install(RUNTIME_DEPENDENCY_SET libraries DESTINATION libraries
           PRE_EXCLUDE_REGEXES "^(ld-.*|lib(c|m|dl|rt|pthread|gcc_s|stdc..|ssl|crypto))\\.so")
   # The licences of those libraries. Abseil's file refers to the text of Apache-2.0.
-  foreach(package libabsl-dev libeigen3-dev libfmt-dev libxxhash-dev)
+  foreach(package libabsl-dev libeigen3-dev libfmt-dev libxxhash-dev nlohmann-json3-dev)
     file(REAL_PATH /usr/share/doc/${package}/copyright path)
     install(FILES ${path} DESTINATION libraries/licenses RENAME ${package}.txt)
   endforeach()

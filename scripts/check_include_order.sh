@@ -21,4 +21,5 @@ done
 # The client, and so the protocol, must build without io_uring.
 check_component protocol 'base|protocol'
 check_component client 'base|tls|protocol|client|slotkv'
+check_component bulk 'base|protocol|client|bulk|slotkv'
 exit "$exit_status"

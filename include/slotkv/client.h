@@ -43,6 +43,7 @@ enum class Status : uint8_t {
   kWrongProcess,      // The client was created before a fork(), and this is the child.
   kSuperseded,        // Only for an import or restore: another run has taken over.
   kResultOutOfRange,  // The result of a row update is not finite, or overflows the table's dtype.
+  kTableReplaced,     // Another version of the table is published, and this one is read-only.
 };
 
 // Returns a sentence that describes `status` and names the limit, if any.

@@ -24,6 +24,8 @@ struct ScanOptions {
   // `key_prefix` is from TableInfo::GetKeyPrefix(), and a page of a dropped table gets
   // kTableDropped.
   bool is_table_scan = false;
+  // If false, the scan returns only keys whose values their leader has in its cache.
+  bool includes_uncached_keys = true;
 };
 
 // A position in one slot. It never expires, and any client of the cluster can continue from it.

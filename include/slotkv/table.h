@@ -42,6 +42,7 @@ class TableError : public ClientError {
     kSchemaMismatch,
     kInvalidCatalog,  // The catalog is at its limit of tables.
     kRequestFailed,   // GetStatus() is the cause. The catalog function can be called again.
+    kConflict,        // The state of the table or of its versions forbids the call.
   };
 
   TableError(Code code, const std::string& message, Status status = Status::kOk)
@@ -80,12 +81,16 @@ struct TableSchema {
 
 using RowKey = std::array<char, 16>;
 
+// See slotkv/versions.h.
+enum class VersionRole : uint8_t { kPublished, kStaged, kReplaced };
+
 // A catalog entry. A signed row ID is converted to uint64_t modulo 2^64.
 struct TableInfo {
   TableSchema schema;
-  uint64_t table_id = 0;      // Never reused, so a re-created table has other keys.
+  uint64_t table_id = 0;      // Also the number of this version. Never reused.
   bool is_dropped = false;    // If so, the entry remains only until the rows are deleted.
   bool is_importing = false;  // If so, the functions below neither list nor open the table.
+  VersionRole role = VersionRole::kPublished;  // When the entry was read.
 
   // The bytes that all row keys of this table start with. None is special in a glob pattern.
   std::string GetKeyPrefix() const;
@@ -120,6 +125,7 @@ class Table {
   Table(Client& client, TableInfo info);
 
   const TableInfo& GetInfo() const;
+  Client& GetClient() const { return *client_; }
 
   // Fills an absent row with its initial value, and a failed one with zeros.
   Status GetRows(std::span<const uint64_t> ids, std::span<char> rows, std::span<Status> statuses,
@@ -201,6 +207,7 @@ void ApplyGradientsAsync(Client& client, std::span<const RowsToPut> requests, fl
 // The catalog functions block, throw TableError, and are safe in any number of processes at once.
 // Creating and dropping a table need etcd.
 
+// `name` is NAME for the published version, or NAME@VERSION.
 Table OpenTable(Client& client, std::string_view name);
 // Throws kSchemaMismatch if the table has another dtype or dimension.
 Table OpenTable(Client& client, const TableSchema& schema);
@@ -208,13 +215,15 @@ Table OpenTable(Client& client, const TableSchema& schema);
 // differs.
 Table CreateTable(Client& client, const TableSchema& schema);
 
-// Returns the entries in order of name, including those of dropped tables that still have rows.
+// Returns the published entries in order of name, including those of dropped tables that still have
+// rows.
 std::vector<TableInfo> ListTables(Client& client);
 
 // Drops the table, and waits until no handle of it works and the nodes have deleted its rows.
 // Returns every dropped entry that has this name; the caller then passes each to
 // ForgetDroppedTable(). Until then, a repetition waits only for those entries, and keeps a table
-// that was created since. Throws kNotFound if there is no entry.
+// that was created since. Throws kNotFound if there is no entry, and kConflict if the table has
+// other versions.
 std::vector<TableInfo> DropTable(Client& client, std::string_view name);
 void ForgetDroppedTable(Client& client, const TableInfo& info);
 

@@ -1,5 +1,6 @@
 """The Python client of slotkv: bytes, NumPy tables and asyncio."""
 
+from slotkv._dtypes import BFLOAT16, convert_to_bfloat16, convert_to_float32
 from slotkv._native import VERSION
 from slotkv._session import TlsOptions
 from slotkv.async_client import AsyncClient
@@ -9,8 +10,10 @@ from slotkv.errors import (
     CatalogError,
     ClientClosedError,
     ClusterFullError,
+    ConflictError,
     ConnectError,
     Error,
+    ImportFailedError,
     InvalidRequestError,
     PermissionDeniedError,
     ProtocolError,
@@ -22,10 +25,12 @@ from slotkv.errors import (
     Status,
     TableDroppedError,
     TableNotFoundError,
+    TableReplacedError,
     UnknownOutcomeError,
     UnsupportedError,
     WrongClusterError,
 )
+from slotkv.readers import read_npz, read_parquet, read_safetensors
 from slotkv.table import AsyncTable, Table
 from slotkv.training import Adagrad, Normal, RowwiseAdagrad, Sgd, Uniform
 
@@ -34,13 +39,16 @@ __all__ = [
     "Adagrad",
     "AsyncClient",
     "AsyncTable",
+    "BFLOAT16",
     "AuthenticationError",
     "CatalogError",
     "Client",
     "ClientClosedError",
     "ClusterFullError",
+    "ConflictError",
     "ConnectError",
     "Error",
+    "ImportFailedError",
     "InvalidRequestError",
     "Normal",
     "PermissionDeniedError",
@@ -56,9 +64,15 @@ __all__ = [
     "Table",
     "TableDroppedError",
     "TableNotFoundError",
+    "TableReplacedError",
     "TlsOptions",
     "Uniform",
     "UnknownOutcomeError",
     "UnsupportedError",
     "WrongClusterError",
+    "convert_to_bfloat16",
+    "convert_to_float32",
+    "read_npz",
+    "read_parquet",
+    "read_safetensors",
 ]

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from slotkv._dtypes import BFLOAT16, get_dtype_name, is_tensor, view_tensor
 from slotkv.errors import SchemaMismatchError
 
 _ID_DTYPES = (np.dtype(np.int64), np.dtype(np.uint64))
@@ -44,7 +45,9 @@ def _is_typed(value: object) -> bool:
 
 def _read_array(value: Any, parameter: str, should_copy: bool) -> NDArray[Any]:
     """Converts the typed `value`, and raises ValueError if it has masked elements."""
-    if not isinstance(value, np.ndarray):
+    if is_tensor(value):
+        value = view_tensor(value.detach().cpu())
+    elif not isinstance(value, np.ndarray):
         _check_unmasked(value, parameter)
         value = np.asanyarray(value)  # Unlike asarray(), it keeps a mask from __array__().
     _check_unmasked(value, parameter)
@@ -105,6 +108,12 @@ def convert_ids(ids: ArrayLike, should_copy: bool = False) -> NDArray[Any]:
 
 def _check_dtype(actual: np.dtype[Any], expected: np.dtype[Any], parameter: str) -> None:
     if actual != expected and actual.newbyteorder() != expected:
+        if BFLOAT16 in (actual, expected):
+            raise SchemaMismatchError(
+                f"{parameter} has dtype {get_dtype_name(actual)} and the table takes "
+                f"{get_dtype_name(expected)}; see slotkv.convert_to_bfloat16() and "
+                "slotkv.convert_to_float32()"
+            )
         # astype() fails for an object array of vectors, such as a pandas column.
         expression = f"numpy.stack({parameter})" if actual.kind == "O" else parameter
         verb = "has" if parameter == "rows" else "takes"
@@ -175,7 +184,8 @@ def convert_rows(
     if not _is_typed(rows):
         if values.size == 0 and 0 in shape:
             return np.empty(shape, dtype)
-        values = _convert_numbers(rows, values, dtype, parameter)
+        if dtype != BFLOAT16:
+            values = _convert_numbers(rows, values, dtype, parameter)
     _check_dtype(values.dtype, dtype, parameter)
     if values.shape != shape:
         raise SchemaMismatchError(
@@ -184,9 +194,22 @@ def convert_rows(
     return values.astype(dtype, "C", copy=False)
 
 
-def check_output(out: NDArray[Any], dtype: np.dtype[Any], shape: tuple[int, ...]) -> None:
+def read_typed_rows(rows: Any) -> NDArray[Any]:
+    if not _is_typed(rows):
+        raise TypeError(f"rows must be an array or a tensor, not {type(rows).__name__}")
+    return _read_array(rows, "rows", False)
+
+
+def convert_output(out: Any, dtype: np.dtype[Any], shape: tuple[int, ...]) -> NDArray[Any]:
+    """Returns `out`, or the array that shares the memory of that tensor."""
+    if type(out) is not np.ndarray and is_tensor(out):
+        if out.device.type != "cpu" or out.requires_grad:
+            raise ValueError("out must be on the CPU, and must not require a gradient")
+        out = view_tensor(out)
+        if any(stride == 0 and size > 1 for stride, size in zip(out.strides, out.shape)):
+            out.flags.writeable = out.size == 0  # The elements of an expanded tensor overlap.
     if not isinstance(out, np.ndarray):
-        raise TypeError(f"out must be a numpy.ndarray, not {type(out).__name__}")
+        raise TypeError(f"out must be a numpy.ndarray or a tensor, not {type(out).__name__}")
     if out.dtype != dtype or out.shape != shape:
         raise SchemaMismatchError(
             f"out has dtype {out.dtype} and shape {out.shape}; "
@@ -196,3 +219,4 @@ def check_output(out: NDArray[Any], dtype: np.dtype[Any], shape: tuple[int, ...]
         raise ValueError("out is read-only")
     if type(out) is not np.ndarray:
         _check_unmasked(out, "out")
+    return out

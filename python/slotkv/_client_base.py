@@ -7,10 +7,10 @@ import os
 from collections.abc import Iterable, Iterator
 from typing import Literal, TypeVar, get_args
 
-import numpy as np
 from numpy.typing import DTypeLike
 
 from slotkv import _native, _requests
+from slotkv._dtypes import get_dtype_name
 from slotkv._requests import Bytes
 from slotkv._session import Path, Session, TlsOptions
 from slotkv.errors import SchemaMismatchError, Status
@@ -19,12 +19,22 @@ from slotkv.training import NativeOptions
 
 AnyTable = TypeVar("AnyTable", Table, AsyncTable)
 FollowerReads = Literal["off", "hot_slots", "all_slots", "auto"]  # In the order of the C++ enum.
+VersionState = Literal["live", "staged", "replaced", "importing"]  # Starts like VersionRole in C++.
 ValueAndExpiry = tuple[bytes | None, datetime.datetime | None]
 
 _UNIX_EPOCH = datetime.datetime.fromtimestamp(0, datetime.timezone.utc)
 _MILLISECOND = datetime.timedelta(milliseconds=1)
 _MAX_TIME = datetime.datetime.max.replace(tzinfo=datetime.timezone.utc)
 _MAX_TIME_MS = (_MAX_TIME - _UNIX_EPOCH) // _MILLISECOND
+
+
+def _create_schema(
+    name: str, dtype: DTypeLike, dimension: int, options: NativeOptions
+) -> _native.TableInfo:
+    dtype_name = get_dtype_name(dtype)
+    if not 0 < operator.index(dimension) <= 2**20:
+        raise ValueError(f"dimension is {dimension}; a row must have 1 byte to 1 MiB")
+    return _native.TableInfo(name, dtype_name, dimension, 0, options)
 
 
 class ClientBase:
@@ -122,21 +132,17 @@ class ClientBase:
         dimension: int,
         options: NativeOptions,
     ) -> AnyTable:
-        if dtype is None:  # NumPy would choose float64.
-            raise TypeError("dtype must be a NumPy dtype, not None")
-        if not 0 < operator.index(dimension) <= 2**20:
-            raise ValueError(f"dimension is {dimension}; a row must have 1 byte to 1 MiB")
-        connection = self._session.get_connection()
-        info = connection.create_table(name, np.dtype(dtype).name, dimension, options)
+        schema = _create_schema(name, dtype, dimension, options)
+        info = self._session.get_connection().create_table(name, schema.dtype, dimension, options)
         return self._create_handle(table_class, info)
 
     def _open_table(
         self, table_class: type[AnyTable], name: str, dtype: DTypeLike, dimension: int | None
     ) -> AnyTable:
         info = self._session.get_connection().open_table(name)
-        if dtype is not None and np.dtype(dtype).name != info.dtype:
+        if dtype is not None and get_dtype_name(dtype) != info.dtype:
             raise SchemaMismatchError(
-                f'table "{name}" has dtype {info.dtype}, not {np.dtype(dtype).name}'
+                f'table "{name}" has dtype {info.dtype}, not {get_dtype_name(dtype)}'
             )
         if dimension is not None and dimension != info.dimension:
             raise SchemaMismatchError(
@@ -150,3 +156,52 @@ class ClientBase:
 
     def _drop_table(self, name: str) -> None:
         self._session.get_connection().drop_table(name)
+
+    def _get_infos(self, tables: Iterable[Table | AsyncTable]) -> list[_native.TableInfo]:
+        cluster_id = self._session.get_connection().get_cluster_id()
+        infos = []
+        for table in tables:
+            if not isinstance(table, (Table, AsyncTable)):
+                raise TypeError(f"a version must be a table, not {type(table).__name__}")
+            if table._cluster_id != cluster_id:
+                raise ValueError(f'table "{table.name}" is of another cluster')
+            infos.append(table._info)
+        return infos
+
+    def _create_version(
+        self,
+        table_class: type[AnyTable],
+        name: str,
+        dtype: DTypeLike,
+        dimension: int,
+        options: NativeOptions,
+    ) -> AnyTable:
+        schema = _create_schema(name, dtype, dimension, options)
+        info = _native.create_version(self._session.get_connection(), schema)
+        return self._create_handle(table_class, info)
+
+    def _publish(self, versions: Iterable[AnyTable], expected: Iterable[AnyTable] | None) -> None:
+        expected_infos = None if expected is None else self._get_infos(expected)
+        _native.publish(self._session.get_connection(), self._get_infos(versions), expected_infos)
+
+    def _open_tables(self, table_class: type[AnyTable], names: Iterable[str]) -> list[AnyTable]:
+        if isinstance(names, str):
+            raise TypeError("names must be an iterable of names, not one str")
+        infos = _native.open_tables(self._session.get_connection(), list(names))
+        return [self._create_handle(table_class, info) for info in infos]
+
+    def _list_versions(
+        self, table_class: type[AnyTable], name: str
+    ) -> list[tuple[AnyTable, VersionState]]:
+        states = get_args(VersionState)
+        return [
+            (self._create_handle(table_class, info), states[-1 if info.is_importing else info.role])
+            for info in _native.list_versions(self._session.get_connection(), name)
+        ]
+
+    def _drop_version(self, version: Table | AsyncTable) -> None:
+        _native.drop_version(self._session.get_connection(), self._get_infos([version])[0])
+
+    def _warm_version(self, version: Table | AsyncTable, max_rate: float | None) -> int:
+        [info] = self._get_infos([version])
+        return _native.warm_version(self._session.get_connection(), info, max_rate)

@@ -3,11 +3,13 @@
 import asyncio
 from collections.abc import AsyncIterator, Iterable
 from functools import partial
+from typing import Any
 
 from numpy.typing import ArrayLike, DTypeLike
 
 from slotkv import _requests
-from slotkv._client_base import ClientBase, ValueAndExpiry
+from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState
+from slotkv._import import Import
 from slotkv._requests import Bytes, Pairs, TimeToLive
 from slotkv._session import AsyncResult, defer_errors, iterate_in_thread, read_in_thread
 from slotkv.table import AsyncTable, RowsAndMask, prepare_get_rows, prepare_put_rows, prepare_update
@@ -175,3 +177,43 @@ class AsyncClient(ClientBase):
 
     async def drop_table(self, name: str) -> None:
         await asyncio.to_thread(self._drop_table, name)
+
+    async def create_version(
+        self,
+        name: str,
+        dtype: DTypeLike,
+        dimension: int,
+        *,
+        initializer: Initializer = None,
+        optimizer: Optimizer = None,
+        ttl: TimeToLive = None,
+    ) -> AsyncTable:
+        options = encode_options(initializer, optimizer, ttl)
+        return await asyncio.to_thread(
+            lambda: self._create_version(AsyncTable, name, dtype, dimension, options)
+        )
+
+    async def publish(
+        self, versions: Iterable[AsyncTable], *, expected: Iterable[AsyncTable] | None = None
+    ) -> None:
+        await asyncio.to_thread(lambda: self._publish(versions, expected))
+
+    async def open_tables(self, names: Iterable[str]) -> list[AsyncTable]:
+        return await asyncio.to_thread(lambda: self._open_tables(AsyncTable, names))
+
+    async def list_versions(self, name: str) -> list[tuple[AsyncTable, VersionState]]:
+        return await asyncio.to_thread(lambda: self._list_versions(AsyncTable, name))
+
+    async def drop_version(self, version: AsyncTable) -> None:
+        await asyncio.to_thread(self._drop_version, version)
+
+    async def warm_version(self, version: AsyncTable, *, max_rate: float | None = None) -> int:
+        return await asyncio.to_thread(self._warm_version, version, max_rate)
+
+    async def import_batches(self, name: str, batches: Iterable[Any], **options: Any) -> AsyncTable:
+        """Iterates over `batches` in another thread, which stops at its next batch if cancelled."""
+        job = Import(name, batches, **options)
+        try:
+            return self._create_handle(AsyncTable, await asyncio.to_thread(job.run, self._session))
+        finally:
+            job.cancel()

@@ -1,11 +1,13 @@
 """The blocking client."""
 
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 from numpy.typing import ArrayLike, DTypeLike
 
 from slotkv import _requests
-from slotkv._client_base import ClientBase, ValueAndExpiry
+from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState
+from slotkv._import import Import
 from slotkv._requests import Bytes, Pairs, TimeToLive
 from slotkv.table import RowsAndMask, Table, prepare_get_rows, prepare_put_rows, prepare_update
 from slotkv.training import Initializer, Optimizer, encode_options
@@ -175,3 +177,55 @@ class Client(ClientBase):
     def drop_table(self, name: str) -> None:
         """Returns once no handle works and the rows are deleted. Repeat it after a failure."""
         self._drop_table(name)
+
+    def create_version(
+        self,
+        name: str,
+        dtype: DTypeLike,
+        dimension: int,
+        *,
+        initializer: Initializer = None,
+        optimizer: Optimizer = None,
+        ttl: TimeToLive = None,
+    ) -> Table:
+        """Returns a new, empty version of the table, which `name` denotes only after publish()."""
+        options = encode_options(initializer, optimizer, ttl)
+        return self._create_version(Table, name, dtype, dimension, options)
+
+    def publish(
+        self, versions: Iterable[Table], *, expected: Iterable[Table] | None = None
+    ) -> None:
+        """Atomically switches the names of `versions` to them. An earlier version rolls back.
+
+        The replaced versions become read-only. Raises ConflictError if `expected` is given and is
+        not what those names have published. Repeat the call after any other failure.
+        """
+        self._publish(versions, expected)
+
+    def open_tables(self, names: Iterable[str]) -> list[Table]:
+        """Returns the versions that `names` had published at one instant during the call."""
+        return self._open_tables(Table, names)
+
+    def list_versions(self, name: str) -> list[tuple[Table, VersionState]]:
+        """Returns each version of the table with its state, oldest first."""
+        return self._list_versions(Table, name)
+
+    def drop_version(self, version: Table) -> None:
+        """Returns once its rows are deleted. Raises ConflictError if it is published."""
+        self._drop_version(version)
+
+    def warm_version(self, version: Table, *, max_rate: float | None = None) -> int:
+        """Caches the rows whose IDs are cached for the published version, and returns their count.
+
+        `max_rate` is in rows per second, and is 20,000 by default.
+        """
+        return self._warm_version(version, max_rate)
+
+    def import_batches(self, name: str, batches: Iterable[Any], **options: Any) -> Table:
+        """Writes each (ids, rows) of `batches`, or each array of rows with row numbers as IDs.
+
+        Like `slotkv import`, it hides a new table until the end, yields to lookups, and resumes
+        when it is repeated. The `options` are new_version, first_id, job, restart, resume,
+        overwrite and max_rate, and those of create_table(). See docs/bulk-data.md.
+        """
+        return self._create_handle(Table, Import(name, batches, **options).run(self._session))

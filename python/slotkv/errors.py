@@ -34,6 +34,7 @@ class Status(enum.IntEnum):
     WRONG_PROCESS = 21
     SUPERSEDED = 22
     RESULT_OUT_OF_RANGE = 23
+    TABLE_REPLACED = 24
 
 
 class Error(Exception):
@@ -54,6 +55,14 @@ class SchemaMismatchError(Error, ValueError):
 
 class CatalogError(Error):
     """The catalog is at its limit of tables."""
+
+
+class ConflictError(Error):
+    """The state of a table or of its versions forbids the call."""
+
+
+class ImportFailedError(Error):
+    """An import has stopped. The message says how to continue."""
 
 
 class RequestError(Error):
@@ -109,6 +118,10 @@ class TableDroppedError(RequestError):
     """The table was dropped after this handle was opened."""
 
 
+class TableReplacedError(RequestError):
+    """Another version of the table is published, and this handle's is read-only."""
+
+
 class RowSizeError(RequestError):
     """The value of a row's key does not have the table's row size."""
 
@@ -136,6 +149,7 @@ _ERROR_CLASSES: dict[int, type[RequestError]] = {
     Status.UNSUPPORTED: UnsupportedError,
     Status.CANCELLED: ClientClosedError,
     Status.TABLE_DROPPED: TableDroppedError,
+    Status.TABLE_REPLACED: TableReplacedError,
     Status.ROW_SIZE_MISMATCH: RowSizeError,
     Status.RESULT_OUT_OF_RANGE: ResultOutOfRangeError,
     Status.WRONG_CLUSTER: WrongClusterError,

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from slotkv import _arrays, _native, training
+from slotkv._dtypes import get_dtype
 from slotkv._requests import (
     Request,
     TimeToLive,
@@ -60,19 +61,24 @@ class _TableBase:
         self._session = session
         self._cluster_id = session.cluster_id
         self._info = _native.TableInfo(*info_fields)
-        self._dtype: np.dtype[Any] = np.dtype(self._info.dtype)
-        self._operand_dtype: np.dtype[Any] = np.dtype(self._info.operand_dtype)
+        self._dtype: np.dtype[Any] = get_dtype(self._info.dtype)
+        self._operand_dtype: np.dtype[Any] = get_dtype(self._info.operand_dtype)
         self._dimension = self._info.dimension
 
     def __reduce__(self) -> tuple[Any, ...]:
         return type(self), (self._session, *get_info_fields(self._info))
 
     def __repr__(self) -> str:
-        return f"<slotkv.{type(self).__name__} {self.name!r} {self.dtype}[{self.dimension}]>"
+        return f"<slotkv.{type(self).__name__} {self.name!r} {self._info.dtype}[{self.dimension}]>"
 
     @property
     def name(self) -> str:
         return self._info.name
+
+    @property
+    def version(self) -> int:
+        """A handle keeps its version, which f"{name}@{version}" names."""
+        return self._info.table_id
 
     @property
     def dtype(self) -> np.dtype[Any]:
@@ -94,11 +100,12 @@ class _TableBase:
     def ttl(self) -> datetime.timedelta | None:
         return datetime.timedelta(milliseconds=self._info.training_options[2]) or None
 
-    def _prepare_get(self, ids: ArrayLike, out: NDArray[Any] | None) -> Request[RowsAndMask]:
+    def _prepare_get(self, ids: ArrayLike, out: Any) -> Request[RowsAndMask]:
         id_array = _arrays.convert_ids(ids)
         shape = (*id_array.shape, self._dimension)
+        result = out
         if out is not None:
-            _arrays.check_output(out, self._dtype, shape)
+            out = _arrays.convert_output(out, self._dtype, shape)
         output: NDArray[Any] | np.dtype[Any] = self._dtype
         if out is not None and not self._is_async and out.flags.c_contiguous:
             output = out
@@ -109,7 +116,7 @@ class _TableBase:
             [(rows, found)] = call.split_results(_get_found_mask(call))
             if out is not None and out is not rows:
                 out[...] = rows
-            return rows if out is None else out, found
+            return rows if result is None else result, found
 
         return Request(call, build_result)
 
@@ -190,11 +197,11 @@ class Table(_TableBase):
     _is_async = False
 
     def get_rows(
-        self, ids: ArrayLike, *, out: NDArray[Any] | None = None, timeout: float | None = None
+        self, ids: ArrayLike, *, out: Any = None, timeout: float | None = None
     ) -> RowsAndMask:
         """Returns the rows, of shape (*ids.shape, dimension), and a mask of those that exist.
 
-        An absent row has its initial value. If `out` is given, it receives the rows and is returned.
+        An absent row has its initial value. `out`, an array or tensor, receives the rows.
         """
         return self._session.execute(self._prepare_get(ids, out), timeout)
 
@@ -255,7 +262,7 @@ class AsyncTable(_TableBase):
 
     @defer_errors
     def get_rows(
-        self, ids: ArrayLike, *, out: NDArray[Any] | None = None, timeout: float | None = None
+        self, ids: ArrayLike, *, out: Any = None, timeout: float | None = None
     ) -> AsyncResult[RowsAndMask]:
         return self._session.execute_async(self._prepare_get(ids, out), timeout)
 

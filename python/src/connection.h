@@ -21,6 +21,7 @@ class Connection {
   void Close();
 
   Client& GetClient() { return *client_; }
+  const ClientOptions& GetOptions() const { return options_; }
   // The handles are kept, so that a call need not allocate one.
   const Table& GetTable(const TableInfo& info);
   // For a table of another cluster, returns a handle that behaves like that of a dropped table.

@@ -40,6 +40,18 @@ void RunWithoutGil(absl::FunctionRef<void()> function) {
   if (exception) std::rethrow_exception(exception);
 }
 
+void RunWithGil(absl::FunctionRef<void()> function) {
+  AcquireGil();
+  try {
+    if (PyErr_Occurred() != nullptr) throw pybind11::error_already_set();
+    function();
+  } catch (const std::exception&) {
+    ReleaseGil();
+    throw;
+  }
+  ReleaseGil();
+}
+
 bool CheckSignals() {
   AcquireGil();
   const bool has_error = PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;

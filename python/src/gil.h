@@ -3,6 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
+
 namespace slotkv::python {
 
 // Calls `function`, which may wait for the GIL, as Python code and NumPy can. During finalization,
@@ -15,6 +17,17 @@ void CallInterpreter(absl::FunctionRef<void()> function) noexcept;
 // has raised an exception meanwhile, throws that one instead of any from `function`.
 // Requires: the calling thread holds the GIL.
 void RunWithoutGil(absl::FunctionRef<void()> function);
+
+// Returns the result of `function`, which runs without the GIL.
+template <typename Function>
+auto ComputeWithoutGil(Function function) {
+  std::optional<std::invoke_result_t<Function>> result;
+  RunWithoutGil([&] { result = function(); });
+  return *std::move(result);
+}
+
+// Calls `function` with the GIL. Requires: the calling thread is inside RunWithoutGil().
+void RunWithGil(absl::FunctionRef<void()> function);
 
 // Runs Python's pending signal handlers, and returns whether one has raised an exception.
 // Requires: the calling thread is inside RunWithoutGil().

@@ -11,6 +11,7 @@
 #include "connection.h"
 #include "gil.h"
 #include "scan.h"
+#include "table_bindings.h"
 
 namespace slotkv::python {
 namespace {
@@ -31,14 +32,6 @@ Client::Timeout ConvertTimeout(std::optional<double> seconds) {
   return seconds ? Client::Timeout(ConvertSeconds(*seconds, "timeout")) : std::nullopt;
 }
 
-// Returns the result of `function`, which runs without the GIL.
-template <typename Function>
-auto ComputeWithoutGil(Function function) {
-  std::optional<std::invoke_result_t<Function>> result;
-  RunWithoutGil([&] { result = function(); });
-  return *std::move(result);
-}
-
 void RaiseError(const char* class_name, const char* message) {
   PyErr_SetObject(py::module_::import("slotkv.errors").attr(class_name).ptr(),
                   py::bytes(message).attr("decode")("utf-8", "backslashreplace").ptr());
@@ -57,6 +50,8 @@ void TranslateException(std::exception_ptr exception) {
         return RaiseError("SchemaMismatchError", error.what());
       case TableError::Code::kInvalidCatalog:
         return RaiseError("CatalogError", error.what());
+      case TableError::Code::kConflict:
+        return RaiseError("ConflictError", error.what());
       case TableError::Code::kRequestFailed:
         const py::object request_error =
             py::module_::import("slotkv.errors")
@@ -111,6 +106,9 @@ void DefineTableInfo(py::module_& module) {
           "operand_dtype",
           [](const TableInfo& info) { return GetDataTypeName(info.schema.GetOperandType()); })
       .def_readonly("table_id", &TableInfo::table_id)
+      .def_property_readonly("role",
+                             [](const TableInfo& info) { return static_cast<int>(info.role); })
+      .def_readonly("is_importing", &TableInfo::is_importing)
       .def_readonly("is_dropped", &TableInfo::is_dropped);
 }
 
@@ -267,6 +265,8 @@ PYBIND11_MODULE(_native, module) {
   DefineConnection(module);
   DefineCalls(module);
   DefineScan(module);
+  DefineVersions(module);
+  DefineImport(module);
 }
 
 }  // namespace slotkv::python

@@ -149,6 +149,7 @@ enum class KeyStatus : uint8_t {
   kTableDropped = 12,
   kTokenRevoked = 13,
   kPossibleResend = 14,  // Only for a write with a WriteOrigin, and never sent in this protocol.
+  kTableReplaced = 15,
   // The failures of a row update.
   kRowSizeMismatch = 16,
   kResultOutOfRange = 17,

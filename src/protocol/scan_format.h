@@ -20,6 +20,7 @@ struct ScanPosition {
 // The key prefix follows it.
 struct ScanItemHeader {
   static constexpr uint16_t kValuesFlag = 1;
+  static constexpr uint16_t kOnlyCachedFlag = 2;
   // The prefix starts with that of a table, which the node checks.
   static constexpr uint16_t kTableFlag = 128;
 
@@ -51,7 +52,8 @@ struct ScanItem {
 inline ScanItem ReadScanItem(ByteReader& reader) {
   const auto header = reader.ReadFixed<ScanItemHeader>();
   if (header.slot >= kSlotCount ||
-      (header.flags & ~(ScanItemHeader::kValuesFlag | ScanItemHeader::kTableFlag)) != 0 ||
+      (header.flags & ~(ScanItemHeader::kValuesFlag | ScanItemHeader::kOnlyCachedFlag |
+                        ScanItemHeader::kTableFlag)) != 0 ||
       header.prefix_size > kMaxKeyBytes) {
     reader.Fail();
   }

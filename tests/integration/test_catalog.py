@@ -103,7 +103,7 @@ def test_table_opens_without_etcd_and_one_slot(cluster):
 def test_minority_refuses_to_read_the_catalog(cluster):
     start_with_rows(cluster)
     cluster.kill_processes(1, 2)
-    reply = send_request(cluster, 0, READ_CATALOG, "items", 0, False)
+    reply = send_request(cluster, 0, READ_CATALOG, "items", 0, False, 0)
     assert (reply.status, reply.tables) == (CATALOG_UNAVAILABLE, [])
 
 
@@ -168,7 +168,7 @@ def test_invalid_catalog_frames_are_refused(cluster):
         reader = connection.makefile("rb")
         for frame, expected_code in [
             (encode_frame(READ_CATALOG), ErrorCode.MALFORMED),
-            (encode_frame(READ_CATALOG, bytes(3), flags=2), ErrorCode.MALFORMED),
+            (encode_frame(READ_CATALOG, bytes(4), flags=2), ErrorCode.MALFORMED),
             (encode_frame(CHANGE_CATALOG, bytes([99, 0])), ErrorCode.MALFORMED),
             (encode_frame(CHANGE_CATALOG, bytes(17 * KIB)), ErrorCode.LIMIT_EXCEEDED),
         ]:

@@ -7,7 +7,7 @@ import shutil
 import sys
 
 import pytest
-from harness.examples import check_trainer_and_ranker
+from harness.examples import check_import_and_ranker
 from harness.programs import REPOSITORY
 
 
@@ -88,7 +88,7 @@ def test_wheel_carries_its_libraries(cluster, output_directory):
         assert phrase in licenses
     assert not re.search("liburing|libcurl|libspdlog", maps)
     cluster.create()
-    check_trainer_and_ranker(cluster, python)
+    check_import_and_ranker(cluster, python)
 
 
 def test_pip_installs_from_git(cluster, output_directory):
@@ -104,4 +104,4 @@ def test_pip_installs_from_git(cluster, output_directory):
         f"git+file://{repository}",
     )
     cluster.create()
-    check_trainer_and_ranker(cluster, python)
+    check_import_and_ranker(cluster, python)

@@ -5,11 +5,9 @@ import datetime
 import inspect
 import pickle
 import re
-import sys
 
 import pytest
 import slotkv
-from harness.examples import check_trainer_and_ranker
 from harness.programs import MAX_BATCH_KEYS, MAX_KEY_BYTES, MAX_VALUE_BYTES, REPOSITORY, wait_until
 
 
@@ -132,10 +130,6 @@ def test_connect_error_names_the_cause():
     with pytest.raises(TypeError) as raised:
         slotkv.Client([("127.0.0.1", 1)], password="secret")
     assert "secret" not in str(raised.value)
-
-
-def test_examples(shared_cluster, python_environment):
-    check_trainer_and_ranker(shared_cluster, sys.executable, python_environment)
 
 
 @pytest.mark.parametrize(

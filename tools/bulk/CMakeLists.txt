@@ -1,1 +1,1 @@
-slotkv_add_library(slotkv_tools_bulk slotkv_tools_common slotkv_client nlohmann_json::nlohmann_json)
+slotkv_add_library(slotkv_tools_bulk slotkv_tools_common slotkv_bulk)

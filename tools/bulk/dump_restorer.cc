@@ -15,7 +15,7 @@
 namespace slotkv::tools {
 namespace {
 
-using State = WriteCheckpoint::State;
+using State = bulk::WriteCheckpoint::State;
 using protocol::TableRecord;
 
 constexpr size_t kMaxCheckedKeyCount = 256;  // Per batch.
@@ -62,7 +62,7 @@ void CheckTargetIsEmpty(Client& client, uint64_t input_id, bool should_merge) {
   for (const TableRecord& table : client::ReadCatalog(client).tables) {
     if (table.restore_id == input_id) continue;
     ThrowError("the cluster has the table {}, and this restore cannot continue it; drop it first",
-               table.definition.name);
+               client::FormatReference(table));
   }
   if (should_merge) return;
   if (const std::optional<std::string> key = FindKey(client, {.includes_values = false})) {
@@ -124,14 +124,14 @@ DumpRestorer::DumpRestorer(const std::filesystem::path& path) {
 
 void DumpRestorer::Restore(Client& client, Client& record_client,
                            protocol::CatalogVersion start_version, const Options& options) {
-  CheckLegacyCheckpoint(client, "restore", options.should_restart);
+  bulk::CheckLegacyCheckpoint(client, "restore", options.should_restart);
   const protocol::CatalogReply catalog = client::ReadCatalog(client, {.includes_jobs = true});
-  const WriteCheckpoint earlier(client, 0, GetInputId());
+  const bulk::WriteCheckpoint earlier(client, 0, GetInputId());
   bool is_continued = CheckTarget(client, catalog, earlier, options);
-  const Job job(client, {.input_id = GetInputId(), .start_version = start_version});
+  const bulk::Job job(client, {.input_id = GetInputId(), .start_version = start_version});
   job.Run([&] {
     // The superseded run may have made its first save, or its first writes, since those checks.
-    WriteCheckpoint checkpoint(client, 0, GetInputId());
+    bulk::WriteCheckpoint checkpoint(client, 0, GetInputId());
     is_continued |=
         checkpoint.GetState().value_or(State{}).token > earlier.GetState().value_or(State{}).token;
     if (!is_continued && FindRestoreJob(catalog) != nullptr) {
@@ -164,7 +164,7 @@ void DumpRestorer::Restore(Client& client, Client& record_client,
 }
 
 bool DumpRestorer::IsAbandoned(Client& client, const protocol::CatalogReply& catalog,
-                               const WriteCheckpoint& checkpoint, bool should_restart) {
+                               const bulk::WriteCheckpoint& checkpoint, bool should_restart) {
   const uint64_t contents_id = checkpoint.GetState()->contents_id;
   if (contents_id == 0) return false;
   if (live_tables_.empty()) {
@@ -178,7 +178,7 @@ bool DumpRestorer::IsAbandoned(Client& client, const protocol::CatalogReply& cat
   return false;
 }
 
-void DumpRestorer::CheckPassedKeyExists(Client& client, const WriteCheckpoint& checkpoint) {
+void DumpRestorer::CheckPassedKeyExists(Client& client, const bulk::WriteCheckpoint& checkpoint) {
   const State& state = *checkpoint.GetState();
   const ExpiryTime save_time = checkpoint.ReadSaveTime();
   const uint64_t end_index = std::min(state.GetReservedPosition(), GetFirstRowPosition());
@@ -216,21 +216,23 @@ void DumpRestorer::CheckPassedKeyExists(Client& client, const WriteCheckpoint& c
 }
 
 bool DumpRestorer::CheckTarget(Client& client, const protocol::CatalogReply& catalog,
-                               const WriteCheckpoint& checkpoint, const Options& options) {
+                               const bulk::WriteCheckpoint& checkpoint, const Options& options) {
   const std::optional<State>& state = checkpoint.GetState();
   if (state && GetLastRestoredInputId(catalog) == GetInputId() &&
       !IsAbandoned(client, catalog, checkpoint, options.should_restart)) {
     if (has_other_keys_ && !options.should_restart && !options.should_resume &&
         checkpoint.IsStale()) {
-      ThrowAmbiguousRepetition(kStaleCheckpointCause);
+      bulk::ThrowAmbiguousRepetition(bulk::kStaleCheckpointCause);
     }
     return true;
   }
   const protocol::JobRecord* const job = FindRestoreJob(catalog);
   // The cluster can still be empty. Superseding that run could then make both fail.
-  const bool is_other_restore_starting =
-      job != nullptr && job->input_id != GetInputId() &&
-      WriteCheckpoint(client, 0, job->input_id).GetState().value_or(State{}).written_position == 0;
+  const bool is_other_restore_starting = job != nullptr && job->input_id != GetInputId() &&
+                                         bulk::WriteCheckpoint(client, 0, job->input_id)
+                                                 .GetState()
+                                                 .value_or(State{})
+                                                 .written_position == 0;
   CheckTargetIsEmpty(client, GetInputId(), options.should_merge);
   if (options.should_restart) return false;
   if (is_other_restore_starting && !options.should_merge) {
@@ -250,7 +252,7 @@ bool DumpRestorer::CheckTarget(Client& client, const protocol::CatalogReply& cat
 
 std::vector<TableRecord> DumpRestorer::AddTables(Client& client, const State& state,
                                                  bool should_merge) const {
-  constexpr size_t kMaxEncodedTableBytes = protocol::kMaxTableNameBytes + 32;
+  constexpr size_t kMaxEncodedTableBytes = protocol::kMaxTableNameBytes + 128;
   // An aborted restore of data format 2 leaves rows that have no table.
   const std::set<uint64_t> used_ids = should_merge && state.contents_id == 0
                                           ? ListTableIdsWithRows(client, live_tables_)
@@ -262,8 +264,8 @@ std::vector<TableRecord> DumpRestorer::AddTables(Client& client, const State& st
                                     last_row_table_id_, used_ids.empty() ? 0 : *used_ids.rbegin())};
     for (size_t size = 2 * kMaxEncodedTableBytes;
          size < protocol::kMaxCatalogRequestBytes && dumped != live_tables_.end(); ++dumped) {
-      command.tables.push_back(
-          {dumped->definition, used_ids.contains(dumped->id) ? 0 : dumped->id});
+      command.tables.push_back({dumped->definition, used_ids.contains(dumped->id) ? 0 : dumped->id,
+                                dumped->role, dumped->id});
       size += EncodeRecord(command.tables.back()).size();
     }
     std::ranges::move(client::ChangeCatalog(client, command).tables, std::back_inserter(tables));
@@ -275,7 +277,7 @@ std::vector<TableRecord> DumpRestorer::AddTables(Client& client, const State& st
   return tables;
 }
 
-void DumpRestorer::PrepareTables(Client& client, WriteCheckpoint& checkpoint,
+void DumpRestorer::PrepareTables(Client& client, bulk::WriteCheckpoint& checkpoint,
                                  const Options& options) {
   State state = *checkpoint.GetState();
   const std::vector<TableRecord> tables = AddTables(client, state, options.should_merge);
@@ -290,21 +292,22 @@ void DumpRestorer::PrepareTables(Client& client, WriteCheckpoint& checkpoint,
   checkpoint.Save(std::move(state));
 }
 
-void DumpRestorer::WriteRecords(Client& record_client, WriteCheckpoint& checkpoint,
+void DumpRestorer::WriteRecords(Client& record_client, bulk::WriteCheckpoint& checkpoint,
                                 const Options& options) {
   for (const bool is_row_pass : {false, true}) {
     const uint64_t end_position = is_row_pass ? GetEndPosition() : GetFirstRowPosition();
     if (checkpoint.GetState()->written_position >= end_position) continue;
-    ResumableWriter writer(record_client, checkpoint,
-                           {.max_rate = options.max_rate,
-                            .has_row_keys = is_row_pass,
-                            .may_write_twice = is_row_pass || options.should_overwrite});
+    bulk::ResumableWriter writer(record_client, checkpoint,
+                                 {.max_rate = options.max_rate,
+                                  .has_row_keys = is_row_pass,
+                                  .may_write_twice = is_row_pass || options.should_overwrite});
     WritePass(writer, is_row_pass, checkpoint.ReadSaveTime());
     writer.Finish(end_position);
   }
 }
 
-void DumpRestorer::WritePass(ResumableWriter& writer, bool is_row_pass, ExpiryTime start_time) {
+void DumpRestorer::WritePass(bulk::ResumableWriter& writer, bool is_row_pass,
+                             ExpiryTime start_time) {
   // This machine's wall clock may be wrong.
   const auto estimate_time = [start_time, local_start_time = std::chrono::steady_clock::now()] {
     return start_time + std::chrono::floor<std::chrono::milliseconds>(
@@ -325,7 +328,7 @@ void DumpRestorer::WritePass(ResumableWriter& writer, bool is_row_pass, ExpiryTi
         block->payload.size() / std::max<size_t>(block->entries.size(), 1);
     size_t batch_size = writer.PlanBatch(mean_item_bytes);
     ExpiryTime now = estimate_time();
-    ResumableWriter::Batch batch;
+    bulk::ResumableWriter::Batch batch;
     for (const ScanEntry& entry : block->entries) {
       const std::optional<uint64_t> table_id = client::DecodeTableId(entry.key);
       const auto prefix = table_id ? key_prefixes_.find(*table_id) : key_prefixes_.end();
@@ -359,13 +362,17 @@ void DumpRestorer::WritePass(ResumableWriter& writer, bool is_row_pass, ExpiryTi
 }
 
 uint64_t DumpRestorer::ComputeContentsId(std::span<const TableRecord> tables) const {
-  absl::flat_hash_map<std::string_view, uint64_t> table_ids;  // By name.
+  // By name and, unless the table is published, by its ID in the dump.
+  absl::flat_hash_map<std::pair<std::string_view, uint64_t>, uint64_t> table_ids;
   for (const TableRecord& table : tables) {
-    if (table.IsServed()) table_ids[table.definition.name] = table.id;
+    if (!table.IsServed()) continue;
+    table_ids[{table.definition.name, table.IsPublished() ? 0 : table.creation_id}] = table.id;
   }
   uint64_t checksum = 0;
   for (const TableRecord& dumped : live_tables_) {
-    checksum = ComputeChecksum(AsBytes(table_ids[dumped.definition.name]), checksum);
+    const uint64_t table_id =
+        table_ids[{dumped.definition.name, dumped.IsPublished() ? 0 : dumped.id}];
+    checksum = ComputeChecksum(AsBytes(table_id), checksum);
   }
   return std::max<uint64_t>(checksum, 1);
 }

@@ -6,10 +6,10 @@
 #include <optional>
 #include <string>
 
+#include "bulk/job.h"
+#include "bulk/resumable_writer.h"
 #include "client/table/table_format.h"
 #include "tools/bulk/dump_format.h"
-#include "tools/bulk/job.h"
-#include "tools/bulk/resumable_writer.h"
 
 namespace slotkv::tools {
 
@@ -22,8 +22,8 @@ class DumpRestorer {
     double max_rate = 0;  // In records per second.
     bool should_merge = false;
     bool should_restart = false;
-    bool should_resume = false;     // Even if WriteCheckpoint::IsStale().
-    bool should_overwrite = false;  // See ResumableWriter::Options::may_write_twice.
+    bool should_resume = false;     // Even if bulk::WriteCheckpoint::IsStale().
+    bool should_overwrite = false;  // See bulk::ResumableWriter::Options::may_write_twice.
   };
 
   // Reads and checks the whole file.
@@ -41,25 +41,28 @@ class DumpRestorer {
   // dropped the restore's tables or, if it has none, has emptied the cluster. Throws if that is
   // unclear.
   bool IsAbandoned(Client& client, const protocol::CatalogReply& catalog,
-                   const WriteCheckpoint& checkpoint, bool should_restart);
+                   const bulk::WriteCheckpoint& checkpoint, bool should_restart);
   // Throws if `checkpoint` has passed keys that were live at its save, and the cluster has none of
   // them.
-  void CheckPassedKeyExists(Client& client, const WriteCheckpoint& checkpoint);
+  void CheckPassedKeyExists(Client& client, const bulk::WriteCheckpoint& checkpoint);
   // Returns whether this run continues an earlier one. Throws if it may neither do that nor start
   // anew. Changes nothing, so that a refused run does not stop another.
   bool CheckTarget(Client& client, const protocol::CatalogReply& catalog,
-                   const WriteCheckpoint& checkpoint, const Options& options);
+                   const bulk::WriteCheckpoint& checkpoint, const Options& options);
   // Returns the tables of the cluster for `live_tables_`, after creating those that are absent.
-  std::vector<protocol::TableRecord> AddTables(Client& client, const WriteCheckpoint::State& state,
+  std::vector<protocol::TableRecord> AddTables(Client& client,
+                                               const bulk::WriteCheckpoint::State& state,
                                                bool should_merge) const;
   // Finds or creates the tables. Resets `checkpoint` to their first row if one of them is new.
-  void PrepareTables(Client& client, WriteCheckpoint& checkpoint, const Options& options);
+  void PrepareTables(Client& client, bulk::WriteCheckpoint& checkpoint, const Options& options);
   // Continues from `checkpoint` to the end.
-  void WriteRecords(Client& record_client, WriteCheckpoint& checkpoint, const Options& options);
+  void WriteRecords(Client& record_client, bulk::WriteCheckpoint& checkpoint,
+                    const Options& options);
   // `start_time` is the present time of the cluster.
-  void WritePass(ResumableWriter& writer, bool is_row_pass, ExpiryTime start_time);
+  void WritePass(bulk::ResumableWriter& writer, bool is_row_pass, ExpiryTime start_time);
 
-  // Returns WriteCheckpoint::State::contents_id for the served tables that have the dump's names.
+  // Returns bulk::WriteCheckpoint::State::contents_id for the served tables that have the dump's
+  // names.
   uint64_t ComputeContentsId(std::span<const protocol::TableRecord> tables) const;
   uint64_t GetInputId() const { return std::max<uint64_t>(reader_->GetDumpId(), 1); }
   // A pass that has nothing to write has no positions.

@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <set>
 
+#include "bulk/write_checkpoint.h"
 #include "client/table/table_catalog.h"
-#include "tools/bulk/write_checkpoint.h"
+#include "protocol/catalog/table_definition.h"
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
@@ -26,8 +27,10 @@ DumpedTables::Records EncodeCatalogRecords(std::vector<TableRecord> tables) {
     if (value.empty())
       value = fmt::format("slotkv-tables 1 {}", table.id / protocol::kLegacyShardCount);
     const TableSchema schema = client::MakeTableInfo(table).schema;
-    value += fmt::format("\n{} {} {} {} {}", schema.name, GetDataTypeName(schema.dtype),
-                         schema.dimension, table.id, IsLive(table) ? "live" : "dropped");
+    value += fmt::format(
+        "\n{} {} {} {} {}", schema.name, GetDataTypeName(schema.dtype), schema.dimension, table.id,
+        IsLive(table) ? protocol::kVersionRoleNames.at(static_cast<size_t>(table.role))
+                      : "dropped");
     const protocol::TableDefinition& definition = table.definition;
     if (definition !=
         protocol::TableDefinition{definition.name, definition.dtype, definition.dimension}) {
@@ -40,7 +43,7 @@ DumpedTables::Records EncodeCatalogRecords(std::vector<TableRecord> tables) {
 }  // namespace
 
 bool IsReservedKey(std::string_view key) {
-  return key.starts_with(kCheckpointKeyPrefix) ||
+  return key.starts_with(bulk::kCheckpointKeyPrefix) ||
          key.starts_with(protocol::kLegacyImportListKeyPrefix) ||
          protocol::ParseLegacyShardKey(key);
 }
@@ -86,20 +89,19 @@ bool DumpedTables::ShouldOmit(std::string_view key) {
 }
 
 DumpedTables::Records DumpedTables::FinishCatalog() {
-  std::set<std::string> omitted_names;
-  std::set<uint64_t> live_ids;
+  std::map<uint64_t, TableRecord> omitted_tables;  // By ID.
   for (const TableRecord& table : client::ReadCatalog(client_).tables) {
-    if (table.IsServed()) omitted_names.insert(table.definition.name);
-    if (IsLive(table)) live_ids.insert(table.id);
+    if (table.IsServed()) omitted_tables[table.id] = table;
   }
   std::vector<TableRecord> tables = start_tables_;
   for (TableRecord& table : tables) {
-    if (live_ids.contains(table.id)) {
-      omitted_names.erase(table.definition.name);
-    } else {
-      omitted_names.insert(table.definition.name);
-      table.state = protocol::TableState::kDropping;
-    }
+    if (omitted_tables.erase(table.id) > 0) continue;
+    table.state = protocol::TableState::kDropping;
+    omitted_tables[table.id] = table;
+  }
+  std::set<std::string> omitted_names;
+  for (const auto& [table_id, table] : omitted_tables) {
+    omitted_names.insert(client::FormatReference(table));
   }
   for (const std::string& name : omitted_names) {
     fmt::print(stderr, "Omitting table {}: it was created, imported or dropped during the dump.\n",

@@ -1,6 +1,7 @@
 #include "tools/bulk/import_input.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/bytes.h"
 #include "base/checksum.h"
@@ -10,48 +11,40 @@
 
 namespace slotkv::tools {
 
-uint64_t ExtendChecksum(uint64_t checksum, std::span<const uint64_t> ids,
-                        std::span<const char> rows) {
-  for (size_t index = 0; index < ids.size(); ++index) {
-    const size_t row_bytes = rows.size() / ids.size();
-    const std::array fields = {
-        checksum, ids[index],
-        ComputeChecksum(std::string_view(&rows[index * row_bytes], row_bytes))};
-    checksum = ComputeChecksum(AsBytes(fields));
-  }
-  return checksum;
-}
+using bulk::Rows;
 
 ImportInput::ImportInput(const std::string& ids_path, const std::string& rows_path)
-    : ids_(ids_path), rows_(rows_path) {
+    : ids_(ids_path.empty() ? std::nullopt : std::make_optional<NpyReader>(ids_path)),
+      rows_(rows_path) {
   // numpy.array([]) has the dtype float64.
-  if (ids_.GetDimension() != 1 || (!ids_.HasIntegers() && ids_.GetRowCount() > 0)) {
+  if (ids_ && (ids_->GetDimension() != 1 || (!ids_->HasIntegers() && ids_->GetRowCount() > 0))) {
     ThrowError("--ids {} holds {} of shape {}; expected integers of shape (n,) or (n, 1)", ids_path,
-               GetDataTypeName(ids_.GetHeader().dtype), FormatShape(ids_.GetHeader().shape));
+               GetDataTypeName(ids_->GetHeader().dtype), FormatShape(ids_->GetHeader().shape));
   }
-  if (ids_.GetRowCount() != GetRowCount()) {
-    ThrowError("{} has {} IDs, but {} has {} rows", ids_path, ids_.GetRowCount(), rows_path,
+  if (ids_ && ids_->GetRowCount() != GetRowCount()) {
+    ThrowError("{} has {} IDs, but {} has {} rows", ids_path, ids_->GetRowCount(), rows_path,
                GetRowCount());
   }
   if (GetRowCount() == 0 && rows_.GetHeader().shape.size() == 1) {
     ThrowError("--rows {} has the shape (0,), which gives no dimension; expected (0, dimension)",
                rows_path);
   }
+  const bool tracks_ids = GetIdsFile().TrackMappedWrites();
+  tracks_mapped_writes_ = rows_.GetFile().TrackMappedWrites() && tracks_ids;
 }
 
 uint64_t ImportInput::CaptureChecksum(std::set<uint64_t> prefix_counts) {
-  const bool tracks_ids = ids_.GetFile().TrackMappedWrites();
-  tracks_mapped_writes_ = rows_.GetFile().TrackMappedWrites() && tracks_ids;
   prefix_counts.erase(prefix_counts.lower_bound(GetRowCount()), prefix_counts.end());
   prefix_counts.insert(GetRowCount());
   checksums_ = ComputeChecksums(prefix_counts);
   return checksums_.at(GetRowCount());
 }
 
-ImportInput::Rows ImportInput::ReadRows(uint64_t first_row, size_t row_count) {
+Rows ImportInput::ReadRows(uint64_t first_row, size_t max_count) {
+  const size_t row_count = std::min(max_count, GetRowCount() - first_row);
   Rows rows{std::vector<uint64_t>(row_count), std::vector<char>(row_count * GetRowBytes())};
   if (ReadAttributes() != attributes_) ThrowChanged();  // A shorter file would fail the read.
-  ids_.ReadIds(first_row, rows.ids);
+  ReadIds(first_row, rows.ids);
   rows_.ReadRows(first_row, rows.bytes);
   if (ReadAttributes() != attributes_) ThrowChanged();
   return rows;
@@ -62,7 +55,7 @@ uint64_t ImportInput::ComputeIdsChecksum() {
   uint64_t checksum = 0;
   for (uint64_t row = 0; row < GetRowCount(); row += kChunkSize) {
     std::vector<uint64_t> ids(std::min(kChunkSize, GetRowCount() - row));
-    ids_.ReadIds(row, ids);
+    ReadIds(row, ids);
     checksum = ComputeChecksum(
         {reinterpret_cast<const char*>(ids.data()), ids.size() * sizeof(uint64_t)}, checksum);
   }
@@ -105,7 +98,12 @@ void ImportInput::CheckContentsUnchanged() {
   }
 }
 
-ImportInput::Rows ImportInput::ReadChunk(uint64_t first_row, uint64_t end_row) {
+void ImportInput::ReadIds(uint64_t first_row, std::span<uint64_t> ids) {
+  if (ids_) return ids_->ReadIds(first_row, ids);
+  std::iota(ids.begin(), ids.end(), first_row);
+}
+
+Rows ImportInput::ReadChunk(uint64_t first_row, uint64_t end_row) {
   constexpr uint64_t kMaxRowCount = 2048;
   return ReadRows(first_row,
                   std::min({kMaxRowCount, kMiB / GetRowBytes() + 1, end_row - first_row}));
@@ -119,7 +117,7 @@ std::map<uint64_t, uint64_t> ImportInput::ComputeChecksums(const std::set<uint64
   for (const uint64_t row_count : row_counts) {
     while (row < row_count) {
       const Rows rows = ReadChunk(row, row_count);
-      checksum = ExtendChecksum(checksum, rows.ids, rows.bytes);
+      checksum = bulk::ExtendChecksum(checksum, rows.ids, rows.bytes);
       row += rows.ids.size();
       progress.Update(row, static_cast<double>(row) / static_cast<double>(*row_counts.rbegin()));
     }
@@ -129,7 +127,7 @@ std::map<uint64_t, uint64_t> ImportInput::ComputeChecksums(const std::set<uint64
 }
 
 std::string ImportInput::ReadAttributes() const {
-  return ids_.GetFile().GetVersion() + "+" + rows_.GetFile().GetVersion();
+  return GetIdsFile().GetVersion() + "+" + rows_.GetFile().GetVersion();
 }
 
 void ImportInput::ThrowChanged() const {

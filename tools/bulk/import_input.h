@@ -5,55 +5,52 @@
 #include <span>
 #include <string>
 
+#include "bulk/import.h"
 #include "tools/bulk/npy_reader.h"
 
 namespace slotkv::tools {
 
-// Returns the checksum of an input that continues with `ids` and `rows`. It does not depend on how
-// the input is divided into batches.
-uint64_t ExtendChecksum(uint64_t checksum, std::span<const uint64_t> ids,
-                        std::span<const char> rows);
-
 // A pair of arrays that has passed every check that needs no cluster. Every method that reads
 // throws if the files have changed since they were opened.
-class ImportInput {
+class ImportInput final : public bulk::RowSource {
  public:
-  struct Rows {
-    std::vector<uint64_t> ids;
-    std::vector<char> bytes;
-  };
-
+  // With an empty `ids_path`, the IDs are the row numbers.
   ImportInput(const std::string& ids_path, const std::string& rows_path);
 
-  const std::filesystem::path& GetIdsPath() const { return ids_.GetFile().GetPath(); }
+  bool HasIdsFile() const { return ids_.has_value(); }
+  // Returns the file that determines the IDs.
+  const std::filesystem::path& GetIdsPath() const { return GetIdsFile().GetPath(); }
   const std::filesystem::path& GetRowsPath() const { return rows_.GetFile().GetPath(); }
   uint64_t GetRowCount() const { return rows_.GetRowCount(); }
-  TableSchema MakeSchema(std::string name) const {
-    return {std::move(name), rows_.GetHeader().dtype, rows_.GetDimension()};
-  }
+  TableSchema MakeSchema() const { return {"", rows_.GetHeader().dtype, rows_.GetDimension()}; }
 
   // Reads the whole input, and returns its checksum. HasPrefix() then needs no read for
-  // `prefix_counts`. Call it once, before any other read.
+  // `prefix_counts`. Call it once.
   uint64_t CaptureChecksum(std::set<uint64_t> prefix_counts);
 
-  Rows ReadRows(uint64_t first_row, size_t row_count);
+  bool PrepareResumption(const bulk::WriteCheckpoint::State& state) override {
+    return HasPrefix(state.GetReservedPosition(), state.input_checksum);
+  }
+  bulk::Rows ReadRows(uint64_t first_row, size_t max_count) override;
   uint64_t ComputeIdsChecksum();
   // Returns whether the input begins with `row_count` rows that have `checksum`.
   bool HasPrefix(uint64_t row_count, uint64_t checksum);
   // Returns whether `table` has the input's value for each of the first `row_count` rows.
   bool IsPrefixStored(const Table& table, uint64_t row_count);
   // Also finds a store through a memory mapping in tmpfs, by reading the files.
-  void CheckContentsUnchanged();
+  void CheckContentsUnchanged() override;
 
  private:
-  size_t GetRowBytes() const { return MakeSchema({}).GetRowBytes(); }
+  const File& GetIdsFile() const { return (ids_ ? *ids_ : rows_).GetFile(); }
+  size_t GetRowBytes() const { return MakeSchema().GetRowBytes(); }
+  void ReadIds(uint64_t first_row, std::span<uint64_t> ids);
   // Reads about 1 MiB at most.
-  Rows ReadChunk(uint64_t first_row, uint64_t end_row);
+  bulk::Rows ReadChunk(uint64_t first_row, uint64_t end_row);
   std::map<uint64_t, uint64_t> ComputeChecksums(const std::set<uint64_t>& row_counts);
   std::string ReadAttributes() const;
   [[noreturn]] void ThrowChanged() const;
 
-  NpyReader ids_;
+  std::optional<NpyReader> ids_;
   NpyReader rows_;
   // Read before File::TrackMappedWrites(), so that a store between the two is noticed.
   const std::string attributes_ = ReadAttributes();

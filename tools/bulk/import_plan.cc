@@ -7,18 +7,20 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "bulk/import_target.h"
 #include "client/table/table_catalog.h"
-#include "protocol/catalog/job_rules.h"
-#include "protocol/catalog/table_definition.h"
-#include "tools/bulk/write_checkpoint.h"
 #include "tools/common/errors.h"
 
 namespace slotkv::tools {
 namespace {
 
-using State = WriteCheckpoint::State;
+using bulk::ImportOptions;
+using bulk::ImportPlan;
+using State = bulk::WriteCheckpoint::State;
 
 std::string FormatPaths(const ImportInput& input) {
+  if (!input.HasIdsFile())
+    return fmt::format("--rows {:?}", canonical(input.GetRowsPath()).string());
   return fmt::format("--ids {:?} --rows {:?}", canonical(input.GetIdsPath()).string(),
                      canonical(input.GetRowsPath()).string());
 }
@@ -51,24 +53,19 @@ std::string FormatLocation(const ImportInput& input) {
                      directory.st_dev, directory.st_ino);
 }
 
-std::string MakeJobName(const ImportInput& input, const ImportOptions& options) {
-  std::string name = options.job_name.empty() ? FormatLocation(input)
-                                              : fmt::format("--job {:?}", options.job_name);
-  if (name.size() <= protocol::kMaxJobNameBytes) return name;
-  const std::string suffix = fmt::format("... {:016x}", ComputeChecksum(name));
-  return name.substr(0, protocol::kMaxJobNameBytes - suffix.size()) + suffix;
-}
-
 class ImportPlanner {
  public:
   ImportPlanner(Client& client, ImportInput& input, const ImportOptions& options)
       : client_(client), input_(input), options_(options) {
+    // An import replaces every row of an earlier one with the same IDs. Empty parts of one table
+    // must not conflict with each other.
+    input_id_ = std::max<uint64_t>(
+        input_.GetRowCount() > 0 ? input_.ComputeIdsChecksum() : ComputeChecksum(job_name_), 1);
+    target_.SelectInterruptedVersion(input_id_);
+    table_ = target_.GetTable();
     if (table_ == nullptr) return;
-    if (const auto error = protocol::CompareTableDefinitions(table_->definition, definition_)) {
-      ThrowError("{}", *error);
-    }
-    CheckLegacyCheckpoint(client, fmt::format("latest:{}", table_->id),
-                          options.should_restart || IsTableHidden());
+    bulk::CheckLegacyCheckpoint(client, fmt::format("latest:{}", table_->id),
+                                options.should_restart || IsTableHidden());
     for (const auto& job : catalog_.jobs) LoadCheckpoint(job);
     for (const auto& job : catalog_.ended_jobs) {
       if (!job.is_finished) LoadCheckpoint(job);
@@ -81,24 +78,18 @@ class ImportPlanner {
       sent_counts.insert(state.GetReservedPosition());
     }
     const uint64_t contents_id = input_.CaptureChecksum(std::move(sent_counts));
-    // Empty parts of one table must not conflict with each other.
-    const uint64_t input_id = std::max<uint64_t>(
-        input_.GetRowCount() > 0 ? input_.ComputeIdsChecksum() : ComputeChecksum(job_name_), 1);
-    ImportPlan plan{.command = {.definition = definition_,
-                                .name = job_name_,
-                                .input_id = input_id,
-                                .start_version = catalog_.version},
+    ImportPlan plan{.command = target_.MakeCommand(job_name_, input_id_),
                     .contents_id = contents_id,
-                    .earlier_input_id = input_id,
+                    .earlier_input_id = input_id_,
                     .should_resume = !options_.should_restart};
     if (table_ == nullptr) return plan;
-    const WriteCheckpoint checkpoint(client_, table_->id, input_id);
+    const bulk::WriteCheckpoint checkpoint(client_, table_->id, input_id_);
     const std::optional<State>& state = checkpoint.GetState();
     if (!state || state->contents_id != contents_id) {
-      if (state) checkpoints_[input_id] = *state;
+      if (state) checkpoints_[input_id_] = *state;
       PlanNewInput(plan);
     } else if (!options_.should_restart && !options_.should_resume) {
-      const std::optional<std::string_view> ambiguity = FindAmbiguity(checkpoint, input_id);
+      const std::optional<std::string_view> ambiguity = FindAmbiguity(checkpoint, input_id_);
       if (ambiguity) plan.should_resume = ResolveAmbiguity(*ambiguity);
     }
     return plan;
@@ -109,7 +100,7 @@ class ImportPlanner {
 
   void LoadCheckpoint(const auto& job) {
     if (job.table_id != table_->id || checkpoints_.contains(job.input_id)) return;
-    const WriteCheckpoint checkpoint(client_, job.table_id, job.input_id);
+    const bulk::WriteCheckpoint checkpoint(client_, job.table_id, job.input_id);
     if (checkpoint.GetState()) checkpoints_[job.input_id] = *checkpoint.GetState();
   }
 
@@ -123,30 +114,18 @@ class ImportPlanner {
   // Returns whether to resume. No client can have written to a hidden table.
   bool ResolveAmbiguity(std::string_view cause) const {
     if (!options_.should_resume && !options_.should_restart && !IsTableHidden()) {
-      ThrowAmbiguousRepetition(cause);
+      bulk::ThrowAmbiguousRepetition(cause);
     }
     return options_.should_resume;
   }
 
-  // Returns whether an import of another input may have begun since `state` was saved.
-  bool MayFollowOtherImport(const State& state, uint64_t input_id) const {
-    const auto is_later_import = [&](const auto& job) {
-      return job.table_id == table_->id && job.input_id != input_id && job.token > state.token;
-    };
-    const std::vector<protocol::EndedJob>& ended_jobs = catalog_.ended_jobs;
-    return std::ranges::any_of(catalog_.jobs, is_later_import) ||
-           std::ranges::any_of(ended_jobs, is_later_import) ||
-           (ended_jobs.size() == protocol::Catalog::kMaxEndedJobCount &&
-            ended_jobs.front().end_version > state.token);
-  }
-
   // Returns why a command with the input of `checkpoint` may be meant as a new import, or nullopt.
-  std::optional<std::string_view> FindAmbiguity(const WriteCheckpoint& checkpoint,
+  std::optional<std::string_view> FindAmbiguity(const bulk::WriteCheckpoint& checkpoint,
                                                 uint64_t input_id) {
     const State& state = *checkpoint.GetState();
     if (state.GetReservedPosition() == 0) return std::nullopt;
-    if (checkpoint.IsStale()) return kStaleCheckpointCause;
-    if (MayFollowOtherImport(state, input_id) &&
+    if (checkpoint.IsStale()) return bulk::kStaleCheckpointCause;
+    if (target_.MayFollowOtherImport(state, input_id) &&
         !input_.IsPrefixStored({client_, client::MakeTableInfo(*table_)}, state.written_position)) {
       return "another import, of other files, may have replaced that part";
     }
@@ -181,9 +160,9 @@ class ImportPlanner {
       return;
     }
     if (!checkpoints_.contains(replaced_input_id)) return;
-    fmt::print(stderr,
-               "Starting from the beginning: the files have changed since the interrupted import, "
-               "whose rows remain in the table.\n");
+    options_.on_notice(
+        "Starting from the beginning: the files have changed since the interrupted import, "
+        "whose rows remain in the table.");
     // In a live table, a checkpoint of other IDs stays, to keep a repetition from reverting
     // clients' writes.
     if (!IsTableHidden()) return;
@@ -194,13 +173,12 @@ class ImportPlanner {
   Client& client_;
   ImportInput& input_;
   const ImportOptions& options_;
-  const protocol::TableDefinition definition_ =
-      client::MakeTableDefinition(input_.MakeSchema(options_.table_name));
-  const std::string job_name_ = MakeJobName(input_, options_);
-  const protocol::CatalogReply catalog_ =
-      client::ReadCatalog(client_, {.name = options_.table_name, .includes_jobs = true});
-  const protocol::TableRecord* const table_ = client::FindServedTable(catalog_);  // May be null.
-  std::map<uint64_t, State> checkpoints_;  // Of the table's unfinished imports, by input ID.
+  bulk::ImportTarget target_{client_, input_.MakeSchema(), options_};
+  const protocol::CatalogReply& catalog_ = target_.GetCatalog();
+  const std::string job_name_ = bulk::MakeJobName(options_, FormatLocation(input_));
+  uint64_t input_id_ = 0;
+  const protocol::TableRecord* table_ = nullptr;  // Null if the import creates it.
+  std::map<uint64_t, State> checkpoints_;         // Of the table's unfinished imports, by input ID.
 };
 
 }  // namespace

@@ -17,6 +17,7 @@ constexpr std::string_view kMagic = "\x93NUMPY";
 constexpr size_t kMaxPreambleBytes = 12;  // The magic, the version and the header's size.
 constexpr size_t kMaxHeaderBytes = kMiB;
 constexpr size_t kMaxQuotedBytes = 100;
+constexpr std::string_view kBfloat16Descriptor = "[('bfloat16', '<u2')]";  // slotkv.BFLOAT16
 
 struct Explanation {
   std::string_view prefix;
@@ -28,6 +29,7 @@ constexpr Explanation kOtherFormats[] = {
     {"\x1F\x8B", "it is compressed with gzip; decompress it first"},
     {"\x80", "it is a Python pickle; save the array with numpy.save"},
     {"\x89HDF", "it is an HDF5 file; save the array with numpy.save"},
+    {"PAR1", "it is a Parquet file; use import_batches() and read_parquet() of the Python client"},
     {"SLOTKVDP", "it is a slotkv dump; use slotkv restore"},
     {"", "it lacks the .npy magic bytes; save the array with numpy.save"},
 };
@@ -121,9 +123,7 @@ class DictionaryParser {
       if (std::erase(missing_keys, key) == 0) ThrowSyntaxError("descr, fortran_order and shape");
       ExpectToken(":");
       if (key == "descr") {
-        if (ConsumeToken("[")) ThrowError("it is a structured array; save each field by itself");
-        if (ConsumeToken("(")) ThrowError("its dtype is a tuple; save the array with numpy.save");
-        ParseDescriptor(ParseString(), header);
+        ParseType(header);
       } else if (key == "fortran_order") {
         header.is_fortran_order = ConsumeToken("True");
         if (!header.is_fortran_order) ExpectToken("False");
@@ -142,6 +142,16 @@ class DictionaryParser {
   [[noreturn]] void ThrowSyntaxError(std::string_view expected) const {
     ThrowError("its header is malformed: expected {} at {:?}", expected,
                text_.substr(0, kMaxQuotedBytes));
+  }
+
+  void ParseType(NpyHeader& header) {
+    if (ConsumeToken(kBfloat16Descriptor)) {
+      header.dtype = DataType::kBfloat16;
+      return;
+    }
+    if (ConsumeToken("[")) ThrowError("it is a structured array; save each field by itself");
+    if (ConsumeToken("(")) ThrowError("its dtype is a tuple; save the array with numpy.save");
+    ParseDescriptor(ParseString(), header);
   }
 
   void SkipSpaces() {
@@ -242,9 +252,12 @@ std::string EncodeNpyHeader(DataType dtype, std::span<const uint64_t> shape) {
   header.append({1, 0});
   AppendFixed(header,
               static_cast<uint16_t>(kEncodedNpyHeaderBytes - header.size() - sizeof(uint16_t)));
-  header +=
-      fmt::format("{{'descr': '{}{}', 'fortran_order': False, 'shape': {}, }}",
-                  GetElementBytes(dtype) == 1 ? '|' : '<', GetTypeCode(dtype), FormatShape(shape));
+  const std::string descriptor =
+      dtype == DataType::kBfloat16
+          ? std::string(kBfloat16Descriptor)
+          : fmt::format("'{}{}'", GetElementBytes(dtype) == 1 ? '|' : '<', GetTypeCode(dtype));
+  header += fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': {}, }}", descriptor,
+                        FormatShape(shape));
   header.resize(kEncodedNpyHeaderBytes - 1, ' ');
   return header + '\n';
 }

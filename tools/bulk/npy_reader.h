@@ -17,7 +17,9 @@ class NpyReader {
   const NpyHeader& GetHeader() const { return header_; }
   uint64_t GetRowCount() const { return header_.shape.front(); }
   uint64_t GetDimension() const { return header_.shape.size() == 1 ? 1 : header_.shape.back(); }
-  bool HasIntegers() const { return header_.dtype >= DataType::kInt8; }
+  bool HasIntegers() const {
+    return header_.dtype >= DataType::kInt8 && header_.dtype <= DataType::kUint64;
+  }
 
   // Fills `rows` with the rows from `first_row` on. Requires: it holds whole rows that exist.
   void ReadRows(uint64_t first_row, std::span<char> rows);

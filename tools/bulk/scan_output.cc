@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/checksum.h"
+#include "base/rate_limiter.h"
 #include "tools/bulk/progress.h"
-#include "tools/bulk/rate_limiter.h"
 #include "tools/common/errors.h"
 #include "tools/common/files.h"
 

@@ -10,12 +10,11 @@
 #include <system_error>
 #include <utility>
 
+#include "base/throw_error.h"
+
 namespace slotkv::tools {
 
-template <typename... Arguments>
-[[noreturn]] void ThrowError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  throw std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...));
-}
+using slotkv::ThrowError;
 
 // Throws the message followed by the description of errno.
 template <typename... Arguments>

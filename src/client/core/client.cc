@@ -65,6 +65,9 @@ std::string_view DescribeStatus(Status status) {
       return "The password is read-only; the write had no effect.";
     case Status::kTableDropped:
       return "The table was dropped.";
+    case Status::kTableReplaced:
+      return "Another version of the table is published; the write had no effect. Open the table "
+             "again.";
     case Status::kRowSizeMismatch:
       return "The stored value does not have the table's row size.";
     case Status::kConditionFailed:

@@ -53,6 +53,8 @@ std::optional<Status> FindFinalStatus(KeyStatus status) {
       return Status::kConditionFailed;
     case KeyStatus::kTableDropped:
       return Status::kTableDropped;
+    case KeyStatus::kTableReplaced:
+      return Status::kTableReplaced;
     case KeyStatus::kTokenRevoked:
       return Status::kSuperseded;
     case KeyStatus::kRowSizeMismatch:

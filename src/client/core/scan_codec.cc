@@ -27,8 +27,10 @@ char* StoreScanItem(char* destination, const ScanOptions& options, const ScanIte
   const ScanItemHeader header{
       .position = {item.cursor.order_id, item.cursor.position},
       .slot = item.cursor.slot,
-      .flags = static_cast<uint16_t>((options.includes_values ? ScanItemHeader::kValuesFlag : 0) |
-                                     (options.is_table_scan ? ScanItemHeader::kTableFlag : 0)),
+      .flags = static_cast<uint16_t>(
+          (options.includes_values ? ScanItemHeader::kValuesFlag : 0) |
+          (options.includes_uncached_keys ? 0 : ScanItemHeader::kOnlyCachedFlag) |
+          (options.is_table_scan ? ScanItemHeader::kTableFlag : 0)),
       .max_key_size = static_cast<uint16_t>(std::min(options.max_key_size, protocol::kMaxKeyBytes)),
       .prefix_size = static_cast<uint16_t>(options.key_prefix.size())};
   return StoreBytes(StoreFixed(destination, header), options.key_prefix);

@@ -176,19 +176,19 @@ void RowCall::CollectResults() {
   };
   size_t index = 0;
   for (Part& part : parts_) {
-    bool is_table_dropped = false;
+    Status table_status = Status::kOk;
     for (size_t row = part.finished_count; row < part.sent_count; ++row) {
       if (IsRepetition(part, row)) continue;
       const Status status = get_status(index++, part.row_bytes);
       SetStatus(part, row, status);
       if (!IsFailure(status)) continue;
-      if (status == Status::kTableDropped) {
-        is_table_dropped = true;
+      if (status == Status::kTableDropped || status == Status::kTableReplaced) {
+        table_status = status;
       } else if (unsent_status_ == Status::kOk) {
         unsent_status_ = status == Status::kUnknownOutcome ? Status::kTimeout : status;
       }
     }
-    if (is_table_dropped) FailUnsentRows(part, Status::kTableDropped);
+    if (table_status != Status::kOk) FailUnsentRows(part, table_status);
     part.finished_count = part.sent_count;
   }
   gets_.clear();

@@ -11,6 +11,8 @@
 namespace slotkv {
 namespace {
 
+using client::OpenRecord;
+using client::ReadTablesOfName;
 using protocol::CatalogReply;
 using protocol::CatalogStatus;
 using protocol::FrameType;
@@ -45,6 +47,10 @@ CatalogReply CheckReply(CatalogReply reply) {
       throw TableError(TableError::Code::kSchemaMismatch, reply.message);
     case CatalogStatus::kLimitExceeded:
       throw TableError(TableError::Code::kInvalidCatalog, reply.message);
+    case CatalogStatus::kConflict:
+      throw TableError(TableError::Code::kConflict, reply.message);
+    case CatalogStatus::kAborted:
+      throw TableError(TableError::Code::kRequestFailed, reply.message, Status::kTimeout);
     default:
       throw TableError(TableError::Code::kInvalidArgument, reply.message);
   }
@@ -54,17 +60,9 @@ CatalogReply CheckReply(CatalogReply reply) {
   throw TableError(TableError::Code::kNotFound, fmt::format("table \"{}\" does not exist", name));
 }
 
-CatalogReply ReadTablesOfName(Client& client, std::string_view name) {
-  client::ValidateTableName(name);
-  return client::ReadCatalog(client, {.name = std::string(name)});
-}
-
-Table OpenRecord(Client& client, const TableRecord& table) {
-  if (table.state == TableState::kLive) return {client, client::MakeTableInfo(table)};
-  throw TableError(TableError::Code::kNotFound,
-                   fmt::format("table \"{}\" is not available until its import has finished; "
-                               "repeat an interrupted import, or drop the table",
-                               table.definition.name));
+// Zero selects the tables that are published, or were so at their drop.
+bool IsSelected(const TableRecord& table, protocol::TableId table_id) {
+  return table_id == 0 ? table.role == protocol::VersionRole::kPublished : table.id == table_id;
 }
 
 Table CheckSchema(Table table, const TableSchema& schema) {
@@ -101,7 +99,11 @@ TableRecord DropAndWait(Client& client, const TableRecord& table, uint64_t max_d
   constexpr size_t kPollCountPerCommand = 200;
   for (size_t poll_count = 0;; ++poll_count) {
     if (poll_count % kPollCountPerCommand == 0) {
-      CatalogReply reply = SendCommand(client, protocol::DropTable{table.id, max_delete_rate});
+      const protocol::DropTable command{table.id, max_delete_rate};
+      CatalogReply reply =
+          table.role == protocol::VersionRole::kPublished
+              ? SendCommand(client, command)
+              : SendCommand(client, protocol::DropVersion{command, table.switch_version});
       if (reply.status != CatalogStatus::kNotFound) CheckReply(std::move(reply));
     }
     const std::vector<TableRecord> tables = ReadTablesOfName(client, table.definition.name).tables;
@@ -124,34 +126,61 @@ TableRecord DropAndWait(Client& client, const TableRecord& table, uint64_t max_d
 
 }  // namespace
 
-CatalogReply client::ReadCatalog(Client& client, protocol::CatalogQuery query,
+CatalogReply client::ReadCatalog(Client& client, const protocol::CatalogQuery& query,
                                  Client::Timeout timeout) {
-  const auto read_page = [&] {
-    return CheckReply(SendRequest(client, FrameType::kReadCatalog, EncodeRecord(query), timeout));
-  };
-  CatalogReply reply = read_page();
-  query.includes_jobs = false;
-  while ((query.first_table_id = reply.next_table_id) != 0) {
-    CatalogReply page = read_page();
+  CatalogReply reply = ReadCatalogPage(client, query, timeout);
+  while (reply.next_table_id != 0) {
+    CatalogReply page = ReadCatalogPage(client, {query.name, reply.next_table_id}, timeout);
     std::ranges::move(page.tables, std::back_inserter(reply.tables));
     reply.next_table_id = page.next_table_id;
+    if (page.switch_version != reply.switch_version) {
+      reply = ReadCatalogPage(client, query, timeout);
+    }
   }
   return reply;
+}
+
+CatalogReply client::ReadCatalogPage(Client& client, const protocol::CatalogQuery& query,
+                                     Client::Timeout timeout) {
+  return CheckReply(SendRequest(client, FrameType::kReadCatalog, EncodeRecord(query), timeout));
+}
+
+CatalogReply client::ReadTablesOfName(Client& client, std::string_view name) {
+  ValidateTableName(name);
+  return ReadCatalog(client, {.name = std::string(name)});
 }
 
 CatalogReply client::ChangeCatalog(Client& client, const protocol::ClientCommand& command) {
   return CheckReply(SendCommand(client, command));
 }
 
-const TableRecord* client::FindServedTable(const CatalogReply& reply) {
-  const auto table = std::ranges::find_if(reply.tables, &TableRecord::IsServed);
+const TableRecord* client::FindServedTable(const CatalogReply& reply, protocol::TableId table_id) {
+  const auto table = std::ranges::find_if(reply.tables, [&](const TableRecord& record) {
+    return record.IsServed() && IsSelected(record, table_id);
+  });
   return table == reply.tables.end() ? nullptr : &*table;
 }
 
-std::vector<TableRecord> client::DropTable(Client& client, std::string_view name,
+Table client::OpenRecord(Client& client, std::string_view name, const TableRecord* table) {
+  if (table == nullptr) ThrowNotFound(name);
+  if (table->state == TableState::kLive) return {client, MakeTableInfo(*table)};
+  throw TableError(TableError::Code::kNotFound,
+                   fmt::format("table \"{}\" is not available until its import has finished; "
+                               "repeat an interrupted import, or drop the table",
+                               name));
+}
+
+std::vector<TableRecord> client::DropTable(Client& client, std::string_view reference,
                                            uint64_t max_delete_rate) {
-  std::vector<TableRecord> tables = ReadTablesOfName(client, name).tables;
-  if (tables.empty()) ThrowNotFound(name);
+  const protocol::TableReference target = protocol::ParseTableReference(reference);
+  std::vector<TableRecord> tables = ReadTablesOfName(client, target.name).tables;
+  std::erase_if(tables,
+                [&](const TableRecord& table) { return !IsSelected(table, target.table_id); });
+  if (tables.empty()) ThrowNotFound(reference);
+  if (target.table_id != 0 && tables.front().IsPublished()) {
+    throw TableError(TableError::Code::kConflict,
+                     fmt::format("{} is published; publish another version first", reference));
+  }
   // An earlier drop is unfinished, so a served table was created after that drop began.
   if (tables.size() > 1) std::erase_if(tables, std::mem_fn(&TableRecord::IsServed));
   for (TableRecord& table : tables) {
@@ -162,10 +191,9 @@ std::vector<TableRecord> client::DropTable(Client& client, std::string_view name
 }
 
 Table OpenTable(Client& client, std::string_view name) {
-  const CatalogReply reply = ReadTablesOfName(client, name);
-  const TableRecord* const table = client::FindServedTable(reply);
-  if (table == nullptr) ThrowNotFound(name);
-  return OpenRecord(client, *table);
+  const protocol::TableReference reference = protocol::ParseTableReference(name);
+  const CatalogReply reply = ReadTablesOfName(client, reference.name);
+  return OpenRecord(client, name, client::FindServedTable(reply, reference.table_id));
 }
 
 Table OpenTable(Client& client, const TableSchema& schema) {
@@ -181,7 +209,7 @@ Table CreateTable(Client& client, const TableSchema& schema) {
       if (reply.status != CatalogStatus::kConflict) reply = CheckReply(std::move(reply));
     }
     if (const TableRecord* const table = client::FindServedTable(reply)) {
-      Table handle = CheckSchema(OpenRecord(client, *table), schema);
+      Table handle = CheckSchema(OpenRecord(client, schema.name, table), schema);
       const auto error = protocol::CompareTrainingOptions(table->definition, definition);
       if (error) throw TableError(TableError::Code::kSchemaMismatch, *error);
       return handle;
@@ -191,7 +219,9 @@ Table CreateTable(Client& client, const TableSchema& schema) {
 
 std::vector<TableInfo> ListTables(Client& client) {
   std::vector<TableInfo> tables = client::ListAllTables(client);
-  std::erase_if(tables, std::mem_fn(&TableInfo::is_importing));
+  std::erase_if(tables, [](const TableInfo& info) {
+    return info.is_importing || info.role != VersionRole::kPublished;
+  });
   return tables;
 }
 

@@ -90,7 +90,13 @@ TableInfo MakeTableInfo(const protocol::TableRecord& table) {
                      std::chrono::milliseconds(definition.time_to_live_ms)},
           .table_id = table.id,
           .is_dropped = !table.IsServed(),
-          .is_importing = table.state == protocol::TableState::kImporting};
+          .is_importing = table.state == protocol::TableState::kImporting,
+          .role = static_cast<VersionRole>(table.role)};
+}
+
+std::string FormatReference(const protocol::TableRecord& table) {
+  if (table.role == protocol::VersionRole::kPublished) return table.definition.name;
+  return fmt::format("{}@{}", table.definition.name, table.id);
 }
 
 std::optional<uint64_t> DecodeTableId(std::string_view key) {

@@ -16,6 +16,9 @@ protocol::TableDefinition MakeTableDefinition(const TableSchema& schema);
 
 TableInfo MakeTableInfo(const protocol::TableRecord& table);
 
+// Returns NAME for a published table, and otherwise NAME@VERSION.
+std::string FormatReference(const protocol::TableRecord& table);
+
 // Returns the table ID of `key`, or nullopt unless it has the form of a row key.
 std::optional<uint64_t> DecodeTableId(std::string_view key);
 

@@ -22,6 +22,8 @@ constexpr Duration kMaxInstallationDelay = 500ms;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kProgressRequestInterval = 200ms;
 constexpr Duration kCommandLifetime = 3 * CatalogRequests::kResendInterval;
+// Longer than a failover, and shorter than the default timeout of the writes that wait.
+constexpr Duration kMaxFreezeDuration = 5s;
 constexpr size_t kMaxQueuedBytes = 512 * kKiB;
 
 }  // namespace
@@ -38,6 +40,11 @@ void CatalogCoordinator::Update() {
   if (std::exchange(head_version_, head.map_version) != head.map_version) {
     head_time_ = context_.loop.GetTime();
     retry_time_ = Instant::min();
+  }
+  const auto& publications = context_.replica.GetCatalog().GetPendingPublications();
+  if (!publications.empty() && publications.front().freeze_version > timed_freeze_version_) {
+    timed_freeze_version_ = publications.back().freeze_version;
+    freeze_deadline_ = context_.loop.GetTime() + kMaxFreezeDuration;
   }
   std::erase_if(commands_, [&](const QueuedCommand& command) {
     return std::ranges::count(head.batch.commands, command.bytes) > 0;
@@ -155,6 +162,12 @@ std::vector<std::string> CatalogCoordinator::CollectCommands() const {
     if (auto command = progress_.FindCompletion(*context_.map, task.id)) {
       add_command(EncodeRecord(protocol::LoggedCommand{.command = *std::move(command)}));
     }
+  }
+  const auto& publications = context_.replica.GetCatalog().GetPendingPublications();
+  if (!publications.empty() && publications.front().freeze_version <= timed_freeze_version_ &&
+      context_.loop.GetTime() >= freeze_deadline_) {
+    add_command(EncodeRecord(protocol::LoggedCommand{
+        .command = protocol::AbortPublications{publications.back().freeze_version}}));
   }
   std::ranges::for_each(commands_, add_command, &QueuedCommand::bytes);
   return commands;

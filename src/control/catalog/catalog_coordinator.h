@@ -45,6 +45,9 @@ class CatalogCoordinator {
   MapVersion head_version_ = 0;
   Instant head_time_;  // At which this node got the head `head_version_`.
   Instant next_progress_request_time_ = Instant::min();
+  // If a publication up to this version is pending at `freeze_deadline_`, all are aborted.
+  protocol::CatalogVersion timed_freeze_version_ = 0;
+  Instant freeze_deadline_;
   bool is_committing_ = false;
   Instant retry_time_ = Instant::min();  // Of another attempt to replace that head.
   std::unique_ptr<io::Timer> step_timer_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "protocol/catalog/version_rules.h"
 
 namespace slotkv::control {
 namespace {
@@ -58,17 +59,21 @@ std::optional<CatalogReply> CatalogRequests::AdvanceRequest(uint64_t request_id,
   const protocol::Catalog& catalog = context_.replica.GetCatalog();
   const auto* const query = std::get_if<CatalogQuery>(&request.body);
   if (query != nullptr && request.is_synchronized && context_.IsCatalogUsable()) {
-    // One name never has two tables that accept writes, so the new one appears after the barrier.
-    const auto awaits_barrier = [&](const protocol::TableRecord* table) {
-      return table->drop_version > catalog.GetBarrierVersion();
+    CatalogReply reply = protocol::ExecuteQuery(*query, catalog);
+    const auto awaits_barrier = [&](const protocol::TableRecord& table) {
+      return table.IsPublished() && protocol::FindLastDropVersion(table.definition.name, catalog) >
+                                        catalog.GetBarrierVersion();
     };
-    if (catalog.FindServedTable(query->name) == nullptr ||
-        std::ranges::none_of(catalog.ListTables(query->name), awaits_barrier)) {
-      return protocol::ExecuteQuery(*query, catalog);
-    }
+    const bool is_listing = query->name.empty() && query->published_name_hashes.empty();
+    if (is_listing || std::ranges::none_of(reply.tables, awaits_barrier)) return reply;
   }
-  if (request.result && (catalog.GetBarrierVersion() >= request.result->awaited_barrier_version ||
-                         SLOTKV_PLANTED_BUG("reply_before_barrier"))) {
+  const auto* const publish =
+      std::get_if<protocol::Publish>(std::get_if<protocol::ClientCommand>(&request.body));
+  if (publish != nullptr && request.result && request.result->reply.status == CatalogStatus::kOk) {
+    if (auto reply = protocol::FindPublicationReply(*publish, catalog)) return reply;
+  } else if (request.result &&
+             (catalog.GetBarrierVersion() >= request.result->awaited_barrier_version ||
+              SLOTKV_PLANTED_BUG("reply_before_barrier"))) {
     return request.result->reply;
   }
   const Instant now = context_.loop.GetTime();

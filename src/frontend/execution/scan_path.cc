@@ -100,6 +100,7 @@ void ExecuteStep(PendingScan& scan) {
   const storage::ScanQuery query{
       .is_for_client = true,
       .includes_values = request.includes_values,
+      .includes_uncached_keys = request.includes_uncached_keys,
       .key_prefix = request.key_prefix,
       .max_key_size = request.max_key_size,
       .max_entry_count =
@@ -168,6 +169,8 @@ PendingScan* ScanPath::StartItem(RequestContext& context, const protocol::ScanIt
                 .next_hash = has_restarted ? 0 : next_hash,
                 .has_restarted = has_restarted,
                 .includes_values = (item.header.flags & protocol::ScanItemHeader::kValuesFlag) != 0,
+                .includes_uncached_keys =
+                    (item.header.flags & protocol::ScanItemHeader::kOnlyCachedFlag) == 0,
                 .key_prefix = std::string(item.key_prefix),
                 .max_key_size = item.header.max_key_size});
   if (scan != nullptr) scan->time = time;

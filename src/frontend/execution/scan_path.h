@@ -30,6 +30,7 @@ struct ScanRequest {
   // How many leading bits of a hash the protocol's cursor holds. A page advances them.
   int cursor_hash_bits = 64;
   bool includes_values = false;
+  bool includes_uncached_keys = true;
   std::string key_prefix;
   size_t max_key_size = protocol::kMaxKeyBytes;
   std::optional<protocol::GlobPattern> pattern;

@@ -20,6 +20,14 @@ std::optional<Catalog> Catalog::Decode(std::string_view snapshot) {
     }
     catalog.AddTable(std::move(table));
   }
+  for (const PendingPublication& publication : catalog.GetPendingPublications()) {
+    for (const auto& [table_id, replaced_id] : publication.changes) {
+      if (!catalog.tables_.contains(table_id) ||
+          (replaced_id != 0 && !catalog.tables_.contains(replaced_id))) {
+        return std::nullopt;
+      }
+    }
+  }
   if (!reader.IsValid()) return std::nullopt;
   return catalog;
 }
@@ -40,19 +48,23 @@ const TableRecord* Catalog::FindTable(TableId table_id) const {
 }
 
 std::vector<const TableRecord*> Catalog::ListTables(std::string_view name) const {
+  std::vector<const TableRecord*> tables = ListTablesByNameHash(ComputeChecksum(name));
+  std::erase_if(tables, [&](const TableRecord* table) { return table->definition.name != name; });
+  return tables;
+}
+
+std::vector<const TableRecord*> Catalog::ListTablesByNameHash(uint64_t name_hash) const {
   std::vector<const TableRecord*> tables;
-  const uint64_t name_hash = ComputeChecksum(name);
   for (auto entry = name_index_.lower_bound({name_hash, 0});
        entry != name_index_.end() && entry->first == name_hash; ++entry) {
-    const TableRecord& table = tables_.at(entry->second);
-    if (table.definition.name == name) tables.push_back(&table);
+    tables.push_back(&tables_.at(entry->second));
   }
   return tables;
 }
 
-const TableRecord* Catalog::FindServedTable(std::string_view name) const {
+const TableRecord* Catalog::FindPublishedTable(std::string_view name) const {
   const std::vector<const TableRecord*> tables = ListTables(name);
-  const auto table = std::ranges::find_if(tables, &TableRecord::IsServed);
+  const auto table = std::ranges::find_if(tables, &TableRecord::IsPublished);
   return table == tables.end() ? nullptr : *table;
 }
 
@@ -117,6 +129,33 @@ void Catalog::RemoveTable(TableId table_id) {
 
 void Catalog::SetMaxDeleteRate(TableId table_id, uint64_t max_delete_rate) {
   tables_.at(table_id).max_delete_rate = max_delete_rate;
+}
+
+void Catalog::AddPublication(std::vector<VersionChange> changes) {
+  state_.publications.push_back({std::move(changes), state_.version});
+  state_.revocation_version = state_.version;
+}
+
+void Catalog::EndFirstPublication(bool should_switch) {
+  const PendingPublication publication = std::move(state_.publications.front());
+  state_.publications.erase(state_.publications.begin());
+  if (!should_switch) return;
+  state_.switch_version = state_.revocation_version = state_.version;
+  for (const auto& [table_id, replaced_id] : publication.changes) {
+    TableRecord& table = tables_.at(table_id);
+    table.role = VersionRole::kPublished;
+    table.switch_version = state_.version;
+    if (replaced_id == 0 || replaced_id == table_id) continue;
+    tables_.at(replaced_id).role = VersionRole::kReplaced;
+    for (const JobRecord& job : std::vector(state_.jobs)) {
+      if (job.table_id == replaced_id) EndJob(job.token, /*is_finished=*/false);
+    }
+  }
+}
+
+void Catalog::AbortFirstPublication() {
+  EndFirstPublication(/*should_switch=*/false);
+  state_.abort_version = state_.version;
 }
 
 const JobRecord* Catalog::FindJob(WriterToken token) const {

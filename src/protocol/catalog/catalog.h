@@ -20,8 +20,9 @@ struct CommandResult {
 };
 
 // A *revocation* is a change after which nodes refuse writes that they admitted before: the drop of
-// a table, or the end of a job. A *barrier* for a version has completed once every voter has a
-// catalog of at least that version, and no write that an older catalog admitted can still commit.
+// a table, the end of a job, or a step of a publication. A *barrier* for a version has completed
+// once every voter has a catalog of at least that version, and no write that an older catalog
+// admitted can still commit.
 //
 // Any change of the tables invalidates the pointers and references to their records.
 class Catalog {
@@ -43,8 +44,8 @@ class Catalog {
   const TableRecord* FindTable(TableId table_id) const;
   // Returns the tables of `name` in order of ID.
   std::vector<const TableRecord*> ListTables(std::string_view name) const;
-  // At most one table of a name is served.
-  const TableRecord* FindServedTable(std::string_view name) const;
+  std::vector<const TableRecord*> ListTablesByNameHash(uint64_t name_hash) const;
+  const TableRecord* FindPublishedTable(std::string_view name) const;  // It may be importing.
   const absl::btree_set<TableId>& GetDroppingTableIds() const { return dropping_table_ids_; }
   // No table has had a higher ID.
   TableId GetLastTableId() const { return state_.last_table_id; }
@@ -62,6 +63,17 @@ class Catalog {
   void MarkTableDropped(TableId table_id, uint64_t deleted_row_count);
   void RemoveTable(TableId table_id);
   void SetMaxDeleteRate(TableId table_id, uint64_t max_delete_rate);
+
+  // In order of `freeze_version`.
+  const std::vector<PendingPublication>& GetPendingPublications() const {
+    return state_.publications;
+  }
+  void AddPublication(std::vector<VersionChange> changes);
+  // Each requires a pending publication.
+  void EndFirstPublication(bool should_switch);
+  void AbortFirstPublication();
+  CatalogVersion GetSwitchVersion() const { return state_.switch_version; }  // The latest.
+  CatalogVersion GetAbortVersion() const { return state_.abort_version; }    // The latest.
 
   const std::vector<JobRecord>& GetJobs() const { return state_.jobs; }  // In order of token.
   const JobRecord* FindJob(WriterToken token) const;
@@ -85,7 +97,8 @@ class Catalog {
     static auto GetFields(auto& self) {
       return std::tie(self.version, self.revocation_version, self.barrier_version,
                       self.last_table_id, self.last_forgotten_table_id, self.forgotten_job_version,
-                      self.jobs, self.ended_jobs);
+                      self.jobs, self.ended_jobs, self.publications, self.switch_version,
+                      self.abort_version);
     }
     bool operator==(const State&) const = default;
 
@@ -97,6 +110,9 @@ class Catalog {
     CatalogVersion forgotten_job_version = 0;
     std::vector<JobRecord> jobs;
     std::vector<EndedJob> ended_jobs;
+    std::vector<PendingPublication> publications;
+    CatalogVersion switch_version = 0;
+    CatalogVersion abort_version = 0;
   };
 
   State state_;

@@ -9,24 +9,21 @@
 #include "protocol/catalog/job_rules.h"
 #include "protocol/catalog/legacy_catalog.h"
 #include "protocol/catalog/table_definition.h"
+#include "protocol/catalog/version_rules.h"
 
 namespace slotkv::protocol {
 namespace {
-
-constexpr size_t kMaxPageTableCount = 512;
 
 CommandResult ExecuteCommand(const CreateTable& command, Catalog& catalog) {
   const std::string& name = command.definition.name;
   if (auto error = CheckTableDefinition(command.definition)) {
     return CommandResult::Refuse(CatalogStatus::kInvalidArgument, *std::move(error));
   }
-  CommandResult result;
+  CommandResult result{.awaited_barrier_version = FindLastDropVersion(name, catalog)};
   TableId last_id_of_name = catalog.GetLastForgottenTableId();
   for (const TableRecord* const table : catalog.ListTables(name)) {
     last_id_of_name = std::max(last_id_of_name, table->id);
-    // One name never has two tables that accept writes.
-    result.awaited_barrier_version = std::max(result.awaited_barrier_version, table->drop_version);
-    if (table->IsServed()) result.reply.tables = {*table};
+    if (table->IsPublished()) result.reply.tables = {*table};
   }
   if (!result.reply.tables.empty()) return result;
   if (last_id_of_name > command.last_table_id && !SLOTKV_PLANTED_BUG("late_create_is_executed")) {
@@ -41,16 +38,33 @@ CommandResult ExecuteCommand(const CreateTable& command, Catalog& catalog) {
   return result;
 }
 
-CommandResult ExecuteCommand(const DropTable& command, Catalog& catalog) {
+CommandResult ExecuteDrop(const DropTable& command, bool is_version_drop, Catalog& catalog) {
   const TableRecord* const table = catalog.FindTable(command.table_id);
   if (table == nullptr) {
     return CommandResult::Refuse(CatalogStatus::kNotFound,
                                  fmt::format("no table has the ID {}", command.table_id));
   }
-  if (table->IsServed()) catalog.MarkTableDropping(command.table_id);
+  if (table->IsServed()) {
+    if (auto refusal = CheckDrop(*table, is_version_drop, catalog)) return *std::move(refusal);
+    catalog.MarkTableDropping(command.table_id);
+  }
   catalog.SetMaxDeleteRate(command.table_id, command.max_delete_rate);
   const TableRecord& dropped = *catalog.FindTable(command.table_id);
   return {.reply = {.tables = {dropped}}, .awaited_barrier_version = dropped.drop_version};
+}
+
+CommandResult ExecuteCommand(const DropTable& command, Catalog& catalog) {
+  return ExecuteDrop(command, /*is_version_drop=*/false, catalog);
+}
+
+CommandResult ExecuteCommand(const DropVersion& command, Catalog& catalog) {
+  const TableRecord* const table = catalog.FindTable(command.drop.table_id);
+  if (table != nullptr && table->IsServed() && table->switch_version != command.switch_version) {
+    return CommandResult::Refuse(
+        CatalogStatus::kConflict,
+        fmt::format("version {} was published during this call", table->id));
+  }
+  return ExecuteDrop(command.drop, /*is_version_drop=*/true, catalog);
 }
 
 CommandResult ExecuteCommand(const ForgetTable& command, Catalog& catalog) {
@@ -71,6 +85,15 @@ CommandResult ExecuteCommand(const ClientCommand& command, Catalog& catalog) {
 
 CommandResult ExecuteCommand(const CompleteBarrier& command, Catalog& catalog) {
   catalog.RecordBarrier(command.version);
+  SwitchPublications(catalog);
+  return {};
+}
+
+CommandResult ExecuteCommand(const AbortPublications& command, Catalog& catalog) {
+  while (!catalog.GetPendingPublications().empty() &&
+         catalog.GetPendingPublications().front().freeze_version <= command.freeze_version) {
+    catalog.AbortFirstPublication();
+  }
   return {};
 }
 
@@ -113,7 +136,8 @@ void SeedTableIds(const LoggedCommand& logged, Catalog& catalog) {
   const auto* const command = std::get_if<ClientCommand>(&logged.command);
   if (command == nullptr || catalog.GetLastTableId() != 0) return;
   const auto* const job = std::get_if<BeginJob>(command);
-  if (std::holds_alternative<CreateTable>(*command) || (job != nullptr && job->definition)) {
+  if (std::holds_alternative<CreateTable>(*command) ||
+      std::holds_alternative<CreateVersion>(*command) || (job != nullptr && job->definition)) {
     constexpr int kSeedBits = 39;
     catalog.RaiseLastTableId(logged.request_id >> (64 - kSeedBits));
   }
@@ -144,8 +168,18 @@ void ExecuteBatch(const CatalogBatch& batch, Catalog& catalog,
   }
 }
 
+CatalogVersion FindLastDropVersion(std::string_view name, const Catalog& catalog) {
+  CatalogVersion version = 0;
+  for (const TableRecord* const table : catalog.ListTables(name)) {
+    if (table->role == VersionRole::kPublished) version = std::max(version, table->drop_version);
+  }
+  return version;
+}
+
 CatalogReply ExecuteQuery(const CatalogQuery& query, const Catalog& catalog) {
-  CatalogReply reply{.version = catalog.GetVersion(), .last_table_id = catalog.GetLastTableId()};
+  CatalogReply reply{.version = catalog.GetVersion(),
+                     .last_table_id = catalog.GetLastTableId(),
+                     .switch_version = catalog.GetSwitchVersion()};
   // Returns false if `table` is left for the next page.
   const auto add_table = [&](const TableRecord& table) {
     if (reply.tables.size() == kMaxPageTableCount) {
@@ -155,7 +189,12 @@ CatalogReply ExecuteQuery(const CatalogQuery& query, const Catalog& catalog) {
     reply.tables.push_back(table);
     return true;
   };
-  if (query.name.empty()) {
+  for (const uint64_t name_hash : query.published_name_hashes) {
+    for (const TableRecord* const table : catalog.ListTablesByNameHash(name_hash)) {
+      if (table->IsPublished()) add_table(*table);
+    }
+  }
+  if (query.name.empty() && query.published_name_hashes.empty()) {
     auto entry = catalog.GetTables().lower_bound(query.first_table_id);
     while (entry != catalog.GetTables().end() && add_table(entry->second)) ++entry;
   }

@@ -47,8 +47,15 @@ struct RecoverCatalog {
   TableId last_table_id = 0;
 };
 
+// Ends the publications up to this one, so that an unavailable slot does not keep tables frozen.
+struct AbortPublications {
+  static auto GetFields(auto& self) { return std::tie(self.freeze_version); }
+
+  CatalogVersion freeze_version = 0;
+};
+
 using CatalogCommand = std::variant<ClientCommand, CompleteBarrier, CompleteDrop, MigrateTables,
-                                    MigrateJob, RecoverCatalog>;
+                                    MigrateJob, RecoverCatalog, AbortPublications>;
 
 struct LoggedCommand {
   static auto GetFields(auto& self) { return std::tie(self.request_id, self.command); }
@@ -65,6 +72,10 @@ CatalogBatch MakeBatch(CatalogStamp base, CatalogVersion previous_version,
 // each. Requires: `catalog` is `batch.base`.
 void ExecuteBatch(const CatalogBatch& batch, Catalog& catalog,
                   absl::FunctionRef<void(uint64_t, CommandResult)> on_result);
+
+// Returns the version of the last drop of a published table of `name`, or zero. One name never has
+// two published tables that accept writes, so a new one appears after that barrier.
+CatalogVersion FindLastDropVersion(std::string_view name, const Catalog& catalog);
 
 CatalogReply ExecuteQuery(const CatalogQuery& query, const Catalog& catalog);
 

@@ -11,6 +11,7 @@ namespace slotkv::protocol {
 
 inline constexpr size_t kMaxTableCount = 100'000;
 inline constexpr size_t kMaxTableNameBytes = 128;
+inline constexpr size_t kMaxPageTableCount = 512;  // Also the limit of one publication.
 inline constexpr size_t kMaxCatalogRequestBytes = 16 * kKiB;
 
 // In the order of slotkv::DataType.
@@ -56,13 +57,23 @@ enum class TableState : uint8_t {
   kMaxValue = kDropped,
 };
 
+// Each table is one version of its name. At most one served version of a name is kPublished.
+enum class VersionRole : uint8_t {
+  kPublished,
+  kStaged,    // It has never been published.
+  kReplaced,  // Nodes refuse its writes until it is published again.
+  kMaxValue = kReplaced,
+};
+
 struct TableRecord {
   static auto GetFields(auto& self) {
     return std::tie(self.id, self.definition, self.state, self.restore_id, self.drop_version,
-                    self.max_delete_rate, self.deleted_row_count, self.attributes);
+                    self.max_delete_rate, self.deleted_row_count, self.role, self.switch_version,
+                    self.creation_id, self.attributes);
   }
   bool operator==(const TableRecord&) const = default;
   bool IsServed() const { return state <= TableState::kLive; }
+  bool IsPublished() const { return IsServed() && role == VersionRole::kPublished; }
 
   TableId id = 0;
   TableDefinition definition;
@@ -72,6 +83,9 @@ struct TableRecord {
   uint64_t max_delete_rate = 0;     // In kDropping: rows per second, or zero for no limit.
   // In kDropped. It omits the deletes of a leader that failed before it had finished a slot.
   uint64_t deleted_row_count = 0;
+  VersionRole role = VersionRole::kPublished;  // A drop leaves it unchanged.
+  CatalogVersion switch_version = 0;           // Of the last publication that included it, or zero.
+  uint64_t creation_id = 0;  // Of its CreateVersion, or the `dumped_id` of AddTables, or zero.
   // Reserved for optional, tagged properties. Nodes store and return it, and nothing sets it yet.
   std::string attributes;
 };
@@ -106,21 +120,42 @@ struct EndedJob {
   uint64_t table_name_hash = 0;  // Zero for a restore.
 };
 
+// One name of a publication.
+struct VersionChange {
+  static auto GetFields(auto& self) { return std::tie(self.table_id, self.replaced_id); }
+  bool operator==(const VersionChange&) const = default;
+
+  TableId table_id = 0;
+  TableId replaced_id = 0;  // The version that must be published, or zero for none.
+};
+
+// A publication that awaits its barrier. All of its tables are served.
+struct PendingPublication {
+  static auto GetFields(auto& self) { return std::tie(self.changes, self.freeze_version); }
+  bool operator==(const PendingPublication&) const = default;
+
+  std::vector<VersionChange> changes;
+  CatalogVersion freeze_version = 0;
+};
+
 // The body of FrameType::kReadCatalog. The read is linearizable, and needs neither etcd nor a slot.
 struct CatalogQuery {
   static auto GetFields(auto& self) {
-    return std::tie(self.name, self.first_table_id, self.includes_jobs);
+    return std::tie(self.name, self.first_table_id, self.includes_jobs, self.published_name_hashes);
   }
 
   std::string name;            // Selects the tables of this name, in any state. Empty: all tables.
   TableId first_table_id = 0;  // Selects the tables from this ID on.
   bool includes_jobs = false;
+  // If not empty, selects only the published tables whose names have these ComputeChecksum()s.
+  std::vector<uint64_t> published_name_hashes;
 };
 
-// Clients send the commands from here to FinishJob. Executing one again, at any later time, does no
-// harm.
+// Clients send the commands from here to DropVersion. Executing one again, at any later time, does
+// no harm.
 
-// Returns the served table of that name, whatever its definition and state, or else a new live one.
+// Returns the published table of that name, whatever its definition and state, or else a new live
+// one.
 struct CreateTable {
   static auto GetFields(auto& self) { return std::tie(self.definition, self.last_table_id); }
 
@@ -131,6 +166,7 @@ struct CreateTable {
 };
 
 // Ends the table's jobs and returns the table, after a barrier. kNotFound if it has no record.
+// kConflict unless it is published, and either importing or the only served version of its name.
 struct DropTable {
   static auto GetFields(auto& self) { return std::tie(self.table_id, self.max_delete_rate); }
 
@@ -149,7 +185,7 @@ struct ForgetTable {
 struct BeginJob {
   static auto GetFields(auto& self) {
     return std::tie(self.definition, self.name, self.input_id, self.run_id, self.start_version,
-                    self.replaced_token);
+                    self.replaced_token, self.table_id, self.creates_version);
   }
 
   std::optional<TableDefinition> definition;  // nullopt for a restore.
@@ -158,14 +194,21 @@ struct BeginJob {
   uint64_t run_id = 0;
   CatalogVersion start_version = 0;  // Of the first catalog read of the run.
   WriterToken replaced_token = 0;    // If not zero, the job of this token conflicts too.
+  // An import writes the version `table_id`, or a new staged one, or by default the published one.
+  TableId table_id = 0;
+  bool creates_version = false;
 };
 
 struct AddTables {
   struct Table {
-    static auto GetFields(auto& self) { return std::tie(self.definition, self.preferred_id); }
+    static auto GetFields(auto& self) {
+      return std::tie(self.definition, self.preferred_id, self.role, self.dumped_id);
+    }
 
     TableDefinition definition;
     TableId preferred_id = 0;
+    VersionRole role = VersionRole::kPublished;
+    TableId dumped_id = 0;  // Distinguishes the unpublished versions of a name.
   };
 
   static auto GetFields(auto& self) {
@@ -183,9 +226,41 @@ struct FinishJob {
   WriterToken token = 0;
 };
 
+// version_rules.h has the rules of these three.
+
+// Returns the table of `creation_id`, or else a new staged one.
+struct CreateVersion {
+  static auto GetFields(auto& self) {
+    return std::tie(self.definition, self.last_table_id, self.creation_id);
+  }
+
+  TableDefinition definition;
+  TableId last_table_id = 0;  // From a query. kConflict if a table with a higher ID is forgotten.
+  uint64_t creation_id = 0;   // Random.
+};
+
+struct Publish {
+  static auto GetFields(auto& self) { return std::tie(self.changes, self.start_version); }
+
+  std::vector<VersionChange> changes;
+  // From a query. The command gets kConflict if one of its names has been published since, so a
+  // delayed copy of it cannot undo a rollback.
+  CatalogVersion start_version = 0;
+};
+
+// Like DropTable, for a version that is not published.
+struct DropVersion {
+  static auto GetFields(auto& self) { return std::tie(self.drop, self.switch_version); }
+
+  DropTable drop;
+  // From the table's record. kConflict if it differs, so a delayed copy of the command cannot drop
+  // a version that was published since.
+  CatalogVersion switch_version = 0;
+};
+
 // The body of FrameType::kChangeCatalog.
-using ClientCommand =
-    std::variant<CreateTable, DropTable, ForgetTable, BeginJob, AddTables, FinishJob>;
+using ClientCommand = std::variant<CreateTable, DropTable, ForgetTable, BeginJob, AddTables,
+                                   FinishJob, CreateVersion, Publish, DropVersion>;
 
 enum class CatalogStatus : uint8_t {
   kOk,
@@ -196,14 +271,16 @@ enum class CatalogStatus : uint8_t {
   kSchemaMismatch,
   kSuperseded,  // The job's token is revoked, or another run has overtaken it.
   kLimitExceeded,
-  kMaxValue = kLimitExceeded,
+  kAborted,  // The barrier of the publication has timed out, and no name has changed.
+  kMaxValue = kAborted,
 };
 
 // The body of FrameType::kCatalogReply.
 struct CatalogReply {
   static auto GetFields(auto& self) {
     return std::tie(self.status, self.message, self.version, self.last_table_id, self.token,
-                    self.tables, self.next_table_id, self.jobs, self.ended_jobs);
+                    self.tables, self.next_table_id, self.jobs, self.ended_jobs,
+                    self.switch_version);
   }
 
   CatalogStatus status = CatalogStatus::kOk;
@@ -215,6 +292,7 @@ struct CatalogReply {
   TableId next_table_id = 0;        // The `first_table_id` of a query's next page, or zero.
   std::vector<JobRecord> jobs;
   std::vector<EndedJob> ended_jobs;
+  CatalogVersion switch_version = 0;  // Of a query: that of the latest publication.
 };
 
 }  // namespace slotkv::protocol

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
+#include "protocol/catalog/catalog_commands.h"
 #include "protocol/catalog/table_definition.h"
 
 namespace slotkv::protocol {
@@ -44,7 +45,17 @@ class ConflictFilter {
       command_.definition ? ComputeChecksum(command_.definition->name) : 0;
 };
 
-// `table` is the served table that `command` names, or null.
+// Returns the served table that the import `command` names, or null.
+const TableRecord* FindTarget(const BeginJob& command, const Catalog& catalog) {
+  if (!command.definition || command.creates_version) return nullptr;
+  if (command.table_id == 0) return catalog.FindPublishedTable(command.definition->name);
+  const TableRecord* const table = catalog.FindTable(command.table_id);
+  return table != nullptr && table->IsServed() && table->definition.name == command.definition->name
+             ? table
+             : nullptr;
+}
+
+// `table` is from FindTarget().
 std::optional<CommandResult> CheckTarget(const BeginJob& command, const TableRecord* table,
                                          const Catalog& catalog) {
   if (command.name.size() > kMaxJobNameBytes || command.input_id == 0 || command.run_id == 0) {
@@ -57,7 +68,17 @@ std::optional<CommandResult> CheckTarget(const BeginJob& command, const TableRec
   if (const auto error = CheckTableDefinition(*command.definition)) {
     return CommandResult::Refuse(kInvalidArgument, *error);
   }
+  if (table == nullptr && command.table_id != 0) {
+    return CommandResult::Refuse(
+        kNotFound, fmt::format("table {} has no version {}", QuoteText(command.definition->name),
+                               command.table_id));
+  }
   if (table == nullptr) return catalog.CheckCapacity(1);
+  if (table->role == VersionRole::kReplaced) {
+    return CommandResult::Refuse(
+        kConflict, fmt::format("version {} of table {} was replaced, and is read-only", table->id,
+                               QuoteText(table->definition.name)));
+  }
   if (const auto error = CompareTableDefinitions(table->definition, *command.definition)) {
     return CommandResult::Refuse(kSchemaMismatch, *error);
   }
@@ -98,7 +119,10 @@ std::optional<std::vector<WriterToken>> SelectRevokedTokens(const JobRecord& new
   for (const JobRecord& job : catalog.GetJobs()) {
     if (encoded_bytes <= kMaxEncodedJobBytes) break;
     const TableRecord* const table = catalog.FindTable(job.table_id);
-    if (conflicts(job) || table == nullptr || table->state != TableState::kLive) continue;
+    if (conflicts(job) || table == nullptr || table->state != TableState::kLive ||
+        !table->IsPublished()) {
+      continue;
+    }
     tokens.push_back(job.token);
     encoded_bytes -= EncodeRecord(job).size();
   }
@@ -114,10 +138,8 @@ CommandResult MakeBeginResult(const BeginJob& command, const JobRecord& job,
   CatalogVersion& barrier_version = result.awaited_barrier_version;
   if (const TableRecord* const table = catalog.FindTable(job.table_id)) {
     result.reply.tables.push_back(*table);
-    // One name must never have two working tables.
-    for (const TableRecord* const other : catalog.ListTables(table->definition.name)) {
-      barrier_version = std::max(barrier_version, other->drop_version);
-    }
+    barrier_version =
+        std::max(barrier_version, FindLastDropVersion(table->definition.name, catalog));
   }
   const ConflictFilter conflicts(command, job.table_id);
   for (const EndedJob& ended_job : catalog.GetEndedJobs()) {
@@ -145,8 +167,7 @@ void PublishRestoredTables(uint64_t restore_id, Catalog& catalog) {
 }  // namespace
 
 CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog) {
-  const TableRecord* const table =
-      command.definition ? catalog.FindServedTable(command.definition->name) : nullptr;
+  const TableRecord* const table = FindTarget(command, catalog);
   if (auto refusal = CheckTarget(command, table, catalog)) return *std::move(refusal);
   const auto own_job = std::ranges::find(catalog.GetJobs(), command.run_id, &JobRecord::run_id);
   if (own_job != catalog.GetJobs().end()) return MakeBeginResult(command, *own_job, catalog);
@@ -165,7 +186,11 @@ CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog) {
   }
   for (const WriterToken token : *revoked_tokens) catalog.EndJob(token, /*is_finished=*/false);
   if (command.definition && table == nullptr) {
-    catalog.AddTable({job.table_id, *command.definition, TableState::kImporting});
+    catalog.AddTable(
+        {.id = job.table_id,
+         .definition = *command.definition,
+         .state = TableState::kImporting,
+         .role = command.creates_version ? VersionRole::kStaged : VersionRole::kPublished});
   }
   return MakeBeginResult(command, catalog.AddJob(std::move(job)), catalog);
 }
@@ -178,11 +203,17 @@ CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog) {
   if (command.tables.empty())
     catalog.RaiseLastTableId(std::min(command.min_last_table_id, kMaxRequestedId));
   CommandResult result;
-  for (const auto& [definition, preferred_id] : command.tables) {
+  for (const auto& [definition, preferred_id, role, dumped_id] : command.tables) {
     if (const auto error = CheckTableDefinition(definition)) {
       return CommandResult::Refuse(kInvalidArgument, *error);
     }
-    const TableRecord* table = catalog.FindServedTable(definition.name);
+    const TableRecord* table = nullptr;
+    for (const TableRecord* const version : catalog.ListTables(definition.name)) {
+      if (version->IsServed() && version->role == role &&
+          (version->IsPublished() || version->creation_id == dumped_id)) {
+        table = version;
+      }
+    }
     if (table == nullptr) {
       if (auto refusal = catalog.CheckCapacity(1)) return *std::move(refusal);
       const TableId last_id = catalog.GetLastTableId();
@@ -190,7 +221,12 @@ CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog) {
           preferred_id > last_id && preferred_id <= kMaxRequestedId
               ? preferred_id
               : std::max(last_id, std::min(command.min_last_table_id, kMaxRequestedId)) + 1;
-      table = &catalog.AddTable({table_id, definition, TableState::kImporting, job->input_id});
+      table = &catalog.AddTable({.id = table_id,
+                                 .definition = definition,
+                                 .state = TableState::kImporting,
+                                 .restore_id = job->input_id,
+                                 .role = role,
+                                 .creation_id = dumped_id});
     } else if (table->restore_id != job->input_id || table->definition != definition) {
       return CommandResult::Refuse(
           kConflict,

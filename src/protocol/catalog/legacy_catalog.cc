@@ -30,18 +30,27 @@ void ResolveAlias(uint64_t id_field, std::string& name) {
   if (const auto last = static_cast<char>(id_field >> kLastCharacterShift)) name += last;
 }
 
+bool ParseState(std::string_view name, TableRecord& table) {
+  const auto* const role = std::ranges::find(kVersionRoleNames, name);
+  if (role == kVersionRoleNames.end()) {
+    table.state = TableState::kDropping;
+    return name == "dropped";
+  }
+  table.role = static_cast<VersionRole>(role - kVersionRoleNames.begin());
+  return true;
+}
+
 std::optional<TableRecord> DecodeEntry(const std::string& line) {
   const std::vector<std::string> fields = absl::StrSplit(line, ' ');
   TableRecord table;
   uint64_t id_field = 0;
   if (fields.size() < 5 || fields.size() > 6 ||
       !absl::SimpleAtoi(fields[2], &table.definition.dimension) ||
-      !absl::SimpleAtoi(fields[3], &id_field) || (fields[4] != "live" && fields[4] != "dropped")) {
+      !absl::SimpleAtoi(fields[3], &id_field) || !ParseState(fields[4], table)) {
     return std::nullopt;
   }
   table.id = id_field % kImportingFlag;
   table.definition.name = fields[0];
-  table.state = fields[4] == "live" ? TableState::kLive : TableState::kDropping;
   if ((id_field & kImportingFlag) != 0) {
     table.state = TableState::kImporting;
     ResolveAlias(id_field, table.definition.name);

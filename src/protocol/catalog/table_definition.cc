@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "protocol/limits.h"
 
@@ -92,6 +93,17 @@ std::optional<ElementType> FindElementType(std::string_view name) {
 std::string QuoteText(std::string_view text) {
   return fmt::format("\"{}\"",
                      absl::CHexEscape(std::string(text.substr(0, 2 * kMaxTableNameBytes))));
+}
+
+TableReference ParseTableReference(std::string_view text) {
+  const size_t separator = text.find('@');
+  if (separator == std::string_view::npos) return {text};
+  TableId table_id = 0;
+  const char* const end = text.data() + text.size();
+  if (std::from_chars(text.data() + separator + 1, end, table_id).ptr != end || table_id == 0) {
+    return {text};
+  }
+  return {text.substr(0, separator), table_id};
 }
 
 std::optional<std::string> CheckTableName(std::string_view name) {

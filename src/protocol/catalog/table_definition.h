@@ -29,6 +29,9 @@ inline constexpr std::array<ElementTypeInfo, 12> kElementTypes = {{{"float16", 2
                                                                    {"uint64", 8},
                                                                    {"bfloat16", 2}}};
 
+// In the order of VersionRole.
+inline constexpr std::array<std::string_view, 3> kVersionRoleNames = {"live", "staged", "replaced"};
+
 std::optional<ElementType> FindElementType(std::string_view name);
 
 inline size_t GetElementBytes(ElementType dtype) {
@@ -44,6 +47,14 @@ inline size_t GetStoredBytes(const TableDefinition& table) {
 
 // Returns `text` for an error message: shortened, escaped and in quotation marks.
 std::string QuoteText(std::string_view text);
+
+// NAME@VERSION, or NAME for the published version.
+struct TableReference {
+  std::string_view name;
+  TableId table_id = 0;  // Zero for the published version.
+};
+// Unless `text` ends with a valid version, all of it is the name.
+TableReference ParseTableReference(std::string_view text);
 
 // Each returns an error message, or nullopt if its argument is valid.
 std::optional<std::string> CheckTableName(std::string_view name);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/instrumentation.h"
 #include "protocol/catalog/catalog.h"
 #include "protocol/catalog/table_definition.h"
 
@@ -16,8 +17,13 @@ TableView::TableView(const Catalog& catalog, MapVersion map_version)
   definition_indexes_.reserve(catalog.GetTables().size());
   for (const auto& [table_id, table] : catalog.GetTables()) {
     if (!table.IsServed()) continue;
-    if (table.state == TableState::kLive) live_ids_[table.definition.name] = table_id;
     const uint64_t prefix = LoadPrefix(EncodeRowKeyPrefix(table_id).data());
+    if (table.role == VersionRole::kReplaced && !SLOTKV_PLANTED_BUG("write_to_replaced_version")) {
+      write_refusals_[prefix] = KeyStatus::kTableReplaced;
+    }
+    if (table.state == TableState::kLive) {
+      live_versions_.emplace_back(table.definition.name, table.role, table_id);
+    }
     TableDefinition definition = table.definition;
     definition.name.clear();
     if (definitions_.empty() || definitions_.back() != definition)
@@ -27,14 +33,35 @@ TableView::TableView(const Catalog& catalog, MapVersion map_version)
                          static_cast<uint32_t>(GetStoredBytes(definition))};
     if (sizes.stored_bytes > sizes.row_bytes) stateful_sizes_[prefix] = sizes;
   }
+  std::ranges::sort(live_versions_);
+  // Another node may already have the switch. So the outgoing version must not accept a write, and
+  // the incoming one of a rollback must not finally refuse it.
+  for (const PendingPublication& publication : catalog.GetPendingPublications()) {
+    for (const auto& [table_id, replaced_id] : publication.changes) {
+      if (replaced_id != table_id && !SLOTKV_PLANTED_BUG("publish_skips_freeze")) {
+        write_refusals_[LoadPrefix(EncodeRowKeyPrefix(replaced_id).data())] =
+            KeyStatus::kUnavailable;
+      }
+      const auto refusal = write_refusals_.find(LoadPrefix(EncodeRowKeyPrefix(table_id).data()));
+      if (refusal != write_refusals_.end() && !SLOTKV_PLANTED_BUG("rollback_refuses_writes")) {
+        refusal->second = KeyStatus::kUnavailable;
+      }
+    }
+  }
   for (const JobRecord& job : catalog.GetJobs()) tokens_.push_back(job.token);
 }
 
 std::pair<KeyStatus, TableId> TableView::FindTable(std::string_view name, TableId table_id) const {
-  const auto entry = live_ids_.find(std::string(name));
-  if (entry != live_ids_.end() && (table_id == 0 || table_id == entry->second))
-    return {KeyStatus::kOk, entry->second};
-  return {has_catalog_ ? KeyStatus::kNotFound : KeyStatus::kUnavailable, 0};
+  const auto get_name = [](const auto& version) { return std::string_view(std::get<0>(version)); };
+  for (const auto& [version_name, role, id] :
+       std::ranges::equal_range(live_versions_, name, {}, get_name)) {
+    if (table_id == 0 ? role == VersionRole::kPublished : id == table_id) {
+      return {KeyStatus::kOk, id};
+    }
+  }
+  return {
+      has_catalog_ && table_id <= last_table_id_ ? KeyStatus::kNotFound : KeyStatus::kUnavailable,
+      0};
 }
 
 KeyStatus TableView::CheckToken(WriterToken token) const {

@@ -46,11 +46,19 @@ class TableView {
                ? stored_value.substr(0, entry->second.row_bytes)
                : stored_value;
   }
+  // Like CheckRow(), but also kTableReplaced, or kUnavailable while a publication freezes the
+  // table.
+  KeyStatus CheckWrite(std::string_view key) const {
+    const KeyStatus status = CheckRow(key);
+    if (status != KeyStatus::kOk || write_refusals_.empty()) return status;
+    const auto refusal = write_refusals_.find(LoadPrefix(key.data()));
+    return refusal == write_refusals_.end() ? status : refusal->second;
+  }
   // Returns kOk, kTokenRevoked, or kUnavailable for a token that a later catalog may have.
   KeyStatus CheckToken(WriterToken token) const;
 
-  // Returns kOk and the ID of the live table `name`, which must be `table_id` unless that is zero.
-  // Otherwise returns kNotFound, or kUnavailable if this view lacks the catalog.
+  // Returns kOk and the ID of the live version `table_id` of `name`, or of the published one for
+  // zero. Otherwise returns kNotFound, or kUnavailable if only a later catalog can tell.
   std::pair<KeyStatus, TableId> FindTable(std::string_view name, TableId table_id = 0) const;
 
   MapVersion GetMapVersion() const { return map_version_; }
@@ -69,8 +77,10 @@ class TableView {
   // Both maps are by the key prefix of a served table.
   absl::flat_hash_map<uint64_t, size_t> definition_indexes_;
   absl::flat_hash_map<uint64_t, RowSizes> stateful_sizes_;  // Only if its optimizer has state.
-  std::vector<TableDefinition> definitions_;            // Consecutive tables share an equal one.
-  absl::flat_hash_map<std::string, TableId> live_ids_;  // By name.
+  std::vector<TableDefinition> definitions_;  // Consecutive tables share an equal one.
+  absl::flat_hash_map<uint64_t, KeyStatus> write_refusals_;  // By key prefix.
+  // The name of each live table, its role, and its ID. Sorted.
+  std::vector<std::tuple<std::string, VersionRole, TableId>> live_versions_;
   bool has_catalog_ = false;
   TableId last_table_id_ = 0;
   CatalogVersion version_ = 0;

@@ -309,7 +309,7 @@ KeyStatus WriteAdmission::CheckCatalog(const WriteOperation& operation) const {
   if ((operation.catalog_checks & protocol::kRowFlag) != 0 &&
       !SLOTKV_PLANTED_BUG("write_skips_table_check")) {
     ByteReader reader(operation.mutations);
-    const KeyStatus status = tables_->CheckRow(protocol::ReadMutation(reader).key);
+    const KeyStatus status = tables_->CheckWrite(protocol::ReadMutation(reader).key);
     if (status != KeyStatus::kOk) return status;
   }
   const protocol::WriterToken token = operation.catalog_checks >> protocol::kWriterTokenShift;

@@ -23,6 +23,7 @@ struct ScanQuery {
   // Larger steps, and a larger share of the disk, at the cost of the lookups' latency.
   bool is_urgent = false;
   bool includes_values = true;
+  bool includes_uncached_keys = true;
   // If not zero, only the keys that expire by this time match. See
   // PartitionIndex::ScanExpiredKeys().
   uint64_t expired_by_ms = 0;

@@ -140,8 +140,10 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
   } else {
     context_.index.ScanExpiredKeys(scan.slot, query.expired_by_ms, result.next_cursor, candidates);
   }
-  const size_t filtered_count = std::erase_if(
-      candidates, [&](const IndexEntry& entry) { return !MayMatch(query, entry.key, hasher_); });
+  const size_t filtered_count = std::erase_if(candidates, [&](const IndexEntry& entry) {
+    return !MayMatch(query, entry.key, hasher_) ||
+           (!query.includes_uncached_keys && !context_.index.FindCachedPut(scan.slot, entry.key));
+  });
   std::vector<std::pair<uint64_t, size_t>> hashes;
   hashes.reserve(candidates.size());
   for (const IndexEntry& entry : candidates) {

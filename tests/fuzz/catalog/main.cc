@@ -21,7 +21,8 @@ void CheckInvariants(const Catalog& previous, const Catalog& catalog) {
     SLOTKV_CHECK(earlier != nullptr ? earlier->state <= table.state
                                     : table_id > previous.GetLastTableId());
     SLOTKV_CHECK(!CheckTableDefinition(table.definition));
-    SLOTKV_CHECK(table.IsServed() == (catalog.FindServedTable(table.definition.name) == &table));
+    SLOTKV_CHECK(table.IsPublished() ==
+                 (catalog.FindPublishedTable(table.definition.name) == &table));
     SLOTKV_CHECK(table.IsServed() == view.IsRowServed(EncodeRowKeyPrefix(table_id)));
   }
   for (const JobRecord& job : catalog.GetJobs()) {
@@ -40,6 +41,12 @@ void ExecuteCommands(std::string_view input) {
     const Catalog previous = catalog;
     ExecuteBatch(MakeBatch({}, catalog.GetVersion(), {EncodeRecord(LoggedCommand{0, command})}),
                  catalog, [](uint64_t, const CommandResult&) {});
+    CheckInvariants(previous, catalog);
+    // Every fourth command is followed by the end of its barrier.
+    if (catalog.GetVersion() % 4 != 0) continue;
+    const LoggedCommand barrier{0, CompleteBarrier{catalog.GetRevocationVersion()}};
+    ExecuteBatch(MakeBatch({}, catalog.GetVersion(), {EncodeRecord(barrier)}), catalog,
+                 [](uint64_t, const CommandResult&) {});
     CheckInvariants(previous, catalog);
   }
 }

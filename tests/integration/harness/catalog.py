@@ -17,6 +17,7 @@ from harness.wire import (
 READ_CATALOG, CHANGE_CATALOG, CATALOG_REPLY = 7, 8, 133
 CREATE_TABLE, DROP_TABLE, FORGET_TABLE, BEGIN_JOB, ADD_TABLES, FINISH_JOB = range(6)
 INT8 = 3
+ROW_SCHEMA = (INT8, 1, *[0] * 7)  # The fields of a definition after its name.
 ROW_KEYS_FLAG = 64
 ROW_FLAG = 128
 CATALOG_OK, CATALOG_UNAVAILABLE = 0, 1
@@ -54,6 +55,9 @@ class Table:
     drop_version: int
     max_delete_rate: int
     deleted_row_count: int
+    role: int
+    switch_version: int
+    creation_id: int
     attributes: str
 
 
@@ -117,7 +121,7 @@ def execute_command(cluster: Cluster, *fields: int | str, node: int = 0) -> Repl
 
 
 def query_catalog(cluster: Cluster, name: str = "", first_id: int = 0, node: int = 0) -> Reply:
-    return execute_request(cluster, node, READ_CATALOG, name, first_id, True)
+    return execute_request(cluster, node, READ_CATALOG, name, first_id, True, 0)
 
 
 def read_tables(cluster: Cluster, name: str = "", node: int = 0) -> list[Table]:
@@ -130,23 +134,25 @@ def read_tables(cluster: Cluster, name: str = "", node: int = 0) -> list[Table]:
 def create_table(cluster: Cluster, name: str, node: int = 0) -> int:
     """Returns the ID of the table, whose rows have one byte."""
     last_id = query_catalog(cluster, name, node=node).last_table_id
-    return execute_command(cluster, CREATE_TABLE, name, INT8, 1, last_id, node=node).tables[0].id
+    reply = execute_command(cluster, CREATE_TABLE, name, *ROW_SCHEMA, last_id, node=node)
+    return reply.tables[0].id
 
 
 def begin_job(cluster: Cluster, run_id: int, table_name: str | None = None) -> int:
     """Takes over the import of `table_name`, or else the restore, and returns the new token."""
-    definition = [True, table_name, INT8, 1, *[0] * 7] if table_name else [False]
+    definition = [True, table_name, *ROW_SCHEMA] if table_name else [False]
     version = query_catalog(cluster, "any").version
-    return execute_command(cluster, BEGIN_JOB, *definition, "input", 1, run_id, version, 0).token
+    fields = [*definition, "input", 1, run_id, version, 0, 0, False]
+    return execute_command(cluster, BEGIN_JOB, *fields).token
 
 
 def create_tables(cluster: Cluster, names: Sequence[str]) -> None:
     """Creates many tables quickly, as a restore does."""
     token = begin_job(cluster, run_id=1)
-    chunk_size = 15_000 // (4 + max(map(len, names)))
+    chunk_size = 15_000 // (4 + len(ROW_SCHEMA) + max(map(len, names)))
     for start in range(0, len(names), chunk_size):
         chunk = names[start:start + chunk_size]
-        fields = [field for name in chunk for field in (name, INT8, 1, 0)]
+        fields = [field for name in chunk for field in (name, *ROW_SCHEMA, 0, 0, 0)]
         execute_command(cluster, ADD_TABLES, token, len(chunk), *fields, 0)
     execute_command(cluster, FINISH_JOB, token)
 

@@ -127,6 +127,7 @@ static Scenario DrawIndependentMachineScenario(Random& random) {
     scenario.register_count = 80;
     scenario.repair_delay = milliseconds(500);
   }
+  scenario.has_versions = scenario.has_tables && random.DrawBool(0.3);
   scenario.has_catalog_faults = scenario.has_tables && !scenario.must_stay_available &&
                                 !scenario.has_hot_slot && random.DrawBool(0.3);
   if (scenario.has_hot_slot || scenario.has_unequal_nodes || scenario.has_large_entries ||
@@ -174,6 +175,7 @@ std::string DescribeScenario(const Scenario& scenario) {
       {scenario.has_memory_loans, "memory loans"},
       {scenario.has_tables, "tables"},
       {scenario.has_row_updates, "row updates"},
+      {scenario.has_versions, "versions"},
       {scenario.has_catalog_faults, "catalog faults"},
       {scenario.has_growing_data, "growing data"},
       {scenario.has_mass_deletion, "mass deletion"},

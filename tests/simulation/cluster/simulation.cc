@@ -14,6 +14,7 @@
 #include "tests/simulation/cluster/scan_workload.h"
 #include "tests/simulation/cluster/table_workload.h"
 #include "tests/simulation/cluster/update_workload.h"
+#include "tests/simulation/cluster/version_workload.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -69,6 +70,7 @@ class Simulation {
     for (uint32_t id = 0; id < cluster_.client_machines.size(); ++id) {
       Machine& machine = *cluster_.client_machines[id];
       if (id < context_.scenario.native_client_count) {
+        if (context_.scenario.has_versions && id == 0) version_workload_.emplace(context_);
         if (context_.scenario.has_tables) {
           table_workloads_.emplace_back(context_, fmt::format("table{}", id));
         }
@@ -228,7 +230,7 @@ class Simulation {
     for (size_t count = 0; context_.scenario.has_hot_slot && count < kHotSlotWriterCount; ++count) {
       native_clients_.front().WriteSlotRepeatedly(/*slot=*/0);
     }
-    for (TableWorkload& workload : table_workloads_) workload.Start();
+    ForEachTableWorkload([](auto& workload) { workload.Start(); });
     if (context_.scenario.has_row_updates) {
       update_workload_.emplace(context_, ListNativeClients()).Start();
     }
@@ -261,14 +263,19 @@ class Simulation {
     }
   }
 
+  void ForEachTableWorkload(const auto& function) {
+    std::ranges::for_each(table_workloads_, function);
+    if (version_workload_) function(*version_workload_);
+  }
+
   void FinishTableCycles() {
-    for (TableWorkload& workload : table_workloads_) workload.Stop();
-    for (TableWorkload& workload : table_workloads_) {
+    ForEachTableWorkload([](auto& workload) { workload.Stop(); });
+    ForEachTableWorkload([this](const auto& workload) {
       if (!WaitUntil([&] { return workload.IsIdle(); }, kLivenessTimeout) &&
           !context_.HasFailed()) {
         context_.Fail("without faults, no progress in " + workload.DescribeStep());
       }
-    }
+    });
   }
 
   void CheckUpdatedRows() {
@@ -291,7 +298,7 @@ class Simulation {
     WaitUntilSettled();
     if (context_.random.DrawBool(0.2)) CheckOtherReplicas();
     // One more cycle shows that the catalog has survived the final crashes.
-    for (TableWorkload& workload : table_workloads_) workload.Start();
+    ForEachTableWorkload([](auto& workload) { workload.Start(); });
     FinishTableCycles();
     if (!context_.scenario.MayFillNodes()) AccessAllRegisters(OperationType::kPut);
     AccessAllRegisters(OperationType::kGet);
@@ -369,6 +376,7 @@ class Simulation {
   std::deque<NativeClient> native_clients_;
   std::deque<RespClient> resp_clients_;
   std::deque<TableWorkload> table_workloads_;
+  std::optional<VersionWorkload> version_workload_;
   std::optional<PipelineClient> pipeline_client_;
   std::optional<UpdateWorkload> update_workload_;
 };

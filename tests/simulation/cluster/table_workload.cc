@@ -56,6 +56,7 @@ void TableWorkload::CheckTableIsLive() {
         if (reply.tables != std::vector<protocol::TableRecord>{{table_->id, definition_}}) {
           return Fail("it is not live after its creation");
         }
+        client_.SendCatalogRequest(protocol::DropVersion{{table_->id}}, [](const CatalogReply&) {});
         WriteRows(kWrittenRowCount);
       });
 }

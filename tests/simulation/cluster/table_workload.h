@@ -15,6 +15,7 @@ namespace slotkv::simulation {
 // - Once the takeover or the drop has returned, no earlier write commits, and no new request of the
 //   token or the table succeeds. Before it was sent, none is refused.
 // - A run that started before the job gets no token, also once the job has finished.
+// - A DropVersion has no effect on the published table.
 // - A dropped table has no rows, and a late copy of its creation does not bring it back.
 class TableWorkload {
  public:

@@ -155,7 +155,7 @@ TEST_F(ScanTest, RefusesASlotThatStaysHeld) {
 }
 
 TEST_F(ScanTest, RefusesMalformedItems) {
-  for (const std::string& frame : {EncodeScan(kSlotCount), EncodeScan(slot_, {}, /*flags=*/2)}) {
+  for (const std::string& frame : {EncodeScan(kSlotCount), EncodeScan(slot_, {}, /*flags=*/4)}) {
     client_.Send(frame);
     EXPECT_THAT(client_.ReadFrame().body, HasSubstr("is not valid for frame type 5"));
   }

@@ -119,7 +119,7 @@ TEST_F(CatalogTest, MigrationIsIdempotent) {
               ElementsAre(Field(&TableRecord::state, TableState::kLive),
                           Field(&TableRecord::state, TableState::kDropping),
                           Field(&TableRecord::state, TableState::kImporting)));
-  EXPECT_EQ(catalog_.FindServedTable("c")->id, 3072);
+  EXPECT_EQ(catalog_.FindPublishedTable("c")->id, 3072);
   EXPECT_THAT(catalog_.GetJobs(), ElementsAre(JobRecord{2, 3072, "input"}));
   EXPECT_EQ(Create("d"), 9 * kLegacyShardCount + 1);
 }

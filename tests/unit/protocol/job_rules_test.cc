@@ -33,7 +33,7 @@ class JobRulesTest : public testing::Test {
     return result.reply;
   }
 
-  TableState GetState(std::string_view name) { return catalog_.FindServedTable(name)->state; }
+  TableState GetState(std::string_view name) { return catalog_.FindPublishedTable(name)->state; }
 
   Catalog catalog_;
   uint64_t run_count_ = 0;
@@ -95,7 +95,7 @@ TEST_F(JobRulesTest, DelayedCopyOfACommandDoesNotRecreateADroppedTable) {
   catalog_.MarkTableDropping(Execute(command).tables.at(0).id);
   EXPECT_EQ(Execute(paused_run).status, kSuperseded);
   EXPECT_EQ(Execute(command).status, kSuperseded);
-  EXPECT_EQ(catalog_.FindServedTable("items"), nullptr);
+  EXPECT_EQ(catalog_.FindPublishedTable("items"), nullptr);
 }
 
 TEST_F(JobRulesTest, RefusedImportRevokesNoToken) {

@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <thread>
 
-namespace slotkv::tools {
+namespace slotkv {
 
 // Spaces out batches of keys. Time that a batch leaves unused is not saved up.
 class RateLimiter {
@@ -26,4 +26,4 @@ class RateLimiter {
   Clock::time_point next_time_;
 };
 
-}  // namespace slotkv::tools
+}  // namespace slotkv

@@ -1,12 +1,12 @@
-#include "tools/bulk/write_pipeline.h"
+#include "bulk/write_pipeline.h"
 
 #include <algorithm>
 
+#include "base/throw_error.h"
 #include "base/types.h"
 #include "client/core/batch_access.h"
-#include "tools/common/errors.h"
 
-namespace slotkv::tools {
+namespace slotkv::bulk {
 namespace {
 
 constexpr size_t kMaxBatchCount = 8;
@@ -21,6 +21,13 @@ client::Batch MakeBatch(std::span<WriteItem> items, const WritePipeline::Options
   return {.writes = items, .has_row_keys = options.has_row_keys, .writer_token = options.token};
 }
 
+void WaitForCompletion(Client& client, const std::future<void>& completion) {
+  constexpr std::chrono::milliseconds kInterruptPollInterval(50);
+  while (completion.wait_for(kInterruptPollInterval) == std::future_status::timeout) {
+    if (client.IsInterrupted()) client.Close();
+  }
+}
+
 }  // namespace
 
 void ThrowWriteFailure(Status status) {
@@ -29,7 +36,7 @@ void ThrowWriteFailure(Status status) {
 
 WritePipeline::~WritePipeline() {
   for (const Batch& batch : batches_) {
-    batch.completion.wait();
+    WaitForCompletion(client_, batch.completion);
   }
 }
 
@@ -63,7 +70,7 @@ void WritePipeline::WaitUntilWritten(uint64_t position) {
 
 void WritePipeline::FinishOldestBatch() {
   const Batch& batch = batches_.front();
-  batch.completion.wait();
+  WaitForCompletion(client_, batch.completion);
   const auto has_failed = [](const WriteItem& item) { return item.status != Status::kOk; };
   if (std::ranges::any_of(batch.items, has_failed)) on_failure_(batch.items, batch.end_position);
   const bool is_slow = Clock::now() - batch.start_time > kMaxBatchLatency;
@@ -73,4 +80,4 @@ void WritePipeline::FinishOldestBatch() {
   batches_.pop_front();
 }
 
-}  // namespace slotkv::tools
+}  // namespace slotkv::bulk

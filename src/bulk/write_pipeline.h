@@ -7,11 +7,11 @@
 #include <span>
 #include <vector>
 
+#include "base/rate_limiter.h"
 #include "protocol/catalog/row_key.h"
 #include "slotkv/client.h"
-#include "tools/bulk/rate_limiter.h"
 
-namespace slotkv::tools {
+namespace slotkv::bulk {
 
 [[noreturn]] void ThrowWriteFailure(Status status);
 
@@ -79,4 +79,4 @@ class WritePipeline {
   RateLimiter limiter_;
 };
 
-}  // namespace slotkv::tools
+}  // namespace slotkv::bulk

@@ -3,10 +3,10 @@
 #include <functional>
 #include <vector>
 
+#include "bulk/write_checkpoint.h"
 #include "protocol/catalog/catalog_records.h"
-#include "tools/bulk/write_checkpoint.h"
 
-namespace slotkv::tools {
+namespace slotkv::bulk {
 
 // One run of an import or restore. Nodes accept a write with its token only until another run takes
 // over. protocol/catalog/job_rules.h has the rules. Every method throws if the cluster fails.
@@ -29,4 +29,4 @@ class Job {
   protocol::CatalogReply reply_;
 };
 
-}  // namespace slotkv::tools
+}  // namespace slotkv::bulk

@@ -1,12 +1,12 @@
-#include "tools/bulk/resumable_writer.h"
+#include "bulk/resumable_writer.h"
 
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 
-#include "tools/common/errors.h"
+#include "base/throw_error.h"
 
-namespace slotkv::tools {
+namespace slotkv::bulk {
 namespace {
 
 using Range = WriteCheckpoint::Range;
@@ -201,4 +201,4 @@ void ResumableWriter::CheckValuesAreStored(std::span<const WriteItem> items) {
       differing_count);
 }
 
-}  // namespace slotkv::tools
+}  // namespace slotkv::bulk

@@ -1,14 +1,14 @@
-#include "tools/bulk/write_checkpoint.h"
+#include "bulk/write_checkpoint.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
 #include "base/checksum.h"
+#include "base/throw_error.h"
 #include "client/core/batch_access.h"
-#include "tools/common/errors.h"
 
-namespace slotkv::tools {
+namespace slotkv::bulk {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriteCheckpoint::Range, end_position, nonce_seed, timestamp_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriteCheckpoint::State, token, contents_id, written_position,
@@ -123,4 +123,4 @@ ExpiryTime WriteCheckpoint::ReadSaveTime() const {
   return expiry_time - kTimeToLive;
 }
 
-}  // namespace slotkv::tools
+}  // namespace slotkv::bulk

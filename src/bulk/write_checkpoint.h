@@ -11,7 +11,7 @@
 #include "protocol/catalog/row_key.h"
 #include "slotkv/client.h"
 
-namespace slotkv::tools {
+namespace slotkv::bulk {
 
 // The keys of all checkpoints begin with it.
 inline constexpr std::string_view kCheckpointKeyPrefix = "slotkv:checkpoint:";
@@ -86,4 +86,4 @@ void CheckLegacyCheckpoint(Client& client, std::string_view task_name, bool shou
 
 inline constexpr std::string_view kStaleCheckpointCause = "ended over 24 hours ago";
 
-}  // namespace slotkv::tools
+}  // namespace slotkv::bulk

@@ -4,10 +4,10 @@
 #include <set>
 #include <vector>
 
-#include "tools/bulk/write_checkpoint.h"
-#include "tools/bulk/write_pipeline.h"
+#include "bulk/write_checkpoint.h"
+#include "bulk/write_pipeline.h"
 
-namespace slotkv::tools {
+namespace slotkv::bulk {
 
 // Writes the items of an input from a checkpoint's position on, each at most once over all runs.
 //
@@ -76,4 +76,4 @@ class ResumableWriter {
   WritePipeline pipeline_;
 };
 
-}  // namespace slotkv::tools
+}  // namespace slotkv::bulk

@@ -1,12 +1,12 @@
-#include "tools/bulk/job.h"
+#include "bulk/job.h"
 
 #include <algorithm>
 
+#include "base/throw_error.h"
 #include "client/table/table_catalog.h"
 #include "protocol/catalog/job_rules.h"
-#include "tools/common/errors.h"
 
-namespace slotkv::tools {
+namespace slotkv::bulk {
 
 Job::Job(Client& client, protocol::BeginJob command) : client_(client) {
   command.run_id = client.CreateWriteId().nonce;
@@ -41,4 +41,4 @@ bool Job::IsKnownToBeRevoked() const {
   }
 }
 
-}  // namespace slotkv::tools
+}  // namespace slotkv::bulk

@@ -1,0 +1,136 @@
+"""Feeds the batches of Client.import_batches() to the native import."""
+
+import dataclasses
+import logging
+import math
+import operator
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from slotkv import _arrays, _native
+from slotkv._dtypes import get_dtype, get_dtype_name
+from slotkv._requests import TimeToLive
+from slotkv._session import Session
+from slotkv.errors import ImportFailedError
+from slotkv.training import Initializer, Optimizer, encode_options
+
+_CHUNK_BYTES = 2**20
+_LOGGER = logging.getLogger("slotkv")
+# The native messages are also those of the command line.
+_TRANSLATIONS = {
+    "--restart": "restart=True",
+    "--resume": "resume=True",
+    "--overwrite": "overwrite=True",
+    "--job ": "job=",
+    "the command": "the call",
+}
+
+
+@dataclasses.dataclass
+class Import:
+    name: str
+    batches: Iterable[Any]
+    new_version: bool = False
+    first_id: int = 0
+    job: str = ""
+    restart: bool = False
+    resume: bool = False
+    overwrite: bool = False
+    max_rate: float | None = None
+    initializer: Initializer = None
+    optimizer: Optimizer = None
+    ttl: TimeToLive = None
+
+    def __post_init__(self) -> None:
+        if self.restart and self.resume:
+            raise ValueError("at most one of restart and resume may be given")
+        if self.max_rate is not None and not self.max_rate >= 1:
+            raise ValueError(f"max_rate is {self.max_rate}; it must be at least 1")
+        if hasattr(self.batches, "shape"):
+            raise TypeError("batches must be an iterable of batches; for one array, pass [rows]")
+        self._first_id = np.uint64(int(_arrays.convert_ids(operator.index(self.first_id))) % 2**64)
+        self._training_options = encode_options(self.initializer, self.optimizer, self.ttl)
+        self._schema: _native.TableInfo | None = None
+        self._chunks: Iterator[tuple[bytes, bytes]] = iter(())
+        self._first_chunk: tuple[bytes, bytes] | None = None
+        self._is_cancelled = False
+        self._is_reading = False
+
+    def run(self, session: Session) -> _native.TableInfo:
+        self._start_reading()
+        if self._schema is None:
+            raise ValueError("batches is empty, so the table has no dtype and no dimension")
+        options = _native.ImportOptions(
+            self.name, self.new_version, self.job, self.restart, self.resume, self.overwrite,
+            self.max_rate or math.inf
+        )
+        connection = session.get_connection()
+        try:
+            info, job_names = _native.import_batches(
+                connection, self._schema, self, options, _LOGGER.warning
+            )
+        except RuntimeError as error:
+            if self._is_reading:  # The error is from `batches`.
+                raise
+            message = str(error)
+            for flag, keyword in _TRANSLATIONS.items():
+                message = message.replace(flag, keyword)
+            raise ImportFailedError(message) from None
+        for job_name in job_names:
+            _LOGGER.warning("Table %s stays hidden until the import with %s has finished.",
+                            self.name, job_name.decode(errors="replace"))
+        return info
+
+    def cancel(self) -> None:
+        self._is_cancelled = True
+
+    def read_batch(self) -> tuple[bytes, bytes]:
+        """Returns the next IDs and rows for the native module. They are empty only at the end."""
+        self._is_reading = True
+        chunk = self._first_chunk or next(self._chunks, (b"", b""))
+        self._first_chunk, self._is_reading = None, False
+        if self._is_cancelled:
+            raise ImportFailedError("the import was cancelled")
+        return chunk
+
+    def rewind(self) -> bool:
+        if isinstance(self.batches, Iterator):
+            return False
+        self._start_reading()
+        return True
+
+    def _start_reading(self) -> None:
+        self._chunks = self._iterate_chunks()
+        self._first_chunk = next(self._chunks, None)
+
+    def _iterate_chunks(self) -> Iterator[tuple[bytes, bytes]]:
+        row_count = 0
+        for index, batch in enumerate(self.batches):
+            try:
+                ids, rows = self._convert_batch(batch, row_count)
+            except (TypeError, ValueError) as error:
+                error.args = (f"batches[{index}]: {error}",)
+                raise
+            row_count += len(rows)
+            chunk_size = _CHUNK_BYTES // (rows[:1].nbytes + ids.itemsize) + 1
+            for start in range(0, len(rows), chunk_size):
+                chunk = slice(start, start + chunk_size)
+                yield ids[chunk].tobytes(), rows[chunk].tobytes()
+
+    def _convert_batch(self, batch: Any, first_row: int) -> tuple[NDArray[Any], NDArray[Any]]:
+        ids, rows = batch if isinstance(batch, (tuple, list)) and len(batch) == 2 else (None, batch)
+        rows = _arrays.read_typed_rows(rows)
+        if rows.ndim != 2:
+            raise ValueError(f"rows has shape {rows.shape}; expected (row_count, dimension)")
+        if ids is None:
+            ids = np.arange(first_row, first_row + len(rows), dtype=np.uint64) + self._first_id
+        ids = _arrays.convert_ids(ids)
+        if self._schema is None:
+            self._schema = _native.TableInfo(
+                self.name, get_dtype_name(rows.dtype), rows.shape[1], 0, self._training_options
+            )
+        shape = (*ids.shape, self._schema.dimension)
+        return ids, _arrays.convert_rows(rows, get_dtype(self._schema.dtype), shape, False)

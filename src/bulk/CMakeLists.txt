@@ -1,0 +1,1 @@
+slotkv_add_library(slotkv_bulk slotkv_client nlohmann_json::nlohmann_json)

@@ -1,0 +1,126 @@
+#include "bulk/import.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/checksum.h"
+#include "bulk/job.h"
+#include "bulk/resumable_writer.h"
+#include "client/table/table_format.h"
+
+namespace slotkv::bulk {
+namespace {
+
+// Makes the last row of a repeated ID win, which the client ensures only within one batch.
+class DuplicateOrder {
+ public:
+  // Waits for each batch in flight that has one of `ids`, and records the batch of `ids`.
+  void AdmitBatch(std::span<const uint64_t> ids, uint64_t end_row, ResumableWriter& writer) {
+    for (const uint64_t id : ids) {
+      const auto [entry, is_new] = end_rows_.try_emplace(id, end_row);
+      if (!is_new && entry->second != end_row) {
+        writer.WaitUntilWritten(std::exchange(entry->second, end_row));
+      }
+    }
+    if (end_rows_.size() < kPruningSize) return;
+    absl::erase_if(end_rows_, [written_row = writer.GetWrittenPosition()](const auto& entry) {
+      return entry.second <= written_row;
+    });
+  }
+
+ private:
+  static constexpr size_t kPruningSize = 50'000;
+
+  absl::flat_hash_map<uint64_t, uint64_t> end_rows_;  // Of the last batch that had each ID.
+};
+
+// Returns the checkpoint of `job`, after its first save.
+WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const ImportPlan& plan,
+                                   const Job& job, const ImportOptions& options) {
+  // An earlier run may have advanced since the plan was made.
+  WriteCheckpoint earlier(client, job.GetTable().id, plan.earlier_input_id);
+  WriteCheckpoint::State state = earlier.GetState().value_or(WriteCheckpoint::State{});
+  if (plan.should_resume && state.GetReservedPosition() > 0 && source.PrepareResumption(state)) {
+    options.on_notice(fmt::format("Resuming after {} rows.", state.written_position));
+  } else {
+    state = {};
+  }
+  state.token = job.GetToken();
+  state.contents_id = plan.contents_id;
+  WriteCheckpoint checkpoint(client, job.GetTable().id, plan.command.input_id);
+  checkpoint.Save(std::move(state));
+  if (earlier.GetState() && plan.earlier_input_id != plan.command.input_id) earlier.Remove();
+  return checkpoint;
+}
+
+// Writes the rows from the position of `writer` on, and returns the count of all rows. `checksum`
+// is of the rows that earlier runs may have sent.
+uint64_t WriteRows(RowSource& source, const TableInfo& info, ResumableWriter& writer,
+                   uint64_t checksum, const ImportOptions& options) {
+  struct Storage {
+    Rows rows;
+    std::vector<RowKey> keys;
+  };
+  const size_t row_bytes = info.schema.GetRowBytes();
+  DuplicateOrder duplicate_order;
+  for (uint64_t row = writer.GetWrittenPosition();;) {
+    if (options.on_progress) options.on_progress(row);
+    const bool is_repeated = row < writer.GetRepeatedPosition();
+    const size_t max_count =
+        is_repeated ? writer.GetRepeatedPosition() - row : writer.PlanBatch(row_bytes);
+    const auto storage = std::make_shared<Storage>(Storage{source.ReadRows(row, max_count)});
+    const auto& [ids, rows] = storage->rows;
+    if (ids.empty()) return row;
+    if (!is_repeated) checksum = ExtendChecksum(checksum, ids, rows);
+    ResumableWriter::Batch batch{.input_checksum = checksum};
+    storage->keys.resize(ids.size());
+    for (size_t index = 0; index < ids.size(); ++index) {
+      storage->keys[index] = info.EncodeKey(ids[index]);
+      batch.items.push_back({.key = AsBytes(storage->keys[index]),
+                             .value = std::string_view(&rows[index * row_bytes], row_bytes),
+                             .time_to_live = info.schema.time_to_live});
+      batch.positions.push_back(row++);
+    }
+    duplicate_order.AdmitBatch(ids, row, writer);
+    writer.SubmitBatch(std::move(batch), row, storage);
+  }
+}
+
+}  // namespace
+
+uint64_t ExtendChecksum(uint64_t checksum, std::span<const uint64_t> ids,
+                        std::span<const char> rows) {
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const size_t row_bytes = rows.size() / ids.size();
+    const std::array fields = {
+        checksum, ids[index],
+        ComputeChecksum(std::string_view(&rows[index * row_bytes], row_bytes))};
+    checksum = ComputeChecksum(AsBytes(fields));
+  }
+  return checksum;
+}
+
+ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source,
+                           const ImportPlan& plan, const ImportOptions& options) {
+  const Job job(client, plan.command);
+  ImportResult result{client::MakeTableInfo(job.GetTable())};
+  result.unfinished_jobs = job.Run([&] {
+    WriteCheckpoint checkpoint = TakeOverCheckpoint(client, source, plan, job, options);
+    ResumableWriter writer(
+        row_client, checkpoint,
+        {.max_rate = options.max_rate,
+         .has_row_keys = true,
+         .may_write_twice = result.table.is_importing || options.should_overwrite});
+    result.row_count =
+        WriteRows(source, result.table, writer, checkpoint.GetState()->input_checksum, options);
+    writer.Finish(result.row_count);
+    source.CheckContentsUnchanged();
+    return checkpoint;
+  });
+  return result;
+}
+
+}  // namespace slotkv::bulk

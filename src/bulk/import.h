@@ -1,0 +1,70 @@
+// Writes any source of rows to a table: hidden if the table is new, paced, and resumable. See
+// docs/bulk-data.md. Every function throws if the cluster or the source fails.
+#pragma once
+
+#include <functional>
+#include <limits>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "bulk/write_checkpoint.h"
+#include "protocol/catalog/catalog_records.h"
+#include "slotkv/table.h"
+
+namespace slotkv::bulk {
+
+struct Rows {
+  std::vector<uint64_t> ids;
+  std::vector<char> bytes;
+};
+
+// Returns the checksum of an input that continues with `ids` and `rows`. It does not depend on how
+// the input is divided into batches.
+uint64_t ExtendChecksum(uint64_t checksum, std::span<const uint64_t> ids,
+                        std::span<const char> rows);
+
+class RowSource {
+ public:
+  virtual ~RowSource() = default;
+
+  // Returns whether the source begins with the rows that `state` has reserved. ReadRows() then
+  // starts at `state.written_position`, and otherwise at 0.
+  virtual bool PrepareResumption(const WriteCheckpoint::State& state) = 0;
+  // Returns fewer than `max_count` rows only at the end. The calls are for consecutive rows.
+  virtual Rows ReadRows(uint64_t first_row, size_t max_count) = 0;
+  // Throws if the rows that were read are not those of one input.
+  virtual void CheckContentsUnchanged() {}
+};
+
+struct ImportOptions {
+  std::string table;  // NAME or NAME@VERSION.
+  bool creates_version = false;
+  std::string job_name;  // Empty: the source identifies the job.
+  bool should_restart = false;
+  bool should_resume = false;
+  bool should_overwrite = false;
+  double max_rate = std::numeric_limits<double>::infinity();  // In rows per second.
+  std::function<void(const std::string&)> on_notice;          // Required.
+  std::function<void(uint64_t row_count)> on_progress;  // Optional. First called before any write.
+};
+
+struct ImportPlan {
+  protocol::BeginJob command;
+  uint64_t contents_id = 0;  // The checksum of the IDs and rows, if that is known in advance.
+  // The input whose checkpoint this run replaces. It may be that of `command`, and may have none.
+  uint64_t earlier_input_id = 0;
+  bool should_resume = false;  // From that checkpoint, if the input begins with its sent rows.
+};
+
+struct ImportResult {
+  TableInfo table;
+  uint64_t row_count = 0;
+  std::vector<protocol::JobRecord> unfinished_jobs;  // They keep the table hidden.
+};
+
+// `row_client` is a second client of the cluster. It is closed if it is interrupted.
+ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source,
+                           const ImportPlan& plan, const ImportOptions& options);
+
+}  // namespace slotkv::bulk

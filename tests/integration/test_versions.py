@@ -1,0 +1,106 @@
+"""Versions of tables through the command line, with dumps, full disks and failures."""
+
+import itertools
+import json
+import re
+
+import numpy
+import pytest
+
+from harness.bulk import (
+    ArrayFiles, connect_native_client, export_table, get_error, get_write_position,
+    import_client_package, kill_process_when, make_rows, start_cli
+)
+from harness.programs import MIB, TIMEOUT_SECONDS
+
+IDS = numpy.arange(300)
+OLD_ROWS, NEW_ROWS = (make_rows(len(IDS), 2, seed=seed) for seed in range(2))
+
+
+def list_versions(cluster):
+    entries = json.loads(cluster.run_cli("table", "list", "--json").stdout)["versions"]
+    return {f"{entry['name']}@{entry['version']}": entry["state"] for entry in entries}
+
+
+def import_version(cluster, files):
+    output = cluster.run_cli("import", "--table", "items", "--new-version", *files.flags).stdout
+    return re.search(r"items@\d+", output.decode())[0]
+
+
+def test_import_publication_dump_and_drop(cluster, tmp_path):
+    cluster.create()
+    files = ArrayFiles(tmp_path, "input").save_arrays(IDS, OLD_ROWS)
+    kill_process_when(
+        start_cli(cluster, "import", "--table=items", "--new-version", "--max-rate=20",
+                  *files.flags),
+        lambda: get_write_position(cluster) > 0)
+    [old] = list_versions(cluster)
+    assert "unfinished import" in get_error(cluster, "table", "publish", old)
+    new = import_version(cluster, files.save_arrays(IDS + 1000, NEW_ROWS))
+    assert import_version(cluster, files.save_arrays(IDS, OLD_ROWS)) == old
+    cluster.run_cli("table", "publish", old)
+    cluster.run_cli("table", "publish", new, "--expected", old)
+    staged = cluster.run_cli("table", "create-version", "items").stdout.decode().strip()
+    cluster.run_cli("import", "--table", staged, "--rows", files.save_arrays(IDS, NEW_ROWS).rows)
+
+    assert "NAME@VERSION" in get_error(cluster, "table", "publish", "items")
+    assert "expected" in get_error(cluster, "table", "publish", staged, "--expected", old)
+    assert "read-only" in get_error(cluster, "import", "--table", old, *files.flags)
+    assert "no version 1" in get_error(cluster, "import", "--table=items@1", *files.flags)
+    assert "is published" in get_error(cluster, "table", "drop", new)
+    assert "has 3 versions" in get_error(cluster, "table", "drop", "items")
+    cluster.kill_processes(0, 1, 2, 3)
+    cluster.run_local("start")
+    assert list_versions(cluster) == {old: "replaced", new: "live", staged: "staged"}
+
+    cluster.run_cli("dump", tmp_path / "dump")
+    cluster.run_cli("table", "drop", staged)
+    cluster.run_cli("table", "drop", "items", "--all-versions")
+    assert list_versions(cluster) == {}
+    kill_process_when(start_cli(cluster, "restore", tmp_path / "dump", "--max-rate=20"),
+                      lambda: list_versions(cluster))
+    cluster.run_cli("restore", tmp_path / "dump")
+    versions = list_versions(cluster)
+    assert list(versions.values()) == ["replaced", "live", "staged"]
+    contents = [(IDS, OLD_ROWS), (IDS + 1000, NEW_ROWS), (IDS, NEW_ROWS)]
+    for version, arrays in zip(versions, contents):
+        export_table(cluster, tmp_path, version).assert_contents(*arrays)
+
+
+def test_publication_on_a_full_disk_and_without_a_node(cluster):
+    cluster.create(cores=1, memory=64 * MIB, disk=128 * MIB)
+    with connect_native_client(cluster) as client:
+        old = client.create_table("items", "uint8", 2**16)
+        new = client.create_version("items", "uint8", 2**16)
+        with pytest.raises(import_client_package().ClusterFullError):
+            for start in itertools.count(0, 16):
+                new.put_rows(range(start, start + 16), numpy.ones((16, 2**16), "uint8"))
+        client.publish([new])
+        assert client.open_table("items").get_rows(0)[1]
+        cluster.kill_processes(2)
+        client.publish([old])
+        assert not client.open_table("items").get_rows(0)[1]
+
+
+def test_warming_loads_only_the_rows_that_are_cached(cluster):
+    def count_flash_reads():
+        return sum(cluster.connect_to_node(node).info()["flash_reads"] for node in range(3))
+
+    cluster.create(cores=1, memory=64 * MIB, disk=512 * MIB)
+    ids = numpy.arange(5000)
+    with import_client_package().Client(
+        cluster.seed, password="", timeout=TIMEOUT_SECONDS, follower_reads="off"
+    ) as client:
+        new, old = (create("items", "uint8", 15_000)
+                    for create in (client.create_version, client.create_table))
+        for table in (new, old):  # Each exceeds the caches.
+            table.put_rows(ids, numpy.ones((len(ids), 15_000), "uint8"))
+        for _ in range(2):
+            old.get_rows(ids[:100])
+        old.delete_rows(ids[200:])
+        assert client.warm_version(new) == 100
+        read_count = count_flash_reads()
+        new.get_rows(ids[:100])
+        assert count_flash_reads() == read_count
+        new.get_rows(ids[100:200])
+        assert count_flash_reads() > read_count
