@@ -4,7 +4,7 @@ import numpy
 import pytest
 import redis
 
-from harness.bulk import import_arrays, make_rows
+from harness.bulk import import_arrays, import_client_package, make_rows
 from harness.programs import MAX_VALUE_BYTES
 
 
@@ -34,3 +34,21 @@ def test_every_node_returns_keys_and_rows_of_all_slots(cluster, tmp_path, topolo
     for node in range(3):
         with pytest.raises(redis.ResponseError, match="no such table 'items'"):
             cluster.connect_to_node(node).execute_command("SLOTKV", "GETROWS", "items", 0)
+
+
+def test_rows_come_from_the_published_or_the_named_version(cluster):
+    cluster.create()
+    cluster.wait_until_settled()
+    ids = numpy.arange(50)
+    connections = [cluster.connect_to_node(node) for node in range(3)]
+    expected_rows = {}
+    with import_client_package().Client([cluster.seed]) as client:
+        for value in range(3):
+            table = client.create_version("items", "int8", 4)
+            table.put_rows(ids, numpy.full((len(ids), 4), value, "int8"))
+            client.publish([table])
+            expected_rows["items"] = expected_rows[f"items@{table.version}"] = bytes([value]) * 4
+            for connection in connections:
+                for name, row in expected_rows.items():
+                    assert (connection.execute_command("SLOTKV", "GETROWS", name, *ids.tolist())
+                            == [row] * len(ids))

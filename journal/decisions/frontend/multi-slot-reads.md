@@ -29,3 +29,6 @@ The delay and the budget are the client's `HedgePolicy`. Under a hypervisor, a f
 which needs a witness. A node that has a replica of the slot is such a witness itself, so three nodes hedge fully and need no confirmations for
 fetches. **In a larger cluster of virtual machines, a hedge still needs the late leader's confirmation.** Closing that takes the client's
 `ClockVerifier` in the node, which was not built.
+
+On a busy machine with three nodes, redis-py sent `MGET`s of 100 keys to one node, with a p50 of 0.29 ms and a maximum of 4.5 to 5.8 ms. While
+another node was paused for 0.3 s, the maximum was 2.5 and 5.1 ms. A pause of 1.5 s includes a failover, and one command took 245 ms.
