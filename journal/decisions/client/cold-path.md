@@ -1,0 +1,39 @@
+# The cost of a batch to a caller with cold caches
+
+## Problem
+
+A ranking server calls 100 times per second, and its model evicts the caches in between. In [`fleet_client`](../../measurements/client/fleet-client.md),
+the library took 1.4 times as long as bare TCP with the same messages, or 1.3 times with its send threads. Its profile was flat. The time went to the
+first load of each link, request, list node, connection, socket and buffer, about 15 dependent cache misses per message.
+
+## Changes
+
+The times are us per batch under `perf`, from single runs on a busy machine, where a whole batch took about 1,000. Only their proportions mean anything.
+
+| Change | Part | Before | After |
+|---|---|---|---|
+| One table of 8 bytes per slot replaces three, and is prefetched for all keys | Routing | 23 | 7 |
+| The links of a batch are prefetched together, in three stages | Queueing and encoding requests | 81 | About 25 |
+| The send queue is a ring, not a list | `SendNext` | 13 | 6 |
+| A set of witnesses keeps its size | `IsQuorum` | 4.5 | Under 3 |
+| These four together | All of user space | 275 | 205 |
+| Small replies share one buffer, and their links are prefetched | Receiving | | Not measured by itself |
+| Link timers are a flat array, and a hedge timer runs none | Timers | 22 in an earlier profile | Not in the profile |
+
+## What failed
+
+Prefetching each connection's own input buffer before its `recv()` took 27 us out of the kernel's copy and added 20 to the caller. The shared buffer replaced it.
+
+## Not tried
+
+| Option | Reason |
+|---|---|
+| Links and requests in one array, with inline items | Prefetching overlaps the same misses, and keeps stable addresses. |
+| Encrypting on the send threads | It needs a lock per connection, since one `SSL` object serves both directions. It is the next step for TLS. |
+
+## The probe of a single get
+
+A get of one key sends a second message, to a [witness](../clocks/joint-pauses.md). I looked for a way to drop it, and found none that keeps the guarantee.
+If the client and the leader stop together between two calls, then a call that hears only from the leader has the same states and messages as one without
+the pause. So evidence from earlier calls, or a probe in every tenth call, lets a stale read through. The leader can fetch the evidence instead, but that confirmation
+is a second round trip in sequence. The probe stays, and is sent after the get.
