@@ -17,12 +17,29 @@ The times are us per batch under `perf`, from single runs on a busy machine, whe
 | The send queue is a ring, not a list | `SendNext` | 13 | 6 |
 | A set of witnesses keeps its size | `IsQuorum` | 4.5 | Under 3 |
 | These four together | All of user space | 275 | 205 |
-| Small replies share one buffer, and their links are prefetched | Receiving | | Not measured by itself |
+| Small replies share one buffer, and their links are prefetched | All of user space, with the next row | 205 | 146 |
 | Link timers are a flat array, and a hedge timer runs none | Timers | 22 in an earlier profile | Not in the profile |
 
 ## What failed
 
 Prefetching each connection's own input buffer before its `recv()` took 27 us out of the kernel's copy and added 20 to the caller. The shared buffer replaced it.
+
+Two changes for TLS gained less than the noise, and were dropped. The p50 in us, in four alternating runs on the busy machine:
+
+| Variant | p50 | Cost |
+|---|---|---|
+| Unchanged | 843, 811, 872, 851 | |
+| OpenSSL keeps its record buffers | 860, 798, 831, 794 | 33 KiB per connection |
+| A prefetch of the `SSL` object before each write | 860, 843, 835, 782 | It guesses the size of an opaque type. |
+
+## What remains
+
+| Profile, on the busy machine | Kernel | Library | OpenSSL, with its allocations and copies |
+|---|---|---|---|
+| Plaintext | 82%: `send()` 52, `recv()` 20, `epoll_wait()` 6 | 18%. The cover has 2%, and no other function over 1%. | |
+| TLS, roughly | 48% | 12% | 39% |
+
+The floor pays the first and the last column too. With TLS, a p99 below 1 ms on these machines therefore needs fewer messages, parallel encryption or a faster OpenSSL.
 
 ## Not tried
 
