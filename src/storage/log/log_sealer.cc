@@ -1,5 +1,7 @@
 #include "storage/log/log_sealer.h"
 
+#include "base/instrumentation.h"
+
 namespace slotkv::storage {
 namespace {
 
@@ -88,6 +90,8 @@ void LogSealer::Advance(bool should_seal, bool is_space_short) {
   is_advancing_ = true;
   should_seal_ = should_seal;
   if (replay_ordinal_ <= min_mark_ordinal_) {
+    if (replay_ordinal_ > segments_.header.replay_ordinal)
+      SLOTKV_PROBE("storage.marks_still_in_window");
     next_state_index_ = slots_.GetStates().size();
   } else {
     // Renewing the older half of the window saves the visits of all slots at the next seals.
@@ -102,12 +106,13 @@ void LogSealer::Advance(bool should_seal, bool is_space_short) {
 
 void LogSealer::QueueMarks() {
   const std::span<SlotState> states = slots_.GetStates();
+  const SegmentOrdinal min_ordinal =
+      SLOTKV_PLANTED_BUG("renew_too_few_marks") ? replay_ordinal_ : min_mark_ordinal_;
   for (size_t& index = *next_state_index_; index < states.size();) {
     SlotState& state = states[index++];
     const LoggedClock* const clock = slots_.FindClock(state);
-    state.should_repeat_clock = clock != nullptr && clock->ordinal < min_mark_ordinal_;
-    if (state.should_repeat_clock ||
-        (state.generation != 0 && state.mark_ordinal < min_mark_ordinal_)) {
+    state.should_repeat_clock = clock != nullptr && clock->ordinal < min_ordinal;
+    if (state.should_repeat_clock || (state.generation != 0 && state.mark_ordinal < min_ordinal)) {
       writer_.QueueMark(state);
     }
     if (index % kSlotCountPerStep == 0 && context_.ShouldYield()) return context_.SchedulePoll();
