@@ -118,6 +118,7 @@ void WriteAdmission::AdmitGroup(WriteBlock::Group group, Instant now) {
   WriteQueue writes;
   while (!group.writes.IsEmpty()) {
     WriteOperation& write = group.writes.Pop();
+    PrefetchLine(write.mutations.data());
     if (write.resp_origin == nullptr || !resend_guard_.ParkIfBlocked(write)) writes.Push(write);
   }
   if (writes.IsEmpty()) return;

@@ -25,7 +25,7 @@ void ExpiryTables::Set(TableId table_id, KeyCode code, uint64_t time_ms) {
   }
   if (table_id.kind != TableKind::kLive) return;
   if (!position.is_found) stats_.expiring_key_count.Add();
-  Bounds& bounds = bounds_[table_id.slot];
+  Bounds& bounds = GetOrCreateBounds(table_id.slot);
   bounds = {std::min(bounds.earliest_ms, time_ms), std::min(bounds.scanned_earliest_ms, time_ms)};
 }
 
@@ -36,7 +36,7 @@ void ExpiryTables::Erase(TableId table_id, KeyCode code) {
   editor_.Erase(table, position, code.hash);
   if (table_id.kind != TableKind::kLive) return;
   stats_.expiring_key_count.Subtract();
-  if (table.key_count.Load() == 0) bounds_.erase(table_id.slot);
+  if (table.key_count.Load() == 0) GetOrCreateBounds(table_id.slot) = {};
 }
 
 void ExpiryTables::DropTable(TableId table_id) {
@@ -50,7 +50,7 @@ void ExpiryTables::DropTable(TableId table_id) {
   stats_.expiring_key_count.Subtract(table.key_count.Load());
   table.root.Store(0);
   table.key_count.Store(0);
-  bounds_.erase(table_id.slot);
+  if (!bounds_.empty()) GetOrCreateBounds(table_id.slot) = {};
 }
 
 void ExpiryTables::PromoteStagingTable(SlotId slot) {
@@ -60,7 +60,7 @@ void ExpiryTables::PromoteStagingTable(SlotId slot) {
   live_tables_[slot].root.Store(staging.mapped().root.Load());
   live_tables_[slot].key_count.Store(staging.mapped().key_count.Load());
   stats_.expiring_key_count.Add(staging.mapped().key_count.Load());
-  bounds_[slot] = {0, 0};
+  GetOrCreateBounds(slot) = {0, 0};
 }
 
 bool ExpiryTables::CollectGarbage() {
@@ -69,18 +69,16 @@ bool ExpiryTables::CollectGarbage() {
 }
 
 uint64_t ExpiryTables::GetEarliestExpiry(SlotId slot) const {
-  const auto bounds = bounds_.find(slot);
-  return bounds == bounds_.end() ? kNeverExpires : bounds->second.earliest_ms;
+  return bounds_.empty() ? kNeverExpires : bounds_[slot / partition_count_].earliest_ms;
 }
 
 std::vector<Entry> ExpiryTables::ScanExpiredKeys(SlotId slot, uint64_t time_ms,
                                                  ScanCursor& cursor) {
-  const auto found = bounds_.find(slot);
-  if (found == bounds_.end()) {
+  if (bounds_.empty()) {
     cursor.is_done = true;
     return {};
   }
-  Bounds& bounds = found->second;
+  Bounds& bounds = GetOrCreateBounds(slot);
   if (cursor.next_hash == 0) bounds.scanned_earliest_ms = kNeverExpires;
   std::vector<Entry> entries = editor_.Scan(live_tables_[slot], cursor, kScanEntryCount);
   std::erase_if(entries, [&](const Entry& entry) {
@@ -90,6 +88,11 @@ std::vector<Entry> ExpiryTables::ScanExpiredKeys(SlotId slot, uint64_t time_ms,
   });
   if (cursor.is_done) bounds.earliest_ms = bounds.scanned_earliest_ms;
   return entries;
+}
+
+ExpiryTables::Bounds& ExpiryTables::GetOrCreateBounds(SlotId slot) {
+  if (bounds_.empty()) bounds_.resize(kSlotCount / partition_count_ + 1);
+  return bounds_[slot / partition_count_];
 }
 
 const Table* ExpiryTables::FindTable(TableId table) const {

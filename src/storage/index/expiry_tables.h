@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <span>
@@ -18,12 +17,15 @@ class ExpiryTables {
  public:
   // `live_tables` has all slots of the node. Readers search them like the tables of keys.
   ExpiryTables(PartitionMemory memory, std::span<Table> live_tables, TableAllocator& allocator,
-               IndexStats& stats)
-      : live_tables_(live_tables), editor_(memory, allocator), stats_(stats) {}
+               size_t partition_count, IndexStats& stats)
+      : partition_count_(partition_count),
+        live_tables_(live_tables),
+        editor_(memory, allocator),
+        stats_(stats) {}
 
   void PrefetchSlot(SlotId slot) const {
     PrefetchLine(&live_tables_[slot]);
-    bounds_.prefetch(slot);
+    if (!bounds_.empty()) PrefetchLine<Access::kWrite>(&bounds_[slot / partition_count_]);
   }
   // Returns zero if `code` has no entry.
   uint64_t Find(TableId table, KeyCode code) const;
@@ -58,11 +60,14 @@ class ExpiryTables {
   const Table* FindTable(TableId table) const;
   Table& GetOrCreateTable(TableId table);
 
+  Bounds& GetOrCreateBounds(SlotId slot);
+
+  const uint32_t partition_count_;
   std::span<Table> live_tables_;
   TableEditor editor_;
   IndexStats& stats_;
   absl::node_hash_map<SlotId, Table> staging_tables_;
-  absl::flat_hash_map<SlotId, Bounds> bounds_;
+  std::vector<Bounds> bounds_;  // For each slot of the partition, once any has an expiry time.
   std::vector<ChildRef> dropped_subtrees_;
   std::vector<EntryWord> dropped_words_;
 };
