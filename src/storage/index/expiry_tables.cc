@@ -74,7 +74,7 @@ uint64_t ExpiryTables::GetEarliestExpiry(SlotId slot) const {
 
 std::vector<Entry> ExpiryTables::ScanExpiredKeys(SlotId slot, uint64_t time_ms,
                                                  ScanCursor& cursor) {
-  if (bounds_.empty()) {
+  if (GetEarliestExpiry(slot) == kNeverExpires) {
     cursor.is_done = true;
     return {};
   }

@@ -1,0 +1,60 @@
+# A block of writes as the unit of admission, and the cost of a batched update
+
+## Problem
+
+A batched update took 9.4 us of busy time over three replicas, against a roofline of 3.7, and so half of the main job's time. A put with a
+time to live took 1.8 times a plain one. Keys under one hash tag took 3.5 times as long in the index and the cache.
+
+The main job at dfcd1bf, on three 1-core nodes of a busy machine, with 1 M keys and 0.5 M lookups/s per core, took 9.8 us per update:
+
+| Part, by call graph | ns per update | Largest items |
+|---|---|---|
+| Disk submission | 1,379 | The exit to the hypervisor, 644. There were 0.034 commits per update. |
+| Application to the index and cache | 1,279 | Block headers 232, value copy 190, search 155, retained log 68 |
+| Replication | 1,127 | None above 75 |
+| Cleaner | 780 | 1.5 survivors per update |
+| Append | 597 | Checksums 133, copies about 110 |
+| Prefetching of slot state | 416 | |
+| Marks, seals and completions | 289 | Marks about 150 |
+| Admission | 199 | |
+| Frontend and peer framing | 213 | |
+| Remainder: TCP, the loop, and colder lookups | About 3,500 | |
+
+## Options
+
+| Option | Result |
+|---|---|
+| One shared buffer and one checksum for frontend, streams and log | Not built again. [parse-once.md](../frontend/parse-once.md) built both: the shared buffer lost 0.5 to 0.8 us, and the shared checksum saved under 0.08 and lets one bad processor corrupt three replicas. |
+| One log frame, one retained node and one commit for a block of many slots | Not built. The 21% that `MSET` saves needs one slot. A block of the main job has about as many slots as entries, and each needs its own position, epoch check and index search. What a block could share (frame headers, retained nodes, stream windows, admission) is about 0.5 us above, for a new format and a second way to commit. |
+| Commit inside the handler of a sync or an acknowledgement | Not built. The poll that does it costs 43 ns per update, and it is what lets a long commit yield to lookups. |
+| **Admit a block that is grouped by slot** | Chosen. It removes entries instead of making them cheaper, which saves every later part. |
+
+With Zipf 0.99 over 3 M keys, the 3,200 updates of 8 ms at 400 k/s have about 62% distinct keys by calculation. dfcd1bf logged 86% of its updates at 100 k/s.
+It absorbed a put only by holding it, which expanded the replica and cost a retry tick, and the first put of each key kept its own entry.
+The gain of a block depends on its size, and so on the commit window.
+
+## Changes
+
+Shares are from profiles of updates alone on a machine with a load average of 40 to 130, in ns per update. One binary varied by a factor of
+two there, so only the functions that a change concerns are compared, in one or two profiles each.
+
+| Change | Functions | Before | After |
+|---|---|---|---|
+| Prefetch the expiry table with the table of keys | Searches for a put with a time to live | 1,359 | 143 |
+| Do not adjust the table limit after each expiry time | `GetRequiredBytes()`, `AdjustTableLimit()` | 113 | Under 20 |
+| Puts with a time to live travel in groups | Frontend | 424 | 218 |
+| An overwrite keeps the slot's prefetched searches valid, and long runs of one slot are prefetched | Index and cache under one hash tag | 3,063 | About 2,030, in a slower run |
+| A replay window of four times the size, whose older half gets new marks at once | `QueueMarks()`, `AddMark()` | 115, 105 | Under 47 |
+| Fill retained nodes in place | `RetainedLog::Add()` | 95, 76 | 54, 39 |
+| 32 slots per commit step instead of 16, and the next step's state ahead | Loads of the index and of slot state | 783, 833 | 792: no gain resolved |
+| Survivors in writes of 252 KiB and footers of 128 KiB, from 512 MiB per partition | Disk submission | | Not resolved. By count, it saves 9 of about 32 background operations per segment, for 3 MiB. |
+| Bounds of expiry times in an array | `ExpiryTables::Set()`, `GetEarliestExpiry()` | 306 | Not profiled |
+
+A mark is now renewed earlier than it must be, so that most seals visit no slot. The storage model loses power and tears writes across such
+seals, and catches `renew_too_few_marks`. The longer replay window makes a restart read up to 50 MB of log per node instead of 13, unless segments are larger.
+
+## Wrong guesses
+
+- I expected cache misses of slot state to explain replication's share. With all keys in one slot it still took 920 of 1,222 ns.
+- Many of the hottest instructions are 16-byte loads of a struct that narrower stores have just built on the stack. Such a load waits for all
+  earlier stores, including those of a value's copy. Only two were removed; the wait probably moves to the next one until all are gone.
