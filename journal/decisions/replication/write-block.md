@@ -50,8 +50,9 @@ two there, so only the functions that a change concerns are compared, in one or 
 | Survivors in writes of 252 KiB and footers of 128 KiB, from 512 MiB per partition | Disk submission | | Not resolved. By count, it saves 9 of about 32 background operations per segment, for 3 MiB. |
 | Bounds of expiry times in an array | `ExpiryTables::Set()`, `GetEarliestExpiry()` | 306 | Not profiled |
 
-A mark is now renewed earlier than it must be, so that most seals visit no slot. The storage model loses power and tears writes across such
-seals, and catches `renew_too_few_marks`. The longer replay window makes a restart read up to 50 MB of log per node instead of 13, unless segments are larger.
+A mark is now renewed earlier than it must be, so that most seals visit no slot. I assumed that the storage model covered that, but a probe showed that
+its disks are too small. `IdleSlotsSurviveSealsThatRenewNoMark` loses power during a write at each phase, and catches `renew_too_few_marks`.
+ The longer replay window makes a restart read up to 50 MB of log per node instead of 13, unless segments are larger.
 
 ## Wrong guesses
 

@@ -32,6 +32,42 @@ void DeleteKeyAfterTwoVersions(TestNode& node) {
   node.CleanSegments(60);
 }
 
+// Returns whether idle slots keep their contents and positions across power losses that interrupt a
+// write at each phase of the renewal of their marks.
+bool DoIdleSlotsSurvivePowerLosses() {
+  constexpr SlotId kEndSlot = 20;
+  TestNode node;
+  node.options.disk_bytes = 2 * kMiB;  // The replay window has about nine segments.
+  for (SlotId slot = kColdSlot; slot < kEndSlot; ++slot) node.Write(slot, EncodePut("key", "idle"));
+  const std::string put = EncodePut("key", std::string(1400, 'h'));
+  for (int write_count = 1; write_count < 80; ++write_count) {
+    for (int index = 0; index < write_count; ++index) node.Write(kSlot, put);
+    const Sequence sequence = node.GetPartition().GetLogState(kSlot).last.sequence;
+    node.AppendUnchecked(kSlot, {{1, sequence + 1}, {}, put});
+    node.world.RunFor(std::chrono::microseconds(5 * write_count));
+    node.Stop(CrashKind::kPowerLoss);
+    if (!node.TryStart().ok() || node.GetPartition().GetLogState(kSlot).last.sequence < sequence) {
+      return false;
+    }
+    for (SlotId slot = kColdSlot; slot < kEndSlot; ++slot) {
+      if (node.GetPartition().GetLogState(slot).committed != LogPosition{1, 1} ||
+          node.Scan(slot) != KeyValueMap{{"key", "idle"}}) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+TEST(CrashScenarioTest, IdleSlotsSurviveSealsThatRenewNoMark) {
+  const uint64_t skip_count = GetProbeCount("storage.marks_still_in_window");
+  EXPECT_TRUE(DoIdleSlotsSurvivePowerLosses());
+  EXPECT_GT(GetProbeCount("storage.marks_still_in_window"), skip_count + 100);
+
+  const instrumentation::ScopedPlantedBug bug("renew_too_few_marks");
+  EXPECT_FALSE(DoIdleSlotsSurvivePowerLosses());
+}
+
 TEST(CrashScenarioTest, Scylladb14870IdleSlotKeepsItsDeleteAndPosition) {
   TestNode node;
   DeleteKeyAfterTwoVersions(node);

@@ -478,7 +478,6 @@ TEST(StorageModelTest, MatchesSpecificationAcrossCrashes) {
                             "storage.entry_relogged",
                             "storage.fragment",
                             "storage.out_of_space",
-                            "storage.marks_still_in_window",
                             "test.log_entry_read",
                             "test.retained_entries_read"}) {
     EXPECT_GT(GetProbeCount(probe), 0) << probe;
@@ -487,10 +486,9 @@ TEST(StorageModelTest, MatchesSpecificationAcrossCrashes) {
 }
 
 TEST(StorageModelTest, CatchesPlantedBugs) {
-  for (const char* name :
-       {"skip_sync", "skip_survivor_sync", "drop_tombstone_early", "merge_copy",
-        "reuse_segment_before_manifest", "footer_omits_expiry", "cleaner_drops_expiry",
-        "relocate_stale_handle", "renew_too_few_marks"}) {
+  for (const char* name : {"skip_sync", "skip_survivor_sync", "drop_tombstone_early", "merge_copy",
+                           "reuse_segment_before_manifest", "footer_omits_expiry",
+                           "cleaner_drops_expiry", "relocate_stale_handle"}) {
     const instrumentation::ScopedPlantedBug bug(name);
     EXPECT_NE(RunSeeds(1, 300), "") << name;
   }
