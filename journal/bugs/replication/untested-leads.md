@@ -17,7 +17,7 @@ confirmed unless it says so. Those that suggest a loss or a wrong answer come fi
 
 - The bypass of the cache in `force-recover` is untested. The lease that measures etcd's uptime was tested with etcd 3.4 only.
 - A 0.1.0 node that starts after the upgrade has begun is not kept out.
-- After a failover, nodes log a refused connection from their own ID. No effect was seen.
+- After a failover, nodes log a refused connection from their own ID. [It has been fixed](../control/node-dials-itself.md).
 - Two cold starts on oversubscribed processors delayed a call by 10 and 14 s. Dropping a pending leader that needs a copy may leave its slot waiting for an empty voter's.
 - One failover took 4.9 s, probably because an authentication to a frozen etcd member waits 3.25 s.
 - No alert covers a dead etcd member, or the expiry of the etcd client certificate.

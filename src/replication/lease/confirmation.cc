@@ -50,7 +50,8 @@ bool ConfirmationExchange::HandleMessage(const io::PeerSender& sender, std::stri
 
 void ConfirmationExchange::SendConfirmationRequest(NodeId node, Instant now) {
   const protocol::NodeInfo* const info = map_ == nullptr ? nullptr : map_->FindNode(node);
-  if (info == nullptr) return;
+  // The route of a slot with two voters names this node in place of the third.
+  if (info == nullptr || node == self_.node) return;
   const ConfirmationMessage request{.header = {MessageType::kConfirmationRequest},
                                     .request_time_ns = now.time_since_epoch().count(),
                                     .incarnation = self_.incarnation};

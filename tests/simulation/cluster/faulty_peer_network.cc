@@ -3,12 +3,14 @@
 #include <map>
 #include <string>
 
+#include "base/check.h"
 #include "base/instrumentation.h"
 
 namespace slotkv::simulation {
 namespace {
 
 struct FaultSource {
+  NodeId node;
   io::EventLoop& loop;
   const MessageConditions& conditions;
   Random& random;
@@ -84,6 +86,7 @@ class FaultyTransport final : public io::PeerTransport {
 
   void SetHandler(io::PeerHandler& handler) override { transport_.SetHandler(handler); }
   io::PeerLink& GetLink(io::PeerEndpoint endpoint) override {
+    SLOTKV_CHECK(endpoint.node != source_.node, "node {} sends a message to itself", source_.node);
     return links_.try_emplace(endpoint, transport_.GetLink(endpoint), endpoint.node, source_)
         .first->second;
   }
@@ -120,15 +123,13 @@ class FaultyNetwork final : public io::PeerNetwork {
 
 }  // namespace
 
-std::unique_ptr<io::PeerNetwork> AddMessageFaults(std::unique_ptr<io::PeerNetwork> network,
-                                                  io::EventLoop& control_loop,
-                                                  std::span<io::EventLoop* const> loops,
-                                                  const MessageConditions& conditions,
-                                                  Random& random) {
+std::unique_ptr<io::PeerNetwork> AddMessageFaults(
+    NodeId node, std::unique_ptr<io::PeerNetwork> network, io::EventLoop& control_loop,
+    std::span<io::EventLoop* const> loops, const MessageConditions& conditions, Random& random) {
   auto faulty_network = std::make_unique<FaultyNetwork>(std::move(network));
-  faulty_network->WrapTransport({control_loop, conditions, random});
+  faulty_network->WrapTransport({node, control_loop, conditions, random});
   for (io::EventLoop* const loop : loops)
-    faulty_network->WrapTransport({*loop, conditions, random});
+    faulty_network->WrapTransport({node, *loop, conditions, random});
   return faulty_network;
 }
 

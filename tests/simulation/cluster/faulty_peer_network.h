@@ -21,10 +21,8 @@ struct MessageConditions {
 };
 
 // Wraps `network`, which serves the given loops. `conditions` and `random` must outlive the result.
-std::unique_ptr<io::PeerNetwork> AddMessageFaults(std::unique_ptr<io::PeerNetwork> network,
-                                                  io::EventLoop& control_loop,
-                                                  std::span<io::EventLoop* const> loops,
-                                                  const MessageConditions& conditions,
-                                                  Random& random);
+std::unique_ptr<io::PeerNetwork> AddMessageFaults(
+    NodeId node, std::unique_ptr<io::PeerNetwork> network, io::EventLoop& control_loop,
+    std::span<io::EventLoop* const> loops, const MessageConditions& conditions, Random& random);
 
 }  // namespace slotkv::simulation

@@ -132,8 +132,8 @@ absl::StatusOr<std::unique_ptr<io::PeerNetwork>> NodeHost::CreatePeerNetwork(
     std::span<io::EventLoop* const> loops) {
   auto network = io::PeerNetwork::Create(options, control_loop, loops);
   SLOTKV_RETURN_IF_ERROR(network.status());
-  return AddMessageFaults(*std::move(network), control_loop, loops, message_conditions_,
-                          context_.random);
+  return AddMessageFaults(options.node, *std::move(network), control_loop, loops,
+                          message_conditions_, context_.random);
 }
 
 void NodeHost::HandleExit(const absl::Status& status) {
