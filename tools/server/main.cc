@@ -104,8 +104,8 @@ void ReloadSecurity(const ServerConfigLoader& loader, const server::NodeOptions&
   spdlog::error("The reload failed, and changed nothing: {}", error.what());
 }
 
-// Returns the exit status.
-int RunNode(ServerConfig config, const ServerConfigLoader& loader) {
+// Returns the exit status, or nullopt if the program must start again.
+std::optional<int> RunNode(ServerConfig config, const ServerConfigLoader& loader) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   const sigset_t signals = BlockSignals({SIGTERM, SIGINT, SIGHUP, kExitSignal});
@@ -155,6 +155,10 @@ int RunNode(ServerConfig config, const ServerConfigLoader& loader) {
   runtime->Stop();
   LogLoopStatistics(*runtime);
   const absl::Status status = exit_status.get();
+  if (control::IsRegistrationLost(status) && !is_shutting_down) {
+    spdlog::warn("{}; starting again", std::string(status.message()));
+    return std::nullopt;
+  }
   if (control::IsRegistrationRefused(status)) {
     fmt::print(stderr, "slotkv-server: {}\n", std::string(status.message()));
     return EX_CONFIG;  // The systemd unit does not restart the process after this status.
@@ -188,7 +192,11 @@ int RunProgram(int argc, char** argv) {
     }
     spdlog::set_level(config.log_level);
     ConfigureDescriptorLimit(config);
-    return RunNode(std::move(config), loader);
+    const std::vector<int> cpus = GetAvailableCpus();
+    if (const std::optional<int> status = RunNode(std::move(config), loader)) return *status;
+    SetAvailableCpus(cpus);
+    execvp(argv[0], argv);
+    ThrowSystemError("cannot start again");
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
   } catch (const std::exception& error) {

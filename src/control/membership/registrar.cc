@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLoadPollInterval = 1ms;
 constexpr Duration kRetryDelay = 200ms;
 constexpr const char* kRefusalPayloadType = "slotkv/registration-refused";
+constexpr const char* kLossPayloadType = "slotkv/registration-lost";
 
 // Returns whether `running_nodes` are sure to mark a failed node down. Only the reports of nodes
 // that are up count, and only while they hear a peer and one of the two has data.
@@ -34,6 +35,17 @@ bool CanDetectFailures(const protocol::SlotMap& map, const std::set<NodeId>& run
 
 bool IsRegistrationRefused(const absl::Status& status) {
   return status.GetPayload(kRefusalPayloadType).has_value();
+}
+
+absl::Status MakeLostRegistrationError(Member self) {
+  absl::Status status = absl::AbortedError(fmt::format(
+      "incarnation {} of node {} was replaced before it took effect", self.incarnation, self.node));
+  status.SetPayload(kLossPayloadType, {});
+  return status;
+}
+
+bool IsRegistrationLost(const absl::Status& status) {
+  return status.GetPayload(kLossPayloadType).has_value();
 }
 
 Registrar::Registrar(const AgentOptions& options, io::EventLoop& loop, const MapReplica& replica,

@@ -10,6 +10,11 @@ namespace slotkv::control {
 // Returns whether `status` is a refusal of the Registrar, which only an operator can resolve.
 bool IsRegistrationRefused(const absl::Status& status);
 
+// The registration of `self` was replaced before it took effect, as it is by an earlier process's
+// if etcd had been rolled back. The node must start again, which refuses it if that process runs.
+absl::Status MakeLostRegistrationError(Member self);
+bool IsRegistrationLost(const absl::Status& status);
+
 class Registrar {
  public:
   // `options.info` includes the registration token.
