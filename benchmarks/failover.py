@@ -8,6 +8,7 @@ import signal
 import socket
 import time
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from functools import partial
 
 from benchmarks.deployment import Deployment
@@ -19,6 +20,8 @@ OUTAGE_TRIAL_COUNT = 5  # The length of an outage, in Environment.trial_seconds.
 LIMIT_US = 1000
 FAILOVER_INTERVAL_SECONDS = 0.1
 STABLE_INTERVAL_COUNT = 5
+SURVIVOR_LOAD_SHARE = 0.9
+LEAD_SECONDS = 4  # Nodes shorten their leases once they have taken writes for a few seconds.
 NODE_GROUP_ID = 61000
 RECOVERY = "seconds until the lookup p99 is within 1 ms"
 SLOWEST_UPDATE = "slowest update, s"
@@ -40,6 +43,7 @@ def measure_timeline(deployment: Deployment, variant: str, interval_seconds: flo
 
     def run_action() -> None:
         nonlocal action_time
+        time.sleep(LEAD_SECONDS)
         action_time = time.monotonic()
         action()
 
@@ -119,6 +123,22 @@ def run_outage(inject_fault: Callable[[], object], outage_seconds: float) -> Non
     time.sleep(outage_seconds)
 
 
+def measure_kill_at_peak(deployment: Deployment) -> Measurement:
+    """Kills a node at SURVIVOR_LOAD_SHARE of the peak rate of the other nodes."""
+    cluster, environment = deployment.cluster, deployment.environment
+    with prepare_kill(cluster, NODE_COUNT - 1) as kill_node:
+        run_outage(kill_node, outage_seconds=1)
+        peak_rate = deployment.generator.execute("run", rate=0)["lookups"]["per_second"]
+    wait_until_settled(cluster)
+    rate = int(SURVIVOR_LOAD_SHARE * peak_rate)
+    shape = replace(deployment.shape, lookup_rate=rate * environment.size_divisor)
+    with prepare_kill(cluster, NODE_COUNT - 1) as kill_node:
+        return measure_timeline(
+            replace(deployment, shape=shape), "kill a node near the peak of the others",
+            FAILOVER_INTERVAL_SECONDS,
+            partial(run_outage, kill_node, OUTAGE_TRIAL_COUNT * environment.trial_seconds))
+
+
 def measure_failover(deployment: Deployment) -> Iterator[Measurement]:
     cluster = deployment.cluster
     outage_seconds = OUTAGE_TRIAL_COUNT * deployment.environment.trial_seconds
@@ -143,6 +163,7 @@ def measure_failover(deployment: Deployment) -> Iterator[Measurement]:
                  if point[0] + FAILOVER_INTERVAL_SECONDS > failover_seconds])
             deployment.generator.execute("verify")
             yield measurement
+    yield measure_kill_at_peak(deployment)
 
 
 def restart_nodes(cluster: SlotkvCluster) -> None:

@@ -58,7 +58,8 @@ def measure_fault(deployment: Deployment, fault: Fault, severity: float) -> Meas
             lambda: injectors.append(throttle(severity)))
         measurement = measure_timeline(deployment, fault.name_format.format(severity),
                                        FAILOVER_INTERVAL_SECONDS, run_fault)
-    measurement.metrics.update({RECOVERY: find_recovery_time(measurement.timeline), **metrics})
+    measurement.metrics[RECOVERY] = find_recovery_time(measurement.timeline)
+    measurement.metrics.update(metrics)
     # The controller is stricter with a process that it has suspended before.
     restart_node(cluster, SLOW_NODE)
     return measurement

@@ -80,6 +80,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
         admin_(options.node, loop_, replica_, metadata_, liveness_, monitor_, acks_, controller_),
         publication_timer_(loop_.CreateTimer([this] { SaveMap(); })),
         heartbeat_timer_(loop_.CreateTimer([this] { RunHeartbeatRound(); })),
+        refusal_timer_(loop_.CreateTimer([this] { RunHeartbeatRound(); })),
         shutdown_timer_(loop_.CreateTimer([this] { std::exchange(on_shutdown_, nullptr)(); })) {
     context.transport.SetHandler(*this);
     loop_.Post(loop_.GetIndex(), [this] { LoadMap(); });
@@ -183,6 +184,9 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     } else if (self_.incarnation != 0) {
       SLOTKV_PROBE("control.incarnation_superseded");
       const protocol::NodeInfo* const info = GetMap().FindNode(self_.node);
+      if (info != nullptr && published_map_ == nullptr) {
+        return Fail(MakeLostRegistrationError(self_));
+      }
       Fail(absl::AbortedError(
           info == nullptr
               ? fmt::format("node {} was removed from the cluster", self_.node)
@@ -298,6 +302,12 @@ class AgentImpl final : public Agent, private io::PeerHandler {
     if (IsRunning()) monitor_->ProbePeer(endpoint.node);
   }
 
+  void OnPeerRefused(io::PeerEndpoint endpoint) override {
+    if (IsRunning() && monitor_->RecordRefusal(endpoint.node)) {
+      refusal_timer_->StartIfInactive(kRefusalDelay);
+    }
+  }
+
   std::optional<std::string> FindPeerAddress(NodeId node) override {
     const protocol::NodeInfo* const info = replica_.GetMap() ? GetMap().FindNode(node) : nullptr;
     return info == nullptr ? std::nullopt : std::optional(info->peer_address);
@@ -309,6 +319,8 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   void HandleMessage(Member sender, const Heartbeat& heartbeat) {
     monitor_->HandleHeartbeat(sender, heartbeat);
+    // A takeover waits until no peer hears the controller any more.
+    if (monitor_->GetControllerWatch().GetSilence() > kSuspicionTimeout) controller_->CheckRole();
     const bool is_periodic = heartbeat.kind == HeartbeatKind::kPeriodic ||
                              heartbeat.kind == HeartbeatKind::kPeriodicProbe;
     PullMap(heartbeat.stored_version, sender.node,
@@ -513,6 +525,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   std::unique_ptr<io::Timer> publication_timer_;
   std::unique_ptr<io::Timer> heartbeat_timer_;
+  std::unique_ptr<io::Timer> refusal_timer_;
   std::unique_ptr<io::Timer> shutdown_timer_;
 };
 

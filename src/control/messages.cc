@@ -37,6 +37,12 @@ void AppendBody(std::string& output, const Heartbeat& heartbeat) {
   AppendVarint(output, heartbeat.unix_time_ms);
   AppendFixed(output, heartbeat.commit_offer_id);
   AppendMilliseconds(output, heartbeat.echo_hold);
+  AppendVarint(output, static_cast<uint64_t>(heartbeat.requested_lease));
+  AppendVarint(output, static_cast<uint64_t>(heartbeat.given_lease));
+}
+
+replication::LeaseLength ReadLeaseLength(ByteReader& reader) {
+  return ReadFlag(reader) ? replication::LeaseLength::kShort : replication::LeaseLength::kLong;
 }
 
 Message ReadHeartbeat(ByteReader& reader) {
@@ -51,7 +57,9 @@ Message ReadHeartbeat(ByteReader& reader) {
                    .hears_controller = ReadFlag(reader),
                    .unix_time_ms = reader.ReadVarint(),
                    .commit_offer_id = reader.ReadFixed<uint64_t>(),
-                   .echo_hold = ReadMilliseconds(reader)};
+                   .echo_hold = ReadMilliseconds(reader),
+                   .requested_lease = ReadLeaseLength(reader),
+                   .given_lease = ReadLeaseLength(reader)};
 }
 
 void AppendBody(std::string& output, const MapRequest& request) {

@@ -12,6 +12,7 @@
 #include "protocol/load_report.h"
 #include "protocol/slot_map_codec.h"
 #include "protocol/slot_report.h"
+#include "replication/lease/lease_table.h"
 
 namespace slotkv::control {
 
@@ -36,6 +37,8 @@ struct Heartbeat {
   uint64_t unix_time_ms = 0;
   uint64_t commit_offer_id = 0;  // For the receiver's entries. See replication::CommitOfferId.
   Duration echo_hold{};          // Since the sender received the heartbeat of `echo_time`.
+  replication::LeaseLength requested_lease = replication::LeaseLength::kLong;
+  replication::LeaseLength given_lease = replication::LeaseLength::kLong;  // With the answer.
 
   bool operator==(const Heartbeat&) const = default;
 };

@@ -24,6 +24,14 @@ def wait_until_marked_down(experiment, observer, nodes):
                            for node in nodes))
 
 
+def is_registered(cluster, node):
+    try:
+        status = json.loads(cluster.connect_to_node(node).execute_command("SLOTKV", "STATUS"))
+    except redis.ConnectionError:
+        return False
+    return status.get("control", {}).get("peer_count", 0) > 0
+
+
 def list_held_slots(cluster, node):
     request = json.dumps({"command": "digest", "positions": True})
     reply = json.loads(cluster.connect_to_node(node).execute_command("SLOTKV", "ADMIN", request))
@@ -134,6 +142,37 @@ def test_lost_etcd_and_one_bad_disk_lose_no_write(cluster, tmp_path, etcd_state,
     wait_until(lambda: cluster.get_cluster_status()["metadata"] == "stale")
     cluster.run_cli("cluster", "restore-metadata")
     assert cluster.run_cli("get", key, "--timeout", TIMEOUT_SECONDS).stdout == b"new"
+
+
+def test_empty_node_that_registers_in_a_rolled_back_etcd_rejoins(cluster, tmp_path):
+    cluster.create(cores=1, memory="128MiB", disk="256MiB")
+    etcd_directory = cluster.get_local_status()["etcd"][0]["data_directory"]
+    *peers, etcd = cluster.get_processes(0, 1, 3)
+    etcd_command, node_command = etcd.cmdline(), cluster.get_processes(2)[0].cmdline()
+    etcd.suspend()
+    shutil.copytree(etcd_directory, tmp_path / "etcd")
+    etcd.resume()
+    for _ in range(2):
+        cluster.kill_processes(2)
+        cluster.run_local("start")
+
+    for peer in peers:
+        peer.suspend()
+    cluster.kill_processes(2, 3)
+    shutil.rmtree(etcd_directory)
+    shutil.copytree(tmp_path / "etcd", etcd_directory)
+    data_directory = cluster.get_data_directory(2)
+    shutil.rmtree(data_directory)
+    data_directory.mkdir()
+    cluster.programs.start_process(*etcd_command, "--logger=zap", "--log-level=error")
+    process = cluster.start_server(2, node_command)
+    wait_until(lambda: is_registered(cluster, 2))
+    for peer in peers:
+        peer.resume()
+    wait_until(lambda: cluster.get_cluster_status()["metadata"] == "stale")
+    cluster.run_cli("cluster", "restore-metadata")
+    cluster.run_cli("cluster", "wait-healthy")
+    assert process.poll() is None
 
 
 def test_lone_leader_continues_with_a_later_node_only_after_force_recover(experiment):

@@ -13,7 +13,8 @@ Duration ControllerWatch::GetSilence() const {
   if (liveness_.GetMap().IsCurrent(controller_)) {
     const auto entry = liveness_.GetPeers().find(controller_.node);
     if (entry == liveness_.GetPeers().end()) return Duration::zero();
-    start_time = std::max(start_time, entry->second.add_time);
+    start_time =
+        std::max(start_time, entry->second.add_time) - liveness_.GetTimeoutReduction(entry->second);
   }
   return liveness_.GetDetectionTime() - start_time;
 }

@@ -18,9 +18,11 @@ class ControllerWatch {
 
   Member GetController() const { return controller_; }
   bool HearsController() const {
-    return answered_time_ > liveness_.GetDetectionTime() - kFreshAnswerAge;
+    return answered_time_ > liveness_.GetDetectionTime() - kFreshAnswerAge &&
+           !liveness_.IsUnreachable(controller_.node);
   }
-  // Returns for how long the controller has not been heard working. Zero unless it is a peer.
+  // Returns for how long the controller has not been heard working, plus any reduction of its
+  // timeout. Zero unless it is a peer.
   Duration GetSilence() const;
   // Returns a peer that hears the controller if this node does not, and kNoNode otherwise.
   NodeId FindRelay() const;

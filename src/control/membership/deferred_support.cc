@@ -18,16 +18,18 @@ void DeferredSupport::OnMapApplied(MapVersion version) {
   for (auto& [node, echo_times] : echo_times_) ReleaseSupport(node, echo_times);
 }
 
-void DeferredSupport::RecordAnswer(NodeId node, MapVersion map_version, Instant echo_time) {
+void DeferredSupport::RecordAnswer(NodeId node, MapVersion map_version, Instant echo_time,
+                                   replication::LeaseLength length) {
   EchoTimes& echo_times = echo_times_[node];
-  echo_times[map_version] = echo_time;
+  echo_times[{map_version, length}] = echo_time;
   ReleaseSupport(node, echo_times);
 }
 
 void DeferredSupport::ReleaseSupport(NodeId node, EchoTimes& echo_times) {
-  while (!echo_times.empty() && (echo_times.begin()->first <= applied_version_ ||
-                                 SLOTKV_PLANTED_BUG("support_before_map_applied"))) {
-    leases_.RecordSupportReceived(node, echo_times.begin()->second);
+  while (!echo_times.empty()) {
+    const auto [map_version, length] = echo_times.begin()->first;
+    if (map_version > applied_version_ && !SLOTKV_PLANTED_BUG("support_before_map_applied")) return;
+    leases_.RecordSupportReceived(node, echo_times.begin()->second, length);
     echo_times.erase(echo_times.begin());
   }
 }

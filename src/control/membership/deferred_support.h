@@ -20,12 +20,13 @@ class DeferredSupport {
                                 const protocol::SlotMap& map);
   void OnMapApplied(MapVersion version);
   // The current process of `node` has answered the heartbeat of `echo_time` under `map_version`.
-  void RecordAnswer(NodeId node, MapVersion map_version, Instant echo_time);
+  void RecordAnswer(NodeId node, MapVersion map_version, Instant echo_time,
+                    replication::LeaseLength length);
 
  private:
   // The latest echo time for each version that the cores have not applied. While maps keep
   // arriving, a busy core may never have applied the version of the last answer.
-  using EchoTimes = absl::btree_map<MapVersion, Instant>;
+  using EchoTimes = absl::btree_map<std::pair<MapVersion, replication::LeaseLength>, Instant>;
 
   void ReleaseSupport(NodeId node, EchoTimes& echo_times);
 

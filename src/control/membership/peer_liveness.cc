@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 // A node that is cut off loses all fresh answers before it suspects its first peer.
 static_assert(kFreshAnswerAge + 2 * kHeartbeatInterval < kSuspicionTimeout);
+static_assert(kFreshAnswerAge <= kShortSuspicionTimeout);
 constexpr Duration kMaxRoundGap = kHeartbeatInterval * 5 / 2;
 constexpr Duration kConnectionGracePeriod = 400ms;
 
@@ -61,7 +62,10 @@ void PeerLiveness::BeginRound(bool is_healthy) {
   if (now > temporary_peer_expiry_) {
     absl::erase_if(peers_, [](const auto& entry) { return !entry.second.is_permanent; });
   }
-  for (auto& [node, peer] : peers_) peer.link_delay.FinishInterval(now);
+  for (auto& [node, peer] : peers_) {
+    peer.link_delay.FinishInterval(now);
+    peer.has_refused = peer.refusal_time <= now - kRefusalDelay;
+  }
 }
 
 bool PeerLiveness::AddTemporaryPeer(Member member) {
@@ -70,6 +74,33 @@ bool PeerLiveness::AddTemporaryPeer(Member member) {
   temporary_peer_expiry_ = now + kTemporaryPeerLifetime;
   const WatchedPeer peer{.incarnation = member.incarnation, .add_time = now};
   return peers_.emplace(member.node, peer).second;
+}
+
+bool PeerLiveness::RecordRefusal(NodeId node) {
+  const auto entry = peers_.find(node);
+  if (entry == peers_.end()) return false;
+  WatchedPeer& peer = entry->second;
+  // A peer that has never answered may only advertise a wrong address.
+  if (peer.answered_time == Instant::min() || peer.refusal_time != Instant::max()) return false;
+  peer.refusal_time = loop_.GetTime();
+  return true;
+}
+
+Duration PeerLiveness::GetTimeoutReduction(const WatchedPeer& peer) const {
+  if (peer.has_refused) return kSuspicionTimeout + scheduling_delay_.GetAllowance();
+  // A node that has just been cut off still has fresh answers, but none of the last round.
+  const bool is_timeout_short = peer.has_short_timeout && !HasJustAnswered(peer) &&
+                                HasReachableMajority(kHeartbeatInterval * 3 / 2);
+  return is_timeout_short ? kSuspicionTimeout - kShortSuspicionTimeout : 0s;
+}
+
+bool PeerLiveness::HasLatePeer(Duration max_age) const {
+  const Instant min_time = loop_.GetTime() - max_age;
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const auto& [node, peer] = entry;
+    return (peer.has_refused || peer.answered_time < min_time) && peer.is_permanent &&
+           map_->IsUp(node);
+  });
 }
 
 bool PeerLiveness::IsAnswerExpected(NodeId node, const WatchedPeer& peer) const {
@@ -83,11 +114,12 @@ bool PeerLiveness::IsConnected() const {
   });
 }
 
-bool PeerLiveness::HasReachableMajority() const {
+bool PeerLiveness::HasReachableMajority(Duration max_answer_age) const {
+  const Instant min_time = GetDetectionTime() - max_answer_age;
   int margin = IsDataNode() ? 1 : 0;
   for (const auto& [node, peer] : peers_) {
     if (!data_nodes_[node]) continue;
-    if (HasJustAnswered(peer)) {
+    if (!peer.has_refused && peer.answered_time > min_time) {
       ++margin;
     } else if (IsAnswerExpected(node, peer)) {
       --margin;
@@ -129,7 +161,7 @@ std::vector<Member> PeerLiveness::ListSuspects() const {
         std::max({peer.answered_time, observation_start_time_,
                   peer.answered_time == Instant::min() ? peer.add_time + kConnectionGracePeriod
                                                        : peer.add_time});
-    if (silence_start_time < deadline && IsAnswerExpected(node, peer)) {
+    if (silence_start_time < deadline + GetTimeoutReduction(peer) && IsAnswerExpected(node, peer)) {
       suspects.push_back({node, peer.incarnation});
     }
   }

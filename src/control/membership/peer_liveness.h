@@ -15,6 +15,12 @@ namespace slotkv::control {
 
 // A peer is suspected if it has answered no heartbeat that was sent within this time.
 inline constexpr Duration kSuspicionTimeout = std::chrono::milliseconds(600);
+// Replaces it if this node used short leases at the peer's last answer. All heartbeats had then
+// been answered promptly for seconds, so the silence is not that of a busy host.
+inline constexpr Duration kShortSuspicionTimeout = std::chrono::milliseconds(350);
+// A refusal counts only after this long, because the followers of a dead leader must begin their
+// leaderless reads before its slots have a pending configuration.
+inline constexpr Duration kRefusalDelay = 3 * replication::kFollowerCommitDelay;
 // An answer travels with the peer's next heartbeat, so the last one is up to two intervals old.
 inline constexpr Duration kFreshAnswerAge = replication::kHeartbeatInterval * 7 / 2;
 // A node that hears only a minority of its peers waits this much longer before it acts, so that
@@ -27,11 +33,17 @@ struct WatchedPeer {
   bool is_permanent = false;  // False for a controller that is watched only temporarily.
   bool is_follower = false;   // It is a voter of a slot that this node leads.
   bool hears_controller = false;
+  bool has_short_timeout = false;  // See kShortSuspicionTimeout.
+  // When its address first refused a connection, since its last heartbeat. The process has probably
+  // exited. A firewall can refuse too, so a failover still waits for its lease.
+  Instant refusal_time = Instant::max();
+  bool has_refused = false;  // A round has begun at least kRefusalDelay after that.
   io::LinkDelay link_delay;
   Instant add_time;
   Instant answered_time = Instant::min();  // The send time of the last heartbeat it answered.
   std::optional<Instant> unanswered_time;  // The send time of its last heartbeat.
   Instant receive_time;                    // Of that heartbeat.
+  replication::LeaseLength requested_lease = replication::LeaseLength::kLong;
 };
 
 class PeerLiveness {
@@ -46,6 +58,8 @@ class PeerLiveness {
   void BeginRound(bool is_healthy);
   // Makes `member` a peer for the next few seconds. Returns false if it is one already.
   bool AddTemporaryPeer(Member member);
+  // Returns whether the refusal is new evidence.
+  bool RecordRefusal(NodeId node);
 
   const protocol::SlotMap& GetMap() const { return *map_; }
   Peers& GetPeers() { return peers_; }
@@ -56,13 +70,17 @@ class PeerLiveness {
   // Silence before this time says nothing about a peer: this node was paused or cut off.
   Instant GetObservationStartTime() const { return observation_start_time_; }
   bool HasJustAnswered(const WatchedPeer& peer) const {
-    return peer.answered_time > GetDetectionTime() - kFreshAnswerAge;
+    return !peer.has_refused && peer.answered_time > GetDetectionTime() - kFreshAnswerAge;
   }
+  // Returns by how much the evidence about `peer` shortens kSuspicionTimeout.
+  Duration GetTimeoutReduction(const WatchedPeer& peer) const;
+  // Returns whether a peer that is up has answered no heartbeat of the last `max_age`.
+  bool HasLatePeer(Duration max_age) const;
 
   bool IsDataNode() const { return data_nodes_[self_.node]; }
   // Returns whether a peer has just answered, and that peer or this node is a data node.
   bool IsConnected() const;
-  bool HasReachableMajority() const;
+  bool HasReachableMajority(Duration max_answer_age = kFreshAnswerAge) const;
   // Returns whether every peer that is not marked down has just answered.
   bool HearsAllPeers() const;
   // Returns the delay that the heartbeats to most of the live peers have.

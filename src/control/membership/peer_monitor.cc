@@ -1,13 +1,19 @@
 #include "control/membership/peer_monitor.h"
 
+#include "base/instrumentation.h"
+
 namespace slotkv::control {
 namespace {
 
+using replication::LeaseLength;
 using namespace std::chrono_literals;
 
 constexpr Duration kMinConfirmationInterval = 100us;
 // Load reports sample the writes, so some reports of a node with few writes have none.
 constexpr Duration kWriteIdleTimeout = 10s;
+// Leases are long for this time after a map change, or a heartbeat with more than the second delay.
+constexpr Duration kLongLeasePeriod = 3s;
+constexpr Duration kMaxShortLeaseDelay = 40ms;
 
 }  // namespace
 
@@ -30,12 +36,31 @@ void PeerMonitor::SetStoredMap(MapPointer map) {
   const std::vector<NodeId> new_peers = liveness_.SetMap(map_);
   leases_.GetPeerClocks().SetLivePeers(liveness_.ListLivePeers());
   for (const NodeId node : new_peers) ProbePeer(node);
+  // Answers that precede the publication of the map count while the cores apply it.
+  if (SelectLeaseLength() == LeaseLength::kShort) RequestConfirmation();
+  PostponeShortLeases();
+}
+
+bool PeerMonitor::HasRecentWrites() const {
+  return write_time_ > loop_.GetTime() - kWriteIdleTimeout;
+}
+
+LeaseLength PeerMonitor::SelectLeaseLength() const {
+  return HasRecentWrites() && loop_.GetTime() >= short_lease_start_time_ ? LeaseLength::kShort
+                                                                         : LeaseLength::kLong;
+}
+
+void PeerMonitor::PostponeShortLeases() {
+  short_lease_start_time_ = loop_.GetTime() + kLongLeasePeriod;
 }
 
 void PeerMonitor::SendHeartbeats() {
   liveness_.BeginRound(IsHealthy());
-  const bool has_writes = write_time_ > loop_.GetTime() - kWriteIdleTimeout;
-  const HeartbeatKind kind = has_writes ? HeartbeatKind::kPeriodicProbe : HeartbeatKind::kPeriodic;
+  if (liveness_.HasLatePeer(replication::kHeartbeatInterval + kMaxShortLeaseDelay)) {
+    PostponeShortLeases();
+  }
+  const HeartbeatKind kind =
+      HasRecentWrites() ? HeartbeatKind::kPeriodicProbe : HeartbeatKind::kPeriodic;
   for (auto& [node, peer] : liveness_.GetPeers()) SendHeartbeat(node, peer, kind);
 }
 
@@ -76,7 +101,9 @@ void PeerMonitor::SendHeartbeat(NodeId node, WatchedPeer& peer, HeartbeatKind ki
                       .kind = kind,
                       .is_controlling = is_controlling_,
                       .hears_controller = controller_watch_.HearsController(),
-                      .unix_time_ms = loop_.GetUnixTimeMs()};
+                      .unix_time_ms = loop_.GetUnixTimeMs(),
+                      .requested_lease = SelectLeaseLength(),
+                      .given_lease = peer.requested_lease};
   if (kind != HeartbeatKind::kReply) {
     const Duration max_hold =
         kind == HeartbeatKind::kPeriodic ? replication::kHeartbeatInterval : 0s;
@@ -84,7 +111,7 @@ void PeerMonitor::SendHeartbeat(NodeId node, WatchedPeer& peer, HeartbeatKind ki
   }
   leases_.GetPeerClocks().RecordTick(heartbeat.send_time);
   if (echo_time) {
-    leases_.RecordSupportGiven(node, heartbeat.send_time);
+    leases_.RecordSupportGiven(node, heartbeat.send_time, heartbeat.given_lease);
     heartbeat.echo_incarnation = peer.incarnation;
     heartbeat.echo_time = *echo_time;
     heartbeat.echo_hold = heartbeat.send_time - peer.receive_time;
@@ -106,7 +133,8 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
     if (is_superseded || heartbeat.kind == HeartbeatKind::kReply) return;
     WatchedPeer peer{.incarnation = sender.incarnation,
                      .unanswered_time = heartbeat.send_time,
-                     .receive_time = now};
+                     .receive_time = now,
+                     .requested_lease = heartbeat.requested_lease};
     return SendHeartbeat(sender.node, peer, HeartbeatKind::kReply);
   }
   // It precedes the renewal of the lease, which lets the cores delete expired keys.
@@ -116,10 +144,16 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
   if (is_answer) peer.link_delay.RecordReply(heartbeat.echo_time, now, heartbeat.echo_hold);
   if (is_answer && heartbeat.echo_time > peer.answered_time) {
     peer.answered_time = heartbeat.echo_time;
+    const Duration round_trip = now - heartbeat.echo_time - heartbeat.echo_hold;
+    if (round_trip > kMaxShortLeaseDelay && map_->IsUp(sender.node)) PostponeShortLeases();
+    peer.has_short_timeout = SelectLeaseLength() == LeaseLength::kShort;
     RecordAnswer(sender, heartbeat);
   }
   peer.unanswered_time = std::max(peer.unanswered_time, std::optional(heartbeat.send_time));
   peer.receive_time = now;
+  peer.requested_lease = heartbeat.requested_lease;
+  peer.refusal_time = Instant::max();
+  peer.has_refused = false;
   if (heartbeat.kind == HeartbeatKind::kProbe || heartbeat.kind == HeartbeatKind::kPeriodicProbe) {
     SendHeartbeat(sender.node, peer, HeartbeatKind::kReply);
   }
@@ -133,7 +167,9 @@ void PeerMonitor::RecordAnswer(Member sender, const Heartbeat& answer) {
   if (support_.GetAppliedVersion() >= sender.incarnation) {
     leases_.RecordHeartbeatReply(sender.node, answer.echo_time);
   }
-  support_.RecordAnswer(sender.node, answer.published_version, answer.echo_time);
+  support_.RecordAnswer(sender.node, answer.published_version, answer.echo_time,
+                        answer.given_lease);
+  if (answer.given_lease == LeaseLength::kShort) SLOTKV_PROBE("control.short_lease");
 }
 
 void PeerMonitor::WatchController() {

@@ -32,6 +32,8 @@ class PeerMonitor {
   // Watches the controller for the next few seconds, if it is not a peer anyway.
   void WatchController();
   void RequestConfirmation();
+  // The address of `node` has refused a connection. Returns whether that is new evidence.
+  bool RecordRefusal(NodeId node) { return liveness_.RecordRefusal(node); }
   void HandleHeartbeat(Member sender, const Heartbeat& heartbeat);
 
   const PeerLiveness& GetLiveness() const { return liveness_; }
@@ -42,6 +44,11 @@ class PeerMonitor {
   bool IsHealthy() const { return is_healthy_ && host_.IsHealthy(); }
   void SendHeartbeat(NodeId node, WatchedPeer& peer, HeartbeatKind kind);
   void SendConfirmationRound();
+  bool HasRecentWrites() const;
+  // A short lease lapses if its renewal is late by about 100 ms, as it is on a busy host or while
+  // the cores apply a map. It is used only where writes would wait for a failover.
+  replication::LeaseLength SelectLeaseLength() const;
+  void PostponeShortLeases();
   void RecordClocks(Member sender, const Heartbeat& heartbeat, bool is_answer);
   // Requires: `sender` is a peer, and `answer` echoes a later heartbeat than its previous answer.
   void RecordAnswer(Member sender, const Heartbeat& answer);
@@ -60,6 +67,7 @@ class PeerMonitor {
   bool is_healthy_ = true;
   bool is_controlling_ = false;
   Instant write_time_ = Instant::min();
+  Instant short_lease_start_time_ = Instant::max();
   Instant last_confirmation_time_;
   std::unique_ptr<io::Timer> confirmation_timer_;
 };

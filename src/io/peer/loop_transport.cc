@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <system_error>
 #include <utility>
 
 #include "base/check.h"
@@ -204,11 +205,13 @@ class LoopTransport::Link final : public PeerLink, PeerConnection::Owner {
     const bool is_dialed = &connection == dialed_.get();
     PeerConnection* const other = (is_dialed ? accepted_ : dialed_).get();
     const bool is_silent = connection.IsEstablished() && absl::IsDeadlineExceeded(status);
+    const bool is_refused = status.message() == std::system_category().message(ECONNREFUSED);
     if (active_ == &connection) active_ = nullptr;
     (is_dialed ? dialed_ : accepted_).reset();
     if (is_silent && (other == nullptr || !other->IsEstablished())) RecordSilentFailure();
     if (other == nullptr) {
       StartBackoff();
+      if (is_refused) transport_.handler_->OnPeerRefused(endpoint_);
     } else if (is_silent && other->IsEstablished()) {
       // It probably shares the fault, and finding that out would double the outage.
       OnFailure(*other, status);

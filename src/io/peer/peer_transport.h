@@ -54,6 +54,8 @@ class PeerHandler {
   // A connection to `endpoint` was established. Earlier messages may have been lost. A handler
   // that repeats its messages on a timer can ignore this.
   virtual void OnPeerConnected(PeerEndpoint /*endpoint*/) {}
+  // Nothing listens at the address of `endpoint`, or a firewall says so.
+  virtual void OnPeerRefused(PeerEndpoint /*endpoint*/) {}
   virtual std::optional<std::string> FindPeerAddress(NodeId node) = 0;
   // Returns whether the slot map names `member` as the current process of its node. Only the
   // control loop's handler needs to know.

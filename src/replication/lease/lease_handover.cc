@@ -133,7 +133,7 @@ Instant LeaseHandover::GetLeaseExpiry(const Leadership& leadership) const {
   size_t voter_count = 0;
   for (const Progress& progress : leadership.GetFollowers()) {
     if (!progress.IsVoter()) continue;
-    support_times.at(voter_count++) = leases_.GetReceivedSupportTime(progress.GetMember().node);
+    support_times.at(voter_count++) = leases_.GetLongSupportTime(progress.GetMember().node);
   }
   return leadership.GetQuorum().SelectValue(support_times) + kUsableLeaseDuration;
 }

@@ -4,10 +4,31 @@
 
 namespace slotkv::replication {
 
+void LeaseTable::RecordSupportGiven(NodeId node, Instant now, LeaseLength length) {
+  const Instant expiry =
+      now + (length == LeaseLength::kLong ? kLeaseDuration : kShortLeaseDuration);
+  if (expiry > given_expiries_[node].load() ||
+      SLOTKV_PLANTED_BUG("short_support_ends_long_support")) {
+    given_expiries_[node].store(expiry);
+  }
+}
+
 Instant LeaseTable::GetGivenSupportExpiry(NodeId node) const {
-  const Instant given_time = given_times_[node].load();
-  if (SLOTKV_PLANTED_BUG("forget_support_on_restart")) return given_time + kLeaseDuration;
-  return std::max(start_time_, given_time) + kLeaseDuration;
+  const Instant expiry = given_expiries_[node].load();
+  if (SLOTKV_PLANTED_BUG("forget_support_on_restart")) return expiry;
+  return std::max(start_time_ + kLeaseDuration, expiry);
+}
+
+void LeaseTable::RecordSupportReceived(NodeId node, Instant send_time, LeaseLength length) {
+  received_times_[node].store(std::max(send_time, GetReceivedSupportTime(node)));
+  if (length == LeaseLength::kLong || SLOTKV_PLANTED_BUG("short_support_counts_as_long")) {
+    long_support_times_[node].store(std::max(send_time, GetLongSupportTime(node)));
+  }
+}
+
+void LeaseTable::ClearSupportReceived(NodeId node) {
+  received_times_[node].store(Instant::min());
+  long_support_times_[node].store(Instant::min());
 }
 
 bool LeaseTable::BeginCommitOffer(NodeId leader, Instant now) {

@@ -16,6 +16,10 @@ inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
 inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(750);
 // The part of it on which a leader relies.
 inline constexpr Duration kUsableLeaseDuration = SubtractDriftMargin(kLeaseDuration);
+// The same two for a heartbeat that asks for a short lease, so that a failover waits less.
+inline constexpr Duration kShortLeaseDuration = std::chrono::milliseconds(250);
+inline constexpr Duration kUsableShortLeaseDuration = SubtractDriftMargin(kShortLeaseDuration);
+enum class LeaseLength : uint8_t { kLong, kShort };
 // Followers commit an entry by themselves only this long after they have received it, and any
 // heartbeat of its leader. See follower_committer.h.
 inline constexpr Duration kFollowerCommitDelay = std::chrono::milliseconds(25);
@@ -35,26 +39,28 @@ class LeaseTable {
   // An earlier process of this node may have supported any node until `start_time`.
   explicit LeaseTable(Instant start_time) : start_time_(start_time) {
     for (auto& time : received_times_) time.store(Instant::min(), std::memory_order_relaxed);
+    for (auto& time : long_support_times_) time.store(Instant::min(), std::memory_order_relaxed);
   }
 
   // Call it before sending a heartbeat reply to `node`. The reply must carry a map version at least
   // as high as any that has been published to the cores.
-  void RecordSupportGiven(NodeId node, Instant now) { given_times_[node].store(now); }
+  void RecordSupportGiven(NodeId node, Instant now, LeaseLength length = LeaseLength::kLong);
 
   // Returns when all support given to `node` so far expires.
   Instant GetGivenSupportExpiry(NodeId node) const;
 
   // Records the reply of `node` to a heartbeat that was sent at `send_time`. Requires: the reply is
   // from the node's current incarnation, and every core has applied the reply's map version.
-  void RecordSupportReceived(NodeId node, Instant send_time) {
-    received_times_[node].store(std::max(send_time, GetReceivedSupportTime(node)));
-  }
+  void RecordSupportReceived(NodeId node, Instant send_time,
+                             LeaseLength length = LeaseLength::kLong);
 
   // Call it before publishing a map in which the incarnation of `node` has changed.
-  void ClearSupportReceived(NodeId node) { received_times_[node].store(Instant::min()); }
+  void ClearSupportReceived(NodeId node);
 
   // Returns the send time of the latest heartbeat that `node` has answered.
   Instant GetReceivedSupportTime(NodeId node) const { return received_times_[node].load(); }
+  // The same, among the answers with LeaseLength::kLong.
+  Instant GetLongSupportTime(NodeId node) const { return long_support_times_[node].load(); }
 
   // Call it before answering a heartbeat of `node`.
   void RecordHeartbeat(NodeId node, Instant now) { peers_[node].heartbeat_time.store(now); }
@@ -92,8 +98,9 @@ class LeaseTable {
   PeerClocks peer_clocks_;
   UnixTimeEstimator unix_time_{peer_clocks_};
   std::array<PeerState, kMaxNodeCount> peers_;
-  std::array<std::atomic<Instant>, kMaxNodeCount> given_times_{};
+  std::array<std::atomic<Instant>, kMaxNodeCount> given_expiries_{};
   std::array<std::atomic<Instant>, kMaxNodeCount> received_times_;
+  std::array<std::atomic<Instant>, kMaxNodeCount> long_support_times_;
 };
 
 }  // namespace slotkv::replication

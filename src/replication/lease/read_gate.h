@@ -95,12 +95,10 @@ class ReadGate {
   // Returns whether this node leads `slot` under a lease that covers `time`, and `route` still
   // holds. Requires: `route` is from GetRoute(), and is kServe.
   bool Validate(SlotId slot, SlotRoute route, const ReadTime& time) const {
-    const Instant required_time = time.GetMinRequestTime(kUsableLeaseDuration);
-    const bool is_supported = route.access == SlotRoute::Access::kReadUntilExpiry
-                                  ? time.IsCoveredBy(expiries_[slot].load(), kUsableLeaseDuration)
-                                  : route.IsSupported([&](NodeId node) {
-                                      return leases_.GetReceivedSupportTime(node) > required_time;
-                                    });
+    const bool is_supported =
+        route.access == SlotRoute::Access::kReadUntilExpiry
+            ? time.IsCoveredBy(expiries_[slot].load(), kUsableLeaseDuration)
+            : route.IsSupported([&](NodeId node) { return IsCoveredBySupport(node, time); });
     // Support is recorded after the route reflects its map version, so the route is read last.
     return (is_supported || SLOTKV_PLANTED_BUG("skip_lease_check")) && GetRoute(slot) == route;
   }
@@ -124,6 +122,12 @@ class ReadGate {
   }
 
  private:
+  bool IsCoveredBySupport(NodeId node, const ReadTime& time) const {
+    return leases_.GetReceivedSupportTime(node) >
+               time.GetMinRequestTime(kUsableShortLeaseDuration) ||
+           leases_.GetLongSupportTime(node) > time.GetMinRequestTime(kUsableLeaseDuration);
+  }
+
   const LeaseTable& leases_;
   ReadMode mode_;
   FollowerGate follower_gate_;

@@ -12,6 +12,8 @@ constexpr Duration kWarmUpDuration = 400ms;
 constexpr Duration kFailoverDuration = 1500ms;
 constexpr Duration kMaxOutageDuration = 5s;
 constexpr Duration kMaxGetLatency = 50ms;
+// After this time with writes and without a fault, the nodes use short leases.
+constexpr Duration kShortLeaseDelay = 3500ms;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ LeaderOutages::LeaderOutages(RunContext& context, History& history, Cluster& clu
 }
 
 void LeaderOutages::StartOutage() {
-  end_time_ = Instant::max();
+  end_time_ = single_writer_time_ = Instant::max();
   for (NativeClient* const client : clients_) {
     // The client's clock covers leaderless reads only on a connection that was in use before.
     for (Register* const& target : registers_) {
@@ -50,8 +52,11 @@ void LeaderOutages::StartOutage() {
       duration = DisconnectFollowers();
     } else if (context_.scenario.has_shared_host) {
       duration = PauseSharedHost();
+    } else if (random_.DrawBool(0.1)) {
+      duration = DisconnectLeaderWithShortLease();
     } else {
-      duration = DisconnectLeader();
+      duration =
+          DisconnectLeader(DrawOneOf<Duration>(random_, {80ms, 200ms, 200ms, kFailoverDuration}));
     }
     end_time_ = context_.world.GetTime() + duration;
   });
@@ -72,10 +77,9 @@ Duration LeaderOutages::FailLeader() {
 }
 
 // Each direction of each link fails at a time of its own.
-Duration LeaderOutages::DisconnectLeader() {
+Duration LeaderOutages::DisconnectLeader(Duration duration) {
   NodeHost& leader = GetVoter(0);
   Machine& machine = leader.GetMachine();
-  const Duration duration = DrawOneOf<Duration>(random_, {80ms, 200ms, 200ms, kFailoverDuration});
   spdlog::warn("FAULT disconnection of the leader {} for {} ms", machine.GetName(), duration / 1ms);
   SLOTKV_PROBE("fault.disconnected_leader");
   const DurationRange start{{}, DrawOneOf<Duration>(random_, {3ms, 40ms})};
@@ -98,6 +102,14 @@ Duration LeaderOutages::DisconnectLeader() {
                     target_->slot, random_.DrawBelow(cluster_.hosts.size())));
   }
   return duration + context_.scenario.network.retransmission_delay.maximum;
+}
+
+Duration LeaderOutages::DisconnectLeaderWithShortLease() {
+  // An overdue entry would keep the leader from answering, whatever its lease.
+  single_writer_time_ = context_.world.GetTime() + kShortLeaseDelay - 100ms;
+  context_.world.Schedule(kShortLeaseDelay, [this] { DisconnectLeader(kFailoverDuration); });
+  return kShortLeaseDelay + kFailoverDuration +
+         context_.scenario.network.retransmission_delay.maximum;
 }
 
 // The two followers and one client reach only each other, while the leader replaces both.
@@ -158,6 +170,7 @@ void LeaderOutages::ReadRepeatedly(NativeClient& client) {
 
 void LeaderOutages::WriteRepeatedly(NativeClient& client) {
   if (HasOutageEnded()) return;
+  if (context_.world.GetTime() >= single_writer_time_ && &client != clients_.front()) return;
   client.WriteRegisters(
       {&target_, 1}, [] { return checker::OperationType::kPut; }, 2 * kMaxOutageDuration,
       [this, &client](std::span<const Status>) {

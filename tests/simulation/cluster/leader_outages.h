@@ -24,7 +24,8 @@ class LeaderOutages {
  private:
   // Each begins one outage now, and returns its duration.
   Duration FailLeader();
-  Duration DisconnectLeader();
+  Duration DisconnectLeader(Duration duration);
+  Duration DisconnectLeaderWithShortLease();
   Duration DisconnectFollowers();
   Duration PauseSharedHost();
 
@@ -43,6 +44,7 @@ class LeaderOutages {
   protocol::Configuration configuration_;  // Of the slot of `target_`, before the outage.
   size_t outage_count_ = 0;
   Instant end_time_;
+  Instant single_writer_time_;  // From then on, only the first client writes in this outage.
   Instant latency_check_end_time_ = Instant::min();
 };
 

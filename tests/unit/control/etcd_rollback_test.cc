@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control/membership/peer_monitor.h"
+#include "control/membership/registrar.h"
 #include "tests/unit/control/agent_cluster.h"
 
 namespace slotkv::control {
@@ -189,6 +190,27 @@ TEST(EtcdRollbackTest, StaleReadDoesNotFenceEtcd) {
   cluster.world.RunFor(3s);
   cluster.StartNode(2);
   cluster.world.RunFor(1s);
+  EXPECT_TRUE(cluster.WaitUntilSettled());
+}
+
+TEST(EtcdRollbackTest, RegistrationInARolledBackEtcdIsReportedAsLost) {
+  BackupCluster cluster(3);
+  for (int count = 0; count < 3; ++count) {
+    cluster.StartNode(2);
+    ASSERT_TRUE(cluster.WaitUntilSettled());
+  }
+  for (const NodeId node : {0, 1}) cluster.GetProcess(node).process->Pause();
+  cluster.KillNode(2);
+  cluster.GetMachine(2).GetDisk().Wipe();
+  cluster.etcd.SetContents(cluster.backup);
+  cluster.StartNode(2);
+  cluster.world.RunFor(2s);
+  for (const NodeId node : {0, 1}) cluster.GetProcess(node).process->Resume();
+  cluster.world.RunFor(5s);
+  ASSERT_TRUE(cluster.ExecuteAdmin(0, {{"command", "restore-metadata"}}).ok());
+  cluster.world.RunFor(3s);
+  EXPECT_TRUE(IsRegistrationLost(cluster.GetProcess(2).fatal_error));
+  cluster.StartNode(2);
   EXPECT_TRUE(cluster.WaitUntilSettled());
 }
 

@@ -1,0 +1,46 @@
+# Judging a node by its delay
+
+## Problem
+
+A stress test of 0.3.0 found that a moderately slow node is far worse than a dead one, and that `status` called it healthy. Each detector had a fixed threshold for one cause.
+
+| Fault of one of three nodes | Longest wait | Why nothing noticed |
+|---|---|---|
+| 40% of the needed disk reads | Lookups 10.6 s | The I/O scheduler lowers its depth, so no operation spent 100 ms in the device. |
+| 70% of the needed bandwidth | Lookups 8.8 s | No heartbeat was late. |
+| 4% packet loss | Lookups 4.7 s | Too few heartbeats were late. |
+| 60% of the needed disk writes | Updates 13 s | Writers wait for a voter that is 300 ms behind, so it never trailed by 1 s. |
+| 0.2 processors | Updates 11 s | The same |
+
+Most of each wait is in the client's backlog. A client limits its requests in flight, so the queue at the node is only tens of milliseconds long.
+
+## Design
+
+Each node reports its longest wait in every 100 ms for processor, disk and network. The controller divides that by the median of the other nodes, and integrates the excess over time.
+This replaces the median of disk operation ages and the counts of late and lost heartbeats. The report of trailing stays: it covers a log that has stopped, which its own node cannot measure.
+
+| Option | Result |
+|---|---|
+| Leaders measure the age of unacknowledged entries | Rejected on paper. It sees no lookups, and names no resource. |
+| Clients report latencies | Rejected on paper. One client with a bad link could suspend a node, and RESP clients report nothing. |
+| Mean latency per operation | Rejected on paper. Under a quota, hundreds of fast commits hide the one that waits for the next period. |
+| Round trips of heartbeats alone | Kept for idle nodes. Ten packets per second rarely meet a loss of 4%, so each busy core also probes three of its replication links. |
+| Timing the health check, every 100 ms | Rejected on paper. A CPU quota has the same period, and the check would lock onto its phase. A busy core runs a 15 ms timer instead. |
+
+Under saturation, the whole queue collects at the node that is slowest by any margin, so a ratio of delays says nothing about capacity. Four rules guard against that:
+
+- The processors of the other voters must stay below 95% with the node's requests. A further request is assumed to cost half of the mean, since batches grow; that factor is not measured.
+- A node with 1.3 times the mean load is left to the leader balancer.
+- The ends of a transfer of replicas may wait for 200 ms.
+- A slot never loses a second voter, so the nodes that take over cannot be suspended in turn. Spare capacity of disks and links is not predicted: if the others become as slow, the node is no outlier any more, and returns.
+
+## Wrong guesses
+
+- One floor of 5 ms seemed right for all resources. The limited link delayed updates by only 25 ms at p99, and the node stayed up while lookups waited 9.6 s. The floor for the network is now 2 ms.
+  A client with few requests in flight can keep the queue below any floor. Only its own choice of replicas helps then.
+- The scheduler's cached time saved a clock read per disk operation. In the simulator that clock runs ahead, and 30% of the seeds lost a voter for good.
+- Answering every heartbeat at once raised an idle node of 200 to 31 KB/s, above its bound of 20 KiB/s. Only nodes with writes ask for that now, and other answers state how long they were held.
+- An answer may echo a later message than the request. Counting that as a loss suspended a healthy node in 1 of 100 seeds.
+- A core seemed idle below 80 tasks per interval. A starved one runs fewer, and was never judged. Peer messages now count too.
+
+## Results
