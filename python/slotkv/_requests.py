@@ -2,7 +2,7 @@
 
 import datetime
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Set
 from typing import Any, Generic, TypeVar
 
 import numpy as np
@@ -119,8 +119,8 @@ def _create_write_call(
         if len(keys) > 1 and len(set(keys)) < len(keys):
             raise ValueError("a call with a condition or keep_ttl must not repeat a key")
         if if_equal is not None:
-            if isinstance(if_equal, (str, bytes, bytearray, memoryview)):
-                raise TypeError("if_equal must be an iterable with one value for each key")
+            if isinstance(if_equal, (str, bytes, bytearray, memoryview, Mapping, Set)):
+                raise TypeError("if_equal must be a sequence with one value for each key, in order")
             expected_values = [copy_bytes(value) for value in if_equal]
             if len(expected_values) != len(keys):
                 raise ValueError(f"if_equal has {len(expected_values)} values for {len(keys)} keys")

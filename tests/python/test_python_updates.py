@@ -196,6 +196,18 @@ def test_invalid_update_changes_no_row(client, table, table_name):
     assert client.get(get_documented_key(table, 1)) == b"short"
 
 
+def test_invalid_row_does_not_fail_the_later_batches(client, table):
+    ids = np.arange(20_000)
+    table.put_rows([0], 3e38 * ONES)
+    client.put(get_documented_key(table, 1), b"short")
+    with pytest.raises(slotkv.ResultOutOfRangeError) as caught:
+        table.add_rows(ids, np.full((len(ids), 4), 2.0**127, np.float32))
+    assert np.flatnonzero(caught.value.statuses).tolist() == [0, 1]
+    with pytest.raises(slotkv.RowSizeError) as caught:
+        table.get_rows(ids)
+    assert np.all(caught.value.partial_result[0][2:] == 2.0**127)
+
+
 def test_conditional_rows(table):
     rows = np.arange(8, dtype=np.float32).reshape(2, 4)
     assert table.put_rows([1], ONES) is None
@@ -219,8 +231,9 @@ def test_conditional_keys(client, table_name):
         client.put_many([(second, "4"), (second.encode(), "5")], if_absent=True)
     with pytest.raises(ValueError, match="if_equal has 1 values for 2 keys"):
         client.delete_many(keys, if_equal=["3"])
-    with pytest.raises(TypeError, match="one value for each key"):
-        client.delete_many(keys, if_equal="33")
+    for if_equal in ("33", items, {"3", "4"}):
+        with pytest.raises(TypeError, match="one value for each key"):
+            client.delete_many(keys, if_equal=if_equal)
     assert client.get_many(keys) == [b"3", None] and client.get_with_expiry(first)[1] is not None
 
 

@@ -1,9 +1,27 @@
 // Checks that the items of every accepted request frame encode back to its body.
 #include "base/check.h"
 #include "protocol/batch_request.h"
+#include "protocol/row/row_arithmetic.h"
 
 namespace slotkv::protocol {
 namespace {
+
+// The request ID selects the table, and the key also serves as the stored value.
+void CheckUpdate(const WriteItem& item) {
+  const auto [nonce, timestamp_ms] = item.header.request;
+  const std::array optimizers = {Optimizer{}, Optimizer::MakeSgd(), Optimizer::MakeAdagrad(),
+                                 Optimizer::MakeRowwiseAdagrad()};
+  const TableDefinition table{.name = "t",
+                              .dtype = static_cast<ElementType>(nonce % kElementTypes.size()),
+                              .dimension = static_cast<uint32_t>(timestamp_ms / 4 % 16),
+                              .optimizer = optimizers[timestamp_ms % 4]};
+  if (CheckTableDefinition(table)) return;
+  const std::vector<char> zeros(GetStoredBytes(table));
+  std::vector<char> result = zeros;
+  const auto& [type, key, operand, expiry_time_ms] = item.mutation;
+  const KeyStatus status = ApplyRowUpdate(table, {item.update, key, operand, key}, result.data());
+  SLOTKV_CHECK(status == KeyStatus::kOk || result == zeros);
+}
 
 void CheckFrame(std::string_view input) {
   ByteReader reader(input);
@@ -29,7 +47,10 @@ void CheckFrame(std::string_view input) {
       AppendFixed(encoded_body, item.header);
       if ((item.header.flags & kOptionsFlag) != 0) AppendFixed(encoded_body, item.options);
       encoded_body.append(item.expected_value);
-      if (item.update.IsSet()) AppendFixed(encoded_body, item.update);
+      if (item.update.IsSet()) {
+        AppendFixed(encoded_body, item.update);
+        CheckUpdate(item);
+      }
       SLOTKV_CHECK(item.options.expiry_ms <= kMaxExpiryMs && !item.mutation.HasExpiry());
       AppendMutation(encoded_body, item.mutation);
     }
