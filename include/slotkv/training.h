@@ -7,7 +7,7 @@ namespace slotkv {
 
 // The value of an absent row. It depends only on these fields and the row's ID.
 struct Initializer {
-  enum class Type : uint8_t { kZeros, kUniform, kNormal, kMaxValue = kNormal };
+  enum class Type : uint8_t { kZeros, kUniform, kNormal };
 
   // From -`limit` to `limit`.
   static Initializer MakeUniform(double limit, uint64_t seed = 0) {
@@ -25,7 +25,7 @@ struct Initializer {
 
 // The rule by which Table::ApplyGradients() changes a row.
 struct Optimizer {
-  enum class Type : uint8_t { kNone, kSgd, kAdagrad, kRowwiseAdagrad, kMaxValue = kRowwiseAdagrad };
+  enum class Type : uint8_t { kNone, kSgd, kAdagrad, kRowwiseAdagrad };
 
   static Optimizer MakeSgd() { return {Type::kSgd}; }
   static Optimizer MakeAdagrad(double epsilon = 1e-10, double initial_accumulator = 0) {
@@ -33,11 +33,6 @@ struct Optimizer {
   }
   static Optimizer MakeRowwiseAdagrad(double epsilon = 1e-10, double initial_accumulator = 0) {
     return {Type::kRowwiseAdagrad, epsilon, initial_accumulator};
-  }
-  // Returns the count of float32 accumulators that are stored after a row of `dimension` elements.
-  uint64_t CountAccumulators(uint64_t dimension) const {
-    if (type == Type::kAdagrad) return dimension;
-    return type == Type::kRowwiseAdagrad ? 1 : 0;
   }
   bool operator==(const Optimizer&) const = default;
 

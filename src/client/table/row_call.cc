@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/table/table_format.h"
 #include "protocol/row/row_arithmetic.h"
 
 namespace slotkv::client {
@@ -17,6 +18,11 @@ constexpr size_t kMaxBatchRowBytes = size_t{8} << 20;
 
 bool IsFailure(Status status) {
   return status != Status::kOk && status != Status::kNotFound && status != Status::kConditionFailed;
+}
+
+// Such a failure does not affect the other rows of the call.
+bool IsCausedByValue(Status status) {
+  return status == Status::kRowSizeMismatch || status == Status::kResultOutOfRange;
 }
 
 std::string_view GetRow(std::span<const char> rows, size_t row, size_t row_bytes) {
@@ -181,7 +187,7 @@ void RowCall::CollectResults() {
       if (IsRepetition(part, row)) continue;
       const Status status = get_status(index++, part.row_bytes);
       SetStatus(part, row, status);
-      if (!IsFailure(status)) continue;
+      if (!IsFailure(status) || IsCausedByValue(status)) continue;
       if (status == Status::kTableDropped || status == Status::kTableReplaced) {
         table_status = status;
       } else if (unsent_status_ == Status::kOk) {
@@ -205,7 +211,7 @@ void RowCall::SetStatus(const Part& part, size_t row, Status status) const {
   part.statuses[row] = status;
   const bool is_zeroed = options_.is_output_zeroed && row >= part.sent_count;
   if (status == Status::kNotFound && part.info->schema.initializer != Initializer{}) {
-    protocol::StoreInitialRow(part.info->schema.initializer,
+    protocol::StoreInitialRow(ConvertOption<protocol::Initializer>(part.info->schema.initializer),
                               static_cast<protocol::ElementType>(part.info->schema.dtype),
                               AsBytes(part.info->EncodeKey(part.ids[row])),
                               part.output_rows.subspan(row * part.row_bytes, part.row_bytes));

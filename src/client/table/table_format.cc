@@ -48,7 +48,8 @@ DataType TableSchema::GetOperandType() const {
 
 std::optional<std::string_view> TableSchema::ExtractRow(std::string_view value) const {
   const size_t row_bytes = GetRowBytes();
-  const size_t state_bytes = optimizer.CountAccumulators(dimension) * sizeof(float);
+  const size_t state_bytes =
+      client::ConvertOption<protocol::Optimizer>(optimizer).CountAccumulators(dimension) * sizeof(float);
   if (value.size() != row_bytes && value.size() != row_bytes + state_bytes) return std::nullopt;
   return value.substr(0, row_bytes);
 }
@@ -76,8 +77,8 @@ protocol::TableDefinition MakeTableDefinition(const TableSchema& schema) {
       schema.name,
       static_cast<protocol::ElementType>(schema.dtype),
       static_cast<uint32_t>(std::min<size_t>(schema.dimension, UINT32_MAX)),
-      schema.initializer,
-      schema.optimizer,
+      ConvertOption<protocol::Initializer>(schema.initializer),
+      ConvertOption<protocol::Optimizer>(schema.optimizer),
       static_cast<uint64_t>(schema.time_to_live.count())};
   ThrowIfInvalid(protocol::CheckTableDefinition(definition));
   return definition;
@@ -86,7 +87,8 @@ protocol::TableDefinition MakeTableDefinition(const TableSchema& schema) {
 TableInfo MakeTableInfo(const protocol::TableRecord& table) {
   const protocol::TableDefinition& definition = table.definition;
   return {.schema = {definition.name, static_cast<DataType>(definition.dtype), definition.dimension,
-                     definition.initializer, definition.optimizer,
+                     ConvertOption<Initializer>(definition.initializer),
+                     ConvertOption<Optimizer>(definition.optimizer),
                      std::chrono::milliseconds(definition.time_to_live_ms)},
           .table_id = table.id,
           .is_dropped = !table.IsServed(),

@@ -14,6 +14,13 @@ namespace slotkv::client {
 void ValidateTableName(std::string_view name);
 protocol::TableDefinition MakeTableDefinition(const TableSchema& schema);
 
+// Converts an Initializer or an Optimizer between its public form and the catalog's.
+template <typename Target>
+Target ConvertOption(const auto& option) {
+  const auto& [type, first_parameter, second_parameter] = option;
+  return {static_cast<typename Target::Type>(type), first_parameter, second_parameter};
+}
+
 TableInfo MakeTableInfo(const protocol::TableRecord& table);
 
 // Returns NAME for a published table, and otherwise NAME@VERSION.

@@ -5,7 +5,7 @@
 #include "base/field_codec.h"
 #include "base/types.h"
 #include "protocol/catalog/row_key.h"
-#include "slotkv/training.h"
+#include "protocol/row/training_options.h"
 
 namespace slotkv::protocol {
 

@@ -44,7 +44,7 @@ std::optional<std::string> CheckOptimizer(const TableDefinition& table,
     return fmt::format("an optimizer needs the dtype float32, float16 or bfloat16, not {}",
                        type.name);
   }
-  if (optimizer == Optimizer::MakeSgd()) return std::nullopt;
+  if (optimizer == Optimizer{Optimizer::Type::kSgd}) return std::nullopt;
   if (optimizer.CountAccumulators(table.dimension) == 0) {
     return "an optimizer with an epsilon or an accumulator must be Adagrad or row-wise Adagrad";
   }

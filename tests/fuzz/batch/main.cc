@@ -9,8 +9,9 @@ namespace {
 // The request ID selects the table, and the key also serves as the stored value.
 void CheckUpdate(const WriteItem& item) {
   const auto [nonce, timestamp_ms] = item.header.request;
-  const std::array optimizers = {Optimizer{}, Optimizer::MakeSgd(), Optimizer::MakeAdagrad(),
-                                 Optimizer::MakeRowwiseAdagrad()};
+  using enum Optimizer::Type;
+  const std::array<Optimizer, 4> optimizers = {
+      {{kNone}, {kSgd}, {kAdagrad, 1e-10}, {kRowwiseAdagrad, 1e-10}}};
   const TableDefinition table{.name = "t",
                               .dtype = static_cast<ElementType>(nonce % kElementTypes.size()),
                               .dimension = static_cast<uint32_t>(timestamp_ms / 4 % 16),

@@ -44,9 +44,10 @@ void UpdateWorkload::CheckAllRows() {
 }
 
 void UpdateWorkload::CreateTable() {
-  const protocol::TableDefinition definition{.name = std::string(kTableName),
-                                             .dimension = kDimension,
-                                             .optimizer = Optimizer::MakeAdagrad()};
+  const protocol::TableDefinition definition{
+      .name = std::string(kTableName),
+      .dimension = kDimension,
+      .optimizer = {protocol::Optimizer::Type::kAdagrad, /*epsilon=*/1e-10}};
   const auto on_created = [this](const protocol::CatalogReply& reply) {
     reply.tables.empty() ? CreateTable() : CreateRows(reply.tables.front().id);
   };

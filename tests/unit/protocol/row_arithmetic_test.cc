@@ -9,7 +9,7 @@ constexpr uint16_t kBfloat16One = 0x3F80;
 const TableDefinition kTable{.name = "t",
                              .dtype = ElementType::kBfloat16,
                              .dimension = 1,
-                             .optimizer = Optimizer::MakeSgd()};
+                             .optimizer = {Optimizer::Type::kSgd}};
 
 KeyStatus UpdateElement(uint16_t& element, RowUpdate update, float operand, uint64_t seed = 0) {
   const auto operand_bits = std::bit_cast<uint32_t>(operand);
