@@ -21,7 +21,7 @@ The members of `Replicator` are declared in dependency order. Four cycles had to
 | Streams call the follower, and the commit rule calls the streams | `StreamSender` is below the commit rule, and `StreamReceiver` above the follower. |
 | The log sender queues replays, and a replay ends by sending the rest of the log | `TransferQueue::SendMissingEntries()` does both. |
 | A grant advances the commit, and a commit asks grantees to invalidate | `Grantor` returns whether the caller should advance the commit. |
-| Admission evaluates conditions, and a flash read resumes admission | `ConditionEvaluator` takes a callback. |
+| Admission evaluates conditions, and a flash read resumes admission | `ConditionEvaluator` (now `ValueLoader`) takes a callback. |
 
 A component's state for one slot stays inside `Replica`, because a table per component would add cache misses to each put.
 `SingleWriter<Value, Writer>` makes the compiler reject a change by any other class. `Progress` and `Leadership` have named transitions.

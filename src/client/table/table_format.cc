@@ -49,7 +49,8 @@ DataType TableSchema::GetOperandType() const {
 std::optional<std::string_view> TableSchema::ExtractRow(std::string_view value) const {
   const size_t row_bytes = GetRowBytes();
   const size_t state_bytes =
-      client::ConvertOption<protocol::Optimizer>(optimizer).CountAccumulators(dimension) * sizeof(float);
+      client::ConvertOption<protocol::Optimizer>(optimizer).CountAccumulators(dimension) *
+      sizeof(float);
   if (value.size() != row_bytes && value.size() != row_bytes + state_bytes) return std::nullopt;
   return value.substr(0, row_bytes);
 }
