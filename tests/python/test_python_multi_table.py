@@ -58,19 +58,22 @@ def test_requests_of_one_row_shape_get_disjoint_arrays(client, table):
         rows[...] = 0
 
 
-def test_sends_one_message_per_node(shared_cluster, tables):
+# Hedges get a tenth of the load, after a burst of 8,000 keys. A message counts as 20 keys, so each
+# of 200 gets earns 16.4, and a hedge of at least 10 keys costs 30.
+@pytest.mark.parametrize("follower_reads, max_hedge_count", [("off", 0), ("auto", 376)])
+def test_sends_one_message_per_node(shared_cluster, tables, follower_reads, max_hedge_count):
     call_count, ids = 400, np.arange(4)
     first_counts, start_time = count_messages(shared_cluster), time.monotonic()
-    # Hedges would add a message for each node that the scheduler delays.
     with slotkv.Client(shared_cluster.seed, password="", timeout=120,
-                       follower_reads="off") as client:
+                       follower_reads=follower_reads) as client:
         for _ in range(call_count // 2):
             client.put_rows([(table, ids, create_rows(table, ids)) for table in tables])
             results = client.get_rows((table, ids) for table in tables)
             assert all(found.all() for _, found in results)
     retry_count = 1 + int(time.monotonic() - start_time)  # Nodes count a retry as a new batch.
     message_count, repetition_count = count_messages(shared_cluster) - first_counts
-    assert call_count <= message_count - repetition_count <= 3 * (call_count + retry_count)
+    max_message_count = 3 * (call_count + retry_count) + max_hedge_count
+    assert call_count <= message_count - repetition_count <= max_message_count
     assert repetition_count <= 3 * MAX_REPEATED_CALL_COUNT
 
 

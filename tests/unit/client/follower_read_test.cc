@@ -488,8 +488,8 @@ TEST_F(HedgeTest, NewRoutingTablesSendNoGetToTheLeaderTwice) {
   RunFor(Core::kStallTime);
   ++map_version_;
   const std::vector<Request> requests = RunFor(seconds(1));
-  ASSERT_THAT(requests, SizeIs(testing::AnyOf(1, 2)));
-  for (const Request& request : requests) EXPECT_NE(request.node, 0);
+  ASSERT_THAT(requests, SizeIs(1));
+  EXPECT_EQ(requests[0].node, 1);
 }
 
 TEST_F(HedgeTest, GetFollowsARedirectToTheSuccessorWithoutANewRoutingTable) {
