@@ -221,6 +221,7 @@ def test_condition_behind_unread_replies_is_refused_instead_of_probed(experiment
     with cluster.open_socket(RECEIVER) as connection, connection.makefile("rb") as reader:
         start_time = time.monotonic()
         send_commands(connection, (b"SET", b"{%s}earlier" % key, b"value"))
+        assert connection.recv(len(OK), socket.MSG_PEEK) == OK  # The silence begins here.
         time.sleep(0.2)
         assert run_commands(cluster, OBSERVER, command, (b"DEL", key)) == [OK, b":1\r\n"]
         connection.sendall(encode_command(*command) + b"PI")

@@ -6,6 +6,7 @@ import redis
 
 from harness.bulk import import_arrays, import_client_package, make_rows
 from harness.programs import MAX_VALUE_BYTES
+from harness.wire import encode_command
 
 
 @pytest.mark.parametrize("topology", ["single", "leaders"])
@@ -52,3 +53,20 @@ def test_rows_come_from_the_published_or_the_named_version(cluster):
                 for name, row in expected_rows.items():
                     assert (connection.execute_command("SLOTKV", "GETROWS", name, *ids.tolist())
                             == [row] * len(ids))
+
+
+def test_publication_does_not_interrupt_a_long_reply(cluster):
+    cluster.create()
+    cluster.wait_until_settled()
+    row_count, row_bytes = 20_000, 1000
+    with (import_client_package().Client([cluster.seed]) as client,
+          cluster.open_socket(0) as connection, connection.makefile("rb") as reader):
+        tables = [client.create_version("items", "int8", row_bytes) for _ in range(2)]
+        tables[0].put_rows(numpy.arange(100), numpy.zeros((100, row_bytes), "int8"))
+        client.publish(tables[:1])
+        ids = [b"%d" % (index % 100) for index in range(row_count)]
+        connection.sendall(encode_command(b"SLOTKV", b"GETROWS", b"items", *ids))
+        assert reader.readline() == b"*%d\r\n" % row_count
+        client.publish(tables[1:])
+        expected_rows = b"$%d\r\n%s\r\n" % (row_bytes, bytes(row_bytes)) * row_count
+        assert reader.read(len(expected_rows)) == expected_rows

@@ -21,6 +21,7 @@ and no reservation, and its receiver is the existing `BatchSession`. `MGET` and 
 |---|---|---|
 | A pipeline fetches only the first key of each slot. | A held key or a hedge can be read after a later one. | `fetch_reorders_slot` |
 | Each reply has its node's catalog version. `GETROWS` awaits that catalog, resolves the name again, and restarts if it has changed. | The receiving node may not know of a drop whose deletes it has just read, or of a publication. | `get_rows_trusts_old_catalog` |
+| That check pins the version after the first 128 rows. | With only a check at the end, 18 of 20 publications closed the connection of a streamed reply. | |
 | An array is buffered up to 1 MiB. A longer one is streamed, except for its last byte. | Clients take an error inside an array for a value, and 65,536 rows do not fit a small node. | |
 
 ## Hedges

@@ -56,6 +56,7 @@ std::optional<uint64_t> MultiRead::ParseRowId(std::string_view text) {
 
 size_t MultiRead::FillStage(std::string_view command, ReadStage& stage) const {
   if (has_failed_ || (table_ && !has_resolved_name_)) return offset_;
+  if (table_ && !is_version_pinned_ && offset_ > first_offset_) return offset_;
   const std::string_view items =
       inline_items_.empty() ? command.substr(0, command_size_) : inline_items_;
   for (size_t offset = offset_; offset < items.size() && !stage.IsFull();) {
@@ -119,6 +120,7 @@ void MultiRead::Fail(std::string_view error) {
 bool MultiRead::Finish() {
   if (has_failed_) return true;
   if (table_ && !CheckTable()) return has_failed_;
+  if (offset_ < (inline_items_.empty() ? command_size_ : inline_items_.size())) return false;
   connection_.GetStream().WriteDirectly(reply_);
   return true;
 }
@@ -127,7 +129,8 @@ bool MultiRead::Finish() {
 // the rows knew each one that precedes the command or has deleted a row.
 bool MultiRead::CheckTable() {
   const protocol::TableView& tables = core_.GetTables();
-  const auto [status, id] = tables.FindTable(table_->name, table_->version);
+  const auto [status, id] =
+      tables.FindTable(table_->name, is_version_pinned_ ? table_id_ : table_->version);
   const bool is_current =
       status != KeyStatus::kUnavailable &&
       (std::max(core_.GetMap().version, tables.GetMapVersion()) >= catalog_map_version_ ||
@@ -137,13 +140,15 @@ bool MultiRead::CheckTable() {
     return false;
   }
   if (is_current && status == KeyStatus::kOk) {
-    if (id == table_id_) return true;
+    is_version_pinned_ = id == table_id_;
+    if (is_version_pinned_) return true;
     if (!is_streaming_) {
       table_id_ = id;
       BeginArray();
       return false;
     }
   }
+  if (is_current && !is_streaming_ && std::exchange(is_version_pinned_, false)) return false;
   const std::string name = EscapeArgument(table_->name) +
                            (table_->version == 0 ? "" : fmt::format("@{}", table_->version));
   const Instant now = core_.GetLoop().GetTime();

@@ -53,7 +53,7 @@ class MultiRead {
   bool Finish();
 
  private:
-  // Returns whether `table_id_` is what the table's name means, after all reads so far.
+  // Returns whether `table_id_` is the requested version and is live, after all reads so far.
   bool CheckTable();
   void BeginArray();
   void FlushIfLarge();
@@ -71,6 +71,8 @@ class MultiRead {
   std::string reply_;
   Operation charge_;  // Only holds the memory.
   bool has_resolved_name_ = false;
+  // The first stage has shown that the name meant `table_id_` during the command.
+  bool is_version_pinned_ = false;
   bool is_streaming_ = false;
   bool has_failed_ = false;
   std::optional<Instant> catalog_deadline_;
