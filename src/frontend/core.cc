@@ -81,7 +81,7 @@ void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
   led_slots_ = nullptr;
   ClearTopology();
   forwarding_links_.CheckNodeStates();
-  fetch_links_.OnMapChanged();
+  fetch_links_.CheckNodeStates();
 }
 
 const std::shared_ptr<const SlotSet>& Core::GetLedSlots() {

@@ -27,9 +27,9 @@ and no reservation, and its receiver is the existing `BatchSession`. `MGET` and 
 ## Hedges
 
 The delay and the budget are the client's `HedgePolicy`. Under a hypervisor, a follower answers without its leader only by the caller's clock,
-which needs a witness. A node that has a replica of the slot is such a witness itself, so three nodes hedge fully and need no confirmations for
-fetches. **In a larger cluster of virtual machines, a hedge still needs the late leader's confirmation.** Closing that takes the client's
-`ClockVerifier` in the node, which was not built.
+and RESP has none. **So fetches are hedged only in `lease` mode.**
 
-On a busy machine with three nodes, redis-py sent `MGET`s of 100 keys to one node, with a p50 of 0.29 ms and a maximum of 4.5 to 5.8 ms. While
-another node was paused for 0.3 s, the maximum was 2.5 and 5.1 ms. A pause of 1.5 s includes a failover, and one command took 245 ms.
+The first version sent the fetching node's clock instead, if that node had a replica of the slot. I reasoned that it was its own witness. That
+was wrong: a native read is stale only if the *client's* clock stops with those of two replicas. An independent test paused two guests,
+failed the slot over, and got a stale `MGET` in 3 of 3 runs. With that clock, on a busy machine, the slowest `MGET` during a 0.3 s pause of a
+leader had taken 2.5 and 5.1 ms.

@@ -65,16 +65,4 @@ std::optional<size_t> FetchLink::ReceiveReplies(std::string_view input) {
   });
 }
 
-const SlotSet& FetchLinks::GetVotedSlots() {
-  if (voted_slots_) return *voted_slots_;
-  SlotSet& slots = voted_slots_.emplace();
-  for (const protocol::SlotRange& range : core_.GetMap().ranges) {
-    for (const auto& voter : range.assignment.active.voters) {
-      if (voter.node != core_.GetNode().options.node) continue;
-      for (size_t slot = range.first; slot <= range.last; ++slot) slots[slot] = true;
-    }
-  }
-  return slots;
-}
-
 }  // namespace slotkv::frontend

@@ -6,7 +6,6 @@
 
 #include "frontend/forwarding/fetch_parser.h"
 #include "frontend/forwarding/request_link.h"
-#include "frontend/resp/led_slots.h"
 #include "protocol/hedge_policy.h"
 
 namespace slotkv::frontend {
@@ -56,9 +55,7 @@ class FetchLinks {
 
   FetchLink& GetLink(NodeId node) { return links_.try_emplace(node, core_, node).first->second; }
   protocol::HedgePolicy& GetHedgePolicy() { return hedge_policy_; }
-  const SlotSet& GetVotedSlots();  // Of this node.
-  void OnMapChanged() {
-    voted_slots_.reset();
+  void CheckNodeStates() {
     for (auto& [node, link] : links_) link.CheckNodeState();
   }
 
@@ -66,7 +63,6 @@ class FetchLinks {
   Core& core_;
   std::map<NodeId, FetchLink> links_;
   protocol::HedgePolicy hedge_policy_;
-  std::optional<SlotSet> voted_slots_;  // Built on demand.
 };
 
 }  // namespace slotkv::frontend

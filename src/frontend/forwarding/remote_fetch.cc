@@ -16,8 +16,12 @@ using replication::SlotRoute;
 
 // A fetch stalls its connection, so a few pipelined GETs are faster if each is forwarded.
 constexpr size_t kMinOrderedKeyCount = 8;
-constexpr size_t kClockBytes = sizeof(protocol::RequestTiming) + sizeof(protocol::ClockClaim);
 constexpr Duration kFetchTimeout = 100ms;
+
+// In the other modes, a follower needs a confirmation by the late leader.
+bool CanHedge(const Core& core) {
+  return core.GetNode().context.read_gate.GetMode() == replication::ReadMode::kLease;
+}
 
 }  // namespace
 
@@ -161,13 +165,8 @@ size_t RemoteFetch::SelectKeys(const ReadStage& stage, bool is_ordered) {
 
 size_t RemoteFetch::SendKeys(std::span<Target> targets, uint8_t flags, Instant now) {
   const size_t old_request_count = requests_.size();
-  const NodeId self = core_.GetNode().options.node;
-  const bool is_lease_mode =
-      core_.GetNode().context.read_gate.GetMode() == replication::ReadMode::kLease;
-  const SlotSet& voted_slots = core_.GetFetchLinks().GetVotedSlots();
-  const auto is_replicated_here = [&](const Target& target) {
-    return voted_slots[keys_[target.second].slot];
-  };
+  // A frame has no clock claim: this node's clock can stop while that of its client runs.
+  if (CanHedge(core_)) flags |= protocol::kHedgingFlag;
   std::string body;
   while (!targets.empty()) {
     const NodeId node = targets.front().first;
@@ -176,17 +175,8 @@ size_t RemoteFetch::SendKeys(std::span<Target> targets, uint8_t flags, Instant n
                              .begin() -
                          targets.begin();
     const size_t first_attempt = attempts_.size();
-    body.resize(std::max(body.size(), kClockBytes + key_bytes_.size() + count * sizeof(uint16_t)));
+    body.resize(std::max(body.size(), key_bytes_.size() + count * sizeof(uint16_t)));
     char* end = body.data();
-    uint8_t frame_flags = flags | (is_lease_mode ? protocol::kHedgingFlag : 0);
-    // Another replica of a slot is a witness, so this node's clock proves its own claim.
-    if (!is_lease_mode && node != self &&
-        std::ranges::all_of(targets.first(count), is_replicated_here)) {
-      frame_flags |= protocol::kTimingFlag | protocol::kClockFlag | protocol::kHedgingFlag;
-      end = StoreFixed(
-          end, protocol::RequestTiming{static_cast<uint64_t>(now.time_since_epoch().count())});
-      end = StoreFixed(end, protocol::ClockClaim{protocol::kMaxAnchorAge.count()});
-    }
     for (const Target& target : targets.first(count)) {
       const Key& key = keys_[target.second];
       end = StoreBytes(StoreFixed(end, key.size), {key_bytes_.data() + key.offset, key.size});
@@ -196,7 +186,7 @@ size_t RemoteFetch::SendKeys(std::span<Target> targets, uint8_t flags, Instant n
     FetchLink& link = core_.GetFetchLinks().GetLink(node);
     const std::optional<uint32_t> tag = link.SendRequest(
         {.type = protocol::FrameType::kGet,
-         .flags = frame_flags,
+         .flags = flags,
          .body_size = static_cast<uint32_t>(end - body.data()),
          .item_count = static_cast<uint32_t>(count)},
         {body.data(), end},
@@ -214,8 +204,8 @@ size_t RemoteFetch::SendKeys(std::span<Target> targets, uint8_t flags, Instant n
 
 void RemoteFetch::SendHedges(size_t rank, bool is_late, Instant now) {
   FetchLinks& links = core_.GetFetchLinks();
-  const bool has_credit =
-      is_late && links.GetHedgePolicy().AllowsHedge(/*is_urgent=*/hedge_count_ > 1);
+  const bool has_credit = is_late && CanHedge(core_) &&
+                          links.GetHedgePolicy().AllowsHedge(/*is_urgent=*/hedge_count_ > 1);
   std::vector<Target> late_targets;
   std::vector<Target> leaderless_targets;
   for (size_t index = 0; index < key_count_; ++index) {

@@ -48,6 +48,23 @@ class MultiReadTest : public FrontendTest {
   protocol::Catalog catalog_;
 };
 
+class FetchClockTest : public FrontendTest {};
+
+TEST_F(FetchClockTest, LeaseAloneDoesNotCoverAFetch) {
+  options_.resp_topology = server::RespTopology::kSingle;
+  GetNode().SetRoute("a", RouteKind::kRedirect);
+  read_mode_ = replication::ReadMode::kClientClock;
+  FakeNode& leader = GetPeerNode();
+  TestClient& client = Connect();
+  for (int count = 0; count < 10; ++count) {
+    leader.leases.RecordSupportReceived(kSelf, peer_process_->GetLoop(0).GetTime());
+    world_.RunFor(100ms);
+    leader.confirmation_count = 0;
+    EXPECT_EQ(client.Execute({"MGET", "a", "c"}), "*2\r\n$-1\r\n$-1\r\n");
+    EXPECT_GT(leader.confirmation_count, 0);
+  }
+}
+
 TEST_F(MultiReadTest, ReturnsLocalRemoteAndAbsentKeysOfEverySize) {
   for (const size_t key_count : {12, 3000}) {
     std::vector<std::string> command = {"MGET"};
