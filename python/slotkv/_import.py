@@ -15,6 +15,7 @@ from slotkv._dtypes import get_dtype, get_dtype_name
 from slotkv._requests import TimeToLive
 from slotkv._session import Session
 from slotkv.errors import ImportFailedError
+from slotkv.readers import FileBatches
 from slotkv.training import Initializer, Optimizer, encode_options
 
 _CHUNK_BYTES = 2**20
@@ -97,7 +98,8 @@ class Import:
         return chunk
 
     def rewind(self) -> bool:
-        if isinstance(self.batches, Iterator):
+        # Any other iterable may wrap an iterator, and so continue where it has stopped.
+        if type(self.batches) not in (list, tuple, FileBatches):
             return False
         self._start_reading()
         return True

@@ -19,7 +19,7 @@ _BATCH_BYTES = 4 * 2**20
 _PARQUET_BATCH_SIZE = 4096
 
 
-class _FileBatches:
+class FileBatches:
     """Unlike a generator, it can be read more than once."""
 
     def __init__(self, paths: Paths, read_file: Callable[[str], Iterator[Any]]) -> None:
@@ -62,7 +62,7 @@ def read_parquet(paths: Paths, rows: str, ids: str | None = None) -> Iterable[An
                 arrays = [_convert_column(batch[name], f"{name!r} of {path}") for name in names]
                 yield None if ids is None else arrays[1], arrays[0].reshape(len(batch), -1)
 
-    return _FileBatches(paths, read_file)
+    return FileBatches(paths, read_file)
 
 
 def read_safetensors(paths: Paths, rows: str, ids: str | None = None) -> Iterable[Any]:
@@ -90,7 +90,7 @@ def read_safetensors(paths: Paths, rows: str, ids: str | None = None) -> Iterabl
                 batch_ids = None if ids is None else file.get_slice(ids)[batch]
                 yield batch_ids, file.get_slice(rows)[batch]
 
-    return _FileBatches(paths, read_file)
+    return FileBatches(paths, read_file)
 
 
 def read_npz(paths: Paths, rows: str, ids: str | None = None) -> Iterable[Any]:
@@ -104,4 +104,4 @@ def read_npz(paths: Paths, rows: str, ids: str | None = None) -> Iterable[Any]:
             _select_names(path, file.files, rows, ids)
             yield None if ids is None else file[ids], file[rows]
 
-    return _FileBatches(paths, read_file)
+    return FileBatches(paths, read_file)

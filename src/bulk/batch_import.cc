@@ -77,12 +77,15 @@ ImportPlan PlanImport(Client& client, ImportTarget& target, const std::string& j
   // Other batches may lack IDs that the interrupted run has written, so they get another version.
   if (!options.should_restart) target.SelectInterruptedVersion(input_id);
   const protocol::TableRecord* const table = target.GetTable();
-  if (table != nullptr && table->state == protocol::TableState::kLive && !options.should_restart &&
-      !options.should_resume) {
+  if (table != nullptr && !options.should_restart && !options.should_resume) {
     const WriteCheckpoint checkpoint(client, table->id, input_id);
     if (const auto& state = checkpoint.GetState(); state && state->GetReservedPosition() > 0) {
-      if (checkpoint.IsStale()) ThrowAmbiguousRepetition(kStaleCheckpointCause);
-      if (target.MayFollowOtherImport(*state, input_id)) {
+      const bool is_hidden = table->state == protocol::TableState::kImporting;
+      if (is_hidden && table->definition.time_to_live_ms != 0) {
+        ThrowAmbiguousRepetition("those rows may have expired");
+      }
+      if (!is_hidden && checkpoint.IsStale()) ThrowAmbiguousRepetition(kStaleCheckpointCause);
+      if (!is_hidden && target.MayFollowOtherImport(*state, input_id)) {
         ThrowAmbiguousRepetition("another import may have replaced that part");
       }
     }
@@ -101,8 +104,6 @@ ImportResult ImportBatches(Client& client, Client& row_client, const TableSchema
   do {
     ImportTarget target(client, schema, run_options);
     BatchSource source(reader, schema.GetRowBytes());
-    // Some iterables continue where they have stopped.
-    if (!first_id.empty() && first_id != source.DescribeFirstId()) break;
     first_id = source.DescribeFirstId();
     const ImportPlan plan = PlanImport(client, target, MakeJobName(options, first_id), run_options);
     try {

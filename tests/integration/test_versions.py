@@ -6,12 +6,15 @@ import re
 
 import numpy
 import pytest
+from redis.crc import key_slot
 
 from harness.bulk import (
     ArrayFiles, connect_native_client, export_table, get_error, get_write_position,
     import_client_package, kill_process_when, make_rows, start_cli
 )
+from harness.catalog import encode_row_key
 from harness.programs import MIB, TIMEOUT_SECONDS
+from harness.wire import fetch_replicas
 
 IDS = numpy.arange(300)
 OLD_ROWS, NEW_ROWS = (make_rows(len(IDS), 2, seed=seed) for seed in range(2))
@@ -104,3 +107,35 @@ def test_warming_loads_only_the_rows_that_are_cached(cluster):
         assert count_flash_reads() == read_count
         new.get_rows(ids[100:200])
         assert count_flash_reads() > read_count
+
+
+def test_unavailable_slot_aborts_a_publication(cluster):
+    cluster.create(nodes=5, cores=1)
+    cluster.wait_until_settled()
+    with cluster.open_socket() as connection:
+        replicas = fetch_replicas(connection)
+    with connect_native_client(cluster) as client:
+        old = client.create_table("items", "int8", 1)
+        new = client.create_version("items", "int8", 1)
+        failed_nodes = next(set(nodes[:2]) for nodes in replicas if 0 not in nodes[:2])
+        available_ids = [
+            row_id for row_id in range(100)
+            if not failed_nodes <= set(replicas[key_slot(encode_row_key(old.version, row_id))])
+        ]
+        cluster.kill_processes(*failed_nodes)
+        with pytest.raises(TimeoutError, match="nothing was published"):
+            client.publish([new])
+        assert client.open_table("items").version == old.version
+        old.put_rows(available_ids[:5], numpy.ones((5, 1), "int8"))
+
+
+def test_getrows_follows_a_publication_unless_it_names_a_version(cluster):
+    cluster.create()
+    with connect_native_client(cluster) as client:
+        versions = [client.import_batches("items", [rows], new_version=True)
+                    for rows in (OLD_ROWS, NEW_ROWS)]
+        for index, node in itertools.product(range(2), range(3)):
+            client.publish([versions[index]])
+            rows = [cluster.connect_to_node(node).execute_command("SLOTKV", "GETROWS", name, 7)
+                    for name in ("items", f"items@{versions[0].version}")]
+            assert rows == [[(OLD_ROWS, NEW_ROWS)[index][7].tobytes()], [OLD_ROWS[7].tobytes()]]

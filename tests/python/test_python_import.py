@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import slotkv
-from harness.bulk import export_table, make_rows
+from harness.bulk import ArrayFiles, export_table, kill_process_when, make_rows, start_cli
 
 ROWS = make_rows(3000, 4)
 IDS = np.arange(len(ROWS))
@@ -80,6 +80,37 @@ def test_new_version_has_no_row_of_another_input(client, table_name):
     assert (resumed.version, resumed.optimizer) == (unfinished.version, slotkv.Adagrad())
     client.publish([resumed])
     assert_rows(client.open_table(table_name), ROWS)
+
+
+def test_wrapped_iterator_is_not_read_again(client, table_name):
+    class Wrapper:
+        batches = split_rows(ROWS + 1)
+
+        def __iter__(self):
+            return self.batches
+
+    interrupt_import(client, table_name, new_version=True)
+    with pytest.raises(slotkv.ImportFailedError, match="batches differ"):
+        client.import_batches(table_name, Wrapper(), new_version=True)
+
+
+def test_hidden_rows_that_expire_are_written_again(shared_cluster, client, table_name, tmp_path):
+    interrupt_import(client, table_name, ttl=3600)
+    with pytest.raises(slotkv.ImportFailedError, match="may have expired"):
+        client.import_batches(table_name, [ROWS])
+    assert_rows(client.import_batches(table_name, [ROWS], restart=True), ROWS)
+
+    def has_written_rows():
+        version, state = client.list_versions(table_name)[-1]
+        return state == "importing" and version.get_rows(50)[1]
+
+    flags = ArrayFiles(tmp_path, "input").save_arrays(IDS, ROWS).flags
+    command = ["import", "--table", table_name, "--new-version", *flags]
+    kill_process_when(start_cli(shared_cluster, *command, "--max-rate=100"), has_written_rows)
+    version, _ = client.list_versions(table_name)[-1]
+    version.delete_rows(IDS)  # As their expiry would.
+    shared_cluster.run_cli(*command)
+    assert_rows(version, ROWS)
 
 
 def test_last_row_of_an_id_wins(client, table_name):

@@ -92,6 +92,10 @@ class ImportPlanner {
       const std::optional<std::string_view> ambiguity = FindAmbiguity(checkpoint, input_id_);
       if (ambiguity) plan.should_resume = ResolveAmbiguity(*ambiguity);
     }
+    // The rows of the interrupted run may have expired, and the table must appear whole.
+    if (IsTableHidden() && table_->definition.time_to_live_ms != 0 && !options_.should_resume) {
+      plan.should_resume = false;
+    }
     return plan;
   }
 

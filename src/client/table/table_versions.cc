@@ -94,7 +94,10 @@ void PublishVersions(Client& client, std::span<const Table> versions,
   }
   const CatalogReply catalog = ReadPublishedTables(client, names);
   command.start_version = catalog.version;
-  for (size_t index = 0; !expected && index < names.size(); ++index) {
+  const bool is_repetition = std::ranges::all_of(command.changes, [&](const auto& change) {
+    return client::FindServedTable(catalog, change.table_id) != nullptr;
+  });
+  for (size_t index = 0; (!expected || is_repetition) && index < names.size(); ++index) {
     const TableRecord* const table = FindTable(catalog, names[index]);
     if (table != nullptr) command.changes[index].replaced_id = table->id;
   }

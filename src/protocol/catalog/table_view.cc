@@ -18,7 +18,9 @@ TableView::TableView(const Catalog& catalog, MapVersion map_version)
   for (const auto& [table_id, table] : catalog.GetTables()) {
     if (!table.IsServed()) continue;
     const uint64_t prefix = LoadPrefix(EncodeRowKeyPrefix(table_id).data());
-    if (table.role == VersionRole::kReplaced && !SLOTKV_PLANTED_BUG("write_to_replaced_version")) {
+    // A restore writes a replaced version while it is importing.
+    if (table.role == VersionRole::kReplaced && table.state == TableState::kLive &&
+        !SLOTKV_PLANTED_BUG("write_to_replaced_version")) {
       write_refusals_[prefix] = KeyStatus::kTableReplaced;
     }
     if (table.state == TableState::kLive) {

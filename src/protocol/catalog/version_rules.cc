@@ -38,7 +38,8 @@ bool IsPending(const Publish& command, const Catalog& catalog) {
                             &PendingPublication::changes) > 0;
 }
 
-// Returns whether the versions of `command` are published, or were so together since its start.
+// Returns whether the names have switched to the versions of `command` since its start. A version
+// that is already published must switch too, which invalidates every earlier command for its name.
 bool HasTakenEffect(const Publish& command, const Catalog& catalog) {
   bool are_published = true;
   std::set<CatalogVersion> switch_versions;
@@ -48,8 +49,8 @@ bool HasTakenEffect(const Publish& command, const Catalog& catalog) {
     are_published &= table->IsPublished() && table->state == TableState::kLive;
     switch_versions.insert(table->switch_version);
   }
-  return are_published ||
-         (switch_versions.size() == 1 && *switch_versions.begin() > command.start_version);
+  return *switch_versions.begin() > command.start_version &&
+         (are_published || switch_versions.size() == 1);
 }
 
 // Returns the refusal of `change`, unless its name has pointed to `replaced_id` ever since

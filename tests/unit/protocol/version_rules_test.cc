@@ -74,6 +74,15 @@ TEST_F(VersionRulesTest, DelayedCommandsDoNotAffectARollback) {
   EXPECT_EQ(Execute(DropVersion{{new_id_}}).status, kConflict);
 }
 
+TEST_F(VersionRulesTest, PublicationOfTheLiveVersionIsOrderedWithEarlierOnes) {
+  const Publish delayed{{{new_id_, old_id_}}, catalog_.GetVersion()};
+  StartPublication(old_id_, old_id_);
+  FinishBarrier();
+  EXPECT_EQ(Execute(delayed).status, kConflict);
+  StartPublication(new_id_, old_id_);
+  EXPECT_EQ(Execute(Publish{{{old_id_, old_id_}}, catalog_.GetVersion()}).status, kConflict);
+}
+
 TEST_F(VersionRulesTest, TableThatIsCreatedDuringAPublicationStaysPublished) {
   const TableDefinition definition{"users", ElementType::kFloat32, 4};
   const Publish command =
