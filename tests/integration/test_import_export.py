@@ -13,6 +13,7 @@ import pytest
 from harness.bulk import (ArrayFiles, connect_native_client, export_table, get_error,
                           get_write_position, import_arrays, kill_process_when, list_tables,
                           make_rows, start_cli)
+from harness.catalog import read_tables
 from harness.programs import finish_process
 
 IDS = numpy.arange(300) * 7
@@ -264,10 +265,11 @@ def test_killed_drop_resumes_and_spares_other_tables(cluster, tmp_path):
     key_count = count_keys()
     kill_process_when(start_cli(cluster, "table", "drop", "dropped", "--max-rate=10"),
                       lambda: count_keys() < key_count)
+    kept, dropped = read_tables(cluster)
     assert cluster.run_cli("table", "list").stdout.decode().splitlines() == [
-        "NAME     DTYPE    DIMENSION  STATE",
-        "dropped  float32         70  dropping",
-        "kept     float32         70  live"]
+        "NAME     DTYPE     DIMENSION  STATE      VERSION",
+        f"dropped  float32          70  dropping   {dropped.id}",
+        f"kept     float32          70  live       {kept.id}"]
     cluster.run_cli("table", "drop", "dropped")
     assert count_keys() == key_count - len(IDS)
     assert list(list_tables(cluster)) == ["kept"]

@@ -55,6 +55,7 @@ uint64_t ImportInput::ComputeIdsChecksum() {
   uint64_t checksum = 0;
   for (uint64_t row = 0; row < GetRowCount(); row += kChunkSize) {
     std::vector<uint64_t> ids(std::min(kChunkSize, GetRowCount() - row));
+    if (ReadAttributes() != attributes_) ThrowChanged();
     ReadIds(row, ids);
     checksum = ComputeChecksum(
         {reinterpret_cast<const char*>(ids.data()), ids.size() * sizeof(uint64_t)}, checksum);
