@@ -54,6 +54,40 @@ A mark is now renewed earlier than it must be, so that most seals visit no slot.
 its disks are too small. `IdleSlotsSurviveSealsThatRenewNoMark` loses power during a write at each phase, and catches `renew_too_few_marks`.
  The longer replay window makes a restart read up to 50 MB of log per node instead of 13, unless segments are larger.
 
+## Result
+
+All changes together, without a commit window, on an otherwise idle 32-vCPU machine: three 2-core nodes, 750,000 keys, trials of 1 s, three
+alternating runs. The second build also has a few unrelated commits. Cells are each run's figure, in order.
+
+| | 43e684d | df6564d |
+|---|---|---|
+| `operation_cost`, busy us per update | 15.9, 15.2, 12.3 | 12.5, 27.8, 12.6 |
+| Its lookup p50, us; p99, ms | 391, 373, 157; 70, 129, 56 | 153, 528, 126; 22, 102, 67 |
+| Its peak, k lookups/s per core | 537, 460, 577 | 586, 561, 707 |
+| `put_cost`, Zipf, us | 10.7, 11.0, 10.8 | 9.6, 11.3, 9.7 |
+| Its log bytes per update | 1,551, 1,532, 1,542 | 1,493, 1,527, 1,503 |
+| Uniform | 15.5, 14.5, 13.5 | 13.8, 15.0, 12.0 |
+| Uniform, with a time to live | 17.1, 18.1, 18.8 | 13.8, 12.9, 10.8 |
+| Uniform, one hash tag | 10.5, 11.1, 10.1 | 7.8, 11.1, 10.8 |
+
+**The target of 6 us is missed by a factor of two, and only the gain with a time to live exceeds the noise.** Such a put took 0.9 to 1.0 times a
+plain one. That flatters it: the first build has 1.1 to 1.4 here, where other runs gave 1.5 to 1.8, probably because the plain variant runs
+first and cleans more. The run of 27.8 us had update latencies of 1.5 s and 50% more disk traffic, which suggests catch-up; the cause was not established.
+
+Both builds are far slower than the figures of dfcd1bf from another machine, which was not in this series. Without a window, a block has at most 32 writes,
+so it removed no more entries than holding did: the log shrank by only 2%, as it did with uniform keys.
+
+Hedging clients now keep read leases on all slots, so every commit first invalidates its keys. In one pair of profiles on the busy machine, replication
+and its prefetching took 4.0 us per update by default, or 2.8 scaled to equal lookup time, and 1.6 with `follower_reads` off.
+
+## What remains
+
+- Measure against dfcd1bf on one machine, and with a commit window.
+- The entries of one slot that commit together are still applied in one task, so a burst under one hash tag can delay lookups.
+- A write window of 1 MiB holds about 1,400 puts, which limits a core to 100 k puts/s if each waits for 14 ms.
+- `GrantHolder::ApplyUpdates()` reads entries that it has not prefetched: about 0.3 us in that profile.
+- Row updates do not prefetch their index entries at admission.
+
 ## Wrong guesses
 
 - I expected cache misses of slot state to explain replication's share. With all keys in one slot it still took 920 of 1,222 ns.

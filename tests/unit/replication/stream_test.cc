@@ -32,8 +32,9 @@ class StreamTest : public testing::Test, protected ScriptedCluster {
   // Makes both followers refuse the entries of kSecondSlot, and submits one between two others.
   std::array<ScriptedWrite*, 3> SubmitAroundRefusedEntry() {
     for (const NodeId node : {1, 2}) GetPartition(node, kSecondSlot).SetKeyLimit(0);
-    return {&SubmitPut(kTestSlot, "before"), &SubmitPut(kSecondSlot, "refused"),
-            &SubmitPut(kTestSlot, "after")};
+    ScriptedWrite& before = SubmitPut(kTestSlot, "before");
+    FlushBatches();  // In one block, both puts of kTestSlot would precede the refused one.
+    return {&before, &SubmitPut(kSecondSlot, "refused"), &SubmitPut(kTestSlot, "after")};
   }
 };
 
