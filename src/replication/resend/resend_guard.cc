@@ -131,6 +131,7 @@ ResendGuard::Finding ResendGuard::AwaitProbe(const WriteOperation& operation, In
     probes_[std::string(GetFirstKey(operation))] = {&operation,
                                                     GetArrivalTime(operation) + kMaxProbeWait};
   }
+  SLOTKV_PROBE("resend.write_awaits_probe");
   store_.GetPoller().RequestProbe(*operation.resp_origin,
                                   rule != nullptr && rule->has_previous_value);
   store_.GetPoller().RequestReport(table_.GetConnection(*operation.resp_origin));

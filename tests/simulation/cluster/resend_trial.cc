@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/instrumentation.h"
 #include "tests/simulation/cluster/scripted_connection.h"
 
 namespace slotkv::simulation {
@@ -122,6 +123,7 @@ class ResendTrial {
     std::optional<ScriptedConnection> first = OpenFirstConnection();
     if (loss == Loss::kDroppedReplies) network_.PartitionOneWay(first_host_.GetMachine(), client_);
     const Command repeated_write = {"SET", target_.keys.front() + "/repeated", "value"};
+    initial_probe_wait_count_ = probe_wait_count_;
     first->QueueCommands({repeated_write});
     first->QueueCommands(pipeline_);
     WaitUntil([&] { return first->SendCommands(); }, "room in the socket");
@@ -237,7 +239,9 @@ class ResendTrial {
     while (Call({"GET", keys_.back()}).empty() && !context_.HasFailed()) {
       if (context_.world.GetTime() > deadline) {
         // The rest of a long pipeline does not run after 100 ms without an acknowledged reply.
-        keys_.size() > 2 ? keys_.pop_back() : context_.Fail("the pipeline was never applied");
+        keys_.size() > 2 && probe_wait_count_ > initial_probe_wait_count_
+            ? keys_.pop_back()
+            : context_.Fail("the pipeline was never applied");
       }
       context_.world.RunFor(10ms);
     }
@@ -313,6 +317,9 @@ class ResendTrial {
   NodeHost* paused_host_ = nullptr;
   NodeHost* last_server_ = nullptr;
   NodeHost& first_host_ = DrawServer();
+  const std::atomic<uint64_t>& probe_wait_count_ =
+      instrumentation::GetProbeCounter("resend.write_awaits_probe");
+  uint64_t initial_probe_wait_count_ = UINT64_MAX;  // Before the first attempt.
   std::vector<std::string> keys_;
   std::vector<Command> pipeline_;
   std::optional<ScriptedConnection> observer_connection_;
