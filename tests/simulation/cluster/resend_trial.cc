@@ -152,9 +152,12 @@ class ResendTrial {
     context_.world.RunFor(context_.scenario.network.latency.maximum);
     if (random_.DrawBool(0.3)) {
       ScriptedConnection unread(client_, DrawServer().GetMachine());
+      unread.QueueCommands({{"PING"}});
+      WaitUntil([&] { return unread.ReceiveReplies(); }, "PING");
+      // No refusal may be acknowledged, since a tiny guard takes that for a delivery.
+      network_.PartitionOneWay(last_server_->GetMachine(), client_);
       unread.QueueCommands(pipeline_);
       WaitUntil([&] { return unread.SendCommands(); }, "room in the socket");
-      network_.PartitionOneWay(last_server_->GetMachine(), client_);
       context_.world.RunFor(3s);
       network_.ResetConnections(client_);
       network_.HealAll();
