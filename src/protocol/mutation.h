@@ -155,6 +155,7 @@ struct LogEntry {
   // immediately before it, and have no entries of their own. A zero RequestId and
   // WriteOrigins may follow, within the same limit on the size.
   std::string_view absorbed_requests;
+  bool is_delayable = false;  // Its sync may wait for the end of a commit window. It is not stored.
 };
 
 }  // namespace slotkv::protocol

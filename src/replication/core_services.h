@@ -2,6 +2,7 @@
 
 #include "replication/clock/slot_clock_table.h"
 #include "replication/cluster_view.h"
+#include "replication/commit_window.h"
 #include "replication/peer_table.h"
 #include "replication/poll_timer.h"
 #include "replication/replica_sweeps.h"
@@ -27,6 +28,7 @@ struct CoreServices {
   ReplicaTable& replicas;
   PeerTable& peers;
   ReplicaSweeps& sweeps;
+  CommitWindow& window;
   ReportQueue& reports;
   OriginStore& origins;
   GrantHolder& grants;

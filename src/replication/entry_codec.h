@@ -26,7 +26,8 @@ inline protocol::LogEntry DecodeEntry(const AppendMessage& message, std::string_
           .request = message.request,
           .mutations = payload.substr(absorbed_bytes),
           .type = message.header.entry_type,
-          .absorbed_requests = payload.substr(0, absorbed_bytes)};
+          .absorbed_requests = payload.substr(0, absorbed_bytes),
+          .is_delayable = (message.header.flags & kDelayableEntryFlag) != 0};
 }
 
 }  // namespace slotkv::replication

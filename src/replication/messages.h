@@ -63,6 +63,8 @@ enum class MessageType : uint8_t {
   kPlacementProbe = 32,  // PlacementProbe, from the leader.
 };
 
+// MessageHeader::flags of kAppend: see protocol::LogEntry::is_delayable.
+inline constexpr uint8_t kDelayableEntryFlag = 2;
 // MessageHeader::flags of kAppendReply.
 inline constexpr uint8_t kGapFlag = 1;           // The append did not follow `matched_sequence`.
 inline constexpr uint8_t kRefusedFlag = 2;       // No room for the entry. Also of kCopyReply.
@@ -133,9 +135,12 @@ inline constexpr size_t kMaxBlockEntryCount = 32;
 
 // A compact AppendMessage.
 struct StreamEntryHeader {
+  static constexpr Sequence kMaxCommitDistance = (1 << 14) - 1;
+
   SlotId slot = 0;
   // From the sender's commit, which is of the same epoch, to `position`. Zero if that does not fit.
-  uint16_t commit_distance : 15 = 0;
+  uint16_t commit_distance : 14 = 0;
+  uint16_t is_delayable : 1 = 0;
   uint16_t has_stamp : 1 = 0;
   uint32_t payload_bytes : 24 = 0;
   uint32_t entry_type : 2 = 0;

@@ -70,7 +70,9 @@ void Replicator::Poll() {
   leases_.leaderless_sessions.Poll(now);
   roles_.expiry_sweeper.RetryRefusedDeletes();
   roles_.slot_tasks.Poll(now);
+  if (window_.BeginFlushIfDue(now)) roles_.write_admission.AdmitBlock(now);
   roles_.write_admission.Poll(now);
+  if (!roles_.write_admission.HasDeferredPuts()) EndWindowFlush();
   roles_.committer.SendDueCommitNotices(now);
   roles_.reconfigurator.Poll(now);
   if (sweeps_.retry_sweep_.IsAboutToStart(now)) {
@@ -98,18 +100,35 @@ void Replicator::RequestGrant(SlotId slot) {
 
 void Replicator::SubmitWrite(WriteOperation& operation, Instant now) {
   roles_.write_admission.QueueWrite(operation, now);
+  if (operation.is_delayable) {
+    window_.AddEntry(operation.mutations.size());
+  } else {
+    has_urgent_write_ = true;
+  }
 }
 
 void Replicator::FlushWrites(Instant now) {
+  if (!std::exchange(has_urgent_write_, false)) return;
+  EndWindowFlush();
   roles_.write_admission.AdmitBlock(now);
   // Otherwise the poll that appends them flushes.
   if (!roles_.write_admission.HasDeferredPuts()) roles_.stream_sender.FlushIfDue(now);
+}
+
+void Replicator::EndWindowFlush() {
+  if (!window_.IsFlushing()) return;
+  SLOTKV_PROBE("replication.window_flushed");
+  window_.EndFlush();
+  for (storage::Partition* const partition : options_.partitions) {
+    if (partition != nullptr) partition->SyncDelayedEntries();
+  }
 }
 
 void Replicator::OnDurable(std::span<const SlotId> slots) {
   if (!cluster_.HasMap()) return;
   sweeps_.OnDurable(slots);
   stream_receiver_.OnDurable();
+  roles_.stream_sender.OnDurable();
 }
 
 void Replicator::AdvanceLog(Replica& replica) {

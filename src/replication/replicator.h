@@ -108,6 +108,7 @@ class Replicator final : public WriteSink,
   }
 
  private:
+  void EndWindowFlush();
   void AdvanceLog(Replica& replica);
   void Tick(Replica& replica, Instant now);
 
@@ -121,6 +122,7 @@ class Replicator final : public WriteSink,
   PeerTable peers_{host_, cluster_, options_.link_window_bytes};
   ReplicaTable replicas_{options_.partitions, options_.replica_memory};
   ReplicaSweeps sweeps_{poll_timer_};
+  CommitWindow window_{poll_timer_};
   ReportQueue reports_{host_, poll_timer_};
   const CoreServices core_{options_,
                            host_,
@@ -129,6 +131,7 @@ class Replicator final : public WriteSink,
                            replicas_,
                            peers_,
                            sweeps_,
+                           window_,
                            reports_,
                            origins_,
                            grants_,
@@ -148,6 +151,7 @@ class Replicator final : public WriteSink,
   MessageDispatcher dispatcher_{core_, log_, leases_, roles_, map_applier_, stream_receiver_};
 
   Counter damaged_replica_count_;
+  bool has_urgent_write_ = false;  // A write since the last FlushWrites() is not delayable.
   Instant last_poll_time_;
   Instant resume_time_;  // The end of the latest long interval without a poll.
 };

@@ -102,7 +102,7 @@ void LogPartition::Append(SlotId slot, const protocol::LogEntry& entry,
                context_.geometry.GetRecordLimit());
   slots_.DiscardEntries(state, sequence);
   state.AddEntry(std::move(pending));
-  writer_.QueueEntry(state, entry.mutations);
+  writer_.QueueEntry(state, entry.mutations, entry.is_delayable);
 }
 
 void LogPartition::StoreClock(const StoredClock& clock) {

@@ -36,6 +36,7 @@ class LogPartition final : public Partition, public RecordSource {
 
   void Append(SlotId slot, const protocol::LogEntry& entry,
               const Reservation& reservation) override;
+  void SyncDelayedEntries() override { writer_.SyncDelayedEntries(); }
   void StoreClock(const StoredClock& clock) override;
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
   void Prefetch(SlotId slot, PrefetchStage stage) const override;

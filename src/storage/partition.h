@@ -159,6 +159,9 @@ class Partition {
   virtual void Append(SlotId slot, const protocol::LogEntry& entry,
                       const Reservation& reservation) = 0;
 
+  // Schedules the group commit that delayable entries await, unless a later entry has done so.
+  virtual void SyncDelayedEntries() = 0;
+
   // Replaces the stored clock of its slot. It becomes durable in call order with the entries and
   // the installations, and outlives the slot's contents.
   virtual void StoreClock(const StoredClock& clock) = 0;

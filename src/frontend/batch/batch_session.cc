@@ -311,7 +311,8 @@ size_t BatchSession::ProcessWrites(std::string_view items) {
     writes.push_back({mutation, header.request, protocol::ComputeSlot(mutation.key),
                       static_cast<uint16_t>(item_index_ + writes.size()),
                       (header.flags & protocol::kRetryFlag) != 0,
-                      header.flags & protocol::kCatalogCheckMask, update, options.expiry_ms});
+                      header.flags & protocol::kCatalogCheckMask, update, options.expiry_ms,
+                      (header_.flags & protocol::kDelayableFlag) != 0});
   }
   // A loop of its own overlaps the cache misses of the routes.
   const auto is_held = [&](const PlainWrite& write) {
@@ -370,6 +371,7 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
     write->catalog_checks = item.header.flags & protocol::kCatalogCheckMask;
     write->update = item.update;
     write->client_deadline = deadline_;
+    write->is_delayable = (header_.flags & protocol::kDelayableFlag) != 0;
     write->is_retry = (item.header.flags & protocol::kRetryFlag) != 0;
     AddOperation(*write, item_index_);
   } else {

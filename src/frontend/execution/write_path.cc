@@ -231,6 +231,7 @@ bool WritePath::StartWrites(RequestContext& context, std::span<const PlainWrite>
     part.frame_item_index = write.frame_item_index;
     part.slot = write.slot;
     part.is_retry = write.is_retry;
+    part.is_delayable = write.is_delayable;
     part.catalog_checks = write.catalog_checks;
     part.update = write.update;
     part.time_to_live_ms = write.time_to_live_ms;

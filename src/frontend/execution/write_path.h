@@ -31,6 +31,7 @@ struct PlainWrite {
   uint64_t catalog_checks = 0;
   protocol::RowUpdate update;
   uint64_t time_to_live_ms = 0;  // If it is set, `mutation` has a placeholder as its expiry time.
+  bool is_delayable = false;
 };
 
 // Returns whether the leader must evaluate `rule`, instead of appending `mutation` as it is.

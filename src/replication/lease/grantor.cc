@@ -277,7 +277,9 @@ void Grantor::StartCommitTimeout(const Replica& replica, Sequence sequence) {
   if (has_timeout_[replica.slot]) return;
   has_timeout_[replica.slot] = true;
   // A follower with the same load delays both its sync and its acknowledgement.
-  const Instant time = core_.host.GetTime() + kMinCommitTimeout + 2 * core_.host.GetBatchInterval();
+  const Instant now = core_.host.GetTime();
+  const Instant time =
+      now + kMinCommitTimeout + core_.window.GetMaxDelay(now) + 2 * core_.host.GetBatchInterval();
   timeouts_.Push({time, replica.slot, {replica.GetEpoch(), sequence}});
   core_.poll_timer.RequestPoll(time);
 }

@@ -98,6 +98,7 @@ AcceptResult LocalLog::AcceptEntry(Replica& replica, Member sender, const Append
       clock_updater_.AcceptStamp(replica, position.sequence, message.stamp, sender, has_sequence);
     }
     replica.partition.Append(replica.slot, entry, reservation);
+    if (entry.is_delayable) core_.window.AddEntry(entry.mutations.size());
     if (has_sequence) clock_updater_.StoreClock(replica);
   }
   replica.commits.RecordMatch(position.sequence);

@@ -74,6 +74,7 @@ LogPosition LogSender::AppendAndSend(Replica& replica, protocol::LogEntry entry,
                                      const storage::Reservation& reservation, Instant now) {
   const Sequence sequence = replica.GetLogState().last.sequence + 1;
   entry.position = {replica.GetEpoch(), sequence};
+  entry.is_delayable = core_.window.IsFlushing();
   core_.origins.RecordEntry(replica, entry);
   if (entry.NeedsTimeStamp()) clock_updater_.StampOwnEntry(replica, sequence, now);
   replica.partition.Append(replica.slot, entry, reservation);

@@ -22,6 +22,7 @@ using BlockEntries = absl::InlinedVector<BlockEntry, kMaxBlockEntryCount>;
 AppendMessage MakeAppendMessage(const StreamEntryHeader& header, SlotTimeStamp stamp) {
   const auto [epoch, sequence] = header.position;
   return {.header = {.type = MessageType::kAppend,
+                     .flags = header.is_delayable != 0 ? kDelayableEntryFlag : uint8_t{0},
                      .slot = header.slot,
                      .entry_type = static_cast<protocol::EntryType>(header.entry_type),
                      .absorbed_count = static_cast<uint8_t>(header.absorbed_count),

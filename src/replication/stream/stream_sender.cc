@@ -11,6 +11,8 @@ namespace {
 
 // A larger send costs no less per byte.
 constexpr size_t kMaxBufferedBytes = 60 * kKiB;
+// The entries of a commit window wait this long for the acknowledgements that its sync produces.
+constexpr Duration kMaxSyncWait = std::chrono::milliseconds(1);
 // Bounds the memory for a follower that receives entries and acknowledges none.
 constexpr size_t kMaxUnacknowledgedCount = 65536;
 
@@ -43,7 +45,9 @@ void StreamSender::SendEntry(std::span<Peer* const> peers, const Replica& replic
   const SlotTimeStamp stamp = ReadEntryStamp(core_, replica.slot, entry);
   const StreamEntryHeader header{
       .slot = replica.slot,
-      .commit_distance = static_cast<uint16_t>(distance <= INT16_MAX ? distance : 0),
+      .commit_distance =
+          static_cast<uint16_t>(distance <= StreamEntryHeader::kMaxCommitDistance ? distance : 0),
+      .is_delayable = static_cast<uint16_t>(entry.is_delayable),
       .has_stamp = static_cast<uint16_t>(stamp.IsSet()),
       .payload_bytes =
           static_cast<uint32_t>(entry.absorbed_requests.size() + entry.mutations.size()),
@@ -66,14 +70,24 @@ void StreamSender::SendEntry(std::span<Peer* const> peers, const Replica& replic
     const StreamIndex index = peer->writer.AddEntry({start, end});
     if (!is_buffered) peer->writer.Flush(entry.mutations);
     peer->outgoing.GetMutable().Push(index, replica.slot, entry.position, credit_cost);
-    ScheduleFlush(*peer);
+    ActivatePeer(*peer);
   }
+  has_delayed_entries_ |= entry.is_delayable;
+  RequestFlush(entry.is_delayable
+                   ? std::max(earliest_flush_time_, core_.window.GetStartTime() + kMaxSyncWait)
+                   : earliest_flush_time_);
   if (!is_buffered) FlushWriters();
   core_.sweeps.ScheduleRetrySweep();
 }
 
 void StreamSender::OnCommit() {
-  if (flush_time_ == Instant::max()) RequestFlush(core_.host.GetTime() + kCommitNoticeDelay);
+  if (flush_time_ != Instant::max()) return;
+  const Instant now = core_.host.GetTime();
+  RequestFlush(now + kCommitNoticeDelay + core_.window.GetMaxDelay(now));
+}
+
+void StreamSender::OnDurable() {
+  if (has_delayed_entries_) RequestFlush(earliest_flush_time_);
 }
 
 void StreamSender::HandleStampEcho(Member sender, const StampEcho& echo) const {
@@ -101,8 +115,12 @@ void StreamSender::HandleDurableRange(Peer& peer, Member sender, const StreamRan
   core_.sweeps.StartCommitSweep();
 }
 
-void StreamSender::ScheduleFlush(Peer& peer) {
+void StreamSender::ActivatePeer(Peer& peer) {
   if (!std::exchange(peer.outgoing.GetMutable().is_active, true)) active_peers_.push_back(&peer);
+}
+
+void StreamSender::ScheduleFlush(Peer& peer) {
+  ActivatePeer(peer);
   RequestFlush(earliest_flush_time_);
 }
 
@@ -179,6 +197,7 @@ void StreamSender::CollectCommittedEntries(Peer& peer) {
 void StreamSender::FlushWriters() {
   for (Peer* const peer : active_peers_) peer->writer.Flush();
   buffered_bytes_ = 0;
+  has_delayed_entries_ = false;
 }
 
 void StreamSender::RequestFlush(Instant time) {

@@ -34,6 +34,8 @@ class StreamSender {
                  const protocol::LogEntry& entry, uint32_t credit_cost);
   // Call it when a leader has committed an entry.
   void OnCommit();
+  // Call it when entries have become durable on this node.
+  void OnDurable();
   void HandleDurableRange(Peer& peer, Member sender, const StreamRange& range);
   void HandleStampEcho(Member sender, const StampEcho& echo) const;
 
@@ -52,14 +54,16 @@ class StreamSender {
   // Returns whether that can advance the commit.
   bool RecordAcknowledgement(Replica& replica, PeerProcess sender, Sequence sequence);
   void CollectCommittedEntries(Peer& peer);
+  void ActivatePeer(Peer& peer);
   void FlushWriters();
   void RequestFlush(Instant time);
 
   const CoreServices core_;
   // The encoded entries to which the writers refer. Each is stored once for all of its peers.
   std::vector<char> entry_buffer_;
-  size_t buffered_bytes_ = 0;        // It leaves room for kMaxEntryPrefixBytes.
-  std::vector<Peer*> active_peers_;  // Those with entries in flight or buffered output.
+  size_t buffered_bytes_ = 0;         // It leaves room for kMaxEntryPrefixBytes.
+  std::vector<Peer*> active_peers_;   // Those with entries in flight or buffered output.
+  bool has_delayed_entries_ = false;  // In `entry_buffer_`.
   Instant flush_time_ = Instant::max();
   Instant earliest_flush_time_ = Instant::min();
 };

@@ -59,6 +59,7 @@ struct WriteOperation {
   // A later write of its client may be appended before this one's result has arrived. A failure is
   // then logged, so that a retry is not evaluated after that write.
   bool has_successor = false;
+  bool is_delayable = false;  // See CommitWindow.
 
   // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull,
   // kIndexFull, kConditionFailed, kPossibleResend, a refusal by the catalog or a failure of
@@ -87,7 +88,8 @@ class WriteSink {
   // being reconfigured, its leader has no lease, the log is congested or its condition awaits
   // a value or a clock, for at most kHoldTimeout. `now` was read after the write was received.
   virtual void SubmitWrite(WriteOperation& operation, Instant now) = 0;
-  // Admits the submitted writes as one block. It must follow them within the same task.
+  // Admits the submitted writes as one block, at once unless all are delayable. It must follow them
+  // within the same task.
   virtual void FlushWrites(Instant /*now*/) {}
 
   // Returns the tables as this core knows them. The result is valid during the current task.

@@ -62,15 +62,20 @@ void LogWriter::Poll() {
   if (HasWork()) Schedule();
 }
 
-void LogWriter::QueueEntry(SlotState& state, std::string_view mutations) {
+void LogWriter::QueueEntry(SlotState& state, std::string_view mutations, bool is_delayable) {
   PendingEntry& entry = *state.entries.back();
   Item item{&state, EntryItem{entry.position.sequence, entry.id}};
   if (FormatAtOnce(state, entry, mutations)) {
     batch_items_.push_back(std::move(item));
+    if (is_delayable) ++delayed_item_count_;
   } else {
     queue_.Push(std::move(item));
   }
   Schedule();
+}
+
+void LogWriter::SyncDelayedEntries() {
+  if (std::exchange(delayed_item_count_, 0) > 0) Schedule();
 }
 
 bool LogWriter::FormatAtOnce(SlotState& state, PendingEntry& entry, std::string_view mutations) {
@@ -173,10 +178,11 @@ void LogWriter::Schedule() {
 }
 
 bool LogWriter::ShouldDelayBatch() const {
+  const bool is_delayable = delayed_item_count_ > 0 && delayed_item_count_ == batch_items_.size();
   // The delay must not make admission refuse a write for lack of memory.
   return batch_.GetSize() <
              std::min(kMaxDelayedBatchBytes, context_.budget.uncommitted_bytes / 4) &&
-         !HasWork() && flushes_.empty() && spacing_timer_->IsActive();
+         !HasWork() && flushes_.empty() && (is_delayable || spacing_timer_->IsActive());
 }
 
 bool LogWriter::HasWork() const {
@@ -242,6 +248,7 @@ void LogWriter::SubmitBatch() {
   if (marks_.IsEmpty()) mark_timer_->Cancel();
   const BatchBuilder::Write write = batch_.BeginWrite();
   written_items_.swap(batch_items_);
+  delayed_item_count_ = 0;
   is_writing_ = true;
   const Duration batch_interval = context_.loop.GetScheduler().GetBatchInterval();
   if (batch_interval > Duration::zero()) spacing_timer_->Start(batch_interval);

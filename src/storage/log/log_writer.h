@@ -29,7 +29,9 @@ class LogWriter {
   void Poll();
 
   // Writes the last uncommitted entry of `state`, which has just been copied from `mutations`.
-  void QueueEntry(SlotState& state, std::string_view mutations);
+  // A small batch of only delayable entries waits for SyncDelayedEntries().
+  void QueueEntry(SlotState& state, std::string_view mutations, bool is_delayable);
+  void SyncDelayedEntries();
   // Writes `mutations` and applies them to the staging table of `state`.
   void QueueCopy(SlotState& state, std::string_view mutations, const Reservation& reservation);
   void QueueInstall(SlotState& state, LogPosition position, uint64_t max_timestamp_ms,
@@ -154,6 +156,7 @@ class LogWriter {
 
   BatchBuilder batch_;
   size_t unpolled_bytes_ = 0;  // The space that batches have used since they last caused a poll.
+  size_t delayed_item_count_ = 0;  // Of `batch_items_`.
   bool is_writing_ = false;
   bool is_registering_spare_ = false;  // No durable manifest lists the last spare segment yet.
 

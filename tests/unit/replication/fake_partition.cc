@@ -29,7 +29,7 @@ FakePartition::FakePartition(SlotId slot, FakeDisk disk) : slot_(slot), disk_(st
 }
 
 void FakePartition::Sync() {
-  if (disk_.log.durable_sequence == disk_.log.last.sequence) return;
+  if (disk_.log.durable_sequence + delayed_entry_count_ >= disk_.log.last.sequence) return;
   disk_.log.durable_sequence = disk_.log.last.sequence;
   listener_->OnDurable({&slot_, 1});
 }
@@ -116,6 +116,7 @@ void FakePartition::Append(SlotId /*slot*/, const protocol::LogEntry& entry,
   disk_.entries[sequence] = {entry.position.epoch, entry.request, std::string(entry.mutations),
                              entry.type, std::string(entry.absorbed_requests)};
   log.last = entry.position;
+  delayed_entry_count_ = entry.is_delayable ? delayed_entry_count_ + 1 : 0;
   log.durable_sequence = std::min(log.durable_sequence, sequence - 1);
 }
 

@@ -83,6 +83,7 @@ class FakePartition final : public storage::Partition {
   }
   void Append(SlotId slot, const protocol::LogEntry& entry,
               const storage::Reservation& reservation) override;
+  void SyncDelayedEntries() override { delayed_entry_count_ = 0; }
   void StoreClock(const storage::StoredClock& clock) override { disk_.clocks = {clock}; }
   protocol::LogEntry GetUncommittedEntry(SlotId slot, Sequence sequence) const override;
   void Prefetch(SlotId /*slot*/, storage::PrefetchStage /*stage*/) const override {}
@@ -147,6 +148,7 @@ class FakePartition final : public storage::Partition {
 
   SlotId slot_;
   FakeDisk disk_;
+  Sequence delayed_entry_count_ = 0;  // At the end of the log.
   Sequence first_retained_sequence_ = 0;
   std::map<std::string, std::string> copy_;
   std::map<std::string, std::string> imported_values_;

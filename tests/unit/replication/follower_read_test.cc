@@ -110,6 +110,17 @@ TEST_F(FollowerReadTest, HedgingKeepsGrantsWithoutAnyReadAndInLaterEpochs) {
   EXPECT_EQ(ReadFromFollower(2, "k"), "v2");
 }
 
+TEST_F(FollowerReadTest, HedgingBeforeTheFirstMapTakesEffectAfterIt) {
+  WithholdMaps(2);
+  Restart(2);
+  KeepLeases(2);
+  Heal();
+  RunFor(seconds(1));
+  ASSERT_TRUE(Reconfigure({0, 1, 2}));
+  RunFor(2 * kRetryTickInterval);
+  EXPECT_EQ(ReadFromFollower(2, "k"), "v1");
+}
+
 TEST_F(FollowerReadTest, KeyWithAWriteInFlightIsReadableAtOnceAfterTheLeaderFails) {
   KeepLeases(2);
   Submit(0, "k", "v2");

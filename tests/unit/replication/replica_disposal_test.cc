@@ -59,11 +59,13 @@ class ReplicaDisposalTest : public testing::Test {
   ReplicaTable replicas_{options_.partitions, nullptr};
   PeerTable peers_{host_, cluster_, options_.link_window_bytes};
   ReplicaSweeps sweeps_{poll_timer_};
+  CommitWindow window_{poll_timer_};
   ReportQueue reports_{host_, poll_timer_};
   PeerClocks peer_clocks_;
   SlotClockTable clocks_{peer_clocks_};
-  const CoreServices core_{options_, host_,    poll_timer_, cluster_, replicas_, peers_,
-                           sweeps_,  reports_, origins_,    grants_,  clocks_,   peer_clocks_};
+  const CoreServices core_{options_, host_,   poll_timer_, cluster_, replicas_,
+                           peers_,   sweeps_, window_,     reports_, origins_,
+                           grants_,  clocks_, peer_clocks_};
   OriginStore origins_{core_};
   FollowerGate follower_gate_{/*is_enabled=*/false};
   GrantHolder grants_{core_, follower_gate_};

@@ -242,6 +242,7 @@ ScriptedWrite& ScriptedCluster::SubmitInBatch(NodeId node, SlotId slot, const st
                                ? protocol::Mutation{protocol::MutationType::kPut, key, value}
                                : protocol::Mutation{protocol::MutationType::kDelete, key});
   write.operation = {slot, is_retry, request, write.mutations, &write};
+  write.operation.is_delayable = are_writes_delayable_;
   GetReplicator(node).SubmitWrite(write.operation, now_);
   unflushed_nodes_.insert(node);
   return write;

@@ -103,6 +103,7 @@ class ScriptedCluster {
     get_delivery_count_ = std::move(count);
   }
 
+  void SetWritesDelayable(bool is_delayable) { are_writes_delayable_ = is_delayable; }
   // A null `value` deletes the key.
   ScriptedWrite& Submit(NodeId node, const std::string& key, const char* value,
                         protocol::RequestId request = {}, bool is_retry = false);
@@ -168,6 +169,7 @@ class ScriptedCluster {
   std::set<NodeId> nodes_without_polls_;
   std::set<NodeId> nodes_without_links_;
   std::set<NodeId> nodes_without_heartbeats_;
+  bool are_writes_delayable_ = false;
   ReadMode read_mode_;
   std::vector<uint64_t> unix_times_ms_ = std::vector<uint64_t>(kNodeCount, 1000);
   BootId boot_id_ = 1;
