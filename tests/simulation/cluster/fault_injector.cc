@@ -492,9 +492,18 @@ void FaultInjector::StopEtcdOnceReconfiguring() {
   const Duration outage_duration = random_.DrawDuration({seconds(1), seconds(2)});
   StopEtcd(make_fault(0, outage_duration));
   const Duration delay = outage_duration - random_.DrawDuration({{}, milliseconds(900)});
-  context_.world.Schedule(delay, [=, this, voters = range->assignment.pending->voters] {
+  context_.world.Schedule(delay, [=, this, assignment = range->assignment] {
+    const auto& voters = assignment.pending->voters;
     std::set<NodeId> isolated_nodes = {voters.front().node};
-    if (random_.DrawBool(0.4)) isolated_nodes.insert(voters[random_.DrawBelow(voters.size())].node);
+    // The leader and a joining follower are a quorum of the pending configuration alone.
+    const auto joining = std::find_if(voters.begin() + 1, voters.end(), [&](Member voter) {
+      return !assignment.active.HasVoter(voter);
+    });
+    if (joining != voters.end() && random_.DrawBool(0.7)) {
+      isolated_nodes.insert(joining->node);
+    } else if (random_.DrawBool(0.4)) {
+      isolated_nodes.insert(voters[random_.DrawBelow(voters.size())].node);
+    }
     for (const NodeId node : isolated_nodes) {
       const Fault fault = make_fault(node, seconds(4));
       PartitionFromEtcd(fault, fault.machine);
