@@ -170,6 +170,8 @@ void StartWrite(CommandCall& call, const Mutation& mutation, const ConditionalWr
   PendingWrite* const write = call.session.StartWrite(request);
   if (write == nullptr) return;
   write->reply_format = rule.returns_value ? ReplyFormat::kPreviousValue : format;
+  if (HasVariableReplyType(*write, call.session.GetConnection().GetClient().resp_version))
+    write->write_origin.flags |= protocol::kVariableReplyFlag;
   write->AddMutation(mutation);
   write->time_to_live_ms = time_to_live_ms;
 }

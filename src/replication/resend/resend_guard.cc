@@ -23,6 +23,10 @@ std::string_view GetFirstKey(const WriteOperation& operation) {
   return protocol::ReadMutation(reader).key;
 }
 
+bool HasVariableReply(const WriteOperation& operation) {
+  return (operation.resp_origin->flags & protocol::kVariableReplyFlag) != 0;
+}
+
 Instant GetArrivalTime(const WriteOperation& operation) {
   return operation.deadline - kHoldTimeout;
 }
@@ -33,11 +37,17 @@ bool ResendGuard::IsKeyProbed(const WriteOperation& operation) const {
   for (ByteReader reader(operation.mutations); !probes_.empty() && !reader.IsAtEnd();) {
     const auto probe = probes_.find(protocol::ReadMutation(reader).key);
     if (probe != probes_.end() && probe->second.operation != &operation &&
-        core_.host.GetTime() < probe->second.end_time) {
+        core_.host.GetTime() < probe->second.start_time + kMaxProbeWait) {
       return true;
     }
   }
   return false;
+}
+
+bool ResendGuard::HasProbe(const WriteOperation& operation) const {
+  if (!HasVariableReply(operation)) return false;
+  const auto probe = probes_.find(GetFirstKey(operation));
+  return probe != probes_.end() && probe->second.operation == &operation;
 }
 
 bool ResendGuard::IsUnrelated(const WriteOperation& operation) {
@@ -78,7 +88,10 @@ WriteDecision ResendGuard::CheckWrite(Replica& replica, const WriteOperation& op
         other_time == Instant::min() ? Duration() : core_.host.GetTime() - other_time);
     core_.sweeps.ScheduleRetry(replica);  // The tick frees the index of the uncommitted keys.
     decision.has_effect = effect == WriteEffect::kChange || effect == WriteEffect::kRenewal;
-    const Finding finding = ExamineWrite(operation, effect, /*stops_early=*/false, now);
+    const Finding examined = ExamineWrite(operation, effect, /*stops_early=*/false, now);
+    // Only here is `decision` current, and with it the type of a variable reply.
+    const Finding finding =
+        examined.evidence == Evidence::kUnprobed ? AwaitProbe(operation, now) : examined;
     last_effect_ = effect;
     if (finding.evidence == Evidence::kIncomplete) return {Action::kPark};
     if (finding.evidence == Evidence::kInDoubt) {
@@ -107,13 +120,18 @@ ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, 
     finding.evidence =
         CheckForLateAttempt(write, recent.FindTimeOfOthers(origin), recent.GetGapEndTime(), now);
   }
+  // A probe starts only once the write is known to be no resend. The connections of its matches may
+  // now be waiting for that probe.
+  const bool has_probe = HasProbe(operation);
   table_.VisitMatches(origin, effect == WriteEffect::kChange, [&](const OriginTable::Match& match) {
+    if (has_probe) return false;
     const Evidence evidence = AwaitReport(match.connection, CheckForResend(write, match), now);
     finding.evidence = std::max(finding.evidence, evidence);
     if (evidence == Evidence::kInDoubt) finding.match.emplace(match);
     return evidence == Evidence::kDistinct || (evidence == Evidence::kIncomplete && !stops_early);
   });
-  if (finding.evidence == Evidence::kUnprobed) return AwaitProbe(operation, now);
+  if (finding.evidence == Evidence::kUnprobed && (has_probe || !HasVariableReply(operation)))
+    return AwaitProbe(operation, now);
   // Once this write is appended, the others that wait beside it need a recent report about it.
   if (finding.evidence == Evidence::kIncomplete) store_.GetPoller().RequestReport(connection);
   return finding;
@@ -125,11 +143,12 @@ ResendGuard::Finding ResendGuard::AwaitProbe(const WriteOperation& operation, In
     return {.evidence = Evidence::kInDoubt, .refusal = status};
   }
   const ConditionalWrite* const rule = operation.conditional;
-  if (rule != nullptr) {
+  if (HasVariableReply(operation)) {
+    KeyProbe& probe = probes_[std::string(GetFirstKey(operation))];
+    if (probe.operation == nullptr) probe = {&operation, now};
     // DeliveryReporter::ProbeClient() may decline such a write.
-    if (now >= GetArrivalTime(operation) + kEvidenceTimeout) return {Evidence::kInDoubt};
-    probes_[std::string(GetFirstKey(operation))] = {&operation,
-                                                    GetArrivalTime(operation) + kMaxProbeWait};
+    if (now >= std::max(probe.start_time, GetArrivalTime(operation)) + kEvidenceTimeout)
+      return {Evidence::kInDoubt};
   }
   SLOTKV_PROBE("resend.write_awaits_probe");
   store_.GetPoller().RequestProbe(*operation.resp_origin,
@@ -197,7 +216,7 @@ void ResendGuard::ReleaseWrites(Instant now) {
     const WriteOperation& first = writes.GetFirst();
     std::optional<WriteEffect>& effect = entry->second.effect;
     const bool is_key_probed = IsKeyProbed(first);
-    if (is_key_probed) effect.reset();
+    if (is_key_probed && HasVariableReply(first)) effect.reset();
     if (now < std::min(first.deadline, first.client_deadline) &&
         (effect
              ? ExamineWrite(first, *effect, /*stops_early=*/++index % stride != 0, now).evidence ==
@@ -206,13 +225,11 @@ void ResendGuard::ReleaseWrites(Instant now) {
       ++entry;
       continue;
     }
-    if (const auto probe = probes_.find(GetFirstKey(first));
-        probe != probes_.end() && probe->second.operation == &first) {
-      probes_.erase(probe);
-    }
+    const auto probe = HasProbe(first) ? probes_.find(GetFirstKey(first)) : probes_.end();
     --table_.GetConnection(*first.resp_origin).reference_count;
     entry = parked_.erase(entry);
     on_release_(writes);
+    if (probe != probes_.end()) probes_.erase(probe);
   }
 }
 

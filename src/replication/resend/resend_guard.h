@@ -52,7 +52,7 @@ class ResendGuard {
   };
   struct KeyProbe {
     const WriteOperation* operation = nullptr;
-    Instant end_time;
+    Instant start_time;
   };
   struct Finding {
     Evidence evidence = Evidence::kDistinct;
@@ -62,6 +62,7 @@ class ResendGuard {
 
   // Returns whether another write of a key of `operation` awaits the probe of its client.
   bool IsKeyProbed(const WriteOperation& operation) const;
+  bool HasProbe(const WriteOperation& operation) const;
   // Requests the reports that are missing: all of them, or if `stops_early`, the first.
   Finding ExamineWrite(const WriteOperation& operation, WriteEffect effect, bool stops_early,
                        Instant now);
