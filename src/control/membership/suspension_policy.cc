@@ -159,8 +159,10 @@ void SuspensionPolicy::UpdateSlowResource(const SlotMap& map, const LoadTable::E
   }
   const bool was_slow = IsSlowness(record.suspension_cause);
   const bool is_up = map.IsUp(member.node);
+  // This also holds at the end of a probation, or a readmitted node would be suspended at once.
+  const bool may_relapse = was_slow && (is_up || now >= record.probation_end_time);
   auto resource = delay_scores_.FindSlowResource(
-      member, was_slow && is_up ? kMinRelapseDuration : kMinSlownessDuration, now);
+      member, may_relapse ? kMinRelapseDuration : kMinSlownessDuration, now);
   if (resource && is_up) {
     const bool is_catching_up =
         !was_slow && IsLoadedByTransfer(map, member.node, *resource) &&

@@ -115,6 +115,20 @@ TEST(SlowNodeTest, NodeThatTakesOverIsNotSuspendedToo) {
       [](const SlotMap& map) { return !map.IsUp(2) || map.IsUp(kSlowNode); }, 20s));
 }
 
+TEST(SlowNodeTest, NodeThatWouldRelapseAtOnceIsNotReadmitted) {
+  AgentCluster cluster(3);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  ResourceDelays& delays = cluster.GetProcess(kSlowNode).health.delays;
+  delays = {80ms};
+  ASSERT_TRUE(cluster.WaitForFailover(kSlowNode, 2s));
+  delays = {};
+  cluster.world.RunFor(1s);
+  const MapVersion version = cluster.ReadMap().version;
+  delays = {19ms};  // It keeps the score constant.
+  cluster.world.RunFor(30s);
+  EXPECT_EQ(cluster.ReadMap().version, version);
+}
+
 TEST(SlowNodeTest, LeadershipsReturnInStepsAndARelapseEndsThemEarly) {
   AgentCluster cluster(3, /*seed=*/1, /*slot_count=*/3 * 10 * kUnprovenTransferRoundCount);
   ASSERT_TRUE(cluster.WaitUntilSettled());
