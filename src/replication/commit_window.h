@@ -13,7 +13,7 @@ namespace slotkv::replication {
 // and a follower's. Only speed depends on this class.
 class CommitWindow {
  public:
-  static constexpr Duration kDuration = std::chrono::milliseconds(7);
+  static constexpr Duration kDuration = std::chrono::milliseconds(6);
   // A window ends early at either size, beyond which its fixed costs are negligible.
   static constexpr size_t kMaxEntryCount = 192;
   static constexpr size_t kMaxBytes = 128 * kKiB;

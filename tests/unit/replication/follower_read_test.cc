@@ -1,3 +1,5 @@
+#include <random>
+
 #include "tests/unit/replication/scenario_fixture.h"
 
 namespace slotkv::replication {
@@ -315,6 +317,30 @@ TEST_F(FollowerReadTest, DelayedReplyHoldsForALaterGrant) {
   RunFor(milliseconds(2));
   ASSERT_EQ(write.status, KeyStatus::kOk);
   EXPECT_EQ(ReadFromFollower(1, "k"), "invalidated");
+}
+
+TEST_F(FollowerReadTest, MalformedLeaseMessagesLoseNoWrite) {
+  std::mt19937_64 random(1);
+  // Mostly small values, which pass the checks of slots, epochs and indexes.
+  const auto draw_value = [&] { return random() % 8 == 0 ? random() : random() % 8; };
+  for (uint64_t index = 3; index < 20'000; ++index) {
+    const bool is_to_leader = index > 10'000 && random() % 2 == 0;
+    std::string message(AsBytes(ReadLeaseMessage{
+        .header = {is_to_leader ? MessageType::kLeaseRequest : MessageType::kRevalidate},
+        .incarnation = GetMember(1).incarnation,
+        .lease_id = 1,
+        .update_index = index}));
+    AppendFixed(message, GrantUpdate{.slot = static_cast<SlotId>(draw_value()),
+                                     .uncommitted_count = static_cast<uint32_t>(draw_value()),
+                                     .limit = {draw_value(), draw_value()}});
+    if (index > 10'000) message.resize(random() % (message.size() + 1));
+    GetReplicator(is_to_leader ? 0 : 1).HandleMessage({GetMember(is_to_leader ? 1 : 0)}, message);
+  }
+  RunFor(seconds(1));
+  KeepLeases(1);
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  RunFor(seconds(1));
+  EXPECT_EQ(ReadFromFollower(1, "k"), "v2");
 }
 
 TEST_F(FollowerReadTest, LearnerGetsNoGrant) {
