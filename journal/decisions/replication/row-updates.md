@@ -78,3 +78,26 @@ A profile of 16 uniform writers on that machine gave these costs in samples per 
 | SGD with a time to live | 2.04 | Searches of index leaves are 4.0%, since the expiry time is in a second table, and slot clocks 3.2%. |
 
 That profile precedes the admission of writes in blocks. The next step is to prefetch the lookups of a block's updates in `WriteAdmission::ContinueBlock()`.
+
+`python3 -m benchmarks metric row_updates` compares the operations. On an idle machine, before blocks, `add_rows` with 400 skewed writers reached 1.0, 1.0
+and 0.8 of the rate of puts. The CPU figures of those runs were not kept. With blocks, two runs on the busy machine gave the following; a third
+printed nothing within its limit of 55 s.
+
+| Update | Rate against puts, 400 skewed writers | Their CPU against a put | CPU with 32 uniform writers |
+|---|---|---|---|
+| `add_rows` | 0.84, 1.01 | 1.18, 1.07 | 1.12, 1.34 |
+| SGD | 0.60, 0.70 | 1.56, 1.50 | 1.23, 1.46 |
+| Row-wise Adagrad | 0.64, 0.67 | 1.53, 1.63 | 1.26, 1.54 |
+| Adagrad | 0.50, 0.58 | 1.99, 1.90 | 2.20, 1.93 |
+| SGD with a time to live | 0.57, 0.60 | 1.78, 1.76 | 1.70, 1.88 |
+
+The target of 1.3 is missed. SGD does the work of `add_rows`, so their difference is unexplained; the variants run in a fixed order, which may favor the first.
+
+Median milliseconds per Python call, in one run on the busy machine:
+
+| Client and rows | `put_rows` | With `if_equal` | `add_rows` | `apply_gradients`, row-wise |
+|---|---|---|---|---|
+| `Client`, 1 | 0.8 | 0.7 | 0.7 | 1.1 |
+| `Client`, 10,000 | 80 | 133 | 78 | 80 |
+| `AsyncClient`, 1 | 1.5 | 3.7 | 2.4 | 1.4 |
+| `AsyncClient`, 10,000 | 79 | 97 | 96 | 132 |
