@@ -26,3 +26,12 @@ A refused connection makes a peer a suspect without the timeout. It changes only
   with an overdue entry answers no read, whatever its lease. In that outage, only the client that loses the leader writes now.
 
 ## Results
+
+The slowest update in seconds, on three 1-core nodes at 100 k lookups/s. The versions alternated, on a busy machine with a load average of 95.
+
+| Fault | 0.3.0 | With short leases |
+|---|---|---|
+| Kill | 0.85, 0.81, 0.81 | 0.39, 0.30, 0.30 |
+| Pause | 0.76, 0.87, 0.80 | 0.58, 0.49, 0.46 |
+
+By construction, 150 to 250 ms of the time after a kill are the lease, and 300 to 400 ms of that after a pause are the timeout. The rest is the reconfiguration, which was not profiled.

@@ -44,3 +44,23 @@ Under saturation, the whole queue collects at the node that is slowest by any ma
 - A core seemed idle below 80 tasks per interval. A starved one runs fewer, and was never judged. Peer messages now count too.
 
 ## Results
+
+The stress test's workloads ran for 33 s on four processors of a busy machine. Each cell is one run, with the slowest lookup and update in seconds. The first column precedes
+the lower floor for the network. In the other two, the client also steers reads away from a slow node, so they do not isolate this change.
+
+| Fault | Load average about 20 | About 100 | About 95, a later build | Named as |
+|---|---|---|---|---|
+| 40% of the disk reads | 0.93; 0.48 | 1.86; 0.70 | 0.31; 0.44 | `slow_disk` |
+| 70% of the bandwidth | 9.59; 0.04 | 0.32; 0.49 | 0.07; 0.10 | Never |
+| 4% packet loss | 1.32; 1.08 | 4.31; 8.22 | 1.17; 0.77 | `slow_network` |
+| 60% of the disk writes | 0.50; 1.64 | 0.44; 1.46 | 0.30; 1.30 | `slow_disk` |
+| 0.2 processors | 0.67; 1.12 | 0.78; 2.45 | 1.86; 1.50 | `slow_cpu` |
+
+The runs with updates of 8.22 and 2.45 s were over 1 s behind before their faults began. The first of them dropped batches. The target of 1.5 s leaves little slack, since 0.9 s of evidence precede each suspension.
+
+## Open
+
+- Once clients steer reads away from a limited link, its queue is too short to name the node on a busy machine.
+- A learner serves no lookups, so a node that lacks only read capacity is readmitted, after 3 s, 6 s and so on. Each relapse delayed lookups again, by 0.07 to 1.9 s. Holding it at the share of leaderships that it can serve would end that.
+- False suspensions were not counted over a whole run of the tests on a busy machine. `SlowNodeTest.RandomStallsOfABusyHostChangeNothing` models one.
+- An unreachable client port causes no delay that a node can measure, and peers may well reach that port. Native clients would have to send through another node.
