@@ -75,8 +75,8 @@ The throughput was lower in five of six pairs, but this noise does not allow a f
 ## Conditional commands
 
 With the wait of 20 ms, a conditional write whose FIN was lost still ran. It is now probed like any other, which deletes that wait. A probe alone would
-close the connection of a live client that loses a race for a lock, so the key's other RESP writes are parked meanwhile. Two pipelines can then wait
-for each other, since only a connection's first unanswered write can be probed; a limit of 0.5 s ends that. Native writes do not wait.
+close the connection of a live client that loses a race for a lock, so the key's other RESP writes are parked meanwhile. Only a connection's
+first unanswered write holds its key; otherwise two pipelines waited for each other. A limit of 0.5 s covers an unreachable client. Native writes do not wait.
 
 The first version let every conditional write hold its key, and restarted the examination of each write that waited. With 300 connections on one key,
 the probes then ran in series, and writes were refused after 1.5 s in every run. Only a write whose reply type can change holds its key now.

@@ -15,7 +15,7 @@ constexpr Duration kQueryIntervalPerWrite = std::chrono::microseconds(20);
 // More parked writes than these are examined once per round of queries, not after each report.
 constexpr size_t kMaxEagerWriteCount = 64;
 constexpr Duration kMaxQueryInterval = std::chrono::milliseconds(20);
-// Bounds the wait for another write's probe, whose client may be unreachable, or may in turn wait.
+// Bounds the wait for another write's probe, whose client may be unreachable.
 constexpr Duration kMaxProbeWait = std::chrono::milliseconds(500);
 
 std::string_view GetFirstKey(const WriteOperation& operation) {
@@ -143,7 +143,12 @@ ResendGuard::Finding ResendGuard::AwaitProbe(const WriteOperation& operation, In
     return {.evidence = Evidence::kInDoubt, .refusal = status};
   }
   const ConditionalWrite* const rule = operation.conditional;
+  OriginConnection& connection = table_.GetConnection(*operation.resp_origin);
+  store_.GetPoller().RequestReport(connection);
   if (HasVariableReply(operation)) {
+    // Two pipelines would deadlock if a write held its key while an earlier one has no reply.
+    if (connection.acknowledged_sequence + 1 < operation.resp_origin->sequence)
+      return {Evidence::kIncomplete};
     KeyProbe& probe = probes_[std::string(GetFirstKey(operation))];
     if (probe.operation == nullptr) probe = {&operation, now};
     // DeliveryReporter::ProbeClient() may decline such a write.
@@ -153,7 +158,6 @@ ResendGuard::Finding ResendGuard::AwaitProbe(const WriteOperation& operation, In
   SLOTKV_PROBE("resend.write_awaits_probe");
   store_.GetPoller().RequestProbe(*operation.resp_origin,
                                   rule != nullptr && rule->has_previous_value);
-  store_.GetPoller().RequestReport(table_.GetConnection(*operation.resp_origin));
   return {Evidence::kIncomplete};
 }
 
