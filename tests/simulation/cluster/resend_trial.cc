@@ -28,7 +28,7 @@ class ResendTrial {
         DrawOneOf(random_, {Loss::kUnreadReplies, Loss::kUnreadReplies, Loss::kDroppedReplies,
                             Loss::kDroppedReplies, Loss::kDelayedCommands, Loss::kPausedNode});
     // A guard that is short of memory takes an acknowledgement for a delivery.
-    const bool is_guard_tiny = context_.scenario.GetResendGuardBytes() < 64 * kKiB;
+    const bool is_guard_tiny = IsGuardTiny();
     if (is_guard_tiny && loss == Loss::kUnreadReplies) loss = Loss::kDroppedReplies;
     const size_t key_count =
         is_guard_tiny && loss == Loss::kDroppedReplies ? 120 : random_.DrawBetween(1, 2);
@@ -154,10 +154,11 @@ class ResendTrial {
       ScriptedConnection unread(client_, DrawServer().GetMachine());
       unread.QueueCommands({{"PING"}});
       WaitUntil([&] { return unread.ReceiveReplies(); }, "PING");
-      // No refusal may be acknowledged, since a tiny guard takes that for a delivery.
-      network_.PartitionOneWay(last_server_->GetMachine(), client_);
+      // A tiny guard would take the acknowledgement of a refusal for its delivery.
+      if (IsGuardTiny()) network_.PartitionOneWay(last_server_->GetMachine(), client_);
       unread.QueueCommands(pipeline_);
       WaitUntil([&] { return unread.SendCommands(); }, "room in the socket");
+      network_.PartitionOneWay(last_server_->GetMachine(), client_);
       context_.world.RunFor(3s);
       network_.ResetConnections(client_);
       network_.HealAll();
@@ -304,6 +305,7 @@ class ResendTrial {
   const Register& DrawServedRegister() {
     return IsForwarding() ? history_.GetRegisters()[random_.DrawBelow(3)] : target_;
   }
+  bool IsGuardTiny() const { return context_.scenario.GetResendGuardBytes() < 64 * kKiB; }
   bool IsForwarding() const {
     return context_.scenario.resp_topology != server::RespTopology::kLeaders;
   }
