@@ -91,11 +91,11 @@ class Import:
     def read_batch(self) -> tuple[bytes, bytes]:
         """Returns the next IDs and rows for the native module. They are empty only at the end."""
         self._is_reading = True
-        chunk = self._first_chunk or next(self._chunks, (b"", b""))
+        chunk = self._first_chunk or next(self._chunks, None)
         self._first_chunk, self._is_reading = None, False
         if self._is_cancelled:
             raise ImportFailedError("the import was cancelled")
-        return chunk
+        return chunk or (b"", b"")
 
     def rewind(self) -> bool:
         # Any other iterable may wrap an iterator, and so continue where it has stopped.
