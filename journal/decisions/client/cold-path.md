@@ -54,3 +54,11 @@ A get of one key sends a second message, to a [witness](../clocks/joint-pauses.m
 If the client and the leader stop together between two calls, then a call that hears only from the leader has the same states and messages as one without
 the pause. So evidence from earlier calls, or a probe in every tenth call, lets a stale read through. The leader can fetch the evidence instead, but that confirmation
 is a second round trip in sequence. The probe stays, and is sent after the get.
+
+The p50 in us of `slotkv-client-bench`, in three alternating runs against the same three nodes of an idle VM:
+
+| | Before | After |
+|---|---|---|
+| One key | 24, 24, 23 | 23, 24, 22 |
+| One key with `read_mode = "lease"`, which needs no probe | 17, 14, 17 | 14, 17, 17 |
+| 100 keys | 51, 52, 55 | 60, 41, 51 |

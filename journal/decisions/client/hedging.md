@@ -29,3 +29,20 @@ Four mechanisms had separate timers and state: hedge rounds, a fallback to the l
 
 - **One sample per reply.** When a lossy node resumed, its backlog arrived as a hundred consecutive samples, each of which raised the delay by 3%.
   Now a call gives one sample, and calls that are late together at most double the delay.
+- **The client alone, under packet loss.** Lookups still waited 3.3 s, and batches were dropped: the followers refused 10,000 to 25,000 keys per second of the
+  lossy leader. That case passed only once the cluster also suspended the node.
+
+## Results
+
+[`fleet_client`](../../measurements/client/fleet-client.md#results) has the gain of hedging. These are the slowest lookups on three nodes.
+
+| Fault | Before | After | Conditions |
+|---|---|---|---|
+| Slow disk | 10.6 s | 0.05 s | One run on a busy machine; the node stayed up |
+| Slow link | 7.9 to 8.8 s | 0.12 s | The same |
+| Packet loss | 4.0 to 4.7 s | 1.4 s | With suspension, at a load average of 100. An earlier run there took 1.9 s and dropped 1,318 batches. |
+| Kill | 31 to 51 ms | 20, 22 ms | An idle VM, with standing read leases |
+| Pause | The same | 51, 51 ms | The same |
+
+The target of 10 ms is missed. The client leaves a stalled node within 3 ms. Another measurement puts the remaining peak at the reconfiguration, but I have no
+profile of it. What hedging costs the peak rate of three nodes was not measured.

@@ -1,6 +1,6 @@
 # The extra time of many tables, and of asyncio
 
-All figures here are medians in us from a busy machine: three 1-core nodes, and the caller with its threads on one CPU. The versions alternated twice.
+Except in the last section, the figures are medians in us from a busy machine: three 1-core nodes, and the caller with its threads on one CPU. The versions alternated twice.
 
 ## Many tables
 
@@ -24,3 +24,8 @@ A call of 104 rows took 276 and 292 us, against 67 and 75 for the synchronous cl
 the thread that receives the reply waited that long for its turn. With `sched_yield()` in that loop, the call takes 100 and 99 us, against 79 and 73.
 
 Receiving on the event loop's thread would also save two context switches. But a call would then make no progress while another task computes, so it was not built.
+
+## On an idle machine
+
+In three runs of `multi_table` on a 32-vCPU VM, 26 tables took 1.21, 1.31 and 1.26 times one table's time with 4 rows each, and 1.07, 1.11 and 1.03 times with 500.
+There the caller has several CPUs, and asyncio still added 34 to 52 us to the small call, and 1.6 to 2.1 ms to the large one. The latter was not profiled.

@@ -40,3 +40,26 @@ receive queue polls a socket of that queue without blocking.
 
 The first runs showed a p99 of 4.7 ms with TLS, three times the floor's. I suspected a lock in the client. In fact the floor's process was still in
 its 800 handshakes, which stalled the mock. Both processes now connect before either measures.
+
+## Results
+
+Three alternating runs with `--trial-seconds 1` on an idle 32-vCPU AMD EPYC VM, in us. Each has 1,200 batches per cell. "Before" is `a9bcbfd`. "After" is `0f1df86`, with
+[the node ranking](../../decisions/client/hedging.md) and [the cold path](../../decisions/client/cold-path.md). Bare TCP ran beside the latter.
+
+| | Before | After | Bare TCP |
+|---|---|---|---|
+| p50 | 494, 412, 465 | 397, 381, 389 | 383, 377, 393 |
+| CPU time | 643, 555, 624 | 547, 528, 539 | 382, 378, 395 |
+| p99 with late messages | 1,278, 1,081, 1,065 | 758, 696, 733 | 741, 676, 766 |
+| The same, from leaders | 5,505, 4,686, 4,686 | 954, 1,122, 971 | 1,294, 1,237, 1,327 |
+| The same, with the cover and TLS | 2,015, 1,696, 1,688 | 1,712, 1,540, 1,606 | 1,589, 1,327, 1,516 |
+
+The library has its default of three send threads, and bare TCP has one thread. That is how the library matches it at 1.4 times the CPU time, and beats it from leaders.
+
+An earlier series, on another idle VM, had the node ranking without the cold path. These are its ratios to bare TCP.
+
+| | Before | The ranking alone | The same, without send threads |
+|---|---|---|---|
+| p50 | 1.30, 1.32, 1.32 | 1.31, 1.23, 1.28 | 1.41, 1.40, 1.41 |
+| p99 with late messages | 1.83, 1.58, 1.37 | 1.99, 1.21, 1.34 | 1.34, 1.32, 1.42 |
+| The same, from leaders | 3.61, 3.59, 3.34 | 1.12, 0.95, 1.12 | 1.13, 1.33, 1.21 |
