@@ -34,4 +34,7 @@ The slowest update in seconds, on three 1-core nodes at 100 k lookups/s. The ver
 | Kill | 0.85, 0.81, 0.81 | 0.39, 0.30, 0.30 |
 | Pause | 0.76, 0.87, 0.80 | 0.58, 0.49, 0.46 |
 
+In two runs on an idle machine at 400 k lookups/s, without a baseline, it was 0.30 and 0.28 s after a kill, and 0.44 and 0.45 s after a pause. The slowest lookups took 20 to 22 and 51 ms.
+One kill on the busy machine at 1.19 M lookups/s, 90% of the survivors' peak, delayed updates by 0.45 s and lookups by 0.29 s. A cut was not timed.
+
 By construction, 150 to 250 ms of the time after a kill are the lease, and 300 to 400 ms of that after a pause are the timeout. The rest is the reconfiguration, which was not profiled.

@@ -58,6 +58,16 @@ the lower floor for the network. In the other two, the client also steers reads 
 
 The runs with updates of 8.22 and 2.45 s were over 1 s behind before their faults began. The first of them dropped batches. The target of 1.5 s leaves little slack, since 0.9 s of evidence precede each suspension.
 
+`slow_node` ran twice on an idle machine, at 400 k lookups/s, beside three other clusters on the same disk.
+
+| Fault | Suspended after, s | Slowest update, s | Slowest lookup, s | Seconds of 5 with a lookup p99 above 1 ms |
+|---|---|---|---|---|
+| 60% of the disk writes | 1.39, 1.10 | 0.93, 0.90 | 0.16, 0.25 | 1.1, 0.5 |
+| 0.2 processors | 1.19, 1.38 | 1.77, 0.85 | 1.77, 0.63 | 2.2, 2.0 |
+
+The starved node misses the target for updates in one run, and that for lookups, 1 s, in both. Detection takes 1.2 to 1.4 s of that. The rest was not profiled; my guess is that
+the node needs its scarce processor time to apply the map before it redirects the requests that it holds.
+
 ## Open
 
 - Once clients steer reads away from a limited link, its queue is too short to name the node on a busy machine.
