@@ -33,3 +33,17 @@ The first version sent the fetching node's clock instead, if that node had a rep
 was wrong: a native read is stale only if the *client's* clock stops with those of two replicas. An independent test paused two guests,
 failed the slot over, and got a stale `MGET` in 3 of 3 runs. With that clock, on a busy machine, the slowest `MGET` during a 0.3 s pause of a
 leader had taken 2.5 and 5.1 ms.
+
+## Cost
+
+Two runs of `read_costs` on an idle 32-vCPU VM. One of three 2-core nodes received all forwarded commands.
+
+| Batches of 100 | M keys/s | Busy us per key, all nodes |
+|---|---|---|
+| Pipelined `GET` to the leaders | 5.39, 6.47 | 0.80, 0.65 |
+| Pipelined `GET` through one node | 1.78, 2.07 | 2.04, 1.70 |
+| `MGET` through one node | 1.76, 1.74 | 1.85, 1.87 |
+
+A lone `MGET` took 140 and 138 us at the p50. Forwarding had cost 3.44 us per key, on another machine with 1-core nodes; no alternating
+comparison was made. Twice Valkey's rate per core needs about 0.8 us. A fetched value still crosses two sockets, and no idle profile was taken. Not
+tried: answering the slots that the node follows from its own replica, with one confirmation per leader, which would spare three nodes all fetches.

@@ -36,3 +36,18 @@ A batched lookup was not made cheaper. Three fifths of a message of 29 keys are 
 I expected one message per batch, to any replica, to halve the cost. On three nodes it needs a probe, though: 3.06 messages per 100 keys
 became 1.1 and 1.2 probes. Beside the updates of the main job, 4.4 of each 100 keys were then held for a commit, against 0.02 at leaders.
 So nearly every batch would wait, and leaders remain the default there.
+
+`read_costs --size-divisor 3 --trial-seconds 1.5` confirmed that on an idle 32-vCPU VM, with three 2-core nodes. These are two runs, without a baseline.
+
+| Load | M keys/s | Busy us per key | p50, us | p99, us |
+|---|---|---|---|---|
+| Batches at 3 M/s | 2.99, 2.97 | 0.64, 0.62 | 81, 81 | 212, 219 |
+| The same to the fewest nodes | 3.00, 2.98 | 0.64, 0.57 | 102, 93 | 272, 226 |
+| Main job at 4.2 M/s | 3.74, 4.20 | 1.60, 1.41 | 51,905, 979 | 817,889, 58,720 |
+| Its peak | 4.61, 4.40 | 1.21, 1.28 | 397, 416 | 8,323, 7,012 |
+| The same to the fewest nodes | 3.23, 2.66 | 1.68, 2.13 | 2,933, 3,686 | 6,652, 8,159 |
+| Single get | 0.04, 0.04 | 22.7, 21.2 | 23.3, 22.5 | 45, 45 |
+| Peak of single keys | 0.22, 0.21 | 27.1, 28.1 | 3,031, 3,391 | 12,583, 10,813 |
+
+The p99 at the main job's peak was [0.42 to 0.65 ms](../../measurements/cluster/main-job-limits.md) in earlier runs. Why it is 7 to 8 ms here is not
+explained. The untested guess is that hedged reads wait at saturated followers.
