@@ -9,8 +9,9 @@ import pytest
 from redis.crc import key_slot
 
 from harness.bulk import (
-    ArrayFiles, connect_native_client, export_table, get_error, get_write_position,
-    import_client_package, kill_process_when, make_rows, start_cli
+    ArrayFiles, connect_native_client, continue_process, export_table, get_error,
+    get_write_position, import_client_package, kill_process_when, make_rows, pause_process_when,
+    start_cli
 )
 from harness.catalog import encode_row_key
 from harness.programs import MIB, TIMEOUT_SECONDS
@@ -139,3 +140,15 @@ def test_getrows_follows_a_publication_unless_it_names_a_version(cluster):
             rows = [cluster.connect_to_node(node).execute_command("SLOTKV", "GETROWS", name, 7)
                     for name in ("items", f"items@{versions[0].version}")]
             assert rows == [[(OLD_ROWS, NEW_ROWS)[index][7].tobytes()], [OLD_ROWS[7].tobytes()]]
+
+
+def test_dump_fails_if_it_loses_the_live_version(cluster, tmp_path):
+    cluster.create()
+    with connect_native_client(cluster) as client:
+        old = client.import_batches("items", [OLD_ROWS])
+        dump = pause_process_when(start_cli(cluster, "dump", tmp_path / "dump", "--max-rate=80"),
+                                  (tmp_path / "dump.checkpoint").exists)
+        client.publish([client.import_batches("items", [NEW_ROWS], new_version=True)])
+        client.drop_version(old)
+    assert "replaced and dropped" in continue_process(dump, expected_status=1).stderr
+    assert not (tmp_path / "dump").exists()

@@ -89,13 +89,23 @@ bool DumpedTables::ShouldOmit(std::string_view key) {
 }
 
 DumpedTables::Records DumpedTables::FinishCatalog() {
+  std::set<std::string> switched_names;
   std::map<uint64_t, TableRecord> omitted_tables;  // By ID.
   for (const TableRecord& table : client::ReadCatalog(client_).tables) {
     if (table.IsServed()) omitted_tables[table.id] = table;
+    if (table.IsPublished() && table.switch_version != 0) {
+      switched_names.insert(table.definition.name);
+    }
   }
   std::vector<TableRecord> tables = start_tables_;
   for (TableRecord& table : tables) {
     if (omitted_tables.erase(table.id) > 0) continue;
+    if (table.IsPublished() && switched_names.contains(table.definition.name)) {
+      ThrowError(
+          "the live version of table {} was replaced and dropped during the dump; repeat the "
+          "command without --resume",
+          table.definition.name);
+    }
     table.state = protocol::TableState::kDropping;
     omitted_tables[table.id] = table;
   }
