@@ -60,7 +60,11 @@ An idle 32-vCPU VM, 500,000 keys, updates with the lookups' skew, and three alte
   every read during a round. I kept the delay, and with it the sessions as a second mechanism.
 
 The price is that each commit awaits both followers while any client may hedge, and a follower's failure stalls writes for one lease.
-In one pair of profiles of the main job on three nodes of a busy machine, the leases added about 1.2 us per update, apart from their messages.
+
+On three 1-core nodes of a busy machine, in one run each, the main job took 1.42 busy us per lookup with hedging and 1.23 without at 900 k/s. At the peak it took
+1.08 and 1.00, at 2.25 and 2.27 M/s. That includes the hedged gets. The largest additions were `GetUncommittedEntry` at followers (0.47% of all samples, idle polling included),
+`RaiseLimits` (0.36%), `ApplyUpdates` (0.27%) and `QueueUpdate` (0.23%). The first two are now prefetched. Invalidating with the acknowledgement for slots that
+no follower reads would save the round trip, and was not tried.
 
 ## Checks
 

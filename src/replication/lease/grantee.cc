@@ -129,6 +129,11 @@ void GrantHolder::ApplyUpdates(Lease& lease, ByteReader updates) {
     }
     PrefetchReplicas(core_.replicas, std::span(slots).first(count), PrefetchScope::kLog);
     for (const GrantUpdate& update : std::span(batch).first(count)) {
+      if (update.uncommitted_count == 0) continue;
+      core_.replicas.GetPartition(update.slot)
+          .Prefetch(update.slot, storage::PrefetchStage::kEntry);
+    }
+    for (const GrantUpdate& update : std::span(batch).first(count)) {
       if (ApplyUpdate(lease, *core_.replicas.FindReplica(update.slot), update)) continue;
       if (FindGrantLease(update.slot) == &lease) ReleaseGrant(update.slot);
       gate_.RecordRefusal(update.slot, core_.host.GetTime());

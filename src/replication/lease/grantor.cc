@@ -16,6 +16,7 @@ constexpr uint64_t kProbationRenewalCount = 2;
 constexpr Duration kProbationPeriod = std::chrono::seconds(5);
 // Bounds how long the first key of a long commit sweep stays invalidated.
 constexpr size_t kMaxQueuedBytes = 64 * sizeof(GrantUpdate);
+constexpr size_t kPrefetchDistance = 8;  // In updates.
 
 Sequence ExpandSequence(const Replica& replica, uint32_t low_bits) {
   const Sequence commit_sequence = replica.commits.GetCommitSequence();
@@ -254,6 +255,12 @@ Sequence Grantor::RaiseLimits(Replica& replica, Sequence quorum_sequence) {
 void Grantor::ConfirmUpdates(Lease& lease, uint64_t update_index) {
   FifoQueue<UnconfirmedUpdate>& updates = lease.unconfirmed_updates;
   while (!updates.IsEmpty() && updates.GetFirst().update_index <= update_index) {
+    if (updates.GetSize() > kPrefetchDistance) {
+      if (const Replica* const later =
+              core_.replicas.FindReplica(updates[kPrefetchDistance].slot)) {
+        PrefetchObject<Access::kWrite>(&*later->grantees);
+      }
+    }
     const UnconfirmedUpdate update = updates.Pop();
     Replica* const replica = core_.replicas.FindReplica(update.slot);
     if (replica == nullptr) continue;

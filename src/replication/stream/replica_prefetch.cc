@@ -40,6 +40,7 @@ void PrefetchReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
   if (scope != PrefetchScope::kCommit) return;
   for (const Replica* const replica : replicas) {
     replica->partition.Prefetch(replica->slot, Stage::kEntry);
+    if (replica->IsLeader()) PrefetchObject<Access::kWrite>(&*replica->grantees);
     if (!replica->appended_writes->IsEmpty()) PrefetchObject(&replica->appended_writes->GetLast());
   }
   for (const Replica* const replica : replicas) {
