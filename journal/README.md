@@ -15,7 +15,11 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 
 - [The client's cost of sending one batch to many nodes](decisions/client/client-fanout.md)
 - [The client: threading, retries and CPU cost](decisions/client/client.md)
+- [The cost of a batch to a caller with cold caches](decisions/client/cold-path.md)
+- [One ranking of nodes for hedging, steering and failures](decisions/client/hedging.md)
+- [The extra time of many tables, and of asyncio](decisions/client/python-call-overhead.md)
 - [The Python client](decisions/client/python-client.md)
+- [The PyTorch module and bfloat16](decisions/client/pytorch.md)
 - [When the client chooses among replicas by itself](decisions/client/replica-choice.md)
 
 ### decisions/clocks
@@ -33,12 +37,14 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Costs that grew with the cluster](decisions/control/control-plane-scaling.md)
 - [An etcd that is slow, full, rebuilt or on one host](decisions/control/etcd-faults.md)
 - [Heartbeats and failure detection](decisions/control/failure-detection.md)
+- [Failing over sooner](decisions/control/fast-failover.md)
 - [Moving leaders off an overloaded node](decisions/control/leader-balancing.md)
 - [Confirming each slot map by a quorum of nodes](decisions/control/map-confirmation.md)
 - [Surviving the loss or rollback of etcd](decisions/control/metadata-recovery.md)
 - [Slots with two voters beyond a partition](decisions/control/partitions.md)
 - [Placement and the size of the map](decisions/control/placement.md)
 - [Registration: batches, duplicates and removed nodes](decisions/control/registration.md)
+- [Judging a node by its delay](decisions/control/slow-nodes.md)
 - [Suspending a full, slow or trailing voter](decisions/control/suspension.md)
 
 ### decisions/frontend
@@ -49,7 +55,9 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Dedicating cores to writes](decisions/frontend/dedicated-cores.md)
 - [When a loop polls, and how loops exchange tasks](decisions/frontend/event-loop.md)
 - [Nodes that forward the keys of a get](decisions/frontend/forwarding.md)
+- [Probe the client before a late pipeline runs](decisions/frontend/late-pipeline-probe.md)
 - [Monitoring](decisions/frontend/monitoring.md)
+- [Read keys of any slots over RESP](decisions/frontend/multi-slot-reads.md)
 - [A share for writes in a saturated loop](decisions/frontend/overload.md)
 - [Parsing, hashing and copying a put once](decisions/frontend/parse-once.md)
 - [Reads ahead of background work](decisions/frontend/read-latency.md)
@@ -59,6 +67,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Nodes forward RESP commands, and clients see one shard](decisions/frontend/resp-forwarding.md)
 - [Scans for clients](decisions/frontend/scan.md)
 - [One scheduler for each core](decisions/frontend/scheduler.md)
+- [One task per small message](decisions/frontend/small-messages.md)
 - [How a loop receives and sends](decisions/frontend/socket-io.md)
 - [What stock clients are told](decisions/frontend/stock-clients.md)
 - [Lookups beside a bulk writer](decisions/frontend/write-pacing.md)
@@ -66,6 +75,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### decisions/replication
 
 - [Catch-up that converges](decisions/replication/catch-up.md)
+- [A commit window that synchronous writers do not pay for](decisions/replication/commit-window.md)
 - [One cache line per slot, one buffer per core, and shorter tasks](decisions/replication/compact-replicas.md)
 - [Conditional writes](decisions/replication/conditional-writes.md)
 - [Recovering a slot whose last replica has a corrupt record](decisions/replication/corrupt-last-replica.md)
@@ -83,7 +93,10 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The components of the replicator](decisions/replication/replication-components.md)
 - [Per-slot replication](decisions/replication/replication-protocol.md)
 - [Replication by streams](decisions/replication/replication-streams.md)
+- [Row updates on the leader](decisions/replication/row-updates.md)
 - [Reserving space before a replica is placed](decisions/replication/space-reservation.md)
+- [Standing read leases](decisions/replication/standing-read-leases.md)
+- [A block of writes as the unit of admission, and the cost of a batched update](decisions/replication/write-block.md)
 - [Exactly-once retries](decisions/replication/write-deduplication.md)
 - [Removing needless unknown outcomes](decisions/replication/write-outcomes.md)
 - [The CPU cost of a replicated write](decisions/replication/write-path.md)
@@ -114,15 +127,18 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Group commit, cleaning and reserved space](decisions/storage/log-space.md)
 - [Lending idle memory to the cache](decisions/storage/memory-lending.md)
 - [Less regular workloads on flash](decisions/storage/mixed-workloads.md)
+- [An explicit reservation, and credit for a follower's space](decisions/storage/reservation.md)
 - [Upgrades are a full stop and start](decisions/storage/upgrade-while-stopped.md)
 - [Aligning writes to physical sectors](decisions/storage/write-alignment.md)
 
 ### decisions/tables
 
+- [Imports from any iterator](decisions/tables/batch-imports.md)
 - [Import, export, dump and restore](decisions/tables/bulk-data.md)
 - [One call for the rows of several tables](decisions/tables/multi-table-calls.md)
 - [The nodes hold the table catalog](decisions/tables/node-catalog.md)
 - [Tables](decisions/tables/tables.md)
+- [Versions of tables, and their publication](decisions/tables/versions.md)
 - [Fencing imports and restores with writer tokens](decisions/tables/writer-tokens.md)
 
 ### decisions/tooling
@@ -136,6 +152,10 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Default cores, partitions and memory](decisions/tooling/resource-defaults.md)
 
 ## Measurements
+
+### measurements/client
+
+- [One caller against 200 endpoints](measurements/client/fleet-client.md)
 
 ### measurements/cluster
 
@@ -232,8 +252,10 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Voters that got none of each other's writes counted as healthy](bugs/control/mutually-trailing-voters-count-as-healthy.md)
 - [Empty new nodes marked every data node down](bugs/control/new-nodes-depose-data-nodes.md)
 - [The first node of a new rack received every slot](bugs/control/new-rack-takes-every-slot.md)
+- [Nodes connected to themselves after a failover](bugs/control/node-dials-itself.md)
 - [A node that answered heartbeats but could not replicate was never replaced](bugs/control/node-that-cannot-replicate-stays-up.md)
 - [Two overlapping drains put two voters in one rack](bugs/control/overlapping-drains-share-rack.md)
+- [A node exited with a false "another process registered"](bugs/control/registration-lost-in-a-rollback.md)
 - [The rejoin delay of a flapping node kept slots stopped](bugs/control/rejoin-delay-keeps-slots-stopped.md)
 - [Nodes never learned of a replaced etcd member](bugs/control/replaced-etcd-members-are-unknown.md)
 - [A replacement machine waited for nodes that could not mark its predecessor down](bugs/control/replacement-awaits-spare-nodes.md)
@@ -250,6 +272,8 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 
 - [A core's busy time started at the machine's uptime](bugs/frontend/busy-time-starts-at-uptime.md)
 - [Later commands overtook a redirected or refused one](bugs/frontend/commands-overtake-a-refused-command.md)
+- [A pipelined read was older than an earlier forwarded one](bugs/frontend/direct-read-older-than-forwarded.md)
+- [An eviction made clients resend forgotten writes](bugs/frontend/eviction-causes-a-resend.md)
 - [Pipelines of EXPIRE timed out on a healthy cluster](bugs/frontend/expire-pipelines-time-out.md)
 - [A node kept serving a batch of gets after its timeout](bugs/frontend/expired-get-frame-continues.md)
 - [valkey-glide stops answering if a scan overlaps a redirect](bugs/frontend/glide-deadlocks-in-a-scan.md)
@@ -272,6 +296,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Slow HTTP clients kept health checks from being answered](bugs/frontend/slow-http-clients-block-health-checks.md)
 - [The smallest nodes accepted 736 clients instead of 4,096](bugs/frontend/smallest-node-accepts-too-few-clients.md)
 - [A client with an old map scanned only two of three nodes](bugs/frontend/stale-client-scans-too-few-nodes.md)
+- [Start-up pages took the smallest node's margin](bugs/frontend/start-up-pages-take-the-smallest-nodes-margin.md)
 - [A node closed clients that read steadily](bugs/frontend/steady-reader-is-closed.md)
 - [A stock client's resend applies a write twice](bugs/frontend/stock-clients-resend-applied-writes.md)
 - [A node's topology contradicted its own redirect](bugs/frontend/topology-contradicts-a-redirect.md)
@@ -282,6 +307,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A conditional write took effect and was reported as failed](bugs/replication/applied-condition-reported-as-failed.md)
 - [A cold start waited for a replay to a voter with an empty disk](bugs/replication/cold-start-awaits-empty-voter.md)
 - [After a power loss, a slot waits for its third replica](bugs/replication/cold-start-needs-three-replicas.md)
+- [Copies renewed a summary of the resend guard](bugs/replication/copies-renewed-a-resend-summary.md)
 - [A rolling upgrade from 0.1.0 blocked slots](bugs/replication/direct-upgrade-from-first-release.md)
 - [A follower that could not use its read lease stalled writes every 1.4 s](bugs/replication/distant-follower-stalls-writes.md)
 - [An outage of etcd stopped the slots that were reconfiguring](bugs/replication/etcd-outage-during-reconfiguration.md)
@@ -357,6 +383,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A dump shortened the largest expiry time](bugs/tables/dump-shortens-expiry.md)
 - [A dump had half of a table](bugs/tables/dump-splits-table.md)
 - [An export that was killed while it renamed its files left no usable pair](bugs/tables/export-interrupted-between-renames.md)
+- [Five faults of versions and batch imports](bugs/tables/first-faults-of-versions.md)
 - [An import seemed to exceed its rate after a drain](bugs/tables/import-exceeds-its-rate-after-a-drain.md)
 - [`import` missed changes made through `numpy.memmap`](bugs/tables/import-misses-mapped-writes.md)
 - [Imports from equal paths on two machines published an incomplete table](bugs/tables/imports-share-a-path.md)
