@@ -63,8 +63,12 @@ The price is that each commit awaits both followers while any client may hedge, 
 
 On three 1-core nodes of a busy machine, in one run each, the main job took 1.42 busy us per lookup with hedging and 1.23 without at 900 k/s. At the peak it took
 1.08 and 1.00, at 2.25 and 2.27 M/s. That includes the hedged gets. The largest additions were `GetUncommittedEntry` at followers (0.47% of all samples, idle polling included),
-`RaiseLimits` (0.36%), `ApplyUpdates` (0.27%) and `QueueUpdate` (0.23%). The first two are now prefetched. Invalidating with the acknowledgement for slots that
+`RaiseLimits` (0.36%), `ApplyUpdates` (0.27%) and `QueueUpdate` (0.23%). With prefetching, the first two fell to 0.07% and 0.05% in one later profile. Invalidating with the acknowledgement for slots that
 no follower reads would save the round trip, and was not tried.
+
+**Overload may be worse with leases.** With a load average of 150 on 32 CPUs and a saturated disk, the median update took 2.2 and 2.4 s with hedging, and 0.26 s without.
+About 135,000 reads were held in each run, against 13,000. A late grantee's keys stay invalidated until its sync, and each change of any grant retries all held
+follower reads of a core. Neither was confirmed as the cause, and the runs were not repeated on an idle machine.
 
 ## Checks
 
