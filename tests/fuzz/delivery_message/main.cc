@@ -1,5 +1,6 @@
 // Fuzzes the queries and reports that a DeliveryPoller answers, applies or relays.
 #include "base/check.h"
+#include "replication/lease/grantee.h"
 #include "replication/resend/origin_store.h"
 #include "replication/resend/resend_rules.h"
 #include "tests/unit/replication/mock_host.h"
@@ -79,12 +80,16 @@ class FuzzedCore final : testing::NiceMock<MockHost>, io::PeerLink, DeliveryRepo
   ReplicaTable replicas_{options_.partitions, nullptr};
   PeerTable peers_{*this, cluster_, options_.link_window_bytes};
   ReplicaSweeps sweeps_{poll_timer_};
+  CommitWindow window_{poll_timer_};
   ReportQueue reports_{*this, poll_timer_};
   PeerClocks peer_clocks_;
   SlotClockTable clocks_{peer_clocks_};
-  const CoreServices core_{options_, *this,    poll_timer_, cluster_, replicas_,   peers_,
-                           sweeps_,  reports_, origins_,    clocks_,  peer_clocks_};
+  const CoreServices core_{options_, *this,   poll_timer_, cluster_, replicas_,
+                           peers_,   sweeps_, window_,     reports_, origins_,
+                           grants_,  clocks_, peer_clocks_};
   OriginStore origins_{core_};
+  FollowerGate gate_{/*is_enabled=*/false};
+  GrantHolder grants_{core_, gate_};
 };
 
 }  // namespace
