@@ -435,10 +435,12 @@ void Reconfigurator::ReportLeaderLagging(Replica& replica) {
 void Reconfigurator::AdoptHighestLog(Replica& replica) {
   Adoption& adoption = *replica.GetLeadership()->GetAdoption();
   const auto highest = std::ranges::max_element(adoption.answers, {}, [&](const Answer& answer) {
-    const bool is_avoided =
-        (answer.member == adoption.slow_source && IsRedundant(adoption, answer.member)) ||
-        LacksRecoverableCommits(adoption, answer) ||
-        (!answer.is_verified && !adoption.is_recovery_forced);
+    // The entries that only a restarted voter has would bring its slot clock, which may lag.
+    const bool is_optional =
+        answer.member == adoption.slow_source || !adoption.active.HasVoter(answer.member);
+    const bool is_avoided = (is_optional && IsRedundant(adoption, answer.member)) ||
+                            LacksRecoverableCommits(adoption, answer) ||
+                            (!answer.is_verified && !adoption.is_recovery_forced);
     return answer.last.sequence == 0 || is_avoided ? LogPosition{} : answer.last;
   });
   if (highest == adoption.answers.end()) return StartEpoch(replica);
