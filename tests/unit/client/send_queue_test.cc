@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <list>
 
 #include "base/check.h"
 #include "base/types.h"
