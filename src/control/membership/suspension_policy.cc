@@ -58,6 +58,18 @@ bool IsLoadedByTransfer(const SlotMap& map, NodeId node, protocol::Resource reso
   });
 }
 
+// Returns whether another node, which is up and in `unproven_nodes`, has yet to regain the
+// leadership of a slot of `node`.
+bool IsPeerReturning(const SlotMap& map, NodeId node, const std::set<NodeId>& unproven_nodes) {
+  return std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
+    const protocol::SlotAssignment& assignment = range.assignment;
+    if (assignment.target.empty() || !assignment.active.HasNode(node)) return false;
+    const NodeId peer = assignment.target.front();
+    return peer != node && unproven_nodes.contains(peer) && map.IsUp(peer) &&
+           assignment.active.GetLeader().node != peer;
+  });
+}
+
 }  // namespace
 
 size_t SuspensionPolicy::NodeRecord::CountTrailingReports(Instant now) const {
@@ -167,7 +179,9 @@ void SuspensionPolicy::UpdateSlowResource(const SlotMap& map, const LoadTable::E
     const bool is_catching_up =
         !was_slow && IsLoadedByTransfer(map, member.node, *resource) &&
         delay_scores_.GetMeanDelay(member, *resource, now) < kMaxCatchUpDelay;
-    if (is_catching_up || HasExcessLoad(map, loads, member.node)) {
+    // The work of one node's return would otherwise suspend the next, in an endless cycle.
+    if (is_catching_up || HasExcessLoad(map, loads, member.node) ||
+        IsPeerReturning(map, member.node, ListUnprovenNodes())) {
       delay_scores_.ClearScores(member.node);
       resource.reset();
     }

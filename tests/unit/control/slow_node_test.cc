@@ -115,6 +115,21 @@ TEST(SlowNodeTest, NodeThatTakesOverIsNotSuspendedToo) {
       [](const SlotMap& map) { return !map.IsUp(2) || map.IsUp(kSlowNode); }, 20s));
 }
 
+TEST(SlowNodeTest, ReturnOfANodeSuspendsNoPeerBeforeItIsComplete) {
+  constexpr size_t kLedSlotCount = 10 * kUnprovenTransferRoundCount;
+  AgentCluster cluster(3, /*seed=*/1, /*slot_count=*/3 * kLedSlotCount);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.GetProcess(kSlowNode).health.delays = {80ms};
+  ASSERT_TRUE(cluster.WaitForFailover(kSlowNode, 2s));
+  cluster.GetProcess(kSlowNode).health.delays = {};
+  ASSERT_TRUE(cluster.WaitForMap([](const SlotMap& map) { return map.IsUp(kSlowNode); }, 10s));
+  cluster.GetProcess(2).health.delays = {80ms};
+  ASSERT_TRUE(cluster.WaitForMap(
+      [](const SlotMap& map) { return !map.IsUp(2) || CountLedSlots(map) == kLedSlotCount; }, 30s));
+  EXPECT_TRUE(cluster.ReadMap().IsUp(2));
+  EXPECT_TRUE(cluster.WaitForMap([](const SlotMap& map) { return map.IsSuspended(2); }, 2s));
+}
+
 TEST(SlowNodeTest, NodeThatWouldRelapseAtOnceIsNotReadmitted) {
   AgentCluster cluster(3);
   ASSERT_TRUE(cluster.WaitUntilSettled());
