@@ -167,6 +167,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The latency of a batch on 24 and 200 nodes](measurements/cluster/fleet-latency.md)
 - [The load of one machine of the fleet](measurements/cluster/fleet-machine.md)
 - [What limits the main job after each part of the new write path](measurements/cluster/main-job-limits.md)
+- [The main job with hedging and the commit window](measurements/cluster/main-job-with-hedging-and-the-commit-window.md)
 - [Measurements for release 0.3.0](measurements/cluster/measurements-0.3.0.md)
 - [A recorded check of release 0.3.0 on separate machines](measurements/cluster/recorded-check-0.3.0.md)
 - [A recorded check through the Python client and the bulk commands](measurements/cluster/recorded-client-check.md)
@@ -221,6 +222,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A follower's PTTL was low by a round trip](bugs/clocks/follower-ttl-is-low.md)
 - [Replicas that paused together confirmed each other's clocks](bugs/clocks/paused-replicas-confirm-each-other.md)
 - [`TTL`, scans and followers missed a pause of the leader](bugs/clocks/reads-miss-a-pause.md)
+- [One rebooted leader delayed expiry](bugs/clocks/rebooted-leader-delays-expiry.md)
 - [One request's timestamp made other clients' writes fail](bugs/clocks/request-timestamp-poisons-partition.md)
 - [A client's request timestamps can stay wrong (open)](bugs/clocks/request-timestamps-drift.md)
 - [A scan did not advance among many expired keys](bugs/clocks/scan-stalls-on-expired-keys.md)
@@ -262,6 +264,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A node that died while etcd was paused did not rejoin](bugs/control/restart-after-an-etcd-pause.md)
 - [`restore-metadata` counted empty nodes and old lists as witnesses](bugs/control/restore-counts-false-witnesses.md)
 - [`restore-metadata` brought a removed node back](bugs/control/restore-revives-removed-node.md)
+- [A returning node suspended its peer, in a cycle](bugs/control/returning-node-suspends-its-peer.md)
 - [One machine with etcd and a leader came back old, and a put was lost](bugs/control/rollback-to-before-an-activation.md)
 - [A target that the map's nodes lack aborted the controller](bugs/control/target-without-a-node-aborts-controller.md)
 - [A leader with an unreadable disk was asked to lead again](bugs/control/unreadable-leader-is-asked-to-lead.md)
