@@ -7,7 +7,7 @@ the caller's caches are cold, and some node is always late. `python3 -m benchmar
 
 ## An earlier study of transports
 
-A model helper measured these floors on a shared Xeon VM, for 39 messages and 100 batches/s, in us. They decided that the client keeps TCP and epoll.
+These floors were measured on a shared Xeon VM, for 39 messages and 100 batches/s, in us. They decided that the client keeps TCP and epoll.
 
 | Design | Client CPU | p50 | p99 |
 |---|---|---|---|
