@@ -44,9 +44,10 @@ build-asan build-tsan: build-%:
 	@$(INSTALL) build test clang
 	$(call BUILD,$*) --target $(SMOKE_PROGRAMS) $(TESTS_$*)
 
+# One cluster at a time: instrumented nodes that share processors are suspended as slow.
 test-asan test-tsan: test-%: build-%
 	$(call CTEST,$*) --label-regex '$(LABELS_$*)' $(CTEST_FLAGS_$*)
-	$(call PYTEST,$*) $(CLUSTER_TESTS) -m smoke
+	$(call PYTEST,$*) $(CLUSTER_TESTS) -m smoke --numprocesses=1
 
 build-fuzz:
 	@$(INSTALL) build clang
