@@ -162,9 +162,11 @@ void Core::OnItemReturned(Call& call, ItemIndex index) {
   call.unrouted_items.push_back(index);
 }
 
-void Core::OnFollowerRefused(Call& call, ItemIndex index, NodeId follower) {
+void Core::OnFollowerRefused(Call& call, ItemIndex index, NodeId follower,
+                             bool affects_other_keys) {
   const Instant now = context_.environment.GetPollTime();
-  read_router_.RecordRefusal(call, call.GetSlot(index), follower, now);
+  if (affects_other_keys) ranking_.RecordRefusal(follower, now);
+  read_router_.PostponeHedge(call, call.GetSlot(index), now);
   call.unrouted_items.push_back(index);
   call.retry_time = now;
   ScheduleTimer(now);

@@ -73,7 +73,8 @@ class Core final : private LinkObserver {
  private:
   void OnCallFinished(Call& call) override;
   void OnItemReturned(Call& call, ItemIndex index) override;
-  void OnFollowerRefused(Call& call, ItemIndex index, NodeId follower) override;
+  void OnFollowerRefused(Call& call, ItemIndex index, NodeId follower,
+                         bool affects_other_keys) override;
   void OnGetAnswered(Call& call) override { read_router_.RecordReply(call); }
   void OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) override;
   bool IsLeader(const NodeLink& link, SlotId slot) const override {

@@ -436,7 +436,7 @@ bool NodeLink::HandleResult(const Request& request, ItemIndex index, KeyStatus s
       return true;
     }
   }
-  ReturnItem(request, index);
+  ReturnItem(request, index, /*affects_other_keys=*/status == KeyStatus::kMoved);
   return true;
 }
 
@@ -463,7 +463,7 @@ bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
     if (!request->IsAwaited(index)) continue;
     request->call->RecordRefusal(index);
     if (code == ErrorCode::kOverloaded) {
-      ReturnItem(*request, index);
+      ReturnItem(*request, index, /*affects_other_keys=*/true);
     } else {
       FinishItem(*request->call, index, ConvertErrorCode(code));
     }
@@ -514,11 +514,11 @@ void NodeLink::AdoptAcceptedTime(uint64_t accepted_time_ms, uint64_t rejected_ti
   }
 }
 
-void NodeLink::ReturnItem(const Request& request, ItemIndex index) {
+void NodeLink::ReturnItem(const Request& request, ItemIndex index, bool affects_other_keys) {
   Call& call = *request.call;
   call.RemoveAwaitedNode(index, node_);
   if (request.HasFollowerRead() && !context_.observer.IsLeader(*this, call.GetSlot(index))) {
-    context_.observer.OnFollowerRefused(call, index, node_);
+    context_.observer.OnFollowerRefused(call, index, node_, affects_other_keys);
   } else {
     context_.observer.OnItemReturned(call, index);
   }

@@ -23,8 +23,10 @@ class LinkObserver {
   virtual void OnCallFinished(Call& call) = 0;
   // The link no longer holds the item, which needs another attempt.
   virtual void OnItemReturned(Call& call, ItemIndex index) = 0;
-  // Replaces OnItemReturned() for a get that was sent to `follower` as such.
-  virtual void OnFollowerRefused(Call& call, ItemIndex index, NodeId follower) = 0;
+  // Replaces OnItemReturned() for a get that was sent to `follower` as such. Unless
+  // `affects_other_keys`, it has refused only this key, as it does during a commit.
+  virtual void OnFollowerRefused(Call& call, ItemIndex index, NodeId follower,
+                                 bool affects_other_keys) = 0;
   // A node is about to complete its reply to a first attempt of the get `call`.
   virtual void OnGetAnswered(Call& call) = 0;
   virtual void OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) = 0;
@@ -181,7 +183,7 @@ class NodeLink final : private ConnectionHandler {
   uint64_t ComputeClockOffset(uint64_t node_time_ms) const;
   // Lowers the clock offset only if `rejected_time_ms` was too far ahead for the node.
   void AdoptAcceptedTime(uint64_t accepted_time_ms, uint64_t rejected_time_ms);
-  void ReturnItem(const Request& request, ItemIndex index);
+  void ReturnItem(const Request& request, ItemIndex index, bool affects_other_keys);
   void FinishItem(Call& call, ItemIndex index, Status status);
   // Closes the connection. The link keeps its items for the next one.
   void Fail(std::string problem);

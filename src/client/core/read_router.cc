@@ -104,8 +104,7 @@ void ReadRouter::RecordReply(Call& call) {
                      call.hedge.initial_delay);
 }
 
-void ReadRouter::RecordRefusal(Call& call, SlotId slot, NodeId follower, Instant now) {
-  ranking_.RecordRefusal(follower, now);
+void ReadRouter::PostponeHedge(Call& call, SlotId slot, Instant now) const {
   Duration delay = call.hedge.delay;
   // The followers of a silent leader soon answer together, or else not before the failover.
   if (const NodeId leader = cluster_.slots[slot].leader;

@@ -453,7 +453,11 @@ void BatchSession::DeferKeys(size_t count) {
   for (size_t index = 0; index < count; ++index) {
     ReadStatus& status = path.GetStage().statuses[index];
     if (!IsDeferred(status)) continue;
-    if (status == ReadStatus::kOnFlash || connection_.GetFlowControl().CanHoldOperation()) {
+    if (path.GetStage().tickets[index].AwaitsCommit()) {
+      // The client would attribute the wait to this follower, and can ask the leader instead.
+      SLOTKV_PROBE("frontend.invalidated_key_refused");
+      status = ReadStatus::kUnavailable;
+    } else if (status == ReadStatus::kOnFlash || connection_.GetFlowControl().CanHoldOperation()) {
       AddOperation(path.DeferKey(connection_, index, deadline_), item_index_ + index);
     } else {
       SLOTKV_PROBE("frontend.hold_limit_reached");

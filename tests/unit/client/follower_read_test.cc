@@ -274,6 +274,15 @@ TEST_F(FollowerReadClientTest, RefusedGetGoesToItsLeaderAndTheFollowerIsAvoidedB
   EXPECT_THAT(ReadRepeatedly("b", 100), ElementsAre(0, 1, 2));
 }
 
+TEST_F(FollowerReadClientTest, InvalidatedKeyGoesToItsLeaderAndTheFollowerKeepsItsRank) {
+  StartCore(FollowerReads::kAllSlots);
+  Answer(SubmitGetToFollower(), "", KeyStatus::kUnavailable);
+  const Request retry = TakeRequests().at(0);
+  EXPECT_EQ(retry.node, 0);
+  Answer(retry, "value");
+  EXPECT_THAT(ReadRepeatedly("b", 100), ElementsAre(0, 1, 2));
+}
+
 TEST_F(FollowerReadClientTest, NodeWithoutTheFeatureGetsOnlyTheSlotsThatItLeads) {
   leader_only_node_ = 2;
   StartCore(FollowerReads::kAllSlots);

@@ -152,6 +152,17 @@ TEST_F(FollowerFrontendTest, InvalidatedKeyAwaitsOnlyTheWritesBeforeItsRead) {
   EXPECT_THAT(client.Execute({"GET", "k"}), StartsWith("-MOVED"));
 }
 
+TEST_F(FollowerFrontendTest, FrameDoesNotWaitForAnInvalidatedKey) {
+  GetGate().BeginGrant(slot_, lease_);
+  InvalidateKey(1);
+  TestClient& client = Connect();
+  client.Send(SetFollowerReadsFlag(EncodeGets(1, {"k", "{k}2"})));
+  const auto results = client.ReadResults(1, 2);
+  EXPECT_EQ(results.at(0).status, KeyStatus::kUnavailable);
+  EXPECT_EQ(results.at(1).status, KeyStatus::kNotFound);
+  EXPECT_EQ(GetStatistic("held_reads"), 0);
+}
+
 TEST_F(FollowerFrontendTest, KeyExpiresByTheClockOfTheLeader) {
   GetGate().BeginGrant(slot_, lease_);
   TestClient& client = ConnectReadOnly();
