@@ -207,6 +207,8 @@ class Client {
  private:
   friend class client::BatchAccess;
   class Implementation;
+  Client(std::in_place_t, std::unique_ptr<Implementation> implementation);
+
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -84,6 +84,10 @@ WriteCheckpoint::WriteCheckpoint(Client& client, protocol::TableId table_id, uin
   }
 }
 
+bool WriteCheckpoint::IsSaveDue() const {
+  return client::BatchAccess::GetTime(client_) >= save_time_;
+}
+
 void WriteCheckpoint::Save(State state) {
   nlohmann::json fields = state;
   fields["version"] = kFormatVersion;
@@ -95,7 +99,7 @@ void WriteCheckpoint::Save(State state) {
   }
   value_ = std::move(value);
   state_ = std::move(state);
-  save_time_ = std::chrono::steady_clock::now() + kSaveInterval;
+  save_time_ = client::BatchAccess::GetTime(client_) + kSaveInterval;
 }
 
 void WriteCheckpoint::Remove() {

@@ -61,7 +61,7 @@ class WriteCheckpoint {
   // Returns whether the latest save is over 24 hours old, by this machine's clock.
   bool IsStale() const;
 
-  bool IsSaveDue() const { return std::chrono::steady_clock::now() >= save_time_; }
+  bool IsSaveDue() const;
   // Throws, and has no effect, if `state.token` is revoked.
   void Save(State state);
   // Keeps a state that another run has saved. Only warns if the cluster fails, since an error could

@@ -9,6 +9,8 @@
 namespace slotkv::bulk {
 namespace {
 
+using client::BatchAccess;
+
 constexpr size_t kMaxBatchCount = 8;
 constexpr size_t kMaxBatchSize = 2048;
 constexpr size_t kMaxBatchBytes = kMiB;
@@ -21,13 +23,6 @@ client::Batch MakeBatch(std::span<WriteItem> items, const WritePipeline::Options
   return {.writes = items, .has_row_keys = options.has_row_keys, .writer_token = options.token};
 }
 
-void WaitForCompletion(Client& client, const std::future<void>& completion) {
-  constexpr std::chrono::milliseconds kInterruptPollInterval(50);
-  while (completion.wait_for(kInterruptPollInterval) == std::future_status::timeout) {
-    if (client.IsInterrupted()) client.Close();
-  }
-}
-
 }  // namespace
 
 void ThrowWriteFailure(Status status) {
@@ -36,7 +31,7 @@ void ThrowWriteFailure(Status status) {
 
 WritePipeline::~WritePipeline() {
   for (const Batch& batch : batches_) {
-    WaitForCompletion(client_, batch.completion);
+    BatchAccess::WaitForCompletion(client_, batch.completion);
   }
 }
 
@@ -47,15 +42,17 @@ size_t WritePipeline::PlanBatch(size_t item_bytes) const {
 }
 
 void WritePipeline::WaitForRoom(size_t item_count) {
-  limiter_.WaitForTurn(item_count, options_.max_rate);
+  BatchAccess::SleepUntil(client_, limiter_.GetNextTime());
+  limiter_.ChargeKeys(item_count, options_.max_rate, BatchAccess::GetTime(client_));
   while (batches_.size() >= kMaxBatchCount) FinishOldestBatch();
 }
 
 void WritePipeline::SubmitItems(std::vector<WriteItem> items, uint64_t end_position,
                                 std::shared_ptr<const void> storage) {
   const auto promise = std::make_shared<std::promise<void>>();
-  Batch& batch = batches_.emplace_back(Batch{end_position, Clock::now(), std::move(items),
-                                             std::move(storage), promise->get_future()});
+  Batch& batch =
+      batches_.emplace_back(Batch{end_position, BatchAccess::GetTime(client_), std::move(items),
+                                  std::move(storage), promise->get_future()});
   client::BatchAccess::Submit(client_, MakeBatch(batch.items, options_),
                               [promise] { promise->set_value(); });
 }
@@ -70,10 +67,10 @@ void WritePipeline::WaitUntilWritten(uint64_t position) {
 
 void WritePipeline::FinishOldestBatch() {
   const Batch& batch = batches_.front();
-  WaitForCompletion(client_, batch.completion);
+  BatchAccess::WaitForCompletion(client_, batch.completion);
   const auto has_failed = [](const WriteItem& item) { return item.status != Status::kOk; };
   if (std::ranges::any_of(batch.items, has_failed)) on_failure_(batch.items, batch.end_position);
-  const bool is_slow = Clock::now() - batch.start_time > kMaxBatchLatency;
+  const bool is_slow = BatchAccess::GetTime(client_) - batch.start_time > kMaxBatchLatency;
   batch_size_ =
       std::clamp(is_slow ? batch_size_ / 2 : batch_size_ * 2, kMinBatchSize, kMaxBatchSize);
   written_position_ = batch.end_position;

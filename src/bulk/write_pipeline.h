@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/rate_limiter.h"
+#include "base/types.h"
 #include "protocol/catalog/row_key.h"
 #include "slotkv/client.h"
 
@@ -56,13 +57,11 @@ class WritePipeline {
   void WaitUntilWritten(uint64_t position = UINT64_MAX);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   static constexpr size_t kMinBatchSize = 32;
 
   struct Batch {
     uint64_t end_position;
-    Clock::time_point start_time;
+    Instant start_time;
     std::vector<WriteItem> items;
     std::shared_ptr<const void> storage;
     std::future<void> completion;

@@ -16,6 +16,7 @@ namespace {
 
 constexpr size_t kMaxIoThreadCount = 256;
 constexpr size_t kMaxSendThreadCount = 16;
+constexpr Duration kInterruptPollInterval = std::chrono::milliseconds(50);
 
 // Limits `timeout` to a range in which deadlines cannot overflow.
 std::chrono::microseconds ClampTimeout(std::chrono::microseconds timeout) {
@@ -118,6 +119,12 @@ class Client::Implementation {
     cluster_id_ = options.cluster_id;
   }
 
+  Implementation(std::unique_ptr<client::Backend> backend, Duration timeout)
+      : cluster_id_(backend->GetClusterId()),
+        timeout_(std::chrono::ceil<std::chrono::microseconds>(timeout)) {
+    drivers_.push_back(std::move(backend));
+  }
+
   ~Implementation() {
     if (!IsInForkedChild()) return;
     for (auto& driver : drivers_) std::ignore = driver.release();
@@ -144,6 +151,8 @@ class Client::Implementation {
 
   Duration GetTimeout(Timeout timeout) const { return timeout ? ClampTimeout(*timeout) : timeout_; }
 
+  client::Backend& GetBackend() { return *drivers_.front(); }
+
   bool IsInterrupted() const { return is_interrupted_ && is_interrupted_(); }
 
   void Stop() {
@@ -156,7 +165,7 @@ class Client::Implementation {
   // sockets and epoll instances with the parent. So it neither uses nor destroys them.
   bool IsInForkedChild() const { return client::GetForkCount() != fork_count_; }
 
-  client::Driver& SelectDriver() {
+  client::Backend& SelectDriver() {
     if (drivers_.size() == 1) return *drivers_.front();
     return *drivers_[call_count_.fetch_add(1, std::memory_order_relaxed) % drivers_.size()];
   }
@@ -165,12 +174,15 @@ class Client::Implementation {
   std::string cluster_id_;
   const std::chrono::microseconds timeout_;
   const std::function<bool()> is_interrupted_;
-  std::vector<std::unique_ptr<client::Driver>> drivers_;
+  std::vector<std::unique_ptr<client::Backend>> drivers_;
   std::atomic<size_t> call_count_{0};
 };
 
 Client::Client(const ClientOptions& options)
     : implementation_(std::make_unique<Implementation>(options)) {}
+
+Client::Client(std::in_place_t, std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
 
 // The completions of cancelled calls may use the client, so they run while it is intact.
 Client::~Client() { Close(); }
@@ -251,6 +263,35 @@ void client::BatchAccess::Submit(Client& client, Batch batch, Client::Completion
                                  Client::Timeout timeout) {
   batch.timeout = client.implementation_->GetTimeout(timeout);
   client.implementation_->Submit(batch, std::move(on_done));
+}
+
+std::unique_ptr<Client> client::BatchAccess::CreateClient(std::unique_ptr<Backend> backend,
+                                                          Duration timeout) {
+  return std::unique_ptr<Client>(new Client(
+      std::in_place, std::make_unique<Client::Implementation>(std::move(backend), timeout)));
+}
+
+Duration client::BatchAccess::GetDefaultTimeout(Client& client) {
+  return client.implementation_->GetTimeout({});
+}
+
+void client::BatchAccess::WaitForCompletion(Client& client, const std::future<void>& completion) {
+  while (!GetBackend(client).WaitForFuture(completion, kInterruptPollInterval)) {
+    if (client.IsInterrupted()) client.Close();
+  }
+}
+
+void client::BatchAccess::SleepUntil(Client& client, Instant time) {
+  Backend& backend = GetBackend(client);
+  while (backend.GetTime() + kInterruptPollInterval < time) {
+    if (client.IsInterrupted()) return;
+    backend.SleepUntil(backend.GetTime() + kInterruptPollInterval);
+  }
+  backend.SleepUntil(time);
+}
+
+client::Backend& client::BatchAccess::GetBackend(Client& client) {
+  return client.implementation_->GetBackend();
 }
 
 void Client::Poll(std::chrono::microseconds max_wait) {

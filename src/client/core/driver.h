@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "client/core/backend.h"
 #include "client/core/core.h"
 #include "client/core/tcp_network.h"
 #include "slotkv/client.h"
@@ -19,20 +20,18 @@ namespace slotkv::client {
 // thread at a time is the poller, which receives replies for all. A synchronous caller takes that
 // role if it is free; the background thread takes it only during asynchronous batches and
 // handshakes.
-class Driver {
+class Driver final : public Backend {
  public:
   // Fetches the routing table, or throws ClientError.
   explicit Driver(const ClientOptions& options);
-  ~Driver() { Stop(); }
+  ~Driver() override { Stop(); }
 
-  std::string GetClusterId();
-  void Execute(const Batch& batch);
-  void Submit(const Batch& batch, Client::Completion on_done);
-  void Poll(Duration max_wait);
-  WriteId CreateWriteId();
-
-  // Ends the background threads and cancels all present and future batches.
-  void Stop();
+  std::string GetClusterId() override;
+  void Execute(const Batch& batch) override;
+  void Submit(const Batch& batch, Client::Completion on_done) override;
+  void Poll(Duration max_wait) override;
+  WriteId CreateWriteId() override;
+  void Stop() override;
 
  private:
   using Lock = std::unique_lock<std::mutex>;

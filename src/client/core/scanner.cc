@@ -1,15 +1,14 @@
 #include <algorithm>
 
 #include "base/types.h"
+#include "client/core/batch_access.h"
+#include "protocol/slot_order.h"
 #include "slotkv/scan.h"
 
 namespace slotkv {
 namespace {
 
 constexpr size_t kConcurrentSlotCount = 128;
-// Neighboring slots have the same leader. Multiples of this odd number, near kSlotCount divided by
-// the golden ratio, visit each slot once and spread over all nodes. Saved states depend on it.
-constexpr size_t kSlotStride = 10125;
 
 static_assert(ScanCursor::kSlotCount == kSlotCount);
 
@@ -23,8 +22,8 @@ Status Scanner::ReadPages(Client::Timeout timeout) {
   const size_t late_count = std::min(state_.late_cursor_count, cursors.size());
   while (late_count == 0 && cursors.size() < kConcurrentSlotCount &&
          state_.started_slot_count < kSlotCount) {
-    cursors.push_back(
-        {static_cast<SlotId>(state_.started_slot_count++ * kSlotStride % kSlotCount)});
+    const SlotId slot = protocol::GetInterleavedSlot(state_.started_slot_count++);
+    if (slot < client::BatchAccess::GetSlotCount(client_)) cursors.push_back({slot});
   }
   // Late slots are read alone, so that the next call fails if they are unavailable.
   pages_.resize(late_count > 0 ? late_count : cursors.size());

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "client/core/batch_access.h"
 #include "protocol/catalog/table_definition.h"
@@ -110,7 +109,7 @@ TableRecord DropAndWait(Client& client, const TableRecord& table, uint64_t max_d
     const auto record = std::ranges::find(tables, table.id, &TableRecord::id);
     if (record == tables.end()) return table;  // A concurrent drop has finished.
     if (record->state == TableState::kDropped) return *record;
-    std::this_thread::sleep_for(kPollInterval);
+    client::BatchAccess::SleepUntil(client, client::BatchAccess::GetTime(client) + kPollInterval);
     Status status = client.IsInterrupted() ? Status::kCancelled : Status::kOk;
     if (status == Status::kOk && (poll_count + 1) % kPollCountPerProbe == 0) {
       status = ProbeSlots(client, static_cast<uint8_t>(poll_count / kPollCountPerProbe));
