@@ -1,4 +1,4 @@
-// Tables: fixed-size rows that are addressed by 64-bit IDs. See docs/formats/tables.md.
+// Tables: fixed-size rows that are addressed by IDs. See docs/formats/tables.md.
 #pragma once
 
 #include <array>
@@ -69,7 +69,10 @@ struct TableSchema {
   Optimizer optimizer{};
   // If not zero, a row expires this long after its last update, or put without a time to live.
   std::chrono::milliseconds time_to_live{0};
+  // 8 for integer IDs, or 16. A 16-byte ID is two consecutive elements of a span of IDs.
+  size_t id_bytes = 8;
 
+  size_t GetIdWordCount() const { return id_bytes == 16 ? 2 : 1; }
   size_t GetRowBytes() const { return dimension * GetElementBytes(dtype); }
   // Returns the type of deltas and gradients: float32 for a 16-bit float, and otherwise `dtype`.
   DataType GetOperandType() const;
@@ -94,8 +97,13 @@ struct TableInfo {
 
   // The bytes that all row keys of this table start with. None is special in a glob pattern.
   std::string GetKeyPrefix() const;
+  size_t GetKeyBytes() const;
+  // Requires: `id` has `schema.GetIdWordCount()` elements.
+  std::string EncodeKey(std::span<const uint64_t> id) const;
+  // Appends the ID of `key` to `ids`. Returns false if `key` is not a row key of this table.
+  bool DecodeKey(std::string_view key, std::vector<uint64_t>& ids) const;
+  // The same two functions for a table with integer IDs.
   RowKey EncodeKey(uint64_t row_id) const;
-  // Returns nullopt if `key` is not a row key of this table.
   std::optional<uint64_t> DecodeKey(std::string_view key) const;
 
   bool operator==(const TableInfo&) const = default;

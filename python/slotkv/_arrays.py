@@ -3,7 +3,8 @@
 import array
 import ctypes
 import operator
-from collections.abc import Iterator, Mapping
+import uuid
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -12,6 +13,10 @@ from numpy.typing import ArrayLike, NDArray
 from slotkv._dtypes import BFLOAT16, get_dtype_name, is_tensor, view_tensor
 from slotkv.errors import SchemaMismatchError
 
+Ids = ArrayLike | uuid.UUID | Sequence[uuid.UUID]
+
+# Unlike S16, it keeps the trailing zero bytes of an element.
+WIDE_ID_DTYPE: np.dtype[Any] = np.dtype("V16")
 _ID_DTYPES = (np.dtype(np.int64), np.dtype(np.uint64))
 _BUFFER_TYPES = (memoryview, bytearray, array.array, ctypes.Array)
 
@@ -83,7 +88,7 @@ def _iterate_elements(values: Any) -> Iterator[Any]:
             yield from _iterate_elements(value)
 
 
-def convert_ids(ids: ArrayLike, should_copy: bool = False) -> NDArray[Any]:
+def convert_ids(ids: Ids, should_copy: bool = False) -> NDArray[Any]:
     """Returns an array of 64-bit integers in native byte order that has the shape of `ids`."""
     if type(ids) is np.ndarray:
         values = ids.copy() if should_copy else ids
@@ -104,6 +109,53 @@ def convert_ids(ids: ArrayLike, should_copy: bool = False) -> NDArray[Any]:
     # can represent.
     elements = np.array(ids, object)
     return np.array([_convert_id(item) for item in elements.flat], np.uint64).reshape(values.shape)
+
+
+def _convert_wide_id(value: Any) -> bytes:
+    if isinstance(value, uuid.UUID):
+        return value.bytes
+    if not isinstance(value, (bytes, np.void)):
+        raise TypeError(f"a 16-byte ID must be bytes or a UUID, not {type(value).__name__}")
+    id_bytes = value if isinstance(value, bytes) else value.tobytes()
+    if len(id_bytes) != WIDE_ID_DTYPE.itemsize:
+        raise ValueError(f"ID {id_bytes[:32]!r} has {len(id_bytes)} bytes; expected 16")
+    return id_bytes
+
+
+def convert_wide_ids(ids: Ids, should_copy: bool = False) -> NDArray[Any]:
+    """Returns an array of WIDE_ID_DTYPE. In an array of uint8, the last axis is one ID."""
+    if type(ids) is list and set(map(type, ids)) <= {bytes, uuid.UUID}:
+        return np.frombuffer(b"".join(map(_convert_wide_id, ids)), WIDE_ID_DTYPE)
+    values = _read_values(ids, "ids", should_copy or type(ids) is not np.ndarray)
+    if isinstance(values, (list, tuple)):
+        return np.array([convert_wide_ids(value) for value in values], WIDE_ID_DTYPE)
+    if not isinstance(values, np.ndarray):
+        return np.frombuffer(_convert_wide_id(values), WIDE_ID_DTYPE).reshape(())
+    if values.dtype.kind == "O":
+        return convert_wide_ids(list(values.flat)).reshape(values.shape)
+    if values.dtype == np.uint8 and values.shape[-1:] == (WIDE_ID_DTYPE.itemsize,):
+        return np.ascontiguousarray(values).view(WIDE_ID_DTYPE).reshape(values.shape[:-1])
+    if values.dtype not in (WIDE_ID_DTYPE, "S16"):
+        raise TypeError(
+            f"ids has dtype {values.dtype} and shape {values.shape}; 16-byte IDs need the dtype "
+            "V16 or S16, or uint8 with a last axis of 16"
+        )
+    return values.view(WIDE_ID_DTYPE)
+
+
+def infer_id_bytes(ids: Ids) -> tuple[Any, int]:
+    """Evaluates the one-dimensional `ids` once, and returns them with the size of an ID."""
+    values = _read_values(ids, "ids", False)
+    sample = np.asarray(values[:1] if isinstance(values, (list, tuple)) else values)
+    is_wide = (
+        sample.dtype.kind in "SV"
+        or sample.shape[1:] == (WIDE_ID_DTYPE.itemsize,)
+        or isinstance(next(sample.flat, None), (bytes, uuid.UUID))
+    )
+    return values, 16 if is_wide else 8
+
+
+ID_CONVERTERS = {8: convert_ids, 16: convert_wide_ids}  # By the size of an ID.
 
 
 def _check_dtype(actual: np.dtype[Any], expected: np.dtype[Any], parameter: str) -> None:

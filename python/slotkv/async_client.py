@@ -8,6 +8,7 @@ from typing import Any
 from numpy.typing import ArrayLike, DTypeLike
 
 from slotkv import _requests
+from slotkv._arrays import Ids
 from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState
 from slotkv._import import Import
 from slotkv._requests import Bytes, Pairs, TimeToLive
@@ -118,14 +119,14 @@ class AsyncClient(ClientBase):
 
     @defer_errors
     def get_rows(
-        self, requests: Iterable[tuple[AsyncTable, ArrayLike]], timeout: float | None = None
+        self, requests: Iterable[tuple[AsyncTable, Ids]], timeout: float | None = None
     ) -> AsyncResult[list[RowsAndMask]]:
         return self._session.execute_async(prepare_get_rows(AsyncTable, requests), timeout)
 
     @defer_errors
     def put_rows(
         self,
-        requests: Iterable[tuple[AsyncTable, ArrayLike, ArrayLike]],
+        requests: Iterable[tuple[AsyncTable, Ids, ArrayLike]],
         timeout: float | None = None,
         *,
         ttl: TimeToLive = None,
@@ -135,7 +136,7 @@ class AsyncClient(ClientBase):
     @defer_errors
     def add_rows(
         self,
-        requests: Iterable[tuple[AsyncTable, ArrayLike, ArrayLike]],
+        requests: Iterable[tuple[AsyncTable, Ids, ArrayLike]],
         timeout: float | None = None,
     ) -> AsyncResult[None]:
         request = prepare_update(AsyncTable, requests, None)
@@ -144,7 +145,7 @@ class AsyncClient(ClientBase):
     @defer_errors
     def apply_gradients(
         self,
-        requests: Iterable[tuple[AsyncTable, ArrayLike, ArrayLike]],
+        requests: Iterable[tuple[AsyncTable, Ids, ArrayLike]],
         timeout: float | None = None,
         *,
         learning_rate: float,
@@ -161,8 +162,9 @@ class AsyncClient(ClientBase):
         initializer: Initializer = None,
         optimizer: Optimizer = None,
         ttl: TimeToLive = None,
+        id_bytes: int = 8,
     ) -> AsyncTable:
-        options = encode_options(initializer, optimizer, ttl)
+        options = encode_options(initializer, optimizer, ttl, id_bytes)
         return await asyncio.to_thread(
             lambda: self._create_table(AsyncTable, name, dtype, dimension, options)
         )
@@ -187,8 +189,9 @@ class AsyncClient(ClientBase):
         initializer: Initializer = None,
         optimizer: Optimizer = None,
         ttl: TimeToLive = None,
+        id_bytes: int = 8,
     ) -> AsyncTable:
-        options = encode_options(initializer, optimizer, ttl)
+        options = encode_options(initializer, optimizer, ttl, id_bytes)
         return await asyncio.to_thread(
             lambda: self._create_version(AsyncTable, name, dtype, dimension, options)
         )

@@ -6,6 +6,7 @@ from typing import Any
 from numpy.typing import ArrayLike, DTypeLike
 
 from slotkv import _requests
+from slotkv._arrays import Ids
 from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState
 from slotkv._import import Import
 from slotkv._requests import Bytes, Pairs, TimeToLive
@@ -116,7 +117,7 @@ class Client(ClientBase):
         return (key for entries in pages for key, _ in entries)
 
     def get_rows(
-        self, requests: Iterable[tuple[Table, ArrayLike]], timeout: float | None = None
+        self, requests: Iterable[tuple[Table, Ids]], timeout: float | None = None
     ) -> list[RowsAndMask]:
         """Returns the (rows, found) of Table.get_rows() for each (table, ids), in order.
 
@@ -126,7 +127,7 @@ class Client(ClientBase):
 
     def put_rows(
         self,
-        requests: Iterable[tuple[Table, ArrayLike, ArrayLike]],
+        requests: Iterable[tuple[Table, Ids, ArrayLike]],
         timeout: float | None = None,
         *,
         ttl: TimeToLive = None,
@@ -135,7 +136,7 @@ class Client(ClientBase):
         self._session.execute(prepare_put_rows(Table, requests, ttl), timeout)
 
     def add_rows(
-        self, requests: Iterable[tuple[Table, ArrayLike, ArrayLike]], timeout: float | None = None
+        self, requests: Iterable[tuple[Table, Ids, ArrayLike]], timeout: float | None = None
     ) -> None:
         """Like put_rows(), but calls Table.add_rows() for each (table, ids, deltas)."""
         request = prepare_update(Table, requests, None)
@@ -143,7 +144,7 @@ class Client(ClientBase):
 
     def apply_gradients(
         self,
-        requests: Iterable[tuple[Table, ArrayLike, ArrayLike]],
+        requests: Iterable[tuple[Table, Ids, ArrayLike]],
         timeout: float | None = None,
         *,
         learning_rate: float,
@@ -161,9 +162,10 @@ class Client(ClientBase):
         initializer: Initializer = None,
         optimizer: Optimizer = None,
         ttl: TimeToLive = None,
+        id_bytes: int = 8,
     ) -> Table:
         """Opens the table, and creates it if it is absent. Many processes may do so at once."""
-        options = encode_options(initializer, optimizer, ttl)
+        options = encode_options(initializer, optimizer, ttl, id_bytes)
         return self._create_table(Table, name, dtype, dimension, options)
 
     def open_table(self, name: str, dtype: DTypeLike = None, dimension: int | None = None) -> Table:
@@ -187,9 +189,10 @@ class Client(ClientBase):
         initializer: Initializer = None,
         optimizer: Optimizer = None,
         ttl: TimeToLive = None,
+        id_bytes: int = 8,
     ) -> Table:
         """Returns a new, empty version of the table, which `name` denotes only after publish()."""
-        options = encode_options(initializer, optimizer, ttl)
+        options = encode_options(initializer, optimizer, ttl, id_bytes)
         return self._create_version(Table, name, dtype, dimension, options)
 
     def publish(

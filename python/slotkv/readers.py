@@ -77,7 +77,7 @@ def read_safetensors(paths: Paths, rows: str, ids: str | None = None) -> Iterabl
         with safe_open(path, "pt" if is_bfloat16 else "numpy") as file:
             shape = file.get_slice(rows).get_shape()
             id_shape = shape[:1] if ids is None else file.get_slice(ids).get_shape()
-            if len(shape) != 2 or id_shape != shape[:1]:
+            if len(shape) != 2 or id_shape not in (shape[:1], [*shape[:1], 16]):
                 raise ValueError(
                     f"{path} has rows of shape {shape} and IDs of shape {id_shape}; "
                     "expected [row_count, dimension] and [row_count]"

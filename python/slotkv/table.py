@@ -1,4 +1,4 @@
-"""Tables: NumPy rows that are addressed by integer IDs."""
+"""Tables: NumPy rows that are addressed by IDs."""
 
 import datetime
 from collections.abc import AsyncIterator, Iterable, Iterator
@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from slotkv import _arrays, _native, training
+from slotkv._arrays import Ids
 from slotkv._dtypes import get_dtype
 from slotkv._requests import (
     Request,
@@ -21,7 +22,7 @@ from slotkv._session import AsyncResult, Session, defer_errors, iterate_in_threa
 
 RowsAndMask = tuple[NDArray[Any], NDArray[np.bool_]]
 OptionalMask = NDArray[np.bool_] | None
-IdsAndRows = tuple[NDArray[np.int64], NDArray[Any]]
+IdsAndRows = tuple[NDArray[Any], NDArray[Any]]
 _NativeRequest = tuple[_native.TableInfo, NDArray[Any], NDArray[Any] | np.dtype[Any] | None, bytes]
 
 # The values of client::RowCall::Type in C++.
@@ -37,7 +38,7 @@ def _get_found_mask(call: _native.RowCall) -> NDArray[np.bool_]:
 
 def get_info_fields(info: _native.TableInfo) -> tuple[Any, ...]:
     """Returns the arguments that construct `info`."""
-    return info.name, info.dtype, info.dimension, info.table_id, info.training_options
+    return info.name, info.dtype, info.dimension, info.table_id, info.options
 
 
 def _get_operand_name(learning_rate: float | None) -> str:
@@ -64,6 +65,9 @@ class _TableBase:
         self._dtype: np.dtype[Any] = get_dtype(self._info.dtype)
         self._operand_dtype: np.dtype[Any] = get_dtype(self._info.operand_dtype)
         self._dimension = self._info.dimension
+        id_bytes = self._info.options[3]
+        self._id_dtype: np.dtype[Any] = _INT64 if id_bytes == 8 else _arrays.WIDE_ID_DTYPE
+        self._convert_ids = _arrays.ID_CONVERTERS[id_bytes]
 
     def __reduce__(self) -> tuple[Any, ...]:
         return type(self), (self._session, *get_info_fields(self._info))
@@ -89,19 +93,23 @@ class _TableBase:
         return self._dimension
 
     @property
+    def id_bytes(self) -> int:
+        return self._id_dtype.itemsize
+
+    @property
     def initializer(self) -> training.Initializer:
-        return training.decode_initializer(self._info.training_options)
+        return training.decode_initializer(self._info.options)
 
     @property
     def optimizer(self) -> training.Optimizer:
-        return training.decode_optimizer(self._info.training_options)
+        return training.decode_optimizer(self._info.options)
 
     @property
     def ttl(self) -> datetime.timedelta | None:
-        return datetime.timedelta(milliseconds=self._info.training_options[2]) or None
+        return datetime.timedelta(milliseconds=self._info.options[2]) or None
 
-    def _prepare_get(self, ids: ArrayLike, out: Any) -> Request[RowsAndMask]:
-        id_array = _arrays.convert_ids(ids)
+    def _prepare_get(self, ids: Ids, out: Any) -> Request[RowsAndMask]:
+        id_array = self._convert_ids(ids)
         shape = (*id_array.shape, self._dimension)
         result = out
         if out is not None:
@@ -121,10 +129,10 @@ class _TableBase:
         return Request(call, build_result)
 
     def _convert_write(
-        self, ids: ArrayLike, rows: ArrayLike, should_copy: bool, parameter: str
+        self, ids: Ids, rows: ArrayLike, should_copy: bool, parameter: str
     ) -> _NativeRequest:
         """`parameter` is "rows", "deltas" or "gradients"."""
-        id_array = _arrays.convert_ids(ids, should_copy)
+        id_array = self._convert_ids(ids, should_copy)
         shape = (*id_array.shape, self._dimension)
         dtype = self._dtype if parameter == "rows" else self._operand_dtype
         should_copy = should_copy or self._is_async
@@ -153,7 +161,7 @@ class _TableBase:
 
     def _prepare_put(
         self,
-        ids: ArrayLike,
+        ids: Ids,
         rows: ArrayLike,
         ttl: TimeToLive,
         if_absent: bool,
@@ -164,13 +172,13 @@ class _TableBase:
         request = self._convert_write(ids, rows, if_equal is not None, "rows")
         return self._prepare_write(request, _PUT, ttl, condition, if_equal)
 
-    def _prepare_delete(self, ids: ArrayLike, if_equal: ArrayLike | None) -> Request[OptionalMask]:
+    def _prepare_delete(self, ids: Ids, if_equal: ArrayLike | None) -> Request[OptionalMask]:
         condition = convert_condition(False, False, if_equal)
-        request = (self._info, _arrays.convert_ids(ids, bool(condition)), None, self._cluster_id)
+        request = (self._info, self._convert_ids(ids, bool(condition)), None, self._cluster_id)
         return self._prepare_write(request, _DELETE, None, condition, if_equal)
 
     def _prepare_update(
-        self, ids: ArrayLike, operands: ArrayLike, learning_rate: float | None
+        self, ids: Ids, operands: ArrayLike, learning_rate: float | None
     ) -> Request[None]:
         request = self._convert_write(ids, operands, False, _get_operand_name(learning_rate))
         return Request(_create_update_call([request], False, learning_rate), lambda: None)
@@ -183,21 +191,21 @@ class _TableBase:
             check_status(status)
             if ids:
                 row_array = np.frombuffer(rows, self._dtype).reshape(-1, self._dimension)
-                yield np.frombuffer(ids, np.int64), row_array
+                yield np.frombuffer(ids, self._id_dtype), row_array
 
 
 class Table(_TableBase):
     """A table of a Client. It is thread-safe, can be pickled, and works after a fork.
 
     `ids` are integers from -2**63 to 2**64 - 1, taken modulo 2**64, in an array or list of any
-    shape. Each row is linearizable; a call is not atomic. `timeout`, in seconds, applies to each
-    batch of up to 16,384 rows and 8 MiB.
+    shape. With an `id_bytes` of 16, they are bytes or UUIDs. Each row is linearizable; a call is
+    not atomic. `timeout`, in seconds, applies to each batch of up to 16,384 rows and 8 MiB.
     """
 
     _is_async = False
 
     def get_rows(
-        self, ids: ArrayLike, *, out: Any = None, timeout: float | None = None
+        self, ids: Ids, *, out: Any = None, timeout: float | None = None
     ) -> RowsAndMask:
         """Returns the rows, of shape (*ids.shape, dimension), and a mask of those that exist.
 
@@ -207,7 +215,7 @@ class Table(_TableBase):
 
     def put_rows(
         self,
-        ids: ArrayLike,
+        ids: Ids,
         rows: ArrayLike,
         *,
         ttl: TimeToLive = None,
@@ -225,7 +233,7 @@ class Table(_TableBase):
         return self._session.execute(request, timeout)
 
     def add_rows(
-        self, ids: ArrayLike, deltas: ArrayLike, *, timeout: float | None = None
+        self, ids: Ids, deltas: ArrayLike, *, timeout: float | None = None
     ) -> None:
         """Atomically adds each delta to its row, exactly once. Deltas of equal IDs are summed."""
         request = self._prepare_update(ids, deltas, None)
@@ -233,7 +241,7 @@ class Table(_TableBase):
 
     def apply_gradients(
         self,
-        ids: ArrayLike,
+        ids: Ids,
         gradients: ArrayLike,
         learning_rate: float,
         *,
@@ -244,7 +252,7 @@ class Table(_TableBase):
         self._session.execute(request, timeout)
 
     def delete_rows(
-        self, ids: ArrayLike, *, if_equal: ArrayLike | None = None, timeout: float | None = None
+        self, ids: Ids, *, if_equal: ArrayLike | None = None, timeout: float | None = None
     ) -> OptionalMask:
         """Deletes the rows, if they exist. With `if_equal`, returns a mask of the deleted ones."""
         request = self._prepare_delete(ids, if_equal)
@@ -262,14 +270,14 @@ class AsyncTable(_TableBase):
 
     @defer_errors
     def get_rows(
-        self, ids: ArrayLike, *, out: Any = None, timeout: float | None = None
+        self, ids: Ids, *, out: Any = None, timeout: float | None = None
     ) -> AsyncResult[RowsAndMask]:
         return self._session.execute_async(self._prepare_get(ids, out), timeout)
 
     @defer_errors
     def put_rows(
         self,
-        ids: ArrayLike,
+        ids: Ids,
         rows: ArrayLike,
         *,
         ttl: TimeToLive = None,
@@ -283,7 +291,7 @@ class AsyncTable(_TableBase):
 
     @defer_errors
     def add_rows(
-        self, ids: ArrayLike, deltas: ArrayLike, *, timeout: float | None = None
+        self, ids: Ids, deltas: ArrayLike, *, timeout: float | None = None
     ) -> AsyncResult[None]:
         request = self._prepare_update(ids, deltas, None)
         return self._session.execute_async(request, timeout)
@@ -291,7 +299,7 @@ class AsyncTable(_TableBase):
     @defer_errors
     def apply_gradients(
         self,
-        ids: ArrayLike,
+        ids: Ids,
         gradients: ArrayLike,
         learning_rate: float,
         *,
@@ -302,7 +310,7 @@ class AsyncTable(_TableBase):
 
     @defer_errors
     def delete_rows(
-        self, ids: ArrayLike, *, if_equal: ArrayLike | None = None, timeout: float | None = None
+        self, ids: Ids, *, if_equal: ArrayLike | None = None, timeout: float | None = None
     ) -> AsyncResult[OptionalMask]:
         request = self._prepare_delete(ids, if_equal)
         return self._session.execute_async(request, timeout)
@@ -341,7 +349,7 @@ def _is_lazy(iterable: Iterable[Any]) -> bool:
 
 
 def prepare_get_rows(
-    table_class: type[_TableBase], requests: Iterable[tuple[_TableBase, ArrayLike]]
+    table_class: type[_TableBase], requests: Iterable[tuple[_TableBase, Ids]]
 ) -> Request[list[RowsAndMask]]:
     converted: list[_NativeRequest] = []
     is_lazy = _is_lazy(requests)
@@ -352,8 +360,8 @@ def prepare_get_rows(
                 raise TypeError
             should_copy = is_lazy or type(request) is not tuple
             # For the usual array, the call would cost more than the conversion.
-            if type(ids) is not _ARRAY_TYPE or ids.dtype is not _INT64 or should_copy:
-                ids = _arrays.convert_ids(ids, should_copy)
+            if type(ids) is not _ARRAY_TYPE or ids.dtype is not table._id_dtype or should_copy:
+                ids = table._convert_ids(ids, should_copy)
             converted.append((table._info, ids, table._dtype, table._cluster_id))
         except (TypeError, ValueError) as error:
             raise _locate_error(error, len(converted), request, table_class, ["ids"]) from None
@@ -365,7 +373,7 @@ def prepare_get_rows(
 
 def _convert_writes(
     table_class: type[_TableBase],
-    requests: Iterable[tuple[_TableBase, ArrayLike, ArrayLike]],
+    requests: Iterable[tuple[_TableBase, Ids, ArrayLike]],
     parameter: str,
 ) -> list[_NativeRequest]:
     converted: list[_NativeRequest] = []
@@ -385,7 +393,7 @@ def _convert_writes(
 
 def prepare_update(
     table_class: type[_TableBase],
-    requests: Iterable[tuple[_TableBase, ArrayLike, ArrayLike]],
+    requests: Iterable[tuple[_TableBase, Ids, ArrayLike]],
     learning_rate: float | None,
 ) -> Request[None]:
     converted = _convert_writes(table_class, requests, _get_operand_name(learning_rate))
@@ -395,7 +403,7 @@ def prepare_update(
 
 def prepare_put_rows(
     table_class: type[_TableBase],
-    requests: Iterable[tuple[_TableBase, ArrayLike, ArrayLike]],
+    requests: Iterable[tuple[_TableBase, Ids, ArrayLike]],
     ttl: TimeToLive,
 ) -> Request[None]:
     converted = _convert_writes(table_class, requests, "rows")

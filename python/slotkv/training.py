@@ -45,8 +45,8 @@ class RowwiseAdagrad:
 
 Initializer = Uniform | Normal | None
 Optimizer = Sgd | Adagrad | RowwiseAdagrad | None
-# The fields of slotkv::Initializer and of slotkv::Optimizer in C++, and the time to live in ms.
-NativeOptions = tuple[tuple[int, float, int], tuple[int, float, float], int]
+# The fields of slotkv::Initializer and slotkv::Optimizer, the time to live in ms, and id_bytes.
+NativeOptions = tuple[tuple[int, float, int], tuple[int, float, float], int, int]
 
 # In the order of the C++ enums.
 _INITIALIZER_CLASSES: list[type] = [type(None), Uniform, Normal]
@@ -54,8 +54,10 @@ _OPTIMIZER_CLASSES: list[type] = [type(None), Sgd, Adagrad, RowwiseAdagrad]
 
 
 def encode_options(
-    initializer: Initializer, optimizer: Optimizer, ttl: TimeToLive
+    initializer: Initializer, optimizer: Optimizer, ttl: TimeToLive, id_bytes: int
 ) -> NativeOptions:
+    if operator.index(id_bytes) not in (8, 16):
+        raise ValueError(f"id_bytes is {id_bytes}; it must be 8 or 16")
     if type(initializer) not in _INITIALIZER_CLASSES:
         raise TypeError(f"initializer must be a Uniform, a Normal or None, not {initializer!r}")
     if type(optimizer) not in _OPTIMIZER_CLASSES:
@@ -72,6 +74,7 @@ def encode_options(
         (_INITIALIZER_CLASSES.index(type(initializer)), float(scale), operator.index(seed)),
         (_OPTIMIZER_CLASSES.index(type(optimizer)), epsilon, accumulator),
         convert_time_to_live(ttl),
+        operator.index(id_bytes),
     )
 
 

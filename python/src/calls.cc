@@ -170,6 +170,7 @@ RowCall::RowCall(const py::list& requests, const client::RowCall::Options& optio
   absl::flat_hash_map<std::pair<PyObject*, size_t>, RowArray*>
       shared_arrays;                               // By dtype, dimension.
   py::detail::make_caster<TableInfo> info_caster;  // Its construction looks the type up.
+  size_t total_row_count = 0;
   for (size_t index = 0; index < requests_.size(); ++index) {
     const py::tuple fields = requests[index];
     Request& request = requests_[index];
@@ -178,8 +179,9 @@ RowCall::RowCall(const py::list& requests, const client::RowCall::Options& optio
     request.cluster_id = fields[3];
     BufferView id_view;
     Py_buffer& ids = id_view.Export(fields[1], PyBUF_STRIDES);
-    request.row_count = CopyIds(ids);
     const TableSchema& schema = request.info->schema;
+    request.row_count = CopyIds(ids, schema.id_bytes);
+    total_row_count += request.row_count;
     py::object rows = fields[2];
     const bool is_dtype = is_get && PyObject_CheckBuffer(rows.ptr()) == 0;
     if (is_dtype && ids.ndim == 1 && requests_.size() > 1 &&
@@ -201,17 +203,19 @@ RowCall::RowCall(const py::list& requests, const client::RowCall::Options& optio
     const auto row_count = static_cast<Py_ssize_t>(array->row_count);
     array->view.Export(AllocateRows({&row_count, 1}, key.second, key.first), PyBUF_CONTIG);
   }
-  statuses_.resize(ids_.size());
+  statuses_.resize(total_row_count);
 }
 
-size_t RowCall::CopyIds(Py_buffer& ids) {
-  if (ids.itemsize != sizeof(uint64_t)) throw py::type_error("ids must have 64-bit elements");
-  const size_t first_row = ids_.size();
-  ids_.resize(first_row + ids.len / sizeof(uint64_t));
-  if (ids.len > 0 && PyBuffer_ToContiguous(&ids_[first_row], &ids, ids.len, 'C') != 0) {
+size_t RowCall::CopyIds(Py_buffer& ids, size_t id_bytes) {
+  if (std::cmp_not_equal(ids.itemsize, id_bytes)) {
+    throw py::type_error(fmt::format("ids must have elements of {} bytes", id_bytes));
+  }
+  const size_t first_word = ids_.size();
+  ids_.resize(first_word + ids.len / sizeof(uint64_t));
+  if (ids.len > 0 && PyBuffer_ToContiguous(&ids_[first_word], &ids, ids.len, 'C') != 0) {
     throw py::error_already_set();
   }
-  return ids_.size() - first_row;
+  return ids.len / id_bytes;
 }
 
 std::span<char> RowCall::GetRowBytes(const Request& request) {
@@ -225,12 +229,14 @@ void RowCall::Run(Connection& connection, Client::Timeout timeout, Client::Compl
   std::vector<TableRows<char>> table_rows;
   table_rows.reserve(requests_.size());
   size_t first_row = 0;
+  std::span<const uint64_t> remaining_ids = ids_;
   for (const Request& request : requests_) {
+    const size_t word_count = request.row_count * request.info->schema.GetIdWordCount();
     table_rows.push_back({connection.GetTable(*request.info, std::string_view(request.cluster_id)),
-                          std::span(ids_).subspan(first_row, request.row_count),
-                          GetRowBytes(request),
+                          remaining_ids.first(word_count), GetRowBytes(request),
                           std::span(statuses_).subspan(first_row, request.row_count)});
     first_row += request.row_count;
+    remaining_ids = remaining_ids.subspan(word_count);
   }
   options_.timeout = timeout;
   client::RowCall call(connection.GetClient(), std::span(std::as_const(table_rows)), options_);

@@ -78,9 +78,9 @@ class WriteCall final : public Call {
 
 class RowCall final : public Call {
  public:
-  // Each request is (TableInfo, ids, rows, the table's cluster ID). `ids` is a buffer of 64-bit
-  // integers, which is copied. `rows` is a C-contiguous buffer, or None for a delete, or for a get
-  // the dtype of an array to allocate. Run() provides `options.timeout`. `expected_rows` is a
+  // Each request is (TableInfo, ids, rows, the table's cluster ID). `ids` is a buffer of the
+  // table's IDs, which is copied. `rows` is a C-contiguous buffer, or None for a delete, or for a
+  // get the dtype of an array to allocate. Run() provides `options.timeout`. `expected_rows` is a
   // C-contiguous buffer or None.
   RowCall(const pybind11::list& requests, const client::RowCall::Options& options,
           pybind11::handle expected_rows);
@@ -130,7 +130,7 @@ class RowCall final : public Call {
   };
 
   // Appends the elements of `ids` to `ids_`, and returns their number.
-  size_t CopyIds(Py_buffer& ids);
+  size_t CopyIds(Py_buffer& ids, size_t id_bytes);
   static std::span<char> GetRowBytes(const Request& request);
 
   client::RowCall::Options options_;

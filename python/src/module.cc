@@ -64,12 +64,12 @@ void TranslateException(std::exception_ptr exception) {
 }
 
 // NativeOptions of python/slotkv/training.py.
-using TrainingOptions =
-    std::tuple<std::tuple<uint8_t, double, uint64_t>, std::tuple<uint8_t, double, double>, int64_t>;
+using TableOptions = std::tuple<std::tuple<uint8_t, double, uint64_t>,
+                                std::tuple<uint8_t, double, double>, int64_t, size_t>;
 
 TableSchema MakeSchema(const std::string& name, std::string_view dtype, size_t dimension,
-                       const TrainingOptions& options) {
-  const auto& [initializer, optimizer, time_to_live_ms] = options;
+                       const TableOptions& options) {
+  const auto& [initializer, optimizer, time_to_live_ms, id_bytes] = options;
   const auto& [initializer_type, scale, seed] = initializer;
   const auto& [optimizer_type, epsilon, initial_accumulator] = optimizer;
   return {name,
@@ -77,19 +77,21 @@ TableSchema MakeSchema(const std::string& name, std::string_view dtype, size_t d
           dimension,
           {static_cast<Initializer::Type>(initializer_type), scale, seed},
           {static_cast<Optimizer::Type>(optimizer_type), epsilon, initial_accumulator},
-          milliseconds(time_to_live_ms)};
+          milliseconds(time_to_live_ms),
+          id_bytes};
 }
 
-TrainingOptions GetTrainingOptions(const TableInfo& info) {
+TableOptions GetTableOptions(const TableInfo& info) {
   const Initializer& initializer = info.schema.initializer;
   const Optimizer& optimizer = info.schema.optimizer;
   return {{static_cast<uint8_t>(initializer.type), initializer.scale, initializer.seed},
           {static_cast<uint8_t>(optimizer.type), optimizer.epsilon, optimizer.initial_accumulator},
-          info.schema.time_to_live.count()};
+          info.schema.time_to_live.count(),
+          info.schema.id_bytes};
 }
 
 TableInfo CreateTableInfo(const std::string& name, std::string_view dtype, size_t dimension,
-                          uint64_t table_id, const TrainingOptions& options) {
+                          uint64_t table_id, const TableOptions& options) {
   return {MakeSchema(name, dtype, dimension, options), table_id};
 }
 
@@ -101,7 +103,7 @@ void DefineTableInfo(py::module_& module) {
           "dtype", [](const TableInfo& info) { return GetDataTypeName(info.schema.dtype); })
       .def_property_readonly("dimension",
                              [](const TableInfo& info) { return info.schema.dimension; })
-      .def_property_readonly("training_options", &GetTrainingOptions)
+      .def_property_readonly("options", &GetTableOptions)
       .def_property_readonly(
           "operand_dtype",
           [](const TableInfo& info) { return GetDataTypeName(info.schema.GetOperandType()); })
@@ -160,7 +162,7 @@ void DefineConnection(py::module_& module) {
            })
       .def("create_table",
            [](Connection& self, const std::string& name, std::string_view dtype, size_t dimension,
-              const TrainingOptions& options) {
+              const TableOptions& options) {
              const TableSchema schema = MakeSchema(name, dtype, dimension, options);
              return ComputeWithoutGil(
                  [&] { return CreateTable(self.GetClient(), schema).GetInfo(); });
@@ -234,8 +236,9 @@ void DefineScan(py::module_& module) {
   py::class_<Scan>(module, "Scan")
       .def(py::init([](py::handle prefix, bool includes_values) {
         if (py::isinstance<TableInfo>(prefix)) {
-          return Scan({.key_prefix = prefix.cast<const TableInfo&>().GetKeyPrefix(),
-                       .max_key_size = sizeof(RowKey),
+          const auto& info = prefix.cast<const TableInfo&>();
+          return Scan({.key_prefix = info.GetKeyPrefix(),
+                       .max_key_size = info.GetKeyBytes(),
                        .includes_values = includes_values,
                        .is_table_scan = true});
         }

@@ -1,6 +1,5 @@
 #include "scan.h"
 
-#include "base/bytes.h"
 #include "gil.h"
 
 namespace slotkv::python {
@@ -30,21 +29,21 @@ py::tuple Scan::ReadEntries(Connection& connection, Client::Timeout timeout) {
 py::tuple Scan::ReadRows(Connection& connection, Client::Timeout timeout, const TableInfo& info) {
   Scanner scanner(connection.GetClient(), options_, state_);
   Status status = ReadPages(scanner, timeout);
-  std::string ids;
+  std::vector<uint64_t> ids;
   std::string rows;
   RunWithoutGil([&] {
     for (const ScanItem& page : scanner.GetPages()) {
       for (const ScanEntry& entry : page.entries) {
-        const std::optional<uint64_t> row_id = info.DecodeKey(entry.key);
-        if (!row_id || status != Status::kOk) continue;
+        if (status != Status::kOk || !info.DecodeKey(entry.key, ids)) continue;
         const std::optional<std::string_view> row = info.schema.ExtractRow(entry.value);
         if (!row) status = Status::kRowSizeMismatch;
-        AppendFixed(ids, *row_id);
         rows += row.value_or("");
       }
     }
   });
-  return py::make_tuple(static_cast<int>(status), py::bytearray(ids), py::bytearray(rows));
+  const py::bytearray id_bytes(reinterpret_cast<const char*>(ids.data()),
+                               ids.size() * sizeof(uint64_t));
+  return py::make_tuple(static_cast<int>(status), id_bytes, py::bytearray(rows));
 }
 
 }  // namespace slotkv::python

@@ -40,13 +40,15 @@ py::object CallMethod(py::handle object, const char* name) {
 }
 
 // `reader` is an Import of python/slotkv/_import.py.
-bulk::BatchReader WrapReader(py::handle reader) {
-  const auto read_batch = [reader] {
+bulk::BatchReader WrapReader(py::handle reader, size_t id_word_count) {
+  const auto read_batch = [reader, id_word_count] {
     bulk::Rows rows;
     RunWithGil([&] {
       const py::object batch = CallMethod(reader, "read_batch");
       const auto [ids, bytes] = batch.cast<std::pair<std::string_view, std::string_view>>();
-      rows = {std::vector<uint64_t>(ids.size() / sizeof(uint64_t)), {bytes.begin(), bytes.end()}};
+      rows = {std::vector<uint64_t>(ids.size() / sizeof(uint64_t)),
+              {bytes.begin(), bytes.end()},
+              id_word_count};
       std::ranges::copy(ids, reinterpret_cast<char*>(rows.ids.data()));
     });
     return rows;
@@ -76,8 +78,8 @@ std::pair<TableInfo, std::vector<py::bytes>> ImportBatches(Connection& connectio
   writer_options.spin_duration = {};
   const bulk::ImportResult result = ComputeWithoutGil([&] {
     Client row_client(writer_options);
-    return bulk::ImportBatches(connection.GetClient(), row_client, info.schema, WrapReader(reader),
-                               options);
+    return bulk::ImportBatches(connection.GetClient(), row_client, info.schema,
+                               WrapReader(reader, info.schema.GetIdWordCount()), options);
   });
   std::vector<py::bytes> job_names;
   job_names.reserve(result.unfinished_jobs.size());

@@ -14,15 +14,15 @@ class InputMismatch : public std::exception {};
 
 class BatchSource final : public RowSource {
  public:
-  BatchSource(const BatchReader& reader, size_t row_bytes)
+  BatchSource(const BatchReader& reader, const TableSchema& schema)
       : reader_(reader),
-        row_bytes_(row_bytes),
+        row_bytes_(schema.GetRowBytes()), id_word_count_(schema.GetIdWordCount()),
         batch_(reader.read_batch()),
         is_at_end_(batch_.ids.empty()) {}
 
   // Requires: no row has been read.
   std::string DescribeFirstId() const {
-    return is_at_end_ ? "no rows" : fmt::format("the first ID {}", batch_.ids.front());
+    return is_at_end_ ? "no rows" : "the first ID " + protocol::FormatRowId(batch_.GetIds(0));
   }
 
   bool PrepareResumption(const WriteCheckpoint::State& state) override {
@@ -31,12 +31,12 @@ class BatchSource final : public RowSource {
       const Rows rows =
           ReadRows(row, std::min(kMiB / row_bytes_ + 1, state.written_position - row));
       if (rows.ids.empty()) throw InputMismatch();
-      checksum = ExtendChecksum(checksum, rows.ids, rows.bytes);
-      row += rows.ids.size();
+      checksum = ExtendChecksum(checksum, rows);
+      row += rows.GetRowCount();
     }
     repeated_rows_ =
         ReadRows(state.written_position, state.GetReservedPosition() - state.written_position);
-    if (ExtendChecksum(checksum, repeated_rows_.ids, repeated_rows_.bytes) !=
+    if (ExtendChecksum(checksum, repeated_rows_) !=
         state.input_checksum) {
       throw InputMismatch();
     }
@@ -45,14 +45,15 @@ class BatchSource final : public RowSource {
 
   Rows ReadRows(uint64_t /*first_row*/, size_t max_count) override {
     Rows rows = std::exchange(repeated_rows_, {});
-    while (rows.ids.size() < max_count && !is_at_end_) {
-      if (read_count_ == batch_.ids.size()) {
+    rows.id_word_count = id_word_count_;
+    while (rows.GetRowCount() < max_count && !is_at_end_) {
+      if (read_count_ == batch_.GetRowCount()) {
         batch_ = reader_.read_batch();
         read_count_ = 0;
         is_at_end_ = batch_.ids.empty();
       }
-      const size_t count = std::min(max_count - rows.ids.size(), batch_.ids.size() - read_count_);
-      const auto ids = std::span(batch_.ids).subspan(read_count_, count);
+      const size_t count = std::min(max_count - rows.GetRowCount(), batch_.GetRowCount() - read_count_);
+      const auto ids = batch_.GetIds(read_count_, count);
       const auto bytes =
           std::span(batch_.bytes).subspan(read_count_ * row_bytes_, count * row_bytes_);
       rows.ids.insert(rows.ids.end(), ids.begin(), ids.end());
@@ -65,6 +66,7 @@ class BatchSource final : public RowSource {
  private:
   const BatchReader& reader_;
   const size_t row_bytes_;
+  const size_t id_word_count_;
   Rows batch_;
   size_t read_count_ = 0;  // Of the rows of `batch_`.
   bool is_at_end_;
@@ -103,7 +105,7 @@ ImportResult ImportBatches(Client& client, Client& row_client, const TableSchema
   std::string first_id;
   do {
     ImportTarget target(client, schema, run_options);
-    BatchSource source(reader, schema.GetRowBytes());
+    BatchSource source(reader, schema);
     first_id = source.DescribeFirstId();
     const ImportPlan plan = PlanImport(client, target, MakeJobName(options, first_id), run_options);
     try {

@@ -17,10 +17,11 @@ namespace {
 // Makes the last row of a repeated ID win, which the client ensures only within one batch.
 class DuplicateOrder {
  public:
-  // Waits for each batch in flight that has one of `ids`, and records the batch of `ids`.
-  void AdmitBatch(std::span<const uint64_t> ids, uint64_t end_row, ResumableWriter& writer) {
-    for (const uint64_t id : ids) {
-      const auto [entry, is_new] = end_rows_.try_emplace(id, end_row);
+  // Waits for each batch in flight that has an ID of `rows`, and records the batch of `rows`.
+  void AdmitBatch(const Rows& rows, uint64_t end_row, ResumableWriter& writer) {
+    for (size_t index = 0; index < rows.GetRowCount(); ++index) {
+      const std::span<const uint64_t> id = rows.GetIds(index);
+      const auto [entry, is_new] = end_rows_.try_emplace({id.front(), id.back()}, end_row);
       if (!is_new && entry->second != end_row) {
         writer.WaitUntilWritten(std::exchange(entry->second, end_row));
       }
@@ -34,7 +35,8 @@ class DuplicateOrder {
  private:
   static constexpr size_t kPruningSize = 50'000;
 
-  absl::flat_hash_map<uint64_t, uint64_t> end_rows_;  // Of the last batch that had each ID.
+  // Of the last batch that had each ID.
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t> end_rows_;
 };
 
 // Returns the checkpoint of `job`, after its first save.
@@ -62,7 +64,7 @@ uint64_t WriteRows(RowSource& source, const TableInfo& info, ResumableWriter& wr
                    uint64_t checksum, const ImportOptions& options) {
   struct Storage {
     Rows rows;
-    std::vector<RowKey> keys;
+    std::vector<protocol::RowKeyBuffer> keys;
   };
   const size_t row_bytes = info.schema.GetRowBytes();
   DuplicateOrder duplicate_order;
@@ -72,33 +74,32 @@ uint64_t WriteRows(RowSource& source, const TableInfo& info, ResumableWriter& wr
     const size_t max_count =
         is_repeated ? writer.GetRepeatedPosition() - row : writer.PlanBatch(row_bytes);
     const auto storage = std::make_shared<Storage>(Storage{source.ReadRows(row, max_count)});
-    const auto& [ids, rows] = storage->rows;
-    if (ids.empty()) return row;
-    if (!is_repeated) checksum = ExtendChecksum(checksum, ids, rows);
+    const Rows& rows = storage->rows;
+    if (rows.ids.empty()) return row;
+    if (!is_repeated) checksum = ExtendChecksum(checksum, rows);
     ResumableWriter::Batch batch{.input_checksum = checksum};
-    storage->keys.resize(ids.size());
-    for (size_t index = 0; index < ids.size(); ++index) {
-      storage->keys[index] = info.EncodeKey(ids[index]);
-      batch.items.push_back({.key = AsBytes(storage->keys[index]),
-                             .value = std::string_view(&rows[index * row_bytes], row_bytes),
+    storage->keys.resize(rows.GetRowCount());
+    for (size_t index = 0; index < storage->keys.size(); ++index) {
+      batch.items.push_back({.key = protocol::EncodeRowKey(info.table_id, rows.GetIds(index), storage->keys[index]),
+                             .value = std::string_view(&rows.bytes[index * row_bytes], row_bytes),
                              .time_to_live = info.schema.time_to_live});
       batch.positions.push_back(row++);
     }
-    duplicate_order.AdmitBatch(ids, row, writer);
+    duplicate_order.AdmitBatch(rows, row, writer);
     writer.SubmitBatch(std::move(batch), row, storage);
   }
 }
 
 }  // namespace
 
-uint64_t ExtendChecksum(uint64_t checksum, std::span<const uint64_t> ids,
-                        std::span<const char> rows) {
-  for (size_t index = 0; index < ids.size(); ++index) {
-    const size_t row_bytes = rows.size() / ids.size();
-    const std::array fields = {
-        checksum, ids[index],
-        ComputeChecksum(std::string_view(&rows[index * row_bytes], row_bytes))};
-    checksum = ComputeChecksum(AsBytes(fields));
+uint64_t ExtendChecksum(uint64_t checksum, const Rows& rows) {
+  const size_t row_count = rows.GetRowCount();
+  for (size_t index = 0; index < row_count; ++index) {
+    const size_t row_bytes = rows.bytes.size() / row_count;
+    const uint64_t row_checksum = ComputeChecksum(std::string_view(&rows.bytes[index * row_bytes], row_bytes));
+    for (const uint64_t id_word : rows.GetIds(index)) {
+      checksum = ComputeChecksum(AsBytes(std::array{checksum, id_word, row_checksum}));
+    }
   }
   return checksum;
 }

@@ -15,14 +15,19 @@
 namespace slotkv::bulk {
 
 struct Rows {
+  size_t GetRowCount() const { return ids.size() / id_word_count; }
+  std::span<const uint64_t> GetIds(size_t first_row, size_t row_count = 1) const {
+    return std::span(ids).subspan(first_row * id_word_count, row_count * id_word_count);
+  }
+
   std::vector<uint64_t> ids;
   std::vector<char> bytes;
+  size_t id_word_count = 1;
 };
 
-// Returns the checksum of an input that continues with `ids` and `rows`. It does not depend on how
+// Returns the checksum of an input that continues with `rows`. It does not depend on how
 // the input is divided into batches.
-uint64_t ExtendChecksum(uint64_t checksum, std::span<const uint64_t> ids,
-                        std::span<const char> rows);
+uint64_t ExtendChecksum(uint64_t checksum, const Rows& rows);
 
 class RowSource {
  public:

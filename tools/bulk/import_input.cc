@@ -14,12 +14,12 @@ namespace slotkv::tools {
 using bulk::Rows;
 
 ImportInput::ImportInput(const std::string& ids_path, const std::string& rows_path)
-    : ids_(ids_path.empty() ? std::nullopt : std::make_optional<NpyReader>(ids_path)),
+    : ids_(ids_path.empty() ? std::nullopt : std::make_optional<NpyReader>(ids_path, /*is_ids_file=*/true)),
       rows_(rows_path) {
   // numpy.array([]) has the dtype float64.
-  if (ids_ && (ids_->GetDimension() != 1 || (!ids_->HasIntegers() && ids_->GetRowCount() > 0))) {
-    ThrowError("--ids {} holds {} of shape {}; expected integers of shape (n,) or (n, 1)", ids_path,
-               GetDataTypeName(ids_->GetHeader().dtype), FormatShape(ids_->GetHeader().shape));
+  if (ids_ && !ids_->HasWideIds() && (ids_->GetDimension() != 1 || (!ids_->HasIntegers() && ids_->GetRowCount() > 0))) {
+    ThrowError("--ids {} holds {} of shape {}; expected integers of shape (n,) or (n, 1), or 16 bytes per row", ids_path,
+               ids_->GetHeader().has_wide_ids ? "16-byte strings" : GetDataTypeName(ids_->GetHeader().dtype), FormatShape(ids_->GetHeader().shape));
   }
   if (ids_ && ids_->GetRowCount() != GetRowCount()) {
     ThrowError("{} has {} IDs, but {} has {} rows", ids_path, ids_->GetRowCount(), rows_path,
@@ -42,7 +42,7 @@ uint64_t ImportInput::CaptureChecksum(std::set<uint64_t> prefix_counts) {
 
 Rows ImportInput::ReadRows(uint64_t first_row, size_t max_count) {
   const size_t row_count = std::min(max_count, GetRowCount() - first_row);
-  Rows rows{std::vector<uint64_t>(row_count), std::vector<char>(row_count * GetRowBytes())};
+  Rows rows{std::vector<uint64_t>(row_count * GetIdWordCount()), std::vector<char>(row_count * GetRowBytes()), GetIdWordCount()};
   if (ReadAttributes() != attributes_) ThrowChanged();  // A shorter file would fail the read.
   ReadIds(first_row, rows.ids);
   rows_.ReadRows(first_row, rows.bytes);
@@ -54,7 +54,7 @@ uint64_t ImportInput::ComputeIdsChecksum() {
   constexpr uint64_t kChunkSize = 65536;
   uint64_t checksum = 0;
   for (uint64_t row = 0; row < GetRowCount(); row += kChunkSize) {
-    std::vector<uint64_t> ids(std::min(kChunkSize, GetRowCount() - row));
+    std::vector<uint64_t> ids(std::min(kChunkSize, GetRowCount() - row) * GetIdWordCount());
     if (ReadAttributes() != attributes_) ThrowChanged();
     ReadIds(row, ids);
     checksum = ComputeChecksum(
@@ -75,7 +75,7 @@ bool ImportInput::IsPrefixStored(const Table& table, uint64_t row_count) {
   for (uint64_t row = 0; row < row_count;) {
     const Rows rows = ReadChunk(row, row_count);
     std::vector<char> stored_bytes(rows.bytes.size());
-    std::vector<Status> statuses(rows.ids.size());
+    std::vector<Status> statuses(rows.GetRowCount());
     table.GetRows(rows.ids, stored_bytes, statuses);
     for (const Status status : statuses) {
       if (status == Status::kNotFound || status == Status::kRowSizeMismatch) return false;
@@ -84,7 +84,7 @@ bool ImportInput::IsPrefixStored(const Table& table, uint64_t row_count) {
       }
     }
     if (stored_bytes != rows.bytes) return false;
-    row += rows.ids.size();
+    row += rows.GetRowCount();
     progress.Update(row, static_cast<double>(row) / static_cast<double>(row_count));
   }
   return true;
@@ -118,8 +118,8 @@ std::map<uint64_t, uint64_t> ImportInput::ComputeChecksums(const std::set<uint64
   for (const uint64_t row_count : row_counts) {
     while (row < row_count) {
       const Rows rows = ReadChunk(row, row_count);
-      checksum = bulk::ExtendChecksum(checksum, rows.ids, rows.bytes);
-      row += rows.ids.size();
+      checksum = bulk::ExtendChecksum(checksum, rows);
+      row += rows.GetRowCount();
       progress.Update(row, static_cast<double>(row) / static_cast<double>(*row_counts.rbegin()));
     }
     checksums[row_count] = checksum;

@@ -22,7 +22,7 @@ class ImportInput final : public bulk::RowSource {
   const std::filesystem::path& GetIdsPath() const { return GetIdsFile().GetPath(); }
   const std::filesystem::path& GetRowsPath() const { return rows_.GetFile().GetPath(); }
   uint64_t GetRowCount() const { return rows_.GetRowCount(); }
-  TableSchema MakeSchema() const { return {"", rows_.GetHeader().dtype, rows_.GetDimension()}; }
+  TableSchema MakeSchema() const { return {.dtype = rows_.GetHeader().dtype, .dimension = rows_.GetDimension(), .id_bytes = GetIdWordCount() * sizeof(uint64_t)}; }
 
   // Reads the whole input, and returns its checksum. HasPrefix() then needs no read for
   // `prefix_counts`. Call it once.
@@ -42,6 +42,7 @@ class ImportInput final : public bulk::RowSource {
 
  private:
   const File& GetIdsFile() const { return (ids_ ? *ids_ : rows_).GetFile(); }
+  size_t GetIdWordCount() const { return ids_ && ids_->HasWideIds() ? 2 : 1; }
   size_t GetRowBytes() const { return MakeSchema().GetRowBytes(); }
   void ReadIds(uint64_t first_row, std::span<uint64_t> ids);
   // Reads about 1 MiB at most.

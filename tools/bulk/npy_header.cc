@@ -97,7 +97,13 @@ std::string GetTypeCode(DataType dtype) {
   return fmt::format("{}{}", GetDataTypeName(dtype).front(), GetElementBytes(dtype));
 }
 
-void ParseDescriptor(std::string_view descriptor, NpyHeader& header) {
+std::string FormatDescriptor(std::optional<DataType> dtype) {
+  if (!dtype) return "'|V16'";
+  if (dtype == DataType::kBfloat16) return std::string(kBfloat16Descriptor);
+  return fmt::format("'{}{}'", GetElementBytes(*dtype) == 1 ? '|' : '<', GetTypeCode(*dtype));
+}
+
+void ParseDescriptor(std::string_view descriptor, bool is_ids_file, NpyHeader& header) {
   header.is_big_endian = descriptor.starts_with('>');
   const std::string_view code =
       ResolveTypeAlias(descriptor.substr(descriptor.find_first_of("<>|=") == 0 ? 1 : 0));
@@ -105,14 +111,18 @@ void ParseDescriptor(std::string_view descriptor, NpyHeader& header) {
     header.dtype = static_cast<DataType>(index);
     if (code == GetTypeCode(header.dtype)) return;
   }
-  ThrowError("its dtype {:?} holds {}; expected float16, float32, float64 or an integer type",
-             descriptor.substr(0, kMaxQuotedBytes), FindExplanation(kOtherKinds, code));
+  header.dtype = DataType::kUint8;
+  header.has_wide_ids = is_ids_file && (code == "S16" || code == "V16");
+  if (header.has_wide_ids) return;
+  ThrowError("its dtype {:?} holds {}; expected {} or an integer type",
+             descriptor.substr(0, kMaxQuotedBytes), FindExplanation(kOtherKinds, code),
+             is_ids_file ? "S16, V16" : "float16, float32, float64");
 }
 
 // Parses the Python dictionary of a header.
 class DictionaryParser {
  public:
-  explicit DictionaryParser(std::string_view text) : text_(text) {}
+  DictionaryParser(std::string_view text, bool is_ids_file) : text_(text), is_ids_file_(is_ids_file) {}
 
   NpyHeader ParseHeader() {
     NpyHeader header;
@@ -151,7 +161,7 @@ class DictionaryParser {
     }
     if (ConsumeToken("[")) ThrowError("it is a structured array; save each field by itself");
     if (ConsumeToken("(")) ThrowError("its dtype is a tuple; save the array with numpy.save");
-    ParseDescriptor(ParseString(), header);
+    ParseDescriptor(ParseString(), is_ids_file_, header);
   }
 
   void SkipSpaces() {
@@ -195,10 +205,11 @@ class DictionaryParser {
   }
 
   std::string_view text_;
+  const bool is_ids_file_;
 };
 
 void CheckDataSize(const NpyHeader& header, uint64_t file_size) {
-  uint64_t expected_size = GetElementBytes(header.dtype);
+  uint64_t expected_size = header.has_wide_ids ? kWideIdBytes : GetElementBytes(header.dtype);
   for (const uint64_t length : header.shape) {
     if (__builtin_mul_overflow(expected_size, length, &expected_size)) {
       ThrowError("its shape exceeds the limit of 2^64 bytes");
@@ -211,7 +222,7 @@ void CheckDataSize(const NpyHeader& header, uint64_t file_size) {
              expected_size, size);
 }
 
-NpyHeader ParseFile(const File& file) {
+NpyHeader ParseFile(const File& file, bool is_ids_file) {
   const uint64_t file_size = file.GetSize();
   if (file_size == 0) ThrowError("it is empty");
   const std::string preamble = file.Read(0, std::min<uint64_t>(file_size, kMaxPreambleBytes));
@@ -231,7 +242,7 @@ NpyHeader ParseFile(const File& file) {
   if (size > kMaxHeaderBytes) {
     ThrowError("its header of {} bytes exceeds the limit of {} bytes", size, kMaxHeaderBytes);
   }
-  NpyHeader header = DictionaryParser(file.Read(offset, size)).ParseHeader();
+  NpyHeader header = DictionaryParser(file.Read(offset, size), is_ids_file).ParseHeader();
   header.data_offset = offset + size;
   CheckDataSize(header, file_size);
   return header;
@@ -239,24 +250,20 @@ NpyHeader ParseFile(const File& file) {
 
 }  // namespace
 
-NpyHeader ReadNpyHeader(const File& file) {
+NpyHeader ReadNpyHeader(const File& file, bool is_ids_file) {
   try {
-    return ParseFile(file);
+    return ParseFile(file, is_ids_file);
   } catch (const std::runtime_error& error) {
     ThrowError("cannot import {}: {}", file.GetPath().string(), error.what());
   }
 }
 
-std::string EncodeNpyHeader(DataType dtype, std::span<const uint64_t> shape) {
+std::string EncodeNpyHeader(std::optional<DataType> dtype, std::span<const uint64_t> shape) {
   std::string header(kMagic);
   header.append({1, 0});
   AppendFixed(header,
               static_cast<uint16_t>(kEncodedNpyHeaderBytes - header.size() - sizeof(uint16_t)));
-  const std::string descriptor =
-      dtype == DataType::kBfloat16
-          ? std::string(kBfloat16Descriptor)
-          : fmt::format("'{}{}'", GetElementBytes(dtype) == 1 ? '|' : '<', GetTypeCode(dtype));
-  header += fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': {}, }}", descriptor,
+  header += fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': {}, }}", FormatDescriptor(dtype),
                         FormatShape(shape));
   header.resize(kEncodedNpyHeaderBytes - 1, ' ');
   return header + '\n';

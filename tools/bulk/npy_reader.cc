@@ -17,8 +17,8 @@ constexpr size_t kTileColumnCount = 64;
 
 }  // namespace
 
-NpyReader::NpyReader(const std::filesystem::path& path)
-    : file_(path, O_RDONLY), header_(ReadNpyHeader(file_)) {
+NpyReader::NpyReader(const std::filesystem::path& path, bool is_ids_file)
+    : file_(path, O_RDONLY), header_(ReadNpyHeader(file_, is_ids_file)) {
   if (header_.shape.empty() || header_.shape.size() > 2) {
     ThrowError("cannot import {}: it has {} dimensions; expected the shape (n,) or (n, dimension)",
                path.string(), header_.shape.size());
@@ -39,6 +39,9 @@ void NpyReader::ReadRows(uint64_t first_row, std::span<char> rows) {
 }
 
 void NpyReader::ReadIds(uint64_t first_row, std::span<uint64_t> ids) {
+  const std::span bytes(reinterpret_cast<char*>(ids.data()), ids.size_bytes());
+  if (header_.has_wide_ids) return file_.Read(header_.data_offset + first_row * kWideIdBytes, bytes);
+  if (HasWideIds()) return ReadRows(first_row, bytes);
   const size_t element_bytes = GetElementBytes(header_.dtype);
   std::vector<char> elements(ids.size() * element_bytes);
   ReadRows(first_row, elements);

@@ -11,7 +11,7 @@ namespace slotkv::tools {
 // order. Its memory does not grow with n. Every method throws an error that names the file.
 class NpyReader {
  public:
-  explicit NpyReader(const std::filesystem::path& path);
+  explicit NpyReader(const std::filesystem::path& path, bool is_ids_file = false);
 
   const File& GetFile() const { return file_; }
   const NpyHeader& GetHeader() const { return header_; }
@@ -20,10 +20,14 @@ class NpyReader {
   bool HasIntegers() const {
     return header_.dtype >= DataType::kInt8 && header_.dtype <= DataType::kUint64;
   }
+  // Returns whether each row is 16 bytes: one string, or 16 elements of uint8.
+  bool HasWideIds() const {
+    return header_.dtype == DataType::kUint8 && GetDimension() == (header_.has_wide_ids ? 1 : kWideIdBytes);
+  }
 
   // Fills `rows` with the rows from `first_row` on. Requires: it holds whole rows that exist.
   void ReadRows(uint64_t first_row, std::span<char> rows);
-  // Converts negative IDs modulo 2^64. Requires: HasIntegers(), and a dimension of 1.
+  // Converts negative IDs modulo 2^64. Requires: HasWideIds(), or integers of dimension 1.
   void ReadIds(uint64_t first_row, std::span<uint64_t> ids);
 
  private:

@@ -2,7 +2,7 @@
 #include <array>
 #include <memory>
 
-#include "base/bytes.h"
+#include "protocol/catalog/row_key.h"
 #include "slotkv/table.h"
 #include "tools/bulk/npy_header.h"
 #include "tools/bulk/scan_output.h"
@@ -45,7 +45,7 @@ class OutputArray {
     file_.Write(GetOffset(destination_row), ReadRows(source_row, 1));
   }
 
-  void Finish(DataType dtype, std::span<const uint64_t> shape) {
+  void Finish(std::optional<DataType> dtype, std::span<const uint64_t> shape) {
     file_.Truncate(GetOffset(shape.front()));
     file_.Sync();
     file_.Write(0, EncodeNpyHeader(dtype, shape));
@@ -67,14 +67,16 @@ uint64_t RemoveSupersededRows(ScanOutput& output, const TableInfo& info, OutputA
   if (superseded.restart_indexes.empty()) return row_count;
   output.RemoveCheckpoint();
   const auto is_superseded = [&](const char* id, uint64_t row) {
-    return superseded.Contains(AsBytes(info.EncodeKey(LoadFixed<uint64_t>(id))), row);
+    std::array<uint64_t, protocol::kMaxIdWordCount> words{};
+    std::memcpy(words.data(), id, info.schema.id_bytes);
+    return superseded.Contains(info.EncodeKey({words.data(), info.schema.GetIdWordCount()}), row);
   };
   std::string id_chunk;
   for (uint64_t row = 0; row < row_count; ++row) {
     if (row % kIdChunkSize == 0) {
       id_chunk = ids.ReadRows(row, std::min<uint64_t>(kIdChunkSize, row_count - row));
     }
-    if (!is_superseded(&id_chunk[row % kIdChunkSize * sizeof(uint64_t)], row)) continue;
+    if (!is_superseded(&id_chunk[row % kIdChunkSize * info.schema.id_bytes], row)) continue;
     do {
       --row_count;
     } while (row_count > row && is_superseded(ids.ReadRows(row_count, 1).data(), row_count));
@@ -103,29 +105,30 @@ void RunExport(const ExportFlags& flags) {
   }
   const size_t row_bytes = info.schema.GetRowBytes();
   OutputArray rows(output.GetFile(0), row_bytes);
-  OutputArray ids(output.GetFile(1), sizeof(uint64_t));
+  OutputArray ids(output.GetFile(1), info.schema.id_bytes);
+  std::vector<uint64_t> id;
   const auto write_row = [&](const ScanEntry& entry) {
-    const std::optional<uint64_t> id = info.DecodeKey(entry.key);
-    if (!id) return false;
+    id.clear();
+    if (!info.DecodeKey(entry.key, id)) return false;
     const std::optional<std::string_view> row = info.schema.ExtractRow(entry.value);
     if (!row) {
-      ThrowError("row {} has {} bytes, but the rows of table {} have {}; rewrite or delete it", *id,
+      ThrowError("row {} has {} bytes, but the rows of table {} have {}; rewrite or delete it", protocol::FormatRowId(id),
                  entry.value.size(), flags.table, row_bytes);
     }
-    ids.AppendRow(AsBytes(*id));
+    ids.AppendRow({reinterpret_cast<const char*>(id.data()), info.schema.id_bytes});
     rows.AppendRow(*row);
     return true;
   };
   output.RunScan(
       client,
-      {.key_prefix = info.GetKeyPrefix(), .max_key_size = sizeof(RowKey), .is_table_scan = true},
+      {.key_prefix = info.GetKeyPrefix(), .max_key_size = info.GetKeyBytes(), .is_table_scan = true},
       "rows", write_row, [&] {
         ids.Flush();
         rows.Flush();
       });
   const uint64_t row_count = RemoveSupersededRows(output, info, ids, rows);
   rows.Finish(info.schema.dtype, std::array<uint64_t, 2>{row_count, info.schema.dimension});
-  ids.Finish(ParseDataType(flags.id_dtype), {&row_count, 1});
+  ids.Finish(info.schema.id_bytes == kWideIdBytes ? std::nullopt : std::optional(ParseDataType(flags.id_dtype)), {&row_count, 1});
   output.Publish();
   fmt::print("Exported {} rows of table {} ({}, dimension {}).\n", row_count, flags.table,
              GetDataTypeName(info.schema.dtype), info.schema.dimension);
@@ -139,7 +142,7 @@ void AddExportCommand(CLI::App& app) {
   command->add_option("--table", flags->table, "The table")->required();
   command->add_option("--ids", flags->ids_path, ".npy file for the IDs")->required();
   command->add_option("--rows", flags->rows_path, ".npy file for the rows")->required();
-  command->add_option("--id-dtype", flags->id_dtype, "How NumPy reads the 64 bits of an ID")
+  command->add_option("--id-dtype", flags->id_dtype, "How NumPy reads a 64-bit ID")
       ->check(CLI::IsMember({"int64", "uint64"}))
       ->capture_default_str();
   flags->AddOutputFlags(*command);

@@ -19,6 +19,7 @@ struct TableFlags : BulkFlags {
   bool drops_all_versions = false;
   std::string dtype;
   size_t dimension = 0;
+  size_t id_bytes = TableSchema().id_bytes;
   std::vector<std::string> versions;
   std::vector<std::string> expected_versions;
   double warming_rate = kDefaultWarmingRate;
@@ -49,6 +50,7 @@ void RunList(const TableFlags& flags) {
                          {"state", GetStateName(info)}};
     if (info.role == VersionRole::kPublished) result["tables"].push_back(entry);
     entry["version"] = info.table_id;
+    entry["id_bytes"] = schema.id_bytes;
     result["versions"].push_back(entry);
   }
   fmt::print("{}", flags.is_json ? result.dump() + "\n" : text);
@@ -95,7 +97,7 @@ void RunCreateVersion(const TableFlags& flags) {
   Client client(flags.MakeClientOptions());
   const TableSchema schema =
       flags.dtype.empty() ? OpenTable(client, flags.table).GetInfo().schema
-                          : TableSchema{flags.table, ParseDataType(flags.dtype), flags.dimension};
+                          : TableSchema{.name = flags.table, .dtype = ParseDataType(flags.dtype), .dimension = flags.dimension, .id_bytes = flags.id_bytes};
   fmt::print("{}@{}\n", schema.name, CreateVersion(client, schema).GetInfo().table_id);
 }
 
@@ -156,6 +158,7 @@ void AddTableCommands(CLI::App& app) {
       create->add_option("--dtype", flags->dtype, "Default: the schema of the published version");
   dtype->needs(
       create->add_option("--dimension", flags->dimension, "Elements per row")->needs(dtype));
+  create->add_option("--id-bytes", flags->id_bytes, "8 for integer IDs, or 16")->needs(dtype);
   flags->AddConnectionFlags(*create);
   create->callback([flags] { RunCreateVersion(*flags); });
 

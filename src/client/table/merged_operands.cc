@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "protocol/catalog/row_key.h"
 #include "protocol/row/row_arithmetic.h"
 
 namespace slotkv::client {
@@ -11,16 +12,16 @@ void MergedOperands::Reserve(size_t row_count) {
   first_indexes_.reserve(row_count);
 }
 
-void MergedOperands::AddRow(const TableInfo& table, uint64_t row_id, std::string_view operand,
+void MergedOperands::AddRow(const TableInfo& table, std::span<const uint64_t> id, std::string_view operand,
                             Status& status) {
   const DataType operand_type = table.schema.GetOperandType();
   const auto dtype = static_cast<protocol::ElementType>(operand_type);
   if (!protocol::AreElementsFinite(dtype, operand)) {
     throw TableError(TableError::Code::kInvalidArgument,
                      fmt::format("table \"{}\": the delta or gradient of ID {} is not finite",
-                                 table.schema.name, row_id));
+                                 table.schema.name, protocol::FormatRowId(id)));
   }
-  const auto [entry, is_first] = first_indexes_.try_emplace({table.table_id, row_id}, rows_.size());
+  const auto [entry, is_first] = first_indexes_.try_emplace({table.table_id, id.front(), id.back()}, rows_.size());
   rows_.push_back({operand, &status, entry->second});
   if (is_first) return;
   Row& first = rows_[entry->second];
@@ -33,7 +34,7 @@ void MergedOperands::AddRow(const TableInfo& table, uint64_t row_id, std::string
       !protocol::AddOperand(dtype, operand, &sums_[first.sum_offset])) {
     throw TableError(TableError::Code::kInvalidArgument,
                      fmt::format("table \"{}\": the sum for the repeated ID {} overflows {}",
-                                 table.schema.name, row_id, GetDataTypeName(operand_type)));
+                                 table.schema.name, protocol::FormatRowId(id), GetDataTypeName(operand_type)));
   }
 }
 

@@ -38,7 +38,11 @@ void RowCall::AddPart(const RowsToPut& request) {
     throw TableError(TableError::Code::kInvalidArgument,
                      fmt::format("table \"{}\": {}", schema.name, problem));
   };
-  const size_t row_count = request.ids.size();
+  const size_t id_word_count = schema.GetIdWordCount();
+  const size_t row_count = request.ids.size() / id_word_count;
+  if (request.ids.size() != row_count * id_word_count) {
+    throw_error(fmt::format("ids has {} elements; each 16-byte ID needs two", request.ids.size()));
+  }
   const size_t row_bytes =
       schema.dimension * GetElementBytes(IsUpdate() ? schema.GetOperandType() : schema.dtype);
   if (options_.type == Type::kApplyGradients && schema.optimizer.type == Optimizer::Type::kNone) {
@@ -57,10 +61,10 @@ void RowCall::AddPart(const RowsToPut& request) {
   }
   if (request.statuses.size() != row_count) {
     throw_error(
-        fmt::format("statuses has {} elements; ids has {}", request.statuses.size(), row_count));
+        fmt::format("statuses has {} elements; ids has {} IDs", request.statuses.size(), row_count));
   }
   parts_.push_back(
-      {table.info_, request.ids, request.rows, {}, request.statuses, row_bytes, unsent_count_});
+      {table.info_, request.ids, request.rows, {}, request.statuses, id_word_count, row_bytes, unsent_count_});
   unsent_count_ += row_count;
 }
 
@@ -78,8 +82,8 @@ void RowCall::MergeOperands() {
   }
   operands_.Reserve(unsent_count_);
   for (const Part& part : parts_) {
-    for (size_t row = 0; row < part.ids.size(); ++row) {
-      operands_.AddRow(*part.info, part.ids[row], GetRow(part.input_rows, row, part.row_bytes),
+    for (size_t row = 0; row < part.GetRowCount(); ++row) {
+      operands_.AddRow(*part.info, part.GetId(row), GetRow(part.input_rows, row, part.row_bytes),
                        part.statuses[row]);
     }
   }
@@ -133,17 +137,16 @@ void RowCall::UpdateTimeout() {
 void RowCall::BuildItems() {
   keys_.resize(std::min(unsent_count_, kMaxBatchRowCount));
   IsGet() ? gets_.reserve(keys_.size()) : writes_.reserve(keys_.size());
-  std::span<RowKey> free_keys = keys_;
+  std::span<protocol::RowKeyBuffer> free_keys = keys_;
   size_t free_bytes = kMaxBatchRowBytes;
   for (Part& part : parts_) {
     const size_t row_bytes = part.row_bytes;
     const size_t row_count =
-        std::min({part.ids.size() - part.sent_count, free_keys.size(), free_bytes / row_bytes});
-    for (RowKey& row_key : free_keys.first(row_count)) {
+        std::min({part.GetRowCount() - part.sent_count, free_keys.size(), free_bytes / row_bytes});
+    for (protocol::RowKeyBuffer& buffer : free_keys.first(row_count)) {
       const size_t row = part.sent_count++;
       if (IsRepetition(part, row)) continue;
-      row_key = part.info->EncodeKey(part.ids[row]);
-      const std::string_view key(row_key.data(), row_key.size());
+      const std::string_view key = protocol::EncodeRowKey(part.info->table_id, part.GetId(row), buffer);
       if (IsGet()) {
         gets_.push_back(
             {.key = key, .buffer = part.output_rows.subspan(row * row_bytes, row_bytes)});
@@ -153,7 +156,7 @@ void RowCall::BuildItems() {
     }
     unsent_count_ -= row_count;
     // A later request for the same table must not overtake the remaining rows.
-    if (part.sent_count < part.ids.size()) return;
+    if (part.sent_count < part.GetRowCount()) return;
     free_keys = free_keys.subspan(row_count);
     free_bytes -= row_count * row_bytes;
   }
@@ -202,18 +205,19 @@ void RowCall::CollectResults() {
 }
 
 void RowCall::FailUnsentRows(Part& part, Status status) {
-  unsent_count_ -= part.ids.size() - part.sent_count;
-  for (size_t row = part.sent_count; row < part.ids.size(); ++row) SetStatus(part, row, status);
-  part.sent_count = part.ids.size();
+  unsent_count_ -= part.GetRowCount() - part.sent_count;
+  for (size_t row = part.sent_count; row < part.GetRowCount(); ++row) SetStatus(part, row, status);
+  part.sent_count = part.GetRowCount();
 }
 
 void RowCall::SetStatus(const Part& part, size_t row, Status status) const {
   part.statuses[row] = status;
   const bool is_zeroed = options_.is_output_zeroed && row >= part.sent_count;
   if (status == Status::kNotFound && part.info->schema.initializer != Initializer{}) {
+    protocol::RowKeyBuffer buffer;
     protocol::StoreInitialRow(ConvertOption<protocol::Initializer>(part.info->schema.initializer),
                               static_cast<protocol::ElementType>(part.info->schema.dtype),
-                              AsBytes(part.info->EncodeKey(part.ids[row])),
+                              protocol::EncodeRowKey(part.info->table_id, part.GetId(row), buffer),
                               part.output_rows.subspan(row * part.row_bytes, part.row_bytes));
   } else if (status != Status::kOk && IsGet() && !is_zeroed) {
     std::ranges::fill(part.output_rows.subspan(row * part.row_bytes, part.row_bytes), 0);

@@ -7,6 +7,7 @@
 
 #include "client/core/batch_access.h"
 #include "client/table/merged_operands.h"
+#include "protocol/catalog/row_key.h"
 #include "slotkv/table.h"
 
 namespace slotkv::client {
@@ -51,11 +52,17 @@ class RowCall {
  private:
   // The progress of one request.
   struct Part {
+    size_t GetRowCount() const { return statuses.size(); }
+    std::span<const uint64_t> GetId(size_t row) const {
+      return ids.subspan(row * id_word_count, id_word_count);
+    }
+
     std::shared_ptr<const TableInfo> info;
     std::span<const uint64_t> ids;
     std::span<const char> input_rows;
     std::span<char> output_rows;
     std::span<Status> statuses;
+    size_t id_word_count = 1;
     size_t row_bytes = 0;        // For an update, the size of an operand.
     size_t first_row_index = 0;  // Among the rows of all requests.
     size_t sent_count = 0;
@@ -98,7 +105,7 @@ class RowCall {
   // The current batch is the gets or the writes.
   std::vector<GetItem> gets_;
   std::vector<WriteItem> writes_;
-  std::vector<RowKey> keys_;
+  std::vector<protocol::RowKeyBuffer> keys_;
 };
 
 }  // namespace slotkv::client

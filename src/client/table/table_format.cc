@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "protocol/catalog/table_definition.h"
 #include "protocol/row/row_arithmetic.h"
 
@@ -11,14 +12,14 @@ namespace slotkv {
 namespace {
 
 using protocol::kElementTypes;
-using protocol::kRowKeyPrefixBytes;
 
 static_assert(sizeof(RowKey) == protocol::kRowKeyBytes);
 
-uint64_t LoadDigits(std::string_view digits) {
-  uint64_t value = 0;
-  for (const char digit : digits) value = value << 7 | (digit & 0x7F);
-  return value;
+std::optional<protocol::RowId> DecodeOwnId(const TableInfo& table, std::string_view key) {
+  if (key.size() != table.GetKeyBytes() || protocol::DecodeRowKeyPrefix(key) != table.table_id) {
+    return std::nullopt;
+  }
+  return protocol::DecodeRowId(key);
 }
 
 void ThrowIfInvalid(const std::optional<std::string>& error) {
@@ -57,16 +58,27 @@ std::optional<std::string_view> TableSchema::ExtractRow(std::string_view value) 
 
 std::string TableInfo::GetKeyPrefix() const { return protocol::EncodeRowKeyPrefix(table_id); }
 
+size_t TableInfo::GetKeyBytes() const { return protocol::GetRowKeyBytes(schema.GetIdWordCount()); }
+
+std::string TableInfo::EncodeKey(std::span<const uint64_t> id) const {
+  protocol::RowKeyBuffer buffer;
+  return std::string(protocol::EncodeRowKey(table_id, id.first(schema.GetIdWordCount()), buffer));
+}
+
+bool TableInfo::DecodeKey(std::string_view key, std::vector<uint64_t>& ids) const {
+  const std::optional<protocol::RowId> id = DecodeOwnId(*this, key);
+  if (id) std::ranges::copy(id->GetWords(), std::back_inserter(ids));
+  return id.has_value();
+}
+
 RowKey TableInfo::EncodeKey(uint64_t row_id) const {
-  return protocol::EncodeRowKey(table_id, row_id);
+  protocol::RowKeyBuffer buffer;
+  return LoadFixed<RowKey>(protocol::EncodeRowKey(table_id, {&row_id, 1}, buffer).data());
 }
 
 std::optional<uint64_t> TableInfo::DecodeKey(std::string_view key) const {
-  if (key.size() != sizeof(RowKey)) return std::nullopt;
-  const uint64_t row_id =
-      protocol::MixBits(LoadDigits(key.substr(kRowKeyPrefixBytes)), protocol::kUnmixMultiplier);
-  if (!std::ranges::equal(EncodeKey(row_id), key)) return std::nullopt;
-  return row_id;
+  const std::optional<protocol::RowId> id = DecodeOwnId(*this, key);
+  return id && id->word_count == 1 ? std::optional(id->words[0]) : std::nullopt;
 }
 
 namespace client {
@@ -80,7 +92,8 @@ protocol::TableDefinition MakeTableDefinition(const TableSchema& schema) {
       static_cast<uint32_t>(std::min<size_t>(schema.dimension, UINT32_MAX)),
       ConvertOption<protocol::Initializer>(schema.initializer),
       ConvertOption<protocol::Optimizer>(schema.optimizer),
-      static_cast<uint64_t>(schema.time_to_live.count())};
+      static_cast<uint64_t>(schema.time_to_live.count()),
+ static_cast<uint32_t>(std::min<size_t>(schema.id_bytes, UINT32_MAX))};
   ThrowIfInvalid(protocol::CheckTableDefinition(definition));
   return definition;
 }
@@ -90,7 +103,7 @@ TableInfo MakeTableInfo(const protocol::TableRecord& table) {
   return {.schema = {definition.name, static_cast<DataType>(definition.dtype), definition.dimension,
                      ConvertOption<Initializer>(definition.initializer),
                      ConvertOption<Optimizer>(definition.optimizer),
-                     std::chrono::milliseconds(definition.time_to_live_ms)},
+                     std::chrono::milliseconds(definition.time_to_live_ms), definition.id_bytes},
           .table_id = table.id,
           .is_dropped = !table.IsServed(),
           .is_importing = table.state == protocol::TableState::kImporting,
@@ -103,10 +116,8 @@ std::string FormatReference(const protocol::TableRecord& table) {
 }
 
 std::optional<uint64_t> DecodeTableId(std::string_view key) {
-  if (key.size() != sizeof(RowKey)) return std::nullopt;
-  const TableInfo info{.table_id = LoadDigits(key.substr(0, kRowKeyPrefixBytes))};
-  if (!info.DecodeKey(key)) return std::nullopt;
-  return info.table_id;
+  if (!protocol::DecodeRowId(key)) return std::nullopt;
+  return protocol::DecodeRowKeyPrefix(key);
 }
 
 }  // namespace client

@@ -50,8 +50,9 @@ void CheckWarmingStatus(Status status) {
 
 // Returns how many of the rows exist.
 uint64_t LoadRows(const Table& table, std::span<const uint64_t> ids) {
-  std::vector<char> rows(ids.size() * table.GetInfo().schema.GetRowBytes());
-  std::vector<Status> statuses(ids.size());
+  const TableSchema& schema = table.GetInfo().schema;
+  std::vector<Status> statuses(ids.size() / schema.GetIdWordCount());
+  std::vector<char> rows(statuses.size() * schema.GetRowBytes());
   // A full cache keeps a value only if it is read again after its insertion.
   CheckWarmingStatus(table.GetRows(ids, rows, statuses));
   CheckWarmingStatus(table.GetRows(ids, rows, statuses));
@@ -144,7 +145,9 @@ uint64_t WarmVersion(Client& client, const Table& version, double max_rate) {
   const TableRecord* const published = client::FindServedTable(catalog);
   if (published == nullptr || published->id == info.table_id) return 0;
   const TableInfo published_info = client::MakeTableInfo(*published);
-  const auto batch_size =
+  if (published_info.schema.id_bytes != info.schema.id_bytes) return 0;
+  const size_t id_word_count = info.schema.GetIdWordCount();
+  const size_t batch_word_count = id_word_count *
       static_cast<size_t>(std::clamp(max_rate / kBatchRate, 1.0, kMaxBatchSize));
   RateLimiter limiter;
   uint64_t row_count = 0;
@@ -156,13 +159,11 @@ uint64_t WarmVersion(Client& client, const Table& version, double max_rate) {
     CheckWarmingStatus(scanner.ReadPages());
     std::vector<uint64_t> ids;
     for (const ScanItem& page : scanner.GetPages()) {
-      for (const ScanEntry& entry : page.entries) {
-        if (const auto id = published_info.DecodeKey(entry.key)) ids.push_back(*id);
-      }
+      for (const ScanEntry& entry : page.entries) published_info.DecodeKey(entry.key, ids);
     }
-    for (size_t index = 0; index < ids.size(); index += batch_size) {
-      const auto batch = std::span(ids).subspan(index, std::min(batch_size, ids.size() - index));
-      limiter.WaitForTurn(batch.size(), max_rate);
+    for (size_t index = 0; index < ids.size(); index += batch_word_count) {
+      const auto batch = std::span(ids).subspan(index, std::min(batch_word_count, ids.size() - index));
+      limiter.WaitForTurn(batch.size() / id_word_count, max_rate);
       if (client.IsInterrupted()) CheckWarmingStatus(Status::kCancelled);
       row_count += LoadRows(version, batch);
     }

@@ -36,7 +36,7 @@ struct ReadStage {
   std::array<replication::ReadTicket, kCapacity> tickets;
   std::array<ReadStatus, kCapacity> statuses;
   std::array<uint32_t, kCapacity> end_offsets;
-  std::array<protocol::RowKey, kCapacity> row_keys;  // For keys that are not in the input.
+  std::array<protocol::RowKeyBuffer, kCapacity> row_keys;  // For keys that are not in the input.
 };
 
 // Returns whether a key of a stage needs a PendingRead.

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "protocol/catalog/table_definition.h"
 #include "frontend/resp/commands.h"
 #include "frontend/resp/conditional_commands.h"
 #include "protocol/slot_hash.h"
@@ -70,12 +71,8 @@ void ExecuteMultiGet(CommandCall& call) {
 
 void ExecuteGetRows(CommandCall& call) {
   const std::string_view table = call.arguments[2];
-  const size_t separator = table.find('@');
-  const uint64_t version = separator == std::string_view::npos
-                               ? 0
-                               : MultiRead::ParseRowId(table.substr(separator + 1)).value_or(0);
-  if (table.size() > protocol::kMaxKeyBytes ||
-      (separator != std::string_view::npos && version == 0)) {
+  const protocol::TableReference reference = protocol::ParseTableReference(table);
+  if (table.size() > protocol::kMaxKeyBytes || reference.name.find('@') != std::string::npos) {
     return call.reply.AddError(fmt::format("ERR no such table '{}'", EscapeArgument(table)));
   }
   const Arguments ids = call.arguments.subspan(3);
@@ -83,13 +80,14 @@ void ExecuteGetRows(CommandCall& call) {
     return call.reply.AddError(fmt::format("ERR a batch of {} rows exceeds the limit of {} rows",
                                            ids.size(), protocol::kMaxBatchKeys));
   }
-  for (const std::string_view id : ids) {
-    if (MultiRead::ParseRowId(id)) continue;
-    return call.reply.AddError(
-        fmt::format("ERR row ID '{}' is not a 64-bit decimal integer", EscapeArgument(id)));
+  const size_t word_count = protocol::ParseRowId(ids.front()).value_or(protocol::RowId()).word_count;
+  for (const std::string_view text : ids) {
+    if (const auto id = protocol::ParseRowId(text); id && id->word_count == word_count) continue;
+    return call.reply.AddError(fmt::format("ERR row ID '{}' is not {}", EscapeArgument(text),
+                                           DescribeIdSyntax(word_count)));
   }
-  call.session.StartMultiRead(ids,
-                              TableReference{std::string(table.substr(0, separator)), version});
+  call.session.StartMultiRead(
+      ids, TableReference{std::string(reference.name), reference.table_id, word_count});
 }
 
 void ExecuteExists(CommandCall& call) { StartRead(call, OperationType::kExists); }

@@ -2,11 +2,10 @@
 
 #include <fmt/core.h>
 
-#include <charconv>
-
 #include "base/instrumentation.h"
 #include "frontend/core.h"
 #include "frontend/resp/read_replies.h"
+#include "protocol/catalog/table_definition.h"
 #include "protocol/catalog/table_view.h"
 
 namespace slotkv::frontend {
@@ -46,14 +45,6 @@ MultiRead::MultiRead(Connection& connection, std::string_view command, Arguments
 
 MultiRead::~MultiRead() { connection_.ChargeOperation(charge_, 0, /*is_held=*/false); }
 
-std::optional<uint64_t> MultiRead::ParseRowId(std::string_view text) {
-  const auto parse_as = [text](auto id) {
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
-    return error == std::errc() && end == text.end() ? std::optional<uint64_t>(id) : std::nullopt;
-  };
-  return text.starts_with('-') ? parse_as(int64_t{}) : parse_as(uint64_t{});
-}
-
 size_t MultiRead::FillStage(std::string_view command, ReadStage& stage) const {
   if (has_failed_ || (table_ && !has_resolved_name_)) return offset_;
   if (table_ && !is_version_pinned_ && offset_ > first_offset_) return offset_;
@@ -62,9 +53,8 @@ size_t MultiRead::FillStage(std::string_view command, ReadStage& stage) const {
   for (size_t offset = offset_; offset < items.size() && !stage.IsFull();) {
     std::string_view key = ReadBulkString(items, offset);
     if (table_) {
-      auto& row_key = stage.row_keys[stage.size];
-      row_key = protocol::EncodeRowKey(table_id_, ParseRowId(key).value_or(0));
-      key = {row_key.data(), row_key.size()};
+      const protocol::RowId id = protocol::ParseRowId(key).value_or(protocol::RowId());
+      key = protocol::EncodeRowKey(table_id_, id.GetWords(), stage.row_keys[stage.size]);
     }
     // For an unknown table, one read shows whether another node has a later catalog.
     if (table_ && table_id_ == 0) offset = items.size();
@@ -140,6 +130,12 @@ bool MultiRead::CheckTable() {
     return false;
   }
   if (is_current && status == KeyStatus::kOk) {
+    const auto& definition = tables.GetDefinition(protocol::EncodeRowKeyPrefix(id));
+    if (protocol::GetIdWordCount(definition) != table_->id_word_count) {
+      Fail(fmt::format("ERR a row ID of table '{}' must be {}", EscapeArgument(table_->name),
+                       DescribeIdSyntax(protocol::GetIdWordCount(definition))));
+      return false;
+    }
     is_version_pinned_ = id == table_id_;
     if (is_version_pinned_) return true;
     if (!is_streaming_) {

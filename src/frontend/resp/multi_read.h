@@ -13,7 +13,12 @@ namespace slotkv::frontend {
 struct TableReference {
   std::string name;
   protocol::TableId version = 0;  // Zero for the published one.
+  size_t id_word_count = 1;  // Of each ID of the command.
 };
+
+inline std::string_view DescribeIdSyntax(size_t id_word_count) {
+  return id_word_count == 1 ? "a 64-bit decimal integer" : "32 hexadecimal digits";
+}
 
 // An MGET across slots, or a SLOTKV GETROWS. The session reads its keys like pipelined GETs, while
 // the command stays in the input and no other one runs. This collects the replies into one array.
@@ -25,9 +30,6 @@ class MultiRead {
   MultiRead(Connection& connection, std::string_view command, Arguments items,
             std::optional<TableReference> table);
   ~MultiRead();
-
-  // Returns nullopt unless `text` is a signed or unsigned decimal integer of 64 bits.
-  static std::optional<uint64_t> ParseRowId(std::string_view text);
 
   size_t GetCommandSize() const { return command_size_; }
   bool IsStreaming() const { return is_streaming_; }

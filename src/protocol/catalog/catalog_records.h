@@ -36,7 +36,7 @@ struct TableDefinition {
     return std::tie(self.name, self.dtype, self.dimension, self.initializer.type,
                     self.initializer.scale, self.initializer.seed, self.optimizer.type,
                     self.optimizer.epsilon, self.optimizer.initial_accumulator,
-                    self.time_to_live_ms);
+                    self.time_to_live_ms, self.id_bytes);
   }
   bool operator==(const TableDefinition&) const = default;
 
@@ -46,6 +46,7 @@ struct TableDefinition {
   Initializer initializer;
   Optimizer optimizer;
   uint64_t time_to_live_ms = 0;  // Zero: rows do not expire by default.
+  uint32_t id_bytes = sizeof(uint64_t);
 };
 
 // A table only moves to later states.

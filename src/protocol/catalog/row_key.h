@@ -1,9 +1,11 @@
-// The part of a row key that names its table. See docs/formats/tables.md.
+// Row IDs and row keys. See docs/formats/tables.md.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <cstring>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -13,15 +15,31 @@ using TableId = uint64_t;            // IDs increase and are never reused. Zero 
 using CatalogVersion = uint64_t;     // The count of commands that a catalog has executed.
 using WriterToken = CatalogVersion;  // The version at which a job began. Zero is no token.
 
-inline constexpr size_t kRowKeyBytes = 16;
 inline constexpr size_t kRowKeyPrefixBytes = 6;
+inline constexpr size_t kIdWordDigitCount = 10;
+inline constexpr size_t kMaxIdWordCount = 2;
 inline constexpr TableId kMaxTableId = (TableId{1} << 41) - 1;
 
 inline constexpr uint64_t kMixMultiplier = 0x9E3779B97F4A7C15;
 inline constexpr uint64_t kUnmixMultiplier = 0xF1DE83E19937733D;
 static_assert(kMixMultiplier * kUnmixMultiplier == 1);
 
-using RowKey = std::array<char, kRowKeyBytes>;
+constexpr size_t GetRowKeyBytes(size_t id_word_count) {
+  return kRowKeyPrefixBytes + id_word_count * kIdWordDigitCount;
+}
+
+inline constexpr size_t kRowKeyBytes = GetRowKeyBytes(1);  // For an integer ID.
+inline constexpr size_t kMaxRowKeyBytes = GetRowKeyBytes(kMaxIdWordCount);
+
+using RowKeyBuffer = std::array<char, kMaxRowKeyBytes>;
+
+// An integer, or 16 bytes as two little-endian words.
+struct RowId {
+  std::span<const uint64_t> GetWords() const { return {words.data(), word_count}; }
+
+  std::array<uint64_t, kMaxIdWordCount> words{};
+  size_t word_count = 1;
+};
 
 // A bijection, which the other multiplier inverts. CRC16 is linear, so without it some patterns of
 // IDs, such as multiples of 2^32, would reach only some of the slots.
@@ -46,13 +64,24 @@ inline std::string EncodeRowKeyPrefix(TableId table_id) {
   return prefix;
 }
 
-inline RowKey EncodeRowKey(TableId table_id, uint64_t row_id) {
-  RowKey key;
-  StoreDigits<kRowKeyPrefixBytes>(key.data(), table_id);
-  StoreDigits<kRowKeyBytes - kRowKeyPrefixBytes>(key.data() + kRowKeyPrefixBytes,
-                                                 MixBits(row_id, kMixMultiplier));
-  return key;
+// Returns a view of `buffer`. Requires: `id` has one or two words.
+inline std::string_view EncodeRowKey(TableId table_id, std::span<const uint64_t> id,
+                                     RowKeyBuffer& buffer) {
+  StoreDigits<kRowKeyPrefixBytes>(buffer.data(), table_id);
+  for (size_t index = 0; index < id.size(); ++index) {
+    StoreDigits<kIdWordDigitCount>(&buffer[GetRowKeyBytes(index)],
+                                   MixBits(id[index], kMixMultiplier));
+  }
+  return {buffer.data(), GetRowKeyBytes(id.size())};
 }
+
+// Returns nullopt unless `key` is a result of EncodeRowKey().
+std::optional<RowId> DecodeRowId(std::string_view key);
+
+// An integer is decimal, and a negative one counts modulo 2^64. 16 bytes are 32 hexadecimal digits,
+// which ParseRowId() also accepts with the hyphens of a UUID.
+std::string FormatRowId(std::span<const uint64_t> id);
+std::optional<RowId> ParseRowId(std::string_view text);
 
 // Returns zero unless `key` starts with such a prefix.
 inline TableId DecodeRowKeyPrefix(std::string_view key) {

@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "protocol/catalog/catalog.h"
+#include "protocol/catalog/table_definition.h"
 
 namespace slotkv::protocol {
 
@@ -15,7 +16,7 @@ std::vector<SlotTask> ListSlotTasks(const Catalog& catalog) {
     const TableRecord& table = *catalog.FindTable(table_id);
     if (table.drop_version <= catalog.GetBarrierVersion() ||
         SLOTKV_PLANTED_BUG("delete_rows_before_barrier")) {
-      tasks.push_back({{.table_id = table_id}, table.max_delete_rate});
+      tasks.push_back({{.table_id = table_id}, table.max_delete_rate, static_cast<uint32_t>(GetRowKeyBytes(GetIdWordCount(table.definition)))});
     }
     if (tasks.size() == kMaxDropCount) break;
   }

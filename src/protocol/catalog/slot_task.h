@@ -26,6 +26,7 @@ struct SlotTaskId {
 struct SlotTask {
   SlotTaskId id;
   uint64_t max_delete_rate = 0;  // Rows per second in the whole cluster, or zero for no limit.
+  uint32_t row_key_bytes = 0;
 };
 
 // Returns the barrier that is due, if any, and the first few drops whose barriers have completed.

@@ -125,6 +125,9 @@ std::optional<std::string> CheckTableDefinition(const TableDefinition& definitio
     return fmt::format("dimension is {}; for {} it must be 1 to {}", definition.dimension,
                        type.name, max_dimension);
   }
+  if (definition.id_bytes != 8 && definition.id_bytes != 16) {
+    return fmt::format("id_bytes is {}; it must be 8 or 16", definition.id_bytes);
+  }
   if (definition.time_to_live_ms > kMaxExpiryMs) {
     return fmt::format("time_to_live must be 0 to {} ms", kMaxExpiryMs);
   }
@@ -134,6 +137,10 @@ std::optional<std::string> CheckTableDefinition(const TableDefinition& definitio
 
 std::optional<std::string> CompareTableDefinitions(const TableDefinition& actual,
                                                    const TableDefinition& expected) {
+  if (actual.id_bytes != expected.id_bytes) {
+    return fmt::format("table {} has IDs of {} bytes, not {}", QuoteText(actual.name),
+                       actual.id_bytes, expected.id_bytes);
+  }
   if (actual.dtype == expected.dtype && actual.dimension == expected.dimension) return std::nullopt;
   const auto describe_rows = [](const TableDefinition& definition) {
     return fmt::format("dtype {} and dimension {}",

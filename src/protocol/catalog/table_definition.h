@@ -40,6 +40,9 @@ inline size_t GetElementBytes(ElementType dtype) {
 inline size_t GetRowBytes(const TableDefinition& table) {
   return table.dimension * GetElementBytes(table.dtype);
 }
+inline size_t GetIdWordCount(const TableDefinition& table) {
+  return table.id_bytes / sizeof(uint64_t);
+}
 // Returns the size of a row together with its optimizer's state.
 inline size_t GetStoredBytes(const TableDefinition& table) {
   return GetRowBytes(table) + table.optimizer.CountAccumulators(table.dimension) * sizeof(float);
@@ -59,7 +62,7 @@ TableReference ParseTableReference(std::string_view text);
 // Each returns an error message, or nullopt if its argument is valid.
 std::optional<std::string> CheckTableName(std::string_view name);
 std::optional<std::string> CheckTableDefinition(const TableDefinition& definition);
-// Returns an error message, or nullopt if the two definitions have the same dtype and dimension.
+// Returns an error message, or nullopt if the two have the same dtype, dimension and id_bytes.
 std::optional<std::string> CompareTableDefinitions(const TableDefinition& actual,
                                                    const TableDefinition& expected);
 // The same for their initializers, optimizers and times to live.

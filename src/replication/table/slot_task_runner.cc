@@ -16,7 +16,6 @@ constexpr Duration kMinRoundDelay = 1ms;
 constexpr Duration kMaxRoundDelay = 100ms;
 // Limits the share of a core that one drop takes.
 constexpr Duration kMinRowDelay = 2us;
-constexpr size_t kDeleteBytes = sizeof(protocol::MutationHeader) + protocol::kRowKeyBytes;
 
 }  // namespace
 
@@ -24,7 +23,7 @@ void SlotTaskRunner::SetTables(std::shared_ptr<const protocol::TableView> tables
                                ProgressCallback on_progress) {
   on_progress_ = std::move(on_progress);
   const std::vector<std::shared_ptr<Task>> previous_tasks = std::exchange(tasks_, {});
-  for (const auto& [task_id, max_delete_rate] : tables->GetTasks()) {
+  for (const auto& [task_id, max_delete_rate, row_key_bytes] : tables->GetTasks()) {
     const auto previous = std::ranges::find(
         previous_tasks, task_id, [](const auto& task) { return task->progress.task_id; });
     Task& task = *tasks_.emplace_back(previous != previous_tasks.end() ? *previous
@@ -32,6 +31,7 @@ void SlotTaskRunner::SetTables(std::shared_ptr<const protocol::TableView> tables
     task.progress.task_id = task_id;
     if (task_id.table_id != 0 && task.key_prefix.empty()) {
       task.key_prefix = protocol::EncodeRowKeyPrefix(task_id.table_id);
+      task.row_key_bytes = row_key_bytes;
     }
     if (std::exchange(task.max_delete_rate, max_delete_rate) != max_delete_rate) {
       task.row_delay = {};
@@ -89,7 +89,7 @@ void SlotTaskRunner::StartRead(const std::shared_ptr<Task>& task, Replica& repli
       {.is_for_client = true,
        .includes_values = false,
        .key_prefix = task->key_prefix,
-       .max_key_size = protocol::kRowKeyBytes},
+       .max_key_size = task->row_key_bytes},
       [this, task](const storage::ScanResult& result) { FinishRead(*task, result); });
 }
 
@@ -105,7 +105,7 @@ void SlotTaskRunner::FinishRead(Task& task, const storage::ScanResult& result) c
   task.scan.cursor = result.next_cursor;
   for (ByteReader reader(result.puts); !reader.IsAtEnd();) {
     const std::string_view key = protocol::ReadMutation(reader).key;
-    if (key.size() != protocol::kRowKeyBytes) continue;
+    if (key.size() != task.row_key_bytes) continue;
     protocol::AppendMutation(task.scan.deletes, {protocol::MutationType::kDelete, key});
   }
 }
@@ -124,7 +124,8 @@ Duration SlotTaskRunner::AppendDeletes(Task& task, Replica& replica, Instant now
     return kCongestionPollInterval;
   }
   SLOTKV_PROBE("catalog.rows_deleted");
-  const auto row_count = static_cast<int64_t>(task.scan.deletes.size() / kDeleteBytes);
+  const size_t delete_bytes = sizeof(protocol::MutationHeader) + task.row_key_bytes;
+  const auto row_count = static_cast<int64_t>(task.scan.deletes.size() / delete_bytes);
   task.scan.deleted_row_count += row_count;
   task.scan.deletes.clear();
   if (task.row_delay == Duration{}) task.row_delay = ComputeRowDelay(task.max_delete_rate);

@@ -51,6 +51,7 @@ class SlotTaskRunner {
   struct Task {
     protocol::TaskProgress progress;
     std::string key_prefix;  // Empty for a barrier.
+    uint32_t row_key_bytes = 0;
     uint64_t max_delete_rate = 0;
     Duration row_delay{};  // By this core's share of `max_delete_rate`.
     size_t slot = 0;       // The next one of this round.

@@ -142,7 +142,7 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
   }
   const size_t filtered_count = std::erase_if(candidates, [&](const IndexEntry& entry) {
     return !MayMatch(query, entry.key, hasher_) ||
-           (!query.includes_uncached_keys && !context_.index.FindCachedPut(scan.slot, entry.key));
+           (!query.includes_uncached_keys && !context_.index.IsCached(scan.slot, entry.key));
   });
   std::vector<std::pair<uint64_t, size_t>> hashes;
   hashes.reserve(candidates.size());

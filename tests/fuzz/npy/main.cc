@@ -11,8 +11,24 @@
 namespace slotkv::tools {
 namespace {
 
+void CheckWideIds(const MemoryFile& file, const std::string& contents) {
+  std::optional<NpyReader> reader;
+  try {
+    reader.emplace(file.GetPath(), /*is_ids_file=*/true);
+  } catch (const std::runtime_error&) {
+    return;
+  }
+  if (!reader->HasWideIds() || reader->GetHeader().is_fortran_order) return;
+  for (size_t row = 0; row < reader->GetRowCount(); ++row) {
+    std::array<uint64_t, 2> id{};
+    reader->ReadIds(row, id);
+    SLOTKV_CHECK(AsBytes(id) == contents.substr(reader->GetHeader().data_offset + row * sizeof(id), sizeof(id)));
+  }
+}
+
 void CheckFile(const std::string& contents) {
   const MemoryFile file(contents);
+  CheckWideIds(file, contents);
   std::optional<NpyReader> reader;
   try {
     reader.emplace(file.GetPath());
@@ -42,10 +58,10 @@ std::string BuildFile(std::string_view input) {
   ByteReader reader(input);
   const auto [flags, kind, size_bits, row_count, dimension] =
       reader.ReadFixed<std::array<uint8_t, 5>>();
-  const size_t element_bytes = size_t{1} << size_bits % 4;
+  const size_t element_bytes = size_t{1} << size_bits % 5;
   const std::string dictionary =
       fmt::format("{{'descr': '{}{}{}', 'fortran_order': {}, 'shape': ({}, {}), }}\n",
-                  "<>"[flags % 2], "fiu"[kind % 3], element_bytes,
+                  "<>"[flags % 2], "fiuV"[kind % 4], element_bytes,
                   (flags & 2) != 0 ? "True" : "False", row_count % 16, dimension);
   std::string contents("\x93NUMPY\x01\x00", 8);
   AppendFixed(contents, static_cast<uint16_t>(dictionary.size()));

@@ -17,7 +17,7 @@ from harness.wire import (
 READ_CATALOG, CHANGE_CATALOG, CATALOG_REPLY = 7, 8, 133
 CREATE_TABLE, DROP_TABLE, FORGET_TABLE, BEGIN_JOB, ADD_TABLES, FINISH_JOB = range(6)
 INT8 = 3
-ROW_SCHEMA = (INT8, 1, *[0] * 7)  # The fields of a definition after its name.
+ROW_SCHEMA = (INT8, 1, *[0] * 7, 8)  # The fields of a definition after its name.
 ROW_KEYS_FLAG = 64
 ROW_FLAG = 128
 CATALOG_OK, CATALOG_UNAVAILABLE = 0, 1
@@ -50,6 +50,7 @@ class Table:
     epsilon_bits: int
     initial_accumulator_bits: int
     time_to_live_ms: int
+    id_bytes: int
     state: int
     restore_id: int
     drop_version: int

@@ -29,8 +29,8 @@ class MultiReadTest : public FrontendTest {
     leader_->entries[key] = entry;
   }
   static std::string MakeRowKey(protocol::TableId table_id, uint64_t row_id) {
-    const protocol::RowKey key = protocol::EncodeRowKey(table_id, row_id);
-    return {key.begin(), key.end()};
+    protocol::RowKeyBuffer buffer;
+    return std::string(protocol::EncodeRowKey(table_id, {&row_id, 1}, buffer));
   }
   // Creates the table "items" with the remote row 7, in place of the previous one.
   protocol::TableView ReplaceTable(protocol::TableId id) {
