@@ -108,13 +108,34 @@ def test_drain_fails_unless_the_receiver_has_its_replicas(programs, final_state)
             receiver.update(final_state)
             return {"version": 1, "replica_moves": SLOT_COUNT, "leader_moves": 0,
                     "planned_replicas": [[3, SLOT_COUNT]]}
-        return {"cluster_id": "fake", "version": 1, "controller": None,
+        return {"cluster_id": "fake", "version": 1, "controller": None, "node": node,
                 "nodes": [receiver | {"address": addresses[node]}],
                 "slots": {"migrating": 0, "awaiting_leader_transfer": 0, "reconfiguring": 0}}
 
     with serve_admin_requests(1, build_reply) as addresses:
         error = programs.get_error("slotkv", "cluster", "drain", "--node=2", "--seed", addresses[0])
     assert "Node 3 has 0 replicas instead of the planned 16384" in error
+
+
+@pytest.mark.parametrize("state", ["suspended", "down"])
+def test_drain_waits_until_a_running_receiver_rejoins(programs, state):
+    receiver = {"id": 0, "state": "up", "draining": False, "replicas": 0,
+                "target_replicas": SLOT_COUNT}
+    changes = []
+
+    def build_reply(node, request):
+        if request["command"] == "drain":
+            changes.extend([{"state": state}] * 6 + [{"state": "up", "replicas": SLOT_COUNT}])
+            return {"version": 1, "replica_moves": SLOT_COUNT, "leader_moves": 0,
+                    "planned_replicas": [[0, SLOT_COUNT]]}
+        receiver.update(changes.pop(0) if changes else {})
+        return {"cluster_id": "fake", "version": 1, "controller": None, "node": node,
+                "nodes": [receiver | {"address": addresses[node]}],
+                "slots": {"migrating": 0, "awaiting_leader_transfer": 0, "reconfiguring": 0}}
+
+    with serve_admin_requests(1, build_reply) as addresses:
+        programs.run_command("slotkv", "cluster", "drain", "--node=2", "--seed", addresses[0])
+    assert receiver["replicas"] == SLOT_COUNT
 
 
 def test_cancel_succeeds_although_the_rack_rule_moves_replicas_again(programs):

@@ -14,12 +14,19 @@ namespace slotkv::tools {
 using bulk::Rows;
 
 ImportInput::ImportInput(const std::string& ids_path, const std::string& rows_path)
-    : ids_(ids_path.empty() ? std::nullopt : std::make_optional<NpyReader>(ids_path, /*is_ids_file=*/true)),
+    : ids_(ids_path.empty() ? std::nullopt
+                            : std::make_optional<NpyReader>(ids_path, /*is_ids_file=*/true)),
       rows_(rows_path) {
   // numpy.array([]) has the dtype float64.
-  if (ids_ && !ids_->HasWideIds() && (ids_->GetDimension() != 1 || (!ids_->HasIntegers() && ids_->GetRowCount() > 0))) {
-    ThrowError("--ids {} holds {} of shape {}; expected integers of shape (n,) or (n, 1), or 16 bytes per row", ids_path,
-               ids_->GetHeader().has_wide_ids ? "16-byte strings" : GetDataTypeName(ids_->GetHeader().dtype), FormatShape(ids_->GetHeader().shape));
+  if (ids_ && !ids_->HasWideIds() &&
+      (ids_->GetDimension() != 1 || (!ids_->HasIntegers() && ids_->GetRowCount() > 0))) {
+    ThrowError(
+        "--ids {} holds {} of shape {}; expected integers of shape (n,) or (n, 1), or 16 bytes per "
+        "row",
+        ids_path,
+        ids_->GetHeader().has_wide_ids ? "16-byte strings"
+                                       : GetDataTypeName(ids_->GetHeader().dtype),
+        FormatShape(ids_->GetHeader().shape));
   }
   if (ids_ && ids_->GetRowCount() != GetRowCount()) {
     ThrowError("{} has {} IDs, but {} has {} rows", ids_path, ids_->GetRowCount(), rows_path,
@@ -42,7 +49,8 @@ uint64_t ImportInput::CaptureChecksum(std::set<uint64_t> prefix_counts) {
 
 Rows ImportInput::ReadRows(uint64_t first_row, size_t max_count) {
   const size_t row_count = std::min(max_count, GetRowCount() - first_row);
-  Rows rows{std::vector<uint64_t>(row_count * GetIdWordCount()), std::vector<char>(row_count * GetRowBytes()), GetIdWordCount()};
+  Rows rows{std::vector<uint64_t>(row_count * GetIdWordCount()),
+            std::vector<char>(row_count * GetRowBytes()), GetIdWordCount()};
   if (ReadAttributes() != attributes_) ThrowChanged();  // A shorter file would fail the read.
   ReadIds(first_row, rows.ids);
   rows_.ReadRows(first_row, rows.bytes);

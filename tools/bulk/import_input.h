@@ -22,7 +22,11 @@ class ImportInput final : public bulk::RowSource {
   const std::filesystem::path& GetIdsPath() const { return GetIdsFile().GetPath(); }
   const std::filesystem::path& GetRowsPath() const { return rows_.GetFile().GetPath(); }
   uint64_t GetRowCount() const { return rows_.GetRowCount(); }
-  TableSchema MakeSchema() const { return {.dtype = rows_.GetHeader().dtype, .dimension = rows_.GetDimension(), .id_bytes = GetIdWordCount() * sizeof(uint64_t)}; }
+  TableSchema MakeSchema() const {
+    return {.dtype = rows_.GetHeader().dtype,
+            .dimension = rows_.GetDimension(),
+            .id_bytes = GetIdWordCount() * sizeof(uint64_t)};
+  }
 
   // Reads the whole input, and returns its checksum. HasPrefix() then needs no read for
   // `prefix_counts`. Call it once.

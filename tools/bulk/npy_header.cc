@@ -122,7 +122,8 @@ void ParseDescriptor(std::string_view descriptor, bool is_ids_file, NpyHeader& h
 // Parses the Python dictionary of a header.
 class DictionaryParser {
  public:
-  DictionaryParser(std::string_view text, bool is_ids_file) : text_(text), is_ids_file_(is_ids_file) {}
+  DictionaryParser(std::string_view text, bool is_ids_file)
+      : text_(text), is_ids_file_(is_ids_file) {}
 
   NpyHeader ParseHeader() {
     NpyHeader header;
@@ -263,8 +264,8 @@ std::string EncodeNpyHeader(std::optional<DataType> dtype, std::span<const uint6
   header.append({1, 0});
   AppendFixed(header,
               static_cast<uint16_t>(kEncodedNpyHeaderBytes - header.size() - sizeof(uint16_t)));
-  header += fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': {}, }}", FormatDescriptor(dtype),
-                        FormatShape(shape));
+  header += fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': {}, }}",
+                        FormatDescriptor(dtype), FormatShape(shape));
   header.resize(kEncodedNpyHeaderBytes - 1, ' ');
   return header + '\n';
 }

@@ -27,8 +27,8 @@ struct NpyHeader {
 // or of 16-byte strings if `is_ids_file`.
 NpyHeader ReadNpyHeader(const File& file, bool is_ids_file);
 
-// Returns the header of a little-endian array in C order. Without `dtype`, its elements are 16-byte IDs.
-// Requires: at most two dimensions.
+// Returns the header of a little-endian array in C order. Without `dtype`, its elements are 16-byte
+// IDs. Requires: at most two dimensions.
 std::string EncodeNpyHeader(std::optional<DataType> dtype, std::span<const uint64_t> shape);
 
 // Formats `shape` as a Python tuple.

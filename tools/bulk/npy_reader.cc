@@ -40,7 +40,8 @@ void NpyReader::ReadRows(uint64_t first_row, std::span<char> rows) {
 
 void NpyReader::ReadIds(uint64_t first_row, std::span<uint64_t> ids) {
   const std::span bytes(reinterpret_cast<char*>(ids.data()), ids.size_bytes());
-  if (header_.has_wide_ids) return file_.Read(header_.data_offset + first_row * kWideIdBytes, bytes);
+  if (header_.has_wide_ids)
+    return file_.Read(header_.data_offset + first_row * kWideIdBytes, bytes);
   if (HasWideIds()) return ReadRows(first_row, bytes);
   const size_t element_bytes = GetElementBytes(header_.dtype);
   std::vector<char> elements(ids.size() * element_bytes);

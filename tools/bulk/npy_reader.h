@@ -22,7 +22,8 @@ class NpyReader {
   }
   // Returns whether each row is 16 bytes: one string, or 16 elements of uint8.
   bool HasWideIds() const {
-    return header_.dtype == DataType::kUint8 && GetDimension() == (header_.has_wide_ids ? 1 : kWideIdBytes);
+    return header_.dtype == DataType::kUint8 &&
+           GetDimension() == (header_.has_wide_ids ? 1 : kWideIdBytes);
   }
 
   // Fills `rows` with the rows from `first_row` on. Requires: it holds whole rows that exist.

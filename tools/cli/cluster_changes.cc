@@ -18,6 +18,8 @@ using ReplicaCounts = std::map<NodeId, size_t>;
 
 constexpr double kRequestTimeoutSeconds = 20;
 constexpr double kMoveTimeoutSeconds = 24 * 3600;
+// For how long a command waits for a running node that has failed during its moves.
+constexpr double kRejoinTimeoutSeconds = 60;
 constexpr auto kProgressInterval = std::chrono::seconds(1);
 
 struct ChangeFlags : ClusterFlags {
@@ -102,21 +104,60 @@ void PrintResult(const ClusterFlags& flags, const json& reply, const std::string
   fmt::print("{}\n", flags.is_json ? reply.dump() : text);
 }
 
+// Returns whether `node` answers `client`, or accepts its connection as a paused process does.
+bool IsNodeRunning(AdminClient client, NodeId node) {
+  client.timeout = kProbeTimeout;
+  bool has_connected = false;
+  try {
+    ClientAccess access = client.access;
+    access.password.clear();
+    const RespConnection connection(client.address, access, client.timeout);
+    has_connected = true;
+    return client.GetStatus().value("node", node) == node;
+  } catch (const std::system_error& error) {
+    return has_connected && error.code() == std::errc::timed_out;
+  } catch (const std::exception&) {
+    return false;  // The name does not resolve, or another program has the address.
+  }
+}
+
+// Returns the nodes that are up in `initial_status`, but not in `status`.
+std::set<NodeId> ListFailedNodes(const json& initial_status, const json& status) {
+  std::set<NodeId> nodes;
+  for (const json& node : initial_status.at("nodes")) {
+    if (node.at("state") == "up" || node.at("state") == "unreachable")
+      nodes.insert(node.at("id").get<NodeId>());
+  }
+  for (const json& node : status.at("nodes")) {
+    if (node.at("state") == "up") nodes.erase(node.at("id").get<NodeId>());
+  }
+  return nodes;
+}
+
+// Returns a message if a node has failed but is still running, so that its moves may resume.
+std::string DescribeRejoiningNode(const ClusterSession& session, const json& status) {
+  const std::set<NodeId> failed_nodes = ListFailedNodes(session.GetInitialStatus(), status);
+  for (const json& node : status.at("nodes")) {
+    const NodeId id = node.at("id");
+    if (failed_nodes.contains(id) && node.at("replicas") < node.at("target_replicas") &&
+        IsNodeRunning(session.CreateClient(node), id)) {
+      return fmt::format("node {} is {}, and has not rejoined yet", id,
+                         node.at("state").get<std::string>());
+    }
+  }
+  return "";
+}
+
 // Returns a sentence for each node that has not got its `planned_counts` of replicas, or that has
 // no room for `unplaced_counts` of them. `initial_status` is from before the plan.
 std::string DescribeShortfall(const json& initial_status, const json& status,
                               ReplicaCounts planned_counts, ReplicaCounts unplaced_counts) {
-  std::set<NodeId> initially_up_nodes;
-  for (const json& node : initial_status.at("nodes")) {
-    if (node.at("state") == "up" || node.at("state") == "unreachable")
-      initially_up_nodes.insert(node.at("id").get<NodeId>());
-  }
+  const std::set<NodeId> failed_nodes = ListFailedNodes(initial_status, status);
   std::string text;
   for (const json& node : status.at("nodes")) {
     const NodeId id = node.at("id");
     // A node that has failed meanwhile is still a target, but receives nothing.
-    const bool has_failed = initially_up_nodes.contains(id) && node.at("state") != "up";
-    const size_t count = node.at(has_failed ? "replicas" : "target_replicas");
+    const size_t count = node.at(failed_nodes.contains(id) ? "replicas" : "target_replicas");
     if (count < planned_counts[id]) {
       text += fmt::format("Node {} has {} replicas instead of the planned {}. ", id, count,
                           planned_counts[id]);
@@ -137,6 +178,7 @@ std::string WaitForMoves(const ChangeFlags& flags, ClusterSession& session, cons
   Deadline next_progress_time = std::chrono::steady_clock::now() + kProgressInterval;
   json status;
   ReplicaCounts unplaced_counts;
+  Deadline rejoin_deadline = GetDeadline(kRejoinTimeoutSeconds);
   WaitUntil(GetDeadline(flags.timeout_seconds), [&]() -> std::string {
     status = session.Execute({{"command", "status"}});
     if (status.at("version") < plan.at("version")) return "the node has an old slot map";
@@ -148,6 +190,11 @@ std::string WaitForMoves(const ChangeFlags& flags, ClusterSession& session, cons
     }
     status["slots"]["migrating"] = migrating_count;
     std::string moves = DescribeMoves(status);
+    if (!moves.empty()) {
+      rejoin_deadline = GetDeadline(kRejoinTimeoutSeconds);
+    } else if (!flags.is_cancel && std::chrono::steady_clock::now() < rejoin_deadline) {
+      moves = DescribeRejoiningNode(session, status);
+    }
     if (!moves.empty() && std::chrono::steady_clock::now() >= next_progress_time) {
       fmt::print(stderr, "{}\n", moves);
       next_progress_time = std::chrono::steady_clock::now() + kProgressInterval;
@@ -247,23 +294,6 @@ json FindHolders(const ClusterSession& session, const json& status, const json& 
     }
   }
   return holders;
-}
-
-// Returns whether `node` answers `client`, or accepts its connection as a paused process does.
-bool IsNodeRunning(AdminClient client, NodeId node) {
-  client.timeout = kProbeTimeout;
-  bool has_connected = false;
-  try {
-    ClientAccess access = client.access;
-    access.password.clear();
-    const RespConnection connection(client.address, access, client.timeout);
-    has_connected = true;
-    return client.GetStatus().value("node", node) == node;
-  } catch (const std::system_error& error) {
-    return has_connected && error.code() == std::errc::timed_out;
-  } catch (const std::exception&) {
-    return false;  // The name does not resolve, or another program has the address.
-  }
 }
 
 // This machine may reach a lost voter that the other nodes and etcd do not.

@@ -112,23 +112,26 @@ void RunExport(const ExportFlags& flags) {
     if (!info.DecodeKey(entry.key, id)) return false;
     const std::optional<std::string_view> row = info.schema.ExtractRow(entry.value);
     if (!row) {
-      ThrowError("row {} has {} bytes, but the rows of table {} have {}; rewrite or delete it", protocol::FormatRowId(id),
-                 entry.value.size(), flags.table, row_bytes);
+      ThrowError("row {} has {} bytes, but the rows of table {} have {}; rewrite or delete it",
+                 protocol::FormatRowId(id), entry.value.size(), flags.table, row_bytes);
     }
     ids.AppendRow({reinterpret_cast<const char*>(id.data()), info.schema.id_bytes});
     rows.AppendRow(*row);
     return true;
   };
-  output.RunScan(
-      client,
-      {.key_prefix = info.GetKeyPrefix(), .max_key_size = info.GetKeyBytes(), .is_table_scan = true},
-      "rows", write_row, [&] {
-        ids.Flush();
-        rows.Flush();
-      });
+  output.RunScan(client,
+                 {.key_prefix = info.GetKeyPrefix(),
+                  .max_key_size = info.GetKeyBytes(),
+                  .is_table_scan = true},
+                 "rows", write_row, [&] {
+                   ids.Flush();
+                   rows.Flush();
+                 });
   const uint64_t row_count = RemoveSupersededRows(output, info, ids, rows);
   rows.Finish(info.schema.dtype, std::array<uint64_t, 2>{row_count, info.schema.dimension});
-  ids.Finish(info.schema.id_bytes == kWideIdBytes ? std::nullopt : std::optional(ParseDataType(flags.id_dtype)), {&row_count, 1});
+  ids.Finish(info.schema.id_bytes == kWideIdBytes ? std::nullopt
+                                                  : std::optional(ParseDataType(flags.id_dtype)),
+             {&row_count, 1});
   output.Publish();
   fmt::print("Exported {} rows of table {} ({}, dimension {}).\n", row_count, flags.table,
              GetDataTypeName(info.schema.dtype), info.schema.dimension);

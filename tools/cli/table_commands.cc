@@ -95,9 +95,11 @@ void RunDrop(const TableFlags& flags) {
 
 void RunCreateVersion(const TableFlags& flags) {
   Client client(flags.MakeClientOptions());
-  const TableSchema schema =
-      flags.dtype.empty() ? OpenTable(client, flags.table).GetInfo().schema
-                          : TableSchema{.name = flags.table, .dtype = ParseDataType(flags.dtype), .dimension = flags.dimension, .id_bytes = flags.id_bytes};
+  const TableSchema schema = flags.dtype.empty() ? OpenTable(client, flags.table).GetInfo().schema
+                                                 : TableSchema{.name = flags.table,
+                                                               .dtype = ParseDataType(flags.dtype),
+                                                               .dimension = flags.dimension,
+                                                               .id_bytes = flags.id_bytes};
   fmt::print("{}@{}\n", schema.name, CreateVersion(client, schema).GetInfo().table_id);
 }
 
