@@ -44,10 +44,9 @@ build-asan build-tsan: build-%:
 	@$(INSTALL) build test clang
 	$(call BUILD,$*) --target $(SMOKE_PROGRAMS) $(TESTS_$*)
 
-# One cluster at a time: instrumented nodes need all of their processors.
 test-asan test-tsan: test-%: build-%
 	$(call CTEST,$*) --label-regex '$(LABELS_$*)' $(CTEST_FLAGS_$*)
-	$(call PYTEST,$*) $(CLUSTER_TESTS) -m smoke --numprocesses=1
+	$(call PYTEST,$*) $(CLUSTER_TESTS) -m smoke
 
 build-fuzz:
 	@$(INSTALL) build clang

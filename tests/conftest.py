@@ -53,20 +53,11 @@ def pytest_runtest_makereport(item):
     report = (yield).get_result()
     if not report.failed:
         return
-    logs = ""
     for name, cluster in getattr(item, "funcargs", {}).items():
         if name in ("cluster", "other_cluster", "shared_cluster"):
             for path, log in cluster.read_node_logs().items():
                 tail = "\n".join(log.splitlines()[-LOG_TAIL_LINE_COUNT:])
                 report.sections.append((str(path), tail))
-                logs += log
-    # A known bug. A sanitizer's report still fails the test.
-    preset = pathlib.Path(item.config.getoption("--bin-directory")).parent.name
-    output = logs + report.longreprtext
-    if (preset in ("asan", "tsan") and report.when != "teardown" and "suspended (slow_" in logs
-            and "Sanitizer" not in output and "runtime error" not in output):
-        report.outcome = "skipped"
-        report.wasxfail = "instrumented nodes are suspended for the work of a reconfiguration"
 
 
 @contextlib.contextmanager

@@ -31,8 +31,6 @@ using namespace std::chrono_literals;
 // Between requests for a map that no request is known to wait for.
 constexpr Duration kGossipInterval = 50ms;
 constexpr Duration kMapRequestRetryDelay = 10ms;
-// A node whose disk takes longer to store a map stops answering heartbeats.
-constexpr Duration kMaxSaveDuration = 2s;
 constexpr Duration kShutdownTimeout = 5s;
 constexpr int kMaxStopAttemptCount = 6;
 
@@ -119,7 +117,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   void SubmitLoad(const protocol::LoadReport& report) override {
     load_ = report;
-    if (IsRunning() && report.rates.write_rate > 0) monitor_->RecordWrites();
+    if (IsRunning()) monitor_->RecordOwnRates(report.rates);
     if (!IsRunning() || (report.slots.empty() && !report.IsShortOfSpace())) return;
     const NodeId controller = GetMap().controller.node;
     if (controller == self_.node) {
@@ -429,7 +427,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   void RunHeartbeatRound() {
     if (has_failed_) return;
     ScheduleHeartbeatRound();
-    if (save_start_time_ && loop_.GetTime() - *save_start_time_ > kMaxSaveDuration) {
+    if (save_start_time_ && loop_.GetTime() - *save_start_time_ > context_.host.GetDiskTimeout()) {
       SLOTKV_PROBE("control.map_save_stalled");
       monitor_->SetHealthy(false);
     }

@@ -21,6 +21,9 @@
 
 namespace slotkv::control {
 
+// A node stops answering heartbeats if a disk operation that requests may wait for takes longer.
+inline constexpr Duration kDiskTimeout = std::chrono::seconds(2);
+
 // The node around an agent.
 class AgentHost {
  public:
@@ -37,6 +40,7 @@ class AgentHost {
   virtual void PublishMap(std::shared_ptr<const protocol::SlotMap> map) = 0;
   // Returns false while a core or the disk is stuck.
   virtual bool IsHealthy() const = 0;
+  virtual Duration GetDiskTimeout() const { return kDiskTimeout; }
   virtual protocol::HealthReport BuildHealthReport() const = 0;
   virtual void OnCatalogMessage(Member /*sender*/, std::string_view /*bytes*/) {}
   // The process must exit, for example because a newer incarnation has registered.

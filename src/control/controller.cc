@@ -117,6 +117,7 @@ void Controller::RecordReport(const SlotReportBatch& batch) {
 void Controller::RecordLoad(Member sender, protocol::LoadReport report) {
   const Instant now = loop_.GetTime();
   if (!HoldsRole()) return;
+  monitor_.GetActivity().RecordRates(report.rates, now);
   const bool is_busy = report.busy_percent >= kOverloadBusyPercent;
   loads_.RecordReport(sender.node, std::move(report), now);
   if (!is_busy || !leader_balancer_) return;

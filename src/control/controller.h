@@ -63,7 +63,7 @@ class Controller {
   PeerMonitor& monitor_;
   const PeerLiveness& liveness_;
   FailureDetector detector_;
-  SuspensionPolicy suspensions_;
+  SuspensionPolicy suspensions_{monitor_.GetActivity()};
   LoadTable loads_;
   std::optional<LeaderBalancer> leader_balancer_;  // Empty if it is disabled.
   SpaceBalancer space_balancer_;

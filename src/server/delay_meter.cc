@@ -16,15 +16,23 @@ using replication::MessageType;
 constexpr Duration kTickInterval = std::chrono::milliseconds(15);
 // The median of three links is not affected by one slow peer.
 constexpr size_t kMaxLinkCount = 3;
-// More than the ticks and the probes of an interval cause.
-constexpr uint64_t kMinActiveTaskCount = 80;
 constexpr Duration kIdleTimeout = std::chrono::seconds(1);
 constexpr int kSaturationPercent = 90;
 
+// Only a serving leader uses streams, so a reconfiguration or a copy sends neither message.
+bool IsAboutClientWrite(std::string_view message) {
+  return message.starts_with(static_cast<char>(MessageType::kStreamBlock)) ||
+         message.starts_with(static_cast<char>(MessageType::kDurableRange));
+}
+
 }  // namespace
 
-DelayMeter::DelayMeter(io::EventLoop& loop, io::PeerTransport& transport)
-    : loop_(loop), transport_(transport), tick_timer_(loop.CreateTimer([this] { RecordTick(); })) {}
+DelayMeter::DelayMeter(io::EventLoop& loop, io::PeerTransport& transport,
+                       const storage::ReaderStats& reader_stats)
+    : loop_(loop),
+      transport_(transport),
+      reader_stats_(reader_stats),
+      tick_timer_(loop.CreateTimer([this] { RecordTick(); })) {}
 
 bool DelayMeter::HandleMessage(const io::PeerSender& sender, std::string_view message) {
   auto probe =
@@ -37,6 +45,7 @@ bool DelayMeter::HandleMessage(const io::PeerSender& sender, std::string_view me
   if (probe.header.type != MessageType::kDelayProbeReply) {
     last_sender_ = sender;
     has_received_message_ = true;
+    has_replicated_write_ |= IsAboutClientWrite(message);
     return false;
   }
   if (ProbedLink* const link = FindLink(sender.member.node)) {
@@ -51,13 +60,12 @@ void DelayMeter::FinishInterval(const protocol::SlotMap& map, protocol::HealthRe
   const Duration total_duration = loop_.GetScheduler().GetForegroundDuration();
   const Duration busy_duration =
       total_duration - std::exchange(foreground_duration_, total_duration);
-  const uint64_t task_count = loop_.GetStatistics().task_count.Get();
-  // A starved core runs few tasks, but still receives the entries of its peers.
-  if (task_count - std::exchange(task_count_, task_count) >= kMinActiveTaskCount ||
-      has_received_message_) {
-    active_time_ = now;
-  }
-  has_received_message_ = false;
+  const uint64_t lookup_count = reader_stats_.cache_hit_count.Get() +
+                                reader_stats_.flash_lookup_count.Get() +
+                                reader_stats_.absent_count.Get();
+  const bool has_lookups = std::exchange(lookup_count_, lookup_count) != lookup_count;
+  if (std::exchange(has_replicated_write_, false) || has_lookups) request_time_ = now;
+  if (std::exchange(has_received_message_, false) || has_lookups) active_time_ = now;
   if (active_time_ < now - kIdleTimeout) return tick_timer_->Cancel();
   if (!tick_timer_->IsActive()) tick_time_ = now;
   RecordTick();

@@ -22,16 +22,24 @@ class HealthMonitor {
 
   bool IsHealthy() const { return is_healthy_; }
   protocol::HealthReport BuildReport() const;
+  // Returns the age from which a disk operation counts as stalled. It is higher while no client's
+  // request can be waiting for that operation.
+  Duration GetDiskTimeout() const;
 
  private:
   struct CoreHealth {
-    // Counting checks instead of time keeps a pause of the whole process from looking like a fault.
-    int unanswered_check_count = 0;
+    bool is_query_pending = false;
+    // The consecutive checks since the core last answered or finished a task. Counting checks
+    // instead of time keeps a pause of the whole process from looking like a fault.
+    int stalled_check_count = 0;
+    uint64_t task_count = 0;        // At the last check.
     Duration disk_operation_age{};  // Of the oldest one in the device.
+    Instant request_time = Instant::min();
     protocol::HealthReport report;
   };
 
   void CheckCores();
+  void CheckProgress(LoopIndex core);
   void QueryCore(LoopIndex core);
 
   io::EventLoop& control_loop_;

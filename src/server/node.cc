@@ -328,6 +328,7 @@ class WiredNode final : public Node,
   protocol::HealthReport BuildHealthReport() const override {
     return health_monitor_->BuildReport();
   }
+  Duration GetDiskTimeout() const override { return health_monitor_->GetDiskTimeout(); }
   void OnFatalError(const absl::Status& status) override { Exit(status); }
 
   void RequestConfirmation() override { agent_->RequestConfirmation(); }

@@ -46,6 +46,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   // Returns the core's part of its node's report, without the disk delay. Call it once in every
   // protocol::kDelayInterval.
   protocol::HealthReport MeasureHealth();
+  Instant GetRequestTime() const { return delay_meter_.GetRequestTime(); }
 
  private:
   void FinishRecovery(size_t partition_index, absl::StatusOr<storage::RecoveryReport> report);
@@ -92,7 +93,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   MapVersion requested_map_version_ = 0;
   replication::Replicator replicator_;
   replication::ConfirmationExchange confirmations_;
-  DelayMeter delay_meter_{loop_, transport_};
+  DelayMeter delay_meter_{loop_, transport_, replicator_.GetOptions().reader->GetStats()};
   std::unique_ptr<io::Timer> poll_timer_;
   std::unique_ptr<io::Timer> map_timer_;
   std::unique_ptr<io::Timer> urgent_map_timer_;

@@ -18,6 +18,10 @@ constexpr double kDecayRate = 0.25;
 // Bounds the time for which a node counts as slow after its fault has ended.
 constexpr Duration kMaxScore = std::chrono::milliseconds(1200);
 constexpr double kMeanWeight = 0.25;  // Of the latest interval in a mean delay.
+// Without a high load, a score rises at most at the rate of its delay divided by the first of
+// these, and at most at the second.
+constexpr Seconds kLowLoadReferenceDelay{1};
+constexpr double kMaxLowLoadRate = 0.4;
 
 Duration ScaleDuration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -26,7 +30,8 @@ Duration ScaleDuration(Duration duration, double factor) {
 }  // namespace
 
 void DelayScores::RecordDelays(const protocol::SlotMap& map, Member origin,
-                               const protocol::ResourceDelays& delays, Instant now) {
+                               const protocol::ResourceDelays& delays, bool has_high_load,
+                               Instant now) {
   Record record = GetRecord(origin, now);
   Duration delay{};
   for (const Resource resource : protocol::kResources) {
@@ -38,8 +43,11 @@ void DelayScores::RecordDelays(const protocol::SlotMap& map, Member origin,
     const double ratio = Seconds(delays[resource]) /
                          std::max(included_delay, ComputeBaseline(map, origin.node, resource, now));
     const double severity = std::clamp((ratio - kMinRatio) / (kSevereRatio - kMinRatio), 0.0, 1.0);
+    const double max_rate =
+        has_high_load ? 1 : std::min(delays[resource] / kLowLoadReferenceDelay, kMaxLowLoadRate);
+    const double rate = std::min(severity * (1 + kDecayRate), max_rate + kDecayRate);
     Duration& score = record.scores[resource];
-    score = std::min(score + ScaleDuration(kDelayInterval, severity * (1 + kDecayRate)), kMaxScore);
+    score = std::min(score + ScaleDuration(kDelayInterval, rate), kMaxScore);
   }
   records_[origin.node] = record;
 }

@@ -2,7 +2,8 @@
 //
 // Each report adds to its node's *score*, the more the further its delay exceeds the median of the
 // other nodes, and the score falls with time. A severe fault is thus found within a second and a
-// mild one later, whereas a single stall, or a delay that most nodes share, is ignored. See
+// mild one later, whereas a single stall, or a delay that most nodes share, is ignored. Without a
+// high load, a delay concerns few requests, and the score rises far more slowly. See
 // journal/decisions/control/slow-nodes.md.
 #pragma once
 
@@ -15,7 +16,7 @@ namespace slotkv::control {
 class DelayScores {
  public:
   void RecordDelays(const protocol::SlotMap& map, Member origin,
-                    const protocol::ResourceDelays& delays, Instant now);
+                    const protocol::ResourceDelays& delays, bool has_high_load, Instant now);
   void ClearScores(NodeId node) { records_[node].scores = {}; }
 
   // Returns the first resource that is slow on `member`, if its score is that of a severe fault

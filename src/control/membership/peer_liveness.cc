@@ -53,6 +53,9 @@ void PeerLiveness::BeginRound(bool is_healthy) {
   const Instant now = loop_.GetTime();
   const Duration round_gap = now - std::exchange(last_round_time_, now);
   scheduling_delay_.RecordRound(round_gap);
+  const Duration busy_duration(loop_.GetStatistics().busy_ns.Get());
+  own_delay_ = std::max({own_delay_ / 2, round_gap - kHeartbeatInterval,
+                         busy_duration - std::exchange(busy_duration_, busy_duration)});
   if (round_gap > kMaxRoundGap || !is_healthy) {
     SLOTKV_PROBE("control.own_stall_detected");
     observation_start_time_ = std::max(observation_start_time_, now);
@@ -88,6 +91,9 @@ bool PeerLiveness::RecordRefusal(NodeId node) {
 
 Duration PeerLiveness::GetTimeoutReduction(const WatchedPeer& peer) const {
   if (peer.has_refused) return kSuspicionTimeout + scheduling_delay_.GetAllowance();
+  if (peer.is_reconfiguring) {
+    return scheduling_delay_.GetAllowance() - SchedulingDelay::kMaxAllowance;
+  }
   // A node that has just been cut off still has fresh answers, but none of the last round.
   const bool is_timeout_short = peer.has_short_timeout && !HasJustAnswered(peer) &&
                                 HasReachableMajority(kHeartbeatInterval * 3 / 2);
@@ -140,7 +146,8 @@ Duration PeerLiveness::ComputeNetworkDelay() const {
   for (const auto& [node, peer] : peers_) {
     if (IsAnswerExpected(node, peer)) delays.push_back(peer.link_delay.GetMeanDelay());
   }
-  return io::ComputeOwnDelay(std::move(delays));
+  // A mean delay covers three rounds, in the last of which `own_delay_` has fallen to a quarter.
+  return std::max(io::ComputeOwnDelay(std::move(delays)) - 2 * own_delay_, Duration::zero());
 }
 
 std::vector<NodeId> PeerLiveness::ListLivePeers() const {

@@ -34,6 +34,8 @@ struct WatchedPeer {
   bool is_follower = false;   // It is a voter of a slot that this node leads.
   bool hears_controller = false;
   bool has_short_timeout = false;  // See kShortSuspicionTimeout.
+  // As of its last answer, so that the failover of one node does not postpone that of another.
+  bool is_reconfiguring = false;
   // When its address first refused a connection, since its last heartbeat. The process has probably
   // exited. A firewall can refuse too, so a failover still waits for its lease.
   Instant refusal_time = Instant::max();
@@ -72,7 +74,8 @@ class PeerLiveness {
   bool HasJustAnswered(const WatchedPeer& peer) const {
     return !peer.has_refused && peer.answered_time > GetDetectionTime() - kFreshAnswerAge;
   }
-  // Returns by how much the evidence about `peer` shortens kSuspicionTimeout.
+  // Returns by how much the evidence about `peer` shortens kSuspicionTimeout. The result is
+  // negative for a peer whose reconfiguration may delay its answers.
   Duration GetTimeoutReduction(const WatchedPeer& peer) const;
   // Returns whether a peer that is up has answered no heartbeat of the last `max_age`.
   bool HasLatePeer(Duration max_age) const;
@@ -83,7 +86,8 @@ class PeerLiveness {
   bool HasReachableMajority(Duration max_answer_age = kFreshAnswerAge) const;
   // Returns whether every peer that is not marked down has just answered.
   bool HearsAllPeers() const;
-  // Returns the delay that the heartbeats to most of the live peers have.
+  // Returns the delay that the heartbeats to most of the live peers have, and that this loop's own
+  // work or lateness does not explain.
   Duration ComputeNetworkDelay() const;
   // Returns the permanent peers that are not marked down.
   std::vector<NodeId> ListLivePeers() const;
@@ -103,6 +107,9 @@ class PeerLiveness {
   protocol::NodeSet data_nodes_;  // Of `map_`.
   Peers peers_;
   Instant last_round_time_;
+  Duration busy_duration_{};  // The loop's total at that time.
+  // The peak of the loop's busy time or lateness in one round. It halves in each later round.
+  Duration own_delay_{};
   SchedulingDelay scheduling_delay_;
   Instant observation_start_time_;
   Instant temporary_peer_expiry_ = Instant::min();

@@ -32,6 +32,7 @@ PeerMonitor::PeerMonitor(Member self, const AgentContext& context)
 void PeerMonitor::SetStoredMap(MapPointer map) {
   if (map_) support_.DiscardSupersededSupport(*map_, *map);
   map_ = std::move(map);
+  activity_.RecordMap(*map_, loop_.GetTime());
   controller_watch_.SetController(map_->controller, loop_.GetTime());
   const std::vector<NodeId> new_peers = liveness_.SetMap(map_);
   leases_.GetPeerClocks().SetLivePeers(liveness_.ListLivePeers());
@@ -39,6 +40,11 @@ void PeerMonitor::SetStoredMap(MapPointer map) {
   // Answers that precede the publication of the map count while the cores apply it.
   if (SelectLeaseLength() == LeaseLength::kShort) RequestConfirmation();
   PostponeShortLeases();
+}
+
+void PeerMonitor::RecordOwnRates(const protocol::RequestRates& rates) {
+  if (rates.write_rate > 0) write_time_ = loop_.GetTime();
+  activity_.RecordRates(rates, loop_.GetTime());
 }
 
 bool PeerMonitor::HasRecentWrites() const {
@@ -147,6 +153,7 @@ void PeerMonitor::HandleHeartbeat(Member sender, const Heartbeat& heartbeat) {
     const Duration round_trip = now - heartbeat.echo_time - heartbeat.echo_hold;
     if (round_trip > kMaxShortLeaseDelay && map_->IsUp(sender.node)) PostponeShortLeases();
     peer.has_short_timeout = SelectLeaseLength() == LeaseLength::kShort;
+    peer.is_reconfiguring = activity_.IsReconfiguring(sender.node, now);
     RecordAnswer(sender, heartbeat);
   }
   peer.unanswered_time = std::max(peer.unanswered_time, std::optional(heartbeat.send_time));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/agent.h"
+#include "control/membership/cluster_activity.h"
 #include "control/membership/controller_watch.h"
 #include "control/membership/deferred_support.h"
 #include "control/membership/peer_liveness.h"
@@ -22,8 +23,8 @@ class PeerMonitor {
   // While `is_healthy` is false, or the host is unhealthy, no heartbeat is sent or answered.
   void SetHealthy(bool is_healthy) { is_healthy_ = is_healthy; }
   void SetControlling(bool is_controlling) { is_controlling_ = is_controlling; }
-  // Call it for each load report that has writes.
-  void RecordWrites() { write_time_ = loop_.GetTime(); }
+  // Call it for each load report of this node.
+  void RecordOwnRates(const protocol::RequestRates& rates);
 
   // Call it once in every heartbeat interval.
   void SendHeartbeats();
@@ -36,6 +37,7 @@ class PeerMonitor {
   bool RecordRefusal(NodeId node) { return liveness_.RecordRefusal(node); }
   void HandleHeartbeat(Member sender, const Heartbeat& heartbeat);
 
+  ClusterActivity& GetActivity() { return activity_; }
   const PeerLiveness& GetLiveness() const { return liveness_; }
   const ControllerWatch& GetControllerWatch() const { return controller_watch_; }
   uint64_t GetSentHeartbeatCount() const { return sent_heartbeat_count_; }
@@ -60,6 +62,7 @@ class PeerMonitor {
   AgentHost& host_;
   MapPointer map_;  // The stored one.
   MapVersion published_version_ = 0;
+  ClusterActivity activity_;
   PeerLiveness liveness_;
   ControllerWatch controller_watch_;
   DeferredSupport support_;

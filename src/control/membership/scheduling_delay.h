@@ -12,6 +12,9 @@ namespace slotkv::control {
 
 class SchedulingDelay {
  public:
+  // A failover still ends within 4 s.
+  static constexpr Duration kMaxAllowance = std::chrono::milliseconds(1500);
+
   // `round_gap` is the time since the previous heartbeat round.
   void RecordRound(Duration round_gap) {
     const Duration lateness = std::clamp<Duration>(
@@ -30,8 +33,6 @@ class SchedulingDelay {
   static constexpr int kRoundCount = 32;  // Of the moving average.
   // A timeout must cover the slowest of thousands of round trips, and most rounds are on time.
   static constexpr int kTailFactor = 200;
-  // A failover still ends within 4 s.
-  static constexpr Duration kMaxAllowance = std::chrono::milliseconds(1500);
 
   Duration mean_lateness_{};
 };

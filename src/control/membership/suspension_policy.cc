@@ -58,15 +58,9 @@ bool IsLoadedByTransfer(const SlotMap& map, NodeId node, protocol::Resource reso
   });
 }
 
-// Returns whether another node, which is up and in `unproven_nodes`, has yet to regain the
-// leadership of a slot of `node`.
-bool IsPeerReturning(const SlotMap& map, NodeId node, const std::set<NodeId>& unproven_nodes) {
+bool HasVote(const SlotMap& map, Member member) {
   return std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
-    const protocol::SlotAssignment& assignment = range.assignment;
-    if (assignment.target.empty() || !assignment.active.HasNode(node)) return false;
-    const NodeId peer = assignment.target.front();
-    return peer != node && unproven_nodes.contains(peer) && map.IsUp(peer) &&
-           assignment.active.GetLeader().node != peer;
+    return range.assignment.active.HasVoter(member);
   });
 }
 
@@ -100,7 +94,9 @@ void SuspensionPolicy::RecordReport(const SlotMap& map, Member origin,
   record.shortage.Record(report.shortage, now);
   record.is_nearly_full.Record(report.is_nearly_full, now);
   record.has_stuck_slot.Record(report.stuck_slot.has_value(), now);
-  delay_scores_.RecordDelays(map, origin, report.delays, now);
+  // The delays still enter the baseline of the other nodes.
+  delay_scores_.RecordDelays(map, origin, report.delays, activity_.HasHighLoad(now), now);
+  if (IsDelayExpected(map, origin, now)) delay_scores_.ClearScores(origin.node);
   // A suspended node leads only by an outdated map.
   if (!map.IsLive(origin)) return;
   for (const NodeId node : report.trailing_nodes) {
@@ -152,6 +148,16 @@ std::set<NodeId> SuspensionPolicy::ListUnprovenNodes() const {
   return nodes;
 }
 
+bool SuspensionPolicy::IsDelayExpected(const SlotMap& map, Member member, Instant now) const {
+  if (map.IsSuspended(member.node)) return false;
+  const bool has_high_load = activity_.HasHighLoad(now);
+  // The return of a slow node is a series of reconfigurations, which a relapse must end.
+  if (has_high_load && IsSlowness(records_.at(member).suspension_cause)) return false;
+  if (!has_high_load && IsLoadedByTransfer(map, member.node, protocol::kNetwork)) return true;
+  // No request waits for a node without a vote, which starts or receives replicas.
+  return activity_.IsReconfiguring(member.node, now) || !HasVote(map, member);
+}
+
 void SuspensionPolicy::UpdateStuckMarks(Instant now) {
   for (auto& [member, record] : records_) {
     const bool is_stuck = record.has_stuck_slot.Get(now);
@@ -179,9 +185,7 @@ void SuspensionPolicy::UpdateSlowResource(const SlotMap& map, const LoadTable::E
     const bool is_catching_up =
         !was_slow && IsLoadedByTransfer(map, member.node, *resource) &&
         delay_scores_.GetMeanDelay(member, *resource, now) < kMaxCatchUpDelay;
-    // The work of one node's return would otherwise suspend the next, in an endless cycle.
-    if (is_catching_up || HasExcessLoad(map, loads, member.node) ||
-        IsPeerReturning(map, member.node, ListUnprovenNodes())) {
+    if (is_catching_up || HasExcessLoad(map, loads, member.node)) {
       delay_scores_.ClearScores(member.node);
       resource.reset();
     }

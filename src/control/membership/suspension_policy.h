@@ -8,6 +8,7 @@
 #include <map>
 #include <span>
 
+#include "control/membership/cluster_activity.h"
 #include "control/membership/delay_scores.h"
 #include "control/placement/load_table.h"
 #include "protocol/slot_map.h"
@@ -25,6 +26,8 @@ inline constexpr Duration kMaxTrailingExtension = std::chrono::seconds(8);
 
 class SuspensionPolicy {
  public:
+  explicit SuspensionPolicy(const ClusterActivity& activity) : activity_(activity) {}
+
   // Adds the evidence in a report of `origin`. `map` is the latest one.
   void RecordReport(const protocol::SlotMap& map, Member origin,
                     const protocol::HealthReport& report, Instant now);
@@ -81,6 +84,8 @@ class SuspensionPolicy {
     protocol::Impairment GetImpairment(Instant now) const;
   };
 
+  // Returns whether the cluster's own work may cause the delays of `member`.
+  bool IsDelayExpected(const protocol::SlotMap& map, Member member, Instant now) const;
   void UpdateStuckMarks(Instant now);
   void UpdateSlowResource(const protocol::SlotMap& map, const LoadTable::Entries& loads,
                           Member member, Instant now);
@@ -90,6 +95,7 @@ class SuspensionPolicy {
   bool CanSuspend(const protocol::SlotMap& map, Member member, protocol::Impairment impairment,
                   Instant now) const;
 
+  const ClusterActivity& activity_;
   DelayScores delay_scores_;
   std::map<Member, NodeRecord> records_;
   Instant next_stuck_mark_time_ = Instant::min();

@@ -134,12 +134,10 @@ class Cluster:
         return self.connect_to_node(node).info("cluster")["led_keys"]
 
     def list_keys_of_leader(self, node, key_count, prefix="key", **options):
-        """Returns `key_count` keys whose slots `node` leads now. Awaits the end of a suspension."""
-        def get_led_slots():
-            leaders = self.list_leaders(node, **options)
-            return {slot for slot, leader in enumerate(leaders) if leader == node}
-
-        slots = wait_until(get_led_slots)
+        """Returns `key_count` keys whose slots `node` leads now."""
+        leaders = self.list_leaders(node, **options)
+        slots = {slot for slot, leader in enumerate(leaders) if leader == node}
+        assert slots, f"node {node} leads no slot"
         keys = (f"{prefix}-{index}".encode() for index in itertools.count())
         matching_keys = (key for key in keys if redis.crc.key_slot(key) in slots)
         return list(itertools.islice(matching_keys, key_count))

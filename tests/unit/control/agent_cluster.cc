@@ -5,6 +5,7 @@
 
 #include "control/admin/cluster_status.h"
 #include "control/confirmation/map_quorum.h"
+#include "control/membership/cluster_activity.h"
 #include "control/metadata/bootstrap.h"
 #include "protocol/slot_map_codec.h"
 
@@ -112,6 +113,19 @@ void AgentCluster::StartNode(NodeId node) {
   KillNode(node);
   processes_[node] = std::make_unique<AgentProcess>(*machines_[node], etcd, node, repair_delay);
   processes_[node]->on_publication = [this](const MapPointer& map) { CheckPublishedMap(map); };
+}
+
+void AgentCluster::StartHighLoad() {
+  SubmitLoadReports();
+  world.RunFor(3 * protocol::kLoadReportInterval);
+}
+
+void AgentCluster::SubmitLoadReports() {
+  const protocol::RequestRates rates{.read_rate = kMinHighLoadCost};
+  for (const auto& process : processes_) {
+    if (process) process->agent->SubmitLoad({.rates = rates, .slots = {{0, rates}}});
+  }
+  world.Schedule(protocol::kLoadReportInterval, [this] { SubmitLoadReports(); });
 }
 
 void AgentCluster::CheckPublishedMap(const MapPointer& map) {

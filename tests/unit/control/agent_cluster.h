@@ -60,6 +60,9 @@ class AgentCluster {
   AgentProcess& GetProcess(NodeId node) { return *processes_[node]; }
   simulation::Machine& GetMachine(NodeId node) { return *machines_[node]; }
 
+  // Makes every node report a high load from now on, and runs until the controller counts it.
+  void StartHighLoad();
+
   // Returns the map in etcd.
   const protocol::SlotMap& ReadMap();
   // Returns the newest map that a running process has published. Requires: there is one.
@@ -84,6 +87,7 @@ class AgentCluster {
   bool allows_forks = false;
 
  private:
+  void SubmitLoadReports();
   void CheckPublishedMap(const MapPointer& map);
   bool IsPublishedWithFinalQuorumSet(const protocol::SlotMap& map) const;
 

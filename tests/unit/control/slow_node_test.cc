@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "control/membership/cluster_activity.h"
 #include "control/placement/reconciler.h"
 #include "tests/unit/control/agent_cluster.h"
 
@@ -44,6 +45,7 @@ TEST(SlowNodeTest, MilderDelayIsSuspendedLaterAndItsResourceIsNamed) {
       SCOPED_TRACE(name);
       AgentCluster cluster(node_count);
       ASSERT_TRUE(cluster.WaitUntilSettled());
+      cluster.StartHighLoad();
       cluster.GetProcess(kSlowNode).health.delays = delays;
       EXPECT_FALSE(WaitForSuspension(cluster, min_time));
       EXPECT_TRUE(WaitForSuspension(cluster, max_time - min_time));
@@ -52,9 +54,93 @@ TEST(SlowNodeTest, MilderDelayIsSuspendedLaterAndItsResourceIsNamed) {
   }
 }
 
+TEST(SlowNodeTest, DelayOfFewRequestsNeedsLongerEvidence) {
+  struct TestCase {
+    Duration delay;
+    Duration min_time;
+    Duration max_time;
+  };
+  const TestCase test_cases[] = {{1s, 1900ms, 2500ms}, {100ms, 8s, 10s}, {25ms, 30s, 40s}};
+  for (const auto& [delay, min_time, max_time] : test_cases) {
+    SCOPED_TRACE(delay / 1ms);
+    AgentCluster cluster(3);
+    ASSERT_TRUE(cluster.WaitUntilSettled());
+    // A burst of requests is no high load.
+    const protocol::RequestRates rates{.read_rate = 1'000'000};
+    cluster.GetProcess(kSlowNode).agent->SubmitLoad({.rates = rates, .slots = {{0, rates}}});
+    cluster.GetProcess(0).agent->SubmitLoad({.rates = rates, .slots = {{0, rates}}});
+    cluster.GetProcess(2).agent->SubmitLoad({.rates = rates, .slots = {{0, rates}}});
+    cluster.GetProcess(kSlowNode).health.delays = {0ms, delay};
+    EXPECT_FALSE(WaitForSuspension(cluster, min_time));
+    EXPECT_TRUE(WaitForSuspension(cluster, max_time - min_time));
+  }
+}
+
+TEST(SlowNodeTest, ReconfigurationExplainsADelayUntilItIsStuck) {
+  AgentCluster cluster(3, /*seed=*/1, kSlotCount);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartHighLoad();
+  cluster.KillNode(2);
+  ASSERT_TRUE(cluster.WaitForFailover(2, 3s));
+  cluster.StartNode(2);
+  cluster.GetProcess(2).can_replicate_to = [](Member) { return false; };
+  const auto is_pending_on_node = [](const protocol::SlotRange& range) {
+    return range.assignment.pending && range.assignment.pending->GetLeader().node == 2;
+  };
+  ASSERT_TRUE(cluster.WaitForMap(
+      [&](const SlotMap& map) { return std::ranges::any_of(map.ranges, is_pending_on_node); },
+      10s));
+  cluster.GetProcess(kSlowNode).health.delays = {500ms};
+  EXPECT_FALSE(WaitForSuspension(cluster, 9s));
+  EXPECT_TRUE(WaitForSuspension(cluster, 10s));
+}
+
+TEST(SlowNodeTest, PauseDuringAReconfigurationCausesAFailoverOnlyIfItIsLong) {
+  for (const bool is_long : {false, true}) {
+    AgentCluster cluster(3, /*seed=*/1, kSlotCount);
+    ASSERT_TRUE(cluster.WaitUntilSettled());
+    cluster.world.RunFor(kMapApplicationDuration / 2);
+    simulation::Process& process = *cluster.GetProcess(kSlowNode).process;
+    process.Pause();
+    EXPECT_EQ(cluster.WaitForFailover(kSlowNode, is_long ? 2500ms : 1500ms), is_long);
+  }
+}
+
+TEST(SlowNodeTest, NodeWithoutAVoteIsNotJudged) {
+  AgentCluster cluster(3);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartHighLoad();
+  for (const NodeId node : {0, 2}) {
+    cluster.GetProcess(node).can_replicate_to = [](Member peer) { return peer.node != kSlowNode; };
+  }
+  cluster.StartNode(kSlowNode);
+  cluster.GetProcess(kSlowNode).health.delays = {500ms};
+  EXPECT_FALSE(WaitForSuspension(cluster, 30s));
+}
+
+TEST(SlowNodeTest, BusyControlLoopIsNoSlowNetwork) {
+  AgentCluster cluster(3);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartHighLoad();
+  const MapVersion version = cluster.ReadMap().version;
+  simulation::Process& process = *cluster.GetProcess(kSlowNode).process;
+  // A simulated task takes no time, so a pause that counts as busy time stands in for it.
+  auto& statistics = const_cast<io::LoopStatistics&>(process.GetControlLoop().GetStatistics());
+  constexpr Duration kTaskDuration = 70ms;
+  for (int task_count = 0; task_count < 100; ++task_count) {
+    process.PauseLoop(kControlLoop);
+    cluster.world.RunFor(kTaskDuration);
+    statistics.busy_ns.Add(kTaskDuration.count());
+    process.ResumeLoop(kControlLoop);
+    cluster.world.RunFor(1ms);
+  }
+  EXPECT_EQ(cluster.ReadMap().version, version);
+}
+
 TEST(SlowNodeTest, RandomStallsOfABusyHostChangeNothing) {
   AgentCluster cluster(3);
   ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartHighLoad();
   const MapVersion version = cluster.ReadMap().version;
   simulation::Random& random = cluster.GetMachine(0).GetScheduler().GetRandom();
   for (int interval = 0; interval < 6000; ++interval) {
@@ -90,7 +176,7 @@ TEST(SlowNodeTest, LoadDecidesWhetherASuspensionHelps) {
     AgentCluster cluster(3);
     ASSERT_TRUE(cluster.WaitUntilSettled());
     cluster.GetProcess(kSlowNode).health.delays = {80ms};
-    for (int second = 0; second < 15; ++second) {
+    for (int second = 0; second < 17; ++second) {
       for (const NodeId node : {0, 1, 2}) {
         const protocol::RequestRates rates{node == kSlowNode ? test_case.own_read_rate : 100'000};
         cluster.GetProcess(node).agent->SubmitLoad(
@@ -108,6 +194,7 @@ TEST(SlowNodeTest, LoadDecidesWhetherASuspensionHelps) {
 TEST(SlowNodeTest, NodeThatTakesOverIsNotSuspendedToo) {
   AgentCluster cluster(4);
   ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartHighLoad();
   cluster.GetProcess(kSlowNode).health.delays = {400ms};
   ASSERT_TRUE(WaitForSuspension(cluster, 2s));
   cluster.GetProcess(2).health.delays = {80ms};
@@ -116,9 +203,10 @@ TEST(SlowNodeTest, NodeThatTakesOverIsNotSuspendedToo) {
 }
 
 TEST(SlowNodeTest, ReturnOfANodeSuspendsNoPeerBeforeItIsComplete) {
-  constexpr size_t kLedSlotCount = 10 * kUnprovenTransferRoundCount;
+  constexpr size_t kLedSlotCount = kSlotCount / 3;
   AgentCluster cluster(3, /*seed=*/1, /*slot_count=*/3 * kLedSlotCount);
   ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartHighLoad();
   cluster.GetProcess(kSlowNode).health.delays = {80ms};
   ASSERT_TRUE(cluster.WaitForFailover(kSlowNode, 2s));
   cluster.GetProcess(kSlowNode).health.delays = {};
@@ -127,12 +215,14 @@ TEST(SlowNodeTest, ReturnOfANodeSuspendsNoPeerBeforeItIsComplete) {
   ASSERT_TRUE(cluster.WaitForMap(
       [](const SlotMap& map) { return !map.IsUp(2) || CountLedSlots(map) == kLedSlotCount; }, 30s));
   EXPECT_TRUE(cluster.ReadMap().IsUp(2));
-  EXPECT_TRUE(cluster.WaitForMap([](const SlotMap& map) { return map.IsSuspended(2); }, 2s));
+  EXPECT_TRUE(cluster.WaitForMap([](const SlotMap& map) { return map.IsSuspended(2); },
+                                 kMapApplicationDuration + 1200ms));
 }
 
 TEST(SlowNodeTest, NodeThatWouldRelapseAtOnceIsNotReadmitted) {
   AgentCluster cluster(3);
   ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartHighLoad();
   ResourceDelays& delays = cluster.GetProcess(kSlowNode).health.delays;
   delays = {80ms};
   ASSERT_TRUE(cluster.WaitForFailover(kSlowNode, 2s));
@@ -147,6 +237,7 @@ TEST(SlowNodeTest, NodeThatWouldRelapseAtOnceIsNotReadmitted) {
 TEST(SlowNodeTest, LeadershipsReturnInStepsAndARelapseEndsThemEarly) {
   AgentCluster cluster(3, /*seed=*/1, /*slot_count=*/3 * 10 * kUnprovenTransferRoundCount);
   ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartHighLoad();
   ResourceDelays& delays = cluster.GetProcess(kSlowNode).health.delays;
   delays = {0ms, 80ms};
   ASSERT_TRUE(cluster.WaitForFailover(kSlowNode, 2s));

@@ -13,7 +13,10 @@ using namespace std::chrono_literals;
 
 class SuspensionTest : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_TRUE(cluster_.WaitUntilSettled()); }
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.WaitUntilSettled());
+    cluster_.StartHighLoad();
+  }
 
   void SetHealth(const std::vector<NodeId>& nodes, const HealthReport& health) {
     for (const NodeId node : nodes) cluster_.GetProcess(node).health = health;
@@ -60,6 +63,8 @@ TEST_F(SuspensionTest, ProbationDoublesEvenIfTheNodeWasTheController) {
   for (const Duration probation : {kMinProbation, 2 * kMinProbation, 4 * kMinProbation}) {
     SetHealth({node}, {.delays = {0ms, 1s}});
     ExpectSuspension(node, Impairment::kSlowDisk);
+    // The probation begins with the last report of a delay, which must not precede the wait for it.
+    cluster_.world.RunFor(protocol::kDelayInterval);
     SetHealth({node}, {});
     EXPECT_FALSE(WaitUntilUp(node, probation));
     EXPECT_TRUE(WaitUntilUp(node, 2s));
