@@ -165,8 +165,7 @@ void Core::OnItemReturned(Call& call, ItemIndex index) {
 void Core::OnFollowerRefused(Call& call, ItemIndex index, NodeId follower,
                              bool affects_other_keys) {
   const Instant now = context_.environment.GetPollTime();
-  if (affects_other_keys) ranking_.RecordRefusal(follower, now);
-  read_router_.PostponeHedge(call, call.GetSlot(index), now);
+  if (affects_other_keys) read_router_.RecordRefusal(call, call.GetSlot(index), follower, now);
   call.unrouted_items.push_back(index);
   call.retry_time = now;
   ScheduleTimer(now);
@@ -191,6 +190,11 @@ void Core::OnRoutingTable(protocol::RoutingTable table) {
   }
   // AwaitSeeds() also waits for seeds whose table is not newer.
   if (received_table_) ScheduleTimer(Instant::min());
+}
+
+bool Core::IsReplica(const NodeLink& link, SlotId slot) const {
+  return std::ranges::any_of(cluster_.slots[slot].replicas,
+                             [&](NodeId node) { return cluster_.FindLink(node) == &link; });
 }
 
 NodeLink& Core::GetOrCreateLink(const std::string& address) {
@@ -289,9 +293,11 @@ void Core::InstallRoutingTable(const protocol::RoutingTable& table, Instant now)
   const std::set<NodeLink*> node_links(cluster_.links.begin(), cluster_.links.end());
   for (auto entry = links_.begin(); entry != links_.end();) {
     NodeLink& link = entry->second;
-    // A former leader may be paused or cut off, so its items do not wait for its reply.
+    // A former leader may be paused or cut off, so its items do not wait for its reply. A get that
+    // can be hedged stays at any replica, since the table's leader may be the silent node.
     link.GetRequests().RemoveItems([&](Call& call, ItemIndex index) {
-      if (IsLeader(link, call.GetSlot(index))) {
+      const SlotId slot = call.GetSlot(index);
+      if (call.IsGet() && context_.may_hedge ? IsReplica(link, slot) : IsLeader(link, slot)) {
         call.AddAwaitedNode(index, link.GetNode());
         return false;
       }

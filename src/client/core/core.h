@@ -84,6 +84,7 @@ class Core final : private LinkObserver {
   void OnRoutingTable(protocol::RoutingTable table) override;
   void OnLinkChanged(const NodeLink& link) override { ranking_.WatchNode(link.GetNode()); }
 
+  bool IsReplica(const NodeLink& link, SlotId slot) const;
   NodeLink& GetOrCreateLink(const std::string& address);
   void ScheduleTimer(Instant time) { timer_time_ = std::min(timer_time_, time); }
   void ScheduleRetry(Call& call, Instant now);

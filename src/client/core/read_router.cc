@@ -104,7 +104,8 @@ void ReadRouter::RecordReply(Call& call) {
                      call.hedge.initial_delay);
 }
 
-void ReadRouter::PostponeHedge(Call& call, SlotId slot, Instant now) const {
+void ReadRouter::RecordRefusal(Call& call, SlotId slot, NodeId follower, Instant now) {
+  ranking_.RecordRefusal(follower, now);
   Duration delay = call.hedge.delay;
   // The followers of a silent leader soon answer together, or else not before the failover.
   if (const NodeId leader = cluster_.slots[slot].leader;

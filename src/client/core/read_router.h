@@ -49,8 +49,8 @@ class ReadRouter {
   void RecordReply(Call& call);
   // A node has flagged a result of `slot` as hot.
   void RecordHotSlot(SlotId slot) { has_hot_slots_ = is_hot_[slot] = stays_hot_[slot] = true; }
-  // Call it when a follower has refused a get of `slot`.
-  void PostponeHedge(Call& call, SlotId slot, Instant now) const;
+  // `follower` has refused a get of `slot`, and is likely to refuse others.
+  void RecordRefusal(Call& call, SlotId slot, NodeId follower, Instant now);
 
   // Returns true once per period while followers are in use, and more often in place of a silent
   // leader. No redirect tells a client that a replica has moved or come back, so the caller then

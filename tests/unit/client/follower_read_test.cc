@@ -491,14 +491,14 @@ TEST_F(HedgeTest, RefusedGetTriesTheOtherFollowerAndTheLeaderOnlyOnce) {
   EXPECT_EQ(items_[0].GetValue(), "value");
 }
 
-TEST_F(HedgeTest, NewRoutingTablesSendNoGetToTheLeaderTwice) {
+TEST_F(HedgeTest, NewRoutingTableKeepsTheAttemptsAtReplicas) {
   silent_node_ = 0;
   SubmitGets({"b"});
-  RunFor(Core::kStallTime);
+  const Request hedge = RunFor(Core::kStallTime).at(0);
   ++map_version_;
-  const std::vector<Request> requests = RunFor(seconds(1));
-  ASSERT_THAT(requests, SizeIs(1));
-  EXPECT_EQ(requests[0].node, 1);
+  EXPECT_THAT(RunFor(seconds(1)), SizeIs(0));
+  Answer(hedge, "value");
+  EXPECT_EQ(items_[0].GetValue(), "value");
 }
 
 TEST_F(HedgeTest, GetFollowsARedirectToTheSuccessorWithoutANewRoutingTable) {
